@@ -8,8 +8,7 @@ SystemHost::SystemHost(const Premises& premises, const os::Poller& poller, LoopQ
                        Resolver& resolver, TlsContext tls, const Log::Sink& sink)
     : premises_(premises),
       loop_(loop),
-      node_log_(sink, 200),
-      error_log_(sink, 20),
+      node_logs_{Log(sink, 200), Log(sink, 10), Log(sink, 20)},
       io_log_(sink, 10),
       connections_(poller, std::move(tls), resolver, io_log_, *this),
       files_(premises.run),
@@ -76,7 +75,7 @@ void SystemHost::spill_discard(WorkerId worker, std::uint64_t offset, bool all) 
 Time SystemHost::wall_clock() { return os::wall_clock(); }
 
 void SystemHost::log(LogLevel level, std::string_view line) {
-  (level == LogLevel::error ? error_log_ : node_log_).write(level, line);
+  node_logs_.at(static_cast<std::size_t>(level)).write(level, line);
 }
 
 }  // namespace hearsay::agent

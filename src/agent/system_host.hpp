@@ -56,9 +56,8 @@ class SystemHost final : public Host, public LinkEvents {
 
   const Premises& premises_;
   LoopQueue& loop_;
-  // Apart, so that strangers cannot crowd out what the node has to say.
-  Log node_log_;
-  Log error_log_;
+  // Apart, so that neither strangers nor a peer's warnings crowd out what else the node has to say.
+  std::array<Log, 3> node_logs_;  // By level.
   Log io_log_;
   Connections connections_;
   SharedFiles files_;

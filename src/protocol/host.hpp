@@ -62,6 +62,7 @@ class Host {
 
   // Nanoseconds since 1970. It may step either way.
   [[nodiscard]] virtual Time wall_clock() = 0;
+  // A peer can cause a line again and again, so the host must limit a flood.
   virtual void log(LogLevel level, std::string_view line) = 0;
 };
 

@@ -85,14 +85,7 @@ struct Context {
     const MachineEntry* entry = fleet.machine(machine);
     return entry != nullptr ? entry->name : "machine " + std::to_string(machine);
   }
-  // For what a peer can cause again and again: ten lines at once, and then one a second.
-  void warn(std::string_view line) {
-    warned_until = std::max(warned_until, now - 10 * kSecond);
-    if (warned_until > now) return;
-    warned_until += kSecond;
-    host.log(LogLevel::warning, line);
-  }
-  Time warned_until = std::numeric_limits<Time>::min();
+  void warn(std::string_view line) const { host.log(LogLevel::warning, line); }
 };
 
 // The entry for a machine, in a table that grows as machines are heard of.
