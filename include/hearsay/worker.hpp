@@ -48,7 +48,7 @@ enum class Confirm : std::uint8_t {
 
 /// What makes `fd()` readable. Combine with `|`.
 enum Interest : std::uint8_t {
-  kMessages = 1,  ///< `try_receive` has a message.
+  kMessages = 1,  ///< `try_receive` has a message, or must be called to free a large last one.
   kOutcomes = 2,  ///< `outcomes` has a range.
   kRoom = 4,      ///< Room was freed since a send was last refused; until the next send.
 };

@@ -194,9 +194,18 @@ std::vector<Outcome> Endpoint::finish_close() {
   return outcomes;
 }
 
+// A large payload that the program still holds can leave no room for the next letter. Only another
+// receive ends its life, so a program that waits to be told of that letter must be asked for one.
+bool Endpoint::blocks_inbox() const {
+  const Geometry& geometry = mailbox_.geometry;
+  return last_received_ &&
+         !geometry.inbox_has_room(mailbox_.header->inbox_head.load(std::memory_order_relaxed),
+                                  head_, letter_bytes(geometry.max_message_bytes));
+}
+
 unsigned Endpoint::ready(unsigned interest) {
   unsigned found = 0;
-  if ((interest & kMessages) != 0 && has_message()) found |= kMessages;
+  if ((interest & kMessages) != 0 && (has_message() || blocks_inbox())) found |= kMessages;
   if ((interest & kOutcomes) != 0 && ledger_.has_outcomes()) found |= kOutcomes;
   if ((interest & kRoom) != 0 && refused_at_ && mailbox_.header->releases.load() != *refused_at_) {
     found |= kRoom;

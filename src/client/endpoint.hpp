@@ -66,6 +66,7 @@ class Endpoint final : public Asker {
   void confirm_mark(WorkerId sender, Mark mark);
   void finish_last_message();
   bool has_message();
+  [[nodiscard]] bool blocks_inbox() const;
 
   View view_;
   Mailbox mailbox_;

@@ -191,6 +191,13 @@ struct Geometry {
   std::uint32_t overflow_bytes = 0;
   std::uint32_t matrix_bytes = 0;
   std::uint32_t max_message_bytes = 0;
+
+  // A letter that would cross the inbox's end starts at its beginning instead.
+  [[nodiscard]] bool inbox_has_room(std::uint64_t head, std::uint64_t tail,
+                                    std::size_t size) const {
+    const std::size_t to_end = inbox_bytes - tail % inbox_bytes;
+    return tail + (size <= to_end ? size : size + to_end) - head <= inbox_bytes;
+  }
 };
 
 // Finds the parts of a mapped mailbox.
