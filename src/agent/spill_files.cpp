@@ -62,6 +62,11 @@ Result<> SpillFiles::read(WorkerId worker, std::uint64_t offset, std::span<std::
 
 void SpillFiles::discard_below(WorkerId worker, std::uint64_t offset) {
   const std::uint64_t first = offset / kSegmentBytes;
+  // A file system without holes refuses, and then gives the space back with the whole segment.
+  if (const auto segment = os::open_file(folder_of(worker) / std::to_string(first), O_WRONLY)) {
+    fallocate(segment->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0,
+              static_cast<off_t>(offset % kSegmentBytes));
+  }
   if (std::exchange(first_segments_[worker], first) == first) return;
   os::remove_entries(folder_of(worker), [&](const std::filesystem::path& file) {
     return parse_number<std::uint64_t>(file.filename().native()).value_or(0) < first;

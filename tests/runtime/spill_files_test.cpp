@@ -1,5 +1,7 @@
 #include "agent/spill_files.hpp"
 
+#include <sys/stat.h>
+
 #include "checks.hpp"
 
 namespace hearsay::test {
@@ -42,6 +44,18 @@ TEST(SpillFiles, DiscardOnlyWhatIsAskedFor) {
   files.discard_all();
   EXPECT_TRUE(std::filesystem::is_empty(folder.path()));
   EXPECT_TRUE(files.write(1, 0, as_bytes("again")));
+}
+
+TEST(SpillFiles, GiveBackTheSpaceOfPartOfASegment) {
+  const TempFolder folder;
+  SpillFiles files(folder.path());
+  const std::string text = noise(8 << 20);
+  must(files.write(1, 0, as_bytes(text)));
+  files.discard_below(1, text.size() - 100);
+  struct stat file {};
+  ASSERT_EQ(stat((folder.path() / "1" / "0").c_str(), &file), 0);
+  EXPECT_LT(file.st_blocks * 512, 1 << 20);
+  EXPECT_EQ(must(read(files, 1, text.size() - 100, 100)), text.substr(text.size() - 100));
 }
 
 TEST(SpillFiles, LeaveRoomOnTheDisk) {

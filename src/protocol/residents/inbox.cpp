@@ -59,17 +59,10 @@ Time Inbox::oldest_age() {
   return context_.now - std::clamp<Time>(letter.arrived_at, 0, context_.now);
 }
 
-// A letter that would cross the ring's end starts at its beginning instead.
-std::size_t Inbox::ring_need(std::size_t size) const {
-  const std::size_t to_end =
-      mailbox_.geometry.inbox_bytes - state_.tail % mailbox_.geometry.inbox_bytes;
-  return size <= to_end ? size : size + to_end;
-}
-
 bool Inbox::ring_has_room(std::size_t size) {
   const std::size_t capacity = mailbox_.geometry.inbox_bytes;
   if (state_.tail + 2 * size - head_ <= capacity) return true;
-  return state_.tail + ring_need(size) - head() <= capacity;
+  return mailbox_.geometry.inbox_has_room(head(), state_.tail, size);
 }
 
 // Moves the tail past the place.
@@ -205,12 +198,19 @@ void Inbox::on_read(bool ok) {
   if (window_start_ == state_.refilled) note_damage();
 }
 
+void Inbox::discard_read() {
+  if (std::exchange(discarded_, state_.refilled) == state_.refilled || !has_files_) return;
+  context_.host.spill_discard(worker_, discarded_, false);
+}
+
 // A short burst never touches the disk.
 void Inbox::start_write() {
   if (writing_ != 0 || context_.now < write_again_at_) return;
   const std::size_t capacity = mailbox_.geometry.overflow_bytes;
   const std::uint64_t start = std::max(state_.written, state_.refilled);
   if (state_.overflow_tail - start < capacity / 6) return;
+  // The files keep bytes that were read for a while, but never at the cost of the quota.
+  if (state_.overflow_tail - discarded_ > context_.fleet.settings.spill_quota) discard_read();
   state_.written = start;
   writing_ = std::min<std::uint64_t>(state_.overflow_tail - start, capacity - start % capacity);
   has_files_ = true;
@@ -244,10 +244,7 @@ bool Inbox::advance() {
     can_advance_ = state_.refilled - before >= kRefillPerTurn;
   }
   if (state_.refilled != before) mailbox_.header->inbox.store(state_);
-  if (has_files_ && state_.refilled - discarded_ >= kDiscardStep) {
-    discarded_ = state_.refilled;
-    context_.host.spill_discard(worker_, discarded_, false);
-  }
+  if (state_.refilled - discarded_ >= kDiscardStep) discard_read();
   start_write();
   return state_.refilled != before;
 }

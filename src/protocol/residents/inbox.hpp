@@ -40,7 +40,6 @@ class Inbox {
 
  private:
   std::uint64_t head();
-  [[nodiscard]] std::size_t ring_need(std::size_t size) const;
   [[nodiscard]] bool ring_has_room(std::size_t size);
   std::byte* ring_place(std::size_t size);
   void copy_in(std::uint64_t position, Bytes bytes);
@@ -48,6 +47,7 @@ class Inbox {
   [[nodiscard]] std::uint32_t checksum(const Letterhead& letter, Bytes payload,
                                        std::uint64_t position) const;
   bool refill_one();
+  void discard_read();
   void start_write();
   void start_read();
   void note_damage();

@@ -63,7 +63,8 @@ void Messages::notice_arrivals(const Computer& computer) {
   std::vector<std::tuple<const Lifetime*, PlainRow, std::uint64_t>> arrivals;
   for (Lifetime* life : lives_.residents(computer)) {
     const InboxState state = life->mailbox().header->inbox.load();
-    if (state.overflow_tail - state.refilled > computer.fleet.settings.spill_quota) {
+    if (std::max(state.overflow_tail - state.refilled, computer.disk.spill_bytes(life->worker)) >
+        computer.fleet.settings.spill_quota) {
       violate("memory", "the queue of {} is over its quota", life->label());
     }
     const std::uint64_t before = std::exchange(life->letters, state.letters);

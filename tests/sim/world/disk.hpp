@@ -31,6 +31,10 @@ class Disk {
   void remove_spills() { spills_.clear(); }
   // The window that is kept.
   Buffer& spill_of(WorkerId worker) { return spills_[worker].bytes; }
+  [[nodiscard]] std::uint64_t spill_bytes(WorkerId worker) const {
+    const auto found = spills_.find(worker);
+    return found == spills_.end() ? 0 : found->second.bytes.size();
+  }
   // Flips a bit in each spill, or cuts off its end. Says whether there was any.
   bool damage_spills();
 
