@@ -5,14 +5,15 @@ target_include_directories(chaos_record PUBLIC .)
 target_link_libraries(chaos_record PUBLIC hearsay_base PkgConfig::libxxhash)
 
 # The checker links none of the library but the names of its enumerators.
-add_library(chaos_check STATIC check/delivery.cpp check/digest.cpp check/history.cpp
-  check/knowledge.cpp check/life.cpp check/liveness.cpp check/verdict.cpp)
+add_library(chaos_check STATIC check/clocks.cpp check/delivery.cpp check/digest.cpp
+  check/history.cpp check/isolation.cpp check/knowledge.cpp check/life.cpp check/liveness.cpp
+  check/verdict.cpp)
 target_link_libraries(chaos_check PUBLIC chaos_record ZLIB::ZLIB Threads::Threads)
 add_executable(hearsay-check check/main.cpp)
 target_link_libraries(hearsay-check PRIVATE chaos_check)
 
-add_library(chaos_driver STATIC driver/changes.cpp driver/faults.cpp driver/host.cpp
-  driver/local_fleet.cpp driver/process.cpp driver/proxy.cpp)
+add_library(chaos_driver STATIC driver/changes.cpp driver/clock_probe.cpp driver/faults.cpp
+  driver/host.cpp driver/local_fleet.cpp driver/process.cpp driver/proxy.cpp)
 target_link_libraries(chaos_driver PUBLIC chaos_check hearsay_test_support)
 add_executable(hearsay-chaos driver/main.cpp driver/host_command.cpp driver/run_command.cpp)
 target_link_libraries(hearsay-chaos PRIVATE chaos_driver)
@@ -31,3 +32,12 @@ add_test(NAME chaos.short
   COMMAND hearsay-chaos run --machines 3 --workers 6 --seconds 10 --gap-ms 80 --longest-ms 300)
 set_tests_properties(chaos.short PROPERTIES PROCESSORS 2)
 add_dependencies(hearsay-chaos hearsay-recorder hearsay_program)
+
+add_library(skewed_clock MODULE skewed_clock.cpp)
+target_link_libraries(skewed_clock PRIVATE ${CMAKE_DL_LIBS})
+add_executable(hosts_test hosts_test.cpp)
+target_link_libraries(hosts_test PRIVATE chaos_driver GTest::gtest_main)
+target_compile_definitions(hosts_test PRIVATE SKEWED_CLOCK_LIBRARY="$<TARGET_FILE:skewed_clock>")
+add_dependencies(hosts_test hearsay-chaos skewed_clock)
+# It preloads a library.
+gtest_discover_tests(hosts_test PROPERTIES LABELS no_sanitizer)

@@ -29,7 +29,7 @@ void append(Entries& entries, const Entries& more) {
 // A life from `from` to `to` ms, in which the worker calls the library throughout.
 Entries life(Word worker, Word incarnation, Micros from, Micros to, const Entries& body) {
   Entries entries{Opening{at(from), worker}, Opened{at(from), incarnation, worker, 0}};
-  for (Micros ms = from; ms <= to; ms += 100) entries.emplace_back(Alive{at(ms)});
+  for (Micros ms = from; ms <= to; ms += 100) entries.emplace_back(Alive{at(ms), 1});
   append(entries, body);
   return entries;
 }
@@ -54,17 +54,17 @@ class Checker : public testing::Test {
                Received{kA, {10, 3}, 3, 1}, knows(2500, kA, {10, 4})});
     a2 = life(kA, 11, 5000, 9900,
               {Told{kB, {10, 3}, {10, 3}, kUnknown}, Told{kB, {10, 4}, {10, 99}, kNotDelivered},
-               Sent{at(8500), kB, 1}, Told{kB, {11, 1}, {11, 1}, kDelivered},
+               Sent{at(9500), kB, 1}, Told{kB, {11, 1}, {11, 1}, kDelivered},
                Received{kC, {30, 1}, 1, 1}, Confirming{kC, {30, 1}}});
     b2 = life(
         kB, 21, 5000, 9900,
         {knows(5100, kB, {21, 1}), Received{kA, {11, 1}, 1, 1}, Confirming{kA, {11, 1}},
-         Sent{at(8500), kC, 1}, Told{kC, {21, 1}, {21, 1}, kDelivered}, knows(9800, kB, {21, 1})});
+         Sent{at(9500), kC, 1}, Told{kC, {21, 1}, {21, 1}, kDelivered}, knows(9800, kB, {21, 1})});
     c = life(kC, 30, 0, 9900,
              {knows(400, kA, {10, 2}), Claimed{at(520), Query::knows, kA, {10, 3}, kB, 20},
               Claimed{at(2400), Query::reader, kA, {10, 4}, kB, 20, 3},
               Judged{at(4500), at(4500), kA, kCrashed, 10}, Judged{at(8500), at(8500), kB, 0, 21},
-              Sent{at(8500), kA, 1}, Told{kA, {30, 1}, {30, 1}, kDelivered},
+              Sent{at(9500), kA, 1}, Told{kA, {30, 1}, {30, 1}, kDelivered},
               Received{kB, {21, 1}, 1, 1}, Confirming{kB, {21, 1}}});
     for (Entries* last : {&a2, &b2, &c}) append(*last, ending());
     supervisor = {Resident{Role::agent, 0, 100, 100}};
@@ -104,6 +104,9 @@ class Checker : public testing::Test {
 };
 
 TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
+  circumstances.sound = 3 * kSecond;
+  nth<Sent>(c).time = at(8500);
+  nth<Alive>(a2, 41).reading = nth<Alive>(a2, 42).reading = 0;
   expect_violations({});
   const Findings findings = judge(lives(), circumstances);
   for (std::size_t rule = 0; rule < kRuleNames.size(); ++rule) {
@@ -241,7 +244,7 @@ TEST_F(Checker, ADeadSendersMessageVanishesUnlessItsSuccessorIsWarned) {
 }
 
 TEST_F(Checker, CloseLeavesAMessageWithoutAnOutcome) {
-  c.insert(c.end() - 1, Sent{at(8600), kA, 2});
+  c.insert(c.end() - 1, Sent{at(9600), kA, 2});
   expect_violations({Rule::never_lost_in_silence});
 }
 
@@ -256,6 +259,61 @@ TEST_F(Checker, AMessageFailsWhileNothingIsWrong) {
   expect_violations({Rule::calm_means_delivered});
   circumstances.exempt_workers = {kB};
   expect_violations({});
+}
+
+TEST_F(Checker, AChannelIsHeldUpUnlessItsReceiverStoppedReading) {
+  nth<Sent>(c).time = at(7000);
+  circumstances.calm = 3 * kSecond;
+  expect_violations({});
+  circumstances.sound = 3 * kSecond;
+  expect_violations({Rule::healthy_channels_move});
+  for (std::size_t index = 25; index < 45; ++index) nth<Alive>(a2, index).reading = 0;
+  expect_violations({});
+}
+
+TEST_F(Checker, EverySendToARunningWorkerIsRefused) {
+  circumstances.sound = 3 * kSecond;
+  const auto refuse_at = [&](Micros ms) {
+    c.insert(c.begin() + 3 + static_cast<std::ptrdiff_t>(ms / 100),
+             {Calling{Call::send, kB}, Returned{static_cast<Word>(Errc::no_room)}});
+  };
+  refuse_at(8000);
+  refuse_at(7500);
+  expect_violations({});
+  refuse_at(6500);
+  expect_violations({Rule::healthy_channels_move});
+}
+
+TEST_F(Checker, AMessageToARunningWorkerFailsAtOnce) {
+  c.insert(c.begin() + 63, {Sent{at(6000), kB, 1}, Told{kB, {30, 1}, {30, 1}, kUnknown}});
+  nth<Closed>(c).error = static_cast<Word>(Errc::undelivered);
+  expect_violations({});
+  circumstances.sound = 4 * kSecond;
+  expect_violations({Rule::healthy_channels_move});
+}
+
+TEST_F(Checker, AMachineNeverMeasuredItsClock) {
+  append(supervisor, {Offset{at(0), kA, 0, 0}, Offset{at(0), kB, 0, 0}});
+  expect_violations({Rule::clocks_were_measured});
+}
+
+TEST_F(Checker, AnEarlyAnswerIsExcusedOnlyAsFarAsTheClocksWereMeasuredToDiffer) {
+  nth<Knows>(c).stamp = {10, 5};  // 100 ms before A read a lower event as its own.
+  append(supervisor, {Offset{at(400), kA, 0, 0}, Offset{at(400), kB, 0, 0},
+                      Offset{at(400), kC, -150'000, 98'000}});
+  expect_violations({Rule::event_was_reached});
+  nth<Offset>(supervisor, 2).most = 102'000;
+  expect_violations({});
+}
+
+TEST(Clocks, AGapWidensTheBoundsByTheDriftAndAStepByItsSize) {
+  std::vector<Life> lives(1);
+  lives[0].offsets = {{at(0), kB, 0, 0}, {at(20'000), kB, 0, 0}, {at(21'000), kB, 90'000, 90'000}};
+  const Clocks clocks(lives, 0);
+  const Span in_gap = clocks.convert(at(10'000), kB, kA);
+  EXPECT_EQ(std::pair(in_gap.from, in_gap.to), std::pair(at(9'995), at(10'005)));
+  const Span at_step = clocks.convert(at(20'500), kB, kA);
+  EXPECT_EQ(std::pair(at_step.from, at_step.to), std::pair(at(20'500) - 250, at(20'590) + 250));
 }
 
 TEST_F(Checker, AProcessPassesItsMemoryBound) {

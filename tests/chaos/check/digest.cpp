@@ -16,6 +16,13 @@ namespace fs = std::filesystem;
 // A longer gap between two `Alive` entries ends a span.
 constexpr Micros kLongestGap = 200 * kMillisecond;
 
+void extend(std::vector<Span>& spans, Micros time, bool over_any_gap) {
+  if (spans.empty() || (time > spans.back().to + kLongestGap && !over_any_gap)) {
+    spans.push_back({time});
+  }
+  spans.back().to = time;
+}
+
 std::string_view name(Role role) { return role == Role::agent ? "agent" : "worker"; }
 
 }  // namespace
@@ -47,8 +54,24 @@ void Digester::on(const Calling& entry) {
 }
 
 void Digester::on(const Returned& entry) {
-  if (summary_.unfinished.call == Call::send && entry.error != 0) ++summary_.refused;
+  if (summary_.unfinished.call == Call::send && entry.error != 0) {
+    ++summary_.refused;
+    Outgoing& channel = outgoing_[summary_.unfinished.peer];
+    if (channel.refused_since == 0) channel.refused_since = now_;
+    note_wait(channel, channel.refused_since);
+  }
   summary_.unfinished = {};
+}
+
+// Waits that overlap stay apart, since a channel whose every message is merely slow is not stuck.
+// One that began within the last is kept only if it also ends well after it.
+void Digester::note_wait(Outgoing& channel, Micros since) const {
+  if (since + kLongestHold > now_) return;
+  if (!channel.held.empty() && since == channel.held.back().from) {
+    channel.held.back().to = now_;
+  } else if (channel.held.empty() || now_ > channel.held.back().to + kLongestGap) {
+    channel.held.push_back({since, now_});
+  }
 }
 
 void Digester::on(const Sent& entry) {
@@ -57,6 +80,7 @@ void Digester::on(const Sent& entry) {
                    "{}->{}: id {} follows {}", summary_.worker, entry.peer, entry.number,
                    channel.sent);
   channel.sent = entry.number;
+  channel.refused_since = 0;
   channel.awaited.push_back(entry.time);
   ++summary_.sent;
 }
@@ -116,6 +140,7 @@ void Digester::on_own_outcome(const Told& entry) {
 
   const Word count = entry.last.number - entry.first.number + 1;
   const Micros sent_at = channel.awaited[count - 1];
+  note_wait(channel, channel.awaited.front());
   channel.awaited.erase(channel.awaited.begin(), channel.awaited.begin() + count);
   const auto fate = static_cast<Fate>(entry.fate);
   if (fate == Fate::delivered) {
@@ -167,12 +192,9 @@ void Digester::on(const Claimed& entry) {
 void Digester::on(const Judged& entry) { life_.judged.push_back(entry); }
 
 void Digester::on(const Alive& entry) {
-  const bool after_long_call = std::exchange(in_long_call_, false);
-  if (life_.active.empty() ||
-      (entry.time > life_.active.back().to + kLongestGap && !after_long_call)) {
-    life_.active.push_back({entry.time});
-  }
-  life_.active.back().to = entry.time;
+  now_ = entry.time;
+  extend(life_.active, now_, std::exchange(in_long_call_, false));
+  if (entry.reading != 0) extend(life_.reading, now_, false);
 }
 
 void Digester::on(const LoadEnded& entry) { summary_.load_ended_at = entry.time; }
@@ -204,9 +226,13 @@ void Digester::on(const Broke& entry) {
                    name(entry.role), entry.id, entry.wait_status, entry.time);
 }
 
+void Digester::on(const Offset& entry) { life_.offsets.push_back(entry); }
+
 Life Digester::finish() && {
-  for (const auto& [peer, channel] : outgoing_) {
+  for (auto& [peer, channel] : outgoing_) {
     if (!summary_.sample.has(summary_.worker, peer)) continue;
+    if (!channel.awaited.empty()) note_wait(channel, channel.awaited.front());
+    for (const Span& span : channel.held) life_.held.push_back({peer, span});
     life_.sent.push_back({peer, channel.sent});
     life_.told.insert(life_.told.end(), channel.told.begin(), channel.told.end());
   }

@@ -22,6 +22,8 @@ class Digester {
     Word sent = 0;
     std::deque<Micros> awaited;  // When each message that has no outcome yet was sent.
     std::vector<ToldRun> told;
+    Micros refused_since = 0;  // 0 if the last send was accepted.
+    std::vector<Span> held;
   };
 
   void on(const Opening& entry);
@@ -42,8 +44,10 @@ class Digester {
   void on(const Closed& entry);
   void on(const Resident& entry);
   void on(const Broke& entry);
+  void on(const Offset& entry);
 
   void on_own_outcome(const Told& entry);
+  void note_wait(Outgoing& channel, Micros since) const;
   void note_knowledge(Word subject, Stamp stamp);
 
   Life life_;
@@ -53,6 +57,7 @@ class Digester {
   std::map<Word, std::vector<ReadRun>> incoming_;
   std::unordered_map<Word, Stamp> known_;
   bool in_long_call_ = false;
+  Micros now_ = 0;  // The last `Alive`.
 };
 
 // The lives in every journal and digest under `paths`. Journals are digested with `sample`.

@@ -32,6 +32,8 @@
   X(silent_lists_the_silent)   \
   X(silent_spares_the_living)  \
   X(calm_means_delivered)      \
+  X(healthy_channels_move)     \
+  X(clocks_were_measured)      \
   X(progress)
 
 namespace hearsay::chaos {

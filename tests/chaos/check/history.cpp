@@ -17,7 +17,7 @@ Micros start_of(const Life* life) { return life->summary.opening_at; }
 }  // namespace
 
 History::History(std::span<const Life> lives, Circumstances circumstances)
-    : circumstances_(std::move(circumstances)) {
+    : circumstances_(std::move(circumstances)), clocks_(lives, circumstances_.skew) {
   if (!lives.empty()) sample_ = lives.front().summary.sample;
   for (const Life& life : lives) {
     const LifeSummary& summary = life.summary;
@@ -72,8 +72,15 @@ bool History::killed_opening(Word worker) const {
 }
 
 bool History::calm(Micros time, Word one, Word other) const {
-  return circumstances_.calm != 0 && load_ended_at_ != 0 &&
-         time + circumstances_.calm >= load_ended_at_ &&
+  return in_last(circumstances_.calm, time, one, other);
+}
+
+bool History::sound(Micros time, Word one, Word other) const {
+  return in_last(circumstances_.sound, time, one, other);
+}
+
+bool History::in_last(Micros length, Micros time, Word one, Word other) const {
+  return length != 0 && load_ended_at_ != 0 && time + length >= load_ended_at_ &&
          !circumstances_.exempt_workers.contains(one) &&
          !circumstances_.exempt_workers.contains(other);
 }

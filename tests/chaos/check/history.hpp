@@ -5,15 +5,17 @@
 #include <set>
 #include <span>
 
-#include "check/life.hpp"
+#include "check/clocks.hpp"
 
 namespace hearsay::chaos {
 
 struct Circumstances {
-  // The most by which two machines' clocks differ.
+  // The most by which two machines' clocks differ, beyond what was measured.
   Micros skew = 0;
   // For this long before the load ended there was no fault, and the fleet had recovered.
   Micros calm = 0;
+  // For this long before the load ended only workers were hurt, and the rest had recovered.
+  Micros sound = 0;
   // Machines whose early journals are gone.
   std::set<Word> lost_machines;
   // Workers that were added, moved or retired, or that a test drives by hand. The rules on calm,
@@ -41,12 +43,19 @@ class History {
 
   // Whether `time` is in the calm end of the run, for a matter between these two workers.
   [[nodiscard]] bool calm(Micros time, Word one, Word other) const;
+  // The same for the end in which only workers were hurt.
+  [[nodiscard]] bool sound(Micros time, Word one, Word other) const;
+  [[nodiscard]] Micros sound_from() const { return load_ended_at_ - circumstances_.sound; }
 
   [[nodiscard]] const Circumstances& circumstances() const { return circumstances_; }
+  [[nodiscard]] const Clocks& clocks() const { return clocks_; }
   [[nodiscard]] const ChannelSample& sample() const { return sample_; }
 
  private:
+  [[nodiscard]] bool in_last(Micros length, Micros time, Word one, Word other) const;
+
   Circumstances circumstances_;
+  Clocks clocks_;
   ChannelSample sample_;
   Micros load_ended_at_ = 0;
   std::map<Word, std::vector<const Life*>> opened_;
@@ -55,6 +64,7 @@ class History {
 
 // Each adds to `findings` the rules that compare one life with others.
 void check_delivery(const History& history, Findings& findings);
+void check_isolation(const History& history, Findings& findings);
 void check_knowledge(const History& history, Findings& findings);
 void check_liveness(const History& history, Findings& findings);
 

@@ -10,10 +10,16 @@
 namespace hearsay::chaos {
 namespace {
 
+// A time on one machine's clock.
+struct Instant {
+  Micros time;
+  Word machine;
+};
+
 class KnowledgeCheck {
  public:
   KnowledgeCheck(const History& history, Findings& findings)
-      : history_(history), findings_(findings), skew_(history.circumstances().skew) {}
+      : history_(history), findings_(findings) {}
 
   void run() {
     for (const auto& [worker, lives] : history_.workers()) {
@@ -24,33 +30,39 @@ class KnowledgeCheck {
                          "worker {}: incarnation {} follows {}", worker, incarnation, previous);
         previous = incarnation;
         for (const Knows& answer : life->knows) {
-          check_reached(worker, answer.subject, answer.stamp, answer.answered);
+          check_reached(*life, answer.subject, answer.stamp, answer.answered);
         }
-        for (const Claimed& claim : life->claimed) check_claim(worker, claim);
+        for (const Claimed& claim : life->claimed) check_claim(*life, claim);
       }
     }
   }
 
  private:
-  // What `life` first read of `subject` once `time` had certainly passed.
-  [[nodiscard]] std::optional<Stamp> reading_after(const Life& life, Word subject,
-                                                   Micros time) const {
+  // The latest that the clock of `life` can have read at `instant`.
+  [[nodiscard]] Micros latest(const Life& life, Instant instant) const {
+    return history_.clocks().convert(instant.time, instant.machine, life.summary.machine).to;
+  }
+
+  // What `life` first read of `subject` from `time` on its own clock.
+  [[nodiscard]] static std::optional<Stamp> reading_after(const Life& life, Word subject,
+                                                          Micros time) {
     const auto next =
-        std::ranges::lower_bound(life.knows, std::pair(subject, time + skew_), {},
+        std::ranges::lower_bound(life.knows, std::pair(subject, time), {},
                                  [](const Knows& k) { return std::pair(k.subject, k.asked); });
     if (next == life.knows.end() || next->subject != subject) return std::nullopt;
     return next->stamp;
   }
 
-  // Whether `subject` can have reached `stamp` by `time`.
-  [[nodiscard]] bool reached(Word subject, Stamp stamp, Micros time) const {
+  // Whether `subject` can have reached `stamp` by `instant`.
+  [[nodiscard]] bool reached(Word subject, Stamp stamp, Instant instant) const {
     if (!stamp.known()) return true;
     const Life* life = history_.find(subject, stamp.incarnation);
     if (life == nullptr) {
       return history_.lost(subject, stamp.incarnation) ||
              (stamp.event == 1 && history_.killed_opening(subject));
     }
-    if (stamp.event == 0 || life->summary.opening_at > time + skew_) return false;
+    const Micros time = latest(*life, instant);
+    if (stamp.event == 0 || life->summary.opening_at > time) return false;
     if (const auto own = reading_after(*life, subject, time)) return stamp <= *own;
     const Call last = life->summary.unfinished.call;
     const bool died_in_event = last == Call::send || last == Call::receive || last == Call::tick;
@@ -58,46 +70,50 @@ class KnowledgeCheck {
            life->summary.last_event + (died_in_event ? 1 + life->summary.unfinished.more_ticks : 0);
   }
 
-  void check_reached(Word asker, Word subject, Stamp stamp, Micros time) {
-    findings_.expect(reached(subject, stamp, time), Rule::event_was_reached,
-                     "worker {} was told at {} that {} had reached {}", asker, time, subject,
-                     stamp);
+  void check_reached(const Life& asker, Word subject, Stamp stamp, Micros time) {
+    findings_.expect(reached(subject, stamp, {time, asker.summary.machine}),
+                     Rule::event_was_reached, "worker {} was told at {} that {} had reached {}",
+                     asker.summary.worker, time, subject, stamp);
   }
 
   // The time by which `life` had certainly ended, if the record shows one.
-  [[nodiscard]] std::optional<Micros> end_of(const Life& life) const {
+  [[nodiscard]] std::optional<Instant> end_of(const Life& life) const {
     const auto lives = history_.lives_of(life.summary.worker);
     const auto successor = std::ranges::find(lives, &life) + 1;
     if (successor == lives.end()) return std::nullopt;
-    return (*successor)->active.front().to;
+    return Instant{(*successor)->active.front().to, (*successor)->summary.machine};
   }
 
-  [[nodiscard]] bool can_have_known(const Life& holder, const Claimed& claim) const {
-    if (holder.summary.opening_at > claim.answered + skew_) return false;
-    if (const auto later = reading_after(holder, claim.subject, claim.answered)) {
+  [[nodiscard]] bool can_have_known(const Life& holder, const Claimed& claim,
+                                    Instant answered) const {
+    const Micros time = latest(holder, answered);
+    if (holder.summary.opening_at > time) return false;
+    if (const auto later = reading_after(holder, claim.subject, time)) {
       return claim.stamp <= *later;
     }
     // Its agent merges arrivals between its last reading and its end, but none after that.
-    return reached(claim.subject, claim.stamp, end_of(holder).value_or(claim.answered));
+    return reached(claim.subject, claim.stamp, end_of(holder).value_or(answered));
   }
 
-  [[nodiscard]] bool knew(const Claimed& claim) const {
+  [[nodiscard]] bool knew(const Claimed& claim, Instant answered) const {
     if (claim.query == Query::known_by) {
       return history_.lost(claim.holder) || history_.killed_opening(claim.holder) ||
-             std::ranges::any_of(history_.lives_of(claim.holder),
-                                 [&](const Life* life) { return can_have_known(*life, claim); });
+             std::ranges::any_of(history_.lives_of(claim.holder), [&](const Life* life) {
+               return can_have_known(*life, claim, answered);
+             });
     }
     if (const Life* holder = history_.find(claim.holder, claim.holder_incarnation)) {
-      return can_have_known(*holder, claim);
+      return can_have_known(*holder, claim, answered);
     }
     return history_.lost(claim.holder, claim.holder_incarnation) ||
            history_.killed_opening(claim.holder);
   }
 
-  void check_claim(Word asker, const Claimed& claim) {
+  void check_claim(const Life& life, const Claimed& claim) {
     if (!claim.stamp.known()) return;
-    check_reached(asker, claim.subject, claim.stamp, claim.answered);
-    findings_.expect(knew(claim), Rule::holder_knew,
+    const Word asker = life.summary.worker;
+    check_reached(life, claim.subject, claim.stamp, claim.answered);
+    findings_.expect(knew(claim, {claim.answered, life.summary.machine}), Rule::holder_knew,
                      "worker {} was told at {} (query {}) that {} ({}) knew {} of {}", asker,
                      claim.answered, static_cast<Word>(claim.query), claim.holder,
                      claim.holder_incarnation, claim.stamp, claim.subject);
@@ -122,7 +138,6 @@ class KnowledgeCheck {
 
   const History& history_;
   Findings& findings_;
-  Micros skew_;
 };
 
 }  // namespace

@@ -10,24 +10,34 @@ namespace {
 
 using GzFile = std::unique_ptr<gzFile_s, int (*)(gzFile)>;
 
+// A column at a time, which compresses a third better than a row at a time.
 template <class T>
 void write_table(Buffer& out, const std::vector<T>& rows) {
   out.varint(rows.size());
-  T previous{};
-  for (const T& row : rows) write_steps(out, std::exchange(previous, row), row);
+  for (std::size_t column = 0; column < WordsOf<T>().size(); ++column) {
+    Word previous = 0;
+    for (const T& row : rows) {
+      const Word next = std::bit_cast<WordsOf<T>>(row)[column];
+      out.step(std::exchange(previous, next), next);
+    }
+  }
 }
 
 template <class T>
 void read_table(Reader& in, std::vector<T>& rows) {
-  rows.resize(in.below(in.rest().size() + 1));
-  T previous{};
-  for (T& row : rows) previous = row = read_steps(in, previous);
+  std::vector<WordsOf<T>> words(in.below(in.rest().size() + 1));
+  for (std::size_t column = 0; column < WordsOf<T>().size(); ++column) {
+    Word previous = 0;
+    for (WordsOf<T>& row : words) previous = row[column] = in.step(previous);
+  }
+  rows.reserve(words.size());
+  for (const WordsOf<T>& row : words) rows.push_back(std::bit_cast<T>(row));
 }
 
 void for_each_table(auto& life, auto action) {
   std::apply([&](auto&... tables) { (action(tables), ...); },
              std::tie(life.sent, life.told, life.read, life.knows, life.claimed, life.judged,
-                      life.active));
+                      life.active, life.reading, life.held, life.offsets));
 }
 
 void write_life(Buffer& out, const Life& life) {

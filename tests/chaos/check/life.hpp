@@ -61,10 +61,15 @@ struct ReadRun {
   Word send_count;  // Of the last.
 };
 
-// A time in which the worker kept calling the library.
 struct Span {
   Micros from;
   Micros to;
+};
+
+// Throughout the span one message to `peer` had no outcome, or every send to it was refused.
+struct Held {
+  Word peer;
+  Span span;
 };
 
 // Each table is in order of its peer, sender or subject, and then of time.
@@ -76,7 +81,10 @@ struct Life {
   std::vector<Knows> knows;
   std::vector<Claimed> claimed;
   std::vector<Judged> judged;
-  std::vector<Span> active;
+  std::vector<Span> active;   // It kept calling the library.
+  std::vector<Span> reading;  // It also kept taking its messages.
+  std::vector<Held> held;
+  std::vector<Offset> offsets;
   Findings findings;  // Of the rules that one journal is enough for.
 };
 

@@ -34,12 +34,17 @@ bool showed_life_throughout(std::span<const Life* const> lives, Micros from, Mic
   });
 }
 
-void check_judgement(const History& history, Word asker, const Judged& answer, Findings& findings) {
+void check_judgement(const History& history, const Life& life, const Judged& answer,
+                     Findings& findings) {
   if (history.circumstances().exempt_workers.contains(answer.subject)) return;
-  const Micros skew = history.circumstances().skew;
-  const Micros from = answer.as_of - kSilence - skew;
-  const Micros to = answer.answered + skew;
+  const Word asker = life.summary.worker;
   const auto lives = history.lives_of(answer.subject);
+  if (lives.empty()) return;
+  const auto on_its_clock = [&](Micros time) {
+    return history.clocks().convert(time, life.summary.machine, lives.front()->summary.machine);
+  };
+  const Micros from = on_its_clock(answer.as_of - kSilence).from;
+  const Micros to = on_its_clock(answer.answered).to;
   const auto cause = static_cast<Cause>(answer.cause);
 
   if (cause == Cause::none) {
@@ -55,9 +60,10 @@ void check_judgement(const History& history, Word asker, const Judged& answer, F
   const bool called_dead_too_soon = (cause == Cause::crashed || cause == Cause::closed) &&
                                     named != nullptr && !named->knows.empty() &&
                                     named->knows.back().asked > to + kSecond;
-  const bool flagged_in_calm =
-      history.calm(answer.as_of, asker, answer.subject) && showed_life_throughout(lives, from, to);
-  findings.expect(!called_dead_too_soon && !flagged_in_calm, Rule::silent_spares_the_living,
+  const bool reachable = history.calm(answer.as_of, asker, answer.subject) ||
+                         history.sound(answer.as_of, asker, answer.subject);
+  const bool flagged_for_nothing = reachable && showed_life_throughout(lives, from, to);
+  findings.expect(!called_dead_too_soon && !flagged_for_nothing, Rule::silent_spares_the_living,
                   "worker {} listed {} ({}) as {} at {}", asker, answer.subject, answer.incarnation,
                   name(cause), answer.answered);
 }
@@ -82,7 +88,7 @@ void check_progress(const History& history, Findings& findings) {
 void check_liveness(const History& history, Findings& findings) {
   for (const auto& [worker, lives] : history.workers()) {
     for (const Life* life : lives) {
-      for (const Judged& answer : life->judged) check_judgement(history, worker, answer, findings);
+      for (const Judged& answer : life->judged) check_judgement(history, *life, answer, findings);
     }
   }
   check_progress(history, findings);

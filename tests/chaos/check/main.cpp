@@ -11,12 +11,16 @@ int main(int argc, char** argv) try {
   ChannelSample sample;
   Micros skew_ms = 0;
   Micros calm_seconds = 0;
+  Micros sound_seconds = 0;
   Circumstances circumstances;
   CLI::App app("Checks the record of a run against Hearsay's promises.");
   app.add_option("paths", paths, "Journals, digests, and folders of them")->required();
-  app.add_option("--skew-ms", skew_ms, "The most by which two machines' clocks differ");
+  app.add_option("--skew-ms", skew_ms,
+                 "The most by which two machines' clocks differ, beyond what they measured");
   app.add_option("--calm-seconds", calm_seconds,
                  "The load's last seconds, in which every message must be delivered");
+  app.add_option("--sound-seconds", sound_seconds,
+                 "The load's last seconds, in which only workers were hurt");
   app.add_option("--lost-machines", circumstances.lost_machines,
                  "Ids of machines whose early journals are gone")
       ->delimiter(',');
@@ -40,6 +44,7 @@ int main(int argc, char** argv) try {
   }
   circumstances.skew = skew_ms * kMillisecond;
   circumstances.calm = calm_seconds * kSecond;
+  circumstances.sound = sound_seconds * kSecond;
   const Findings findings = judge(lives, circumstances);
   fmt::print("{}{}", describe(lives, described), report(lives, findings));
   return findings.violated().empty() ? 0 : 1;

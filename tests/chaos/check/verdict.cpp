@@ -24,7 +24,13 @@ Findings judge(std::span<const Life> lives, const Circumstances& circumstances) 
   Findings findings;
   for (const Life& life : lives) findings.add(life.findings);
   const History history(lives, circumstances);
+  for (const Life& life : lives) {
+    if (life.summary.incarnation == 0) continue;
+    findings.expect(history.clocks().covers(life.summary.machine), Rule::clocks_were_measured,
+                    "machine {} never learnt its clock's offset", life.summary.machine);
+  }
   check_delivery(history, findings);
+  check_isolation(history, findings);
   check_knowledge(history, findings);
   check_liveness(history, findings);
   findings.expect(total(lives, &LifeSummary::delivered) > 0, Rule::progress,
@@ -44,6 +50,7 @@ std::string report(std::span<const Life> lives, const Findings& findings) {
       total(lives, &S::exact), total(lives, &S::delivered), total(lives, &S::not_delivered),
       total(lives, &S::unknown), most_mib(lives, &S::worker_peak_bytes),
       most_mib(lives, &S::agent_peak_bytes));
+  text += Clocks(lives, 0).summary();
   for (std::size_t rule = 0; rule < kRuleNames.size(); ++rule) {
     const Tally& tally = findings.tallies[rule];
     text += fmt::format("  {:<26}{:>11} checked  {}\n", kRuleNames[rule], tally.checked,

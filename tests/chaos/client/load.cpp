@@ -109,10 +109,13 @@ class Load {
   }
 
   Result<> chores(Deadline now, bool sending) {
-    worker_.note(Alive{wall_now()});
+    worker_.note(Alive{wall_now(), now >= quiet_until_ ? 1U : 0U});
     worker_.outcomes();
-    if (due(next_members_, 500ms, now)) worker_.refresh_members();
-    follow_members();
+    // Listing the members takes time in proportion to their number.
+    if (due(next_members_, std::max<Duration>(500ms, ids_.size() * 1ms), now)) {
+      worker_.refresh_members();
+      follow_members();
+    }
     if (due(next_row_, options_.row_ms * 1ms, now)) worker_.read_row(watched_);
     if (due(next_silent_, options_.silent_ms * 1ms, now)) worker_.ask_silent(watched_);
     if (sending && now > quiet_until_ &&
@@ -158,7 +161,10 @@ class Load {
       }
       wake = std::min(wake, next_send_);
     }
-    return unless_expected(worker_.receive(wake));
+    if (options_.nap_ms == 0) return unless_expected(worker_.receive(wake));
+    const Result<Message> message = worker_.receive();
+    if (!message && wake > now) std::this_thread::sleep_for(options_.nap_ms * 1ms);
+    return unless_expected(message);
   }
 
   // The two orderly ways to stop early: with the queue drained, and with it unread.

@@ -17,6 +17,7 @@ namespace hearsay::chaos {
   X(unsigned, tick_one_in, 1000, "--tick-one-in", "One send in this many follows a tick")       \
   X(unsigned, most_ticks, 1, "--most-ticks", "Ticks come in bursts of up to this many")         \
   X(double, quiet_share, 0.05, "--quiet-share", "Of its time a worker neither sends nor reads") \
+  X(unsigned, nap_ms, 0, "--nap-ms", "Sleep this long when idle, and never wait in receive")    \
   X(unsigned, columns, 32, "--columns", "About how many workers everyone asks about")           \
   X(unsigned, row_ms, 100, "--row-ms", "Time between readings of a worker's own row")           \
   X(unsigned, silent_ms, 300, "--silent-ms", "Time between calls of silent")                    \

@@ -54,9 +54,11 @@ Result<T> RecordedWorker::returned(Result<T> result) {
 
 void RecordedWorker::refresh_members() {
   if (auto members = worker_->members(); !members.empty()) members_ = std::move(members);
+  ids_.clear();
+  for (const Member& member : members_) ids_.push_back(member.id);
 }
 
-WorkerId RecordedWorker::any_member() { return members_[random_() % members_.size()].id; }
+WorkerId RecordedWorker::any_member() { return ids_[random_() % ids_.size()]; }
 
 void RecordedWorker::note_own_event(bool must_be_new) {
   const Stamp own = worker_->knows(worker_->id());
@@ -67,9 +69,9 @@ void RecordedWorker::note_own_event(bool must_be_new) {
 void RecordedWorker::choose_probes(std::size_t count) {
   probes_.clear();
   if (last_learnt_.stamp.known()) probes_.push_back(std::exchange(last_learnt_, {}));
-  const std::size_t start = random_() % members_.size();
-  for (std::size_t i = 0; i < members_.size() && probes_.size() < count; ++i) {
-    const WorkerId subject = members_[(start + i) % members_.size()].id;
+  const std::size_t start = random_() % ids_.size();
+  for (std::size_t i = 0; i < ids_.size() && probes_.size() < count; ++i) {
+    const WorkerId subject = ids_[(start + i) % ids_.size()];
     probes_.push_back({subject, worker_->knows(subject)});
   }
 }

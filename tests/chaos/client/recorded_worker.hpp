@@ -60,6 +60,7 @@ class RecordedWorker {
   bool every_call_is_an_event_;
   std::mt19937_64 random_;
   std::vector<Member> members_;
+  std::vector<WorkerId> ids_;  // Theirs, packed, since each send reads a run of them.
   std::unordered_map<WorkerId, std::uint64_t> sent_to_;
   std::uint64_t send_count_ = 0;
   // The last message received from each incarnation of a sender, until it is confirmed.

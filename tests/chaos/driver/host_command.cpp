@@ -7,6 +7,7 @@
 #include <random>
 
 #include "check/digest.hpp"
+#include "driver/clock_probe.hpp"
 #include "driver/commands.hpp"
 #include "driver/host.hpp"
 #include "support/temp_fleet.hpp"
@@ -19,6 +20,7 @@ using namespace std::chrono_literals;
 
 // How long workers get to close, once they have lingered.
 constexpr Micros kClosingTime = 15 * kSecond;
+constexpr Micros kRecovery = 7 * kSecond;  // An agent's longest time down, and 5 s more.
 constexpr std::streamoff kLogTailBytes = 4 << 10;
 
 struct Options {
@@ -27,6 +29,9 @@ struct Options {
   Word channels_one_in = 1;
   double kill_every = 0;
   double kills_until = 0;
+  double sound_from = 0;
+  std::size_t clock_children = 32;
+  std::uintmax_t digest_kib = 0;
 };
 
 // Held until the process ends. A second supervisor would take the first one's machine for rebooted.
@@ -37,10 +42,13 @@ void lock_folder(const fs::path& folder) {
   }
 }
 
-void kill_any(Host& host, std::mt19937_64& random) {
-  const std::size_t draw = random() % (host.workers().size() + 1);
+// With the agent spared, half of the victims are stopped instead, for long enough to be in the way.
+void hurt_any(Host& host, bool spare_agent, std::mt19937_64& random) {
+  if (spare_agent && host.workers().empty()) return;
+  const std::size_t draw = random() % (host.workers().size() + (spare_agent ? 0 : 1));
   Service& victim = draw == host.workers().size() ? host.agent()
                                                   : std::next(host.workers().begin(), draw)->second;
+  if (spare_agent && random() % 2 == 0) return victim.pause(random() % 4000 * 1ms);
   victim.end(SIGKILL, random() % 2 * (random() % 1500) * 1ms);
 }
 
@@ -48,6 +56,9 @@ void supervise(const Options& options) {
   const LoadOptions& load = options.host.load;
   const auto until = static_cast<Micros>(load.until * kSecond);
   Host host(options.host);
+  const Fleet fleet = test::must(load_fleet(options.host.fleet));
+  const ClockProbe probe(fleet, *fleet.machine(options.host.machine), options.host.record,
+                         options.clock_children);
   host.agent().may_fail = true;  // Its disk may be full.
   // Whatever stopped the last supervisor counts as a reboot, which shared memory does not survive.
   host.reboot(Disk::kept);
@@ -65,7 +76,10 @@ void supervise(const Options& options) {
     }
     if (options.kill_every > 0 && wall_now() >= next_kill &&
         next_kill < static_cast<Micros>(options.kills_until * kSecond)) {
-      kill_any(host, random);
+      const bool spare_agent =
+          options.sound_from > 0 &&
+          next_kill + kRecovery >= static_cast<Micros>(options.sound_from * kSecond);
+      hurt_any(host, spare_agent, random);
       next_kill = draw_kill();
     }
     host.tend();
@@ -85,6 +99,38 @@ void copy_log_tails(const fs::path& from, const fs::path& to) {
   }
 }
 
+// Drops every other answer, or says that there are none left to drop. Readings of rows all stay,
+// since other machines' answers are judged by them.
+bool thin_answers(std::vector<Life>& lives) {
+  std::size_t dropped = 0;
+  bool drop = false;
+  const auto every_other = [&](const auto&) { return drop = !drop; };
+  for (Life& life : lives) {
+    dropped += std::erase_if(life.claimed, every_other) + std::erase_if(life.judged, every_other);
+  }
+  return dropped != 0;
+}
+
+void write_digest(const Options& options, const fs::path& digest) {
+  std::vector<Life> lives =
+      load_lives({options.host.record}, {options.channels_one_in, options.host.load.seed});
+  for (Life& life : lives) {
+    std::erase_if(life.held, [&](const Held& held) {
+      return static_cast<double>(held.span.to) < options.sound_from * kSecond;
+    });
+  }
+  save_digest(digest, lives);
+  while (options.digest_kib != 0 && fs::file_size(digest) > options.digest_kib << 10) {
+    if (!thin_answers(lives)) {
+      throw std::runtime_error(
+          "the digest is too large even with no answers: raise --channels-one-in");
+    }
+    fmt::print("{} bytes are too many, so half of the answers are left out\n",
+               fs::file_size(digest));
+    save_digest(digest, lives);
+  }
+}
+
 void run(const Options& options) {
   fs::create_directories(options.host.record);
   fs::create_directories(options.out);
@@ -95,8 +141,7 @@ void run(const Options& options) {
   if (static_cast<double>(wall_now()) < options.host.load.until * kSecond) supervise(options);
 
   const fs::path digest = options.out / (options.host.machine + std::string(kDigestExtension));
-  save_digest(digest,
-              load_lives({options.host.record}, {options.channels_one_in, options.host.load.seed}));
+  write_digest(options, digest);
   copy_log_tails(options.host.record, options.out);
   fmt::print("{}: {} bytes\n", digest.string(), fs::file_size(digest));
 }
@@ -122,6 +167,15 @@ void add_host_command(CLI::App& app) {
       .add_option("--kill-every", options->kill_every,
                   "Also kill a worker or the agent, this many seconds apart on average")
       ->needs(kills_until);
+  command.add_option("--sound-from", options->sound_from,
+                     "From when only workers are hurt, in seconds since 1970");
+  command.add_option("--digest-kib", options->digest_kib,
+                     "Leave answers out of the digest until it is no larger than this");
+  command
+      .add_option("--clock-children", options->clock_children,
+                  "How many machines measure their clocks against each one")
+      ->capture_default_str()
+      ->check(CLI::PositiveNumber);
   options->host.load.add_to(command);
   command.get_option("--until")->required();
   command.callback([options] { run(*options); });

@@ -126,6 +126,7 @@ bool run(const RunOptions& options) {
   for (auto& [machine, host] : fleet.hosts()) host.back_up();
 
   Micros calm_from = wall_now();
+  const Micros faults_from = calm_from;
   Faults faults(fleet, kinds, options.load.seed, options.gap_ms * 1ms, options.longest_ms * 1ms);
   hurt(fleet, faults, options);
   faults.finish();
@@ -135,7 +136,9 @@ bool run(const RunOptions& options) {
   }
   fleet.run_for(kCalm);
 
+  const bool only_workers = (kinds & ~kWorkerFaults) == 0;
   const Circumstances circumstances{.calm = wall_now() - calm_from,
+                                    .sound = wall_now() - (only_workers ? faults_from : calm_from),
                                     .exempt_workers = faults.changed_workers()};
   const std::vector<Life> lives = fleet.finish();
   const Findings findings = judge(lives, circumstances);

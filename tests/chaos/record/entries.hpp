@@ -24,6 +24,9 @@ inline Micros wall_now() {
 // The threshold that recording clients give to `silent`.
 inline constexpr Micros kSilence = kSecond;
 
+// A channel on which a message or a refusal has waited this long is held up.
+inline constexpr Micros kLongestHold = kSecond;
+
 // A message's place on its channel.
 struct Position {
   Word incarnation = 0;  // The sender's.
@@ -116,6 +119,7 @@ struct Judged {
 // The worker is calling the library.
 struct Alive {
   Micros time;
+  Word reading = 0;  // It is also taking its messages.
 };
 struct LoadEnded {
   Micros time;
@@ -126,7 +130,7 @@ struct Closed {
   Word error;
 };
 
-// A supervisor writes the last two.
+// A supervisor writes the last three.
 struct Resident {
   Role role;
   Word id;
@@ -141,8 +145,16 @@ struct Broke {
   Word wait_status;
 };
 
-using Entry =
-    std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming, Told,
-                 Reached, Knows, Claimed, Judged, Alive, LoadEnded, Closed, Resident, Broke>;
+// At `time` on this machine's clock, that of the fleet's first machine was this far ahead.
+struct Offset {
+  Micros time;
+  Word machine;
+  std::int64_t least;
+  std::int64_t most;
+};
+
+using Entry = std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming,
+                           Told, Reached, Knows, Claimed, Judged, Alive, LoadEnded, Closed,
+                           Resident, Broke, Offset>;
 
 }  // namespace hearsay::chaos
