@@ -19,12 +19,14 @@ struct Arguments {
   RunOptions run;
   FleetPart part;
   bool json = false;
+  bool per_host = false;
 
   // Those that are unset depend on the test.
   std::optional<std::uint32_t> workers;
   std::optional<std::uint32_t> machines;
   std::uint64_t messages = 10'000'000;
   std::vector<std::string> failing;
+  std::vector<std::string> outages;
   std::string event_resolution;
   std::string state_dir;
 
@@ -78,13 +80,16 @@ void add_load_options(CLI::App& app, Arguments& args) {
   number("--seed", plan.seed, 0, 0x1p64, "Decides times, receivers, sizes and faults");
   number("--burst", plan.burst, 1, 1e6, "Messages sent at once, at the same mean rate");
   number("--reply-share", plan.reply_share, 0, 1, "The share of messages that are answered");
-  number("--quiet-share", plan.quiet_share, 0, 1, "The share of workers with no traffic");
+  number("--quiet-share", plan.quiet_share, 0, 1, "The share of workers that are quiet");
+  number("--quiet-rate", plan.quiet_rate, 0, 1e7, "Messages a second from, and to, each of those");
   app.add_flag("--tick", plan.tick, "Call tick before every send");
   number("--send-slack-us", plan.send_slack_us, 0, 1e6,
          "How late a worker's timer may fire, so that sends bunch. Lateness counts as waiting");
   number("--messages", args.messages, 1, 1e12, "The size of the backlog, for --test backlog");
   app.add_flag("--queries", plan.queries,
                "Run a coordinator and a dashboard, fail a few workers, and score the answers");
+  app.add_flag("--alternate-queries", plan.alternate_queries,
+               "Ask only in every second window, fail no workers, and compare the waits");
   number("--query-rate", plan.query_rate, 1, 1e7, "The coordinator's questions a second");
   number("--silence-ms", plan.silence_ms, 400, 1500, "The dashboard's threshold for silence");
 
@@ -97,6 +102,7 @@ void add_load_options(CLI::App& app, Arguments& args) {
       ->default_str(std::to_string(args.run.start_timeout.count()));
   app.add_flag("--verbose", args.run.verbose, "Show all that the agents log");
   app.add_flag("--json", args.json, "Print the figures as one line of JSON");
+  app.add_flag("--per-host", args.per_host, "Add every host's own figures");
   app.add_option("--output", args.part.output, "Write this host's raw result here, for --merge")
       ->type_name("FILE");
 }
@@ -119,6 +125,11 @@ void add_fleet_options(CLI::App& app, Arguments& args) {
       ->capture_default_str();
   app.add_option("--failing", args.failing,
                  "Ids of machines that will be failed, such as 7,20-29: their messages count apart")
+      ->delimiter(',');
+  app.add_option("--outage", args.outages,
+                 "Fail them from here: kill, power or freeze, then from and until which second "
+                 "since the start of the warm-up, as in power:20:28")
+      ->type_name("KIND:FROM:UNTIL")
       ->delimiter(',');
   auto* merge = app.add_option("--merge", args.merge, "Run nothing: merge hosts' raw results")
                     ->type_name("FILE")
@@ -168,12 +179,32 @@ std::vector<MachineId> parse_machine_ranges(const std::vector<std::string>& rang
   return {machines.begin(), machines.end()};
 }
 
+Outage parse_outage(const std::string& text) {
+  const std::vector<std::string> parts = CLI::detail::split(text, ':');
+  const auto* const last_kind = kOutageNames.end() - 1;
+  const auto* const kind = std::find(kOutageNames.begin(), last_kind, parts.at(0));
+  const auto time_of = [&](std::size_t part) {
+    double seconds = -1;
+    if (kind == last_kind || parts.size() != 3 ||
+        !CLI::detail::lexical_cast(parts[part], seconds) ||
+        !(seconds >= 0 && seconds <= kSecondsInTenths)) {
+      throw BadUsage(
+          fmt::format("--outage: \"{}\" is not kill, power or freeze with two times "
+                      "from 0 to {} s, as in power:20:28",
+                      text, kSecondsInTenths));
+    }
+    return RunTime(std::llround(seconds * 1e9));
+  };
+  return {static_cast<Outage::Kind>(kind - kOutageNames.begin()), time_of(1), time_of(2)};
+}
+
 Plan complete_plan(const Arguments& args) {
   constexpr std::uint32_t kBacklogPayload = 256;
   constexpr std::uint32_t kOneToOnePayload = 128;
   constexpr std::uint32_t kLongestBacklogSeconds = 3600;
   Plan plan = args.plan;
   plan.failing = parse_machine_ranges(args.failing);
+  for (const std::string& outage : args.outages) plan.outages.push_back(parse_outage(outage));
   if (plan.test == Workload::backlog) {
     plan.backlog = args.messages;
     plan.seconds = kLongestBacklogSeconds;
@@ -223,7 +254,7 @@ cli::Exit run(const Arguments& args) {
   try {
     const auto report = obtain_report(args);
     if (!report) return cli::Exit::ok;
-    const Summary summary = summarise(*report);
+    const Summary summary = summarise(*report, args.per_host);
     fmt::print("{}", args.json ? summary.dump() + '\n' : format_summary(summary));
     return clean(summary) ? cli::Exit::ok : cli::Exit::no;
   } catch (const Failure& failure) {

@@ -80,6 +80,7 @@ std::optional<Report> run_fleet_part(Plan plan, const FleetPart& part, const Run
     const double generator_us = generator_cpu_us(plan, machines, options);
     Report report = run_host(plan, machines, system, *link);
     report.hosts.front().generator_cpu_us = generator_us;
+    report.hosts.front().name = must(parse_address(fleet.machines[machines.front()].address)).host;
     const std::string usual = "bench-" + fleet.machines[machines.front()].name + ".json";
     const std::filesystem::path file = part.output.empty() ? usual : part.output.string();
     // The leader first, so that a file that cannot be written costs no result.

@@ -6,6 +6,7 @@ using namespace std::chrono_literals;
 
 Barrier::Barrier(const Plan& plan, Ticket ticket, Deadline start_by, Duration drain_time)
     : machines_(plan.machines),
+      sentinel_(sentinel(plan)),
       length_(std::chrono::seconds(plan.total_seconds())),
       start_by_(start_by),
       drain_time_(drain_time),
@@ -19,6 +20,9 @@ Reply Barrier::answer(const Probe& probe, Clock::time_point now) {
       if (!probe.machines[id]) continue;
       machines_[id].progress = progress;
       machines_[id].heard = now;
+      if (id == sentinel_ && in_outage()) {
+        reply_.outages[reply_.outage_count - 1].ended = now - reply_.epoch;
+      }
     }
   }
   reply_.probe_sent = probe.sent;
@@ -37,6 +41,7 @@ void Barrier::advance(Clock::time_point now) {
     reply_.epoch = now + 500ms + 6 * interval;
   }
 
+  notice_outage(now);
   const Deadline end = reply_.epoch + length_;
   if (reply_.finished != 0 || now < end) return;
   const auto alive = [&](const Machine& machine) { return machine.heard > end; };
@@ -48,6 +53,18 @@ void Barrier::advance(Clock::time_point now) {
   reply_.finished = 1;
   finished_at_ = now;
   for (Machine& machine : machines_) machine.expected = alive(machine);
+}
+
+void Barrier::notice_outage(Clock::time_point now) {
+  if (!sentinel_ || in_outage() || reply_.outage_count == Outage::kMost) return;
+  const Clock::time_point heard = machines_[*sentinel_].heard;
+  if (heard < reply_.epoch || heard >= reply_.epoch + length_ || now < heard + 1s) return;
+  reply_.outages[reply_.outage_count++] = {Outage::Kind::outside, heard - reply_.epoch,
+                                           Outage::kNoEnd};
+}
+
+bool Barrier::in_outage() const {
+  return reply_.outage_count > 0 && reply_.outages[reply_.outage_count - 1].ended == Outage::kNoEnd;
 }
 
 bool Barrier::over(Clock::time_point now) const {

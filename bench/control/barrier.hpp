@@ -29,7 +29,11 @@ class Barrier {
     bool reported = false;
   };
 
+  void notice_outage(Clock::time_point now);
+  [[nodiscard]] bool in_outage() const;
+
   std::vector<Machine> machines_;
+  std::optional<MachineId> sentinel_;
   Duration length_;
   Deadline start_by_;
   Duration drain_time_;

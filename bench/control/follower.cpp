@@ -24,6 +24,7 @@ class UdpFollower : public Follower {
         random_(machines.front(), 0),
         probe_{.ticket = ticket} {
     for (const MachineId machine : machines) probe_.machines.set(machine);
+    is_sentinel_ = sentinel(plan) && probe_.machines[*sentinel(plan)];
     asio::error_code error;
     const auto found =
         udp::resolver(io_).resolve(udp::v4(), leader.host, std::to_string(leader.port), error);
@@ -44,6 +45,7 @@ class UdpFollower : public Follower {
 
   [[nodiscard]] std::uint64_t run() const override { return run_; }
   [[nodiscard]] Duration clock_error() const override { return worst_error_; }
+  [[nodiscard]] std::vector<Outage> outages() const override { return outages_; }
 
   bool hand_in(const std::string& report) override {
     const Deadline deadline = Clock::now() + kHandInTime;
@@ -64,6 +66,7 @@ class UdpFollower : public Follower {
   }
 
   [[nodiscard]] Duration spread_interval() const {
+    if (is_sentinel_) return kSentinelInterval;
     return std::chrono::duration_cast<Duration>(
         probe_interval(fleet_machines_.size(), under_load()) * spread_);
   }
@@ -100,6 +103,8 @@ class UdpFollower : public Follower {
       run_ = run;
     }
     board_->start(reply_.epoch - clock_.offset());
+    outages_.assign(reply_.outages.begin(),
+                    reply_.outages.begin() + std::min(reply_.outage_count, Outage::kMost));
     if (reply_.finished != 0) board_->finish();
   }
 
@@ -137,6 +142,8 @@ class UdpFollower : public Follower {
   std::vector<MachineId> fleet_machines_;
   Random random_;
   double spread_ = 1;  // Keeps the hosts' probes from bunching.
+  bool is_sentinel_ = false;
+  std::vector<Outage> outages_;
   Board* board_ = nullptr;
   Probe probe_;
   Reply reply_;

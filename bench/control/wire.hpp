@@ -37,12 +37,22 @@ struct Reply {
   Clock::time_point epoch;  // When the run starts, on the leader's clock; zero until it is chosen.
   MachineSet absent;
   std::uint64_t finished = 0;
+  std::array<Outage, Outage::kMost> outages{};  // Of the `sentinel`.
+  std::uint64_t outage_count = 0;
 };
 
 static_assert(std::is_trivially_copyable_v<Probe> && std::is_trivially_copyable_v<Reply>);
 
 // How long hosts have to hand in their reports, once they have stopped their processes.
 inline constexpr std::chrono::seconds kHandInTime{45};
+
+// The machine that shows when something outside the benchmark fails the failing ones: its host
+// probes so often that the leader can time the gap.
+inline std::optional<MachineId> sentinel(const Plan& plan) {
+  if (plan.failing.empty() || !plan.outages.empty()) return std::nullopt;
+  return plan.failing.front();
+}
+inline constexpr std::chrono::milliseconds kSentinelInterval{20};
 
 // How long a host waits between probes. The leader then answers about 1,000 a second before and
 // after the load, and 100 during it, whatever the size of the fleet.

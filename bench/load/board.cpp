@@ -6,14 +6,23 @@
 #include <unistd.h>
 
 namespace hearsay::bench {
+namespace {
+
+void add_shared(std::uint64_t& total, std::uint64_t count) {
+  if (count != 0) std::atomic_ref(total).fetch_add(count, std::memory_order_relaxed);
+}
+
+}  // namespace
 
 Board::Board(const Plan& plan)
     : windows_(plan.windows),
+      tenth_count_(plan.tenths()),
       absent_(plan.machines),
       slots_(plan.workers()),
       waits_(plan.workers() * plan.windows),
       losses_(plan.workers() * plan.windows),
       timeline_(plan.total_seconds()),
+      tenths_(tenth_count_),
       notes_fd_(memfd_create("hearsay-bench-notes", MFD_CLOEXEC)) {
   // O_APPEND keeps the writes of different processes apart.
   if (notes_fd_ < 0 || fcntl(notes_fd_, F_SETFL, O_APPEND) < 0) {
@@ -30,11 +39,25 @@ void Board::end_soon() {
   control_->end = std::min<RunTime>(end(), std::chrono::ceil<std::chrono::seconds>(soon));
 }
 
-void Board::add(std::uint32_t second, bool faulted, const Tally& tally) {
-  Tally& shared = faulted ? timeline_[second].faulted : timeline_[second].healthy;
-  shared.combine(tally, [](std::uint64_t& total, std::uint64_t count) {
-    if (count != 0) std::atomic_ref(total).fetch_add(count, std::memory_order_relaxed);
-  });
+void Board::add(std::uint32_t second, Tally Second::*part, const Tally& tally) {
+  (timeline_[second].*part).combine(tally, add_shared);
+}
+
+void Board::add_to_tenth(RunTime intended, std::uint64_t Tally::*count) {
+  const auto index = static_cast<std::size_t>(intended / kTenth);
+  if (index < tenth_count_) add_shared(tenths_[index].*count, 1);
+}
+
+void Board::add_to_tenth(RunTime intended, Duration wait) {
+  const auto index = static_cast<std::size_t>(intended / kTenth);
+  if (index >= tenth_count_) return;
+  add_shared(tenths_[index].waits.counts[CoarseHistogram::bucket_of(wait)], 1);
+}
+
+void Board::drop_record_pages() const {
+  waits_.drop_pages();
+  timeline_.drop_pages();
+  tenths_.drop_pages();
 }
 
 void Board::violation(Violation kind, const std::string& description) {

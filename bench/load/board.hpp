@@ -42,7 +42,9 @@ struct alignas(64) WorkerSlot {
   std::atomic<bool> settled;  // It has sent its last message, and read every outcome.
   std::atomic<std::uint64_t> sent;
   std::atomic<std::uint64_t> received;
-  Books books;  // Read once the worker has ended.
+  // These two are read once the worker has ended.
+  Books books;
+  std::uint64_t library_peak_bytes;
 };
 
 class Board {
@@ -77,10 +79,14 @@ class Board {
     return losses_[std::size_t{receiver} * windows_ + window];
   }
 
-  void add(std::uint32_t second, bool faulted, const Tally& tally);
+  void add(std::uint32_t second, Tally Second::*part, const Tally& tally);
   [[nodiscard]] const Second& second(std::uint32_t index) const { return timeline_[index]; }
-  // So that a long run's timeline does not show as a worker's own growth.
-  void drop_timeline_pages() const { timeline_.drop_pages(); }
+  // Of the messages from or to failing machines.
+  void add_to_tenth(RunTime intended, std::uint64_t Tally::*count);
+  void add_to_tenth(RunTime intended, Duration wait);
+  [[nodiscard]] const Tally& tenth(std::size_t index) const { return tenths_[index]; }
+  // So that a long run's records do not show as a worker's own growth.
+  void drop_record_pages() const;
 
   // Counts it. The first few of a run are described on standard error.
   void violation(Violation kind, const std::string& description);
@@ -102,12 +108,14 @@ class Board {
   [[nodiscard]] Clock::time_point epoch() const { return control_->epoch; }
 
   std::uint32_t windows_;
+  std::size_t tenth_count_;
   SharedArray<Control> control_{1};
   SharedArray<bool> absent_;
   SharedArray<WorkerSlot> slots_;
   SharedArray<FineHistogram> waits_;
   SharedArray<std::atomic<std::uint64_t>> losses_;
   SharedArray<Second> timeline_;
+  SharedArray<Tally> tenths_;
   int notes_fd_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "bench/load/footprint.hpp"
+
 namespace hearsay::bench {
 namespace {
 
@@ -134,10 +136,16 @@ void Courier::chores() {
   next_chores_ = now_ + kChoreInterval;
   for (const Outcome& outcome : endpoint_.outcomes()) settle(outcome);
   diary_.record_row();
-  if (++chores_done_ % kChoresInSecond == 0) recorder_.flush();
+  if (++chores_done_ % kChoresInSecond == 0) publish();
   slot_.sent = sent_;
   slot_.received = received_;
   slot_.settled = done_sending_ && (!stage_.tracks || settled_ == sent_);
+}
+
+// Flushing also takes the board's records out of the resident size.
+void Courier::publish() {
+  recorder_.flush();
+  slot_.library_peak_bytes = std::max(slot_.library_peak_bytes, library_bytes());
 }
 
 void Courier::done_sending() {
@@ -148,7 +156,7 @@ void Courier::done_sending() {
 void Courier::close() {
   endpoint_.close();
   chores();
-  recorder_.flush();
+  publish();
   if (stage_.tracks && settled_ != sent_) {
     stage_.board.violation(Violation::outcome,
                            fmt::format("worker {} closed with no outcome for {} of its messages",

@@ -58,6 +58,7 @@ class Courier {
   bool in_order(const MessageId& id);
   void settle(const Outcome& outcome);
   void chores();
+  void publish();
 
   Stage& stage_;
   Endpoint& endpoint_;

@@ -6,6 +6,13 @@ namespace hearsay::bench {
 
 using namespace std::chrono_literals;
 
+Duration last_stretch(const Plan& plan) {
+  constexpr double kLastBursts = 30;
+  const double seconds =
+      std::min<double>(kLastBursts * plan.burst / plan.rate, plan.total_seconds());
+  return 500ms + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
 Diary::Diary(Stage& stage, Endpoint& endpoint, WorkerId self)
     : stage_(stage),
       endpoint_(endpoint),
@@ -27,19 +34,18 @@ void Diary::trace(RunTime now) {
 }
 
 void Diary::read(const Message& message, RunTime intended, RunTime now) {
-  constexpr double kLastBursts = 30;
-  const auto last_stretch =
-      500ms + std::chrono::duration<double>(kLastBursts * stage_.plan.burst / stage_.plan.rate);
-  for (const Fault& fault : stage_.roster.faults) {
-    if (fault.victim == message.sender && fault.kind == Fault::Kind::kill &&
-        intended > fault.at - last_stretch && intended < fault.at + 1s) {
-      stage_.board.write({.kind = Note::Kind::read,
-                          .who = self_,
-                          .subject = message.sender,
-                          .time = now,
-                          .stamp = {message.id.incarnation, message.send_count}});
-    }
-  }
+  const Fault* fault = stage_.roster.fault_of(message.sender);
+  const bool near_kill = fault != nullptr && fault->kind == Fault::Kind::kill &&
+                         intended > fault->at - last_stretch(stage_.plan) &&
+                         intended < fault->at + 1s;
+  // When a machine failed may not be known until later, so the host picks from these at the end.
+  if (!near_kill && std::ranges::count(stage_.roster.stranded, message.sender) == 0) return;
+  const Note note{.kind = Note::Kind::read,
+                  .who = self_,
+                  .subject = message.sender,
+                  .time = now,
+                  .stamp = {message.id.incarnation, message.send_count}};
+  stage_.board.write(note);
 }
 
 void Diary::record_row() {

@@ -6,6 +6,9 @@
 
 namespace hearsay::bench {
 
+// How long before a busy worker's end it is all but sure to have sent something.
+Duration last_stretch(const Plan& plan);
+
 class Diary {
  public:
   Diary(Stage& stage, Endpoint& endpoint, WorkerId self);

@@ -22,13 +22,15 @@ struct Histogram {
   std::array<std::uint64_t, kBuckets> counts{};
 
   // An error in the clock offsets can make a wait negative; it counts as 0.
-  void record(Duration wait) {
+  static std::size_t bucket_of(Duration wait) {
     constexpr std::int64_t kMostUnits = (std::int64_t{1} << kRangeBits) - 1;
     const auto units = static_cast<std::uint64_t>(
         std::clamp<std::int64_t>(wait.count() >> kUnitBits, 0, kMostUnits));
     const auto shift = static_cast<unsigned>(std::bit_width(units >> (Bits + 1)));
-    ++counts[(std::size_t{shift} << Bits) + (units >> shift)];
+    return (std::size_t{shift} << Bits) + (units >> shift);
   }
+
+  void record(Duration wait) { ++counts[bucket_of(wait)]; }
 
   Histogram& operator+=(const Histogram& other) {
     for (std::size_t bucket = 0; bucket < kBuckets; ++bucket) {

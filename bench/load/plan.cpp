@@ -26,6 +26,24 @@ std::vector<Id> ids_below(std::size_t count) {
   return ids;
 }
 
+void validate_outages(const Plan& plan) {
+  using std::chrono::seconds;
+  if (plan.outages.empty()) return;
+  require(!plan.failing.empty(), "--outage needs --failing, to say which machines");
+  require(plan.test == Workload::load, "--outage goes only with --test load");
+  require(plan.outages.size() <= Outage::kMost,
+          fmt::format("--outage may be given {} times at most", Outage::kMost));
+  RunTime earliest = seconds(plan.warmup + 1);
+  for (const Outage& outage : plan.outages) {
+    require(outage.began >= earliest && outage.ended >= outage.began,
+            "--outage: each must begin at least 1 s after the warm-up, and after the one before");
+    earliest = outage.ended + seconds(1);
+  }
+  const std::uint32_t last = std::min(plan.total_seconds(), kSecondsInTenths);
+  require(earliest <= seconds(last),
+          fmt::format("--outage: each must be over {} s after the start of the warm-up", last - 1));
+}
+
 }  // namespace
 
 std::vector<WorkerId> all_workers(const Plan& plan) { return ids_below<WorkerId>(plan.workers()); }
@@ -58,6 +76,15 @@ void validate(const Plan& plan) {
   require(plan.test == Workload::load || !plan.queries, "--queries goes only with --test load");
   require(plan.test == Workload::load || plan.quiet_share == 0,
           "--quiet-share goes only with --test load");
+  require(plan.quiet_rate == 0 || plan.quiet_share > 0, "--quiet-rate needs --quiet-share");
+  require(plan.quiet_rate * plan.quiet_share <= plan.rate * (1 - plan.quiet_share),
+          "--quiet-rate: the quiet workers cannot get more than the busy ones send");
+  validate_outages(plan);
+  if (plan.alternate_queries) {
+    require(plan.queries && plan.windows >= 2,
+            "--alternate-queries needs --queries and at least 2 --windows");
+    require(plan.failing.empty(), "--alternate-queries does not go with --failing");
+  }
   if (plan.test == Workload::backlog) {
     require(plan.workers() >= 3, "--test backlog needs at least 3 workers");
     require(plan.windows == 1, "--test backlog has one window");

@@ -4,31 +4,47 @@ namespace hearsay::bench {
 
 Recorder::Recorder(Stage& stage, WorkerId self) : stage_(stage), self_(self) {
   for (const WorkerId peer : all_workers(stage.plan)) {
-    faulted_.push_back(stage.faulted(self) || stage.faulted(peer));
+    peers_.push_back({.to = path(self, peer), .from = path(peer, self)});
   }
 }
 
 void Recorder::refused(WorkerId peer, RunTime intended) {
-  ++tally(peer, intended).refused;
+  count(peers_[peer].to, intended, &Tally::refused);
   lose(peer, intended, 1);
 }
 
 void Recorder::failed(WorkerId peer, RunTime now, std::uint64_t count) {
-  tally(peer, now).failed += count;
+  tally(peers_[peer].to, now).failed += count;
   lose(peer, now, count);
 }
 
 void Recorder::waited(WorkerId sender, RunTime intended, Duration wait) {
-  tally(sender, intended).waits.record(wait);
+  const Path path = peers_[sender].from;
+  tally(path, intended).waits.record(wait);
+  if (path == Path::stranded) stage_.board.add_to_tenth(intended, wait);
   const auto window = stage_.plan.window_of(second_of(intended));
   if (window && !faulted(sender)) stage_.board.waits(self_, *window).record(wait);
 }
 
 void Recorder::flush() {
-  for (const bool faulted : {false, true}) {
-    for (Pending& pending : pending_[faulted ? 1 : 0]) flush(pending, faulted);
+  for (const Path path : {Path::healthy, Path::crossed, Path::faulted}) {
+    for (Pending& pending : pending_[static_cast<std::size_t>(path)]) flush(pending, path);
   }
-  stage_.board.drop_timeline_pages();
+  stage_.board.drop_record_pages();
+}
+
+Recorder::Path Recorder::path(WorkerId from, WorkerId to) const {
+  const Plan& plan = stage_.plan;
+  if (!stage_.faulted(from) && !stage_.faulted(to)) {
+    const bool crosses =
+        stage_.routes.crosses(plan.machine_of[from], plan.machine_of[to], plan.failing);
+    return crosses ? Path::crossed : Path::healthy;
+  }
+  const auto has_other_trouble = [&](WorkerId worker) {
+    return stage_.roster.fault_of(worker) != nullptr ||
+           stage_.board.absent(plan.machine_of[worker]);
+  };
+  return has_other_trouble(from) || has_other_trouble(to) ? Path::faulted : Path::stranded;
 }
 
 std::uint32_t Recorder::second_of(RunTime time) const {
@@ -36,19 +52,28 @@ std::uint32_t Recorder::second_of(RunTime time) const {
   return static_cast<std::uint32_t>(within / std::chrono::seconds(1));
 }
 
-Tally& Recorder::tally(WorkerId peer, RunTime time) {
+void Recorder::count(Path path, RunTime intended, std::uint64_t Tally::*field) {
+  ++(tally(path, intended).*field);
+  if (path == Path::stranded) stage_.board.add_to_tenth(intended, field);
+}
+
+Tally& Recorder::tally(Path path, RunTime time) {
+  path = std::min(path, Path::faulted);
   const std::uint32_t second = second_of(time);
-  Pending& pending = pending_[faulted(peer) ? 1 : 0][second % kSecondsHeld];
+  Pending& pending = pending_[static_cast<std::size_t>(path)][second % kSecondsHeld];
   if (pending.second != second) {
-    flush(pending, faulted(peer));
+    flush(pending, path);
     pending.second = second;
   }
   return pending.tally;
 }
 
-void Recorder::flush(Pending& pending, bool faulted) {
+void Recorder::flush(Pending& pending, Path path) {
   if (!pending.second) return;
-  stage_.board.add(*pending.second, faulted, pending.tally);
+  Board& board = stage_.board;
+  board.add(*pending.second, path == Path::faulted ? &Second::faulted : &Second::healthy,
+            pending.tally);
+  if (path == Path::crossed) board.add(*pending.second, &Second::crossed, pending.tally);
   pending = {};
 }
 

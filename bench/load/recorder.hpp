@@ -10,33 +10,42 @@ class Recorder {
   Recorder(Stage& stage, WorkerId self);
 
   // Whether the messages between this worker and that one are counted apart.
-  [[nodiscard]] bool faulted(WorkerId peer) const { return faulted_[peer]; }
+  [[nodiscard]] bool faulted(WorkerId peer) const { return peers_[peer].to >= Path::faulted; }
 
-  void sent(WorkerId peer, RunTime intended) { ++tally(peer, intended).sent; }
+  void sent(WorkerId peer, RunTime intended) { count(peers_[peer].to, intended, &Tally::sent); }
   void refused(WorkerId peer, RunTime intended);
   void failed(WorkerId peer, RunTime now, std::uint64_t count);
-  void received(WorkerId sender, RunTime intended) { ++tally(sender, intended).received; }
+  void received(WorkerId sender, RunTime intended) {
+    count(peers_[sender].from, intended, &Tally::received);
+  }
   void waited(WorkerId sender, RunTime intended, Duration wait);
 
   void flush();
 
  private:
+  // `stranded` is the part of `faulted` that only a failing machine disturbs.
+  enum class Path : std::uint8_t { healthy, crossed, faulted, stranded };
+  struct Peer {
+    Path to;
+    Path from;
+  };
   struct Pending {
     std::optional<std::uint32_t> second;
     Tally tally;
   };
-  // A second has one place for each of the two classes of message.
   static constexpr std::size_t kSecondsHeld = 4;
 
+  [[nodiscard]] Path path(WorkerId from, WorkerId to) const;
   [[nodiscard]] std::uint32_t second_of(RunTime time) const;
-  Tally& tally(WorkerId peer, RunTime time);
-  void flush(Pending& pending, bool faulted);
+  void count(Path path, RunTime intended, std::uint64_t Tally::*field);
+  Tally& tally(Path path, RunTime time);
+  void flush(Pending& pending, Path path);
   void lose(WorkerId peer, RunTime time, std::uint64_t count);
 
   Stage& stage_;
   WorkerId self_;
-  std::vector<bool> faulted_;
-  std::array<std::array<Pending, kSecondsHeld>, 2> pending_;
+  std::vector<Peer> peers_;
+  std::array<std::array<Pending, kSecondsHeld>, 3> pending_;  // By path, up to `faulted`.
 };
 
 }  // namespace hearsay::bench

@@ -17,10 +17,7 @@ constexpr std::uint8_t kHotWeight = 15;
 constexpr std::uint8_t kWarmWeight = 3;
 constexpr std::size_t kWatched = 16;
 constexpr std::size_t kTraced = 4;
-
-bool is_failing(const Plan& plan, MachineId machine) {
-  return std::ranges::count(plan.failing, machine) > 0;
-}
+constexpr std::size_t kStranded = 8;
 
 // The first worker on another machine than the source, if there is one.
 WorkerId choose_sink(const Plan& plan) {
@@ -65,20 +62,32 @@ std::vector<Fault> choose_faults(const Plan& plan, std::vector<WorkerId>& candid
   return faults;
 }
 
+void watch_some(const std::vector<WorkerId>& candidates, std::size_t most, Roster& roster) {
+  for (std::size_t index = 0; index < std::min(candidates.size(), most); ++index) {
+    roster.watched.push_back(candidates[index]);
+    if (index < kTraced) roster.traced.push_back(candidates[index]);
+  }
+}
+
 void cast_for_queries(const Plan& plan, std::vector<WorkerId> candidates, Roster& roster) {
-  std::erase_if(candidates, [&](WorkerId worker) { return roster.faulted[worker]; });
+  for (const WorkerId worker : candidates) {
+    if (plan.failing.empty() || roster.stranded.size() == kStranded) break;
+    if (plan.machine_of[worker] == plan.failing.front()) roster.stranded.push_back(worker);
+  }
+  const auto is_faulted = [&](WorkerId worker) { return roster.faulted[worker]; };
+  std::erase_if(candidates, is_faulted);
   if (candidates.size() < 4) throw BadUsage("--queries needs at least 4 busy, healthy workers");
-  roster.faults = choose_faults(plan, candidates);
+  if (!plan.alternate_queries) roster.faults = choose_faults(plan, candidates);
   for (const Fault& fault : roster.faults) roster.faulted[fault.victim] = true;
 
-  candidates.resize(std::min(candidates.size(), kWatched));
-  roster.watched = candidates;
-  candidates.resize(std::min(candidates.size(), kTraced));
-  roster.traced = candidates;
+  watch_some(candidates, kWatched, roster);
+  candidates = roster.quiet;
+  std::erase_if(candidates, is_faulted);
+  watch_some(candidates, kWatched / 2, roster);
 
   // The last healthy machine, since the first has the leader's work to do.
   roster.asking_machine = static_cast<MachineId>(plan.machines - 1);
-  while (is_failing(plan, roster.asking_machine)) --roster.asking_machine;
+  while (plan.fails(roster.asking_machine)) --roster.asking_machine;
 }
 
 }  // namespace
@@ -87,16 +96,22 @@ Roster::Roster(const Plan& plan) : weight(plan.workers()), sink(choose_sink(plan
   std::vector<WorkerId> active = all_workers(plan);
   if (plan.test == Workload::backlog) std::erase(active, sink);
   Random(plan.seed, kRosterStream).shuffle(active);
-  const auto quiet = std::llround(plan.quiet_share * static_cast<double>(active.size()));
-  active.resize(active.size() - static_cast<std::size_t>(quiet));
+  quiet.assign(active.end() - std::llround(plan.quiet_share * static_cast<double>(active.size())),
+               active.end());
+  active.resize(active.size() - quiet.size());
   if (active.size() < 2) throw BadUsage("--quiet-share leaves fewer than 2 busy workers");
 
   for (const WorkerId worker : active) weight[worker] = 1;
   if (plan.pattern != Pattern::uniform) skew(plan, active, weight);
   for (const WorkerId worker : active) lottery.insert(lottery.end(), weight[worker], worker);
 
-  for (const MachineId machine : plan.machine_of) faulted.push_back(is_failing(plan, machine));
+  for (const MachineId machine : plan.machine_of) faulted.push_back(plan.fails(machine));
   if (plan.queries) cast_for_queries(plan, active, *this);
+}
+
+const Fault* Roster::fault_of(WorkerId worker) const {
+  const auto fault = std::ranges::find(faults, worker, &Fault::victim);
+  return fault == faults.end() ? nullptr : &*fault;
 }
 
 }  // namespace hearsay::bench

@@ -17,9 +17,14 @@ struct Fault {
 struct Roster {
   explicit Roster(const Plan& plan);
 
-  // How often a worker is drawn as a receiver. At 0 it is quiet: it neither sends nor receives.
+  [[nodiscard]] bool is_quiet(WorkerId worker) const { return weight[worker] == 0; }
+  // Null unless the worker is a victim.
+  [[nodiscard]] const Fault* fault_of(WorkerId worker) const;
+
+  // How often a worker is drawn as a receiver. At 0 it is quiet, and has only the quiet rate.
   std::vector<std::uint8_t> weight;
   std::vector<WorkerId> lottery;  // Each worker, as many times as its weight.
+  std::vector<WorkerId> quiet;
   // Victims, and the workers of failing machines. Their messages are counted apart.
   std::vector<bool> faulted;
 
@@ -27,9 +32,10 @@ struct Roster {
   WorkerId source = 0;
   WorkerId sink = 0;
 
-  std::vector<Fault> faults;      // In order of time.
-  std::vector<WorkerId> watched;  // Their records are what `knows(p, q)` is checked against.
-  std::vector<WorkerId> traced;   // The watched workers that `freshest` is checked on too.
+  std::vector<Fault> faults;       // In order of time.
+  std::vector<WorkerId> watched;   // Their records are what `knows(p, q)` is checked against.
+  std::vector<WorkerId> traced;    // The watched workers that `freshest` is checked on too.
+  std::vector<WorkerId> stranded;  // Workers of a failing machine whose last readers are judged.
   MachineId asking_machine = 0;
 };
 

@@ -13,14 +13,23 @@ constexpr std::uint32_t kLargeOneIn = 10'000;
 }  // namespace
 
 Traffic::Traffic(const Plan& plan, const Roster& roster, WorkerId self, RunTime from)
-    : plan_(plan), roster_(roster), self_(self), random_(plan.seed, self), next_time_(from) {
-  if (roster.weight[self] == 0 || plan.rate == 0) {
+    : plan_(plan),
+      roster_(roster),
+      self_(self),
+      rate_(roster.is_quiet(self) ? plan.quiet_rate : plan.rate),
+      random_(plan.seed, self),
+      next_time_(from) {
+  if (rate_ == 0) {
     next_time_ = RunTime::max();
     return;
   }
+  const std::size_t busy = plan.workers() - roster.quiet.size();
+  if (!roster.is_quiet(self)) {
+    share_to_quiet_ = plan.quiet_rate * static_cast<double>(roster.quiet.size()) /
+                      (plan.rate * static_cast<double>(busy));
+  }
   if (plan.pattern == Pattern::peers) {
-    const auto quiet = static_cast<std::size_t>(std::ranges::count(roster.weight, 0));
-    while (peers_.size() < std::min(kPeers, plan.workers() - quiet - 1)) {
+    while (peers_.size() < std::min(kPeers, busy - 1)) {
       const WorkerId peer = draw_receiver();
       if (std::ranges::count(peers_, peer) == 0) peers_.push_back(peer);
     }
@@ -31,12 +40,19 @@ Traffic::Traffic(const Plan& plan, const Roster& roster, WorkerId self, RunTime 
 Send Traffic::take() {
   const Send send{
       .intended = next_time_,
-      .peer = peers_.empty() ? draw_receiver() : peers_[random_.below(peers_.size())],
+      .peer = draw_peer(),
       .size = draw_size(),
       .wants_reply = plan_.reply_share > 0 && random_.fraction() < plan_.reply_share,
   };
   if (--left_in_burst_ == 0) draw_gap();
   return send;
+}
+
+WorkerId Traffic::draw_peer() {
+  if (share_to_quiet_ > 0 && random_.fraction() < share_to_quiet_) {
+    return roster_.quiet[random_.below(roster_.quiet.size())];
+  }
+  return peers_.empty() ? draw_receiver() : peers_[random_.below(peers_.size())];
 }
 
 WorkerId Traffic::draw_receiver() {
@@ -54,7 +70,7 @@ std::uint32_t Traffic::draw_size() {
 
 void Traffic::draw_gap() {
   constexpr double kLongestGapNs = 1e15;  // Past any run's end, and far from overflow.
-  const double gap_ns = random_.exponential(1e9 * plan_.burst / plan_.rate);
+  const double gap_ns = random_.exponential(1e9 * plan_.burst / rate_);
   next_time_ += Duration(static_cast<std::int64_t>(std::min(gap_ns, kLongestGapNs)));
   left_in_burst_ = plan_.burst;
 }

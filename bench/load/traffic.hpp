@@ -21,11 +21,12 @@ class Traffic {
   // The sends start at `from`. The plan and the roster must outlive this.
   Traffic(const Plan& plan, const Roster& roster, WorkerId self, RunTime from);
 
-  // `RunTime::max()` for a quiet worker.
+  // `RunTime::max()` for a worker that never sends.
   [[nodiscard]] RunTime next_time() const { return next_time_; }
   Send take();
 
  private:
+  WorkerId draw_peer();
   WorkerId draw_receiver();
   std::uint32_t draw_size();
   void draw_gap();
@@ -33,6 +34,8 @@ class Traffic {
   const Plan& plan_;
   const Roster& roster_;
   WorkerId self_;
+  double rate_;
+  double share_to_quiet_ = 0;
   Random random_;
   std::vector<WorkerId> peers_;  // Empty unless the pattern is `peers`.
   RunTime next_time_;

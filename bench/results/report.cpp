@@ -27,12 +27,7 @@ std::uint64_t AgentFigures::counter(const std::string& name) const {
 }
 
 Usage& Usage::operator+=(const Usage& other) {
-  seconds += other.seconds;
-  agents += other.agents;
-  workers += other.workers;
-  askers += other.askers;
-  busy += other.busy;
-  stolen += other.stolen;
+  for (const auto field : kAmounts) this->*field += other.*field;
   figures += other.figures;
   return *this;
 }
@@ -61,8 +56,16 @@ void Report::merge(Report other) {
   append(losses, other.losses);
   append(notes, other.notes);
   for (std::size_t second = 0; second < timeline.size(); ++second) {
-    timeline[second].healthy += other.timeline[second].healthy;
-    timeline[second].faulted += other.timeline[second].faulted;
+    timeline[second] += other.timeline[second];
+  }
+  tenths.resize(std::max(tenths.size(), other.tenths.size()));
+  for (std::size_t tenth = 0; tenth < other.tenths.size(); ++tenth) {
+    tenths[tenth] += other.tenths[tenth];
+  }
+  // A host that was cut off may not have heard of the last outage, or of its end.
+  outages.resize(std::max(outages.size(), other.outages.size()), {.ended = Outage::kNoEnd});
+  for (std::size_t index = 0; index < other.outages.size(); ++index) {
+    if (other.outages[index].ended <= outages[index].ended) outages[index] = other.outages[index];
   }
   for (std::size_t kind = 0; kind < violations.size(); ++kind) {
     violations[kind] += other.violations[kind];

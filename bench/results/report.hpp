@@ -21,22 +21,37 @@ struct Usage {
   double seconds = 0;
   double agents = 0;
   double workers = 0;
-  double askers = 0;  // The coordinator and the dashboard.
-  double busy = 0;    // The whole host, the benchmark's or not.
-  double stolen = 0;  // By the hypervisor.
+  double askers = 0;         // The coordinator and the dashboard.
+  double busy = 0;           // The whole host, the benchmark's or not.
+  double stolen = 0;         // By the hypervisor.
+  double agents_queued = 0;  // Ready to run, but waiting for a core.
+  double workers_queued = 0;
+  // Plain counts, of the whole host.
+  double switches = 0;
+  double segments_in = 0;  // Of TCP.
+  double segments_out = 0;
+  double segments_resent = 0;
   AgentFigures figures;
+
+  static constexpr std::array kAmounts{
+      &Usage::seconds,  &Usage::agents,      &Usage::workers,       &Usage::askers,
+      &Usage::busy,     &Usage::stolen,      &Usage::agents_queued, &Usage::workers_queued,
+      &Usage::switches, &Usage::segments_in, &Usage::segments_out,  &Usage::segments_resent};
 
   Usage& operator+=(const Usage& other);
 };
 
 struct HostRecord {
   std::vector<MachineId> machines;
+  std::string name;  // As the fleet file has it. Empty in a run on one host.
   std::uint32_t cores = 0;
   double startup_s = 0;
   double clock_error_ms = 0;
   double generator_cpu_us = 0;  // For each message. 0 if it was not measured.
   double worker_peak_mib = 0;
+  double worker_library_mib = 0;
   double agent_peak_mib = 0;
+  double routes_on_map = 1;   // Their share, as the warm-up ended.
   std::uint32_t crashes = 0;  // Processes that ended when they should not have.
   std::vector<Usage> windows;
 };
@@ -62,6 +77,8 @@ struct Report {
   std::vector<ReceiverRecord> receivers;
   std::vector<Loss> losses;
   std::vector<Second> timeline;  // From the start of the warm-up.
+  std::vector<Tally> tenths;     // The same, of just the messages from or to failing machines.
+  std::vector<Outage> outages;   // The plan's, or those that the leader noticed.
   ViolationCounts violations{};
   Books books;
   std::vector<Note> notes;

@@ -48,6 +48,14 @@ void from_json(const json& in, Note& note) {
           in.at(6)};
 }
 
+void to_json(json& out, const Outage& outage) {
+  out = {outage.kind, outage.began.count(), outage.ended.count()};
+}
+
+void from_json(const json& in, Outage& outage) {
+  outage = {in.at(0), RunTime(in.at(1).get<std::int64_t>()), RunTime(in.at(2).get<std::int64_t>())};
+}
+
 // Calls `visit(name, field)` for the fields of a plan that are written as they are.
 template <class SomePlan, class Visit>
 void visit_plain_fields(SomePlan& plan, Visit visit) {
@@ -62,11 +70,14 @@ void visit_plain_fields(SomePlan& plan, Visit visit) {
   visit("burst", plan.burst);
   visit("reply_share", plan.reply_share);
   visit("quiet_share", plan.quiet_share);
+  visit("quiet_rate", plan.quiet_rate);
   visit("tick", plan.tick);
   visit("send_slack_us", plan.send_slack_us);
   visit("backlog", plan.backlog);
   visit("failing", plan.failing);
+  visit("outages", plan.outages);
   visit("queries", plan.queries);
+  visit("alternate_queries", plan.alternate_queries);
   visit("query_rate", plan.query_rate);
   visit("silence_ms", plan.silence_ms);
 }
@@ -81,7 +92,7 @@ void to_json(json& out, const Plan& plan) {
 }
 
 void from_json(const json& in, Plan& plan) {
-  visit_plain_fields(plan, [&](const char* name, auto& field) { in.at(name).get_to(field); });
+  visit_plain_fields(plan, [&](const char* name, auto& field) { field = in.value(name, field); });
   if (in.contains("payload")) plan.payload = in["payload"].get<std::uint32_t>();
   const auto workers = in.at("workers").get<std::uint32_t>();
   if (plan.machines == 0 || plan.machines > kMaxMachines || workers > kMaxWorkers) {
@@ -92,17 +103,22 @@ void from_json(const json& in, Plan& plan) {
   validate(plan);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Second, healthy, faulted)
+// What has defaults may be missing from the results of an earlier release.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Second, healthy, faulted, crossed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Books, delivered, received, unknown, stamps_checked)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentFigures, counters, gauges)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Usage, seconds, agents, workers, askers, busy, stolen, figures)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, machines, cores, startup_s, clock_error_ms,
-                                   generator_cpu_us, worker_peak_mib, agent_peak_mib, crashes,
-                                   windows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Usage, seconds, agents, workers, askers, busy,
+                                                stolen, agents_queued, workers_queued, switches,
+                                                segments_in, segments_out, segments_resent, figures)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostRecord, machines, name, worker_library_mib,
+                                                routes_on_map, cores, startup_s, clock_error_ms,
+                                                generator_cpu_us, worker_peak_mib, agent_peak_mib,
+                                                crashes, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiverRecord, worker, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, receiver, window, count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, plan, run, tracks, absent, hosts, receivers, losses,
-                                   timeline, violations, books, notes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Report, plan, run, tracks, absent, hosts, receivers,
+                                                losses, timeline, tenths, outages, violations,
+                                                books, notes)
 
 namespace {
 
@@ -123,7 +139,12 @@ bool fits_its_plan(const Report& report) {
     return note.who < plan.workers() &&
            (note.subject < plan.workers() || note.kind == Note::Kind::call_time);
   };
-  return !report.hosts.empty() && report.timeline.size() == plan.total_seconds() &&
+  const auto outage_fits = [&](const Outage& outage) {
+    return outage.kind <= Outage::Kind::outside && outage.began >= RunTime(0) &&
+           outage.began <= outage.ended && outage.ended <= Outage::kNoEnd;
+  };
+  return std::ranges::all_of(report.outages, outage_fits) && !report.hosts.empty() &&
+         report.timeline.size() == plan.total_seconds() &&
          std::ranges::all_of(report.absent, is_machine) &&
          std::ranges::all_of(report.hosts, host_fits) &&
          std::ranges::all_of(report.receivers, receiver_fits) &&

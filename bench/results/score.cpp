@@ -1,6 +1,6 @@
 #include "bench/results/score.hpp"
 
-#include "bench/load/roster.hpp"
+#include "bench/results/summary.hpp"
 
 namespace hearsay::bench {
 namespace {
@@ -8,12 +8,6 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = Note::Kind;
 using Notes = std::vector<Note>;
-
-constexpr double kNeverMs = std::numeric_limits<double>::infinity();
-
-double to_ms(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
-}
 
 class Judge {
  public:
@@ -36,11 +30,14 @@ class Judge {
     for (const Note& answer : by_kind_[Kind::cell_answer]) judge_cell(answer);
     for (const Note& flag : by_kind_[Kind::flagged]) score_.false_flags += excused(flag) ? 0 : 1;
     for (const Note& began : by_kind_[Kind::fault_began]) {
-      const Fault* fault = fault_of(began.subject);
+      const Fault* fault = roster_.fault_of(began.subject);
       if (fault == nullptr || machine_in_trouble(began.subject)) continue;
-      if (fault->kind == Fault::Kind::kill) judge_last_reader(began);
+      if (fault->kind == Fault::Kind::kill) {
+        last_readers_.judge_kill(began.subject, began.time, score_.kills);
+      }
       if (fault->lasts > silence()) judge_flag(began);
     }
+    for (std::size_t index = 0; index < report_.outages.size(); ++index) judge_outage(index);
     time_calls();
     return score_;
   }
@@ -50,15 +47,13 @@ class Judge {
     return std::chrono::milliseconds(report_.plan.silence_ms);
   }
 
-  [[nodiscard]] const Fault* fault_of(WorkerId worker) const {
-    const auto fault = std::ranges::find(roster_.faults, worker, &Fault::victim);
-    return fault == roster_.faults.end() ? nullptr : &*fault;
+  Freshness& freshness_of(WorkerId worker) {
+    return roster_.is_quiet(worker) ? score_.quiet : score_.busy;
   }
 
   [[nodiscard]] bool machine_in_trouble(WorkerId worker) const {
     const MachineId machine = report_.plan.machine_of[worker];
-    return std::ranges::count(report_.plan.failing, machine) > 0 ||
-           std::ranges::count(report_.absent, machine) > 0;
+    return report_.plan.fails(machine) || std::ranges::count(report_.absent, machine) > 0;
   }
 
   // The first note of this kind about this subject at or after `from`.
@@ -83,7 +78,8 @@ class Judge {
     const Notes& sends = sends_[answer.subject];
     if (sends.empty()) return;
     const auto higher = std::ranges::upper_bound(sends, answer.stamp, {}, &Note::stamp);
-    score_.freshest_lags.record(higher == sends.end() ? 0s : answer.time - higher->time);
+    freshness_of(answer.subject)
+        .freshest_lags.record(higher == sends.end() ? 0s : answer.time - higher->time);
     check_ceiling(answer.subject, answer);
   }
 
@@ -91,17 +87,18 @@ class Judge {
   void judge_cell(const Note& answer) {
     const Notes& records = cells_[{answer.who, answer.subject}];
     if (records.empty() || machine_in_trouble(answer.who)) return;
-    ++score_.cells_checked;
+    Freshness& freshness = freshness_of(answer.who);
+    ++freshness.cells_checked;
     check_ceiling(answer.who, answer);
     const auto higher = std::ranges::upper_bound(records, answer.stamp, {}, &Note::stamp);
     if (higher == records.end()) return;
     const RunTime rose = (higher == records.begin() ? higher : std::prev(higher))->time;
-    score_.stalest_row_ms = std::max(score_.stalest_row_ms, to_ms(answer.time - rose));
+    freshness.stalest_row_ms = std::max(freshness.stalest_row_ms, to_ms(answer.time - rose));
   }
 
   bool excused(const Note& flag) {
     if (machine_in_trouble(flag.subject)) return true;
-    const Fault* fault = fault_of(flag.subject);
+    const Fault* fault = roster_.fault_of(flag.subject);
     if (fault == nullptr || (fault->kind == Fault::Kind::pause && fault->lasts < silence())) {
       return false;
     }
@@ -111,46 +108,29 @@ class Judge {
   }
 
   void judge_flag(const Note& began) {
-    const auto flagged = time_of(Kind::flagged, began.subject, began.time - clock_margin_);
-    if (!flagged) ++score_.missed_flags;
-    score_.flag_delay_max_ms =
-        std::max(score_.flag_delay_max_ms, flagged ? to_ms(*flagged - began.time) : kNeverMs);
+    const double delay_ms = flag_delay_ms(began.subject, began.time, RunTime::max());
+    score_.flag_delay_max_ms = std::max(score_.flag_delay_max_ms, delay_ms);
   }
 
-  // A reader that is itself dead, stopped or cut off may be left out of the answer, or not yet.
-  static bool names_last_reader(const Note& answer, const Notes& reads, const Note& last_healthy) {
-    return std::ranges::any_of(reads,
-                               [&](const Note& read) {
-                                 return read.who == answer.who && read.stamp >= last_healthy.stamp;
-                               }) &&
-           answer.stamp.known();
+  double flag_delay_ms(WorkerId subject, RunTime from, RunTime until) {
+    const auto flagged = time_of(Kind::flagged, subject, from - clock_margin_);
+    if (flagged && *flagged <= until) return to_ms(*flagged - from);
+    ++score_.missed_flags;
+    return kNeverMs;
   }
 
-  void judge_last_reader(const Note& kill) {
-    Notes reads;
-    std::ranges::copy_if(by_kind_[Kind::read], std::back_inserter(reads),
-                         [&](const Note& read) { return read.subject == kill.subject; });
-    if (reads.empty()) return;
-    const Incarnation killed = std::ranges::min(reads, {}, &Note::stamp).stamp.incarnation;
-    std::erase_if(reads, [&](const Note& read) { return read.stamp.incarnation != killed; });
-    Note last_healthy;
-    for (const Note& read : reads) {
-      const bool healthy = fault_of(read.who) == nullptr && !machine_in_trouble(read.who);
-      if (healthy && read.stamp > last_healthy.stamp) last_healthy = read;
+  void judge_outage(std::size_t index) {
+    const Outage& outage = report_.outages[index];
+    OutageScore& score = score_.outages.emplace_back();
+    const RunTime run_end = std::chrono::seconds(report_.plan.total_seconds());
+    const RunTime first_question = std::chrono::seconds(report_.plan.warmup);
+    if (outage.began < first_question || outage.began + silence() + 1s > run_end) return;
+    score.last_readers = last_readers_.judge_outage(index);
+    if (outage.ended < outage.began + silence() + 1s) return;
+    for (const WorkerId worker : roster_.stranded) {
+      score.flag_delay_max_ms = std::max(score.flag_delay_max_ms.value_or(0),
+                                         flag_delay_ms(worker, outage.began, outage.ended));
     }
-
-    bool right_after_a_second = false;
-    std::optional<RunTime> right_since;
-    for (const Note& answer : by_kind_[Kind::reader_answer]) {
-      if (answer.subject != kill.subject) continue;
-      const bool right = names_last_reader(answer, reads, last_healthy);
-      if (answer.time <= kill.time + 1s) right_after_a_second = right;
-      right_since = right ? std::optional(right_since.value_or(answer.time)) : std::nullopt;
-    }
-    ++score_.kills;
-    score_.last_readers_named += right_after_a_second ? 1 : 0;
-    score_.last_reader_delay_max_ms = std::max(
-        score_.last_reader_delay_max_ms, right_since ? to_ms(*right_since - kill.time) : kNeverMs);
   }
 
   void time_calls() {
@@ -166,6 +146,7 @@ class Judge {
 
   const Report& report_;
   Roster roster_;
+  LastReaderJudge last_readers_{report_, roster_};
   Duration clock_margin_{};
   std::map<Kind, Notes> by_kind_;  // Here and below, in order of time.
   std::map<WorkerId, Notes> sends_;

@@ -1,20 +1,31 @@
 // Judges the coordinator's and the dashboard's answers against what the workers recorded.
 #pragma once
 
-#include "bench/results/report.hpp"
+#include "bench/results/last_readers.hpp"
 
 namespace hearsay::bench {
 
-// A time is infinite where the right answer never came.
-struct Score {
+// The answers about one kind of worker.
+struct Freshness {
   FineHistogram freshest_lags;
   double stalest_row_ms = 0;
   std::uint64_t cells_checked = 0;
+};
+
+// Of the stranded workers.
+struct OutageScore {
+  LastReaders last_readers;
+  std::optional<double> flag_delay_max_ms;  // Unless it was too short to be flagged.
+};
+
+// A time is infinite where the right answer never came.
+struct Score {
+  Freshness busy;
+  Freshness quiet;
   std::uint64_t overstated = 0;  // Answers above what the worker named went on to record.
 
-  std::uint32_t kills = 0;
-  std::uint32_t last_readers_named = 0;  // Rightly, one second after the kill.
-  double last_reader_delay_max_ms = 0;
+  LastReaders kills;
+  std::vector<OutageScore> outages;
 
   double flag_delay_max_ms = 0;
   std::uint32_t missed_flags = 0;

@@ -14,4 +14,10 @@ double tally_quantile_ms(const Plan& plan, const Tally& tally, double share);
 // Adds the figures of the windows from `first` up to `end`.
 void add_stretch(Summary& summary, const Report& report, std::uint32_t first, std::uint32_t end);
 
+// Adds the hosts whose receivers waited longest, and on request all hosts, with their figures.
+void add_host_tables(Summary& summary, const Report& report, bool per_host);
+
+// The waits in the windows with queries beside those in the windows without.
+Summary query_effect(const Report& report);
+
 }  // namespace hearsay::bench

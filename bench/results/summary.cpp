@@ -2,13 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "bench/results/outages.hpp"
 #include "bench/results/score.hpp"
 #include "bench/results/stretch.hpp"
 
 namespace hearsay::bench {
 namespace {
-
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 Note find_note(const Report& report, Note::Kind kind) {
   const auto note = std::ranges::find(report.notes, kind, &Note::kind);
@@ -39,7 +38,10 @@ void add_hosts(Summary& out, const Report& report) {
     generator_us += host.generator_cpu_us / static_cast<double>(report.hosts.size());
   }
   if (generator_us > 0) out["generator_cpu_us_per_message"] = rounded(generator_us);
-  out["worker_peak_mib"] = highest(&HostRecord::worker_peak_mib);
+  // The kernel's own peak is approximate, and may be below a sample.
+  const double library_mib = highest(&HostRecord::worker_library_mib);
+  out["worker_peak_mib"] = std::max(highest(&HostRecord::worker_peak_mib), library_mib);
+  out["worker_library_mib"] = library_mib;
   out["agent_peak_mib"] = highest(&HostRecord::agent_peak_mib);
   out["startup_s"] = highest(&HostRecord::startup_s);
   out["clock_error_ms"] = highest(&HostRecord::clock_error_ms);
@@ -52,29 +54,51 @@ void add_hosts(Summary& out, const Report& report) {
   for (MachineId machine = 0; machine < report.plan.machines; ++machine) {
     if (report.covers(machine)) continue;
     missing.push_back(machine);
-    complete = complete && std::ranges::count(report.plan.failing, machine) > 0;
+    complete = complete && report.plan.fails(machine);
   }
   out["complete"] = complete;
   out["machines_absent"] = report.absent;
   out["machines_missing"] = missing;
 }
 
-void add_score(Summary& out, const Score& score) {
-  out["freshest_lag_p50_ms"] = rounded(score.freshest_lags.quantile_ms(0.5));
-  // With no answer to judge, no figure may look good.
-  const auto if_judged = [](std::uint64_t count, double ms) {
-    return count == 0 ? kInfiniteMs : rounded(ms);
-  };
-  out["freshest_lag_p99_ms"] =
-      if_judged(score.freshest_lags.total(), score.freshest_lags.quantile_ms(0.99));
-  out["last_reader_share"] = rounded(score.last_readers_named / std::max<double>(1, score.kills));
-  out["last_reader_delay_max_ms"] = if_judged(score.kills, score.last_reader_delay_max_ms);
-  out["stalest_row_ms"] = if_judged(score.cells_checked, score.stalest_row_ms);
-  out["flag_delay_max_ms"] = rounded(score.flag_delay_max_ms);
+// With no answer to judge, no figure may look good.
+double if_judged(std::uint64_t count, double ms) { return count == 0 ? kInfiniteMs : rounded(ms); }
+
+void add_freshness(Summary& out, const Freshness& freshness) {
+  const FineHistogram& lags = freshness.freshest_lags;
+  out["freshest_lag_p50_ms"] = rounded(lags.quantile_ms(0.5));
+  out["freshest_lag_p99_ms"] = if_judged(lags.total(), lags.quantile_ms(0.99));
+  out["freshest_lag_max_ms"] = if_judged(lags.total(), lags.quantile_ms(1));
+  out["stalest_row_ms"] = if_judged(freshness.cells_checked, freshness.stalest_row_ms);
+  out["answers_checked"] = lags.total() + freshness.cells_checked;
+}
+
+void add_last_readers(Summary& out, const LastReaders& readers) {
+  out["last_reader_share"] = rounded(readers.named / std::max<double>(1, readers.asked));
+  out["last_reader_delay_max_ms"] = if_judged(readers.asked, readers.delay_max_ms);
+  out["kills"] = readers.asked;
+}
+
+void add_score(Summary& out, const Score& score, const Plan& plan) {
+  add_freshness(out, score.busy);
+  if (plan.quiet_share > 0) add_freshness(out["quiet"], score.quiet);
+  if (plan.quiet_share > 0 && plan.quiet_rate == 0) {
+    // Nobody hears from a worker that sends nothing, so there is no holder to lag behind.
+    for (const char* name : {"p50", "p99", "max"}) {
+      out["quiet"].erase(fmt::format("freshest_lag_{}_ms", name));
+    }
+  }
+  if (!plan.alternate_queries) {
+    add_last_readers(out, score.kills);
+    out["flag_delay_max_ms"] = rounded(score.flag_delay_max_ms);
+  }
   out["false_flags"] = score.false_flags;
   out["missed_flags"] = score.missed_flags;
-  out["kills"] = score.kills;
-  out["answers_checked"] = score.freshest_lags.total() + score.cells_checked;
+  for (std::size_t index = 0; const auto& [last_readers, flag_delay_ms] : score.outages) {
+    Summary& outage = out["outages"][index++];
+    if (last_readers.asked > 0) add_last_readers(outage, last_readers);
+    if (flag_delay_ms) outage["flag_delay_max_ms"] = rounded(*flag_delay_ms);
+  }
   constexpr std::array kCallNames{"knows_ns", "knows_pair_ns", "freshest_ns", "freshest_all_ns",
                                   "silent_ns"};
   for (const auto& [call, ns] : score.median_call_ns) {
@@ -146,12 +170,14 @@ Summary timeline_of(const Report& report) {
     // A failure is read seconds after its message went missing, and must not be late twice.
     out["failed"].push_back(std::exchange(second.healthy.failed, 0));
     second.faulted.failed = 0;
+    second.crossed.failed = 0;
     out["p99_ms"].push_back(tally_quantile_ms(report.plan, second.healthy, 0.99));
     out["p9999_ms"].push_back(tally_quantile_ms(report.plan, second.healthy, 0.9999));
     out["lost"].push_back(second.healthy.never());
     if (report.plan.failing.empty()) continue;
     out["faulted_p99_ms"].push_back(tally_quantile_ms(report.plan, second.faulted, 0.99));
     out["faulted_lost"].push_back(second.faulted.never());
+    out["crossed_p99_ms"].push_back(tally_quantile_ms(report.plan, second.crossed, 0.99));
   }
   return out;
 }
@@ -159,10 +185,13 @@ Summary timeline_of(const Report& report) {
 void add_lines(std::string& text, const std::string& prefix, const Summary& figures) {
   for (const auto& [name, value] : figures.items()) {
     if (value.is_structured() && (value.empty() || name == "timeline")) continue;
-    if (name == "windows") {
-      for (std::size_t window = 0; window < value.size(); ++window) {
-        add_lines(text, fmt::format("window {}: ", window + 1), value[window]);
+    if (name == "windows" || name == "outages") {
+      for (std::size_t index = 0; index < value.size(); ++index) {
+        add_lines(text, fmt::format("{} {}: ", name.substr(0, name.size() - 1), index + 1),
+                  value[index]);
       }
+    } else if (name == "slowest_hosts" || name == "per_host") {
+      for (const Summary& host : value) text += fmt::format("{:<38} {}\n", name, host.dump());
     } else if (name == "agent_metrics") {
       add_lines(text, "agents: ", value);
     } else {
@@ -176,7 +205,7 @@ void add_lines(std::string& text, const std::string& prefix, const Summary& figu
 
 double rounded(double value) { return std::min(std::round(value * 1000) / 1000, kInfiniteMs); }
 
-Summary summarise(const Report& report) {
+Summary summarise(const Report& report, bool per_host) {
   const Plan& plan = report.plan;
   Summary out;
   add_plan(out, plan);
@@ -187,14 +216,17 @@ Summary summarise(const Report& report) {
   out["failed"] = whole_run.failed;
   out["lost"] = whole_run.never();
   add_test(out, report);
+  if (!plan.failing.empty()) add_outages(out, report);
   const Score score = plan.queries ? score_answers(report) : Score{};
-  if (plan.queries) add_score(out, score);
+  if (plan.queries) add_score(out, score, plan);
+  if (plan.alternate_queries) out["query_effect"] = query_effect(report);
   add_hosts(out, report);
   add_violations(out, report, score.overstated);
 
   for (std::uint32_t window = 0; plan.windows > 1 && window < plan.windows; ++window) {
     add_stretch(out["windows"].emplace_back(), report, window, window + 1);
   }
+  add_host_tables(out, report, per_host);
   if (plan.open_loop()) out["timeline"] = timeline_of(report);
   return out;
 }

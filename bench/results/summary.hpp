@@ -11,8 +11,15 @@ using Summary = nlohmann::ordered_json;
 
 // Stands for an infinite time, which JSON cannot hold. A null would pass many a `<=`.
 inline constexpr double kInfiniteMs = 1e9;
+inline constexpr double kNeverMs = std::numeric_limits<double>::infinity();
 
-Summary summarise(const Report& report);
+inline double to_ms(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+inline double to_seconds(Duration duration) { return to_ms(duration) / 1000; }
+
+// `per_host` adds every host's own figures.
+Summary summarise(const Report& report, bool per_host = false);
 
 // Whether every machine reported, and nothing healthy was refused, lost, violated or crashed.
 bool clean(const Summary& summary);

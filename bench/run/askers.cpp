@@ -21,8 +21,14 @@ void take_turns(Stage& stage, Turn turn) {
   while (!board.started()) std::this_thread::sleep_for(100ms);
   // Uneven gaps, so that the questions do not keep in step with anything that they ask about.
   Random random(stage.plan.seed, kAskerStream);
-  RunTime next = std::chrono::seconds(stage.plan.warmup);
+  const Plan& plan = stage.plan;
+  RunTime next = std::chrono::seconds(plan.warmup);
   for (std::uint64_t count = 0; next < board.end(); ++count) {
+    const std::uint32_t window = *plan.window_of(static_cast<std::uint32_t>(next / 1s));
+    if (!plan.asks_in(window)) {
+      next = std::chrono::seconds(plan.warmup + (window + 1) * plan.seconds);
+      continue;
+    }
     std::this_thread::sleep_until(board.deadline(next));
     turn(count);
     next = std::max(board.now(), next + kTurn / 2 + Duration(random.below(kTurn.count())));
@@ -44,14 +50,16 @@ class Coordinator {
   Coordinator(Stage& stage, Queries& queries)
       : stage_(stage), board_(stage.board), queries_(queries) {
     for (const Fault& fault : stage.roster.faults) {
-      if (fault.kind == Fault::Kind::kill) kills_.push_back({fault});
+      if (fault.kind != Fault::Kind::kill) continue;
+      subjects_.push_back({fault.victim, fault.at, fault.at + 2s});
     }
+    for (const WorkerId worker : stage.roster.stranded) subjects_.push_back({worker});
   }
 
   void turn(std::uint64_t count) {
     const auto& traced = stage_.roster.traced;
     ask_freshest(traced[count % traced.size()]);
-    for (Kill& kill : kills_) ask_last_reader(kill);
+    for (Subject& subject : subjects_) ask_last_readers(subject);
     if (count % (kTurnsInSecond / 2) == 0) ask_cells();
     ask_at_random(count % (kTurnsInSecond / 10) == 0);
     if (count % kTurnsInSecond == 0) {
@@ -63,10 +71,14 @@ class Coordinator {
   }
 
  private:
-  struct Kill {
-    Fault fault;
-    Incarnation incarnation = 0;  // The one that is killed.
-    Holder last_answer{};
+  // A worker whose last reader is asked for, from one time to another.
+  struct Subject {
+    WorkerId worker = 0;
+    RunTime from = RunTime::min();
+    RunTime until = RunTime::max();
+    Incarnation current = 0;
+    Incarnation previous = 0;
+    std::array<Note, 2> last_answers{};  // About those two.
   };
 
   void ask_freshest(WorkerId subject) {
@@ -75,25 +87,27 @@ class Coordinator {
     notes_.push_back({Note::Kind::freshest_answer, best.worker, subject, board_.now(), best.stamp});
   }
 
-  void ask_last_reader(Kill& kill) {
-    const WorkerId victim = kill.fault.victim;
+  void ask_last_readers(Subject& subject) {
     const RunTime now = board_.now();
-    if (now > kill.fault.at + 2s) return;
-    const Incarnation current = queries_.presence(victim).incarnation;
-    if (kill.incarnation == 0) kill.incarnation = current;
-    if (now < kill.fault.at) return;
+    if (now > subject.until) return;
+    const Incarnation current = queries_.presence(subject.worker).incarnation;
+    if (current != subject.current) subject.previous = std::exchange(subject.current, current);
+    if (now < subject.from) return;
+    ask_last_reader(subject, false);
+    if (subject.previous != 0) ask_last_reader(subject, true);
+  }
 
+  void ask_last_reader(Subject& subject, bool previous) {
     const Ranking readers =
-        queries_.freshest(victim, {.previous_incarnation = current != kill.incarnation}).readers;
-    // If the restart became known between the two calls, the answer is about the successor.
-    if (queries_.presence(victim).incarnation != current) return;
+        queries_.freshest(subject.worker, {.previous_incarnation = previous}).readers;
+    // If a restart became known between the two calls, the answer is about another incarnation.
+    if (queries_.presence(subject.worker).incarnation != subject.current) return;
     const Holder last = readers.empty() ? Holder{} : readers[0];
-    if (last.worker == kill.last_answer.worker && last.send_count == kill.last_answer.send_count) {
-      return;
-    }
-    kill.last_answer = last;
-    const Stamp read{readers.empty() ? 0 : kill.incarnation, last.send_count};
-    notes_.push_back({Note::Kind::reader_answer, last.worker, victim, board_.now(), read});
+    const Stamp read{previous ? subject.previous : subject.current, last.send_count};
+    Note& answer = subject.last_answers[previous ? 1 : 0];
+    if (answer.who == last.worker && answer.stamp == read) return;
+    answer = {Note::Kind::reader_answer, last.worker, subject.worker, board_.now(), read};
+    notes_.push_back(answer);
   }
 
   void ask_cells() {
@@ -122,7 +136,7 @@ class Coordinator {
   Board& board_;
   Queries& queries_;
   Random random_{stage_.plan.seed, kAskerStream + 1};
-  std::vector<Kill> kills_;
+  std::vector<Subject> subjects_;
   std::vector<Note> notes_;
 };
 

@@ -8,6 +8,8 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "bench/load/failure.hpp"
@@ -125,6 +127,23 @@ double Children::cpu_seconds(Role role) const {
     if (child.role == role && clock_getcpuclockid(pid, &clock) == 0 &&
         clock_gettime(clock, &time) == 0) {
       seconds += static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+    }
+  }
+  return seconds;
+}
+
+double Children::queued_seconds(Role role) const {
+  double seconds = 0;
+  for (const auto& [pid, child] : living_) {
+    if (child.role != role) continue;
+    std::error_code gone;
+    using Threads = std::filesystem::directory_iterator;
+    for (Threads thread(fmt::format("/proc/{}/task", pid), gone); thread != Threads();
+         thread.increment(gone)) {
+      double running_ns = 0;
+      double queued_ns = 0;
+      std::ifstream(thread->path() / "schedstat") >> running_ns >> queued_ns;
+      seconds += queued_ns / 1e9;
     }
   }
   return seconds;

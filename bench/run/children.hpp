@@ -38,6 +38,8 @@ class Children {
   [[nodiscard]] std::uint32_t crashes() const { return crashes_; }
   // Of the living and the ended together.
   [[nodiscard]] double cpu_seconds(Role role) const;
+  // How long the threads of the living have waited for a core, all together.
+  [[nodiscard]] double queued_seconds(Role role) const;
   // The highest resident size of any that has ended.
   [[nodiscard]] double peak_mib(Role role) const;
 

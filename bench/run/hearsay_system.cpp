@@ -83,11 +83,36 @@ Duration HearsaySystem::drain_time() const { return fleet_.settings.delivery_tim
 
 void HearsaySystem::start(Children& children, std::span<const MachineId> machines) {
   locals_.clear();
-  for (const MachineId machine : machines) {
-    const std::string& name = fleet_.machines[machine].name;
-    children.spawn(Role::agent, "agent " + name, [&] { run_agent(name); });
-    locals_.push_back({.machine = machine});
+  for (const MachineId machine : machines) locals_.push_back(spawn_agent(children, machine));
+}
+
+pid_t HearsaySystem::agent(MachineId machine) const {
+  return std::ranges::find(locals_, machine, &Local::machine)->agent;
+}
+
+void HearsaySystem::restart(Children& children, MachineId machine, bool rebooted) {
+  Local& local = *std::ranges::find(locals_, machine, &Local::machine);
+  local.observer.reset();
+  if (rebooted) std::filesystem::remove_all(fleet_.run_dir_of(fleet_.machines[machine]));
+  local = spawn_agent(children, machine);
+}
+
+double HearsaySystem::share_of_routes_on(const RouteMap& map) {
+  double routes = 0;
+  double on_map = 0;
+  for (Local& local : locals_) {
+    for (const MachineStatus& route : observer_of(local).status().machines) {
+      if (route.hops == 0) continue;
+      ++routes;
+      if (route.next_hop == map.next_hop(local.machine, route.machine)) ++on_map;
+    }
   }
+  return routes == 0 ? 1 : on_map / routes;
+}
+
+HearsaySystem::Local HearsaySystem::spawn_agent(Children& children, MachineId machine) const {
+  const std::string& name = fleet_.machines[machine].name;
+  return {machine, children.spawn(Role::agent, "agent " + name, [&] { run_agent(name); })};
 }
 
 void HearsaySystem::run_agent(const std::string& machine) const {

@@ -19,6 +19,10 @@ class HearsaySystem : public System {
   [[nodiscard]] bool tracks() const override { return true; }
   [[nodiscard]] Duration drain_time() const override;
   void start(Children& children, std::span<const MachineId> machines) override;
+  [[nodiscard]] pid_t agent(MachineId machine) const override;
+  void restart(Children& children, MachineId machine, bool rebooted) override;
+  [[nodiscard]] RouteMap routes() const override { return RouteMap(fleet_); }
+  double share_of_routes_on(const RouteMap& map) override;
   std::string obstacle() override;
   AgentFigures take_figures() override;
   std::unique_ptr<Endpoint> open(WorkerId worker) override;
@@ -27,11 +31,13 @@ class HearsaySystem : public System {
  private:
   struct Local {
     MachineId machine = 0;
+    pid_t agent = 0;
     bool heard_all = false;  // At some time.
     std::unique_ptr<Queries> observer;
     std::vector<std::uint64_t> last_values;  // Of its metrics.
   };
 
+  Local spawn_agent(Children& children, MachineId machine) const;
   void run_agent(const std::string& machine) const;
   Queries& observer_of(Local& local);
 

@@ -6,7 +6,9 @@
 #include <csignal>
 #include <thread>
 
+#include "bench/load/footprint.hpp"
 #include "bench/load/roles.hpp"
+#include "bench/results/last_readers.hpp"
 #include "bench/run/askers.hpp"
 #include "bench/run/meter.hpp"
 #include "os/descriptor.hpp"
@@ -21,7 +23,9 @@ constexpr Duration kTick = 100ms;
 class Host {
  public:
   Host(const Plan& plan, std::span<const MachineId> machines, System& system, Link& link)
-      : stage_(plan, system.tracks()), system_(system), link_(link) {
+      : stage_(plan, system.tracks(), plan.failing.empty() ? RouteMap() : system.routes()),
+        system_(system),
+        link_(link) {
     record_.machines.assign(machines.begin(), machines.end());
     record_.cores = std::thread::hardware_concurrency();
     for (const WorkerId worker : all_workers(plan)) {
@@ -43,8 +47,10 @@ class Host {
   }
 
   void spawn_worker(WorkerId worker) {
-    workers_[worker] = children_.spawn(Role::worker, fmt::format("worker {}", worker),
-                                       [&] { play_role(stage_, *system_.open(worker), worker); });
+    workers_[worker] = children_.spawn(Role::worker, fmt::format("worker {}", worker), [&] {
+      mark_inherited_memory();
+      play_role(stage_, *system_.open(worker), worker);
+    });
   }
 
   void wait(Progress progress, Deadline until) {
@@ -104,7 +110,10 @@ class Host {
   }
 
   void schedule() {
-    agenda_.emplace(std::chrono::seconds(plan_.warmup), [this] { meter_.take(); });
+    agenda_.emplace(std::chrono::seconds(plan_.warmup), [this] {
+      if (!plan_.failing.empty()) record_.routes_on_map = system_.share_of_routes_on(stage_.routes);
+      meter_.take();
+    });
     for (std::uint32_t window = 1; window < plan_.windows; ++window) {
       agenda_.emplace(std::chrono::seconds(plan_.warmup + window * plan_.seconds),
                       [this] { close_window(); });
@@ -113,6 +122,10 @@ class Host {
       if (!workers_.contains(fault.victim)) continue;
       agenda_.emplace(fault.at, [&] { begin_fault(fault); });
       agenda_.emplace(fault.at + fault.lasts, [&] { end_fault(fault); });
+    }
+    for (const Outage& outage : plan_.outages) {
+      agenda_.emplace(outage.began, [&] { begin_outage(outage.kind); });
+      agenda_.emplace(outage.ended, [&] { end_outage(outage.kind); });
     }
   }
 
@@ -137,6 +150,39 @@ class Host {
       children_.signal(workers_[fault.victim], SIGCONT);
     }
     board_.write({.kind = Note::Kind::fault_ended, .subject = fault.victim, .time = board_.now()});
+  }
+
+  // The agents come first, so that none sees its workers die.
+  [[nodiscard]] std::vector<pid_t> failing_processes(bool with_workers) const {
+    std::vector<pid_t> pids;
+    for (const MachineId machine : plan_.failing) {
+      if (hosts(machine)) pids.push_back(system_.agent(machine));
+    }
+    for (const auto& [worker, pid] : workers_) {
+      if (with_workers && plan_.fails(plan_.machine_of[worker])) pids.push_back(pid);
+    }
+    return pids;
+  }
+
+  void begin_outage(Outage::Kind kind) {
+    for (const pid_t pid : failing_processes(kind != Outage::Kind::freeze)) {
+      children_.signal(pid, kind == Outage::Kind::kill ? SIGKILL : SIGSTOP);
+    }
+  }
+
+  void end_outage(Outage::Kind kind) {
+    if (kind == Outage::Kind::freeze) {
+      for (const pid_t pid : failing_processes(false)) children_.signal(pid, SIGCONT);
+      return;
+    }
+    begin_outage(Outage::Kind::kill);
+    for (const pid_t pid : failing_processes(true)) children_.await(pid);
+    for (const MachineId machine : plan_.failing) {
+      if (hosts(machine)) system_.restart(children_, machine, kind == Outage::Kind::power);
+    }
+    for (const auto& [worker, pid] : workers_) {
+      if (plan_.fails(plan_.machine_of[worker])) spawn_worker(worker);
+    }
   }
 
   void carry() {
@@ -186,8 +232,13 @@ class Host {
                   .run = link_.run(),
                   .tracks = stage_.tracks,
                   .hosts = {record_},
+                  .outages = plan_.outages.empty() ? link_.outages() : plan_.outages,
                   .violations = board_.violations(),
                   .notes = board_.notes()};
+    drop_needless_reads(report, stage_.roster);
+    for (std::size_t tenth = 0; tenth < plan_.tenths(); ++tenth) {
+      report.tenths.push_back(board_.tenth(tenth));
+    }
     const auto seconds = static_cast<std::uint32_t>(board_.end() / 1s);
     if (plan_.test == Workload::backlog) report.plan.seconds = seconds - plan_.warmup;
     for (std::uint32_t second = 0; second < seconds; ++second) {
@@ -203,6 +254,9 @@ class Host {
   void collect_worker(Report& report, WorkerId worker) const {
     const bool here = workers_.contains(worker);
     if (here) {
+      double& library_mib = report.hosts.front().worker_library_mib;
+      library_mib = std::max(library_mib,
+                             static_cast<double>(board_.slot(worker).library_peak_bytes) / 0x1p20);
       report.books += board_.slot(worker).books;
       report.receivers.push_back({.worker = worker});
     }

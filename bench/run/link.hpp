@@ -27,6 +27,8 @@ class Link {
   [[nodiscard]] virtual std::uint64_t run() const { return 0; }
   // The most that this host's clock may have been off the leader's, at any time in the run.
   [[nodiscard]] virtual Duration clock_error() const { return {}; }
+  // Those that the leader has noticed.
+  [[nodiscard]] virtual std::vector<Outage> outages() const { return {}; }
 
  private:
   Deadline start_by_;

@@ -3,13 +3,14 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "bench/load/failure.hpp"
 
 namespace hearsay::bench {
 namespace {
 
-// The first line of /proc/stat, as proc(5) describes it.
+// As proc(5) describes it.
 void read_host_times(Usage& usage) {
   std::ifstream stat("/proc/stat");
   std::string label;
@@ -20,6 +21,21 @@ void read_host_times(Usage& usage) {
   const auto ticks_per_second = static_cast<double>(sysconf(_SC_CLK_TCK));
   usage.busy = (user + nice + system + irq + softirq) / ticks_per_second;
   usage.stolen = steal / ticks_per_second;
+  while (stat >> label && label != "ctxt") continue;
+  stat >> usage.switches;
+}
+
+// Each protocol has a line of names, then a line of values.
+void read_tcp_counts(Usage& usage) {
+  std::ifstream snmp("/proc/net/snmp");
+  std::string names;
+  while (std::getline(snmp, names) && !names.starts_with("Tcp:")) continue;
+  std::istringstream words(names);
+  for (std::string name, value; words >> name && snmp >> value;) {
+    if (name == "InSegs") usage.segments_in = std::stod(value);
+    if (name == "OutSegs") usage.segments_out = std::stod(value);
+    if (name == "RetransSegs") usage.segments_resent = std::stod(value);
+  }
 }
 
 }  // namespace
@@ -27,17 +43,17 @@ void read_host_times(Usage& usage) {
 Usage Meter::take() {
   Usage now{.seconds = std::chrono::duration<double>(Clock::now().time_since_epoch()).count()};
   read_host_times(now);
+  read_tcp_counts(now);
   now.agents = children_.cpu_seconds(Role::agent);
   now.workers = children_.cpu_seconds(Role::worker);
   now.askers = children_.cpu_seconds(Role::asker);
-  const Usage last = std::exchange(last_, now);
-  return {.seconds = now.seconds - last.seconds,
-          .agents = now.agents - last.agents,
-          .workers = now.workers - last.workers,
-          .askers = now.askers - last.askers,
-          .busy = now.busy - last.busy,
-          .stolen = now.stolen - last.stolen,
-          .figures = system_.take_figures()};
+  now.agents_queued = children_.queued_seconds(Role::agent);
+  now.workers_queued = children_.queued_seconds(Role::worker);
+  Usage spent{.figures = system_.take_figures()};
+  // A total falls when a process ends that it counted.
+  for (const auto field : Usage::kAmounts) spent.*field = std::max(0.0, now.*field - last_.*field);
+  last_ = now;
+  return spent;
 }
 
 }  // namespace hearsay::bench

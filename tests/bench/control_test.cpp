@@ -55,6 +55,22 @@ class Leading : public testing::Test {
   Barrier barrier_{sample_plan(2, 2, {.warmup = 2, .seconds = 10}), {1, 2}, kBoot + 60s, 10s};
 };
 
+TEST_F(Leading, TimesTheGapInAFailingMachinesProbes) {
+  barrier_ = {sample_plan(2, 2, {.failing = {1}}), {1, 2}, kBoot + 60s, 10s};
+  probe(0, Progress::connected);
+  const Clock::time_point epoch = probe(1, Progress::connected).epoch;
+  now_ = epoch + 100ms;
+  probe(1, Progress::connected);
+  now_ += 900ms;
+  EXPECT_EQ(probe(0, Progress::connected).outage_count, 0U);
+  now_ += 2s;
+  EXPECT_EQ(probe(0, Progress::connected).outages[0].ended, Outage::kNoEnd);
+  const Reply reply = probe(1, Progress::connected);
+  EXPECT_EQ(reply.outage_count, 1U);
+  EXPECT_EQ(reply.outages[0].began, 100ms);
+  EXPECT_EQ(reply.outages[0].ended, 3s);
+}
+
 TEST_F(Leading, StartsOnceAllAreConnected) {
   probe(0, Progress::connected);
   probe(1, Progress::opened);

@@ -29,8 +29,9 @@ TEST(Run, CarriesTheLoadInEveryWindow) {
     EXPECT_NEAR(window["sent"], 1200, 150);
     EXPECT_EQ(window["received"], window["sent"]);
   }
-  for (const char* field : {"stamps_checked", "cpu_us_per_message", "generator_cpu_us_per_message",
-                            "exact_share", "worker_peak_mib", "agent_peak_mib"}) {
+  for (const char* field :
+       {"stamps_checked", "cpu_us_per_message", "generator_cpu_us_per_message", "exact_share",
+        "worker_peak_mib", "worker_library_mib", "agent_peak_mib"}) {
     EXPECT_GT(summary[field], 0) << field;
   }
 }
@@ -62,6 +63,34 @@ TEST(Run, JudgesAnswersWhileWorkersFail) {
   EXPECT_EQ(summary["kills"], 2);
   EXPECT_GT(summary["answers_checked"], 0);
   EXPECT_GT(summary["faulted"]["sent"], 0);
+}
+
+TEST(Run, FailsAMachineAndBringsItBack) {
+  using enum Outage::Kind;
+  const Plan plan{
+      .warmup = 0,
+      .seconds = 6,
+      .rate = 100,
+      .failing = {1},
+      .outages = {{freeze, 1s, 1200ms}, {kill, 2200ms, 2200ms}, {power, 3200ms, 3500ms}}};
+  const Summary summary = summarise(run_here(plan, {.machines = 3, .workers = 6}, kNoGenerator));
+  EXPECT_TRUE(clean(summary)) << summary;
+  EXPECT_EQ(summary["outages"].size(), 3U);
+  EXPECT_GE(summary["timeline"]["faulted_p99_ms"][1], 100);  // Nothing passes a frozen agent.
+  EXPECT_EQ(summary["timeline"]["faulted_lost"].back(), 0);
+}
+
+TEST(Run, ComparesWindowsWithAndWithoutQueries) {
+  const Plan plan{.warmup = 0,
+                  .seconds = 1,
+                  .windows = 5,
+                  .rate = 100,
+                  .queries = true,
+                  .alternate_queries = true};
+  const Summary summary = run_clean(plan, 4);
+  EXPECT_GT(summary["query_effect"]["with"]["asking_machine_p99_ms"], 0);
+  EXPECT_GT(summary["query_effect"]["without"]["asking_machine_p99_ms"], 0);
+  EXPECT_GT(summary["windows"][1]["asker_cores"], summary["windows"][2]["asker_cores"]);
 }
 
 // Confirms its hundredth message without handing it over.

@@ -40,15 +40,15 @@ TEST_F(Scoring, FreshestLagsFromTheFirstHigherStamp) {
   note(stamp_sent, q_, 0, 1100ms, 6);
   note(stamp_sent, q_, 0, 1200ms, 7);
   note(freshest_answer, p_, q_, 1150ms, 6);
-  EXPECT_LT(score().freshest_lags.quantile_ms(1), 0.001);
+  EXPECT_LT(score().busy.freshest_lags.quantile_ms(1), 0.001);
   note(freshest_answer, p_, q_, 1250ms, 5);
-  EXPECT_NEAR(score().freshest_lags.quantile_ms(1), 150, 5);
+  EXPECT_NEAR(score().busy.freshest_lags.quantile_ms(1), 150, 5);
 }
 
 TEST_F(Scoring, ARowIsStaleSinceItsOwnerLastKnewNoMore) {
   for (int second = 1; second <= 5; ++second) note(cell_known, p_, q_, second * 1s, second * 10);
   note(cell_answer, p_, q_, 4500ms, 25);
-  EXPECT_EQ(score().stalest_row_ms, 2500);
+  EXPECT_EQ(score().busy.stalest_row_ms, 2500);
   EXPECT_EQ(score().overstated, 0U);
 }
 
@@ -66,13 +66,13 @@ TEST_F(Scoring, TheLastReaderMustBeNamedWithinASecond) {
   note(read, q_, killed_, 2980ms, 42);
   note(fault_began, 0, killed_, 3s);
   note(reader_answer, p_, killed_, 3100ms, 41);
-  EXPECT_EQ(score().last_readers_named, 0U);
-  EXPECT_TRUE(std::isinf(score().last_reader_delay_max_ms));
+  EXPECT_EQ(score().kills.named, 0U);
+  EXPECT_TRUE(std::isinf(score().kills.delay_max_ms));
   note(reader_answer, q_, killed_, 4200ms, 42);
-  EXPECT_EQ(score().last_readers_named, 0U);
+  EXPECT_EQ(score().kills.named, 0U);
   note(reader_answer, q_, killed_, 3300ms, 42);
-  EXPECT_EQ(score().last_readers_named, 1U);
-  EXPECT_EQ(score().last_reader_delay_max_ms, 300);
+  EXPECT_EQ(score().kills.named, 1U);
+  EXPECT_EQ(score().kills.delay_max_ms, 300);
 }
 
 TEST_F(Scoring, ADeadWorkerMustBeFlagged) {
