@@ -8,6 +8,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/prefetch.hpp"
+
 namespace hearsay {
 
 static_assert(std::endian::native == std::endian::little, "the formats are little-endian");
@@ -72,6 +74,11 @@ class Buffer {
   template <class T>
   void patch(std::size_t offset, T value) {
     std::memcpy(data() + offset, &value, sizeof value);
+  }
+
+  // Starts loading the place of the next appends.
+  void prefetch_end() const {
+    prefetch_to_write(memory_.get() + end_, std::min(capacity_ - end_, kMostPrefetchBytes));
   }
 
   void drop_front(std::size_t count) {

@@ -102,7 +102,9 @@ class DirtySet {
  public:
   void mark(std::size_t id) {
     words_[id / 64].fetch_or(std::uint64_t{1} << (id % 64));
-    summary_[id / 4096].fetch_or(std::uint64_t{1} << (id / 64 % 64));
+    // A reader that has yet to clear this bit will find the word as it now is.
+    const std::uint64_t bit = std::uint64_t{1} << (id / 64 % 64);
+    if ((summary_[id / 4096].load() & bit) == 0) summary_[id / 4096].fetch_or(bit);
   }
 
   [[nodiscard]] bool any() const {

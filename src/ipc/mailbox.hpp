@@ -9,10 +9,10 @@
 
 #include <hearsay/worker.hpp>
 
+#include "base/prefetch.hpp"
 #include "base/time.hpp"
 #include "fleet/fleet.hpp"
 #include "ipc/latch.hpp"
-#include "ipc/prefetch.hpp"
 #include "knowledge/row.hpp"
 
 namespace hearsay {

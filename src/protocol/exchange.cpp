@@ -56,6 +56,7 @@ void Exchange::report_life(Resident& resident) {
 
 std::uint64_t Exchange::poll(bool look_for_deaths) {
   std::uint64_t submitted = 0;
+  outbound.expect_submissions();
   for (const auto& resident : residents) {
     resident->mailbox.header->agent_waits_for.store(0, std::memory_order_relaxed);
     if (resident->follow_life(look_for_deaths)) {
@@ -174,6 +175,11 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
     default:
       return in.fail();
   }
+}
+
+void Exchange::expect_record(Record type, Reader in) const {
+  if (type == Record::run) inbound.expect_run(in);
+  if (type == Record::statuses) outbound.expect_statuses(in);
 }
 
 void Exchange::on_reset(MachineId machine) {

@@ -42,6 +42,8 @@ class Exchange final : SessionUser {
   bool fill(Session& session) override;
   void on_record(Session& session, Lane& lane, Record type, Reader& in) override;
   void on_reset(MachineId machine) override;
+  void expect_fill(MachineId machine) const override { inbound.expect_fill(machine); }
+  void expect_record(Record type, Reader in) const override;
   void report_life(Resident& resident);
 
   Context& context_;

@@ -1,6 +1,13 @@
 #include "protocol/network.hpp"
 
+#include "protocol/routing/fleet_clock.hpp"
+
 namespace hearsay {
+namespace {
+
+constexpr std::size_t kMostHeldBytes = 256 << 10;
+
+}  // namespace
 
 Network::Network(Context& context, NetworkUser& user, Floors floors, unsigned cores)
     : links(context, *this),
@@ -50,6 +57,30 @@ void Network::on_link_state(Link& link, Reader& in) {
   user_.on_restart(*restarted);
 }
 
+void Network::on_segment(Link& link, Reader& in) {
+  const Bytes whole = in.rest();
+  if (!relay.on_segment(link, in)) return pacer.note_demand(1);
+  if (!pacer.batching() || arrivals_.size() + whole.size() > kMostHeldBytes) {
+    release_arrivals();
+    return user_.on_segment(Reader(whole));
+  }
+  arrivals_.fixed(static_cast<std::uint32_t>(whole.size()));
+  arrivals_.append(whole);
+}
+
+void Network::release_arrivals() {
+  const auto next = [](Reader& list) { return Reader(list.take(list.fixed<std::uint32_t>())); };
+  Reader ahead(arrivals_.bytes());
+  std::size_t expected = 0;
+  for (Reader list = ahead; !list.empty(); --expected) {
+    for (; expected < kMostExpected && !ahead.empty(); ++expected) {
+      user_.expect_segment(next(ahead));
+    }
+    user_.on_segment(next(list));
+  }
+  arrivals_.clear();
+}
+
 void Network::on_record(Link& link, Record type, Reader& in) {
   switch (type) {
     case Record::floors:
@@ -65,8 +96,7 @@ void Network::on_record(Link& link, Record type, Reader& in) {
   }
   switch (type) {
     case Record::segment:
-      if (const auto header = relay.on_segment(link, in)) return user_.on_segment(*header, in);
-      return pacer.note_demand(1);
+      return on_segment(link, in);
     case Record::bulletin:
       return user_.on_bulletin(link, in);
     case Record::machine_row:
@@ -93,29 +123,12 @@ void Network::update() {
   relay.measure();
 }
 
-// The fleet's clock is that of the lowest machine in reach, passed along the routes. Only its
-// place within a minute matters, and every period that is aligned to it divides a minute.
-void Network::follow_fleet_clock() {
-  constexpr Time kCycle = 60 * kSecond;
-  for (MachineId root = 0; root < context_.self; ++root) {
-    const Link* link = routes.next_hop(root);
-    if (link == nullptr) continue;
-    if (link->state != LinkState::up || !link->clock.is_known()) return;
-    const Time shift =
-        ((link->peer_clock_shift - link->clock.best_offset()) % kCycle + kCycle) % kCycle;
-    const Time error = shift - context_.clock_shift;
-    context_.clock_shift += std::abs(error) > 5 * kMillisecond ? error : error / 8;
-    context_.view.header->clock_shift.store(context_.clock_shift, std::memory_order_relaxed);
-    return;
-  }
-}
-
 void Network::tick() {
   links.tick();
   reservation.tick();
   if (!context_.ready()) return;
   dialler.tick();
-  follow_fleet_clock();
+  follow_fleet_clock(context_, links, routes);
 }
 
 Time Network::flush() {

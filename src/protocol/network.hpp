@@ -12,7 +12,9 @@ namespace hearsay {
 class NetworkUser {
  public:
   virtual ~NetworkUser() = default;
-  virtual void on_segment(const SegmentHeader& header, Reader& in) = 0;
+  // A hint that `on_segment` will soon be called with this.
+  virtual void expect_segment(Reader in) = 0;
+  virtual void on_segment(Reader in) = 0;
   virtual void on_bulletin(Link& link, Reader& in) = 0;
   virtual void on_subscription(Link& link, Reader& in) = 0;
   // Another agent than before now runs that machine.
@@ -31,6 +33,8 @@ class Network final : LinkListener {
   void give_way(const std::string& witness);
   // Sends the frames that are due, and returns when the next will be.
   Time flush();
+  // Hands over the segments for this machine that were held so that relayed ones could leave first.
+  void release_arrivals();
 
   Links links;
   Routes routes;
@@ -46,10 +50,11 @@ class Network final : LinkListener {
   void on_frame(Link& link) override;
   void on_link_state(Link& link, Reader& in);
   [[nodiscard]] bool hears_rival(MachineId machine, std::uint64_t copy) const;
-  void follow_fleet_clock();
+  void on_segment(Link& link, Reader& in);
 
   Context& context_;
   NetworkUser& user_;
+  Buffer arrivals_;  // Each has its length first.
 };
 
 }  // namespace hearsay

@@ -73,9 +73,8 @@ class RunningNode final : public Node, NetworkUser {
   [[nodiscard]] Metrics& metrics() override { return context_.metrics; }
 
  private:
-  void on_segment(const SegmentHeader& header, Reader& in) override {
-    exchange_.sessions.on_segment(header, in);
-  }
+  void expect_segment(Reader in) override { exchange_.sessions.expect_segment(in); }
+  void on_segment(Reader in) override { exchange_.sessions.on_segment(in); }
   void on_bulletin(Link& link, Reader& in) override { exchange_.gossip.on_bulletin(link, in); }
   void on_subscription(Link& link, Reader& in) override { Gossip::on_subscription(link, in); }
   void on_restart(MachineId machine) override { exchange_.sessions.on_restart(machine); }
@@ -206,8 +205,8 @@ Wait RunningNode::plan_wait(Time frames_due) {
   const Time now = context_.now;
   if (!context_.ready()) return {next_tick_, true};
   // Everything else waits for the next slot, so that the agent wakes once for all of it.
-  if (network_.pacer.batching())
-    return {exchange_.is_refilling() ? now : network_.pacer.next_slot(), false};
+  if (const Pacer& pacer = network_.pacer; pacer.batching())
+    return {exchange_.is_refilling() ? now : pacer.next_slot(), pacer.is_timing_links()};
   Time until = std::min({next_tick_, frames_due, exchange_.next_due()});
   if (std::exchange(accepted_seen_, context_.metrics.messages_accepted) !=
           context_.metrics.messages_accepted ||
@@ -230,8 +229,9 @@ Wait RunningNode::turn(Time now) {
   if (context_.ready()) network_.pacer.note_demand(exchange_.poll(ticks));
   if (ticks) tick();
   if (context_.ready()) exchange_.serve();
-  // Frames first: a woken worker may take this core.
+  // Frames first: the next machines' slots do not wait, and a woken worker may take this core.
   const Time frames_due = network_.flush();
+  network_.release_arrivals();
   for (const auto& resident : exchange_.residents) resident->wake();
   const Wait wait = plan_wait(frames_due);
   expected_at_ = wait.until;

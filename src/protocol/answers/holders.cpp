@@ -1,6 +1,6 @@
 #include "protocol/answers/holders.hpp"
 
-#include "ipc/prefetch.hpp"
+#include "base/prefetch.hpp"
 
 namespace hearsay {
 

@@ -1,5 +1,7 @@
 #include "protocol/channels/inbound.hpp"
 
+#include <ranges>
+
 namespace hearsay {
 
 // The marks of an ended binding stay as they are until its sender moves on to another, which it
@@ -18,6 +20,21 @@ ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding b
   if (status.standing == Standing::ended)
     status.read = std::min(contact.read.load().mark, accepted.mark);
   return status;
+}
+
+void Inbound::expect(ChannelName name) const {
+  const Resident* receiver = residents_.find(name.receiver);
+  if (receiver == nullptr || name.sender >= context_.columns) return;
+  prefetch(&receiver->correspondents[name.sender]);
+  prefetch(&receiver->mailbox.contact(name.sender).accepted);
+  prefetch(&receiver->mailbox.contact(name.sender).confirmed);
+}
+
+void Inbound::expect_run(Reader in) const { expect(in.fixed<ChannelName>()); }
+
+void Inbound::expect_fill(MachineId machine) const {
+  if (machine >= owed_.size()) return;
+  for (const ChannelName name : owed_[machine] | std::views::take(kMostExpected)) expect(name);
 }
 
 void Inbound::owe_status(Resident& receiver, WorkerId sender) {
@@ -205,12 +222,17 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
 }
 
 void Inbound::poll(Resident& resident) {
+  senders_.clear();
   resident.mailbox.header->heard.drain([&](std::size_t sender) {
     if (sender >= context_.columns) return;
+    senders_.push_back(static_cast<WorkerId>(sender));
+    prefetch(&resident.correspondents[sender]);
+  });
+  for (const WorkerId sender : senders_) {
     heard_ = true;
     holders_.touch(sender);
-    owe_status(resident, static_cast<WorkerId>(sender));
-  });
+    owe_status(resident, sender);
+  }
   if (resident.inbox.advance()) resident.wake_for(kMessages);
   if (resident.turned_away.empty() ||
       !resident.inbox.has_room(context_.plan.geometry.max_message_bytes))

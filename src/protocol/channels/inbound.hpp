@@ -18,6 +18,9 @@ class Inbound {
   // Returns whether statuses were left for lack of room.
   bool fill(Session& session);
   void on_reset(MachineId machine);
+  // Start loading what `on_run` and `fill` will need.
+  void expect_run(Reader in) const;
+  void expect_fill(MachineId machine) const;
 
   // Follows what the worker has read and confirmed, and moves its spilled letters along.
   void poll(Resident& resident);
@@ -30,6 +33,7 @@ class Inbound {
   void set_status_delay(Time delay) { status_delay_ = delay; }
 
  private:
+  void expect(ChannelName name) const;
   bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const Row*& row);
   News merge(Resident& receiver, const RunHeader& run, const Row* row);
   void queue(Resident& receiver, const RunHeader& run, const Row* row, unsigned hops, Reader& in);
@@ -45,6 +49,7 @@ class Inbound {
   Sessions& sessions_;
   std::vector<std::vector<ChannelName>> owed_;  // For each machine.
   std::vector<Cell> cells_;
+  std::vector<WorkerId> senders_;
   bool heard_ = false;
   Time status_delay_ = kMillisecond;
 };

@@ -41,6 +41,30 @@ void Outbound::schedule(Resident& sender, WorkerId receiver) {
   sessions_.wake(machine, context_.now);
 }
 
+void Outbound::expect(const Resident& sender, WorkerId receiver) const {
+  if (receiver >= context_.columns) return;
+  sender.outbox.expect_channel(receiver);
+  prefetch(&roster_.life(receiver));
+}
+
+// An envelope names its channel, so all the envelopes are asked for first.
+void Outbound::expect_submissions() const {
+  for (const auto& sender : residents_) sender->outbox.expect_envelopes();
+  for (const auto& sender : residents_) {
+    sender->outbox.peek_receivers([&](WorkerId receiver) { expect(*sender, receiver); });
+  }
+}
+
+void Outbound::expect_statuses(Reader in) const {
+  for (std::size_t count = 0; count < kMostExpected && !in.empty(); ++count) {
+    const ChannelName name = ChannelStatus::take(in).name;
+    const Resident* sender = residents_.find(name.sender);
+    if (sender == nullptr || name.receiver >= context_.columns) continue;
+    sender->outbox.expect_channel(name.receiver);
+    prefetch(sender->mailbox.contact(name.receiver).runs.data());
+  }
+}
+
 std::uint64_t Outbound::poll(Resident& sender) {
   const std::uint64_t count = sender.outbox.untaken();
   for (std::uint64_t taken = 0; taken < count; ++taken) {

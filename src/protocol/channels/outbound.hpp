@@ -18,6 +18,10 @@ class Outbound {
         dialler_(dialler),
         departures_(departures) {}
 
+  // Start loading what `poll` and `on_statuses` will need.
+  void expect_submissions() const;
+  void expect_statuses(Reader in) const;
+
   // Takes what the worker has submitted, and returns how many messages that was.
   std::uint64_t poll(Resident& sender);
   // Returns whether anything was left for lack of room.
@@ -45,6 +49,7 @@ class Outbound {
     std::vector<ChannelName> asks;
   };
 
+  void expect(const Resident& sender, WorkerId receiver) const;
   [[nodiscard]] MachineId machine_of(const Channel& channel, WorkerId receiver) const;
   [[nodiscard]] std::optional<Obstacle> obstacle(const Channel& channel, WorkerId receiver) const;
   [[nodiscard]] bool can_send(const Resident& sender, const Channel& channel,

@@ -9,6 +9,7 @@ constexpr double kMostBurst = 32768;
 constexpr std::size_t kFullFrame = 48 << 10;
 constexpr Time kWindow = 250 * kMillisecond;
 constexpr Time kMostSlowdown = 16;
+constexpr Time kCyclesPerTiming = 17;
 
 // Two and three of each divide a minute, as periods on the fleet's clock must.
 constexpr auto kSlotMicroseconds = std::to_array<Time>(
@@ -34,6 +35,11 @@ Time Pacer::slot_length() const {
       kSlotMicroseconds, [&](Time length) { return static_cast<double>(length) >= wanted; });
   const Time length = fit != kSlotMicroseconds.end() ? *fit : kSlotMicroseconds.back();
   return std::min(length * kMicrosecond * context_.slowdown, 20 * kMillisecond);
+}
+
+bool Pacer::is_timing_links() const {
+  const Time cycle = (context_.now + context_.clock_shift) / (slot_length() * slots());
+  return (cycle + context_.self) % kCyclesPerTiming == 0 && context_.slowdown == 1;
 }
 
 void Pacer::note_frame(std::size_t bytes) {

@@ -23,6 +23,9 @@ class Pacer {
   void note_lateness(Time late);
 
   [[nodiscard]] bool batching() const { return batching_; }
+  // A frame that is read at the next slot seems to have taken until then, whatever the clocks say.
+  // So in one cycle of many, frames are read as they come, and show how far apart the clocks are.
+  [[nodiscard]] bool is_timing_links() const;
   [[nodiscard]] Time next_slot() const { return next_slot_; }
 
  private:

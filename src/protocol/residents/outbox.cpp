@@ -45,13 +45,20 @@ std::uint64_t Outbox::untaken() const {
 std::optional<WorkerId> Outbox::take() {
   const std::uint32_t block = mailbox_.submissions[taken_++ % mailbox_.geometry.send_blocks];
   if (const std::uint32_t later =
-          mailbox_.submissions[(taken_ + 8) % mailbox_.geometry.send_blocks];
+          mailbox_.submissions[(taken_ + kMostExpected - 1) % mailbox_.geometry.send_blocks];
       later < mailbox_.geometry.send_blocks) {
     prefetch_to_read(mailbox_.block(later), kSendBlockBytes);
   }
   if (block < mailbox_.geometry.send_blocks) return enqueue(block);
   ++context_.metrics.malformed_input;
   return std::nullopt;
+}
+
+void Outbox::expect_envelopes() const {
+  for_next_blocks([&](std::uint32_t block) {
+    prefetch_to_read(mailbox_.block(block), kSendBlockBytes);
+    prefetch(&mailbox_.chain[block]);
+  });
 }
 
 void Outbox::release(std::uint32_t block) {

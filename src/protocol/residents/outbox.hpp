@@ -16,7 +16,7 @@ struct Waiting {
   std::uint32_t next = kNoMessage;
 };
 
-struct Channel {
+struct alignas(kCacheLine) Channel {
   SendState state;
   // The messages after `state.accepted`. Those before `cursor` are in flight.
   std::uint32_t head = kNoMessage;
@@ -57,6 +57,25 @@ class Outbox {
   // Queues the next of them, and returns its receiver unless it made no sense.
   std::optional<WorkerId> take();
 
+  // Start loading the first few of those messages, and all that a channel's next change touches.
+  void expect_envelopes() const;
+  void expect_channel(WorkerId receiver) const {
+    prefetch(&channels_[receiver]);
+    prefetch(&mailbox_.contact(receiver).send);
+  }
+  // Visits the receivers that those messages name, unchecked.
+  template <class Visit>
+  void peek_receivers(Visit visit) const {
+    for_next_blocks([&](std::uint32_t block) {
+      Envelope envelope;
+      std::memcpy(&envelope, mailbox_.block(block), sizeof envelope);
+      visit(envelope.receiver);
+      if (send_blocks_for(envelope.length) == 1) return;
+      const std::uint32_t next = mailbox_.chain[block] % mailbox_.geometry.send_blocks;
+      prefetch_to_read(mailbox_.block(next), kSendBlockBytes);
+    });
+  }
+
   [[nodiscard]] Channel& channel(WorkerId receiver) { return channels_[receiver]; }
   [[nodiscard]] const Waiting& message(std::uint32_t index) const { return messages_[index]; }
   void copy_payload(const Waiting& message, Buffer& out) const;
@@ -74,6 +93,14 @@ class Outbox {
   [[nodiscard]] std::uint64_t bytes() const { return blocks_held_ * kSendBlockBytes; }
 
  private:
+  template <class Visit>
+  void for_next_blocks(Visit visit) const {
+    const std::uint32_t blocks = mailbox_.geometry.send_blocks;
+    const std::uint64_t end = taken_ + std::min<std::uint64_t>(untaken(), kMostExpected);
+    for (std::uint64_t place = taken_; place < end; ++place) {
+      visit(mailbox_.submissions[place % blocks] % blocks);
+    }
+  }
   std::optional<WorkerId> enqueue(std::uint32_t block);
   void release(std::uint32_t block);
 

@@ -36,18 +36,17 @@ void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
     queue.append(head);
     queue.append(data);
   });
+  queue.prefetch_end();
   if ((header.flags & SegmentHeader::kNeedsMachineRow) != 0) link.needs_machine_row = true;
   link.send_by(context_.now);
 }
 
-std::optional<SegmentHeader> Relay::on_segment(Link& link, Reader& in) {
+bool Relay::on_segment(Link& link, Reader& in) {
   const auto header = in.fixed<SegmentHeader>();
   if (std::max(header.source, header.destination) >= kMaxMachines) in.fail();
-  if (!in.ok()) return std::nullopt;
+  if (!in.ok()) return false;
   link.send_by(context_.now + kAnswerWithin);
-  if (header.destination == context_.self) {
-    return header.source != context_.self ? std::optional(header) : std::nullopt;
-  }
+  if (header.destination == context_.self) return header.source != context_.self;
   // While link states spread, a route can loop.
   const bool looping = header.hops > std::min<std::size_t>(routes_.machine_limit(), 64) + 4;
   Link* onward = routes_.next_hop(header.destination);
@@ -58,7 +57,7 @@ std::optional<SegmentHeader> Relay::on_segment(Link& link, Reader& in) {
     send(*onward, header, {}, in.rest());
     ++context_.metrics.segments_relayed;
   }
-  return std::nullopt;
+  return false;
 }
 
 void Relay::put_machine_row(Link& link) {

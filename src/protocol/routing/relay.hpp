@@ -27,8 +27,8 @@ class Relay {
   // Queues a segment whose body is `head` and then `data`.
   void send(Link& link, SegmentHeader header, Bytes head, Bytes data);
 
-  // Returns the header of a segment for this machine, and passes any other on.
-  std::optional<SegmentHeader> on_segment(Link& link, Reader& in);
+  // Returns whether the segment is for this machine, and passes any other on.
+  bool on_segment(Link& link, Reader& in);
   void on_machine_row(Link& link, Reader& in);
   void put_machine_row(Link& link);
   // Call once a turn.

@@ -7,6 +7,8 @@ constexpr std::size_t kMaxPiece = 32 << 10;
 constexpr std::size_t kMaxWindow = 2 << 20;
 // Most acknowledgements ride on traffic the other way, if they wait this long.
 constexpr Time kAckDelay = 20 * kMillisecond;
+// How long a missing segment may be merely late.
+constexpr Time kReorderTime = 20 * kMillisecond;
 constexpr std::size_t kAckAtOnce = 64 << 10;
 
 }  // namespace
@@ -70,12 +72,37 @@ bool Lane::check_timeout(Time now) {
   return true;
 }
 
-Bytes Lane::new_bytes(const Piece& piece, Time now) {
+bool Lane::keep_early(const Piece& piece) {
+  if (early_.size() + piece.data.size() > kEarlyBytes) return false;
+  early_.varint(piece.offset);
+  early_.varint(piece.data.size());
+  early_.append(piece.data);
+  return true;
+}
+
+std::optional<Lane::Piece> Lane::take_early(Buffer& holder) {
+  for (Reader kept(early_.bytes()); !kept.empty();) {
+    const std::size_t start = early_.size() - kept.rest().size();
+    const std::uint64_t offset = kept.varint();
+    const Bytes data = kept.take(kept.varint());
+    if (offset > received_) continue;
+    holder.clear();
+    holder.append(data);
+    std::memmove(early_.data() + start, kept.rest().data(), kept.rest().size());
+    early_.truncate(start + kept.rest().size());
+    if (early_.empty()) gap_due_ = kEndOfTime;
+    early_.trim(0);
+    return Piece{offset, holder.bytes()};
+  }
+  return std::nullopt;
+}
+
+Bytes Lane::new_bytes(const Piece& piece, std::size_t spare, Time now) {
   if (piece.data.empty()) return {};
   busy = true;
   if (piece.offset > received_) {
-    gap_ = true;
-    ack_by(now);
+    const bool kept = spare >= 2 * kEarlyBytes && keep_early(piece);
+    gap_due_ = std::min(gap_due_, kept ? now + kReorderTime : now);
     return {};
   }
   ack_by(now + kAckDelay);
@@ -86,14 +113,16 @@ void Lane::note_used(std::size_t count, Time now) {
   if (count == 0) return;
   received_ += count;
   unacknowledged_ += count;
-  gap_ = false;
+  gap_due_ = early_.empty() ? kEndOfTime : now + kReorderTime;
   if (unacknowledged_ >= kAckAtOnce) ack_by(now);
 }
 
-bool Lane::take_gap() {
+bool Lane::take_gap(Time now) {
   ack_due_ = kEndOfTime;
   unacknowledged_ = 0;
-  return std::exchange(gap_, false);
+  if (now < gap_due_) return false;
+  gap_due_ = kEndOfTime;
+  return true;
 }
 
 }  // namespace hearsay

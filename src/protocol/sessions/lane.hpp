@@ -1,5 +1,6 @@
 // A reliable, ordered stream of records each way between two machines, over segments that may be
-// lost, repeated or reordered. A segment out of order is dropped, and the sender goes back.
+// lost, repeated or reordered. A few small segments may come early. Any other that is out of order
+// is dropped, and the sender goes back.
 #pragma once
 
 #include "knowledge/difference.hpp"
@@ -35,15 +36,20 @@ class Lane {
 
   // ---- Receiving. Feed the new bytes to `in`, and report how many it used.
 
-  Bytes new_bytes(const Piece& piece, Time now);
+  // An early piece is kept if it is small, and `spare` bytes of memory are enough.
+  Bytes new_bytes(const Piece& piece, std::size_t spare, Time now);
   void note_used(std::size_t count, Time now);
+  // A piece that came early and whose turn has come. Its bytes are moved to `holder`.
+  std::optional<Piece> take_early(Buffer& holder);
+  // The memory of what has come and cannot be used yet.
+  [[nodiscard]] std::size_t held() const { return in.admitted() + early_.capacity(); }
   [[nodiscard]] std::uint64_t received() const { return received_; }
   // Whether to report a gap. Call it for each segment sent, since each acknowledges.
-  bool take_gap();
+  bool take_gap(Time now);
   void ack_by(Time time) { ack_due_ = std::min(ack_due_, time); }
-  [[nodiscard]] bool owes_ack(Time now) const { return ack_due_ <= now; }
+  [[nodiscard]] bool owes_ack(Time now) const { return std::min(ack_due_, gap_due_) <= now; }
 
-  [[nodiscard]] Time next_due() const { return std::min(ack_due_, resend_at_); }
+  [[nodiscard]] Time next_due() const { return std::min({ack_due_, gap_due_, resend_at_}); }
 
   Buffer out;
   RecordStream in;
@@ -53,7 +59,10 @@ class Lane {
   bool busy = false;  // Since the last look for idle buffers.
 
  private:
+  static constexpr std::size_t kEarlyBytes = 8 << 10;
+
   [[nodiscard]] Time timeout() const;
+  bool keep_early(const Piece& piece);
   void go_back(std::size_t window, Time now);
 
   const Context* context_;
@@ -74,7 +83,8 @@ class Lane {
   std::uint64_t received_ = 0;
   std::size_t unacknowledged_ = 0;
   Time ack_due_ = kEndOfTime;
-  bool gap_ = false;
+  Time gap_due_ = kEndOfTime;
+  Buffer early_;  // For each piece: its offset, its length and its bytes.
 };
 
 }  // namespace hearsay

@@ -14,6 +14,25 @@ std::uint64_t tag_of(const Identity& from, const Identity& to) {
   return XXH3_64bits(both.data(), sizeof both);
 }
 
+struct Segment {
+  explicit Segment(Reader& in)
+      : header(in.fixed<SegmentHeader>()),
+        tag(in.fixed<std::uint64_t>()),
+        bits(in.varint()),
+        acknowledged(in.varint()),
+        piece{in.varint(), in.rest()} {}
+
+  [[nodiscard]] std::uint64_t generation() const { return bits >> 2; }
+  [[nodiscard]] std::size_t lane() const { return bits >> 1 & 1; }
+  [[nodiscard]] bool reports_gap() const { return (bits & 1) != 0; }
+
+  SegmentHeader header;
+  std::uint64_t tag;
+  std::uint64_t bits;
+  std::uint64_t acknowledged;
+  Lane::Piece piece;
+};
+
 std::size_t unacknowledged(const Session& session) {
   return session.lanes[0].out.size() + session.lanes[1].out.size();
 }
@@ -30,7 +49,7 @@ void Sessions::reset(MachineId machine, std::uint64_t generation) {
   Peer& peer = entry_for(peers_, machine);
   if (peer.session) {
     stream_bytes_ -= unacknowledged(*peer.session);
-    for (const Lane& lane : peer.session->lanes) reassembly_bytes_ -= lane.in.admitted();
+    for (const Lane& lane : peer.session->lanes) reassembly_bytes_ -= lane.held();
     peer.session.reset();
     ++context_.metrics.resyncs;
   }
@@ -106,7 +125,7 @@ bool Sessions::transmit(Peer& peer, std::size_t lane_index) {
     if (!piece.data.empty() && peer.unanswered_since == 0) peer.unanswered_since = now;
     head_.clear();
     head_.fixed(peer.send_tag);
-    head_.varint(peer.generation << 2 | lane_index << 1 | (lane.take_gap() ? 1U : 0U));
+    head_.varint(peer.generation << 2 | lane_index << 1 | (lane.take_gap(now) ? 1U : 0U));
     head_.varint(lane.received());
     head_.varint(piece.offset);
     SegmentHeader header{.source = context_.self, .destination = peer.session->peer};
@@ -143,70 +162,95 @@ void Sessions::serve_peer(MachineId machine) {
 void Sessions::serve() {
   if (context_.now < next_due_) return;
   next_due_ = kEndOfTime;
+  serving_.clear();
   for (std::size_t index = 0; index < due_.size(); ++index) {
     if (due_[index].time > context_.now) {
       next_due_ = std::min(next_due_, due_[index].time);
       continue;
     }
-    due_[index].time = kEndOfTime;
-    const auto machine = static_cast<MachineId>(index);
+    serving_.push_back(static_cast<MachineId>(index));
+    prefetch(entry_for(peers_, serving_.back()).session.get());
+  }
+  for (const MachineId machine : serving_) {
+    if (Session* session = peers_[machine].session.get()) session->small().out.prefetch_end();
+    user_.expect_fill(machine);
+  }
+  for (const MachineId machine : serving_) {
+    due_[machine].time = kEndOfTime;
     machine == context_.self ? serve_self() : serve_peer(machine);
   }
 }
 
-void Sessions::receive(Session& session, Lane& lane, const Lane::Piece& piece) {
-  const Bytes bytes = lane.new_bytes(piece, context_.now);
+// Returns false if the session had to start again.
+bool Sessions::receive(Session& session, Lane& lane, const Lane::Piece& piece) {
   const std::size_t largest = context_.plan.geometry.max_message_bytes + (64 << 10) +
                               max_row_bytes(context_.plan.max_columns);
+  const std::size_t budget = context_.plan.reassembly_bytes;
   bool ok = true;
-  reassembly_bytes_ -= lane.in.admitted();
+  reassembly_bytes_ -= lane.held();
+  const std::size_t spare = budget - std::min(budget, reassembly_bytes_);
   // A record that finds no room here is not acknowledged, and so is sent again.
   const auto admit = [&](std::size_t size) {
     ok = size <= largest;
-    return ok && reassembly_bytes_ + size <= context_.plan.reassembly_bytes;
+    return ok && size <= spare;
   };
-  const std::size_t used = lane.in.feed(bytes, admit, [&](Record type, Bytes body) {
+  const auto visit = [&](Record type, Bytes body) {
     return ok = deliver(session, lane, type, body);
-  });
-  reassembly_bytes_ += lane.in.admitted();
-  lane.note_used(used, context_.now);
+  };
+  for (std::optional next(piece); next && ok; next = lane.take_early(early_)) {
+    // Early pieces leave room for the largest record, or they could wait for it for ever.
+    const Bytes bytes = lane.new_bytes(*next, spare - std::min(spare, largest), context_.now);
+    lane.note_used(lane.in.feed(bytes, admit, visit), context_.now);
+  }
+  reassembly_bytes_ += lane.held();
   // Large buffers are not in the budget once their record is whole.
   if (lane.in.capacity() > 96 << 10) lane.in.trim(0);
   if (!ok) abandon(session.peer);
+  return ok;
 }
 
-void Sessions::on_segment(const SegmentHeader& header, Reader& in) {
-  const auto tag = in.fixed<std::uint64_t>();
-  const std::uint64_t bits = in.varint();
-  const std::uint64_t acknowledged = in.varint();
-  const Lane::Piece piece{in.varint(), in.rest()};
-  const MachineId machine = header.source;
+// Nothing is trusted or changed here, so a piece that starts inside a record does no harm.
+void Sessions::expect_segment(Reader in) const {
+  const Segment segment(in);
+  if (segment.header.source >= peers_.size()) return;
+  prefetch(peers_[segment.header.source].session.get());
+  if (segment.lane() != 0) return;
+  for (Bytes rest = segment.piece.data; record_size(rest) - 1 < rest.size();) {
+    const Bytes record = rest.first(record_size(rest));
+    user_.expect_record(static_cast<Record>(record[0]), Reader(record.subspan(kRecordHeaderBytes)));
+    rest = rest.subspan(record.size());
+  }
+}
+
+void Sessions::on_segment(Reader in) {
+  const Segment segment(in);
+  const MachineId machine = segment.header.source;
   // A segment between other agents than the two that now run, or before they have heard of each
   // other, is dropped.
-  if (!in.ok() || machine >= peers_.size() || tag == 0 || tag != peers_[machine].receive_tag)
+  if (!in.ok() || machine >= peers_.size() || segment.tag == 0 ||
+      segment.tag != peers_[machine].receive_tag)
     return;
 
-  const std::uint64_t generation = bits >> 2;
+  const std::uint64_t generation = segment.generation();
   if (generation > peers_[machine].generation) reset(machine, generation);
   Session& session = open(machine);
   Peer& peer = peers_[machine];
-  Lane& lane = session.lanes[bits >> 1 & 1];
+  Lane& lane = session.lanes[segment.lane()];
   if (generation < peer.generation) {
     lane.ack_by(context_.now);
     return wake(machine, context_.now);
   }
   peer.unanswered_since = 0;
   const std::size_t before = lane.out.size();
-  if (lane.on_ack(acknowledged, (bits & 1) != 0, context_.now)) ++context_.metrics.segments_resent;
+  if (lane.on_ack(segment.acknowledged, segment.reports_gap(), context_.now))
+    ++context_.metrics.segments_resent;
   stream_bytes_ -= before - lane.out.size();
   if (peer.user_waits_for_room && before != lane.out.size()) wake(machine, context_.now);
 
-  session.hops = header.hops;
-  receive(session, lane, piece);
-  if (const Session* alive = peers_[machine].session.get()) {
-    for (const Lane& each : alive->lanes) {
-      wake(machine, each.has_unsent() ? context_.now : each.next_due());
-    }
+  session.hops = segment.header.hops;
+  if (!receive(session, lane, segment.piece)) return;
+  for (const Lane& each : session.lanes) {
+    wake(machine, each.has_unsent() ? context_.now : each.next_due());
   }
 }
 

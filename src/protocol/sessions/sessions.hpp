@@ -35,6 +35,9 @@ class SessionUser {
   // A user that finds the record malformed fails the reader, which starts the session again.
   virtual void on_record(Session& session, Lane& lane, Record type, Reader& in) = 0;
   virtual void on_reset(MachineId machine) = 0;
+  // Hints that those calls will soon be made, perhaps with other bytes.
+  virtual void expect_fill(MachineId machine) const = 0;
+  virtual void expect_record(Record type, Reader in) const = 0;
 };
 
 class Sessions {
@@ -51,7 +54,9 @@ class Sessions {
   void serve();
   [[nodiscard]] Time next_due() const { return next_due_; }
 
-  void on_segment(const SegmentHeader& header, Reader& in);
+  // Starts loading what `on_segment` will need.
+  void expect_segment(Reader in) const;
+  void on_segment(Reader in);
   void on_restart(MachineId machine);
   // Frees all that is held for a machine that has not been heard for a while.
   void abandon(MachineId machine);
@@ -82,7 +87,7 @@ class Sessions {
   void serve_self();
   void serve_peer(MachineId machine);
   bool transmit(Peer& peer, std::size_t lane_index);
-  void receive(Session& session, Lane& lane, const Lane::Piece& piece);
+  bool receive(Session& session, Lane& lane, const Lane::Piece& piece);
   void keep_references_in_bound();
 
   Context& context_;
@@ -91,12 +96,14 @@ class Sessions {
   SessionUser& user_;
   std::vector<Peer> peers_;
   std::vector<Due> due_;
+  std::vector<MachineId> serving_;
   Time next_due_ = kEndOfTime;
   std::size_t stream_bytes_ = 0;
   std::size_t reassembly_bytes_ = 0;
   std::size_t next_to_trim_ = 0;
   Buffer head_;
   Buffer looped_;
+  Buffer early_;
 };
 
 }  // namespace hearsay

@@ -1,0 +1,48 @@
+// Shared memory was last touched by another core, and the state of one channel among thousands is
+// seldom still in the cache. These ask for what later messages need while this one is handled, so
+// that the misses overlap. Any address is harmless.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+namespace hearsay {
+
+inline constexpr std::size_t kCacheLine = 64;
+// Past this the processor sees the pattern by itself.
+inline constexpr std::size_t kMostPrefetchBytes = 512;
+// How many messages ahead to ask.
+inline constexpr std::size_t kMostExpected = 8;
+
+inline void prefetch_line(const std::byte* place) {
+  __builtin_prefetch(place);
+  // g++ takes a function that only prefetches to have no effect, and removes the calls to it.
+  asm volatile("");
+}
+
+template <class T>
+void prefetch(const T* object) {
+  if (object == nullptr) return;
+  const auto* start = reinterpret_cast<const std::byte*>(object);
+  for (std::size_t at = 0; at < sizeof(T); at += kCacheLine) prefetch_line(start + at);
+  if (alignof(T) < kCacheLine) prefetch_line(start + sizeof(T) - 1);
+}
+
+inline void prefetch_to_read(const std::byte* start, std::size_t bytes) {
+  for (std::size_t at = 0; at < std::min(bytes, kMostPrefetchBytes); at += kCacheLine) {
+    prefetch_line(start + at);
+  }
+}
+
+inline void prefetch_to_write(const std::byte* start, std::size_t bytes) {
+  for (std::size_t at = 0; at < std::min(bytes, kMostPrefetchBytes); at += kCacheLine) {
+#ifdef __x86_64__
+    // Without -mprfchw the builtin fetches a shared copy, and the write would still wait.
+    asm volatile("prefetchw (%0)" : : "r"(start + at));
+#else
+    prefetch_line(start + at);
+#endif
+  }
+}
+
+}  // namespace hearsay
