@@ -23,7 +23,8 @@ target_link_libraries(checker_test PRIVATE chaos_driver GTest::gtest_main)
 add_dependencies(checker_test hearsay-check)
 gtest_discover_tests(checker_test)
 
-add_library(chaos_client STATIC client/load.cpp client/recorded_worker.cpp)
+add_library(chaos_client STATIC client/load.cpp client/recorded_queries.cpp
+  client/recorded_worker.cpp)
 target_link_libraries(chaos_client PUBLIC chaos_record hearsay_client)
 add_executable(hearsay-recorder client/main.cpp)
 target_link_libraries(hearsay-recorder PRIVATE chaos_client)

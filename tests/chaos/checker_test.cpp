@@ -105,12 +105,15 @@ class Checker : public testing::Test {
 
 TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
   circumstances.sound = 3 * kSecond;
+  append(c, {Named{at(3500), at(3500), kB, 20}, Flushed{}});
   nth<Sent>(c).time = at(8500);
   nth<Alive>(a2, 41).reading = nth<Alive>(a2, 42).reading = 0;
   expect_violations({});
   const Findings findings = judge(lives(), circumstances);
   for (std::size_t rule = 0; rule < kRuleNames.size(); ++rule) {
+    // These two are only checked once something has gone wrong.
     if (static_cast<Rule>(rule) == Rule::no_crash) continue;
+    if (static_cast<Rule>(rule) == Rule::unknown_only_if_read) continue;
     EXPECT_GT(findings.tallies[rule].checked, 0U) << kRuleNames[rule];
   }
 }
@@ -314,6 +317,60 @@ TEST(Clocks, AGapWidensTheBoundsByTheDriftAndAStepByItsSize) {
   EXPECT_EQ(std::pair(in_gap.from, in_gap.to), std::pair(at(9'995), at(10'005)));
   const Span at_step = clocks.convert(at(20'500), kB, kA);
   EXPECT_EQ(std::pair(at_step.from, at_step.to), std::pair(at(20'500) - 250, at(20'590) + 250));
+}
+
+TEST_F(Checker, FreshestOffersAHolderThatDiedLongAgo) {
+  c.emplace_back(Named{at(4300), at(4300), kB, 20});
+  expect_violations({Rule::freshest_names_the_living});
+}
+
+TEST_F(Checker, AnAnswerIsMalformed) {
+  c.emplace_back(Formed{Query::holder, kA, 0});
+  expect_violations({Rule::answers_are_well_formed});
+}
+
+TEST_F(Checker, NewsDoesNotAddUp) {
+  nth<Received>(b1).news_adds_up = 0;
+  expect_violations({Rule::answers_are_well_formed});
+}
+
+TEST_F(Checker, AWatchReportsAnIncarnationBeforeItStarts) {
+  c.emplace_back(Claimed{at(5000), Query::watch, kA, {11, 1}});
+  expect_violations({});
+  c.emplace_back(Claimed{at(4900), Query::watch, kA, {11, 1}});
+  expect_violations({Rule::event_was_reached});
+}
+
+TEST_F(Checker, ASuccessorStartsWithLessUnlessItsMachineRebooted) {
+  b2.emplace_back(knows(9850, kA, {10, 3}));
+  expect_violations({Rule::row_is_inherited});
+  nth<Opened>(b2).earlier_outcomes_lost = 1;
+  expect_violations({});
+}
+
+TEST_F(Checker, MessagesThatNobodyReadAreUnknownThoughOnlyWorkersWereHurt) {
+  a1.insert(a1.begin() + 23,
+            {Sent{at(1900), kC, 1}, Sent{at(1900), kC, 2}, Told{kC, {10, 1}, {10, 2}, kUnknown}});
+  for (std::size_t index = 0; index < 21; ++index) nth<Alive>(a1, index).reading = 0;
+  expect_violations({});
+  circumstances.sound = 9 * kSecond;
+  expect_violations({Rule::unknown_only_if_read});
+}
+
+TEST_F(Checker, FlushSucceedsWithAMessageUnderWay) {
+  a1.emplace_back(Flushed{});
+  expect_violations({Rule::flush_tells_the_truth});
+}
+
+TEST_F(Checker, AFailureIsReportedByOneFlushAndNoOther) {
+  const auto undelivered = static_cast<Word>(Errc::undelivered);
+  c.insert(c.end() - 1, {Sent{at(100), kB, 1}, Told{kB, {30, 1}, {30, 1}, kUnknown},
+                         Flushed{undelivered}, Flushed{}});
+  expect_violations({});
+  nth<Flushed>(c, 1).error = undelivered;
+  expect_violations({Rule::flush_tells_the_truth});
+  nth<Flushed>(c, 0).error = nth<Flushed>(c, 1).error = 0;
+  expect_violations({Rule::flush_tells_the_truth});
 }
 
 TEST_F(Checker, AProcessPassesItsMemoryBound) {

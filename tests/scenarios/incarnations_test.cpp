@@ -138,6 +138,40 @@ TEST_F(Incarnations, ANewOneOutranksAMillionOldEvents) {
 }
 
 // Consul 13037
+TEST_F(Incarnations, AWholeZoneRestartsAndTheOthersCarryOnMeanwhile) {
+  constexpr MachineId kMachines = 6;
+  constexpr MachineId kZones = 3;
+  FleetPlan plan{.hosts = std::vector<MachineEntry>(kMachines), .workers = 2 * kMachines};
+  for (MachineId id = 0; id < kMachines; ++id) plan.hosts[id].zone = fmt::format("z{}", id / 2);
+  start({.plan = plan, .load = {.rate = 100}}, kMachines);
+  for (MachineId zone = 0; zone < kZones; ++zone) {
+    SCOPED_TRACE(zone);
+    // Each machine has one busy worker, and one that is driven here.
+    const auto worker_of = [&](int machine) {
+      return kMachines + (2 * zone + machine) % kMachines;
+    };
+    const Incarnation before = open(worker_of(0)).worker().incarnation();
+    RecordedWorker& outsider = open(worker_of(2));
+    drop(worker_of(0));
+    drop(worker_of(1));
+    fleet().host(2 * zone).reboot(Disk::wiped, kForever);
+    fleet().host(2 * zone + 1).reboot(Disk::kept, kForever);
+
+    // The witnesses are spread, so a machine of another zone can boot meanwhile.
+    drop(worker_of(4));
+    fleet().host((2 * zone + 4) % kMachines).reboot(Disk::kept);
+    exchange(open(worker_of(4)), outsider, 100);
+
+    fleet().heal();
+    RecordedWorker& insider = open(worker_of(0));
+    EXPECT_GT(insider.worker().incarnation(), before);
+    exchange(insider, outsider, 100);
+    exchange(outsider, insider, 100);
+    exchange(outsider, open(worker_of(1)), 100);
+  }
+  heal_and_expect_calm();
+}
+
 TEST_F(Incarnations, AStateFolderCannotBeOpenedTwice) {
   start({.plan = {.machines = 3, .workers = 2}});
   for (const fs::path& file : {fleet().file_of(0), file_of_twin(fleet().fleet().state_dir)}) {

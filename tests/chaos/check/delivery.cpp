@@ -117,6 +117,16 @@ class ChannelCheck {
     }
   }
 
+  // While only workers are hurt, `unknown` comes from the sender's own `close`, or is for what a
+  // receiver took. The last of a run may have been taken by a `receive` that never got on record.
+  [[nodiscard]] bool must_have_been_read(const Life& life, const ToldRun& run) const {
+    const Told& told = run.told;
+    const bool from_close =
+        life.summary.closed_at != 0 && told.last.number == channel_.sent.at(told.last.incarnation);
+    return !from_close && told.first < told.last && !history_.lost(receiver_) &&
+           history_.sound(run.last_sent_at, sender_, receiver_);
+  }
+
   void check_outcome(const Life& life, const ToldRun& run, const Range& range) {
     const auto fate = static_cast<Fate>(run.told.fate);
     const auto expect_none = [&](Word number, Rule rule, std::string_view yet) {
@@ -134,6 +144,10 @@ class ChannelCheck {
                   "was never confirmed");
     }
     if (range.incarnation == life.summary.incarnation) {
+      if (fate == Fate::unknown && must_have_been_read(life, run)) {
+        expect_none(read_.first_missing({range.incarnation, range.last - 1, range.last - 1}),
+                    Rule::unknown_only_if_read, "was never read");
+      }
       const bool in_calm = history_.calm(run.last_sent_at, sender_, receiver_);
       expect_none(fate != Fate::delivered && in_calm ? range.last : 0, Rule::calm_means_delivered,
                   "was sent while nothing was wrong");

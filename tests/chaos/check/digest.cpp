@@ -90,6 +90,9 @@ void Digester::on(const Received& entry) {
   summary_.exact += entry.exact;
   findings_.expect(entry.intact != 0, Rule::payload_intact, "{}->{}: {} is not what was sent",
                    entry.sender, summary_.worker, entry.position);
+  findings_.expect(entry.news_adds_up != 0, Rule::answers_are_well_formed,
+                   "{}->{}: the news of {} is malformed", entry.sender, summary_.worker,
+                   entry.position);
   std::vector<ReadRun>& runs = incoming_[entry.sender];
   const Position last =
       runs.empty() ? Position{} : Position{runs.back().incarnation, runs.back().last};
@@ -191,6 +194,29 @@ void Digester::on(const Claimed& entry) {
 
 void Digester::on(const Judged& entry) { life_.judged.push_back(entry); }
 
+void Digester::on(const Named& entry) { life_.named.push_back(entry); }
+
+void Digester::on(const Formed& entry) {
+  findings_.expect(entry.well != 0, Rule::answers_are_well_formed,
+                   "worker {}: the answer about {} (query {}) is malformed", summary_.worker,
+                   entry.subject, static_cast<Word>(entry.query));
+}
+
+Word Digester::unreported_failures() const {
+  return summary_.not_delivered + summary_.unknown - reported_failures_;
+}
+
+void Digester::on(const Flushed& entry) {
+  const bool all_told = std::ranges::all_of(
+      outgoing_, [](const auto& channel) { return channel.second.awaited.empty(); });
+  findings_.expect(all_told && (entry.error == 0) == (unreported_failures() == 0),
+                   Rule::flush_tells_the_truth,
+                   "worker {} ({}): flush gave error {} after {} failures, with {} outcome missing",
+                   summary_.worker, summary_.incarnation, entry.error, unreported_failures(),
+                   all_told ? "no" : "an");
+  reported_failures_ += unreported_failures();
+}
+
 void Digester::on(const Alive& entry) {
   now_ = entry.time;
   extend(life_.active, now_, std::exchange(in_long_call_, false));
@@ -207,7 +233,7 @@ void Digester::on(const Closed& entry) {
                      "{}->{}: {} closed with no outcome for its last {} messages", summary_.worker,
                      peer, summary_.incarnation, channel.awaited.size());
   }
-  const Word failed = summary_.not_delivered + summary_.unknown;
+  const Word failed = unreported_failures();
   findings_.expect(entry.error != 0 || failed == 0, Rule::close_tells_the_truth,
                    "worker {} ({}): close succeeded, though {} messages failed", summary_.worker,
                    summary_.incarnation, failed);

@@ -39,6 +39,9 @@ class Digester {
   void on(const Knows& entry);
   void on(const Claimed& entry);
   void on(const Judged& entry);
+  void on(const Named& entry);
+  void on(const Formed& entry);
+  void on(const Flushed& entry);
   void on(const Alive& entry);
   void on(const LoadEnded& entry);
   void on(const Closed& entry);
@@ -47,6 +50,7 @@ class Digester {
   void on(const Offset& entry);
 
   void on_own_outcome(const Told& entry);
+  [[nodiscard]] Word unreported_failures() const;
   void note_wait(Outgoing& channel, Micros since) const;
   void note_knowledge(Word subject, Stamp stamp);
 
@@ -56,6 +60,7 @@ class Digester {
   std::map<Word, Outgoing> outgoing_;
   std::map<Word, std::vector<ReadRun>> incoming_;
   std::unordered_map<Word, Stamp> known_;
+  Word reported_failures_ = 0;  // By a `flush` that failed for them.
   bool in_long_call_ = false;
   Micros now_ = 0;  // The last `Alive`.
 };

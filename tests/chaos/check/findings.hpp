@@ -14,8 +14,11 @@
   X(holder_knew)               \
   X(reader_read)               \
   X(freshest_leaves_out)       \
+  X(freshest_names_the_living) \
+  X(answers_are_well_formed)   \
   X(knowledge_arrives)         \
   X(knowledge_never_falls)     \
+  X(row_is_inherited)          \
   X(events_rise)               \
   X(incarnations_rise)         \
   X(ids_count_from_one)        \
@@ -25,7 +28,9 @@
   X(one_outcome)               \
   X(delivered_was_confirmed)   \
   X(not_delivered_never_was)   \
+  X(unknown_only_if_read)      \
   X(never_lost_in_silence)     \
+  X(flush_tells_the_truth)     \
   X(close_tells_the_truth)     \
   X(memory_bound)              \
   X(no_crash)                  \

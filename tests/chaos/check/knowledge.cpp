@@ -23,12 +23,9 @@ class KnowledgeCheck {
 
   void run() {
     for (const auto& [worker, lives] : history_.workers()) {
-      Incarnation previous = 0;
+      const Life* previous = nullptr;
       for (const Life* life : lives) {
-        const Incarnation incarnation = life->summary.incarnation;
-        findings_.expect(incarnation > previous, Rule::incarnations_rise,
-                         "worker {}: incarnation {} follows {}", worker, incarnation, previous);
-        previous = incarnation;
+        check_succession(std::exchange(previous, life), *life);
         for (const Knows& answer : life->knows) {
           check_reached(*life, answer.subject, answer.stamp, answer.answered);
         }
@@ -38,6 +35,26 @@ class KnowledgeCheck {
   }
 
  private:
+  void check_succession(const Life* previous, const Life& life) {
+    const LifeSummary& summary = life.summary;
+    const Incarnation before = previous != nullptr ? previous->summary.incarnation : 0;
+    findings_.expect(summary.incarnation > before, Rule::incarnations_rise,
+                     "worker {}: incarnation {} follows {}", summary.worker, summary.incarnation,
+                     before);
+    // An incarnation that is not on record may have been the one that was told of a reboot.
+    if (previous == nullptr || summary.earlier_outcomes_lost != 0 ||
+        history_.killed_opening(summary.worker)) {
+      return;
+    }
+    for (auto last = previous->knows.begin(); last != previous->knows.end(); ++last) {
+      if (last + 1 != previous->knows.end() && last[1].subject == last->subject) continue;
+      const Stamp first = reading_after(life, last->subject, 0).value_or(last->stamp);
+      findings_.expect(first >= last->stamp, Rule::row_is_inherited,
+                       "worker {}: {} knew {} of {}, and {} started with {}", summary.worker,
+                       before, last->stamp, last->subject, summary.incarnation, first);
+    }
+  }
+
   // The latest that the clock of `life` can have read at `instant`.
   [[nodiscard]] Micros latest(const Life& life, Instant instant) const {
     return history_.clocks().convert(instant.time, instant.machine, life.summary.machine).to;
@@ -113,6 +130,7 @@ class KnowledgeCheck {
     if (!claim.stamp.known()) return;
     const Word asker = life.summary.worker;
     check_reached(life, claim.subject, claim.stamp, claim.answered);
+    if (claim.query == Query::watch) return;
     findings_.expect(knew(claim, {claim.answered, life.summary.machine}), Rule::holder_knew,
                      "worker {} was told at {} (query {}) that {} ({}) knew {} of {}", asker,
                      claim.answered, static_cast<Word>(claim.query), claim.holder,

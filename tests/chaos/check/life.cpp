@@ -37,7 +37,7 @@ void read_table(Reader& in, std::vector<T>& rows) {
 void for_each_table(auto& life, auto action) {
   std::apply([&](auto&... tables) { (action(tables), ...); },
              std::tie(life.sent, life.told, life.read, life.knows, life.claimed, life.judged,
-                      life.active, life.reading, life.held, life.offsets));
+                      life.named, life.active, life.reading, life.held, life.offsets));
 }
 
 void write_life(Buffer& out, const Life& life) {

@@ -81,6 +81,7 @@ struct Life {
   std::vector<Knows> knows;
   std::vector<Claimed> claimed;
   std::vector<Judged> judged;
+  std::vector<Named> named;
   std::vector<Span> active;   // It kept calling the library.
   std::vector<Span> reading;  // It also kept taking its messages.
   std::vector<Held> held;

@@ -34,17 +34,22 @@ bool showed_life_throughout(std::span<const Life* const> lives, Micros from, Mic
   });
 }
 
+// A span of `other`'s clock that certainly covers `span` of the asker's.
+Span on_clock_of(const Life& other, const History& history, const Life& asker, Span span) {
+  const auto convert = [&](Micros time) {
+    return history.clocks().convert(time, asker.summary.machine, other.summary.machine);
+  };
+  return {convert(span.from).from, convert(span.to).to};
+}
+
 void check_judgement(const History& history, const Life& life, const Judged& answer,
                      Findings& findings) {
   if (history.circumstances().exempt_workers.contains(answer.subject)) return;
   const Word asker = life.summary.worker;
   const auto lives = history.lives_of(answer.subject);
   if (lives.empty()) return;
-  const auto on_its_clock = [&](Micros time) {
-    return history.clocks().convert(time, life.summary.machine, lives.front()->summary.machine);
-  };
-  const Micros from = on_its_clock(answer.as_of - kSilence).from;
-  const Micros to = on_its_clock(answer.answered).to;
+  const auto [from, to] =
+      on_clock_of(*lives.front(), history, life, {answer.as_of - kSilence, answer.answered});
   const auto cause = static_cast<Cause>(answer.cause);
 
   if (cause == Cause::none) {
@@ -68,6 +73,16 @@ void check_judgement(const History& history, const Life& life, const Judged& ans
                   name(cause), answer.answered);
 }
 
+void check_named(const History& history, const Life& life, const Named& answer,
+                 Findings& findings) {
+  const Life* holder = history.find(answer.holder, answer.incarnation);
+  if (holder == nullptr) return;
+  const Span span = on_clock_of(*holder, history, life, {answer.as_of - kSilence, answer.answered});
+  findings.expect(may_have_shown_life({&holder, 1}, span.from, span.to),
+                  Rule::freshest_names_the_living, "worker {} was offered {} ({}) at {}",
+                  life.summary.worker, answer.holder, answer.incarnation, answer.answered);
+}
+
 void check_progress(const History& history, Findings& findings) {
   const Micros calm = history.circumstances().calm;
   if (calm == 0) return;
@@ -89,6 +104,7 @@ void check_liveness(const History& history, Findings& findings) {
   for (const auto& [worker, lives] : history.workers()) {
     for (const Life* life : lives) {
       for (const Judged& answer : life->judged) check_judgement(history, *life, answer, findings);
+      for (const Named& answer : life->named) check_named(history, *life, answer, findings);
     }
   }
   check_progress(history, findings);

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kLargestUsualPayload = 440;
 constexpr std::size_t kLargePayload = 200'000;
 constexpr Duration kChoreInterval = 25ms;
+constexpr unsigned kFlushOneIn = 20;
+constexpr Duration kFlushPatience = 40ms;
 constexpr Duration kMeanQuietSpell = 750ms;
 // Sends that a pause made later than this are skipped, so that waking is not a flood.
 constexpr Duration kLongestCatchUp = 200ms;
@@ -117,7 +119,15 @@ class Load {
       follow_members();
     }
     if (due(next_row_, options_.row_ms * 1ms, now)) worker_.read_row(watched_);
-    if (due(next_silent_, options_.silent_ms * 1ms, now)) worker_.ask_silent(watched_);
+    if (due(next_silent_, options_.silent_ms * 1ms, now)) {
+      worker_.ask_silent(watched_);
+      worker_.read_changes(watched_);
+    }
+    // A `flush` takes failures off what `close` must report, so only some workers call it.
+    if (worker_.worker().id() % 4 == 1 && one_in(kFlushOneIn)) {
+      if (auto flushed = unless_expected(worker_.flush(now + kFlushPatience)); !flushed)
+        return flushed;
+    }
     if (sending && now > quiet_until_ &&
         std::bernoulli_distribution(options_.quiet_share /
                                     (kMeanQuietSpell / kChoreInterval))(random_)) {

@@ -14,6 +14,11 @@ Word error_of(const Result<T>& result) {
   return result ? 0 : static_cast<Word>(result.error().code);
 }
 
+bool adds_up(const News& news) {
+  if (news.verdict == News::Verdict::cannot_tell) return !news.exact;
+  return (news.verdict == News::Verdict::newer) == (news.count > 0);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<RecordedWorker>> RecordedWorker::open(const WorkerOptions& options,
@@ -116,7 +121,7 @@ void RecordedWorker::note_message(const Message& message) {
                       message.sender == message.id.sender && message.id.receiver == worker_->id() &&
                       message.stamp.incarnation == message.id.incarnation;
   note(Received{message.sender, position_of(message.id), message.send_count, intact ? 1U : 0U,
-                message.news.exact ? 1U : 0U});
+                message.news.exact ? 1U : 0U, adds_up(message.news) ? 1U : 0U});
   unconfirmed_[{message.sender, message.id.incarnation}] = message.id;
   note_own_event(every_call_is_an_event_);
 
@@ -167,6 +172,13 @@ std::vector<Outcome> RecordedWorker::outcomes() {
   return outcomes;
 }
 
+Result<> RecordedWorker::flush(Deadline deadline) {
+  Result<> result = worker_->flush(deadline);
+  outcomes();
+  if (result || result.error().code == Errc::undelivered) note(Flushed{error_of(result)});
+  return result;
+}
+
 Result<> RecordedWorker::close(Deadline deadline) {
   if (confirm_ == Confirm::automatic) note_confirmations();
   note(Calling{Call::close});
@@ -189,57 +201,6 @@ void RecordedWorker::read_row(std::span<const WorkerId> subjects) {
   probes_.erase(kept, probes_.end());
   const Micros answered = wall_now();
   for (const Probe& probe : probes_) note(Knows{asked, answered, probe.subject, probe.stamp});
-}
-
-void RecordedWorker::note_claim(const Claimed& claim) {
-  if (!claim.stamp.known()) return;
-  note(claim);
-  last_learnt_ = {static_cast<WorkerId>(claim.subject), claim.stamp};
-}
-
-void RecordedWorker::ask_about(WorkerId subject) {
-  switch (random_() % 4) {
-    case 0: {
-      const Freshest answer =
-          worker_->freshest(subject, {.previous_incarnation = random_() % 4 == 0});
-      const Micros time = wall_now();
-      for (const auto& [query, ranking] :
-           {std::pair(Query::reader, answer.readers), std::pair(Query::holder, answer.holders)}) {
-        for (const Holder& holder : ranking) {
-          note_claim({time, query, subject, holder.stamp, holder.worker, holder.incarnation,
-                      holder.send_count});
-        }
-      }
-      break;
-    }
-    case 1: {
-      const std::array group{any_member(), any_member()};
-      const Stamp least = worker_->known_by(group, subject).least;
-      for (const WorkerId member : group) {
-        note_claim({wall_now(), Query::known_by, subject, least, member});
-      }
-      break;
-    }
-    default: {
-      const WorkerId holder = any_member();
-      const Claim claim = worker_->knows(holder, subject);
-      note_claim({wall_now(), Query::knows, subject, claim.stamp, holder, claim.incarnation});
-    }
-  }
-}
-
-void RecordedWorker::ask_silent(std::span<const WorkerId> subjects) {
-  const Micros asked = wall_now();
-  const Silent answer = worker_->silent(std::chrono::microseconds(kSilence));
-  const Micros answered = wall_now();
-  if (!answer.coverage.reliable) return;
-  const Micros as_of = asked - answer.coverage.agent_age / std::chrono::microseconds(1);
-  for (const WorkerId subject : subjects) {
-    const auto entry = std::ranges::lower_bound(answer.workers, subject, {}, &Presence::worker);
-    const Presence said =
-        entry != answer.workers.end() && entry->worker == subject ? *entry : Presence{};
-    note(Judged{as_of, answered, subject, static_cast<Word>(said.cause), said.incarnation});
-  }
 }
 
 }  // namespace hearsay::chaos

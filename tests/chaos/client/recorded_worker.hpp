@@ -26,14 +26,17 @@ class RecordedWorker {
   Result<> confirm_all();
   Result<Stamp> tick(std::size_t count = 1);
   std::vector<Outcome> outcomes();
+  Result<> flush(Deadline deadline);
   Result<> close(Deadline deadline);
 
   // Reads its own row for itself and `subjects`.
   void read_row(std::span<const WorkerId> subjects);
-  // Asks `knows(p, q)`, `freshest` and `known_by` about `subject`.
+  // Asks `knows(p, q)`, `freshest`, `freshest_all` or `known_by` about `subject`.
   void ask_about(WorkerId subject);
   // Asks `silent`, and records what it says of each of `subjects`.
   void ask_silent(std::span<const WorkerId> subjects);
+  // Records the changes that a `Watch` has for `subjects`.
+  void read_changes(std::span<const WorkerId> subjects);
   void refresh_members();
   void note(const Entry& entry) { journal_->write(entry); }
 
@@ -50,12 +53,15 @@ class RecordedWorker {
   std::optional<Stamp> knows_of_member(WorkerId subject);
   void note_confirmations();
   void note_own_event(bool must_be_new);
+  void ask_freshest(WorkerId subject);
+  void ask_known_by(WorkerId subject);
   void note_claim(const Claimed& claim);
   template <class T>
   Result<T> returned(Result<T> result);
 
   std::unique_ptr<Journal> journal_;
   std::unique_ptr<Worker> worker_;
+  std::unique_ptr<Watch> watch_;
   Confirm confirm_;
   bool every_call_is_an_event_;
   std::mt19937_64 random_;

@@ -106,7 +106,8 @@ bool thin_answers(std::vector<Life>& lives) {
   bool drop = false;
   const auto every_other = [&](const auto&) { return drop = !drop; };
   for (Life& life : lives) {
-    dropped += std::erase_if(life.claimed, every_other) + std::erase_if(life.judged, every_other);
+    dropped += std::erase_if(life.claimed, every_other) + std::erase_if(life.judged, every_other) +
+               std::erase_if(life.named, every_other);
   }
   return dropped != 0;
 }

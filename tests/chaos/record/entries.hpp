@@ -35,7 +35,7 @@ struct Position {
 };
 
 enum class Call : Word { none, open, send, receive, tick, outcomes, close };
-enum class Query : Word { knows, holder, reader, known_by };
+enum class Query : Word { knows, holder, reader, known_by, watch };
 enum class Role : Word { worker, agent };
 
 struct Opening {
@@ -68,6 +68,7 @@ struct Received {
   Word send_count;
   Word intact;  // The payload's checksum fits its bytes, its id and its send count.
   Word exact;
+  Word news_adds_up = 1;  // Its verdict fits its count, and an exact message has one.
 };
 // Of the stamps that a payload says its sender knew, the one that the receiver does worst on.
 struct Carried {
@@ -116,6 +117,23 @@ struct Judged {
   Word cause;  // `Cause::none` if it was not listed.
   Word incarnation;
 };
+// A reliable answer of `freshest` named this incarnation, which must then not have been silent.
+struct Named {
+  Micros as_of;
+  Micros answered;
+  Word holder;
+  Word incarnation;
+};
+// Whether an answer had the form that its header gives: in order, and with nobody left in or out.
+struct Formed {
+  Query query;
+  Word subject;
+  Word well;
+};
+// `flush` succeeded or failed with `undelivered`, and the outcomes that it left are written.
+struct Flushed {
+  Word error;
+};
 // The worker is calling the library.
 struct Alive {
   Micros time;
@@ -154,7 +172,7 @@ struct Offset {
 };
 
 using Entry = std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming,
-                           Told, Reached, Knows, Claimed, Judged, Alive, LoadEnded, Closed,
-                           Resident, Broke, Offset>;
+                           Told, Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive,
+                           LoadEnded, Closed, Resident, Broke, Offset>;
 
 }  // namespace hearsay::chaos

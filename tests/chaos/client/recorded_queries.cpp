@@ -1,0 +1,131 @@
+// The questions that a recorded worker asks about others.
+#include <algorithm>
+#include <set>
+
+#include "client/recorded_worker.hpp"
+
+namespace hearsay::chaos {
+namespace {
+
+// `freshest_all` is asked once in this many times for every thousand workers.
+constexpr std::size_t kAskAllOneIn = 8;
+
+Micros as_of(Micros asked, const Coverage& coverage) {
+  return asked - coverage.agent_age / std::chrono::microseconds(1);
+}
+
+bool is_ranked(const Ranking& ranking, auto Holder::*key, std::span<const WorkerId> excluded) {
+  std::set<WorkerId> seen(excluded.begin(), excluded.end());
+  return std::ranges::is_sorted(ranking, std::greater(), key) &&
+         std::ranges::all_of(ranking, [&](const Holder& holder) {
+           return seen.insert(holder.worker).second && holder.stamp.known() &&
+                  holder.stamp.incarnation == ranking[0].stamp.incarnation;
+         });
+}
+
+bool is_well_formed(const Freshest& answer, std::span<const WorkerId> excluded) {
+  const Ranking& holders = answer.holders;
+  const Ranking& readers = answer.readers;
+  // The last reader holds its stamp, and wins a tie.
+  const bool reader_counts =
+      readers.empty() || (!holders.empty() && (holders[0].stamp > readers[0].stamp ||
+                                               holders[0].worker == readers[0].worker));
+  return reader_counts && is_ranked(holders, &Holder::stamp, excluded) &&
+         is_ranked(readers, &Holder::send_count, excluded);
+}
+
+}  // namespace
+
+// What a worker is told becomes its own knowledge, and its next message must carry that.
+void RecordedWorker::note_claim(const Claimed& claim) {
+  if (!claim.stamp.known()) return;
+  note(claim);
+  last_learnt_ = {static_cast<WorkerId>(claim.subject), claim.stamp};
+  if (const std::optional<Stamp> known = knows_of_member(last_learnt_.subject)) {
+    note(Carried{worker_->id(), claim.subject, claim.stamp, *known});
+  }
+}
+
+void RecordedWorker::ask_about(WorkerId subject) {
+  const std::uint64_t draw = random_() % 4;
+  if (draw == 0) return ask_freshest(subject);
+  if (draw == 1) return ask_known_by(subject);
+  const WorkerId holder = any_member();
+  const Claim claim = worker_->knows(holder, subject);
+  note_claim({wall_now(), Query::knows, subject, claim.stamp, holder, claim.incarnation});
+}
+
+void RecordedWorker::ask_freshest(WorkerId subject) {
+  std::vector<WorkerId> excluded(random_() % 2 * (random_() % 5));
+  for (WorkerId& id : excluded) id = any_member();
+  const FreshestOptions options{.exclude = excluded, .previous_incarnation = random_() % 4 == 0};
+  const Micros asked = wall_now();
+  Freshest answer;
+  if (random_() % (kAskAllOneIn * (1 + ids_.size() / 1000)) == 0) {
+    const std::vector<Freshest> all = worker_->freshest_all(options);
+    const auto found = std::ranges::lower_bound(all, subject, {}, &Freshest::subject);
+    if (found == all.end() || found->subject != subject) return;  // It has just been retired.
+    answer = *found;
+  } else {
+    answer = worker_->freshest(subject, options);
+  }
+  const Micros time = wall_now();
+  note(Formed{Query::holder, subject, is_well_formed(answer, excluded) ? 1U : 0U});
+  for (const auto& [query, ranking] :
+       {std::pair(Query::reader, answer.readers), std::pair(Query::holder, answer.holders)}) {
+    for (const Holder& holder : ranking) {
+      note_claim({time, query, subject, holder.stamp, holder.worker, holder.incarnation,
+                  holder.send_count});
+    }
+  }
+  if (answer.coverage.reliable && !answer.holders.empty()) {
+    const Holder& holder = answer.holders[random_() % answer.holders.size()];
+    note(Named{as_of(asked, answer.coverage), time, holder.worker, holder.incarnation});
+  }
+}
+
+void RecordedWorker::ask_known_by(WorkerId subject) {
+  const std::array group{any_member(), any_member()};
+  const KnownBy answer = worker_->known_by(group, subject);
+  const Micros time = wall_now();
+  const auto lags = [&](WorkerId id) { return std::ranges::count(answer.lagging, id) != 0; };
+  const bool well_formed = answer.least <= answer.most && !std::ranges::all_of(group, lags) &&
+                           std::ranges::any_of(group, lags) == (answer.least < answer.most);
+  note(Formed{Query::known_by, subject, well_formed ? 1U : 0U});
+  for (const WorkerId member : group) {
+    note_claim({time, Query::known_by, subject, lags(member) ? answer.least : answer.most, member});
+  }
+}
+
+void RecordedWorker::ask_silent(std::span<const WorkerId> subjects) {
+  const Micros asked = wall_now();
+  const Silent answer = worker_->silent(std::chrono::microseconds(kSilence));
+  const Micros answered = wall_now();
+  if (!answer.coverage.reliable) return;
+  for (const WorkerId subject : subjects) {
+    const auto entry = std::ranges::lower_bound(answer.workers, subject, {}, &Presence::worker);
+    const Presence said =
+        entry != answer.workers.end() && entry->worker == subject ? *entry : Presence{};
+    note(Judged{as_of(asked, answer.coverage), answered, subject, static_cast<Word>(said.cause),
+                said.incarnation});
+  }
+}
+
+void RecordedWorker::read_changes(std::span<const WorkerId> subjects) {
+  if (!watch_) watch_ = worker_->watch().value_or(nullptr);
+  while (const std::optional<Change> change = watch_ ? watch_->try_next() : std::nullopt) {
+    if (change->kind == Change::Kind::missed || change->incarnation == 0 ||
+        !std::ranges::binary_search(subjects, change->worker)) {
+      continue;
+    }
+    const Micros now = wall_now();
+    note(Claimed{now, Query::watch, change->worker, {change->incarnation, 1}});
+    if (change->kind == Change::Kind::went_silent) {
+      const Micros then = now - change->age / std::chrono::microseconds(1);
+      note(
+          Judged{then, now, change->worker, static_cast<Word>(change->cause), change->incarnation});
+    }
+  }
+}
+
+}  // namespace hearsay::chaos
