@@ -44,10 +44,13 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns)
 }
 
 // A channel may hold about as much as it leaves free, so each stuck channel takes at most half of
-// what the ones before it left. The last sixteenth is for small messages on idle channels.
+// what the ones before it left. The last sixteenth is for small messages on idle channels, and
+// the very last blocks for those that take only one.
 bool SendBuffer::admits(WorkerId receiver, std::size_t blocks) const {
   const std::size_t held = receiver < queues_.size() ? queues_[receiver].blocks : 0;
-  const std::size_t reserve = held == 0 && blocks <= 16 ? 0 : held_.size() / 16;
+  constexpr std::size_t kLastBlocks = 32;
+  std::size_t reserve = std::max(held_.size() / 16, kLastBlocks);
+  if (held == 0 && blocks <= 16) reserve = blocks == 1 ? 0 : kLastBlocks;
   return held + blocks + reserve <= free_.size();
 }
 
