@@ -28,7 +28,7 @@ struct Options {
   unsigned jobs = std::thread::hardware_concurrency();
   bool trace = false;
   bool summary = false;
-  std::vector<Fault> faults;
+  Choices choices;
   std::vector<std::string> expect;
 };
 
@@ -46,9 +46,9 @@ struct Slot {
   setrlimit(RLIMIT_CPU, &limit);
   // So that a crash loses none of the trace.
   if (options.trace) setvbuf(stdout, nullptr, _IOLBF, 0);
-  Report report = simulate(slot.seed, options.faults, options.trace);
+  Report report = simulate(slot.seed, options.choices, options.trace);
   if (slot.seed % kReplayEvery == 0 &&
-      simulate(slot.seed, options.faults, false).digest != report.digest) {
+      simulate(slot.seed, options.choices, false).digest != report.digest) {
     report = {.check = "determinism", .detail = "a second run went differently"};
   }
   report.check.copy(slot.check.data(), slot.check.size() - 1);
@@ -137,8 +137,10 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", options.jobs, "How many to run at once")->check(CLI::PositiveNumber);
   app.add_flag("--trace", options.trace, "Print all that happens in one seed")->excludes(count);
   app.add_flag("--summary", options.summary, "Print how often each check applied");
-  app.add_option("--faults", options.faults, "Use just these kinds of fault")
+  app.add_option("--faults", options.choices.faults, "Use just these kinds of fault")
       ->transform(CLI::CheckedTransformer(hearsay::sim::faults_by_name()));
+  app.add_option("--machines", options.choices.machines, "Use a fleet of this size")
+      ->check(CLI::Range(1, 500));
   app.add_option("--expect", options.expect, "Succeed only if one of these checks fails");
   CLI11_PARSE(app, argc, argv);
   return hearsay::sim::Runner(options).run();

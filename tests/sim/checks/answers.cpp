@@ -177,25 +177,31 @@ void Answers::check_flag(const Questioner& asker, WorkerId q, const Presence* fl
   ++tally_.flagged;
 }
 
+// An agent closes a worker that the fleet file has taken from it.
+bool Answers::may_be_called_closed(const Lifetime& life) const {
+  return life.closed || health_.has_left(life);
+}
+
+// What a later boot of its machine does not report has crashed. That boot may be a copy's, or may
+// follow a close that was never passed on.
+bool Answers::may_be_called_crashed(const Lifetime& life) const {
+  if (life.endpoint == nullptr && !life.closed) return true;
+  return (life.closed && life.computer->booted_at >= life.ended_at) ||
+         health_.records(life.computer->machine()).since() >= life.granted_at;
+}
+
 void Answers::check_cause(const Questioner& asker, const Presence& flag) {
   const Lifetime* named = lives_.find(flag.worker, flag.incarnation);
-  const bool open = named != nullptr && named->endpoint != nullptr && !named->endpoint->evicted();
-  const bool closed = named != nullptr && named->closed;
-  // Its machine may lose power before it has passed on the news of a close.
-  const bool rebooted = closed && named->computer->booted_at >= named->ended_at;
-  const bool untrue = (flag.cause == Cause::closed && !closed) ||
-                      (flag.cause == Cause::crashed && ((closed && !rebooted) || open));
-  // An agent calls a worker closed that the fleet file has taken from it, and a second copy of a
-  // machine is taken for a reboot of the first.
-  const bool displaced =
-      named != nullptr && health_.placement(flag.worker).since() >= named->granted_at;
-  if ((flag.incarnation != 0 && named == nullptr) || (untrue && !displaced)) {
+  const bool says_ended = flag.cause == Cause::closed || flag.cause == Cause::crashed;
+  if (named == nullptr ? flag.incarnation != 0 || says_ended
+                       : (flag.cause == Cause::closed && !may_be_called_closed(*named)) ||
+                             (flag.cause == Cause::crashed && !may_be_called_crashed(*named))) {
     violate("cause", "w{}/{:x} is wrongly called {}", flag.worker, flag.incarnation,
             name(flag.cause));
   }
   // Once the news has had time to spread, the cause must be the very one.
-  const auto& lives = lives_.of(flag.worker);
-  if (!lives_.in_order(flag.worker) || lives.back()->opened_at == kEndOfTime) return;
+  const auto& lives = lives_.ranked(flag.worker);
+  if (lives.empty() || lives.back()->opened_at == kEndOfTime) return;
   const Lifetime& life = *lives.back();
   const Time since = life.endpoint != nullptr ? life.called_at : life.ended_at;
   if (timeline_.now() - since < kSilence ||

@@ -40,6 +40,8 @@ class Answers {
   const Lifetime& check_holder(const Questioner& asker, WorkerId q, const Holder& holder,
                                const FreshestOptions& options);
   void check_flag(const Questioner& asker, WorkerId q, const Presence* flag, bool reliable);
+  [[nodiscard]] bool may_be_called_closed(const Lifetime& life) const;
+  [[nodiscard]] bool may_be_called_crashed(const Lifetime& life) const;
   void check_cause(const Questioner& asker, const Presence& flag);
   [[nodiscard]] Time true_silence(WorkerId q) const;
 

@@ -25,7 +25,6 @@ Audit::Audit(Site& site, Tally& tally, Lives& lives, Health& health, Answers& an
 }
 
 bool Audit::undisturbed() {
-  if (health_.changed_at() > started_at_ - kFreshestDue) return false;
   return std::ranges::all_of(notes_, [&](const Note& note) {
     return std::ranges::all_of(site_.computers, [&](const Computer& computer) {
       return health_.in_view(*note.life, computer, started_at_);
@@ -53,8 +52,8 @@ Complaint Audit::for_each_observer(Visit visit) {
 Complaint Audit::stale_freshest() {
   return for_each_observer(
       [&](const Questioner& observer, const Notes& seen, WorkerId q) -> Complaint {
-        const auto& lives = lives_.of(q);
-        if (!lives_.in_order(q)) return std::nullopt;
+        const auto& lives = lives_.ranked(q);
+        if (lives.empty()) return std::nullopt;
         if (Complaint complaint = stale_holder(observer, seen, q)) return complaint;
         if (Complaint complaint = wrongly_unheard(observer, q)) return complaint;
         if (lives.back()->ended_at <= started_at_) {
@@ -73,7 +72,7 @@ Complaint Audit::stale_holder(const Questioner& observer, const Notes& seen, Wor
     if (note->life->worker != q && (best == nullptr || note->row[q] > best->row[q])) best = note;
   }
   // Otherwise the question is about an incarnation that none of them had heard of.
-  if (best == nullptr || best->row[q].incarnation != lives_.of(q).back()->incarnation) {
+  if (best == nullptr || best->row[q].incarnation != lives_.ranked(q).back()->incarnation) {
     return std::nullopt;
   }
   const Freshest answer = answers_.freshest(observer, q, {});
@@ -88,7 +87,7 @@ Complaint Audit::stale_holder(const Questioner& observer, const Notes& seen, Wor
 Complaint Audit::lacks_runner_up(const Notes& seen, const Freshest& answer) {
   if (lives_.last_learnt(answer.subject).at > started_at_) return std::nullopt;
   const Holder& winner = answer.holders[0];
-  const std::array machines{lives_.of(answer.subject).back()->computer,
+  const std::array machines{lives_.ranked(answer.subject).back()->computer,
                             lives_.find(winner.worker, winner.incarnation)->computer};
   const auto is_elsewhere = [&](const Lifetime* life) {
     return std::ranges::count(machines, life->computer) == 0;

@@ -16,7 +16,7 @@ class Audit {
   // Each describes an answer that is behind.
   [[nodiscard]] Complaint stale_freshest();
   [[nodiscard]] Complaint stale_row();
-  // Whether no route has changed, and every worker that was open has stayed in view of all.
+  // Whether every worker that was open has stayed in every computer's view.
   [[nodiscard]] bool undisturbed();
 
  private:

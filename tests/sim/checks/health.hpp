@@ -32,7 +32,6 @@ class Health {
   void survey();
   // After a step of the computer's agent, or its end.
   void notice(const Computer& computer);
-  void note_reset() { changed_at_ = site_.timeline.now(); }
   // Treats all that is now well as if it had always been.
   void backdate();
 
@@ -50,33 +49,27 @@ class Health {
   // Spoilt while the machine has two copies.
   Peace& records(MachineId machine) { return records_[machine]; }
 
-  // When a link or path last broke or mended, or an agent last began or ceased to serve.
-  [[nodiscard]] Time changed_at() const { return changed_at_; }
-  // Whether, from `instant` until now, the two have been joined by links of the mesh or grid that
-  // had each been working for `kRecovery`, and no link anywhere has been slow.
+  // Whether, from `kRecovery` before `instant` until now, both agents have served, no link has been
+  // slow, and some way of two-way links of the mesh or grid has joined them, however it changed.
   [[nodiscard]] bool joined(const Computer& a, const Computer& b, Time instant);
   // The same, and the incarnation has been the worker's only one, and lively since `instant`.
   [[nodiscard]] bool in_view(const Lifetime& life, const Computer& from, Time instant);
+  // Whether any computer's fleet file has moved or retired the worker since this incarnation.
+  [[nodiscard]] bool has_left(const Lifetime& life) const;
 
  private:
-  struct Pair {
-    Time working_since = kEndOfTime;  // Both agents serve, and neither direction is cut.
-    Time joined_since = kEndOfTime;
-  };
-
-  [[nodiscard]] std::vector<std::size_t> components() const;
-  void join(Time as_of);
+  [[nodiscard]] bool is_usable(const Computer& computer);
+  [[nodiscard]] std::vector<std::size_t> components();
 
   Site& site_;
   std::vector<bool> serving_;
-  std::vector<std::vector<Pair>> pairs_;
+  std::vector<std::vector<Time>> joined_since_;
   std::map<std::size_t, Peace> standings_;
   std::map<std::size_t, Peace> spills_;
   std::map<WorkerId, Peace> placements_;
   std::map<MachineId, Peace> records_;
   std::map<WorkerId, Peace> queues_;
   Peace speed_;
-  Time changed_at_ = -kRecovery;
 };
 
 }  // namespace hearsay::sim

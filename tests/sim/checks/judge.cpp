@@ -50,7 +50,7 @@ void Judge::expect(std::string_view check, Time within,
 void Judge::audit_later() {
   site_.timeline.after(kFreshestDue, [this, audit = std::make_shared<Audit>(start_audit())] {
     // Holders that are lost meanwhile may have been all that an answer named. Others take their
-    // places only once the loss is known. A claim that is lost with its route is repeated later.
+    // places only once the loss is known.
     expect("stale freshest", audit->undisturbed() ? 0 : kSilence + kFreshestDue,
            [audit] { return audit->stale_freshest(); });
     expect("stale row", kRowsDue - kFreshestDue, [audit] { return audit->stale_row(); });

@@ -9,6 +9,7 @@ Lives::Lives(Timeline& timeline, Tally& tally, std::vector<WorkerId> ids)
       tally_(tally),
       ids_(std::move(ids)),
       lives_(ids_.back() + 1),
+      ranked_(lives_.size()),
       best_rows_(lives_.size(), PlainRow(lives_.size())),
       learnings_(lives_.size()) {}
 
@@ -66,6 +67,8 @@ void Lives::begin(Computer& computer, const Grant& grant) {
     }
   }
   lives_[life.worker].push_back(&life);
+  ranked_[life.worker].push_back(&life);
+  std::ranges::sort(ranked_[life.worker], {}, &Lifetime::incarnation);
   residents_[computer.index()].push_back(&life);
 }
 

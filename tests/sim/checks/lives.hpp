@@ -67,9 +67,9 @@ class Lives {
   [[nodiscard]] const std::vector<Lifetime*>& of(WorkerId worker) const { return lives_[worker]; }
   // The last that is open, or else the last granted. Null if there is none.
   [[nodiscard]] const Lifetime* current(WorkerId worker) const;
-  // False if there are none, or if one started on a computer that had been outranked.
-  [[nodiscard]] bool in_order(WorkerId worker) const {
-    return !of(worker).empty() && std::ranges::is_sorted(of(worker), {}, &Lifetime::incarnation);
+  // By incarnation. The order differs if one started on a computer that had been outranked.
+  [[nodiscard]] const std::vector<Lifetime*>& ranked(WorkerId worker) const {
+    return ranked_[worker];
   }
   [[nodiscard]] Lifetime* find(WorkerId worker, Incarnation incarnation) const;
   // The most that any incarnation of the worker has known.
@@ -107,6 +107,7 @@ class Lives {
   std::vector<WorkerId> ids_;
   std::deque<Lifetime> storage_;
   std::vector<std::vector<Lifetime*>> lives_;
+  std::vector<std::vector<Lifetime*>> ranked_;
   std::vector<PlainRow> best_rows_;
   std::vector<Learning> learnings_;
   std::map<std::size_t, std::vector<Lifetime*>> residents_;

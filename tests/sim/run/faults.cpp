@@ -78,7 +78,6 @@ void Faults::cut(const Computer& from, const Computer& to, Time duration) {
 void Faults::reset_links() {
   const Computer& computer = any_computer();
   timeline_.trace("links of c{} are reset", computer.index());
-  health_.note_reset();
   const bool again = timeline_.now() - std::exchange(reset_at_, timeline_.now()) < kSecond / 4;
   const std::uint64_t rarity = random_.pick({1, 3});
   for (const LinkId link : computer.station.links) {

@@ -90,7 +90,8 @@ void Faults::move_worker() {
 }
 
 void Faults::add_machine() {
-  if (changing_machines_ || cloned_ || cluster_.fleet.machines.size() >= 42) return;
+  const std::size_t most = std::max<std::size_t>(42, cluster_.scenario.fleet.machines.size() + 2);
+  if (changing_machines_ || cloned_ || cluster_.fleet.machines.size() >= most) return;
   changing_machines_ = true;
   cluster_.fleet.machines.push_back(make_machine(cluster_.fleet.machines.size()));
   Computer& computer = cluster_.add_computer(cluster_.fleet.machines.back().id);

@@ -9,6 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::uint64_t kLargeEvery = 1009;
+
 struct FaultKind {
   std::string_view name;
   std::size_t weight;
@@ -28,13 +30,24 @@ std::size_t draw_machine_count(Random& random) {
   return random.between(2, 6);
 }
 
-Fleet draw_fleet(Random& random, std::vector<WorkerId>& spare_ids) {
-  const std::size_t machines = draw_machine_count(random);
+// Above 64 machines claims are spread differently, and above 144 the grid is a cube. Such a seed
+// costs as much as a hundred others.
+std::size_t draw_large_machine_count(Random& random) {
+  return random.one_in(2) ? random.between(65, 90) : random.between(145, 160);
+}
+
+Fleet draw_fleet(Random& random, std::size_t machines, std::vector<WorkerId>& spare_ids) {
   const std::size_t most = machines > 6 ? 2 * machines : 3 * machines + 1;
-  const std::size_t workers = random.between(std::max<std::size_t>(2, machines - 1), most);
+  // The checks cost the square of the workers, so most machines of a large fleet only relay.
+  const std::size_t workers = machines > 64
+                                  ? random.between(20, 50)
+                                  : random.between(std::max<std::size_t>(2, machines - 1), most);
   // Gaps between ids make rows of several blocks.
   const std::size_t stride = machines <= 6 && random.one_in(5) ? 130 / workers : 1;
   Fleet fleet = make_fleet(machines, workers, stride);
+  if (machines > 64) {
+    for (WorkerEntry& worker : fleet.workers) worker.machine = random.pick(fleet.machines).id;
+  }
   for (std::size_t extra = 0; extra < 4; ++extra) {
     spare_ids.push_back(static_cast<WorkerId>((workers + extra) * stride));
   }
@@ -89,10 +102,12 @@ std::map<std::string, Fault> faults_by_name() {
   return faults;
 }
 
-Scenario draw_scenario(std::uint64_t seed, const std::vector<Fault>& chosen) {
+Scenario draw_scenario(std::uint64_t seed, const Choices& chosen) {
   Random random(~seed);
   Scenario scenario;
-  scenario.fleet = draw_fleet(random, scenario.spare_ids);
+  const std::size_t machines =
+      seed % kLargeEvery == 0 ? draw_large_machine_count(random) : draw_machine_count(random);
+  scenario.fleet = draw_fleet(random, chosen.machines.value_or(machines), scenario.spare_ids);
   scenario.network = {.delay = random.spread(50 * kMicrosecond, 10 * kMillisecond),
                       .window = static_cast<std::size_t>(random.spread(64 << 10, 4 << 20)),
                       .bytes_per_second = random.spread(20'000'000, 2'000'000'000)};
@@ -102,8 +117,8 @@ Scenario draw_scenario(std::uint64_t seed, const std::vector<Fault>& chosen) {
     // Nothing else fails, so the machines that remember are within reach.
     scenario.faults = {Fault::old_disk, Fault::step_clock, Fault::kill_worker};
   }
-  if (!chosen.empty()) {
-    scenario.faults = chosen;
+  if (!chosen.faults.empty()) {
+    scenario.faults = chosen.faults;
     scenario.clocks_go_back = false;
   }
   if (random.one_in(2)) tighten_memory(scenario);

@@ -64,7 +64,12 @@ struct Scenario {
   [[nodiscard]] std::string describe() const;
 };
 
-// If `chosen` has any faults, they replace those that the seed would pick.
-Scenario draw_scenario(std::uint64_t seed, const std::vector<Fault>& chosen);
+// What is given here replaces what the seed would pick.
+struct Choices {
+  std::vector<Fault> faults;
+  std::optional<std::size_t> machines;
+};
+
+Scenario draw_scenario(std::uint64_t seed, const Choices& chosen);
 
 }  // namespace hearsay::sim

@@ -54,7 +54,7 @@ void run(Cluster& cluster, Faults& faults) {
 
 }  // namespace
 
-Report simulate(std::uint64_t seed, const std::vector<Fault>& chosen, bool tracing) {
+Report simulate(std::uint64_t seed, const Choices& chosen, bool tracing) {
   Cluster cluster(seed, draw_scenario(seed, chosen), tracing);
   Timeline& timeline = cluster.site.timeline;
   timeline.trace("{}", cluster.scenario.describe());

@@ -15,6 +15,6 @@ struct Report {
 };
 
 // One whole run: faults, then a heal, after which all must settle.
-Report simulate(std::uint64_t seed, const std::vector<Fault>& chosen, bool tracing);
+Report simulate(std::uint64_t seed, const Choices& chosen, bool tracing);
 
 }  // namespace hearsay::sim
