@@ -1,4 +1,6 @@
 // The questions that a recorded worker asks about others.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
@@ -32,6 +34,15 @@ bool is_well_formed(const Freshest& answer, std::span<const WorkerId> excluded) 
                                                holders[0].worker == readers[0].worker));
   return reader_counts && is_ranked(holders, &Holder::stamp, excluded) &&
          is_ranked(readers, &Holder::send_count, excluded);
+}
+
+std::string spelt_out(const Ranking& ranking) {
+  std::string text;
+  for (const Holder& holder : ranking) {
+    text += fmt::format(" {}@{}:{}#{}", holder.worker, holder.stamp.incarnation, holder.stamp.event,
+                        holder.send_count);
+  }
+  return text;
 }
 
 }  // namespace
@@ -70,7 +81,12 @@ void RecordedWorker::ask_freshest(WorkerId subject) {
     answer = worker_->freshest(subject, options);
   }
   const Micros time = wall_now();
-  note(Formed{Query::holder, subject, is_well_formed(answer, excluded) ? 1U : 0U});
+  const bool well_formed = is_well_formed(answer, excluded);
+  note(Formed{Query::holder, subject, well_formed ? 1U : 0U});
+  if (!well_formed) {
+    fmt::print(stderr, "{} freshest({}) without [{}]: holders{}; readers{}\n", time, subject,
+               fmt::join(excluded, ","), spelt_out(answer.holders), spelt_out(answer.readers));
+  }
   for (const auto& [query, ranking] :
        {std::pair(Query::reader, answer.readers), std::pair(Query::holder, answer.holders)}) {
     for (const Holder& holder : ranking) {
@@ -85,7 +101,8 @@ void RecordedWorker::ask_freshest(WorkerId subject) {
 }
 
 void RecordedWorker::ask_known_by(WorkerId subject) {
-  const std::array group{any_member(), any_member()};
+  std::vector group{any_member(), any_member()};
+  if (group[0] == group[1]) group.pop_back();
   const KnownBy answer = worker_->known_by(group, subject);
   const Micros time = wall_now();
   const auto lags = [&](WorkerId id) { return std::ranges::count(answer.lagging, id) != 0; };

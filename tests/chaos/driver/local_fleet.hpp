@@ -47,6 +47,7 @@ class LocalFleet {
   // Ends the load, waits for the recording clients to close, and reads the record.
   std::vector<Life> finish();
 
+  [[nodiscard]] Duration longest_proxy_stall() const { return proxy_.longest_stall(); }
   [[nodiscard]] const Fleet& fleet() const { return files_.fleet(); }
   [[nodiscard]] const std::filesystem::path& folder() const { return files_.folder(); }
   [[nodiscard]] const std::filesystem::path& record() const { return options_.record; }

@@ -1,6 +1,7 @@
 #include "driver/proxy.hpp"
 
 #include <array>
+#include <atomic>
 #include <list>
 #include <mutex>
 #include <random>
@@ -22,6 +23,7 @@ using asio::ip::tcp;
 constexpr std::size_t kThreads = 4;
 constexpr std::size_t kChunkBytes = 32 << 10;
 constexpr Duration kRecheck = 10ms;
+constexpr Duration kPulse = 20ms;
 
 tcp::endpoint endpoint_of(const std::string& text) {
   const Address address = test::must(parse_address(text));
@@ -145,11 +147,23 @@ void accept_next(Link& link, tcp::acceptor& acceptor) {
 // A link stays on one loop, so its connections need no strand.
 struct Loop {
   asio::io_context context;
-  asio::executor_work_guard<asio::io_context::executor_type> work{context.get_executor()};
   std::list<tcp::acceptor> acceptors;
-  std::jthread thread{[this] { context.run(); }};
+  asio::steady_timer pulse{context};
+  std::atomic<Duration> longest_stall{};
+  std::jthread thread{[this] {
+    take_pulse();
+    context.run();
+  }};
 
   ~Loop() { context.stop(); }
+
+  void take_pulse() {
+    pulse.expires_after(kPulse);
+    pulse.async_wait([this](auto) {
+      longest_stall = std::max(longest_stall.load(), Clock::now() - pulse.expiry());
+      take_pulse();
+    });
+  }
 };
 
 }  // namespace
@@ -179,6 +193,12 @@ void Proxy::set(std::size_t link, const Conditions& from_dialler, const Conditio
   Link& chosen = *state_->links.at(link);
   const std::scoped_lock lock(chosen.mutex);
   chosen.conditions = {from_dialler, to_dialler};
+}
+
+Duration Proxy::longest_stall() const {
+  Duration longest{};
+  for (const Loop& loop : state_->loops) longest = std::max(longest, loop.longest_stall.load());
+  return longest;
 }
 
 Traffic Proxy::traffic(std::size_t link) const {

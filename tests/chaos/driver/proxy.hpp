@@ -35,6 +35,8 @@ class Proxy {
   std::size_t add_link(const std::string& listen, const std::string& target);
   void set(std::size_t link, const Conditions& from_dialler, const Conditions& to_dialler);
   [[nodiscard]] Traffic traffic(std::size_t link) const;
+  // The longest that any of its threads has kept a ready task waiting. That is a cut nobody drew.
+  [[nodiscard]] Duration longest_stall() const;
 
  private:
   struct State;

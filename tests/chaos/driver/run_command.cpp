@@ -126,23 +126,24 @@ bool run(const RunOptions& options) {
   for (auto& [machine, host] : fleet.hosts()) host.back_up();
 
   Micros calm_from = wall_now();
-  const Micros faults_from = calm_from;
+  Micros sound_from = calm_from;
   Faults faults(fleet, kinds, options.load.seed, options.gap_ms * 1ms, options.longest_ms * 1ms);
   hurt(fleet, faults, options);
   faults.finish();
-  if ((kinds & kHarmfulFaults) != 0) {
-    fleet.run_for(kRecovery);
-    calm_from = wall_now();
-  }
+  constexpr unsigned kBeyondWorkers = (kHarmfulFaults & ~kWorkerFaults) | kRollingRestarts;
+  if ((kinds & (kHarmfulFaults | kRollingRestarts)) != 0) fleet.run_for(kRecovery);
+  if ((kinds & kHarmfulFaults) != 0) calm_from = wall_now();
+  if ((kinds & kBeyondWorkers) != 0) sound_from = wall_now();
   fleet.run_for(kCalm);
 
-  const bool only_workers = (kinds & ~kWorkerFaults) == 0;
   const Circumstances circumstances{.calm = wall_now() - calm_from,
-                                    .sound = wall_now() - (only_workers ? faults_from : calm_from),
+                                    .sound = wall_now() - sound_from,
                                     .exempt_workers = faults.changed_workers()};
+  const Duration proxy_stall = fleet.longest_proxy_stall();
   const std::vector<Life> lives = fleet.finish();
   const Findings findings = judge(lives, circumstances);
-  fmt::print("seed {}, {} faults\n{}", options.load.seed, faults.count(), report(lives, findings));
+  fmt::print("seed {}, {} faults; the proxy stalled for at most {} ms\n{}", options.load.seed,
+             faults.count(), proxy_stall / 1ms, report(lives, findings));
   const bool passed = findings.violated().empty();
   if (passed && !keep_record) {
     fs::remove_all(record);
