@@ -121,6 +121,7 @@ void Exchange::serve() {
     reviewed_at_ = context_.now;
     outbound.review();
   }
+  outbound.resume_backlogs();
   sessions.serve();
   gossip.update();
 }
@@ -134,7 +135,7 @@ Time Exchange::next_due() const {
   const Time review = roster_version_ != roster.version()
                           ? reviewed_at_ + kReviewGap * context_.slowdown
                           : kEndOfTime;
-  return std::min({sessions.next_due(), gossip.next_due(), review});
+  return std::min({sessions.next_due(), outbound.next_due(), gossip.next_due(), review});
 }
 
 bool Exchange::has_unread() const {

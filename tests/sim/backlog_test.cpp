@@ -1,5 +1,3 @@
-// A program that takes one message each time its `fd()` is readable still holds that message when
-// it goes back to sleep. A large one must not keep the next out of the ring meanwhile.
 #include <gtest/gtest.h>
 
 #include "sim/world/rig.hpp"
@@ -9,6 +7,8 @@ namespace {
 
 class Backlog : public testing::TestWithParam<std::uint64_t> {};
 
+// A program that takes one message each time its `fd()` is readable still holds that message when
+// it goes back to sleep. A large one must not keep the next out of the ring meanwhile.
 TEST_P(Backlog, DrainsForAReaderThatOnlyCallsWhenTold) {
   constexpr std::uint64_t kCount = 200;
   Fleet fleet = make_fleet(1, 2);
@@ -36,6 +36,40 @@ TEST_P(Backlog, DrainsForAReaderThatOnlyCallsWhenTold) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Quotas, Backlog, testing::Values(0, 64 << 20));
+
+// Payload bytes a second, once `unread` messages have been left in the receiver's queue.
+double rate_behind(std::uint64_t unread, bool reading) {
+  Fleet fleet = make_fleet(1, 2);
+  fleet.settings = {};
+  Rig rig(fleet);
+  EXPECT_TRUE(rig.boot());
+  const std::vector<std::byte> payload(1000);
+  std::uint64_t sent = 0;
+  const auto leave_unread = [&] {
+    while (sent < unread && rig.send(0, 1, {})) ++sent;
+    return sent == unread;
+  };
+  EXPECT_TRUE(rig.run_until(leave_unread, 5 * kSecond));
+  rig.run_for(200 * kMillisecond);
+
+  constexpr Time kWindow = 100 * kMillisecond;
+  const auto pour = [&] {
+    while (rig.send(0, 1, payload)) ++sent;
+    while (reading && rig.receive(1)) {
+    }
+    return false;
+  };
+  rig.run_until(pour, kWindow, kMillisecond / 4);
+  return static_cast<double>((sent - unread) * payload.size()) / seconds(kWindow);
+}
+
+TEST(DeepBacklog, GrowsAtALimitedPace) {
+  const double rate = rate_behind(40'000, false);
+  EXPECT_GT(rate, 150e6);
+  EXPECT_LT(rate, 250e6);
+}
+
+TEST(DeepBacklog, DoesNotSlowAReaderThatCatchesUp) { EXPECT_GT(rate_behind(40'000, true), 500e6); }
 
 }  // namespace
 }  // namespace hearsay::sim

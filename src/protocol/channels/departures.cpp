@@ -51,13 +51,13 @@ void Departures::put_knowledge(Session& session, Lane& lane, Resident& sender, K
   context_.metrics.knowledge_bytes += size;
 }
 
-bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver) {
+std::size_t Departures::send_run(Session& session, Resident& sender, WorkerId receiver) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
   const Waiting* message = &outbox.message(channel.cursor);
   if (!channel.in_flight()) channel.lane = is_large(*message) ? 1 : 0;
   Lane& lane = session.lanes[channel.lane];
-  if (!session.has_room(lane)) return false;
+  if (!session.has_room(lane)) return 0;
 
   // All that the sender knew when it submitted these messages was published before them.
   sender.absorb([&](WorkerId column) { holders_.touch(column); });
@@ -74,7 +74,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
 
   Envelope last;
   std::uint64_t count = 0;
-  put_record(lane.out, Record::run, [&] {
+  const std::size_t size = put_record(lane.out, Record::run, [&] {
     run.put(lane.out);
     put_knowledge(session, lane, sender, run.knowledge);
     for (const std::size_t limit = lane.out.size() + kRunBytes; lane.out.size() < limit;) {
@@ -97,7 +97,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
   outbox.commit(receiver);
   (run.resent ? context_.metrics.messages_resent : context_.metrics.messages_sent) += count;
   if (receiver != sender.id) follow_trail(sender, session.peer, last);
-  return true;
+  return size;
 }
 
 void Departures::nominate(WorkerId sender, Trail& trail) {

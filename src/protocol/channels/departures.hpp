@@ -20,8 +20,9 @@ class Departures {
   // Whether the message can go behind those that are in flight. If not, it waits until they are
   // accepted, and then leads.
   static bool may_follow(const Channel& channel, const Waiting& message);
-  // Sends some messages from the channel's cursor, unless their lane has no room.
-  bool send_run(Session& session, Resident& sender, WorkerId receiver);
+  // Sends some messages from the channel's cursor, and returns the bytes written: 0 if their lane
+  // has no room.
+  std::size_t send_run(Session& session, Resident& sender, WorkerId receiver);
 
   void put_nominations(Session& session);
   // Nominates the receivers of the last messages that senders sent before they went quiet.

@@ -8,6 +8,9 @@ namespace {
 constexpr Time kAskAgain = kSecond;
 // After its own gap, an agent listens this long before it gives up on anybody.
 constexpr Time kCatchUp = kSecond;
+// A reader this far behind has work for many pauses to come.
+constexpr std::uint64_t kDeepQueue = 32 << 10;
+constexpr Time kBacklogPause = 250 * kMicrosecond;
 
 }  // namespace
 
@@ -73,6 +76,26 @@ std::uint64_t Outbound::poll(Resident& sender) {
   return count;
 }
 
+// The channel's own count is the fresher, but includes what was read and is not yet confirmed.
+bool Outbound::feeds_backlog(const Channel& channel, WorkerId receiver) const {
+  const SendState& state = channel.state;
+  const std::uint64_t settled =
+      state.settled.incarnation == state.accepted.incarnation ? state.settled.number : 0;
+  return state.accepted.number > settled + kDeepQueue && roster_.life(receiver).unread > kDeepQueue;
+}
+
+void Outbound::resume_backlogs() {
+  if (context_.now < resume_at_) return;
+  resume_at_ = kEndOfTime;
+  for (const ChannelName name : paused_) {
+    Resident* sender = residents_.find(name.sender);
+    if (sender == nullptr) continue;
+    sender->outbox.channel(name.receiver).scheduled_for = kNoMachine;
+    schedule(*sender, name.receiver);
+  }
+  paused_.clear();
+}
+
 // Sends one run, and returns whether the channel is still ready.
 bool Outbound::send_some(Session& session, ChannelName name, bool& wrote) {
   Resident* sender = residents_.find(name.sender);
@@ -90,7 +113,16 @@ bool Outbound::send_some(Session& session, ChannelName name, bool& wrote) {
     channel.rewind();
   }
   channel.state.machine = session.peer;
-  if (!departures_.send_run(session, *sender, name.receiver)) return true;
+  const bool backlog = feeds_backlog(channel, name.receiver);
+  Budget& budget = work_[session.peer].backlog_budget;
+  if (backlog && !budget.allows(context_.now)) {
+    paused_.push_back(name);
+    resume_at_ = std::min(resume_at_, context_.now + kBacklogPause);
+    return false;
+  }
+  const std::size_t size = departures_.send_run(session, *sender, name.receiver);
+  if (size == 0) return true;
+  if (backlog) budget.spend(static_cast<double>(size));
   wrote = true;
   channel.stuck_since = 0;
   if (can_send(*sender, channel, name.receiver)) return true;

@@ -30,6 +30,9 @@ class Outbound {
   void on_reset(MachineId machine);
   // Tries the waiting channels again, and times messages out.
   void review();
+  // Call each turn, and by `next_due`.
+  void resume_backlogs();
+  [[nodiscard]] Time next_due() const { return resume_at_; }
 
   template <class Visit>
   void for_each_stuck(Visit visit) const {
@@ -47,6 +50,9 @@ class Outbound {
   struct Work {
     std::vector<ChannelName> ready;
     std::vector<ChannelName> asks;
+    // In bytes. What only lengthens a deep queue is in no hurry, and at full speed it would fill
+    // the link and both agents' turns ahead of everybody else's messages.
+    Budget backlog_budget{200'000'000, 200'000};
   };
 
   void expect(const Resident& sender, WorkerId receiver) const;
@@ -54,6 +60,7 @@ class Outbound {
   [[nodiscard]] std::optional<Obstacle> obstacle(const Channel& channel, WorkerId receiver) const;
   [[nodiscard]] bool can_send(const Resident& sender, const Channel& channel,
                               WorkerId receiver) const;
+  [[nodiscard]] bool feeds_backlog(const Channel& channel, WorkerId receiver) const;
   void schedule(Resident& sender, WorkerId receiver);
   bool send_some(Session& session, ChannelName name, bool& wrote);
   void ask(Resident& sender, WorkerId receiver);
@@ -68,7 +75,9 @@ class Outbound {
   Dialler& dialler_;
   Departures& departures_;
   std::uint64_t reviews_ = 0;
-  std::vector<Work> work_;  // For each machine.
+  std::vector<Work> work_;           // For each machine.
+  std::vector<ChannelName> paused_;  // Backlogs that are over their budget.
+  Time resume_at_ = kEndOfTime;
 };
 
 }  // namespace hearsay

@@ -11,6 +11,11 @@ s/constexpr (\S+ kLargestSquare =)/const \1 PLANTED("scarce") ? 9 :/
 s/constexpr (\S+ kValveTime =)/const \1 PLANTED("scarce") ? kMillisecond :/
 s/!exact_budget_\.allows\(context_\.now\)/(& || (PLANTED("scarce") \&\& context_.random() % 4 == 0))/
 
+# A few unread messages are a backlog, which often has to pause.
+# in protocol/channels/outbound.cpp
+s/constexpr (\S+ kDeepQueue =)/const \1 PLANTED("scarce") ? 2 :/
+s/!budget\.allows\(context_\.now\)/(& || (PLANTED("scarce") \&\& context_.random() % 2 == 0))/
+
 # Batching starts in any burst.
 # in protocol/links/pacer.cpp
 s/constexpr (\S+ kLeastBurst =)/const \1 PLANTED("scarce") ? 4 :/
