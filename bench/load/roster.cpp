@@ -19,8 +19,10 @@ constexpr std::size_t kWatched = 16;
 constexpr std::size_t kTraced = 4;
 constexpr std::size_t kStranded = 8;
 
-// The first worker on another machine than the source, if there is one.
+// The first worker on another machine than the source, if there is one. A stream goes to the last
+// worker, so that in a grid it has relays to cross.
 WorkerId choose_sink(const Plan& plan) {
+  if (plan.test == Workload::stream) return static_cast<WorkerId>(plan.workers() - 1);
   for (std::size_t worker = 1; worker < plan.workers(); ++worker) {
     if (plan.machine_of[worker] != plan.machine_of[0]) return static_cast<WorkerId>(worker);
   }

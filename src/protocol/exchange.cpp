@@ -16,7 +16,7 @@ Exchange::Exchange(Context& context, Network& network)
       roster(context),
       holders(context, roster, residents),
       matrix(context, roster),
-      sessions(context, network.routes, network.relay, *this),
+      sessions(context, network.routes, network.relay, network.dialler, *this),
       reports(context, residents, roster, matrix, sessions),
       gossip(context, network.links, network.routes, residents, roster, holders),
       departures(context, residents, holders, reports, sessions),

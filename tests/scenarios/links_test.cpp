@@ -60,6 +60,23 @@ TEST_F(Links, TheLargestMessageArrivesOrCloseNamesIt) {
   EXPECT_EQ(outcomes, static_cast<Word>(rounds));
 }
 
+TEST_F(Links, AHeavyPairHasALinkOfItsOwnOnlyWhileItIsHeavy) {
+  constexpr MachineId kFarCorner = 35;
+  start({.plan = {.machines = kFarCorner + 1, .workers = kFarCorner + 1}});
+  RecordedWorker& sender = open(0);
+  RecordedWorker& receiver = open(kFarCorner);
+  const auto observer = observe(0);
+  ASSERT_NO_FATAL_FAILURE(exchange(sender, receiver, 10));
+  ASSERT_TRUE(until([&] { return !link_is_up(*observer, kFarCorner); }));
+
+  ASSERT_TRUE(until([&] {
+    exchange(sender, receiver, 4, kLargest);
+    return HasFatalFailure() || link_is_up(*observer, kFarCorner);
+  }));
+  ASSERT_TRUE(until([&] { return !link_is_up(*observer, kFarCorner); }));
+  exchange(sender, receiver, 10);
+}
+
 // nats.go 563
 TEST_F(Links, RedialsAreSpreadAndHealthyChannelsCarryOn) {
   constexpr MachineId kMachines = 12;

@@ -184,6 +184,14 @@ bool Links::displaces(const Link& fresh, const Link& old) const {
   return fresh.dialled == (context_.self < fresh.peer);
 }
 
+// However many others dial this machine, its own neighbours find a place.
+bool Links::has_place_for(MachineId machine) const {
+  const Topology& topology = context_.topology;
+  const auto absent = std::ranges::count_if(topology.neighbours(),
+                                            [&](MachineId other) { return !neighbour(other); });
+  return neighbour_count_ + (topology.is_neighbour(machine) ? 0 : absent) < kMaxNeighbours;
+}
+
 void Links::open(Link& link) {
   link.stage = Link::Stage::open;
   link.state = LinkState::up;
@@ -191,7 +199,7 @@ void Links::open(Link& link) {
   listener_.on_open(link);
   if (link.stage == Link::Stage::closed || link.errand) return;
   if (Link* old = neighbour(link.peer)) close(displaces(link, *old) ? *old : link);
-  if (neighbour_count_ == kMaxNeighbours) close(link);
+  if (!has_place_for(link.peer)) close(link);
   if (link.stage == Link::Stage::closed) return;
   entry_for(by_machine_, link.peer) = &link;
   ++neighbour_count_;

@@ -58,6 +58,7 @@ class Links {
   void handle_frame(Link& link, Reader& in);
   void refuse(Link& link, const Error& error);
   void open(Link& link);
+  [[nodiscard]] bool has_place_for(MachineId machine) const;
   bool displaces(const Link& fresh, const Link& old) const;
   void write(Link& link, Buffer& queue, std::size_t count);
 

@@ -9,6 +9,10 @@ constexpr Time kRivalAfter = 500 * kMillisecond;
 constexpr std::size_t kMaxExtraLinks = 4;
 constexpr Time kReachGap = kSecond;
 constexpr Time kExtraLinkLife = 4 * kSecond;
+// A relay carries about 20 MB a second at the reference load.
+constexpr Time kWeighEvery = 500 * kMillisecond;
+constexpr std::size_t kHeavyBytes = 2 << 20;
+constexpr std::size_t kMaxShortcuts = 2;
 
 }  // namespace
 
@@ -37,9 +41,27 @@ void Dialler::on_close(const Link& link) {
 
 void Dialler::tick() {
   for (const MachineId machine : context_.topology.neighbours()) try_dial(machine);
+  if (context_.now - weighed_at_ >= kWeighEvery) cut_short();
   if (context_.now < next_reach_at_) return;
   if (next_reach_at_ != 0) reach_out();
   next_reach_at_ = context_.now + context_.jitter(kReachGap);
+}
+
+// Those that have a link keep it while they stay heavy.
+void Dialler::cut_short() {
+  weighed_at_ = context_.now;
+  std::size_t shortcuts = 0;
+  std::vector<MachineId> wanted;
+  for (std::size_t index = 0; index < attempts_.size(); ++index) {
+    Attempt& attempt = attempts_[index];
+    const auto machine = static_cast<MachineId>(index);
+    const bool heavy = std::exchange(attempt.sent, 0) >= kHeavyBytes;
+    if (heavy) attempt.heavy_at = context_.now;
+    if (attempt.link != 0 && !context_.topology.is_neighbour(machine)) ++shortcuts;
+    if (heavy && attempt.link == 0 && routes_.hops(machine) > 1) wanted.push_back(machine);
+  }
+  if (!wanted.empty() && shortcuts < kMaxShortcuts)
+    try_dial(wanted[context_.random() % wanted.size()]);
 }
 
 // One extra link to the far side joins the two sides for every machine.
@@ -54,7 +76,9 @@ void Dialler::reach_out() {
     if (link == nullptr) {
       if (routes_.hops(machine.id) == 0) unreached.push_back(machine.id);
     } else if (!closed_one && link->stage == Link::Stage::open &&
-               context_.now - link->since > kExtraLinkLife && routes_.is_redundant(*link)) {
+               context_.now - std::max(link->since, attempts_[machine.id].heavy_at) >
+                   kExtraLinkLife &&
+               routes_.is_redundant(*link)) {
       links_.close(*link);
       closed_one = true;
     } else {

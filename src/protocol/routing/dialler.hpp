@@ -1,5 +1,5 @@
-// Keeps up the links that the topology calls for, and a few more when those leave a machine out
-// of reach.
+// Keeps up the links that the topology calls for, and a few more: where those leave a machine out
+// of reach, and where so much goes to one machine that relays would suffer.
 #pragma once
 
 #include "protocol/routing/routes.hpp"
@@ -18,16 +18,23 @@ class Dialler {
   }
   // Messages are waiting for this machine, and no route leads there.
   void note_missed(MachineId machine) { missed_ = machine; }
+  // This machine's own session has sent these bytes there.
+  void note_sent(MachineId machine, std::size_t bytes) {
+    entry_for(attempts_, machine).sent += bytes;
+  }
 
  private:
   struct Attempt {
     LinkId link = 0;
     Time next_at = 0;
     Time pause = 0;
+    std::size_t sent = 0;  // Since the last look for heavy traffic.
+    Time heavy_at = 0;
   };
 
   void try_dial(MachineId machine);
   void reach_out();
+  void cut_short();
 
   Context& context_;
   Links& links_;
@@ -35,6 +42,7 @@ class Dialler {
   std::vector<Attempt> attempts_;
   std::optional<MachineId> missed_;
   Time next_reach_at_ = 0;
+  Time weighed_at_ = 0;
 };
 
 }  // namespace hearsay

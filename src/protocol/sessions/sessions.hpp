@@ -3,6 +3,7 @@
 // under way: nothing that a promise needs is kept in one.
 #pragma once
 
+#include "protocol/routing/dialler.hpp"
 #include "protocol/routing/relay.hpp"
 #include "protocol/sessions/lane.hpp"
 
@@ -42,8 +43,9 @@ class SessionUser {
 
 class Sessions {
  public:
-  Sessions(Context& context, const Routes& routes, Relay& relay, SessionUser& user)
-      : context_(context), routes_(routes), relay_(relay), user_(user) {}
+  Sessions(Context& context, const Routes& routes, Relay& relay, Dialler& dialler,
+           SessionUser& user)
+      : context_(context), routes_(routes), relay_(relay), dialler_(dialler), user_(user) {}
 
   // Asks for `fill` to be called by this time, or as soon after as there is a route.
   void wake(MachineId machine, Time time) {
@@ -93,6 +95,7 @@ class Sessions {
   Context& context_;
   const Routes& routes_;
   Relay& relay_;
+  Dialler& dialler_;
   SessionUser& user_;
   std::vector<Peer> peers_;
   std::vector<Due> due_;
