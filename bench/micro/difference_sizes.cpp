@@ -6,14 +6,14 @@
 #include <stdexcept>
 
 #include "knowledge/difference.hpp"
+#include "knowledge/snapshot_cutter.hpp"
 #include "traffic.hpp"
 
 namespace hearsay::micro {
 namespace {
 
 // A stream starts with an absolute row, and then learns who is quiet.
-constexpr std::size_t kUncountedRows = 16;
-constexpr std::array<unsigned, 5> kKeepLimits{0, 1, 2, 4, 8};
+constexpr std::size_t kUncountedRows = 24;
 
 using Steps = std::vector<std::int64_t>;
 
@@ -51,60 +51,58 @@ struct Totals {
   double packed = 0;
   double entropy = 0;
   double absolute = 0;
-  std::array<double, kKeepLimits.size()> coded{};
+  double unshared = 0;
+  double shared = 0;
 };
 
-void add_coded(const std::vector<Row>& rows, std::size_t option, HighsPool& pool, Totals& totals) {
-  DifferenceWriter writer(pool, kKeepLimits[option]);
-  DifferenceReader reader(pool);
-  Row scratch(pool);
-  for (std::size_t i = 0; i < rows.size(); ++i) {
-    Buffer out;
-    writer.write_row(rows[i], out);
-    Reader in(out.bytes());
-    const Row* read = reader.read_row(in, rows[i].blocks(), scratch);
-    if (read == nullptr || *read != rows[i]) throw std::logic_error("a row arrived changed");
-    if (i == 0) totals.absolute = static_cast<double>(out.size());
-    if (i >= kUncountedRows) totals.coded[option] += static_cast<double>(out.size());
-  }
-}
-
-void print_line(const std::vector<std::vector<Heard>>& sessions, double resolution_ms,
-                double agreement_ms) {
+void add_session(const Session& session, Clocks& clocks, Totals& totals) {
   HighsPool pool;
-  Clocks clocks(resolution_ms, agreement_ms);
-  Totals totals;
-  for (const std::vector<Heard>& session : sessions) {
-    std::vector<Row> rows;
-    rows.reserve(session.size());
-    for (const Heard& heard : session) rows.push_back(clocks.row(heard, pool));
-    for (std::size_t i = kUncountedRows; i < rows.size(); ++i) {
-      const Steps steps = steps_between(rows[i - 1], rows[i]);
-      ++totals.rows;
-      totals.packed += packed_bytes(steps);
-      totals.entropy += entropy_bytes(steps);
-    }
-    for (std::size_t option = 0; option < kKeepLimits.size(); ++option) {
-      add_coded(rows, option, pool, totals);
-    }
+  Snapshots snapshots(pool);
+  SnapshotCutter cutter(snapshots);
+  DifferenceWriter unshared(snapshots);
+  DifferenceWriter writer(snapshots);
+  DifferenceReader reader(snapshots);
+  CodedRow coded;
+  Row scratch(pool);
+  Row last(pool);
+  for (std::size_t i = 0; i < session.size(); ++i) {
+    for (const Heard& heard : session[i].cuts) cutter.cut(clocks.row(heard, pool));
+    const Row row = clocks.row(session[i].heard, pool);
+    Buffer alone;
+    unshared.write_next_row(row, alone);
+    Buffer out;
+    writer.write_row(row, i + 1, coded, out);
+    Reader in(out.bytes());
+    const Row* read = reader.read_row(in, row.blocks(), scratch);
+    if (read == nullptr || *read != row) throw std::logic_error("a row arrived changed");
+
+    const Steps steps = steps_between(std::exchange(last, row), row);
+    if (i == 0) totals.absolute = static_cast<double>(alone.size());
+    if (i < kUncountedRows) continue;
+    ++totals.rows;
+    totals.packed += packed_bytes(steps);
+    totals.entropy += entropy_bytes(steps);
+    totals.unshared += static_cast<double>(alone.size());
+    totals.shared += static_cast<double>(out.size());
   }
-  std::printf("%10.0f %9.0f %8.0f %7.0f %7.0f", resolution_ms, agreement_ms, totals.absolute,
-              totals.packed / totals.rows, totals.entropy / totals.rows);
-  for (const double bytes : totals.coded) std::printf(" %7.0f", bytes / totals.rows);
-  std::puts("");
 }
 
-void print_table(const Traffic& traffic) {
+void print_table(Traffic traffic) {
   std::printf("\n%.0f%% of workers quiet; sessions of %.0f messages a second from %zu worker(s)\n",
               traffic.quiet_share * 100, traffic.session_rate, traffic.session_senders);
-  std::printf("resolution agreement absolute  packed entropy");
-  for (const unsigned limit : kKeepLimits) std::printf("  keep %u", limit);
-  std::puts("");
-  const std::vector<std::vector<Heard>> sessions = simulate(traffic);
-  for (const double resolution_ms : {100, 50, 20, 10}) {
-    for (const double agreement_ms : {1, 20}) print_line(sessions, resolution_ms, agreement_ms);
+  std::puts("resolution agreement absolute  packed entropy unshared  shared");
+  for (const double resolution_ms : {100, 50, 20, 10, 0}) {
+    traffic.resolution_ms = resolution_ms;
+    const std::vector<Session> sessions = simulate(traffic);
+    for (const double agreement_ms : {1, 20}) {
+      Clocks clocks(resolution_ms, agreement_ms);
+      Totals totals;
+      for (const Session& session : sessions) add_session(session, clocks, totals);
+      std::printf("%10.0f %9.0f %8.0f %7.0f %7.0f %8.0f %7.0f\n", resolution_ms, agreement_ms,
+                  totals.absolute, totals.packed / totals.rows, totals.entropy / totals.rows,
+                  totals.unshared / totals.rows, totals.shared / totals.rows);
+    }
   }
-  print_line(sessions, 0, 0);
 }
 
 }  // namespace

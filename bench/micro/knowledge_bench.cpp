@@ -3,9 +3,12 @@
 #include <hwy/targets.h>
 
 #include <algorithm>
+#include <deque>
+#include <map>
 #include <numeric>
 
 #include "knowledge/difference.hpp"
+#include "knowledge/snapshot_cutter.hpp"
 #include "traffic.hpp"
 
 namespace hearsay::micro {
@@ -15,17 +18,40 @@ constexpr std::size_t kSessions = 32;
 constexpr std::size_t kRounds = 64;
 constexpr std::size_t kWarmRounds = 12;
 
+// A machine whose streams all carry the same rows.
+struct Sender {
+  Sender(const Session& session, Clocks& clocks, HighsPool& pool) : snapshots(pool) {
+    for (const Message& message : session) {
+      rows.push_back(clocks.row(message.heard, pool));
+      cuts.emplace_back();
+      for (const Heard& heard : message.cuts) cuts.back().push_back(clocks.row(heard, pool));
+    }
+  }
+
+  Snapshots snapshots;
+  SnapshotCutter cutter{snapshots};
+  CodedRow coded;
+  std::vector<Row> rows;
+  std::vector<std::vector<Row>> cuts;  // Before each row.
+};
+
 // In a round, every stream carries its session's next row. Only whole rounds of one call are timed.
 class Streams {
  public:
   explicit Streams(const benchmark::State& state)
       : order_(static_cast<std::size_t>(state.range(1))),
-        writers_(order_.size(), DifferenceWriter(pool_)),
-        readers_(order_.size(), DifferenceReader(pool_)) {
-    static const auto sessions = simulate({.sessions = kSessions, .rows_per_session = kRounds});
-    Clocks clocks(static_cast<double>(state.range(0)), 1);
-    for (const std::vector<Heard>& session : sessions) {
-      for (const Heard& heard : session) rows_.push_back(clocks.row(heard, pool_));
+        readers_(order_.size(), DifferenceReader(snapshots_)) {
+    static std::map<double, std::vector<Session>> simulated;
+    const auto resolution_ms = static_cast<double>(state.range(0));
+    std::vector<Session>& sessions = simulated[resolution_ms];
+    if (sessions.empty()) {
+      sessions = simulate(
+          {.resolution_ms = resolution_ms, .sessions = kSessions, .rows_per_session = kRounds});
+    }
+    Clocks clocks(resolution_ms, 1);
+    for (const Session& session : sessions) senders_.emplace_back(session, clocks, pool_);
+    while (writers_.size() < order_.size()) {
+      writers_.emplace_back(senders_[writers_.size() % kSessions].snapshots);
     }
     std::iota(order_.begin(), order_.end(), 0);
     std::ranges::shuffle(order_, std::mt19937(1));
@@ -39,10 +65,14 @@ class Streams {
 
   void write() {
     wire_.clear();
-    for (const std::size_t stream : order_) {
-      writers_[stream].write_row(rows_[stream % kSessions * kRounds + round_ % kRounds], wire_);
+    const std::size_t index = round_++ % kRounds;
+    for (Sender& sender : senders_) {
+      for (const Row& known : sender.cuts[index]) sender.cutter.cut(known);
     }
-    ++round_;
+    for (const std::size_t stream : order_) {
+      Sender& sender = senders_[stream % kSessions];
+      writers_[stream].write_row(sender.rows[index], round_, sender.coded, wire_);
+    }
   }
 
   void read(bool and_merge = false) {
@@ -56,7 +86,8 @@ class Streams {
 
  private:
   HighsPool pool_;
-  std::vector<Row> rows_;
+  Snapshots snapshots_{pool_};
+  std::deque<Sender> senders_;
   std::vector<std::size_t> order_;
   std::vector<DifferenceWriter> writers_;
   std::vector<DifferenceReader> readers_;
@@ -114,13 +145,14 @@ BENCHMARK(merge_newer_row)->ArgName("blocks_with_a_restart")->Arg(0)->Arg(1)->Ar
 void write_and_read_absolute_row(benchmark::State& state) {
   HighsPool pool;
   const Row row = row_at(50, pool);
+  Snapshots snapshots(pool);
   Row scratch(pool);
   Buffer wire;
   for ([[maybe_unused]] auto _ : state) {
     wire.clear();
-    DifferenceWriter(pool).write_row(row, wire);
+    DifferenceWriter(snapshots).write_row(row, wire);
     Reader in(wire.bytes());
-    benchmark::DoNotOptimize(DifferenceReader(pool).read_row(in, row.blocks(), scratch));
+    benchmark::DoNotOptimize(DifferenceReader(snapshots).read_row(in, row.blocks(), scratch));
   }
 }
 BENCHMARK(write_and_read_absolute_row);

@@ -13,6 +13,9 @@ constexpr double kSendsPerMs = 2;
 constexpr double kLeastDelayMs = 3;
 constexpr double kMeanExtraDelayMs = 3;
 constexpr double kWarmUpMs = 1000;
+// As in an agent.
+constexpr double kShortestCutIntervalMs = 25;
+constexpr double kCutPhase = 0.75;
 
 // Message i of the fleet arrives at a time proportional to i, and a hash of i gives the rest. So a
 // row is found by walking back through the messages, and no other worker's row is ever needed.
@@ -46,23 +49,28 @@ Heard heard_by(std::size_t listener, double now_ms, const std::vector<WorkerId>&
 
 }  // namespace
 
-std::vector<std::vector<Heard>> simulate(const Traffic& traffic) {
+std::vector<Session> simulate(const Traffic& traffic) {
   std::mt19937_64 random(1);
   std::vector<WorkerId> busy;
   for (WorkerId worker = 0; worker < kWorkers; ++worker) {
     if (!std::bernoulli_distribution(traffic.quiet_share)(random)) busy.push_back(worker);
   }
   std::exponential_distribution<double> gap_ms(traffic.session_rate / 1000);
-  std::vector<std::vector<Heard>> sessions(traffic.sessions);
+  std::vector<Session> sessions(traffic.sessions);
   for (std::size_t index = 0; index < sessions.size(); ++index) {
     const std::size_t first_sender = random() % (busy.size() - traffic.session_senders);
     // Evenly spread starts keep short sessions from favouring one part of the interval.
     double now_ms =
         kWarmUpMs + 100 * static_cast<double>(index) / static_cast<double>(sessions.size());
+    double cut_ms = kWarmUpMs + kCutPhase * traffic.resolution_ms;
     while (sessions[index].size() < traffic.rows_per_session) {
       now_ms += gap_ms(random);
       const std::size_t sender = first_sender + random() % traffic.session_senders;
-      sessions[index].push_back(heard_by(sender, now_ms, busy));
+      Message& message = sessions[index].emplace_back(Message{{}, heard_by(sender, now_ms, busy)});
+      for (; traffic.resolution_ms >= kShortestCutIntervalMs && cut_ms < now_ms;
+           cut_ms += traffic.resolution_ms) {
+        message.cuts.push_back(heard_by(first_sender, cut_ms, busy));
+      }
     }
   }
   return sessions;

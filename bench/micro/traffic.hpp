@@ -14,6 +14,7 @@ inline constexpr std::size_t kWorkersPerMachine = 8;
 // Each busy worker sends 2,000 messages a second, to busy workers chosen evenly. A message takes
 // 3 ms plus an exponential time with a mean of 3 ms.
 struct Traffic {
+  double resolution_ms = 100;
   double quiet_share = 0;    // Of workers that have stopped sending and receiving.
   double session_rate = 32;  // Messages a second from one machine to one other.
   std::size_t session_senders = kWorkersPerMachine;
@@ -25,8 +26,13 @@ struct Traffic {
 // It does not depend on how events are counted.
 using Heard = std::vector<float>;
 
-// What the sender had heard at each message of each session.
-std::vector<std::vector<Heard>> simulate(const Traffic& traffic);
+struct Message {
+  std::vector<Heard> cuts;  // What a worker of the machine had heard at each cut since the last.
+  Heard heard;              // What the sender had.
+};
+using Session = std::vector<Message>;
+
+std::vector<Session> simulate(const Traffic& traffic);
 
 // Turns times into stamps.
 class Clocks {

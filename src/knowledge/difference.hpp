@@ -2,9 +2,7 @@
 // docs/formats/difference.md gives the bytes.
 #pragma once
 
-#include "base/bytes.hpp"
-#include "knowledge/difference_reference.hpp"
-#include "knowledge/row.hpp"
+#include "knowledge/snapshots.hpp"
 
 namespace hearsay {
 
@@ -13,40 +11,49 @@ namespace hearsay {
 // it, so one that is lost, repeated or out of order is refused before anything changes.
 // A stamp of incarnation 0 must have event 0: the reader refuses any other.
 
+// One version of a row against one snapshot, for all the streams that it is sent on.
+struct CodedRow {
+  std::weak_ptr<const Reference> snapshot;
+  std::uint64_t version = 0;
+  std::vector<std::byte> bytes;  // None if the row is too far from the snapshot.
+};
+
 class DifferenceWriter {
  public:
-  static constexpr unsigned kKeepLimit = 4;
+  explicit DifferenceWriter(Snapshots& snapshots)
+      : snapshots_(&snapshots), reference_(snapshots.pool()) {}
 
-  // While the news of an interval spreads, a row is half old and half new, and makes a costly
-  // reference. So the writer keeps its old one, for up to `keep_limit` such rows running.
-  explicit DifferenceWriter(HighsPool& pool, unsigned keep_limit = kKeepLimit)
-      : reference_(pool), keep_limit_(keep_limit) {}
+  // The memory of its reference, unless that is a snapshot.
+  [[nodiscard]] std::size_t bytes() const { return reference_.own_bytes(); }
 
-  // The memory of its reference.
-  [[nodiscard]] std::size_t bytes() const { return Reference::bytes_for(reference_.blocks()); }
-
-  // The whole row. Its cells may be above or below the reference's.
+  // Each of these writes a whole row, whose cells may be above or below the reference's.
+  // This one makes it the stream's reference.
+  void write_next_row(const Row& row, Buffer& out);
+  // This one does so only if there is no current snapshot to code it against.
   void write_row(const Row& row, Buffer& out);
+  // The same, for a row that is sent often: `coded` is kept with it, and `version` rises when it
+  // changes. It also becomes the reference if it is far from the snapshot.
+  void write_row(const Row& row, std::uint64_t version, CodedRow& coded, Buffer& out);
+
   // Only these cells, in time proportional to their number. Columns may repeat.
   void write_cells(const Row& row, std::span<const WorkerId> columns, Buffer& out);
 
  private:
-  bool write_changed_highs(const Row& row, Buffer& out);
-  bool keeps_reference(unsigned flags, std::size_t near_misses);
+  void start_from_snapshot(Buffer& out);
+  void code(const Row& row, std::vector<std::byte>& bytes, Buffer& out);
 
-  Reference reference_;
+  Snapshots* snapshots_;
   std::uint64_t written_ = 0;
-  std::size_t misses_since_step_ = 0;
-  unsigned keep_limit_;
-  unsigned keeps_left_ = 0;
+  StreamReference reference_;
 };
 
 // After a failed read the reference is unusable, and the stream must start again.
 class DifferenceReader {
  public:
-  explicit DifferenceReader(HighsPool& pool) : reference_(pool) {}
+  explicit DifferenceReader(Snapshots& snapshots)
+      : snapshots_(&snapshots), reference_(snapshots.pool()) {}
 
-  [[nodiscard]] std::size_t bytes() const { return Reference::bytes_for(reference_.blocks()); }
+  [[nodiscard]] std::size_t bytes() const { return reference_.own_bytes(); }
 
   // The row that was written, or null. It is the reference or `scratch`, so it is valid until
   // either is next used. A row longer than `max_blocks` is refused.
@@ -57,8 +64,9 @@ class DifferenceReader {
  private:
   bool accepts(Reader& in);
 
-  Reference reference_;
+  Snapshots* snapshots_;
   std::uint64_t read_ = 0;
+  StreamReference reference_;
 };
 
 }  // namespace hearsay

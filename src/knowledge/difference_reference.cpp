@@ -44,13 +44,29 @@ std::uint16_t Reference::typical_step(const Row& row) const {
   return static_cast<std::uint16_t>(steps[found / 2]);
 }
 
-bool Reference::has_unknown(ConstMasks moved) const {
-  std::uint64_t any = 0;
-  for (std::size_t block = 0; block < blocks(); ++block) any |= moved[block] & unknown_[block];
-  return any != 0;
+bool Reference::moves_unknown(const Row& row) const {
+  for (std::size_t block = 0; block < blocks(); ++block) {
+    if (unknown_[block] == 0) continue;
+    std::uint64_t moved = 0;
+    kernels::differing({&row.lows(block), 1}, {&row_.lows(block), 1}, {&moved, 1});
+    if ((moved & unknown_[block]) != 0) return true;
+  }
+  return false;
+}
+
+void Reference::set_still(ConstMasks cells) {
+  std::ranges::copy(cells, idle_.begin());
+  still_ = idle_;
+  ahead_since_step_ = 0;
+}
+
+bool Reference::operator==(const Reference& other) const {
+  return still_ == other.still_ && row_.blocks_with_other_highs(other.row_) == 0 &&
+         std::ranges::equal(row_.lows(), other.row_.lows(), {}, &Lows::cells, &Lows::cells);
 }
 
 void Reference::adopt(const Row& row, ConstMasks moved, bool stepped) {
+  if (stepped) ahead_since_step_ = 0;
   for (std::size_t block = 0; block < blocks(); ++block) {
     if (stepped) {
       still_[block] = idle_[block];
@@ -100,7 +116,7 @@ Cell CellList::read(Reader& in, std::size_t max_blocks) {
 }
 
 void CellList::finish() {
-  if (open_highs_) reference_.row_.set_highs(open_block_, *open_highs_);
+  if (open_highs_) store_in_->row_.set_highs(open_block_, *open_highs_);
   open_highs_.reset();
 }
 
@@ -112,21 +128,22 @@ Stamp CellList::stored(std::size_t column) const {
 }
 
 void CellList::store(Cell cell) {
-  const std::size_t block = cell.column / kBlockCells;
-  const std::size_t index = cell.column % kBlockCells;
-  if (block >= reference_.blocks()) reference_.resize(block + 1);
-  if (high_half(stored(cell.column)) != high_half(cell.stamp)) {
-    if (block != open_block_) finish();
-    if (!open_highs_) open_highs_ = *reference_.row_.highs(block);
-    open_block_ = block;
-    open_highs_->cells[index] = high_half(cell.stamp);
-    reference_.still_[block] |= bit_of(index);  // It is up to date, so no step applies to it.
-    reference_.unknown_[block] &= ~bit_of(index);
-    if (cell.stamp.incarnation == 0) reference_.unknown_[block] |= bit_of(index);
-  }
-  reference_.row_.lows(block).cells[index] = static_cast<std::uint16_t>(cell.stamp.event);
   next_column_ = std::size_t{cell.column} + 1;
   last_ = cell.stamp;
+  if (store_in_ == nullptr) return;
+  const std::size_t block = cell.column / kBlockCells;
+  const std::size_t index = cell.column % kBlockCells;
+  if (block >= store_in_->blocks()) store_in_->resize(block + 1);
+  if (high_half(stored(cell.column)) != high_half(cell.stamp)) {
+    if (block != open_block_) finish();
+    if (!open_highs_) open_highs_ = *store_in_->row_.highs(block);
+    open_block_ = block;
+    open_highs_->cells[index] = high_half(cell.stamp);
+    store_in_->still_[block] |= bit_of(index);  // It is up to date, so no step applies to it.
+    store_in_->unknown_[block] &= ~bit_of(index);
+    if (cell.stamp.incarnation == 0) store_in_->unknown_[block] |= bit_of(index);
+  }
+  store_in_->row_.lows(block).cells[index] = static_cast<std::uint16_t>(cell.stamp.event);
 }
 
 }  // namespace hearsay

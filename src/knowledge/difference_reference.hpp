@@ -30,10 +30,20 @@ class Reference {
   }
   // The step that the cells that are not still have typically made, from a sample of them.
   [[nodiscard]] std::uint16_t typical_step(const Row& row) const;
-  // Whether a cell of incarnation 0 is among those that `moved`.
-  [[nodiscard]] bool has_unknown(ConstMasks moved) const;
+  // Once most workers have gone quiet the typical step is always 0. A writer then announces a step
+  // all the same, or the reference would never learn who they are.
+  [[nodiscard]] bool is_step_overdue() const { return ahead_since_step_ > blocks() * kBlockCells; }
+  void count_ahead(std::size_t cells) { ahead_since_step_ += cells; }
+  // Whether a row with the same highs has an event in a cell of incarnation 0.
+  [[nodiscard]] bool moves_unknown(const Row& row) const;
   // Takes the lows of a row with the same highs, which differ from ours in the cells that `moved`.
   void adopt(const Row& row, ConstMasks moved, bool stepped);
+
+  [[nodiscard]] ConstMasks still() const { return still_; }
+  // Makes these the still cells, and forgets all else about how cells have moved.
+  void set_still(ConstMasks cells);
+  // For references of one pool, after `set_still`.
+  bool operator==(const Reference& other) const;
 
   // The memory of a reference of this many blocks, without its shared highs.
   static constexpr std::size_t bytes_for(std::size_t block_count) {
@@ -49,27 +59,38 @@ class Reference {
   // two. One miss is not enough, as news of a busy worker can just be late.
   std::vector<std::uint64_t> idle_;
   std::vector<std::uint64_t> still_;
+  std::size_t ahead_since_step_ = 0;
 };
 
-// Whole cells on the wire. Each is coded against the reference and the cell before it, and is then
-// stored in the reference. The reference must not be used between the first cell and `finish`.
+// Whole cells on the wire. Each is coded against the reference and the cell before it.
 class CellList {
  public:
-  explicit CellList(Reference& reference) : reference_(reference) {}
+  // `store_in` is null, or the same reference, which must then not be used until `finish`.
+  CellList(const Reference& reference, Reference* store_in)
+      : reference_(reference), store_in_(store_in) {}
 
   void write(Cell cell, Buffer& out);
-  // Fails the reader on a column past `max_blocks`, and on an event without an incarnation.
-  Cell read(Reader& in, std::size_t max_blocks);
   void finish();
+  // Reads a count and that many cells, and finishes. Fails the reader on a column past
+  // `max_blocks`, and on an event without an incarnation.
+  template <class Visit>
+  void read_all(Reader& in, std::size_t max_blocks, Visit&& visit) {
+    for (std::uint64_t count = in.varint(); count != 0 && in.ok(); --count) {
+      visit(read(in, max_blocks));
+    }
+    finish();
+  }
 
  private:
   // Where a cell's incarnation comes from.
   enum Source : std::uint8_t { kReference, kLastCell, kAfterLastCell, kStepFromLastCell, kSources };
 
+  Cell read(Reader& in, std::size_t max_blocks);
   [[nodiscard]] Stamp stored(std::size_t column) const;
   void store(Cell cell);
 
-  Reference& reference_;
+  const Reference& reference_;
+  Reference* store_in_;
   std::size_t next_column_ = 0;
   Stamp last_;
   // Changes to one block's highs are gathered here, since sharing them costs a hash of the block.

@@ -13,29 +13,17 @@ namespace hearsay {
 
 static_assert(std::has_unique_object_representations_v<Highs>, "highs are hashed as bytes");
 
-HighsPool::HighsPool() : zero_(intern({})) {}
-
-HighsPool::~HighsPool() = default;
+bool Highs::operator==(const Highs& other) const {
+  return std::memcmp(this, &other, sizeof other) == 0;
+}
 
 HighsRef HighsPool::intern(const Highs& highs) {
-  const std::uint64_t hash = XXH3_64bits(&highs, sizeof highs);
-  for (auto [entry, end] = by_hash_.equal_range(hash); entry != end; ++entry) {
-    HighsRef found = entry->second.lock();
-    if (std::memcmp(found.get(), &highs, sizeof highs) == 0) return found;
-  }
-  HighsRef made(new Highs(highs), [this, hash](const Highs* unused) {
-    const auto [first, end] = by_hash_.equal_range(hash);
-    const auto entry = std::find_if(first, end, [](auto& pair) { return pair.second.expired(); });
-    if (entry != end) by_hash_.erase(entry);
-    delete unused;
-  });
-  by_hash_.emplace(hash, made);
-  return made;
+  return interned_.intern(XXH3_64bits(&highs, sizeof highs), highs);
 }
 
 std::size_t HighsPool::bytes() const {
   constexpr std::size_t kBookkeepingBytes = 128;  // The table's node and the reference counts.
-  return by_hash_.size() * (sizeof(Highs) + kBookkeepingBytes);
+  return interned_.size() * (sizeof(Highs) + kBookkeepingBytes);
 }
 
 void Row::resize(std::size_t block_count) {
@@ -60,6 +48,14 @@ void Row::set(std::size_t column, Stamp stamp) {
 void Row::share_highs(const Row& other) {
   resize(other.blocks());
   std::ranges::copy(other.highs_, highs_.begin());
+}
+
+std::size_t Row::blocks_with_other_highs(const Row& other) const {
+  std::size_t count = std::max(blocks(), other.blocks());
+  for (std::size_t block = 0; block < std::min(blocks(), other.blocks()); ++block) {
+    count -= highs_[block] == other.highs_[block] ? 1 : 0;
+  }
+  return count;
 }
 
 void Row::merge(const Row& other, Raised& raised) {

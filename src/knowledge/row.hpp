@@ -10,8 +10,9 @@
 #include <hearsay/types.hpp>
 #include <memory>
 #include <span>
-#include <unordered_map>
 #include <vector>
+
+#include "knowledge/interned.hpp"
 
 namespace hearsay {
 
@@ -31,16 +32,15 @@ constexpr Stamp high_half(Stamp stamp) { return {stamp.incarnation, stamp.event 
 // Stamps with the low 16 bits of the event cleared.
 struct Highs {
   std::array<Stamp, kBlockCells> cells{};
+
+  bool operator==(const Highs& other) const;
 };
 using HighsRef = std::shared_ptr<const Highs>;
 
 // Makes equal highs the same pointer. It must outlive its rows. For one thread.
 class HighsPool {
  public:
-  HighsPool();
-  HighsPool(const HighsPool&) = delete;
-  HighsPool& operator=(const HighsPool&) = delete;
-  ~HighsPool();
+  HighsPool() : zero_(intern({})) {}
 
   HighsRef intern(const Highs& highs);
   [[nodiscard]] const HighsRef& zero() const { return zero_; }
@@ -48,7 +48,7 @@ class HighsPool {
   [[nodiscard]] std::size_t bytes() const;
 
  private:
-  std::unordered_multimap<std::uint64_t, std::weak_ptr<const Highs>> by_hash_;
+  Interned<Highs> interned_;
   HighsRef zero_;
 };
 
@@ -70,6 +70,12 @@ void for_each_column(ConstMasks masks, Visit&& visit) {
   for (std::size_t block = 0; block < masks.size(); ++block) {
     for_each_bit(masks[block], [&](std::size_t cell) { visit(block * kBlockCells + cell); });
   }
+}
+
+inline std::size_t count_columns(ConstMasks masks) {
+  std::size_t count = 0;
+  for (const std::uint64_t mask : masks) count += static_cast<std::size_t>(std::popcount(mask));
+  return count;
 }
 
 // Which cells a merge raised.
@@ -124,6 +130,8 @@ class Row {
   void set_highs(std::size_t block, const Highs& highs) { highs_[block] = pool_->intern(highs); }
   // Takes the other row's length and highs. The caller then writes all the lows.
   void share_highs(const Row& other);
+  // A block that only one of the rows has counts too.
+  [[nodiscard]] std::size_t blocks_with_other_highs(const Row& other) const;
 
   // The memory of a row of this many blocks, without its shared highs.
   static constexpr std::size_t bytes_for(std::size_t block_count) {

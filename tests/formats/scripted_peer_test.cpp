@@ -107,7 +107,8 @@ class ScriptedPeer : public testing::Test {
 
   LoneHost host;
   HighsPool highs;
-  DifferenceWriter lane{highs};
+  Snapshots snapshots{highs};
+  DifferenceWriter lane{snapshots};
 
  private:
   std::uint64_t offset_ = 0;
@@ -150,7 +151,7 @@ TEST_F(ScriptedPeer, ARunIsQueuedAndAnswered) {
 
 TEST_F(ScriptedPeer, AMachineRowStandsInForADifference) {
   join();
-  DifferenceWriter link(highs);
+  DifferenceWriter link(snapshots);
   say(record(7, difference(link, 1, {kRemote, 11})));
   say_in_session(run(1, 4 | 3, step(0, 11), step(0, 1), Var{0}), 2);
   EXPECT_FALSE(host.worker->try_receive(host.now).value().news.exact);

@@ -1,5 +1,6 @@
 #include "fuzz/targets.hpp"
 #include "knowledge/difference.hpp"
+#include "knowledge/snapshot_cutter.hpp"
 
 namespace hearsay::fuzz {
 namespace {
@@ -9,7 +10,8 @@ constexpr std::size_t kMaxBlocks = 8;
 // Whatever row a reader accepts, a writer must be able to pass on unchanged.
 class Relay {
  public:
-  explicit Relay(HighsPool& pool) : writer_(pool), reader_(pool), scratch_(pool) {}
+  explicit Relay(Snapshots& snapshots)
+      : writer_(snapshots), reader_(snapshots), scratch_(snapshots.pool()) {}
 
   void pass_on(const Row& row) {
     Buffer bytes;
@@ -44,14 +46,18 @@ void write_honestly(DifferenceWriter& writer, Row& row, Reader& script, Buffer& 
 
 void differences(Bytes input) {
   HighsPool pool;
-  DifferenceWriter writer(pool);
-  DifferenceReader reader(pool);
-  Relay relay(pool);
+  Snapshots snapshots(pool);
+  SnapshotCutter cutter(snapshots);
+  DifferenceWriter writer(snapshots);
+  DifferenceReader reader(snapshots);
+  Relay relay(snapshots);
   Row honest(pool);
   Row scratch(pool);
   std::vector<Cell> cells;
   for (Reader script(input); !script.empty();) {
     const std::uint8_t how = script.byte();
+    if (how / 4 % 8 < 3) cutter.cut(honest);
+    if (how / 4 % 8 == 3) snapshots.clear_current();
     Buffer bytes;
     if (how % 4 < 2) {
       write_honestly(writer, honest, script, bytes);

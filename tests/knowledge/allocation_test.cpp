@@ -21,16 +21,17 @@ void operator delete(void* memory, std::size_t, std::align_val_t) noexcept { std
 namespace hearsay::test {
 namespace {
 
-TEST(Allocation, NoneUnlessHighsChange) {
+void expect_none_unless_highs_change(bool with_snapshot) {
   Stream stream;
   PlainRow plain = known_row(4000);
-  Row receiver(stream.reader_pool);
-  Row copy(stream.reader_pool);
+  if (with_snapshot) stream.from->force_snapshot(plain);
+  Row receiver(stream.to->pool);
+  Row copy(stream.to->pool);
   Raised raised;
   Buffer wire;
   const auto allocations_for = [&](const Change& change) {
     change.apply(plain);
-    const Row row = to_row(plain, stream.writer_pool);
+    const Row row = to_row(plain, stream.from->pool);
     const std::size_t before = allocations;
     wire.clear();
     stream.writer.write_row(row, wire);
@@ -45,6 +46,9 @@ TEST(Allocation, NoneUnlessHighsChange) {
   }
   EXPECT_GT(allocations_for({.kind = Change::kRestart, .rarity = 8}), 0U);
 }
+
+TEST(Allocation, NoneUnlessHighsChange) { expect_none_unless_highs_change(false); }
+TEST(Allocation, NorAgainstASnapshot) { expect_none_unless_highs_change(true); }
 
 }  // namespace
 }  // namespace hearsay::test

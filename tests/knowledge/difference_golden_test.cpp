@@ -50,15 +50,20 @@ TEST_P(Golden, StepsBitmapsAndPlanes) {
             "04 18 02 13 aa aa aa aa aa aa aa aa cc cc cc cc cc cc cc cc");
 }
 
-TEST_P(Golden, AKeptReference) {
+TEST_P(Golden, Snapshots) {
   Stream stream;
-  PlainRow plain(2 * kBlockCells, {1, 1});
-  stream.carry(plain);
-  stream.carry(plain);
-  for (std::size_t column = 0; column < plain.size(); column += 2) ++plain[column].event;
-  const std::string difference = " 21 00 55 55 55 55 55 55 55 55 55 55 55 55 55 55 55 55";
-  EXPECT_EQ(carried(stream, plain), "02" + difference);
-  EXPECT_EQ(carried(stream, plain), "03" + difference);
+  stream.from->force_snapshot({{7, 5}, {8, 6}, {8, 2}});
+  EXPECT_EQ(carried(stream, {{7, 6}, {8, 6}, {8, 2}}),
+            "00 fe c0 01 03 03 0e 0a 02 02 01 07 00 21 01 00 01");
+  EXPECT_EQ(carried(stream, {{7, 6}, {8, 6}, {8, 2}}), "01 21 01 00 01");
+  EXPECT_EQ(hex(stream.write({{7, 6}, {9, 1}, {8, 2}}, {1})), "02 ff 01 0b 12 02");
+
+  Stream late{.from = stream.from};
+  stream.from->force_snapshot({{7, 6}, {8, 6}, {8, 2}});
+  EXPECT_EQ(carried(late, {{7, 6}, {8, 6}, {8, 2}}),
+            "00 fe c0 01 03 03 0e 0c 02 00 01 07 01 01 00 01 20");
+  EXPECT_EQ(carried(late, {{7, 7}, {9, 1}, {8, 2}}), "01 70 01 0b 12 02 02");
+  EXPECT_EQ(carried(late, {{7, 7}, {8, 6}, {8, 2}}), "02 30 02");
 }
 
 }  // namespace

@@ -17,15 +17,37 @@ void carry_cells(Stream& stream, const PlainRow& plain) {
   }
 }
 
+int pick_below(int limit) { return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange(0, limit)); }
+
+void maybe_change_snapshot(Agent& agent, const PlainRow& plain) {
+  const int action = pick_below(8);
+  if (action < 2) agent.force_snapshot(plain);
+  if (action == 2) agent.cut(plain);
+  if (action == 3) agent.snapshots.clear_current();
+}
+
+// Three streams from each of two agents end at one, so that moves and rows are coded for one stream
+// and used on another.
 TEST_P(Differences, CarryAnyHistoryOfRowsAndCells) {
   EXPECT_TRUE(rc::check([](const std::vector<Change>& changes) {
-    Stream stream;
+    const auto reader = std::make_shared<Agent>();
+    const std::array writers{std::make_shared<Agent>(), std::make_shared<Agent>()};
+    std::array<CodedRow, 2> coded;
+    std::vector<Stream> streams;
+    for (std::size_t i = 0; i < 6; ++i) streams.push_back({writers[i % 2], reader});
     PlainRow plain = known_row(300);
+    std::uint64_t version = 0;
     for (const Change& change : changes) {
       change.apply(plain);
-      const int action = *rc::gen::resize(rc::kNominalSize, rc::gen::inRange(0, 5));
-      if (action < 3) stream.carry(plain);
-      if (action == 3) carry_cells(stream, plain);
+      ++version;
+      for (std::size_t i = 0; i < streams.size(); ++i) {
+        Stream& stream = streams[i];
+        if (i < 3) maybe_change_snapshot(*stream.from, plain);
+        const int action = pick_below(5);
+        if (action == 0) stream.carry(plain);
+        if (action == 1) carry_cells(stream, plain);
+        if (action > 2) stream.deliver(stream.write(plain, version, coded[i % 2]), plain);
+      }
     }
   }));
 }
@@ -48,6 +70,7 @@ TEST_P(Differences, DamagedBytesGiveAValidRowOrNone) {
     PlainRow plain = known_row(300);
     for (const Change& change : changes) {
       change.apply(plain);
+      maybe_change_snapshot(*stream.from, plain);
       const ByteString bytes = stream.write(plain);
       for (int attempt = 0; attempt < 10; ++attempt) {
         DifferenceReader victim = stream.reader;
@@ -64,7 +87,7 @@ TEST_P(Differences, DamagedBytesGiveAValidRowOrNone) {
         }
         RC_ASSERT(valid);
       }
-      RC_ASSERT(stream.read_row(bytes) != nullptr);
+      stream.deliver(bytes, plain);
     }
   }));
 }
@@ -73,7 +96,9 @@ TEST(Difference, EveryTruncationIsRefused) {
   EXPECT_TRUE(rc::check([](const Change& first, const Change& second) {
     Stream stream;
     const PlainRow plain = known_row(130);
+    maybe_change_snapshot(*stream.from, plain);
     stream.carry(plain);
+    maybe_change_snapshot(*stream.from, changed(plain, {first}));
     const ByteString bytes = stream.write(changed(plain, {first, second}));
     for (auto end = bytes.begin(); end != bytes.end(); ++end) {
       DifferenceReader victim = stream.reader;
@@ -84,12 +109,21 @@ TEST(Difference, EveryTruncationIsRefused) {
   }));
 }
 
-TEST(Difference, OneThatIsEarlyOrRepeatedIsRefusedAndChangesNothing) {
+// Its parameter says whether the writer has snapshots.
+struct Refusals : testing::TestWithParam<bool> {
+  static ByteString write(Stream& stream, const PlainRow& plain) {
+    if (GetParam()) stream.from->force_snapshot(plain);
+    return stream.write(plain);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Snapshots, Refusals, testing::Bool());
+
+TEST_P(Refusals, OneThatIsEarlyOrRepeatedIsRefusedAndChangesNothing) {
   Stream stream;
   const PlainRow first = known_row(100);
   const PlainRow second = changed(first, {{.kind = Change::kScatter, .seed = 3}});
-  const ByteString a = stream.write(first);
-  const ByteString b = stream.write(second);
+  const ByteString a = write(stream, first);
+  const ByteString b = write(stream, second);
   EXPECT_EQ(stream.read_row(b), nullptr);
   EXPECT_NE(stream.read_row(a), nullptr);
   EXPECT_EQ(stream.read_row(a), nullptr);
@@ -98,20 +132,25 @@ TEST(Difference, OneThatIsEarlyOrRepeatedIsRefusedAndChangesNothing) {
   EXPECT_TRUE(same_cells(*row, second));
 }
 
-TEST(Difference, ColumnsPastTheLimitAreRefused) {
+TEST_P(Refusals, ColumnsPastTheLimitAreRefused) {
   Stream rows;
-  EXPECT_EQ(rows.read_row(rows.write(known_row(129)), 2), nullptr);
+  Stream same_move{rows.from, rows.to};
+  EXPECT_NE(same_move.read_row(write(same_move, known_row(129)), 3), nullptr);
+  EXPECT_EQ(rows.read_row(write(rows, known_row(129)), 2), nullptr);
   Stream cells;
   EXPECT_TRUE(cells.read_cells(cells.write(known_row(129), {127}), 2));
   EXPECT_FALSE(cells.read_cells(cells.write(known_row(129), {128}), 2));
   EXPECT_TRUE(cells.cells.empty());
 }
 
-TEST(Difference, AnEventWithoutAnIncarnationIsRefused) {
+TEST_P(Refusals, AnEventWithoutAnIncarnationIsRefused) {
   for (const std::uint64_t event : {1U, 0x10000U}) {
     const PlainRow plain{{1, 1}, {0, event}};
     Stream rows;
-    EXPECT_EQ(rows.read_row(rows.write(plain)), nullptr);
+    EXPECT_EQ(rows.read_row(write(rows, plain)), nullptr);
+    Stream later;
+    EXPECT_NE(later.read_row(write(later, {{1, 1}})), nullptr);
+    EXPECT_EQ(later.read_row(later.write(plain)), nullptr);
     Stream cells;
     EXPECT_FALSE(cells.read_cells(cells.write(plain, {1})));
   }

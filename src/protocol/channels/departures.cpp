@@ -8,6 +8,8 @@ constexpr std::size_t kRunBytes = 16 << 10;
 // What each message adds to the budget for exact differences.
 constexpr double kExactBytesPerMessage = 320;
 constexpr Time kValveTime = 500 * kMillisecond;
+constexpr Time kShortestSettlingInterval = 25 * kMillisecond;
+constexpr Time kLongestCutPeriod = 250 * kMillisecond;
 constexpr Time kGoneQuiet = 100 * kMillisecond;
 
 bool is_large(const Waiting& message) { return message.envelope.length > kLargestSmall; }
@@ -21,6 +23,26 @@ bool Departures::may_follow(const Channel& channel, const Waiting& message) {
   return message.envelope.mark == next && (channel.lane == 1 || !is_large(message));
 }
 
+// In the last quarter of an interval its news has spread, so all agents know much the same.
+void Departures::cut_snapshot_if_due() {
+  if (context_.now < next_cut_) return;
+  const Time interval = context_.view.header->event_resolution.load(std::memory_order_relaxed);
+  if (interval < kShortestSettlingInterval) {
+    next_cut_ = context_.now + kTick;
+    return context_.snapshots.clear_current();
+  }
+  // Rows would stray from a snapshot that was kept for the whole of a long interval.
+  const Time period = interval / ((interval + kLongestCutPeriod - 1) / kLongestCutPeriod);
+  const Time left = next_multiple(context_.now + context_.clock_shift, period) -
+                    context_.clock_shift - context_.now;
+  next_cut_ = context_.now + left - period / 4;
+  if (context_.now < next_cut_) return;
+  next_cut_ += period;
+  Row known(context_.highs);
+  for (const auto& resident : residents_) known.merge(resident->row.row(), context_.raised);
+  cutter_.cut(std::move(known));
+}
+
 Knowledge Departures::choose_knowledge(const Session& session, const Lane& lane, Resident& sender,
                                        const Channel& channel) {
   if (channel.row_version == sender.row.version()) return Knowledge::unchanged;
@@ -31,8 +53,9 @@ Knowledge Departures::choose_knowledge(const Session& session, const Lane& lane,
   if (context_.now < valve_closes_at_) return Knowledge::machine_row;
   if (lane.has_sent_row) return Knowledge::row;
   if (!first_row_budget_.allows(context_.now)) return Knowledge::machine_row;
-  first_row_budget_.spend(static_cast<double>(context_.columns) *
-                          static_cast<double>(context_.strain()));
+  // A snapshot's absolute values are coded once for all lanes, which leaves the cost of the bytes.
+  const std::size_t cells = context_.columns / (context_.snapshots.current() ? 3 : 1);
+  first_row_budget_.spend(static_cast<double>(cells) * static_cast<double>(context_.strain()));
   return Knowledge::row;
 }
 
@@ -40,7 +63,8 @@ void Departures::put_knowledge(Session& session, Lane& lane, Resident& sender, K
   const std::size_t before = lane.out.size();
   if (form == Knowledge::cells) lane.writer.write_cells(sender.row.row(), changed_, lane.out);
   if (form == Knowledge::row) {
-    lane.writer.write_row(sender.row.row(), lane.out);
+    cut_snapshot_if_due();
+    sender.row.write(lane.writer, lane.out);
     lane.has_sent_row = true;
   }
   if (form == Knowledge::machine_row) context_.machine_row.merge(sender.row.row(), context_.raised);
@@ -131,6 +155,7 @@ void Departures::put_nominations(Session& session) {
 }
 
 void Departures::tick() {
+  cut_snapshot_if_due();
   for (const auto& sender : residents_) {
     Trail& trail = sender->trail;
     if (trail.nominated) continue;

@@ -1,6 +1,7 @@
 // Writes messages into a session, with what their sender knows at that moment.
 #pragma once
 
+#include "knowledge/snapshot_cutter.hpp"
 #include "protocol/answers/holders.hpp"
 #include "protocol/answers/row_reports.hpp"
 #include "protocol/channels/channel_wire.hpp"
@@ -29,6 +30,7 @@ class Departures {
   void tick();
 
  private:
+  void cut_snapshot_if_due();
   Knowledge choose_knowledge(const Session& session, const Lane& lane, Resident& sender,
                              const Channel& channel);
   void put_knowledge(Session& session, Lane& lane, Resident& sender, Knowledge form);
@@ -45,6 +47,8 @@ class Departures {
   // In cells. A lane's first row is absolute, and hundreds at once would stall a small machine.
   Budget first_row_budget_{500'000, 128'000};
   Time valve_closes_at_ = 0;
+  SnapshotCutter cutter_{context_.snapshots};
+  Time next_cut_ = 0;
   std::vector<WorkerId> changed_;
   std::vector<std::vector<WorkerId>> nominations_;  // For each machine.
 };

@@ -4,6 +4,7 @@
 #include <functional>
 #include <random>
 
+#include "knowledge/snapshots.hpp"
 #include "protocol/common/memory_plan.hpp"
 #include "protocol/common/topology.hpp"
 #include "protocol/common/wire.hpp"
@@ -63,6 +64,7 @@ struct Context {
   std::function<bool(std::size_t)> grow_columns;
 
   HighsPool highs;
+  Snapshots snapshots{highs};
   MachineRow machine_row{Row(highs)};
   Row scratch_row{highs};
   Raised raised;

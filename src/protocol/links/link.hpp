@@ -69,7 +69,10 @@ struct Link {
   enum class Stage : std::uint8_t { dialling, greeting, comparing_names, open, closed };
 
   Link(LinkId link_id, Context& context)
-      : id(link_id), since(context.now), row_writer(context.highs), row_reader(context.highs) {}
+      : id(link_id),
+        since(context.now),
+        row_writer(context.snapshots),
+        row_reader(context.snapshots) {}
 
   // Asks for a frame by this time.
   void send_by(Time time) { due = std::min(due, time); }

@@ -1,6 +1,7 @@
 // The agent's copy of one worker's own row, written through to the worker's mailbox.
 #pragma once
 
+#include "knowledge/difference.hpp"
 #include "protocol/common/context.hpp"
 
 namespace hearsay {
@@ -21,6 +22,9 @@ class WorkerRow {
   [[nodiscard]] std::uint64_t version() const { return version_; }
   // The columns raised since that version, or false if there are too many to list.
   bool changes_since(std::uint64_t version, std::vector<WorkerId>& columns) const;
+  void write(DifferenceWriter& writer, Buffer& out) {
+    writer.write_row(row_, version_, coded_, out);
+  }
 
  private:
   static constexpr std::size_t kLogLength = 16;
@@ -33,6 +37,7 @@ class WorkerRow {
   std::vector<HighsRef> published_;
   std::uint64_t version_ = kLogLength + 1;
   std::array<WorkerId, kLogLength> log_{};
+  CodedRow coded_;
 };
 
 }  // namespace hearsay

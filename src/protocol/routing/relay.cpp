@@ -67,7 +67,7 @@ void Relay::put_machine_row(Link& link) {
   }
   link.machine_row_sent = machine.version;
   const std::size_t size = put_record(link.control, Record::machine_row, [&] {
-    link.row_writer.write_row(machine.row, link.control);
+    link.row_writer.write_next_row(machine.row, link.control);
   });
   context_.metrics.machine_row_bytes += size;
   context_.metrics.knowledge_bytes += size;

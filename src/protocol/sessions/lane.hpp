@@ -16,7 +16,7 @@ class Lane {
   };
 
   explicit Lane(Context& context)
-      : writer(context.highs), reader(context.highs), context_(&context) {}
+      : writer(context.snapshots), reader(context.snapshots), context_(&context) {}
 
   // ---- Sending. Records are appended to `out`, and stay there until they are acknowledged.
 

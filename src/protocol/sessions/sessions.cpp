@@ -259,7 +259,8 @@ void Sessions::on_segment(Reader in) {
 
 // References are a cache: dropping a session's costs one absolute row each way.
 void Sessions::keep_references_in_bound() {
-  const std::size_t reference = Reference::bytes_for(blocks_for(context_.columns));
+  const std::size_t blocks = blocks_for(context_.columns);
+  const auto shared = [&] { return context_.highs.bytes() + context_.snapshots.bytes(blocks); };
   const auto bytes_of = [&](const Peer& peer) {
     std::size_t bytes = 0;
     if (!peer.session) return bytes;
@@ -267,11 +268,10 @@ void Sessions::keep_references_in_bound() {
     return bytes;
   };
   const std::size_t limit = context_.plan.reference_bytes;
-  if (context_.highs.bytes() + peers_.size() * 4 * reference <= limit) return;
+  if (shared() + peers_.size() * 4 * Reference::bytes_for(blocks) <= limit) return;
   std::size_t held = 0;
   for (const Peer& peer : peers_) held += bytes_of(peer);
-  for (std::size_t tries = peers_.size(); tries > 0 && held + context_.highs.bytes() > limit;
-       --tries) {
+  for (std::size_t tries = peers_.size(); tries > 0 && held + shared() > limit; --tries) {
     const auto machine = static_cast<MachineId>(context_.random() % peers_.size());
     if (machine == context_.self) continue;
     held -= bytes_of(peers_[machine]);
