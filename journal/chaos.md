@@ -33,8 +33,16 @@ Each has a test in `tests/scenarios`.
 | Answer `knows(p, q)` with the asker's own knowledge | `holder_knew`, `knowledge_arrives` |
 | Queue a resent message again | `once_and_in_order` |
 | Have `close` call messages under way `not_delivered` | `not_delivered_never_was` |
+| Let a stuck channel take the whole send buffer | `healthy_channels_move`, in `stuck` |
+| Hold messages to a worker while its neighbour is not running | `healthy_channels_move` |
+| Call a dead receiver's unread messages `unknown` | `unknown_only_if_read` |
+| Let `flush` succeed with one channel still open | `flush_tells_the_truth` |
+| Let `freshest` offer silent holders | `freshest_names_the_living`, once in 3,801 answers |
+| Ignore `exclude` | `answers_are_well_formed` |
+| Do not learn from `knows(p, q)` | `knowledge_arrives` |
+| Answer a new incarnation's first questions with nothing | `row_is_inherited` |
 
-The last two passed a 10 s run with a fault every 300 ms, and failed in `frantic`. The short run under ctest now has a
+The third and fourth passed a 10 s run with a fault every 300 ms, and failed in `frantic`. The short run under ctest now has a
 fault every 80 ms, which catches the third but not the fourth.
 
 ## Wrong guesses
@@ -48,21 +56,34 @@ fault every 80 ms, which catches the third but not the fourth.
 - **A flood has not levelled off when its sends are refused.** With 200 senders of 1 MiB messages, 26 agents together
   grew by 54 MB afterwards. The test now waits for the links to go quiet too, and memory is flat from then on.
 
-## Not explained
+## Starved hosts
 
-All three came while the 32-core host had a load average of 90 or more, and none returned on the same seed.
+Two `grid-changes` runs once flagged healthy workers as `machine_unheard`, on a host with a load average of 90. The
+first guess was a stall on the disk. The variant needs about five cores, and the test's own proxy and driver run at
+nice 0 among 31 agents at nice -10. On twelve crowded cores all six runs that we looked at failed. The driver stood still for
+up to 5.8 s, so an agent that it had stopped came back late. In the one run that measured it, the proxy kept bytes for 1.2 s. Flags are
+then right. On free cores two of the same seeds passed, with the proxy stalled for 34 and 161 ms. Each run now prints that figure.
 
-- Two `grid-changes` runs flagged healthy workers as `machine_unheard`. In one, an agent took a second to restart. In
-  the other, the driver may have been stalled on the disk during a key rotation. Its steps are now timed from the last
-  write, and the repeats kept their files in memory.
-- With 200 workers on each of three machines, about 30,000 messages a second in all, and large differences, a machine was
-  flagged and messages were still under way at the close, more than 5 s after the heal. In the repeat those agents used
-  half a core or more each, so they were probably starved. No answer or outcome was wrong.
+With 200 workers on each of three machines and large differences, a machine was once flagged and messages were still
+under way more than 5 s after the heal. That host was overloaded too, but the cause is not proven.
 
-## On real machines
+## Clocks
 
-[The benchmarks](../docs/benchmarks.md) have both runs. The one on 472 machines failed the two rules of
-promise 1 when judged with clocks assumed within 100 ms, and passed from 112 ms. The askers that failed last
-were the machines that had been up half an hour longer than the subjects' machine, which fits clock drift.
-The mistake was ours either way: the recorder takes wall clocks on trust, and the machines were gone before
-we could measure their offsets. It should measure them, as the benchmark does.
+[The benchmarks](../docs/benchmarks.md) have the runs on real machines. The first on 472 failed the two rules of
+promise 1 when judged with clocks assumed within 100 ms, and passed from 112 ms. The machines were gone before we could
+measure their offsets, so it proved nothing either way. Hosts now measure them.
+
+- **Ranges, not estimates.** A probe bounds the offset by its own round trip, so a packet that is seconds late is
+  useless but never misleading. The checker narrows each range by earlier and later ones, which halves the cost of a cut.
+- **A tree, not a star,** so that no machine has 1,000 others to answer. An answer carries bounds on the root's clock
+  rather than the parent's own, so a digest is complete without its parent's.
+
+Sixteen hosts on loopback were up to 183 ms apart and drifted by up to 200 parts in a million. The root was paused for
+20 s and four hosts were off for 25 s. The bounds were 0.3 ms at the median and 5.8 ms at worst, and every rule held.
+`hosts_test` compares such bounds with the true offsets, and catches a claim planted 50 ms early.
+
+## The recorder's cost
+
+Most of it was waking up. With 16 workers at 2,600 messages a second, a recorder took 24 µs a message, the library
+included, and 10.5 µs when it slept 5 ms at a time instead of waiting in `receive`. Storing a digest's tables by column
+took those of one host of the 472 from 101 to 74 KB.
