@@ -90,7 +90,7 @@ class SkewedHosts : public testing::Test {
 };
 
 TEST_F(SkewedHosts, MeasureTheirClocksThroughAPauseAndAPowerLoss) {
-  for (MachineId machine = 0; machine < kSkews.size(); ++machine) start(machine);
+  for (const MachineEntry& machine : fleet_.fleet().machines) start(machine.id);
   std::this_thread::sleep_for(1500ms);
   hosts_.at(0).signal(SIGSTOP);
   std::this_thread::sleep_for(700ms);

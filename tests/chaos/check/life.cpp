@@ -10,7 +10,7 @@ namespace {
 
 using GzFile = std::unique_ptr<gzFile_s, int (*)(gzFile)>;
 
-// A column at a time, which compresses a third better than a row at a time.
+// A column at a time, which compresses to three quarters of what rows do.
 template <class T>
 void write_table(Buffer& out, const std::vector<T>& rows) {
   out.varint(rows.size());
