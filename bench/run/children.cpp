@@ -1,10 +1,7 @@
 #include "bench/run/children.hpp"
 
 #include <fmt/format.h>
-#include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -19,44 +16,27 @@ namespace {
 
 volatile std::sig_atomic_t interrupted = 0;
 
-[[noreturn]] void run_child(pid_t parent, const std::string& name,
-                            const std::function<void()>& body) {
-  // Ctrl-C reaches the whole process group, but it is the parent that ends the children.
-  std::signal(SIGINT, SIG_IGN);
-  std::signal(SIGTERM, SIG_DFL);
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent) _exit(1);
-  prctl(PR_SET_NAME, name.c_str());
-  try {
-    body();
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "{}: {}\n", name, error.what());
-    _exit(1);
-  }
-  _exit(0);
-}
-
 double to_seconds(const timeval& time) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) / 1e6;
 }
 
 }  // namespace
 
+// All at once, since waiting for thousands in turn is slow.
 Children::~Children() {
-  for (const auto& [pid, child] : living_) kill(pid, SIGKILL);
-  for (const auto& [pid, child] : living_) {
-    while (waitpid(pid, nullptr, 0) < 0 && errno == EINTR) {
-    }
-  }
+  for (const auto& [pid, child] : living_) child.process->signal(SIGKILL);
 }
 
 pid_t Children::spawn(Role role, std::string name, const std::function<void()>& body) {
-  std::fflush(nullptr);
-  const pid_t parent = getpid();
-  const pid_t pid = fork();
-  if (pid < 0) throw_errno("cannot start " + name);
-  if (pid == 0) run_child(parent, name, body);
-  living_.emplace(pid, Child{role, std::move(name)});
+  // Ctrl-C reaches the whole process group, but it is the parent that ends the children.
+  auto process = std::make_unique<Process>(
+      [&] {
+        body();
+        return 0;
+      },
+      ProcessOptions{.keep_descriptors = true, .ignored_signal = SIGINT, .name = name});
+  const pid_t pid = process->pid();
+  living_.emplace(pid, Child{role, std::move(name), std::move(process)});
   return pid;
 }
 
@@ -64,7 +44,7 @@ void Children::signal(pid_t pid, int number) {
   const auto child = living_.find(pid);
   if (child == living_.end()) return;
   child->second.last_signal = number;
-  kill(pid, number);
+  child->second.process->signal(number);
 }
 
 void Children::signal(Role role, int number) {
@@ -77,11 +57,13 @@ void Children::reap() {
   // With thousands of children, one call that finds none ended saves a call for each.
   siginfo_t ended{};
   if (waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT) < 0 || ended.si_pid == 0) return;
-  for (auto child = living_.begin(); child != living_.end();) reap((child++)->first, WNOHANG);
+  for (auto child = living_.begin(); child != living_.end();) reap((child++)->first);
 }
 
 void Children::await(pid_t pid) {
-  while (living_.contains(pid)) reap(pid, 0);
+  if (!living_.contains(pid)) return;
+  living_.at(pid).process->wait();
+  reap(pid);
 }
 
 void Children::await(Role role, Deadline deadline) {
@@ -89,18 +71,19 @@ void Children::await(Role role, Deadline deadline) {
     check_interrupt();
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
-  for (const auto& [pid, child] : std::map(living_)) {
+  for (auto next = living_.begin(); next != living_.end();) {
+    const auto& [pid, child] = *next++;
     if (child.role != role) continue;
-    kill(pid, SIGKILL);
+    child.process->signal(SIGKILL);
     await(pid);
   }
 }
 
-void Children::reap(pid_t pid, int options) {
-  int status = 0;
-  rusage usage{};
-  if (wait4(pid, &status, options, &usage) != pid) return;
-  const auto& [role, name, last_signal] = living_.at(pid);
+void Children::reap(pid_t pid) {
+  const auto& [role, name, process, last_signal] = living_.at(pid);
+  if (!process->poll()) return;
+  const int status = process->wait();
+  const rusage& usage = process->spent();
 
   Spent& spent = spent_[role];
   spent.cpu_seconds += to_seconds(usage.ru_utime) + to_seconds(usage.ru_stime);

@@ -1,11 +1,12 @@
 // The processes that this one forks. They die with it, however it ends.
 #pragma once
 
-#include <sys/types.h>
-
 #include <functional>
 #include <hearsay/types.hpp>
 #include <map>
+#include <memory>
+
+#include "process/process.hpp"
 
 namespace hearsay::bench {
 
@@ -47,6 +48,7 @@ class Children {
   struct Child {
     Role role;
     std::string name;
+    std::unique_ptr<Process> process;
     int last_signal = 0;
   };
   struct Spent {
@@ -54,7 +56,7 @@ class Children {
     double peak_mib = 0;
   };
 
-  void reap(pid_t pid, int options);
+  void reap(pid_t pid);
 
   std::map<pid_t, Child> living_;
   std::map<Role, Spent> spent_;

@@ -133,8 +133,9 @@ class Demo {
 
  private:
   void start_stage(WorkerId stage) {
-    stages_[stage].emplace(
-        std::vector<std::string>{"demo-stage", "--fleet", names_.file(), kStageNames[stage]});
+    stages_[stage].emplace(std::vector<std::string>{this_program(), "demo-stage", "--fleet",
+                                                    names_.file(), kStageNames[stage]},
+                           ProcessOptions{.graceful = true});
   }
 
   void send_along(std::initializer_list<std::uint8_t> route) {
@@ -178,7 +179,7 @@ class Demo {
   LocalAgents agents_{scratch_.file(), true};
   std::unique_ptr<Observer> observer_;
   std::unique_ptr<Worker> source_;
-  std::array<std::optional<Child>, kStageCount> stages_;
+  std::array<std::optional<Process>, kStageCount> stages_;
 };
 
 struct Options {

@@ -88,10 +88,10 @@ std::size_t LocalAgents::supervise() {
 void LocalAgents::start_missing() {
   for (const MachineEntry& machine : names_.fleet().machines) {
     if (machine.retired || agents_.contains(machine.id) || !is_local(machine)) continue;
-    std::vector<std::string> arguments{"agent", "--fleet", names_.file(), "--machine",
-                                       machine.name};
+    std::vector<std::string> arguments{this_program(), "agent",     "--fleet",
+                                       names_.file(),  "--machine", machine.name};
     if (quiet_) arguments.emplace_back("--quiet");
-    agents_[machine.id].child.emplace(arguments);
+    agents_[machine.id].child.emplace(arguments, ProcessOptions{.graceful = true});
   }
 }
 

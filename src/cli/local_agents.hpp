@@ -3,9 +3,9 @@
 
 #include <map>
 
-#include "cli/child.hpp"
 #include "cli/view.hpp"
 #include "os/folders.hpp"
+#include "process/process.hpp"
 
 namespace hearsay::cli {
 
@@ -25,15 +25,15 @@ class LocalAgents {
  private:
   void start_missing();
 
-  struct Process {
-    std::optional<Child> child;
+  struct Started {
+    std::optional<Process> child;
     bool reported = false;
   };
 
   Names names_;
   bool quiet_;
   os::FileVersion file_version_;
-  std::map<MachineId, Process> agents_;
+  std::map<MachineId, Started> agents_;
 };
 
 }  // namespace hearsay::cli

@@ -6,7 +6,7 @@
 
 #include "check/digest.hpp"
 #include "check/verdict.hpp"
-#include "driver/process.hpp"
+#include "process/process.hpp"
 #include "support/temp_fleet.hpp"
 
 namespace hearsay::chaos {
@@ -27,31 +27,31 @@ class SkewedHosts : public testing::Test {
     const auto [offset, drift] = kSkews.at(machine);
     const std::string name = fleet_.fleet().machine(machine)->name;
     hosts_.erase(machine);
-    hosts_.try_emplace(
-        machine,
-        std::vector<std::string>{sibling_program("hearsay-chaos"),
-                                 "host",
-                                 "--fleet",
-                                 fleet_.file(),
-                                 "--machine",
-                                 name,
-                                 "--record",
-                                 fleet_.folder() / name,
-                                 "--out",
-                                 out(),
-                                 "--until",
-                                 std::to_string(since_ + 7),
-                                 "--linger",
-                                 "0",
-                                 "--rate",
-                                 "200",
-                                 "--quiet-share",
-                                 "0",
-                                 "--clock-children",
-                                 "1"},
-        fleet_.folder() / "hosts.log",
-        std::vector<std::string>{"LD_PRELOAD=" SKEWED_CLOCK_LIBRARY,
-                                 fmt::format("SKEWED_CLOCK={} {} {}", offset, drift, since_)});
+    hosts_.try_emplace(machine,
+                       std::vector<std::string>{sibling_program("hearsay-chaos"),
+                                                "host",
+                                                "--fleet",
+                                                fleet_.file(),
+                                                "--machine",
+                                                name,
+                                                "--record",
+                                                fleet_.folder() / name,
+                                                "--out",
+                                                out(),
+                                                "--until",
+                                                std::to_string(since_ + 7),
+                                                "--linger",
+                                                "0",
+                                                "--rate",
+                                                "200",
+                                                "--quiet-share",
+                                                "0",
+                                                "--clock-children",
+                                                "1"},
+                       ProcessOptions{.log = fleet_.folder() / "hosts.log",
+                                      .environment = {"LD_PRELOAD=" SKEWED_CLOCK_LIBRARY,
+                                                      fmt::format("SKEWED_CLOCK={} {} {}", offset,
+                                                                  drift, since_)}});
   }
 
   [[nodiscard]] Micros clock_of(Word machine, Micros time) const {

@@ -7,7 +7,7 @@
 #include "check/digest.hpp"
 #include "check/verdict.hpp"
 #include "client/payload.hpp"
-#include "driver/process.hpp"
+#include "process/process.hpp"
 #include "record/journal.hpp"
 #include "support/temp_fleet.hpp"
 
@@ -61,7 +61,7 @@ TEST(Digest, KeepsViolationsAndRefusesATruncatedFile) {
   EXPECT_EQ(judge(loaded, {}).violated(),
             (std::vector{Rule::event_was_reached, Rule::ids_count_from_one, Rule::progress}));
 
-  Process check({sibling_program("hearsay-check"), file}, folder.path() / "check.log");
+  Process check({sibling_program("hearsay-check"), file}, {.log = folder.path() / "check.log"});
   EXPECT_EQ(check.wait(), W_EXITCODE(1, 0));
 
   fs::resize_file(file, fs::file_size(file) / 2);

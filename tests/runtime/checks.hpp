@@ -3,12 +3,11 @@
 
 #include <gmock/gmock.h>
 #include <poll.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
 
 #include <csignal>
 #include <random>
 
+#include "process/process.hpp"
 #include "support/temp_fleet.hpp"
 
 namespace hearsay {
@@ -47,35 +46,12 @@ inline std::string noise(std::size_t length, unsigned seed = 1) {
   return text;
 }
 
-// A forked copy of the test, which is killed at the end if it still runs.
-class Child {
- public:
-  template <class Body>
-  explicit Child(Body body) : pid_(fork()) {
-    if (pid_ != 0) return;
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    try {
-      _exit(body() ? 0 : 1);
-    } catch (const std::exception& error) {
-      std::cerr << error.what() << '\n';
-      _exit(2);
-    }
-  }
-  Child(const Child&) = delete;
-  ~Child() { kill(); }
+// A forked copy of the test, with its descriptors. It exits with 0 if `body` returns true.
+template <class Body>
+Process forked(Body body) {
+  return Process([&] { return body() ? 0 : 1; }, {.keep_descriptors = true});
+}
 
-  // Waits for it, and says whether its body returned true.
-  bool succeeded() {
-    int status = -1;
-    waitpid(std::exchange(pid_, 0), &status, 0);
-    return status == 0;
-  }
-  void kill() {
-    if (pid_ > 0 && ::kill(pid_, SIGKILL) == 0) succeeded();
-  }
-
- private:
-  pid_t pid_;
-};
+inline bool succeeds(Process&& process) { return process.wait() == 0; }
 
 }  // namespace hearsay::test

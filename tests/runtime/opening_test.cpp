@@ -115,25 +115,25 @@ TEST(Forking, GivesTheChildErrorsAndLeavesTheParentUnharmed) {
   const auto b = fleet.open(1);
   const auto observer = fleet.observe(0);
   const auto watch = must(a->watch());
-  EXPECT_TRUE(Child([&] {
-                const bool refused =
-                    code_of(a->try_send(1, {})) == Errc::forked &&
-                    code_of(a->receive(kNever)) == Errc::forked &&
-                    code_of(a->close(kNever)) == Errc::forked && !a->knows(0).known() &&
-                    a->outcomes().empty() && a->stats().sent == 0 && a->members().empty() &&
-                    observer->status().pid == 0 && code_of(watch->next(kNever)) == Errc::forked &&
-                    code_of(fleet.agent(0).wait()) == Errc::forked;
-                a.reset();
-                fleet.stop(0);
-                return refused;
-              }).succeeded());
+  EXPECT_TRUE(succeeds(forked([&] {
+    const bool refused = code_of(a->try_send(1, {})) == Errc::forked &&
+                         code_of(a->receive(kNever)) == Errc::forked &&
+                         code_of(a->close(kNever)) == Errc::forked && !a->knows(0).known() &&
+                         a->outcomes().empty() && a->stats().sent == 0 && a->members().empty() &&
+                         observer->status().pid == 0 &&
+                         code_of(watch->next(kNever)) == Errc::forked &&
+                         code_of(fleet.agent(0).wait()) == Errc::forked;
+    a.reset();
+    fleet.stop(0);
+    return refused;
+  })));
   pass(*a, *b);
 }
 
 TEST(Forking, KeepsNeitherTheParentsNameNorItsPort) {
   RunningFleet fleet({.machines = 1, .workers = 1});
   auto worker = fleet.open(0);
-  const Child lingering([] { return pause() != 0; });
+  const Process lingering = forked([] { return pause() != 0; });
   worker.reset();
   fleet.stop(0);
   fleet.start(0);
@@ -143,9 +143,9 @@ TEST(Forking, KeepsNeitherTheParentsNameNorItsPort) {
 // The child's new mappings and descriptors may take the places of the inherited ones.
 TEST(Forking, LetsAChildOpenAnotherWorkerAndThenDestroyTheOld) {
   RunningFleet fleet({.machines = 1, .workers = 2, .settings = kPatient}, Start::none);
-  const Child agent([&] { return must(fleet.try_start(0))->wait().has_value(); });
+  const Process agent = forked([&] { return must(fleet.try_start(0))->wait().has_value(); });
   auto a = fleet.open(0);
-  Child child([&] {
+  Process child = forked([&] {
     const auto b = fleet.open(1);
     a.reset();
     send(*b, 0, receive(*b) + " back");
@@ -154,13 +154,13 @@ TEST(Forking, LetsAChildOpenAnotherWorkerAndThenDestroyTheOld) {
   send(*a, 1, "there and");
   EXPECT_EQ(receive(*a), "there and back");
   must(a->close(patiently()));
-  EXPECT_TRUE(child.succeeded());
+  EXPECT_EQ(child.wait(), 0);
 }
 
 TEST(Forking, LetsAWorkerBeKilledAndRestartedAtOnce) {
   RunningFleet fleet({.machines = 1, .workers = 2, .settings = kPatient}, Start::none);
   // Forked while this process has one thread, so that the child may allocate under any sanitizer.
-  Child sender([&] {
+  Process sender = forked([&] {
     const auto worker = fleet.open(1);
     send(*worker, 0, "from the child");
     return worker->receive(kNever).has_value();
@@ -168,7 +168,8 @@ TEST(Forking, LetsAWorkerBeKilledAndRestartedAtOnce) {
   fleet.start(0);
   const auto a = fleet.open(0);
   const Message message = must(a->receive(patiently()));
-  sender.kill();
+  sender.signal(SIGKILL);
+  sender.wait();
   const auto successor = fleet.open(1);
   EXPECT_GT(successor->incarnation(), message.id.incarnation);
   pass(*successor, *a);

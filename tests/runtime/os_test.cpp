@@ -32,10 +32,10 @@ TEST(Lock, IsNeitherKeptNorReleasedByAForkedChild) {
   const TempFolder folder;
   const auto file = folder.path() / "lock";
   auto lock = must(os::LockFile::acquire(file, "the parent", 0));
-  EXPECT_TRUE(Child([&] { return lock.release(), true; }).succeeded());
+  EXPECT_TRUE(succeeds(forked([&] { return lock.release(), true; })));
   EXPECT_TRUE(must(os::LockFile::open(file)).held_by_another());
 
-  const Child lingering([] { return pause() != 0; });
+  const Process lingering = forked([] { return pause() != 0; });
   lock.release();
   EXPECT_TRUE(os::LockFile::acquire(file, "the child", os::to_time(patiently())));
 }
@@ -71,15 +71,15 @@ TEST(Mapping, GrowsInPlaceAndNeverShrinks) {
 
 TEST(Mapping, NamesThePathAndTheBytesThatItCannotHave) {
   const TempFolder folder;
-  EXPECT_TRUE(Child([&] {
-                const rlimit small{4096, 4096};
-                setrlimit(RLIMIT_FSIZE, &small);
-                std::signal(SIGXFSZ, SIG_IGN);
-                const auto file = folder.path() / "file";
-                auto mapping = must(Mapping::open(file, Mapping::Access::create, 1 << 20));
-                return message_of(mapping.grow(50'000))
-                    .starts_with("cannot allocate 50000 bytes for " + file.string());
-              }).succeeded());
+  EXPECT_TRUE(succeeds(forked([&] {
+    const rlimit small{4096, 4096};
+    setrlimit(RLIMIT_FSIZE, &small);
+    std::signal(SIGXFSZ, SIG_IGN);
+    const auto file = folder.path() / "file";
+    auto mapping = must(Mapping::open(file, Mapping::Access::create, 1 << 20));
+    return message_of(mapping.grow(50'000))
+        .starts_with("cannot allocate 50000 bytes for " + file.string());
+  })));
 }
 
 TEST(Mapping, IsAbsentFromAChild) {
@@ -88,7 +88,7 @@ TEST(Mapping, IsAbsentFromAChild) {
   must(mapping.grow(4096));
   const auto mapped = [&] { return msync(mapping.data(), 4096, MS_ASYNC) == 0; };
   EXPECT_TRUE(mapped());
-  EXPECT_FALSE(Child(mapped).succeeded());
+  EXPECT_FALSE(succeeds(forked(mapped)));
 }
 
 TEST(Folders, AreMadePrivate) {

@@ -101,7 +101,7 @@ class Bounds : public Scenario {
     const test::TempFleet files({.workers = 1});
     const Process client({sibling_program("hearsay-recorder"), "--fleet", files.file(), "--name",
                           "w0", "--id", "0", "--record", files.folder()},
-                         files.folder() / "log");
+                         {.log = files.folder() / "log"});
     std::this_thread::sleep_for(1s);
     constexpr std::uint64_t kJournalAndPayload = kMiB / 2;
     return client.usage().peak_bytes + kJournalAndPayload;

@@ -62,7 +62,12 @@ void Service::tend(bool may_start) {
     wakes_at_ = kNever;
     signal(SIGCONT);
   }
-  if (!process_ && may_start && now >= starts_at_) process_.emplace(command_, log_, environment);
+  if (!process_ && may_start && now >= starts_at_) {
+    // A request must not kill a program that has yet to install its handler.
+    process_.emplace(
+        command_,
+        ProcessOptions{.ignored_signal = SIGUSR1, .log = log_, .environment = environment});
+  }
   if (now >= measured_at_ + kMeasureEvery) measure();
 }
 

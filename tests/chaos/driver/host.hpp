@@ -5,8 +5,8 @@
 #include <set>
 
 #include "client/load_options.hpp"
-#include "driver/process.hpp"
 #include "fleet/fleet.hpp"
+#include "process/process.hpp"
 #include "record/journal.hpp"
 
 namespace hearsay::chaos {
@@ -27,7 +27,9 @@ class Service {
   void signal(int number);
 
   [[nodiscard]] bool running() const { return process_.has_value(); }
-  [[nodiscard]] Usage usage() const { return process_ ? process_->usage() : Usage{}; }
+  [[nodiscard]] Process::Usage usage() const {
+    return process_ ? process_->usage() : Process::Usage{};
+  }
 
   std::vector<std::string> environment;  // For its next start.
   bool may_fail = false;                 // An exit with an error is then not a defect.

@@ -60,11 +60,11 @@ void report_usage(LocalFleet& fleet, Duration elapsed) {
     most.at(column) = std::max(most.at(column), value);
   };
   for (auto& [machine, host] : fleet.hosts()) {
-    const Usage agent = host.agent().usage();
+    const Process::Usage agent = host.agent().usage();
     raise(0, agent.resident_bytes >> 10);
     raise(1, agent.descriptors);
     for (const auto& [id, service] : host.workers()) {
-      const Usage worker = service.usage();
+      const Process::Usage worker = service.usage();
       raise(2, worker.resident_bytes >> 10);
       raise(3, worker.descriptors);
     }
