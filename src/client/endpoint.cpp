@@ -69,7 +69,7 @@ void Endpoint::count_refusal() {
 Result<MessageId> Endpoint::try_send(WorkerId peer, Bytes payload, Time now) {
   show_life(now);
   if (payload.size() > mailbox_.geometry.max_message_bytes) return fail(Errc::too_large);
-  if (peer >= view_.column_count() || !view_.columns[peer].member.load(std::memory_order_relaxed)) {
+  if (peer >= view_.column_count() || !view_.is_member(peer)) {
     return fail(Errc::unknown_worker);
   }
   const std::uint64_t number = ledger_.next_number(peer);

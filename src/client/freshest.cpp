@@ -6,30 +6,40 @@
 namespace hearsay {
 namespace {
 
+constexpr std::size_t kLookAhead = 4;
+
+constexpr auto kKnowsMore = [](const Holder& a, const Holder& b) {
+  return std::tie(a.stamp, a.send_count) > std::tie(b.stamp, b.send_count);
+};
+constexpr auto kReadLater = [](const Holder& a, const Holder& b) {
+  return a.send_count > b.send_count;
+};
+
 // Ranks the holders of one subject after another, for one asker at one moment.
 class Judge {
  public:
   Judge(View view, Asker* asker, const FreshestOptions& options, Time now)
       : view_(view),
         asker_(asker),
+        asker_id_(asker != nullptr ? asker->id() : kMaxWorkers),
         options_(options),
         now_(now),
         as_of_(view.header->pulse.load().as_of(now)),
         threshold_(view.header->silence_threshold.load(std::memory_order_relaxed)),
         columns_(view.column_count()) {}
 
-  // Reads every worker's life once, which pays when every subject will be asked about.
-  void remember_lives() {
-    lives_.reserve(columns_);
-    for (std::size_t p = 0; p < columns_; ++p) lives_.push_back(read_life(p));
-  }
-
   void answer(Freshest& out) const {
     const WorkerId q = out.subject;
     if (q >= columns_) return;
-    const Incarnation current = view_.columns[q].life.load().incarnation;
-    for (const Generation& generation : view_.columns[q].standings.copy()) {
-      if (generation.incarnation == 0) break;
+    const Column& column = view_.column(q);
+    const Incarnation current = options_.previous_incarnation ? column.life.load().incarnation : 0;
+    Generation generation;
+    for (std::size_t index = 0; index < std::tuple_size_v<Standings>; ++index) {
+      // If a successor comes between two reads, the same generation is seen twice, and is skipped
+      // or found empty twice.
+      const bool whole =
+          column.standings.read([&](const Standings& all) { generation = all[index]; });
+      if (!whole || generation.incarnation == 0) break;
       if (options_.previous_incarnation && generation.incarnation >= current) continue;
       rank(generation, out);
       if (!out.holders.empty() || options_.previous_incarnation) break;
@@ -37,25 +47,26 @@ class Judge {
     if (asker_ != nullptr && !out.holders.empty()) asker_->learn(q, out.holders[0].stamp);
   }
 
+  // Starts to fetch what `answer` will need.
+  void expect(std::size_t q) const {
+    if (q >= columns_) return;
+    prefetch_to_read(reinterpret_cast<const std::byte*>(&view_.column(q)), Column::kNewestBytes);
+  }
+
  private:
   // The incarnation of the worker, if it may be named, or else 0.
-  [[nodiscard]] Incarnation read_life(std::size_t p) const {
-    const Life life = view_.columns[p].life.load();
-    const bool wanted = (asker_ == nullptr || asker_->id() != p) &&
-                        view_.columns[p].member.load(std::memory_order_relaxed) &&
-                        std::ranges::find(options_.exclude, p) == options_.exclude.end();
-    return wanted && life.shows_life(as_of_, threshold_) ? life.incarnation : 0;
-  }
   [[nodiscard]] Incarnation eligible(std::size_t p) const {
-    if (p >= columns_) return {};
-    return lives_.empty() ? read_life(p) : lives_[p];
+    if (p >= columns_ || p == asker_id_) return 0;
+    const Vitals& vitals = view_.vitals(p);
+    const Incarnation running = vitals.running.load();
+    const bool wanted = vitals.member.load() && as_of_ - vitals.alive_at.load() < threshold_ &&
+                        std::ranges::find(options_.exclude, p) == options_.exclude.end();
+    return wanted ? running : 0;
   }
 
   // Keeps the best four, each worker once.
-  static void offer(Ranking& ranking, Holder holder) {
-    const auto better = [](const Holder& a, const Holder& b) {
-      return std::tie(a.stamp, a.send_count) > std::tie(b.stamp, b.send_count);
-    };
+  template <class Better>
+  static void offer(Ranking& ranking, Holder holder, Better better) {
     std::size_t place = 0;
     while (place < ranking.count && ranking.entries[place].worker != holder.worker) ++place;
     if (place < ranking.count) {
@@ -73,9 +84,7 @@ class Judge {
   }
 
   [[nodiscard]] bool is_outsider(const Holder& holder, const Freshest& out) const {
-    const auto machine_of = [&](WorkerId p) {
-      return view_.columns[p].life.read([](const Life& life) { return life.machine; });
-    };
+    const auto machine_of = [&](WorkerId p) { return view_.vitals(p).machine.load(); };
     const MachineId machine = machine_of(holder.worker);
     return machine != machine_of(out.subject) && machine != machine_of(out.holders[0].worker);
   }
@@ -97,10 +106,14 @@ class Judge {
                      .send_count = holding.send_count});
       }
     };
-    each_eligible(generation.holders, [&](const Holder& holder) { offer(out.holders, holder); });
+    each_eligible(generation.holders, [&](const Holder& holder) {
+      offer(out.holders, holder, kKnowsMore);
+      // It may have lost its place among the readers to some that are now left out.
+      if (holder.send_count != 0) offer(out.readers, holder, kReadLater);
+    });
     each_eligible(generation.readers, [&](const Holder& reader) {
-      out.readers.entries[out.readers.count++] = reader;
-      offer(out.holders, reader);
+      offer(out.readers, reader, kReadLater);
+      offer(out.holders, reader, kKnowsMore);
     });
     // Readers may have pushed out the one holder that would outlive both machines.
     if (out.holders.size() == Ranking::kCapacity && !has_outsider(out)) {
@@ -124,37 +137,39 @@ class Judge {
           eligible(p) != claim.incarnation) {
         continue;
       }
-      offer(out.holders, {static_cast<WorkerId>(p), claim.incarnation, claim.stamp});
+      offer(out.holders, {static_cast<WorkerId>(p), claim.incarnation, claim.stamp}, kKnowsMore);
     }
   }
 
   View view_;
   Asker* asker_;
+  std::size_t asker_id_;
   const FreshestOptions& options_;
   Time now_;
   Time as_of_;
   Time threshold_;
   std::size_t columns_;
-  std::vector<Incarnation> lives_;
 };
 
 }  // namespace
 
 Freshest ViewReader::freshest(WorkerId q, const FreshestOptions& options, Time now) const {
+  const Judge judge(view_, asker_, options, now);
+  judge.expect(q);
   Freshest answer{.subject = q, .holders = {}, .readers = {}, .coverage = coverage(now)};
-  Judge(view_, asker_, options, now).answer(answer);
+  judge.answer(answer);
   return answer;
 }
 
 std::vector<Freshest> ViewReader::freshest_all(const FreshestOptions& options, Time now) const {
-  Judge judge(view_, asker_, options, now);
-  judge.remember_lives();
+  const Judge judge(view_, asker_, options, now);
   const Coverage seen = coverage(now);
   const std::size_t count = view_.column_count();
   std::vector<Freshest> answers;
   answers.reserve(count);
   for (std::size_t q = 0; q < count; ++q) {
-    if (!view_.columns[q].member.load(std::memory_order_relaxed)) continue;
+    judge.expect(q + kLookAhead);
+    if (!view_.is_member(q)) continue;
     Freshest& answer = answers.emplace_back();
     answer.subject = static_cast<WorkerId>(q);
     answer.coverage = seen;

@@ -11,13 +11,12 @@ constexpr Time kAgentOverdue = 250 * kMillisecond;
 Duration since(Time now, Time then) { return Duration(std::max<Time>(0, now - then)); }
 
 Presence presence_of(const View& view, WorkerId q, Time as_of, Time threshold) {
-  const Column& column = view.columns[q];
-  const Life life = column.life.load();
+  const Life life = view.life(q);
   return {.worker = q,
           .incarnation = life.incarnation,
           .cause = life.cause(as_of, threshold),
           .silent_for = since(as_of, life.alive_at),
-          .unheard_for = since(as_of, column.learnt_at.load(std::memory_order_relaxed)),
+          .unheard_for = since(as_of, view.column(q).learnt_at.load()),
           .restarts = life.restarts,
           .unread = life.unread};
 }
@@ -27,8 +26,11 @@ Presence presence_of(const View& view, WorkerId q, Time as_of, Time threshold) {
 Stamp ViewReader::knows(WorkerId q) const {
   if (asker_ != nullptr) return asker_->knows(q);
   if (q >= view_.column_count()) return {};
-  const Generation newest = view_.columns[q].standings.copy()[0];
-  return {newest.incarnation, newest.best_event};
+  Stamp best;
+  const bool whole = view_.column(q).standings.read([&](const Standings& all) {
+    best = {all[0].incarnation, all[0].best_event};
+  });
+  return whole ? best : Stamp{};
 }
 
 Claim ViewReader::knows(WorkerId p, WorkerId q) const {
@@ -53,7 +55,11 @@ Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
   Silent answer{.workers = {}, .coverage = coverage(now)};
   const Time as_of = view_.header->pulse.load().as_of(now);
   for (std::size_t q = 0, count = view_.column_count(); q < count; ++q) {
-    if (!view_.columns[q].member.load(std::memory_order_relaxed)) continue;
+    const Vitals& vitals = view_.vitals(q);
+    const bool lively =
+        vitals.running.load() != 0 && as_of - vitals.alive_at.load() < threshold.count();
+    if (!vitals.member.load() || (kind == Silence::life && lively && threshold.count() > 0))
+      continue;
     const Presence entry = presence_of(view_, static_cast<WorkerId>(q), as_of, threshold.count());
     // One that has not started since its machine booted may have been silent for any time before.
     if (entry.cause == Cause::never_started ||
@@ -78,7 +84,7 @@ KnownBy ViewReader::known_by(std::span<const WorkerId> group, WorkerId q, Time n
     const Claim claim = knows(p, q);
     // What an earlier incarnation knew says nothing about the worker as it is now.
     const bool current =
-        p < view_.column_count() && claim.incarnation >= view_.columns[p].life.load().incarnation;
+        p < view_.column_count() && claim.incarnation >= view_.column(p).life.load().incarnation;
     cells.emplace_back(current ? claim.stamp : Stamp{}, p);
   }
   if (cells.empty()) return answer;

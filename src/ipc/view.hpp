@@ -1,7 +1,7 @@
 // What a machine knows about the fleet. The agent writes it; workers and observers map it
 // read-only and answer their queries from it. It survives a restart of the agent.
 //
-//   | header | matrix arena | columns, one for each worker id ... |
+//   | header | matrix arena | groups of columns, one column for each worker id ... |
 #pragma once
 
 #include "base/metrics.hpp"
@@ -92,12 +92,31 @@ struct RowEntry {
   std::uint32_t blocks = 0;
 };
 
-struct Column {
-  std::atomic<bool> member;     // In this machine's fleet file, and not retired.
+// The part of a worker's entry that every bulletin changes and most queries read.
+struct Vitals {
+  std::atomic<Incarnation> running;  // 0 unless that is its phase.
+  std::atomic<Time> alive_at;        // These three supersede those of `Column::life`.
+  std::atomic<Time> machine_heard_at;
+  std::atomic<std::uint32_t> unread;
+  std::atomic<MachineId> machine;
+  std::atomic<bool> member;  // In this machine's fleet file, and not retired.
+};
+static_assert(sizeof(Vitals) == 32);
+
+struct alignas(64) Column {
+  // All that a claim about the newer generation touches.
+  static constexpr std::size_t kNewestBytes = 16 + sizeof(Generation);
+
   std::atomic<Time> learnt_at;  // When another worker last learnt a new event of this one.
-  Latch<Life> life;
-  Latch<RowEntry> row;
   Seqlock<Standings> standings;
+  Latch<Life> life;
+};
+
+// Like parts lie together, so that a pass over one touches few lines and pages.
+struct ColumnGroup {
+  std::array<Vitals, kBlockCells> vitals;
+  std::array<Latch<RowEntry>, kBlockCells> rows;
+  std::array<Column, kBlockCells> columns;
 };
 
 // The agent's record of a worker of this machine.
@@ -200,14 +219,36 @@ class View {
   explicit View(std::byte* base)
       : header(reinterpret_cast<ViewHeader*>(base)),
         arena(base + sizeof(ViewHeader)),
-        columns(reinterpret_cast<Column*>(arena + header->geometry.matrix_bytes)) {}
+        groups(reinterpret_cast<ColumnGroup*>(arena + header->geometry.matrix_bytes)) {}
 
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t column_count) {
-    return sizeof(ViewHeader) + geometry.matrix_bytes + column_count * sizeof(Column);
+    return sizeof(ViewHeader) + geometry.matrix_bytes +
+           blocks_for(column_count) * sizeof(ColumnGroup);
   }
 
   [[nodiscard]] std::size_t column_count() const {
     return header->columns.load(std::memory_order_acquire);
+  }
+
+  [[nodiscard]] Vitals& vitals(std::size_t worker) const {
+    return groups[worker / kBlockCells].vitals[worker % kBlockCells];
+  }
+  [[nodiscard]] Latch<RowEntry>& row(std::size_t worker) const {
+    return groups[worker / kBlockCells].rows[worker % kBlockCells];
+  }
+  [[nodiscard]] Column& column(std::size_t worker) const {
+    return groups[worker / kBlockCells].columns[worker % kBlockCells];
+  }
+  [[nodiscard]] bool is_member(std::size_t worker) const {
+    return vitals(worker).member.load(std::memory_order_relaxed);
+  }
+  // The agent stores the vitals first, so they are at least as new as the rest.
+  [[nodiscard]] Life life(std::size_t worker) const {
+    Life life = column(worker).life.load();
+    life.machine_heard_at = vitals(worker).machine_heard_at.load();
+    life.alive_at = vitals(worker).alive_at.load();
+    life.unread = vitals(worker).unread.load();
+    return life;
   }
 
   // Null if the worker has never been on this machine.
@@ -220,7 +261,7 @@ class View {
   }
 
   [[nodiscard]] Claim matrix_cell(std::size_t p, std::size_t q) const {
-    return columns[p].row.read([&](const RowEntry& live) {
+    return row(p).read([&](const RowEntry& live) {
       const RowEntry entry = live;
       const std::size_t limit = header->geometry.matrix_bytes;
       const std::size_t at = entry.offset / 8 * 8 + q / kBlockCells * sizeof(MatrixBlock);
@@ -240,7 +281,7 @@ class View {
 
   ViewHeader* header;
   std::byte* arena;
-  Column* columns;
+  ColumnGroup* groups;
 };
 
 // Both files grow in place, so each is mapped once with this much address space.

@@ -17,8 +17,10 @@ Exchange::Exchange(Context& context, Network& network)
       holders(context, roster, residents),
       matrix(context, roster),
       sessions(context, network.routes, network.relay, network.dialler, *this),
-      reports(context, residents, roster, matrix, sessions),
-      gossip(context, network.links, network.routes, residents, roster, holders),
+      subscriptions(context, network.links, network.routes),
+      reports(context, residents, matrix, sessions, subscriptions),
+      reporter(context, residents, reports),
+      gossip(context, network.links, network.routes, subscriptions, residents, roster, holders),
       departures(context, residents, holders, reports, sessions),
       outbound(context, residents, roster, sessions, network.dialler, departures),
       inbound(context, residents, holders, sessions),
@@ -93,21 +95,20 @@ void Exchange::tick(unsigned phase) {
   const bool thrifty = network_.pacer.batching() || context_.topology.dimensions() > 1;
   inbound.set_status_delay(thrifty ? 15 * kMillisecond : kMillisecond);
 
-  // New sessions bring every machine's rows again.
-  const bool start_afresh = std::exchange(matrix_emptied_, false);
-  if (start_afresh) reports.restore();
-  for (std::size_t index = 0;
-       (phase == 0 || start_afresh) && index < network_.routes.machine_limit(); ++index) {
+  if (std::exchange(matrix_emptied_, false)) reports.restore();
+  for (std::size_t index = 0; phase == 0 && index < network_.routes.machine_limit(); ++index) {
     const auto machine = static_cast<MachineId>(index);
     const Time heard_at = std::max(roster.heard_at(machine), context_.awake_since);
     const bool lost = now - heard_at > kAbandonAfter && network_.routes.hops(machine) == 0;
-    if (machine != context_.self && (start_afresh || lost)) sessions.abandon(machine);
+    if (machine != context_.self && lost) sessions.abandon(machine);
   }
   sessions.tick();
   departures.tick();
   holders.tick();
+  subscriptions.tick(phase);
+  reporter.tick();
+  reports.tick();
   gossip.tick(phase);
-  reports.tick(phase);
   if (now - reviewed_at_ < (context_.strain() - 1) * kTick) return;
   reviewed_at_ = now;
   outbound.review();
@@ -123,6 +124,9 @@ void Exchange::serve() {
   }
   outbound.resume_backlogs();
   sessions.serve();
+  subscriptions.update();
+  holders.update();
+  reporter.update();
   gossip.update();
 }
 
@@ -135,7 +139,8 @@ Time Exchange::next_due() const {
   const Time review = roster_version_ != roster.version()
                           ? reviewed_at_ + kReviewGap * context_.slowdown
                           : kEndOfTime;
-  return std::min({sessions.next_due(), outbound.next_due(), gossip.next_due(), review});
+  return std::min({sessions.next_due(), outbound.next_due(), holders.next_due(),
+                   reporter.next_due(), gossip.next_due(), review});
 }
 
 bool Exchange::has_unread() const {
@@ -172,7 +177,9 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
     case Record::nominations:
       return inbound.on_nominations(in);
     case Record::rows:
-      return reports.on_rows(lane, in);
+      return reports.on_rows(session, lane, in);
+    case Record::row_asks:
+      return reports.on_row_asks(session, in);
     default:
       return in.fail();
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/answers/gossip.hpp"
+#include "protocol/answers/reporter.hpp"
 #include "protocol/channels/inbound.hpp"
 #include "protocol/channels/outbound.hpp"
 #include "protocol/network.hpp"
@@ -32,7 +33,9 @@ class Exchange final : SessionUser {
   Holders holders;
   Matrix matrix;
   Sessions sessions;
+  Subscriptions subscriptions;
   RowReports reports;
+  Reporter reporter;
   Gossip gossip;
   Departures departures;
   Outbound outbound;

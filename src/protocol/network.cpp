@@ -99,6 +99,8 @@ void Network::on_record(Link& link, Record type, Reader& in) {
       return on_segment(link, in);
     case Record::bulletin:
       return user_.on_bulletin(link, in);
+    case Record::row_report:
+      return user_.on_row_report(link, in);
     case Record::machine_row:
       return relay.on_machine_row(link, in);
     case Record::subscription:

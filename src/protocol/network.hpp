@@ -16,6 +16,7 @@ class NetworkUser {
   virtual void expect_segment(Reader in) = 0;
   virtual void on_segment(Reader in) = 0;
   virtual void on_bulletin(Link& link, Reader& in) = 0;
+  virtual void on_row_report(Link& link, Reader& in) = 0;
   virtual void on_subscription(Link& link, Reader& in) = 0;
   // Another agent than before now runs that machine.
   virtual void on_restart(MachineId machine) = 0;

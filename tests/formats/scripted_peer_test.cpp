@@ -71,10 +71,12 @@ class ScriptedPeer : public testing::Test {
   void join() {
     greet(0);
     say(record(4, Var{1}, Var{kEpoch}, Var{kRun}, kCopy, Var{1}, Var{1}, Var{0}));
-    const Buffer life =
-        fields(Var{1}, U8{1}, step(kBase, kRemote), Var{0}, Var{20}, Var{3}, Var{4});
-    const Buffer claim = fields(Var{1}, Var{0}, step(kBase, local()), Var{1}, Var{6}, Var{30});
-    say(record(6, host.now, Var{1}, Var{kEpoch}, Var{kRun}, Var{1}, U8{0}, Var{1}, life, claim));
+    const Buffer roll = fields(Var{1}, U8{1}, step(kBase, kRemote), Var{0}, Var{3});
+    const Buffer signs = fields(Var{1}, Var{20}, Var{4});
+    const Buffer claim =
+        fields(Var{1}, step(kBase, kRemote), Var{0}, step(kBase, local()), Var{1}, Var{6}, Var{30});
+    say(record(6, host.now, Var{1}, Var{kEpoch}, Var{kRun}, Var{1}, U8{2}, Var{roll.size()}, roll,
+               Var{signs.size()}, signs, claim));
   }
 
   void say_in_session(const Buffer& records, U8 flags = 0) {
@@ -172,12 +174,34 @@ TEST_F(ScriptedPeer, AStatusGivesOutcomes) {
 TEST_F(ScriptedPeer, AsksNominationsAndRowsAreUnderstood) {
   join();
   say_in_session(fields(record(34, U16{1}, U16{0}, Binding{77}), record(35, Var{1}),
-                        record(36, Var{1}, Var{kEpoch}, Var{1}, step(kBase, kRemote), Var{12},
-                               difference(lane, 0, {local(), 1}))));
+                        record(36, Var{kEpoch}, Var{kRun}, Var{0}, Var{1}, Var{1},
+                               step(kBase, kRemote), Var{12}, difference(lane, 0, {local(), 1}))));
   EXPECT_EQ(queries().knows(1, 1).stamp, (Stamp{kRemote, 12}));
   EXPECT_EQ(queries().knows(1, 0).stamp, (Stamp{local(), 1}));
   EXPECT_TRUE(
       heard(record(33, U16{1}, U16{0}, Binding{77}, U8{5}, step(77, 0), Var{0}, Var{0}, Var{0})));
+}
+
+TEST_F(ScriptedPeer, ReportsGiveRowsAndOneThatIsLostIsAskedFor) {
+  join();
+  const auto report = [&](std::uint64_t sequence, U8 form, const auto&... rest) {
+    say(record(13, Var{1}, Var{kEpoch}, Var{kRun}, Var{sequence}, form, rest...));
+  };
+  const auto owner = [](std::uint64_t own_event) {
+    return fields(Var{1}, Var{1}, step(kBase, kRemote), Var{own_event});
+  };
+  constexpr std::uint64_t kName = 0xabcd;
+  DifferenceWriter link(snapshots);
+  report(1, 3, owner(12), kName, difference(link, 0, {local(), 1}));
+  EXPECT_EQ(queries().knows(1, 0).stamp, (Stamp{local(), 1}));
+  report(2, 4, owner(13), kName);
+  EXPECT_EQ(queries().knows(1, 1).stamp, (Stamp{kRemote, 13}));
+  report(3, 2, owner(14), difference(link, 0, {local(), 2}));
+  EXPECT_EQ(queries().knows(1, 0).stamp, (Stamp{local(), 2}));
+
+  report(5, 0, Var{2}, Var{1});
+  report(6, 0, Var{3}, Var{2});
+  EXPECT_TRUE(heard(record(37, Var{4})));
 }
 
 TEST_F(ScriptedPeer, AWitnessVotes) {

@@ -61,7 +61,10 @@ std::string describe_view() {
             AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted),
             AT(earlier_outcomes_lost));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
-  STRUCTURE(Column, AT(member), AT(learnt_at), AT(life), AT(row), AT(standings));
+  STRUCTURE(ColumnGroup, AT(vitals), AT(rows), AT(columns));
+  STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine),
+            AT(member));
+  STRUCTURE(Column, AT(learnt_at), AT(standings), AT(life));
   STRUCTURE(Life, AT(incarnation), AT(binding), AT(alive_at), AT(machine_heard_at),
             AT(machine_epoch), AT(unread), AT(restarts), AT(machine), AT(phase));
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks));
@@ -99,10 +102,10 @@ std::string describe_files() {
       "\nWith 64 send blocks, an inbox of 8192, an overflow of 4096, an arena of 12288 and 128 "
       "ids\n"
       "  mailbox: tickets {}, submissions {}, chain {}, blocks {}, inbox {}, overflow {}, "
-      "groups {}, end {}\n  view: arena {}, columns {}, end {}\n",
+      "groups {}, end {}\n  view: arena {}, groups {}, end {}\n",
       at(box.tickets), at(box.submissions), at(box.chain), at(box.blocks), at(box.inbox),
       at(box.overflow), at(box.groups), mailbox_memory.size(), in(view_memory, view.arena),
-      in(view_memory, view.columns), view_memory.size());
+      in(view_memory, view.groups), view_memory.size());
 }
 
 template <class T>

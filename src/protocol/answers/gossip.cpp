@@ -1,57 +1,74 @@
 #include "protocol/answers/gossip.hpp"
 
+#include <xxhash.h>
+
 namespace hearsay {
 namespace {
 
 constexpr Time kHurriedGap = 5 * kMillisecond;
-constexpr Time kOverdue = 225 * kMillisecond;
-constexpr std::size_t kMaxControlBytes = 256 << 10;
+// Signs of life go out late in an event interval, when its claims are over.
+constexpr unsigned kLivesPhase = 3;
+constexpr Time kAnnouncementShifts = 8;
+
+constexpr unsigned kUrgent = 1;
+constexpr unsigned kHasLives = 2;
+
+constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
+
+// Reads one worker's signs of life into `life`.
+WorkerId take_signs(Reader& in, Life& life) {
+  const WorkerId worker = take_worker(in);
+  life.alive_at = life.machine_heard_at - take_age(in);
+  life.unread = in.below<std::uint32_t>(kCountLimit);
+  return worker;
+}
 
 }  // namespace
 
 // The time is restated at each hop on that machine's clock, and only ever made earlier. So a
 // bulletin that sat in a buffer is as old as it really is.
 void Gossip::pass_on(MachineId origin, Time written_at, bool urgent, Bytes body, const Link* from) {
-  for (Link* link : links_.neighbours()) {
-    if (link == from || !link->peer_wants[origin] || link->control.size() > kMaxControlBytes)
-      continue;
-    const std::size_t size = put_record(link->control, Record::bulletin, [&] {
-      link->control.fixed(written_at);
-      link->control.append(body);
+  subscriptions_.for_each_subscriber(origin, from, [&](Link& link) {
+    const std::size_t size = put_record(link.control, Record::bulletin, [&] {
+      link.control.fixed(written_at);
+      link.control.append(body);
     });
     context_.metrics.bulletin_bytes += size;
     context_.metrics.knowledge_bytes += size;
-    if (urgent) link->send_by(context_.now);
-  }
+    if (urgent) link.send_by(context_.now);
+  });
 }
 
-void Gossip::write(bool urgent) {
-  const std::uint64_t base = context_.identity.epoch << kEpochShift;
-  body_.clear();
-  body_.varint(context_.self);
-  body_.varint(context_.identity.epoch);
-  body_.varint(context_.identity.run);
-  body_.varint(++sequence_);
-  body_.byte(urgent ? 1 : 0);
-  const auto reported = [](const auto& resident) { return resident->is_reported_here(); };
-  body_.varint(std::ranges::count_if(residents_, reported));
+void Gossip::put_lives() {
+  roll_.clear();
+  signs_.clear();
   for (const auto& resident : residents_) {
-    if (!reported(resident)) continue;
+    if (!resident->is_reported_here()) continue;
     const Life life = resident->life();
-    body_.varint(resident->id);
-    body_.byte(static_cast<unsigned>(life.phase));
-    if (life.phase == Phase::never_started) continue;
-    body_.step(base, life.incarnation);
-    body_.varint(life.binding - life.incarnation);
-    put_age(body_, context_.now - roster_.life(resident->id).alive_at);
-    body_.varint(life.restarts);
-    body_.varint(life.unread);
+    const bool started = life.phase != Phase::never_started;
+    signs_.varint(resident->id);
+    put_age(signs_, started ? context_.now - roster_.alive_at(resident->id) : 0);
+    signs_.varint(life.unread);
+    roll_.varint(resident->id);
+    roll_.byte(static_cast<unsigned>(life.phase));
+    if (!started) continue;
+    roll_.step(context_.identity.epoch << kEpochShift, life.incarnation);
+    roll_.varint(life.binding - life.incarnation);
+    roll_.varint(life.restarts);
   }
+  for (const Buffer* part : {&roll_, &signs_}) {
+    body_.varint(part->size());
+    body_.append(part->bytes());
+  }
+  lives_written_at_ = context_.now;
+  hurried_ = false;
+}
+
+void Gossip::put_claims() {
+  const std::uint64_t base = context_.identity.epoch << kEpochShift;
   for (const HolderClaim& claim : holders_.outgoing()) {
-    // A claim is about the incarnation that this bulletin names.
-    const Resident* holder = residents_.find(claim.holding.worker);
-    if (holder == nullptr || holder->grant().incarnation != claim.holding.incarnation) continue;
     body_.varint(claim.holding.worker);
+    body_.step(base, claim.holding.incarnation);
     body_.varint(claim.subject);
     body_.step(base, claim.subject_incarnation);
     body_.varint(claim.holding.event);
@@ -59,48 +76,84 @@ void Gossip::write(bool urgent) {
     put_age(body_, context_.now - static_cast<Time>(claim.holding.since_ms) * kMillisecond);
   }
   holders_.note_announced();
-  pass_on(context_.self, context_.now, urgent, body_.bytes(), nullptr);
-  written_at_ = context_.now;
-  hurried_ = false;
 }
 
-void Gossip::read(MachineId origin, std::uint64_t epoch, Time written_at, Reader& in) {
-  const std::uint64_t base = epoch << kEpochShift;
-  named_.clear();
-  claims_.clear();
-  for (std::size_t count = in.below(kMaxResidents + 1); count > 0; --count) {
-    const WorkerId worker = take_worker(in);
-    Life life{.machine_heard_at = written_at,
-              .machine_epoch = epoch,
-              .machine = origin,
-              .phase = static_cast<Phase>(in.below(4))};
+void Gossip::write(bool with_lives, bool urgent) {
+  body_.clear();
+  body_.varint(context_.self);
+  body_.varint(context_.identity.epoch);
+  body_.varint(context_.identity.run);
+  body_.varint(++sequence_);
+  body_.byte((urgent ? kUrgent : 0) | (with_lives ? kHasLives : 0));
+  if (with_lives) put_lives();
+  put_claims();
+  pass_on(context_.self, context_.now, urgent, body_.bytes(), nullptr);
+}
+
+// Returns whether the roster took all of it.
+bool Gossip::read_roll(const Life& heading, Reader roll, Reader signs) {
+  bool taken = true;
+  while (!signs.empty()) {
+    Life life = heading;
+    const WorkerId worker = take_signs(signs, life);
+    if (take_worker(roll) != worker) roll.fail();
+    life.phase = static_cast<Phase>(roll.below(4));
     if (life.phase != Phase::never_started) {
-      life.incarnation = in.step(base);
-      life.binding = life.incarnation + in.varint();
-      life.alive_at = written_at - take_age(in);
-      life.restarts = in.below<std::uint32_t>(std::uint64_t{1} << 32);
-      life.unread = in.below<std::uint32_t>(std::uint64_t{1} << 32);
+      life.incarnation = roll.step(life.machine_epoch << kEpochShift);
+      life.binding = life.incarnation + roll.varint();
+      life.restarts = roll.below<std::uint32_t>(kCountLimit);
     }
-    if (!in.ok() || !context_.has_column(worker)) continue;
+    if (!roll.ok() || !signs.ok()) return false;
+    if (!context_.has_column(worker)) {
+      taken = false;
+      continue;
+    }
     if (const Life& known = roster_.life(worker);
-        known.incarnation != 0 && known.machine == origin) {
-      routes_.recall(origin, known.machine_epoch);
+        known.incarnation != 0 && known.machine == life.machine) {
+      routes_.recall(life.machine, known.machine_epoch);
     }
-    roster_.update(worker, life);
-    named_.emplace_back(worker, life.incarnation);
+    taken &= roster_.update(worker, life);
   }
+  return taken;
+}
+
+// Returns whether the roster took all of them.
+bool Gossip::read_signs(const Life& heading, Reader signs) {
+  for (Life life = heading; !signs.empty();) {
+    const WorkerId worker = take_signs(signs, life);
+    if (!signs.ok() || worker >= context_.columns || !roster_.renew(worker, life)) return false;
+  }
+  return true;
+}
+
+void Gossip::read_lives(MachineId machine, Time written_at, Reader& in) {
+  const Bytes roll = in.take(in.varint());
+  const Reader signs(in.take(in.varint()));
+  if (!in.ok()) return;
+  Origin& origin = origins_[machine];
+  const std::uint64_t epoch = origin.newest[0];
+  const Life heading{.machine_heard_at = written_at, .machine_epoch = epoch, .machine = machine};
+  const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
+  if (hash == origin.roll && read_signs(heading, signs)) return;
+  origin.roll = read_roll(heading, Reader(roll), signs) ? hash : 0;
+}
+
+void Gossip::read_claims(std::uint64_t epoch, Time written_at, Reader& in) {
+  const std::uint64_t base = epoch << kEpochShift;
   while (!in.empty()) {
-    const WorkerId holder = take_worker(in);
-    HolderClaim claim{
-        take_worker(in), in.step(base), {.event = in.varint(), .send_count = in.varint()}};
-    claim.holding.worker = holder;
+    HolderClaim claim;
+    claim.holding.worker = take_worker(in);
+    claim.holding.incarnation = in.step(base);
+    claim.subject = take_worker(in);
+    claim.subject_incarnation = in.step(base);
+    claim.holding.event = in.varint();
+    claim.holding.send_count = in.varint();
     claim.holding.since_ms = std::max<Time>(written_at - take_age(in), 0) / kMillisecond;
-    const auto named = std::ranges::find(named_, holder, &std::pair<WorkerId, Incarnation>::first);
-    if (!in.ok() || named == named_.end() || claim.subject_incarnation == 0) continue;
-    claim.holding.incarnation = named->second;
-    if (context_.has_column(claim.subject)) claims_.push_back(claim);
+    if (in.ok() && claim.subject_incarnation != 0 && claim.holding.incarnation != 0 &&
+        claim.holding.worker < context_.columns && context_.has_column(claim.subject)) {
+      holders_.offer(claim);
+    }
   }
-  holders_.offer(claims_);
 }
 
 void Gossip::on_bulletin(Link& link, Reader& in) {
@@ -109,83 +162,58 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   const Bytes body = in.rest();
   const MachineId machine = take_machine(in);
   const std::array<std::uint64_t, 3> version{in.below(kEpochLimit), in.varint(), in.varint()};
-  const bool urgent = in.byte() != 0;
+  const unsigned flags = in.byte();
   if (!in.ok() || machine == context_.self) return;
   Origin& origin = entry_for(origins_, machine);
   if (version <= origin.newest) return;
-  origin = {version, context_.now};
+  origin.newest = version;
+  subscriptions_.note_bulletin(machine);
   roster_.note_heard(machine, written_at);
-  read(machine, version[0], written_at, in);
-  if (in.ok()) pass_on(machine, written_at, urgent, body, &link);
+  if ((flags & kHasLives) != 0) read_lives(machine, written_at, in);
+  read_claims(version[0], written_at, in);
+  if (in.ok()) pass_on(machine, written_at, (flags & kUrgent) != 0, body, &link);
 }
 
-void Gossip::on_subscription(Link& link, Reader& in) {
-  link.peer_wants.reset();
-  for (std::size_t first = 0; !in.empty() && first < kMaxMachines; first += 64) {
-    for_each_bit(in.fixed<std::uint64_t>(),
-                 [&](std::size_t bit) { link.peer_wants.set(first + bit); });
-  }
+Time Gossip::hurry_due() const {
+  return hurried_ ? lives_written_at_ + kHurriedGap * context_.slowdown : kEndOfTime;
 }
 
-void Gossip::subscribe() {
-  const std::vector<Link*>& neighbours = links_.neighbours();
-  const std::size_t words = (routes_.machine_limit() + 63) / 64;
-  wanted_.assign(neighbours.size() * words, 0);
-  for (std::size_t index = 0; index < routes_.machine_limit(); ++index) {
-    const auto machine = static_cast<MachineId>(index);
-    const std::optional<std::size_t> place = routes_.last_hop(machine);
-    if (!place) continue;
-    const auto want = [&](std::size_t from) {
-      wanted_[from * words + index / 64] |= std::uint64_t{1} << (index % 64);
-    };
-    want(*place);
-    // Something upstream may be stuck without any link being down. Another neighbour may do better.
-    if (context_.now - std::max(entry_for(origins_, machine).received_at, context_.awake_since) >
-        kOverdue + kTick * context_.slowdown) {
-      want((index + context_.now / (8 * kTick)) % neighbours.size());
-    }
-  }
-  for (std::size_t place = 0; place < neighbours.size(); ++place) {
-    Link& link = *neighbours[place];
-    const auto wanted = std::span(wanted_).subspan(place * words, words);
-    if (std::ranges::equal(wanted, link.wanted) || link.control.size() > kMaxControlBytes) continue;
-    link.wanted.assign(wanted.begin(), wanted.end());
-    put_record(link.control, Record::subscription,
-               [&] { link.control.append(std::as_bytes(wanted)); });
-    link.send_by(context_.now);
-  }
-  routes_version_ = routes_.version();
-  subscribed_at_ = context_.now;
+// Every worker's new event is claimed at the start of an interval. Machines take turns, so that
+// the claims do not all arrive at once.
+Time Gossip::next_announcement() const {
+  const Time period = kTick * context_.slowdown;
+  const Time shift =
+      context_.clock_shift + context_.self % kAnnouncementShifts * period / kAnnouncementShifts;
+  return next_multiple(context_.now + shift, period) - shift;
 }
 
-Time Gossip::next_due() const {
-  return hurried_ ? written_at_ + kHurriedGap * context_.slowdown : kEndOfTime;
-}
+Time Gossip::next_due() const { return std::min(hurry_due(), announce_at_); }
 
 void Gossip::update() {
-  if (routes_version_ != routes_.version() &&
-      context_.now - subscribed_at_ >= 10 * kMillisecond * context_.slowdown)
-    subscribe();
-  if (context_.now >= next_due()) write(true);
+  if (context_.now >= hurry_due()) write(true, true);
+  if (context_.now >= announce_at_) {
+    announce_at_ = kEndOfTime;
+    holders_.answer_nominations();
+    // A claim counts only where its holder is known to be running.
+    if (holders_.has_news()) write(hurried_, true);
+  }
+  if (announce_at_ == kEndOfTime && holders_.awaits_announcement())
+    announce_at_ = next_announcement();
 }
 
 // An idle fleet passes bulletins along one dimension in each of the ticks after they are written,
 // in the frames that its links must send anyway.
 void Gossip::tick(unsigned phase) {
   const Time now = context_.now;
-  const Time since = now - written_at_;
-  const bool news = holders_.has_news();
+  const Time since = now - lives_written_at_;
   // A machine very short of CPU writes every other one, which still shows life well within a
   // second.
   const Time period = (context_.slowdown >= 8 ? 8 : 4) * kTick;
-  if ((phase == 1 && since > period - 4 * kTick) || since > period + kTick ||
-      (news && since > announcement_gap(context_) - kTick / 2)) {
-    write(news || hurried_);
-  }
-  if (phase % 2 == 0) subscribe();
+  if ((phase == kLivesPhase && since > period - 4 * kTick) || since > period + kTick)
+    write(true, holders_.has_news() || hurried_);
   for (Link* link : links_.neighbours()) {
     const Time idle = now - link->sent_at;
-    const bool its_turn = phase == link->dimension + 1U;
+    const bool its_turn = phase == (kLivesPhase + link->dimension) % 4;
     if (idle > 4 * kTick + kTick / 2 || (its_turn && (idle > kTick || !link->control.empty()))) {
       link->send_by(now);
     }

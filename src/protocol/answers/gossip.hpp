@@ -1,61 +1,68 @@
-// Every machine writes a bulletin ten times a second or more: its workers' signs of life, and its
-// claims to hold fresh knowledge. Each machine asks one neighbour for each other's bulletins, so a
-// bulletin reaches each machine once.
+// A machine's bulletins, which every other machine reads: its workers' signs of life ten times a
+// second, and its claims to hold fresh knowledge as they arise.
+//
+// Most bulletins list the same workers and incarnations as the last. That part, the roll, is read
+// only when it has changed.
 #pragma once
 
 #include "protocol/answers/holders.hpp"
-#include "protocol/routing/routes.hpp"
+#include "protocol/answers/subscriptions.hpp"
 
 namespace hearsay {
 
 class Gossip {
  public:
-  Gossip(Context& context, const Links& links, Routes& routes, const Residents& residents,
-         Roster& roster, Holders& holders)
+  Gossip(Context& context, const Links& links, Routes& routes, Subscriptions& subscriptions,
+         const Residents& residents, Roster& roster, Holders& holders)
       : context_(context),
         links_(links),
         routes_(routes),
+        subscriptions_(subscriptions),
         residents_(residents),
         roster_(roster),
         holders_(holders) {}
 
   void on_bulletin(Link& link, Reader& in);
-  static void on_subscription(Link& link, Reader& in);
   // A worker has started or ended, and senders are waiting to hear of it.
   void hurry() { hurried_ = true; }
   // `phase` counts ticks on the fleet's clock, from 0 to 3.
   void tick(unsigned phase);
-  // Call each turn, after the routes are up to date.
+  // Call each turn.
   void update();
   [[nodiscard]] Time next_due() const;
 
  private:
   struct Origin {
     std::array<std::uint64_t, 3> newest{};  // Epoch, run and sequence.
-    Time received_at = 0;
+    std::uint64_t roll = 0;                 // Its hash, if the roster agrees with all of it.
   };
 
-  void write(bool urgent);
-  void read(MachineId origin, std::uint64_t epoch, Time written_at, Reader& in);
+  void put_lives();
+  void put_claims();
+  void write(bool with_lives, bool urgent);
+  bool read_roll(const Life& heading, Reader roll, Reader signs);
+  bool read_signs(const Life& heading, Reader signs);
+  void read_lives(MachineId machine, Time written_at, Reader& in);
+  void read_claims(std::uint64_t epoch, Time written_at, Reader& in);
   void pass_on(MachineId origin, Time written_at, bool urgent, Bytes body, const Link* from);
-  void subscribe();
+  [[nodiscard]] Time hurry_due() const;
+  [[nodiscard]] Time next_announcement() const;
 
   Context& context_;
   const Links& links_;
   Routes& routes_;
+  Subscriptions& subscriptions_;
   const Residents& residents_;
   Roster& roster_;
   Holders& holders_;
   std::vector<Origin> origins_;
   std::uint64_t sequence_ = 0;
-  Time written_at_ = 0;
+  Time lives_written_at_ = 0;
+  Time announce_at_ = kEndOfTime;
   bool hurried_ = false;
-  std::uint64_t routes_version_ = 0;
-  Time subscribed_at_ = 0;
   Buffer body_;
-  std::vector<std::pair<WorkerId, Incarnation>> named_;  // By the bulletin being read.
-  std::vector<HolderClaim> claims_;
-  std::vector<std::uint64_t> wanted_;
+  Buffer roll_;
+  Buffer signs_;
 };
 
 }  // namespace hearsay

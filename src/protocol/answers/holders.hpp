@@ -1,4 +1,4 @@
-// Keeps the best few holders and readers of each worker's events, alike on every machine.
+// Decides which claims this machine makes, so that the tables are alike on every machine.
 //
 // Only a worker's own agent vouches for it, by a claim in its bulletin. If all claimed whatever
 // they learnt, the claims would outnumber the messages. So a sender's agent nominates one receiver
@@ -7,19 +7,13 @@
 
 #include <deque>
 
-#include "protocol/answers/roster.hpp"
+#include "protocol/answers/tables.hpp"
 #include "protocol/common/budget.hpp"
 #include "protocol/residents/residents.hpp"
 
 namespace hearsay {
 
-struct HolderClaim {
-  WorkerId subject = 0;
-  Incarnation subject_incarnation = 0;
-  Holding holding;
-};
-
-// The least time between one machine's bulletins, and between one worker's nominations.
+// The least time between one worker's nominations.
 inline Time announcement_gap(const Context& context) {
   return (context.fleet.machines.size() <= 64 ? kTick : 2 * kTick) * context.slowdown;
 }
@@ -27,54 +21,72 @@ inline Time announcement_gap(const Context& context) {
 class Holders {
  public:
   Holders(Context& context, const Roster& roster, const Residents& residents)
-      : context_(context), roster_(roster), residents_(residents) {}
+      : context_(context), roster_(roster), residents_(residents), tables_(context, roster) {}
   void grow();
 
   // What this machine's workers know of these subjects has changed.
-  void touch(std::size_t subject) { touched_[subject / 64] |= std::uint64_t{1} << (subject % 64); }
+  void touch(std::size_t subject) { touched_[subject / 64] |= bit_of(subject); }
   void touch(const Raised& raised);
+  // One of them has read from this subject.
+  void note_reading(std::size_t subject) {
+    touch(subject);
+    read_[subject / 64] |= bit_of(subject);
+  }
   void nominate(WorkerId subject);
-  // Another machine's claims.
-  void offer(std::span<const HolderClaim> claims);
+  // Another machine's claim. It is in its table after the next `update`.
+  void offer(const HolderClaim& claim);
 
   void tick();
-  // The claims for the next bulletin, which empties the list.
-  std::vector<HolderClaim>& outgoing() { return outgoing_; }
-  // Whether any of them is news, and not a repeat.
-  [[nodiscard]] bool has_news() const { return has_news_ && !outgoing_.empty(); }
+  // Call each turn.
+  void update();
+  [[nodiscard]] Time next_due() const { return words_due_ != 0 ? review_at_ : kEndOfTime; }
+
+  [[nodiscard]] bool awaits_announcement() const { return has_news_ || !nominated_.empty(); }
+  void answer_nominations();
+  // The claims for the next bulletin.
+  [[nodiscard]] std::span<const HolderClaim> outgoing() const { return outgoing_; }
+  // Whether any of them is a new winner, which should not wait.
+  [[nodiscard]] bool has_news() const { return has_news_; }
   void note_announced() {
     outgoing_.clear();
     has_news_ = false;
   }
 
  private:
-  enum class Rank : std::uint8_t { none, runner_up, top };
-  struct Subject {
-    std::array<Time, 2> improved_at{};  // For each generation: when its top last changed.
-    std::uint8_t hesitations = 0;
-    bool nominated = false;
+  // How often this machine has left a table's next change to others.
+  struct Hesitation {
+    Time since = 0;
+    std::uint8_t count = 0;
   };
 
-  [[nodiscard]] std::size_t least_missed(std::span<const Holding> ranked, WorkerId subject) const;
-  template <class Key>
-  Rank insert(Holdings& holdings, const Holding& fresh, WorkerId subject, Key key) const;
-  Rank place(const HolderClaim& claim, bool apply);
-  void gather(WorkerId subject);
-  bool consider(WorkerId subject, bool nominated);
+  void place_offers();
+  void gather(WorkerId subject, bool with_readings);
+  bool is_my_turn(WorkerId subject);
+  [[nodiscard]] bool is_ripe(const HolderClaim& claim, Rank rank) const;
+  void claim(const HolderClaim& claim, Rank rank);
+  bool consider(WorkerId subject);
+  void review(std::size_t word);
+  void follow_roster();
   void repeat(WorkerId subject);
+  void repeat_later(WorkerId subject);
   [[nodiscard]] Time hold_off() const;
   [[nodiscard]] bool has_room() const { return outgoing_.size() < 96; }
   [[nodiscard]] bool may_volunteer() {
     return has_room() && volunteer_budget_.allows(context_.now);
   }
-  void volunteer(const HolderClaim& claim);
+  void pay_to_volunteer();
 
   Context& context_;
   const Roster& roster_;
   const Residents& residents_;
-  std::vector<Subject> subjects_;
+  Tables tables_;
+  // Sets of subjects to review: all, those whose readings count, and those to inspect first.
   std::vector<std::uint64_t> touched_;
+  std::vector<std::uint64_t> read_;
+  std::vector<std::uint64_t> doubted_;
+  std::vector<Hesitation> hesitations_;
   std::vector<WorkerId> nominated_;
+  std::vector<HolderClaim> offers_;
   std::vector<HolderClaim> candidates_;
   std::vector<HolderClaim> outgoing_;
   bool has_news_ = false;
@@ -84,8 +96,13 @@ class Holders {
   // A bulletin can be lost, so a claim that still stands is repeated soon, and then now and again.
   std::deque<std::pair<Time, WorkerId>> repeats_;
   std::size_t next_to_repeat_ = 0;
+
   std::size_t next_word_ = 0;
+  std::size_t words_due_ = 0;
+  std::size_t effort_ = 0;  // Of this turn's review, in likely cache misses.
+  Time review_at_ = 0;
   std::uint64_t roster_version_ = 0;
+  std::uint64_t revivals_ = 0;
   Time all_touched_at_ = 0;
   Time ticks_ = 0;
 };

@@ -5,6 +5,18 @@
 #include <numeric>
 
 namespace hearsay {
+namespace {
+
+// Slots that only landmarks may take, since each serves many workers.
+constexpr std::size_t kSpareSlots = 6;
+
+void erase_key(std::unordered_map<std::uint64_t, std::uint32_t>& slots, std::uint64_t key,
+               std::uint32_t slot) {
+  if (const auto found = slots.find(key); found != slots.end() && found->second == slot)
+    slots.erase(found);
+}
+
+}  // namespace
 
 void Matrix::Pool::reset(std::size_t count) {
   users.assign(count, 0);
@@ -29,14 +41,17 @@ bool Matrix::grow() {
   if (entries_.size() == context_.columns) return false;
   entries_.assign(context_.columns, {});
   for (std::size_t worker = 0; worker < context_.view.column_count(); ++worker) {
-    context_.view.columns[worker].row.store({});
+    context_.view.row(worker).store({});
   }
   blocks_ = blocks_for(context_.columns);
   const std::size_t arena = context_.plan.geometry.matrix_bytes;
   const std::size_t row_bytes = blocks_ * sizeof(MatrixBlock);
   const std::size_t least_highs = std::min(arena, std::max(arena / 8, 2 * blocks_ * sizeof(Highs)));
-  rows_.reset(std::min(context_.columns + 1, (arena - least_highs) / row_bytes));
+  rows_.reset(std::min(context_.columns + 2 * kSpareSlots, (arena - least_highs) / row_bytes));
   highs_.reset((arena - rows_.users.size() * row_bytes) / sizeof(Highs));
+  contents_.assign(rows_.users.size(), {});
+  by_age_.clear();
+  rows_by_key_.clear();
   highs_by_hash_.clear();
   translations_.assign(blocks_, {});
   staged_.resize(blocks_);
@@ -99,13 +114,15 @@ RowOwner Matrix::load(WorkerId worker, Row& row) const {
 
 void Matrix::drop_highs(std::uint32_t slot) {
   if (slot == kNoSlot || !highs_.drop(slot)) return;
-  const auto found = highs_by_hash_.find(XXH3_64bits(&highs_at(slot), sizeof(Highs)));
-  if (found != highs_by_hash_.end() && found->second == slot) highs_by_hash_.erase(found);
+  erase_key(highs_by_hash_, XXH3_64bits(&highs_at(slot), sizeof(Highs)), slot);
 }
 
 void Matrix::drop_row(std::uint32_t slot) {
   if (slot == kNoSlot || !rows_.drop(slot)) return;
   for (const MatrixBlock& block : blocks_of(slot)) drop_highs(block.highs_offset / sizeof(Highs));
+  erase_key(rows_by_key_, contents_[slot].hash, slot);
+  erase_key(rows_by_key_, contents_[slot].name, slot);
+  std::erase(by_age_, slot);
 }
 
 // Writes the row to `staged_`, with its highs in the arena. False if there is no room for them.
@@ -163,48 +180,125 @@ void Matrix::assign(RowOwner owner, std::uint32_t slot) {
               static_cast<std::uint32_t>(blocks_)};
   }
   // A reader of the old slot sees this store, and tries again, before it can see the slot reused.
-  context_.view.columns[worker].row.store(shared);
+  context_.view.row(worker).store(shared);
   std::atomic_thread_fence(std::memory_order_release);
   drop_row(std::exchange(entries_[worker], {owner, ++version_, slot}).slot);
 }
 
-// In a busy fleet, another worker's row of a moment ago is nearly as good.
-void Matrix::place_lower(std::span<const RowOwner> owners) {
-  context_.metrics.rows_coarsened += owners.size();
-  const std::uint32_t old = entries_[owners[0].worker].slot;
-  for (int tries = 0; tries < 12 && !rows_.users.empty(); ++tries) {
-    const auto slot = static_cast<std::uint32_t>(context_.random() % rows_.users.size());
-    if (rows_.users[slot] == 0 || !covers(staged_, blocks_of(slot))) continue;
-    if (old != kNoSlot && !covers(blocks_of(slot), blocks_of(old))) continue;
-    for (const RowOwner& owner : owners) assign(owner, slot);
-    return;
+bool Matrix::is_wanted(const RowOwner& owner) const {
+  return owner.incarnation >= entries_[owner.worker].owner.incarnation &&
+         !roster_.is_retired(owner.worker);
+}
+
+std::uint32_t Matrix::slot_of(const RowOwner& owner) const {
+  const Entry& entry = entries_[owner.worker];
+  return entry.owner.incarnation == owner.incarnation ? entry.slot : kNoSlot;
+}
+
+// In a busy fleet, another worker's row of a moment ago is nearly as good. This looks back from a
+// place in `by_age_`, in ever longer steps.
+std::uint32_t Matrix::find_lower(std::span<const MatrixBlock> row, std::size_t before) const {
+  for (std::size_t back = 1; back <= before; back += 1 + back / 4) {
+    const std::uint32_t slot = by_age_[before - back];
+    if (covers(row, blocks_of(slot))) return slot;
+  }
+  return kNoSlot;
+}
+
+// Frees a slot that few workers use, by giving them a lower row.
+void Matrix::evict_one() {
+  std::size_t place = context_.random() % by_age_.size();
+  for (int tries = 0; tries < 8; ++tries) {
+    const std::size_t other = context_.random() % by_age_.size();
+    if (rows_.users[by_age_[other]] < rows_.users[by_age_[place]]) place = other;
+  }
+  const std::uint32_t slot = by_age_[place];
+  const std::uint32_t lower = find_lower(blocks_of(slot), place);
+  for (const Entry& entry : entries_) {
+    if (entry.slot != slot) continue;
+    ++context_.metrics.rows_coarsened;
+    assign(entry.owner, lower);
   }
 }
 
-// Gives the owners the staged row.
-void Matrix::place(std::span<const RowOwner> owners) {
-  // The last free slot is only lent, to a row that frees another.
-  const std::uint32_t old = entries_[owners[0].worker].slot;
-  const auto sharing = std::ranges::count_if(
-      owners, [&](const RowOwner& owner) { return entries_[owner.worker].slot == old; });
-  const bool frees_one = old != kNoSlot && std::cmp_equal(rows_.users[old], sharing);
-  if (rows_.free.size() < (frees_one ? 1U : 2U)) return place_lower(owners);
-
+// A slot that has the staged row, unless that would leave fewer than `spare` free. Give it a user.
+std::uint32_t Matrix::settle_staged(std::size_t spare) {
+  const Bytes bytes = std::as_bytes(std::span(staged_));
+  const std::uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
+  if (const auto found = rows_by_key_.find(hash);
+      found != rows_by_key_.end() &&
+      std::memcmp(blocks_of(found->second).data(), bytes.data(), bytes.size()) == 0) {
+    return found->second;
+  }
+  if (rows_.free.size() <= spare) return kNoSlot;
   const std::uint32_t slot = rows_.take();
   std::ranges::copy(staged_, blocks_of(slot).begin());
   for (const Translation& seen : translations_) ++highs_.users[seen.slot];
+  contents_[slot] = {.hash = hash};
+  rows_by_key_.emplace(hash, slot);
+  by_age_.push_back(slot);
+  return slot;
+}
+
+// Gives the owners the staged row, or a lower one.
+void Matrix::place(std::span<const RowOwner> owners) {
+  const std::uint32_t old = entries_[owners[0].worker].slot;
+  const auto sharing = std::ranges::count_if(
+      owners, [&](const RowOwner& owner) { return entries_[owner.worker].slot == old; });
+  // A spare slot is lent to a row that frees another.
+  const bool frees_one = old != kNoSlot && std::cmp_equal(rows_.users[old], sharing);
+  std::uint32_t slot =
+      settle_staged(frees_one ? 0 : std::min(kSpareSlots, 1 + rows_.users.size() / 8));
+  if (slot == kNoSlot) {
+    context_.metrics.rows_coarsened += owners.size();
+    slot = find_lower(staged_, by_age_.size());
+    if (slot == kNoSlot || (old != kNoSlot && !covers(blocks_of(slot), blocks_of(old)))) return;
+  }
   for (const RowOwner& owner : owners) assign(owner, slot);
+}
+
+// The landmark's slot, with one more user.
+std::uint32_t Matrix::hold_landmark(std::uint64_t name, const Row& row) {
+  const auto found = rows_by_key_.find(name);
+  std::uint32_t slot = found != rows_by_key_.end() ? found->second : kNoSlot;
+  if (slot == kNoSlot || contents_[slot].name != name) {
+    if (!stage(row)) return kNoSlot;
+    if (rows_.free.empty() && !by_age_.empty()) evict_one();
+    slot = settle_staged(0);
+    if (slot == kNoSlot) return kNoSlot;
+    erase_key(rows_by_key_, std::exchange(contents_[slot].name, name), slot);
+    rows_by_key_[name] = slot;
+  }
+  ++rows_.users[slot];
+  return slot;
+}
+
+void Matrix::store_landmark(std::span<const RowOwner> owners, std::uint64_t name, const Row& row) {
+  for (const RowOwner& owner : owners) {
+    prefetch(&entries_[owner.worker]);
+    prefetch(&context_.view.row(owner.worker));
+  }
+  const std::uint32_t slot = hold_landmark(name, row);
+  if (slot == kNoSlot) return store(owners, row);
+  for (const RowOwner& owner : owners) {
+    if (!is_wanted(owner)) continue;
+    const std::uint32_t old = slot_of(owner);
+    if (old != kNoSlot && contents_[old].covered_by != name) {
+      if (!covers(blocks_of(slot), blocks_of(old))) {
+        store({&owner, 1}, row);
+        continue;
+      }
+      contents_[old].covered_by = name;
+    }
+    assign(owner, slot);
+  }
+  drop_row(slot);
 }
 
 void Matrix::store(std::span<const RowOwner> owners, const Row& row) {
   takers_.clear();
-  std::ranges::copy_if(owners, std::back_inserter(takers_), [&](const RowOwner& owner) {
-    return owner.incarnation >= entries_[owner.worker].owner.incarnation;
-  });
-  const auto slot_of = [&](const RowOwner& owner) {
-    const Entry& entry = entries_[owner.worker];
-    return entry.owner.incarnation == owner.incarnation ? entry.slot : kNoSlot;
-  };
+  std::ranges::copy_if(owners, std::back_inserter(takers_),
+                       [&](const RowOwner& owner) { return is_wanted(owner); });
   if (row.blocks() == 0) {
     for (const RowOwner& owner : takers_) assign(owner, slot_of(owner));
     return;

@@ -23,6 +23,8 @@ class Matrix {
 
   // Each owner knew at least this row.
   void store(std::span<const RowOwner> owners, const Row& row);
+  // The same, with no look at the cells if the row of that name is already here.
+  void store_landmark(std::span<const RowOwner> owners, std::uint64_t name, const Row& row);
   // The owner's incarnation is 0 if there is no row.
   RowOwner load(WorkerId worker, Row& row) const;
   void forget(WorkerId worker) { assign({worker}, kNoSlot); }
@@ -48,6 +50,12 @@ class Matrix {
     std::vector<std::uint32_t> users;
     std::vector<std::uint32_t> free;
   };
+  // What is known about the row in a slot.
+  struct Contents {
+    std::uint64_t hash = 0;
+    std::uint64_t name = 0;        // If it is a landmark.
+    std::uint64_t covered_by = 0;  // The name of one that is known to cover it.
+  };
   // The highs last seen in one block of a row, as they stand in the arena. It counts as a user.
   struct Translation {
     HighsRef source;
@@ -66,14 +74,23 @@ class Matrix {
   void drop_highs(std::uint32_t slot);
   void drop_row(std::uint32_t slot);
   void assign(RowOwner owner, std::uint32_t slot);
+  [[nodiscard]] bool is_wanted(const RowOwner& owner) const;
+  [[nodiscard]] std::uint32_t slot_of(const RowOwner& owner) const;
+  [[nodiscard]] std::uint32_t find_lower(std::span<const MatrixBlock> row,
+                                         std::size_t before) const;
+  void evict_one();
+  std::uint32_t settle_staged(std::size_t spare);
   void place(std::span<const RowOwner> owners);
-  void place_lower(std::span<const RowOwner> owners);
+  std::uint32_t hold_landmark(std::uint64_t name, const Row& row);
 
   Context& context_;
   const Roster& roster_;
   std::size_t blocks_ = 0;
   std::vector<Entry> entries_;
   Pool rows_;
+  std::vector<Contents> contents_;
+  std::vector<std::uint32_t> by_age_;  // The slots in use, the oldest first.
+  std::unordered_map<std::uint64_t, std::uint32_t> rows_by_key_;  // By hash, and by name.
   Pool highs_;
   std::unordered_map<std::uint64_t, std::uint32_t> highs_by_hash_;
   std::vector<Translation> translations_;

@@ -5,34 +5,71 @@ namespace hearsay {
 void Roster::grow() {
   const std::size_t published = context_.view.column_count();
   lives_.reserve(context_.plan.max_columns);
-  for (std::size_t worker = lives_.size(); worker < context_.columns; ++worker) {
-    Column& column = context_.view.columns[worker];
-    if (worker >= published) {
-      column.life.store({.alive_at = context_.now});
-      column.learnt_at.store(context_.now);
-    }
-    const Life& life = lives_.emplace_back(column.life.live());
+  briefs_.reserve(context_.plan.max_columns);
+  while (lives_.size() < context_.columns) {
+    const auto worker = static_cast<WorkerId>(lives_.size());
+    lives_.emplace_back();
+    briefs_.emplace_back();
+    if (worker >= published) context_.view.column(worker).learnt_at.store(context_.now);
+    const Life life =
+        worker < published ? context_.view.life(worker) : Life{.alive_at = context_.now};
+    publish(worker, life);
     const bool alive = life.shows_life(as_of(), context_.fleet.settings.silence_threshold.count());
-    flags_.push_back(alive ? Flag::alive : life.incarnation == 0 ? Flag::never_seen : Flag::silent);
+    set_flag(worker, alive ? Flag::alive : life.incarnation == 0 ? Flag::never_seen : Flag::silent);
   }
 }
 
 void Roster::follow_fleet() {
   for (const WorkerEntry& entry : context_.fleet.workers) {
-    Column& column = context_.view.columns[entry.id];
-    if (Life& life = lives_[entry.id]; life.incarnation == 0) {
+    if (lives_[entry.id].incarnation == 0) {
+      Life life = context_.view.life(entry.id);
       // A worker just added has not been silent since this agent started.
-      if (!column.member.load()) life.alive_at = context_.now;
+      if (!context_.view.is_member(entry.id)) life.alive_at = context_.now;
       life.machine = entry.machine;
-      column.life.store(life);
+      publish(entry.id, life);
     }
-    column.member.store(!entry.retired);
+    context_.view.vitals(entry.id).member.store(!entry.retired);
+    briefs_[entry.id].retired = entry.retired;
+    set_flag(entry.id, briefs_[entry.id].flag);
   }
+  machines_.clear();
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (!machine.retired) machines_.push_back(machine.id);
+  }
+  ++version_;
+}
+
+void Roster::set_flag(WorkerId worker, Flag flag) {
+  Brief& brief = briefs_[worker];
+  brief.flag = flag;
+  const Incarnation alive = flag == Flag::alive && !brief.retired ? lives_[worker].incarnation : 0;
+  if (std::exchange(brief.alive, alive) != alive && alive != 0 && brief.machine == context_.self)
+    ++revivals_here_;
+  if (flag != Flag::silent) least_alive_at_ = std::min(least_alive_at_, alive_at(worker));
+}
+
+void Roster::publish_signs(WorkerId worker, const Life& life) const {
+  Vitals& vitals = context_.view.vitals(worker);
+  // A reader that sees the machine heard must see the life that it told of, or find a stall.
+  vitals.alive_at.store(life.alive_at, std::memory_order_release);
+  vitals.machine_heard_at.store(life.machine_heard_at, std::memory_order_release);
+  vitals.unread.store(life.unread, std::memory_order_release);
+}
+
+void Roster::publish(WorkerId worker, const Life& life) {
+  Vitals& vitals = context_.view.vitals(worker);
+  publish_signs(worker, life);
+  vitals.machine.store(life.machine, std::memory_order_release);
+  vitals.running.store(life.phase == Phase::running ? life.incarnation : 0,
+                       std::memory_order_release);
+  context_.view.column(worker).life.store(life);
+  lives_[worker] = life;
+  briefs_[worker].machine = life.machine;
 }
 
 void Roster::record(Change::Kind kind, WorkerId worker, Cause cause) {
   ++version_;
-  if (!context_.view.columns[worker].member.load(std::memory_order_relaxed)) return;
+  if (!context_.view.is_member(worker)) return;
   ViewHeader& header = *context_.view.header;
   const std::uint64_t index = header.changes_written.load();
   header.changes[index % kChangeRing].store(
@@ -41,45 +78,58 @@ void Roster::record(Change::Kind kind, WorkerId worker, Cause cause) {
 }
 
 void Roster::judge(WorkerId worker, Time as_of) {
-  const Life& life = lives_[worker];
+  const Life life = context_.view.life(worker);
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   const Cause cause = life.cause(as_of, threshold);
+  const Flag flag = briefs_[worker].flag;
   if (cause == Cause::none) {
-    if (std::exchange(flags_[worker], Flag::alive) == Flag::silent) {
-      record(Change::Kind::came_back, worker, cause);
-    }
-  } else if (flags_[worker] == Flag::alive ||
-             (flags_[worker] == Flag::never_seen && as_of - life.alive_at >= threshold)) {
-    flags_[worker] = Flag::silent;
+    set_flag(worker, Flag::alive);
+    if (flag == Flag::silent) record(Change::Kind::came_back, worker, cause);
+  } else if (flag == Flag::alive ||
+             (flag == Flag::never_seen && as_of - life.alive_at >= threshold)) {
+    set_flag(worker, Flag::silent);
     record(Change::Kind::went_silent, worker, cause);
   }
 }
 
-void Roster::update(WorkerId worker, Life report) {
-  Life& life = lives_[worker];
-  if (report.binding < life.binding) {
+bool Roster::update(WorkerId worker, Life report) {
+  const Life known = context_.view.life(worker);
+  const bool is_current = report.binding >= known.binding;
+  if (!is_current) {
     // Its machine has rebooted, and does not remember it. Any other machine's word is out of date.
-    if (report.incarnation != 0 || report.machine != life.machine) return;
-    life.machine_heard_at = report.machine_heard_at;
-    life.unread = 0;
-    if (life.phase == Phase::running) life.phase = Phase::crashed;
-  } else if (report.incarnation == life.incarnation) {
-    if (report.binding != life.binding) ++version_;
+    if (report.incarnation != 0 || report.machine != known.machine) return false;
+    const Time heard_at = std::exchange(report, known).machine_heard_at;
+    report.machine_heard_at = heard_at;
+    report.unread = 0;
+    if (report.phase == Phase::running) report.phase = Phase::crashed;
+    publish(worker, report);
+  } else if (report.incarnation == known.incarnation) {
+    if (report.binding != known.binding) ++version_;
     report.alive_at =
-        report.incarnation == 0 ? life.alive_at : std::max(report.alive_at, life.alive_at);
-    report.restarts = std::max(report.restarts, life.restarts);
-    life = report;
+        report.incarnation == 0 ? known.alive_at : std::max(report.alive_at, known.alive_at);
+    report.restarts = std::max(report.restarts, known.restarts);
+    publish(worker, report);
   } else {
-    const bool first = life.incarnation == 0;
-    report.restarts = std::max(report.restarts, first ? 0 : life.restarts + 1);
-    life = report;
-    flags_[worker] = Flag::alive;
-    context_.view.columns[worker].life.store(life);
-    record(first && life.restarts == 0 ? Change::Kind::started : Change::Kind::restarted, worker,
+    const bool first = known.incarnation == 0;
+    report.restarts = std::max(report.restarts, first ? 0 : known.restarts + 1);
+    publish(worker, report);
+    set_flag(worker, Flag::alive);
+    record(first && report.restarts == 0 ? Change::Kind::started : Change::Kind::restarted, worker,
            Cause::none);
   }
-  context_.view.columns[worker].life.store(life);
-  if (flags_[worker] != Flag::alive || life.phase != Phase::running) judge(worker, as_of());
+  if (briefs_[worker].flag != Flag::alive || report.phase != Phase::running) judge(worker, as_of());
+  return is_current;
+}
+
+bool Roster::renew(WorkerId worker, const Life& report) {
+  const Brief& brief = briefs_[worker];
+  if (brief.machine != report.machine) return false;
+  Life signs = report;
+  const bool started = brief.flag == Flag::alive || lives_[worker].incarnation != 0;
+  signs.alive_at = started ? std::max(report.alive_at, alive_at(worker)) : alive_at(worker);
+  publish_signs(worker, signs);
+  if (brief.flag != Flag::alive && lives_[worker].phase == Phase::running) judge(worker, as_of());
+  return true;
 }
 
 void Roster::note_heard(MachineId machine, Time written_at) {
@@ -94,30 +144,35 @@ void Roster::note_gap(Time from, Time catch_up) {
   caught_up_at_ = std::max(caught_up_at_, context_.now + catch_up);
 }
 
-void Roster::tick(AgentState state, std::int32_t pid) {
-  Pulse pulse{.beat = context_.now, .pid = pid, .state = state};
-  for (const MachineEntry& machine : context_.fleet.machines) {
-    if (machine.retired) continue;
-    ++pulse.machines;
-    if (is_heard(machine.id)) ++pulse.machines_heard;
-  }
-  if (listened_until_ != 0) {
-    const bool all_back =
-        std::ranges::all_of(context_.fleet.machines, [&](const MachineEntry& machine) {
-          return machine.retired || context_.now - heard_at(machine.id) < 200 * kMillisecond;
-        });
-    if (all_back || context_.now >= caught_up_at_) listened_until_ = 0;
-  }
-  pulse.listened_until = listened_until_;
-  context_.view.header->pulse.store(pulse);
-
+// While all is well, this looks at the workers about once in a threshold.
+void Roster::judge_overdue() {
   const Time moment = as_of();
   const Time overdue = moment - context_.fleet.settings.silence_threshold.count();
-  for (std::size_t worker = 0; worker < lives_.size(); ++worker) {
-    if (flags_[worker] != Flag::silent && lives_[worker].alive_at <= overdue) {
-      judge(static_cast<WorkerId>(worker), moment);
-    }
+  if (least_alive_at_ > overdue) return;
+  least_alive_at_ = kEndOfTime;
+  for (std::size_t index = 0; index < briefs_.size(); ++index) {
+    const auto worker = static_cast<WorkerId>(index);
+    if (briefs_[worker].flag != Flag::silent && alive_at(worker) <= overdue) judge(worker, moment);
+    if (briefs_[worker].flag != Flag::silent)
+      least_alive_at_ = std::min(least_alive_at_, alive_at(worker));
   }
+}
+
+void Roster::tick(AgentState state, std::int32_t pid) {
+  if (listened_until_ != 0) {
+    const bool all_back = std::ranges::all_of(machines_, [&](MachineId machine) {
+      return context_.now - heard_at(machine) < 200 * kMillisecond;
+    });
+    if (all_back || context_.now >= caught_up_at_) listened_until_ = 0;
+  }
+  const auto heard = std::ranges::count_if(machines_, [&](MachineId id) { return is_heard(id); });
+  context_.view.header->pulse.store({.beat = context_.now,
+                                     .listened_until = listened_until_,
+                                     .machines_heard = static_cast<std::uint32_t>(heard),
+                                     .machines = static_cast<std::uint32_t>(machines_.size()),
+                                     .pid = pid,
+                                     .state = state});
+  judge_overdue();
 }
 
 }  // namespace hearsay

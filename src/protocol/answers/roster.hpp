@@ -12,18 +12,29 @@ class Roster {
   void grow();
   void follow_fleet();
 
-  // A machine's report on one of its workers. Times are on this machine's clock.
-  void update(WorkerId worker, Life report);
+  // A machine's report on one of its workers. Times are on this machine's clock. False if it is
+  // out of date.
+  bool update(WorkerId worker, Life report);
+  // The same for a report in which only the times and the unread count are new. False, with
+  // nothing changed, if another machine has spoken for the worker meanwhile.
+  bool renew(WorkerId worker, const Life& report);
   void note_heard(MachineId machine, Time written_at);
   // Publishes the pulse, and records who went silent or came back.
   void tick(AgentState state, std::int32_t pid);
   // This agent has not been listening, so for a while silence proves nothing.
   void note_gap(Time from, Time catch_up);
 
+  // Its times and unread count are not kept up to date.
   [[nodiscard]] const Life& life(std::size_t worker) const { return lives_[worker]; }
-  [[nodiscard]] bool is_alive(std::size_t worker, Incarnation incarnation) const {
-    return lives_[worker].incarnation == incarnation && flags_[worker] == Flag::alive;
+  [[nodiscard]] Time alive_at(std::size_t worker) const {
+    return context_.view.vitals(worker).alive_at.load(std::memory_order_relaxed);
   }
+  // Whether it may be named as a holder.
+  [[nodiscard]] bool is_alive(std::size_t worker, Incarnation incarnation) const {
+    return briefs_[worker].alive == incarnation && incarnation != 0;
+  }
+  [[nodiscard]] bool is_retired(std::size_t worker) const { return briefs_[worker].retired; }
+  [[nodiscard]] MachineId machine_of(std::size_t worker) const { return briefs_[worker].machine; }
   // 0 if never.
   [[nodiscard]] Time heard_at(MachineId machine) const {
     if (machine == context_.self) return context_.now;
@@ -41,19 +52,35 @@ class Roster {
   }
   // Rises when a worker starts, ends, goes silent or comes back, or a machine is heard again.
   [[nodiscard]] std::uint64_t version() const { return version_; }
+  // Rises when one of this machine's starts or comes back.
+  [[nodiscard]] std::uint64_t revivals_here() const { return revivals_here_; }
 
  private:
   enum class Flag : std::uint8_t { never_seen, alive, silent };
+  // What claims look up, kept small enough to stay in the cache.
+  struct Brief {
+    Incarnation alive = 0;
+    MachineId machine = 0;
+    Flag flag = Flag::never_seen;
+    bool retired = false;
+  };
 
+  void set_flag(WorkerId worker, Flag flag);
+  void publish_signs(WorkerId worker, const Life& life) const;
+  void publish(WorkerId worker, const Life& life);
+  void judge_overdue();
   void judge(WorkerId worker, Time as_of);
   void record(Change::Kind kind, WorkerId worker, Cause cause);
   [[nodiscard]] Time as_of() const { return listened_until_ != 0 ? listened_until_ : context_.now; }
 
   Context& context_;
   std::vector<Life> lives_;
-  std::vector<Flag> flags_;
+  std::vector<Brief> briefs_;
+  std::vector<MachineId> machines_;  // Those that are not retired.
   std::vector<Time> heard_at_;
   std::uint64_t version_ = 0;
+  std::uint64_t revivals_here_ = 0;
+  Time least_alive_at_ = 0;  // At most that of any worker that is not flagged silent.
   Time listened_until_ = 0;
   Time caught_up_at_ = 0;
 };

@@ -1,17 +1,40 @@
 #include "protocol/answers/row_reports.hpp"
 
+#include <xxhash.h>
+
 namespace hearsay {
 namespace {
 
+using Form = RowReport::Form;
+
 // Sending a row takes CPU however few its bytes.
 constexpr std::size_t kLeastRowCost = 64;
+constexpr std::size_t kCellsForAByte = 8;
+// A report that two inventories in turn find missing is asked for. By then a busy worker's has
+// been replaced.
+constexpr Time kInventoryGap = 30 * kTick;
 
-// Up to here, rows are small enough to send whole whenever they change.
-constexpr std::size_t kMostColumnsUnshared = 256;
-// How many cuts back the rows are that workers may share: about 0.2, 1 and 2 s.
-constexpr std::array<std::size_t, 3> kSharedAges{0, 4, 9};
-constexpr Time kSettled = kSecond;
-constexpr Time kLongestUnreported = 2500 * kMillisecond;
+bool has_row(Form form) { return form == Form::row || form == Form::landmark; }
+
+bool contains(std::span<const std::uint64_t> list, std::uint64_t value) {
+  return std::ranges::find(list, value) != list.end();
+}
+
+void add_once(std::vector<std::uint64_t>& list, std::uint64_t value) {
+  if (list.size() < 4 * kMaxResidents && !contains(list, value)) list.push_back(value);
+}
+
+void put_owners(Buffer& out, std::uint64_t epoch, std::span<const RowOwner> owners) {
+  out.varint(owners.size());
+  Incarnation previous = epoch << kEpochShift;
+  for (const RowOwner& owner : owners) {
+    out.varint(owner.worker);
+    out.step(std::exchange(previous, owner.incarnation), owner.incarnation);
+    out.varint(owner.own_event);
+  }
+}
+
+}  // namespace
 
 RowOwner owner_of(const Resident& resident) {
   const Incarnation incarnation = resident.grant().incarnation;
@@ -19,19 +42,160 @@ RowOwner owner_of(const Resident& resident) {
   return {resident.id, incarnation, own.incarnation == incarnation ? own.event : 0};
 }
 
-}  // namespace
+void RowReports::put_version(Buffer& out, std::uint64_t sequence) const {
+  out.varint(context_.identity.epoch);
+  out.varint(context_.identity.run);
+  out.varint(sequence);
+}
 
-double RowReports::put(Session& session, Lane& lane, std::span<const RowOwner> owners,
-                       const Row& row) {
+void RowReports::take_owners(Reader& in, std::uint64_t epoch) {
+  owners_.resize(in.below(kMaxResidents + 1));
+  Incarnation previous = epoch << kEpochShift;
+  for (RowOwner& owner : owners_) {
+    owner = {take_worker(in), previous = in.step(previous), in.varint()};
+    if (owner.incarnation == 0 || !context_.has_column(owner.worker)) in.fail();
+  }
+}
+
+const Row* RowReports::take_row(DifferenceReader& reader, Reader& in) {
+  const Row* row =
+      in.ok() ? reader.read_row(in, context_.max_blocks(), context_.scratch_row) : nullptr;
+  if (row == nullptr || !context_.has_columns_of(*row)) in.fail();
+  return row;
+}
+
+// Each link has its own reference row, so the row is written anew for each. Returns the least size.
+std::size_t RowReports::pass_on(MachineId origin, Bytes head, const Row* row, const Link* from) {
+  std::size_t least = 0;
+  subscriptions_.for_each_subscriber(origin, from, [&](Link& link) {
+    const std::size_t size = put_record(link.control, Record::row_report, [&] {
+      link.control.append(head);
+      if (row != nullptr) link.report_writer.write_row(*row, link.control);
+    });
+    context_.metrics.other_row_bytes += size;
+    context_.metrics.knowledge_bytes += size;
+    least = least == 0 ? size : std::min(least, size);
+  });
+  return least;
+}
+
+void RowReports::count_row(std::size_t bytes) {
+  // What is overspent is soon forgotten, or a burst would hold everything up long after it.
+  const auto cost = static_cast<double>(std::max(bytes, context_.columns / kCellsForAByte));
+  if (byte_budget_.allows(context_.now))
+    byte_budget_.spend(cost * static_cast<double>(context_.strain()));
+  if (are_rare()) rare_budget_.spend(static_cast<double>(context_.strain()));
+}
+
+bool RowReports::has_bytes_to_spare() {
+  return byte_budget_.allows(context_.now) && byte_budget_.is_ample();
+}
+
+void RowReports::store(const RowReport& report) {
+  if (report.landmark != 0)
+    return matrix_.store_landmark(report.owners, report.landmark, *report.row);
+  matrix_.store(report.owners, report.row ? *report.row : nothing_);
+}
+
+double RowReports::publish(RowReport report) {
+  report.sequence = ++sequence_;
+  if (report.form == Form::landmark) {
+    const std::array unique{context_.identity.epoch, context_.identity.run, context_.identity.copy,
+                            std::uint64_t{context_.self}, sequence_};
+    report.landmark = XXH3_64bits(unique.data(), sizeof unique) | 1;
+    landmarks_.add(report.landmark, report.owners.front().worker, report.row);
+  }
+  head_.clear();
+  head_.varint(context_.self);
+  put_version(head_, report.sequence);
+  head_.byte(static_cast<unsigned>(report.form));
+  put_owners(head_, context_.identity.epoch, report.owners);
+  if (report.landmark != 0) head_.fixed(report.landmark);
+  const Row* row = has_row(report.form) ? report.row.get() : nullptr;
+  const std::size_t size = pass_on(context_.self, head_.bytes(), row, nullptr);
+  if (row != nullptr) count_row(size);
+  store(report);
+
+  for (RowReport& old : standing_) {
+    std::erase_if(old.owners, [&](const RowOwner& owner) {
+      return std::ranges::count(report.owners, owner.worker, &RowOwner::worker) != 0;
+    });
+  }
+  std::erase_if(standing_, [](const RowReport& old) { return old.owners.empty(); });
+  standing_.push_back(std::move(report));
+  return static_cast<double>(std::max(size, context_.columns / kCellsForAByte) * context_.strain());
+}
+
+void RowReports::tick() {
+  if (context_.now < inventory_at_) return;
+  inventory_at_ = context_.now + kInventoryGap * context_.strain();
+  head_.clear();
+  head_.varint(context_.self);
+  put_version(head_, ++sequence_);
+  head_.byte(static_cast<unsigned>(Form::inventory));
+  for (const RowReport& report : standing_) head_.varint(sequence_ - report.sequence);
+  pass_on(context_.self, head_.bytes(), nullptr, nullptr);
+}
+
+void RowReports::take_inventory(MachineId machine, Reader& in) {
+  Peer& peer = peers_[machine];
+  listed_.clear();
+  while (!in.empty() && listed_.size() < kMaxResidents)
+    listed_.push_back(peer.newest[2] - in.varint());
+  std::erase_if(peer.held, [&](std::uint64_t sequence) { return !contains(listed_, sequence); });
+  std::erase_if(listed_, [&](std::uint64_t sequence) { return contains(peer.held, sequence); });
+  peer.to_ask.clear();
+  for (const std::uint64_t sequence : listed_) {
+    if (!contains(peer.missing, sequence) || !ask_budget_.allows(context_.now)) continue;
+    peer.to_ask.push_back(sequence);
+    ask_budget_.spend(static_cast<double>(context_.strain()) / static_cast<double>(listed_.size()));
+  }
+  peer.missing = listed_;
+  if (!peer.to_ask.empty()) sessions_.wake(machine, context_.now);
+}
+
+void RowReports::take_report(MachineId machine, Form form, std::uint64_t landmark, const Row* row) {
+  if (form == Form::landmark && !owners_.empty())
+    landmarks_.add(landmark, owners_.front().worker, std::make_shared<const Row>(*row));
+  if (form == Form::landmark || form == Form::passed_landmark) {
+    const Landmark* known = landmarks_.find(landmark);
+    if (known == nullptr) return;
+    matrix_.store_landmark(owners_, landmark, *known->row);
+  } else {
+    matrix_.store(owners_, row != nullptr ? *row : nothing_);
+  }
+  add_once(peers_[machine].held, peers_[machine].newest[2]);
+}
+
+void RowReports::on_report(Link& link, Reader& in) {
+  const Bytes whole = in.rest();
+  const MachineId machine = take_machine(in);
+  const Version version{in.below(kEpochLimit), in.varint(), in.varint()};
+  const auto form = static_cast<Form>(in.below(static_cast<unsigned>(Form::passed_landmark) + 1));
+  if (form != Form::inventory) take_owners(in, version[0]);
+  const auto landmark = form >= Form::landmark ? in.fixed<std::uint64_t>() : 0;
+  const Bytes head = has_row(form) ? whole.first(whole.size() - in.rest().size()) : whole;
+  // Every row is read, new or not, since the next is a difference from it.
+  const Row* row = has_row(form) ? take_row(link.report_reader, in) : nullptr;
+  if (!in.ok() || machine == context_.self) return;
+
+  Peer& peer = entry_for(peers_, machine);
+  if (version <= peer.newest) return;
+  if (version[0] != peer.newest[0] || version[1] != peer.newest[1]) {
+    peer.held.clear();
+    peer.missing.clear();
+  }
+  peer.newest = version;
+  if (row != nullptr) count_row(whole.size());
+  form == Form::inventory ? take_inventory(machine, in) : take_report(machine, form, landmark, row);
+  if (in.ok()) pass_on(machine, head, row, &link);
+}
+
+double RowReports::put_rows(Session& session, Lane& lane, std::uint64_t sequence,
+                            std::span<const RowOwner> owners, const Row& row) {
   const std::size_t size = put_record(lane.out, Record::rows, [&] {
-    lane.out.varint(owners.size());
-    Incarnation previous = context_.identity.epoch << kEpochShift;
-    lane.out.varint(context_.identity.epoch);
-    for (const RowOwner& owner : owners) {
-      lane.out.varint(owner.worker);
-      lane.out.step(std::exchange(previous, owner.incarnation), owner.incarnation);
-      lane.out.varint(owner.own_event);
-    }
+    put_version(lane.out, sequence);
+    put_owners(lane.out, context_.identity.epoch, owners);
     if (row.blocks() != 0) lane.writer.write_row(row, lane.out);
   });
   context_.metrics.other_row_bytes += size * session.hops;
@@ -40,24 +204,46 @@ double RowReports::put(Session& session, Lane& lane, std::span<const RowOwner> o
          session.hops;
 }
 
-void RowReports::on_rows(Lane& lane, Reader& in) {
-  owners_.resize(in.below(kMaxResidents + 1));
-  Incarnation previous = in.varint() << kEpochShift;
-  for (RowOwner& owner : owners_) {
-    owner = {take_worker(in), previous = in.step(previous), in.varint()};
-    if (owner.incarnation == 0 || !context_.has_column(owner.worker)) in.fail();
-  }
-  if (!in.ok()) return;
+void RowReports::on_rows(Session& session, Lane& lane, Reader& in) {
+  const Version version{in.below(kEpochLimit), in.varint(), in.varint()};
+  take_owners(in, version[0]);
   // Workers that know only of themselves come with no row.
-  const Row nothing(context_.highs);
-  const Row* row =
-      in.empty() ? &nothing : lane.reader.read_row(in, context_.max_blocks(), context_.scratch_row);
-  if (row == nullptr || !context_.has_columns_of(*row)) return in.fail();
-  std::erase_if(owners_, [&](const RowOwner& owner) {
-    const WorkerEntry* entry = context_.fleet.worker(owner.worker);
-    return entry != nullptr && entry->retired;
-  });
+  const Row* row = in.empty() ? &nothing_ : take_row(lane.reader, in);
+  if (!in.ok()) return;
   matrix_.store(owners_, *row);
+  Peer& peer = entry_for(peers_, session.peer);
+  if (version[2] != 0 && version[0] == peer.newest[0] && version[1] == peer.newest[1])
+    add_once(peer.held, version[2]);
+}
+
+void RowReports::on_row_asks(Session& session, Reader& in) {
+  Sequences& asked = entry_for(peers_, session.peer).asked;
+  asked.clear();
+  while (!in.empty()) add_once(asked, in.varint());
+  sessions_.wake(session.peer, context_.now);
+}
+
+bool RowReports::fill(Session& session) {
+  Peer& peer = entry_for(peers_, session.peer);
+  if (peer.to_ask.empty() && peer.asked.empty()) return false;
+  Lane& lane = session.small();
+  if (!session.has_room(lane)) return true;
+  if (!peer.to_ask.empty()) {
+    put_record(lane.out, Record::row_asks, [&] {
+      for (const std::uint64_t sequence : peer.to_ask) lane.out.varint(sequence);
+    });
+    peer.to_ask.clear();
+  }
+  // What the budget does not allow is asked for again.
+  for (; !peer.asked.empty() && repair_budget_.allows(context_.now); peer.asked.pop_back()) {
+    if (!session.has_room(lane)) return true;
+    const auto found = std::ranges::find(standing_, peer.asked.back(), &RowReport::sequence);
+    if (found == standing_.end()) continue;
+    repair_budget_.spend(put_rows(session, lane, found->sequence, found->owners,
+                                  found->row ? *found->row : nothing_));
+  }
+  peer.asked.clear();
+  return false;
 }
 
 void RowReports::piggyback(Session& session, Lane& lane) {
@@ -65,8 +251,7 @@ void RowReports::piggyback(Session& session, Lane& lane) {
   for (const auto& resident : residents_) {
     const RowOwner owner = owner_of(*resident);
     const std::uint64_t version = resident->row.version();
-    if (owner.incarnation == 0 ||
-        std::exchange(cuts_[resident->id].stored_version, version) == version)
+    if (owner.incarnation == 0 || std::exchange(stored_versions_[resident->id], version) == version)
       continue;
     matrix_.store({&owner, 1}, resident->row.row());
     piggyback_budget_.spend(kLeastRowCost);
@@ -78,120 +263,17 @@ void RowReports::piggyback(Session& session, Lane& lane) {
     const auto worker = static_cast<WorkerId>(column);
     if (matrix_.version_of(worker) <= sent) continue;
     const RowOwner owner = matrix_.load(worker, loaded_);
-    if (owner.incarnation != 0) piggyback_budget_.spend(put(session, lane, {&owner, 1}, loaded_));
+    if (owner.incarnation != 0)
+      piggyback_budget_.spend(put_rows(session, lane, 0, {&owner, 1}, loaded_));
   }
   sent = matrix_.version();
 }
 
-bool RowReports::fill(Session& session) {
-  Peer& peer = entry_for(peers_, session.peer);
-  if (!peer.owed) return false;
-  for (const Report& report : reports_) {
-    if (report.version <= peer.reported) continue;
-    if (!session.has_room(session.small())) return true;
-    report_budget_.spend(put(session, session.small(), report.owners, report.row));
-    peer.reported = report.version;
-  }
-  peer.owed = false;
-  return false;
-}
-
-void RowReports::on_reset(MachineId machine) { entry_for(peers_, machine) = {}; }
+void RowReports::on_reset(MachineId machine) { entry_for(peers_, machine).piggybacked = {}; }
 
 void RowReports::restore() {
-  for (const Report& report : reports_) matrix_.store(report.owners, report.row);
-}
-
-void RowReports::add_report(const Row& row, std::vector<RowOwner> owners) {
-  for (Report& report : reports_) {
-    std::erase_if(report.owners, [&](const RowOwner& old) {
-      return std::ranges::find(owners, old.worker, &RowOwner::worker) != owners.end();
-    });
-  }
-  std::erase_if(reports_, [](const Report& report) { return report.owners.empty(); });
-  matrix_.store(owners, row);
-  reports_.push_back({row, std::move(owners), ++version_});
-}
-
-// Returns the youngest of `kSharedAges` whose row is news about this worker, and true of it.
-std::optional<std::size_t> RowReports::shared_age(const Row& row, const Cut& last) const {
-  for (std::size_t tier = 0; tier < kSharedAges.size() && kSharedAges[tier] < history_.size();
-       ++tier) {
-    const Past& past = history_[kSharedAges[tier]];
-    if (past.at <= last.reported_at) break;
-    if (row.covers(past.row)) return tier;
-  }
-  return std::nullopt;
-}
-
-// Workers that hear from the fleet soon know all that any of them knew a little earlier, so that
-// one row speaks for them all. Any other row goes out whole, as does each that stops changing.
-void RowReports::cut() {
-  const Time now = cut_at_ = context_.now;
-  std::erase_if(cuts_, [&](const auto& entry) { return residents_.find(entry.first) == nullptr; });
-  Past present{now, Row(context_.highs)};
-  const Row nothing(context_.highs);
-  std::vector<RowOwner> beginners;
-  std::array<std::vector<RowOwner>, kSharedAges.size()> sharers;
-  for (const auto& resident : residents_) {
-    const RowOwner owner = owner_of(*resident);
-    if (owner.incarnation == 0) continue;
-    Cut& last = cuts_[resident->id];
-    const Row& row = resident->row.row();
-    const std::uint64_t version = resident->row.version();
-    const bool new_life = std::exchange(last.incarnation, owner.incarnation) != owner.incarnation;
-    if (std::exchange(last.row_version, version) != version) last.changed_at = now;
-    if (!new_life && last.reported_version == version) {
-      last.reported_at = now;
-      continue;
-    }
-
-    const bool shares = context_.columns > kMostColumnsUnshared;
-    const bool whole = new_life || !shares || now - last.changed_at > kSettled;
-    if (shares) {
-      // The others may never learn a worker's own newest event.
-      loaded_ = row;
-      loaded_.set(owner.worker, {});
-      present.row.merge(loaded_, context_.raised);
-    }
-    if (const auto tier = whole ? std::nullopt : shared_age(row, last)) {
-      sharers[*tier].push_back(owner);
-      last.reported_at = history_[kSharedAges[*tier]].at;
-    } else if (whole || now - last.reported_at > kLongestUnreported) {
-      shares&& loaded_ == nothing ? beginners.push_back(owner) : add_report(row, {owner});
-      last.reported_at = now;
-      last.reported_version = version;
-    }
-  }
-  for (std::size_t tier = 0; tier < sharers.size(); ++tier) {
-    if (!sharers[tier].empty())
-      add_report(history_[kSharedAges[tier]].row, std::move(sharers[tier]));
-  }
-  if (!beginners.empty()) add_report(nothing, std::move(beginners));
-  history_.push_front(std::move(present));
-  if (history_.size() > kSharedAges.back() + 1) history_.pop_back();
-}
-
-void RowReports::tick(unsigned phase) {
-  // Late in an interval, its news has spread and rows are cheapest to send.
-  const Time since_cut = context_.now - cut_at_;
-  if ((phase == 3 && since_cut > 6 * kTick) || since_cut > 12 * kTick) cut();
-
-  // A round of the fleet takes a millisecond a machine, and at least one cut.
-  const std::vector<MachineEntry>& machines = context_.fleet.machines;
-  const std::size_t round_ticks =
-      std::clamp<std::size_t>(context_.slowdown * machines.size() * kMillisecond / kTick, 8, 120);
-  turns_ = std::min(turns_ + machines.size(), 4 * machines.size() + round_ticks);
-  for (; turns_ >= round_ticks && report_budget_.allows(context_.now); turns_ -= round_ticks) {
-    next_peer_ = (next_peer_ + 1) % machines.size();
-    // Machines go round from different places, so that none gets all its reports at once.
-    const MachineId machine = machines[(next_peer_ + context_.self) % machines.size()].id;
-    Peer& peer = entry_for(peers_, machine);
-    if (machine == context_.self || peer.reported == version_ || !roster_.is_heard(machine))
-      continue;
-    peer.owed = true;
-    sessions_.wake(machine, context_.now);
-  }
+  for (Peer& peer : peers_) peer.held.clear();
+  for (const RowReport& report : standing_) store(report);
 }
 
 }  // namespace hearsay

@@ -1,87 +1,113 @@
-// Keeps every machine's copy of the other workers' rows fresh, within a budget of bytes.
+// Carries each machine's reports on its workers' rows to every other machine's matrix.
 //
-// Each agent reports its own workers' rows to each other machine in turn. In a small fleet, the
-// rows that have changed also go ahead of messages, so the whole matrix travels with them.
+// A report travels down the tree of bulletins, and may be lost. So each machine also lists its
+// reports that still stand, and is asked in a session for any that someone lacks. In a small fleet,
+// the rows that have changed also go ahead of messages, so the whole matrix travels with them.
 #pragma once
 
-#include <deque>
-
+#include "protocol/answers/landmarks.hpp"
 #include "protocol/answers/matrix.hpp"
+#include "protocol/answers/subscriptions.hpp"
 #include "protocol/common/budget.hpp"
 #include "protocol/residents/residents.hpp"
 #include "protocol/sessions/sessions.hpp"
 
 namespace hearsay {
 
+RowOwner owner_of(const Resident& resident);
+
+// Each of the owners knows at least the row.
+struct RowReport {
+  enum class Form : std::uint8_t { inventory, no_row, row, landmark, passed_landmark };
+
+  Form form = Form::no_row;
+  std::vector<RowOwner> owners;
+  SharedRow row;
+  std::uint64_t landmark = 0;  // Its name, in the last two forms.
+  std::uint64_t sequence = 0;
+};
+
 class RowReports {
  public:
-  RowReports(Context& context, const Residents& residents, const Roster& roster, Matrix& matrix,
-             Sessions& sessions)
+  RowReports(Context& context, const Residents& residents, Matrix& matrix, Sessions& sessions,
+             Subscriptions& subscriptions)
       : context_(context),
         residents_(residents),
-        roster_(roster),
         matrix_(matrix),
-        sessions_(sessions) {}
+        sessions_(sessions),
+        subscriptions_(subscriptions),
+        landmarks_(context) {}
 
+  // Names it if it is a landmark. Returns what it costs each machine that reads it.
+  double publish(RowReport report);
+  [[nodiscard]] const Landmarks& landmarks() const { return landmarks_; }
+  // Whether the rows of all machines together leave much of their budget of bytes.
+  [[nodiscard]] bool has_bytes_to_spare();
+  // Whether they are so few that their CPU time does not matter.
+  [[nodiscard]] bool are_rare() { return rare_budget_.allows(context_.now); }
+
+  void on_report(Link& link, Reader& in);
+  void on_rows(Session& session, Lane& lane, Reader& in);
+  void on_row_asks(Session& session, Reader& in);
   // Call before each run of messages.
   void piggyback(Session& session, Lane& lane);
-  // Returns whether a report was left for lack of room.
+  // Returns whether anything was left for lack of room.
   bool fill(Session& session);
-  void on_rows(Lane& lane, Reader& in);
   void on_reset(MachineId machine);
-  // Puts this machine's own reports back in a matrix that was emptied.
+  // Fills a matrix that was emptied.
   void restore();
-  void tick(unsigned phase);
+  void tick();
+
+  // For all whole rows of the fleet together. Each machine reads and, on average, sends them once.
+  static constexpr double kBytesPerSecond = 750 << 10;
 
  private:
-  struct Report {
-    Row row;
-    std::vector<RowOwner> owners;
-    std::uint64_t version = 0;
-  };
-  // How far a resident's row has got.
-  struct Cut {
-    Incarnation incarnation = 0;
-    std::uint64_t row_version = 0;  // At the last cut.
-    Time changed_at = 0;
-    Time reported_at = 0;                // Its last report has all that it knew at this time.
-    std::uint64_t reported_version = 0;  // Of the last whole report.
-    std::uint64_t stored_version = 0;    // In this machine's matrix, for messages to carry.
-  };
-  // All that the residents with unreported changes knew at one cut.
-  struct Past {
-    Time at = 0;
-    Row row;
-  };
+  // An agent's epoch and run, and the sequence of one of its reports.
+  using Version = std::array<std::uint64_t, 3>;
+  using Sequences = std::vector<std::uint64_t>;
+
   struct Peer {
-    std::uint64_t reported = 0;
+    Version newest{};
+    Sequences held;     // Its reports that are in the matrix.
+    Sequences missing;  // At its last inventory.
+    Sequences to_ask;
+    Sequences asked;                             // By it, of this machine.
     std::array<std::uint64_t, 2> piggybacked{};  // The matrix's version, for each lane.
-    bool owed = false;
   };
 
-  [[nodiscard]] std::optional<std::size_t> shared_age(const Row& row, const Cut& last) const;
-  void cut();
-  void add_report(const Row& row, std::vector<RowOwner> owners);
+  void put_version(Buffer& out, std::uint64_t sequence) const;
+  void take_owners(Reader& in, std::uint64_t epoch);
+  const Row* take_row(DifferenceReader& reader, Reader& in);
+  std::size_t pass_on(MachineId origin, Bytes head, const Row* row, const Link* from);
+  void count_row(std::size_t bytes);
+  void take_inventory(MachineId machine, Reader& in);
+  void take_report(MachineId machine, RowReport::Form form, std::uint64_t landmark, const Row* row);
+  void store(const RowReport& report);
   // Returns the cost.
-  double put(Session& session, Lane& lane, std::span<const RowOwner> owners, const Row& row);
+  double put_rows(Session& session, Lane& lane, std::uint64_t sequence,
+                  std::span<const RowOwner> owners, const Row& row);
 
   Context& context_;
   const Residents& residents_;
-  const Roster& roster_;
   Matrix& matrix_;
   Sessions& sessions_;
-  std::map<WorkerId, Cut> cuts_;
-  std::deque<Past> history_;     // The newest first.
-  std::vector<Report> reports_;  // Each resident is in the newest that was made for it.
-  std::uint64_t version_ = 0;
+  Subscriptions& subscriptions_;
+  Landmarks landmarks_;
+  std::vector<RowReport> standing_;  // Each resident is in the newest that was made for it.
+  std::uint64_t sequence_ = 0;
+  Time inventory_at_ = 0;
   std::vector<Peer> peers_;
-  std::size_t next_peer_ = 0;
-  std::size_t turns_ = 0;
-  Time cut_at_ = 0;
-  Budget report_budget_{700 << 10, 128 << 10};
+  std::map<WorkerId, std::uint64_t> stored_versions_;  // Of residents' rows, for messages to carry.
+  Budget byte_budget_{kBytesPerSecond, kBytesPerSecond / 2};
+  Budget rare_budget_{100, 50};
+  Budget ask_budget_{500, 50};
+  Budget repair_budget_{128 << 10, 256 << 10};
   Budget piggyback_budget_{128 << 10, 512 << 10};
   std::vector<RowOwner> owners_;
+  Sequences listed_;
+  Buffer head_;
   Row loaded_{context_.highs};
+  const Row nothing_{context_.highs};
 };
 
 }  // namespace hearsay

@@ -230,7 +230,7 @@ void Inbound::poll(Resident& resident) {
   });
   for (const WorkerId sender : senders_) {
     heard_ = true;
-    holders_.touch(sender);
+    holders_.note_reading(sender);
     owe_status(resident, sender);
   }
   if (resident.inbox.advance()) resident.wake_for(kMessages);

@@ -25,12 +25,14 @@ enum class Record : std::uint8_t {
   reserve = 10,
   verdict = 11,
   superseded = 12,
+  row_report = 13,
   // End to end, inside a session.
   run = 32,
   statuses = 33,
   asks = 34,
   nominations = 35,
   rows = 36,
+  row_asks = 37,
 };
 
 inline constexpr std::size_t kRecordHeaderBytes = 4;

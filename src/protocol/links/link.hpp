@@ -72,7 +72,9 @@ struct Link {
       : id(link_id),
         since(context.now),
         row_writer(context.snapshots),
-        row_reader(context.snapshots) {}
+        row_reader(context.snapshots),
+        report_writer(context.snapshots),
+        report_reader(context.snapshots) {}
 
   // Asks for a frame by this time.
   void send_by(Time time) { due = std::min(due, time); }
@@ -107,10 +109,13 @@ struct Link {
   std::uint64_t machine_row_sent = 0;
   DifferenceWriter row_writer;
   DifferenceReader row_reader;
+  // For the rows in reports.
+  DifferenceWriter report_writer;
+  DifferenceReader report_reader;
 
-  MachineSet states_owed;             // Link states that the peer may lack.
-  MachineSet peer_wants;              // Whose bulletins to pass on to it.
-  std::vector<std::uint64_t> wanted;  // Whose bulletins it was asked for, as bits.
+  MachineSet states_owed;                 // Link states that the peer may lack.
+  std::vector<std::uint64_t> peer_wants;  // Whose bulletins to pass on to it, as bits.
+  std::vector<std::uint64_t> wanted;      // Whose it was asked for.
   bool floors_owed = false;
   bool briefed = false;  // It has been owed every link state once.
 };

@@ -19,6 +19,7 @@ class Residents {
   [[nodiscard]] Resident* find(std::size_t worker) const {
     return worker < by_id_.size() ? by_id_[worker] : nullptr;
   }
+  [[nodiscard]] std::size_t size() const { return all_.size(); }
   [[nodiscard]] auto begin() const { return all_.begin(); }
   [[nodiscard]] auto end() const { return all_.end(); }
 

@@ -34,13 +34,16 @@ s/const bool looping =/& PLANTED("no_relaying") ||/
 s/link\.needs_machine_row = true/link.needs_machine_row = !PLANTED("no_machine_row")/
 
 # in protocol/answers/gossip.cpp
-s/life\.alive_at = /&PLANTED("news_revives") ? written_at + 0 * take_age(in) : /
+s/life\.alive_at = /&PLANTED("news_revives") ? life.machine_heard_at + 0 * take_age(in) : /
 
 # in protocol/answers/holders.cpp
 s/send_count = read\.send_count;/if (!PLANTED("no_last_reader")) &/
 
 # in protocol/answers/matrix.cpp
-s/!covers\(staged_, blocks_of\(slot\)\)/(& \&\& !PLANTED("any_row_will_do"))/
+s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
+
+# in protocol/answers/landmarks.cpp
+s/!present\.covers\(\*landmark\.row\)/(& \&\& !PLANTED("any_landmark_will_do"))/
 
 # in protocol/sessions/sessions.cpp
 s/void Sessions::tick\(\) \{/&\nif (PLANTED("leak")) looped_.prepare(looped_.capacity() + (256 << 10));/

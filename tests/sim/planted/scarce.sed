@@ -33,8 +33,8 @@ s/context_\.plan\.reference_bytes/(PLANTED("scarce") \&\& context_.random() % 10
 # in protocol/answers/matrix.cpp
 s/context_\.plan\.geometry\.matrix_bytes/(PLANTED("scarce") ? blocks_ * (3 << 10) + 4096 * (context_.self % 8) : &)/
 
-# Workers share the rows that are reported for them.
-# in protocol/answers/row_reports.cpp
+# Workers pass landmarks.
+# in protocol/answers/reporter.cpp
 s/constexpr (\S+ kMostColumnsUnshared =)/const \1 PLANTED("scarce") ? 0 :/
 
 # A new range of incarnations is reserved after a few restarts.

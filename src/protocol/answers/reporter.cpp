@@ -1,0 +1,168 @@
+#include "protocol/answers/reporter.hpp"
+
+namespace hearsay {
+namespace {
+
+using Form = RowReport::Form;
+
+// Up to here, rows are small enough to send whole whenever they change.
+constexpr std::size_t kMostColumnsUnshared = 256;
+constexpr Time kTicksPerCut = 8;
+constexpr unsigned kBusyCuts = 3;
+// How long a change waits for a landmark before its row goes out whole.
+constexpr Time kPatience = 2500 * kMillisecond;
+constexpr Time kPatienceWhileRare = 500 * kMillisecond;
+// About this many machines begin to offer landmarks in one cut.
+constexpr std::size_t kNewSources = 8;
+// A row is written once for each link, so a turn takes only so many cells.
+constexpr std::size_t kCellsPerTurn = 4096;
+
+}  // namespace
+
+bool Reporter::uses_landmarks() const { return context_.columns > kMostColumnsUnshared; }
+
+bool Reporter::is_source(const Progress& progress) const {
+  return progress.offered_at > progress.served_at &&
+         context_.now - progress.offered_at < kSecond * context_.strain();
+}
+
+// Busy workers that no landmark serves offer their own, until one of a lower id does.
+bool Reporter::should_offer(const Resident& resident, const Progress& progress) {
+  const bool stands = progress.changing_for >= kBusyCuts &&
+                      context_.now - progress.served_at > kSecond * context_.strain();
+  if (!uses_landmarks() || !(stands || is_source(progress))) return false;
+  const std::size_t odds = context_.fleet.machines.size() * residents_.size();
+  return (is_source(progress) || context_.random() % odds < kNewSources) &&
+         reports_.landmarks().has_room_for(resident.id);
+}
+
+bool Reporter::is_due(const Resident& resident, const Progress& progress) {
+  const Time behind = context_.now - progress.reported_at;
+  return !uses_landmarks() || progress.incarnation != resident.grant().incarnation ||
+         behind > kPatience ||
+         (behind > kPatienceWhileRare && progress.changing_for < kBusyCuts && reports_.are_rare());
+}
+
+// The others may never learn a worker's own newest event, so it travels beside the row.
+void Reporter::take_sample(const Resident& resident, Progress& progress) const {
+  progress.sample = resident.row.row();
+  if (owner_of(resident).own_event != 0) progress.sample.set(resident.id, {});
+  progress.sample_version = resident.row.version();
+  progress.sampled_at = context_.now;
+}
+
+void Reporter::join(Form form, const Landmark* landmark, const Resident& resident) {
+  const std::uint64_t name = landmark != nullptr ? landmark->name : 0;
+  auto report = std::ranges::find(joint_, name, &RowReport::landmark);
+  if (report == joint_.end())
+    report = joint_.insert(report, {form, {}, landmark != nullptr ? landmark->row : nullptr, name});
+  report->owners.push_back(owner_of(resident));
+}
+
+void Reporter::note_reported(const Resident& resident, Progress& progress) const {
+  progress.incarnation = resident.grant().incarnation;
+  progress.reported_version = resident.row.version();
+  progress.reported_at = context_.now;
+}
+
+// Reports the worker without its row if that can be done, and says whether it did.
+bool Reporter::pass_landmark(const Resident& resident, Progress& progress) {
+  const Landmark* landmark =
+      progress.sample_version == 0
+          ? nullptr
+          : reports_.landmarks().between(progress.sample, resident.row.row(),
+                                         is_source(progress) ? resident.id : kMaxWorkers);
+  if (landmark != nullptr) {
+    join(Form::passed_landmark, landmark, resident);
+    progress.incarnation = resident.grant().incarnation;
+    progress.reported_version = progress.sample_version;
+    progress.reported_at = progress.sampled_at;
+    progress.served_at = context_.now;
+  } else if (progress.sample_version != 0 && context_.now - progress.sampled_at < 2 * kPatience) {
+    return false;
+  }
+  take_sample(resident, progress);
+  if (landmark != nullptr) return true;
+  if (!Row(context_.highs).covers(progress.sample)) return false;
+  join(Form::no_row, nullptr, resident);
+  note_reported(resident, progress);
+  progress.sample_version = 0;
+  return true;
+}
+
+double Reporter::report_whole(const Resident& resident, Progress& progress, Form form) {
+  const RowOwner owner = owner_of(resident);
+  auto row = std::make_shared<Row>(resident.row.row());
+  // With its own cell as others know it, the row can be theirs too.
+  if (uses_landmarks() && owner.own_event != 0) {
+    const Generation& held = context_.view.column(owner.worker).standings.peek()[0];
+    row->set(owner.worker, std::min(row->get(owner.worker), {held.incarnation, held.best_event}));
+  }
+  note_reported(resident, progress);
+  // A source keeps its sample, to find out whether another's landmarks would serve it.
+  if (form == Form::landmark) {
+    progress.offered_at = context_.now;
+  } else {
+    progress.sample_version = 0;
+  }
+  return reports_.publish({form, {owner}, std::move(row)});
+}
+
+void Reporter::cut() {
+  cut_at_ = context_.now;
+  due_.clear();
+  std::erase_if(progress_,
+                [&](const auto& entry) { return residents_.find(entry.first) == nullptr; });
+  for (const auto& resident : residents_) {
+    if (resident->grant().incarnation == 0) continue;
+    Progress& progress = progress_.try_emplace(resident->id, context_.highs).first->second;
+    const std::uint64_t version = resident->row.version();
+    progress.changing_for =
+        std::exchange(progress.row_version, version) != version ? progress.changing_for + 1 : 0;
+    if (progress.incarnation == resident->grant().incarnation &&
+        progress.reported_version == version) {
+      progress.reported_at = context_.now;
+      if (!is_source(progress)) progress.sample_version = 0;
+      continue;
+    }
+    if (uses_landmarks() && pass_landmark(*resident, progress)) continue;
+    if (should_offer(*resident, progress)) {
+      report_whole(*resident, progress, Form::landmark);
+    } else if (is_due(*resident, progress)) {
+      due_.push_back(resident->id);
+    }
+  }
+  for (RowReport& report : joint_) reports_.publish(std::move(report));
+  joint_.clear();
+  std::ranges::sort(due_, std::greater{}, [&](WorkerId worker) {
+    return std::pair(progress_.at(worker).reported_at, worker);
+  });
+}
+
+void Reporter::update() {
+  if (context_.now < next_due()) return;
+  send_at_ = context_.now + kMillisecond * context_.slowdown;
+  for (std::size_t cells = 0; !due_.empty() && cells < kCellsPerTurn; cells += context_.columns) {
+    // A machine may have more than its share while others leave theirs unused.
+    const bool within_share = share_.allows(context_.now);
+    if (!within_share && !reports_.has_bytes_to_spare()) return due_.clear();
+    const Resident* resident = residents_.find(due_.back());
+    due_.pop_back();
+    if (resident == nullptr) continue;
+    const double cost = report_whole(*resident, progress_.at(resident->id), Form::row);
+    if (!within_share) continue;
+    share_.spend(cost * static_cast<double>(context_.fleet.workers.size()) /
+                 static_cast<double>(residents_.size()));
+  }
+}
+
+// Machines cut at different ticks, so that none gets all their reports at once.
+void Reporter::tick() {
+  const Time period = kTicksPerCut * context_.strain();
+  const Time since = (context_.now - cut_at_) / kTick;
+  const bool is_turn =
+      ((context_.now + context_.clock_shift) / kTick + context_.self) % period == 0;
+  if ((is_turn && since > period / 2) || since > period + period / 2) cut();
+}
+
+}  // namespace hearsay

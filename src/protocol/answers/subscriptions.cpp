@@ -1,0 +1,73 @@
+#include "protocol/answers/subscriptions.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr Time kOverdue = 225 * kMillisecond;
+
+}  // namespace
+
+void Subscriptions::on_subscription(Link& link, Reader& in) {
+  link.peer_wants.clear();
+  while (!in.empty() && link.peer_wants.size() * 64 < kMaxMachines)
+    link.peer_wants.push_back(in.fixed<std::uint64_t>());
+  neighbours_version_.reset();
+}
+
+void Subscriptions::collate() {
+  for (Origin& origin : origins_) origin.subscribers = 0;
+  for (std::size_t place = 0; place < links_.neighbours().size(); ++place) {
+    for_each_column(links_.neighbours()[place]->peer_wants, [&](std::size_t machine) {
+      entry_for(origins_, static_cast<MachineId>(machine)).subscribers |= bit_of(place);
+    });
+  }
+  neighbours_version_ = links_.neighbours_version();
+}
+
+// The neighbours to ask for this machine, as places in `Links::neighbours`.
+std::uint64_t Subscriptions::sources_of(MachineId machine) {
+  const std::size_t count = links_.neighbours().size();
+  if (machine == context_.self || count == 0) return 0;
+  const std::optional<std::size_t> place = routes_.last_hop(machine);
+  // Across a one-way cut, a neighbour may hear a machine to which there is no route. Machines that
+  // reach each other must agree on who is alive, since they fill the same tables of holders.
+  if (!place) return ~std::uint64_t{0} >> (64 - count);
+  // Something upstream may be stuck without any link being down. Another neighbour may do better.
+  const Time received_at = std::max(entry_for(origins_, machine).received_at, context_.awake_since);
+  const bool overdue = context_.now - received_at > kOverdue + kTick * context_.slowdown;
+  return bit_of(*place) | (overdue ? bit_of((machine + context_.now / (8 * kTick)) % count) : 0);
+}
+
+void Subscriptions::subscribe() {
+  const std::vector<Link*>& neighbours = links_.neighbours();
+  const std::size_t words = (routes_.machine_limit() + 63) / 64;
+  wanted_.assign(neighbours.size() * words, 0);
+  for (std::size_t machine = 0; machine < routes_.machine_limit(); ++machine) {
+    for_each_bit(sources_of(static_cast<MachineId>(machine)), [&](std::size_t place) {
+      wanted_[place * words + machine / 64] |= bit_of(machine);
+    });
+  }
+  for (std::size_t place = 0; place < neighbours.size(); ++place) {
+    Link& link = *neighbours[place];
+    const auto wanted = std::span(wanted_).subspan(place * words, words);
+    if (std::ranges::equal(wanted, link.wanted) || link.control.size() > kMaxControlBytes) continue;
+    link.wanted.assign(wanted.begin(), wanted.end());
+    put_record(link.control, Record::subscription,
+               [&] { link.control.append(std::as_bytes(wanted)); });
+    link.send_by(context_.now);
+  }
+  routes_version_ = routes_.version();
+  subscribed_at_ = context_.now;
+}
+
+void Subscriptions::update() {
+  if (routes_version_ != routes_.version() &&
+      context_.now - subscribed_at_ >= 10 * kMillisecond * context_.slowdown)
+    subscribe();
+}
+
+void Subscriptions::tick(unsigned phase) {
+  if (phase % 2 == 0) subscribe();
+}
+
+}  // namespace hearsay

@@ -1,0 +1,55 @@
+// The best few holders and readers of each worker's events, as the view shows them.
+//
+// A table keeps holders on two machines besides its subject's, once it has heard of them. Whoever
+// then wins, a runner-up would outlive both its machine and the subject's.
+#pragma once
+
+#include "protocol/answers/roster.hpp"
+
+namespace hearsay {
+
+struct HolderClaim {
+  WorkerId subject = 0;
+  Incarnation subject_incarnation = 0;
+  Holding holding;
+};
+
+// What a claim adds to its table. An outsider is a runner-up on a machine that the table needs.
+enum class Rank : std::uint8_t { none, runner_up, outsider, top };
+
+class Tables {
+ public:
+  // When a subject's tables last changed.
+  struct Progress {
+    std::array<Time, 2> improved_at{};  // For each generation: when its top did.
+    Time narrow_since = 0;              // While the newer one lacks an outsider.
+  };
+
+  Tables(Context& context, const Roster& roster) : context_(context), roster_(roster) {}
+  void grow();
+
+  // Starts to fetch what `place` will need.
+  void expect(WorkerId subject) const;
+  [[nodiscard]] Rank rank(const HolderClaim& claim) const;
+  Rank place(const HolderClaim& claim);
+  // Call after lives have changed. Returns whether the tables name a worker that is lost.
+  bool inspect(WorkerId subject);
+
+  [[nodiscard]] const Standings& of(WorkerId subject) const {
+    return context_.view.column(subject).standings.peek();
+  }
+  [[nodiscard]] const Progress& progress(WorkerId subject) const { return progress_[subject]; }
+
+ private:
+  class Lineup;
+  struct Placing;
+
+  [[nodiscard]] Placing plan(const HolderClaim& claim) const;
+  void note_spread(WorkerId subject, bool wide);
+
+  Context& context_;
+  const Roster& roster_;
+  std::vector<Progress> progress_;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,127 @@
+// Other workers' rows in a fleet large enough for landmarks, which random runs reach only with
+// shrunken limits.
+#include <gtest/gtest.h>
+
+#include "sim/world/agent_process.hpp"
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+constexpr std::size_t kMachines = 12;
+constexpr std::size_t kWorkers = 288;
+constexpr Time kStep = 10 * kMillisecond;
+constexpr Time kLookEvery = 100 * kMillisecond;
+
+class Rows : public testing::Test {
+ protected:
+  using Cells = std::vector<Stamp>;
+  struct Record {
+    Time at = 0;
+    Cells cells;
+  };
+
+  void SetUp() override { ASSERT_TRUE(rig.boot()); }
+
+  // Each of these workers sends this many messages a second, to any of them.
+  void talk(WorkerId first, WorkerId end, std::size_t rate) {
+    groups.push_back({first, end, rate});
+  }
+
+  void step() {
+    Random& random = rig.timeline.random;
+    for (const Group& group : groups) {
+      for (WorkerId from = group.first; from < group.end; ++from) {
+        if (!rig.workers[from] || random.below(kSecond / kStep) >= group.rate) continue;
+        const auto to = static_cast<WorkerId>(group.first + random.below(group.end - group.first));
+        if (rig.workers[to]) std::ignore = rig.send(from, to, {});
+      }
+    }
+    rig.run_for(kStep);
+    for (std::size_t id = 0; id < rig.workers.size(); ++id) {
+      while (rig.workers[id] && rig.receive(static_cast<WorkerId>(id))) {
+      }
+    }
+  }
+
+  // How far behind the observer's copy of the worker's row is.
+  Time staleness(WorkerId worker) {
+    const ViewReader observer(*rig.computers.back().view(), nullptr);
+    Cells truth;
+    Cells seen;
+    for (const WorkerEntry& entry : fleet.workers) {
+      truth.push_back(rig.endpoint(worker).knows(entry.id));
+      seen.push_back(observer.knows(worker, entry.id).stamp);
+    }
+    EXPECT_TRUE(std::ranges::equal(seen, truth, std::less_equal{})) << "w" << worker;
+    std::deque<Record>& past = records[worker];
+    past.push_back({rig.timeline.now(), truth});
+    while (past.size() > 1 && std::ranges::equal(past[1].cells, seen, std::less_equal{}))
+      past.pop_front();
+    return rig.timeline.now() - past.front().at;
+  }
+
+  // Runs the traffic, and returns the greatest staleness of these workers' rows.
+  Time stalest(Time duration, std::initializer_list<WorkerId> watched) {
+    records.clear();
+    Time worst = 0;
+    for (Time done = 0; done < duration; done += kStep) {
+      step();
+      if (done % kLookEvery != 0) continue;
+      for (const WorkerId worker : watched) worst = std::max(worst, staleness(worker));
+    }
+    return worst;
+  }
+
+  struct Group {
+    WorkerId first;
+    WorkerId end;
+    std::size_t rate;
+  };
+
+  Fleet fleet = make_fleet(kMachines, kWorkers);
+  Rig rig{fleet};
+  std::vector<Group> groups;
+  std::map<WorkerId, std::deque<Record>> records;
+};
+
+// Without landmarks, a busy worker's row would wait for 2.5 s.
+constexpr Time kWithLandmarks = 1800 * kMillisecond;
+
+TEST_F(Rows, TwoBusyGroupsEachFindLandmarks) {
+  talk(0, 100, 60);
+  talk(100, 200, 60);
+  stalest(3 * kSecond, {});
+  EXPECT_LT(stalest(3 * kSecond, {0, 50, 99, 100, 150, 199}), kWithLandmarks);
+}
+
+TEST_F(Rows, QuietWorkersAmongBusyOnesStayWithinTheTarget) {
+  talk(0, 100, 40);
+  talk(0, kWorkers, 1);
+  EXPECT_LT(stalest(7 * kSecond, {7, 100, 150, 200, 250}), 5 * kSecond);
+}
+
+TEST_F(Rows, OthersOfferLandmarksWhenTheSourcesDie) {
+  talk(0, 100, 60);
+  stalest(3 * kSecond, {});
+  const ViewReader observer(*rig.computers.back().view(), nullptr);
+  ASSERT_TRUE(observer.knows(99, 0).stamp.known());
+  for (std::size_t id = 0; id < 80; ++id) rig.workers[id].reset();
+  groups.clear();
+  talk(80, 100, 60);
+  EXPECT_LT(stalest(3 * kSecond, {80, 90, 99}), 3 * kSecond);
+  EXPECT_LT(stalest(3 * kSecond, {80, 90, 99}), kWithLandmarks);
+}
+
+TEST_F(Rows, ARestartedAgentAsksForRowsThatNoLongerChange) {
+  talk(0, kWorkers, 5);
+  stalest(2 * kSecond, {});
+  groups.clear();
+  rig.run_for(4 * kSecond);
+  rig.computers.back().kill_agent();
+  ASSERT_TRUE(rig.computers.back().start_agent());
+  EXPECT_LT(stalest(6 * kSecond, {0, 100, 200, kWorkers - 1}), 5 * kSecond);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
