@@ -9,15 +9,18 @@ namespace hearsay {
 
 // Implements the `Queries` part of `Interface`. `Handle` derives from this, and provides:
 //   consult(question)  calls question(const ViewReader&, Time now) under the handle's lock
+//   glance(question)   calls question(const ViewReader&) likewise, without the exact time
 //   life_sign()        what a watch should call to show life
 template <class Interface, class Handle>
 class Answering : public Interface {
  public:
   Stamp knows(WorkerId q) final {
-    return ask([&](const ViewReader& reader, Time) { return reader.knows(q); });
+    if (origin_.forked()) return {};
+    return handle().glance([&](const ViewReader& reader) { return reader.knows(q); });
   }
   Claim knows(WorkerId p, WorkerId q) final {
-    return ask([&](const ViewReader& reader, Time) { return reader.knows(p, q); });
+    if (origin_.forked()) return {};
+    return handle().glance([&](const ViewReader& reader) { return reader.knows(p, q); });
   }
   Freshest freshest(WorkerId q, const FreshestOptions& options) final {
     return ask(

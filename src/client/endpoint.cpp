@@ -38,12 +38,12 @@ bool Endpoint::evicted() const {
 Stamp Endpoint::knows(WorkerId q) const {
   if (q == id()) return stamp_;
   if (q >= view_.column_count()) return {};
-  return std::max(mailbox_.row_cell(q), mailbox_.contact(q).learnt.load());
+  return mailbox_.knows(q);
 }
 
 void Endpoint::learn(WorkerId q, Stamp stamp) {
   if (q == id() || stamp <= knows(q)) return;
-  mailbox_.contact(q).learnt.store(stamp);
+  mailbox_.learnt(q).store(stamp);
   mailbox_.header->learnt.mark(q);
 }
 

@@ -20,6 +20,12 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
     view_.follow(now);
     return question(ViewReader(view_.view(), nullptr), now);
   }
+  template <class Question>
+  auto glance(Question question) {
+    const std::lock_guard lock(mutex_);
+    view_.follow(os::coarse_now());
+    return question(ViewReader(view_.view(), nullptr));
+  }
   static std::function<void()> life_sign() { return {}; }
 
   std::mutex mutex_;

@@ -63,6 +63,8 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Result<MessageId> count_send(Call& call, Result<MessageId> result);
   template <class Question>
   auto consult(Question question);
+  template <class Question>
+  auto glance(Question question);
   std::function<void()> life_sign();
   [[nodiscard]] MailboxHeader& header() const { return *seat_.mailbox.header; }
 
@@ -71,6 +73,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Endpoint endpoint_;
   Conversation conversation_;
   Stage stage_ = Stage::open;
+  Time called_at_ = 0;
   bool evicted_ = false;
   unsigned waiters_ = 0;
   std::vector<Outcome> final_outcomes_;
@@ -87,7 +90,7 @@ class SeatedWorker::Call {
 
   void enter() {
     worker_.mutex_.lock();
-    now = os::now();
+    now = worker_.called_at_ = os::now();
     if (worker_.stage_ != Stage::closed) worker_.endpoint_.show_life(now);
   }
 
@@ -189,6 +192,15 @@ auto SeatedWorker::consult(Question question) {
   const Call call(*this);
   return question(ViewReader(view_.view(), stage_ == Stage::closed ? nullptr : &endpoint_),
                   call.now);
+}
+
+// Reading the exact time would keep one question's cache misses from overlapping the next one's.
+// So what every call owes is done only by the first since the kernel's last tick.
+template <class Question>
+auto SeatedWorker::glance(Question question) {
+  if (const std::lock_guard lock(mutex_); stage_ != Stage::closed && os::coarse_now() <= called_at_)
+    return question(ViewReader(view_.view(), &endpoint_));
+  return consult([&](const ViewReader& reader, Time) { return question(reader); });
 }
 
 std::function<void()> SeatedWorker::life_sign() {

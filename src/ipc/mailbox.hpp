@@ -129,7 +129,6 @@ struct Contact {
   Latch<Reading> read;                        // Worker; stored before `receive` returns.
   Latch<Mark> confirmed;                      // Worker.
   Latch<Reading> read_earlier;                // Worker: from the sender's previous incarnation.
-  Latch<Stamp> learnt;                        // Worker: from its queries.
 };
 
 struct RowBlock {
@@ -139,6 +138,7 @@ struct RowBlock {
 
 struct ContactGroup {
   Latch<RowBlock> row;  // Agent. Lows rise in place; a change of highs switches copies.
+  std::array<Latch<Stamp>, kBlockCells> learnt;  // Worker: from its queries.
   std::array<Contact, kBlockCells> contacts;
 };
 
@@ -223,6 +223,13 @@ class Mailbox {
 
   [[nodiscard]] Contact& contact(std::size_t worker) const {
     return groups[worker / kBlockCells].contacts[worker % kBlockCells];
+  }
+  [[nodiscard]] Latch<Stamp>& learnt(std::size_t worker) const {
+    return groups[worker / kBlockCells].learnt[worker % kBlockCells];
+  }
+  // What the worker knows of another.
+  [[nodiscard]] Stamp knows(std::size_t worker) const {
+    return std::max(row_cell(worker), learnt(worker).load());
   }
   [[nodiscard]] std::byte* block(std::uint32_t index) const {
     return blocks + std::size_t{index} * kSendBlockBytes;

@@ -16,6 +16,8 @@ inline Time read_clock(clockid_t clock) {
 }
 
 inline Time now() { return read_clock(CLOCK_MONOTONIC); }
+// `now` as of the kernel's last tick, a few milliseconds ago. It waits for no earlier instruction.
+inline Time coarse_now() { return read_clock(CLOCK_MONOTONIC_COARSE); }
 inline Time wall_clock() { return read_clock(CLOCK_REALTIME); }
 
 // `Clock` is CLOCK_MONOTONIC, and `kNever` becomes `kEndOfTime`.

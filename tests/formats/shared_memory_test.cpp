@@ -41,9 +41,9 @@ std::string describe_mailbox() {
   STRUCTURE(OutcomeRun, AT(after), AT(fate));
   STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count));
   STRUCTURE(Contact, AT(send), AT(runs), AT(reported), AT(accepted), AT(read), AT(confirmed),
-            AT(read_earlier), AT(learnt));
+            AT(read_earlier));
   STRUCTURE(RowBlock, AT(lows), AT(highs));
-  STRUCTURE(ContactGroup, AT(row), AT(contacts));
+  STRUCTURE(ContactGroup, AT(row), AT(learnt), AT(contacts));
   return text;
 }
 

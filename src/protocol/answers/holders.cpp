@@ -9,6 +9,8 @@ constexpr std::size_t kOffersAtOnce = 16;
 // A review stops for a while after about 50 microseconds.
 constexpr std::size_t kMostEffort = 512;
 constexpr Time kReviewPause = kMillisecond;
+constexpr std::size_t kMostRepeats = 128;  // In one tick.
+constexpr Time kSecondRepeat = 16 * kTick;
 constexpr Time kRecentRestart = 5 * kSecond;
 
 }  // namespace
@@ -48,8 +50,14 @@ Time Holders::hold_off() const {
          2 * gap;
 }
 
-// All that this machine's workers could claim about the subject, the strongest first.
-void Holders::gather(WorkerId subject, bool with_readings) {
+// Every machine pays for a better runner-up, which the subject's next event makes useless.
+Time Holders::runner_up_hold_off() const {
+  return hold_off() + static_cast<Time>(context_.fleet.machines.size()) * kMillisecond;
+}
+
+// All that this machine's workers could claim about the subject, the strongest first. A worker that
+// has read nothing is left out if it knows the bar's incarnation, and no more than the bar.
+void Holders::gather(WorkerId subject, bool with_readings, Stamp bar) {
   candidates_.clear();
   for (const auto& resident : residents_) {
     effort_ += with_readings ? 3 : 1;
@@ -59,8 +67,7 @@ void Holders::gather(WorkerId subject, bool with_readings) {
       continue;
     const auto add = [&](Stamp stamp, std::uint64_t send_count) {
       // A machine that missed the first claim to an event must not take this one for fresh news.
-      const Generation& newest = tables_.of(subject)[0];
-      const Time since = stamp > Stamp{newest.incarnation, newest.best_event}
+      const Time since = stamp > tables_.best(subject)
                              ? context_.now
                              : context_.view.column(subject).learnt_at.load();
       candidates_.push_back({subject,
@@ -81,7 +88,8 @@ void Holders::gather(WorkerId subject, bool with_readings) {
         add(stamp, read.send_count);
       }
     }
-    add(known, send_count);
+    if (send_count != 0 || known.incarnation != bar.incarnation || known > bar)
+      add(known, send_count);
   }
   std::ranges::sort(candidates_, std::greater{}, [](const HolderClaim& claim) {
     return std::tuple(claim.subject_incarnation, claim.holding.event, claim.holding.send_count,
@@ -100,14 +108,29 @@ void Holders::claim(const HolderClaim& claim, Rank rank) {
 }
 
 void Holders::repeat_later(WorkerId subject) {
-  if (repeats_.size() < context_.columns && (repeats_.empty() || repeats_.back().second != subject))
-    repeats_.emplace_back(context_.now + hold_off() + 100 * kMillisecond, subject);
+  auto& first = repeats_[0];
+  if (first.size() < context_.columns && (first.empty() || first.back().second != subject))
+    first.emplace_back(context_.now + hold_off() + 100 * kMillisecond, subject);
+}
+
+void Holders::repeat_those_due() {
+  auto& [first, second] = repeats_;
+  const auto is_due = [&](const auto& queue) {
+    return !queue.empty() && queue.front().first <= context_.now;
+  };
+  for (std::size_t done = 0; done < kMostRepeats && is_due(first); ++done, first.pop_front()) {
+    repeat(first.front().second);
+    second.emplace_back(context_.now + kSecondRepeat, first.front().second);
+  }
+  for (std::size_t done = 0; done < kMostRepeats && is_due(second); ++done, second.pop_front()) {
+    if (volunteer_budget_.is_ample()) repeat(second.front().second);
+  }
 }
 
 void Holders::answer_nominations() {
   place_offers();
   for (const WorkerId subject : nominated_) {
-    gather(subject, true);
+    gather(subject, true, tables_.best(subject));
     for (const HolderClaim& candidate : candidates_) {
       if (!has_room() || tables_.rank(candidate) != Rank::top) continue;
       claim(candidate, Rank::top);
@@ -123,10 +146,7 @@ bool Holders::is_ripe(const HolderClaim& claim, Rank rank) const {
   const bool is_newest = claim.subject_incarnation >= tables_.of(claim.subject)[0].incarnation;
   Time since = progress.improved_at[is_newest ? 0 : 1];
   if (rank == Rank::outsider && is_newest) since = std::min(since, progress.narrow_since);
-  // Every machine pays for a better runner-up, which the subject's next event makes useless.
-  if (rank == Rank::runner_up)
-    since += static_cast<Time>(context_.fleet.machines.size()) * kMillisecond;
-  return context_.now - since >= hold_off();
+  return context_.now - since >= (rank == Rank::runner_up ? runner_up_hold_off() : hold_off());
 }
 
 // Many machines may have a runner-up. About eight speak at first, and twice as many each time.
@@ -149,7 +169,10 @@ bool Holders::consider(WorkerId subject) {
     return true;
   }
   std::uint64_t& read = read_[subject / 64];
-  gather(subject, (read & bit_of(subject)) != 0);
+  const bool winners_only =
+      progress.narrow_since == 0 && context_.now - progress.improved_at[0] < runner_up_hold_off();
+  gather(subject, (read & bit_of(subject)) != 0,
+         winners_only ? tables_.best(subject) : tables_.bar(subject));
   bool left = false;
   std::optional<bool> my_turn;
   for (const HolderClaim& candidate : candidates_) {
@@ -166,7 +189,7 @@ bool Holders::consider(WorkerId subject) {
     repeat_later(subject);
   }
   if (!left) read &= ~bit_of(subject);
-  return left;
+  return left || winners_only;
 }
 
 void Holders::review(std::size_t word) {
@@ -247,11 +270,7 @@ void Holders::tick() {
       std::max(std::min<std::size_t>(touched_.size(), 8), (touched_.size() + 3) / 4);
   words_due_ = std::min(words_due_ + words, touched_.size());
 
-  for (std::size_t done = 0;
-       done < kMostEffort / 2 && !repeats_.empty() && repeats_.front().first <= context_.now;
-       ++done, repeats_.pop_front()) {
-    repeat(repeats_.front().second);
-  }
+  repeat_those_due();
   // Every subject comes round in 0.8 s in a small fleet, and in 3.2 s in a large one.
   const std::size_t count = context_.columns / (context_.columns <= 512 ? 32 : 128);
   for (std::size_t done = 0; done < count && volunteer_budget_.is_ample(); ++done) {

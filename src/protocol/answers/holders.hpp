@@ -60,7 +60,7 @@ class Holders {
   };
 
   void place_offers();
-  void gather(WorkerId subject, bool with_readings);
+  void gather(WorkerId subject, bool with_readings, Stamp bar);
   bool is_my_turn(WorkerId subject);
   [[nodiscard]] bool is_ripe(const HolderClaim& claim, Rank rank) const;
   void claim(const HolderClaim& claim, Rank rank);
@@ -69,7 +69,9 @@ class Holders {
   void follow_roster();
   void repeat(WorkerId subject);
   void repeat_later(WorkerId subject);
+  void repeat_those_due();
   [[nodiscard]] Time hold_off() const;
+  [[nodiscard]] Time runner_up_hold_off() const;
   [[nodiscard]] bool has_room() const { return outgoing_.size() < 96; }
   [[nodiscard]] bool may_volunteer() {
     return has_room() && volunteer_budget_.allows(context_.now);
@@ -93,8 +95,9 @@ class Holders {
   // Claims that nobody asked for, counted once for each machine that must read them. Without a
   // bound, late nominations would set off a flood that makes them later still.
   Budget volunteer_budget_{16'000, 128'000};
-  // A bulletin can be lost, so a claim that still stands is repeated soon, and then now and again.
-  std::deque<std::pair<Time, WorkerId>> repeats_;
+  // A bulletin can be lost, so a claim that still stands is repeated soon, once more when a cut
+  // would have been noticed, and then now and again.
+  std::array<std::deque<std::pair<Time, WorkerId>>, 2> repeats_;
   std::size_t next_to_repeat_ = 0;
 
   std::size_t next_word_ = 0;

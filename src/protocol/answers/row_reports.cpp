@@ -64,13 +64,15 @@ const Row* RowReports::take_row(DifferenceReader& reader, Reader& in) {
   return row;
 }
 
-// Each link has its own reference row, so the row is written anew for each. Returns the least size.
+// Each link has its own reference row, so the row may be written anew for each. Returns the least
+// size.
 std::size_t RowReports::pass_on(MachineId origin, Bytes head, const Row* row, const Link* from) {
   std::size_t least = 0;
+  ++rows_passed_;
   subscriptions_.for_each_subscriber(origin, from, [&](Link& link) {
     const std::size_t size = put_record(link.control, Record::row_report, [&] {
       link.control.append(head);
-      if (row != nullptr) link.report_writer.write_row(*row, link.control);
+      if (row != nullptr) link.report_writer.write_row(*row, rows_passed_, coded_, link.control);
     });
     context_.metrics.other_row_bytes += size;
     context_.metrics.knowledge_bytes += size;

@@ -106,6 +106,8 @@ class RowReports {
   std::vector<RowOwner> owners_;
   Sequences listed_;
   Buffer head_;
+  CodedRow coded_;
+  std::uint64_t rows_passed_ = 0;
   Row loaded_{context_.highs};
   const Row nothing_{context_.highs};
 };

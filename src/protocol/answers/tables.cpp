@@ -137,6 +137,13 @@ Tables::Placing Tables::plan(const HolderClaim& claim) const {
 
 Rank Tables::rank(const HolderClaim& claim) const { return plan(claim).rank; }
 
+Stamp Tables::bar(WorkerId subject) const {
+  const Generation& newest = of(subject)[0];
+  const Lineup holders(roster_, subject, newest.holders);
+  if (holders.has_lost() || holders.spread() != kWide) return {};
+  return {newest.incarnation, newest.holders.back().event};
+}
+
 void Tables::note_spread(WorkerId subject, bool wide) {
   Time& since = progress_[subject].narrow_since;
   since = wide ? 0 : since != 0 ? since : context_.now;

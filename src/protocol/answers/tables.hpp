@@ -31,12 +31,18 @@ class Tables {
   // Starts to fetch what `place` will need.
   void expect(WorkerId subject) const;
   [[nodiscard]] Rank rank(const HolderClaim& claim) const;
+  // A claim of no reading, about the same incarnation as this stamp, has no rank unless it is
+  // higher.
+  [[nodiscard]] Stamp bar(WorkerId subject) const;
   Rank place(const HolderClaim& claim);
   // Call after lives have changed. Returns whether the tables name a worker that is lost.
   bool inspect(WorkerId subject);
 
   [[nodiscard]] const Standings& of(WorkerId subject) const {
     return context_.view.column(subject).standings.peek();
+  }
+  [[nodiscard]] Stamp best(WorkerId subject) const {
+    return {of(subject)[0].incarnation, of(subject)[0].best_event};
   }
   [[nodiscard]] const Progress& progress(WorkerId subject) const { return progress_[subject]; }
 

@@ -38,7 +38,7 @@ void Resident::grow() {
 
 bool Resident::absorb_learnt(std::size_t column) {
   return column < context_.columns &&
-         row.raise(static_cast<WorkerId>(column), mailbox.contact(column).learnt.load());
+         row.raise(static_cast<WorkerId>(column), mailbox.learnt(column).load());
 }
 
 void Resident::save_grant() {

@@ -106,7 +106,7 @@ void Lives::refresh(Lifetime& life) {
     if (life.endpoint != nullptr) {
       stamp = life.endpoint->knows(q);
     } else if (q != life.worker || life.opened_at == kEndOfTime) {
-      stamp = std::max({stamp, mailbox.row_cell(q), mailbox.contact(q).learnt.load()});
+      stamp = std::max({stamp, mailbox.row_cell(q), mailbox.learnt(q).load()});
     }
     best[q] = std::max(best[q], stamp);
     if (stamp == life.row[q]) continue;
