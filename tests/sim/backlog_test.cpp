@@ -39,7 +39,7 @@ INSTANTIATE_TEST_SUITE_P(Quotas, Backlog, testing::Values(0, 64 << 20));
 
 // Payload bytes a second, once `unread` messages have been left in the receiver's queue.
 double rate_behind(std::uint64_t unread, bool reading) {
-  Fleet fleet = make_fleet(1, 2);
+  Fleet fleet = make_fleet(2, 2);
   fleet.settings = {};
   Rig rig(fleet);
   EXPECT_TRUE(rig.boot());

@@ -81,7 +81,8 @@ bool Outbound::feeds_backlog(const Channel& channel, WorkerId receiver) const {
   const SendState& state = channel.state;
   const std::uint64_t settled =
       state.settled.incarnation == state.accepted.incarnation ? state.settled.number : 0;
-  return state.accepted.number > settled + kDeepQueue && roster_.life(receiver).unread > kDeepQueue;
+  return state.accepted.number > settled + kDeepQueue &&
+         context_.view.vitals(receiver).unread.load() > kDeepQueue;
 }
 
 void Outbound::resume_backlogs() {

@@ -9,10 +9,6 @@ namespace hearsay::sim {
 namespace {
 
 constexpr std::size_t kSmallMessage = 200;
-// Even the smallest send buffer has room for a small message on this many channels.
-constexpr std::ptrdiff_t kLeastChannels = 32;
-// Enough to lose a relay or two on the way.
-constexpr Time kLongestWait = 2 * kSecond;
 
 }  // namespace
 
@@ -48,10 +44,12 @@ void Messages::sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes 
 }
 
 // Promise 6: however stuck a sender's other channels are, an idle one takes a small message.
-std::ptrdiff_t Messages::busy_channels(WorkerId sender) const {
-  return std::ranges::count_if(channels_, [&](const auto& entry) {
-    return entry.first.first == sender && !entry.second.idle();
+// Whether as many channels are busy as the send buffer keeps blocks for idle ones.
+bool Messages::has_spent_reserve(const Lifetime& sender) const {
+  const auto busy = std::ranges::count_if(channels_, [&](const auto& entry) {
+    return entry.first.first == sender.worker && !entry.second.idle();
   });
+  return busy >= std::max(32U, sender.geometry.send_blocks / 16);
 }
 
 void Messages::refused(const Lifetime& sender, WorkerId peer, std::size_t bytes, Errc reason) {
@@ -59,7 +57,7 @@ void Messages::refused(const Lifetime& sender, WorkerId peer, std::size_t bytes,
   if (reason == Errc::unknown_worker) {
     if (health_.placement(peer).since() >= 0) return;
   } else if (bytes > kSmallMessage || !channels_[{sender.worker, peer}].idle() ||
-             busy_channels(sender.worker) >= kLeastChannels ||
+             has_spent_reserve(sender) ||
              !health_.joined(*sender.computer, *sender.computer, timeline_.now())) {
     return;
   }
