@@ -22,6 +22,10 @@ constexpr std::int64_t unzigzag(std::uint64_t value) {
   return static_cast<std::int64_t>((value >> 1) ^ (0 - (value & 1)));
 }
 
+inline bool starts_with(Bytes bytes, Bytes start) {
+  return bytes.size() >= start.size() && std::memcmp(bytes.data(), start.data(), start.size()) == 0;
+}
+
 // A queue of bytes: appended at the back, dropped from the front. It keeps its memory, so a
 // buffer in steady use allocates nothing. Offsets count from the front.
 class Buffer {

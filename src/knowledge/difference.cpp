@@ -19,7 +19,7 @@ void DifferenceWriter::write_next_row(const Row& row, Buffer& out) {
 
 void DifferenceWriter::start_from_snapshot(Buffer& out) {
   out.varint(written_++);
-  if (reference_.snapshot() == snapshots_->current()) return;
+  if (reference_.serial() == snapshots_->current()->serial) return;
   out.byte(kNewSnapshot);
   snapshots_->write_move(reference_, out);
 }
@@ -46,8 +46,8 @@ void DifferenceWriter::write_row(const Row& row, std::uint64_t version, CodedRow
                                  Buffer& out) {
   const Snapshot& snapshot = snapshots_->current();
   if (!snapshot) return write_next_row(row, out);
-  if (coded.version != version || !names(coded.snapshot, snapshot)) {
-    coded.snapshot = snapshot;
+  if (coded.version != version || coded.snapshot != snapshot->serial) {
+    coded.snapshot = snapshot->serial;
     coded.version = version;
     code(row, coded.bytes, out);
   }
@@ -72,16 +72,32 @@ bool DifferenceReader::accepts(Reader& in) {
   return in.ok();
 }
 
-const Row* DifferenceReader::read_row(Reader& in, std::size_t max_blocks, Row& scratch) {
+const Row* DifferenceReader::read_row(Reader& in, std::size_t max_blocks, Row& scratch,
+                                      RowName& name) {
   if (!accepts(in)) return nullptr;
-  unsigned flags = in.byte();
-  if (flags == kNewSnapshot) {
+  if (!in.empty() && in.rest().front() == std::byte{kNewSnapshot}) {
+    in.byte();
     snapshots_->read_move(in, max_blocks, reference_, scratch);
-    flags = in.byte();
   }
+  const Bytes bytes = in.rest();
+  if (name.snapshot != 0 && name.snapshot == reference_.serial() &&
+      starts_with(bytes, Bytes(name.bytes).first(name.length))) {
+    in.take(name.length);
+    return &snapshots_->empty()->row();
+  }
+  name.snapshot = 0;
+  const unsigned flags = in.byte();
   if (!in.ok()) return nullptr;
   if (!is_kept(flags)) return read_adopted_row(in, flags, max_blocks, reference_.own(), scratch);
-  return read_kept_row(in, flags, max_blocks, reference_.get(), snapshots_->spare(), scratch);
+  const Row* row =
+      read_kept_row(in, flags, max_blocks, reference_.get(), snapshots_->spare(), scratch);
+  if (const std::size_t length = bytes.size() - in.rest().size();
+      row != nullptr && length <= name.bytes.size()) {
+    name.snapshot = reference_.serial();
+    name.length = static_cast<std::uint8_t>(length);
+    std::ranges::copy(bytes.first(length), name.bytes.begin());
+  }
+  return row;
 }
 
 bool DifferenceReader::read_cells(Reader& in, std::size_t max_blocks, std::vector<Cell>& cells) {

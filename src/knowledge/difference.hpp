@@ -13,15 +13,22 @@ namespace hearsay {
 
 // One version of a row against one snapshot, for all the streams that it is sent on.
 struct CodedRow {
-  std::weak_ptr<const Reference> snapshot;
+  std::uint64_t snapshot = 0;
   std::uint64_t version = 0;
   std::vector<std::byte> bytes;  // None if the row is too far from the snapshot.
+};
+
+// Tells a row that is near a snapshot, as most are once their news has spread, from any other.
+struct RowName {
+  std::uint64_t snapshot = 0;  // 0 if the row has no name.
+  std::uint8_t length = 0;
+  std::array<std::byte, 55> bytes{};
 };
 
 class DifferenceWriter {
  public:
   explicit DifferenceWriter(Snapshots& snapshots)
-      : snapshots_(&snapshots), reference_(snapshots.pool()) {}
+      : snapshots_(&snapshots), reference_(snapshots.empty()) {}
 
   // The memory of its reference, unless that is a snapshot.
   [[nodiscard]] std::size_t bytes() const { return reference_.own_bytes(); }
@@ -51,13 +58,19 @@ class DifferenceWriter {
 class DifferenceReader {
  public:
   explicit DifferenceReader(Snapshots& snapshots)
-      : snapshots_(&snapshots), reference_(snapshots.pool()) {}
+      : snapshots_(&snapshots), reference_(snapshots.empty()) {}
 
   [[nodiscard]] std::size_t bytes() const { return reference_.own_bytes(); }
 
   // The row that was written, or null. It is the reference or `scratch`, so it is valid until
   // either is next used. A row longer than `max_blocks` is refused.
-  const Row* read_row(Reader& in, std::size_t max_blocks, Row& scratch);
+  const Row* read_row(Reader& in, std::size_t max_blocks, Row& scratch) {
+    RowName none;
+    return read_row(in, max_blocks, scratch, none);
+  }
+  // The same, but the row that has this name is not decoded, and reads as a row with no cells.
+  // Afterwards `name` is that of the row that was written.
+  const Row* read_row(Reader& in, std::size_t max_blocks, Row& scratch, RowName& name);
   // Replaces the contents of `cells`.
   bool read_cells(Reader& in, std::size_t max_blocks, std::vector<Cell>& cells);
 

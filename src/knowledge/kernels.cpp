@@ -16,6 +16,9 @@ namespace hn = hwy::HWY_NAMESPACE;
 using Tag = hn::CappedTag<std::uint16_t, kBlockCells>;
 using Vector = hn::Vec<Tag>;
 
+// With mask registers, doing a block costs less than guessing wrongly that it can be skipped.
+constexpr bool kMasksAreFree = HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3;
+
 HWY_INLINE Vector load(const Lows& lows, std::size_t cell) {
   return hn::Load(Tag(), &lows.cells[cell]);
 }
@@ -73,7 +76,7 @@ std::size_t raise_lows(std::span<Lows> ours, std::span<const Lows> theirs, Masks
   std::size_t count = 0;
   for (std::size_t block = 0; block < ours.size(); ++block) {
     raised[block] = 0;
-    if (block_covers(ours[block], theirs[block])) continue;
+    if (!kMasksAreFree && block_covers(ours[block], theirs[block])) continue;
     std::uint64_t level = 0;
     for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(Tag())) {
       const Vector rise = excess(theirs[block], ours[block], cell);
@@ -124,7 +127,8 @@ std::uint64_t differing_highs(const Highs& a, const Highs& b) {
 
 HWY_INLINE Vector predicted(const Lows& reference, std::uint64_t still, Vector step,
                             std::size_t cell) {
-  return hn::Add(load(reference, cell), still == 0 ? step : where(~still, cell, step));
+  return hn::Add(load(reference, cell),
+                 !kMasksAreFree && still == 0 ? step : where(~still, cell, step));
 }
 
 // With no step the mask makes no difference, and is left unread.
@@ -173,7 +177,7 @@ void predict_lows(const Prediction& shared_prediction, ConstMasks above, ConstMa
     const std::uint64_t down = below[block];
     for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(Tag())) {
       Vector value = predicted(prediction.reference[block], still, step, cell);
-      if ((up | down) != 0) {
+      if (kMasksAreFree || (up | down) != 0) {
         value = hn::Sub(hn::Add(value, where(up, cell, one)), where(down, cell, one));
       }
       store(value, row[block], cell);

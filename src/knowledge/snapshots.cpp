@@ -11,10 +11,6 @@ namespace {
 constexpr std::size_t kMostMoves = 16;
 constexpr std::size_t kMostMoveBytes = 128 << 10;
 
-bool starts_with(Bytes bytes, Bytes start) {
-  return bytes.size() >= start.size() && std::memcmp(bytes.data(), start.data(), start.size()) == 0;
-}
-
 // Returns how many are left set.
 std::size_t flip(Masks cells, ConstMasks which) {
   std::ranges::transform(cells, which, cells.begin(), std::bit_xor());
@@ -23,7 +19,26 @@ std::size_t flip(Masks cells, ConstMasks which) {
 
 }  // namespace
 
+Reference& StreamReference::own() {
+  // A stream that was copied shares even its own reference.
+  if (std::exchange(serial_, 0) != 0 || held_.use_count() > 1) {
+    held_ = std::make_shared<Reference>(*held_);
+  }
+  return const_cast<Reference&>(*held_);
+}
+
+CellList StreamReference::cell_list() {
+  Reference* const store_in = serial_ == 0 || get().blocks() == 0 ? &own() : nullptr;
+  return {get(), store_in};
+}
+
+Snapshots::Snapshots(HighsPool& pool) : pool_(pool), spare_(pool) {
+  ++spare_.serial;
+  empty_ = std::make_shared<SnapshotContent>(spare_);
+}
+
 Snapshot Snapshots::intern_spare(ConstMasks still) {
+  ++spare_.serial;
   spare_.set_still(still);
   const std::span lows = spare_.row().lows();
   const std::uint64_t seed = XXH3_64bits(still.data(), still.size_bytes());
@@ -31,14 +46,14 @@ Snapshot Snapshots::intern_spare(ConstMasks still) {
 }
 
 void Snapshots::set_current(const Reference& reference) {
-  spare_ = reference;
+  spare() = reference;
   current_ = intern_spare(reference.still());
 }
 
 void Snapshots::remember(Moves& moves, const StreamReference& from, const Snapshot& to,
                          Bytes bytes) {
-  if (!from.is_common()) return;
-  moves.push_front({from.snapshot(), to, {bytes.begin(), bytes.end()}});
+  if (from.serial() == 0) return;
+  moves.push_front({from.serial(), to->serial, to, {bytes.begin(), bytes.end()}});
   std::size_t total = 0;
   for (const Move& move : moves) total += move.bytes.size();
   for (; moves.size() > kMostMoves || total > kMostMoveBytes; moves.pop_back()) {
@@ -48,14 +63,14 @@ void Snapshots::remember(Moves& moves, const StreamReference& from, const Snapsh
 
 void Snapshots::write_move(StreamReference& stream, Buffer& out) {
   const auto known = std::ranges::find_if(written_, [&](const Move& move) {
-    return names(move.from, stream.snapshot()) && names(move.to, current_);
+    return move.from == stream.serial() && move.to == current_->serial;
   });
-  if (known != written_.end() && stream.is_common()) {
+  if (known != written_.end()) {
     out.append(known->bytes);
     return stream.share(current_);
   }
   const std::size_t start = out.size();
-  write_adopted_row(current_->row(), spare_ = stream.get(), out);
+  write_adopted_row(current_->row(), spare() = stream.get(), out);
   cells_.assign(spare_.still().begin(), spare_.still().end());
   const std::size_t flipped = flip(cells_, current_->still());
   out.byte(flipped != 0 ? 1 : 0);
@@ -69,16 +84,16 @@ void Snapshots::read_move(Reader& in, std::size_t max_blocks, StreamReference& s
                           Row& scratch) {
   const Bytes bytes = in.rest();
   const auto known = std::ranges::find_if(read_, [&](const Move& move) {
-    return names(move.from, stream.snapshot()) && starts_with(bytes, move.bytes);
+    return move.from == stream.serial() && starts_with(bytes, move.bytes);
   });
-  Snapshot next = known != read_.end() && stream.is_common() ? known->to.lock() : nullptr;
+  Snapshot next = known != read_.end() ? known->target.lock() : nullptr;
   if (next && next->blocks() <= max_blocks) {
     in.take(known->bytes.size());
     return stream.share(std::move(next));
   }
   const unsigned flags = in.byte();
   if (is_kept(flags)) in.fail();
-  if (read_adopted_row(in, flags, max_blocks, spare_ = stream.get(), scratch) == nullptr) return;
+  if (read_adopted_row(in, flags, max_blocks, spare() = stream.get(), scratch) == nullptr) return;
   cells_.assign(spare_.blocks(), 0);
   if (in.below(2) != 0) read_set(in, cells_);
   if (!in.ok()) return;

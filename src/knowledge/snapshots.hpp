@@ -11,45 +11,44 @@
 
 namespace hearsay {
 
-using Snapshot = std::shared_ptr<const Reference>;
-
-// Whether `name` was made from this snapshot, or both are null.
-inline bool names(const std::weak_ptr<const Reference>& name, const Snapshot& snapshot) {
-  return !name.owner_before(snapshot) && !snapshot.owner_before(name);
-}
+struct SnapshotContent : Reference {
+  using Reference::Reference;
+  std::uint64_t serial = 0;  // No other snapshot of this agent ever has it. Never 0.
+};
+using Snapshot = std::shared_ptr<const SnapshotContent>;
 
 // The reference at one end of a stream: a snapshot, or else one of its own.
 class StreamReference {
  public:
-  explicit StreamReference(HighsPool& pool) : pool_(&pool), own_(pool) {}
+  explicit StreamReference(const Snapshot& snapshot) { share(snapshot); }
 
-  [[nodiscard]] const Snapshot& snapshot() const { return snapshot_; }
-  [[nodiscard]] const Reference& get() const { return snapshot_ ? *snapshot_ : own_; }
-  // Trades a snapshot for a copy that can change.
-  Reference& own() {
-    if (snapshot_) own_ = *std::exchange(snapshot_, nullptr);
-    return own_;
-  }
+  [[nodiscard]] const Reference& get() const { return *held_; }
+  // Of the snapshot, or 0.
+  [[nodiscard]] std::uint64_t serial() const { return serial_; }
   void share(Snapshot snapshot) {
-    if (!std::exchange(snapshot_, std::move(snapshot))) own_ = Reference(*pool_);
+    serial_ = snapshot->serial;
+    held_ = std::move(snapshot);
   }
-  // Cells are stored only in a stream's own reference.
-  CellList cell_list() { return {get(), snapshot_ ? nullptr : &own_}; }
-  // Whether `snapshot` tells all about it: null then stands for the empty reference.
-  [[nodiscard]] bool is_common() const { return snapshot_ || own_.blocks() == 0; }
-  [[nodiscard]] std::size_t own_bytes() const { return Reference::bytes_for(own_.blocks()); }
+  // Trades a snapshot for a copy that can change.
+  Reference& own();
+  // Cells are stored in the reference, unless it is a snapshot of some length.
+  CellList cell_list();
+  [[nodiscard]] std::size_t own_bytes() const {
+    return serial_ != 0 ? 0 : Reference::bytes_for(held_->blocks());
+  }
 
  private:
-  Snapshot snapshot_;
-  HighsPool* pool_;
-  Reference own_;
+  std::shared_ptr<const Reference> held_;
+  std::uint64_t serial_ = 0;
 };
 
 // One for each agent. It must outlive its streams. For one thread.
 class Snapshots {
  public:
-  explicit Snapshots(HighsPool& pool) : pool_(pool), spare_(pool) {}
+  explicit Snapshots(HighsPool& pool);
 
+  // Where every stream starts.
+  [[nodiscard]] const Snapshot& empty() const { return empty_; }
   // What writers code their rows against. While it is null, each follows its own last row.
   [[nodiscard]] const Snapshot& current() const { return current_; }
   void set_current(const Reference& reference);
@@ -69,8 +68,9 @@ class Snapshots {
 
  private:
   struct Move {
-    std::weak_ptr<const Reference> from;
-    std::weak_ptr<const Reference> to;
+    std::uint64_t from = 0;
+    std::uint64_t to = 0;
+    std::weak_ptr<const SnapshotContent> target;
     std::vector<std::byte> bytes;
   };
   using Moves = std::deque<Move>;  // The last few, newest first.
@@ -79,11 +79,12 @@ class Snapshots {
   static void remember(Moves& moves, const StreamReference& from, const Snapshot& to, Bytes bytes);
 
   HighsPool& pool_;
-  Interned<Reference> interned_;
+  Interned<SnapshotContent> interned_;
+  Snapshot empty_;
   Snapshot current_;
   Moves written_;
   Moves read_;
-  Reference spare_;
+  SnapshotContent spare_;
   std::vector<std::uint64_t> cells_;
 };
 

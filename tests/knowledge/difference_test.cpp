@@ -156,6 +156,27 @@ TEST_P(Refusals, AnEventWithoutAnIncarnationIsRefused) {
   }
 }
 
+TEST(Difference, OnlyTheNamedRowIsSkipped) {
+  Stream stream;
+  Stream other{stream.from, stream.to};
+  RowName name;
+  const auto is_skipped = [&](Stream& on, const PlainRow& plain) {
+    const ByteString bytes = on.write(plain);
+    Reader in(bytes);
+    const Row* row = on.reader.read_row(in, Stream::kMaxBlocks, on.scratch, name);
+    EXPECT_TRUE(row != nullptr && in.empty() && (row->blocks() == 0 || same_cells(*row, plain)));
+    return row != nullptr && row->blocks() == 0;
+  };
+  stream.from->force_snapshot({{1, 1}, {1, 1}});
+  EXPECT_FALSE(is_skipped(stream, {{1, 2}, {1, 1}}));
+  EXPECT_TRUE(is_skipped(other, {{1, 2}, {1, 1}}));
+  EXPECT_FALSE(is_skipped(other, {{1, 1}, {1, 2}}));
+  // The same bytes, from another snapshot.
+  stream.from->force_snapshot({{2, 1}, {2, 1}});
+  EXPECT_FALSE(is_skipped(stream, {{2, 1}, {2, 2}}));
+  EXPECT_TRUE(is_skipped(stream, {{2, 1}, {2, 2}}));
+}
+
 TEST(Difference, RowsAndCellsAreNotTakenForEachOther) {
   Stream rows;
   EXPECT_FALSE(rows.read_cells(rows.write(known_row(3))));

@@ -137,7 +137,9 @@ bool Inbound::read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const
   }
   if (run.knowledge == Knowledge::machine_row) row = &context_.machine_row.row;
   if (run.knowledge != Knowledge::row) return true;
-  row = lane.reader.read_row(in, context_.max_blocks(), context_.scratch_row);
+  const Resident* receiver = residents_.find(run.name.receiver);
+  row_name_ = receiver != nullptr ? receiver->row.merged : RowName{};
+  row = lane.reader.read_row(in, context_.max_blocks(), context_.scratch_row, row_name_);
   return row != nullptr && context_.has_columns_of(*row);
 }
 
@@ -150,6 +152,7 @@ News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
   if (row != nullptr) {
     const Raised& raised = context_.raised;
     receiver.row.merge(*row);
+    if (run.knowledge == Knowledge::row && row_name_.snapshot != 0) receiver.row.merged = row_name_;
     holders_.touch(raised);
     count = raised.count - raised.has(run.name.sender) -
             (receiver.id != run.name.sender && raised.has(receiver.id));

@@ -49,6 +49,7 @@ class Inbound {
   Sessions& sessions_;
   std::vector<std::vector<ChannelName>> owed_;  // For each machine.
   std::vector<Cell> cells_;
+  RowName row_name_;
   std::vector<WorkerId> senders_;
   bool heard_ = false;
   Time status_delay_ = kMillisecond;

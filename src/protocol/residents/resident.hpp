@@ -48,7 +48,8 @@ class Resident {
   // Takes in the worker's own events, and calls `on_raise(column)` for what its queries taught it.
   template <class OnRaise>
   void absorb(OnRaise on_raise) {
-    if (const Stamp own = mailbox.header->stamp.load(); own.incarnation == grant_.incarnation) {
+    if (const Stamp own = mailbox.header->stamp.load();
+        own.incarnation == grant_.incarnation && own != std::exchange(absorbed_, own)) {
       row.raise(id, own);
     }
     mailbox.header->learnt.drain([&](std::size_t column) {
@@ -99,6 +100,7 @@ class Resident {
   Context& context_;
   Latch<Grant>& latch_;
   Grant grant_;
+  Stamp absorbed_;
   bool stopping_ = false;
   bool done_reading_ = false;
   std::uint64_t request_seen_;

@@ -14,22 +14,25 @@ WorkerRow::WorkerRow(Context& context, const Mailbox& mailbox, bool fresh)
     }
     row_.set_highs(block, stored.highs);
     row_.lows(block) = stored.lows;
-    published_[block] = row_.highs(block);
+    published_[block].highs = row_.highs(block);
   }
 }
 
 void WorkerRow::grow() {
   row_.grow(blocks_for(context_.columns));
-  published_.resize(row_.blocks(), context_.highs.zero());
+  for (std::size_t block = published_.size(); block < row_.blocks(); ++block) {
+    published_.push_back({context_.highs.zero(), &mailbox_.groups[block].row.live().lows});
+  }
 }
 
 void WorkerRow::publish(std::size_t block) {
-  Latch<RowBlock>& shared = mailbox_.groups[block].row;
-  if (published_[block] == row_.highs(block)) {
-    shared.live().lows = row_.lows(block);
+  Published& published = published_[block];
+  if (published.highs == row_.highs(block)) {
+    *published.lows = row_.lows(block);
   } else {
+    Latch<RowBlock>& shared = mailbox_.groups[block].row;
     shared.store({row_.lows(block), *row_.highs(block)});
-    published_[block] = row_.highs(block);
+    published = {row_.highs(block), &shared.live().lows};
   }
 }
 

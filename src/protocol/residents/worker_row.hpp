@@ -15,6 +15,8 @@ class WorkerRow {
   // The worker can read the result before either returns. `merge` fills `context.raised`.
   bool raise(WorkerId column, Stamp stamp);
   void merge(const Row& other);
+  // A row that was merged lately, and that need not be again. It starts with no name.
+  RowName merged;
 
   [[nodiscard]] const Row& row() const { return row_; }
   // Counts the cells raised. A channel keeps the count at its last send, which is all it takes to
@@ -29,12 +31,18 @@ class WorkerRow {
  private:
   static constexpr std::size_t kLogLength = 16;
 
+  // A block as the mailbox has it. Finding its live copy there would be one more cache miss.
+  struct Published {
+    HighsRef highs;
+    Lows* lows = nullptr;
+  };
+
   void publish(std::size_t block);
 
   Context& context_;
   Mailbox mailbox_;
   Row row_;
-  std::vector<HighsRef> published_;
+  std::vector<Published> published_;
   std::uint64_t version_ = kLogLength + 1;
   std::array<WorkerId, kLogLength> log_{};
   CodedRow coded_;
