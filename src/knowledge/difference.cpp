@@ -89,6 +89,7 @@ const Row* DifferenceReader::read_row(Reader& in, std::size_t max_blocks, Row& s
   const unsigned flags = in.byte();
   if (!in.ok()) return nullptr;
   if (!is_kept(flags)) return read_adopted_row(in, flags, max_blocks, reference_.own(), scratch);
+  reference_.prefetch_if_unshared();
   const Row* row =
       read_kept_row(in, flags, max_blocks, reference_.get(), snapshots_->spare(), scratch);
   if (const std::size_t length = bytes.size() - in.rest().size();

@@ -1,5 +1,7 @@
 #include "knowledge/difference_reference.hpp"
 
+#include "base/prefetch.hpp"
+
 namespace hearsay {
 
 void Reference::resize(std::size_t block_count) {
@@ -11,11 +13,10 @@ void Reference::resize(std::size_t block_count) {
 }
 
 void Reference::prefetch() const {
-  constexpr std::size_t kCacheLineBytes = 64;
   if (blocks() == 0) return;
   const auto load = [](const void* start, std::size_t bytes) {
-    for (std::size_t offset = 0; offset < bytes; offset += kCacheLineBytes) {
-      __builtin_prefetch(static_cast<const std::byte*>(start) + offset);
+    for (std::size_t offset = 0; offset < bytes; offset += kCacheLine) {
+      prefetch_line(static_cast<const std::byte*>(start) + offset);
     }
   };
   load(&row_.highs(0), blocks() * sizeof(HighsRef));

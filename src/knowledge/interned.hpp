@@ -19,11 +19,12 @@ class Interned {
     for (auto [entry, end] = by_hash_.equal_range(hash); entry != end; ++entry) {
       if (auto found = entry->second.lock(); *found == value) return found;
     }
-    std::shared_ptr<const T> made(new T(value), [this, hash](const T* unused) {
+    T* const copy = retired_ ? &(*retired_.release() = value) : new T(value);
+    std::shared_ptr<const T> made(copy, [this, hash](T* unused) {
       const auto [first, end] = by_hash_.equal_range(hash);
       const auto entry = std::find_if(first, end, [](auto& pair) { return pair.second.expired(); });
       if (entry != end) by_hash_.erase(entry);
-      delete unused;
+      retired_.reset(unused);
     });
     by_hash_.emplace(hash, made);
     return made;
@@ -32,6 +33,7 @@ class Interned {
 
  private:
   std::unordered_multimap<std::uint64_t, std::weak_ptr<const T>> by_hash_;
+  std::unique_ptr<T> retired_;  // Its memory is likely to be in the cache still.
 };
 
 }  // namespace hearsay

@@ -91,6 +91,7 @@ void Snapshots::read_move(Reader& in, std::size_t max_blocks, StreamReference& s
     in.take(known->bytes.size());
     return stream.share(std::move(next));
   }
+  stream.prefetch_if_unshared();
   const unsigned flags = in.byte();
   if (is_kept(flags)) in.fail();
   if (read_adopted_row(in, flags, max_blocks, spare() = stream.get(), scratch) == nullptr) return;

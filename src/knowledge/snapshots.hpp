@@ -29,6 +29,9 @@ class StreamReference {
     serial_ = snapshot->serial;
     held_ = std::move(snapshot);
   }
+  void prefetch_if_unshared() const {
+    if (held_.use_count() == 1) held_->prefetch();
+  }
   // Trades a snapshot for a copy that can change.
   Reference& own();
   // Cells are stored in the reference, unless it is a snapshot of some length.
