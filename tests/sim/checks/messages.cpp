@@ -9,6 +9,8 @@ namespace hearsay::sim {
 namespace {
 
 constexpr std::size_t kSmallMessage = 200;
+// Enough to lose a relay or two on the way.
+constexpr Time kLongestWait = 2 * kSecond;
 
 }  // namespace
 
