@@ -1,5 +1,5 @@
-// Random runs demand success only where the grid's own links join two machines. These tests cover
-// the last resort, a direct link.
+// What random runs leave out or seldom meet in a grid. They demand success only where its own links
+// join two machines, and so not of the last resort, a direct link.
 #include <gtest/gtest.h>
 
 #include "protocol/common/topology.hpp"
@@ -52,6 +52,30 @@ TEST_F(Grid, DirectLinksAreClosedOnceTheGridWorksAgain) {
   };
   EXPECT_TRUE(rig.run_until(only_the_grid, 15 * kSecond, 100 * kMillisecond));
   EXPECT_NO_THROW(rig.require_delivery(kLonely, kFar));
+}
+
+// Each cut comes just as the routes have found a way round the last, so they alone never catch up.
+TEST_F(Grid, AWorkerIsHeardOverOneLongWayWhileTheOthersAreCutInTurn) {
+  const std::vector<MachineId> kept{kLonely, 8, 14, 15, 21, 22, 28, 29, kFar};
+  const auto is_kept = [&](std::size_t a, std::size_t b) {
+    const std::array step{std::min(a, b), std::max(a, b)};
+    return !std::ranges::search(kept, step).empty();
+  };
+  const auto unheard_too_long = [&] {
+    // With a pause of 300 ms on top of this, the worker would be flagged.
+    const Presence seen = rig.workers[kFar]->queries().presence(kLonely, rig.computers[kFar].now());
+    return seen.silent_for > Duration(700 * kMillisecond);
+  };
+  for (int round = 0; round < 6; ++round) {
+    const std::uint64_t sides = rig.timeline.random.next();
+    for (const Computer& a : rig.computers) {
+      for (const Computer& b : rig.computers) {
+        if ((sides >> a.index() & 1) == (sides >> b.index() & 1)) continue;
+        if (!is_kept(a.index(), b.index())) ++rig.network.path(a.station, b.station).cuts;
+      }
+    }
+    ASSERT_FALSE(rig.run_until(unheard_too_long, 400 * kMillisecond)) << "in round " << round;
+  }
 }
 
 }  // namespace

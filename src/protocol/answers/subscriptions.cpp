@@ -31,11 +31,15 @@ std::uint64_t Subscriptions::sources_of(MachineId machine) {
   const std::optional<std::size_t> place = routes_.last_hop(machine);
   // Across a one-way cut, a neighbour may hear a machine to which there is no route. Machines that
   // reach each other must agree on who is alive, since they fill the same tables of holders.
-  if (!place) return ~std::uint64_t{0} >> (64 - count);
-  // Something upstream may be stuck without any link being down. Another neighbour may do better.
+  const std::uint64_t all = ~std::uint64_t{0} >> (64 - count);
+  if (!place) return all;
   const Time received_at = std::max(entry_for(origins_, machine).received_at, context_.awake_since);
-  const bool overdue = context_.now - received_at > kOverdue + kTick * context_.slowdown;
-  return bit_of(*place) | (overdue ? bit_of((machine + context_.now / (8 * kTick)) % count) : 0);
+  if (context_.now - received_at <= kOverdue + kTick * context_.slowdown) return bit_of(*place);
+  // The way here is cut or stuck, and routes may take several rounds to find out. If all who miss
+  // the machine ask everybody, it is heard over any way that works. A machine short of CPU misses
+  // many for its own reasons, and can afford only one more source.
+  if (context_.slowdown == 1) return all;
+  return bit_of(*place) | bit_of((machine + context_.now / (8 * kTick)) % count);
 }
 
 void Subscriptions::subscribe() {
