@@ -22,6 +22,7 @@ elseif(NOT HEARSAY_SANITIZE)
     add_test(NAME Simulator.SeedsFrom${first}
       COMMAND hearsay-sim --jobs 1 --seed ${first} --count 125)
   endforeach()
+  add_test(NAME Simulator.Cube COMMAND hearsay-sim --machines 150 --seed 3)
 endif()
 
 find_library(RAPIDCHECK rapidcheck REQUIRED)
