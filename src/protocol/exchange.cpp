@@ -19,7 +19,7 @@ Exchange::Exchange(Context& context, Network& network)
       sessions(context, network.routes, network.relay, network.dialler, *this),
       subscriptions(context, network.links, network.routes),
       reports(context, residents, matrix, sessions, subscriptions),
-      reporter(context, residents, reports),
+      reporter(context, residents, roster, reports),
       gossip(context, network.links, network.routes, subscriptions, residents, roster, holders),
       departures(context, residents, holders, reports, sessions),
       outbound(context, residents, roster, sessions, network.dialler, departures),

@@ -1,11 +1,15 @@
 #include "protocol/answers/landmarks.hpp"
 
+#include <ranges>
+
 namespace hearsay {
 namespace {
 
 // More are kept than are used, since they reach each machine in a slightly different order.
 constexpr std::size_t kUsed = 24;
 constexpr std::size_t kKept = 32;
+constexpr std::size_t kFrontiersUsed = 16;
+constexpr std::size_t kFrontiersKept = 20;
 // Groups of workers that do not talk to each other need a source each.
 constexpr std::size_t kMostSources = 3;
 constexpr Time kSpreadTime = 5 * kTick;
@@ -14,16 +18,16 @@ constexpr Time kSourceLapse = 24 * kTick;
 // A few workers, each once.
 class Sources {
  public:
-  [[nodiscard]] bool has(WorkerId source) const {
+  [[nodiscard]] bool has(std::size_t source) const {
     return std::find(ids_.begin(), ids_.begin() + size_, source) != ids_.begin() + size_;
   }
-  void add(WorkerId source) {
+  void add(std::size_t source) {
     if (!has(source)) ids_[size_++] = source;
   }
   [[nodiscard]] std::size_t size() const { return size_; }
 
  private:
-  std::array<WorkerId, kKept> ids_{};
+  std::array<std::size_t, kKept> ids_{};
   std::size_t size_ = 0;
 };
 
@@ -34,9 +38,27 @@ void Landmarks::add(std::uint64_t name, WorkerId source, SharedRow row) {
   all_.push_front({name, source, context_.now, std::move(row)});
 }
 
+void Landmarks::add_frontier(std::uint64_t name, SharedRow row) {
+  if (frontiers_.size() == kFrontiersKept) frontiers_.pop_back();
+  frontiers_.push_front({name, Landmark::kNobody, context_.now, std::move(row)});
+}
+
 const Landmark* Landmarks::find(std::uint64_t name) const {
-  const auto found = std::ranges::find(all_, name, &Landmark::name);
-  return found != all_.end() ? &*found : nullptr;
+  for (const std::deque<Landmark>* list : {&all_, &frontiers_}) {
+    const auto found = std::ranges::find(*list, name, &Landmark::name);
+    if (found != list->end()) return &*found;
+  }
+  return nullptr;
+}
+
+bool Landmarks::has_spread(const Landmark& landmark) const {
+  return context_.now - landmark.seen_at >= kSpreadTime * context_.strain();
+}
+
+const Landmark* Landmarks::usable_frontier(std::uint64_t name) const {
+  const auto used = frontiers_ | std::views::take(kFrontiersUsed);
+  const auto found = std::ranges::find(used, name, &Landmark::name);
+  return found != used.end() && has_spread(*found) ? &*found : nullptr;
 }
 
 const Landmark* Landmarks::between(const Row& earlier, const Row& present,
@@ -45,8 +67,7 @@ const Landmark* Landmarks::between(const Row& earlier, const Row& present,
   Sources too_old;
   for (std::size_t index = 0; index < std::min(all_.size(), kUsed); ++index) {
     const Landmark& landmark = all_[index];
-    if (landmark.source >= source_limit || too_old.has(landmark.source) ||
-        context_.now - landmark.seen_at < kSpreadTime * context_.strain() ||
+    if (landmark.source >= source_limit || too_old.has(landmark.source) || !has_spread(landmark) ||
         !present.covers(*landmark.row)) {
       continue;
     }

@@ -273,6 +273,17 @@ std::uint32_t Matrix::hold_landmark(std::uint64_t name, const Row& row) {
   return slot;
 }
 
+// Gives the owner this landmark, unless its row has more somewhere.
+bool Matrix::raise_to(const RowOwner& owner, std::uint32_t slot) {
+  const std::uint32_t old = slot_of(owner);
+  if (old != kNoSlot && contents_[old].covered_by != contents_[slot].name) {
+    if (!covers(blocks_of(slot), blocks_of(old))) return false;
+    contents_[old].covered_by = contents_[slot].name;
+  }
+  assign(owner, slot);
+  return true;
+}
+
 void Matrix::store_landmark(std::span<const RowOwner> owners, std::uint64_t name, const Row& row) {
   for (const RowOwner& owner : owners) {
     prefetch(&entries_[owner.worker]);
@@ -281,16 +292,16 @@ void Matrix::store_landmark(std::span<const RowOwner> owners, std::uint64_t name
   const std::uint32_t slot = hold_landmark(name, row);
   if (slot == kNoSlot) return store(owners, row);
   for (const RowOwner& owner : owners) {
-    if (!is_wanted(owner)) continue;
-    const std::uint32_t old = slot_of(owner);
-    if (old != kNoSlot && contents_[old].covered_by != name) {
-      if (!covers(blocks_of(slot), blocks_of(old))) {
-        store({&owner, 1}, row);
-        continue;
-      }
-      contents_[old].covered_by = name;
-    }
-    assign(owner, slot);
+    if (is_wanted(owner) && !raise_to(owner, slot)) store({&owner, 1}, row);
+  }
+  drop_row(slot);
+}
+
+void Matrix::store_floor(std::span<const RowOwner> owners, std::uint64_t name, const Row& row) {
+  const std::uint32_t slot = hold_landmark(name, row);
+  if (slot == kNoSlot) return;
+  for (const RowOwner& owner : owners) {
+    if (is_wanted(owner)) raise_to(owner, slot);
   }
   drop_row(slot);
 }

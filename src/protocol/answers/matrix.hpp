@@ -25,6 +25,8 @@ class Matrix {
   void store(std::span<const RowOwner> owners, const Row& row);
   // The same, with no look at the cells if the row of that name is already here.
   void store_landmark(std::span<const RowOwner> owners, std::uint64_t name, const Row& row);
+  // The same, but only for owners of whose stored row it has all.
+  void store_floor(std::span<const RowOwner> owners, std::uint64_t name, const Row& row);
   // The owner's incarnation is 0 if there is no row.
   RowOwner load(WorkerId worker, Row& row) const;
   void forget(WorkerId worker) { assign({worker}, kNoSlot); }
@@ -81,6 +83,7 @@ class Matrix {
   void evict_one();
   std::uint32_t settle_staged(std::size_t spare);
   void place(std::span<const RowOwner> owners);
+  bool raise_to(const RowOwner& owner, std::uint32_t slot);
   std::uint32_t hold_landmark(std::uint64_t name, const Row& row);
 
   Context& context_;

@@ -11,7 +11,11 @@ constexpr Time kTicksPerCut = 8;
 constexpr unsigned kBusyCuts = 3;
 // How long a change waits for a landmark before its row goes out whole.
 constexpr Time kPatience = 2500 * kMillisecond;
+constexpr Time kPatienceWithFrontiers = 4400 * kMillisecond;
 constexpr Time kPatienceWhileRare = 500 * kMillisecond;
+constexpr Time kLeastFrontierGap = 11 * kTick + kTick / 2;
+constexpr Time kMostFrontierGap = 3 * kSecond;
+constexpr Time kFrontiersWantedFor = 10 * kSecond;
 // About this many machines begin to offer landmarks in one cut.
 constexpr std::size_t kNewSources = 8;
 // A row is written once for each link, so a turn takes only so many cells.
@@ -38,22 +42,16 @@ bool Reporter::should_offer(const Resident& resident, const Progress& progress) 
 
 bool Reporter::is_due(const Resident& resident, const Progress& progress) {
   const Time behind = context_.now - progress.reported_at;
+  const bool follows_frontiers = context_.now - progress.passed_frontier_at < kPatience;
   return !uses_landmarks() || progress.incarnation != resident.grant().incarnation ||
-         behind > kPatience ||
+         behind > (follows_frontiers ? kPatienceWithFrontiers : kPatience) ||
          (behind > kPatienceWhileRare && progress.changing_for < kBusyCuts && reports_.are_rare());
-}
-
-// The others may never learn a worker's own newest event, so it travels beside the row.
-void Reporter::take_sample(const Resident& resident, Progress& progress) const {
-  progress.sample = resident.row.row();
-  if (owner_of(resident).own_event != 0) progress.sample.set(resident.id, {});
-  progress.sample_version = resident.row.version();
-  progress.sampled_at = context_.now;
 }
 
 void Reporter::join(Form form, const Landmark* landmark, const Resident& resident) {
   const std::uint64_t name = landmark != nullptr ? landmark->name : 0;
-  auto report = std::ranges::find(joint_, name, &RowReport::landmark);
+  auto report = std::ranges::find_if(
+      joint_, [&](const RowReport& other) { return other.form == form && other.landmark == name; });
   if (report == joint_.end())
     report = joint_.insert(report, {form, {}, landmark != nullptr ? landmark->row : nullptr, name});
   report->owners.push_back(owner_of(resident));
@@ -65,28 +63,47 @@ void Reporter::note_reported(const Resident& resident, Progress& progress) const
   progress.reported_at = context_.now;
 }
 
-// Reports the worker without its row if that can be done, and says whether it did.
+void Reporter::note_passed(const Resident& resident, Progress& progress, const Landmark& landmark,
+                           Sample::Moment covered) {
+  join(Form::passed_landmark, &landmark, resident);
+  progress.incarnation = resident.grant().incarnation;
+  progress.reported_version = covered.version;
+  progress.reported_at = covered.at;
+}
+
+// These two report the worker without its row if that can be done, and say whether they did.
 bool Reporter::pass_landmark(const Resident& resident, Progress& progress) {
-  const Landmark* landmark =
-      progress.sample_version == 0
-          ? nullptr
-          : reports_.landmarks().between(progress.sample, resident.row.row(),
-                                         is_source(progress) ? resident.id : kMaxWorkers);
-  if (landmark != nullptr) {
-    join(Form::passed_landmark, landmark, resident);
-    progress.incarnation = resident.grant().incarnation;
-    progress.reported_version = progress.sample_version;
-    progress.reported_at = progress.sampled_at;
-    progress.served_at = context_.now;
-  } else if (progress.sample_version != 0 && context_.now - progress.sampled_at < 2 * kPatience) {
-    return false;
+  Sample& sample = progress.sample;
+  if (sample.taken.version != 0) {
+    const std::size_t limit = is_source(progress) ? resident.id : kMaxWorkers;
+    if (const Landmark* found =
+            reports_.landmarks().between(sample.row, resident.row.row(), limit)) {
+      note_passed(resident, progress, *found, sample.taken);
+      progress.served_at = context_.now;
+      sample.take(resident, context_.now);
+      return true;
+    }
+    if (context_.now - sample.taken.at < 2 * kPatience) return false;
   }
-  take_sample(resident, progress);
-  if (landmark != nullptr) return true;
-  if (!Row(context_.highs).covers(progress.sample)) return false;
+  sample.take(resident, context_.now);
+  if (!Row(context_.highs).covers(sample.row)) return false;
   join(Form::no_row, nullptr, resident);
   note_reported(resident, progress);
-  progress.sample_version = 0;
+  sample.taken = {};
+  return true;
+}
+
+bool Reporter::pass_frontier(const Resident& resident, Progress& progress) {
+  if (context_.now - progress.served_at < kTicksPerCut * kTick * kBusyCuts) return false;
+  const auto [frontier, covered] =
+      progress.trail.advance(resident, reports_.landmarks(), context_.now);
+  if (frontier == nullptr) return false;
+  progress.passed_frontier_at = context_.now;
+  if (covered.at <= progress.reported_at) {
+    join(Form::floor, frontier, resident);
+    return false;
+  }
+  note_passed(resident, progress, *frontier, covered);
   return true;
 }
 
@@ -103,7 +120,7 @@ double Reporter::report_whole(const Resident& resident, Progress& progress, Form
   if (form == Form::landmark) {
     progress.offered_at = context_.now;
   } else {
-    progress.sample_version = 0;
+    progress.sample.taken = {};
   }
   return reports_.publish({form, {owner}, std::move(row)});
 }
@@ -122,10 +139,12 @@ void Reporter::cut() {
     if (progress.incarnation == resident->grant().incarnation &&
         progress.reported_version == version) {
       progress.reported_at = context_.now;
-      if (!is_source(progress)) progress.sample_version = 0;
+      if (!is_source(progress)) progress.sample.taken = {};
       continue;
     }
-    if (uses_landmarks() && pass_landmark(*resident, progress)) continue;
+    if (uses_landmarks() &&
+        (pass_landmark(*resident, progress) || pass_frontier(*resident, progress)))
+      continue;
     if (should_offer(*resident, progress)) {
       report_whole(*resident, progress, Form::landmark);
     } else if (is_due(*resident, progress)) {
@@ -156,8 +175,27 @@ void Reporter::update() {
   }
 }
 
+// It is for the lowest machine in reach to do.
+void Reporter::offer_frontier() {
+  frontier_at_ = context_.now;
+  const Time wanted_at = std::max(reports_.crowded_at(), reports_.passed_at());
+  if (!uses_landmarks() || wanted_at == 0 || context_.now - wanted_at > kFrontiersWantedFor) {
+    unwanted_at_ = context_.now;
+    return;
+  }
+  // Only so many are kept, and they must last until workers have passed them.
+  const Time unpassed_for = context_.now - std::max(reports_.passed_at(), unwanted_at_);
+  frontier_gap_ = std::min(std::max(reports_.passing_age(), unpassed_for) / 12, kMostFrontierGap);
+  for (MachineId lower = 0; lower < context_.self; ++lower) {
+    if (roster_.is_heard(lower)) return;
+  }
+  reports_.publish({Form::frontier, {}, std::make_shared<Row>(make_frontier(context_, roster_))});
+}
+
 // Machines cut at different ticks, so that none gets all their reports at once.
 void Reporter::tick() {
+  if (context_.now - frontier_at_ > std::max(frontier_gap_, kLeastFrontierGap * context_.strain()))
+    offer_frontier();
   const Time period = kTicksPerCut * context_.strain();
   const Time since = (context_.now - cut_at_) / kTick;
   const bool is_turn =

@@ -1,14 +1,14 @@
 // Decides when to report each row of this machine's workers, and whether a landmark will do.
 #pragma once
 
-#include "protocol/answers/row_reports.hpp"
+#include "protocol/answers/frontier.hpp"
 
 namespace hearsay {
 
 class Reporter {
  public:
-  Reporter(Context& context, const Residents& residents, RowReports& reports)
-      : context_(context), residents_(residents), reports_(reports) {}
+  Reporter(Context& context, const Residents& residents, const Roster& roster, RowReports& reports)
+      : context_(context), residents_(residents), roster_(roster), reports_(reports) {}
 
   void tick();
   // Call each turn.
@@ -18,7 +18,7 @@ class Reporter {
  private:
   // How far the reports on one resident's row have got.
   struct Progress {
-    explicit Progress(HighsPool& pool) : sample(pool) {}
+    explicit Progress(HighsPool& pool) : sample(pool), trail(pool) {}
 
     Incarnation incarnation = 0;  // In the last report.
     std::uint64_t reported_version = 0;
@@ -27,33 +27,39 @@ class Reporter {
     std::uint64_t row_version = 0;  // At the last cut.
     unsigned changing_for = 0;      // Cuts in turn.
 
-    // The row at one cut, without its own cell. It waits for a landmark that covers it.
-    Row sample;
-    std::uint64_t sample_version = 0;  // 0 if there is none.
-    Time sampled_at = 0;
+    Sample sample;        // It waits for a landmark that covers it.
     Time served_at = 0;   // When one last did.
     Time offered_at = 0;  // When its own row was last a landmark.
+    FrontierTrail trail;
+    Time passed_frontier_at = 0;
   };
 
   [[nodiscard]] bool uses_landmarks() const;
   [[nodiscard]] bool is_source(const Progress& progress) const;
   [[nodiscard]] bool should_offer(const Resident& resident, const Progress& progress);
   [[nodiscard]] bool is_due(const Resident& resident, const Progress& progress);
-  void take_sample(const Resident& resident, Progress& progress) const;
+  void note_passed(const Resident& resident, Progress& progress, const Landmark& landmark,
+                   Sample::Moment covered);
+  bool pass_frontier(const Resident& resident, Progress& progress);
   bool pass_landmark(const Resident& resident, Progress& progress);
   void note_reported(const Resident& resident, Progress& progress) const;
   double report_whole(const Resident& resident, Progress& progress, RowReport::Form form);
   void join(RowReport::Form form, const Landmark* landmark, const Resident& resident);
   void cut();
+  void offer_frontier();
 
   Context& context_;
   const Residents& residents_;
+  const Roster& roster_;
   RowReports& reports_;
   std::map<WorkerId, Progress> progress_;
   std::vector<RowReport> joint_;  // This cut's reports that several workers can share.
   std::vector<WorkerId> due_;     // For a whole row, the stalest last.
   Time cut_at_ = 0;
   Time send_at_ = 0;
+  Time frontier_at_ = 0;
+  Time frontier_gap_ = 0;
+  Time unwanted_at_ = 0;  // When there was last no call for frontiers.
   // This machine's part of the fleet's bytes, scaled up as if every machine used as much.
   Budget share_{RowReports::kBytesPerSecond, RowReports::kBytesPerSecond};
 };

@@ -14,7 +14,8 @@ constexpr std::size_t kCellsForAByte = 8;
 // been replaced.
 constexpr Time kInventoryGap = 30 * kTick;
 
-bool has_row(Form form) { return form == Form::row || form == Form::landmark; }
+bool is_offer(Form form) { return form == Form::landmark || form == Form::frontier; }
+bool has_row(Form form) { return form == Form::row || is_offer(form); }
 
 bool contains(std::span<const std::uint64_t> list, std::uint64_t value) {
   return std::ranges::find(list, value) != list.end();
@@ -86,14 +87,36 @@ void RowReports::count_row(std::size_t bytes) {
   const auto cost = static_cast<double>(std::max(bytes, context_.columns / kCellsForAByte));
   if (byte_budget_.allows(context_.now))
     byte_budget_.spend(cost * static_cast<double>(context_.strain()));
-  if (are_rare()) rare_budget_.spend(static_cast<double>(context_.strain()));
+  if (are_rare()) {
+    rare_budget_.spend(static_cast<double>(context_.strain()));
+  } else {
+    crowded_at_ = context_.now;
+  }
 }
 
 bool RowReports::has_bytes_to_spare() {
   return byte_budget_.allows(context_.now) && byte_budget_.is_ample();
 }
 
+// Keeps it if it is offered. Null if it is unknown.
+const Landmark* RowReports::note_landmark(Form form, std::uint64_t name,
+                                          std::span<const RowOwner> owners, SharedRow row) {
+  if (form == Form::frontier) {
+    landmarks_.add_frontier(name, std::move(row));
+  } else if (form == Form::landmark && !owners.empty()) {
+    landmarks_.add(name, owners.front().worker, std::move(row));
+  }
+  const Landmark* known = landmarks_.find(name);
+  if (!is_offer(form) && known != nullptr && known->source == Landmark::kNobody) {
+    passing_age_ += (context_.now - known->seen_at - passing_age_) / 64;
+    passed_at_ = context_.now;
+  }
+  return known;
+}
+
 void RowReports::store(const RowReport& report) {
+  if (report.form == Form::floor)
+    return matrix_.store_floor(report.owners, report.landmark, *report.row);
   if (report.landmark != 0)
     return matrix_.store_landmark(report.owners, report.landmark, *report.row);
   matrix_.store(report.owners, report.row ? *report.row : nothing_);
@@ -101,12 +124,12 @@ void RowReports::store(const RowReport& report) {
 
 double RowReports::publish(RowReport report) {
   report.sequence = ++sequence_;
-  if (report.form == Form::landmark) {
+  if (is_offer(report.form)) {
     const std::array unique{context_.identity.epoch, context_.identity.run, context_.identity.copy,
                             std::uint64_t{context_.self}, sequence_};
     report.landmark = XXH3_64bits(unique.data(), sizeof unique) | 1;
-    landmarks_.add(report.landmark, report.owners.front().worker, report.row);
   }
+  if (report.landmark != 0) note_landmark(report.form, report.landmark, report.owners, report.row);
   head_.clear();
   head_.varint(context_.self);
   put_version(head_, report.sequence);
@@ -116,7 +139,9 @@ double RowReports::publish(RowReport report) {
   const Row* row = has_row(report.form) ? report.row.get() : nullptr;
   const std::size_t size = pass_on(context_.self, head_.bytes(), row, nullptr);
   if (row != nullptr) count_row(size);
+  if (report.owners.empty()) return 0;
   store(report);
+  if (report.form == Form::floor) return 0;
 
   for (RowReport& old : standing_) {
     std::erase_if(old.owners, [&](const RowOwner& owner) {
@@ -157,11 +182,11 @@ void RowReports::take_inventory(MachineId machine, Reader& in) {
 }
 
 void RowReports::take_report(MachineId machine, Form form, std::uint64_t landmark, const Row* row) {
-  if (form == Form::landmark && !owners_.empty())
-    landmarks_.add(landmark, owners_.front().worker, std::make_shared<const Row>(*row));
-  if (form == Form::landmark || form == Form::passed_landmark) {
-    const Landmark* known = landmarks_.find(landmark);
-    if (known == nullptr) return;
+  if (form >= Form::landmark) {
+    const Landmark* known = note_landmark(
+        form, landmark, owners_, row != nullptr ? std::make_shared<const Row>(*row) : nullptr);
+    if (known == nullptr || owners_.empty()) return;
+    if (form == Form::floor) return matrix_.store_floor(owners_, landmark, *known->row);
     matrix_.store_landmark(owners_, landmark, *known->row);
   } else {
     matrix_.store(owners_, row != nullptr ? *row : nothing_);
@@ -173,7 +198,7 @@ void RowReports::on_report(Link& link, Reader& in) {
   const Bytes whole = in.rest();
   const MachineId machine = take_machine(in);
   const Version version{in.below(kEpochLimit), in.varint(), in.varint()};
-  const auto form = static_cast<Form>(in.below(static_cast<unsigned>(Form::passed_landmark) + 1));
+  const auto form = static_cast<Form>(in.below(static_cast<unsigned>(Form::floor) + 1));
   if (form != Form::inventory) take_owners(in, version[0]);
   const auto landmark = form >= Form::landmark ? in.fixed<std::uint64_t>() : 0;
   const Bytes head = has_row(form) ? whole.first(whole.size() - in.rest().size()) : whole;

@@ -18,12 +18,21 @@ RowOwner owner_of(const Resident& resident);
 
 // Each of the owners knows at least the row.
 struct RowReport {
-  enum class Form : std::uint8_t { inventory, no_row, row, landmark, passed_landmark };
+  enum class Form : std::uint8_t {
+    inventory,
+    no_row,
+    row,
+    landmark,
+    passed_landmark,
+    frontier,
+    // A frontier that is older than the owners' last report, for machines with no room for that.
+    floor
+  };
 
   Form form = Form::no_row;
   std::vector<RowOwner> owners;
   SharedRow row;
-  std::uint64_t landmark = 0;  // Its name, in the last two forms.
+  std::uint64_t landmark = 0;  // Its name, in the forms from `landmark` on.
   std::uint64_t sequence = 0;
 };
 
@@ -45,6 +54,11 @@ class RowReports {
   [[nodiscard]] bool has_bytes_to_spare();
   // Whether they are so few that their CPU time does not matter.
   [[nodiscard]] bool are_rare() { return rare_budget_.allows(context_.now); }
+  // When they last were not.
+  [[nodiscard]] Time crowded_at() const { return crowded_at_; }
+  // How old the frontiers are that workers have lately passed, and when one last was.
+  [[nodiscard]] Time passing_age() const { return passing_age_; }
+  [[nodiscard]] Time passed_at() const { return passed_at_; }
 
   void on_report(Link& link, Reader& in);
   void on_rows(Session& session, Lane& lane, Reader& in);
@@ -82,6 +96,8 @@ class RowReports {
   void count_row(std::size_t bytes);
   void take_inventory(MachineId machine, Reader& in);
   void take_report(MachineId machine, RowReport::Form form, std::uint64_t landmark, const Row* row);
+  const Landmark* note_landmark(RowReport::Form form, std::uint64_t name,
+                                std::span<const RowOwner> owners, SharedRow row);
   void store(const RowReport& report);
   // Returns the cost.
   double put_rows(Session& session, Lane& lane, std::uint64_t sequence,
@@ -96,6 +112,9 @@ class RowReports {
   std::vector<RowReport> standing_;  // Each resident is in the newest that was made for it.
   std::uint64_t sequence_ = 0;
   Time inventory_at_ = 0;
+  Time crowded_at_ = 0;
+  Time passing_age_ = 0;
+  Time passed_at_ = 0;
   std::vector<Peer> peers_;
   std::map<WorkerId, std::uint64_t> stored_versions_;  // Of residents' rows, for messages to carry.
   Budget byte_budget_{kBytesPerSecond, kBytesPerSecond / 2};
