@@ -111,9 +111,10 @@ TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
   expect_violations({});
   const Findings findings = judge(lives(), circumstances);
   for (std::size_t rule = 0; rule < kRuleNames.size(); ++rule) {
-    // These two are only checked once something has gone wrong.
+    // These are only checked once something has gone wrong.
     if (static_cast<Rule>(rule) == Rule::no_crash) continue;
     if (static_cast<Rule>(rule) == Rule::unknown_only_if_read) continue;
+    if (static_cast<Rule>(rule) == Rule::failure_waits_its_time) continue;
     EXPECT_GT(findings.tallies[rule].checked, 0U) << kRuleNames[rule];
   }
 }
@@ -335,9 +336,9 @@ TEST_F(Checker, NewsDoesNotAddUp) {
 }
 
 TEST_F(Checker, AWatchReportsAnIncarnationBeforeItStarts) {
-  c.emplace_back(Claimed{at(5000), Query::watch, kA, {11, 1}});
+  c.emplace_back(Claimed{at(5000), Query::unattributed, kA, {11, 1}});
   expect_violations({});
-  c.emplace_back(Claimed{at(4900), Query::watch, kA, {11, 1}});
+  c.emplace_back(Claimed{at(4900), Query::unattributed, kA, {11, 1}});
   expect_violations({Rule::event_was_reached});
 }
 
@@ -371,6 +372,14 @@ TEST_F(Checker, AFailureIsReportedByOneFlushAndNoOther) {
   expect_violations({Rule::flush_tells_the_truth});
   nth<Flushed>(c, 0).error = nth<Flushed>(c, 1).error = 0;
   expect_violations({Rule::flush_tells_the_truth});
+}
+
+TEST_F(Checker, AMessageFailsBeforeItsTimeThoughItsReceiverRunsOn) {
+  a1.insert(a1.begin() + 13, {Sent{at(1000), kC, 1}, Told{kC, {10, 1}, {10, 1}, kNotDelivered}});
+  circumstances.delivery_timeout = 100 * kMillisecond;
+  expect_violations({});
+  circumstances.delivery_timeout = 200 * kMillisecond;
+  expect_violations({Rule::failure_waits_its_time});
 }
 
 TEST_F(Checker, AProcessPassesItsMemoryBound) {

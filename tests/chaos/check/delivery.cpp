@@ -117,13 +117,47 @@ class ChannelCheck {
     }
   }
 
+  [[nodiscard]] bool may_be_from_close(const Life& life, const Told& told) const {
+    return life.summary.closed_at != 0 &&
+           told.last.number == channel_.sent.at(told.last.incarnation);
+  }
+
+  // Whether one incarnation of the receiver ran until after the failure, from so long before the
+  // send that the sender's agent cannot have taken the message for an earlier one.
+  [[nodiscard]] bool receiver_ran_throughout(const Life& sender, const ToldRun& run) const {
+    constexpr Micros kLongestStaleness = 10 * kSecond;
+    const auto lives = history_.lives_of(receiver_);
+    return std::ranges::any_of(lives, [&](const Life* life) {
+      const auto convert = [&](Micros time) {
+        return history_.clocks().convert(time, sender.summary.machine, life->summary.machine);
+      };
+      const bool is_first = life == lives.front() && !history_.lost(receiver_) &&
+                            history_.attempts_of(receiver_).empty();
+      return !life->reading.empty() && life->reading.back().to > convert(run.told_by).to &&
+             (is_first ||
+              life->reading.front().from + kLongestStaleness < convert(run.last_sent_at).from);
+    });
+  }
+
+  void check_patience(const Life& life, const ToldRun& run) {
+    const Circumstances& circumstances = history_.circumstances();
+    if (circumstances.delivery_timeout == 0 || run.told_by == 0 ||
+        may_be_from_close(life, run.told) || circumstances.exempt_workers.contains(sender_) ||
+        circumstances.exempt_workers.contains(receiver_) || !receiver_ran_throughout(life, run)) {
+      return;
+    }
+    // The wall clock may run a little slower than the one that times the wait.
+    const Micros least = circumstances.delivery_timeout - circumstances.delivery_timeout / 100;
+    findings_.expect(run.told_by >= run.last_sent_at + least, Rule::failure_waits_its_time,
+                     "{}->{}: {} was sent at {}, and had failed by {}", sender_, receiver_,
+                     run.told.last, run.last_sent_at, run.told_by);
+  }
+
   // While only workers are hurt, `unknown` comes from the sender's own `close`, or is for what a
   // receiver took. The last of a run may have been taken by a `receive` that never got on record.
   [[nodiscard]] bool must_have_been_read(const Life& life, const ToldRun& run) const {
     const Told& told = run.told;
-    const bool from_close =
-        life.summary.closed_at != 0 && told.last.number == channel_.sent.at(told.last.incarnation);
-    return !from_close && told.first < told.last && !history_.lost(receiver_) &&
+    return !may_be_from_close(life, told) && told.first < told.last && !history_.lost(receiver_) &&
            history_.sound(run.last_sent_at, sender_, receiver_);
   }
 
@@ -144,6 +178,7 @@ class ChannelCheck {
                   "was never confirmed");
     }
     if (range.incarnation == life.summary.incarnation) {
+      check_patience(life, run);
       if (fate == Fate::unknown && must_have_been_read(life, run)) {
         expect_none(read_.first_missing({range.incarnation, range.last - 1, range.last - 1}),
                     Rule::unknown_only_if_read, "was never read");

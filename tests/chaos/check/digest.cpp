@@ -159,7 +159,10 @@ void Digester::on_own_outcome(const Told& entry) {
     channel.told.push_back({entry});
   }
   channel.told.back().told.last = entry.last;
-  if (fate != Fate::delivered) channel.told.back().last_sent_at = sent_at;
+  if (fate == Fate::delivered) return;
+  channel.told.back().last_sent_at = sent_at;
+  channel.told.back().told_by = 0;
+  just_failed_.emplace_back(&channel, channel.told.size() - 1);
 }
 
 void Digester::on(const Reached& entry) {
@@ -219,6 +222,8 @@ void Digester::on(const Flushed& entry) {
 
 void Digester::on(const Alive& entry) {
   now_ = entry.time;
+  for (const auto& [channel, run] : just_failed_) channel->told[run].told_by = now_;
+  just_failed_.clear();
   extend(life_.active, now_, std::exchange(in_long_call_, false));
   if (entry.reading != 0) extend(life_.reading, now_, false);
 }

@@ -61,6 +61,7 @@ class Digester {
   std::map<Word, std::vector<ReadRun>> incoming_;
   std::unordered_map<Word, Stamp> known_;
   Word reported_failures_ = 0;  // By a `flush` that failed for them.
+  std::vector<std::pair<Outgoing*, std::size_t>> just_failed_;  // Runs, since the last `Alive`.
   bool in_long_call_ = false;
   Micros now_ = 0;  // The last `Alive`.
 };

@@ -29,6 +29,7 @@
   X(delivered_was_confirmed)   \
   X(not_delivered_never_was)   \
   X(unknown_only_if_read)      \
+  X(failure_waits_its_time)    \
   X(never_lost_in_silence)     \
   X(flush_tells_the_truth)     \
   X(close_tells_the_truth)     \

@@ -16,6 +16,8 @@ struct Circumstances {
   Micros calm = 0;
   // For this long before the load ended only workers were hurt, and the rest had recovered.
   Micros sound = 0;
+  // The fleet's `delivery_timeout`. With 0, a message may fail at any time.
+  Micros delivery_timeout = 0;
   // Machines whose early journals are gone.
   std::set<Word> lost_machines;
   // Workers that were added, moved or retired, or that a test drives by hand. The rules on calm,

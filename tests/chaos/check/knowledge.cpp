@@ -130,7 +130,7 @@ class KnowledgeCheck {
     if (!claim.stamp.known()) return;
     const Word asker = life.summary.worker;
     check_reached(life, claim.subject, claim.stamp, claim.answered);
-    if (claim.query == Query::watch) return;
+    if (claim.query == Query::unattributed) return;
     findings_.expect(knew(claim, {claim.answered, life.summary.machine}), Rule::holder_knew,
                      "worker {} was told at {} (query {}) that {} ({}) knew {} of {}", asker,
                      claim.answered, static_cast<Word>(claim.query), claim.holder,

@@ -49,6 +49,7 @@ struct SentRun {
 struct ToldRun {
   Told told;
   Micros last_sent_at;  // Of a failure of this incarnation; otherwise 0.
+  Micros told_by;       // When the last had failed at the latest; 0 if the record does not say.
 };
 
 // This life received every message from `first` to `last`, and asked to confirm up to `confirmed`.

@@ -12,6 +12,7 @@ int main(int argc, char** argv) try {
   Micros skew_ms = 0;
   Micros calm_seconds = 0;
   Micros sound_seconds = 0;
+  Micros timeout_ms = 5000;
   Circumstances circumstances;
   CLI::App app("Checks the record of a run against Hearsay's promises.");
   app.add_option("paths", paths, "Journals, digests, and folders of them")->required();
@@ -21,6 +22,7 @@ int main(int argc, char** argv) try {
                  "The load's last seconds, in which every message must be delivered");
   app.add_option("--sound-seconds", sound_seconds,
                  "The load's last seconds, in which only workers were hurt");
+  app.add_option("--timeout-ms", timeout_ms, "The fleet's delivery_timeout")->capture_default_str();
   app.add_option("--lost-machines", circumstances.lost_machines,
                  "Ids of machines whose early journals are gone")
       ->delimiter(',');
@@ -45,6 +47,7 @@ int main(int argc, char** argv) try {
   circumstances.skew = skew_ms * kMillisecond;
   circumstances.calm = calm_seconds * kSecond;
   circumstances.sound = sound_seconds * kSecond;
+  circumstances.delivery_timeout = timeout_ms * kMillisecond;
   const Findings findings = judge(lives, circumstances);
   fmt::print("{}{}", describe(lives, described), report(lives, findings));
   return findings.violated().empty() ? 0 : 1;

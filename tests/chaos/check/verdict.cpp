@@ -78,7 +78,7 @@ std::string describe(std::span<const Life> lives, const std::set<Word>& workers)
     for (const auto& [peer, count] : life.sent) {
       if (workers.contains(peer)) text += fmt::format("  sent {} {} messages\n", peer, count);
     }
-    for (const auto& [told, last_sent_at] : life.told) {
+    for (const auto& [told, last_sent_at, told_by] : life.told) {
       if (!workers.contains(told.peer)) continue;
       text += fmt::format("  told of {}: {} to {} {}\n", told.peer, told.first, told.last,
                           name(static_cast<Fate>(told.fate)));

@@ -44,8 +44,9 @@ std::vector<double> reference_weights(const std::vector<Member>& members, std::u
 
 class Load {
  public:
-  Load(RecordedWorker& worker, const LoadOptions& options, Confirm confirm)
+  Load(RecordedWorker& worker, Observer* observer, const LoadOptions& options, Confirm confirm)
       : worker_(worker),
+        observer_(observer),
         options_(options),
         confirm_(confirm),
         random_(worker.worker().incarnation() + worker.worker().id()) {
@@ -120,7 +121,8 @@ class Load {
     }
     if (due(next_row_, options_.row_ms * 1ms, now)) worker_.read_row(watched_);
     if (due(next_silent_, options_.silent_ms * 1ms, now)) {
-      worker_.ask_silent(watched_);
+      worker_.ask_silent(worker_.worker(), watched_);
+      if (observer_ != nullptr) worker_.ask_silent(*observer_, watched_);
       worker_.read_changes(watched_);
     }
     // A `flush` takes failures off what `close` must report, so only some workers call it.
@@ -156,7 +158,9 @@ class Load {
       if (auto done = chores(now, sending); !done) return done;
     }
     if (due(next_query_, options_.query_ms * 1ms, now) && !watched_.empty()) {
-      worker_.ask_about(watched_[random_() % watched_.size()]);
+      const WorkerId subject = watched_[random_() % watched_.size()];
+      worker_.ask_about(subject);
+      if (observer_ != nullptr) worker_.ask_observer(*observer_, subject);
     }
     Deadline wake = std::min(next_chores_, next_query_);
     if (now < quiet_until_) {
@@ -195,6 +199,7 @@ class Load {
   }
 
   RecordedWorker& worker_;
+  Observer* observer_;
   const LoadOptions& options_;
   Confirm confirm_;
   std::mt19937_64 random_;
@@ -214,9 +219,9 @@ class Load {
 
 }  // namespace
 
-Result<> run_load(RecordedWorker& worker, const LoadOptions& options, Confirm confirm,
-                  const Requests& requests) {
-  return Load(worker, options, confirm).run(requests);
+Result<> run_load(RecordedWorker& worker, Observer* observer, const LoadOptions& options,
+                  Confirm confirm, const Requests& requests) {
+  return Load(worker, observer, options, confirm).run(requests);
 }
 
 }  // namespace hearsay::chaos

@@ -16,7 +16,8 @@ struct Requests {
 
 // Sends, receives and asks until the load ends, then closes the worker.
 // Fails only if a call fails in a way that load cannot explain.
-Result<> run_load(RecordedWorker& worker, const LoadOptions& options, Confirm confirm,
-                  const Requests& requests);
+// The observer, if there is one, is asked too.
+Result<> run_load(RecordedWorker& worker, Observer* observer, const LoadOptions& options,
+                  Confirm confirm, const Requests& requests);
 
 }  // namespace hearsay::chaos

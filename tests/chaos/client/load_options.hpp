@@ -19,6 +19,7 @@ namespace hearsay::chaos {
   X(double, quiet_share, 0.05, "--quiet-share", "Of its time a worker neither sends nor reads") \
   X(unsigned, nap_ms, 0, "--nap-ms", "Sleep this long when idle, and never wait in receive")    \
   X(unsigned, columns, 32, "--columns", "About how many workers everyone asks about")           \
+  X(unsigned, observers, 0, "--observers", "One worker in this many also has an observer")      \
   X(unsigned, row_ms, 100, "--row-ms", "Time between readings of a worker's own row")           \
   X(unsigned, silent_ms, 300, "--silent-ms", "Time between calls of silent")                    \
   X(unsigned, query_ms, 20, "--query-ms", "Time between other queries")                         \

@@ -27,20 +27,28 @@ int main(int argc, char** argv) try {
   std::signal(SIGUSR1, [](int) { requests.end_load = 1; });
   WorkerOptions options;
   WorkerId id = 0;
+  std::string machine;
   std::filesystem::path record;
   LoadOptions load;
   CLI::App app("Runs one worker under load, and records what it sent, got and was told.");
   app.add_option("--fleet", options.fleet, "The fleet file")->required();
   app.add_option("--name", options.name, "The worker's name")->required();
   app.add_option("--id", id, "The worker's id")->required();
+  app.add_option("--machine", machine, "The name of its machine, for an observer");
   app.add_option("--record", record, "The folder for its journal")->required();
   load.add_to(app);
   CLI11_PARSE(app, argc, argv);
 
   options.confirm = (id + load.seed) % 3 == 0 ? Confirm::manual : Confirm::automatic;
+  std::unique_ptr<Observer> observer;
+  if (load.observers != 0 && id % load.observers == 0) {
+    auto opened = Observer::open({options.fleet, machine});
+    if (!opened) return exit_status(options, opened.error());
+    observer = std::move(*opened);
+  }
   auto worker = RecordedWorker::open(options, id, record);
   if (!worker) return exit_status(options, worker.error());
-  const Result<> ran = run_load(**worker, load, options.confirm, requests);
+  const Result<> ran = run_load(**worker, observer.get(), load, options.confirm, requests);
   return ran ? 0 : exit_status(options, ran.error());
 } catch (const std::exception& error) {
   std::fprintf(stderr, "hearsay-recorder: %s\n", error.what());

@@ -114,9 +114,17 @@ void RecordedWorker::ask_known_by(WorkerId subject) {
   }
 }
 
-void RecordedWorker::ask_silent(std::span<const WorkerId> subjects) {
+void RecordedWorker::ask_observer(Observer& observer, WorkerId subject) {
+  const WorkerId holder = any_member();
+  const Stamp newest = observer.knows(subject);
+  const Claim claim = observer.knows(holder, subject);
+  note(Claimed{wall_now(), Query::unattributed, subject, newest});
+  note(Claimed{wall_now(), Query::knows, subject, claim.stamp, holder, claim.incarnation});
+}
+
+void RecordedWorker::ask_silent(Queries& asker, std::span<const WorkerId> subjects) {
   const Micros asked = wall_now();
-  const Silent answer = worker_->silent(std::chrono::microseconds(kSilence));
+  const Silent answer = asker.silent(std::chrono::microseconds(kSilence));
   const Micros answered = wall_now();
   if (!answer.coverage.reliable) return;
   for (const WorkerId subject : subjects) {
@@ -136,7 +144,7 @@ void RecordedWorker::read_changes(std::span<const WorkerId> subjects) {
       continue;
     }
     const Micros now = wall_now();
-    note(Claimed{now, Query::watch, change->worker, {change->incarnation, 1}});
+    note(Claimed{now, Query::unattributed, change->worker, {change->incarnation, 1}});
     if (change->kind == Change::Kind::went_silent) {
       const Micros then = now - change->age / std::chrono::microseconds(1);
       note(

@@ -34,7 +34,9 @@ class RecordedWorker {
   // Asks `knows(p, q)`, `freshest`, `freshest_all` or `known_by` about `subject`.
   void ask_about(WorkerId subject);
   // Asks `silent`, and records what it says of each of `subjects`.
-  void ask_silent(std::span<const WorkerId> subjects);
+  void ask_silent(Queries& asker, std::span<const WorkerId> subjects);
+  // Records what an observer on this machine knows of `subject`.
+  void ask_observer(Observer& observer, WorkerId subject);
   // Records the changes that a `Watch` has for `subjects`.
   void read_changes(std::span<const WorkerId> subjects);
   void refresh_members();

@@ -130,9 +130,9 @@ void Host::follow_fleet() {
     if (options_.recorded && !options_.recorded->contains(worker.id)) continue;
     placed_.insert(worker.id);
     std::vector<std::string> command = options_.load.arguments();
-    command.insert(command.begin(),
-                   {sibling_program("hearsay-recorder"), "--fleet", options_.fleet, "--name",
-                    worker.name, "--id", std::to_string(worker.id), "--record", options_.record});
+    command.insert(command.begin(), {sibling_program("hearsay-recorder"), "--fleet", options_.fleet,
+                                     "--name", worker.name, "--id", std::to_string(worker.id),
+                                     "--machine", machine->name, "--record", options_.record});
     workers_.try_emplace(
         worker.id, journal_,
         Resident{Role::worker, worker.id, 0, fleet.settings.worker_memory + options_.program_bytes},

@@ -136,9 +136,11 @@ bool run(const RunOptions& options) {
   if ((kinds & kBeyondWorkers) != 0) sound_from = wall_now();
   fleet.run_for(kCalm);
 
-  const Circumstances circumstances{.calm = wall_now() - calm_from,
-                                    .sound = wall_now() - sound_from,
-                                    .exempt_workers = faults.changed_workers()};
+  const Circumstances circumstances{
+      .calm = wall_now() - calm_from,
+      .sound = wall_now() - sound_from,
+      .delivery_timeout = static_cast<Micros>(fleet.fleet().settings.delivery_timeout / 1us),
+      .exempt_workers = faults.changed_workers()};
   const Duration proxy_stall = fleet.longest_proxy_stall();
   const std::vector<Life> lives = fleet.finish();
   const Findings findings = judge(lives, circumstances);

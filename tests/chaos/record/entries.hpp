@@ -35,7 +35,8 @@ struct Position {
 };
 
 enum class Call : Word { none, open, send, receive, tick, outcomes, close };
-enum class Query : Word { knows, holder, reader, known_by, watch };
+// An `unattributed` answer names no holder: a change from a `Watch`, or an observer's `knows(q)`.
+enum class Query : Word { knows, holder, reader, known_by, unattributed };
 enum class Role : Word { worker, agent };
 
 struct Opening {
