@@ -25,6 +25,9 @@ Each has a test in `tests/scenarios`.
 | A worker that moved away and back found its old mailbox, and was not warned of lost outcomes | `never_lost_in_silence`, `changes`, seed 4 |
 | A reboot took a machine's dead workers off `silent(1s)` for a second | `silent_lists_the_silent`, `one`, seed 1 |
 
+`answers_are_well_formed` also found that `freshest` could show a holder that had read a later message than its last
+reader, about once in 170,000 answers.
+
 ## Planted defects
 
 | Change to the library | Caught by |
@@ -38,6 +41,7 @@ Each has a test in `tests/scenarios`.
 | Call a dead receiver's unread messages `unknown` | `unknown_only_if_read` |
 | Let `flush` succeed with one channel still open | `flush_tells_the_truth` |
 | Let `freshest` offer silent holders | `freshest_names_the_living`, once in 3,801 answers |
+| Give up after three quarters of `delivery_timeout` | `failure_waits_its_time`, in `cuts` |
 | Ignore `exclude` | `answers_are_well_formed` |
 | Do not learn from `knows(p, q)` | `knowledge_arrives` |
 | Answer a new incarnation's first questions with nothing | `row_is_inherited` |

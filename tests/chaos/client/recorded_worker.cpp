@@ -181,6 +181,7 @@ Result<> RecordedWorker::flush(Deadline deadline) {
 
 Result<> RecordedWorker::close(Deadline deadline) {
   if (confirm_ == Confirm::automatic) note_confirmations();
+  note(Alive{wall_now()});  // So that a gap before the call is not taken for waiting in it.
   note(Calling{Call::close});
   Result<> result = worker_->close(deadline);
   outcomes();
