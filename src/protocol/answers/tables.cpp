@@ -166,6 +166,8 @@ Rank Tables::place(const HolderClaim& claim) {
     column.learnt_at.store(static_cast<Time>(claim.holding.since_ms) * kMillisecond,
                            std::memory_order_relaxed);
   });
+  progress_[claim.subject].dropped_lost |=
+      placing.holders->has_lost() || (placing.readers && placing.readers->has_lost());
   std::array<Time, 2>& improved_at = progress_[claim.subject].improved_at;
   if (placing.is_new && is_newest) improved_at[1] = improved_at[0];
   if (placing.rank == Rank::top) improved_at[placing.generation] = context_.now;
@@ -174,7 +176,7 @@ Rank Tables::place(const HolderClaim& claim) {
 }
 
 bool Tables::inspect(WorkerId subject) {
-  bool has_lost = false;
+  bool has_lost = std::exchange(progress_[subject].dropped_lost, false);
   for (const Generation& generation : of(subject)) {
     if (generation.incarnation == 0) break;
     const Lineup holders(roster_, subject, generation.holders);

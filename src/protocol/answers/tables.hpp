@@ -23,6 +23,7 @@ class Tables {
   struct Progress {
     std::array<Time, 2> improved_at{};  // For each generation: when its top did.
     Time narrow_since = 0;              // While the newer one lacks an outsider.
+    bool dropped_lost = false;  // A claim removed a lost holder before `inspect` could see it.
   };
 
   Tables(Context& context, const Roster& roster) : context_(context), roster_(roster) {}
