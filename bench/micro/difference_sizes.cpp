@@ -88,8 +88,9 @@ void add_session(const Session& session, Clocks& clocks, Totals& totals) {
 }
 
 void print_table(Traffic traffic) {
-  std::printf("\n%.0f%% of workers quiet; sessions of %.0f messages a second from %zu worker(s)\n",
-              traffic.quiet_share * 100, traffic.session_rate, traffic.session_senders);
+  std::printf("\nworkers send %.0f a second, or %.0f%% none; sessions of %.0f from %zu worker(s)\n",
+              traffic.worker_rate, traffic.quiet_share * 100, traffic.session_rate,
+              traffic.session_senders);
   std::puts("resolution agreement absolute  packed entropy unshared  shared");
   for (const double resolution_ms : {100, 50, 20, 10, 0}) {
     traffic.resolution_ms = resolution_ms;
@@ -111,6 +112,8 @@ void print_table(Traffic traffic) {
 int main() {
   using hearsay::micro::print_table;
   print_table({});
+  for (const double rate : {500, 250, 100, 30})
+    print_table({.worker_rate = rate, .session_rate = rate / 62});
   print_table({.quiet_share = 0.1});
   print_table({.quiet_share = 0.7});
   print_table({.session_rate = 125, .session_senders = 1});

@@ -9,7 +9,6 @@
 namespace hearsay::micro {
 namespace {
 
-constexpr double kSendsPerMs = 2;
 constexpr double kLeastDelayMs = 3;
 constexpr double kMeanExtraDelayMs = 3;
 constexpr double kWarmUpMs = 1000;
@@ -19,8 +18,9 @@ constexpr double kCutPhase = 0.75;
 
 // Message i of the fleet arrives at a time proportional to i, and a hash of i gives the rest. So a
 // row is found by walking back through the messages, and no other worker's row is ever needed.
-Heard heard_by(std::size_t listener, double now_ms, const std::vector<WorkerId>& busy) {
-  const double arrivals_per_ms = kSendsPerMs * static_cast<double>(busy.size());
+Heard heard_by(std::size_t listener, double now_ms, const std::vector<WorkerId>& busy,
+               const Traffic& traffic) {
+  const double arrivals_per_ms = traffic.worker_rate / 1000 * static_cast<double>(busy.size());
   std::vector<float> latest(busy.size());
   latest[listener] = static_cast<float>(now_ms);
   float oldest = 0;
@@ -66,10 +66,15 @@ std::vector<Session> simulate(const Traffic& traffic) {
     while (sessions[index].size() < traffic.rows_per_session) {
       now_ms += gap_ms(random);
       const std::size_t sender = first_sender + random() % traffic.session_senders;
-      Message& message = sessions[index].emplace_back(Message{{}, heard_by(sender, now_ms, busy)});
+      Message& message =
+          sessions[index].emplace_back(Message{{}, heard_by(sender, now_ms, busy, traffic)});
       for (; traffic.resolution_ms >= kShortestCutIntervalMs && cut_ms < now_ms;
            cut_ms += traffic.resolution_ms) {
-        message.cuts.push_back(heard_by(first_sender, cut_ms, busy));
+        Heard& known = message.cuts.emplace_back(kWorkers);
+        for (std::size_t i = 0; i < traffic.session_senders; ++i) {
+          std::ranges::transform(known, heard_by(first_sender + i, cut_ms, busy, traffic),
+                                 known.begin(), std::ranges::max);
+        }
       }
     }
   }
@@ -99,7 +104,7 @@ std::uint64_t Clocks::event(std::size_t worker, double time_ms) {
   }
   // Counts at the rate of the sends and receives, though not of the very ones that were simulated.
   std::vector<std::uint32_t>& counts = events_by_ms_[worker];
-  std::poisson_distribution<std::uint32_t> more(2 * kSendsPerMs);
+  std::poisson_distribution<std::uint32_t> more(2 * Traffic().worker_rate / 1000);
   const auto whole_ms = static_cast<std::size_t>(time_ms);
   while (counts.size() <= whole_ms) counts.push_back(counts.back() + more(random_));
   return counts[whole_ms];

@@ -11,12 +11,13 @@ namespace hearsay::micro {
 inline constexpr std::size_t kWorkers = 4000;
 inline constexpr std::size_t kWorkersPerMachine = 8;
 
-// Each busy worker sends 2,000 messages a second, to busy workers chosen evenly. A message takes
+// Each busy worker sends to busy workers chosen evenly. A message takes
 // 3 ms plus an exponential time with a mean of 3 ms.
 struct Traffic {
   double resolution_ms = 100;
-  double quiet_share = 0;    // Of workers that have stopped sending and receiving.
-  double session_rate = 32;  // Messages a second from one machine to one other.
+  double worker_rate = 2000;  // Messages a second from each busy worker.
+  double quiet_share = 0;     // Of workers that have stopped sending and receiving.
+  double session_rate = 32;   // Messages a second from one machine to one other.
   std::size_t session_senders = kWorkersPerMachine;
   std::size_t sessions = 32;
   std::size_t rows_per_session = 128;
@@ -27,7 +28,7 @@ struct Traffic {
 using Heard = std::vector<float>;
 
 struct Message {
-  std::vector<Heard> cuts;  // What a worker of the machine had heard at each cut since the last.
+  std::vector<Heard> cuts;  // What the machine's workers had heard at each cut since the last.
   Heard heard;              // What the sender had.
 };
 using Session = std::vector<Message>;

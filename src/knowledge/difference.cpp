@@ -5,9 +5,11 @@
 namespace hearsay {
 namespace {
 
-// Every message pays for all that its row does not share with the snapshot, where a stream that
-// follows the row pays once. These are the most blocks with other highs, and the most bytes.
-constexpr std::size_t kMostOtherHighs = 8;
+// Every difference pays for all that its row does not share with the snapshot, where a stream that
+// follows the row pays once. So these two say when a row is too far from it.
+bool has_other_highs(const Row& row, const Reference& snapshot) {
+  return row.blocks_with_other_highs(snapshot.row()) > 1 + snapshot.blocks() / 8;
+}
 std::size_t most_bytes(const Row& row) { return row.blocks() * kBlockCells * 3 / 8 + 32; }
 
 }  // namespace
@@ -25,7 +27,8 @@ void DifferenceWriter::start_from_snapshot(Buffer& out) {
 }
 
 void DifferenceWriter::write_row(const Row& row, Buffer& out) {
-  if (!snapshots_->current()) return write_next_row(row, out);
+  const Snapshot& snapshot = snapshots_->current();
+  if (!snapshot || has_other_highs(row, *snapshot)) return write_next_row(row, out);
   start_from_snapshot(out);
   write_kept_row(row, reference_.get(), snapshots_->spare(), out);
 }
@@ -34,7 +37,7 @@ void DifferenceWriter::write_row(const Row& row, Buffer& out) {
 void DifferenceWriter::code(const Row& row, std::vector<std::byte>& bytes, Buffer& out) {
   const Reference& snapshot = *snapshots_->current();
   bytes.clear();
-  if (row.blocks_with_other_highs(snapshot.row()) > kMostOtherHighs) return;
+  if (has_other_highs(row, snapshot)) return;
   const std::size_t start = out.size();
   write_kept_row(row, snapshot, snapshots_->spare(), out);
   const Bytes written = out.bytes().subspan(start);

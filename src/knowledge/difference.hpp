@@ -36,10 +36,10 @@ class DifferenceWriter {
   // Each of these writes a whole row, whose cells may be above or below the reference's.
   // This one makes it the stream's reference.
   void write_next_row(const Row& row, Buffer& out);
-  // This one does so only if there is no current snapshot to code it against.
+  // This one does so only if there is no current snapshot with much the same highs.
   void write_row(const Row& row, Buffer& out);
   // The same, for a row that is sent often: `coded` is kept with it, and `version` rises when it
-  // changes. It also becomes the reference if it is far from the snapshot.
+  // changes. It also becomes the reference if its lows are far from the snapshot's.
   void write_row(const Row& row, std::uint64_t version, CodedRow& coded, Buffer& out);
 
   // Only these cells, in time proportional to their number. Columns may repeat.
