@@ -87,12 +87,12 @@ void add_session(const Session& session, Clocks& clocks, Totals& totals) {
   }
 }
 
-void print_table(Traffic traffic) {
+void print_table(Traffic traffic, const std::vector<double>& resolutions_ms = {100}) {
   std::printf("\nworkers send %.0f a second, or %.0f%% none; sessions of %.0f from %zu worker(s)\n",
               traffic.worker_rate, traffic.quiet_share * 100, traffic.session_rate,
               traffic.session_senders);
   std::puts("resolution agreement absolute  packed entropy unshared  shared");
-  for (const double resolution_ms : {100, 50, 20, 10, 0}) {
+  for (const double resolution_ms : resolutions_ms) {
     traffic.resolution_ms = resolution_ms;
     const std::vector<Session> sessions = simulate(traffic);
     for (const double agreement_ms : {1, 20}) {
@@ -111,12 +111,12 @@ void print_table(Traffic traffic) {
 
 int main() {
   using hearsay::micro::print_table;
-  print_table({});
-  for (const double rate : {500, 250, 100, 30})
-    print_table({.worker_rate = rate, .session_rate = rate / 62});
-  print_table({.quiet_share = 0.1});
+  print_table({}, {100, 50, 20, 10, 0});
+  print_table({.quiet_share = 0.1}, {100, 50, 20, 10, 0});
   print_table({.quiet_share = 0.7});
   print_table({.session_rate = 125, .session_senders = 1});
   print_table({.session_rate = 500});
-  print_table({.session_rate = 4, .rows_per_session = 64});
+  for (const double rate : {500, 250, 100}) {
+    print_table({.worker_rate = rate, .session_rate = 16, .sessions = 8});
+  }
 }
