@@ -33,7 +33,8 @@ Topology::Topology(const Fleet& fleet, MachineId self) {
   };
   std::size_t side = 1;
   while (power(side, dimensions_) <= place_of(live.back())) ++side;
-  nominal_links_ = dimensions_ * (side - 1);
+  const std::size_t layers = place_of(live.back()) / power(side, dimensions_ - 1) + 1;
+  nominal_links_ = (dimensions_ - 1) * (side - 1) + layers - 1;
 
   for (const MachineId machine : live) {
     unsigned differences = 0;
