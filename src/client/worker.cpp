@@ -169,11 +169,13 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
       sched_yield();  // The agent may need this very core.
     } else {
       const std::uint32_t seen = header().futex.load();
+      const Time wake_at = std::min(until, call.now + kLifeEvery);
+      header().sleeps_until.store(waiters_ == 1 ? wake_at : kEndOfTime, std::memory_order_relaxed);
       header().worker_waits_for.fetch_or(reasons | kWakeControl);
       std::atomic_thread_fence(std::memory_order_seq_cst);
       if (attempt()) break;
       call.leave();
-      os::futex_wait(header().futex, seen, std::min(until, call.now + kLifeEvery));
+      os::futex_wait(header().futex, seen, wake_at);
     }
     call.enter();
     obstacle = call.obstacle(stage);

@@ -17,7 +17,7 @@
 
 namespace hearsay {
 
-inline constexpr std::uint64_t kMailboxMagic = 0x3158'4f42'5953'5248;  // "HRSYBOX1"
+inline constexpr std::uint64_t kMailboxMagic = 0x3258'4f42'5953'5248;  // "HRSYBOX2"
 
 // A place on a channel: the sender's incarnation and a message number. Marks only rise, across
 // the sender's incarnations too.
@@ -177,6 +177,8 @@ struct MailboxHeader {
   // then takes the reasons. Both use sequentially consistent operations, so no wake-up is lost.
   alignas(64) std::atomic<std::uint32_t> worker_waits_for;
   std::atomic<std::uint32_t> futex;  // Raised by the agent before it wakes the worker.
+  // Worker, before it sets its reasons: by then every thread that waits will look again by itself.
+  std::atomic<Time> sleeps_until;
   alignas(64) std::atomic<std::uint32_t> agent_waits_for;
 
   DirtySet heard;    // Worker: `read` or `confirmed` changed.

@@ -235,7 +235,8 @@ Wait RunningNode::turn(Time now) {
   // Frames first: the next machines' slots do not wait, and a woken worker may take this core.
   const Time frames_due = network_.flush();
   network_.release_arrivals();
-  for (const auto& resident : exchange_.residents) resident->wake();
+  const Time patience = network_.pacer.patience();
+  for (const auto& resident : exchange_.residents) resident->wake(patience);
   const Wait wait = plan_wait(frames_due);
   expected_at_ = wait.until;
   return wait;

@@ -30,7 +30,7 @@ std::string describe_mailbox() {
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
             AT(refusals), AT(life), AT(spins_until), AT(submitted), AT(stamp), AT(inbox_head),
             AT(letters_taken), AT(inbox), AT(releases), AT(stop_seen), AT(worker_waits_for),
-            AT(futex), AT(agent_waits_for), AT(heard), AT(learnt), AT(settled));
+            AT(futex), AT(sleeps_until), AT(agent_waits_for), AT(heard), AT(learnt), AT(settled));
   STRUCTURE(Envelope, AT(length), AT(receiver), AT(mark), AT(event), AT(send_count), AT(sent_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
             AT(news_count), AT(mark), AT(event), AT(send_count), AT(arrived_at));

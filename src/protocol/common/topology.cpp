@@ -5,9 +5,9 @@
 namespace hearsay {
 namespace {
 
-// Each dimension more costs a hop, and saves links. These keep a machine to about 30.
-constexpr std::size_t kLargestMesh = 32;
-constexpr std::size_t kLargestSquare = 144;
+// Each dimension more costs a hop, and saves links, whose number sets the length of a cycle.
+constexpr std::size_t kLargestMesh = 16;
+constexpr std::size_t kLargestSquare = 64;
 
 std::size_t power(std::size_t base, unsigned exponent) {
   std::size_t result = 1;

@@ -15,6 +15,8 @@ constexpr Time kCyclesPerTiming = 17;
 constexpr auto kSlotMicroseconds = std::to_array<Time>(
     {500, 625, 800, 1000, 1250, 1600, 2000, 2500, 3125, 4000, 5000, 6250, 8000});
 
+double frames_worth(std::size_t bytes) { return static_cast<double>(bytes) / (16 << 10); }
+
 }  // namespace
 
 Pacer::Pacer(Context& context, unsigned cores)
@@ -44,13 +46,13 @@ bool Pacer::is_timing_links() const {
 
 void Pacer::note_frame(std::size_t bytes) {
   ++frames_;
-  allowance_ -= 1;
-  note_received(bytes);
+  sent_bytes_ += bytes;
+  allowance_ += frames_worth(bytes) - 1;
 }
 
 void Pacer::note_received(std::size_t bytes) {
-  bytes_ += bytes;
-  allowance_ += static_cast<double>(bytes) / (16 << 10);
+  received_bytes_ += bytes;
+  allowance_ += frames_worth(bytes);
 }
 
 // One long stall says little, so each counts for only so much.
@@ -76,7 +78,7 @@ void Pacer::start_batching() {
   batching_ = true;
   next_slot_ = reviewed_at_ = context_.now;
   reviews_ = 0;
-  demand_ = frames_ = bytes_ = 0;
+  demand_ = frames_ = sent_bytes_ = received_bytes_ = 0;
 }
 
 void Pacer::review_batching() {
@@ -89,7 +91,7 @@ void Pacer::review_batching() {
   const double worth_batching =
       std::max(frames_per_second() * seconds / 4, 2.5 * static_cast<double>(whole_cycles));
   const bool light = static_cast<double>(demand_) < worth_batching;
-  if (light || bytes_ > (frames_ + 1) * kFullFrame) {
+  if (light || std::max(sent_bytes_, received_bytes_) > (frames_ + 1) * kFullFrame) {
     // If demand collapses as soon as frames wait, it was waiting for them: let it run for longer.
     burst_ =
         reviews_ <= 1 && context_.slowdown == 1 ? std::min(burst_ * 8, kMostBurst) : kLeastBurst;
@@ -99,7 +101,7 @@ void Pacer::review_batching() {
   }
   ++reviews_;
   reviewed_at_ = context_.now;
-  demand_ = frames_ = bytes_ = 0;
+  demand_ = frames_ = sent_bytes_ = received_bytes_ = 0;
 }
 
 unsigned Pacer::open_dimensions() {

@@ -26,6 +26,10 @@ class Pacer {
   // A frame that is read at the next slot seems to have taken until then, whatever the clocks say.
   // So in one cycle of many, frames are read as they come, and show how far apart the clocks are.
   [[nodiscard]] bool is_timing_links() const;
+  // How long a worker may be left asleep: little beside the wait for a slot.
+  [[nodiscard]] Time patience() const {
+    return batching_ ? std::min(slot_length() / 2, kMillisecond * context_.slowdown) : 0;
+  }
   [[nodiscard]] Time next_slot() const { return next_slot_; }
 
  private:
@@ -57,7 +61,8 @@ class Pacer {
   unsigned reviews_ = 0;
   std::uint64_t demand_ = 0;
   std::uint64_t frames_ = 0;
-  std::uint64_t bytes_ = 0;
+  std::uint64_t sent_bytes_ = 0;
+  std::uint64_t received_bytes_ = 0;
 };
 
 }  // namespace hearsay

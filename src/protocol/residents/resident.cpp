@@ -196,13 +196,18 @@ Life Resident::life() const {
           .phase = grant_.phase};
 }
 
-void Resident::wake() {
+void Resident::wake(Time patience) {
   const std::uint32_t reasons = std::exchange(wake_reasons_, 0) | outbox.take_wake_reasons();
   if (reasons == 0) return;
   MailboxHeader& header = *mailbox.header;
   const std::uint32_t either_way = reasons | reasons << kWakeByBell;
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  if ((header.worker_waits_for.load(std::memory_order_relaxed) & either_way) == 0) return;
+  const std::uint32_t wanted = header.worker_waits_for.load(std::memory_order_acquire) & either_way;
+  if (wanted == 0) return;
+  if (const Time until = header.sleeps_until.load(std::memory_order_relaxed);
+      wanted >> kWakeByBell == 0 && until > context_.now && until < context_.now + patience) {
+    return;
+  }
   const std::uint32_t taken = header.worker_waits_for.fetch_and(~either_way) & either_way;
   ++context_.metrics.worker_wakeups;
   if ((taken & kWakeAll) != 0) {

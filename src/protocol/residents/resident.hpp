@@ -77,8 +77,9 @@ class Resident {
   [[nodiscard]] bool is_reported_here() const { return grant_.hosted || grant_.incarnation != 0; }
 
   void wake_for(std::uint32_t reasons) { wake_reasons_ |= reasons; }
-  // Wakes the worker if it waits for anything that has happened.
-  void wake();
+  // Wakes the worker if it waits for anything that has happened, unless its own timer will within
+  // `patience`.
+  void wake(Time patience = 0);
 
   const WorkerId id;
   const Mailbox mailbox;

@@ -21,7 +21,7 @@ constexpr std::array kFaultKinds{
 #undef HEARSAY_KIND
 };
 
-// Most bugs show in small fleets, which are also far cheaper. Above 32 machines there is a grid.
+// Most bugs show in small fleets, which are also far cheaper. Above 16 machines there is a grid.
 std::size_t draw_machine_count(Random& random) {
   const std::uint64_t roll = random.below(100);
   if (roll < 3) return random.between(33, 40);
@@ -30,7 +30,7 @@ std::size_t draw_machine_count(Random& random) {
   return random.between(2, 6);
 }
 
-// Above 64 machines claims are spread differently, and above 144 the grid is a cube. Such a seed
+// Above 64 machines claims are spread differently, and the grid is a cube. Such a seed
 // costs as much as a hundred others.
 std::size_t draw_large_machine_count(Random& random) {
   return random.one_in(2) ? random.between(65, 90) : random.between(145, 160);
