@@ -95,7 +95,7 @@ struct RowEntry {
 // The part of a worker's entry that every bulletin changes and most queries read.
 struct Vitals {
   std::atomic<Incarnation> running;  // 0 unless that is its phase.
-  std::atomic<Time> alive_at;        // These three supersede those of `Column::life`.
+  std::atomic<Time> alive_at;        
   std::atomic<Time> machine_heard_at;
   std::atomic<std::uint32_t> unread;
   std::atomic<MachineId> machine;
@@ -103,13 +103,23 @@ struct Vitals {
 };
 static_assert(sizeof(Vitals) == 32);
 
+// The part of a `Life` that seldom changes.
+struct LifeRecord {
+  Incarnation incarnation = 0;
+  Binding binding = 0;
+  std::uint64_t machine_epoch = 0;
+  std::uint32_t restarts = 0;
+  MachineId machine = 0;
+  Phase phase = Phase::never_started;
+};
+
 struct alignas(64) Column {
   // All that a claim about the newer generation touches.
   static constexpr std::size_t kNewestBytes = 16 + sizeof(Generation);
 
   std::atomic<Time> learnt_at;  // When another worker last learnt a new event of this one.
   Seqlock<Standings> standings;
-  Latch<Life> life;
+  Latch<LifeRecord> life;
 };
 
 // Like parts lie together, so that a pass over one touches few lines and pages.
@@ -244,11 +254,17 @@ class View {
   }
   // The agent stores the vitals first, so they are at least as new as the rest.
   [[nodiscard]] Life life(std::size_t worker) const {
-    Life life = column(worker).life.load();
-    life.machine_heard_at = vitals(worker).machine_heard_at.load();
-    life.alive_at = vitals(worker).alive_at.load();
-    life.unread = vitals(worker).unread.load();
-    return life;
+    const LifeRecord record = column(worker).life.load();
+    const Time heard_at = vitals(worker).machine_heard_at.load();
+    return {.incarnation = record.incarnation,
+            .binding = record.binding,
+            .alive_at = vitals(worker).alive_at.load(),
+            .machine_heard_at = heard_at,
+            .machine_epoch = record.machine_epoch,
+            .unread = vitals(worker).unread.load(),
+            .restarts = record.restarts,
+            .machine = record.machine,
+            .phase = record.phase};
   }
 
   // Null if the worker has never been on this machine.

@@ -108,7 +108,7 @@ bool Gossip::read_roll(const Life& heading, Reader roll, Reader signs) {
       taken = false;
       continue;
     }
-    if (const Life& known = roster_.life(worker);
+    if (const LifeRecord& known = roster_.life(worker);
         known.incarnation != 0 && known.machine == life.machine) {
       routes_.recall(life.machine, known.machine_epoch);
     }

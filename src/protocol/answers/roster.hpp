@@ -24,8 +24,7 @@ class Roster {
   // This agent has not been listening, so for a while silence proves nothing.
   void note_gap(Time from, Time catch_up);
 
-  // Its times and unread count are not kept up to date.
-  [[nodiscard]] const Life& life(std::size_t worker) const { return lives_[worker]; }
+  [[nodiscard]] const LifeRecord& life(std::size_t worker) const { return lives_[worker]; }
   [[nodiscard]] Time alive_at(std::size_t worker) const {
     return context_.view.vitals(worker).alive_at.load(std::memory_order_relaxed);
   }
@@ -74,7 +73,7 @@ class Roster {
   [[nodiscard]] Time as_of() const { return listened_until_ != 0 ? listened_until_ : context_.now; }
 
   Context& context_;
-  std::vector<Life> lives_;
+  std::vector<LifeRecord> lives_;
   std::vector<Brief> briefs_;
   std::vector<MachineId> machines_;  // Those that are not retired.
   std::vector<Time> heard_at_;

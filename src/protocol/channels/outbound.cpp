@@ -20,7 +20,7 @@ MachineId Outbound::machine_of(const Channel& channel, WorkerId receiver) const 
 
 std::optional<Obstacle> Outbound::obstacle(const Channel& channel, WorkerId receiver) const {
   if (!roster_.is_reachable(machine_of(channel, receiver))) return Obstacle::receiver_unreachable;
-  const Life& life = roster_.life(receiver);
+  const LifeRecord& life = roster_.life(receiver);
   if (life.phase != Phase::running) return Obstacle::receiver_not_running;
   if (life.binding > channel.state.binding) {
     return channel.bound() ? std::optional(Obstacle::receiver_not_running) : std::nullopt;
@@ -108,7 +108,7 @@ bool Outbound::send_some(Session& session, ChannelName name, bool& wrote) {
     channel.scheduled_for = kNoMachine;
     return false;
   }
-  if (const Life& life = roster_.life(name.receiver); life.binding != channel.state.binding) {
+  if (const LifeRecord& life = roster_.life(name.receiver); life.binding != channel.state.binding) {
     channel.state.binding = life.binding;
     channel.full = channel.refused = false;
     channel.rewind();
