@@ -5,6 +5,7 @@ namespace {
 
 constexpr Time kLongestPause = 800 * kMillisecond;
 constexpr Time kRivalAfter = 500 * kMillisecond;
+constexpr Time kRedialAfter = 200 * kMillisecond;
 // Without these limits, a big cut would turn the grid back into a mesh.
 constexpr std::size_t kMaxExtraLinks = 4;
 constexpr Time kReachGap = kSecond;
@@ -28,19 +29,43 @@ void Dialler::try_dial(MachineId machine) {
   if (const Link* link = links_.dial(machine, false)) attempt.link = link->id;
 }
 
+// The system repeats an unanswered dial only once a second, so a link that heals just as the way
+// round it fails would come too late to keep workers from being flagged. Starting afresh sooner is
+// safe while there is a way round, even for a machine that is just slow to answer.
+void Dialler::hasten(MachineId machine) {
+  Attempt& attempt = entry_for(attempts_, machine);
+  const Link* current = links_.neighbour(machine);
+  if (current != nullptr && current->state == LinkState::up && current->clock.is_known())
+    attempt.round_trip = current->clock.round_trip();
+  if (!attempt.round_trip || context_.slowdown != 1) return;
+  if (routes_.hops(machine) != 0) attempt.hasty_until = context_.now + kSecond;
+  if (attempt.link == 0 || context_.now >= attempt.hasty_until) return;
+  Link* dial = links_.find(attempt.link);
+  if (dial == nullptr || dial->stage != Link::Stage::dialling ||
+      context_.now - dial->since < kRedialAfter + 4 * *attempt.round_trip) {
+    return;
+  }
+  links_.close(*dial);
+  attempt.next_at = context_.now;
+}
+
 void Dialler::on_close(const Link& link) {
   if (link.errand || (!link.dialled && link.sent_at == 0)) return;
   Attempt& attempt = entry_for(attempts_, link.peer);
   if (attempt.link == link.id) attempt.link = 0;
   const bool lasted = link.sent_at - link.since > kSecond;
-  // A machine that answers is there, and must not go unheard because its links keep breaking.
-  const Time longest = link.sent_at != 0 ? kLongestPause / 4 : kLongestPause;
+  // A machine that is there must not go unheard because its links keep breaking.
+  const bool is_there = link.sent_at != 0 || context_.now < attempt.hasty_until;
+  const Time longest = is_there ? kLongestPause / 4 : kLongestPause;
   attempt.pause = lasted ? 2 * kTick : std::clamp(2 * attempt.pause, 2 * kTick, longest);
   attempt.next_at = context_.now + context_.jitter(attempt.pause);
 }
 
 void Dialler::tick() {
-  for (const MachineId machine : context_.topology.neighbours()) try_dial(machine);
+  for (const MachineId machine : context_.topology.neighbours()) {
+    hasten(machine);
+    try_dial(machine);
+  }
   if (context_.now - weighed_at_ >= kWeighEvery) cut_short();
   if (context_.now < next_reach_at_) return;
   if (next_reach_at_ != 0) reach_out();

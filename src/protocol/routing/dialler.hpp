@@ -30,9 +30,12 @@ class Dialler {
     Time pause = 0;
     std::size_t sent = 0;  // Since the last look for heavy traffic.
     Time heavy_at = 0;
+    std::optional<Time> round_trip;  // Of the last link that worked.
+    Time hasty_until = 0;
   };
 
   void try_dial(MachineId machine);
+  void hasten(MachineId machine);
   void reach_out();
   void cut_short();
 
