@@ -47,6 +47,7 @@ void Dialler::hasten(MachineId machine) {
   }
   links_.close(*dial);
   attempt.next_at = context_.now;
+  attempt.pause = 0;
 }
 
 void Dialler::on_close(const Link& link) {
