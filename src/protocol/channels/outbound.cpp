@@ -221,7 +221,8 @@ void Outbound::on_reset(MachineId machine) {
       Channel& channel = sender->outbox.channel(receiver);
       if (channel.state.machine != machine) continue;
       channel.rewind();
-      channel.full = false;
+      // A refusal may have come from an outdated copy of the machine. A true one is given again.
+      channel.full = channel.refused = false;
       if (channel.bound()) ask(*sender, receiver);
       schedule(*sender, receiver);
     }
@@ -307,7 +308,7 @@ void Outbound::review() {
           review(*sender, receiver);
         return false;
       }
-      channel.listed = channel.record_full = channel.full = false;
+      channel.listed = channel.record_full = channel.full = channel.refused = false;
       channel.stuck_since = 0;
       return true;
     });

@@ -30,7 +30,7 @@ struct alignas(kCacheLine) Channel {
   Obstacle obstacle = Obstacle::receiver_not_running;  // While it is stuck.
   std::uint8_t lane = 0;
   bool full = false;         // The receiver has no room, and will say when it has.
-  bool refused = false;      // `state.binding` takes nothing more, for good.
+  bool refused = false;      // `state.binding` has said that it takes nothing more.
   bool record_full = false;  // An outcome waits until the worker has read the earlier ones.
   // Whose lists of work the channel is on. A machine that is gone never serves its lists.
   MachineId scheduled_for = kNoMachine;
