@@ -83,8 +83,8 @@ struct MatrixBlock {
   std::uint64_t highs_offset;
 };
 
-// Where a worker's row is in the arena. Its blocks and their highs do not change while any entry
-// points at them.
+// Where a worker's row is in the arena. Its blocks, and the highs of their known cells, do not
+// change while any entry points at them.
 struct RowEntry {
   Incarnation incarnation = 0;
   std::uint64_t own_event = 0;  // Kept apart, so that it does not stop workers from sharing a row.
@@ -95,7 +95,7 @@ struct RowEntry {
 // The part of a worker's entry that every bulletin changes and most queries read.
 struct Vitals {
   std::atomic<Incarnation> running;  // 0 unless that is its phase.
-  std::atomic<Time> alive_at;        
+  std::atomic<Time> alive_at;
   std::atomic<Time> machine_heard_at;
   std::atomic<std::uint32_t> unread;
   std::atomic<MachineId> machine;

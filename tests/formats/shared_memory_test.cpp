@@ -65,7 +65,8 @@ std::string describe_view() {
   STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine),
             AT(member));
   STRUCTURE(Column, AT(learnt_at), AT(standings), AT(life));
-  STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(machine_epoch), AT(restarts), AT(machine), AT(phase));
+  STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(machine_epoch), AT(restarts), AT(machine),
+            AT(phase));
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks));
   STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(highs_offset));
   STRUCTURE(Generation, AT(incarnation), AT(best_event), AT(holders), AT(readers));

@@ -34,11 +34,12 @@ void Holders::nominate(WorkerId subject) {
 
 void Holders::offer(const HolderClaim& claim) {
   if (offers_.size() == kOffersAtOnce) place_offers();
-  tables_.expect(claim.subject);
+  tables_.expect(claim);
   offers_.push_back(claim);
 }
 
 void Holders::place_offers() {
+  for (const HolderClaim& claim : offers_) tables_.expect_rivals(claim.subject);
   for (const HolderClaim& claim : offers_) tables_.place(claim);
   offers_.clear();
 }

@@ -3,12 +3,14 @@
 #include <xxhash.h>
 
 #include <numeric>
+#include <ranges>
 
 namespace hearsay {
 namespace {
 
 // Slots that only landmarks may take, since each serves many workers.
 constexpr std::size_t kSpareSlots = 6;
+constexpr std::size_t kMostVariantsTried = 16;
 
 void erase_key(std::unordered_map<std::uint64_t, std::uint32_t>& slots, std::uint64_t key,
                std::uint32_t slot) {
@@ -52,7 +54,7 @@ bool Matrix::grow() {
   contents_.assign(rows_.users.size(), {});
   by_age_.clear();
   rows_by_key_.clear();
-  highs_by_hash_.clear();
+  variants_.assign(blocks_, {});
   translations_.assign(blocks_, {});
   staged_.resize(blocks_);
   return true;
@@ -112,14 +114,14 @@ RowOwner Matrix::load(WorkerId worker, Row& row) const {
   return entry.owner;
 }
 
-void Matrix::drop_highs(std::uint32_t slot) {
-  if (slot == kNoSlot || !highs_.drop(slot)) return;
-  erase_key(highs_by_hash_, XXH3_64bits(&highs_at(slot), sizeof(Highs)), slot);
+void Matrix::drop_highs(std::size_t index, std::uint32_t slot) {
+  if (slot != kNoSlot && highs_.drop(slot)) std::erase(variants_[index], slot);
 }
 
 void Matrix::drop_row(std::uint32_t slot) {
   if (slot == kNoSlot || !rows_.drop(slot)) return;
-  for (const MatrixBlock& block : blocks_of(slot)) drop_highs(block.highs_offset / sizeof(Highs));
+  for (std::size_t index = 0; index < blocks_; ++index)
+    drop_highs(index, blocks_of(slot)[index].highs_offset / sizeof(Highs));
   erase_key(rows_by_key_, contents_[slot].hash, slot);
   erase_key(rows_by_key_, contents_[slot].name, slot);
   std::erase(by_age_, slot);
@@ -140,31 +142,37 @@ bool Matrix::stage(const Row& row) {
 
 bool Matrix::translate(Translation& seen, std::size_t index, const HighsRef& source) {
   if (seen.source == source) return true;
-  drop_highs(std::exchange(seen, {}).slot);
-  Highs highs = *source;
+  drop_highs(index, std::exchange(seen, {}).slot);
   std::uint64_t known = 0;
-  for (std::size_t cell = 0; cell < kBlockCells; ++cell) {
-    if (highs.cells[cell].known()) {
-      known |= std::uint64_t{1} << cell;
-    } else {
-      // What the rows that do know this worker most likely have.
-      highs.cells[cell] = {roster_.life(index * kBlockCells + cell).incarnation, 0};
-    }
+  for (std::size_t cell = 0; cell < kBlockCells; ++cell)
+    known |= source->cells[cell].known() ? bit_of(cell) : 0;
+  std::uint32_t slot = find_highs(index, *source);
+  if (slot == kNoSlot) {
+    if (highs_.free.empty()) return false;
+    slot = highs_.take();
+    highs_at(slot) = {};
+    variants_[index].push_back(slot);
   }
-  const std::uint64_t hash = XXH3_64bits(&highs, sizeof highs);
-  const auto found = highs_by_hash_.find(hash);
-  std::uint32_t slot = 0;
-  if (found != highs_by_hash_.end() && highs_at(found->second).cells == highs.cells) {
-    slot = found->second;
-  } else if (highs_.free.empty()) {
-    return false;
-  } else {
-    highs_by_hash_[hash] = slot = highs_.take();
-    highs_at(slot) = highs;
-  }
+  // No row that is stored looks at a cell that was empty.
+  Highs& stored = highs_at(slot);
+  for_each_bit(known, [&](std::size_t cell) {
+    if (!stored.cells[cell].known()) stored.cells[cell] = source->cells[cell];
+  });
   ++highs_.users[slot];
   seen = {source, known, slot};
   return true;
+}
+
+// Recent highs of this block that agree with these wherever both know the worker.
+std::uint32_t Matrix::find_highs(std::size_t index, const Highs& highs) const {
+  const auto agree = [](const Stamp& a, const Stamp& b) {
+    return a == b || !a.known() || !b.known();
+  };
+  for (const std::uint32_t slot :
+       variants_[index] | std::views::reverse | std::views::take(kMostVariantsTried)) {
+    if (std::ranges::equal(highs_at(slot).cells, highs.cells, agree)) return slot;
+  }
+  return kNoSlot;
 }
 
 void Matrix::assign(RowOwner owner, std::uint32_t slot) {

@@ -73,7 +73,8 @@ class Matrix {
   void load_slot(std::uint32_t slot, Row& row) const;
   bool stage(const Row& row);
   bool translate(Translation& seen, std::size_t index, const HighsRef& source);
-  void drop_highs(std::uint32_t slot);
+  [[nodiscard]] std::uint32_t find_highs(std::size_t index, const Highs& highs) const;
+  void drop_highs(std::size_t index, std::uint32_t slot);
   void drop_row(std::uint32_t slot);
   void assign(RowOwner owner, std::uint32_t slot);
   [[nodiscard]] bool is_wanted(const RowOwner& owner) const;
@@ -95,7 +96,8 @@ class Matrix {
   std::vector<std::uint32_t> by_age_;  // The slots in use, the oldest first.
   std::unordered_map<std::uint64_t, std::uint32_t> rows_by_key_;  // By hash, and by name.
   Pool highs_;
-  std::unordered_map<std::uint64_t, std::uint32_t> highs_by_hash_;
+  std::vector<std::vector<std::uint32_t>>
+      variants_;  // For each block, its highs, the oldest first.
   std::vector<Translation> translations_;
   std::uint64_t version_ = 0;
   std::vector<RowOwner> takers_;

@@ -62,7 +62,8 @@ void Roster::publish(WorkerId worker, const Life& life) {
   vitals.machine.store(life.machine, std::memory_order_release);
   vitals.running.store(life.phase == Phase::running ? life.incarnation : 0,
                        std::memory_order_release);
-  lives_[worker] = {life.incarnation, life.binding, life.machine_epoch, life.restarts, life.machine, life.phase};
+  lives_[worker] = {life.incarnation, life.binding, life.machine_epoch,
+                    life.restarts,    life.machine, life.phase};
   context_.view.column(worker).life.store(lives_[worker]);
   briefs_[worker].machine = life.machine;
 }

@@ -1,6 +1,7 @@
 // Which workers are alive, and when each machine was last heard.
 #pragma once
 
+#include "base/prefetch.hpp"
 #include "protocol/common/context.hpp"
 
 namespace hearsay {
@@ -32,6 +33,8 @@ class Roster {
   [[nodiscard]] bool is_alive(std::size_t worker, Incarnation incarnation) const {
     return briefs_[worker].alive == incarnation && incarnation != 0;
   }
+  // Starts to fetch what the calls around this one read.
+  void expect(std::size_t worker) const { prefetch(&briefs_[worker]); }
   [[nodiscard]] bool is_retired(std::size_t worker) const { return briefs_[worker].retired; }
   [[nodiscard]] MachineId machine_of(std::size_t worker) const { return briefs_[worker].machine; }
   // 0 if never.

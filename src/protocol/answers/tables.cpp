@@ -104,7 +104,16 @@ void Tables::grow() {
   progress_.resize(context_.columns);
 }
 
-void Tables::expect(WorkerId subject) const {
+void Tables::expect_rivals(WorkerId subject) const {
+  const Generation& newest = of(subject)[0];
+  for (const Holding& held : newest.holders) roster_.expect(held.worker);
+  for (const Holding& held : newest.readers) roster_.expect(held.worker);
+}
+
+void Tables::expect(const HolderClaim& claim) const {
+  const WorkerId subject = claim.subject;
+  roster_.expect(subject);
+  roster_.expect(claim.holding.worker);
   prefetch(&progress_[subject]);
   prefetch_to_write(reinterpret_cast<const std::byte*>(&context_.view.column(subject)),
                     Column::kNewestBytes);

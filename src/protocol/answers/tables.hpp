@@ -29,8 +29,9 @@ class Tables {
   Tables(Context& context, const Roster& roster) : context_(context), roster_(roster) {}
   void grow();
 
-  // Starts to fetch what `place` will need.
-  void expect(WorkerId subject) const;
+  // These start to fetch what `place` will need. The second reads what the first fetches.
+  void expect(const HolderClaim& claim) const;
+  void expect_rivals(WorkerId subject) const;
   [[nodiscard]] Rank rank(const HolderClaim& claim) const;
   // A claim of no reading, about the same incarnation as this stamp, has no rank unless it is
   // higher.
