@@ -4,3 +4,4 @@ target_include_directories(hearsay_bench PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(hearsay_bench PUBLIC hearsay hearsay_process)
 
 add_subdirectory(compare)
+add_subdirectory(interfaces)
