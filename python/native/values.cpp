@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <span>
 #include <string_view>
 
@@ -39,9 +40,16 @@ auto text(const char* utf8) {
 
 template <Name ClassName>
 auto enumerator(const char* name) {
-  return [=] {
+  return [=]() -> PyObject* {
+    // Calling an enum's class runs Python code. The names are static, and the GIL guards this.
+    static std::map<std::string_view, PyObject*> members;
+    if (const auto known = members.find(name); known != members.end()) {
+      return Py_NewRef(known->second);
+    }
     PyObject* type = value_class<ClassName>();
-    return type == nullptr ? nullptr : PyObject_CallFunction(type, "s", name);
+    PyObject* member = type == nullptr ? nullptr : PyObject_CallFunction(type, "s", name);
+    if (member != nullptr) members.emplace(name, Py_NewRef(member));
+    return member;
   };
 }
 
@@ -185,7 +193,14 @@ PyObject* to_python(const hearsay_freshest& freshest) {
                             freshest.coverage);
 }
 
-PyObject* to_python(const hearsay_freshest_all& all) { return list(all.items, all.count)(); }
+// It makes some twenty objects for each worker and no garbage, which the collector would go over
+// again and again.
+PyObject* to_python(const hearsay_freshest_all& all) {
+  const bool was_collecting = PyGC_Disable() != 0;
+  PyObject* answers = list(all.items, all.count)();
+  if (was_collecting) PyGC_Enable();
+  return answers;
+}
 
 PyObject* to_python(const hearsay_presence& presence) {
   return record<"Presence">(presence.worker, presence.incarnation,

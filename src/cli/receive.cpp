@@ -20,6 +20,10 @@ struct Options {
 };
 
 bool is_utf8(std::string_view text) {
+  // Without an early exit, the compiler checks many bytes at once.
+  unsigned char all_bits = 0;
+  for (const char byte : text) all_bits |= static_cast<unsigned char>(byte);
+  if (all_bits < 0x80) return true;
   try {
     return !Json(text).dump().empty();
   } catch (const Json::type_error&) {
@@ -57,19 +61,51 @@ void print_message(const Names& names, const Message& message, const Options& op
   }
 }
 
+// The sender must not be told "delivered" of a message that was not written, and a write for each
+// would take most of the time. So messages that were already waiting share one.
+class Unwritten {
+ public:
+  explicit Unwritten(Worker& worker) : worker_(worker) {}
+
+  void add(const Message& message) {
+    constexpr std::size_t kMostMessages = 64;
+    constexpr std::size_t kMostBytes = 4096;
+    ids_.push_back(message.id);
+    bytes_ += message.payload.size();
+    if (ids_.size() == kMostMessages || bytes_ >= kMostBytes) write();
+  }
+
+  void write() {
+    flush_output();
+    for (const MessageId& id : ids_) must(worker_.confirm(id));
+    ids_.clear();
+    bytes_ = 0;
+  }
+
+ private:
+  Worker& worker_;
+  std::vector<MessageId> ids_;
+  std::size_t bytes_ = 0;
+};
+
 Exit run(const Options& options) {
   Names names(options.fleet);
   const auto worker = must(
       Worker::open({.fleet = options.fleet, .name = options.name, .confirm = Confirm::manual}));
+  Unwritten unwritten(*worker);
   const Exit code = stream(options.limits, [&](Deadline deadline) {
-    const auto message = unless_timed_out(worker->receive(deadline));
+    auto message = unless_timed_out(worker->receive(Deadline{}));
+    if (!message) {
+      unwritten.write();
+      message = unless_timed_out(worker->receive(deadline));
+    }
     if (!message) return false;
     names.learn(message->sender);
     print_message(names, *message, options);
-    flush_output();  // The sender must not be told "delivered" of a message that was not written.
-    must(worker->confirm(message->id));
+    unwritten.add(*message);
     return true;
   });
+  unwritten.write();
   must(worker->close(Clock::now()));
   return code;
 }

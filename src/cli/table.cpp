@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
+
 #include "fleet/text.hpp"
 
 namespace hearsay::cli {
@@ -54,7 +56,14 @@ std::string counted(std::uint64_t count, std::string_view noun) {
 
 std::string one_line(std::string_view text) {
   std::string line;
-  while (!text.empty()) {
+  const auto is_plain = [](unsigned char byte) {
+    return byte >= ' ' && byte != 0x7f && byte != 0xc2;
+  };
+  for (;;) {
+    const std::size_t plain = std::ranges::find_if_not(text, is_plain) - text.begin();
+    line += text.substr(0, plain);
+    text.remove_prefix(plain);
+    if (text.empty()) return line;
     const auto byte = [&](std::size_t index) { return static_cast<unsigned char>(text[index]); };
     // U+0080 to U+009F are controls too.
     const bool wide_control = text.size() > 1 && byte(0) == 0xc2 && byte(1) < 0xa0;
@@ -62,7 +71,6 @@ std::string one_line(std::string_view text) {
     line += wide_control || byte(0) < 0x80 ? printable(piece) : std::string(piece);
     text.remove_prefix(piece.size());
   }
-  return line;
 }
 
 }  // namespace hearsay::cli

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/table.hpp"
+#include "client/observer.hpp"
 #include "fleet/text.hpp"
 
 namespace hearsay::cli {
@@ -33,9 +34,9 @@ const MachineEntry& active_machine(const Fleet& fleet, std::string_view name) {
 }
 
 Names::Names(std::filesystem::path file)
-    : file_(std::move(file)), fleet_(must(load_fleet(file_))) {}
+    : file_(std::move(file)), loaded_(must(LoadedFleet::load(file_))) {}
 
-WorkerId Names::id_of(std::string_view worker) const { return active_worker(fleet_, worker).id; }
+WorkerId Names::id_of(std::string_view worker) const { return active_worker(fleet(), worker).id; }
 
 std::vector<WorkerId> Names::ids_of(const std::vector<std::string>& workers) const {
   std::vector<WorkerId> ids;
@@ -44,9 +45,9 @@ std::vector<WorkerId> Names::ids_of(const std::vector<std::string>& workers) con
   return ids;
 }
 
-std::string Names::worker(WorkerId id) const { return name_or_id(fleet_.worker(id), id); }
+std::string Names::worker(WorkerId id) const { return name_or_id(fleet().worker(id), id); }
 
-std::string Names::machine(MachineId id) const { return name_or_id(fleet_.machine(id), id); }
+std::string Names::machine(MachineId id) const { return name_or_id(fleet().machine(id), id); }
 
 std::vector<std::string> Names::machines(std::span<const MachineId> ids) const {
   std::vector<std::string> names;
@@ -56,32 +57,28 @@ std::vector<std::string> Names::machines(std::span<const MachineId> ids) const {
 }
 
 std::string Names::home_of(WorkerId id) const {
-  const WorkerEntry* entry = fleet_.worker(id);
+  const WorkerEntry* entry = fleet().worker(id);
   return entry != nullptr ? machine(entry->machine) : "?";
 }
 
 bool Names::reload() {
-  auto newer = load_fleet(file_);
-  if (!newer || !check_successor(fleet_, *newer)) return false;
-  fleet_ = std::move(*newer);
+  auto newer = LoadedFleet::load(file_);
+  if (!newer || !check_successor(fleet(), newer->fleet)) return false;
+  loaded_ = std::move(*newer);
   return true;
 }
 
 void Names::learn(WorkerId id) {
-  if (fleet_.worker(id) == nullptr) reload();
+  if (fleet().worker(id) == nullptr) reload();
 }
 
 std::unique_ptr<Observer> observe(const Names& names, const std::string& machine) {
   if (!machine.empty()) active_machine(names.fleet(), machine);
-  return must(Observer::open({.fleet = names.file(), .machine = machine, .timeout = {}}));
+  return must(open_observer(names.loaded(), machine, {}));
 }
 
 std::optional<Status> local_status(const Names& names, const MachineEntry& machine) {
-  // Opening parses the fleet file, which is too slow to do for every remote machine.
-  std::error_code ignored;
-  if (!std::filesystem::exists(names.fleet().run_dir_of(machine), ignored)) return std::nullopt;
-  const auto observer =
-      Observer::open({.fleet = names.file(), .machine = machine.name, .timeout = {}});
+  const auto observer = open_observer(names.loaded(), machine.name, {});
   if (!observer) return std::nullopt;
   Status status = (*observer)->status();
   if (status.state == AgentState::stopped) return std::nullopt;

@@ -4,7 +4,7 @@
 #include <hearsay/observer.hpp>
 
 #include "cli/failure.hpp"
-#include "fleet/fleet.hpp"
+#include "fleet/loaded_fleet.hpp"
 
 namespace hearsay::cli {
 
@@ -17,7 +17,8 @@ class Names {
   explicit Names(std::filesystem::path file);
 
   [[nodiscard]] const std::filesystem::path& file() const { return file_; }
-  [[nodiscard]] const Fleet& fleet() const { return fleet_; }
+  [[nodiscard]] const LoadedFleet& loaded() const { return loaded_; }
+  [[nodiscard]] const Fleet& fleet() const { return loaded_.fleet; }
   [[nodiscard]] WorkerId id_of(std::string_view worker) const;
   [[nodiscard]] std::vector<WorkerId> ids_of(const std::vector<std::string>& workers) const;
 
@@ -34,7 +35,7 @@ class Names {
 
  private:
   std::filesystem::path file_;
-  Fleet fleet_;
+  LoadedFleet loaded_;
 };
 
 // Does not wait for an agent to start. An empty `machine` takes the first on this host.

@@ -32,12 +32,17 @@ Result<MappedView> first_running(const std::vector<Site>& sites) {
 Result<std::unique_ptr<Observer>> Observer::open(const ObserverOptions& options) {
   const auto loaded = LoadedFleet::load(options.fleet);
   if (!loaded) return fail(loaded.error());
-  const auto sites = candidates(*loaded, options.machine);
+  return open_observer(*loaded, options.machine, options.timeout);
+}
+
+Result<std::unique_ptr<Observer>> open_observer(const LoadedFleet& loaded,
+                                                const std::string& machine, Duration timeout) {
+  const auto sites = candidates(loaded, machine);
   if (!sites) return fail(sites.error());
-  auto view = os::retry_until(os::time_after(options.timeout), Errc::no_agent,
+  auto view = os::retry_until(os::time_after(timeout), Errc::no_agent,
                               [&] { return first_running(*sites); });
   if (!view) return fail(view.error());
-  return std::make_unique<ViewObserver>(std::move(*view), std::make_unique<Directory>(*loaded));
+  return std::make_unique<ViewObserver>(std::move(*view), std::make_unique<Directory>(loaded));
 }
 
 }  // namespace hearsay

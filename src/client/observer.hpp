@@ -31,4 +31,8 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
   std::mutex mutex_;
 };
 
+// `Observer::open` for a caller that has read the fleet file, which is most of the cost.
+Result<std::unique_ptr<Observer>> open_observer(const LoadedFleet& loaded,
+                                                const std::string& machine, Duration timeout);
+
 }  // namespace hearsay

@@ -62,6 +62,22 @@ def test_a_message_for_a_stopped_worker_times_out_as_unknown(shell):
     assert shell.json("send --from w0 --to w1 --timeout 300ms a", 5)["unknown"] == 1
 
 
+def test_a_backlog_is_confirmed_up_to_the_count_and_no_further(shell):
+    shell.boot("--machines 2")
+    receiver = shell.start("receive --as w1 --count 150")
+    eventually(lambda: shell.cause("w1") == "none")
+    receiver.send_signal(signal.SIGSTOP)
+    sender = shell.start("send --from w0 --to w1 --json", stdin=subprocess.PIPE)
+    sender.stdin.write(b"a\n" * 200)
+    sender.stdin.close()
+    eventually(lambda: shell.json("status -m m1")["queues"][0]["unread"] == 200)
+    receiver.send_signal(signal.SIGCONT)
+    assert receiver.finish() == 0
+    assert receiver.text() == "w0: a\n" * 150
+    assert sender.finish() == 1
+    assert '"delivered":150,"not_delivered":50' in sender.text()
+
+
 def test_a_message_that_could_not_be_written_is_not_confirmed(shell):
     shell.boot("")
     receiver = shell.start("receive --as w1", stdout=subprocess.PIPE)
