@@ -2,6 +2,7 @@
 // shrunken limits.
 #include <gtest/gtest.h>
 
+#include "protocol/common/memory_plan.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
@@ -21,6 +22,7 @@ class Rows : public testing::Test {
     Cells cells;
   };
 
+  explicit Rows(Fleet the_fleet = make_fleet(kMachines, kWorkers)) : fleet(std::move(the_fleet)) {}
   void SetUp() override { ASSERT_TRUE(rig.boot()); }
 
   // Each of these workers sends this many messages a second, to any of them.
@@ -79,7 +81,7 @@ class Rows : public testing::Test {
     std::size_t rate;
   };
 
-  Fleet fleet = make_fleet(kMachines, kWorkers);
+  Fleet fleet;
   Rig rig{fleet};
   std::vector<Group> groups;
   std::map<WorkerId, std::deque<Record>> records;
@@ -121,6 +123,36 @@ TEST_F(Rows, ARestartedAgentAsksForRowsThatNoLongerChange) {
   rig.computers.back().kill_agent();
   ASSERT_TRUE(rig.computers.back().start_agent());
   EXPECT_LT(stalest(6 * kSecond, {0, 100, 200, kWorkers - 1}), 5 * kSecond);
+}
+
+TEST(RowsOnCrowdedMachines, KeepTheirRoomWhenSendBuffersMustShrink) {
+  Fleet crowded = make_fleet(5, 512);
+  crowded.settings = {.agent_memory = 1 << 30};
+  Fleet spread = make_fleet(64, 512);
+  spread.settings = {};
+  const Geometry tight = plan_memory(crowded, 0, nullptr).value().geometry;
+  const Geometry roomy = plan_memory(spread, 0, nullptr).value().geometry;
+  ASSERT_LT(tight.send_blocks, roomy.send_blocks);
+  EXPECT_EQ(tight.matrix_bytes, roomy.matrix_bytes);
+}
+
+class RowsInLittleMemory : public Rows {
+ protected:
+  RowsInLittleMemory() : Rows(tightest_fleet()) {}
+
+  static Fleet tightest_fleet() {
+    Fleet tight = make_fleet(kMachines, kWorkers);
+    tight.settings.worker_memory = 8 << 20;
+    while (!plan_memory(tight, 0, nullptr)) tight.settings.worker_memory += 4096;
+    return tight;
+  }
+};
+
+TEST_F(RowsInLittleMemory, FrontiersKeepSparseTrafficWithinTheTarget) {
+  talk(0, kWorkers, 3);
+  stalest(8 * kSecond, {});
+  EXPECT_LT(stalest(6 * kSecond, {20, 60, 100, 140, 180, 220, 260}), 5 * kSecond);
+  EXPECT_GT(rig.computers.back().agent()->metrics().rows_coarsened, 0U);
 }
 
 }  // namespace

@@ -97,9 +97,15 @@ Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size
       least_matrix;
   for (const std::size_t growth : {columns / 8 + 256, std::size_t{0}}) {
     for (std::size_t step = 20; step > 0; --step) {
-      const Geometry geometry = geometry_for(settings, std::min<std::size_t>(5, (step + 1) / 2),
-                                             std::max(least_matrix, ample_matrix * step / 20));
-      if (costs.fits(geometry, columns + growth)) return geometry;
+      const auto with_matrix = [&](std::size_t hundredths) {
+        return geometry_for(settings, std::min<std::size_t>(5, (step + 1) / 2),
+                            std::max(least_matrix, ample_matrix * hundredths / 100));
+      };
+      if (!costs.fits(with_matrix(5 * step), columns + growth)) continue;
+      // An agent pays for a send buffer for each worker, but for the matrix only once.
+      std::size_t hundredths = 100;
+      while (!costs.fits(with_matrix(hundredths), columns + growth)) --hundredths;
+      return with_matrix(hundredths);
     }
   }
   return geometry_for(settings, 1, least_matrix);

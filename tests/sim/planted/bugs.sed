@@ -42,6 +42,9 @@ s/send_count = read\.send_count;/if (!PLANTED("no_last_reader")) &/
 # in protocol/answers/matrix.cpp
 s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
 
+# in protocol/answers/frontier.cpp
+s/!resident\.row\.row\(\)\.covers\(\*passing\.frontier->row\)/(& \&\& !PLANTED("any_frontier_will_do"))/
+
 # in protocol/answers/landmarks.cpp
 s/!present\.covers\(\*landmark\.row\)/(& \&\& !PLANTED("any_landmark_will_do"))/
 
