@@ -83,9 +83,7 @@ Complaint Audit::stale_holder(const Questioner& observer, const Notes& seen, Wor
                      named, best->life->label(), best->row[q], seconds(started_at_));
 }
 
-// A busy subject's runners-up are just its last few winners.
 Complaint Audit::lacks_runner_up(const Notes& seen, const Freshest& answer) {
-  if (lives_.last_learnt(answer.subject).at > started_at_) return std::nullopt;
   const Holder& winner = answer.holders[0];
   const std::array machines{lives_.ranked(answer.subject).back()->computer,
                             lives_.find(winner.worker, winner.incarnation)->computer};
@@ -116,7 +114,9 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   ++tally_.unheard;
   const Time truth = site_.timeline.now() - last.at;
   const Time said = observer.queries.presence(q, observer.computer.now()).unheard_for.count();
-  if (said < truth + kAgeSlack && said > truth - kFreshestDue) return std::nullopt;
+  // While the links of a large grid come up, news can take twice as many hops.
+  const Time slack = site_.computers.size() > 64 ? 2 * kAgeSlack : kAgeSlack;
+  if (said < truth + slack && said > truth - kFreshestDue) return std::nullopt;
   return fmt::format("c{} has w{} unheard for {:.3f} s, and it is {:.3f} s",
                      observer.computer.index(), q, seconds(said), seconds(truth));
 }
