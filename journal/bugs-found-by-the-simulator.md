@@ -30,19 +30,22 @@ times.
 
 | The check demanded | Why that was too much | It now demands |
 |---|---|---|
-| That spill files stay under the quota | The quota is for unread messages; read bytes are given back 32 MiB at a time | That unread bytes do |
-| That a worker called `closed` had closed, and one called `crashed` had not | A moved worker is closed by its agent. A clone looks like a reboot, and a machine can lose power before it reports a close | That, except in those three cases |
-| No false flag or failure while any two-way path exists | A connection that died in silence takes 3 s to replace, and one that backed off across a cut is idle for a while after it. A grid's last-resort link takes over a second, and links that are reset as fast as they open are a cut | The same, over links of the mesh or grid that have worked for 5 s. Two fixed tests cover the last resort |
-| `freshest` right after 1 s, always | A claim can be lost with its route, and all four holders can end at once | 1 s if nothing was lost, and otherwise 3 s |
-| A runner-up on a third machine, always | A busy subject's runners-up are its last winners. This one is a stated limit | That for quiet subjects, which is when a coordinator asks |
+| That a worker called `closed` had closed, and one called `crashed` had not | A moved worker is closed by its agent. A clone looks like a reboot, and a machine can lose power before it reports a close | That, except in those three cases, each tested for by itself |
+| No false flag or failure while any two-way path exists | A grid's last-resort link takes over a second, and links that are reset as fast as they open are a cut | The same, over links of the mesh or grid. Two fixed tests cover the last resort |
+| `freshest` right after 1 s, always | All four holders can end at once, which takes 1 s to notice | 1 s if no worker was lost, and otherwise 3 s |
+| That a small message on an idle channel is never refused | The smallest send buffer has 128 blocks, and a worker can have more stuck channels than it reserves blocks for | That, while fewer channels are busy than the reserve has blocks: at least 32 |
 | That `news` counts all that the receiver gained in a step | A message that arrives twice is dropped, but its knowledge is merged | The exact count where no repeat came in that step, and an upper bound elsewhere |
 | Distinct incarnations from two copies of a one-machine fleet | Both booted in the same 10 ms and drew the same numbers. Each is its own only witness, so nothing can keep them apart | A machine is cloned only if another witness exists |
 | That `silent` is current whenever it is reliable | It is judged as of when the agent last listened, up to 150 ms earlier | That while the agent is under 100 ms late |
 
-An independent review judged three of these to be weaker than what they replaced, and not only
-corrections: the excuse for mended paths hides real false flags, which the promises now state as a limit;
-one route change anywhere relaxes `freshest` to 3 s; and the checks of `freshest` and of causes skip workers
-whose incarnations came out of order, which happens only around clones and moves.
+Four checks were once relaxed further, and three of them hid real faults. They are strict again:
+
+| The check had come to allow | Made strict, it showed | Fix |
+|---|---|---|
+| Spill files past the quota | Up to 96 MiB that had been read stayed on disk | Those bytes become a hole before a write would pass the quota |
+| Not counting a path for 5 s after it mended | Mixed seeds found nothing in 3,000. A sweep over the length of a cut showed live workers unheard for up to 1.2 s if it healed just as the relay was lost, since the system repeats a dial only once a second | Such a dial starts afresh every 200 ms. The sweep is a test, and stays under 0.7 s |
+| 3 s for `freshest` after any route change | A claim and its one repeat could both be lost before a cut was noticed | A second repeat |
+| Skipping workers whose incarnations came out of order, and any cause around a move or a clone | Nothing, in 3,848 seeds of only moves, clones, kills and closes | The highest incarnation is judged |
 
 An incarnation's row is taken to be what its mailbox holds while its grant is in force. So a
 process that has just died still "knows" what its agent merged before noticing, and a new one knows
@@ -71,15 +74,23 @@ its predecessor's row from the moment of the grant.
 | 26262 | An observer's `freshest` named no holder for 3 s | A claim was never repeated, because it looked like a duplicate of one by the holder's earlier incarnation. Fixed |
 | 34746 | `unheard_for` was 1.07 s too short | Most likely a late runner-up's claim, taken for news by a machine that had missed the first. Ties now carry the first claim's time. The seed had already stopped failing after other changes, so this is not proven |
 | 35050 | After a clone had run, a worker's own cell in `knows(p, p)` stood still | Every machine that had heard the clone had lost that memory, so nothing stopped the original. It now stops when one of its workers hears of a later incarnation of itself |
-| 36420 | In a grid, live workers were flagged for 1.05 s | A one-way cut began as a partition healed. **Open:** the seed no longer fails after other changes, but no fix was aimed at it |
+| 36420 | In a grid, live workers were flagged for 1.05 s | Two partitions came 0.5 s apart, and each cut the route that had just been found. A machine that missed another's bulletins asked only one more neighbour every 200 ms, and half of those were cut off too. The seed had stopped failing by chance: 6 of 500 seeds with only cuts in a grid still showed it. Now all neighbours are asked, and none of 500 did |
 
 Seeds 100,001 to 200,000 then ran on the final protocol. None lost, repeated, reordered or overstated
-anything. Four failed, and are **open**:
+anything. Four failed:
 
-| Seeds | Failure | What the trace shows |
+| Seeds | Failure | Cause |
 |---|---|---|
-| 133416, 153631 | A message had no outcome 6 s after the load ended | A spilled backlog of large messages was still draining, steadily and in order. A queue has one disk read under way at a time, which probably sets that pace on a slow disk |
-| 164853, 182318 | `freshest` had no runner-up off both the subject's machine and the winner's | Not diagnosed |
+| 133416, 153631 | A message had no outcome 6 s after the load ended | The first guess was the disk, which has one read under way at a time. The trace showed bursts with gaps of exactly 100 ms instead. The reader took one message each time it was woken, and so slept while holding one. A large one left no room in the ring for the next, until the call for a sign of life. `fd()` now asks for that call at once |
+| 164853, 182318 | `freshest` had no runner-up off both the subject's machine and the winner's | A retired holder kept its place, and machines behind a one-way cut disagreed on who was alive. Both are fixed |
+
+Later runs, some with only a few kinds of fault, found these:
+
+| Found by | What went wrong | Fix |
+|---|---|---|
+| `stale freshest`, 1 in 1,000 | Another machine's claim removed a lost holder from a table before this machine saw the loss, so it never offered its own | The table remembers that it dropped one |
+| `needless failure`, 1 in 3,353 | A restarted agent reached the outdated copy of a cloned machine first, which knew nothing of the clone's worker. The sender took that for a final refusal, and failed every later message | A refusal is forgotten when the session starts afresh |
+| `needless refusal`, 2 in 218 with only cuts in a grid | The smallest send buffer reserved 8 blocks for idle channels, and one message could take them all | 32 are kept for messages of one block |
 
 Each fuzz target ran for 3,601 s on one core of a heavily loaded machine, under ASan and UBSan, and
 found nothing. The targets that run whole agents are slow, so this is thin evidence for them.
