@@ -2,9 +2,9 @@
 
 At 4,000 workers nearly every cell of a row changes between two sends, so a list of changed cells is
 no saving. The aim was an exact row in 100 bytes at an `event_resolution` of 100 ms, for about a
-microsecond each to write, read and merge. The bytes were met (55). The time was not (1.3 to 2.7 µs
-to write), because a reference is seldom in the cache. The result is in
-[docs/formats/difference.md](../docs/formats/difference.md).
+microsecond each to write, read and merge. The first design, with a reference for each stream, met the
+bytes (55) but not the time, because a reference was seldom in the cache. [Snapshots](#snapshots) met
+both. The result is in [docs/formats/difference.md](../docs/formats/difference.md).
 
 ## The model
 
@@ -16,10 +16,10 @@ With aligned intervals, a row is in one of two states. For most of an interval i
 busy worker is the same number of steps ahead of any earlier settled row. While the news of a new
 interval spreads, it is *mixed*, and carries up to 4,000 real bits.
 
-## Bytes
+## Bytes, with a reference for each stream
 
 Means over 3,584 differences, on streams of 32 messages a second from one machine's 8 workers, from
-`difference_sizes`. One seed.
+`difference_sizes` at commit 70bb24e. One seed.
 
 | Coding | 100 ms, clocks within 1 ms | 100 ms, within 20 ms | 100 ms, 1 ms, 10% quiet | 20 ms, 1 ms |
 |---|---|---|---|---|
@@ -55,7 +55,7 @@ Means over 3,584 differences, on streams of 32 messages a second from one machin
 back to bit planes and gains nothing: it is 3% over the packed figure, which leaves out cells that
 cross a multiple of 65,536 and the padding of the last block, and charges one byte for a block's head.
 
-## Time
+## Time, with a reference for each stream
 
 `knowledge_bench`, on a shared AMD EPYC virtual machine with AVX-512, with 1,000 streams taken in
 random order. Other work on the machine moved the figures by a factor of two, so these are ranges over
@@ -81,7 +81,57 @@ so, loading it seems to be most of the time at 100 ms:
 | Prefetch into the second-level cache only | 2.7 | 1.9 |
 | No prefetch of the lows | 3.9 | 2.3 |
 
-Not tried: letting streams share one copy of a settled row, which would keep it in the cache.
+## Snapshots
+
+At true scale, differences were a quarter of the agent's CPU: every message made several passes over a
+cold 10 KB reference at each end. These runs had 500 real agents and 4,000 workers at the reference load
+on 20 cores, with all clocks slowed so that they fit, for one second after four of warm-up. Each is one
+run. Agents share caches there, so "hot" means only within one wake-up.
+
+| | Differences and merges, µs a message | Bytes of a difference | Row reports, bytes a hop | Exact |
+|---|---|---|---|---|
+| A reference for each stream | 8.2 | 90 | 20 | 96.6% |
+| Snapshots, with moves and rows coded once | 2.7 | 68 | 3 | 100% |
+| and the three changes below | 1.6 | 80 | 3 | 100% |
+
+The first line still includes some first rows. Other parts of the agent changed between the runs, which
+moves the bytes: they depend on how long news takes to spread.
+
+- **A row that the receiver has just merged is skipped.** Settled rows have the same few bytes from every
+  sender, so each worker remembers the last short one, with its snapshot.
+- **The live copy of each mailbox block is remembered.** Publishing a raised block began by loading
+  the latch's version from a page of its own. That took 0.50 µs a message, and now takes 0.28.
+- **No branches in the AVX-512 loops** that predict and merge.
+
+`knowledge_bench`, in µs, with 1,000 streams at 100 ms. About 31 streams share each row, and no row is
+skipped. Ranges are over runs on a busy machine.
+
+| | Write | Read and merge |
+|---|---|---|
+| A reference for each stream | 0.7 to 1.6 | 1.1 to 1.8 |
+| Snapshots | 0.12 to 0.20 | 0.43 to 0.50 |
+| Snapshots, with the reader made to share none | 0.13 to 0.15 | 1.7 to 2.5 |
+| and reusing the last dead snapshot's memory, with a prefetch | 0.12 to 0.14 | 1.3 to 1.8 |
+
+So if no two agents agree, both ends together cost about what they did, and the reader a little more.
+At 20 ms and at 0 there are no snapshots, and bytes and time are as they were.
+
+Snapshots replaced keeping the reference for four mixed rows, and are a little shorter: 53 bytes against
+55, and 97 against 101 with clocks 20 ms apart. In the model, agents stop sharing somewhere between 250
+and 175 messages a second from each worker, where news no longer spreads in three quarters of an interval.
+
+Considered and not built:
+
+| Option | Why not |
+|---|---|
+| A new snapshot at every change, in place of a stream's own reference | Each message would pay for a copy and a hash, in just the fleets where nothing can be shared |
+| Naming a snapshot by its hash on the wire | 8 bytes for a move of 4, and exactness would rest on the hash |
+| Merging straight from the snapshot and the sets | Predicting into a scratch row is 0.11 µs a message at true scale, so there is little left to save |
+| One row for the agent and the worker | The agent would have to trust the mailbox. Publishing is now the largest part, at 0.28 µs |
+| A set coding that is quicker to read | Reading sets is 0.19 µs, and a byte for each miss cost a fifth more bytes |
+
+Excusing latecomers, so that agents agree while a machine stalls, is tested but its worth on real machines
+was not measured.
 
 ## Wrong guesses
 
@@ -93,3 +143,5 @@ Not tried: letting streams share one copy of a settled row, which would keep it 
   after as many misses as there are cells.
 - An absolute row counted as settled, so a stream began by keeping a reference that might be mixed.
   Golden bytes worked out from the format showed it.
+- Snapshots were blamed when row reports nearly tripled in a fleet of 512 whose workers sent 2 messages a
+  second. With snapshots off the reports were no smaller (39 MB against 33).

@@ -68,13 +68,13 @@ std::vector<Session> simulate(const Traffic& traffic) {
       const std::size_t sender = first_sender + random() % traffic.session_senders;
       Message& message =
           sessions[index].emplace_back(Message{{}, heard_by(sender, now_ms, busy, traffic)});
-      for (; traffic.resolution_ms >= kShortestCutIntervalMs && cut_ms < now_ms;
-           cut_ms += traffic.resolution_ms) {
+      while (traffic.resolution_ms >= kShortestCutIntervalMs && cut_ms < now_ms) {
         Heard& known = message.cuts.emplace_back(kWorkers);
         for (std::size_t i = 0; i < traffic.session_senders; ++i) {
           std::ranges::transform(known, heard_by(first_sender + i, cut_ms, busy, traffic),
                                  known.begin(), std::ranges::max);
         }
+        cut_ms += traffic.resolution_ms;
       }
     }
   }

@@ -70,7 +70,8 @@ void Snapshots::write_move(StreamReference& stream, Buffer& out) {
     return stream.share(current_);
   }
   const std::size_t start = out.size();
-  write_adopted_row(current_->row(), spare() = stream.get(), out);
+  spare() = stream.get();
+  write_adopted_row(current_->row(), spare_, out);
   cells_.assign(spare_.still().begin(), spare_.still().end());
   const std::size_t flipped = flip(cells_, current_->still());
   out.byte(flipped != 0 ? 1 : 0);
@@ -94,7 +95,8 @@ void Snapshots::read_move(Reader& in, std::size_t max_blocks, StreamReference& s
   stream.prefetch_if_unshared();
   const unsigned flags = in.byte();
   if (is_kept(flags)) in.fail();
-  if (read_adopted_row(in, flags, max_blocks, spare() = stream.get(), scratch) == nullptr) return;
+  spare() = stream.get();
+  if (read_adopted_row(in, flags, max_blocks, spare_, scratch) == nullptr) return;
   cells_.assign(spare_.blocks(), 0);
   if (in.below(2) != 0) read_set(in, cells_);
   if (!in.ok()) return;

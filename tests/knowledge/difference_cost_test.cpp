@@ -125,7 +125,7 @@ TEST_F(SnapshotCosts, RowsThatNeverSettleAreNotShared) {
 TEST(Snapshots, AReaderHoldsOneForWritersThatHeardOfLatecomersAndWritersThatDidNot) {
   const auto reader = std::make_shared<Agent>();
   std::vector<Stream> streams;
-  for (int i = 0; i < 10; ++i) streams.push_back({.to = reader});
+  while (streams.size() < 10) streams.push_back({.to = reader});
   PlainRow plain = known_row(kColumns);
   std::uint32_t seed = 0;
   for (int interval = 0; interval < 7; ++interval) {

@@ -3,6 +3,8 @@
 
 # in knowledge/difference.cpp
 s/if \(in\.varint\(\) != read_\)/if (in.varint() != read_ \&\& !PLANTED("no_reference_check"))/
+s/coded\.version != version/(& \&\& !PLANTED("stale_coded_row"))/
+s/name\.snapshot == reference_\.serial\(\)/(& || PLANTED("skip_from_any_snapshot"))/
 
 # in protocol/sessions/lane.cpp
 s/if \(piece\.offset > received_\) \{/if (PLANTED("no_offset_check") \&\& piece.offset > received_) received_ = piece.offset;\n&/
