@@ -17,7 +17,8 @@ Inbox::Inbox(Context& context, const Mailbox& mailbox, const Grant& grant)
       worker_(grant.worker),
       state_(mailbox.header->inbox.load()),
       head_(grant.inbox_start),
-      has_files_(state_.written != 0) {
+      // The last agent may have begun a write that it never recorded.
+      has_files_(state_.overflow_tail != 0) {
   const std::uint64_t held = state_.overflow_tail - std::max(state_.written, state_.refilled);
   if (state_.tail % 8 != 0 || state_.tail < head_ || held > mailbox.geometry.overflow_bytes ||
       std::max(state_.tail, state_.overflow_tail) >> 62 != 0) {
