@@ -16,8 +16,9 @@ bool Health::is_usable(const Computer& computer) {
 
 std::vector<std::size_t> Health::components() {
   const auto is_cut = [&](const Computer& a, const Computer& b) {
-    return site_.network.path(a.station, b.station).cuts != 0 ||
-           site_.network.path(b.station, a.station).cuts != 0;
+    const Path& there = site_.network.path(a.station, b.station);
+    const Path& back = site_.network.path(b.station, a.station);
+    return there.cuts + there.dead_links + back.cuts + back.dead_links != 0;
   };
   std::vector<std::size_t> component(site_.computers.size(), kAlone);
   for (const Computer& root : site_.computers) {

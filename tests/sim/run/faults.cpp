@@ -97,8 +97,12 @@ void Faults::black_hole() {
   if (peer == nullptr) return;
   timeline_.trace("link {} between c{} and c{} goes dead", link, computer.index(), peer->index);
   network_.swallow(link);
-  // The agents have as long to replace it as they have to recover from a cut.
-  cut(computer, cluster_.site.computers[peer->index], kMillisecond);
+  // Until the agents can have noticed and replaced it, it is as good as a cut.
+  const auto count = [this, &computer, peer](int step) {
+    network_.path(computer.station, *peer).dead_links += step;
+  };
+  count(1);
+  undo_after(600 * kMillisecond, [count] { count(-1); });
 }
 
 void Faults::cut_pair() {

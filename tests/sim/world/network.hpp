@@ -26,7 +26,8 @@ struct Station {
 struct Path {
   Time delay = 0;
   int cuts = 0;
-  bool held = false;  // Nothing arrives until `Network::release`.
+  int dead_links = 0;  // Swallowed too recently for either end to know.
+  bool held = false;   // Nothing arrives until `Network::release`.
   Time extra_delay = 0;
   std::int64_t throttle = 0;  // Bytes a second; 0 for the network's usual rate.
 };
@@ -46,6 +47,7 @@ class Network {
   };
 
   Network(Timeline& timeline, NetworkShape shape) : timeline_(timeline), shape_(shape) {}
+  [[nodiscard]] const NetworkShape& shape() const { return shape_; }
 
   void attach(Station& station);
   Path& path(const Station& from, const Station& to) { return paths_[from.index][to.index]; }
