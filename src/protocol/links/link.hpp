@@ -94,6 +94,7 @@ struct Link {
   std::uint64_t bytes_read = 0;
   LinkClock clock;
   LinkHealth health;
+  Time doubted_at = 0;  // When it was last down, or did badly soon after being down or new.
   Time peer_clock_shift = 0;
 
   // Records for the next frames. Bulk segments go last, and only so many at a time.

@@ -7,6 +7,9 @@ namespace {
 constexpr Time kSpreadWithin = 10 * kMillisecond;
 constexpr Time kSearchGap = 10 * kMillisecond;
 constexpr Time kAdvertiseGap = 50 * kMillisecond;
+constexpr int kMostDetoured = 2;
+constexpr Time kProbation = kSecond;
+constexpr std::size_t kLongQueue = 128 << 10;
 
 }  // namespace
 
@@ -81,6 +84,7 @@ void Routes::judge_links() {
   for (const Link* link : neighbours) total_answer_time += link->health.answer_time();
   std::uint64_t usable = 0;
   std::uint64_t avoided = 0;
+  suspect_ = 0;
   for (std::size_t place = 0; place < neighbours.size(); ++place) {
     Link& link = *neighbours[place];
     const LinkState state = link.health.state(context_.now);
@@ -91,7 +95,15 @@ void Routes::judge_links() {
     const Time usual = total_answer_time / static_cast<Time>(neighbours.size());
     const bool slow = link.health.answer_time() > 3 * usual / 2 + 3 * kMillisecond;
     if (state != LinkState::down) usable |= std::uint64_t{1} << place;
-    if (state != LinkState::up || slow || link.congested) avoided |= std::uint64_t{1} << place;
+    const bool poor =
+        state != LinkState::up || slow || link.congested || link.small.size() > kLongQueue;
+    // A machine that returns has a backlog to work off, and relays badly until it has.
+    const bool unproven = context_.now - std::max(link.since, link.doubted_at) < kProbation;
+    if (state == LinkState::down || (unproven && poor)) link.doubted_at = context_.now;
+    if (state == LinkState::suspect || (unproven && state == LinkState::up)) {
+      suspect_ |= std::uint64_t{1} << place;
+    }
+    if (poor || unproven) avoided |= std::uint64_t{1} << place;
   }
   if (avoided != std::exchange(avoided_, avoided)) ++version_;
   if (usable != std::exchange(usable_, usable)) graph_changed_ = own_links_changed_ = true;
@@ -122,16 +134,24 @@ void Routes::update() {
   }
   if (reordered || now - judged_at_ >= 2 * kMillisecond) judge_links();
   if (own_links_changed_ && now - advertised_at_ >= kAdvertiseGap * context_.slowdown) advertise();
-  if (reordered || (graph_changed_ && now - searched_at_ >= kSearchGap * context_.slowdown)) {
-    search(usable_, paths_);
+  // Many late links at once mean a slow machine or a slow fleet, and detours would add to its load.
+  const std::uint64_t shunned = std::popcount(suspect_) <= kMostDetoured ? suspect_ : 0;
+  const bool outdated = graph_changed_ || shunned != detoured_;
+  if (reordered || (outdated && now - searched_at_ >= kSearchGap * context_.slowdown)) {
+    if (reordered || graph_changed_) search(usable_, 0, paths_);
+    detoured_ = shunned;
+    if (shunned != 0) search(usable_ & ~shunned, shunned, detours_);
     graph_changed_ = false;
     searched_at_ = now;
     ++version_;
   }
 }
 
-void Routes::search(std::uint64_t usable, std::vector<Path>& paths) const {
+void Routes::search(std::uint64_t usable, std::uint64_t shunned, std::vector<Path>& paths) const {
   paths.assign(states_.size(), {});
+  for_each_bit(shunned, [&](std::size_t place) {
+    entry_for(paths, links_.neighbours()[place]->peer).hops = 1;
+  });
   std::vector<MachineId> frontier;
   frontier.reserve(states_.size());
   for_each_bit(usable, [&](std::size_t place) {
@@ -158,7 +178,13 @@ void Routes::search(std::uint64_t usable, std::vector<Path>& paths) const {
 std::uint64_t Routes::choices(MachineId machine) const {
   if (machine >= paths_.size()) return 0;
   const std::uint64_t all = paths_[machine].first_hops;
-  return (all & ~avoided_) != 0 ? all & ~avoided_ : all;
+  if ((all & ~avoided_) != 0) return all & ~avoided_;
+  if ((all & ~suspect_) != 0) return all & ~suspect_;
+  // The machine at the end of a detour's first link is no farther than this one, so it has its own
+  // way there, and does not send the segment back.
+  const bool has_detour = detoured_ != 0 && machine < detours_.size() &&
+                          detours_[machine].hops == paths_[machine].hops + 1;
+  return has_detour ? detours_[machine].first_hops : all;
 }
 
 Link* Routes::next_hop(MachineId machine) const {
@@ -175,7 +201,7 @@ std::optional<std::size_t> Routes::last_hop(MachineId machine) const {
 bool Routes::is_redundant(const Link& link) const {
   const auto place = std::ranges::find(links_.neighbours(), &link) - links_.neighbours().begin();
   std::vector<Path> paths;
-  search(usable_ & ~(std::uint64_t{1} << (place % 64)), paths);
+  search(usable_ & ~(std::uint64_t{1} << (place % 64)), 0, paths);
   return link.peer < paths.size() && paths[link.peer].hops != 0;
 }
 

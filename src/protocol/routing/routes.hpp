@@ -19,6 +19,7 @@ class Routes {
   void update();
 
   // Routes cross the dimensions in rising order, and keep clear of links that are late or slow.
+  // Where a hole in the grid leaves no other way around a late one, they take a hop more.
   // Null if there is none.
   [[nodiscard]] Link* next_hop(MachineId machine) const;
   // The neighbour to hear this machine from: the last link of its route to here, as a place in
@@ -53,14 +54,18 @@ class Routes {
   void judge_links();
   void advertise();
   void spread(MachineId origin, const Link* from);
-  void search(std::uint64_t usable, std::vector<Path>& paths) const;
+  // No path passes through the machine at the end of a `shunned` link.
+  void search(std::uint64_t usable, std::uint64_t shunned, std::vector<Path>& paths) const;
   [[nodiscard]] std::uint64_t choices(MachineId machine) const;
 
   Context& context_;
   Links& links_;
   std::vector<State> states_;
   std::vector<Path> paths_;
+  std::vector<Path> detours_;  // Around the machines of the `detoured_` links.
   std::uint64_t usable_ = 0;
+  std::uint64_t suspect_ = 0;
+  std::uint64_t detoured_ = 0;
   std::uint64_t avoided_ = 0;
   std::uint64_t neighbours_version_ = 0;
   std::uint64_t version_ = 0;
