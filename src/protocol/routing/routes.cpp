@@ -83,8 +83,9 @@ void Routes::judge_links() {
   Time total_answer_time = 0;
   for (const Link* link : neighbours) total_answer_time += link->health.answer_time();
   std::uint64_t usable = 0;
-  std::uint64_t avoided = 0;
+  const std::uint64_t was_poor = std::exchange(poor_, 0);
   suspect_ = 0;
+  above_ = {};
   for (std::size_t place = 0; place < neighbours.size(); ++place) {
     Link& link = *neighbours[place];
     const LinkState state = link.health.state(context_.now);
@@ -94,18 +95,19 @@ void Routes::judge_links() {
     link.state = state;
     const Time usual = total_answer_time / static_cast<Time>(neighbours.size());
     const bool slow = link.health.answer_time() > 3 * usual / 2 + 3 * kMillisecond;
-    if (state != LinkState::down) usable |= std::uint64_t{1} << place;
+    if (state != LinkState::down) usable |= bit_of(place);
     const bool poor =
         state != LinkState::up || slow || link.congested || link.small.size() > kLongQueue;
     // A machine that returns has a backlog to work off, and relays badly until it has.
     const bool unproven = context_.now - std::max(link.since, link.doubted_at) < kProbation;
     if (state == LinkState::down || (unproven && poor)) link.doubted_at = context_.now;
     if (state == LinkState::suspect || (unproven && state == LinkState::up)) {
-      suspect_ |= std::uint64_t{1} << place;
+      suspect_ |= bit_of(place);
     }
-    if (poor || unproven) avoided |= std::uint64_t{1} << place;
+    if (poor) poor_ |= bit_of(place);
+    for (unsigned lower = 0; lower < link.dimension; ++lower) above_[lower] |= bit_of(place);
   }
-  if (avoided != std::exchange(avoided_, avoided)) ++version_;
+  if (poor_ != was_poor) ++version_;
   if (usable != std::exchange(usable_, usable)) graph_changed_ = own_links_changed_ = true;
 }
 
@@ -178,7 +180,7 @@ void Routes::search(std::uint64_t usable, std::uint64_t shunned, std::vector<Pat
 std::uint64_t Routes::choices(MachineId machine) const {
   if (machine >= paths_.size()) return 0;
   const std::uint64_t all = paths_[machine].first_hops;
-  if ((all & ~avoided_) != 0) return all & ~avoided_;
+  if (const std::uint64_t good = all & ~suspect_ & ~poor_) return good;
   if ((all & ~suspect_) != 0) return all & ~suspect_;
   // The machine at the end of a detour's first link is no farther than this one, so it has its own
   // way there, and does not send the segment back.
@@ -187,15 +189,17 @@ std::uint64_t Routes::choices(MachineId machine) const {
   return has_detour ? detours_[machine].first_hops : all;
 }
 
-Link* Routes::next_hop(MachineId machine) const {
-  const std::uint64_t places = choices(machine);
+Link* Routes::next_hop(MachineId machine, const Link* from) const {
+  std::uint64_t places = choices(machine);
+  if (from != nullptr && (places & above_[from->dimension]) != 0) places &= above_[from->dimension];
   return places == 0 ? nullptr : links_.neighbours()[std::countr_zero(places)];
 }
 
 std::optional<std::size_t> Routes::last_hop(MachineId machine) const {
-  const std::uint64_t places = choices(machine);
-  if (places == 0) return std::nullopt;
-  return 63 - std::countl_zero(places);
+  // Only shortest paths will do: two machines on detours could each wait to hear from the other.
+  const std::uint64_t all = machine < paths_.size() ? paths_[machine].first_hops : 0;
+  if (all == 0) return std::nullopt;
+  return 63 - std::countl_zero((all & ~poor_) != 0 ? all & ~poor_ : all);
 }
 
 bool Routes::is_redundant(const Link& link) const {

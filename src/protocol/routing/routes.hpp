@@ -20,8 +20,9 @@ class Routes {
 
   // Routes cross the dimensions in rising order, and keep clear of links that are late or slow.
   // Where a hole in the grid leaves no other way around a late one, they take a hop more.
-  // Null if there is none.
-  [[nodiscard]] Link* next_hop(MachineId machine) const;
+  // A segment that came `from` a link out of that order goes on with the next dimension to send,
+  // and so loses no cycle. Null if there is no route.
+  [[nodiscard]] Link* next_hop(MachineId machine, const Link* from = nullptr) const;
   // The neighbour to hear this machine from: the last link of its route to here, as a place in
   // `Links::neighbours`.
   [[nodiscard]] std::optional<std::size_t> last_hop(MachineId machine) const;
@@ -64,9 +65,10 @@ class Routes {
   std::vector<Path> paths_;
   std::vector<Path> detours_;  // Around the machines of the `detoured_` links.
   std::uint64_t usable_ = 0;
-  std::uint64_t suspect_ = 0;
+  std::uint64_t suspect_ = 0;  // Late, or lately back.
   std::uint64_t detoured_ = 0;
-  std::uint64_t avoided_ = 0;
+  std::uint64_t poor_ = 0;                             // Late, slow or congested.
+  std::array<std::uint64_t, kMaxDimensions> above_{};  // The links of higher dimensions.
   std::uint64_t neighbours_version_ = 0;
   std::uint64_t version_ = 0;
   bool graph_changed_ = false;
