@@ -11,6 +11,8 @@ constexpr Time kCatchUp = kSecond;
 // A reader this far behind has work for many pauses to come.
 constexpr std::uint64_t kDeepQueue = 32 << 10;
 constexpr Time kBacklogPause = 250 * kMicrosecond;
+// A machine may have run for this long after its last bulletin.
+constexpr Time kRanUnheard = 9 * kTick;
 
 }  // namespace
 
@@ -277,8 +279,9 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   if (found && *found != Obstacle::receiver_full) {
     // A message sent to a receiver that had long been gone waits its full time all the same.
     const Time since = !unreachable ? channel.stuck_since
-                       : mute       ? unanswered
-                                    : std::max(roster_.heard_at(machine), context_.started_at);
+                       : mute
+                           ? unanswered
+                           : std::max(roster_.heard_at(machine) + kRanUnheard, context_.started_at);
     if (!expire(sender, receiver, since, unreachable)) channel.record_full = true;
   }
   if (channel.record_full) {
