@@ -23,9 +23,7 @@ Topology::Topology(const Fleet& fleet, MachineId self) {
     if (!machine.retired) live.push_back(machine.id);
   }
   if (live.empty()) return;
-  dimensions_ = live.size() <= kLargestMesh     ? 1
-                : live.size() <= kLargestSquare ? 2
-                                                : kMaxDimensions;
+  dimensions_ = live.size() <= kLargestMesh ? 1 : live.size() <= kLargestSquare ? 2 : 3;
 
   // A machine's place is its id, so that adding or retiring one moves no other. Only a grid that
   // would be a quarter holes is closed up.

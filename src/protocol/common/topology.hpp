@@ -6,8 +6,6 @@
 
 namespace hearsay {
 
-inline constexpr unsigned kMaxDimensions = 3;
-
 class Topology {
  public:
   Topology(const Fleet& fleet, MachineId self);

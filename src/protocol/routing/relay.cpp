@@ -49,7 +49,7 @@ bool Relay::on_segment(Link& link, Reader& in) {
   if (header.destination == context_.self) return header.source != context_.self;
   // While link states spread, a route can loop.
   const bool looping = header.hops > std::min<std::size_t>(routes_.machine_limit(), 64) + 4;
-  Link* onward = routes_.next_hop(header.destination, &link);
+  Link* onward = routes_.next_hop(header.destination);
   if (looping || onward == nullptr ||
       !has_room(*onward, (header.flags & SegmentHeader::kBulk) != 0, kRelayedLimit)) {
     ++context_.metrics.segments_dropped;

@@ -85,7 +85,6 @@ void Routes::judge_links() {
   std::uint64_t usable = 0;
   const std::uint64_t was_poor = std::exchange(poor_, 0);
   suspect_ = 0;
-  above_ = {};
   for (std::size_t place = 0; place < neighbours.size(); ++place) {
     Link& link = *neighbours[place];
     const LinkState state = link.health.state(context_.now);
@@ -105,7 +104,6 @@ void Routes::judge_links() {
       suspect_ |= bit_of(place);
     }
     if (poor) poor_ |= bit_of(place);
-    for (unsigned lower = 0; lower < link.dimension; ++lower) above_[lower] |= bit_of(place);
   }
   if (poor_ != was_poor) ++version_;
   if (usable != std::exchange(usable_, usable)) graph_changed_ = own_links_changed_ = true;
@@ -189,9 +187,8 @@ std::uint64_t Routes::choices(MachineId machine) const {
   return has_detour ? detours_[machine].first_hops : all;
 }
 
-Link* Routes::next_hop(MachineId machine, const Link* from) const {
-  std::uint64_t places = choices(machine);
-  if (from != nullptr && (places & above_[from->dimension]) != 0) places &= above_[from->dimension];
+Link* Routes::next_hop(MachineId machine) const {
+  const std::uint64_t places = choices(machine);
   return places == 0 ? nullptr : links_.neighbours()[std::countr_zero(places)];
 }
 

@@ -20,9 +20,8 @@ class Routes {
 
   // Routes cross the dimensions in rising order, and keep clear of links that are late or slow.
   // Where a hole in the grid leaves no other way around a late one, they take a hop more.
-  // A segment that came `from` a link out of that order goes on with the next dimension to send,
-  // and so loses no cycle. Null if there is no route.
-  [[nodiscard]] Link* next_hop(MachineId machine, const Link* from = nullptr) const;
+  // Null if there is none.
+  [[nodiscard]] Link* next_hop(MachineId machine) const;
   // The neighbour to hear this machine from: the last link of its route to here, as a place in
   // `Links::neighbours`.
   [[nodiscard]] std::optional<std::size_t> last_hop(MachineId machine) const;
@@ -67,8 +66,7 @@ class Routes {
   std::uint64_t usable_ = 0;
   std::uint64_t suspect_ = 0;  // Late, or lately back.
   std::uint64_t detoured_ = 0;
-  std::uint64_t poor_ = 0;                             // Late, slow or congested.
-  std::array<std::uint64_t, kMaxDimensions> above_{};  // The links of higher dimensions.
+  std::uint64_t poor_ = 0;  // Late, slow or congested.
   std::uint64_t neighbours_version_ = 0;
   std::uint64_t version_ = 0;
   bool graph_changed_ = false;
