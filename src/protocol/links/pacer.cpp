@@ -22,7 +22,7 @@ double frames_worth(std::size_t bytes) { return static_cast<double>(bytes) / (16
 Pacer::Pacer(Context& context, unsigned cores)
     : context_(context),
       base_rate_(cores <= 1   ? 1500
-                 : cores <= 3 ? 3000
+                 : cores <= 3 ? 3500
                               : 5000),
       burst_(kLeastBurst),
       allowance_(kLeastBurst) {}
