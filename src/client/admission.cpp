@@ -11,6 +11,7 @@ namespace {
 // The little of the fleet file that is kept while waiting.
 struct Applicant {
   WorkerId id;
+  std::uint32_t moves;
   std::string title;
   Site site;
   std::unique_ptr<Directory> directory;
@@ -23,7 +24,7 @@ Result<Applicant> identify(const WorkerOptions& options) {
   const auto id = directory->find(options.name);
   if (!id) return fail(id.error());
   const Fleet& fleet = loaded->fleet;
-  return Applicant{*id, "worker " + options.name,
+  return Applicant{*id, fleet.worker(*id)->moves, "worker " + options.name,
                    Site::of(fleet, *fleet.machine(fleet.worker(*id)->machine)),
                    std::move(directory)};
 }
@@ -48,6 +49,11 @@ Result<> check_agent(View view, const Applicant& applicant) {
     return site.no_agent(
         fmt::format("has no mailbox for {}: its fleet file may differ, or its log may say why",
                     applicant.title));
+  }
+  // It would draw an incarnation below those that the worker has had elsewhere.
+  if (grant->load().moves < applicant.moves) {
+    return site.no_agent(
+        fmt::format("has not taken up the fleet file that moved {} back", applicant.title));
   }
   return {};
 }
@@ -91,7 +97,10 @@ Result<> await_grant(MappedView& view, const Seat& seat, const Applicant& applic
     const std::uint32_t seen = header.futex.load();
     header.worker_waits_for.store(kWakeControl);
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    if (seat.grant->load().request == request) return {};
+    if (const Grant grant = seat.grant->load(); grant.request == request) {
+      if (grant.moves >= applicant.moves) return {};
+      break;
+    }
     const Time now = os::now();
     if (now >= deadline || view.removed(now) || seat.memory.is_unlinked()) break;
     header.life.store(now, std::memory_order_relaxed);

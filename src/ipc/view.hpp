@@ -142,6 +142,7 @@ struct Grant {
   Phase phase = Phase::never_started;
   bool hosted = false;  // The mailbox exists, and the fleet file puts the worker here.
   bool earlier_outcomes_lost = false;
+  std::uint16_t moves = 0;  // In the agent's fleet file, and so in any incarnation that it draws.
 };
 inline constexpr std::size_t kMaxResidents = 1024;
 

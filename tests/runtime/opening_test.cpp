@@ -2,6 +2,7 @@
 #include <fstream>
 #include <future>
 
+#include "fleet/save.hpp"
 #include "running_fleet.hpp"
 
 namespace hearsay::test {
@@ -40,6 +41,20 @@ TEST(Opening, WaitsForTheAgentAndSaysWhomThatWaitsFor) {
   fleet.start(0);
   fleet.start(2);
   EXPECT_TRUE(early.get());
+}
+
+TEST(Opening, WaitsForAnAgentThatHasMissedTheWorkersMoves) {
+  RunningFleet fleet({.machines = 1, .workers = 1});
+  Fleet newer = must(load_fleet(fleet.file()));
+  newer.workers[0].moves = 2;
+  const fs::path newer_file = fleet.file().parent_path() / "newer.toml";
+  must(save_fleet(newer, newer_file));
+  EXPECT_THAT(message_of(Worker::open({.fleet = newer_file, .name = "w0", .timeout = 0s})),
+              HasSubstr("has not taken up the fleet file that moved worker w0 back"));
+
+  const Incarnation unmoved = fleet.open(0)->incarnation();
+  fs::rename(newer_file, fleet.file());
+  EXPECT_GT(fleet.open(0)->incarnation(), 2 * unmoved);
 }
 
 TEST(Opening, RefusesAViewOfAnotherVersion) {

@@ -167,8 +167,10 @@ void Resident::evict() {
   end(grant_.phase);
 }
 
-void Resident::host_again() {
+void Resident::host(std::uint16_t moves) {
+  if (grant_.hosted && grant_.moves == moves) return;
   grant_.hosted = true;
+  grant_.moves = moves;
   save_grant();
 }
 

@@ -64,7 +64,7 @@ class Resident {
   [[nodiscard]] bool life_changed() const;
   // The fleet no longer puts the worker here. What it sent is still delivered.
   void evict();
-  void host_again();
+  void host(std::uint16_t moves);
   [[nodiscard]] bool wants_new_range() const;
   // Whether the worker has heard of a later incarnation of itself, from an epoch up to `floor`
   // that this copy of the machine never had.

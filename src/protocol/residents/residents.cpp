@@ -66,7 +66,7 @@ Result<> Residents::follow_fleet() {
         belongs(resident->id) && resident->grant().phase == Phase::running &&
         resident->grant().incarnation >> kMovesShift < context_.fleet.worker(resident->id)->moves;
     if (resident->grant().hosted && (moved || !belongs(resident->id))) resident->evict();
-    if (!resident->grant().hosted && belongs(resident->id)) resident->host_again();
+    if (belongs(resident->id)) resident->host(context_.fleet.worker(resident->id)->moves);
   }
   return {};
 }
