@@ -13,6 +13,7 @@ constexpr unsigned kBusyCuts = 3;
 constexpr Time kPatience = 2500 * kMillisecond;
 constexpr Time kPatienceWithFrontiers = 4400 * kMillisecond;
 constexpr Time kPatienceWhileRare = 500 * kMillisecond;
+constexpr double kLongestDebt = 30;  // In seconds.
 constexpr Time kLeastFrontierGap = 11 * kTick + kTick / 2;
 constexpr Time kMostFrontierGap = 3 * kSecond;
 constexpr Time kFrontiersWantedFor = 10 * kSecond;
@@ -20,6 +21,19 @@ constexpr Time kFrontiersWantedFor = 10 * kSecond;
 constexpr std::size_t kNewSources = 8;
 // A row is written once for each link, so a turn takes only so many cells.
 constexpr std::size_t kCellsPerTurn = 4096;
+constexpr std::size_t kMostChangedHighs = 8;
+
+// Returns in how many blocks they differed.
+std::size_t take_highs(std::vector<HighsRef>& highs, const Row& row) {
+  std::size_t changed = 0;
+  highs.resize(row.blocks());
+  for (std::size_t block = 0; block < row.blocks(); ++block) {
+    if (highs[block] == row.highs(block)) continue;
+    highs[block] = row.highs(block);
+    ++changed;
+  }
+  return changed;
+}
 
 }  // namespace
 
@@ -34,18 +48,20 @@ bool Reporter::is_source(const Progress& progress) const {
 bool Reporter::should_offer(const Resident& resident, const Progress& progress) {
   const bool stands = progress.changing_for >= kBusyCuts &&
                       context_.now - progress.served_at > kSecond * context_.strain();
-  if (!uses_landmarks() || !(stands || is_source(progress))) return false;
+  if (!uses_landmarks() || progress.filling || !(stands || is_source(progress))) return false;
   const std::size_t odds = context_.fleet.machines.size() * residents_.size();
   return (is_source(progress) || context_.random() % odds < kNewSources) &&
-         reports_.landmarks().has_room_for(resident.id);
+         reports_.landmarks().has_room_for(resident.id) && reports_.allowance().allows_landmark();
 }
 
 bool Reporter::is_due(const Resident& resident, const Progress& progress) {
   const Time behind = context_.now - progress.reported_at;
+  if (progress.filling) return behind > kPatienceWithFrontiers;
   const bool follows_frontiers = context_.now - progress.passed_frontier_at < kPatience;
   return !uses_landmarks() || progress.incarnation != resident.grant().incarnation ||
          behind > (follows_frontiers ? kPatienceWithFrontiers : kPatience) ||
-         (behind > kPatienceWhileRare && progress.changing_for < kBusyCuts && reports_.are_rare());
+         (behind > kPatienceWhileRare && progress.changing_for < kBusyCuts &&
+          reports_.allowance().are_rare());
 }
 
 void Reporter::join(Form form, const Landmark* landmark, const Resident& resident) {
@@ -132,10 +148,13 @@ void Reporter::cut() {
                 [&](const auto& entry) { return residents_.find(entry.first) == nullptr; });
   for (const auto& resident : residents_) {
     if (resident->grant().incarnation == 0) continue;
-    Progress& progress = progress_.try_emplace(resident->id, context_.highs).first->second;
+    Progress& progress =
+        progress_.try_emplace(resident->id, context_.highs, context_.now).first->second;
     const std::uint64_t version = resident->row.version();
     progress.changing_for =
         std::exchange(progress.row_version, version) != version ? progress.changing_for + 1 : 0;
+    progress.filling =
+        uses_landmarks() && take_highs(progress.highs, resident->row.row()) > kMostChangedHighs;
     if (progress.incarnation == resident->grant().incarnation &&
         progress.reported_version == version) {
       progress.reported_at = context_.now;
@@ -162,23 +181,25 @@ void Reporter::update() {
   if (context_.now < next_due()) return;
   send_at_ = context_.now + kMillisecond * context_.slowdown;
   for (std::size_t cells = 0; !due_.empty() && cells < kCellsPerTurn; cells += context_.columns) {
+    RowAllowance& allowance = reports_.allowance();
     // A machine may have more than its share while others leave theirs unused.
     const bool within_share = share_.allows(context_.now);
-    if (!within_share && !reports_.has_bytes_to_spare()) return due_.clear();
+    if (!(within_share ? allowance.allows_row() : allowance.has_plenty())) return due_.clear();
     const Resident* resident = residents_.find(due_.back());
     due_.pop_back();
     if (resident == nullptr) continue;
     const double cost = report_whole(*resident, progress_.at(resident->id), Form::row);
     if (!within_share) continue;
-    share_.spend(cost * static_cast<double>(context_.fleet.workers.size()) /
-                 static_cast<double>(residents_.size()));
+    const double scale =
+        static_cast<double>(context_.fleet.workers.size()) / static_cast<double>(residents_.size());
+    share_.spend(std::min(cost * scale, kLongestDebt * RowAllowance::kBytesPerSecond));
   }
 }
 
 // It is for the lowest machine in reach to do.
 void Reporter::offer_frontier() {
   frontier_at_ = context_.now;
-  const Time wanted_at = std::max(reports_.crowded_at(), reports_.passed_at());
+  const Time wanted_at = std::max(reports_.allowance().crowded_at(), reports_.passed_at());
   if (!uses_landmarks() || wanted_at == 0 || context_.now - wanted_at > kFrontiersWantedFor) {
     unwanted_at_ = context_.now;
     return;
@@ -189,6 +210,7 @@ void Reporter::offer_frontier() {
   for (MachineId lower = 0; lower < context_.self; ++lower) {
     if (roster_.is_heard(lower)) return;
   }
+  if (!reports_.allowance().allows_landmark()) return;
   reports_.publish({Form::frontier, {}, std::make_shared<Row>(make_frontier(context_, roster_))});
 }
 

@@ -18,14 +18,17 @@ class Reporter {
  private:
   // How far the reports on one resident's row have got.
   struct Progress {
-    explicit Progress(HighsPool& pool) : sample(pool), trail(pool) {}
+    Progress(HighsPool& pool, Time now) : reported_at(now), sample(pool), trail(pool) {}
 
     Incarnation incarnation = 0;  // In the last report.
     std::uint64_t reported_version = 0;
-    Time reported_at = 0;  // The last report has all that it knew at this time.
+    Time reported_at;  // The last report has all that it knew at this time.
 
     std::uint64_t row_version = 0;  // At the last cut.
     unsigned changing_for = 0;      // Cuts in turn.
+    std::vector<HighsRef> highs;
+    // It is hearing of many workers for the first time. Its row is then costly, and soon useless.
+    bool filling = false;
 
     Sample sample;        // It waits for a landmark that covers it.
     Time served_at = 0;   // When one last did.
@@ -61,7 +64,7 @@ class Reporter {
   Time frontier_gap_ = 0;
   Time unwanted_at_ = 0;  // When there was last no call for frontiers.
   // This machine's part of the fleet's bytes, scaled up as if every machine used as much.
-  Budget share_{RowReports::kBytesPerSecond, RowReports::kBytesPerSecond};
+  Budget share_{RowAllowance::kBytesPerSecond, RowAllowance::kBytesPerSecond};
 };
 
 }  // namespace hearsay

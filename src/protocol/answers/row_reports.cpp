@@ -9,7 +9,7 @@ using Form = RowReport::Form;
 
 // Sending a row takes CPU however few its bytes.
 constexpr std::size_t kLeastRowCost = 64;
-constexpr std::size_t kCellsForAByte = 8;
+constexpr double kMostRepairCost = 1 << 20;
 // A report that two inventories in turn find missing is asked for. By then a busy worker's has
 // been replaced.
 constexpr Time kInventoryGap = 30 * kTick;
@@ -82,20 +82,8 @@ std::size_t RowReports::pass_on(MachineId origin, Bytes head, const Row* row, co
   return least;
 }
 
-void RowReports::count_row(std::size_t bytes) {
-  // What is overspent is soon forgotten, or a burst would hold everything up long after it.
-  const auto cost = static_cast<double>(std::max(bytes, context_.columns / kCellsForAByte));
-  if (byte_budget_.allows(context_.now))
-    byte_budget_.spend(cost * static_cast<double>(context_.strain()));
-  if (are_rare()) {
-    rare_budget_.spend(static_cast<double>(context_.strain()));
-  } else {
-    crowded_at_ = context_.now;
-  }
-}
-
-bool RowReports::has_bytes_to_spare() {
-  return byte_budget_.allows(context_.now) && byte_budget_.is_ample();
+bool RowReports::spend(Form form, std::size_t bytes) {
+  return is_offer(form) ? allowance_.spend_on_landmark(bytes) : allowance_.spend_on_row(bytes);
 }
 
 // Keeps it if it is offered. Null if it is unknown.
@@ -138,7 +126,7 @@ double RowReports::publish(RowReport report) {
   if (report.landmark != 0) head_.fixed(report.landmark);
   const Row* row = has_row(report.form) ? report.row.get() : nullptr;
   const std::size_t size = pass_on(context_.self, head_.bytes(), row, nullptr);
-  if (row != nullptr) count_row(size);
+  if (row != nullptr) spend(report.form, size);
   if (report.owners.empty()) return 0;
   store(report);
   if (report.form == Form::floor) return 0;
@@ -150,7 +138,7 @@ double RowReports::publish(RowReport report) {
   }
   std::erase_if(standing_, [](const RowReport& old) { return old.owners.empty(); });
   standing_.push_back(std::move(report));
-  return static_cast<double>(std::max(size, context_.columns / kCellsForAByte) * context_.strain());
+  return allowance_.cost(size);
 }
 
 void RowReports::tick() {
@@ -173,9 +161,13 @@ void RowReports::take_inventory(MachineId machine, Reader& in) {
   std::erase_if(listed_, [&](std::uint64_t sequence) { return contains(peer.held, sequence); });
   peer.to_ask.clear();
   for (const std::uint64_t sequence : listed_) {
-    if (!contains(peer.missing, sequence) || !ask_budget_.allows(context_.now)) continue;
+    // Repairs cost more than reports, so they get only what those leave.
+    if (!contains(peer.missing, sequence) || !allowance_.has_plenty() ||
+        !ask_budget_.allows(context_.now))
+      continue;
     peer.to_ask.push_back(sequence);
-    ask_budget_.spend(static_cast<double>(context_.strain()) / static_cast<double>(listed_.size()));
+    ask_budget_.spend(static_cast<double>(context_.slowdown * context_.strain()) /
+                      static_cast<double>(listed_.size()));
   }
   peer.missing = listed_;
   if (!peer.to_ask.empty()) sessions_.wake(machine, context_.now);
@@ -213,13 +205,13 @@ void RowReports::on_report(Link& link, Reader& in) {
     peer.missing.clear();
   }
   peer.newest = version;
-  if (row != nullptr) count_row(whole.size());
+  const bool may_pass = row == nullptr || spend(form, whole.size());
   form == Form::inventory ? take_inventory(machine, in) : take_report(machine, form, landmark, row);
-  if (in.ok()) pass_on(machine, head, row, &link);
+  if (in.ok() && may_pass) pass_on(machine, head, row, &link);
 }
 
-double RowReports::put_rows(Session& session, Lane& lane, std::uint64_t sequence,
-                            std::span<const RowOwner> owners, const Row& row) {
+std::size_t RowReports::put_rows(Session& session, Lane& lane, std::uint64_t sequence,
+                                 std::span<const RowOwner> owners, const Row& row) {
   const std::size_t size = put_record(lane.out, Record::rows, [&] {
     put_version(lane.out, sequence);
     put_owners(lane.out, context_.identity.epoch, owners);
@@ -227,16 +219,17 @@ double RowReports::put_rows(Session& session, Lane& lane, std::uint64_t sequence
   });
   context_.metrics.other_row_bytes += size * session.hops;
   context_.metrics.knowledge_bytes += size * session.hops;
-  return steady_cost(std::max(size, kLeastRowCost), context_.columns, context_.strain()) *
-         session.hops;
+  return size;
 }
 
 void RowReports::on_rows(Session& session, Lane& lane, Reader& in) {
+  const std::size_t size = in.rest().size();
   const Version version{in.below(kEpochLimit), in.varint(), in.varint()};
   take_owners(in, version[0]);
   // Workers that know only of themselves come with no row.
   const Row* row = in.empty() ? &nothing_ : take_row(lane.reader, in);
   if (!in.ok()) return;
+  if (version[2] != 0 && row != &nothing_) allowance_.spend_on_row(size);
   matrix_.store(owners_, *row);
   Peer& peer = entry_for(peers_, session.peer);
   if (version[2] != 0 && version[0] == peer.newest[0] && version[1] == peer.newest[1])
@@ -266,8 +259,9 @@ bool RowReports::fill(Session& session) {
     if (!session.has_room(lane)) return true;
     const auto found = std::ranges::find(standing_, peer.asked.back(), &RowReport::sequence);
     if (found == standing_.end()) continue;
-    repair_budget_.spend(put_rows(session, lane, found->sequence, found->owners,
-                                  found->row ? *found->row : nothing_));
+    const std::size_t size = put_rows(session, lane, found->sequence, found->owners,
+                                      found->row ? *found->row : nothing_);
+    repair_budget_.spend(std::min(allowance_.cost(size), kMostRepairCost));
   }
   peer.asked.clear();
   return false;
@@ -290,8 +284,10 @@ void RowReports::piggyback(Session& session, Lane& lane) {
     const auto worker = static_cast<WorkerId>(column);
     if (matrix_.version_of(worker) <= sent) continue;
     const RowOwner owner = matrix_.load(worker, loaded_);
-    if (owner.incarnation != 0)
-      piggyback_budget_.spend(put_rows(session, lane, 0, {&owner, 1}, loaded_));
+    if (owner.incarnation == 0) continue;
+    const std::size_t size =
+        std::max(put_rows(session, lane, 0, {&owner, 1}, loaded_), kLeastRowCost);
+    piggyback_budget_.spend(steady_cost(size, context_.columns, context_.strain()) * session.hops);
   }
   sent = matrix_.version();
 }

@@ -7,6 +7,7 @@
 
 #include "protocol/answers/landmarks.hpp"
 #include "protocol/answers/matrix.hpp"
+#include "protocol/answers/row_allowance.hpp"
 #include "protocol/answers/subscriptions.hpp"
 #include "protocol/common/budget.hpp"
 #include "protocol/residents/residents.hpp"
@@ -50,12 +51,7 @@ class RowReports {
   // Names it if it is a landmark. Returns what it costs each machine that reads it.
   double publish(RowReport report);
   [[nodiscard]] const Landmarks& landmarks() const { return landmarks_; }
-  // Whether the rows of all machines together leave much of their budget of bytes.
-  [[nodiscard]] bool has_bytes_to_spare();
-  // Whether they are so few that their CPU time does not matter.
-  [[nodiscard]] bool are_rare() { return rare_budget_.allows(context_.now); }
-  // When they last were not.
-  [[nodiscard]] Time crowded_at() const { return crowded_at_; }
+  [[nodiscard]] RowAllowance& allowance() { return allowance_; }
   // How old the frontiers are that workers have lately passed, and when one last was.
   [[nodiscard]] Time passing_age() const { return passing_age_; }
   [[nodiscard]] Time passed_at() const { return passed_at_; }
@@ -71,9 +67,6 @@ class RowReports {
   // Fills a matrix that was emptied.
   void restore();
   void tick();
-
-  // For all whole rows of the fleet together. Each machine reads and, on average, sends them once.
-  static constexpr double kBytesPerSecond = 750 << 10;
 
  private:
   // An agent's epoch and run, and the sequence of one of its reports.
@@ -93,15 +86,15 @@ class RowReports {
   void take_owners(Reader& in, std::uint64_t epoch);
   const Row* take_row(DifferenceReader& reader, Reader& in);
   std::size_t pass_on(MachineId origin, Bytes head, const Row* row, const Link* from);
-  void count_row(std::size_t bytes);
+  bool spend(RowReport::Form form, std::size_t bytes);
   void take_inventory(MachineId machine, Reader& in);
   void take_report(MachineId machine, RowReport::Form form, std::uint64_t landmark, const Row* row);
   const Landmark* note_landmark(RowReport::Form form, std::uint64_t name,
                                 std::span<const RowOwner> owners, SharedRow row);
   void store(const RowReport& report);
-  // Returns the cost.
-  double put_rows(Session& session, Lane& lane, std::uint64_t sequence,
-                  std::span<const RowOwner> owners, const Row& row);
+  // Returns the size.
+  std::size_t put_rows(Session& session, Lane& lane, std::uint64_t sequence,
+                       std::span<const RowOwner> owners, const Row& row);
 
   Context& context_;
   const Residents& residents_;
@@ -112,15 +105,13 @@ class RowReports {
   std::vector<RowReport> standing_;  // Each resident is in the newest that was made for it.
   std::uint64_t sequence_ = 0;
   Time inventory_at_ = 0;
-  Time crowded_at_ = 0;
   Time passing_age_ = 0;
   Time passed_at_ = 0;
   std::vector<Peer> peers_;
   std::map<WorkerId, std::uint64_t> stored_versions_;  // Of residents' rows, for messages to carry.
-  Budget byte_budget_{kBytesPerSecond, kBytesPerSecond / 2};
-  Budget rare_budget_{100, 50};
-  Budget ask_budget_{500, 50};
-  Budget repair_budget_{128 << 10, 256 << 10};
+  RowAllowance allowance_{context_};
+  Budget ask_budget_{250, 50};
+  Budget repair_budget_{256 << 10, 256 << 10};
   Budget piggyback_budget_{128 << 10, 512 << 10};
   std::vector<RowOwner> owners_;
   Sequences listed_;

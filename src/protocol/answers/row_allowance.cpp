@@ -1,0 +1,44 @@
+#include "protocol/answers/row_allowance.hpp"
+
+namespace hearsay {
+namespace {
+
+// A row takes CPU however few its bytes.
+constexpr std::size_t kCellsForAByte = 8;
+// More than a byte a cell means incarnations, which take several times longer for each byte.
+constexpr std::size_t kAbsoluteWeight = 4;
+// No row holds the others up for more than about two seconds.
+constexpr double kMostRowCost = 2 * RowAllowance::kBytesPerSecond;
+constexpr double kMostLandmarkCost = 300 << 10;
+
+// What is overspent is forgotten, or a burst would hold everything up long after it.
+bool spend(Budget& budget, double amount, Time now) {
+  if (!budget.allows(now)) return false;
+  budget.spend(amount);
+  return true;
+}
+
+}  // namespace
+
+// Rows yield to messages: a machine that is starved of CPU handles a hundredth as many.
+double RowAllowance::cost(std::size_t bytes) const {
+  const std::size_t columns = context_.columns;
+  const std::size_t absolute = bytes - std::min(bytes, columns + 256);
+  return static_cast<double>(std::max(bytes, columns / kCellsForAByte) +
+                             (kAbsoluteWeight - 1) * absolute) *
+         static_cast<double>(context_.slowdown * context_.strain());
+}
+
+bool RowAllowance::spend_on_row(std::size_t bytes) {
+  const double amount = std::min(cost(bytes), kMostRowCost);
+  if (!spend(rare_, static_cast<double>(context_.slowdown), context_.now))
+    crowded_at_ = context_.now;
+  spend(rows_, amount, context_.now);
+  return spend(relayed_, amount, context_.now);
+}
+
+bool RowAllowance::spend_on_landmark(std::size_t bytes) {
+  return spend(landmarks_, std::min(cost(bytes), kMostLandmarkCost), context_.now);
+}
+
+}  // namespace hearsay

@@ -1,0 +1,40 @@
+// What a machine may spend on other workers' rows. Every machine reads every report, so each can
+// tell by itself how much the whole fleet is sending.
+#pragma once
+
+#include "protocol/common/budget.hpp"
+#include "protocol/common/context.hpp"
+
+namespace hearsay {
+
+class RowAllowance {
+ public:
+  // For all whole rows of the fleet together. Each machine reads and, on average, sends them once.
+  static constexpr double kBytesPerSecond = 750 << 10;
+
+  explicit RowAllowance(const Context& context) : context_(context) {}
+
+  // What a row of this size counts for, which follows its CPU time.
+  [[nodiscard]] double cost(std::size_t bytes) const;
+  // Each of these notes a row that was read or written, and says whether it may be passed on.
+  bool spend_on_row(std::size_t bytes);
+  bool spend_on_landmark(std::size_t bytes);
+
+  [[nodiscard]] bool allows_row() { return rows_.allows(context_.now); }
+  [[nodiscard]] bool allows_landmark() { return landmarks_.allows(context_.now); }
+  [[nodiscard]] bool has_plenty() { return allows_row() && rows_.is_ample(); }
+  // Whether rows are so few that their CPU time does not matter, and when they last were not.
+  [[nodiscard]] bool are_rare() { return rare_.allows(context_.now); }
+  [[nodiscard]] Time crowded_at() const { return crowded_at_; }
+
+ private:
+  const Context& context_;
+  Budget rows_{kBytesPerSecond, kBytesPerSecond / 2};
+  // Origins hear late how much the others send. Relays stop what goes past this.
+  Budget relayed_{1.25 * kBytesPerSecond, kBytesPerSecond};
+  Budget landmarks_{150 << 10, 300 << 10};
+  Budget rare_{100, 50};
+  Time crowded_at_ = 0;
+};
+
+}  // namespace hearsay
