@@ -133,6 +133,18 @@ Considered and not built:
 Excusing latecomers, so that agents agree while a machine stalls, is tested but its worth on real machines
 was not measured.
 
+## While knowledge fills in
+
+At a start with little traffic, every row knows its own set of workers, and so has its own highs. Interning
+them was then the agent's largest cost. `write_read_and_merge_partial_rows` in `knowledge_bench` gives each
+of 500 streams a random half of 4,000 workers. A row took 460 µs, and takes 170 to 190 after three changes:
+a flat table in place of `std::unordered_multimap`, a writer that takes its row's blocks of highs where it
+used to rebuild and hash them, and a vector comparison of highs. An absolute row fell from 190 to 240 µs to
+130 to 160.
+
+Not tried: a mask of unknown cells in each block, which would let such rows share their highs. They would
+still be thousands of whole cells on the wire.
+
 ## Wrong guesses
 
 - A cell whose high had just been sent was still predicted to take the common step. At resolution 0

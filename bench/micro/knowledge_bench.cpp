@@ -157,6 +157,45 @@ void write_and_read_absolute_row(benchmark::State& state) {
 }
 BENCHMARK(write_and_read_absolute_row);
 
+// While knowledge first fills in, every row knows its own half of the workers, and so has its own
+// highs.
+void write_read_and_merge_partial_rows(benchmark::State& state) {
+  constexpr std::size_t kStreams = 500;
+  HighsPool pool;
+  HighsPool reader_pool;
+  Snapshots snapshots(pool);
+  Snapshots reader_snapshots(reader_pool);
+  const Row whole = row_at(50, pool);
+  std::mt19937_64 random(1);
+  std::vector<Row> rows(kStreams + 1, whole);
+  for (Row& row : rows) {
+    for (std::size_t block = 0; block < row.blocks(); ++block) {
+      Highs highs = *row.highs(block);
+      for_each_bit(random(), [&](std::size_t cell) {
+        highs.cells[cell] = {};
+        row.lows(block).cells[cell] = 0;
+      });
+      row.set_highs(block, highs);
+    }
+  }
+  std::vector<DifferenceWriter> writers(kStreams, DifferenceWriter(snapshots));
+  std::vector<DifferenceReader> readers(kStreams, DifferenceReader(reader_snapshots));
+  Row scratch(reader_pool);
+  Row last(reader_pool);
+  Raised raised;
+  Buffer wire;
+  std::size_t turn = 0;
+  for ([[maybe_unused]] auto _ : state) {
+    wire.clear();
+    writers[turn % kStreams].write_row(rows[turn % rows.size()], wire);
+    Reader in(wire.bytes());
+    const Row& row = *readers[turn++ % kStreams].read_row(in, whole.blocks(), scratch);
+    last.merge(row, raised);
+    last = row;
+  }
+}
+BENCHMARK(write_read_and_merge_partial_rows)->Iterations(5000);
+
 }  // namespace
 }  // namespace hearsay::micro
 

@@ -55,6 +55,19 @@ bool Reference::moves_unknown(const Row& row) const {
   return false;
 }
 
+void Reference::take_cells(const Row& row, ConstMasks cells) {
+  row_.share_highs(row);
+  for (std::size_t block = 0; block < blocks(); ++block) {
+    std::uint64_t unknown = unknown_[block] & ~cells[block];
+    for_each_bit(cells[block], [&](std::size_t cell) {
+      row_.lows(block).cells[cell] = row.lows(block).cells[cell];
+      unknown |= std::uint64_t{row.highs(block)->cells[cell].incarnation == 0} << cell;
+    });
+    unknown_[block] = unknown;
+    still_[block] |= cells[block];
+  }
+}
+
 void Reference::set_still(ConstMasks cells) {
   std::ranges::copy(cells, idle_.begin());
   still_ = idle_;
@@ -94,7 +107,7 @@ void CellList::write(Cell cell, Buffer& out) {
   out.varint(zigzag(static_cast<std::int64_t>(cell.column - next_column_)) * kSources + source);
   if (source == kStepFromLastCell) out.step(last_.incarnation, incarnation);
   out.step(source == kReference ? old.event : last_.event, cell.stamp.event);
-  store(cell);
+  store(cell, old);
 }
 
 Cell CellList::read(Reader& in, std::size_t max_blocks) {
@@ -103,8 +116,8 @@ Cell CellList::read(Reader& in, std::size_t max_blocks) {
   if (column / kBlockCells >= max_blocks) in.fail();
   if (!in.ok()) return {};
 
-  Stamp stamp = last_;
-  if (head % kSources == kReference) stamp = stored(column);
+  const Stamp old = stored(column);
+  Stamp stamp = head % kSources == kReference ? old : last_;
   if (head % kSources == kAfterLastCell) ++stamp.incarnation;
   if (head % kSources == kStepFromLastCell) stamp.incarnation = in.step(stamp.incarnation);
   stamp.event = in.step(stamp.event);
@@ -112,7 +125,7 @@ Cell CellList::read(Reader& in, std::size_t max_blocks) {
   if (!in.ok()) return {};
 
   const Cell cell{static_cast<WorkerId>(column), stamp};
-  store(cell);
+  store(cell, old);
   return cell;
 }
 
@@ -121,21 +134,21 @@ void CellList::finish() {
   open_highs_.reset();
 }
 
-Stamp CellList::stored(std::size_t column) const {
+inline Stamp CellList::stored(std::size_t column) const {
   const Stamp stamp = reference_.row_.get(column);
   if (!open_highs_ || open_block_ != column / kBlockCells) return stamp;
   const Stamp high = open_highs_->cells[column % kBlockCells];
   return {high.incarnation, high.event | (stamp.event & kLowMask)};
 }
 
-void CellList::store(Cell cell) {
+inline void CellList::store(Cell cell, Stamp old) {
   next_column_ = std::size_t{cell.column} + 1;
   last_ = cell.stamp;
   if (store_in_ == nullptr) return;
   const std::size_t block = cell.column / kBlockCells;
   const std::size_t index = cell.column % kBlockCells;
   if (block >= store_in_->blocks()) store_in_->resize(block + 1);
-  if (high_half(stored(cell.column)) != high_half(cell.stamp)) {
+  if (high_half(old) != high_half(cell.stamp)) {
     if (block != open_block_) finish();
     if (!open_highs_) open_highs_ = *store_in_->row_.highs(block);
     open_block_ = block;

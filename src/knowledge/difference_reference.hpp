@@ -36,6 +36,9 @@ class Reference {
   void count_ahead(std::size_t cells) { ahead_since_step_ += cells; }
   // Whether a row with the same highs has an event in a cell of incarnation 0.
   [[nodiscard]] bool moves_unknown(const Row& row) const;
+  // Does what storing a list of the cells would, if they are all those whose highs differ. It takes
+  // the row's own blocks of highs, which saves making and hashing them.
+  void take_cells(const Row& row, ConstMasks cells);
   // Takes the lows of a row with the same highs, which differ from ours in the cells that `moved`.
   void adopt(const Row& row, ConstMasks moved, bool stepped);
 
@@ -87,7 +90,7 @@ class CellList {
 
   Cell read(Reader& in, std::size_t max_blocks);
   [[nodiscard]] Stamp stored(std::size_t column) const;
-  void store(Cell cell);
+  void store(Cell cell, Stamp old);
 
   const Reference& reference_;
   Reference* store_in_;

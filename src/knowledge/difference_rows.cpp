@@ -136,11 +136,11 @@ unsigned write_highs(const Row& row, Reference& reference, Buffer& out) {
   }
   if (count == 0) return flags;
   out.varint(count);
-  CellList list(reference, &reference);
+  CellList list(reference, nullptr);
   for_each_column(changed, [&](std::size_t column) {
     list.write({static_cast<WorkerId>(column), row.get(column)}, out);
   });
-  list.finish();
+  reference.take_cells(row, changed);
   return flags | kCells;
 }
 

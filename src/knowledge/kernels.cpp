@@ -107,22 +107,16 @@ void differing_lows(std::span<const Lows> a, std::span<const Lows> b, Masks unli
 }
 
 std::uint64_t differing_highs(const Highs& a, const Highs& b) {
-  // Most often one stamp differs, so whole groups are ruled out by a loop that vectorises.
-  constexpr std::size_t kGroup = 8;
-  const auto flipped = [&](std::size_t cell) {
-    return (a.cells[cell].incarnation ^ b.cells[cell].incarnation) |
-           (a.cells[cell].event ^ b.cells[cell].event);
-  };
-  std::uint64_t unlike = 0;
-  for (std::size_t first = 0; first < kBlockCells; first += kGroup) {
-    std::uint64_t any = 0;
-    for (std::size_t i = 0; i < kGroup; ++i) any |= flipped(first + i);
-    if (any == 0) continue;
-    for (std::size_t cell = first; cell < first + kGroup; ++cell) {
-      if (flipped(cell) != 0) unlike |= bit_of(cell);
-    }
+  const hn::ScalableTag<std::uint64_t> tag;
+  std::uint64_t equal = 0;
+  for (std::size_t cell = 0; cell < kBlockCells; cell += hn::Lanes(tag)) {
+    hn::Vec<decltype(tag)> a_incarnations, a_events, b_incarnations, b_events;  // NOLINT
+    hn::LoadInterleaved2(tag, &a.cells[cell].incarnation, a_incarnations, a_events);
+    hn::LoadInterleaved2(tag, &b.cells[cell].incarnation, b_incarnations, b_events);
+    const auto same = hn::And(hn::Eq(a_incarnations, b_incarnations), hn::Eq(a_events, b_events));
+    equal |= to_bits(tag, same, cell);
   }
-  return unlike;
+  return ~equal;
 }
 
 HWY_INLINE Vector predicted(const Lows& reference, std::uint64_t still, Vector step,

@@ -22,7 +22,7 @@ HighsRef HighsPool::intern(const Highs& highs) {
 }
 
 std::size_t HighsPool::bytes() const {
-  constexpr std::size_t kBookkeepingBytes = 128;  // The table's node and the reference counts.
+  constexpr std::size_t kBookkeepingBytes = 160;  // The table's slots and the reference counts.
   return interned_.size() * (sizeof(Highs) + kBookkeepingBytes);
 }
 
