@@ -163,6 +163,7 @@ Rank Tables::place(const HolderClaim& claim) {
   if (placing.rank == Rank::none || !placing.holders) return Rank::none;
   const bool is_newest = placing.generation == 0;
   Column& column = context_.view.column(claim.subject);
+  const bool is_new_event = placing.is_new || claim.holding.event > of(claim.subject)[placing.generation].best_event;
   column.standings.edit([&](Standings& all) {
     if (placing.is_new && is_newest) all[1] = all[0];
     Generation& generation = all[placing.generation];
@@ -179,7 +180,8 @@ Rank Tables::place(const HolderClaim& claim) {
       placing.holders->has_lost() || (placing.readers && placing.readers->has_lost());
   std::array<Time, 2>& improved_at = progress_[claim.subject].improved_at;
   if (placing.is_new && is_newest) improved_at[1] = improved_at[0];
-  if (placing.rank == Rank::top) improved_at[placing.generation] = context_.now;
+  // A later reader of the same event does not count, or each would make the last one wait again.
+  if (is_new_event) improved_at[placing.generation] = context_.now;
   if (is_newest) note_spread(claim.subject, placing.holders->spread() == kWide);
   return placing.rank;
 }

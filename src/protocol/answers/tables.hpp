@@ -21,7 +21,7 @@ class Tables {
  public:
   // When a subject's tables last changed.
   struct Progress {
-    std::array<Time, 2> improved_at{};  // For each generation: when its top did.
+    std::array<Time, 2> improved_at{};  // For each generation: when its best event rose.
     Time narrow_since = 0;              // While the newer one lacks an outsider.
     bool dropped_lost = false;  // A claim removed a lost holder before `inspect` could see it.
   };
