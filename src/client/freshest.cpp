@@ -59,7 +59,7 @@ class Judge {
     if (p >= columns_ || p == asker_id_) return 0;
     const Vitals& vitals = view_.vitals(p);
     const Incarnation running = vitals.running.load();
-    const bool wanted = vitals.member.load() && as_of_ - vitals.alive_at.load() < threshold_ &&
+    const bool wanted = view_.is_member(p) && as_of_ - vitals.alive_at.load() < threshold_ &&
                         std::ranges::find(options_.exclude, p) == options_.exclude.end();
     return wanted ? running : 0;
   }

@@ -58,8 +58,7 @@ Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
     const Vitals& vitals = view_.vitals(q);
     const bool lively =
         vitals.running.load() != 0 && as_of - vitals.alive_at.load() < threshold.count();
-    if (!vitals.member.load() || (kind == Silence::life && lively && threshold.count() > 0))
-      continue;
+    if (!view_.is_member(q) || (kind == Silence::life && lively && threshold.count() > 0)) continue;
     const Presence entry = presence_of(view_, static_cast<WorkerId>(q), as_of, threshold.count());
     // One that has not started since its machine booted may have been silent for any time before.
     if (entry.cause == Cause::never_started ||

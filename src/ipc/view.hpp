@@ -99,7 +99,6 @@ struct Vitals {
   std::atomic<Time> machine_heard_at;
   std::atomic<std::uint32_t> unread;
   std::atomic<MachineId> machine;
-  std::atomic<bool> member;  // In this machine's fleet file, and not retired.
 };
 static_assert(sizeof(Vitals) == 32);
 
@@ -215,6 +214,8 @@ struct ViewHeader {
   std::atomic<Time> clock_shift;  // Added to this machine's clock, it gives the fleet's.
   std::atomic<Time> silence_threshold;
   std::atomic<std::uint64_t> fleet_digest;  // Changes when the agent takes up a new fleet file.
+  // A bit for each worker that is in this machine's fleet file, and not retired.
+  std::array<std::atomic<std::uint64_t>, blocks_for(kMaxWorkers)> members;
 
   alignas(64) Latch<Pulse> pulse;
   std::atomic<std::uint64_t> changes_written;
@@ -251,7 +252,8 @@ class View {
     return groups[worker / kBlockCells].columns[worker % kBlockCells];
   }
   [[nodiscard]] bool is_member(std::size_t worker) const {
-    return vitals(worker).member.load(std::memory_order_relaxed);
+    return (header->members[worker / kBlockCells].load(std::memory_order_relaxed) &
+            bit_of(worker)) != 0;
   }
   // The agent stores the vitals first, so they are at least as new as the rest.
   [[nodiscard]] Life life(std::size_t worker) const {

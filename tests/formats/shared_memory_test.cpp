@@ -51,8 +51,8 @@ std::string describe_view() {
   std::string text;
   STRUCTURE(ViewHeader, AT(magic), AT(fleet_id), AT(boot_id), AT(machine), AT(geometry), AT(tenure),
             AT(columns), AT(superseded), AT(event_resolution), AT(clock_shift),
-            AT(silence_threshold), AT(fleet_digest), AT(pulse), AT(changes_written), AT(residents),
-            AT(grants), AT(changes), AT(status));
+            AT(silence_threshold), AT(fleet_digest), AT(members), AT(pulse), AT(changes_written),
+            AT(residents), AT(grants), AT(changes), AT(status));
   STRUCTURE(Identity, AT(epoch), AT(run), AT(copy));
   STRUCTURE(Tenure, AT(identity), AT(range));
   STRUCTURE(Pulse, AT(beat), AT(listened_until), AT(machines_heard), AT(machines), AT(pid),
@@ -62,8 +62,7 @@ std::string describe_view() {
             AT(earlier_outcomes_lost), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
   STRUCTURE(ColumnGroup, AT(vitals), AT(rows), AT(columns));
-  STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine),
-            AT(member));
+  STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine));
   STRUCTURE(Column, AT(learnt_at), AT(standings), AT(life));
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(machine_epoch), AT(restarts), AT(machine),
             AT(phase));

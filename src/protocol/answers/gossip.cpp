@@ -119,7 +119,13 @@ bool Gossip::read_roll(const Life& heading, Reader roll, Reader signs) {
 
 // Returns whether the roster took all of them.
 bool Gossip::read_signs(const Life& heading, Reader signs) {
-  for (Life life = heading; !signs.empty();) {
+  Life life = heading;
+  for (Reader ahead = signs; !ahead.empty();) {
+    const std::size_t worker = std::min<std::size_t>(take_signs(ahead, life), context_.columns - 1);
+    roster_.expect(worker);
+    prefetch_to_write(reinterpret_cast<const std::byte*>(&context_.view.vitals(worker)), 1);
+  }
+  while (!signs.empty()) {
     const WorkerId worker = take_signs(signs, life);
     if (!signs.ok() || worker >= context_.columns || !roster_.renew(worker, life)) return false;
   }

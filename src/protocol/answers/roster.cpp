@@ -28,7 +28,8 @@ void Roster::follow_fleet() {
       life.machine = entry.machine;
       publish(entry.id, life);
     }
-    context_.view.vitals(entry.id).member.store(!entry.retired);
+    std::atomic<std::uint64_t>& members = context_.view.header->members[entry.id / kBlockCells];
+    entry.retired ? members.fetch_and(~bit_of(entry.id)) : members.fetch_or(bit_of(entry.id));
     briefs_[entry.id].retired = entry.retired;
     set_flag(entry.id, briefs_[entry.id].flag);
   }

@@ -163,7 +163,8 @@ Rank Tables::place(const HolderClaim& claim) {
   if (placing.rank == Rank::none || !placing.holders) return Rank::none;
   const bool is_newest = placing.generation == 0;
   Column& column = context_.view.column(claim.subject);
-  const bool is_new_event = placing.is_new || claim.holding.event > of(claim.subject)[placing.generation].best_event;
+  const bool is_new_event =
+      placing.is_new || claim.holding.event > of(claim.subject)[placing.generation].best_event;
   column.standings.edit([&](Standings& all) {
     if (placing.is_new && is_newest) all[1] = all[0];
     Generation& generation = all[placing.generation];
