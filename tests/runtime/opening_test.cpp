@@ -45,6 +45,7 @@ TEST(Opening, WaitsForTheAgentAndSaysWhomThatWaitsFor) {
 
 TEST(Opening, WaitsForAnAgentThatHasMissedTheWorkersMoves) {
   RunningFleet fleet({.machines = 1, .workers = 1});
+  const Incarnation unmoved = fleet.open(0)->incarnation();
   Fleet newer = must(load_fleet(fleet.file()));
   newer.workers[0].moves = 2;
   const fs::path newer_file = fleet.file().parent_path() / "newer.toml";
@@ -52,7 +53,6 @@ TEST(Opening, WaitsForAnAgentThatHasMissedTheWorkersMoves) {
   EXPECT_THAT(message_of(Worker::open({.fleet = newer_file, .name = "w0", .timeout = 0s})),
               HasSubstr("has not taken up the fleet file that moved worker w0 back"));
 
-  const Incarnation unmoved = fleet.open(0)->incarnation();
   fs::rename(newer_file, fleet.file());
   EXPECT_GT(fleet.open(0)->incarnation(), 2 * unmoved);
 }
