@@ -16,6 +16,9 @@ class Probe {
  public:
   static constexpr std::chrono::seconds kPatience{300};
 
+  // Agents take a while to see that traffic is waiting for its replies, and to stop batching it.
+  static constexpr std::size_t kWarmUpTrips = 2000;
+
   Probe(Scene probed, Streams streams) : scene(std::move(probed)), streams_(std::move(streams)) {}
 
   WorkerId anyone() { return static_cast<WorkerId>(random_.below(scene.workers)); }
@@ -36,14 +39,19 @@ class Probe {
   // `receive(expected)` takes the next message, and says whether it has that payload.
   template <class Send, class Receive, class Flush>
   void time_messages(Send send, Receive receive, Flush flush) {
+    run("warm-up", kWarmUpTrips, [&] { return send(scene.echo, {}) && receive({}); });
+    // Before the streams, after which agents go on batching for a while.
+    for (const auto& stream : streams_) {
+      const std::string_view payload = std::string_view(payload_).substr(0, stream.first);
+      time(fmt::format("round trip {}", payload.size()),
+           [&] { return send(scene.echo, payload) && receive(payload); });
+    }
     for (const auto& stream : streams_) {
       const std::size_t count = stream.second;
       const std::string_view payload = std::string_view(payload_).substr(0, stream.first);
       const auto name = [&](const char* what) {
         return fmt::format("{} {}", what, payload.size());
       };
-      time(name("round trip"), [&] { return send(scene.echo, payload) && receive(payload); });
-
       const double sending = run(name("send"), count, [&] { return send(scene.sink, payload); });
       times_[name("send")] = (sending + run("flush", 1, flush)) / static_cast<double>(count);
 

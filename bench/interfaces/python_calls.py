@@ -7,7 +7,7 @@ import statistics
 import time
 from collections.abc import Awaitable, Callable
 
-from stopwatch import STREAMS, Scene, Stopwatch, Times, WrongAnswer
+from stopwatch import STREAMS, WARM_UP_TRIPS, Scene, Stopwatch, Times, WrongAnswer
 
 import hearsay
 
@@ -50,9 +50,13 @@ def time_messages(watch: Stopwatch, scene: Scene, worker: hearsay.Worker) -> Non
     def receive() -> bool:
         return worker.receive(PATIENCE).payload == payload
 
-    for size, count in STREAMS:
+    payload = b""
+    watch.run("warm-up", WARM_UP_TRIPS, lambda: worker.send(scene.echo, payload) and receive())
+    for size, _ in STREAMS:
         payload = scene.payload(size)
         watch.time(f"round trip {size}", lambda: worker.send(scene.echo, payload) and receive())
+    for size, count in STREAMS:
+        payload = scene.payload(size)
         sending = watch.run("send", count, lambda: worker.send(scene.sink, payload))
         watch.times[f"send {size}"] = (sending + watch.run("flush", 1, flush)) / count
         worker.send(scene.source, f"{count + 1} {size}".encode())
@@ -104,9 +108,13 @@ async def time_async_messages(scene: Scene, worker: hearsay.AsyncWorker) -> Time
         times[feature] = statistics.median([await time_each(feature, 10, call) for _ in range(15)])
 
     times: Times = {}
-    for size, count in STREAMS:
+    payload = b""
+    await time_each("warm-up", WARM_UP_TRIPS, round_trip)
+    for size, _ in STREAMS:
         payload = scene.payload(size)
         await median(f"round trip {size}", round_trip)
+    for size, count in STREAMS:
+        payload = scene.payload(size)
         sending = await time_each("send", count, lambda: worker.send(scene.sink, payload))
         times[f"send {size}"] = sending + await time_each("flush", 1, flush) / count
         await worker.send(scene.source, f"{count + 1} {size}".encode())

@@ -9,6 +9,8 @@ from typing import NamedTuple
 # A payload's size, and how many of them make a stream.
 STREAMS = [(0, 300_000), (128, 300_000), (16_384, 10_000), (1_048_576, 200)]
 
+WARM_UP_TRIPS = 2000
+
 # Seconds, by feature.
 Times = dict[str, float]
 

@@ -36,7 +36,7 @@ def running_scene(programs: Path, workers: int, seed: int) -> Iterator[Scene]:
         fleet = folder / "fleet.toml"
         letters = random.Random(seed).choices(range(ord("a"), ord("z") + 1), k=STREAMS[-1][0])
         (folder / "payload").write_bytes(bytes(letters))
-        options = f"--machines {machines} --workers {workers} --metrics --agent-memory 1GiB".split()
+        options = f"--machines {machines} --workers {workers} --metrics --agent-memory 2GiB".split()
         init: Command = [programs / "hearsay", "init", "-f", fleet, "--run-dir", folder / "run"]
         subprocess.run([*init, *options], stdout=subprocess.DEVNULL, check=True)
         agents = stack.enter_context(

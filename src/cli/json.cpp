@@ -14,31 +14,31 @@ double milliseconds(Duration duration) {
 }
 
 Json coverage_json(const Coverage& coverage) {
-  return {{"machines_heard", coverage.machines_heard},
-          {"machines", coverage.machines},
-          {"agent_age_ms", milliseconds(coverage.agent_age)},
-          {"reliable", coverage.reliable}};
+  return object_of({{"machines_heard", coverage.machines_heard},
+                    {"machines", coverage.machines},
+                    {"agent_age_ms", milliseconds(coverage.agent_age)},
+                    {"reliable", coverage.reliable}});
 }
 
 Json presence_json(const Names& names, const Presence& presence) {
-  return {{"worker", names.worker(presence.worker)},
-          {"machine", names.home_of(presence.worker)},
-          {"incarnation", incarnation_json(presence.incarnation)},
-          {"cause", name(presence.cause)},
-          {"silent_for_ms", milliseconds(presence.silent_for)},
-          {"unheard_for_ms", milliseconds(presence.unheard_for)},
-          {"restarts", presence.restarts},
-          {"unread", presence.unread}};
+  return object_of({{"worker", names.worker(presence.worker)},
+                    {"machine", names.home_of(presence.worker)},
+                    {"incarnation", incarnation_json(presence.incarnation)},
+                    {"cause", name(presence.cause)},
+                    {"silent_for_ms", milliseconds(presence.silent_for)},
+                    {"unheard_for_ms", milliseconds(presence.unheard_for)},
+                    {"restarts", presence.restarts},
+                    {"unread", presence.unread}});
 }
 
 Json ranking_json(const Names& names, const Ranking& ranking) {
   return array_of(ranking, [&](const Holder& holder) {
-    return Json{{"worker", names.worker(holder.worker)},
-                {"machine", names.home_of(holder.worker)},
-                {"incarnation", incarnation_json(holder.incarnation)},
-                {"stamp", stamp_json(holder.stamp)},
-                {"send_count", holder.send_count},
-                {"age_ms", milliseconds(holder.age)}};
+    return object_of({{"worker", names.worker(holder.worker)},
+                      {"machine", names.home_of(holder.worker)},
+                      {"incarnation", incarnation_json(holder.incarnation)},
+                      {"stamp", stamp_json(holder.stamp)},
+                      {"send_count", holder.send_count},
+                      {"age_ms", milliseconds(holder.age)}});
   });
 }
 

@@ -11,6 +11,7 @@ namespace hearsay::cli {
 using http::array_of;
 using http::incarnation_json;
 using http::Json;
+using http::object_of;
 using http::stamp_json;
 
 void print_json(const Json& value);

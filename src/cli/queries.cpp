@@ -112,10 +112,10 @@ Exit freshest(const FreshestQuery& options) {
 
   if (options.json) {
     for (const Freshest& answer : answers) {
-      print_json({{"subject", names.worker(answer.subject)},
-                  {"holders", ranking_json(names, answer.holders)},
-                  {"readers", ranking_json(names, answer.readers)},
-                  {"coverage", coverage_json(answer.coverage)}});
+      print_json(object_of({{"subject", names.worker(answer.subject)},
+                            {"holders", ranking_json(names, answer.holders)},
+                            {"readers", ranking_json(names, answer.readers)},
+                            {"coverage", coverage_json(answer.coverage)}}));
     }
   } else if (all) {
     print_winners(names, answers);

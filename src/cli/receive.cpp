@@ -33,20 +33,18 @@ bool is_utf8(std::string_view text) {
 
 Json message_json(const Names& names, const Message& message) {
   constexpr std::array kVerdicts{"nothing_newer", "newer", "cannot_tell"};
-  Json json{{"from", names.worker(message.sender)},
-            {"number", message.id.number},
-            {"stamp", stamp_json(message.stamp)},
-            {"send_count", message.send_count},
-            {"news",
-             {{"verdict", kVerdicts.at(static_cast<std::size_t>(message.news.verdict))},
-              {"count", message.news.count},
-              {"exact", message.news.exact}}}};
-  if (is_utf8(as_text(message.payload))) {
-    json["payload"] = as_text(message.payload);
-  } else {
-    json["payload_hex"] = to_hex(message.payload);
-  }
-  return json;
+  const bool is_text = is_utf8(as_text(message.payload));
+  return object_of(
+      {{"from", names.worker(message.sender)},
+       {"number", message.id.number},
+       {"stamp", stamp_json(message.stamp)},
+       {"send_count", message.send_count},
+       {"news",
+        object_of({{"verdict", kVerdicts.at(static_cast<std::size_t>(message.news.verdict))},
+                   {"count", message.news.count},
+                   {"exact", message.news.exact}})},
+       {is_text ? "payload" : "payload_hex",
+        is_text ? Json(as_text(message.payload)) : Json(to_hex(message.payload))}});
 }
 
 void print_message(const Names& names, const Message& message, const Options& options) {

@@ -13,10 +13,20 @@ inline Json incarnation_json(Incarnation incarnation) {
   return incarnation == 0 ? Json() : Json(std::to_string(incarnation));
 }
 
+// For objects made by the thousand. Json's own list makes an array of each pair first, and copies
+// every value whenever the object grows.
+template <std::size_t Count>
+Json object_of(std::pair<const char*, Json> (&&fields)[Count]) {
+  Json::object_t object;
+  object.reserve(Count);
+  for (auto& [key, value] : fields) object.emplace_back(key, std::move(value));
+  return object;
+}
+
 // Null if nothing is known.
 inline Json stamp_json(const Stamp& stamp) {
   if (!stamp.known()) return {};
-  return {{"incarnation", incarnation_json(stamp.incarnation)}, {"event", stamp.event}};
+  return object_of({{"incarnation", incarnation_json(stamp.incarnation)}, {"event", stamp.event}});
 }
 
 // An array of `convert(item)`.
