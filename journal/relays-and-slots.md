@@ -2,7 +2,8 @@
 
 All runs are the reference load on two-core virtual machines whose traffic is tunnelled, one run each
 unless it says otherwise. Their processors differ by up to a factor of two, and the same setting moved
-by 5 to 10 ms of p99 between runs. Waits are in ms. One and four cores were not measured.
+by 5 to 10 ms of p99 between runs. Waits are in ms. The sections are in the order of the work, and later
+ones overturn some of the earlier.
 
 ## Frames cost, so bound them
 
@@ -60,9 +61,6 @@ What we learnt:
 - The buffer for early segments may be worth having alone: the last row is 5 to 8 ms worse than the run
   that had it. The two runs differ in length and in queries, so that is not shown.
 
-Next we would try spreading the work that all falls at the start of an interval (new events, mixed rows
-and 3,800 claims), and laying per-channel state out by destination machine.
-
 ## The valve
 
 Exact differences have a budget of 320 bytes a message. Past it, messages carry none for half a second,
@@ -82,6 +80,105 @@ Each agent then has a sixteenth of a core, and runs about ten times a second. Bu
 second old, so machines counted as unreachable, and resends tripled the bytes sent. Waits and budgets now
 stretch with the slowdown. See the benchmarks for where that stands.
 
-## Not built
+## The slots were not aligned
 
-Direct links for heavy pairs. A stream between two machines of a grid crosses its relays.
+A cube with a 7.5 ms cycle should have a p50 near 11, and it had 17.9: most messages missed a slot. We had
+blamed CPU alone. Reading the code gave two other causes.
+
+- **The clocks confirmed whatever they said.** An agent that batches reads its links only at a slot. So a
+  frame always seemed to take exactly one slot, in both directions, and any offset looked like none. The
+  fleet's clock wandered freely. That is why aligned slots "did not win" above. Now one cycle in 17 reads
+  frames as they come, and each machine follows the mean of its neighbours instead of a chain from the root.
+- **Relayed segments waited for deliveries.** A turn decoded and queued every arrival before it sent its
+  frames. Now arrivals are held until the frames have left.
+
+On 27 machines as a cube with a 7.5 ms cycle, the two together took the p99 from 19.9 to 16.4. With a 3 ms cycle
+they made no difference (13.4 both ways), since a missed slot then costs little.
+
+## CPU, without 500 machines
+
+To profile at full size we ran the real 500 agents and 4,000 workers on one host, with every clock slowed
+22 to 26 times by a preloaded library. Batches, tables and bytes are then true to scale, and a profile takes
+three minutes. Caches are colder than on a real machine, and the host's noise moved totals by a quarter.
+
+| Step | The agent's µs a message |
+|---|---|
+| At the start | 32.6: differences 25%, channels 25%, kernel 19%, sessions 7%, answers 6% |
+| Prefetch each batch's channels and sessions | 28.5, but no gain in channels |
+| The same, really prefetching | 28.8 on a slower host; channels and sessions fell from 31% to 25% |
+| [Shared snapshots](shape-of-a-difference.md), and [cheaper answers](answers-at-scale.md) | 17.9 |
+
+g++ treats a function that only calls `__builtin_prefetch` as having no effect, and deleted our calls. Only
+the disassembly showed it.
+
+A worker at the reference load wakes by its own timer every half millisecond anyway. Leaving it asleep when that
+is within half a slot saved about 8% of both the workers' and the agent's CPU (48 machines at twice the load),
+for 0.1 to 0.2 ms of p50.
+
+Wrong guesses, each on 27 or 88 machines: TCP's bare acknowledgements are only 2% of our segments; real-time
+priority, CUBIC, smaller bulk frames and leaving out the 200 KB messages each changed the p99 by under 1 ms.
+
+## Shapes, on one, two and four cores
+
+p50 and p99, over 5 s, at 1,500, 3,000 and 5,000 frames a second. We asked for 64 machines of each size, and a
+quarter did not start.
+
+| Machines | Shape | One core | Two cores | Four cores |
+|---|---|---|---|---|
+| 16 | Mesh | 10.5, 21.9 | 5.5, 10.0 | 3.7, 6.8 |
+| 16 | Square | 6.0, 29.5 | 3.1, 8.2 | 2.8, 6.0 |
+| 16 | Cube | 5.5, 45.5 | 3.6, 8.4 | 3.4, 7.0 |
+| 48 | Mesh | 21.0, 776 | 16.9, 25.5 | 10.7, 16.3 |
+| 48 | Square | 13.2, 79.7 | 5.9, 10.4 | 3.8, 7.8 |
+| 48 | Cube | 9.1, 56.8 | 4.6, 11.3 | 4.3, 8.5 |
+| 48 | Four dimensions | 8.3, 72.1 | 5.6, 13.1 | 4.9, 10.6 |
+
+On 27 two-core machines a mesh had a p99 of 16.0, and a cube 10.3. So the mesh now ends at 16 machines, and the
+square at 64. A fourth dimension needs slots shorter than a hop takes: on 88 machines it had a p99 of 19.1 with a
+5 ms cycle, where the cube had 15.1 with 4.8 ms.
+
+On one core the busiest machine is throttled for a quarter of the time whatever the frame rate: cycles of 6, 9.4
+and 12 ms gave p99s of 54, 57 and 64. Without the raised priority it was 100. Those runs also showed busy
+machines leaving their slots, because the test for full frames added the bytes received to those sent.
+
+## What sets the tail now
+
+On 88 machines the p99 was about twice the cycle plus 5 ms: 20.6 at 7.5 ms, 17.8 at 6 and 15.1 at 4.8. So two
+cores now get 3,500 frames a second, which is a 6 ms cycle at 21 links. Two or three machines in a hundred lose a
+fifth of their time to their hosts, and the p99 follows the worst of them from run to run (16.7 to 20.2 at 6 ms).
+
+| Tried, at a 7.5 ms cycle unless it says | p50 | p99 |
+|---|---|---|
+| Three slots of 2.5 ms | 10.8 | 20.6 |
+| Dimensions 3 ms apart, in five slots | 10.8 | 19.8 |
+| Two slots of 3.1 ms | 11.9 | 19.7 |
+| A fourth slot for delivering | 9.4 | 20.4 |
+| After a hop out of order, go on with the next dimension (`5b46ac2`) | 10.9 | 21.4, against 21.2 without |
+| Call a relay slow at 1.15 times the usual, not 1.5 times plus 3 ms (6 ms cycle) | 8.9 | 17.1 and 18.7, against 16.7 and 20.2 |
+
+None is worth its code. Steps that wait for their neighbours were not built. A step needs a deadline, and the tail
+is then set by that deadline, so it can do no better than the wider slots of the second and third rows.
+
+## Around a silent relay
+
+One machine of 88 was frozen for 6 s, at 1.3 times the load.
+
+| | Crossing messages' p99 in the worst second | Healthy p99 in the second after the thaw | Back to normal |
+|---|---|---|---|
+| Shortest paths only | 485 | 1,380 | 5.4 s |
+| Detours, and a second's probation | 90 | 24 | 0.8 s |
+
+We first suspected the resend timer. The cause was holes: where the only shortest path crosses the silent
+machine, a message had to wait until the link counted as down. The thaw was worse than the failure, since
+neighbours relayed through a machine that was working off 5 s of backlog.
+
+## Direct links for heavy pairs
+
+One stream between far corners of a cube of 216 agents on one host, three runs each.
+
+| | Million messages a second | The agents' µs a message |
+|---|---|---|
+| Through two relays | 3.2, 3.2, 3.1 | 1.9, 2.1, 2.1 |
+| A link of its own | 3.5, 3.8, 3.5 | 1.4, 1.3, 1.4 |
+
+The gain that matters is that the two relays no longer carry 400 MB a second for somebody else.
