@@ -34,7 +34,6 @@ times.
 | No false flag or failure while any two-way path exists | A grid's last-resort link takes over a second, and links that are reset as fast as they open are a cut | The same, over links of the mesh or grid. Two fixed tests cover the last resort |
 | `freshest` right after 1 s, always | All four holders can end at once, which takes 1 s to notice | 1 s if no worker was lost, and otherwise 3 s |
 | That a small message on an idle channel is never refused | The smallest send buffer has 128 blocks, and a worker can have more stuck channels than it reserves blocks for | That, while fewer channels are busy than the reserve has blocks: at least 32 |
-| That `unheard_for` is at most 50 ms too long | Without synchronised clocks an age errs on the long side by a link's delay at each hop. Starting grids with delays of 8 to 9 ms reached 54 ms | The same in a mesh. In a grid, ten delays if that is more |
 | That `news` counts all that the receiver gained in a step | A message that arrives twice is dropped, but its knowledge is merged | The exact count where no repeat came in that step, and an upper bound elsewhere |
 | Distinct incarnations from two copies of a one-machine fleet | Both booted in the same 10 ms and drew the same numbers. Each is its own only witness, so nothing can keep them apart | A machine is cloned only if another witness exists |
 | That `silent` is current whenever it is reliable | It is judged as of when the agent last listened, up to 150 ms earlier | That while the agent is under 100 ms late |
@@ -93,6 +92,13 @@ Later runs, some with only a few kinds of fault, found these:
 | `needless failure`, 1 in 3,353 | A restarted agent reached the outdated copy of a cloned machine first, which knew nothing of the clone's worker. The sender took that for a final refusal, and failed every later message | A refusal is forgotten when the session starts afresh |
 | `memory`, 2 in 681 with only disk faults, stopped readers and agents killed mid-turn | An agent died during a queue's first write, and its successor did not know that there were files | It assumes so if the queue ever overflowed |
 | `needless refusal`, 2 in 218 with only cuts in a grid | The smallest send buffer reserved 8 blocks for idle channels, and one message could take them all | 32 are kept for messages of one block |
+
+Two kinds of failure are **open**:
+
+| Failure | Seen | What is known |
+|---|---|---|
+| `unheard_for` is more than 50 ms too long | 52 to 54 ms, in 3 of about 14,000 seeds | All three were grids of 34 to 72 machines that were just starting, with delays of 8 to 9 ms. Without synchronised clocks an age errs on the long side by a link's delay at each hop. Probably a machine that missed the first claim took the age from a second, after as many hops again |
+| A live worker is flagged in a grid | For 1.01 s, in 1 of 406 seeds of only cuts and agent faults on 36 machines | Four different partitions struck within 0.9 s, and each stalled the connections that it crossed |
 
 Each fuzz target ran for 3,601 s on one core of a heavily loaded machine, under ASan and UBSan, and
 found nothing. The targets that run whole agents are slow, so this is thin evidence for them.

@@ -114,11 +114,7 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   ++tally_.unheard;
   const Time truth = site_.timeline.now() - last.at;
   const Time said = observer.queries.presence(q, observer.computer.now()).unheard_for.count();
-  // In a grid, a machine that missed the first claim takes the age from a second, after as many
-  // hops again.
-  const Time over_relays = site_.computers.size() > 32 ? 10 * site_.network.shape().delay : 0;
-  const Time slack = std::max(kAgeSlack, over_relays);
-  if (said < truth + slack && said > truth - kFreshestDue) return std::nullopt;
+  if (said < truth + kAgeSlack && said > truth - kFreshestDue) return std::nullopt;
   return fmt::format("c{} has w{} unheard for {:.3f} s, and it is {:.3f} s",
                      observer.computer.index(), q, seconds(said), seconds(truth));
 }

@@ -47,7 +47,6 @@ class Network {
   };
 
   Network(Timeline& timeline, NetworkShape shape) : timeline_(timeline), shape_(shape) {}
-  [[nodiscard]] const NetworkShape& shape() const { return shape_; }
 
   void attach(Station& station);
   Path& path(const Station& from, const Station& to) { return paths_[from.index][to.index]; }
