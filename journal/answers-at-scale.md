@@ -10,6 +10,10 @@ An age must not rely on clocks, and a frame that sat in a buffer must not look f
 the difference of its two clocks from both sides, from the fact that no frame arrives before it is sent.
 A bulletin's time is restated at each hop by the earlier bound.
 
+Every machine reads every bulletin, so reading must be cheap. The roll of incarnations is still sent each
+time, which needs no state to agree on, but is parsed only when its hash changes. What does change lies
+in 32 bytes a worker, where it was a latch in a 744-byte column. Claims no longer bring the lives along.
+
 A reboot first took dead workers off `silent` for a second, since "never started" counted from the
 agent's start. The chaos checker found it. Such workers are now listed at any threshold.
 
@@ -26,25 +30,76 @@ Volunteering is a feedback loop. With 500 agents on one host, late nominations m
 volunteer, and bulletins became 356 of the 400 MB sent. Volunteers now have a budget.
 
 On 472 machines, placing claims was the agent's largest single cost (466 of 4,032 samples in its own
-code), nearly all of it cache misses from looking up the other holders' lives and machines. A new winner
-now skips that when the table is recent.
+code), nearly all of it cache misses from looking up the other holders' lives and machines. A short cut
+for new winners skipped that, but lost a busy subject's runner-up on a third machine, and no test reached
+it. Now those lookups go to 16 bytes a worker and are fetched ahead, and there is one path. A claim still
+touches five lines of its table, and every machine still reads one for each event. Machines announce at
+eight different offsets in a tick, so an interval's claims do not arrive together.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| No runner-up on a third machine (seed 182318) | A retired worker, whose own agent was down, kept its place in the tables, though answers hid it | It counts as lost |
+| The same (seed 164853) | Behind a one-way cut, one machine still heard the best holders and had no reason to offer its own. Its neighbour had no route to them, so it never asked for their bulletins | A machine with no route is asked of every neighbour |
+| The last reader came late | After a power loss, each volunteer's later reading restarted all the others' wait | Only a new event does. On 500 simulated machines, the worst of 8 workers went from 675 to 270 ms |
 
 ## Other workers' rows
 
 The first idea was to name a row as "all up to round r, except these". It needs rounds that every machine
-agrees on, and a dead machine becomes an exception in every row for ever. Instead each agent reports its
-own workers' rows over the sessions that already exist, where a reference row is at hand. Workers that
-know all that their machine knew a moment ago share that one row.
+agrees on, and a dead machine becomes an exception in every row for ever.
+
+| Option | Finding |
+|---|---|
+| Each agent reports to each other machine in their session, and its workers share a row of a moment ago | The first version. A row crosses 2.6 links for each reader and is acknowledged, so a trickle of messages kept every link sending. The arena needs a row for each machine |
+| **Reports go down the tree of bulletins, and are asked for again if lost** | Chosen. One link for each reader, in frames that are sent anyway |
+| **Landmarks:** a few busy workers offer their rows, and the rest name one that they have passed | Chosen. A landmark is a real row, so it needs no agreement and has no exceptions. A busy fleet needs a handful of rows in all |
+| **Frontiers:** one machine offers the newest that anyone is known to hold | Added for sparse traffic, where a worker's row is itself seconds old. One stamp that never spreads spoils it, so landmarks stay |
+| Storing rows as a few bits above a shared one | Not built. By our estimate the arena would still not hold 4,000 |
+
+These are 4,000 workers in the simulator, with default memory bounds, and one observer that watches every
+cell of 10 workers of each kind. The first second has dense traffic, so that all have heard of all. Each is one run.
+On 200 real machines, 1 message a second gave 17.7 s.
+
+| Machines | Messages a second from a worker | Stalest row, s | Rows, KB a second a machine | The first version |
+|---|---|---|---|---|
+| 500 | 37 in the whole fleet | 0.2 | 13, and 250 frames a second | 9, and 750 to 1,070 frames |
+| 40 | 30 | 1.2 | 50 | 0.9 s, 330 KB |
+| 100 | 30, and a tenth of them 0.5 | 1.3, and 0.6 for the quiet | 460 | |
+| 100 | 8 | 3.3 | 930 | |
+| 100 | 4 | 4.3 to 5.3 | 910 | 11 s, and still rising |
+| 100 | 1 | 16, and still rising | 850 | |
+| 100, with 8,000 workers | 30, and a tenth of them 0.5 | 1.8; the quiet reached 4.2 in a run of 6 s, and do not all fit | 830 | |
+
+So between about 0.02 and 4 messages a second, the 5 s target is missed. Nearly every row then differs from
+every other, and they fit neither 1 MB a second nor the arena, which holds 734 at 4,000 workers and 199 at 8,000.
+The lower end of that range is an estimate.
 
 What failed:
 
-- With one shared row of 0.2 s ago, sparse workers never qualified. At 4,000 workers and 4 messages a
-  second, the heat map showed a third of the rows empty and most others 10 to 30 s behind. There are now
-  shared rows of 0.2, 1 and 2 s ago. The same test then showed no empty cell, and cells a median 6.5 s
-  behind the newest stamp. That includes the workers' own lag, so the 5 s target is not shown for such traffic.
 - A worker that never sends has an own cell that nobody else learns, which stopped its whole machine from
   sharing. The own cell now travels beside the row.
 - Comparing a new row with a stored one cell by cell was 13% of a 32-core host when 500 agents started.
   Rows are now put in their stored form first, and compared by blocks.
+- **Budgets at the origin alone let 500 agents on one host collapse:** 17 of 22 GB were rows, and 9,629 of
+  1.2 million messages arrived. While knowledge fills in, each row has its own highs, and a starved origin
+  hears too late what the others send. Now relays drop what exceeds the budget, repairs get only what is
+  left, a starved machine handles far fewer rows, and a row that is filling in waits. Rows were then 2% of the
+  bytes, and every message of the window arrived. Sending a mask of known cells beside common highs would
+  remove the cause, and is not built.
+- With 512 workers on 5 machines, some rows were never stored. We blamed the highs, and made rows share more
+  of them. The cause was the memory plan, which shrank the arena along with the send buffers.
 
-At 8,000 workers the default bound leaves room for about 160 rows, so most are rounded down to another's.
+## Queries
+
+`knows` reads the kernel's coarse clock, so that the cache misses of successive calls overlap. These are
+medians in the simulator at 4,000 workers, in batches of 33 with every cache cold, without the lock or clock.
+
+| | Before | After |
+|---|---|---|
+| An observer's `knows(q)` | 490 ns | 140 ns |
+| A worker's `knows(q)` | 180 ns | 210 ns |
+| `knows(p, q)` | 290 ns | 270 ns |
+| `freshest(q)` | 1.7 µs | 1.1 µs |
+| `freshest_all` | 1.4 ms | 1.4 ms |
+| `silent` | 0.13 ms | 0.05 ms |
+
+Cold, `knows(p, q)` is three misses in a row, each on a page of its own, so 100 ns holds only when warm.
