@@ -84,6 +84,16 @@ Complaint Audit::stale_holder(const Questioner& observer, const Notes& seen, Wor
 }
 
 Complaint Audit::lacks_runner_up(const Notes& seen, const Freshest& answer) {
+  // A busy subject's outsider may be a worker that began after the audit did, and has just ended.
+  const auto came_and_went = [&](WorkerId worker) {
+    return std::ranges::any_of(lives_.of(worker), [&](const Lifetime* life) {
+      return life->opened_at > started_at_ && life->ended_at != kEndOfTime;
+    });
+  };
+  if (lives_.last_learnt(answer.subject).at > started_at_ &&
+      std::ranges::any_of(lives_.ids(), came_and_went)) {
+    return std::nullopt;
+  }
   const Holder& winner = answer.holders[0];
   const std::array machines{lives_.ranked(answer.subject).back()->computer,
                             lives_.find(winner.worker, winner.incarnation)->computer};
