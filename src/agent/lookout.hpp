@@ -1,8 +1,8 @@
 // Watches the agent's surroundings from a thread of its own.
 #pragma once
 
-#include "agent/errands.hpp"
 #include "agent/premises.hpp"
+#include "agent/tasks.hpp"
 #include "fleet/keys.hpp"
 #include "fleet/loaded_fleet.hpp"
 

@@ -39,7 +39,7 @@ class Loop final : public LookoutEvents {
   Resolver resolver_;
   SystemHost host_;
   MetricsPort metrics_port_;  // Once the loop runs, for `metrics_thread_`.
-  std::optional<ErrandThread> metrics_thread_;
+  std::optional<TaskThread> metrics_thread_;
   std::optional<Lookout> lookout_;
 
   std::array<epoll_event, 256> events_{};

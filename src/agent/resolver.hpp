@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "agent/errands.hpp"
 #include "agent/socket.hpp"
+#include "agent/tasks.hpp"
 
 namespace hearsay::agent {
 

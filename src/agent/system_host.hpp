@@ -65,8 +65,8 @@ class SystemHost final : public Host, public LinkEvents {
   std::unique_ptr<Node> node_;
   // Last, so that they finish while the memory that they use is there. A sync never queues behind
   // a spill.
-  ErrandThread record_thread_{"hearsay-record"};
-  ErrandThread spill_thread_{"hearsay-spill"};
+  TaskThread record_thread_{"hearsay-record"};
+  TaskThread spill_thread_{"hearsay-spill"};
 };
 
 }  // namespace hearsay::agent

@@ -1,4 +1,4 @@
-#include "agent/errands.hpp"
+#include "agent/tasks.hpp"
 
 #include <sys/eventfd.h>
 
@@ -37,15 +37,14 @@ void LoopQueue::run() {
   running_.clear();
 }
 
-ErrandThread::ErrandThread(const char* name)
-    : thread_(os::start_thread(name, [this] { serve(); })) {}
+TaskThread::TaskThread(const char* name) : thread_(os::start_thread(name, [this] { serve(); })) {}
 
-ErrandThread::~ErrandThread() {
+TaskThread::~TaskThread() {
   post([this] { ending_ = true; });
   thread_.join();
 }
 
-void ErrandThread::post(Task task) {
+void TaskThread::post(Task task) {
   {
     const std::lock_guard lock(mutex_);
     tasks_.push_back(std::move(task));
@@ -53,7 +52,7 @@ void ErrandThread::post(Task task) {
   changed_.notify_one();
 }
 
-void ErrandThread::serve() {
+void TaskThread::serve() {
   while (!ending_) {
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [&] { return !tasks_.empty(); });

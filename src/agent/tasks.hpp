@@ -36,10 +36,10 @@ class LoopQueue {
 };
 
 // Runs tasks in the order given, and finishes them all before it is destroyed.
-class ErrandThread {
+class TaskThread {
  public:
-  explicit ErrandThread(const char* name);
-  ~ErrandThread();
+  explicit TaskThread(const char* name);
+  ~TaskThread();
 
   void post(Task task);
 
