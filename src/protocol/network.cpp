@@ -11,7 +11,8 @@ constexpr std::size_t kMostHeldBytes = 256 << 10;
 
 Network::Network(Context& context, NetworkUser& user, Floors floors, unsigned cores)
     : links(context, *this),
-      routes(context, links),
+      link_states(context, links),
+      routes(context, links, link_states),
       relay(context, links, routes),
       dialler(context, links, routes),
       reservation(
@@ -24,15 +25,15 @@ Network::Network(Context& context, NetworkUser& user, Floors floors, unsigned co
 bool Network::hears_rival(MachineId machine, std::uint64_t copy) const {
   const Time heard_at = user_.heard_at(machine);
   return heard_at != 0 && context_.now - heard_at < 400 * kMillisecond &&
-         routes.identity(machine).copy != copy;
+         link_states.identity(machine).copy != copy;
 }
 
 void Network::on_open(Link& link) {
-  if (!link.errand && link.identity.epoch < routes.identity(link.peer).epoch) {
+  if (!link.errand && link.identity.epoch < link_states.identity(link.peer).epoch) {
     // An older copy of a machine is told so, and is good for nothing else.
     link.errand = true;
     put_record(link.control, Record::superseded,
-               [&] { link.control.varint(routes.identity(link.peer).epoch); });
+               [&] { link.control.varint(link_states.identity(link.peer).epoch); });
   }
   reservation.on_open(link);
 }
@@ -50,10 +51,10 @@ void Network::give_way(const std::string& witness) {
 }
 
 void Network::on_link_state(Link& link, Reader& in) {
-  const std::optional<MachineId> restarted = routes.on_link_state(link, in);
+  const std::optional<MachineId> restarted = link_states.on_link_state(link, in);
   if (!restarted) return;
   if (*restarted == context_.self) return give_way(context_.machine_name(link.peer));
-  reservation.remember(*restarted, routes.identity(*restarted));
+  reservation.remember(*restarted, link_states.identity(*restarted));
   user_.on_restart(*restarted);
 }
 
@@ -113,7 +114,7 @@ void Network::on_record(Link& link, Record type, Reader& in) {
 }
 
 void Network::on_frame(Link& link) {
-  routes.put_owed(link);
+  link_states.put_owed(link);
   reservation.put_owed(link);
   relay.put_machine_row(link);
 }

@@ -38,6 +38,7 @@ class Network final : LinkListener {
   void release_arrivals();
 
   Links links;
+  LinkStates link_states;
   Routes routes;
   Relay relay;
   Dialler dialler;

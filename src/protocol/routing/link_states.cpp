@@ -1,0 +1,87 @@
+#include "protocol/routing/link_states.hpp"
+
+namespace hearsay {
+namespace {
+
+// In a storm of changes, this lets many share one frame.
+constexpr Time kSpreadWithin = 10 * kMillisecond;
+
+}  // namespace
+
+void LinkStates::brief_new_links() {
+  for (Link* link : links_.neighbours()) {
+    if (std::exchange(link->briefed, true)) continue;
+    for (std::size_t origin = 0; origin < states_.size(); ++origin) {
+      link->states_owed[origin] = states_[origin].sequence != 0;
+    }
+  }
+}
+
+void LinkStates::spread(MachineId origin, const Link* from) {
+  for (Link* link : links_.neighbours()) {
+    link->states_owed[origin] = link != from;
+    if (link != from) link->send_by(context_.now + kSpreadWithin);
+  }
+}
+
+std::optional<MachineId> LinkStates::on_link_state(Link& link, Reader& in) {
+  const MachineId origin = take_machine(in);
+  const Identity identity = take_identity(in);
+  const std::uint64_t sequence = in.varint();
+  if (identity.epoch == 0 || sequence == 0) in.fail();
+  if (!in.ok()) return std::nullopt;
+  if (origin == context_.self) {
+    return identity.epoch > context_.identity.epoch ? std::optional(origin) : std::nullopt;
+  }
+  State& state = entry_for(states_, origin);
+  const auto order = std::tie(identity, sequence) <=> std::tie(state.identity, state.sequence);
+  if (order <= 0) {
+    link.states_owed[origin] = order < 0;
+    return std::nullopt;
+  }
+  std::vector<MachineId> neighbours(in.below(kMaxNeighbours + 1));
+  for (MachineId& neighbour : neighbours) neighbour = take_machine(in);
+  if (!in.ok()) return std::nullopt;
+
+  const bool restarted = identity != state.identity;
+  state = {identity, sequence, std::move(neighbours)};
+  changed_ = true;
+  spread(origin, &link);
+  return restarted ? std::optional(origin) : std::nullopt;
+}
+
+void LinkStates::recall(MachineId machine, std::uint64_t epoch) {
+  if (epoch <= identity(machine).epoch) return;
+  entry_for(states_, machine) = {{.epoch = epoch}, 1, {}};
+  changed_ = true;
+  spread(machine, nullptr);
+}
+
+void LinkStates::put_owed(Link& link) {
+  if (link.states_owed.none()) return;
+  for (std::size_t origin = 0; origin < states_.size(); ++origin) {
+    if (!link.states_owed[origin]) continue;
+    const State& state = states_[origin];
+    put_record(link.control, Record::link_state, [&] {
+      link.control.varint(origin);
+      put_identity(link.control, state.identity);
+      link.control.varint(state.sequence);
+      link.control.varint(state.neighbours.size());
+      for (const MachineId neighbour : state.neighbours) link.control.varint(neighbour);
+    });
+  }
+  link.states_owed.reset();
+}
+
+void LinkStates::advertise(std::uint64_t usable) {
+  State& own = entry_for(states_, context_.self);
+  own.identity = context_.identity;
+  ++own.sequence;
+  own.neighbours.clear();
+  for_each_bit(usable, [&](std::size_t place) {
+    own.neighbours.push_back(links_.neighbours()[place]->peer);
+  });
+  spread(context_.self, nullptr);
+}
+
+}  // namespace hearsay

@@ -1,0 +1,49 @@
+// Who has a link to whom, as every machine tells every other.
+#pragma once
+
+#include "protocol/links/links.hpp"
+
+namespace hearsay {
+
+class LinkStates {
+ public:
+  LinkStates(Context& context, const Links& links) : context_(context), links_(links) {}
+
+  // Returns the machine whose identity changed, if any.
+  std::optional<MachineId> on_link_state(Link& link, Reader& in);
+  // The roster outlives this agent, and may remember a newer copy of a machine than any link state
+  // does. Spreading that stops the older copy, whose workers would otherwise be ignored for good.
+  void recall(MachineId machine, std::uint64_t epoch);
+  // Tells the fleet which of this machine's links work, as places in `Links::neighbours`.
+  void advertise(std::uint64_t usable);
+  // Owes each new neighbour every state.
+  void brief_new_links();
+  void put_owed(Link& link);
+  // Whether another machine's state has changed since the last call.
+  bool take_changed() { return std::exchange(changed_, false); }
+
+  [[nodiscard]] Identity identity(MachineId machine) const {
+    return machine < states_.size() ? states_[machine].identity : Identity{};
+  }
+  [[nodiscard]] std::span<const MachineId> neighbours_of(MachineId machine) const {
+    return machine < states_.size() ? states_[machine].neighbours : std::span<const MachineId>{};
+  }
+  // One more than the highest machine id that has a state.
+  [[nodiscard]] std::size_t size() const { return states_.size(); }
+
+ private:
+  struct State {
+    Identity identity;
+    std::uint64_t sequence = 0;
+    std::vector<MachineId> neighbours;
+  };
+
+  void spread(MachineId origin, const Link* from);
+
+  Context& context_;
+  const Links& links_;
+  std::vector<State> states_;
+  bool changed_ = false;
+};
+
+}  // namespace hearsay
