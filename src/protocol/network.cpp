@@ -15,6 +15,7 @@ Network::Network(Context& context, NetworkUser& user, Floors floors, unsigned co
       routes(context, links, link_states),
       relay(context, links, routes),
       dialler(context, links, routes),
+      extra_links(context, links, routes, dialler),
       reservation(
           context, links, std::move(floors),
           [this](MachineId machine, std::uint64_t copy) { return hears_rival(machine, copy); }),
@@ -131,6 +132,7 @@ void Network::tick() {
   reservation.tick();
   if (!context_.ready()) return;
   dialler.tick();
+  extra_links.tick();
   follow_fleet_clock(context_, links, routes);
 }
 

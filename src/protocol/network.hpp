@@ -3,7 +3,7 @@
 
 #include "protocol/epochs/reservation.hpp"
 #include "protocol/links/pacer.hpp"
-#include "protocol/routing/dialler.hpp"
+#include "protocol/routing/extra_links.hpp"
 #include "protocol/routing/relay.hpp"
 
 namespace hearsay {
@@ -42,6 +42,7 @@ class Network final : LinkListener {
   Routes routes;
   Relay relay;
   Dialler dialler;
+  ExtraLinks extra_links;
   Reservation reservation;
   Pacer pacer;
 

@@ -291,7 +291,7 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   // A worker with many channels open asks about no more than 250 a second.
   const Time patience = kAskAgain * static_cast<Time>(1 + sender.outbox.listed().size() / 250);
   if (unreachable) {
-    dialler_.note_missed(machine);
+    extra_links_.note_missed(machine);
   } else if ((channel.bound() || channel.full) &&
              now - channel.quiet_since >
                  (found && !channel.full && !channel.refused ? 4 * kTick : patience)) {

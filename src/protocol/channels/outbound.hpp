@@ -3,19 +3,19 @@
 #pragma once
 
 #include "protocol/channels/departures.hpp"
-#include "protocol/routing/dialler.hpp"
+#include "protocol/routing/extra_links.hpp"
 
 namespace hearsay {
 
 class Outbound {
  public:
   Outbound(Context& context, const Residents& residents, const Roster& roster, Sessions& sessions,
-           Dialler& dialler, Departures& departures)
+           ExtraLinks& extra_links, Departures& departures)
       : context_(context),
         residents_(residents),
         roster_(roster),
         sessions_(sessions),
-        dialler_(dialler),
+        extra_links_(extra_links),
         departures_(departures) {}
 
   // Start loading what `poll` and `on_statuses` will need.
@@ -72,7 +72,7 @@ class Outbound {
   const Residents& residents_;
   const Roster& roster_;
   Sessions& sessions_;
-  Dialler& dialler_;
+  ExtraLinks& extra_links_;
   Departures& departures_;
   std::uint64_t reviews_ = 0;
   std::vector<Work> work_;           // For each machine.

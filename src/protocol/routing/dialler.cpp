@@ -6,14 +6,6 @@ namespace {
 constexpr Time kLongestPause = 800 * kMillisecond;
 constexpr Time kRivalAfter = 500 * kMillisecond;
 constexpr Time kRedialAfter = 200 * kMillisecond;
-// Without these limits, a big cut would turn the grid back into a mesh.
-constexpr std::size_t kMaxExtraLinks = 4;
-constexpr Time kReachGap = kSecond;
-constexpr Time kExtraLinkLife = 4 * kSecond;
-// A relay carries about 20 MB a second at the reference load.
-constexpr Time kWeighEvery = 500 * kMillisecond;
-constexpr std::size_t kHeavyBytes = 2 << 20;
-constexpr std::size_t kMaxShortcuts = 2;
 
 }  // namespace
 
@@ -67,57 +59,19 @@ void Dialler::tick() {
     hasten(machine);
     try_dial(machine);
   }
-  if (context_.now - weighed_at_ >= kWeighEvery) cut_short();
-  if (context_.now < next_reach_at_) return;
-  if (next_reach_at_ != 0) reach_out();
-  next_reach_at_ = context_.now + context_.jitter(kReachGap);
 }
 
-// Those that have a link keep it while they stay heavy.
-void Dialler::cut_short() {
-  weighed_at_ = context_.now;
-  std::size_t shortcuts = 0;
-  std::vector<MachineId> wanted;
+Link* Dialler::link_to(MachineId machine) const {
+  return is_dialling(machine) ? links_.find(attempts_[machine].link) : nullptr;
+}
+
+std::size_t Dialler::off_topology() const {
+  std::size_t count = 0;
   for (std::size_t index = 0; index < attempts_.size(); ++index) {
-    Attempt& attempt = attempts_[index];
     const auto machine = static_cast<MachineId>(index);
-    const bool heavy = std::exchange(attempt.sent, 0) >= kHeavyBytes;
-    if (heavy) attempt.heavy_at = context_.now;
-    if (attempt.link != 0 && !context_.topology.is_neighbour(machine)) ++shortcuts;
-    if (heavy && attempt.link == 0 && routes_.hops(machine) > 1) wanted.push_back(machine);
+    if (is_dialling(machine) && !context_.topology.is_neighbour(machine)) ++count;
   }
-  if (!wanted.empty() && shortcuts < kMaxShortcuts)
-    try_dial(wanted[context_.random() % wanted.size()]);
-}
-
-// One extra link to the far side joins the two sides for every machine.
-void Dialler::reach_out() {
-  std::size_t extra = 0;
-  bool closed_one = false;
-  std::vector<MachineId> unreached;
-  for (const MachineEntry& machine : context_.fleet.machines) {
-    if (machine.retired || machine.id == context_.self) continue;
-    if (context_.topology.is_neighbour(machine.id)) continue;
-    Link* link = links_.find(entry_for(attempts_, machine.id).link);
-    if (link == nullptr) {
-      if (routes_.hops(machine.id) == 0) unreached.push_back(machine.id);
-    } else if (!closed_one && link->stage == Link::Stage::open &&
-               context_.now - std::max(link->since, attempts_[machine.id].heavy_at) >
-                   kExtraLinkLife &&
-               routes_.is_redundant(*link)) {
-      links_.close(*link);
-      closed_one = true;
-    } else {
-      ++extra;
-    }
-  }
-  const std::optional<MachineId> missed = std::exchange(missed_, std::nullopt);
-  if (unreached.empty() || extra >= kMaxExtraLinks) return;
-  // Few dial when few are missing, or a machine that returns would be mobbed.
-  const std::size_t machines = context_.fleet.machines.size();
-  if (context_.random() % machines >= 8 * unreached.size()) return;
-  const bool for_messages = missed && context_.random() % 2 == 0 && routes_.hops(*missed) == 0;
-  try_dial(for_messages ? *missed : unreached[context_.random() % unreached.size()]);
+  return count;
 }
 
 }  // namespace hearsay

@@ -8,8 +8,6 @@ namespace {
 constexpr std::size_t kMaxLaneBytes = 2 << 20;
 constexpr std::size_t kLoopbackBytes = 128 << 10;
 constexpr std::size_t kIdleBufferBytes = 8 << 10;
-// Heavy traffic comes in larger pieces, so the dialler need not hear of these.
-constexpr std::size_t kSlightBytes = 2 << 10;
 
 std::uint64_t tag_of(const Identity& from, const Identity& to) {
   const std::array both{from, to};
@@ -134,7 +132,7 @@ bool Sessions::transmit(Peer& peer, std::size_t lane_index) {
     if (bulk) header.flags |= SegmentHeader::kBulk;
     if (lane.needs_machine_row(piece)) header.flags |= SegmentHeader::kNeedsMachineRow;
     relay_.send(*link, header, head_.bytes(), piece.data);
-    if (piece.data.size() > kSlightBytes) dialler_.note_sent(header.destination, piece.data.size());
+    extra_links_.note_sent(header.destination, piece.data.size());
   }
   return true;
 }

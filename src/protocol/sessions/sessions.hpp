@@ -3,7 +3,7 @@
 // under way: nothing that a promise needs is kept in one.
 #pragma once
 
-#include "protocol/routing/dialler.hpp"
+#include "protocol/routing/extra_links.hpp"
 #include "protocol/routing/relay.hpp"
 #include "protocol/sessions/lane.hpp"
 
@@ -43,9 +43,9 @@ class SessionUser {
 
 class Sessions {
  public:
-  Sessions(Context& context, const Routes& routes, Relay& relay, Dialler& dialler,
+  Sessions(Context& context, const Routes& routes, Relay& relay, ExtraLinks& extra_links,
            SessionUser& user)
-      : context_(context), routes_(routes), relay_(relay), dialler_(dialler), user_(user) {}
+      : context_(context), routes_(routes), relay_(relay), extra_links_(extra_links), user_(user) {}
 
   // Asks for `fill` to be called by this time, or as soon after as there is a route.
   void wake(MachineId machine, Time time) {
@@ -95,7 +95,7 @@ class Sessions {
   Context& context_;
   const Routes& routes_;
   Relay& relay_;
-  Dialler& dialler_;
+  ExtraLinks& extra_links_;
   SessionUser& user_;
   std::vector<Peer> peers_;
   std::vector<Due> due_;
