@@ -3,11 +3,6 @@
 #include "protocol/routing/fleet_clock.hpp"
 
 namespace hearsay {
-namespace {
-
-constexpr std::size_t kMostHeldBytes = 256 << 10;
-
-}  // namespace
 
 Network::Network(Context& context, NetworkUser& user, Floors floors, unsigned cores)
     : links(context, *this),
@@ -62,25 +57,14 @@ void Network::on_link_state(Link& link, Reader& in) {
 void Network::on_segment(Link& link, Reader& in) {
   const Bytes whole = in.rest();
   if (!relay.on_segment(link, in)) return pacer.note_demand(1);
-  if (!pacer.batching() || arrivals_.size() + whole.size() > kMostHeldBytes) {
-    release_arrivals();
-    return user_.on_segment(Reader(whole));
-  }
-  arrivals_.fixed(static_cast<std::uint32_t>(whole.size()));
-  arrivals_.append(whole);
+  if (pacer.batching() && arrivals_.hold(whole)) return;
+  release_arrivals();
+  user_.on_segment(Reader(whole));
 }
 
 void Network::release_arrivals() {
-  const auto next = [](Reader& list) { return Reader(list.take(list.fixed<std::uint32_t>())); };
-  Reader ahead(arrivals_.bytes());
-  std::size_t expected = 0;
-  for (Reader list = ahead; !list.empty(); --expected) {
-    for (; expected < kMostExpected && !ahead.empty(); ++expected) {
-      user_.expect_segment(next(ahead));
-    }
-    user_.on_segment(next(list));
-  }
-  arrivals_.clear();
+  arrivals_.release([&](Reader in) { user_.expect_segment(in); },
+                    [&](Reader in) { user_.on_segment(in); });
 }
 
 void Network::on_record(Link& link, Record type, Reader& in) {

@@ -3,6 +3,7 @@
 
 #include "protocol/epochs/reservation.hpp"
 #include "protocol/links/pacer.hpp"
+#include "protocol/routing/arrivals.hpp"
 #include "protocol/routing/extra_links.hpp"
 #include "protocol/routing/relay.hpp"
 
@@ -57,7 +58,7 @@ class Network final : LinkListener {
 
   Context& context_;
   NetworkUser& user_;
-  Buffer arrivals_;  // Each has its length first.
+  Arrivals arrivals_;
 };
 
 }  // namespace hearsay
