@@ -2,7 +2,7 @@
 // lost with its session, or repeated after one, changes no outcome.
 #pragma once
 
-#include "protocol/residents/resident.hpp"
+#include "protocol/channels/channel_state.hpp"
 
 namespace hearsay {
 

@@ -55,9 +55,9 @@ bool Inbound::fill(Session& session) {
       Correspondent& other = receiver->correspondents[name.sender];
       if (other.machine != session.peer || !std::exchange(other.owed, false)) return;
       ChannelStatus status = status_of(receiver, name, other.binding);
-      if (status.standing == Standing::open && other.turn != Turn::none) {
-        status.standing = other.turn == Turn::waiting ? Standing::full : Standing::retry;
-        if (other.turn == Turn::invited) other.turn = Turn::none;
+      if (status.standing == Standing::open && other.retry != Retry::none) {
+        status.standing = other.retry == Retry::waiting ? Standing::full : Standing::retry;
+        if (other.retry == Retry::invited) other.retry = Retry::none;
       }
       other.satisfied = status.standing == Standing::ended ||
                         (status.standing == Standing::open && status.confirmed == status.accepted);
@@ -93,7 +93,7 @@ Resident* Inbound::address(Session& session, ChannelName name, Binding binding) 
     other.owed = false;
     // After a move two machines speak for the sender, and the other may have had this one's call
     // to try again.
-    if (other.binding != 0 && other.turn == Turn::none) other.turn = Turn::invited;
+    if (other.binding != 0 && other.retry == Retry::none) other.retry = Retry::invited;
   }
   other.binding = binding;
   owe_status(*receiver, name.sender);
@@ -118,7 +118,7 @@ void Inbound::on_nominations(Reader& in) {
 }
 
 void Inbound::turn_away(Resident& receiver, WorkerId sender) {
-  if (std::exchange(receiver.correspondents[sender].turn, Turn::waiting) != Turn::waiting) {
+  if (std::exchange(receiver.correspondents[sender].retry, Retry::waiting) != Retry::waiting) {
     receiver.turned_away.push_back(sender);
   }
 }
@@ -241,7 +241,7 @@ void Inbound::poll(Resident& resident) {
       !resident.inbox.has_room(context_.plan.geometry.max_message_bytes))
     return;
   for (const WorkerId sender : resident.turned_away) {
-    resident.correspondents[sender].turn = Turn::invited;
+    resident.correspondents[sender].retry = Retry::invited;
     owe_status(resident, sender);
   }
   resident.turned_away.clear();
