@@ -21,8 +21,9 @@ Exchange::Exchange(Context& context, Network& network)
       reports(context, residents, matrix, sessions, subscriptions),
       reporter(context, residents, roster, reports),
       gossip(context, network.links, network.routes, subscriptions, residents, roster, holders),
-      departures(context, residents, holders, reports, sessions),
-      outbound(context, residents, roster, sessions, network.extra_links, departures),
+      nominations(context, residents, sessions),
+      departures(context, residents, holders, reports, nominations),
+      outbound(context, residents, roster, sessions, network.extra_links, departures, nominations),
       inbound(context, residents, holders, sessions),
       context_(context),
       network_(network) {}
@@ -103,7 +104,8 @@ void Exchange::tick(unsigned phase) {
     if (machine != context_.self && lost) sessions.abandon(machine);
   }
   sessions.tick();
-  departures.tick();
+  departures.cut_snapshot_if_due();
+  nominations.tick();
   holders.tick();
   subscriptions.tick(phase);
   reporter.tick();

@@ -37,6 +37,7 @@ class Exchange final : SessionUser {
   RowReports reports;
   Reporter reporter;
   Gossip gossip;
+  Nominations nominations;
   Departures departures;
   Outbound outbound;
   Inbound inbound;

@@ -10,7 +10,6 @@ constexpr double kExactBytesPerMessage = 320;
 constexpr Time kValveTime = 500 * kMillisecond;
 constexpr Time kShortestSettlingInterval = 25 * kMillisecond;
 constexpr Time kLongestCutPeriod = 250 * kMillisecond;
-constexpr Time kGoneQuiet = 100 * kMillisecond;
 
 bool is_large(const Waiting& message) { return message.envelope.length > kLargestSmall; }
 
@@ -120,52 +119,8 @@ std::size_t Departures::send_run(Session& session, Resident& sender, WorkerId re
   channel.state.left = std::max(channel.state.left, last.mark);
   outbox.commit(receiver);
   (run.resent ? context_.metrics.messages_resent : context_.metrics.messages_sent) += count;
-  if (receiver != sender.id) follow_trail(sender, session.peer, last);
+  if (receiver != sender.id) nominations_.note_sent(sender, session.peer, last);
   return size;
-}
-
-void Departures::nominate(WorkerId sender, Trail& trail) {
-  trail.nominated = true;
-  trail.nominated_stamp = trail.stamp;
-  trail.nominated_at = context_.now;
-  std::vector<WorkerId>& list = entry_for(nominations_, trail.machine);
-  if (std::ranges::find(list, sender) == list.end()) list.push_back(sender);
-}
-
-void Departures::follow_trail(Resident& sender, MachineId machine, const Envelope& last) {
-  Trail& trail = sender.trail;
-  const Stamp stamp = sender.row.row().get(sender.id);
-  if (stamp <= trail.stamp && last.send_count <= trail.send_count) return;
-  trail.machine = machine;
-  trail.stamp = stamp;
-  trail.send_count = last.send_count;
-  trail.left_at = context_.now;
-  trail.nominated = false;
-  if (stamp != trail.nominated_stamp &&
-      context_.now - trail.nominated_at >= announcement_gap(context_)) {
-    nominate(sender.id, trail);
-  }
-}
-
-void Departures::put_nominations(Session& session) {
-  std::vector<WorkerId>& list = entry_for(nominations_, session.peer);
-  if (list.empty() || !session.has_room(session.small())) return;
-  Buffer& out = session.small().out;
-  put_list(out, Record::nominations, list, [&](WorkerId subject) { out.varint(subject); });
-}
-
-void Departures::tick() {
-  cut_snapshot_if_due();
-  for (const auto& sender : residents_) {
-    Trail& trail = sender->trail;
-    if (trail.nominated) continue;
-    const bool due = trail.stamp != trail.nominated_stamp
-                         ? context_.now - trail.nominated_at >= announcement_gap(context_)
-                         : context_.now - trail.left_at >= kGoneQuiet;
-    if (!due) continue;
-    nominate(sender->id, trail);
-    sessions_.wake(trail.machine, context_.now);
-  }
 }
 
 }  // namespace hearsay

@@ -5,18 +5,19 @@
 #include "protocol/answers/holders.hpp"
 #include "protocol/answers/row_reports.hpp"
 #include "protocol/channels/channel_wire.hpp"
+#include "protocol/channels/nominations.hpp"
 
 namespace hearsay {
 
 class Departures {
  public:
   Departures(Context& context, const Residents& residents, Holders& holders, RowReports& reports,
-             Sessions& sessions)
+             Nominations& nominations)
       : context_(context),
         residents_(residents),
         holders_(holders),
         reports_(reports),
-        sessions_(sessions) {}
+        nominations_(nominations) {}
 
   // Whether the message can go behind those that are in flight. If not, it waits until they are
   // accepted, and then leads.
@@ -25,23 +26,19 @@ class Departures {
   // has no room.
   std::size_t send_run(Session& session, Resident& sender, WorkerId receiver);
 
-  void put_nominations(Session& session);
-  // Nominates the receivers of the last messages that senders sent before they went quiet.
-  void tick();
+  // Call it each tick, so that a lull in the traffic misses no snapshot.
+  void cut_snapshot_if_due();
 
  private:
-  void cut_snapshot_if_due();
   Knowledge choose_knowledge(const Session& session, const Lane& lane, Resident& sender,
                              const Channel& channel);
   void put_knowledge(Session& session, Lane& lane, Resident& sender, Knowledge form);
-  void follow_trail(Resident& sender, MachineId machine, const Envelope& last);
-  void nominate(WorkerId sender, Trail& trail);
 
   Context& context_;
   const Residents& residents_;
   Holders& holders_;
   RowReports& reports_;
-  Sessions& sessions_;
+  Nominations& nominations_;
   // The valve. While exact differences cost more than their budget, messages carry none.
   Budget exact_budget_{512 << 10, 1 << 20};
   // In cells. A lane's first row is absolute, and hundreds at once would stall a small machine.
@@ -50,7 +47,6 @@ class Departures {
   SnapshotCutter cutter_{context_.snapshots};
   Time next_cut_ = 0;
   std::vector<WorkerId> changed_;
-  std::vector<std::vector<WorkerId>> nominations_;  // For each machine.
 };
 
 }  // namespace hearsay

@@ -148,7 +148,7 @@ bool Outbound::fill(Session& session) {
     work.ready.resize(kept);
     std::ranges::rotate(work.ready, work.ready.begin() + static_cast<std::ptrdiff_t>(served));
   }
-  departures_.put_nominations(session);
+  nominations_.fill(session);
 
   Buffer& out = session.small().out;
   while (!work.asks.empty() && session.has_room(session.small())) {

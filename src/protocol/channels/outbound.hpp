@@ -10,13 +10,14 @@ namespace hearsay {
 class Outbound {
  public:
   Outbound(Context& context, const Residents& residents, const Roster& roster, Sessions& sessions,
-           ExtraLinks& extra_links, Departures& departures)
+           ExtraLinks& extra_links, Departures& departures, Nominations& nominations)
       : context_(context),
         residents_(residents),
         roster_(roster),
         sessions_(sessions),
         extra_links_(extra_links),
-        departures_(departures) {}
+        departures_(departures),
+        nominations_(nominations) {}
 
   // Start loading what `poll` and `on_statuses` will need.
   void expect_submissions() const;
@@ -74,6 +75,7 @@ class Outbound {
   Sessions& sessions_;
   ExtraLinks& extra_links_;
   Departures& departures_;
+  Nominations& nominations_;
   std::uint64_t reviews_ = 0;
   std::vector<Work> work_;           // For each machine.
   std::vector<ChannelName> paused_;  // Backlogs that are over their budget.
