@@ -189,9 +189,10 @@ void RunningNode::take_up(std::uint64_t epoch) {
 }
 
 void RunningNode::tick() {
-  const Time fleet_time = context_.now + context_.clock_shift;
+  // Taken first, since the network's tick moves the fleet's clock.
+  const auto phase = static_cast<unsigned>(context_.fleet_time() / kTick % 4);
   network_.tick();
-  if (context_.ready()) exchange_.tick(static_cast<unsigned>(fleet_time / kTick % 4));
+  if (context_.ready()) exchange_.tick(phase);
   exchange_.roster.tick(context_.ready() ? AgentState::running : AgentState::waiting, pid_);
   if (context_.now - status_at_ >= 9 * kTick + kTick / 2 || next_tick_ == 0 ||
       status_links_ != network_.links.neighbours_version()) {
@@ -200,8 +201,7 @@ void RunningNode::tick() {
     publish_status(context_, network_, exchange_);
   }
   // The margin keeps a small change of the fleet's clock from causing a second tick.
-  next_tick_ =
-      next_multiple(context_.now + context_.clock_shift + kTick / 8, kTick) - context_.clock_shift;
+  next_tick_ = context_.next_aligned(kTick, kTick / 8);
 }
 
 Wait RunningNode::plan_wait(Time frames_due) {

@@ -32,9 +32,7 @@ void Departures::cut_snapshot_if_due() {
   }
   // Rows would stray from a snapshot that was kept for the whole of a long interval.
   const Time period = interval / ((interval + kLongestCutPeriod - 1) / kLongestCutPeriod);
-  const Time left = next_multiple(context_.now + context_.clock_shift, period) -
-                    context_.clock_shift - context_.now;
-  next_cut_ = context_.now + left - period / 4;
+  next_cut_ = context_.next_aligned(period) - period / 4;
   if (context_.now < next_cut_) return;
   next_cut_ += period;
   Row known(context_.highs);

@@ -80,6 +80,13 @@ struct Context {
   }
   [[nodiscard]] std::size_t max_blocks() const { return plan.max_columns / kBlockCells; }
 
+  [[nodiscard]] Time fleet_time() const { return now + clock_shift; }
+  // When, on this machine's clock, the fleet's next reaches a multiple of `period`. One within
+  // `margin` is passed over.
+  [[nodiscard]] Time next_aligned(Time period, Time margin = 0) const {
+    return next_multiple(fleet_time() + margin, period) - clock_shift;
+  }
+
   // Between half of `span` and all of it.
   Time jitter(Time span) { return span / 2 + static_cast<Time>(random() % (span / 2 + 1)); }
 

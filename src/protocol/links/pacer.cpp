@@ -40,7 +40,7 @@ Time Pacer::slot_length() const {
 }
 
 bool Pacer::is_timing_links() const {
-  const Time cycle = (context_.now + context_.clock_shift) / (slot_length() * slots());
+  const Time cycle = context_.fleet_time() / (slot_length() * slots());
   return (cycle + context_.self) % kCyclesPerTiming == 0 && context_.slowdown == 1;
 }
 
@@ -123,7 +123,7 @@ unsigned Pacer::open_dimensions() {
   if (now < next_slot_) return 0;
 
   // A late turn makes up for the slots that it missed.
-  const Time current = (now + context_.clock_shift + length / 8) / length;
+  const Time current = (context_.fleet_time() + length / 8) / length;
   const Time first =
       std::max((next_slot_ + context_.clock_shift + length / 8) / length, current - slots() + 1);
   unsigned open = 0;

@@ -141,8 +141,7 @@ void Sessions::serve_peer(MachineId machine) {
   const unsigned hops = routes_.hops(machine);
   if (Peer& peer = entry_for(peers_, machine); hops == 0 || peer.send_tag == 0) {
     if (peer.unanswered_since == 0) peer.unanswered_since = context_.now;
-    return wake(machine,
-                next_multiple(context_.now + context_.clock_shift, kTick) - context_.clock_shift);
+    return wake(machine, context_.next_aligned(kTick));
   }
   Session& session = open(machine);
   Peer& peer = peers_[machine];
