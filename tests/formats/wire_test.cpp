@@ -31,13 +31,14 @@ TEST(WireFormat, TheEncodersAreUnchanged) {
   show("the head of a run that is resent, with the machine row", [&](Buffer& out) {
     RunHeader{kName, kBinding, {kSender, 1}, Knowledge::machine_row, false, true}.put(out);
   });
-  for (const auto& [title, standing] : {std::pair{"status: open", Standing::open},
-                                        {"status: retry", Standing::retry},
-                                        {"status: full", Standing::full},
-                                        {"status: stopping", Standing::stopping},
-                                        {"status: ended", Standing::ended},
-                                        {"status: forgotten", Standing::forgotten}}) {
-    const ChannelStatus status{kName, kBinding, standing, {kSender, 9}, {kSender, 6}, {kSender, 7}};
+  for (const auto& [title, reception] : {std::pair{"status: open", Reception::open},
+                                         {"status: retry", Reception::retry},
+                                         {"status: full", Reception::full},
+                                         {"status: stopping", Reception::stopping},
+                                         {"status: ended", Reception::ended},
+                                         {"status: forgotten", Reception::forgotten}}) {
+    const ChannelStatus status{kName,        kBinding,     reception,
+                               {kSender, 9}, {kSender, 6}, {kSender, 7}};
     show(title, [&](Buffer& out) { status.put(out); });
   }
   expect_golden("wire.txt", text);

@@ -7,7 +7,7 @@
 namespace hearsay {
 
 // What a receiver's side says about a binding.
-enum class Standing : std::uint8_t {
+enum class Reception : std::uint8_t {
   open,
   retry,     // Messages were turned away, and there is room again.
   full,      // Messages were turned away.

@@ -54,7 +54,7 @@ struct RunHeader {
 struct ChannelStatus {
   ChannelName name;
   Binding binding = 0;
-  Standing standing = Standing::forgotten;
+  Reception reception = Reception::forgotten;
   Mark accepted;
   Mark confirmed;
   Mark read;  // Only if the binding has ended.
@@ -62,20 +62,20 @@ struct ChannelStatus {
   void put(Buffer& out) const {
     out.fixed(name);
     out.fixed(binding);
-    out.byte(static_cast<unsigned>(standing));
+    out.byte(static_cast<unsigned>(reception));
     put_mark(out, accepted, {binding, 0});
     put_mark(out, confirmed, accepted);
-    if (standing == Standing::ended) put_mark(out, read, accepted);
+    if (reception == Reception::ended) put_mark(out, read, accepted);
   }
   static ChannelStatus take(Reader& in) {
     ChannelStatus status;
     status.name = in.fixed<ChannelName>();
     status.binding = in.fixed<Binding>();
-    status.standing =
-        static_cast<Standing>(in.below(static_cast<unsigned>(Standing::forgotten) + 1));
+    status.reception =
+        static_cast<Reception>(in.below(static_cast<unsigned>(Reception::forgotten) + 1));
     status.accepted = take_mark(in, {status.binding, 0});
     status.confirmed = take_mark(in, status.accepted);
-    if (status.standing == Standing::ended) status.read = take_mark(in, status.accepted);
+    if (status.reception == Reception::ended) status.read = take_mark(in, status.accepted);
     return status;
   }
 

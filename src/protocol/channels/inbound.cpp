@@ -12,12 +12,12 @@ ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding b
   const Contact& contact = receiver->mailbox.contact(name.sender);
   const Accepted accepted = contact.accepted.load();
   if (accepted.binding > binding) return status;
-  status.standing = receiver->standing(binding);
+  status.reception = receiver->reception(binding);
   // From an earlier binding, this tells a sender only whether a successor has overtaken it.
   status.accepted = accepted.mark;
   if (accepted.binding < binding) return status;
   status.confirmed = std::min(contact.confirmed.load(), accepted.mark);
-  if (status.standing == Standing::ended)
+  if (status.reception == Reception::ended)
     status.read = std::min(contact.read.load().mark, accepted.mark);
   return status;
 }
@@ -55,12 +55,13 @@ bool Inbound::fill(Session& session) {
       Correspondent& other = receiver->correspondents[name.sender];
       if (other.machine != session.peer || !std::exchange(other.owed, false)) return;
       ChannelStatus status = status_of(receiver, name, other.binding);
-      if (status.standing == Standing::open && other.retry != Retry::none) {
-        status.standing = other.retry == Retry::waiting ? Standing::full : Standing::retry;
+      if (status.reception == Reception::open && other.retry != Retry::none) {
+        status.reception = other.retry == Retry::waiting ? Reception::full : Reception::retry;
         if (other.retry == Retry::invited) other.retry = Retry::none;
       }
-      other.satisfied = status.standing == Standing::ended ||
-                        (status.standing == Standing::open && status.confirmed == status.accepted);
+      other.satisfied =
+          status.reception == Reception::ended ||
+          (status.reception == Reception::open && status.confirmed == status.accepted);
       status.put(out);
     });
   }
@@ -97,7 +98,7 @@ Resident* Inbound::address(Session& session, ChannelName name, Binding binding) 
   }
   other.binding = binding;
   owe_status(*receiver, name.sender);
-  return receiver->standing(binding) == Standing::open ? receiver : nullptr;
+  return receiver->reception(binding) == Reception::open ? receiver : nullptr;
 }
 
 void Inbound::on_asks(Session& session, Reader& in) {

@@ -183,25 +183,25 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
   // Marks past `left` belong to a successor of this sender on another machine, and say nothing
   // about the messages here.
   bool recorded = status.confirmed > state.left || settle(status.confirmed, Fate::delivered);
-  if (status.standing == Standing::forgotten || status.accepted > state.left) {
+  if (status.reception == Reception::forgotten || status.accepted > state.left) {
     recorded = recorded && settle(state.left, Fate::unknown);
-    channel.refused = status.standing >= Standing::stopping;
+    channel.refused = status.reception >= Reception::stopping;
   } else {
     state.accepted = std::max(state.accepted, status.accepted);
-    if (status.standing >= Standing::stopping) {
+    if (status.reception >= Reception::stopping) {
       // What it did not accept it never will, so those are free to wait for a successor.
       channel.refused = true;
       state.left = state.accepted;
     }
-    if (status.standing == Standing::ended) {
+    if (status.reception == Reception::ended) {
       recorded = recorded && settle(std::min(status.read, state.accepted), Fate::unknown) &&
                  settle(state.accepted, Fate::not_delivered);
     }
   }
   outbox.commit(receiver);
 
-  const bool was_full = std::exchange(channel.full, status.standing == Standing::full);
-  if (was_full || status.standing != Standing::open) channel.rewind();
+  const bool was_full = std::exchange(channel.full, status.reception == Reception::full);
+  if (was_full || status.reception != Reception::open) channel.rewind();
   channel.record_full = !recorded;
   channel.quiet_since = context_.now;
   schedule(sender, receiver);

@@ -119,7 +119,7 @@ bool Resident::follow_life(bool look_for_death) {
   const Time shown = std::clamp<Time>(header.life.load(), 0, context_.now);
   request_seen_ = header.request.load();
   const bool requested = request_seen_ != grant_.request;
-  const Standing before = standing(grant_.binding);
+  const Reception before = reception(grant_.binding);
   const Binding binding = grant_.binding;
   const Phase phase = grant_.phase;
 
@@ -153,7 +153,7 @@ bool Resident::follow_life(bool look_for_death) {
   } else if (requested && grant_.hosted && start(request_seen_)) {
     alive_at_ = shown;
   }
-  return binding != grant_.binding || phase != grant_.phase || before != standing(binding);
+  return binding != grant_.binding || phase != grant_.phase || before != reception(binding);
 }
 
 // The process may still be running, and reading, so nothing more is claimed about its queue.
@@ -174,14 +174,14 @@ void Resident::host(std::uint16_t moves) {
   save_grant();
 }
 
-Standing Resident::standing(Binding binding) const {
+Reception Resident::reception(Binding binding) const {
   if (grant_.first_binding == 0 || binding < grant_.first_binding || binding > grant_.binding) {
-    return Standing::forgotten;
+    return Reception::forgotten;
   }
   if (binding < grant_.binding || grant_.phase != Phase::running || done_reading_) {
-    return Standing::ended;
+    return Reception::ended;
   }
-  return stopping_ ? Standing::stopping : Standing::open;
+  return stopping_ ? Reception::stopping : Reception::open;
 }
 
 Life Resident::life() const {

@@ -26,7 +26,7 @@ class Resident {
   }
 
   // Ends and starts incarnations and queues. `look_for_death` costs a system call if the worker is
-  // idle. Returns whether the grant or the standing changed.
+  // idle. Returns whether the grant or the reception changed.
   bool follow_life(bool look_for_death);
   // Whether `follow_life` has something new to see.
   [[nodiscard]] bool life_changed() const;
@@ -39,7 +39,7 @@ class Resident {
   [[nodiscard]] bool knows_of_clone(std::uint64_t floor) const;
 
   [[nodiscard]] const Grant& grant() const { return grant_; }
-  [[nodiscard]] Standing standing(Binding binding) const;
+  [[nodiscard]] Reception reception(Binding binding) const;
   [[nodiscard]] Life life() const;
   // One that was evicted before it ever started is another machine's to report.
   [[nodiscard]] bool is_reported_here() const { return grant_.hosted || grant_.incarnation != 0; }

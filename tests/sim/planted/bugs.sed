@@ -18,7 +18,7 @@ s/const bool repeated = /&!PLANTED("no_dedup") \&\& /
 s/receiver\.row\.merge\(\*row\);/if (!PLANTED("no_merge")) &/
 s/if \(!run\.leads/& \&\& !PLANTED("no_order_check")/
 s/binding != receiver->grant\(\)\.binding/(& \&\& !PLANTED("any_incarnation"))/
-s/receiver->standing\(binding\) == Standing::open/(& || PLANTED("any_incarnation"))/
+s/receiver->reception\(binding\) == Reception::open/(& || PLANTED("any_incarnation"))/
 s/status\.confirmed = /&PLANTED("queued_is_delivered") ? status.accepted : /
 s/if \(!is_party\(cell\.column\)/& || PLANTED("news_of_sender")/
 
