@@ -119,7 +119,7 @@ bool Roster::update(WorkerId worker, Life report) {
     record(first && report.restarts == 0 ? Change::Kind::started : Change::Kind::restarted, worker,
            Cause::none);
   }
-  if (briefs_[worker].flag != Flag::alive || report.phase != Phase::running) judge(worker, as_of());
+  judge(worker, as_of());
   return is_current;
 }
 
