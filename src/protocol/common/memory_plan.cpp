@@ -62,11 +62,13 @@ class Costs {
     return kAgentProcessBytes + links_ * kBytesPerLink + View::bytes(geometry, columns) +
            columns * kAgentColumnBytes + residents_ * resident;
   }
-  // One row each way for each machine, and some sets of highs.
+  // One row each way for each machine and link. Dropping sessions frees none of the highs that
+  // residents, their reports, landmarks and links hold, so there is room for all of those.
   [[nodiscard]] std::size_t least_references(std::size_t columns) const {
     const std::size_t blocks = blocks_for(columns);
-    return (2 * machines_ + 16) * Reference::bytes_for(blocks) +
-           (4 * residents_ + 16) * blocks * sizeof(Highs) + 4 * machines_ * sizeof(Highs);
+    return (2 * machines_ + 2 * links_ + 16) * Reference::bytes_for(blocks) +
+           (8 * residents_ + 2 * links_ + 68) * blocks * sizeof(Highs) +
+           4 * machines_ * sizeof(Highs);
   }
   // Of each of the three buffer budgets. A buffer may hold twice the memory that it uses.
   [[nodiscard]] std::size_t least_buffer(std::size_t columns) const {
