@@ -79,6 +79,8 @@ def show(seconds: list[float]) -> str:
 
 def print_table(results: Results, features: list[str], interfaces: list[str]) -> None:
     columns = [name for name in interfaces if any(name in results[feature] for feature in features)]
+    if not columns:
+        return
     rows = [["", *columns], ["---"] * (len(columns) + 1)]
     for feature in features:
         cells = (results[feature].get(name, {}).values() for name in columns)

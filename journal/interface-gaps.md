@@ -1,0 +1,42 @@
+# Gaps between the interfaces, and the load's own cost
+
+## What timing every interface found
+
+The first table showed the program and Python far behind C++ in a few places. These are three runs of each
+commit, in turn, at 4,000 workers on an otherwise idle host.
+
+| Gap | Cause | Before | After |
+|---|---|---|---|
+| `hearsay receive`, 128 bytes, µs a message | A write for each message | 4.2, 4.8, 3.7 | 1.2, 1.0, 1.0 |
+| The same, 16 KiB | A string made for each byte, and JSON built to validate ASCII | 300, 230, 260 | 61, 50, 55 |
+| `hearsay why`, ms | It parsed the fleet file again for each local agent | 390, 550, 380 | 70, 54, 48 |
+| `hearsay silent`, ms | It parsed the file twice | 36, 46, 33 | 27, 31, 24 |
+| Python's `silent` listing all, ms | Each cause was looked up by calling the enum's class | 2.4, 4.8, 2.5 | 0.95, 1.6, 0.91 |
+| Python's `freshest_all`, ms | The collector ran again and again over the growing answer | 33, 51, 33 | 20, 22, 14 |
+
+The next widest was `hearsay freshest` for all workers, at 170 to 250 ms. Building its JSON without initializer
+lists brought that to 110 ms, measured on another host. The same change to `/api/members` gave 7.7 ms against 8.8, which is
+within the noise, so it was left out.
+
+Python's named tuples are still made through `tuple.__new__`, which copies the fields once. Allocating them directly would
+depend on the layout of a tuple, and one wheel serves every later Python.
+
+The tool also found that a row could stay stale for good. With about 100 workers on each machine, the memory plan shrank the
+matrix along with the send buffers, until 512 workers had room for 332 rows.
+
+## The load generator
+
+A worker under the reference load was suspected of wasting CPU in the generator and the checker. A profile of 16 workers on four
+cores gave them 5 to 14% of a worker's time, the library 13 to 36%, and the kernel's sleeping and waking the rest. Drawing sends 32 at a time
+and recording waits 64 at a time cut their share by about a tenth, which is 1% of a worker, so that was left out.
+
+What costs is one timer for each Poisson send. Timer slack is the only lever, and its lateness counts as waiting:
+
+| `--send-slack-us` | Worker's µs a message, two runs | p50 wait, ms |
+|---|---|---|
+| 50 | 26.2, 24.7 | 0.49, 0.41 |
+| 250 | 19.9, 16.9 | 0.52, 0.48 |
+| 500 | 14.5, 17.7 | 0.62, 0.66 |
+| 1,000 | 17.7, 16.2 | 0.66, 0.54 |
+
+The default stays at 50, which is Linux's own, so that the load stays what it was.
