@@ -26,7 +26,8 @@ Each has a test in `tests/scenarios`.
 | A reboot took a machine's dead workers off `silent(1s)` for a second | `silent_lists_the_silent`, `one`, seed 1 |
 
 `answers_are_well_formed` also found that `freshest` could show a holder that had read a later message than its last
-reader, about once in 170,000 answers.
+reader, about once in 170,000 answers. `failure_waits_its_time` found a message called `unknown` 962 ms into an outage
+with a timeout of 1 s: the wait counted from the machine's last bulletin.
 
 ## Planted defects
 
@@ -85,6 +86,10 @@ measure their offsets, so it proved nothing either way. Hosts now measure them.
 Sixteen hosts on loopback were up to 183 ms apart and drifted by up to 200 parts in a million. The root was paused for
 20 s and four hosts were off for 25 s. The bounds were 0.3 ms at the median and 5.8 ms at worst, and every rule held.
 `hosts_test` compares such bounds with the true offsets, and catches a claim planted 50 ms early.
+
+On 343 real machines the clocks were up to 195 ms apart, and known to within 1.9 ms at the median and 6.3 ms at worst.
+Every rule held. With the measurements left out and 100 ms assumed, the same record fails `holder_knew` 45 times, so
+clocks alone can cause what the earlier run showed.
 
 ## The recorder's cost
 
