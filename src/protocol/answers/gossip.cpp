@@ -110,7 +110,7 @@ bool Gossip::read_roll(const Life& heading, Reader roll, Reader signs) {
     }
     if (const LifeRecord& known = roster_.life(worker);
         known.incarnation != 0 && known.machine == life.machine) {
-      routes_.recall(life.machine, known.machine_epoch);
+      link_states_.recall(life.machine, known.machine_epoch);
     }
     taken &= roster_.update(worker, life);
   }

@@ -12,11 +12,11 @@ namespace hearsay {
 
 class Gossip {
  public:
-  Gossip(Context& context, const Links& links, Routes& routes, Subscriptions& subscriptions,
-         const Residents& residents, Roster& roster, Holders& holders)
+  Gossip(Context& context, const Links& links, LinkStates& link_states,
+         Subscriptions& subscriptions, const Residents& residents, Roster& roster, Holders& holders)
       : context_(context),
         links_(links),
-        routes_(routes),
+        link_states_(link_states),
         subscriptions_(subscriptions),
         residents_(residents),
         roster_(roster),
@@ -50,7 +50,7 @@ class Gossip {
 
   Context& context_;
   const Links& links_;
-  Routes& routes_;
+  LinkStates& link_states_;
   Subscriptions& subscriptions_;
   const Residents& residents_;
   Roster& roster_;

@@ -12,7 +12,6 @@ class Routes {
   Routes(Context& context, const Links& links, LinkStates& states)
       : context_(context), links_(links), states_(states) {}
 
-  void recall(MachineId machine, std::uint64_t epoch) { states_.recall(machine, epoch); }
   // Grades the links, advertises them, and brings the routes up to date. Call it after each
   // `Links::reap`.
   void update();
