@@ -81,9 +81,7 @@ void Gossip::put_claims() {
 void Gossip::write(bool with_lives, bool urgent) {
   body_.clear();
   body_.varint(context_.self);
-  body_.varint(context_.identity.epoch);
-  body_.varint(context_.identity.run);
-  body_.varint(++sequence_);
+  Edition::of(context_.identity, ++sequence_).put(body_);
   body_.byte((urgent ? kUrgent : 0) | (with_lives ? kHasLives : 0));
   if (with_lives) put_lives();
   put_claims();
@@ -137,7 +135,7 @@ void Gossip::read_lives(MachineId machine, Time written_at, Reader& in) {
   const Reader signs(in.take(in.varint()));
   if (!in.ok()) return;
   Origin& origin = origins_[machine];
-  const std::uint64_t epoch = origin.newest[0];
+  const std::uint64_t epoch = origin.newest.epoch;
   const Life heading{.machine_heard_at = written_at, .machine_epoch = epoch, .machine = machine};
   const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
   if (hash == origin.roll && read_signs(heading, signs)) return;
@@ -167,16 +165,16 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
       std::clamp(link.clock.earliest(take_time(in)), -(Time{1} << 59), context_.now);
   const Bytes body = in.rest();
   const MachineId machine = take_machine(in);
-  const std::array<std::uint64_t, 3> version{in.below(kEpochLimit), in.varint(), in.varint()};
+  const Edition edition = Edition::take(in);
   const unsigned flags = in.byte();
   if (!in.ok() || machine == context_.self) return;
   Origin& origin = entry_for(origins_, machine);
-  if (version <= origin.newest) return;
-  origin.newest = version;
+  if (edition <= origin.newest) return;
+  origin.newest = edition;
   subscriptions_.note_bulletin(machine);
   roster_.note_heard(machine, written_at);
   if ((flags & kHasLives) != 0) read_lives(machine, written_at, in);
-  read_claims(version[0], written_at, in);
+  read_claims(edition.epoch, written_at, in);
   if (in.ok()) pass_on(machine, written_at, (flags & kUrgent) != 0, body, &link);
 }
 

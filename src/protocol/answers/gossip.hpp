@@ -5,6 +5,7 @@
 // only when it has changed.
 #pragma once
 
+#include "protocol/answers/edition.hpp"
 #include "protocol/answers/holders.hpp"
 #include "protocol/answers/subscriptions.hpp"
 
@@ -33,8 +34,8 @@ class Gossip {
 
  private:
   struct Origin {
-    std::array<std::uint64_t, 3> newest{};  // Epoch, run and sequence.
-    std::uint64_t roll = 0;                 // Its hash, if the roster agrees with all of it.
+    Edition newest;
+    std::uint64_t roll = 0;  // Its hash, if the roster agrees with all of it.
   };
 
   void put_lives();

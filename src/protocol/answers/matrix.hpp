@@ -96,8 +96,8 @@ class Matrix {
   std::vector<std::uint32_t> by_age_;  // The slots in use, the oldest first.
   std::unordered_map<std::uint64_t, std::uint32_t> rows_by_key_;  // By hash, and by name.
   Pool highs_;
-  std::vector<std::vector<std::uint32_t>>
-      variants_;  // For each block, its highs, the oldest first.
+  // For each block, its highs, the oldest first.
+  std::vector<std::vector<std::uint32_t>> variants_;
   std::vector<Translation> translations_;
   std::uint64_t version_ = 0;
   std::vector<RowOwner> takers_;

@@ -220,8 +220,7 @@ void Reporter::tick() {
     offer_frontier();
   const Time period = kTicksPerCut * context_.strain();
   const Time since = (context_.now - cut_at_) / kTick;
-  const bool is_turn =
-      ((context_.now + context_.clock_shift) / kTick + context_.self) % period == 0;
+  const bool is_turn = (context_.fleet_time() / kTick + context_.self) % period == 0;
   if ((is_turn && since > period / 2) || since > period + period / 2) cut();
 }
 

@@ -43,10 +43,11 @@ RowOwner owner_of(const Resident& resident) {
   return {resident.id, incarnation, own.incarnation == incarnation ? own.event : 0};
 }
 
-void RowReports::put_version(Buffer& out, std::uint64_t sequence) const {
-  out.varint(context_.identity.epoch);
-  out.varint(context_.identity.run);
-  out.varint(sequence);
+void RowReports::start_head(std::uint64_t sequence, Form form) {
+  head_.clear();
+  head_.varint(context_.self);
+  Edition::of(context_.identity, sequence).put(head_);
+  head_.byte(static_cast<unsigned>(form));
 }
 
 void RowReports::take_owners(Reader& in, std::uint64_t epoch) {
@@ -118,10 +119,7 @@ double RowReports::publish(RowReport report) {
     report.landmark = XXH3_64bits(unique.data(), sizeof unique) | 1;
   }
   if (report.landmark != 0) note_landmark(report.form, report.landmark, report.owners, report.row);
-  head_.clear();
-  head_.varint(context_.self);
-  put_version(head_, report.sequence);
-  head_.byte(static_cast<unsigned>(report.form));
+  start_head(report.sequence, report.form);
   put_owners(head_, context_.identity.epoch, report.owners);
   if (report.landmark != 0) head_.fixed(report.landmark);
   const Row* row = has_row(report.form) ? report.row.get() : nullptr;
@@ -144,10 +142,7 @@ double RowReports::publish(RowReport report) {
 void RowReports::tick() {
   if (context_.now < inventory_at_) return;
   inventory_at_ = context_.now + kInventoryGap * context_.strain();
-  head_.clear();
-  head_.varint(context_.self);
-  put_version(head_, ++sequence_);
-  head_.byte(static_cast<unsigned>(Form::inventory));
+  start_head(++sequence_, Form::inventory);
   for (const RowReport& report : standing_) head_.varint(sequence_ - report.sequence);
   pass_on(context_.self, head_.bytes(), nullptr, nullptr);
 }
@@ -156,7 +151,7 @@ void RowReports::take_inventory(MachineId machine, Reader& in) {
   Peer& peer = peers_[machine];
   listed_.clear();
   while (!in.empty() && listed_.size() < kMaxResidents)
-    listed_.push_back(peer.newest[2] - in.varint());
+    listed_.push_back(peer.newest.sequence - in.varint());
   std::erase_if(peer.held, [&](std::uint64_t sequence) { return !contains(listed_, sequence); });
   std::erase_if(listed_, [&](std::uint64_t sequence) { return contains(peer.held, sequence); });
   peer.to_ask.clear();
@@ -183,15 +178,15 @@ void RowReports::take_report(MachineId machine, Form form, std::uint64_t landmar
   } else {
     matrix_.store(owners_, row != nullptr ? *row : nothing_);
   }
-  add_once(peers_[machine].held, peers_[machine].newest[2]);
+  add_once(peers_[machine].held, peers_[machine].newest.sequence);
 }
 
 void RowReports::on_report(Link& link, Reader& in) {
   const Bytes whole = in.rest();
   const MachineId machine = take_machine(in);
-  const Version version{in.below(kEpochLimit), in.varint(), in.varint()};
+  const Edition edition = Edition::take(in);
   const auto form = static_cast<Form>(in.below(static_cast<unsigned>(Form::floor) + 1));
-  if (form != Form::inventory) take_owners(in, version[0]);
+  if (form != Form::inventory) take_owners(in, edition.epoch);
   const auto landmark = form >= Form::landmark ? in.fixed<std::uint64_t>() : 0;
   const Bytes head = has_row(form) ? whole.first(whole.size() - in.rest().size()) : whole;
   // Every row is read, new or not, since the next is a difference from it.
@@ -199,12 +194,12 @@ void RowReports::on_report(Link& link, Reader& in) {
   if (!in.ok() || machine == context_.self) return;
 
   Peer& peer = entry_for(peers_, machine);
-  if (version <= peer.newest) return;
-  if (version[0] != peer.newest[0] || version[1] != peer.newest[1]) {
+  if (edition <= peer.newest) return;
+  if (!edition.is_of_same_run(peer.newest)) {
     peer.held.clear();
     peer.missing.clear();
   }
-  peer.newest = version;
+  peer.newest = edition;
   const bool may_pass = row == nullptr || spend(form, whole.size());
   form == Form::inventory ? take_inventory(machine, in) : take_report(machine, form, landmark, row);
   if (in.ok() && may_pass) pass_on(machine, head, row, &link);
@@ -213,7 +208,7 @@ void RowReports::on_report(Link& link, Reader& in) {
 std::size_t RowReports::put_rows(Session& session, Lane& lane, std::uint64_t sequence,
                                  std::span<const RowOwner> owners, const Row& row) {
   const std::size_t size = put_record(lane.out, Record::rows, [&] {
-    put_version(lane.out, sequence);
+    Edition::of(context_.identity, sequence).put(lane.out);
     put_owners(lane.out, context_.identity.epoch, owners);
     if (row.blocks() != 0) lane.writer.write_row(row, lane.out);
   });
@@ -224,16 +219,16 @@ std::size_t RowReports::put_rows(Session& session, Lane& lane, std::uint64_t seq
 
 void RowReports::on_rows(Session& session, Lane& lane, Reader& in) {
   const std::size_t size = in.rest().size();
-  const Version version{in.below(kEpochLimit), in.varint(), in.varint()};
-  take_owners(in, version[0]);
+  const Edition edition = Edition::take(in);
+  take_owners(in, edition.epoch);
   // Workers that know only of themselves come with no row.
   const Row* row = in.empty() ? &nothing_ : take_row(lane.reader, in);
   if (!in.ok()) return;
-  if (version[2] != 0 && row != &nothing_) allowance_.spend_on_row(size);
+  if (edition.sequence != 0 && row != &nothing_) allowance_.spend_on_row(size);
   matrix_.store(owners_, *row);
   Peer& peer = entry_for(peers_, session.peer);
-  if (version[2] != 0 && version[0] == peer.newest[0] && version[1] == peer.newest[1])
-    add_once(peer.held, version[2]);
+  if (edition.sequence != 0 && edition.is_of_same_run(peer.newest))
+    add_once(peer.held, edition.sequence);
 }
 
 void RowReports::on_row_asks(Session& session, Reader& in) {

@@ -5,6 +5,7 @@
 // the rows that have changed also go ahead of messages, so the whole matrix travels with them.
 #pragma once
 
+#include "protocol/answers/edition.hpp"
 #include "protocol/answers/landmarks.hpp"
 #include "protocol/answers/matrix.hpp"
 #include "protocol/answers/row_allowance.hpp"
@@ -69,12 +70,10 @@ class RowReports {
   void tick();
 
  private:
-  // An agent's epoch and run, and the sequence of one of its reports.
-  using Version = std::array<std::uint64_t, 3>;
   using Sequences = std::vector<std::uint64_t>;
 
   struct Peer {
-    Version newest{};
+    Edition newest;
     Sequences held;     // Its reports that are in the matrix.
     Sequences missing;  // At its last inventory.
     Sequences to_ask;
@@ -82,7 +81,7 @@ class RowReports {
     std::array<std::uint64_t, 2> piggybacked{};  // The matrix's version, for each lane.
   };
 
-  void put_version(Buffer& out, std::uint64_t sequence) const;
+  void start_head(std::uint64_t sequence, RowReport::Form form);
   void take_owners(Reader& in, std::uint64_t epoch);
   const Row* take_row(DifferenceReader& reader, Reader& in);
   std::size_t pass_on(MachineId origin, Bytes head, const Row* row, const Link* from);
