@@ -33,8 +33,7 @@ void Gossip::pass_on(MachineId origin, Time written_at, bool urgent, Bytes body,
       link.control.fixed(written_at);
       link.control.append(body);
     });
-    context_.metrics.bulletin_bytes += size;
-    context_.metrics.knowledge_bytes += size;
+    context_.count_knowledge(&Metrics::bulletin_bytes, size);
     if (urgent) link.send_by(context_.now);
   });
 }

@@ -5,7 +5,7 @@ namespace {
 
 // A row takes CPU however few its bytes.
 constexpr std::size_t kCellsForAByte = 8;
-// More than a byte a cell means incarnations, which take several times longer for each byte.
+// Absolute values have incarnations, which take several times longer for each byte.
 constexpr std::size_t kAbsoluteWeight = 4;
 // No row holds the others up for more than about two seconds.
 constexpr double kMostRowCost = 2 * RowAllowance::kBytesPerSecond;
@@ -23,7 +23,7 @@ bool spend(Budget& budget, double amount, Time now) {
 // Rows yield to messages: a machine that is starved of CPU handles a hundredth as many.
 double RowAllowance::cost(std::size_t bytes) const {
   const std::size_t columns = context_.columns;
-  const std::size_t absolute = bytes - std::min(bytes, columns + 256);
+  const std::size_t absolute = absolute_bytes(bytes, columns);
   return static_cast<double>(std::max(bytes, columns / kCellsForAByte) +
                              (kAbsoluteWeight - 1) * absolute) *
          static_cast<double>(context_.slowdown * context_.strain());

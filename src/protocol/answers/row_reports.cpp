@@ -76,8 +76,7 @@ std::size_t RowReports::pass_on(MachineId origin, Bytes head, const Row* row, co
       link.control.append(head);
       if (row != nullptr) link.report_writer.write_row(*row, rows_passed_, coded_, link.control);
     });
-    context_.metrics.other_row_bytes += size;
-    context_.metrics.knowledge_bytes += size;
+    context_.count_knowledge(&Metrics::other_row_bytes, size);
     least = least == 0 ? size : std::min(least, size);
   });
   return least;
@@ -212,8 +211,7 @@ std::size_t RowReports::put_rows(Session& session, Lane& lane, std::uint64_t seq
     put_owners(lane.out, context_.identity.epoch, owners);
     if (row.blocks() != 0) lane.writer.write_row(row, lane.out);
   });
-  context_.metrics.other_row_bytes += size * session.hops;
-  context_.metrics.knowledge_bytes += size * session.hops;
+  context_.count_knowledge(&Metrics::other_row_bytes, size * session.hops);
   return size;
 }
 

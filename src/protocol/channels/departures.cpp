@@ -68,8 +68,7 @@ void Departures::put_knowledge(Session& session, Lane& lane, Resident& sender, K
   if (session.hops != 0)
     exact_budget_.spend(steady_cost(lane.out.size() - before, context_.columns, context_.strain()));
   const std::size_t size = (lane.out.size() - before) * std::max(session.hops, 1U);
-  context_.metrics.difference_bytes += size;
-  context_.metrics.knowledge_bytes += size;
+  context_.count_knowledge(&Metrics::difference_bytes, size);
 }
 
 std::size_t Departures::send_run(Session& session, Resident& sender, WorkerId receiver) {

@@ -29,10 +29,15 @@ class Budget {
   Time refilled_at_ = 0;
 };
 
-// What a difference counts for against a budget. More than a byte a cell means absolute values,
-// which a new session needs once, and which should not hold up the others.
+// The bytes of a difference that are past about one a cell, which means absolute values.
+inline std::size_t absolute_bytes(std::size_t bytes, std::size_t columns) {
+  return bytes - std::min(bytes, columns + 256);
+}
+
+// What a difference counts for against a budget. A new session needs absolute values once, and they
+// should not hold up the others.
 inline double steady_cost(std::size_t bytes, std::size_t columns, Time strain) {
-  return static_cast<double>(std::min(bytes, columns + 256)) * static_cast<double>(strain);
+  return static_cast<double>(bytes - absolute_bytes(bytes, columns)) * static_cast<double>(strain);
 }
 
 }  // namespace hearsay

@@ -87,6 +87,12 @@ struct Context {
     return next_multiple(fleet_time() + margin, period) - clock_shift;
   }
 
+  // Adds to one of the metrics that `knowledge_bytes` is the sum of.
+  void count_knowledge(std::uint64_t Metrics::*kind, std::size_t bytes) {
+    metrics.*kind += bytes;
+    metrics.knowledge_bytes += bytes;
+  }
+
   // Between half of `span` and all of it.
   Time jitter(Time span) { return span / 2 + static_cast<Time>(random() % (span / 2 + 1)); }
 

@@ -69,8 +69,7 @@ void Relay::put_machine_row(Link& link) {
   const std::size_t size = put_record(link.control, Record::machine_row, [&] {
     link.row_writer.write_next_row(machine.row, link.control);
   });
-  context_.metrics.machine_row_bytes += size;
-  context_.metrics.knowledge_bytes += size;
+  context_.count_knowledge(&Metrics::machine_row_bytes, size);
 }
 
 void Relay::on_machine_row(Link& link, Reader& in) {
