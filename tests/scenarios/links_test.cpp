@@ -195,6 +195,8 @@ TEST_P(Strangers, AnotherFleetOnAFreedAddressIsRefusedAndCounted) {
   start({.plan = {.machines = 3, .workers = 2}});
   RecordedWorker& ours = open(0);
   exchange(open(1), ours, 1);
+  // A message can overtake the first bulletin that tells of its sender.
+  ASSERT_TRUE(until([&] { return ours.worker().presence(1).incarnation != 0; }, 20s));
   drop(1);
   fleet().host(1).reboot(Disk::kept, kForever);
   const Incarnation last_of_ours = ours.worker().knows(1).incarnation;
