@@ -197,10 +197,12 @@ auto SeatedWorker::consult(Question question) {
 }
 
 // Reading the exact time would keep one question's cache misses from overlapping the next one's.
-// So what every call owes is done only by the first since the kernel's last tick.
+// So what every call owes is done only by the first since the kernel's last tick, unless
+// the program polls `fd`, which every call must bring up to date.
 template <class Question>
 auto SeatedWorker::glance(Question question) {
-  if (const std::lock_guard lock(mutex_); stage_ != Stage::closed && os::coarse_now() <= called_at_)
+  if (const std::lock_guard lock(mutex_);
+      stage_ != Stage::closed && !seat_.readiness.in_use() && os::coarse_now() <= called_at_)
     return question(ViewReader(view_.view(), &endpoint_));
   return consult([&](const ViewReader& reader, Time) { return question(reader); });
 }
