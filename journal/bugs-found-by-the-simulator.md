@@ -94,13 +94,13 @@ Later runs, some with only a few kinds of fault, found these:
 | `watch`, 2 in 49,000 | An agent reported a stalled worker as started, and died before its next tick could report the silence. Its successor took that for said | A new incarnation is judged at once |
 | `needless refusal`, 2 in 218 with only cuts in a grid | The smallest send buffer reserved 8 blocks for idle channels, and one message could take them all | 32 are kept for messages of one block |
 
-Seeds 300,001 to 390,532 ran on seven commits in turn, over a third of them scarce or with chosen faults or
+Seeds 300,001 to 410,310 ran on eight commits in turn, a third of them scarce or with chosen faults or
 sizes. None lost, repeated, reordered or overstated anything. Three kinds of failure are **open**:
 
 | Failure | Seen | What is known |
 |---|---|---|
-| `unheard_for` is more than 50 ms too long | 52 to 54 ms, in 4 of about 95,000 seeds | All four were grids that were just starting, with delays of 8 to 10 ms. Without synchronised clocks an age errs on the long side by a link's delay at each hop. Probably a machine that missed the first claim took the age from a second, after as many hops again |
-| A row is stale for over 5 s | In 1 of 26,000 scarce seeds | A grid of 35 machines in which every send is an event, with no cut between the two machines. Not diagnosed; a relay may have dropped the report, and repairs get only what reports leave |
+| `unheard_for` is more than 50 ms too long | 52 to 54 ms, in 5 of about 115,000 seeds | All five were grids that were just starting, with delays of 7 ms or more. Without synchronised clocks an age errs on the long side by a link's delay at each hop. Probably a machine that missed the first claim took the age from a second, after as many hops again |
+| A row is stale for over 5 s | In 1 of 30,000 scarce seeds | A grid of 35 machines in which every send is an event, with no cut between the two machines. Not diagnosed; a relay may have dropped the report, and repairs get only what reports leave |
 | A live worker is flagged in a grid | For 1.01 s, in 1 of 406 seeds of only cuts and agent faults on 36 machines | Four different partitions struck within 0.9 s, and each stalled the connections that it crossed |
 
 Each fuzz target ran for 3,601 s on one core of a heavily loaded machine, under ASan and UBSan, and
