@@ -171,8 +171,11 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   if (edition <= origin.newest) return;
   origin.newest = edition;
   subscriptions_.note_bulletin(machine);
-  roster_.note_heard(machine, written_at);
-  if ((flags & kHasLives) != 0) read_lives(machine, written_at, in);
+  // A machine counts as heard only once it has said who lives, or answers turn reliable too soon.
+  if ((flags & kHasLives) != 0) {
+    roster_.note_heard(machine, written_at);
+    read_lives(machine, written_at, in);
+  }
   read_claims(edition.epoch, written_at, in);
   if (in.ok()) pass_on(machine, written_at, (flags & kUrgent) != 0, body, &link);
 }
