@@ -159,6 +159,35 @@ fifth of their time to their hosts, and the p99 follows the worst of them from r
 None is worth its code. Steps that wait for their neighbours were not built. A step needs a deadline, and the tail
 is then set by that deadline, so it can do no better than the wider slots of the second and third rows.
 
+## 343 and 500 machines
+
+| Machines | Setting | p50 | p99 |
+|---|---|---|---|
+| 343 | 6 ms cycle, as shipped | 9.4 | 19.3 |
+| 343 | 4.8 ms cycle | 7.9 | 19.4 |
+| 343 | 7.5 ms cycle | 11.5 | 21.2 |
+| 343 | Statuses and acknowledgements wait 40 ms, not 15 and 20 | 9.4 | 18.6 |
+| 343 | The load's timers 0.5 ms slack | 9.6 | 18.1 |
+| 500 | As shipped, 180 s | 9.7 | 21.4 |
+| 500, later, on busier hosts | The load's timers 0.5 ms slack | 10.7 | 25.2 |
+| 500, the same | Statuses and acknowledgements wait 40 ms | 10.9 | 29.9 |
+
+The agent went from 0.44 to 0.24 of a core, and the p99 from 50 to 21. More frames no longer help, since they bring
+throttling. Longer waits for statuses were within the noise and would slow resends, so we left them.
+
+Three things are open:
+
+- **The last 1.4 ms.** Receivers that share a line of the grid with a slow machine have the worst p99. A sender could
+  choose among the three rotations of the dimensions, whose relays differ, if slow machines said so in their link state.
+- **Learning of many incarnations at once is slow.** While it lasts nearly every row has highs of its own. That is a
+  quarter of the CPU when 500 agents share one host, where 505,562 messages timed out against 146,476 before this work
+  (one run each; with clocks slowed twice on 16 cores it was 16,049). It is also our guess for why 500 machines took 28 s
+  to settle after 166 restarted, with only 20% of that run's messages exact. Letting an unknown or older cell share its
+  block's highs would avoid it.
+- **The last reader just after a restart.** Our guess is that a claim about the new incarnation arrives before the
+  bulletin that announces it. `freshest` then answers about the new one, and `previous_incarnation` finds nothing,
+  for 0.2 s. It did not happen in nine tries on 20 agents.
+
 ## Around a silent relay
 
 One machine of 88 was frozen for 6 s, at 1.3 times the load.
