@@ -41,3 +41,13 @@ link opens, a starter proposes above all that it has heard, and a witness refuse
 - g++ 12 at `-O1` spilled an AVX-512 mask as 32 bits and loaded it back as 64, so differences left out
   cells. The simulator caught it as broken promises in the thread sanitizer's build. `to_bits` in the
   kernels now avoids that spill.
+
+## A worker that moves away and back
+
+A scenario failed once, by a race: the worker returned before its first machine's agent had read either change to the fleet
+file. That agent drew from the old count of moves, so the incarnation was below the one that had run elsewhere. We had
+assumed that an agent which hosts a worker has the worker's version of the file.
+
+Refusing the incarnation after it is granted needs no new field, but each retry would announce a start and a crash. So the
+grant now carries the agent's count of moves, and `open` waits until that is no lower than its own. It checks again after the
+grant, since the agent may have restarted with an older file in between.

@@ -180,8 +180,8 @@ Three things are open:
 - **The last 1.4 ms.** Receivers that share a line of the grid with a slow machine have the worst p99. A sender could
   choose among the three rotations of the dimensions, whose relays differ, if slow machines said so in their link state.
 - **Learning of many incarnations at once is slow.** While it lasts nearly every row has highs of its own. That is a
-  quarter of the CPU when 500 agents share one host, where 505,562 messages timed out against 146,476 before this work
-  (one run each; with clocks slowed twice on 16 cores it was 16,049). It is also our guess for why 500 machines took 28 s
+  quarter of the CPU when 500 agents share one host, where 505,562 and 855,414 messages timed out in two runs,
+  against 146,476 in one before this work (with clocks slowed twice on 16 cores it was 16,049). It is also our guess for why 500 machines took 28 s
   to settle after 166 restarted, with only 20% of that run's messages exact. Letting an unknown or older cell share its
   block's highs would avoid it.
 - **The last reader just after a restart.** Our guess is that a claim about the new incarnation arrives before the
@@ -200,6 +200,9 @@ One machine of 88 was frozen for 6 s, at 1.3 times the load.
 We first suspected the resend timer. The cause was holes: where the only shortest path crosses the silent
 machine, a message had to wait until the link counted as down. The thaw was worse than the failure, since
 neighbours relayed through a machine that was working off 5 s of backlog.
+
+One later run on 200 machines took 5.0 s to be normal after a thaw, because of one second with a p99 of 356, 4 s after it.
+We did not find why. The runs on 343 and 500 machines took 0.7 and 0.9 s.
 
 ## Direct links for heavy pairs
 

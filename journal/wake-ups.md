@@ -68,3 +68,9 @@ The agent takes a worker's reasons first and rings afterwards, so a ring can arr
 has emptied the FIFO, with no trace in shared memory. Emptying it on every fruitless call would cost
 a system call at the end of each batch. Trusting shared memory would leave a loop spinning on the
 stray byte. So a fruitless call empties it, unless that was done in the last 50 µs.
+
+## `knows` and `fd`
+
+To save a read of the clock, `knows` skipped what every call owes, and so left `fd` readable for up to a kernel tick. A test
+failed under a sanitizer. We first blamed stray rings from the agent, and counted them exactly: the test still failed 87 times
+in 300 on crowded cores. Taking the short way only while `fd` is unused gave none in 300, so the counting was dropped.
