@@ -79,12 +79,20 @@ KnownBy ViewReader::known_by(std::span<const WorkerId> group, WorkerId q, Time n
   KnownBy answer{.least = {}, .most = {}, .lagging = {}, .coverage = coverage(now)};
   std::vector<std::pair<Stamp, WorkerId>> cells;
   cells.reserve(group.size());
-  for (const WorkerId p : group) {
+  for (const WorkerId p : group) cells.emplace_back(Stamp{}, p);
+  std::ranges::sort(cells);
+  for (std::size_t index = 0; index < cells.size(); ++index) {
+    auto& [stamp, p] = cells[index];
+    // Read twice, a member that is named twice could lag behind itself.
+    if (index != 0 && cells[index - 1].second == p) {
+      stamp = cells[index - 1].first;
+      continue;
+    }
     const Claim claim = knows(p, q);
     // What an earlier incarnation knew says nothing about the worker as it is now.
     const bool current =
         p < view_.column_count() && claim.incarnation >= view_.column(p).life.load().incarnation;
-    cells.emplace_back(current ? claim.stamp : Stamp{}, p);
+    if (current) stamp = claim.stamp;
   }
   if (cells.empty()) return answer;
   std::ranges::sort(cells);

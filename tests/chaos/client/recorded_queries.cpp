@@ -101,8 +101,7 @@ void RecordedWorker::ask_freshest(WorkerId subject) {
 }
 
 void RecordedWorker::ask_known_by(WorkerId subject) {
-  std::vector group{any_member(), any_member()};
-  if (group[0] == group[1]) group.pop_back();
+  const std::array group{any_member(), any_member()};
   const KnownBy answer = worker_->known_by(group, subject);
   const Micros time = wall_now();
   const auto lags = [&](WorkerId id) { return std::ranges::count(answer.lagging, id) != 0; };
