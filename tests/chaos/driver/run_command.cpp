@@ -131,10 +131,14 @@ bool run(const RunOptions& options) {
   hurt(fleet, faults, options);
   faults.finish();
   constexpr unsigned kBeyondWorkers = (kHarmfulFaults & ~kWorkerFaults) | kRollingRestarts;
-  if ((kinds & (kHarmfulFaults | kRollingRestarts)) != 0) fleet.run_for(kRecovery);
-  if ((kinds & kHarmfulFaults) != 0) calm_from = wall_now();
+  if ((kinds & kHarmfulFaults) != 0) {
+    fleet.run_for(kRecovery);
+    calm_from = wall_now();
+  }
   if ((kinds & kBeyondWorkers) != 0) sound_from = wall_now();
   fleet.run_for(kCalm);
+  // Rolling restarts alone are given no time to recover, so their calm stretch is not yet sound.
+  if ((kinds & kHarmfulFaults) == 0 && (kinds & kRollingRestarts) != 0) sound_from = wall_now();
 
   const Circumstances circumstances{
       .calm = wall_now() - calm_from,
