@@ -18,7 +18,7 @@ hearsay_require(fmt libhwy libxxhash openssl)
 
 hearsay_layer(base tl::expected PkgConfig::fmt)
 hearsay_layer(os hearsay_base Threads::Threads)
-hearsay_layer(process hearsay_base)
+hearsay_layer(spawn hearsay_base)
 hearsay_layer(fleet hearsay_os)
 hearsay_layer(knowledge hearsay_base PkgConfig::libhwy PkgConfig::libxxhash)
 hearsay_layer(ipc hearsay_base)

@@ -13,7 +13,7 @@
 #include "bench/load/random.hpp"
 #include "fleet/fleet.hpp"
 #include "os/descriptor.hpp"
-#include "process/process.hpp"
+#include "spawn/process.hpp"
 
 namespace hearsay::bench {
 namespace {

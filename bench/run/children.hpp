@@ -6,7 +6,7 @@
 #include <map>
 #include <memory>
 
-#include "process/process.hpp"
+#include "spawn/process.hpp"
 
 namespace hearsay::bench {
 

@@ -2,7 +2,7 @@
 #include <future>
 
 #include "agent/loop.hpp"
-#include "os/process.hpp"
+#include "os/threads.hpp"
 
 namespace hearsay {
 namespace {

@@ -1,6 +1,7 @@
 #include "agent/lookout.hpp"
 
-#include "os/process.hpp"
+#include "os/procfs.hpp"
+#include "os/threads.hpp"
 
 namespace hearsay::agent {
 namespace {

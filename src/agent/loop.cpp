@@ -5,7 +5,8 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
-#include "os/process.hpp"
+#include "os/procfs.hpp"
+#include "os/threads.hpp"
 
 namespace hearsay::agent {
 namespace {

@@ -1,6 +1,6 @@
 #include "agent/resolver.hpp"
 
-#include "os/process.hpp"
+#include "os/threads.hpp"
 
 namespace hearsay::agent {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <sys/eventfd.h>
 
-#include "os/process.hpp"
+#include "os/threads.hpp"
 
 namespace hearsay::agent {
 

@@ -5,7 +5,7 @@
 
 #include "cli/view.hpp"
 #include "os/folders.hpp"
-#include "process/process.hpp"
+#include "spawn/process.hpp"
 
 namespace hearsay::cli {
 

@@ -6,7 +6,7 @@
 
 #include "check/digest.hpp"
 #include "check/verdict.hpp"
-#include "process/process.hpp"
+#include "spawn/process.hpp"
 #include "support/temp_fleet.hpp"
 
 namespace hearsay::chaos {

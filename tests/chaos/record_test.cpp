@@ -7,8 +7,8 @@
 #include "check/digest.hpp"
 #include "check/verdict.hpp"
 #include "client/payload.hpp"
-#include "process/process.hpp"
 #include "record/journal.hpp"
+#include "spawn/process.hpp"
 #include "support/temp_fleet.hpp"
 
 namespace hearsay::chaos {

@@ -7,7 +7,7 @@
 #include <csignal>
 #include <random>
 
-#include "process/process.hpp"
+#include "spawn/process.hpp"
 #include "support/temp_fleet.hpp"
 
 namespace hearsay {

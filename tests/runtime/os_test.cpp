@@ -8,7 +8,7 @@
 #include "os/folders.hpp"
 #include "os/lock.hpp"
 #include "os/mapping.hpp"
-#include "os/process.hpp"
+#include "os/threads.hpp"
 
 namespace hearsay::test {
 namespace {

@@ -1,3 +1,3 @@
 add_library(hearsay_test_support STATIC temp_fleet.cpp)
 target_include_directories(hearsay_test_support PUBLIC ..)
-target_link_libraries(hearsay_test_support PUBLIC hearsay_fleet hearsay_process)
+target_link_libraries(hearsay_test_support PUBLIC hearsay_fleet hearsay_spawn)

@@ -6,8 +6,8 @@
 
 #include "client/load_options.hpp"
 #include "fleet/fleet.hpp"
-#include "process/process.hpp"
 #include "record/journal.hpp"
+#include "spawn/process.hpp"
 
 namespace hearsay::chaos {
 

@@ -1,32 +1,15 @@
-#include "os/process.hpp"
+#include "os/procfs.hpp"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <array>
 #include <charconv>
-#include <csignal>
 
 #include "os/descriptor.hpp"
 
 namespace hearsay::os {
 namespace {
-
-class BlockedSignals {
- public:
-  BlockedSignals() {
-    sigset_t blocked;
-    sigfillset(&blocked);
-    // A fault is always the thread's own, and blocking it would only bypass crash handlers.
-    for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&blocked, fault);
-    pthread_sigmask(SIG_BLOCK, &blocked, &before_);
-  }
-  ~BlockedSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_{};
-};
 
 Result<std::string> read_line(const char* file) {
   const auto opened = open_file(file, O_RDONLY);
@@ -39,14 +22,6 @@ Result<std::string> read_line(const char* file) {
 
 }  // namespace
 
-std::thread start_thread(const char* name, std::function<void()> body) {
-  const BlockedSignals inherited_by_the_thread;
-  return std::thread([name, body = std::move(body)] {
-    pthread_setname_np(pthread_self(), name);
-    body();
-  });
-}
-
 Result<std::uint64_t> boot_id() {
   return read_line("/proc/sys/kernel/random/boot_id").map([](std::string uuid) {
     std::erase(uuid, '-');
@@ -55,12 +30,6 @@ Result<std::uint64_t> boot_id() {
     std::from_chars(uuid.data(), uuid.data() + uuid.size(), id, 16);
     return id;
   });
-}
-
-unsigned core_count() {
-  cpu_set_t allowed;
-  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) return CPU_SETSIZE;  // Even more.
-  return static_cast<unsigned>(CPU_COUNT(&allowed));
 }
 
 std::uint64_t resident_bytes() {

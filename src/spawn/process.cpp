@@ -1,4 +1,4 @@
-#include "process/process.hpp"
+#include "spawn/process.hpp"
 
 #include <fcntl.h>
 #include <sys/prctl.h>

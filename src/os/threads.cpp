@@ -1,0 +1,41 @@
+#include "os/threads.hpp"
+
+#include <sched.h>
+
+#include <csignal>
+
+namespace hearsay::os {
+namespace {
+
+class BlockedSignals {
+ public:
+  BlockedSignals() {
+    sigset_t blocked;
+    sigfillset(&blocked);
+    // A fault is always the thread's own, and blocking it would only bypass crash handlers.
+    for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&blocked, fault);
+    pthread_sigmask(SIG_BLOCK, &blocked, &before_);
+  }
+  ~BlockedSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
+
+}  // namespace
+
+std::thread start_thread(const char* name, std::function<void()> body) {
+  const BlockedSignals inherited_by_the_thread;
+  return std::thread([name, body = std::move(body)] {
+    pthread_setname_np(pthread_self(), name);
+    body();
+  });
+}
+
+unsigned core_count() {
+  cpu_set_t allowed;
+  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) return CPU_SETSIZE;  // Even more.
+  return static_cast<unsigned>(CPU_COUNT(&allowed));
+}
+
+}  // namespace hearsay::os
