@@ -1,10 +1,10 @@
-// The machine's one copy of the other workers' rows, in the view's arena. Workers with equal rows
-// share one. When the arena is full, a worker gets a lower row than it reported, never a higher.
+// The machine's one copy of the other workers' rows: which row of the arena each has. Workers with
+// equal rows share one. When the arena is full, a worker gets a lower row than it reported, never a
+// higher.
 #pragma once
 
-#include <unordered_map>
-
 #include "protocol/answers/roster.hpp"
+#include "protocol/answers/row_arena.hpp"
 
 namespace hearsay {
 
@@ -36,73 +36,27 @@ class Matrix {
   [[nodiscard]] std::uint64_t version_of(WorkerId worker) const { return entries_[worker].version; }
 
  private:
-  static constexpr std::uint32_t kNoSlot = 0xffffffff;
-
   struct Entry {
     RowOwner owner;
     std::uint64_t version = 0;
-    std::uint32_t slot = kNoSlot;
-  };
-  // Equal places, and how many users each has.
-  struct Pool {
-    void reset(std::size_t count);
-    std::uint32_t take();
-    bool drop(std::uint32_t slot);
-
-    std::vector<std::uint32_t> users;
-    std::vector<std::uint32_t> free;
-  };
-  // What is known about the row in a slot.
-  struct Contents {
-    std::uint64_t hash = 0;
-    std::uint64_t name = 0;        // If it is a landmark.
-    std::uint64_t covered_by = 0;  // The name of one that is known to cover it.
-  };
-  // The highs last seen in one block of a row, as they stand in the arena. It counts as a user.
-  struct Translation {
-    HighsRef source;
-    std::uint64_t known = 0;
-    std::uint32_t slot = kNoSlot;
+    Slot slot = kNoSlot;
   };
 
-  [[nodiscard]] std::span<MatrixBlock> blocks_of(std::uint32_t slot) const;
-  [[nodiscard]] Highs& highs_at(std::uint32_t slot) const;
-  [[nodiscard]] Stamp cell_of(const MatrixBlock& block, std::size_t cell) const;
-  [[nodiscard]] bool covers(std::span<const MatrixBlock> high,
-                            std::span<const MatrixBlock> low) const;
-  void load_slot(std::uint32_t slot, Row& row) const;
-  bool stage(const Row& row);
-  bool translate(Translation& seen, std::size_t index, const HighsRef& source);
-  [[nodiscard]] std::uint32_t find_highs(std::size_t index, const Highs& highs) const;
-  void drop_highs(std::size_t index, std::uint32_t slot);
-  void drop_row(std::uint32_t slot);
-  void assign(RowOwner owner, std::uint32_t slot);
+  void assign(RowOwner owner, Slot slot);
   [[nodiscard]] bool is_wanted(const RowOwner& owner) const;
-  [[nodiscard]] std::uint32_t slot_of(const RowOwner& owner) const;
-  [[nodiscard]] std::uint32_t find_lower(std::span<const MatrixBlock> row,
-                                         std::size_t before) const;
+  [[nodiscard]] Slot slot_of(const RowOwner& owner) const;
   void evict_one();
-  std::uint32_t settle_staged(std::size_t spare);
   void place(std::span<const RowOwner> owners);
-  bool raise_to(const RowOwner& owner, std::uint32_t slot);
-  std::uint32_t hold_landmark(std::uint64_t name, const Row& row);
+  bool raise_to(const RowOwner& owner, Slot landmark);
+  Slot hold_landmark(std::uint64_t name, const Row& row);
 
   Context& context_;
   const Roster& roster_;
-  std::size_t blocks_ = 0;
+  RowArena arena_{context_};
   std::vector<Entry> entries_;
-  Pool rows_;
-  std::vector<Contents> contents_;
-  std::vector<std::uint32_t> by_age_;  // The slots in use, the oldest first.
-  std::unordered_map<std::uint64_t, std::uint32_t> rows_by_key_;  // By hash, and by name.
-  Pool highs_;
-  // For each block, its highs, the oldest first.
-  std::vector<std::vector<std::uint32_t>> variants_;
-  std::vector<Translation> translations_;
   std::uint64_t version_ = 0;
   std::vector<RowOwner> takers_;
   std::vector<RowOwner> crossed_;
-  std::vector<MatrixBlock> staged_;
   Row merged_{context_.highs};
 };
 

@@ -41,7 +41,7 @@ s/life\.alive_at = /&PLANTED("news_revives") ? life.machine_heard_at + 0 * take_
 # in protocol/answers/holders.cpp
 s/send_count = read\.send_count;/if (!PLANTED("no_last_reader")) &/
 
-# in protocol/answers/matrix.cpp
+# in protocol/answers/row_arena.cpp
 s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
 
 # in protocol/answers/frontier.cpp

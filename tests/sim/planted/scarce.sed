@@ -30,7 +30,7 @@ s/constexpr (\S+ kMaxLaneBytes =)/const \1 PLANTED("scarce") ? 6000 :/
 s/context_\.plan\.reference_bytes/(PLANTED("scarce") \&\& context_.random() % 100 == 0 ? 0 : &)/
 
 # Rows do not fit.
-# in protocol/answers/matrix.cpp
+# in protocol/answers/row_arena.cpp
 s/context_\.plan\.geometry\.matrix_bytes/(PLANTED("scarce") ? blocks_ * (3 << 10) + 4096 * (context_.self % 8) : &)/
 
 # Workers pass landmarks.
