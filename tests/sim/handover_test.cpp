@@ -11,20 +11,16 @@ Duration longest_silence(Time cut_for) {
   Rig rig(make_fleet(3, 3));
   EXPECT_TRUE(rig.boot());
   rig.run_for(kSecond);
-  const auto change_cuts = [&](std::size_t machine, int step) {
-    rig.network.path(rig.computers[0].station, rig.computers[machine].station).cuts += step;
-    rig.network.path(rig.computers[machine].station, rig.computers[0].station).cuts += step;
-  };
   Duration longest{};
   const auto look = [&] {
     const Presence seen = rig.workers[0]->queries().presence(2, rig.computers[0].now());
     longest = std::max(longest, seen.silent_for);
     return false;
   };
-  change_cuts(2, 1);
+  rig.cut(rig.computers[0], rig.computers[2]);
   rig.run_until(look, cut_for, 10 * kMillisecond);
-  change_cuts(2, -1);
-  change_cuts(1, 1);
+  rig.mend(rig.computers[0], rig.computers[2]);
+  rig.cut(rig.computers[0], rig.computers[1]);
   rig.run_until(look, 2 * kSecond, 10 * kMillisecond);
   return longest;
 }

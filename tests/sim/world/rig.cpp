@@ -12,7 +12,7 @@ Rig::Rig(const Fleet& fleet) : Site(1, {}) {
 
 bool Rig::boot(Time limit) {
   for (Computer& computer : computers) {
-    if (!computer.start_agent()) return false;
+    if (computer.agent() == nullptr && !computer.start_agent()) return false;
   }
   return timeline.run_until(
       [&] {
@@ -33,6 +33,11 @@ bool Rig::run_until(const std::function<bool()>& done, Time limit, Time stride) 
 
 void Rig::run_for(Time duration) {
   run_until([] { return false; }, duration, std::min(duration, 50 * kMillisecond));
+}
+
+void Rig::change_cuts(const Computer& a, const Computer& b, int step) {
+  network.path(a.station, b.station).cuts += step;
+  network.path(b.station, a.station).cuts += step;
 }
 
 Result<MessageId> Rig::send(WorkerId from, WorkerId to, Bytes payload) {

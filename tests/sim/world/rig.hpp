@@ -11,11 +11,15 @@ class Rig : public Site {
   // Worker ids must have no gaps. Nothing runs before `boot`.
   explicit Rig(const Fleet& fleet);
 
-  // Says whether every worker opened in time.
+  // Starts the agents that are not running, and says whether every worker opened in time.
   bool boot(Time limit = 5 * kSecond);
   // The open workers show life meanwhile.
   bool run_until(const std::function<bool()>& done, Time limit, Time stride = kMillisecond);
   void run_for(Time duration);
+
+  // Both ways. Cuts add up, so each needs its own mending.
+  void cut(const Computer& a, const Computer& b) { change_cuts(a, b, 1); }
+  void mend(const Computer& a, const Computer& b) { change_cuts(a, b, -1); }
 
   [[nodiscard]] Computer& computer_of(WorkerId worker) {
     return computers[worker % computers.size()];
@@ -28,6 +32,9 @@ class Rig : public Site {
 
   // Null once a worker has died.
   std::vector<std::unique_ptr<WorkerProcess>> workers;
+
+ private:
+  void change_cuts(const Computer& a, const Computer& b, int step);
 };
 
 }  // namespace hearsay::sim

@@ -1,0 +1,66 @@
+// A restarted agent has forgotten which of a machine's two copies is the newer, and may reach the
+// other first. That one knows nothing of the receiver, and refuses its messages.
+#include <gtest/gtest.h>
+
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class OutdatedClone : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (Computer* computer : {&sender, &witness, &outdated}) ASSERT_TRUE(computer->start_agent());
+    rig.timeline.run_for(2 * kSecond);
+    rig.cut(outdated, sender);
+    rig.cut(outdated, witness);
+    rig.timeline.run_for(kSecond);
+    ASSERT_TRUE(rig.boot(10 * kSecond));
+    // It stays unconfirmed, so the next agent will ask after it.
+    rig.require_delivery(0, 1);
+    rig.run_for(kSecond);
+    witness.power_off();
+    sender.kill_agent();
+  }
+
+  void be_refused() {
+    rig.cut(current, sender);
+    rig.mend(outdated, sender);
+    ASSERT_TRUE(sender.start_agent());
+    const auto told = [&] { return rig.endpoint(0).ledger().has_outcomes(); };
+    ASSERT_TRUE(rig.run_until(told, kSecond));
+    ASSERT_EQ(rig.endpoint(0).ledger().outcomes().at(0).fate, Fate::unknown);
+    rig.run_for(200 * kMillisecond);
+  }
+
+  void reach_the_current_copy() {
+    outdated.power_off();
+    rig.mend(current, sender);
+    rig.run_for(2 * kSecond);
+  }
+
+  Fleet fleet = make_fleet(3, 2);
+  Rig rig{fleet};
+  Computer& sender = rig.computers[0];
+  Computer& current = rig.computers[1];
+  Computer& witness = rig.computers[2];
+  Computer& outdated = rig.add_computer(current.machine(), fleet);
+};
+
+TEST_F(OutdatedClone, ItsRefusalDoesNotHoldUpAMessageThatWasWaiting) {
+  const MessageId waiting = rig.send(0, 1, as_bytes("sent meanwhile")).value();
+  ASSERT_NO_FATAL_FAILURE(be_refused());
+  reach_the_current_copy();
+  const Result<Message> message = rig.receive(1);
+  ASSERT_TRUE(message);
+  EXPECT_EQ(message->id, waiting);
+}
+
+TEST_F(OutdatedClone, ItsRefusalDoesNotFailLaterMessagesOnAChannelThatWentIdle) {
+  ASSERT_NO_FATAL_FAILURE(be_refused());
+  reach_the_current_copy();
+  EXPECT_NO_THROW(rig.require_delivery(0, 1));
+}
+
+}  // namespace
+}  // namespace hearsay::sim
