@@ -7,6 +7,8 @@ namespace {
 
 constexpr Generation kEmpty;
 constexpr int kWide = 2;
+// What some twenty slow hops can add to an age.
+constexpr Time kLargestCorrection = 250 * kMillisecond;
 
 }  // namespace
 
@@ -158,7 +160,19 @@ void Tables::note_spread(WorkerId subject, bool wide) {
   since = wide ? 0 : since != 0 ? since : context_.now;
 }
 
+// Each hop makes a claim's time too early, so of those for one event the latest is the best. But a
+// holder that missed the first claim gives its own time, which may be much later than the first's.
+void Tables::correct_age(const HolderClaim& claim) const {
+  if (Stamp{claim.subject_incarnation, claim.holding.event} != best(claim.subject)) return;
+  std::atomic<Time>& learnt_at = context_.view.column(claim.subject).learnt_at;
+  const Time known = learnt_at.load(std::memory_order_relaxed);
+  const Time since = static_cast<Time>(claim.holding.since_ms) * kMillisecond;
+  const Time latest = std::min(known + kLargestCorrection, progress_[claim.subject].improved_at[0]);
+  if (known < since && since <= latest) learnt_at.store(since, std::memory_order_relaxed);
+}
+
 Rank Tables::place(const HolderClaim& claim) {
+  correct_age(claim);
   const Placing placing = plan(claim);
   if (placing.rank == Rank::none || !placing.holders) return Rank::none;
   const bool is_newest = placing.generation == 0;

@@ -53,6 +53,7 @@ class Tables {
   struct Placing;
 
   [[nodiscard]] Placing plan(const HolderClaim& claim) const;
+  void correct_age(const HolderClaim& claim) const;
   void note_spread(WorkerId subject, bool wide);
 
   Context& context_;
