@@ -33,18 +33,18 @@ times.
 | That a worker called `closed` had closed, and one called `crashed` had not | A moved worker is closed by its agent. A clone looks like a reboot, and a machine can lose power before it reports a close | That, except in those three cases, each tested for by itself |
 | No false flag or failure while any two-way path exists | A grid's last-resort link takes over a second, and links that are reset as fast as they open are a cut | The same, over links of the mesh or grid. Two fixed tests cover the last resort |
 | `freshest` right after 1 s, always | All four holders can end at once, which takes 1 s to notice | 1 s if no worker was lost, and otherwise 3 s |
-| That a small message on an idle channel is never refused | The smallest send buffer has 128 blocks, and a worker can have more stuck channels than it reserves blocks for | That, while fewer channels are busy than the reserve has blocks: at least 32 |
 | That `news` counts all that the receiver gained in a step | A message that arrives twice is dropped, but its knowledge is merged | The exact count where no repeat came in that step, and an upper bound elsewhere |
 | Distinct incarnations from two copies of a one-machine fleet | Both booted in the same 10 ms and drew the same numbers. Each is its own only witness, so nothing can keep them apart | A machine is cloned only if another witness exists |
 | That `silent` is current whenever it is reliable | It is judged as of when the agent last listened, up to 150 ms earlier | That while the agent is under 100 ms late |
 
-Four checks were once relaxed further, and three of them hid real faults. They are strict again:
+Five checks were once relaxed further, and four of them hid real faults. They are strict again:
 
 | The check had come to allow | Made strict, it showed | Fix |
 |---|---|---|
 | Spill files past the quota | Up to 96 MiB that had been read stayed on disk | Those bytes become a hole before a write would pass the quota |
 | Not counting a path for 5 s after it mended | Mixed seeds found nothing in 3,000. A sweep over the length of a cut showed live workers unheard for up to 1.2 s if it healed just as the relay was lost, since the system repeats a dial only once a second | Such a dial starts afresh every 200 ms. The sweep is a test, and stays under 0.7 s |
 | 3 s for `freshest` after any route change | A claim and its one repeat could both be lost before a cut was noticed | A second repeat |
+| A refusal on an idle channel, once 32 others were stuck | In a fleet of 2,000, refusals began at 38, 62 and 487 stuck channels, with a largest message of 1 KiB, 64 KiB and 1 MiB | The send buffer keeps a block for each worker id. The default buffer has room for those of 4,000 workers, and a smaller one grows into spare memory, so no bound that used to start is now too small |
 | Skipping workers whose incarnations came out of order, and any cause around a move or a clone | Nothing, in 3,848 seeds of only moves, clones, kills and closes | The highest incarnation is judged |
 
 An incarnation's row is taken to be what its mailbox holds while its grant is in force. So a

@@ -74,7 +74,7 @@ Result<MessageId> Endpoint::try_send(WorkerId peer, Bytes payload, Time now) {
   }
   const std::uint64_t number = ledger_.next_number(peer);
   if (number == 0) return fail(Errc::outcomes_unread);
-  if (!buffer_.make_room(peer, payload.size())) {
+  if (!buffer_.make_room(peer, payload.size(), view_.column_count())) {
     refused_at_ = buffer_.releases_seen();
     return fail(Errc::no_room);
   }

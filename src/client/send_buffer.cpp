@@ -11,6 +11,8 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns)
       submitted_(mailbox.header->submitted.load()),
       releases_seen_(mailbox.header->releases.load()) {
   const std::uint32_t total = mailbox.geometry.send_blocks;
+  const std::size_t largest = send_blocks_for(mailbox.geometry.max_message_bytes);
+  most_kept_ = total - std::min<std::size_t>(total, largest + largest / 8);
   busy_.reserve(columns);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> inherited;
   for (std::uint32_t block = 0; block < total; ++block) {
@@ -44,13 +46,15 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns)
 }
 
 // A channel may hold about as much as it leaves free, so each stuck channel takes at most half of
-// what the ones before it left. The last sixteenth is for small messages on idle channels, and
-// the very last blocks for those that take only one.
-bool SendBuffer::admits(WorkerId receiver, std::size_t blocks) const {
+// what the ones before it left. The last sixteenth is for small messages on idle channels. Beyond
+// all that, one block stays free for each idle channel, which it gave back when it became idle.
+bool SendBuffer::admits(WorkerId receiver, std::size_t blocks, std::size_t columns) const {
+  constexpr std::size_t kSmallBlocks = 16;
   const std::size_t held = receiver < queues_.size() ? queues_[receiver].blocks : 0;
-  constexpr std::size_t kLastBlocks = 32;
-  std::size_t reserve = std::max(held_.size() / 16, kLastBlocks);
-  if (held == 0 && blocks <= 16) reserve = blocks == 1 ? 0 : kLastBlocks;
+  const std::size_t kept = std::min(columns, most_kept_);
+  const std::size_t busy = busy_.size() + (held == 0 ? 1 : 0);
+  std::size_t reserve = kept - std::min(kept, busy);
+  if (held != 0 || blocks > kSmallBlocks) reserve += (held_.size() - kept) / 16;
   return held + blocks + reserve <= free_.size();
 }
 
@@ -90,11 +94,11 @@ void SendBuffer::reclaim() {
   });
 }
 
-bool SendBuffer::make_room(WorkerId receiver, std::size_t payload_bytes) {
+bool SendBuffer::make_room(WorkerId receiver, std::size_t payload_bytes, std::size_t columns) {
   const std::size_t blocks = send_blocks_for(payload_bytes);
-  if (submitted_ % 128 != 0 && admits(receiver, blocks)) return true;
+  if (submitted_ % 128 != 0 && admits(receiver, blocks, columns)) return true;
   reclaim();
-  return admits(receiver, blocks);
+  return admits(receiver, blocks, columns);
 }
 
 void SendBuffer::submit(const Envelope& envelope, Bytes payload) {

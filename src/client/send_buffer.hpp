@@ -12,8 +12,8 @@ class SendBuffer {
   // Takes over the messages that earlier incarnations left with the agent.
   SendBuffer(const Mailbox& mailbox, std::size_t columns);
 
-  // False if the channel has used its share.
-  bool make_room(WorkerId receiver, std::size_t payload_bytes);
+  // False if the channel has used its share. `columns` counts the channels that there may be.
+  bool make_room(WorkerId receiver, std::size_t payload_bytes, std::size_t columns);
   // Hands the message to the agent. There must be room.
   void submit(const Envelope& envelope, Bytes payload);
   // The agent's count of releases, as of the last look for freed blocks.
@@ -36,7 +36,7 @@ class SendBuffer {
     std::uint32_t blocks = 0;
   };
 
-  [[nodiscard]] bool admits(WorkerId receiver, std::size_t blocks) const;
+  [[nodiscard]] bool admits(WorkerId receiver, std::size_t blocks, std::size_t columns) const;
   void hold(WorkerId receiver, std::uint32_t first, std::size_t blocks);
   void reclaim();
 
@@ -45,6 +45,7 @@ class SendBuffer {
   std::vector<Held> held_;
   std::vector<Queue> queues_;
   std::vector<WorkerId> busy_;  // The channels that hold blocks.
+  std::size_t most_kept_ = 0;   // For idle channels. The rest has room for the largest message.
   std::uint64_t submitted_;
   std::uint64_t releases_seen_;
 };

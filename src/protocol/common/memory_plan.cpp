@@ -90,6 +90,8 @@ class Costs {
   std::size_t links_;
 };
 
+std::size_t growth_of(std::size_t columns) { return columns / 8 + 256; }
+
 // The roomiest geometry that fits, with room for the fleet to grow if that can be had.
 Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size_t columns) {
   const std::size_t least_matrix = 64 * kKiB + 2 * blocks_for(columns) * sizeof(Highs);
@@ -97,7 +99,7 @@ Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size
       std::clamp(columns * 3 * kKiB,
                  std::min<std::size_t>(4 * settings.max_message_bytes, 2 * kMiB), 16 * kMiB) +
       least_matrix;
-  for (const std::size_t growth : {columns / 8 + 256, std::size_t{0}}) {
+  for (const std::size_t growth : {growth_of(columns), std::size_t{0}}) {
     for (std::size_t step = 20; step > 0; --step) {
       const auto with_matrix = [&](std::size_t hundredths) {
         return geometry_for(settings, std::min<std::size_t>(5, (step + 1) / 2),
@@ -111,6 +113,21 @@ Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size
     }
   }
   return geometry_for(settings, 1, least_matrix);
+}
+
+// A send buffer keeps a block for each idle channel. Where those would take over a quarter of it,
+// it grows into whatever memory is spare.
+Geometry with_room_for_idle_channels(Geometry geometry, const Settings& settings,
+                                     const Costs& costs, std::size_t columns) {
+  const std::size_t grown = columns + growth_of(columns);
+  const std::size_t planned = costs.fits(geometry, grown) ? grown : columns;
+  const std::size_t wanted =
+      planned + std::max(geometry.send_blocks / 4 * 3, geometry_for(settings, 1, 0).send_blocks);
+  for (Geometry larger = geometry; geometry.send_blocks < wanted; geometry = larger) {
+    larger.send_blocks += 64;
+    if (!costs.fits(larger, planned)) break;
+  }
+  return geometry;
 }
 
 tl::unexpected<Error> too_small(std::string_view setting, std::size_t bound, std::size_t least) {
@@ -130,7 +147,10 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
                 "a machine may have at most " + std::to_string(kMaxResidents) + " workers");
   }
   MemoryPlan plan;
-  plan.geometry = fixed != nullptr ? *fixed : choose_geometry(settings, costs, columns);
+  plan.geometry = fixed != nullptr
+                      ? *fixed
+                      : with_room_for_idle_channels(choose_geometry(settings, costs, columns),
+                                                    settings, costs, columns);
   if (const std::size_t least = costs.worker(plan.geometry, columns);
       least > settings.worker_memory) {
     return too_small("worker_memory", settings.worker_memory, least);

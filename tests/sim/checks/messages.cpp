@@ -46,20 +46,11 @@ void Messages::sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes 
 }
 
 // Promise 6: however stuck a sender's other channels are, an idle one takes a small message.
-// Whether as many channels are busy as the send buffer keeps blocks for idle ones.
-bool Messages::has_spent_reserve(const Lifetime& sender) const {
-  const auto busy = std::ranges::count_if(channels_, [&](const auto& entry) {
-    return entry.first.first == sender.worker && !entry.second.idle();
-  });
-  return busy >= std::max(32U, sender.geometry.send_blocks / 16);
-}
-
 void Messages::refused(const Lifetime& sender, WorkerId peer, std::size_t bytes, Errc reason) {
   ++tally_.refusals;
   if (reason == Errc::unknown_worker) {
     if (health_.placement(peer).since() >= 0) return;
   } else if (bytes > kSmallMessage || !channels_[{sender.worker, peer}].idle() ||
-             has_spent_reserve(sender) ||
              !health_.joined(*sender.computer, *sender.computer, timeline_.now())) {
     return;
   }

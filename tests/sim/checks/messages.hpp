@@ -68,7 +68,6 @@ class Messages {
   };
 
   Channel& channel(const MessageId& id) { return channels_[{id.sender, id.receiver}]; }
-  [[nodiscard]] bool has_spent_reserve(const Lifetime& sender) const;
   SentMessage* find(const MessageId& id);
   void judge_last_arrival(const Lifetime& life, const PlainRow& before, bool alone);
   void check_order(const Channel& channel, const SentMessage& message) const;
