@@ -324,6 +324,8 @@ TEST_F(Checker, FreshestOffersAHolderThatDiedLongAgo) {
   c.emplace_back(Named{at(4300), at(4300), kB, 20});
   expect_violations({Rule::freshest_names_the_living});
   circumstances.exempt_workers = {kB};
+  expect_violations({Rule::freshest_names_the_living});
+  circumstances.driven_workers = {kB};
   expect_violations({});
 }
 

@@ -34,8 +34,9 @@ void Scenario::start(LocalFleetOptions options, WorkerId busy) {
   options.recorded.emplace();
   for (std::size_t id = 0; id < options.plan.workers; ++id) {
     if (id < busy) options.recorded->insert(id);
-    if (id >= busy) circumstances_.exempt_workers.insert(id);
+    if (id >= busy) circumstances_.driven_workers.insert(id);
   }
+  circumstances_.exempt_workers = circumstances_.driven_workers;
   options.load.receivers = busy;
   options.load.linger = 2;
   fleet_.emplace(std::move(options));

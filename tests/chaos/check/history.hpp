@@ -23,6 +23,8 @@ struct Circumstances {
   // Workers that were added, moved or retired, or that a test drives by hand. The rules on calm,
   // progress and silence do not apply to them.
   std::set<Word> exempt_workers;
+  // Those of them that show life by calls that are not on record.
+  std::set<Word> driven_workers;
 };
 
 class History {

@@ -76,7 +76,7 @@ void check_judgement(const History& history, const Life& life, const Judged& ans
 void check_named(const History& history, const Life& life, const Named& answer,
                  Findings& findings) {
   const Life* holder = history.find(answer.holder, answer.incarnation);
-  if (holder == nullptr || history.circumstances().exempt_workers.contains(answer.holder)) return;
+  if (holder == nullptr || history.circumstances().driven_workers.contains(answer.holder)) return;
   const Span span = on_clock_of(*holder, history, life, {answer.as_of - kSilence, answer.answered});
   findings.expect(may_have_shown_life({&holder, 1}, span.from, span.to),
                   Rule::freshest_names_the_living, "worker {} was offered {} ({}) at {}",

@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "driver/faults.hpp"
+#include "protocol/common/topology.hpp"
 
 namespace hearsay::chaos {
 namespace {
@@ -10,6 +11,10 @@ using namespace std::chrono_literals;
 
 // Time enough for every agent to notice a changed file.
 constexpr Duration kReloadTime = 2s;
+// Machines get a new fleet file up to this far apart.
+constexpr Duration kLongestStagger = 2s;
+
+bool is_mesh(const Fleet& fleet) { return Topology(fleet, 0).dimensions() == 1; }
 
 }  // namespace
 
@@ -57,6 +62,15 @@ void Faults::add_worker(Fleet& fleet, MachineId machine) {
   changed_workers_.insert(id);
 }
 
+// Not while a key is being rotated, since it would start with the new key alone.
+void Faults::add_machine(Fleet& fleet) {
+  const auto id = static_cast<MachineId>(fleet.machines.size());
+  const std::string address = fleet_.reserve_address();
+  log(fmt::format("add machine {}", id));
+  fleet.machines.push_back({id, fmt::format("added{}", id), address, address});
+  add_worker(fleet, id);
+}
+
 void Faults::move_worker(Fleet& fleet, WorkerEntry& worker) {
   const MachineId target = any_machine();
   if (target == worker.machine || fleet.machine(target)->retired) return;
@@ -81,10 +95,18 @@ void Faults::retire_machine(Fleet& fleet, MachineEntry& machine) {
   for (WorkerEntry& worker : fleet.workers) worker.retired |= worker.machine == machine.id;
 }
 
+void Faults::edit_fleet(const std::function<void(Fleet&)>& change) {
+  const std::size_t machines_before = fleet_.fleet().machines.size();
+  fleet_.edit(change);
+  if (fleet_.fleet().machines.size() > machines_before) {
+    fleet_.publish(fleet_.fleet().machines.back().id);
+  }
+  stagger(1ms, kLongestStagger, [this](MachineId machine) { fleet_.publish(machine); });
+}
+
 // Only odd workers and added machines are ever changed, so that the rest can be held to no failure.
 void Faults::change_fleet() {
-  const std::size_t machines_before = fleet_.fleet().machines.size();
-  fleet_.edit([&](Fleet& fleet) {
+  edit_fleet([&](Fleet& fleet) {
     WorkerEntry& worker = fleet.workers[below(fleet.workers.size())];
     const bool changeable = worker.id % 2 == 1 && !worker.retired;
     MachineEntry& newest = fleet.machines.back();
@@ -94,22 +116,28 @@ void Faults::change_fleet() {
       log(fmt::format("retire worker {}", worker.id));
       changed_workers_.insert(worker.id);
       worker.retired = true;
-    } else if (draw == 5 && newest.name.starts_with("added") && !newest.retired) {
+    } else if (draw == 5 && newest.name.starts_with("added") && !newest.retired && !growing_) {
       retire_machine(fleet, newest);
     } else if (draw == 6 && !rotating_) {
-      const auto id = static_cast<MachineId>(fleet.machines.size());
-      const std::string address = fleet_.reserve_address();
-      log(fmt::format("add machine {}", id));
-      fleet.machines.push_back({id, fmt::format("added{}", id), address, address});
-      add_worker(fleet, id);
+      add_machine(fleet);
     } else if (draw == 7) {
       add_worker(fleet, any_machine());
     }
   });
-  if (fleet_.fleet().machines.size() > machines_before) {
-    fleet_.publish(fleet_.fleet().machines.back().id);
-  }
-  stagger(1ms, 2s, [this](MachineId machine) { fleet_.publish(machine); });
+}
+
+void Faults::outgrow_mesh_after(Duration delay) {
+  if (is_mesh(fleet_.fleet())) grow_at_ = Clock::now() + delay;
+}
+
+void Faults::grow_fleet() {
+  grow_at_ = kNever;
+  growing_ = true;
+  edit_fleet([&](Fleet& fleet) { add_machine(fleet); });
+  planned_.emplace(Clock::now() + kLongestStagger + kReloadTime, [this] {
+    growing_ = false;
+    outgrew_mesh_ = !menu_.empty() && !is_mesh(fleet_.fleet());
+  });
 }
 
 }  // namespace hearsay::chaos

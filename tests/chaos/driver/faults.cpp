@@ -34,7 +34,9 @@ void Faults::step() {
   while (!planned_.empty() && planned_.begin()->first <= Clock::now()) {
     planned_.extract(planned_.begin()).mapped()();
   }
-  if (menu_.empty() || Clock::now() < next_fault_) return;
+  if (menu_.empty()) return;
+  if (Clock::now() >= grow_at_ && !rotating_) grow_fleet();
+  if (Clock::now() < next_fault_) return;
   next_fault_ = Clock::now() + below(2 * mean_gap_.count()) * 1ns;
   ++count_;
   (this->*menu_[below(menu_.size())])();

@@ -30,6 +30,11 @@ class Faults {
   Faults(LocalFleet& fleet, unsigned kinds, std::uint64_t seed, Duration mean_gap,
          Duration longest);
 
+  // Whatever is drawn, adds a machine as soon after the delay as no key is being rotated.
+  void outgrow_mesh_after(Duration delay);
+  // Whether the fleet began as a mesh, and every agent had time to take up a grid before `finish`.
+  [[nodiscard]] bool outgrew_mesh() const { return outgrew_mesh_; }
+
   // Does what is due. Call it often.
   void step();
   // Completes the changes under way, and heals everything.
@@ -50,6 +55,9 @@ class Faults {
 
   void hurt(Service& service, const std::string& name);
   void hand_out_keys(std::vector<std::vector<Key>> steps);
+  void edit_fleet(const std::function<void(Fleet&)>& change);
+  void grow_fleet();
+  void add_machine(Fleet& fleet);
   void add_worker(Fleet& fleet, MachineId machine);
   void move_worker(Fleet& fleet, WorkerEntry& worker);
   void retire_machine(Fleet& fleet, MachineEntry& machine);
@@ -75,6 +83,9 @@ class Faults {
   MachineId next_restart_ = 0;
   Deadline restart_done_;
   bool rotating_ = false;
+  Deadline grow_at_ = kNever;
+  bool growing_ = false;
+  bool outgrew_mesh_ = false;
   Key key_{};
 };
 

@@ -25,6 +25,8 @@ struct RunOptions {
   unsigned gap_ms = 400;
   unsigned longest_ms = 7000;
   unsigned report_seconds = 0;
+  bool outgrow_mesh = false;
+  std::vector<Rule> must_check;
   fs::path record;
   LoadOptions load{.rate = 500, .large_one_in = 2000, .linger = 3};
 };
@@ -104,6 +106,25 @@ void crowd_workers(LocalFleet& fleet, std::size_t every_nth_machine) {
   for (const MachineEntry& machine : fleet.fleet().machines) fleet.publish(machine.id);
 }
 
+// A run that never meets what it is for proves nothing by passing.
+bool reached_its_aims(const RunOptions& options, const Faults& faults, const Findings& findings) {
+  bool reached = !options.outgrow_mesh || faults.outgrew_mesh();
+  if (!reached) fmt::print("FAIL: the fleet did not grow from a mesh into a grid under faults\n");
+  for (const Rule rule : options.must_check) {
+    const auto index = static_cast<std::size_t>(rule);
+    if (findings.tallies.at(index).checked != 0) continue;
+    fmt::print("FAIL: {} had nothing to check\n", kRuleNames.at(index));
+    reached = false;
+  }
+  return reached;
+}
+
+std::map<std::string, Rule> rules_by_name() {
+  std::map<std::string, Rule> rules;
+  for (const std::string_view name : kRuleNames) rules.emplace(name, Rule(rules.size()));
+  return rules;
+}
+
 bool run(const RunOptions& options) {
   const bool keep_record = !options.record.empty();
   const fs::path record =
@@ -128,6 +149,7 @@ bool run(const RunOptions& options) {
   Micros calm_from = wall_now();
   Micros sound_from = calm_from;
   Faults faults(fleet, kinds, options.load.seed, options.gap_ms * 1ms, options.longest_ms * 1ms);
+  if (options.outgrow_mesh) faults.outgrow_mesh_after(options.seconds * 1s / 4);
   hurt(fleet, faults, options);
   faults.finish();
   constexpr unsigned kBeyondWorkers = (kHarmfulFaults & ~kWorkerFaults) | kRollingRestarts;
@@ -135,10 +157,9 @@ bool run(const RunOptions& options) {
     fleet.run_for(kRecovery);
     calm_from = wall_now();
   }
+  // Rolling restarts alone are given no time to recover, so this starts right after the last.
   if ((kinds & kBeyondWorkers) != 0) sound_from = wall_now();
   fleet.run_for(kCalm);
-  // Rolling restarts alone are given no time to recover, so their calm stretch is not yet sound.
-  if ((kinds & kHarmfulFaults) == 0 && (kinds & kRollingRestarts) != 0) sound_from = wall_now();
 
   const Circumstances circumstances{
       .calm = wall_now() - calm_from,
@@ -150,7 +171,7 @@ bool run(const RunOptions& options) {
   const Findings findings = judge(lives, circumstances);
   fmt::print("seed {}, {} faults; the proxy stalled for at most {} ms\n{}", options.load.seed,
              faults.count(), proxy_stall / 1ms, report(lives, findings));
-  const bool passed = findings.violated().empty();
+  const bool passed = reached_its_aims(options, faults, findings) && findings.violated().empty();
   if (passed && !keep_record) {
     fs::remove_all(record);
   } else {
@@ -184,6 +205,11 @@ void add_run_command(CLI::App& app, int& exit_status) {
       ->check(CLI::PositiveNumber);
   command.add_option("--longest-ms", options->longest_ms, "The longest that a fault lasts")
       ->check(CLI::PositiveNumber);
+  command.add_flag("--outgrow-mesh", options->outgrow_mesh,
+                   "Add a machine, and fail unless that turns a mesh into a grid");
+  command.add_option("--must-check", options->must_check, "Fail if these rules never apply")
+      ->take_all()
+      ->transform(CLI::CheckedTransformer(rules_by_name()));
   command.add_option("--report-seconds", options->report_seconds,
                      "Print the use of memory, descriptors and disk this often");
   command.add_option("--record", options->record, "Keep the journals and logs in this folder");
