@@ -102,8 +102,11 @@ class Coordinator {
         queries_.freshest(subject.worker, {.previous_incarnation = previous}).readers;
     // If a restart became known between the two calls, the answer is about another incarnation.
     if (queries_.presence(subject.worker).incarnation != subject.current) return;
-    const Holder last = readers.empty() ? Holder{} : readers[0];
-    const Stamp read{previous ? subject.previous : subject.current, last.send_count};
+    // A reader of any other incarnation is no answer, even if it is the same worker.
+    const Incarnation meant = previous ? subject.previous : subject.current;
+    const Holder last =
+        readers.empty() || readers[0].stamp.incarnation != meant ? Holder{} : readers[0];
+    const Stamp read{meant, last.send_count};
     Note& answer = subject.last_answers[previous ? 1 : 0];
     if (answer.who == last.worker && answer.stamp == read) return;
     answer = {Note::Kind::reader_answer, last.worker, subject.worker, board_.now(), read};
