@@ -42,6 +42,29 @@ eight different offsets in a tick, so an interval's claims do not arrive togethe
 | The same (seed 164853) | Behind a one-way cut, one machine still heard the best holders and had no reason to offer its own. Its neighbour had no route to them, so it never asked for their bulletins | A machine with no route is asked of every neighbour |
 | The last reader came late | After a power loss, each volunteer's later reading restarted all the others' wait | Only a new event does. On 500 simulated machines, the worst of 8 workers went from 675 to 270 ms |
 
+### Around a restart
+
+On hundreds of machines, two of four runs gave a wrong last reader until 0.2 s after a restart, and nine tries on 20 agents
+did not. Holding back one path in the simulator gives such an answer every time. News of a successor comes by three ways, in any order:
+
+| First to arrive | What went wrong |
+|---|---|
+| Its machine's bulletin | Nothing |
+| Another machine's claim about it | `freshest` was about the successor, while `presence` and `previous_incarnation` went by the roster. If the machine died before any bulletin got out, that lasted for good |
+| A stamp in the asker's own row | `previous_incarnation` was one incarnation too early |
+
+| Option | Finding |
+|---|---|
+| Hold a claim back until its bulletin comes | That may be never, and the successor's own last reader would be lost |
+| Let a claim update the roster | The roster also binds messages to a queue and a machine, which a claim does not name |
+| **The queries take the newest of the three** | Chosen. No format changes. Until its bulletin comes, a successor inherits its predecessor's silence, as `machine_unheard` |
+
+Calling such a successor `crashed` once the old machine had been heard for a second without it was wrong for moved workers, in
+3 of 1,500 seeds. So one that a reboot took before any bulletin stays `machine_unheard` until the next starts.
+
+A busy successor also hid late readers of its predecessor, since its tables were reviewed only until 5 s after the predecessor's
+last event. Now each reading brings a review, until every worker of the machine has read from the successor.
+
 ## Other workers' rows
 
 The first idea was to name a row as "all up to round r, except these". It needs rounds that every machine

@@ -175,7 +175,7 @@ is then set by that deadline, so it can do no better than the wider slots of the
 The agent went from 0.44 to 0.24 of a core, and the p99 from 50 to 21. More frames no longer help, since they bring
 throttling. Longer waits for statuses were within the noise and would slow resends, so we left them.
 
-Three things are open:
+Two things are open:
 
 - **The last 1.4 ms.** Receivers that share a line of the grid with a slow machine have the worst p99. A sender could
   choose among the three rotations of the dimensions, whose relays differ, if slow machines said so in their link state.
@@ -184,9 +184,6 @@ Three things are open:
   against 146,476 in one before this work (with clocks slowed twice on 16 cores it was 16,049). It is also our guess for why 500 machines took 28 s
   to settle after 166 restarted, with only 20% of that run's messages exact. Letting an unknown or older cell share its
   block's highs would avoid it.
-- **The last reader just after a restart.** Our guess is that a claim about the new incarnation arrives before the
-  bulletin that announces it. `freshest` then answers about the new one, and `previous_incarnation` finds nothing,
-  for 0.2 s. It did not happen in nine tries on 20 agents.
 
 ## Around a silent relay
 

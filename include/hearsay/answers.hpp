@@ -63,7 +63,8 @@ struct Freshest {
 
 struct FreshestOptions {
   std::span<const WorkerId> exclude = {};
-  /// Ask about the newest incarnation before the subject's current one.
+  /// Ask about the newest incarnation before the subject's current one, which `presence` names.
+  /// A restart can come between two calls, so check the incarnation of the answer's stamps.
   bool previous_incarnation = false;
 };
 
@@ -73,14 +74,14 @@ enum class Cause : std::uint8_t {
   closed,           ///< It called `close`.
   crashed,          ///< It ended without `close`.
   stalled,          ///< Its process exists, but has not called the library.
-  machine_unheard,  ///< Nothing is heard from its machine's agent.
+  machine_unheard,  ///< Nothing is heard of this incarnation from its machine's agent.
 };
 std::string_view name(Cause cause);
 
 /// What is known of one worker's life.
 struct Presence {
   WorkerId worker = 0;
-  Incarnation incarnation = 0;  ///< The newest heard of.
+  Incarnation incarnation = 0;  ///< The newest heard of, from its machine or by a stamp.
   Cause cause = Cause::none;
   Duration silent_for{};       ///< Since it last showed life, or else since this agent started.
   Duration unheard_for{};      ///< Since another worker last learnt a new event of it.

@@ -32,17 +32,22 @@ class Judge {
     const WorkerId q = out.subject;
     if (q >= columns_) return;
     const Column& column = view_.column(q);
-    const Incarnation current = options_.previous_incarnation ? column.life.load().incarnation : 0;
     Generation generation;
-    for (std::size_t index = 0; index < std::tuple_size_v<Standings>; ++index) {
-      // If a successor comes between two reads, the same generation is seen twice, and is skipped
-      // or found empty twice.
-      const bool whole =
-          column.standings.read([&](const Standings& all) { generation = all[index]; });
-      if (!whole || generation.incarnation == 0) break;
-      if (options_.previous_incarnation && generation.incarnation >= current) continue;
-      rank(generation, out);
-      if (!out.holders.empty() || options_.previous_incarnation) break;
+    const auto read = [&](auto choose) {
+      return column.standings.read([&](const Standings& all) { generation = all[choose(all)]; });
+    };
+    if (options_.previous_incarnation) {
+      const Incarnation reported = column.life.load().incarnation;
+      const auto previous = [&](const Standings& all) {
+        const Incarnation held = all[0].incarnation;
+        return held < current_incarnation(reported, held, asker_, q) ? 0 : 1;
+      };
+      if (read(previous)) rank(generation, out);
+    } else {
+      // If a successor comes between the two reads, the same generation is found empty twice.
+      for (std::size_t index = 0; index < 2 && out.holders.empty(); ++index) {
+        if (read([&](const Standings&) { return index; })) rank(generation, out);
+      }
     }
     if (asker_ != nullptr && !out.holders.empty()) asker_->learn(q, out.holders[0].stamp);
   }

@@ -10,27 +10,40 @@ constexpr Time kAgentOverdue = 250 * kMillisecond;
 
 Duration since(Time now, Time then) { return Duration(std::max<Time>(0, now - then)); }
 
-Presence presence_of(const View& view, WorkerId q, Time as_of, Time threshold) {
-  const Life life = view.life(q);
-  return {.worker = q,
-          .incarnation = life.incarnation,
-          .cause = life.cause(as_of, threshold),
-          .silent_for = since(as_of, life.alive_at),
-          .unheard_for = since(as_of, view.column(q).learnt_at.load()),
-          .restarts = life.restarts,
-          .unread = life.unread};
+// The newest event that any worker is known to hold.
+Stamp best_held(const Column& column) {
+  Stamp best;
+  const bool whole = column.standings.read([&](const Standings& all) {
+    best = {all[0].incarnation, all[0].best_event};
+  });
+  return whole ? best : Stamp{};
 }
 
 }  // namespace
 
+Presence ViewReader::presence_of(WorkerId q, Time as_of, Time threshold) const {
+  Life life = view_.life(q);
+  const Incarnation held = best_held(view_.column(q)).incarnation;
+  const Incarnation current = current_incarnation(life.incarnation, held, asker_, q);
+  if (life.incarnation != 0 && current != life.incarnation) {
+    // No machine has spoken for this one, and how its predecessor ended says nothing about it.
+    life = {.incarnation = current,
+            .alive_at = life.alive_at,
+            .restarts = life.restarts + 1,
+            .phase = Phase::running};
+  }
+  return {.worker = q,
+          .incarnation = life.incarnation,
+          .cause = life.cause(as_of, threshold),
+          .silent_for = since(as_of, life.alive_at),
+          .unheard_for = since(as_of, view_.column(q).learnt_at.load()),
+          .restarts = life.restarts,
+          .unread = life.unread};
+}
+
 Stamp ViewReader::knows(WorkerId q) const {
   if (asker_ != nullptr) return asker_->knows(q);
-  if (q >= view_.column_count()) return {};
-  Stamp best;
-  const bool whole = view_.column(q).standings.read([&](const Standings& all) {
-    best = {all[0].incarnation, all[0].best_event};
-  });
-  return whole ? best : Stamp{};
+  return q < view_.column_count() ? best_held(view_.column(q)) : Stamp{};
 }
 
 Claim ViewReader::knows(WorkerId p, WorkerId q) const {
@@ -59,7 +72,7 @@ Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
     const bool lively =
         vitals.running.load() != 0 && as_of - vitals.alive_at.load() < threshold.count();
     if (!view_.is_member(q) || (kind == Silence::life && lively && threshold.count() > 0)) continue;
-    const Presence entry = presence_of(view_, static_cast<WorkerId>(q), as_of, threshold.count());
+    const Presence entry = presence_of(static_cast<WorkerId>(q), as_of, threshold.count());
     // One that has not started since its machine booted may have been silent for any time before.
     if (entry.cause == Cause::never_started ||
         (kind == Silence::life ? entry.silent_for : entry.unheard_for) >= threshold) {
@@ -71,7 +84,7 @@ Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
 
 Presence ViewReader::presence(WorkerId q, Time now) const {
   if (q >= view_.column_count()) return {.worker = q, .cause = Cause::never_started};
-  return presence_of(view_, q, view_.header->pulse.load().as_of(now),
+  return presence_of(q, view_.header->pulse.load().as_of(now),
                      view_.header->silence_threshold.load(std::memory_order_relaxed));
 }
 

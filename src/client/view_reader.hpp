@@ -1,6 +1,7 @@
 // Answers the queries from a mapped view. No I/O.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "ipc/view.hpp"
@@ -16,6 +17,13 @@ class Asker {
   [[nodiscard]] virtual Stamp knows(WorkerId q) const = 0;
   virtual void learn(WorkerId q, Stamp stamp) = 0;
 };
+
+// The newest incarnation of `q`, given those that the roster and the table of holders name. A stamp
+// can overtake the bulletin that announces its incarnation, or outlive it, and is proof enough.
+inline Incarnation current_incarnation(Incarnation reported, Incarnation held, const Asker* asker,
+                                       WorkerId q) {
+  return std::max({reported, held, asker != nullptr ? asker->knows(q).incarnation : 0});
+}
 
 // As safe across threads as its asker is. The calls mean what they do in `Queries`.
 class ViewReader {
@@ -38,6 +46,8 @@ class ViewReader {
   [[nodiscard]] std::optional<Change> next_change(std::uint64_t& cursor, Time now) const;
 
  private:
+  [[nodiscard]] Presence presence_of(WorkerId q, Time as_of, Time threshold) const;
+
   View view_;
   Asker* asker_;
 };

@@ -13,8 +13,17 @@ namespace {
 constexpr std::size_t kMachines = 5;
 constexpr WorkerId kSubject = 0;
 
-class RunnersUp : public testing::Test {
+Fleet with_coarse_events() {
+  Fleet fleet = make_fleet(kMachines, 4 * kMachines);
+  fleet.settings.event_resolution = Duration(100 * kMillisecond);
+  return fleet;
+}
+
+class FiveMachines : public testing::Test {
  protected:
+  explicit FiveMachines(Fleet file = make_fleet(kMachines, 4 * kMachines))
+      : fleet(std::move(file)) {}
+
   void SetUp() override {
     ASSERT_TRUE(rig.boot());
     rig.run_for(2 * kSecond);
@@ -25,22 +34,31 @@ class RunnersUp : public testing::Test {
     rig.run_for(kSecond);
   }
 
-  // The machines of the holders that an observer on this one is given.
+  ViewReader observer(std::size_t machine) { return {*rig.computers[machine].view(), nullptr}; }
+  Path& path(std::size_t from, std::size_t to) {
+    return rig.network.path(rig.computers[from].station, rig.computers[to].station);
+  }
+
+  Fleet fleet;
+  Rig rig{fleet};
+};
+
+class RunnersUp : public FiveMachines {
+ protected:
+  // Those that an observer on this machine is given.
+  std::set<std::size_t> holders(std::size_t machine) {
+    const Freshest answer = observer(machine).freshest(kSubject, {}, rig.computers[machine].now());
+    std::set<std::size_t> workers;
+    for (const Holder& holder : answer.holders) workers.insert(holder.worker);
+    return workers;
+  }
   std::set<std::size_t> holding_machines(std::size_t machine) {
-    Computer& computer = rig.computers[machine];
-    const Freshest answer =
-        ViewReader(*computer.view(), nullptr).freshest(kSubject, {}, computer.now());
     std::set<std::size_t> machines;
-    for (const Holder& holder : answer.holders) machines.insert(holder.worker % kMachines);
+    for (const std::size_t worker : holders(machine)) machines.insert(worker % kMachines);
     return machines;
   }
 
-  void cut(std::size_t from, std::size_t to) {
-    ++rig.network.path(rig.computers[from].station, rig.computers[to].station).cuts;
-  }
-
-  Fleet fleet = make_fleet(kMachines, 4 * kMachines);
-  Rig rig{fleet};
+  void cut(std::size_t from, std::size_t to) { ++path(from, to).cuts; }
 };
 
 // Its own machine has not been told, and goes on reporting it as alive.
@@ -94,6 +112,164 @@ TEST_F(RunnersUp, NewWinnersOnOneMachineDoNotPushOutTheOnlyOther) {
     ASSERT_TRUE(holding_machines(4).contains(2));
   }
   EXPECT_EQ(holding_machines(4), (std::set<std::size_t>{1, 2}));
+}
+
+// Machine 3 is paused, so it hears of the loss and of machine 4's lesser holder in one turn.
+TEST_F(RunnersUp, ALostHoldersPlaceGoesToTheBestThoughAnotherTookItFirst) {
+  pass_on(kSubject, {4, 3, 1, 2, 6, 7});
+  rig.run_for(kSecond);
+  ASSERT_EQ(holders(0), (std::set<std::size_t>{1, 2, 6, 7}));
+
+  rig.computers[3].pause_agent(true);
+  rig.workers[1].reset();
+  ASSERT_TRUE(rig.run_until([&] { return holders(0).contains(4); }, 500 * kMillisecond));
+  rig.computers[3].pause_agent(false);
+  rig.run_for(kSecond);
+  EXPECT_EQ(holders(0), (std::set<std::size_t>{2, 3, 6, 7}));
+}
+
+class LastReader : public FiveMachines {
+ protected:
+  static constexpr std::size_t kAsking = 4;
+
+  LastReader() : FiveMachines(with_coarse_events()) {}
+
+  Time now() { return rig.computers[kAsking].now(); }
+  Incarnation in_the_roster() { return rig.computers[kAsking].view()->life(kSubject).incarnation; }
+
+  // As a coordinator asks: by the subject's presence, and then for that incarnation or the one
+  // before. Nothing unless the answer is about the lost one.
+  std::optional<WorkerId> last_reader(const ViewReader& queries, Incarnation lost) {
+    const bool restarted = queries.presence(kSubject, now()).incarnation != lost;
+    const Ranking readers =
+        queries.freshest(kSubject, {.previous_incarnation = restarted}, now()).readers;
+    if (readers.empty() || readers[0].stamp.incarnation != lost) return std::nullopt;
+    return readers[0].worker;
+  }
+
+  Incarnation crash() {
+    const Incarnation lost = rig.endpoint(kSubject).incarnation();
+    rig.workers[kSubject].reset();
+    return lost;
+  }
+  Incarnation restart() {
+    auto process = std::make_unique<WorkerProcess>(rig.computers[0], kSubject, Confirm::automatic);
+    EXPECT_TRUE(rig.run_until([&] { return process->try_open(); }, kSecond));
+    rig.workers[kSubject] = std::move(process);
+    return rig.endpoint(kSubject).incarnation();
+  }
+  // The asking machine hears no more of the subject's for a while, but still hears the others.
+  void hold_bulletins() { path(0, kAsking).held = true; }
+};
+
+TEST_F(LastReader, StaysNamedWhenAClaimAboutTheSuccessorOvertakesItsBulletin) {
+  pass_on(kSubject, {1, 2});
+  const Incarnation lost = crash();
+  rig.run_for(3 * kSecond);
+  const ViewReader queries = observer(kAsking);
+  ASSERT_EQ(last_reader(queries, lost), 2);
+
+  hold_bulletins();
+  const Incarnation successor = restart();
+  rig.require_delivery(kSubject, 3);
+  ASSERT_TRUE(rig.run_until([&] { return queries.knows(kSubject).incarnation != lost; }, kSecond));
+  ASSERT_EQ(in_the_roster(), lost);
+
+  const Presence presence = queries.presence(kSubject, now());
+  EXPECT_EQ(presence.incarnation, successor);
+  EXPECT_EQ(presence.restarts, 1U);
+  EXPECT_EQ(presence.cause, Cause::machine_unheard);
+  EXPECT_FALSE(rig.run_until([&] { return last_reader(queries, lost) != 2; }, 2 * kSecond));
+  EXPECT_EQ(in_the_roster(), successor);
+}
+
+TEST_F(LastReader, StaysNamedWhenTheBulletinComesFirst) {
+  pass_on(kSubject, {1, 2});
+  const Incarnation lost = crash();
+  const Incarnation successor = restart();
+  const auto is_wrong = [&] { return last_reader(observer(kAsking), lost) != 2; };
+  EXPECT_FALSE(rig.run_until(is_wrong, kSecond));
+  ASSERT_EQ(in_the_roster(), successor);
+  ASSERT_TRUE(rig.send(kSubject, 3, {}));
+  EXPECT_FALSE(rig.run_until(is_wrong, kSecond));
+  EXPECT_EQ(observer(kAsking).knows(kSubject).incarnation, successor);
+}
+
+TEST_F(LastReader, IsNamedToAWorkerThatKnowsOfTheSuccessorBeforeItsMachineDoes) {
+  pass_on(kSubject, {1, 2});
+  const Incarnation lost = crash();
+  rig.run_for(3 * kSecond);
+  hold_bulletins();
+  const Incarnation successor = restart();
+  // As a message, or a cell of another's row, would teach it.
+  rig.endpoint(kAsking).learn(kSubject, {successor, 1});
+  const ViewReader queries = rig.workers[kAsking]->queries();
+  ASSERT_EQ(in_the_roster(), lost);
+
+  const Presence presence = queries.presence(kSubject, now());
+  EXPECT_EQ(presence.incarnation, successor);
+  EXPECT_EQ(presence.cause, Cause::machine_unheard);
+  EXPECT_EQ(last_reader(queries, lost), 2);
+}
+
+TEST_F(LastReader, OfASuccessorThatDiedWithItsMachineBeforeAnyBulletinCame) {
+  pass_on(kSubject, {2});
+  const Incarnation first = crash();
+  rig.run_for(kSecond);
+  for (const std::size_t machine : {1, 2, 4}) path(0, machine).held = true;
+  const Incarnation second = restart();
+  rig.require_delivery(kSubject, 3);
+  for (WorkerId worker = 0; worker < 4 * kMachines; worker += kMachines)
+    rig.workers[worker].reset();
+  rig.computers[0].power_off();
+  for (const std::size_t machine : {1, 2, 4}) {
+    for (const LinkId link : rig.computers[machine].station.links) {
+      if (rig.network.peer_station(link) == &rig.computers[0].station) rig.network.swallow(link);
+    }
+    path(0, machine).held = false;
+  }
+  rig.run_for(kSecond);
+  ASSERT_EQ(in_the_roster(), first);
+  const ViewReader queries = observer(kAsking);
+  EXPECT_EQ(last_reader(queries, first), 2);
+  EXPECT_EQ(last_reader(queries, second), 3);
+  EXPECT_EQ(queries.presence(kSubject, now()).cause, Cause::machine_unheard);
+}
+
+TEST_F(LastReader, IsNamedThoughItReadsLongAfterABusySuccessorStarted) {
+  pass_on(kSubject, {1, 2});
+  ASSERT_TRUE(rig.send(kSubject, 3, {}));
+  rig.run_for(kSecond);
+  const Incarnation lost = crash();
+  restart();
+  const auto keep_busy = [&](Time duration) {
+    for (const Time end = now() + duration; now() < end; rig.run_for(10 * kMillisecond)) {
+      for (const WorkerId receiver : {1, 2}) rig.require_delivery(kSubject, receiver);
+    }
+  };
+  keep_busy(10 * kSecond);
+  ASSERT_EQ(last_reader(observer(kAsking), lost), 2);
+
+  ASSERT_TRUE(rig.receive(3));
+  keep_busy(300 * kMillisecond);
+  EXPECT_EQ(last_reader(observer(kAsking), lost), 3);
+}
+
+// All the messages share one event, and nobody is left to nominate their readers.
+TEST_F(LastReader, DoesNotWaitAgainForEachEarlierReader) {
+  const std::array<WorkerId, 4> readers{1, 2, 3, 6};
+  for (const WorkerId reader : readers) ASSERT_TRUE(rig.send(kSubject, reader, {}));
+  rig.run_for(kSecond);
+  const Incarnation lost = crash();
+  rig.computers[0].kill_agent();
+
+  const Time began = now();
+  for (const WorkerId reader : readers) {
+    ASSERT_TRUE(rig.receive(reader));
+    ASSERT_TRUE(
+        rig.run_until([&] { return last_reader(observer(kAsking), lost) == reader; }, kSecond));
+  }
+  EXPECT_LT(now() - began, 300 * kMillisecond);
 }
 
 }  // namespace

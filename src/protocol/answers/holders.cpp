@@ -11,7 +11,6 @@ constexpr std::size_t kMostEffort = 512;
 constexpr Time kReviewPause = kMillisecond;
 constexpr std::size_t kMostRepeats = 128;  // In one tick.
 constexpr Time kSecondRepeat = 16 * kTick;
-constexpr Time kRecentRestart = 5 * kSecond;
 
 }  // namespace
 
@@ -19,6 +18,9 @@ void Holders::grow() {
   tables_.grow();
   hesitations_.reserve(context_.plan.max_columns);
   hesitations_.resize(context_.columns);
+  restarts_seen_.reserve(context_.plan.max_columns);
+  restarts_seen_.resize(context_.columns);
+  for (auto* set : {&straggling_, &earlier_}) set->resize(blocks_for(context_.columns));
   for (auto* set : {&touched_, &read_, &doubted_}) set->resize(blocks_for(context_.columns), kAll);
 }
 
@@ -161,14 +163,25 @@ bool Holders::is_my_turn(WorkerId subject) {
   return false;
 }
 
+// A channel keeps its order across incarnations, so none of them will then read an earlier one.
+bool Holders::have_all_read_current(WorkerId subject) const {
+  return std::ranges::all_of(residents_, [&](const auto& resident) {
+    return resident->id == subject ||
+           !roster_.is_alive(resident->id, resident->grant().incarnation) ||
+           resident->mailbox.contact(subject).read.load().mark.incarnation >=
+               roster_.life(subject).incarnation;
+  });
+}
+
 // Returns whether anything is left that may have to be claimed later.
 bool Holders::consider(WorkerId subject) {
   const Tables::Progress& progress = tables_.progress(subject);
   const bool is_busy = context_.now - progress.improved_at[0] < hold_off();
-  if (is_busy && progress.narrow_since == 0 &&
-      context_.now - progress.improved_at[1] >= kRecentRestart) {
-    return true;
-  }
+  std::uint64_t& earlier = earlier_[subject / 64];
+  const bool for_earlier = (earlier & bit_of(subject)) != 0;
+  if (is_busy && progress.narrow_since == 0 && !for_earlier) return true;
+  earlier &= ~bit_of(subject);
+  if (for_earlier && have_all_read_current(subject)) straggling_[subject / 64] &= ~bit_of(subject);
   std::uint64_t& read = read_[subject / 64];
   const bool winners_only =
       progress.narrow_since == 0 && context_.now - progress.improved_at[0] < runner_up_hold_off();
@@ -183,6 +196,8 @@ bool Holders::consider(WorkerId subject) {
     if (ripe && rank != Rank::top && !my_turn) my_turn = is_my_turn(subject);
     if (!ripe || (rank != Rank::top && !my_turn.value_or(false)) || !may_volunteer()) {
       left = true;
+      if (for_earlier && candidate.subject_incarnation < roster_.life(subject).incarnation)
+        earlier |= bit_of(subject);
       continue;
     }
     claim(candidate, rank);
@@ -193,15 +208,20 @@ bool Holders::consider(WorkerId subject) {
   return left || winners_only;
 }
 
+void Holders::inspect(WorkerId subject) {
+  effort_ += 2;
+  const std::uint32_t restarts = roster_.life(subject).restarts;
+  const bool restarted = std::exchange(restarts_seen_[subject], restarts) != restarts;
+  const bool has_lost = tables_.inspect(subject);
+  if (restarts != 0 && (restarted || has_lost)) straggling_[subject / 64] |= bit_of(subject);
+  if (restarted || has_lost) note_reading(subject);
+  // Tables that break ties differently lose different holders, so others may now need ours.
+  if (has_lost) repeat_later(subject);
+}
+
 void Holders::review(std::size_t word) {
-  for_each_bit(std::exchange(doubted_[word], 0), [&](std::size_t bit) {
-    const auto subject = static_cast<WorkerId>(word * 64 + bit);
-    effort_ += 2;
-    if (!tables_.inspect(subject)) return;
-    note_reading(subject);
-    // Tables that break ties differently lose different holders, so others may now need ours.
-    repeat_later(subject);
-  });
+  for_each_bit(std::exchange(doubted_[word], 0),
+               [&](std::size_t bit) { inspect(static_cast<WorkerId>(word * 64 + bit)); });
   for_each_bit(std::exchange(touched_[word], 0), [&](std::size_t bit) {
     const auto subject = static_cast<WorkerId>(word * 64 + bit);
     if (consider(subject)) touch(subject);
@@ -262,6 +282,7 @@ void Holders::follow_roster() {
   if (std::exchange(revivals_, roster_.revivals_here()) == roster_.revivals_here()) return;
   std::ranges::fill(touched_, kAll);
   std::ranges::fill(read_, kAll);
+  std::ranges::fill(restarts_seen_, 0);
 }
 
 void Holders::tick() {

@@ -31,6 +31,7 @@ class Holders {
   void note_reading(std::size_t subject) {
     touch(subject);
     read_[subject / 64] |= bit_of(subject);
+    earlier_[subject / 64] |= straggling_[subject / 64] & bit_of(subject);
   }
   void nominate(WorkerId subject);
   // Another machine's claim. It is in its table after the next `update`.
@@ -64,7 +65,9 @@ class Holders {
   bool is_my_turn(WorkerId subject);
   [[nodiscard]] bool is_ripe(const HolderClaim& claim, Rank rank) const;
   void claim(const HolderClaim& claim, Rank rank);
+  [[nodiscard]] bool have_all_read_current(WorkerId subject) const;
   bool consider(WorkerId subject);
+  void inspect(WorkerId subject);
   void review(std::size_t word);
   void follow_roster();
   void repeat(WorkerId subject);
@@ -86,6 +89,11 @@ class Holders {
   std::vector<std::uint64_t> touched_;
   std::vector<std::uint64_t> read_;
   std::vector<std::uint64_t> doubted_;
+  // Restarted subjects: those whose earlier incarnation's messages may yet be read here, and those
+  // to review for that incarnation's sake, however busy the current one is.
+  std::vector<std::uint64_t> straggling_;
+  std::vector<std::uint64_t> earlier_;
+  std::vector<std::uint32_t> restarts_seen_;
   std::vector<Hesitation> hesitations_;
   std::vector<WorkerId> nominated_;
   std::vector<HolderClaim> offers_;
