@@ -18,12 +18,15 @@ Exchange::Exchange(Context& context, Network& network)
       matrix(context, roster),
       sessions(context, network.routes, network.relay, network.extra_links, *this),
       subscriptions(context, network.links, network.routes),
-      reports(context, residents, matrix, sessions, subscriptions),
+      row_allowance(context),
+      repairs(context, matrix, sessions, row_allowance),
+      reports(context, matrix, subscriptions, row_allowance, repairs),
+      piggyback(context, residents, matrix),
       reporter(context, residents, roster, reports),
       gossip(context, network.links, network.link_states, subscriptions, residents, roster,
              holders),
       nominations(context, residents, sessions),
-      departures(context, residents, holders, reports, nominations),
+      departures(context, residents, holders, piggyback, nominations),
       outbound(context, residents, roster, sessions, network.extra_links, departures, nominations),
       inbound(context, residents, holders, sessions),
       context_(context),
@@ -166,7 +169,7 @@ bool Exchange::listen(std::uint32_t reasons) {
 bool Exchange::fill(Session& session) {
   const bool statuses_left = inbound.fill(session);
   const bool messages_left = outbound.fill(session);
-  return reports.fill(session) || statuses_left || messages_left;
+  return repairs.fill(session) || statuses_left || messages_left;
 }
 
 void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) {
@@ -180,9 +183,9 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
     case Record::nominations:
       return inbound.on_nominations(in);
     case Record::rows:
-      return reports.on_rows(session, lane, in);
+      return repairs.on_rows(session, lane, in);
     case Record::row_asks:
-      return reports.on_row_asks(session, in);
+      return repairs.on_row_asks(session, in);
     default:
       return in.fail();
   }
@@ -196,7 +199,7 @@ void Exchange::expect_record(Record type, Reader in) const {
 void Exchange::on_reset(MachineId machine) {
   inbound.on_reset(machine);
   outbound.on_reset(machine);
-  reports.on_reset(machine);
+  piggyback.on_reset(machine);
 }
 
 }  // namespace hearsay

@@ -34,7 +34,10 @@ class Exchange final : SessionUser {
   Matrix matrix;
   Sessions sessions;
   Subscriptions subscriptions;
+  RowAllowance row_allowance;
+  RowRepairs repairs;
   RowReports reports;
+  RowPiggyback piggyback;
   Reporter reporter;
   Gossip gossip;
   Nominations nominations;

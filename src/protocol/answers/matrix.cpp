@@ -109,9 +109,9 @@ void Matrix::store_landmark(std::span<const RowOwner> owners, std::uint64_t name
     prefetch(&context_.view.row(owner.worker));
   }
   const Slot slot = hold_landmark(name, row);
-  if (slot == kNoSlot) return store(owners, row);
+  if (slot == kNoSlot) return store(owners, &row);
   for (const RowOwner& owner : owners) {
-    if (is_wanted(owner) && !raise_to(owner, slot)) store({&owner, 1}, row);
+    if (is_wanted(owner) && !raise_to(owner, slot)) store({&owner, 1}, &row);
   }
   arena_.drop(slot);
 }
@@ -125,19 +125,19 @@ void Matrix::store_floor(std::span<const RowOwner> owners, std::uint64_t name, c
   arena_.drop(slot);
 }
 
-void Matrix::store(std::span<const RowOwner> owners, const Row& row) {
+void Matrix::store(std::span<const RowOwner> owners, const Row* row) {
   takers_.clear();
   std::ranges::copy_if(owners, std::back_inserter(takers_),
                        [&](const RowOwner& owner) { return is_wanted(owner); });
-  if (row.blocks() == 0) {
+  if (row == nullptr || row->blocks() == 0) {
     for (const RowOwner& owner : takers_) assign(owner, slot_of(owner));
     return;
   }
-  if (!arena_.stage(row)) {
+  if (!arena_.stage(*row)) {
     // Old rows must let go of their highs, or no new row could ever come in.
     context_.metrics.rows_coarsened += takers_.size();
     for (const RowOwner& owner : takers_) assign(owner, kNoSlot);
-    if (!arena_.stage(row)) return;
+    if (!arena_.stage(*row)) return;
   }
 
   // Rows come by different ways, so the stored one may be ahead in some cells or in all.
@@ -159,7 +159,7 @@ void Matrix::store(std::span<const RowOwner> owners, const Row& row) {
   if (!takers_.empty()) place(takers_);
   for (const RowOwner& owner : crossed_) {
     arena_.load(slot_of(owner), merged_);
-    merged_.merge(row, context_.raised);
+    merged_.merge(*row, context_.raised);
     if (arena_.stage(merged_)) place({&owner, 1});
   }
 }

@@ -21,8 +21,8 @@ class Matrix {
   // was.
   bool grow();
 
-  // Each owner knew at least this row.
-  void store(std::span<const RowOwner> owners, const Row& row);
+  // Each owner knew at least this row. Workers that know only of themselves have none.
+  void store(std::span<const RowOwner> owners, const Row* row);
   // The same, with no look at the cells if the row of that name is already here.
   void store_landmark(std::span<const RowOwner> owners, std::uint64_t name, const Row& row);
   // The same, but only for owners of whose stored row it has all.

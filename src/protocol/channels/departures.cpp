@@ -81,7 +81,7 @@ std::size_t Departures::send_run(Session& session, Resident& sender, WorkerId re
 
   // All that the sender knew when it submitted these messages was published before them.
   sender.absorb([&](WorkerId column) { holders_.touch(column); });
-  reports_.piggyback(session, lane);
+  piggyback_.put_changed_rows(session, lane);
   const RunHeader run{.name = {sender.id, receiver},
                       .binding = channel.state.binding,
                       .first = message->envelope.mark,

@@ -3,7 +3,7 @@
 
 #include "knowledge/snapshot_cutter.hpp"
 #include "protocol/answers/holders.hpp"
-#include "protocol/answers/row_reports.hpp"
+#include "protocol/answers/row_piggyback.hpp"
 #include "protocol/channels/channel_wire.hpp"
 #include "protocol/channels/nominations.hpp"
 
@@ -11,12 +11,12 @@ namespace hearsay {
 
 class Departures {
  public:
-  Departures(Context& context, const Residents& residents, Holders& holders, RowReports& reports,
-             Nominations& nominations)
+  Departures(Context& context, const Residents& residents, Holders& holders,
+             RowPiggyback& piggyback, Nominations& nominations)
       : context_(context),
         residents_(residents),
         holders_(holders),
-        reports_(reports),
+        piggyback_(piggyback),
         nominations_(nominations) {}
 
   // Whether the message can go behind those that are in flight. If not, it waits until they are
@@ -37,7 +37,7 @@ class Departures {
   Context& context_;
   const Residents& residents_;
   Holders& holders_;
-  RowReports& reports_;
+  RowPiggyback& piggyback_;
   Nominations& nominations_;
   // The valve. While exact differences cost more than their budget, messages carry none.
   Budget exact_budget_{512 << 10, 1 << 20};

@@ -1,0 +1,34 @@
+// In a small fleet, the rows that have changed go ahead of messages, so that the whole matrix
+// travels with them.
+#pragma once
+
+#include <map>
+
+#include "protocol/answers/row_wire.hpp"
+#include "protocol/common/budget.hpp"
+
+namespace hearsay {
+
+class RowPiggyback {
+ public:
+  RowPiggyback(Context& context, const Residents& residents, Matrix& matrix)
+      : context_(context), residents_(residents), matrix_(matrix) {}
+
+  // Call before each run of messages.
+  void put_changed_rows(Session& session, Lane& lane);
+  void on_reset(MachineId machine) { entry_for(sent_versions_, machine) = {}; }
+
+ private:
+  void store_residents_rows();
+
+  Context& context_;
+  const Residents& residents_;
+  Matrix& matrix_;
+  // Of the matrix, for each machine and lane.
+  std::vector<std::array<std::uint64_t, 2>> sent_versions_;
+  std::map<WorkerId, std::uint64_t> stored_versions_;  // Of residents' rows.
+  Budget budget_{128 << 10, 512 << 10};
+  Row loaded_{context_.highs};
+};
+
+}  // namespace hearsay

@@ -1,0 +1,116 @@
+#include "protocol/answers/row_repairs.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr double kMostRepairCost = 1 << 20;
+
+bool contains(std::span<const std::uint64_t> list, std::uint64_t value) {
+  return std::ranges::find(list, value) != list.end();
+}
+
+void add_once(std::vector<std::uint64_t>& list, std::uint64_t value) {
+  if (list.size() < 4 * kMaxResidents && !contains(list, value)) list.push_back(value);
+}
+
+}  // namespace
+
+void RowRepairs::keep(RowReport report) {
+  for (RowReport& old : standing_) {
+    std::erase_if(old.owners, [&](const RowOwner& owner) {
+      return std::ranges::count(report.owners, owner.worker, &RowOwner::worker) != 0;
+    });
+  }
+  std::erase_if(standing_, [](const RowReport& old) { return old.owners.empty(); });
+  standing_.push_back(std::move(report));
+}
+
+void RowRepairs::put_inventory(Buffer& out, std::uint64_t sequence) const {
+  for (const RowReport& report : standing_) out.varint(sequence - report.sequence);
+}
+
+bool RowRepairs::note_if_newest(MachineId machine, const Edition& edition) {
+  Peer& peer = entry_for(peers_, machine);
+  if (edition <= peer.newest) return false;
+  if (!edition.is_of_same_run(peer.newest)) {
+    peer.held.clear();
+    peer.missing.clear();
+  }
+  peer.newest = edition;
+  return true;
+}
+
+void RowRepairs::note_stored(MachineId machine) {
+  add_once(peers_[machine].held, peers_[machine].newest.sequence);
+}
+
+void RowRepairs::forget_stored() {
+  for (Peer& peer : peers_) peer.held.clear();
+}
+
+void RowRepairs::take_inventory(MachineId machine, Reader& in) {
+  Peer& peer = peers_[machine];
+  listed_.clear();
+  while (!in.empty() && listed_.size() < kMaxResidents)
+    listed_.push_back(peer.newest.sequence - in.varint());
+  std::erase_if(peer.held, [&](std::uint64_t sequence) { return !contains(listed_, sequence); });
+  std::erase_if(listed_, [&](std::uint64_t sequence) { return contains(peer.held, sequence); });
+  peer.to_ask.clear();
+  for (const std::uint64_t sequence : listed_) {
+    // Repairs cost more than reports, so they get only what those leave.
+    if (!contains(peer.missing, sequence) || !allowance_.has_plenty() ||
+        !ask_budget_.allows(context_.now))
+      continue;
+    peer.to_ask.push_back(sequence);
+    ask_budget_.spend(static_cast<double>(context_.slowdown * context_.strain()) /
+                      static_cast<double>(listed_.size()));
+  }
+  peer.missing = listed_;
+  if (!peer.to_ask.empty()) sessions_.wake(machine, context_.now);
+}
+
+void RowRepairs::on_row_asks(Session& session, Reader& in) {
+  Sequences& asked = entry_for(peers_, session.peer).asked;
+  asked.clear();
+  while (!in.empty()) add_once(asked, in.varint());
+  sessions_.wake(session.peer, context_.now);
+}
+
+bool RowRepairs::fill(Session& session) {
+  Peer& peer = entry_for(peers_, session.peer);
+  if (peer.to_ask.empty() && peer.asked.empty()) return false;
+  Lane& lane = session.small();
+  if (!session.has_room(lane)) return true;
+  if (!peer.to_ask.empty()) {
+    put_record(lane.out, Record::row_asks, [&] {
+      for (const std::uint64_t sequence : peer.to_ask) lane.out.varint(sequence);
+    });
+    peer.to_ask.clear();
+  }
+  // What the budget does not allow is asked for again.
+  for (; !peer.asked.empty() && repair_budget_.allows(context_.now); peer.asked.pop_back()) {
+    if (!session.has_room(lane)) return true;
+    const auto found = std::ranges::find(standing_, peer.asked.back(), &RowReport::sequence);
+    if (found == standing_.end()) continue;
+    const std::size_t size =
+        put_rows(context_, session, lane, found->sequence, found->owners, found->row.get());
+    repair_budget_.spend(std::min(allowance_.cost(size), kMostRepairCost));
+  }
+  peer.asked.clear();
+  return false;
+}
+
+void RowRepairs::on_rows(Session& session, Lane& lane, Reader& in) {
+  const std::size_t size = in.rest().size();
+  const Edition edition = Edition::take(in);
+  take_owners(context_, in, edition.epoch, owners_);
+  const Row* row = in.empty() ? nullptr : take_row(context_, lane.reader, in);
+  if (!in.ok()) return;
+  if (edition.sequence != 0 && row != nullptr) allowance_.spend_on_row(size);
+  matrix_.store(owners_, row);
+  Peer& peer = entry_for(peers_, session.peer);
+  if (edition.sequence != 0 && edition.is_of_same_run(peer.newest))
+    add_once(peer.held, edition.sequence);
+}
+
+}  // namespace hearsay
