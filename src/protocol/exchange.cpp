@@ -22,7 +22,7 @@ Exchange::Exchange(Context& context, Network& network)
       repairs(context, matrix, sessions, row_allowance),
       reports(context, matrix, subscriptions, row_allowance, repairs),
       piggyback(context, residents, matrix),
-      reporter(context, residents, roster, reports),
+      reporter(context, residents, roster, holders, reports),
       gossip(context, network.links, network.link_states, subscriptions, residents, roster,
              holders),
       nominations(context, residents, sessions),
@@ -199,6 +199,7 @@ void Exchange::expect_record(Record type, Reader in) const {
 void Exchange::on_reset(MachineId machine) {
   inbound.on_reset(machine);
   outbound.on_reset(machine);
+  repairs.on_reset(machine);
   piggyback.on_reset(machine);
 }
 

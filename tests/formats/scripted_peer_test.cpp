@@ -49,7 +49,9 @@ class ScriptedPeer : public testing::Test {
  protected:
   static constexpr LinkId kLink = 1;
 
-  void TearDown() override { EXPECT_EQ(host.node->metrics().malformed_input, 0U); }
+  void TearDown() override {
+    EXPECT_EQ(host.node->metrics().malformed_input, meant_to_be_malformed);
+  }
 
   // The two ends share a clock.
   void say(const Buffer& records) {
@@ -83,8 +85,15 @@ class ScriptedPeer : public testing::Test {
     const Identity own = host.identity();
     const Buffer ends = fields(kEpoch, kRun, kCopy, own.epoch, own.run, own.copy);
     const std::uint64_t tag = XXH3_64bits(ends.bytes().data(), ends.size());
-    say(record(8, U16{1}, U16{0}, U8{1}, flags, tag, Var{0}, Var{0}, Var{offset_}, records));
+    say(record(8, U16{1}, U16{0}, U8{1}, flags, tag, Var{4 * generation_}, Var{0}, Var{offset_},
+               records));
     offset_ += records.size();
+  }
+
+  void start_session_again() {
+    ++generation_;
+    offset_ = 0;
+    say_in_session({});
   }
 
   Buffer run(std::uint64_t first, U8 flags, const auto&... rest) {
@@ -107,12 +116,14 @@ class ScriptedPeer : public testing::Test {
     return contains(host.written[kLink], part);
   }
 
+  std::uint64_t meant_to_be_malformed = 0;
   LoneHost host;
   HighsPool highs;
   Snapshots snapshots{highs};
   DifferenceWriter lane{snapshots};
 
  private:
+  std::uint64_t generation_ = 0;
   std::uint64_t offset_ = 0;
 };
 
@@ -202,6 +213,25 @@ TEST_F(ScriptedPeer, ReportsGiveRowsAndOneThatIsLostIsAskedFor) {
   report(5, 0, Var{2}, Var{1});
   report(6, 0, Var{3}, Var{2});
   EXPECT_TRUE(heard(record(37, Var{4})));
+}
+
+TEST_F(ScriptedPeer, AnAskThatIsLostWithItsSessionIsRepeatedAtOnce) {
+  join();
+  for (const std::uint64_t sequence : {2, 3})
+    say(record(13, Var{1}, Var{kEpoch}, Var{kRun}, Var{sequence}, U8{0}, Var{sequence - 1}));
+  const Buffer ask = record(37, Var{1});
+  ASSERT_TRUE(heard(ask));
+  start_session_again();
+  EXPECT_TRUE(heard(fields(Var{4}, Var{0}, Var{0}, ask)));
+}
+
+TEST_F(ScriptedPeer, ALandmarkNamedZeroIsRefused) {
+  join();
+  DifferenceWriter link(snapshots);
+  say(record(13, Var{1}, Var{kEpoch}, Var{kRun}, Var{1}, U8{3}, Var{1}, Var{1},
+             step(kBase, kRemote), Var{12}, std::uint64_t{0}, difference(link, 0, {local(), 1})));
+  EXPECT_EQ(queries().knows(1, 0).stamp, Stamp{});
+  meant_to_be_malformed = 1;
 }
 
 TEST_F(ScriptedPeer, AWitnessVotes) {

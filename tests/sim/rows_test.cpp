@@ -2,6 +2,9 @@
 // shrunken limits.
 #include <gtest/gtest.h>
 
+#include <numeric>
+
+#include "protocol/answers/row_repairs.hpp"
 #include "protocol/common/memory_plan.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
@@ -46,14 +49,28 @@ class Rows : public testing::Test {
     }
   }
 
+  [[nodiscard]] ViewReader observer() const { return {*rig.computers.back().view(), nullptr}; }
+
+  static std::vector<WorkerId> everyone() {
+    std::vector<WorkerId> all(kWorkers);
+    std::iota(all.begin(), all.end(), 0);
+    return all;
+  }
+
+  [[nodiscard]] std::uint64_t catch_ups() const {
+    std::uint64_t count = 0;
+    for (const Computer& computer : rig.computers)
+      count += computer.agent()->metrics().rows_caught_up;
+    return count;
+  }
+
   // How far behind the observer's copy of the worker's row is.
   Time staleness(WorkerId worker) {
-    const ViewReader observer(*rig.computers.back().view(), nullptr);
     Cells truth;
     Cells seen;
     for (const WorkerEntry& entry : fleet.workers) {
       truth.push_back(rig.endpoint(worker).knows(entry.id));
-      seen.push_back(observer.knows(worker, entry.id).stamp);
+      seen.push_back(observer().knows(worker, entry.id).stamp);
     }
     EXPECT_TRUE(std::ranges::equal(seen, truth, std::less_equal{})) << "w" << worker;
     std::deque<Record>& past = records[worker];
@@ -64,7 +81,7 @@ class Rows : public testing::Test {
   }
 
   // Runs the traffic, and returns the greatest staleness of these workers' rows.
-  Time stalest(Time duration, std::initializer_list<WorkerId> watched) {
+  Time stalest(Time duration, const std::vector<WorkerId>& watched) {
     records.clear();
     Time worst = 0;
     for (Time done = 0; done < duration; done += kStep) {
@@ -106,8 +123,7 @@ TEST_F(Rows, QuietWorkersAmongBusyOnesStayWithinTheTarget) {
 TEST_F(Rows, OthersOfferLandmarksWhenTheSourcesDie) {
   talk(0, 100, 60);
   stalest(3 * kSecond, {});
-  const ViewReader observer(*rig.computers.back().view(), nullptr);
-  ASSERT_TRUE(observer.knows(99, 0).stamp.known());
+  ASSERT_TRUE(observer().knows(99, 0).stamp.known());
   for (std::size_t id = 0; id < 80; ++id) rig.workers[id].reset();
   groups.clear();
   talk(80, 100, 60);
@@ -123,6 +139,22 @@ TEST_F(Rows, ARestartedAgentAsksForRowsThatNoLongerChange) {
   rig.computers.back().kill_agent();
   ASSERT_TRUE(rig.computers.back().start_agent());
   EXPECT_LT(stalest(6 * kSecond, {0, 100, 200, kWorkers - 1}), 5 * kSecond);
+}
+
+// Workers that have passed frontiers fall idle, and wait in vain to pass the next. Their whole rows
+// may then be lost, and it takes two inventories to ask for them.
+TEST_F(Rows, AReportThatWaitedForAFrontierLeavesTimeForItsRepair) {
+  talk(0, kWorkers, 5);
+  stalest(8 * kSecond, {});
+  const auto idle = [&] { groups = {{0, kWorkers / 2, 5}}; };
+  rig.timeline.after(4 * kSecond, idle);
+  EXPECT_LT(stalest(9 * kSecond, everyone()) + 2 * RowRepairs::kInventoryGap, 5 * kSecond);
+}
+
+TEST_F(Rows, NobodyCatchesUpWhileRowsFit) {
+  talk(0, kWorkers, 1);
+  EXPECT_LT(stalest(10 * kSecond, {0, 100, 200}), 5 * kSecond);
+  EXPECT_EQ(catch_ups(), 0U);
 }
 
 TEST(RowsOnCrowdedMachines, KeepTheirRoomWhenSendBuffersMustShrink) {
@@ -152,7 +184,58 @@ TEST_F(RowsInLittleMemory, FrontiersKeepSparseTrafficWithinTheTarget) {
   talk(0, kWorkers, 3);
   stalest(8 * kSecond, {});
   EXPECT_LT(stalest(6 * kSecond, {20, 60, 100, 140, 180, 220, 260}), 5 * kSecond);
-  EXPECT_GT(rig.computers.back().agent()->metrics().rows_coarsened, 0U);
+  EXPECT_GT(catch_ups(), 0U);
+}
+
+TEST_F(RowsInLittleMemory, WorkersCatchUpWhenMessagesAreTooFewToPassFrontiers) {
+  talk(0, kWorkers, 1);
+  EXPECT_LT(stalest(12 * kSecond, everyone()), 5 * kSecond);
+}
+
+TEST_F(RowsInLittleMemory, IdleWorkersMakeRoomSoThatCatchingUpEnds) {
+  // So slowly that each row is reported whole, until they no longer fit.
+  for (WorkerId worker = 4; catch_ups() == 0; worker += 2) {
+    ASSERT_LT(worker, kWorkers);
+    rig.require_delivery(worker, worker + 1);
+    rig.run_for(100 * kMillisecond);
+  }
+  EXPECT_LT(stalest(6 * kSecond, everyone()), 5 * kSecond);
+  const std::uint64_t before = catch_ups();
+  rig.run_for(15 * kSecond);
+  rig.require_delivery(0, 1);
+  EXPECT_LT(stalest(6 * kSecond, {0, 1}), 5 * kSecond);
+  EXPECT_EQ(catch_ups(), before);
+}
+
+TEST_F(RowsInLittleMemory, CatchingUpSpreadsNoEventThatOnlyItsOwnerKnows) {
+  talk(0, kWorkers, 1);
+  stalest(5 * kSecond, {});
+  groups = {{1, kWorkers, 1}};
+  stalest(kSecond, {});
+  const Stamp unsent = rig.endpoint(0).tick(rig.computer_of(0).now());
+  stalest(6 * kSecond, {});
+  ASSERT_GT(catch_ups(), 0U);
+  for (WorkerId worker = 1; worker < kWorkers; ++worker)
+    EXPECT_LT(rig.endpoint(worker).knows(0), unsent);
+  EXPECT_GT(observer().presence(0, rig.computers.back().now()).unheard_for.count(), 6 * kSecond);
+}
+
+TEST_F(RowsInLittleMemory, OnlyAWorkerThatRunsAndTalksCatchesUp) {
+  talk(0, kWorkers, 1);
+  stalest(6 * kSecond, {});
+  groups = {{2, kWorkers, 1}};
+  rig.require_delivery(2, 0);
+  rig.workers[0].reset();
+  const Stamp after_death = rig.endpoint(2).tick(rig.computer_of(2).now());
+  rig.require_delivery(2, 3);
+  stalest(5 * kSecond, {});
+  const Stamp after_last_talk = rig.endpoint(2).tick(rig.computer_of(2).now());
+  rig.require_delivery(2, 3);
+  const std::uint64_t before = catch_ups();
+  stalest(5 * kSecond, {});
+  ASSERT_GT(catch_ups(), before);
+  EXPECT_LT(observer().knows(0, 2).stamp, after_death);
+  EXPECT_LT(rig.endpoint(1).knows(2), after_last_talk);
 }
 
 }  // namespace

@@ -43,22 +43,36 @@ Row make_frontier(Context& context, const Roster& roster) {
   return row;
 }
 
-FrontierTrail::Passing FrontierTrail::advance(const Resident& resident, const Landmarks& landmarks,
-                                              Time now) {
+void FrontierTrail::follow(const Resident& resident, const Landmarks& landmarks, Time now) {
   const Landmark* newest = landmarks.newest_frontier();
-  if (newest == nullptr) return {};
-  if (std::exchange(tried_, newest->name) != newest->name) {
-    const bool covered = sample_.taken.version != 0 && newest->row->covers(sample_.row);
-    if (covered && ahead_.size() == kMostAhead) ahead_.erase(ahead_.begin());
-    // Since it has the sample, it most likely has all that the worker knew just before it was made.
-    const Time at = std::max(sample_.taken.at, newest->seen_at - kFrontierLag);
-    if (covered) ahead_.emplace_back(newest->name, Sample::Moment{sample_.taken.version, at});
-    if (covered || now - sample_.taken.at > kOldestSample) sample_.take(resident, now);
-  }
+  if (newest == nullptr || std::exchange(tried_, newest->name) == newest->name) return;
+  const bool covered = sample_.taken.version != 0 && newest->row->covers(sample_.row);
+  if (covered && ahead_.size() == kMostAhead) ahead_.erase(ahead_.begin());
+  // Since it has the sample, it most likely has all that the worker knew just before it was made.
+  const Time at = std::max(sample_.taken.at, newest->seen_at - kFrontierLag);
+  if (covered) ahead_.emplace_back(newest->name, Sample::Moment{sample_.taken.version, at});
+  if (covered || now - sample_.taken.at > kOldestSample) sample_.take(resident, now);
+}
+
+FrontierTrail::Passing FrontierTrail::take_passed(const Resident& resident,
+                                                  const Landmarks& landmarks) {
   for (auto entry = ahead_.rbegin(); entry != ahead_.rend(); ++entry) {
     const Passing passing{landmarks.usable_frontier(entry->first), entry->second};
     if (passing.frontier == nullptr || !resident.row.row().covers(*passing.frontier->row)) continue;
     ahead_.erase(ahead_.begin(), entry.base());
+    return passing;
+  }
+  return {};
+}
+
+FrontierTrail::Passing FrontierTrail::take_covering(Sample::Moment moment,
+                                                    const Landmarks& landmarks) {
+  for (auto entry = ahead_.begin(); entry != ahead_.end(); ++entry) {
+    const Passing passing{landmarks.usable_frontier(entry->first), entry->second};
+    if (passing.frontier == nullptr || passing.covers.version < moment.version ||
+        passing.covers.at < moment.at)
+      continue;
+    ahead_.erase(ahead_.begin(), entry + 1);
     return passing;
   }
   return {};

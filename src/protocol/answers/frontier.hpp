@@ -33,8 +33,13 @@ class FrontierTrail {
 
   explicit FrontierTrail(HighsPool& pool) : sample_(pool) {}
 
-  // The newest of them that the worker has passed since the last call, if any.
-  Passing advance(const Resident& resident, const Landmarks& landmarks, Time now);
+  // Adds the newest frontier, if it is one of them.
+  void follow(const Resident& resident, const Landmarks& landmarks, Time now);
+  // Each of these takes one off the trail, if it finds one, and with it all that are older.
+  // The newest that the worker has passed.
+  Passing take_passed(const Resident& resident, const Landmarks& landmarks);
+  // The oldest that has all that the worker knew at this moment, passed or not.
+  Passing take_covering(Sample::Moment moment, const Landmarks& landmarks);
 
  private:
   Sample sample_;

@@ -11,7 +11,12 @@ constexpr Time kTicksPerCut = 8;
 constexpr unsigned kBusyCuts = 3;
 // How long a change waits for a landmark before its row goes out whole.
 constexpr Time kPatience = 2500 * kMillisecond;
-constexpr Time kPatienceWithFrontiers = 4400 * kMillisecond;
+// A row that is lost after this long can still be repaired within 5 s.
+constexpr Time kLongestPatience = 3 * kSecond;
+static_assert(kLongestPatience + 2 * kTicksPerCut * kTick + 2 * RowRepairs::kInventoryGap <
+              5 * kSecond);
+// How old a frontier a worker catches up with, if there is one so old.
+constexpr Time kCatchUpLag = 2 * kSecond;
 constexpr Time kPatienceWhileRare = 500 * kMillisecond;
 constexpr double kLongestDebt = 30;  // In seconds.
 constexpr Time kLeastFrontierGap = 11 * kTick + kTick / 2;
@@ -39,6 +44,8 @@ std::size_t take_highs(std::vector<HighsRef>& highs, const Row& row) {
 
 bool Reporter::uses_landmarks() const { return context_.columns > kMostColumnsUnshared; }
 
+bool Reporter::is_crowded() const { return uses_landmarks() && reports_.crowding().is_crowded(); }
+
 bool Reporter::is_source(const Progress& progress) const {
   return progress.offered_at > progress.served_at &&
          context_.now - progress.offered_at < kSecond * context_.strain();
@@ -56,10 +63,10 @@ bool Reporter::should_offer(const Resident& resident, const Progress& progress) 
 
 bool Reporter::is_due(const Resident& resident, const Progress& progress) {
   const Time behind = context_.now - progress.reported_at;
-  if (progress.filling) return behind > kPatienceWithFrontiers;
+  if (progress.filling || is_crowded()) return behind > kLongestPatience;
   const bool follows_frontiers = context_.now - progress.passed_frontier_at < kPatience;
   return !uses_landmarks() || progress.incarnation != resident.grant().incarnation ||
-         behind > (follows_frontiers ? kPatienceWithFrontiers : kPatience) ||
+         behind > (follows_frontiers ? kLongestPatience : kPatience) ||
          (behind > kPatienceWhileRare && progress.changing_for < kBusyCuts &&
           reports_.allowance().are_rare());
 }
@@ -83,11 +90,12 @@ void Reporter::note_passed(const Resident& resident, Progress& progress, const L
                            Sample::Moment covered) {
   join(Form::passed_landmark, &landmark, resident);
   progress.incarnation = resident.grant().incarnation;
+  progress.takes_a_slot = false;
   progress.reported_version = covered.version;
   progress.reported_at = covered.at;
 }
 
-// These two report the worker without its row if that can be done, and say whether they did.
+// These three report the worker without its row if that can be done, and say whether they did.
 bool Reporter::pass_landmark(const Resident& resident, Progress& progress) {
   Sample& sample = progress.sample;
   if (sample.taken.version != 0) {
@@ -111,8 +119,8 @@ bool Reporter::pass_landmark(const Resident& resident, Progress& progress) {
 
 bool Reporter::pass_frontier(const Resident& resident, Progress& progress) {
   if (context_.now - progress.served_at < kTicksPerCut * kTick * kBusyCuts) return false;
-  const auto [frontier, covered] =
-      progress.trail.advance(resident, reports_.landmarks(), context_.now);
+  progress.trail.follow(resident, reports_.landmarks(), context_.now);
+  const auto [frontier, covered] = progress.trail.take_passed(resident, reports_.landmarks());
   if (frontier == nullptr) return false;
   progress.passed_frontier_at = context_.now;
   if (covered.at <= progress.reported_at) {
@@ -120,6 +128,27 @@ bool Reporter::pass_frontier(const Resident& resident, Progress& progress) {
     return false;
   }
   note_passed(resident, progress, *frontier, covered);
+  return true;
+}
+
+bool Reporter::catch_up(Resident& resident, Progress& progress) {
+  // An incarnation that has ended must learn no more.
+  if (!is_crowded() || resident.grant().phase != Phase::running ||
+      (!progress.takes_a_slot && context_.now - progress.reported_at <= kPatience)) {
+    return false;
+  }
+  progress.trail.follow(resident, reports_.landmarks(), context_.now);
+  const auto [frontier, covered] = progress.trail.take_covering(
+      {progress.reported_version, context_.now - kCatchUpLag}, reports_.landmarks());
+  if (frontier == nullptr) return false;
+  resident.row.merge(*frontier->row);
+  holders_.touch(context_.raised);
+  ++context_.metrics.rows_caught_up;
+  // If that is now all it knows, it must not seem to have changed, or it would catch up for ever.
+  Sample present(context_.highs);
+  present.take(resident, context_.now);
+  note_passed(resident, progress, *frontier,
+              frontier->row->covers(present.row) ? present.taken : covered);
   return true;
 }
 
@@ -132,6 +161,7 @@ double Reporter::report_whole(const Resident& resident, Progress& progress, Form
     row->set(owner.worker, std::min(row->get(owner.worker), {held.incarnation, held.best_event}));
   }
   note_reported(resident, progress);
+  progress.takes_a_slot = form == Form::row;
   // A source keeps its sample, to find out whether another's landmarks would serve it.
   if (form == Form::landmark) {
     progress.offered_at = context_.now;
@@ -159,10 +189,11 @@ void Reporter::cut() {
         progress.reported_version == version) {
       progress.reported_at = context_.now;
       if (!is_source(progress)) progress.sample.taken = {};
+      catch_up(*resident, progress);
       continue;
     }
-    if (uses_landmarks() &&
-        (pass_landmark(*resident, progress) || pass_frontier(*resident, progress)))
+    if (uses_landmarks() && (pass_landmark(*resident, progress) ||
+                             pass_frontier(*resident, progress) || catch_up(*resident, progress)))
       continue;
     if (should_offer(*resident, progress)) {
       report_whole(*resident, progress, Form::landmark);
@@ -199,7 +230,9 @@ void Reporter::update() {
 // It is for the lowest machine in reach to do.
 void Reporter::offer_frontier() {
   frontier_at_ = context_.now;
-  const Time wanted_at = std::max(reports_.allowance().crowded_at(), reports_.passed_at());
+  const Time wanted_at = is_crowded()
+                             ? context_.now
+                             : std::max(reports_.allowance().common_at(), reports_.passed_at());
   if (!uses_landmarks() || wanted_at == 0 || context_.now - wanted_at > kFrontiersWantedFor) {
     unwanted_at_ = context_.now;
     return;
@@ -216,7 +249,8 @@ void Reporter::offer_frontier() {
 
 // Machines cut at different ticks, so that none gets all their reports at once.
 void Reporter::tick() {
-  if (context_.now - frontier_at_ > std::max(frontier_gap_, kLeastFrontierGap * context_.strain()))
+  const Time gap = is_crowded() ? 0 : frontier_gap_;
+  if (context_.now - frontier_at_ > std::max(gap, kLeastFrontierGap * context_.strain()))
     offer_frontier();
   const Time period = kTicksPerCut * context_.strain();
   const Time since = (context_.now - cut_at_) / kTick;

@@ -25,7 +25,7 @@ class RowAllowance {
   [[nodiscard]] bool has_plenty() { return allows_row() && rows_.is_ample(); }
   // Whether rows are so few that their CPU time does not matter, and when they last were not.
   [[nodiscard]] bool are_rare() { return rare_.allows(context_.now); }
-  [[nodiscard]] Time crowded_at() const { return crowded_at_; }
+  [[nodiscard]] Time common_at() const { return common_at_; }
 
  private:
   const Context& context_;
@@ -34,7 +34,7 @@ class RowAllowance {
   Budget relayed_{1.25 * kBytesPerSecond, kBytesPerSecond};
   Budget landmarks_{150 << 10, 300 << 10};
   Budget rare_{100, 50};
-  Time crowded_at_ = 0;
+  Time common_at_ = 0;
 };
 
 }  // namespace hearsay

@@ -35,6 +35,7 @@ bool RowRepairs::note_if_newest(MachineId machine, const Edition& edition) {
   if (!edition.is_of_same_run(peer.newest)) {
     peer.held.clear();
     peer.missing.clear();
+    peer.wanted.clear();
   }
   peer.newest = edition;
   return true;
@@ -55,18 +56,25 @@ void RowRepairs::take_inventory(MachineId machine, Reader& in) {
     listed_.push_back(peer.newest.sequence - in.varint());
   std::erase_if(peer.held, [&](std::uint64_t sequence) { return !contains(listed_, sequence); });
   std::erase_if(listed_, [&](std::uint64_t sequence) { return contains(peer.held, sequence); });
-  peer.to_ask.clear();
+  peer.wanted.clear();
   for (const std::uint64_t sequence : listed_) {
     // Repairs cost more than reports, so they get only what those leave.
     if (!contains(peer.missing, sequence) || !allowance_.has_plenty() ||
         !ask_budget_.allows(context_.now))
       continue;
-    peer.to_ask.push_back(sequence);
+    peer.wanted.push_back(sequence);
     ask_budget_.spend(static_cast<double>(context_.slowdown * context_.strain()) /
                       static_cast<double>(listed_.size()));
   }
   peer.missing = listed_;
-  if (!peer.to_ask.empty()) sessions_.wake(machine, context_.now);
+  ask(machine);
+}
+
+void RowRepairs::ask(MachineId machine) {
+  Peer& peer = entry_for(peers_, machine);
+  std::erase_if(peer.wanted, [&](std::uint64_t sequence) { return contains(peer.held, sequence); });
+  peer.must_ask = !peer.wanted.empty();
+  if (peer.must_ask) sessions_.wake(machine, context_.now);
 }
 
 void RowRepairs::on_row_asks(Session& session, Reader& in) {
@@ -78,14 +86,13 @@ void RowRepairs::on_row_asks(Session& session, Reader& in) {
 
 bool RowRepairs::fill(Session& session) {
   Peer& peer = entry_for(peers_, session.peer);
-  if (peer.to_ask.empty() && peer.asked.empty()) return false;
+  if (!peer.must_ask && peer.asked.empty()) return false;
   Lane& lane = session.small();
   if (!session.has_room(lane)) return true;
-  if (!peer.to_ask.empty()) {
+  if (std::exchange(peer.must_ask, false)) {
     put_record(lane.out, Record::row_asks, [&] {
-      for (const std::uint64_t sequence : peer.to_ask) lane.out.varint(sequence);
+      for (const std::uint64_t sequence : peer.wanted) lane.out.varint(sequence);
     });
-    peer.to_ask.clear();
   }
   // What the budget does not allow is asked for again.
   for (; !peer.asked.empty() && repair_budget_.allows(context_.now); peer.asked.pop_back()) {

@@ -33,6 +33,8 @@ class RowRepairs {
   void on_rows(Session& session, Lane& lane, Reader& in);
   // Returns whether anything was left for lack of room.
   bool fill(Session& session);
+  // An ask is often what finds out that the other end has dropped an idle session.
+  void on_reset(MachineId machine) { ask(machine); }
 
  private:
   using Sequences = std::vector<std::uint64_t>;
@@ -41,9 +43,12 @@ class RowRepairs {
     Edition newest;
     Sequences held;     // Its reports that are in the matrix.
     Sequences missing;  // At its last inventory.
-    Sequences to_ask;
+    Sequences wanted;   // Those of them that are to be asked for.
+    bool must_ask = false;
     Sequences asked;  // By it, of this machine.
   };
+
+  void ask(MachineId machine);
 
   Context& context_;
   Matrix& matrix_;

@@ -51,6 +51,7 @@ const Landmark* RowReports::note_landmark(Form form, std::uint64_t name,
   if (!is_offer(form) && known != nullptr && known->source == Landmark::kNobody) {
     passing_age_ += (context_.now - known->seen_at - passing_age_) / 64;
     passed_at_ = context_.now;
+    if (form != Form::floor) crowding_.note_passers(owners);
   }
   return known;
 }
@@ -59,6 +60,7 @@ void RowReports::store(Form form, std::span<const RowOwner> owners, std::uint64_
                        const Row* row) {
   if (form == Form::floor) return matrix_.store_floor(owners, landmark, *row);
   if (form >= Form::landmark) return matrix_.store_landmark(owners, landmark, *row);
+  crowding_.note_whole_row(owners);
   matrix_.store(owners, row);
 }
 
@@ -84,6 +86,7 @@ double RowReports::publish(RowReport report) {
 }
 
 void RowReports::tick() {
+  crowding_.tick();
   if (context_.now < inventory_at_) return;
   inventory_at_ = context_.now + RowRepairs::kInventoryGap * context_.strain();
   start_head(++sequence_, Form::inventory);
@@ -109,6 +112,8 @@ void RowReports::on_report(Link& link, Reader& in) {
   const auto form = static_cast<Form>(in.below(static_cast<unsigned>(Form::floor) + 1));
   if (form != Form::inventory) take_owners(context_, in, edition.epoch, owners_);
   const auto landmark = form >= Form::landmark ? in.fixed<std::uint64_t>() : 0;
+  // 0 stands for no name.
+  if (form >= Form::landmark && landmark == 0) in.fail();
   const Bytes head = has_row(form) ? whole.first(whole.size() - in.rest().size()) : whole;
   // Every row is read, new or not, since the next is a difference from it.
   const Row* row = has_row(form) ? take_row(context_, link.report_reader, in) : nullptr;

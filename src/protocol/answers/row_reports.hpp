@@ -2,6 +2,7 @@
 // other machine's matrix. Any of them may be lost on the way.
 #pragma once
 
+#include "protocol/answers/crowding.hpp"
 #include "protocol/answers/row_repairs.hpp"
 #include "protocol/answers/subscriptions.hpp"
 
@@ -16,12 +17,14 @@ class RowReports {
         subscriptions_(subscriptions),
         allowance_(allowance),
         repairs_(repairs),
-        landmarks_(context) {}
+        landmarks_(context),
+        crowding_(context, matrix, allowance) {}
 
   // Names it if it is a landmark. Returns what it costs each machine that reads it.
   double publish(RowReport report);
   [[nodiscard]] const Landmarks& landmarks() const { return landmarks_; }
   [[nodiscard]] RowAllowance& allowance() { return allowance_; }
+  [[nodiscard]] const Crowding& crowding() const { return crowding_; }
   // How old the frontiers are that workers have lately passed, and when one last was.
   [[nodiscard]] Time passing_age() const { return passing_age_; }
   [[nodiscard]] Time passed_at() const { return passed_at_; }
@@ -47,6 +50,7 @@ class RowReports {
   RowAllowance& allowance_;
   RowRepairs& repairs_;
   Landmarks landmarks_;
+  Crowding crowding_;
   std::uint64_t sequence_ = 0;
   Time inventory_at_ = 0;
   Time passing_age_ = 0;

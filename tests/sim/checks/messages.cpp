@@ -74,12 +74,14 @@ void Messages::notice_arrivals(const Computer& computer) {
     }
     lives_.refresh(*life);
   }
-  // A message that comes a second time adds no letter, but its knowledge is merged.
-  const std::uint64_t repeats = computer.agent()->metrics().messages_repeated;
-  const bool repeated =
-      std::exchange(repeats_[{computer.index(), computer.agent_started_at}], repeats) != repeats;
+  // A message that comes a second time adds no letter, but its knowledge is merged. So is a
+  // frontier that a worker catches up with.
+  const Metrics& metrics = computer.agent()->metrics();
+  const std::uint64_t merges = metrics.messages_repeated + metrics.rows_caught_up;
+  const bool merged_more =
+      std::exchange(other_merges_[{computer.index(), computer.agent_started_at}], merges) != merges;
   for (const auto& [life, before, count] : arrivals) {
-    judge_last_arrival(*life, before, count == 1 && !repeated);
+    judge_last_arrival(*life, before, count == 1 && !merged_more);
   }
 }
 

@@ -83,7 +83,7 @@ class Messages {
   Health& health_;
   std::map<std::pair<WorkerId, WorkerId>, Channel> channels_;
   std::map<const Lifetime*, Sender> senders_;
-  std::map<std::pair<std::size_t, Time>, std::uint64_t> repeats_;  // For each agent.
+  std::map<std::pair<std::size_t, Time>, std::uint64_t> other_merges_;  // For each agent.
 };
 
 inline std::string label(const MessageId& id) {
