@@ -96,9 +96,7 @@ void Exchange::tick(unsigned phase) {
     if (resident->wants_new_range()) network_.reservation.begin();
   }
   residents.sweep();
-  // Where frames are scarce or cross relays, a status is worth holding for a message going its way.
-  const bool thrifty = network_.pacer.batching() || context_.topology.dimensions() > 1;
-  inbound.set_status_delay(thrifty ? 15 * kMillisecond : kMillisecond);
+  inbound.status_delay.tick(network_.pacer.batching(), context_.topology.dimensions() > 1);
 
   if (std::exchange(matrix_emptied_, false)) reports.restore();
   for (std::size_t index = 0; phase == 0 && index < network_.routes.machine_limit(); ++index) {

@@ -9,6 +9,7 @@ namespace hearsay {
 struct ChannelName {
   WorkerId sender = 0;
   WorkerId receiver = 0;
+  friend constexpr bool operator==(const ChannelName&, const ChannelName&) = default;
 };
 
 enum class Knowledge : std::uint8_t {

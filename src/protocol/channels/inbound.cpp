@@ -42,7 +42,7 @@ void Inbound::owe_status(Resident& receiver, WorkerId sender) {
   if (other.binding == 0 || std::exchange(other.owed, true)) return;
   entry_for(owed_, other.machine).push_back({sender, receiver.id});
   sessions_.wake(other.machine,
-                 context_.now + (other.machine == context_.self ? 0 : status_delay_));
+                 context_.now + (other.machine == context_.self ? 0 : status_delay.get()));
 }
 
 bool Inbound::fill(Session& session) {
@@ -209,6 +209,7 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, un
   if (queued == 0) return;
   receiver.inbox.publish(sender, {letter.mark.incarnation, letter.mark.number - 1});
   receiver.wake_for(kMessages);
+  status_delay.note_arrival(run.name);
   context_.metrics.messages_accepted += queued;
   context_.metrics.messages_exact += letter.exact * queued;
   context_.metrics.message_hops += std::max(hops, 1U) * queued;

@@ -3,6 +3,7 @@
 
 #include "protocol/answers/holders.hpp"
 #include "protocol/channels/channel_wire.hpp"
+#include "protocol/channels/status_delay.hpp"
 #include "protocol/sessions/sessions.hpp"
 
 namespace hearsay {
@@ -29,8 +30,8 @@ class Inbound {
 
   // Whether any worker has read or confirmed since the last call.
   bool take_heard() { return std::exchange(heard_, false); }
-  // How long a status may wait for company.
-  void set_status_delay(Time delay) { status_delay_ = delay; }
+
+  StatusDelay status_delay;
 
  private:
   void expect(ChannelName name) const;
@@ -52,7 +53,6 @@ class Inbound {
   RowName row_name_;
   std::vector<WorkerId> senders_;
   bool heard_ = false;
-  Time status_delay_ = kMillisecond;
 };
 
 }  // namespace hearsay

@@ -1,0 +1,51 @@
+// How soon a sender hears what became of its messages, in a fleet that is large enough for relays.
+#include <gtest/gtest.h>
+
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+constexpr WorkerId kMachines = 25;
+constexpr WorkerId kReceiver = kMachines - 1;
+
+class Statuses : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(2 * kSecond);
+  }
+
+  // From the confirming of worker 0's message until its outcome is known.
+  Time wait_for_outcome() {
+    EXPECT_TRUE(rig.send(0, kReceiver, {}));
+    const auto arrived = [&] {
+      bool found = false;
+      while (const auto message = rig.receive(kReceiver)) found |= message->sender == 0;
+      return found;
+    };
+    EXPECT_TRUE(rig.run_until(arrived, kSecond, kStride));
+    const Time start = rig.computer_of(0).now();
+    const auto settled = [&] { return !rig.endpoint(0).ledger().outcomes().empty(); };
+    EXPECT_TRUE(rig.run_until(settled, kSecond, kStride));
+    return rig.computer_of(0).now() - start;
+  }
+
+  static constexpr Time kStride = 100 * kMicrosecond;
+  Rig rig{make_fleet(kMachines, kMachines)};
+};
+
+TEST_F(Statuses, ComeSoonFromAnIdleMachine) {
+  for (int round = 0; round < 40; ++round) ASSERT_LT(wait_for_outcome(), 5 * kMillisecond);
+}
+
+TEST_F(Statuses, WaitForCompanyOnAMachineThatHearsFromMany) {
+  for (int round = 0; round < 10; ++round) {
+    for (WorkerId sender = 1; sender <= 8; ++sender) ASSERT_TRUE(rig.send(sender, kReceiver, {}));
+    rig.run_for(10 * kMillisecond);
+  }
+  EXPECT_GT(wait_for_outcome(), 10 * kMillisecond);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
