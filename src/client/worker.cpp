@@ -4,6 +4,7 @@
 #include "client/admission.hpp"
 #include "client/answering.hpp"
 #include "client/conversation.hpp"
+#include "client/deadline_rounding.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
 
@@ -72,6 +73,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Seat seat_;
   Endpoint endpoint_;
   Conversation conversation_;
+  DeadlineRounding rounding_;
   Stage stage_ = Stage::open;
   Time called_at_ = 0;
   bool evicted_ = false;
@@ -169,7 +171,8 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
       sched_yield();  // The agent may need this very core.
     } else {
       const std::uint32_t seen = header().futex.load();
-      const Time wake_at = std::min(until, call.now + kLifeEvery);
+      const Time grain = view_.view().header->deadline_grain.load(std::memory_order_relaxed);
+      const Time wake_at = rounding_.wake_at(std::min(until, call.now + kLifeEvery), grain);
       header().sleeps_until.store(waiters_ == 1 ? wake_at : kEndOfTime, std::memory_order_relaxed);
       header().worker_waits_for.fetch_or(reasons | kWakeControl);
       std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -178,6 +181,7 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
       os::futex_wait(header().futex, seen, wake_at);
     }
     call.enter();
+    if (call.now >= until) rounding_.on_timeout(call.now);
     obstacle = call.obstacle(stage);
   } while (!obstacle && !attempt());
   // Reasons left standing would cost the agent a system call that wakes nobody.

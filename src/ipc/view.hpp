@@ -216,6 +216,8 @@ struct ViewHeader {
   std::atomic<std::uint64_t> fleet_digest;  // Changes when the agent takes up a new fleet file.
   // A bit for each worker that is in this machine's fleet file, and not retired.
   std::array<std::atomic<std::uint64_t>, blocks_for(kMaxWorkers)> members;
+  // Workers may put a deadline off until the next multiple of this. 0 unless the machine is busy.
+  std::atomic<Time> deadline_grain;
 
   alignas(64) Latch<Pulse> pulse;
   std::atomic<std::uint64_t> changes_written;

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "protocol/links/greeting.hpp"
+#include "protocol/residents/deadline_grain.hpp"
 #include "protocol/shared_memory.hpp"
 #include "protocol/status_board.hpp"
 
@@ -94,6 +95,7 @@ class RunningNode final : public Node, NetworkUser {
   Context context_;
   Network network_;
   Exchange exchange_;
+  DeadlineGrain deadline_grain_;
   std::int32_t pid_;
   Time expected_at_;  // When the last wait was to end.
   Time next_tick_ = 0;
@@ -167,6 +169,7 @@ void RunningNode::advance(Time now) {
   const Time before = std::exchange(context_.now, now);
   const Time late = now - std::max(before, expected_at_);
   network_.pacer.note_lateness(late);
+  deadline_grain_.note_lateness(now, late);
   if (late < kStall) return;
   ++context_.metrics.stalls;
   for (Link* link : network_.links.neighbours()) link->health.forgive(now);
@@ -192,6 +195,8 @@ void RunningNode::tick() {
   // Taken first, since the network's tick moves the fleet's clock.
   const auto phase = static_cast<unsigned>(context_.fleet_time() / kTick % 4);
   network_.tick();
+  context_.view.header->deadline_grain.store(
+      deadline_grain_.at(context_.now, network_.pacer.batching()), std::memory_order_relaxed);
   if (context_.ready()) exchange_.tick(phase);
   exchange_.roster.tick(context_.ready() ? AgentState::running : AgentState::waiting, pid_);
   if (context_.now - status_at_ >= 9 * kTick + kTick / 2 || next_tick_ == 0 ||

@@ -51,8 +51,8 @@ std::string describe_view() {
   std::string text;
   STRUCTURE(ViewHeader, AT(magic), AT(fleet_id), AT(boot_id), AT(machine), AT(geometry), AT(tenure),
             AT(columns), AT(superseded), AT(event_resolution), AT(clock_shift),
-            AT(silence_threshold), AT(fleet_digest), AT(members), AT(pulse), AT(changes_written),
-            AT(residents), AT(grants), AT(changes), AT(status));
+            AT(silence_threshold), AT(fleet_digest), AT(members), AT(deadline_grain), AT(pulse),
+            AT(changes_written), AT(residents), AT(grants), AT(changes), AT(status));
   STRUCTURE(Identity, AT(epoch), AT(run), AT(copy));
   STRUCTURE(Tenure, AT(identity), AT(range));
   STRUCTURE(Pulse, AT(beat), AT(listened_until), AT(machines_heard), AT(machines), AT(pid),

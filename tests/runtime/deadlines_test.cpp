@@ -1,0 +1,54 @@
+// How a worker puts off its deadlines when its agent gives a grain.
+#include "client/deadline_rounding.hpp"
+#include "ipc/view.hpp"
+#include "os/clock.hpp"
+#include "os/folders.hpp"
+#include "os/mapping.hpp"
+#include "running_fleet.hpp"
+
+namespace hearsay::test {
+namespace {
+
+constexpr Time kGrain = 200 * kMicrosecond;
+
+TEST(DeadlineRounding, PutsOffOnlyThoseThatFollowATimeoutClosely) {
+  DeadlineRounding rounding;
+  EXPECT_EQ(rounding.wake_at(kSecond + 1, kGrain), kSecond + 1);
+  rounding.on_timeout(kSecond);
+  EXPECT_EQ(rounding.wake_at(kSecond + 1, kGrain), kSecond + kGrain);
+  EXPECT_EQ(rounding.wake_at(kSecond + kGrain, kGrain), kSecond + kGrain);
+  EXPECT_EQ(rounding.wake_at(kSecond + 1, 0), kSecond + 1);
+  const Time distant = kSecond + DeadlineRounding::kQuickSuccession + 1;
+  EXPECT_EQ(rounding.wake_at(distant, kGrain), distant);
+}
+
+// The test gives the grain itself, with the agent stopped.
+TEST(Deadlines, InQuickSuccessionEndOnTheGrainAndNeverEarly) {
+  RunningFleet fleet({.machines = 1, .workers = 1});
+  const auto worker = fleet.open(0);
+  fleet.stop(0);
+  const os::RunFolder run{fleet.run_folder(0)};
+  const auto map = [](const std::filesystem::path& file) {
+    return must(os::Mapping::open(file, os::Mapping::Access::write, file_size(file)));
+  };
+  const os::Mapping view_file = map(run.view());
+  const os::Mapping mailbox_file = map(run.mailbox(0));
+  const View view(view_file.data());
+  const Mailbox mailbox(mailbox_file.data(), view.header->geometry);
+  view.header->deadline_grain.store(kGrain);
+
+  const auto time_out = [&] {
+    const Time until = (os::now() + 100 * kMicrosecond) | 1;  // Odd, and so not on the grain.
+    EXPECT_EQ(code_of(worker->receive(Deadline(Duration(until)))), Errc::timed_out);
+    EXPECT_GE(os::now(), until);
+    return until;
+  };
+  EXPECT_TRUE(eventually([&] {
+    time_out();
+    const Time until = time_out();
+    return mailbox.header->sleeps_until.load() == next_multiple(until, kGrain);
+  }));
+}
+
+}  // namespace
+}  // namespace hearsay::test
