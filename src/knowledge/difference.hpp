@@ -32,6 +32,10 @@ class DifferenceWriter {
 
   // The memory of its reference, unless that is a snapshot.
   [[nodiscard]] std::size_t bytes() const { return reference_.own_bytes(); }
+  // In these the row's cells would have to be listed, which costs far more than their lows do.
+  [[nodiscard]] std::size_t blocks_with_other_highs(const Row& row) const {
+    return row.blocks_with_other_highs(reference_.get().row());
+  }
 
   // Each of these writes a whole row, whose cells may be above or below the reference's.
   // This one makes it the stream's reference.

@@ -33,9 +33,12 @@ class Interned {
       }
     }
     place({hash, copy, made});
+    ++made_;
     return made;
   }
   [[nodiscard]] std::size_t size() const { return size_; }
+  // Counts the values that were not there yet.
+  [[nodiscard]] std::uint64_t made() const { return made_; }
 
  private:
   struct Slot {
@@ -67,6 +70,7 @@ class Interned {
 
   std::vector<Slot> slots_ = std::vector<Slot>(16);  // A power of two, and never full.
   std::size_t size_ = 0;
+  std::uint64_t made_ = 0;
   std::unique_ptr<T> retired_;  // Its memory is likely to be in the cache still.
 };
 

@@ -46,6 +46,8 @@ class HighsPool {
   [[nodiscard]] const HighsRef& zero() const { return zero_; }
   // The memory held by the highs that are in use.
   [[nodiscard]] std::size_t bytes() const;
+  // It rises fast only while rows disagree about who has started.
+  [[nodiscard]] std::uint64_t made() const { return interned_.made(); }
 
  private:
   Interned<Highs> interned_;

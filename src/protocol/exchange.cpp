@@ -26,7 +26,8 @@ Exchange::Exchange(Context& context, Network& network)
       gossip(context, network.links, network.link_states, subscriptions, residents, roster,
              holders),
       nominations(context, residents, sessions),
-      departures(context, residents, holders, piggyback, nominations),
+      snapshot_timer(context, residents),
+      departures(context, holders, piggyback, nominations, snapshot_timer),
       outbound(context, residents, roster, sessions, network.extra_links, departures, nominations),
       inbound(context, residents, holders, sessions),
       context_(context),
@@ -106,16 +107,16 @@ void Exchange::tick(unsigned phase) {
     if (machine != context_.self && lost) sessions.abandon(machine);
   }
   sessions.tick();
-  departures.cut_snapshot_if_due();
+  snapshot_timer.cut_if_due();
   nominations.tick();
   holders.tick();
   subscriptions.tick(phase);
   reporter.tick();
   reports.tick();
   gossip.tick(phase);
-  if (now - reviewed_at_ < (context_.strain() - 1) * kTick) return;
+  if (++ticks_ % context_.strain() != 0) return;
   reviewed_at_ = now;
-  outbound.review();
+  outbound.review(true);
 }
 
 void Exchange::serve() {
@@ -124,7 +125,7 @@ void Exchange::serve() {
       context_.now - reviewed_at_ >= kReviewGap * context_.slowdown) {
     roster_version_ = roster.version();
     reviewed_at_ = context_.now;
-    outbound.review();
+    outbound.review(false);
   }
   outbound.resume_backlogs();
   sessions.serve();

@@ -41,6 +41,7 @@ class Exchange final : SessionUser {
   Reporter reporter;
   Gossip gossip;
   Nominations nominations;
+  SnapshotTimer snapshot_timer;
   Departures departures;
   Outbound outbound;
   Inbound inbound;
@@ -57,6 +58,7 @@ class Exchange final : SessionUser {
   Network& network_;
   std::uint64_t roster_version_ = 0;
   Time reviewed_at_ = 0;
+  Time ticks_ = 0;
   bool matrix_emptied_ = false;
 };
 

@@ -185,6 +185,7 @@ void Reporter::cut() {
         std::exchange(progress.row_version, version) != version ? progress.changing_for + 1 : 0;
     progress.filling =
         uses_landmarks() && take_highs(progress.highs, resident->row.row()) > kMostChangedHighs;
+    if (progress.filling) filled_at_ = context_.now;
     if (progress.incarnation == resident->grant().incarnation &&
         progress.reported_version == version) {
       progress.reported_at = context_.now;
@@ -195,6 +196,8 @@ void Reporter::cut() {
     if (uses_landmarks() && (pass_landmark(*resident, progress) ||
                              pass_frontier(*resident, progress) || catch_up(*resident, progress)))
       continue;
+    // Rows are dearest while they fill, and every machine's are due at once.
+    if (context_.slowdown > 1 && context_.now - filled_at_ < kSecond * context_.strain()) continue;
     if (should_offer(*resident, progress)) {
       report_whole(*resident, progress, Form::landmark);
     } else if (is_due(*resident, progress)) {

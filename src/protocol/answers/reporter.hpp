@@ -74,6 +74,7 @@ class Reporter {
   std::vector<RowReport> joint_;  // This cut's reports that several workers can share.
   std::vector<WorkerId> due_;     // For a whole row, the stalest last.
   Time cut_at_ = 0;
+  Time filled_at_ = 0;  // When a row was last filling.
   Time send_at_ = 0;
   Time frontier_at_ = 0;
   Time frontier_gap_ = 0;

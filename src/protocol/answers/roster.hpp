@@ -49,6 +49,9 @@ class Roster {
   [[nodiscard]] bool is_reachable(MachineId machine) const {
     return heard_at(machine) != 0 && context_.now - heard_at(machine) < patience();
   }
+  [[nodiscard]] bool can_be_sent_to(std::size_t worker) const {
+    return lives_[worker].phase == Phase::running && is_reachable(lives_[worker].machine);
+  }
   [[nodiscard]] Time patience() const {
     return kHeardWithin + (context_.strain() - 1) * kSecond / 4;
   }

@@ -26,7 +26,7 @@ double RowAllowance::cost(std::size_t bytes) const {
   const std::size_t absolute = absolute_bytes(bytes, columns);
   return static_cast<double>(std::max(bytes, columns / kCellsForAByte) +
                              (kAbsoluteWeight - 1) * absolute) *
-         static_cast<double>(context_.slowdown * context_.strain());
+         context_.scarcity();
 }
 
 bool RowAllowance::spend_on_row(std::size_t bytes) {

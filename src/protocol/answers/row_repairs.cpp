@@ -63,8 +63,7 @@ void RowRepairs::take_inventory(MachineId machine, Reader& in) {
         !ask_budget_.allows(context_.now))
       continue;
     peer.wanted.push_back(sequence);
-    ask_budget_.spend(static_cast<double>(context_.slowdown * context_.strain()) /
-                      static_cast<double>(listed_.size()));
+    ask_budget_.spend(context_.scarcity() / static_cast<double>(listed_.size()));
   }
   peer.missing = listed_;
   ask(machine);

@@ -5,11 +5,6 @@ namespace {
 
 constexpr std::size_t kLargestSmall = 8 << 10;
 constexpr std::size_t kRunBytes = 16 << 10;
-// What each message adds to the budget for exact differences.
-constexpr double kExactBytesPerMessage = 320;
-constexpr Time kValveTime = 500 * kMillisecond;
-constexpr Time kShortestSettlingInterval = 25 * kMillisecond;
-constexpr Time kLongestCutPeriod = 250 * kMillisecond;
 
 bool is_large(const Waiting& message) { return message.envelope.length > kLargestSmall; }
 
@@ -22,51 +17,23 @@ bool Departures::may_follow(const Channel& channel, const Waiting& message) {
   return message.envelope.mark == next && (channel.lane == 1 || !is_large(message));
 }
 
-// In the last quarter of an interval its news has spread, so all agents know much the same.
-void Departures::cut_snapshot_if_due() {
-  if (context_.now < next_cut_) return;
-  const Time interval = context_.view.header->event_resolution.load(std::memory_order_relaxed);
-  if (interval < kShortestSettlingInterval) {
-    next_cut_ = context_.now + kTick;
-    return context_.snapshots.clear_current();
-  }
-  // Rows would stray from a snapshot that was kept for the whole of a long interval.
-  const Time period = interval / ((interval + kLongestCutPeriod - 1) / kLongestCutPeriod);
-  next_cut_ = context_.next_aligned(period) - period / 4;
-  if (context_.now < next_cut_) return;
-  next_cut_ += period;
-  Row known(context_.highs);
-  for (const auto& resident : residents_) known.merge(resident->row.row(), context_.raised);
-  cutter_.cut(std::move(known));
-}
-
 Knowledge Departures::choose_knowledge(const Session& session, const Lane& lane, Resident& sender,
                                        const Channel& channel) {
   if (channel.row_version == sender.row.version()) return Knowledge::unchanged;
   if (sender.row.changes_since(channel.row_version, changed_)) return Knowledge::cells;
-  if (session.hops == 0) return Knowledge::row;
-  if (context_.now >= valve_closes_at_ && !exact_budget_.allows(context_.now))
-    valve_closes_at_ = context_.now + kValveTime;
-  if (context_.now < valve_closes_at_) return Knowledge::machine_row;
-  if (lane.has_sent_row) return Knowledge::row;
-  if (!first_row_budget_.allows(context_.now)) return Knowledge::machine_row;
-  // A snapshot's absolute values are coded once for all lanes, which leaves the cost of the bytes.
-  const std::size_t cells = context_.columns / (context_.snapshots.current() ? 3 : 1);
-  first_row_budget_.spend(static_cast<double>(cells) * static_cast<double>(context_.strain()));
-  return Knowledge::row;
+  const bool exact = session.hops == 0 || valve_.admits(sender.row.row(), lane.writer);
+  return exact ? Knowledge::row : Knowledge::machine_row;
 }
 
 void Departures::put_knowledge(Session& session, Lane& lane, Resident& sender, Knowledge form) {
   const std::size_t before = lane.out.size();
   if (form == Knowledge::cells) lane.writer.write_cells(sender.row.row(), changed_, lane.out);
   if (form == Knowledge::row) {
-    cut_snapshot_if_due();
+    snapshot_timer_.cut_if_due();
     sender.row.write(lane.writer, lane.out);
-    lane.has_sent_row = true;
   }
   if (form == Knowledge::machine_row) context_.machine_row.merge(sender.row.row(), context_.raised);
-  if (session.hops != 0)
-    exact_budget_.spend(steady_cost(lane.out.size() - before, context_.columns, context_.strain()));
+  if (session.hops != 0) valve_.spend(lane.out.size() - before);
   const std::size_t size = (lane.out.size() - before) * std::max(session.hops, 1U);
   context_.count_knowledge(&Metrics::difference_bytes, size);
 }
@@ -111,8 +78,7 @@ std::size_t Departures::send_run(Session& session, Resident& sender, WorkerId re
       if (!may_follow(channel, *message)) break;
     }
   });
-  exact ? exact_budget_.earn(kExactBytesPerMessage * static_cast<double>(count))
-        : lane.require_machine_row();
+  exact ? valve_.note_exact(count) : lane.require_machine_row();
   channel.state.left = std::max(channel.state.left, last.mark);
   outbox.commit(receiver);
   (run.resent ? context_.metrics.messages_resent : context_.metrics.messages_sent) += count;

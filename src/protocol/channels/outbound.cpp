@@ -13,6 +13,7 @@ constexpr std::uint64_t kDeepQueue = 32 << 10;
 constexpr Time kBacklogPause = 250 * kMicrosecond;
 // A machine may have run for this long after its last bulletin.
 constexpr Time kRanUnheard = 9 * kTick;
+constexpr std::size_t kManyChannels = 256;
 
 }  // namespace
 
@@ -300,15 +301,19 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   schedule(sender, receiver);
 }
 
-void Outbound::review() {
-  ++reviews_;
+void Outbound::review(bool periodic) {
+  if (periodic) ++reviews_;
   for (const auto& sender : residents_) {
-    std::erase_if(sender->outbox.listed(), [&](WorkerId receiver) {
+    std::vector<WorkerId>& listed = sender->outbox.listed();
+    const bool many = listed.size() > kManyChannels;
+    std::erase_if(listed, [&](WorkerId receiver) {
+      const bool its_turn = periodic && (receiver + reviews_) % 4 == 0;
+      // When a zone is down, thousands wait for it. The roster says so without a cache miss each.
+      if (many && !its_turn && !roster_.can_be_sent_to(receiver)) return false;
       Channel& channel = sender->outbox.channel(receiver);
       if (channel.open()) {
         // One that only waits to hear from its receiver is in no hurry.
-        if (channel.cursor != kNoMessage || (receiver + reviews_) % 4 == 0)
-          review(*sender, receiver);
+        if (channel.cursor != kNoMessage || its_turn) review(*sender, receiver);
         return false;
       }
       channel.listed = channel.record_full = channel.full = channel.refused = false;

@@ -29,8 +29,9 @@ class Outbound {
   bool fill(Session& session);
   void on_statuses(MachineId machine, Reader& in);
   void on_reset(MachineId machine);
-  // Tries the waiting channels again, and times messages out.
-  void review();
+  // Tries the waiting channels again, and times messages out. Call it each tick, as `periodic`, and
+  // when the roster changes.
+  void review(bool periodic);
   // Call each turn, and by `next_due`.
   void resume_backlogs();
   [[nodiscard]] Time next_due() const { return resume_at_; }

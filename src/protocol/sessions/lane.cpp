@@ -10,6 +10,8 @@ constexpr Time kAckDelay = 20 * kMillisecond;
 // How long a missing segment may be merely late.
 constexpr Time kReorderTime = 20 * kMillisecond;
 constexpr std::size_t kAckAtOnce = 64 << 10;
+// Up to here, sending it all again costs about as much as asking whether that is needed.
+constexpr std::size_t kMostResentUnasked = 1500;
 
 }  // namespace
 
@@ -21,6 +23,8 @@ Time Lane::timeout() const {
 }
 
 Lane::Piece Lane::take_piece(Time now) {
+  if (std::exchange(owes_probe_, false) && !has_unsent() && sent_ != 0)
+    return {acked_ + sent_ - 1, out.bytes().subspan(sent_ - 1, 1)};
   const std::size_t count = has_unsent() ? std::min(out.size() - sent_, kMaxPiece) : 0;
   const Piece piece{acked_ + sent_, out.bytes().subspan(sent_, count)};
   if (count == 0) return piece;
@@ -68,8 +72,13 @@ bool Lane::on_ack(std::uint64_t acknowledged, bool gap, Time now) {
 bool Lane::check_timeout(Time now) {
   if (now < resend_at_) return false;
   timeouts_ = std::min(timeouts_ + 1, 8U);
-  go_back(0, now);
-  return true;
+  if (sent_ <= kMostResentUnasked) {
+    go_back(0, now);
+    return true;
+  }
+  owes_probe_ = true;
+  resend_at_ = now + timeout();
+  return false;
 }
 
 bool Lane::keep_early(const Piece& piece) {

@@ -21,11 +21,14 @@ class Lane {
   // ---- Sending. Records are appended to `out`, and stay there until they are acknowledged.
 
   [[nodiscard]] bool has_unsent() const { return sent_ < std::min(out.size(), window_); }
+  [[nodiscard]] bool owes_probe() const { return owes_probe_; }
   // The next bytes to send, perhaps none.
   Piece take_piece(Time now);
   // Returns whether it went back, because the peer reported a gap.
   bool on_ack(std::uint64_t acknowledged, bool gap, Time now);
-  // Returns whether it went back, because no acknowledgement came in time.
+  // Returns whether it went back, because no acknowledgement came in time. Links lose nothing, so
+  // most often the fleet is just slow, and sending much again would slow it more. The lane then
+  // repeats only its last byte, and the peer reports a gap if there is one.
   bool check_timeout(Time now);
 
   // The records appended so far rely on the machine row.
@@ -55,7 +58,6 @@ class Lane {
   RecordStream in;
   DifferenceWriter writer;
   DifferenceReader reader;
-  bool has_sent_row = false;
   bool busy = false;  // Since the last look for idle buffers.
 
  private:
@@ -74,6 +76,7 @@ class Lane {
   Time resend_at_ = kEndOfTime;
   Time went_back_at_ = 0;
   unsigned timeouts_ = 0;
+  bool owes_probe_ = false;
   // One byte at a time is timed, and never one that was sent twice.
   std::uint64_t timed_offset_ = 0;
   Time timed_at_ = 0;

@@ -116,9 +116,9 @@ bool Sessions::transmit(Peer& peer, std::size_t lane_index) {
   const Time now = context_.now;
   Lane& lane = peer.session->lanes[lane_index];
   if (lane.check_timeout(now)) ++context_.metrics.segments_resent;
-  while (lane.has_unsent() || lane.owes_ack(now)) {
-    // A bare acknowledgement must not wait behind bulk.
-    const bool bulk = lane_index == 1 && lane.has_unsent();
+  while (lane.has_unsent() || lane.owes_probe() || lane.owes_ack(now)) {
+    // A bare acknowledgement must not wait behind bulk, and a probe must not overtake it.
+    const bool bulk = lane_index == 1 && (lane.has_unsent() || lane.owes_probe());
     Link* link = relay_.exit_for(peer.session->peer, bulk);
     if (link == nullptr) return false;
     const Lane::Piece piece = lane.take_piece(now);

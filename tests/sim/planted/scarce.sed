@@ -7,9 +7,9 @@ s/constexpr (\S+ kLargestMesh =)/const \1 PLANTED("scarce") ? 3 :/
 s/constexpr (\S+ kLargestSquare =)/const \1 PLANTED("scarce") ? 9 :/
 
 # The valve opens for one run in four.
-# in protocol/channels/departures.cpp
+# in protocol/channels/valve.cpp
 s/constexpr (\S+ kValveTime =)/const \1 PLANTED("scarce") ? kMillisecond :/
-s/!exact_budget_\.allows\(context_\.now\)/(& || (PLANTED("scarce") \&\& context_.random() % 4 == 0))/
+s/!bytes_\.allows\(now\)/(& || (PLANTED("scarce") \&\& context_.random() % 4 == 0))/
 
 # A few unread messages are a backlog, which often has to pause.
 # in protocol/channels/outbound.cpp
