@@ -14,6 +14,12 @@ constexpr int kMostDetoured = 2;
 void Routes::regrade() {
   graded_at_ = context_.now;
   const LinkGrades before = std::exchange(grades_, grade_links(context_, links_));
+  // Until a restarted neighbour's own state has come, its old one would lead to machines that may
+  // all be down.
+  for_each_bit(grades_.usable, [&](std::size_t place) {
+    const Link& link = *links_.neighbours()[place];
+    if (states_.identity(link.peer) < link.identity) grades_.usable &= ~bit_of(place);
+  });
   if (grades_.poor != before.poor) ++version_;
   if (grades_.usable != before.usable) graph_changed_ = own_links_changed_ = true;
 }
@@ -26,13 +32,14 @@ void Routes::update() {
     own_links_changed_ = true;
     states_.brief_new_links();
   }
-  if (reordered || now - graded_at_ >= kGradeGap) regrade();
+  const bool told = states_.take_changed();
+  if (told) graph_changed_ = true;
+  if (reordered || told || now - graded_at_ >= kGradeGap) regrade();
   if (own_links_changed_ && now - advertised_at_ >= kAdvertiseGap * context_.slowdown) {
     states_.advertise(grades_.usable);
     own_links_changed_ = false;
     advertised_at_ = now;
   }
-  if (states_.take_changed()) graph_changed_ = true;
   // Many late links at once mean a slow machine or a slow fleet, and detours would add to its load.
   const std::uint64_t shunned =
       std::popcount(grades_.suspect) <= kMostDetoured ? grades_.suspect : 0;
