@@ -95,13 +95,46 @@ Later runs, some with only a few kinds of fault, found these:
 | `needless refusal`, 2 in 218 with only cuts in a grid | The smallest send buffer reserved 8 blocks for idle channels, and one message could take them all | 32 are kept for messages of one block |
 
 Seeds 300,001 to 410,310 ran on eight commits in turn, a third of them scarce or with chosen faults or
-sizes. None lost, repeated, reordered or overstated anything. Three kinds of failure are **open**:
+sizes. None lost, repeated, reordered or overstated anything.
 
-| Failure | Seen | What is known |
-|---|---|---|
-| `unheard_for` is more than 50 ms too long | 52 to 54 ms, in 5 of about 115,000 seeds | All five were grids that were just starting, with delays of 7 ms or more. Without synchronised clocks an age errs on the long side by a link's delay at each hop. Probably a machine that missed the first claim took the age from a second, after as many hops again |
-| A row is stale for over 5 s | In 1 of 30,000 scarce seeds | A grid of 35 machines in which every send is an event, with no cut between the two machines. Not diagnosed; a relay may have dropped the report, and repairs get only what reports leave |
-| A live worker is flagged in a grid | For 1.01 s, in 1 of 406 seeds of only cuts and agent faults on 36 machines | Four different partitions struck within 0.9 s, and each stalled the connections that it crossed |
+Three kinds of failure remained. One is **open**: in 1 of 30,000 scarce seeds, a row was stale for over
+5 s, in a grid of 35 machines in which every send is an event. It is not diagnosed; a relay may have dropped the
+report, and repairs get only what reports leave. The other two follow.
+
+### Ages that were too long
+
+In 5 of about 115,000 seeds, `unheard_for` was over 50 ms too long, and 66 ms at worst. Each hop makes a time too early
+by its link's delay and 1 ms. The guess was two claims in a row, of two hops each. The trace showed a first claim that took
+nine hops, through a grid whose links were still coming up. Its time stood for good, and ties passed it on.
+
+Claims are repeated anyway, over routes that have since shortened. So a later time for the same event now replaces the
+stored one. A holder that missed the first claim gives its own time, which once made an age 1.07 s too short. So a
+correction is at most 250 ms, and never passes the moment when this machine first heard of the event. Two of the five
+seeds still replayed, and both now pass.
+
+### Quick partitions
+
+In 1 of 406 seeds of only cuts and agent faults on 36 machines, four partitions within 0.9 s got a live worker flagged.
+993 seeds of only partitions did not show it again, since the worker must also pause at the worst moment. So we measured
+the gap itself: 14 random partitions of 36 machines, about 250 ms apart, and the longest `silent_for` between two
+machines that some way had joined throughout. Over 700 ms, a pause of 300 ms would be flagged.
+
+| In 1,200 such storms | 500 ms or more | 600 | 700 | Worst |
+|---|---|---|---|---|
+| Before | 438 | 137 | 27 | 838 ms |
+| For a second after a gap, pass bulletins on at once, and keep asking all neighbours | 140 | 34 | 4 | under 750 |
+| The same, but keep asking only the neighbour that ended the gap | 213 | 40 | 4 | 717 |
+| Only answer a new subscription with the latest bulletin | 77 | 9 | 1 | 708 |
+| That, and pass bulletins on at once | 29 | 2 | 0 | under 650 |
+| **That, and keep asking the neighbour that ended the gap** | 8 | 0 | 0 | under 600 |
+
+On 1,200 fresh storms, the first row had 22 over 700 ms and a worst of 923, and the last had none over 600. Three delays
+had added up. A relay that had heard one bulletin went back to its route, which was still cut. Each hop of a long way
+round waited up to 100 ms for its link's turn. And a way that opened had to last until the next bulletin.
+
+Asking all neighbours for longer would multiply bulletins by 21 in a cube, and did not shorten the tail. Dialling
+a silent link again after 300 ms instead of 500 helped in three of four hard cases, but would cost handshakes just when
+machines are short of CPU. Kept bulletins have a budget of 64 KiB a second, since routes also change under load.
 
 Each fuzz target ran for 3,601 s on one core of a heavily loaded machine, under ASan and UBSan, and
 found nothing. The targets that run whole agents are slow, so this is thin evidence for them.

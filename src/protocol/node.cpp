@@ -79,7 +79,7 @@ class RunningNode final : public Node, NetworkUser {
   void on_bulletin(Link& link, Reader& in) override { exchange_.gossip.on_bulletin(link, in); }
   void on_row_report(Link& link, Reader& in) override { exchange_.reports.on_report(link, in); }
   void on_subscription(Link& link, Reader& in) override {
-    exchange_.subscriptions.on_subscription(link, in);
+    exchange_.gossip.on_subscription(link, in);
   }
   void on_restart(MachineId machine) override { exchange_.sessions.on_restart(machine); }
   [[nodiscard]] Time heard_at(MachineId machine) const override {

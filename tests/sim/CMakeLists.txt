@@ -31,7 +31,8 @@ target_link_libraries(hearsay_textbook_tests PUBLIC
   hearsay_sim_world GTest::gtest_main ${RAPIDCHECK})
 add_executable(sim_test ages_test.cpp backlog_test.cpp clone_test.cpp deadline_grain_test.cpp
   grid_test.cpp handover_test.cpp holders_test.cpp rows_test.cpp send_buffer_test.cpp
-  statuses_test.cpp)
+  statuses_test.cpp
+  storm_test.cpp checks/health.cpp)
 target_link_libraries(sim_test PRIVATE hearsay_textbook_tests)
 gtest_discover_tests(sim_test)
 

@@ -10,6 +10,11 @@ constexpr Time kHurriedGap = 5 * kMillisecond;
 constexpr unsigned kLivesPhase = 3;
 constexpr Time kAnnouncementShifts = 8;
 
+// An older one would only end the asker's search for a better source.
+constexpr Time kKeptFor = 8 * kTick;
+// Enough for some hundred workers, or a few and many claims.
+constexpr std::size_t kLargestKept = 2 << 10;
+
 constexpr unsigned kUrgent = 1;
 constexpr unsigned kHasLives = 2;
 
@@ -25,15 +30,43 @@ WorkerId take_signs(Reader& in, Life& life) {
 
 }  // namespace
 
+// Returns its size.
+std::size_t Gossip::put_bulletin(Link& link, Time written_at, Bytes body) {
+  const std::size_t size = put_record(link.control, Record::bulletin, [&] {
+    link.control.fixed(written_at);
+    link.control.append(body);
+  });
+  context_.count_knowledge(&Metrics::bulletin_bytes, size);
+  return size;
+}
+
+void Gossip::keep(MachineId machine, Time written_at, Bytes body) {
+  if (body.size() > kLargestKept) return;
+  Origin& origin = entry_for(origins_, machine);
+  origin.kept_written_at = written_at;
+  origin.kept.assign(body.begin(), body.end());
+}
+
+// Among many cuts, a way may work for less than the time between two bulletins.
+void Gossip::on_subscription(Link& link, Reader& in) {
+  for_each_column(subscriptions_.on_subscription(link, in), [&](std::size_t machine) {
+    if (machine >= origins_.size()) return;
+    const Origin& origin = origins_[machine];
+    if (origin.kept.empty() || context_.now - origin.kept_written_at > kKeptFor ||
+        !Subscriptions::has_room(link) || !catch_up_budget_.allows(context_.now)) {
+      return;
+    }
+    const std::size_t size = put_bulletin(link, origin.kept_written_at, origin.kept);
+    catch_up_budget_.spend(static_cast<double>(size * context_.slowdown));
+    link.send_by(context_.now);
+  });
+}
+
 // The time is restated at each hop on that machine's clock, and only ever made earlier. So a
 // bulletin that sat in a buffer is as old as it really is.
 void Gossip::pass_on(MachineId origin, Time written_at, bool urgent, Bytes body, const Link* from) {
   subscriptions_.for_each_subscriber(origin, from, [&](Link& link) {
-    const std::size_t size = put_record(link.control, Record::bulletin, [&] {
-      link.control.fixed(written_at);
-      link.control.append(body);
-    });
-    context_.count_knowledge(&Metrics::bulletin_bytes, size);
+    put_bulletin(link, written_at, body);
     if (urgent) link.send_by(context_.now);
   });
 }
@@ -84,6 +117,7 @@ void Gossip::write(bool with_lives, bool urgent) {
   body_.byte((urgent ? kUrgent : 0) | (with_lives ? kHasLives : 0));
   if (with_lives) put_lives();
   put_claims();
+  if (with_lives) keep(context_.self, context_.now, body_.bytes());
   pass_on(context_.self, context_.now, urgent, body_.bytes(), nullptr);
 }
 
@@ -170,14 +204,18 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   Origin& origin = entry_for(origins_, machine);
   if (edition <= origin.newest) return;
   origin.newest = edition;
-  subscriptions_.note_bulletin(machine);
+  subscriptions_.note_bulletin(machine, link);
   // A machine counts as heard only once it has said who lives, or answers turn reliable too soon.
   if ((flags & kHasLives) != 0) {
     roster_.note_heard(machine, written_at);
     read_lives(machine, written_at, in);
   }
   read_claims(edition.epoch, written_at, in);
-  if (in.ok()) pass_on(machine, written_at, (flags & kUrgent) != 0, body, &link);
+  if (!in.ok()) return;
+  if ((flags & kHasLives) != 0) keep(machine, written_at, body);
+  // A way round a cut can have many hops, and each would wait up to four ticks for its link's turn.
+  const bool urgent = (flags & kUrgent) != 0 || subscriptions_.is_mending(machine);
+  pass_on(machine, written_at, urgent, body, &link);
 }
 
 Time Gossip::hurry_due() const {

@@ -24,6 +24,8 @@ class Gossip {
         holders_(holders) {}
 
   void on_bulletin(Link& link, Reader& in);
+  // A neighbour that begins to ask for a machine's bulletins gets the latest at once.
+  void on_subscription(Link& link, Reader& in);
   // A worker has started or ended, and senders are waiting to hear of it.
   void hurry() { hurried_ = true; }
   // `phase` counts ticks on the fleet's clock, from 0 to 3.
@@ -35,7 +37,9 @@ class Gossip {
  private:
   struct Origin {
     Edition newest;
-    std::uint64_t roll = 0;  // Its hash, if the roster agrees with all of it.
+    std::uint64_t roll = 0;       // Its hash, if the roster agrees with all of it.
+    std::vector<std::byte> kept;  // The last small bulletin with signs of life.
+    Time kept_written_at = 0;
   };
 
   void put_lives();
@@ -45,6 +49,8 @@ class Gossip {
   bool read_signs(const Life& heading, Reader signs);
   void read_lives(MachineId machine, Time written_at, Reader& in);
   void read_claims(std::uint64_t epoch, Time written_at, Reader& in);
+  std::size_t put_bulletin(Link& link, Time written_at, Bytes body);
+  void keep(MachineId machine, Time written_at, Bytes body);
   void pass_on(MachineId origin, Time written_at, bool urgent, Bytes body, const Link* from);
   [[nodiscard]] Time hurry_due() const;
   [[nodiscard]] Time next_announcement() const;
@@ -61,6 +67,8 @@ class Gossip {
   Time lives_written_at_ = 0;
   Time announce_at_ = kEndOfTime;
   bool hurried_ = false;
+  // Bytes of kept bulletins. Under load, routes change often and miss nothing.
+  Budget catch_up_budget_{64 << 10, 256 << 10};
   Buffer body_;
   Buffer roll_;
   Buffer signs_;

@@ -4,14 +4,35 @@ namespace hearsay {
 namespace {
 
 constexpr Time kOverdue = 225 * kMillisecond;
+// Time enough for a dead link to be noticed, and for the fleet to hear of it.
+constexpr Time kMending = kSecond;
 
 }  // namespace
 
-void Subscriptions::on_subscription(Link& link, Reader& in) {
+bool Subscriptions::is_overdue(const Origin& origin) const {
+  const Time received_at = std::max(origin.received_at, context_.awake_since);
+  return context_.now - received_at > kOverdue + kTick * context_.slowdown;
+}
+
+void Subscriptions::note_bulletin(MachineId machine, const Link& from) {
+  Origin& origin = entry_for(origins_, machine);
+  if (is_overdue(origin) && origin.received_at != 0 && context_.slowdown == 1) {
+    origin.mending_until = context_.now + kMending;
+    origin.found_through = from.peer;
+  }
+  origin.received_at = context_.now;
+}
+
+const std::vector<std::uint64_t>& Subscriptions::on_subscription(Link& link, Reader& in) {
+  added_ = link.peer_wants;
   link.peer_wants.clear();
   while (!in.empty() && link.peer_wants.size() * 64 < kMaxMachines)
     link.peer_wants.push_back(in.fixed<std::uint64_t>());
   neighbours_version_.reset();
+  added_.resize(link.peer_wants.size());
+  for (std::size_t word = 0; word < added_.size(); ++word)
+    added_[word] = link.peer_wants[word] & ~added_[word];
+  return added_;
 }
 
 void Subscriptions::collate() {
@@ -24,6 +45,12 @@ void Subscriptions::collate() {
   neighbours_version_ = links_.neighbours_version();
 }
 
+std::uint64_t Subscriptions::bit_of_neighbour(MachineId machine) const {
+  const std::vector<Link*>& neighbours = links_.neighbours();
+  const auto found = std::ranges::find(neighbours, machine, &Link::peer);
+  return found == neighbours.end() ? 0 : bit_of(found - neighbours.begin());
+}
+
 // The neighbours to ask for this machine, as places in `Links::neighbours`.
 std::uint64_t Subscriptions::sources_of(MachineId machine) {
   const std::size_t count = links_.neighbours().size();
@@ -33,8 +60,10 @@ std::uint64_t Subscriptions::sources_of(MachineId machine) {
   // reach each other must agree on who is alive, since they fill the same tables of holders.
   const std::uint64_t all = ~std::uint64_t{0} >> (64 - count);
   if (!place) return all;
-  const Time received_at = std::max(entry_for(origins_, machine).received_at, context_.awake_since);
-  if (context_.now - received_at <= kOverdue + kTick * context_.slowdown) return bit_of(*place);
+  if (const Origin& origin = entry_for(origins_, machine); !is_overdue(origin)) {
+    // Going back to a route that is still cut would cost all who hear through here another gap.
+    return bit_of(*place) | (is_mending(machine) ? bit_of_neighbour(origin.found_through) : 0);
+  }
   // The way here is cut or stuck, and routes may take several rounds to find out. If all who miss
   // the machine ask everybody, it is heard over any way that works. A machine short of CPU misses
   // many for its own reasons, and can afford only one more source.
@@ -54,7 +83,7 @@ void Subscriptions::subscribe() {
   for (std::size_t place = 0; place < neighbours.size(); ++place) {
     Link& link = *neighbours[place];
     const auto wanted = std::span(wanted_).subspan(place * words, words);
-    if (std::ranges::equal(wanted, link.wanted) || link.control.size() > kMaxControlBytes) continue;
+    if (std::ranges::equal(wanted, link.wanted) || !has_room(link)) continue;
     link.wanted.assign(wanted.begin(), wanted.end());
     put_record(link.control, Record::subscription,
                [&] { link.control.append(std::as_bytes(wanted)); });

@@ -11,19 +11,27 @@ class Subscriptions {
   Subscriptions(Context& context, const Links& links, const Routes& routes)
       : context_(context), links_(links), routes_(routes) {}
 
-  void on_subscription(Link& link, Reader& in);
-  void note_bulletin(MachineId origin) { entry_for(origins_, origin).received_at = context_.now; }
+  // Returns the machines that the peer was not asking for before, as bits.
+  const std::vector<std::uint64_t>& on_subscription(Link& link, Reader& in);
+  void note_bulletin(MachineId machine, const Link& from);
+  // Whether the machine was missed so lately that the routes to it may still be wrong.
+  [[nodiscard]] bool is_mending(MachineId machine) const {
+    return machine < origins_.size() && context_.now < origins_[machine].mending_until;
+  }
   void tick(unsigned phase);
   // Call each turn, after the routes are up to date.
   void update();
 
+  [[nodiscard]] static bool has_room(const Link& link) {
+    return link.control.size() <= kMaxControlBytes;
+  }
   // Visits the links that have asked for this origin and have room, except `from`.
   template <class Visit>
   void for_each_subscriber(MachineId origin, const Link* from, Visit visit) {
     if (neighbours_version_ != links_.neighbours_version()) collate();
     for_each_bit(entry_for(origins_, origin).subscribers, [&](std::size_t place) {
       Link& link = *links_.neighbours()[place];
-      if (&link != from && link.control.size() <= kMaxControlBytes) visit(link);
+      if (&link != from && has_room(link)) visit(link);
     });
   }
 
@@ -33,8 +41,12 @@ class Subscriptions {
   struct Origin {
     std::uint64_t subscribers = 0;  // As places in `Links::neighbours`.
     Time received_at = 0;
+    Time mending_until = 0;
+    MachineId found_through = 0;  // The neighbour that ended the last gap.
   };
 
+  [[nodiscard]] bool is_overdue(const Origin& origin) const;
+  [[nodiscard]] std::uint64_t bit_of_neighbour(MachineId machine) const;
   [[nodiscard]] std::uint64_t sources_of(MachineId machine);
   void subscribe();
   void collate();
@@ -47,6 +59,7 @@ class Subscriptions {
   std::uint64_t routes_version_ = 0;
   Time subscribed_at_ = 0;
   std::vector<std::uint64_t> wanted_;
+  std::vector<std::uint64_t> added_;
 };
 
 }  // namespace hearsay
