@@ -44,7 +44,9 @@ class OutdatedClone : public testing::Test {
   Computer& sender = rig.computers[0];
   Computer& current = rig.computers[1];
   Computer& witness = rig.computers[2];
-  Computer& outdated = rig.add_computer(current.machine(), fleet);
+  // Its fleet file lacks the receiver. A bulletin that named it would show the sender's agent that
+  // this copy is outdated, perhaps before any refusal.
+  Computer& outdated = rig.add_computer(current.machine(), make_fleet(3, 1));
 };
 
 TEST_F(OutdatedClone, ItsRefusalDoesNotHoldUpAMessageThatWasWaiting) {
