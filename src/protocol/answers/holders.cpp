@@ -190,8 +190,11 @@ bool Holders::consider(WorkerId subject) {
   bool left = false;
   std::optional<bool> my_turn;
   for (const HolderClaim& candidate : candidates_) {
-    const Rank rank = tables_.rank(candidate);
+    Rank rank = tables_.rank(candidate);
     if (rank == Rank::none) continue;
+    // A receiver that is never nominated may always be ahead of a busy subject's table.
+    if (rank == Rank::top && is_busy && progress.narrow_since != 0 && tables_.widens(candidate))
+      rank = Rank::outsider;
     const bool ripe = is_ripe(candidate, rank);
     if (ripe && rank != Rank::top && !my_turn) my_turn = is_my_turn(subject);
     if (!ripe || (rank != Rank::top && !my_turn.value_or(false)) || !may_volunteer()) {

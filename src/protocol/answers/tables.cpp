@@ -93,6 +93,7 @@ struct Tables::Placing {
   Rank rank = Rank::none;
   std::size_t generation = 0;
   bool is_new = false;  // The claim is the first about its incarnation of the subject.
+  bool widens = false;
   std::optional<Lineup> holders;
   std::optional<Lineup> readers;  // Empty if the claim is of no reading.
 };
@@ -136,9 +137,10 @@ Tables::Placing Tables::plan(const HolderClaim& claim) const {
   Lineup& holders = placing.holders.emplace(roster_, claim.subject, old.holders);
   const int spread = holders.spread();
   placing.rank = holders.insert(fresh, &Holding::event);
+  placing.widens = holders.spread() > spread;
   // When a winner is lost, every machine that ties could take its place. Few need to.
   if (placing.rank != Rank::none && fresh.event <= old.best_event)
-    placing.rank = holders.spread() > spread ? Rank::outsider : Rank::runner_up;
+    placing.rank = placing.widens ? Rank::outsider : Rank::runner_up;
   if (fresh.send_count != 0) {
     Lineup& readers = placing.readers.emplace(roster_, claim.subject, old.readers);
     placing.rank = std::max(placing.rank, readers.insert(fresh, &Holding::send_count));
@@ -147,6 +149,11 @@ Tables::Placing Tables::plan(const HolderClaim& claim) const {
 }
 
 Rank Tables::rank(const HolderClaim& claim) const { return plan(claim).rank; }
+
+bool Tables::widens(const HolderClaim& claim) const {
+  const Placing placing = plan(claim);
+  return placing.widens && placing.generation == 0 && !placing.is_new;
+}
 
 Stamp Tables::bar(WorkerId subject) const {
   const Generation& newest = of(subject)[0];

@@ -33,6 +33,8 @@ class Tables {
   void expect(const HolderClaim& claim) const;
   void expect_rivals(WorkerId subject) const;
   [[nodiscard]] Rank rank(const HolderClaim& claim) const;
+  // Whether the claim's holder is on a machine that the newer generation needs.
+  [[nodiscard]] bool widens(const HolderClaim& claim) const;
   // A claim of no reading, about the same incarnation as this stamp, has no rank unless it is
   // higher.
   [[nodiscard]] Stamp bar(WorkerId subject) const;
