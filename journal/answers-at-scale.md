@@ -40,6 +40,7 @@ eight different offsets in a tick, so an interval's claims do not arrive togethe
 |---|---|---|
 | No runner-up on a third machine (seed 182318) | A retired worker, whose own agent was down, kept its place in the tables, though answers hid it | It counts as lost |
 | The same (seed 164853) | Behind a one-way cut, one machine still heard the best holders and had no reason to offer its own. Its neighbour had no route to them, so it never asked for their bulletins | A machine with no route is asked of every neighbour |
+| No runner-up for a busy subject with two receivers | The one that was never nominated had always read later. So it ranked as a winner, and winners wait for quiet | While the table needs its machine, it ranks as an outsider |
 | The last reader came late | After a power loss, each volunteer's later reading restarted all the others' wait | Only a new event does. On 500 simulated machines, the worst of 8 workers went from 675 to 270 ms |
 
 ### Around a restart
@@ -125,4 +126,26 @@ medians in the simulator at 4,000 workers, in batches of 33 with every cache col
 | `freshest_all` | 1.4 ms | 1.4 ms |
 | `silent` | 0.13 ms | 0.05 ms |
 
-Cold, `knows(p, q)` is three misses in a row, each on a page of its own, so 100 ns holds only when warm.
+A second round used a real `Observer` on a view of 4,000 busy workers, which a stand-in for the agent kept rewriting. The asker slept
+and walked 8 MiB before each turn. These are the median and range of 15 runs of each commit, in turn, on a host whose other
+work made it swing between two speeds.
+
+| | Misses in a row | Before | After |
+|---|---|---|---|
+| `knows(q)`, in batches of 33, ns | 1: the table | 530 (265 to 631) | 369 (193 to 449) |
+| `knows(p, q)`, likewise | 3: p's entry, its block, the highs | 1,087 (530 to 1,279) | 699 (478 to 821) |
+| `freshest(q)`, likewise | 2: the table, its holders' lives | 1,603 (1,214 to 1,896) | 1,396 (1,135 to 1,641) |
+| `freshest_all`, ms | | 1.9 (1.3 to 2.9) | 1.2 (0.8 to 1.6) |
+| The same from C | | 2.9 (1.8 to 4.3) | 1.5 (1.0 to 2.2) |
+
+`knows` now asks for its first line before it takes the lock. That removes no miss: it lets them overlap with the lock, the clock
+and the last call. A lone call with nothing cached takes 0.8 µs, and 2.6 for `knows(p, q)`, since each miss is on a page of its own
+and a virtual machine walks two sets of page tables. So 100 ns holds only when warm. A worker's `knows(q)` is two misses in its
+mailbox, and was left alone.
+
+| Option | Finding |
+|---|---|
+| An observer without a lock | `knows(q)` 303 ns against 378 with the prefetch, but `knows(p, q)` 1,080 against 731. A replaced view could never be unmapped |
+| Guess the highs from another row, to fetch them early | `knows(p, q)` 578 ns against 731, but only by reading the view before the lock, when it may be unmapped |
+| A dense array of best stamps | Not built. It would save page walks for an observer, and change the shared memory |
+| Rank without branches | Little by itself. `freshest_all` gained when it also stopped copying each table, and fetched the lives and its own output ahead |

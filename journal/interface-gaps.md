@@ -18,6 +18,17 @@ The next widest was `hearsay freshest` for all workers, at 170 to 250 ms. Buildi
 lists brought that to 110 ms, measured on another host. The same change to `/api/members` gave 7.7 ms against 8.8, which is
 within the noise, so it was left out.
 
+C's `freshest_all` spent much of its time on the fresh pages of a second 1.7 MB, and now converts the C++ answer where it lies. Python's
+shares equal holders, stamps and numbers, and takes the tuples of numbers away from the collector, whose next pass had cost more
+than the call. With the faster ranking beneath it, five runs in turn on [a stand-in for a busy fleet](answers-at-scale.md#queries) gave:
+
+| Python, ms | Before | After |
+|---|---|---|
+| `freshest_all` | 11.3 to 12.7 | 5.0 to 6.7 |
+| That, and a list of every last reader | 27 to 33 | 6.5 to 8.4 |
+
+Answers that make their objects only when read would come nearer to 2 ms, but would no longer be the lists and named tuples that programs rely on.
+
 Python's named tuples are still made through `tuple.__new__`, which copies the fields once. Allocating them directly would
 depend on the layout of a tuple, and one wheel serves every later Python.
 

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <map>
 #include <span>
 #include <string_view>
+#include <vector>
 
 namespace hearsay::python {
 namespace {
@@ -56,17 +58,22 @@ auto enumerator(const char* name) {
 template <class Field>
 PyObject* convert(const Field& field);
 
-template <class Item>
-auto list(const Item* items, std::size_t count) {
+template <class Item, class Make>
+auto list(const Item* items, std::size_t count, Make make) {
   return [=]() -> PyObject* {
     Owned result(PyList_New(0));
     if (!result) return nullptr;
     for (const Item& item : std::span(items, count)) {
-      const Owned converted(convert(item));
+      const Owned converted(make(item));
       if (!converted || PyList_Append(result.get(), converted.get()) != 0) return nullptr;
     }
     return result.release();
   };
+}
+
+template <class Item>
+auto list(const Item* items, std::size_t count) {
+  return list(items, count, [](const Item& item) { return convert(item); });
 }
 
 // Makes a named tuple by tuple.__new__, which runs no Python code.
@@ -95,11 +102,6 @@ PyObject* part(const hearsay_outcome& outcome) {
 
 PyObject* part(const hearsay_member& member) {
   return record<"Member">(member.id, text(member.name), member.machine, text(member.machine_name));
-}
-
-PyObject* part(const hearsay_holder& holder) {
-  return record<"Holder">(holder.worker, holder.incarnation, holder.stamp, seconds(holder.age_ns),
-                          holder.send_count);
 }
 
 PyObject* part(const hearsay_link_status& link) {
@@ -138,6 +140,81 @@ PyObject* convert(const Field& field) {
     return to_python(field);
   }
 }
+
+// Lets equal values share one object. Each has one place, and a later value takes it over.
+template <class Key>
+class Shared {
+ public:
+  explicit Shared(std::size_t places) : made_(std::bit_ceil(places)) {}
+
+  // As a field of a `record`.
+  template <class Make>
+  auto get(std::uint64_t place, Key key, Make make) {
+    return [=, this]() -> PyObject* {
+      auto& [known, object] = made_[place & (made_.size() - 1)];
+      if (!object || known != key) {
+        object.reset(convert(make));
+        known = key;
+      }
+      return Py_XNewRef(object.get());
+    };
+  }
+
+ private:
+  std::vector<std::pair<Key, Owned>> made_;
+};
+
+// A tuple of numbers is in no cycle. The collector sees that by itself only for plain tuples.
+PyObject* untracked(PyObject* numbers) {
+  if (numbers != nullptr) PyObject_GC_UnTrack(numbers);
+  return numbers;
+}
+
+// Making objects is nearly all that `freshest` costs. But most readers are holders too, holders
+// often tie, and each worker holds something of many subjects.
+class FreshestMaker {
+ public:
+  explicit FreshestMaker(std::size_t answers)
+      : ids_(answers), incarnations_(answers), ages_(answers / 8) {}
+
+  PyObject* make(const hearsay_freshest& freshest) {
+    const auto ranking = [&](const hearsay_ranking& ranked) {
+      return list(ranked.items, ranked.count,
+                  [&](const hearsay_holder& one) { return holder(freshest.subject, one); });
+    };
+    if (!coverage_) coverage_.reset(to_python(freshest.coverage));
+    return record<"Freshest">(ids_.get(freshest.subject, freshest.subject, freshest.subject),
+                              ranking(freshest.holders), ranking(freshest.readers),
+                              [&] { return Py_XNewRef(coverage_.get()); });
+  }
+
+ private:
+  using Pair = std::pair<std::uint64_t, std::uint64_t>;
+
+  PyObject* holder(hearsay_worker_id subject, const hearsay_holder& one) {
+    const auto stamp = [&] {
+      const std::uint64_t incarnation = one.stamp.incarnation;
+      return untracked(
+          record<"Stamp">(incarnations_.get(subject, incarnation, incarnation), one.stamp.event));
+    };
+    const auto whole = [&] {
+      return untracked(record<"Holder">(
+          ids_.get(one.worker, one.worker, one.worker),
+          incarnations_.get(one.worker, one.incarnation, one.incarnation),
+          stamps_.get(one.stamp.event, {one.stamp.incarnation, one.stamp.event}, stamp),
+          ages_.get(one.age_ns / 1'000'000, one.age_ns, seconds(one.age_ns)), one.send_count));
+    };
+    // An answer says the same of a worker in both of its rankings.
+    return holders_.get(one.worker, {subject, one.worker}, whole)();
+  }
+
+  Owned coverage_;
+  Shared<hearsay_worker_id> ids_;
+  Shared<std::uint64_t> incarnations_;
+  Shared<std::int64_t> ages_;
+  Shared<Pair> stamps_{8};
+  Shared<Pair> holders_{64};
+};
 
 }  // namespace
 
@@ -187,17 +264,15 @@ PyObject* to_python(const hearsay_claim& claim) {
   return record<"Claim">(claim.incarnation, claim.stamp);
 }
 
-PyObject* to_python(const hearsay_freshest& freshest) {
-  return record<"Freshest">(freshest.subject, list(freshest.holders.items, freshest.holders.count),
-                            list(freshest.readers.items, freshest.readers.count),
-                            freshest.coverage);
-}
+PyObject* to_python(const hearsay_freshest& freshest) { return FreshestMaker(1).make(freshest); }
 
 // It makes some twenty objects for each worker and no garbage, which the collector would go over
 // again and again.
 PyObject* to_python(const hearsay_freshest_all& all) {
+  FreshestMaker maker(all.count);
   const bool was_collecting = PyGC_Disable() != 0;
-  PyObject* answers = list(all.items, all.count)();
+  PyObject* answers =
+      list(all.items, all.count, [&](const auto& one) { return maker.make(one); })();
   if (was_collecting) PyGC_Enable();
   return answers;
 }

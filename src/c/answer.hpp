@@ -27,6 +27,21 @@ class Answer {
     return items;
   }
 
+  // The same in the sources' own memory, for one list so long that fresh pages would be most of
+  // its cost.
+  template <class Source, class Convert>
+  auto* list_in_place(std::vector<Source> sources, Convert convert) {
+    using Item = std::invoke_result_t<Convert, const Source&>;
+    static_assert(sizeof(Item) == sizeof(Source) && alignof(Item) <= alignof(Source) &&
+                  std::is_trivially_destructible_v<Source>);
+    auto* items = reinterpret_cast<Item*>(sources.data());
+    for (std::size_t index = 0; index < sources.size(); ++index) {
+      std::construct_at(items + index, convert(sources[index]));
+    }
+    arena_->sources = std::make_shared<std::vector<Source>>(std::move(sources));
+    return items;
+  }
+
   // Gives C the answer's top struct, with the address of its owner just in front of it.
   template <class Top>
   const Top* release(const Top& top) {
@@ -43,7 +58,10 @@ class Answer {
   static void free(const void* top) { delete static_cast<Arena* const*>(top)[-1]; }
 
  private:
-  using Arena = std::pmr::monotonic_buffer_resource;
+  struct Arena : std::pmr::monotonic_buffer_resource {
+    using monotonic_buffer_resource::monotonic_buffer_resource;
+    std::shared_ptr<void> sources;
+  };
 
   std::pmr::polymorphic_allocator<> allocator() { return arena_.get(); }
 

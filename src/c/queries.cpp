@@ -51,8 +51,10 @@ hearsay_code hearsay_query_freshest_all(hearsay_queries* queries,
                                         const hearsay_freshest_all** answer) {
   return guard([&] {
     Answer memory;
-    const auto all = object(queries)->freshest_all(from_c(options));
-    *answer = memory.release(hearsay_freshest_all{memory.list(all, kToC), all.size()});
+    auto all = object(queries)->freshest_all(from_c(options));
+    const std::size_t count = all.size();
+    *answer =
+        memory.release(hearsay_freshest_all{memory.list_in_place(std::move(all), kToC), count});
   });
 }
 

@@ -16,10 +16,14 @@ class Answering : public Interface {
  public:
   Stamp knows(WorkerId q) final {
     if (origin_.forked()) return {};
+    // A worker answers this from its own row.
+    if (std::is_same_v<Interface, Observer>)
+      prefetch_line(reinterpret_cast<const std::byte*>(&group_of(q).columns[q % kBlockCells]));
     return handle().glance([&](const ViewReader& reader) { return reader.knows(q); });
   }
   Claim knows(WorkerId p, WorkerId q) final {
     if (origin_.forked()) return {};
+    prefetch(&group_of(p).rows[p % kBlockCells]);
     return handle().glance([&](const ViewReader& reader) { return reader.knows(p, q); });
   }
   Freshest freshest(WorkerId q, const FreshestOptions& options) final {
@@ -71,8 +75,13 @@ class Answering : public Interface {
 
  protected:
   Answering(MappedView view, std::unique_ptr<Directory> directory)
-      : view_(std::move(view)), directory_(std::move(directory)) {
+      : view_(std::move(view)), groups_(view_.view().groups), directory_(std::move(directory)) {
     directory_->follow(view_.view().header->fleet_digest.load());
+  }
+
+  // Under the handle's lock: moves on to the view that has replaced a removed one.
+  void follow_view(Time now) {
+    if (view_.follow(now)) groups_.store(view_.view().groups, std::memory_order_relaxed);
   }
 
   // A child has neither the shared memory nor a usable lock, so every call checks this first.
@@ -82,12 +91,19 @@ class Answering : public Interface {
  private:
   Handle& handle() { return static_cast<Handle&>(*this); }
 
+  // Only to prefetch from, since without the lock it may have been unmapped. A load would have to
+  // wait for the lock and the clock, and for the last call's misses.
+  [[nodiscard]] const ColumnGroup& group_of(WorkerId id) const {
+    return groups_.load(std::memory_order_relaxed)[id / kBlockCells];
+  }
+
   template <class Question>
   std::invoke_result_t<Question, const ViewReader&, Time> ask(Question question) {
     if (origin_.forked()) return {};
     return handle().consult(question);
   }
 
+  std::atomic<const ColumnGroup*> groups_;
   std::unique_ptr<Directory> directory_;
 };
 

@@ -6,13 +6,77 @@
 namespace hearsay {
 namespace {
 
-constexpr std::size_t kLookAhead = 4;
+// In subjects: enough for a table to have come from memory by its turn.
+constexpr std::size_t kLookAhead = 8;
 
-constexpr auto kKnowsMore = [](const Holder& a, const Holder& b) {
-  return std::tie(a.stamp, a.send_count) > std::tie(b.stamp, b.send_count);
+// A `Holding` that may be named. It has no defaults, so that a `Field` costs nothing to make.
+struct Candidate {
+  Incarnation incarnation;
+  std::uint64_t event;
+  std::uint64_t send_count;
+  Time since;
+  WorkerId worker;
 };
-constexpr auto kReadLater = [](const Holder& a, const Holder& b) {
-  return a.send_count > b.send_count;
+
+constexpr auto kKnowledge = [](const Candidate& one) {
+  return __uint128_t{one.event} << 64 | one.send_count;
+};
+constexpr auto kReading = [](const Candidate& one) { return one.send_count; };
+
+// The candidates for one incarnation of a subject, each worker once.
+class Field {
+ public:
+  // A table's holders and readers, and as many from the matrix.
+  static constexpr std::size_t kCapacity = 3 * Ranking::kCapacity;
+  using Order = std::array<const Candidate*, kCapacity>;
+
+  void start(Incarnation subject_incarnation) {
+    incarnation_ = subject_incarnation;
+    count_ = 0;
+  }
+  void add(const Candidate& candidate) {
+    std::size_t place = count_;
+    for (std::size_t index = 0; index < count_; ++index) {
+      place = entries_[index].worker == candidate.worker ? index : place;
+    }
+    Candidate& entry = entries_[place];
+    // A worker that restarts between two looks has not read what its predecessor did.
+    if (place == count_ || entry.incarnation != candidate.incarnation) {
+      entry = candidate;
+      count_ += place == count_;
+      return;
+    }
+    const std::uint64_t send_count = std::max(entry.send_count, candidate.send_count);
+    if (candidate.event > entry.event) entry = candidate;
+    entry.send_count = send_count;
+  }
+
+  [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
+  [[nodiscard]] std::size_t size() const { return count_; }
+
+  // The highest key first, and among equals the first added. It counts who beats whom, since the
+  // branches of a sort could not be predicted.
+  template <class Key>
+  [[nodiscard]] Order order_by(Key key) const {
+    std::array<std::size_t, kCapacity> places;
+    for (std::size_t later = 0; later < count_; ++later) {
+      std::size_t place = later;
+      for (std::size_t earlier = 0; earlier < later; ++earlier) {
+        const bool wins = key(entries_[later]) > key(entries_[earlier]);
+        places[earlier] += wins;
+        place -= wins;
+      }
+      places[later] = place;
+    }
+    Order order;
+    for (std::size_t index = 0; index < count_; ++index) order[places[index]] = &entries_[index];
+    return order;
+  }
+
+ private:
+  Incarnation incarnation_ = 0;
+  std::size_t count_ = 0;
+  std::array<Candidate, kCapacity> entries_;
 };
 
 // Ranks the holders of one subject after another, for one asker at one moment.
@@ -31,25 +95,21 @@ class Judge {
   void answer(Freshest& out) const {
     const WorkerId q = out.subject;
     if (q >= columns_) return;
-    const Column& column = view_.column(q);
-    Generation generation;
-    const auto read = [&](auto choose) {
-      return column.standings.read([&](const Standings& all) { generation = all[choose(all)]; });
-    };
-    if (options_.previous_incarnation) {
-      const Incarnation reported = column.life.load().incarnation;
-      const auto previous = [&](const Standings& all) {
-        const Incarnation held = all[0].incarnation;
-        return held < current_incarnation(reported, held, asker_, q) ? 0 : 1;
-      };
-      if (read(previous)) rank(generation, out);
+    Field field;
+    if (!options_.previous_incarnation) {
+      gather(q, field, [](Incarnation) { return 0; });
+      // If a successor comes between the two, the same generation is found empty twice.
+      if (field.size() == 0 && field.incarnation() != 0)
+        gather(q, field, [](Incarnation) { return 1; });
     } else {
-      // If a successor comes between the two reads, the same generation is found empty twice.
-      for (std::size_t index = 0; index < 2 && out.holders.empty(); ++index) {
-        if (read([&](const Standings&) { return index; })) rank(generation, out);
-      }
+      const Incarnation reported = view_.column(q).life.load().incarnation;
+      gather(q, field, [&](Incarnation held) {
+        return held < current_incarnation(reported, held, asker_, q) ? 0 : 1;
+      });
     }
-    if (asker_ != nullptr && !out.holders.empty()) asker_->learn(q, out.holders[0].stamp);
+    if (field.size() == 0) return;
+    rank(field, out);
+    if (asker_ != nullptr) asker_->learn(q, out.holders[0].stamp);
   }
 
   // Starts to fetch what `answer` will need.
@@ -59,91 +119,88 @@ class Judge {
   }
 
  private:
-  // The incarnation of the worker, if it may be named, or else 0.
-  [[nodiscard]] Incarnation eligible(std::size_t p) const {
-    if (p >= columns_ || p == asker_id_) return 0;
+  [[nodiscard]] bool is_excluded(std::size_t p) const {
+    return !options_.exclude.empty() &&
+           std::ranges::find(options_.exclude, p) != options_.exclude.end();
+  }
+  [[nodiscard]] bool may_name(std::size_t p, Incarnation incarnation) const {
+    if (incarnation == 0 || p >= columns_ || p == asker_id_) return false;
     const Vitals& vitals = view_.vitals(p);
-    const Incarnation running = vitals.running.load();
-    const bool wanted = view_.is_member(p) && as_of_ - vitals.alive_at.load() < threshold_ &&
-                        std::ranges::find(options_.exclude, p) == options_.exclude.end();
-    return wanted ? running : 0;
+    return vitals.running.load() == incarnation && as_of_ - vitals.alive_at.load() < threshold_ &&
+           view_.is_member(p) && !is_excluded(p);
   }
 
-  // Keeps the best four, each worker once.
-  template <class Better>
-  static void offer(Ranking& ranking, Holder holder, Better better) {
-    std::size_t place = 0;
-    while (place < ranking.count && ranking.entries[place].worker != holder.worker) ++place;
-    if (place < ranking.count) {
-      holder.stamp = std::max(holder.stamp, ranking.entries[place].stamp);
-      holder.send_count = std::max(holder.send_count, ranking.entries[place].send_count);
-    } else if (ranking.count < Ranking::kCapacity) {
-      ++ranking.count;
-    } else if (!better(holder, ranking.entries[--place])) {
-      return;
-    }
-    for (; place > 0 && better(holder, ranking.entries[place - 1]); --place) {
-      ranking.entries[place] = ranking.entries[place - 1];
-    }
-    ranking.entries[place] = holder;
-  }
-
-  [[nodiscard]] bool is_outsider(const Holder& holder, const Freshest& out) const {
-    const auto machine_of = [&](WorkerId p) { return view_.vitals(p).machine.load(); };
-    const MachineId machine = machine_of(holder.worker);
-    return machine != machine_of(out.subject) && machine != machine_of(out.holders[0].worker);
-  }
-  [[nodiscard]] bool has_outsider(const Freshest& out) const {
-    return std::any_of(out.holders.begin() + 1, out.holders.end(),
-                       [&](const Holder& holder) { return is_outsider(holder, out); });
-  }
-
-  void rank(const Generation& generation, Freshest& out) const {
-    const auto each_eligible = [&](const Holdings& holdings, auto visit) {
-      for (const Holding& holding : holdings) {
-        if (holding.incarnation == 0) break;
-        if (eligible(holding.worker) != holding.incarnation) continue;
-        const Time since = static_cast<Time>(holding.since_ms) * kMillisecond;
-        visit(Holder{.worker = static_cast<WorkerId>(holding.worker),
-                     .incarnation = holding.incarnation,
-                     .stamp = {generation.incarnation, holding.event},
-                     .age = Duration(std::max<Time>(0, now_ - since)),
-                     .send_count = holding.send_count});
+  // `choose` is given the newer generation's incarnation, and returns the index of the one wanted.
+  template <class Choose>
+  void gather(WorkerId subject, Field& field, Choose choose) const {
+    bool is_thinned = false;
+    const bool whole = view_.column(subject).standings.read([&](const Standings& all) {
+      const Generation& generation = all[choose(all[0].incarnation)];
+      field.start(generation.incarnation);
+      for (const Holdings* holdings : {&generation.holders, &generation.readers}) {
+        for (const Holding held : *holdings) {
+          if (!may_name(held.worker, held.incarnation)) continue;
+          field.add({held.incarnation, held.event, held.send_count,
+                     static_cast<Time>(std::uint64_t{held.since_ms} * kMillisecond),
+                     static_cast<WorkerId>(held.worker)});
+        }
       }
-    };
-    each_eligible(generation.holders, [&](const Holder& holder) {
-      offer(out.holders, holder, kKnowsMore);
-      // It may have lost its place among the readers to some that are now left out.
-      if (holder.send_count != 0) offer(out.readers, holder, kReadLater);
+      // A full table that the caller's exclusions have thinned may hide other holders.
+      is_thinned = options_.exclude.size() >= 2 && generation.holders.back().incarnation != 0 &&
+                   std::ranges::count_if(generation.holders, [&](const Holding& held) {
+                     return is_excluded(held.worker);
+                   }) >= 2;
     });
-    each_eligible(generation.readers, [&](const Holder& reader) {
-      offer(out.readers, reader, kReadLater);
-      offer(out.holders, reader, kKnowsMore);
-    });
-    // Readers may have pushed out the one holder that would outlive both machines.
-    if (out.holders.size() == Ranking::kCapacity && !has_outsider(out)) {
-      each_eligible(generation.holders, [&](const Holder& holder) {
-        if (is_outsider(holder, out) && !has_outsider(out)) out.holders.entries.back() = holder;
-      });
-    }
-    // A full table that the caller's exclusions have thinned may hide other holders.
-    const auto excluded = std::ranges::count_if(generation.holders, [&](const Holding& holding) {
-      return std::ranges::find(options_.exclude, holding.worker) != options_.exclude.end();
-    });
-    if (excluded >= 2 && generation.holders.back().incarnation != 0) {
-      search_matrix(generation.incarnation, out);
-    }
+    if (!whole) return field.start(0);
+    if (is_thinned) search_matrix(subject, field);
   }
 
-  void search_matrix(Incarnation incarnation, Freshest& out) const {
+  void search_matrix(WorkerId subject, Field& field) const {
+    std::array<Candidate, Ranking::kCapacity> best{};
     for (std::size_t p = 0; p < columns_; ++p) {
-      const Claim claim = view_.matrix_cell(p, out.subject);
-      if (p == out.subject || claim.stamp.incarnation != incarnation ||
-          eligible(p) != claim.incarnation) {
+      const Claim claim = view_.matrix_cell(p, subject);
+      if (p == subject || claim.stamp.incarnation != field.incarnation() ||
+          !may_name(p, claim.incarnation)) {
         continue;
       }
-      offer(out.holders, {static_cast<WorkerId>(p), claim.incarnation, claim.stamp}, kKnowsMore);
+      Candidate& least = *std::ranges::min_element(best, {}, &Candidate::event);
+      if (claim.stamp.event > least.event)
+        least = {claim.incarnation, claim.stamp.event, 0, now_, static_cast<WorkerId>(p)};
     }
+    for (const Candidate& candidate : best) {
+      if (candidate.incarnation != 0) field.add(candidate);
+    }
+  }
+
+  void rank(const Field& field, Freshest& out) const {
+    const auto name = [&](Ranking& ranking, const Candidate& candidate) {
+      ranking.entries[ranking.count++] = {
+          .worker = candidate.worker,
+          .incarnation = candidate.incarnation,
+          .stamp = {field.incarnation(), candidate.event},
+          .age = Duration(std::max<Time>(0, now_ - candidate.since)),
+          .send_count = candidate.send_count};
+    };
+    Field::Order holders = field.order_by(kKnowledge);
+    keep_an_outsider(out.subject, std::span(holders).first(field.size()));
+    const Field::Order readers = field.order_by(kReading);
+    for (std::size_t place = 0; place < std::min(field.size(), Ranking::kCapacity); ++place) {
+      name(out.holders, *holders[place]);
+      if (readers[place]->send_count != 0) name(out.readers, *readers[place]);
+    }
+  }
+
+  // The last place goes to the best holder that would outlive the subject's machine and the
+  // winner's, unless a better place has one.
+  void keep_an_outsider(WorkerId subject, std::span<const Candidate*> order) const {
+    constexpr std::size_t kLast = Ranking::kCapacity - 1;
+    if (order.size() <= Ranking::kCapacity) return;
+    const auto machine_of = [&](WorkerId p) { return view_.vitals(p).machine.load(); };
+    const auto outsider = std::find_if(order.begin() + 1, order.end(), [&](const Candidate* one) {
+      const MachineId machine = machine_of(one->worker);
+      return machine != machine_of(subject) && machine != machine_of(order[0]->worker);
+    });
+    if (outsider != order.end() && outsider > order.begin() + kLast) order[kLast] = *outsider;
   }
 
   View view_;
@@ -170,10 +227,17 @@ std::vector<Freshest> ViewReader::freshest_all(const FreshestOptions& options, T
   const Judge judge(view_, asker_, options, now);
   const Coverage seen = coverage(now);
   const std::size_t count = view_.column_count();
+  // Holders are looked up at random, and one miss after another costs more than all at once.
+  for (std::size_t group = 0; group < blocks_for(count); ++group)
+    prefetch(&view_.groups[group].vitals);
   std::vector<Freshest> answers;
   answers.reserve(count);
   for (std::size_t q = 0; q < count; ++q) {
     judge.expect(q + kLookAhead);
+    if (q + kLookAhead < count) {
+      const Freshest* ahead = answers.data() + answers.size() + kLookAhead;
+      prefetch_to_write(reinterpret_cast<const std::byte*>(ahead), sizeof(Freshest));
+    }
     if (!view_.is_member(q)) continue;
     Freshest& answer = answers.emplace_back();
     answer.subject = static_cast<WorkerId>(q);

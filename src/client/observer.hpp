@@ -17,13 +17,13 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
   auto consult(Question question) {
     const std::lock_guard lock(mutex_);
     const Time now = os::now();
-    view_.follow(now);
+    follow_view(now);
     return question(ViewReader(view_.view(), nullptr), now);
   }
   template <class Question>
   auto glance(Question question) {
     const std::lock_guard lock(mutex_);
-    view_.follow(os::coarse_now());
+    follow_view(os::coarse_now());
     return question(ViewReader(view_.view(), nullptr));
   }
   static std::function<void()> life_sign() { return {}; }

@@ -1,3 +1,4 @@
+import itertools
 import os
 import re
 from pathlib import Path
@@ -31,6 +32,32 @@ def test_an_observer_learns_who_holds_what(observer, w0, w1):
     assert [answer.subject for answer in observer.freshest_all()] == [0, 1, 2, 3]
     known = observer.known_by(iter([1, 3]), 0)
     assert (known.least.known, known.most, known.lagging) == (False, stamp, [3])
+
+
+def test_freshest_all_keeps_each_subjects_holders_apart(observer, open_worker):
+    workers = [open_worker(f"w{index}") for index in range(4)]
+    readings = {worker.id: [] for worker in workers}
+    for sender, reader in itertools.permutations(workers, 2):
+        sender.send(reader.id, b"")
+        message = reader.receive(PATIENCE)
+        readings[sender.id].insert(0, (reader.id, reader.incarnation, message.send_count))
+
+    def settled():
+        for worker in workers:
+            worker.try_receive()
+        answers = observer.freshest_all()
+        return readings == {
+            answer.subject: [
+                (one.worker, one.incarnation, one.send_count) for one in answer.readers
+            ]
+            for answer in answers
+        } and all(
+            one.stamp == workers[one.worker].knows(answer.subject)
+            for answer in answers
+            for one in answer.holders + answer.readers
+        )
+
+    eventually(settled)
 
 
 def test_a_watch_reports_a_close(observer, w1):

@@ -45,6 +45,9 @@ class FiveMachines : public testing::Test {
 
 class RunnersUp : public FiveMachines {
  protected:
+  RunnersUp() = default;
+  explicit RunnersUp(Fleet file) : FiveMachines(std::move(file)) {}
+
   // Those that an observer on this machine is given.
   std::set<std::size_t> holders(std::size_t machine) {
     const Freshest answer = observer(machine).freshest(kSubject, {}, rig.computers[machine].now());
@@ -114,6 +117,20 @@ TEST_F(RunnersUp, NewWinnersOnOneMachineDoNotPushOutTheOnlyOther) {
   EXPECT_EQ(holding_machines(4), (std::set<std::size_t>{1, 2}));
 }
 
+TEST_F(RunnersUp, ExcludingAWholeTableGivesTheBestOfTheOtherRows) {
+  pass_on(kSubject, {13, 3, 14, 4, 8, 9, 1, 2, 6, 7});
+  const std::array<WorkerId, 4> table{1, 2, 6, 7};
+  ASSERT_EQ(holders(0), std::set<std::size_t>(table.begin(), table.end()));
+
+  const Freshest answer = observer(0).freshest(kSubject, {table}, rig.computers[0].now());
+  std::vector<WorkerId> named;
+  for (const Holder& holder : answer.holders) {
+    named.push_back(holder.worker);
+    EXPECT_EQ(holder.stamp, rig.endpoint(holder.worker).knows(kSubject));
+  }
+  EXPECT_EQ(named, (std::vector<WorkerId>{9, 8, 4, 14}));
+}
+
 // Machine 3 is paused, so it hears of the loss and of machine 4's lesser holder in one turn.
 TEST_F(RunnersUp, ALostHoldersPlaceGoesToTheBestThoughAnotherTookItFirst) {
   pass_on(kSubject, {4, 3, 1, 2, 6, 7});
@@ -126,6 +143,20 @@ TEST_F(RunnersUp, ALostHoldersPlaceGoesToTheBestThoughAnotherTookItFirst) {
   rig.computers[3].pause_agent(false);
   rig.run_for(kSecond);
   EXPECT_EQ(holders(0), (std::set<std::size_t>{2, 3, 6, 7}));
+}
+
+class CoarseRunnersUp : public RunnersUp {
+ protected:
+  CoarseRunnersUp() : RunnersUp(with_coarse_events()) {}
+};
+
+// The first message of each event goes to worker 1, so worker 2 has always read a later one.
+TEST_F(CoarseRunnersUp, ABusySubjectsSecondReceiverIsOneThoughItIsNeverNominated) {
+  for (int round = 0; round < 50; ++round) {
+    for (const WorkerId receiver : {1, 2}) rig.require_delivery(kSubject, receiver);
+    rig.run_for(10 * kMillisecond);
+  }
+  EXPECT_EQ(holders(4), (std::set<std::size_t>{1, 2}));
 }
 
 class LastReader : public FiveMachines {
