@@ -130,7 +130,11 @@ bool Roster::renew(WorkerId worker, const Life& report) {
   const bool started = brief.flag == Flag::alive || lives_[worker].incarnation != 0;
   signs.alive_at = started ? std::max(report.alive_at, alive_at(worker)) : alive_at(worker);
   publish_signs(worker, signs);
-  if (brief.flag != Flag::alive && lives_[worker].phase == Phase::running) judge(worker, as_of());
+  // In a starved fleet most signs are too old to matter by the time that they arrive.
+  const bool is_recent =
+      as_of() - signs.alive_at < context_.fleet.settings.silence_threshold.count();
+  if (brief.flag != Flag::alive && is_recent && lives_[worker].phase == Phase::running)
+    judge(worker, as_of());
   return true;
 }
 

@@ -69,9 +69,11 @@ void Pacer::adapt() {
   streak_ = lateness * 2 > elapsed   ? std::max(streak_, 0) + 1
             : lateness * 3 < elapsed ? std::min(streak_, 0) - 1
                                      : 0;
-  // One that is still late after slowing down has no time to lose.
-  if (streak_ == 1 && context_.slowdown > 1 && lateness * 4 > elapsed * 3) streak_ = 2;
-  if (streak_ >= 2) context_.slowdown = std::min(context_.slowdown * 2, kMostSlowdown);
+  // While it hardly runs, its backlog grows with every window that it waits to be sure.
+  const bool starved = lateness * 4 > elapsed * 3;
+  if (starved) streak_ = 2;
+  const Time factor = starved && context_.slowdown > 1 ? 4 : 2;
+  if (streak_ >= 2) context_.slowdown = std::min(context_.slowdown * factor, kMostSlowdown);
   if (streak_ <= -2) context_.slowdown = std::max<Time>(context_.slowdown / 2, 1);
   if (streak_ >= 2 || streak_ <= -2) streak_ = 0;
 }

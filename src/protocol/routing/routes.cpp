@@ -42,7 +42,8 @@ void Routes::update() {
   }
   // Many late links at once mean a slow machine or a slow fleet, and detours would add to its load.
   const std::uint64_t shunned =
-      std::popcount(grades_.suspect) <= kMostDetoured ? grades_.suspect : 0;
+      std::popcount(grades_.suspect) <= kMostDetoured && context_.strain() == 1 ? grades_.suspect
+                                                                                : 0;
   const bool outdated = graph_changed_ || shunned != detoured_;
   if (reordered || (outdated && now - searched_at_ >= kSearchGap * context_.slowdown)) {
     if (reordered || graph_changed_) search(grades_.usable, 0, paths_);
