@@ -29,10 +29,9 @@ find_library(RAPIDCHECK rapidcheck REQUIRED)
 add_library(hearsay_textbook_tests OBJECT textbook_test.cpp)
 target_link_libraries(hearsay_textbook_tests PUBLIC
   hearsay_sim_world GTest::gtest_main ${RAPIDCHECK})
-add_executable(sim_test ages_test.cpp backlog_test.cpp clone_test.cpp deadline_grain_test.cpp
-  grid_test.cpp handover_test.cpp holders_test.cpp rows_test.cpp send_buffer_test.cpp
-  statuses_test.cpp
-  storm_test.cpp checks/health.cpp)
+file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
+list(FILTER test_sources EXCLUDE REGEX textbook_test)
+add_executable(sim_test ${test_sources} checks/health.cpp)
 target_link_libraries(sim_test PRIVATE hearsay_textbook_tests)
 gtest_discover_tests(sim_test)
 

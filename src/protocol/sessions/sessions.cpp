@@ -266,14 +266,18 @@ void Sessions::keep_references_in_bound() {
   };
   const std::size_t limit = context_.plan.reference_bytes;
   if (shared() + peers_.size() * 4 * Reference::bytes_for(blocks) <= limit) return;
+  if (peers_.empty() || context_.now < evict_from_) return;
   std::size_t held = 0;
   for (const Peer& peer : peers_) held += bytes_of(peer);
-  for (std::size_t tries = peers_.size(); tries > 0 && held + shared() > limit; --tries) {
-    const auto machine = static_cast<MachineId>(context_.random() % peers_.size());
+  const std::size_t first = context_.random() % peers_.size();
+  for (std::size_t step = 0; step < peers_.size() && held + shared() > limit; ++step) {
+    const auto machine = static_cast<MachineId>((first + step) % peers_.size());
     if (machine == context_.self) continue;
     held -= bytes_of(peers_[machine]);
     abandon(machine);
   }
+  // What is left is not the sessions'. Dropping them all each tick would only stop every message.
+  if (held + shared() > limit) evict_from_ = context_.now + kSecond;
 }
 
 void Sessions::tick() {

@@ -16,6 +16,9 @@ s/!bytes_\.allows\(now\)/(& || (PLANTED("scarce") \&\& context_.random() % 4 == 
 s/constexpr (\S+ kDeepQueue =)/const \1 PLANTED("scarce") ? 2 :/
 s/!budget\.allows\(context_\.now\)/(& || (PLANTED("scarce") \&\& context_.random() % 2 == 0))/
 
+# Any channel to an absent worker is one of many.
+s/constexpr (\S+ kManyChannels =)/const \1 PLANTED("scarce") ? 0 :/
+
 # Batching starts in any burst.
 # in protocol/links/pacer.cpp
 s/constexpr (\S+ kLeastBurst =)/const \1 PLANTED("scarce") ? 4 :/

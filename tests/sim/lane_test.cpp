@@ -1,0 +1,72 @@
+// What a lane sends when no acknowledgement comes.
+#include "protocol/sessions/lane.hpp"
+
+#include <gtest/gtest.h>
+
+#include "sim/world/lone_context.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+constexpr std::size_t kMuch = 100'000;
+
+class Lanes : public testing::Test {
+ protected:
+  void queue(std::size_t bytes) { sender.out.append(std::vector<std::byte>(bytes)); }
+
+  // Returns how many bytes the sender had to send.
+  std::size_t transmit(bool arrives) {
+    std::size_t sent = 0;
+    for (sender.check_timeout(now); sender.has_unsent() || sender.owes_probe();) {
+      const Lane::Piece piece = sender.take_piece(now);
+      sent += piece.data.size();
+      if (arrives) receiver.note_used(receiver.new_bytes(piece, 1 << 20, now).size(), now);
+    }
+    return sent;
+  }
+
+  void acknowledge() {
+    now = std::max(now, receiver.next_due());
+    sender.on_ack(receiver.received(), receiver.take_gap(now), now);
+  }
+
+  LoneContext context;
+  Lane sender{*context};
+  Lane receiver{*context};
+  Time now = kSecond;
+};
+
+TEST_F(Lanes, ALittleIsSentAgainAtOnce) {
+  queue(1000);
+  transmit(false);
+  now = sender.next_due();
+  EXPECT_EQ(transmit(true), 1000);
+  EXPECT_EQ(receiver.received(), 1000);
+}
+
+TEST_F(Lanes, MuchIsNotSentAgainWhileItsAcknowledgementIsOnlyLate) {
+  queue(kMuch);
+  ASSERT_EQ(transmit(true), kMuch);
+  for (int round = 0; round < 5; ++round) {
+    now = sender.next_due();
+    EXPECT_EQ(transmit(true), 1);
+  }
+  acknowledge();
+  EXPECT_TRUE(sender.out.empty());
+  EXPECT_EQ(sender.next_due(), kEndOfTime);
+}
+
+TEST_F(Lanes, MuchIsSentAgainOnceAProbeShowsThatItWasLost) {
+  queue(kMuch);
+  transmit(false);
+  now = sender.next_due();
+  ASSERT_EQ(transmit(false), 1);
+  now = sender.next_due();
+  ASSERT_EQ(transmit(true), 1);
+  acknowledge();
+  EXPECT_EQ(transmit(true), kMuch);
+  EXPECT_EQ(receiver.received(), kMuch);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
