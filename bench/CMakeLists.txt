@@ -5,3 +5,6 @@ target_link_libraries(hearsay_bench PUBLIC hearsay hearsay_spawn)
 
 add_subdirectory(compare)
 add_subdirectory(interfaces)
+if(HEARSAY_BUILD_TESTS AND NOT HEARSAY_SANITIZE)
+  add_subdirectory(slow_clocks)
+endif()
