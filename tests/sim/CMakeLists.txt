@@ -35,4 +35,7 @@ add_executable(sim_test ${test_sources} checks/health.cpp)
 target_link_libraries(sim_test PRIVATE hearsay_textbook_tests)
 gtest_discover_tests(sim_test)
 
+add_executable(row_ages row_ages.cpp)
+target_link_libraries(row_ages PRIVATE hearsay_sim_world)
+
 add_subdirectory(planted)

@@ -6,6 +6,7 @@
 
 #include "protocol/answers/row_repairs.hpp"
 #include "protocol/common/memory_plan.hpp"
+#include "sim/row_history.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
@@ -19,12 +20,6 @@ constexpr Time kLookEvery = 100 * kMillisecond;
 
 class Rows : public testing::Test {
  protected:
-  using Cells = std::vector<Stamp>;
-  struct Record {
-    Time at = 0;
-    Cells cells;
-  };
-
   explicit Rows(Fleet the_fleet = make_fleet(kMachines, kWorkers)) : fleet(std::move(the_fleet)) {}
   void SetUp() override { ASSERT_TRUE(rig.boot()); }
 
@@ -64,30 +59,15 @@ class Rows : public testing::Test {
     return count;
   }
 
-  // How far behind the observer's copy of the worker's row is.
-  Time staleness(WorkerId worker) {
-    Cells truth;
-    Cells seen;
-    for (const WorkerEntry& entry : fleet.workers) {
-      truth.push_back(rig.endpoint(worker).knows(entry.id));
-      seen.push_back(observer().knows(worker, entry.id).stamp);
-    }
-    EXPECT_TRUE(std::ranges::equal(seen, truth, std::less_equal{})) << "w" << worker;
-    std::deque<Record>& past = records[worker];
-    past.push_back({rig.timeline.now(), truth});
-    while (past.size() > 1 && std::ranges::equal(past[1].cells, seen, std::less_equal{}))
-      past.pop_front();
-    return rig.timeline.now() - past.front().at;
-  }
-
   // Runs the traffic, and returns the greatest staleness of these workers' rows.
   Time stalest(Time duration, const std::vector<WorkerId>& watched) {
-    records.clear();
+    std::map<WorkerId, RowHistory> histories;
     Time worst = 0;
     for (Time done = 0; done < duration; done += kStep) {
       step();
       if (done % kLookEvery != 0) continue;
-      for (const WorkerId worker : watched) worst = std::max(worst, staleness(worker));
+      for (const WorkerId worker : watched)
+        worst = std::max(worst, histories[worker].staleness(rig, worker, observer()));
     }
     return worst;
   }
@@ -101,7 +81,6 @@ class Rows : public testing::Test {
   Fleet fleet;
   Rig rig{fleet};
   std::vector<Group> groups;
-  std::map<WorkerId, std::deque<Record>> records;
 };
 
 // Without landmarks, a busy worker's row would wait for 2.5 s.
