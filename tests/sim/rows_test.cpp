@@ -149,12 +149,14 @@ TEST(RowsOnCrowdedMachines, KeepTheirRoomWhenSendBuffersMustShrink) {
 
 class RowsInLittleMemory : public Rows {
  protected:
-  RowsInLittleMemory() : Rows(tightest_fleet()) {}
+  explicit RowsInLittleMemory(std::size_t arena_bytes = 0) : Rows(tightest_fleet(arena_bytes)) {}
 
-  static Fleet tightest_fleet() {
+  static Fleet tightest_fleet(std::size_t arena_bytes) {
     Fleet tight = make_fleet(kMachines, kWorkers);
     tight.settings.worker_memory = 8 << 20;
     while (!plan_memory(tight, 0, nullptr)) tight.settings.worker_memory += 4096;
+    while (plan_memory(tight, 0, nullptr)->geometry.matrix_bytes < arena_bytes)
+      tight.settings.worker_memory += 4096;
     return tight;
   }
 };
@@ -215,6 +217,27 @@ TEST_F(RowsInLittleMemory, OnlyAWorkerThatRunsAndTalksCatchesUp) {
   ASSERT_GT(catch_ups(), before);
   EXPECT_LT(observer().knows(0, 2).stamp, after_death);
   EXPECT_LT(rig.endpoint(1).knows(2), after_last_talk);
+}
+
+class RowsInModestMemory : public RowsInLittleMemory {
+ protected:
+  RowsInModestMemory() : RowsInLittleMemory(288 << 10) {}
+};
+
+// Each frontier has some more of the new incarnations, and so highs of its own.
+TEST_F(RowsInModestMemory, OldFrontiersMakeRoomAfterEveryWorkerHasRestarted) {
+  talk(0, kWorkers, 20);
+  stalest(2 * kSecond, {});
+  for (const WorkerId id : everyone()) {
+    rig.workers[id].reset();
+    rig.workers[id] = std::make_unique<WorkerProcess>(rig.computer_of(id), id, Confirm::automatic);
+  }
+  const auto all_open = [&] {
+    return std::ranges::count_if(rig.workers, &WorkerProcess::try_open) == kWorkers;
+  };
+  ASSERT_TRUE(rig.timeline.run_until(all_open, kSecond, kStep));
+  groups = {{0, kWorkers, 1}};
+  EXPECT_LT(stalest(10 * kSecond, everyone()), 5 * kSecond);
 }
 
 }  // namespace

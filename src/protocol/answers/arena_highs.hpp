@@ -18,6 +18,7 @@ class ArenaHighs {
   void hold(const MatrixBlock& block) { slots_.hold(slot_of(block)); }
   void drop(const MatrixBlock& block, std::size_t index) { drop(slot_of(block), index); }
 
+  [[nodiscard]] const SlotPool& slots() const { return slots_; }
   // Cells that the block does not know may hold other rows' highs.
   [[nodiscard]] const Highs& of(const MatrixBlock& block) const { return memory_[slot_of(block)]; }
 

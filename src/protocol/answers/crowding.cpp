@@ -8,6 +8,13 @@ constexpr Time kCountingPeriod = 5 * kSecond;
 constexpr Time kVerdictLasts = 2 * kCountingPeriod;
 // A burst of rows that is over sooner leaves them all in time.
 constexpr Time kLongestShortage = 500 * kMillisecond;
+// Long enough for a frontier to be made, and for every machine's workers to move to it.
+constexpr Time kFullFor = 1500 * kMillisecond;
+
+// The last quarter is for frontiers, and for rows that are already on their way.
+bool is_nearly_used(const SlotPool& slots, std::size_t more) {
+  return slots.size() - slots.unused() + more > slots.size() * 3 / 4;
+}
 
 }  // namespace
 
@@ -22,13 +29,15 @@ void Crowding::note_whole_row(std::span<const RowOwner> owners) {
     passers_[owner.worker / kBlockCells] &= ~bit_of(owner.worker);
 }
 
-// The last quarter of the slots is for frontiers, and for rows that are already on their way.
-bool Crowding::lacks_memory() {
-  if (std::exchange(coarsened_, context_.metrics.rows_coarsened) != context_.metrics.rows_coarsened)
-    return true;
-  const SlotPool& slots = matrix_.slots();
-  const std::size_t wanted = slots.size() - slots.unused() + count_columns(passers_);
-  return slots.size() < context_.columns && wanted > slots.size() * 3 / 4;
+bool Crowding::is_running_out() {
+  const std::uint64_t coarsened = context_.metrics.rows_coarsened;
+  return std::exchange(coarsened_, coarsened) != coarsened ||
+         is_nearly_used(matrix_.arena().slots_for_highs(), 0);
+}
+
+bool Crowding::lacks_slots() const {
+  const SlotPool& slots = matrix_.arena().slots();
+  return slots.size() < context_.columns && is_nearly_used(slots, count_columns(passers_));
 }
 
 bool Crowding::lacks_bytes() {
@@ -38,8 +47,8 @@ bool Crowding::lacks_bytes() {
 }
 
 void Crowding::tick() {
-  if (lacks_memory()) crowded_until_ = context_.now + kVerdictLasts;
-  if (lacks_bytes()) crowded_until_ = context_.now + kVerdictLasts;
+  if (is_running_out()) full_until_ = context_.now + kFullFor;
+  if (lacks_bytes() || lacks_slots() || is_full()) crowded_until_ = context_.now + kVerdictLasts;
   if (context_.now - counted_since_ < kCountingPeriod) return;
   counted_since_ = context_.now;
   std::ranges::fill(passers_, 0);

@@ -18,9 +18,13 @@ class Crowding {
   void tick();
 
   [[nodiscard]] bool is_crowded() const { return context_.now < crowded_until_; }
+  // It is crowded, and even the rows that workers share must go. While many workers are restarting,
+  // each frontier has highs of its own, and idle workers keep old ones in the arena.
+  [[nodiscard]] bool is_full() const { return context_.now < full_until_; }
 
  private:
-  [[nodiscard]] bool lacks_memory();
+  [[nodiscard]] bool is_running_out();
+  [[nodiscard]] bool lacks_slots() const;
   [[nodiscard]] bool lacks_bytes();
 
   const Context& context_;
@@ -32,6 +36,7 @@ class Crowding {
   std::uint64_t coarsened_ = 0;
   Time short_of_bytes_since_ = kEndOfTime;
   Time crowded_until_ = 0;
+  Time full_until_ = 0;
 };
 
 }  // namespace hearsay

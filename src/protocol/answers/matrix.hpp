@@ -31,7 +31,7 @@ class Matrix {
   RowOwner load(WorkerId worker, Row& row) const;
   void forget(WorkerId worker) { assign({worker}, kNoSlot); }
 
-  [[nodiscard]] const SlotPool& slots() const { return arena_.slots(); }
+  [[nodiscard]] const RowArena& arena() const { return arena_; }
   // Counts changes.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   [[nodiscard]] std::uint64_t version_of(WorkerId worker) const { return entries_[worker].version; }

@@ -17,6 +17,7 @@ static_assert(kLongestPatience + 2 * kTicksPerCut * kTick + 2 * RowRepairs::kInv
               5 * kSecond);
 // How old a frontier a worker catches up with, if there is one so old.
 constexpr Time kCatchUpLag = 2 * kSecond;
+constexpr Time kCatchUpLagWhileFull = 700 * kMillisecond;
 constexpr Time kPatienceWhileRare = 500 * kMillisecond;
 constexpr double kLongestDebt = 30;  // In seconds.
 constexpr Time kLeastFrontierGap = 11 * kTick + kTick / 2;
@@ -133,17 +134,21 @@ bool Reporter::pass_frontier(const Resident& resident, Progress& progress) {
 
 bool Reporter::catch_up(Resident& resident, Progress& progress) {
   // An incarnation that has ended must learn no more.
-  if (!is_crowded() || resident.grant().phase != Phase::running ||
-      (!progress.takes_a_slot && context_.now - progress.reported_at <= kPatience)) {
+  if (!is_crowded() || resident.grant().phase != Phase::running) return false;
+  const bool is_busy = is_source(progress) || context_.now - progress.served_at < kPatience;
+  const bool must_move = reports_.crowding().is_full() && !is_busy;
+  if (!must_move && !progress.takes_a_slot && context_.now - progress.reported_at <= kPatience)
     return false;
-  }
+  const Time lag = must_move ? kCatchUpLagWhileFull : kCatchUpLag;
   progress.trail.follow(resident, reports_.landmarks(), context_.now);
   const auto [frontier, covered] = progress.trail.take_covering(
-      {progress.reported_version, context_.now - kCatchUpLag}, reports_.landmarks());
+      {progress.reported_version, context_.now - lag}, reports_.landmarks());
   if (frontier == nullptr) return false;
   resident.row.merge(*frontier->row);
   holders_.touch(context_.raised);
   ++context_.metrics.rows_caught_up;
+  // A landmark that covers its old sample might have less than this frontier.
+  progress.sample.taken = {};
   // If that is now all it knows, it must not seem to have changed, or it would catch up for ever.
   Sample present(context_.highs);
   present.take(resident, context_.now);
