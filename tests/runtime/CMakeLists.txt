@@ -3,6 +3,7 @@ add_executable(runtime_parts_test os_test.cpp tls_test.cpp connections_test.cpp 
   conversation_test.cpp)
 target_link_libraries(runtime_parts_test PRIVATE
   hearsay_agent hearsay_test_support GTest::gmock GTest::gtest_main)
+set_target_properties(runtime_parts_test PROPERTIES UNITY_BUILD OFF)
 gtest_discover_tests(runtime_parts_test TEST_PREFIX runtime.)
 
 # The public API, on real agents.

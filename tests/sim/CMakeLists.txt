@@ -33,6 +33,7 @@ file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 list(FILTER test_sources EXCLUDE REGEX textbook_test)
 add_executable(sim_test ${test_sources} checks/health.cpp)
 target_link_libraries(sim_test PRIVATE hearsay_textbook_tests)
+set_target_properties(sim_test PROPERTIES UNITY_BUILD OFF)
 gtest_discover_tests(sim_test)
 
 add_executable(row_ages row_ages.cpp)

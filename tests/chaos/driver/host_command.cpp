@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 
 // How long workers get to close, once they have lingered.
 constexpr Micros kClosingTime = 15 * kSecond;
-constexpr Micros kRecovery = 7 * kSecond;  // An agent's longest time down, and 5 s more.
+constexpr Micros kLeadTime = 7 * kSecond;  // An agent's longest time down, and 5 s more.
 constexpr std::streamoff kLogTailBytes = 4 << 10;
 
 struct Options {
@@ -78,7 +78,7 @@ void supervise(const Options& options) {
         next_kill < static_cast<Micros>(options.kills_until * kSecond)) {
       const bool spare_agent =
           options.sound_from > 0 &&
-          next_kill + kRecovery >= static_cast<Micros>(options.sound_from * kSecond);
+          next_kill + kLeadTime >= static_cast<Micros>(options.sound_from * kSecond);
       hurt_any(host, spare_agent, random);
       next_kill = draw_kill();
     }

@@ -20,6 +20,8 @@ foreach(source IN LISTS sources)
 endforeach()
 target_compile_options(hearsay_planted PRIVATE -g0 -include sim/planted/planted.hpp)
 target_link_libraries(hearsay_planted PRIVATE hearsay_protocol)
+# The linker can replace only whole objects.
+set_target_properties(hearsay_planted hearsay_protocol hearsay_knowledge PROPERTIES UNITY_BUILD OFF)
 
 add_executable(hearsay-sim-planted)
 target_link_libraries(hearsay-sim-planted PRIVATE hearsay_planted hearsay_sim_run)
