@@ -136,6 +136,13 @@ Asking all neighbours for longer would multiply bulletins by 21 in a cube, and d
 a silent link again after 300 ms instead of 500 helped in three of four hard cases, but would cost handshakes just when
 machines are short of CPU. Kept bulletins have a budget of 64 KiB a second, since routes also change under load.
 
+### Holders lost faster than they are replaced
+
+One failure of `stale freshest` is **open**: 1 of those 993 seeds had 14 partitions in 3 s. The audit looked five times,
+500 ms apart, and each time another machine had just lost the holders of another subject. Each was mended by the next
+look. A lost holder is replaced only once it counts as silent, so an answer can lack its runner-up, or be empty, for a
+moment. Looking for a replacement while a holder is merely overdue would close that gap.
+
 Each fuzz target ran for 3,601 s on one core of a heavily loaded machine, under ASan and UBSan, and
 found nothing. The targets that run whole agents are slow, so this is thin evidence for them.
 

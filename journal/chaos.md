@@ -50,6 +50,15 @@ with a timeout of 1 s: the wait counted from the machine's last bulletin.
 The third and fourth passed a 10 s run with a fault every 300 ms, and failed in `frantic`. The short run under ctest now has a
 fault every 80 ms, which catches the third but not the fourth.
 
+## Runs that passed without meeting their case
+
+| Gap | Now |
+|---|---|
+| `unknown_only_if_read` needs a receiver that dies with two unconfirmed messages from one sender. The large runs send a channel about one message in two seconds, and checked it 0 times | `unconfirmed` checked it 53 times in 20 s, and fails at 0. With unread messages planted as `unknown`, 120 of 135 checks failed |
+| `grid-changes` adds a machine only while no key is being rotated, which is about an eighth of the time. By the odds, two runs in five never left the mesh | One machine is added for certain, and the run fails unless that makes a grid that stands for 4 s of faults |
+| `rolling` had no stretch for the isolation rules. Giving it 5 s to recover first had put off the demand for progress too | They apply from the moment of the last restart, which is more than is promised, and held |
+| `freshest_names_the_living` excused every added, moved or retired worker | It excuses only workers that a scenario drives by hand, whose calls are not on record. It held |
+
 ## Wrong guesses
 
 - **More faults are not more testing.** With a fault every 60 ms that could last 7 s, most processes were down most of
