@@ -143,6 +143,14 @@ One failure of `stale freshest` is **open**: 1 of those 993 seeds had 14 partiti
 look. A lost holder is replaced only once it counts as silent, so an answer can lack its runner-up, or be empty, for a
 moment. Looking for a replacement while a holder is merely overdue would close that gap.
 
+### Seeds from 500,001
+
+| Found by | What went wrong | Fix |
+|---|---|---|
+| `watch`, seed 613483 | An agent reported a silence between two ticks, and died. Its successor judged as of the last tick, took the worker for alive, and never reported its return | A new agent takes each worker's flag from the changes that watches have read |
+| `no outcome`, scarce seed 712474 | A worker was retired while its machine was down, so the next boot never listed it, and it counted as running for good. Each reset of the session forgot its refusal and began the timeout again | A boot's first roll ends all that the machine ran in earlier boots |
+| `stale freshest`, scarce seed 713368 | A runner-up was missing while an added worker was in some fleet files and not in others. Most likely it held the place, on a machine that could not yet name it | **Open** |
+
 Each fuzz target ran for 3,601 s on one core of a heavily loaded machine, under ASan and UBSan, and
 found nothing. The targets that run whole agents are slow, so this is thin evidence for them.
 

@@ -173,6 +173,7 @@ void Gossip::read_lives(MachineId machine, Time written_at, Reader& in) {
   const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
   if (hash == origin.roll && read_signs(heading, signs)) return;
   origin.roll = read_roll(heading, Reader(roll), signs) ? hash : 0;
+  if (std::exchange(origin.roll_epoch, epoch) != epoch) roster_.end_earlier_boots(heading);
 }
 
 void Gossip::read_claims(std::uint64_t epoch, Time written_at, Reader& in) {

@@ -37,7 +37,8 @@ class Gossip {
  private:
   struct Origin {
     Edition newest;
-    std::uint64_t roll = 0;       // Its hash, if the roster agrees with all of it.
+    std::uint64_t roll = 0;  // Its hash, if the roster agrees with all of it.
+    std::uint64_t roll_epoch = 0;
     std::vector<std::byte> kept;  // The last small bulletin with signs of life.
     Time kept_written_at = 0;
   };

@@ -4,6 +4,7 @@ namespace hearsay {
 
 void Roster::grow() {
   const std::size_t published = context_.view.column_count();
+  const bool starting = lives_.empty();
   lives_.reserve(context_.plan.max_columns);
   briefs_.reserve(context_.plan.max_columns);
   while (lives_.size() < context_.columns) {
@@ -16,6 +17,18 @@ void Roster::grow() {
     publish(worker, life);
     const bool alive = life.shows_life(as_of(), context_.fleet.settings.silence_threshold.count());
     set_flag(worker, alive ? Flag::alive : life.incarnation == 0 ? Flag::never_seen : Flag::silent);
+  }
+  if (starting) resume_changes();
+}
+
+// Watches have heard the last agent's judgements, which the lives need not bear out.
+void Roster::resume_changes() {
+  const ViewHeader& header = *context_.view.header;
+  const std::uint64_t end = header.changes_written.load();
+  for (std::uint64_t index = end - std::min(end, kChangeRing); index < end; ++index) {
+    const ChangeEntry change = header.changes[index % kChangeRing].load();
+    if (change.index != index || change.worker >= briefs_.size()) continue;
+    set_flag(change.worker, change.kind == Change::Kind::went_silent ? Flag::silent : Flag::alive);
   }
 }
 
@@ -136,6 +149,16 @@ bool Roster::renew(WorkerId worker, const Life& report) {
   if (brief.flag != Flag::alive && is_recent && lives_[worker].phase == Phase::running)
     judge(worker, as_of());
   return true;
+}
+
+void Roster::end_earlier_boots(const Life& heading) {
+  for (std::size_t worker = 0; worker < lives_.size(); ++worker) {
+    const LifeRecord& life = lives_[worker];
+    if (life.machine == heading.machine && life.phase == Phase::running &&
+        life.machine_epoch < heading.machine_epoch) {
+      update(static_cast<WorkerId>(worker), heading);
+    }
+  }
 }
 
 void Roster::note_heard(MachineId machine, Time written_at) {

@@ -19,6 +19,9 @@ class Roster {
   // The same for a report in which only the times and the unread count are new. False, with
   // nothing changed, if another machine has spoken for the worker meanwhile.
   bool renew(WorkerId worker, const Life& report);
+  // Call after a boot's first roll, with a report that names no incarnation. Workers that have
+  // been moved or retired are not in that roll, and would otherwise count as running for good.
+  void end_earlier_boots(const Life& heading);
   void note_heard(MachineId machine, Time written_at);
   // Publishes the pulse, and records who went silent or came back.
   void tick(AgentState state, std::int32_t pid);
@@ -70,6 +73,7 @@ class Roster {
     bool retired = false;
   };
 
+  void resume_changes();
   void set_flag(WorkerId worker, Flag flag);
   void publish_signs(WorkerId worker, const Life& life) const;
   void publish(WorkerId worker, const Life& life);

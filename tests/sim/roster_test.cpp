@@ -1,0 +1,72 @@
+// What an agent says of other machines' workers, across its own restarts and their reboots.
+#include <gtest/gtest.h>
+
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// The silence is noticed between two ticks, so as of the agent's last pulse the worker was alive.
+bool return_is_reported(Time phase) {
+  constexpr WorkerId kStalled = 1;
+  constexpr WorkerId kBeside = 3;
+  Rig rig(make_fleet(2, 4));
+  EXPECT_TRUE(rig.boot());
+  rig.workers[kBeside].reset();
+  rig.run_for(2 * kSecond);
+  rig.run_for(phase);
+  Computer& here = rig.computers[0];
+  const ViewReader queries(*here.view(), nullptr);
+  std::uint64_t cursor = queries.changes_end();
+  const auto sees = [&](Change::Kind kind) {
+    while (const std::optional<Change> change = queries.next_change(cursor, here.now())) {
+      if (change->worker == kStalled && change->kind == kind) return true;
+    }
+    return false;
+  };
+
+  std::unique_ptr<WorkerProcess> stalled = std::move(rig.workers[kStalled]);
+  const auto overdue = [&] {
+    return queries.presence(kStalled, here.now()).cause == Cause::stalled;
+  };
+  EXPECT_TRUE(rig.run_until(overdue, 2 * kSecond));
+  // A start has its machine write a bulletin at once.
+  WorkerProcess beside(rig.computers[1], kBeside, Confirm::automatic);
+  beside.try_open();
+  EXPECT_TRUE(rig.run_until([&] { return sees(Change::Kind::went_silent); }, kSecond));
+  here.kill_agent();
+  rig.workers[kStalled] = std::move(stalled);
+  rig.run_for(100 * kMillisecond);
+  EXPECT_TRUE(here.start_agent());
+  return rig.run_until([&] { return sees(Change::Kind::came_back); }, 2 * kSecond);
+}
+
+TEST(Roster, AWatchSeesAReturnThoughAnEarlierAgentSawTheSilence) {
+  for (Time phase = 5 * kMillisecond; phase <= 25 * kMillisecond; phase += 5 * kMillisecond)
+    EXPECT_TRUE(return_is_reported(phase)) << seconds(phase);
+}
+
+TEST(Roster, AWorkerThatItsMachineNoLongerListsAfterARebootHasCrashed) {
+  Fleet fleet = make_fleet(2, 4);
+  Rig rig(fleet);
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(kSecond);
+  Computer& there = rig.computers[1];
+  for (const WorkerId worker : {1, 3}) rig.workers[worker].reset();
+  there.power_off();
+  fleet.workers[1].retired = true;
+  there.install(fleet);
+  there.power_on();
+  ASSERT_TRUE(there.start_agent());
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(rig.workers[0]->queries().presence(1, rig.computers[0].now()).cause, Cause::crashed);
+
+  // So a message to it never leaves, and has a sure outcome.
+  ASSERT_TRUE(rig.send(0, 1, {}));
+  Ledger& ledger = rig.endpoint(0).ledger();
+  ASSERT_TRUE(rig.run_until([&] { return ledger.has_outcomes(); }, 6 * kSecond));
+  EXPECT_EQ(ledger.outcomes().at(0).fate, Fate::not_delivered);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
