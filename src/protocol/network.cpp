@@ -124,7 +124,9 @@ Time Network::flush() {
   Time next = kEndOfTime;
   const unsigned open = pacer.open_dimensions();
   for (Link* link : links.neighbours()) {
-    if (link->due <= context_.now && (open >> link->dimension & 1) != 0) {
+    if (link->due <= context_.now &&
+        ((open >> link->dimension & 1) != 0 ||
+         (link->passes_on && pacer.take_second_chance(link->dimension, open)))) {
       if (const std::size_t size = links.send_frame(*link)) pacer.note_frame(size);
     }
     if (!link->congested) next = std::min(next, link->due);

@@ -103,6 +103,7 @@ struct Link {
   Buffer bulk;
   Time due = kEndOfTime;
   Time sent_at = 0;
+  bool passes_on = false;  // A queued segment came along the dimension before this link's.
   bool congested = false;  // The system had not taken the last frames.
 
   // A queued segment relies on the machine row, which must then go ahead of it.

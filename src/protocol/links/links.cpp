@@ -271,6 +271,7 @@ std::size_t Links::send_frame(Link& link) {
 
   ++context_.metrics.frames_sent;
   link.sent_at = context_.now;
+  link.passes_on = false;
   link.due = link.queued() == 0 ? kEndOfTime : context_.now;
   return size;
 }

@@ -44,6 +44,14 @@ bool Pacer::is_timing_links() const {
   return (cycle + context_.self) % kCyclesPerTiming == 0 && context_.slowdown == 1;
 }
 
+// With two slots, a segment that is one late looks just like one that is early.
+bool Pacer::take_second_chance(unsigned dimension, unsigned open) {
+  if (slots() < 3 || (open >> (dimension + 1) % slots() & 1) == 0) return false;
+  if (context_.slowdown != 1 || !second_chances_.allows(context_.now)) return false;
+  second_chances_.spend(1);
+  return true;
+}
+
 void Pacer::note_frame(std::size_t bytes) {
   ++frames_;
   sent_bytes_ += bytes;

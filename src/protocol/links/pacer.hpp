@@ -5,6 +5,7 @@
 // the same moment, so a message crosses the grid in one cycle, and nobody waits for anybody.
 #pragma once
 
+#include "protocol/common/budget.hpp"
 #include "protocol/common/context.hpp"
 
 namespace hearsay {
@@ -15,6 +16,9 @@ class Pacer {
 
   // Call once a turn. Returns the dimensions whose links may send now, as bits.
   unsigned open_dimensions();
+  // A relayed segment that has just missed its slot would lose a whole cycle. Says whether its link
+  // may send in this one, the next, which is worth a bounded number of frames.
+  bool take_second_chance(unsigned dimension, unsigned open);
   void note_frame(std::size_t bytes);
   void note_received(std::size_t bytes);
   // Messages submitted and segments relayed: each would take a frame if it went at once.
@@ -63,6 +67,7 @@ class Pacer {
   std::uint64_t frames_ = 0;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
+  Budget second_chances_{base_rate_ / 4, 32};
 };
 
 }  // namespace hearsay

@@ -55,6 +55,7 @@ bool Relay::on_segment(Link& link, Reader& in) {
     ++context_.metrics.segments_dropped;
   } else {
     send(*onward, header, {}, in.rest());
+    if (onward->dimension == link.dimension + 1) onward->passes_on = true;
     ++context_.metrics.segments_relayed;
   }
   return false;
