@@ -1,4 +1,4 @@
-// Many machines are away at once.
+// Routes to and through machines that come back.
 #include <gtest/gtest.h>
 
 #include "sim/world/agent_process.hpp"
@@ -34,6 +34,32 @@ TEST(Outage, AMachineThatReturnsLeadsToNoneThatAreStillDown) {
     rig.run_for(500 * kMillisecond);
   }
   EXPECT_EQ(count(), before);
+}
+
+// Many machines dial one that they have lost, and their links all open when it runs again.
+TEST(Outage, AMachineThatWasStoppedRelaysNoMoreThanItsShare) {
+  constexpr WorkerId kMachines = 80;
+  Rig rig{make_fleet(kMachines, kMachines)};
+  Computer& stopped = rig.computers[27];
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(3 * kSecond);
+  const auto relayed_of_all_to_all = [&] {
+    const std::uint64_t before = stopped.agent()->metrics().segments_relayed;
+    for (WorkerId from = 0; from < kMachines; ++from) {
+      for (WorkerId to = 0; to < kMachines; ++to) EXPECT_TRUE(rig.send(from, to, {}));
+    }
+    rig.run_for(500 * kMillisecond);
+    return stopped.agent()->metrics().segments_relayed - before;
+  };
+  const std::uint64_t share = relayed_of_all_to_all();
+  const std::size_t links = stopped.station.links.size();
+
+  stopped.pause_agent(true);
+  rig.run_for(3 * kSecond);
+  stopped.pause_agent(false);
+  rig.run_for(2 * kSecond);
+  ASSERT_GT(stopped.station.links.size(), links + 5);
+  EXPECT_LT(relayed_of_all_to_all(), 3 * share / 2);
 }
 
 }  // namespace

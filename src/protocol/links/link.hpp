@@ -86,7 +86,8 @@ struct Link {
   MachineId peer = 0;
   Identity identity;
   bool dialled = false;
-  bool errand = false;  // It serves a reservation, and carries nothing else.
+  bool errand = false;   // It serves a reservation, and carries nothing else.
+  bool offered = false;  // To other machines, as a way through this one. It stays so.
   std::uint8_t dimension = 0;
   LinkState state = LinkState::connecting;
 

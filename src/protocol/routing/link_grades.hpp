@@ -5,8 +5,8 @@
 
 namespace hearsay {
 
-// Each is a set of places in `Links::neighbours`. The fleet is told only of `usable`. A link in the
-// other two is just avoided here, where that costs nothing to undo.
+// Each is a set of places in `Links::neighbours`. The fleet is told only of `usable` ones. A link
+// in the other two is just avoided here, where that costs nothing to undo.
 struct LinkGrades {
   std::uint64_t usable = 0;   // Not down.
   std::uint64_t suspect = 0;  // Late, or lately back.

@@ -8,6 +8,8 @@ constexpr Time kGradeGap = 2 * kMillisecond;
 constexpr Time kSearchGap = 10 * kMillisecond;
 constexpr Time kAdvertiseGap = 50 * kMillisecond;
 constexpr int kMostDetoured = 2;
+// When a machine comes back, its links in the grid are known everywhere well within this time.
+constexpr Time kOfferAfter = 300 * kMillisecond;
 
 }  // namespace
 
@@ -21,7 +23,38 @@ void Routes::regrade() {
     if (states_.identity(link.peer) < link.identity) grades_.usable &= ~bit_of(place);
   });
   if (grades_.poor != before.poor) ++version_;
-  if (grades_.usable != before.usable) graph_changed_ = own_links_changed_ = true;
+  if (grades_.usable != before.usable) graph_changed_ = true;
+}
+
+// Any other link would draw more than a relay's share of the traffic, since ways through it are
+// shorter. A machine that many had dialled would be swamped.
+void Routes::choose_offers() {
+  std::uint64_t offered = 0;
+  for_each_bit(grades_.usable, [&](std::size_t place) {
+    Link& link = *links_.neighbours()[place];
+    link.offered = link.offered || context_.topology.is_neighbour(link.peer);
+    if (link.offered) offered |= bit_of(place);
+  });
+  search(offered, 0, paths_);
+  offer_at_ = kEndOfTime;
+  for_each_bit(grades_.usable & ~offered, [&](std::size_t place) {
+    Link& link = *links_.neighbours()[place];
+    if (hops(link.peer) != 0) return;
+    if (context_.now < link.since + kOfferAfter) {
+      offer_at_ = std::min(offer_at_, link.since + kOfferAfter);
+    } else {
+      link.offered = true;
+      search(offered |= bit_of(place), 0, paths_);
+    }
+  });
+  if (std::exchange(offered_, offered) != offered) own_links_changed_ = true;
+}
+
+void Routes::find_paths() {
+  choose_offers();
+  for_each_bit(grades_.usable & ~offered_, [&](std::size_t place) {
+    entry_for(paths_, links_.neighbours()[place]->peer) = {bit_of(place), 1};
+  });
 }
 
 void Routes::update() {
@@ -33,25 +66,25 @@ void Routes::update() {
     states_.brief_new_links();
   }
   const bool told = states_.take_changed();
-  if (told) graph_changed_ = true;
+  if (told || now >= offer_at_) graph_changed_ = true;
   if (reordered || told || now - graded_at_ >= kGradeGap) regrade();
-  if (own_links_changed_ && now - advertised_at_ >= kAdvertiseGap * context_.slowdown) {
-    states_.advertise(grades_.usable);
-    own_links_changed_ = false;
-    advertised_at_ = now;
-  }
   // Many late links at once mean a slow machine or a slow fleet, and detours would add to its load.
   const std::uint64_t shunned =
       std::popcount(grades_.suspect) <= kMostDetoured && context_.strain() == 1 ? grades_.suspect
                                                                                 : 0;
   const bool outdated = graph_changed_ || shunned != detoured_;
   if (reordered || (outdated && now - searched_at_ >= kSearchGap * context_.slowdown)) {
-    if (reordered || graph_changed_) search(grades_.usable, 0, paths_);
+    if (reordered || graph_changed_) find_paths();
     detoured_ = shunned;
-    if (shunned != 0) search(grades_.usable & ~shunned, shunned, detours_);
+    if (shunned != 0) search(offered_ & ~shunned, shunned, detours_);
     graph_changed_ = false;
     searched_at_ = now;
     ++version_;
+  }
+  if (own_links_changed_ && now - advertised_at_ >= kAdvertiseGap * context_.slowdown) {
+    states_.advertise(offered_);
+    own_links_changed_ = false;
+    advertised_at_ = now;
   }
 }
 
@@ -110,7 +143,7 @@ std::optional<std::size_t> Routes::last_hop(MachineId machine) const {
 bool Routes::is_redundant(const Link& link) const {
   const auto place = std::ranges::find(links_.neighbours(), &link) - links_.neighbours().begin();
   std::vector<Path> paths;
-  search(grades_.usable & ~bit_of(static_cast<std::size_t>(place)), 0, paths);
+  search(offered_ & ~bit_of(static_cast<std::size_t>(place)), 0, paths);
   return link.peer < paths.size() && paths[link.peer].hops != 0;
 }
 

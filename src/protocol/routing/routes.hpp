@@ -27,7 +27,7 @@ class Routes {
   [[nodiscard]] unsigned hops(MachineId machine) const {
     return machine < paths_.size() ? paths_[machine].hops : 0;
   }
-  // Whether some other neighbour leads to this one's machine.
+  // Whether another link, of those that the fleet is told of, leads to this one's machine.
   [[nodiscard]] bool is_redundant(const Link& link) const;
   [[nodiscard]] Identity identity(MachineId machine) const { return states_.identity(machine); }
   // One more than the highest machine id that a link state names.
@@ -42,6 +42,11 @@ class Routes {
   };
 
   void regrade();
+  // Others may route through the grid's own links, and through an extra one that is the only way to
+  // its machine. Leaves the paths over those links in `paths_`.
+  void choose_offers();
+  // Any other link leads only to the machine at its end.
+  void find_paths();
   // No path passes through the machine at the end of a `shunned` link.
   void search(std::uint64_t usable, std::uint64_t shunned, std::vector<Path>& paths) const;
   [[nodiscard]] std::uint64_t choices(MachineId machine) const;
@@ -53,6 +58,8 @@ class Routes {
   std::vector<Path> paths_;
   std::vector<Path> detours_;  // Around the machines of the `detoured_` links.
   std::uint64_t detoured_ = 0;
+  std::uint64_t offered_ = 0;  // The links that the fleet is told of.
+  Time offer_at_ = kEndOfTime;
   std::uint64_t neighbours_version_ = 0;
   std::uint64_t version_ = 0;
   bool graph_changed_ = false;
