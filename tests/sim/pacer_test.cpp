@@ -1,4 +1,4 @@
-// How soon an agent that is short of CPU slows down.
+// How soon an agent that is short of CPU slows down, and when it sends out of turn.
 #include "protocol/links/pacer.hpp"
 
 #include <gtest/gtest.h>
@@ -42,6 +42,32 @@ TEST_F(Pacing, AnAgentThatHardlyRunsIsAtItsSlowestWithinASecondAndRecovers) {
   EXPECT_EQ(context->slowdown, 16);
   run(2 * kSecond, 0);
   EXPECT_EQ(context->slowdown, 1);
+}
+
+class SecondChances : public Pacing {
+ protected:
+  SecondChances() { context->topology = Topology(make_fleet(125, 0), 0); }
+};
+
+TEST_F(SecondChances, AreOnlyForTheSlotAfterALinksOwn) {
+  EXPECT_TRUE(pacer.take_second_chance(1, 0b100));
+  EXPECT_TRUE(pacer.take_second_chance(2, 0b001));
+  EXPECT_FALSE(pacer.take_second_chance(1, 0b001));
+  EXPECT_FALSE(pacer.take_second_chance(1, 0));
+}
+
+TEST_F(SecondChances, AddAboutAQuarterToTheFramesAtMost) {
+  int taken = 0;
+  for (int slot = 0; slot < 500; ++slot, context->now += 2 * kMillisecond) {
+    for (int link = 0; link < 7; ++link) taken += pacer.take_second_chance(1, 0b100) ? 1 : 0;
+  }
+  EXPECT_NEAR(taken, 3500.0 / 4, 50);
+}
+
+TEST_F(SecondChances, AreNotGivenByAMachineShortOfCpu) {
+  EXPECT_FALSE(Pacer(*context, 1).take_second_chance(1, 0b100));
+  context->slowdown = 2;
+  EXPECT_FALSE(pacer.take_second_chance(1, 0b100));
 }
 
 }  // namespace

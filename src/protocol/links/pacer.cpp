@@ -25,7 +25,9 @@ Pacer::Pacer(Context& context, unsigned cores)
                  : cores <= 3 ? 3500
                               : 5000),
       burst_(kLeastBurst),
-      allowance_(kLeastBurst) {}
+      allowance_(kLeastBurst),
+      // On one core the frames cost more time than they save.
+      second_chances_(cores <= 1 ? 0 : base_rate_ / 4, cores <= 1 ? 0 : 32) {}
 
 // A mesh has a second slot only to read what the first sent.
 unsigned Pacer::slots() const { return std::max(context_.topology.dimensions(), 2U); }

@@ -67,7 +67,7 @@ class Pacer {
   std::uint64_t frames_ = 0;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
-  Budget second_chances_{base_rate_ / 4, 32};
+  Budget second_chances_;
 };
 
 }  // namespace hearsay
