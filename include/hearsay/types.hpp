@@ -13,7 +13,7 @@
 namespace hearsay {
 
 using Clock = std::chrono::steady_clock;
-/// On a busy machine, one that comes within 2 ms of the last timeout may be put off by 0.4 ms.
+/// On a busy machine, one that comes within 2 ms of the last timeout may be put off by under 1 ms.
 using Deadline = Clock::time_point;
 using Duration = std::chrono::nanoseconds;
 using Bytes = std::span<const std::byte>;

@@ -47,11 +47,17 @@ TEST_F(Grain, IsThereOnlyWhileTheMachineIsBusy) {
 
 TEST_F(Grain, IsCoarseForAWhileIfTheAgentIsOftenKeptWaiting) {
   keep_busy(200 * kMillisecond);
-  for (int turn = 0; turn < 10; ++turn) hold_up_agent(3 * kMillisecond);
+  for (int turn = 0; turn < 6; ++turn) hold_up_agent(5 * kMillisecond);
   keep_busy(kSecond);
-  EXPECT_EQ(grain(), DeadlineGrain::kCoarse);
+  EXPECT_EQ(grain(), 2 * DeadlineGrain::kFine);
   keep_busy(DeadlineGrain::kStaysCoarse);
   EXPECT_EQ(grain(), DeadlineGrain::kFine);
+}
+
+TEST_F(Grain, IsCoarserStillIfThatGoesOn) {
+  keep_busy(200 * kMillisecond);
+  for (int turn = 0; turn < 30; ++turn) hold_up_agent(5 * kMillisecond);
+  EXPECT_EQ(grain(), 4 * DeadlineGrain::kFine);
 }
 
 TEST_F(Grain, StaysFineAfterOneLongStall) {

@@ -1,6 +1,8 @@
 // Decides how far the machine's workers may put off their deadlines, so as to share timers.
 #pragma once
 
+#include <array>
+
 #include "protocol/common/budget.hpp"
 
 namespace hearsay {
@@ -10,29 +12,41 @@ namespace hearsay {
 // the very waits which called for it, so it is kept for a while.
 class DeadlineGrain {
  public:
-  // Each divides the next, so that the workers of several agents on one host share timers too.
+  // The others are multiples, so that the workers of several agents on one host share timers too.
   static constexpr Time kFine = 200 * kMicrosecond;
-  static constexpr Time kCoarse = 2 * kFine;
   static constexpr Time kStaysCoarse = 10 * kSecond;
 
   [[nodiscard]] Time at(Time now, bool batching) const {
     if (!batching) return 0;
-    return now < coarse_until_ ? kCoarse : kFine;
+    Time grain = kFine;
+    for (const Step& step : steps_) {
+      if (now < step.until) grain = step.grain;
+    }
+    return grain;
   }
 
-  // A turn began this long after it was due. One long stall says little.
+  // A turn began this long after it was due.
   void note_lateness(Time now, Time late) {
     if (late < kMillisecond) return;
-    if (late_turns_.allows(now)) {
-      late_turns_.spend(1);
-    } else {
-      coarse_until_ = now + kStaysCoarse;
+    // One long stall says little.
+    const double counted = static_cast<double>(std::min(late, 4 * kMillisecond)) / kMillisecond;
+    for (Step& step : steps_) {
+      if (step.tolerated_ms.allows(now)) {
+        step.tolerated_ms.spend(counted);
+      } else {
+        step.until = now + kStaysCoarse;
+      }
     }
   }
 
  private:
-  Budget late_turns_{5, 5};
-  Time coarse_until_ = 0;
+  struct Step {
+    Time grain;
+    Budget tolerated_ms;  // Of lateness, before this grain is taken up.
+    Time until = 0;
+  };
+
+  std::array<Step, 2> steps_{Step{2 * kFine, {10, 10}}, Step{4 * kFine, {80, 30}}};
 };
 
 }  // namespace hearsay
