@@ -77,9 +77,8 @@ agrees on, and a dead machine becomes an exception in every row for ever.
 | **Reports go down the tree of bulletins, and are asked for again if lost** | Chosen. One link for each reader, in frames that are sent anyway |
 | **Landmarks:** a few busy workers offer their rows, and the rest name one that they have passed | Chosen. A landmark is a real row, so it needs no agreement and has no exceptions. A busy fleet needs a handful of rows in all |
 | **Frontiers:** one machine offers the newest that anyone is known to hold | Added for sparse traffic, where a worker's row is itself seconds old. One stamp that never spreads spoils it, so landmarks stay |
-| Storing rows as a few bits above a shared one | Not built. By our estimate the arena would still not hold 4,000 |
 
-These are 4,000 workers in the simulator, with default memory bounds, and one observer that watches every
+These figures are from before workers [caught up](#sparse-traffic). They are for 4,000 workers in the simulator, with default memory bounds, and one observer that watches every
 cell of 10 workers of each kind. The first second has dense traffic, so that all have heard of all. Each is one run.
 On 200 real machines, 1 message a second gave 17.7 s.
 
@@ -93,7 +92,7 @@ On 200 real machines, 1 message a second gave 17.7 s.
 | 100 | 1 | 16, and still rising | 850 | |
 | 100, with 8,000 workers | 30, and a tenth of them 0.5 | 1.8; the quiet reached 4.2 in a run of 6 s, and do not all fit | 830 | |
 
-So between about 0.02 and 4 messages a second, the 5 s target is missed. Nearly every row then differs from
+So between about 0.02 and 4 messages a second, the 5 s target was missed. Nearly every row then differs from
 every other, and they fit neither 1 MB a second nor the arena, which holds 734 at 4,000 workers and 199 at 8,000.
 The lower end of that range is an estimate.
 
@@ -111,6 +110,64 @@ What failed:
   remove the cause, and is not built.
 - With 512 workers on 5 machines, some rows were never stored. We blamed the highs, and made rows share more
   of them. The cause was the memory plan, which shrank the arena along with the send buffers.
+
+### Sparse traffic
+
+A model of 4,000 workers that send at random gave the least that shipping rows could cost. It counts a cell in its
+subject's sends, and grants an ideal coder each column's distribution and no headers. A row need only lie between its
+owner's present row and the one of *w* seconds ago, so each cell is rounded towards its column's most useful value. But
+it must then be sent every 4.7 - *w* seconds.
+
+| Messages a second | Bits a cell, *w* = 0 and 3 | KB a second a machine, at the best *w* |
+|---|---|---|
+| 0.1 | 2.4, 2.3 | 380 |
+| 0.3 | 2.4, 2.0 | 760 |
+| 0.5 | 2.4, 1.7 | 910 |
+| 1 | 2.4, 1.1 | 1,020 |
+| 2 | 2.4, 0.4 | 360 |
+| 5 | 2.4, 0.0 | 0 |
+
+So rounding gains nothing where it is needed, and the worst rate is about 1 a second.
+
+| Option | Finding |
+|---|---|
+| Code each row well, and store it as a few bits above a shared one | Not built. The ideal coder takes the whole budget, with no time to repair a loss. It needs new wire and shared-memory formats, and four times the bytes at 8,000 workers |
+| Name rows by their causes: report each message, and let every machine replay the merges | Not built. By estimate only 50 KB a second at 1 a second, but every machine then holds all rows, at least 16 MB and older versions besides, and a lost report leaves the rows that follow from it low |
+| **Catching up:** give an overdue worker a frontier, so that it has passed one | Chosen. No format changes, and it works at any size. The price is that rows know more than their causal past, which the promises allow |
+
+The frontier is 2 s old, so that recent news still travels by messages alone. It holds only what some other worker has
+learnt, so silence by state does not change. A worker catches up only while rows are *crowded*: three quarters of the
+arena is wanted, or the budget has been short for 500 ms. Workers that pass frontiers count as wanting a row, or the
+verdict would lapse as soon as it had worked.
+
+With `row_ages`, 2,000 workers on 40 machines, and three seeds each:
+
+| Messages a second | Seconds | Stalest row before, s | After | KB a second a machine, before | After |
+|---|---|---|---|---|---|
+| 0.1 | 20 | 10.0 to 10.1 | 2.7 to 2.8 | 32 to 34 | 12 |
+| 1 | 15 | 14.7 to 14.9, the whole run | 2.6 | 589 to 596 | 34 |
+| 5 | 10 | 4.2 to 4.6 | 2.7 to 2.8 | 722 to 728 | 116 to 118 |
+| 20 | 6 | 2.3 to 2.4 | 2.3 to 2.5 | 32 to 33 | 31 to 37 |
+| 100 | 3 | 1.0 to 1.1 | 1.1 | 23 | 23 |
+
+Nobody caught up at 20 or 100. From 5 to 12 a second workers do, though rows met the target there without it, on most of the budget.
+On one host with 400 real workers in little memory, 15.2 s became 2.6.
+
+The first version passed every simulated run and gave 7.6 s on real processes. Those workers had inherited rows from
+the run before, so each frontier had some more new incarnations, and highs of its own. Idle workers kept old frontiers in
+the arena until the highs ran out. The simulator then showed 17 s with default memory. Now, when the highs run short or a row is
+coarsened, every worker that is not busy moves to a recent frontier, and that run gives 2.7 s. An arena of 160 KB or less
+for 288 workers still takes 7 to 8 s after all restart.
+
+Still open: a silent worker's stamps are in no frontier, so a fleet whose workers sleep between messages without calling
+the library may gain little. That was not measured.
+
+### A row that was stale for over 5 s
+
+The simulator found one in 30,000 scarce seeds. We guessed that repairs were starved of budget, but there was plenty. A worker
+that had been passing frontiers waited 4.4 s for the next, its whole row was then lost on the way, and a repair takes two
+inventories, or 1.5 s. It now waits 3 s. Another seed asked three times in vain, most likely since the other end had dropped the idle
+session each time, and the ask went with it. It is now repeated as soon as the session starts again.
 
 ## Queries
 

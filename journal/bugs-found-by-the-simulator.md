@@ -97,9 +97,8 @@ Later runs, some with only a few kinds of fault, found these:
 Seeds 300,001 to 410,310 ran on eight commits in turn, a third of them scarce or with chosen faults or
 sizes. None lost, repeated, reordered or overstated anything.
 
-Three kinds of failure remained. One is **open**: in 1 of 30,000 scarce seeds, a row was stale for over
-5 s, in a grid of 35 machines in which every send is an event. It is not diagnosed; a relay may have dropped the
-report, and repairs get only what reports leave. The other two follow.
+Three kinds of failure remained. In 1 of 30,000 scarce seeds,
+[a row was stale for over 5 s](answers-at-scale.md#a-row-that-was-stale-for-over-5-s). The other two follow.
 
 ### Ages that were too long
 
