@@ -43,3 +43,17 @@ others' p99 in ms, as the range of three runs:
 The waits fall while it fills because the backlog's bytes earn frames, so the agents stop batching.
 At 200 a second nothing is batched to begin with, and the target is **missed**. Several machines that
 feed one backlog each have a budget of their own, and that was not measured.
+
+## What did not help at 200 a second
+
+One run each of up to 4 million messages, where the p99 before was 0.4 to 0.5 ms.
+
+| Tried | Result |
+|---|---|
+| Never sending in slots; the agent at nice 0; yielding between refills | No gain |
+| Bursts of 16 KB every 60 µs | 0.6 ms in the steady seconds of filling, against 0.8, for twice the frames |
+| A budget of 10 MB a second | Still 0.6 ms, so no pace meets the target |
+| Refilling 32 KiB a turn, not 128 (three runs of 10 million) | 1.6 to 2.0 ms while draining, against 1.3 to 1.8 |
+
+Two busy loops beside the ordinary load did not move its p99, so the host's scheduler is not the cause. The worst second is the
+first of the filling, at 3 to 5 ms: the sender is not paced until it has heard how deep the queue is.

@@ -74,3 +74,52 @@ stray byte. So a fruitless call empties it, unless that was done in the last 50 
 To save a read of the clock, `knows` skipped what every call owes, and so left `fd` readable for up to a kernel tick. A test
 failed under a sanitizer. We first blamed stray rings from the agent, and counted them exactly: the test still failed 87 times
 in 300 on crowded cores. Taking the short way only while `fd` is unused gave none in 300, so the counting was dropped.
+
+## Workers share their timers
+
+In `make compare` the highest rate at a p99 of 10 ms was 8,000 a second a worker, 2.4 times ZeroMQ's. We had blamed bells
+and full cores. But there was one bell for a hundred messages, and the tail broke with a third of the cores idle. The
+workers' own timers made 700,000 switches a second, and the agents waited for a core a third of the time. This kernel
+packs threads onto few cores, so another may break later.
+
+The p99 in ms on 32 cores that ran nothing else, one run each, with every deadline treated alike:
+
+| | 16,000 a second | 22,000 |
+|---|---|---|
+| As it was | 33 | 38 |
+| The agent never slows its cycle | 25 | 24 |
+| The agent asks for slices of 0.1 ms, or 1 ms (`sched_setattr`) | 30, 27 | 34, 19 |
+| The agent at nice -20 | 36 | 114 |
+| At least 0.25 ms, or 0.5 ms, between a worker's wake-ups | 7.5, 6.3 | 11.1, 7.3 |
+| Deadlines rounded up to a multiple of 0.2 ms, or 0.4 ms | 6.3, 6.2 | 6.7, 6.4 |
+
+Rounding does the most for the least lateness, presumably because one interrupt then serves all of a core's workers.
+It is confined to where it pays: an agent that sends in slots, and a deadline within 2 ms of the last timeout.
+
+**One grain was not enough.** In later runs 0.2 ms gave p99s of 12.5 and 22 at 22,000 a second, and 0.4 ms broke down
+in 3 runs of 16 at 19,000 and 32,000 (25 to 52), where the worst of 8 at 0.8 ms was 19. A host with room should not pay that, so the agent's own
+lateness chooses. With two grains the highest rates were 26,908, 45,255, 22,627, 32,000 and 13,455, and with three they are
+16,000 to 38,055. The worst of each came while the hypervisor took much of the time, and that noise hides any difference between them.
+
+With each agent and its 8 workers pinned to two cores, at the reference load, two or three runs each:
+
+| Grain, ms | None | 0.25 | 0.5 |
+|---|---|---|---|
+| The workers' µs a message | 16.7 to 18.3 | 13.2 to 15.3 | 11.0 to 12.0 |
+| Thousand switches a second | 380 | 290 | 220 |
+| p50, p99 | 5.4, 8.3 | 5.5, 8.5 | 5.8, 8.8 |
+
+So where cores are plentiful it costs 0.1 to 0.2 ms of wait. Far past its limit, at 64,000 a second, the p99 is 44 to 73 ms.
+
+Twice the frames would take the p99 at 2,000 a second from 5.7 to 3.1 ms, for a third more CPU. The wait is met there, so we left it.
+
+## Statuses on an idle grid
+
+In fleets with relays every status waited 15 ms for company. A send and its `flush` took 16 ms, and empty messages
+streamed at one send buffer in 15 ms, since they never reach the 64 KiB that earn an acknowledgement at once.
+
+| Frames a machine and second, on 36 agents | 40 messages a worker | 80 | 160 |
+|---|---|---|---|
+| Always 15 ms | 2,399 | 2,914 | 3,839 |
+| 1 ms unless the agent sends in slots | 2,579 | 3,394 | 4,345 |
+| 1 ms only if it also heard on at most four channels in the last tick (kept) | 2,424 | 2,916 | 3,804 |
