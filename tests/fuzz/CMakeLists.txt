@@ -1,3 +1,8 @@
+# The targets run in the simulator, which has one thread.
+if(HEARSAY_SANITIZE STREQUAL thread)
+  return()
+endif()
+
 add_library(hearsay_fuzz_targets STATIC differences.cpp disk.cpp links.cpp mailbox.cpp
   scribble.cpp)
 target_link_libraries(hearsay_fuzz_targets PUBLIC hearsay_sim_world)

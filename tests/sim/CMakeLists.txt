@@ -1,3 +1,8 @@
+# The simulator has one thread, so TSan has nothing to see.
+if(HEARSAY_SANITIZE STREQUAL thread)
+  return()
+endif()
+
 file(GLOB world_sources CONFIGURE_DEPENDS world/*.cpp)
 file(GLOB run_sources CONFIGURE_DEPENDS checks/*.cpp run/*.cpp)
 
@@ -14,7 +19,6 @@ target_link_libraries(hearsay_sim_run PUBLIC hearsay_sim_world)
 add_executable(hearsay-sim)
 target_link_libraries(hearsay-sim PRIVATE hearsay_sim_run)
 
-# The simulator has one thread, so TSan has nothing to see.
 if(HEARSAY_SANITIZE MATCHES address)
   add_test(NAME Simulator.Seeds COMMAND hearsay-sim --jobs 1 --count 20)
 elseif(NOT HEARSAY_SANITIZE)
