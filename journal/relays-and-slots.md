@@ -78,7 +78,7 @@ and each hop sends its machine row ahead of them.
 
 Each agent then has a sixteenth of a core, and runs about ten times a second. Bulletins arrived over a
 second old, so machines counted as unreachable, and resends tripled the bytes sent. Waits and budgets now
-stretch with the slowdown. See the benchmarks for where that stands.
+stretch with the slowdown. [That was not enough](many-starts-at-once.md).
 
 ## The slots were not aligned
 
@@ -175,15 +175,29 @@ is then set by that deadline, so it can do no better than the wider slots of the
 The agent went from 0.44 to 0.24 of a core, and the p99 from 50 to 21. More frames no longer help, since they bring
 throttling. Longer waits for statuses were within the noise and would slow resends, so we left them.
 
-Two things are open:
+## A second chance for late segments
 
-- **The last 1.4 ms.** Receivers that share a line of the grid with a slow machine have the worst p99. A sender could
-  choose among the three rotations of the dimensions, whose relays differ, if slow machines said so in their link state.
-- **Learning of many incarnations at once is slow.** While it lasts nearly every row has highs of its own. That is a
-  quarter of the CPU when 500 agents share one host, where 505,562 and 855,414 messages timed out in two runs,
-  against 146,476 in one before this work (with clocks slowed twice on 16 cores it was 16,049). It is also our guess for why 500 machines took 28 s
-  to settle after 166 restarted, with only 20% of that run's messages exact. Letting an unknown or older cell share its
-  block's highs would avoid it.
+A segment that reaches a relay one slot late waits two more for its dimension. We let its link send in the very next
+slot instead, for at most a quarter more frames. The next relay finds it one slot late too, and does the same.
+
+On 80 machines with the cycle forced to the 6 ms of 500, the three builds ran in turn four times, 10 s each:
+
+| | p50 | p99 | p99.9 | Frames a second | The agent's and the workers' µs a message |
+|---|---|---|---|---|---|
+| 0.1.1 | 8.8 | 17.2, 17.5, 18.0, 17.4 | 22 to 24 | 1,666 | 10.7, 18.1 |
+| With [shared timers](wake-ups.md) | 8.9 | 17.6, 17.7, 17.9, 18.0 | 23 to 24 | 1,666 | 10.6, 14.2 |
+| And second chances | 8.9 | 16.1, 16.1, 16.1, 16.0 | 19 to 20 | 1,858 | 11.0, 14.2 |
+
+We had put the tail down to slow hosts alone, and planned to let senders choose among the rotations of the dimensions.
+Much of it was a small delay, which a missed slot turned into 6 ms. The gain is as large as the gap to the target on 500
+machines, where the workers' smaller CPU should help as well, since those hosts were throttling. We had no budget left to run 500 again.
+
+On 216 one-core machines the extra frames cost more than they saved (a p99 of 265 and 271, against 249 without), so one
+core gives none. A segment that is two slots late, or one in a square, looks just like an early one. Telling them apart by
+the frame's time would gain half as much for as many frames, and was not built.
+
+Those one-core machines were 0.73 busy, and their hosts throttled them. The p99 doubled and halved again every 2 s, and a
+quarter of the messages went without exact rows. A 7.5 ms cycle in place of 12 was worse: 322, and 932 messages timed out.
 
 ## Around a silent relay
 
@@ -199,7 +213,16 @@ machine, a message had to wait until the link counted as down. The thaw was wors
 neighbours relayed through a machine that was working off 5 s of backlog.
 
 One later run on 200 machines took 5.0 s to be normal after a thaw, because of one second with a p99 of 356, 4 s after it.
-We did not find why. The runs on 343 and 500 machines took 0.7 and 0.9 s.
+The runs on 343 and 500 machines took 0.7 and 0.9 s, so we took it for noise. It came again on 80 machines, 3.6 s after
+a thaw, with a p99 of 915, and ended only when that machine was killed.
+
+While a machine is lost, eight others a second dial it directly. Its kernel accepts, and at the thaw dozens of links open at
+once. Ways through it are then a hop shorter than the grid's. Probation kept traffic off them for a while, and then the machine
+was swamped. In the simulator it relays 4.7 times its share. Now the fleet is told of an extra link only if it is
+300 ms old and still the only way to its machine. Otherwise it carries just what is for that machine.
+
+Weighing such links less in everybody's search would have needed a flag in the link state, or routes would loop between
+machines whose fleet files differ.
 
 ## Direct links for heavy pairs
 

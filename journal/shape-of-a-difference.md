@@ -143,7 +143,7 @@ used to rebuild and hash them, and a vector comparison of highs. An absolute row
 130 to 160.
 
 Not tried: a mask of unknown cells in each block, which would let such rows share their highs. They would
-still be thousands of whole cells on the wire.
+still be thousands of whole cells on the wire. [Sending fewer such rows](many-starts-at-once.md) did more.
 
 ## Wrong guesses
 
