@@ -11,8 +11,8 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns)
       submitted_(mailbox.header->submitted.load()),
       releases_seen_(mailbox.header->releases.load()) {
   const std::uint32_t total = mailbox.geometry.send_blocks;
-  const std::size_t largest = send_blocks_for(mailbox.geometry.max_message_bytes);
-  most_kept_ = total - std::min<std::size_t>(total, largest + largest / 8);
+  const std::size_t ample = ample_send_blocks(mailbox.geometry.max_message_bytes);
+  most_kept_ = std::max<std::size_t>({total - std::min<std::size_t>(total, ample), total / 16, 32});
   busy_.reserve(columns);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> inherited;
   for (std::uint32_t block = 0; block < total; ++block) {

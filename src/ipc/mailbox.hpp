@@ -52,6 +52,11 @@ constexpr std::size_t send_blocks_for(std::size_t payload_bytes) {
   return (sizeof(Envelope) + payload_bytes + kSendBlockBytes - 1) / kSendBlockBytes;
 }
 
+// With so many send blocks to share, one stuck channel leaves room for the largest message.
+constexpr std::size_t ample_send_blocks(std::size_t max_message_bytes) {
+  return send_blocks_for(max_message_bytes) * 9 / 4 + 128;
+}
+
 // settled <= left and accepted <= left.
 struct SendState {
   Mark settled;   // Every message up to here has its outcome.

@@ -6,13 +6,11 @@
 namespace hearsay::sim {
 namespace {
 
-constexpr WorkerId kWorkers = 2000;
-
 class StuckChannels : public testing::TestWithParam<std::uint64_t> {
  protected:
   // Only the sender runs, so no message leaves its buffer.
-  void SetUp() override {
-    Fleet fleet = make_fleet(kWorkers / 8, kWorkers);
+  void start(std::size_t workers) {
+    Fleet fleet = make_fleet(workers / 8, workers);
     for (MachineEntry& machine : fleet.machines) machine.witness = machine.id == 0;
     fleet.settings = {.max_message_bytes = GetParam()};
     Computer& computer = site.add_computer(0, fleet);
@@ -33,6 +31,8 @@ class StuckChannels : public testing::TestWithParam<std::uint64_t> {
 };
 
 TEST_P(StuckChannels, LeaveRoomForASmallMessageOnEveryOther) {
+  constexpr WorkerId kWorkers = 2000;
+  ASSERT_NO_FATAL_FAILURE(start(kWorkers));
   ASSERT_TRUE(send(1, largest.size()));
   for (WorkerId peer = 2; peer < kWorkers; ++peer) {
     // Half of them begin with as much as they can get.
@@ -41,6 +41,15 @@ TEST_P(StuckChannels, LeaveRoomForASmallMessageOnEveryOther) {
     while (send(peer, 1000) || send(peer, 200)) {
     }
   }
+}
+
+// At this size the default bounds have no room for a block for each worker.
+TEST_P(StuckChannels, OneLeavesRoomForTheLargestMessageInTheLargestFleet) {
+  ASSERT_NO_FATAL_FAILURE(start(8000));
+  int held = 0;
+  while (send(1, 200)) ++held;
+  EXPECT_GT(held, 40);
+  EXPECT_TRUE(send(2, largest.size()));
 }
 
 INSTANTIATE_TEST_SUITE_P(LargestMessages, StuckChannels,

@@ -122,7 +122,8 @@ Geometry with_room_for_idle_channels(Geometry geometry, const Settings& settings
   const std::size_t grown = columns + growth_of(columns);
   const std::size_t planned = costs.fits(geometry, grown) ? grown : columns;
   const std::size_t wanted =
-      planned + std::max(geometry.send_blocks / 4 * 3, geometry_for(settings, 1, 0).send_blocks);
+      planned + std::max<std::size_t>(geometry.send_blocks / 4 * 3,
+                                      ample_send_blocks(settings.max_message_bytes));
   for (Geometry larger = geometry; geometry.send_blocks < wanted; geometry = larger) {
     larger.send_blocks += 64;
     if (!costs.fits(larger, planned)) break;
