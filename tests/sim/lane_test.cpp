@@ -68,5 +68,26 @@ TEST_F(Lanes, MuchIsSentAgainOnceAProbeShowsThatItWasLost) {
   EXPECT_EQ(receiver.received(), kMuch);
 }
 
+TEST_F(Lanes, ACutThatLosesAnAcknowledgementIsNotTakenForARoundTrip) {
+  const auto timeout_of_an_exchange = [&] {
+    queue(2000);
+    transmit(true);
+    const Time timeout = sender.next_due() - now;
+    acknowledge();
+    return timeout;
+  };
+  for (int round = 0; round < 50; ++round) timeout_of_an_exchange();
+  const Time usual = timeout_of_an_exchange();
+
+  queue(2000);
+  transmit(true);
+  for (const Time healed_at = now + 2 * kSecond; now < healed_at; transmit(now >= healed_at)) {
+    now = sender.next_due();
+  }
+  acknowledge();
+  timeout_of_an_exchange();
+  EXPECT_LT(timeout_of_an_exchange(), 2 * usual);
+}
+
 }  // namespace
 }  // namespace hearsay::sim

@@ -77,6 +77,8 @@ bool Lane::check_timeout(Time now) {
     return true;
   }
   owes_probe_ = true;
+  // The acknowledgement may now be the answer to a probe, long after a cut.
+  if (timeouts_ > 1) timed_at_ = 0;
   resend_at_ = now + timeout();
   return false;
 }
