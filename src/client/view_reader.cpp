@@ -33,7 +33,7 @@ Presence ViewReader::presence_of(WorkerId q, Time as_of, Time threshold) const {
             .phase = Phase::running};
   }
   return {.worker = q,
-          .incarnation = life.incarnation,
+          .incarnation = current,
           .cause = life.cause(as_of, threshold),
           .silent_for = since(as_of, life.alive_at),
           .unheard_for = since(as_of, view_.column(q).learnt_at.load()),

@@ -202,7 +202,10 @@ void Reporter::cut() {
                              pass_frontier(*resident, progress) || catch_up(*resident, progress)))
       continue;
     // Rows are dearest while they fill, and every machine's are due at once.
-    if (context_.slowdown > 1 && context_.now - filled_at_ < kSecond * context_.strain()) continue;
+    if (context_.slowdown > 1 && context_.now - filled_at_ < kSecond * context_.strain() &&
+        context_.now - progress.reported_at < kLongestPatience * context_.slowdown) {
+      continue;
+    }
     if (should_offer(*resident, progress)) {
       report_whole(*resident, progress, Form::landmark);
     } else if (is_due(*resident, progress)) {

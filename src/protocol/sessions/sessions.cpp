@@ -264,9 +264,12 @@ void Sessions::keep_references_in_bound() {
     for (const Lane& lane : peer.session->lanes) bytes += lane.writer.bytes() + lane.reader.bytes();
     return bytes;
   };
-  const std::size_t limit = context_.plan.reference_bytes;
+  const std::size_t limit = std::max(
+      context_.now < unfreed_until_ ? unfreed_ + 2 * peers_.size() * Reference::bytes_for(blocks)
+                                    : 0,
+      context_.plan.reference_bytes);
   if (shared() + peers_.size() * 4 * Reference::bytes_for(blocks) <= limit) return;
-  if (peers_.empty() || context_.now < evict_from_) return;
+  if (peers_.empty()) return;
   std::size_t held = 0;
   for (const Peer& peer : peers_) held += bytes_of(peer);
   const std::size_t first = context_.random() % peers_.size();
@@ -276,8 +279,11 @@ void Sessions::keep_references_in_bound() {
     held -= bytes_of(peers_[machine]);
     abandon(machine);
   }
-  // What is left is not the sessions'. Dropping them all each tick would only stop every message.
-  if (held + shared() > limit) evict_from_ = context_.now + kSecond;
+  if (held + shared() <= limit) return;
+  // What is left is not the sessions'. Dropping them all each tick would only stop every message,
+  // so for a while each may have a row each way on top of it.
+  unfreed_ = held + shared();
+  unfreed_until_ = context_.now + kSecond;
 }
 
 void Sessions::tick() {

@@ -104,7 +104,8 @@ class Sessions {
   std::size_t stream_bytes_ = 0;
   std::size_t reassembly_bytes_ = 0;
   std::size_t next_to_trim_ = 0;
-  Time evict_from_ = 0;
+  std::size_t unfreed_ = 0;
+  Time unfreed_until_ = 0;
   Buffer head_;
   Buffer looped_;
   Buffer early_;
