@@ -144,6 +144,8 @@ moment. Looking for a replacement while a holder is merely overdue would close t
 
 ### Seeds from 500,001
 
+About 81,000 seeds ran on three commits in turn, 29,000 of them scarce. Three failed.
+
 | Found by | What went wrong | Fix |
 |---|---|---|
 | `watch`, seed 613483 | An agent reported a silence between two ticks, and died. Its successor judged as of the last tick, took the worker for alive, and never reported its return | A new agent takes each worker's flag from the changes that watches have read |

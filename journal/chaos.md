@@ -23,6 +23,7 @@ Each has a test in `tests/scenarios`.
 | After a reboot, an inherited failure began at the channel's first message ever, and so covered delivered ones | `one_outcome`, variant `two`, seed 1 |
 | After a wipe that no other machine remembered, `earlier_outcomes_lost` was false | `never_lost_in_silence`, `one`, seed 1 |
 | A worker that moved away and back found its old mailbox, and was not warned of lost outcomes | `never_lost_in_silence`, `changes`, seed 4 |
+| Within a second of a reboot, a session could work before the new boot's first bulletin came. Messages left for the old incarnation, and were `unknown`. A link state now ends the earlier boot's workers too | The scenario of a zone's restart, once. This cause is inferred from its logs, and staged in `tests/sim` |
 | A reboot took a machine's dead workers off `silent(1s)` for a second | `silent_lists_the_silent`, `one`, seed 1 |
 
 `answers_are_well_formed` also found that `freshest` could show a holder that had read a later message than its last

@@ -81,7 +81,13 @@ class RunningNode final : public Node, NetworkUser {
   void on_subscription(Link& link, Reader& in) override {
     exchange_.gossip.on_subscription(link, in);
   }
-  void on_restart(MachineId machine) override { exchange_.sessions.on_restart(machine); }
+  void on_restart(MachineId machine) override {
+    exchange_.roster.end_earlier_boots(
+        {.machine_heard_at = heard_at(machine),
+         .machine_epoch = network_.link_states.identity(machine).epoch,
+         .machine = machine});
+    exchange_.sessions.on_restart(machine);
+  }
   [[nodiscard]] Time heard_at(MachineId machine) const override {
     return exchange_.roster.heard_at(machine);
   }

@@ -1,6 +1,7 @@
 // What an agent says of other machines' workers, across its own restarts and their reboots.
 #include <gtest/gtest.h>
 
+#include "protocol/common/wire.hpp"
 #include "sim/world/rig.hpp"
 
 namespace hearsay::sim {
@@ -66,6 +67,35 @@ TEST(Roster, AWorkerThatItsMachineNoLongerListsAfterARebootHasCrashed) {
   Ledger& ledger = rig.endpoint(0).ledger();
   ASSERT_TRUE(rig.run_until([&] { return ledger.has_outcomes(); }, 6 * kSecond));
   EXPECT_EQ(ledger.outcomes().at(0).fate, Fate::not_delivered);
+}
+
+// A session with the new boot can work before any of its bulletins has come.
+TEST(Roster, AMessageDoesNotLeaveForAWorkerOfABootThatIsKnownToBeOver) {
+  Rig rig(make_fleet(2, 2));
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(kSecond);
+  Computer& there = rig.computers[1];
+  rig.workers[1].reset();
+  there.power_off();
+  // An agent ignores a bulletin that names it as the origin.
+  rig.network.tamper = [&](const Station& from, std::vector<std::byte>& records) {
+    constexpr std::size_t kOriginAt = 4 + sizeof(Time);
+    for (std::size_t at = 0; &from == &there.station && at < records.size();
+         at += record_size(Bytes(records).subspan(at))) {
+      if (static_cast<Record>(records[at]) == Record::bulletin) records[at + kOriginAt] = {};
+    }
+  };
+  there.power_on();
+  rig.workers[1] = std::make_unique<WorkerProcess>(there, 1, Confirm::automatic);
+  ASSERT_TRUE(rig.boot());
+  rig.require_delivery(1, 0);
+  const MessageId id = rig.send(0, 1, {}).value();
+  rig.run_for(50 * kMillisecond);
+  rig.network.tamper = nullptr;
+  rig.run_for(kSecond);
+  const Result<Message> message = rig.receive(1);
+  ASSERT_TRUE(message);
+  EXPECT_EQ(message->id, id);
 }
 
 }  // namespace

@@ -19,8 +19,8 @@ class Roster {
   // The same for a report in which only the times and the unread count are new. False, with
   // nothing changed, if another machine has spoken for the worker meanwhile.
   bool renew(WorkerId worker, const Life& report);
-  // Call after a boot's first roll, with a report that names no incarnation. Workers that have
-  // been moved or retired are not in that roll, and would otherwise count as running for good.
+  // Call on any news of a boot, with a report that names no incarnation. Its roll may come late,
+  // and leaves out the workers that have been moved or retired.
   void end_earlier_boots(const Life& heading);
   void note_heard(MachineId machine, Time written_at);
   // Publishes the pulse, and records who went silent or came back.
