@@ -52,3 +52,6 @@ s/!present\.covers\(\*landmark\.row\)/(& \&\& !PLANTED("any_landmark_will_do"))/
 
 # in protocol/sessions/sessions.cpp
 s/void Sessions::tick\(\) \{/&\nif (PLANTED("leak")) looped_.prepare(looped_.capacity() + (256 << 10));/
+
+# in protocol/node.cpp
+s/exchange_\.roster\.end_earlier_boots/if (!PLANTED("boot_unnoticed")) &/
