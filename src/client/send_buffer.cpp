@@ -51,6 +51,8 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns)
 bool SendBuffer::admits(WorkerId receiver, std::size_t blocks, std::size_t columns) const {
   constexpr std::size_t kSmallBlocks = 16;
   const std::size_t held = receiver < queues_.size() ? queues_[receiver].blocks : 0;
+  // Once the fleet has grown, fewer blocks may be free than should be kept.
+  if (held == 0 && blocks == 1) return !free_.empty();
   const std::size_t kept = std::min(columns, most_kept_);
   const std::size_t busy = busy_.size() + (held == 0 ? 1 : 0);
   std::size_t reserve = kept - std::min(kept, busy);

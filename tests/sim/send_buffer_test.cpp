@@ -52,6 +52,22 @@ TEST_P(StuckChannels, OneLeavesRoomForTheLargestMessageInTheLargestFleet) {
   EXPECT_TRUE(send(2, largest.size()));
 }
 
+TEST_P(StuckChannels, LeaveThatRoomWhenTheFleetGrows) {
+  constexpr WorkerId kWorkers = 2000;
+  ASSERT_NO_FATAL_FAILURE(start(kWorkers));
+  for (WorkerId peer = 2; peer < 100; ++peer) {
+    while (send(peer, 1000) || send(peer, 200)) {
+    }
+  }
+  for (WorkerId peer = 100; send(peer, 400);) ++peer;
+  Fleet grown = site.computers[0].fleet;
+  grown.workers.push_back(make_worker(kWorkers + 200, 1));
+  site.computers[0].install(grown);
+  site.timeline.run_for(100 * kMillisecond);
+  EXPECT_TRUE(send(1, 200));
+  EXPECT_TRUE(send(kWorkers + 200, 200));
+}
+
 INSTANTIATE_TEST_SUITE_P(LargestMessages, StuckChannels,
                          testing::Values(1 << 10, 64 << 10, 1 << 20));
 
