@@ -6,8 +6,8 @@ target_link_libraries(chaos_record PUBLIC hearsay_base PkgConfig::libxxhash)
 
 # The checker links none of the library but the names of its enumerators.
 add_library(chaos_check STATIC check/clocks.cpp check/delivery.cpp check/digest.cpp
-  check/history.cpp check/isolation.cpp check/knowledge.cpp check/life.cpp check/liveness.cpp
-  check/verdict.cpp)
+  check/freshness.cpp check/history.cpp check/isolation.cpp check/knowledge.cpp check/life.cpp
+  check/liveness.cpp check/verdict.cpp)
 target_link_libraries(chaos_check PUBLIC chaos_record ZLIB::ZLIB Threads::Threads)
 add_executable(hearsay-check check/main.cpp)
 target_link_libraries(hearsay-check PRIVATE chaos_check)

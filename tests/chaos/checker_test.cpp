@@ -105,7 +105,8 @@ class Checker : public testing::Test {
 
 TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
   circumstances.sound = 3 * kSecond;
-  append(c, {Named{at(3500), at(3500), kB, 20}, Flushed{}});
+  append(c, {Named{at(3500), at(3500), kB, 20}, Flushed{}, Dated{kA, 10, 10}, TimedOut{5, 5},
+             Refused{kB, 200}});
   nth<Sent>(c).time = at(8500);
   nth<Alive>(a2, 41).reading = nth<Alive>(a2, 42).reading = 0;
   expect_violations({});
@@ -115,6 +116,10 @@ TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
     if (static_cast<Rule>(rule) == Rule::no_crash) continue;
     if (static_cast<Rule>(rule) == Rule::unknown_only_if_read) continue;
     if (static_cast<Rule>(rule) == Rule::failure_waits_its_time) continue;
+    // These need only workers to have been hurt for longer, as in `Freshness`.
+    if (static_cast<Rule>(rule) == Rule::rows_keep_up) continue;
+    if (static_cast<Rule>(rule) == Rule::old_state_is_listed) continue;
+    if (static_cast<Rule>(rule) == Rule::new_state_is_not_listed) continue;
     EXPECT_GT(findings.tallies[rule].checked, 0U) << kRuleNames[rule];
   }
 }
@@ -384,6 +389,64 @@ TEST_F(Checker, AMessageFailsBeforeItsTimeThoughItsReceiverRunsOn) {
   expect_violations({});
   circumstances.delivery_timeout = 200 * kMillisecond;
   expect_violations({Rule::failure_waits_its_time});
+}
+
+TEST_F(Checker, PresenceNamesAnOlderIncarnationThanAStampDoes) {
+  c.emplace_back(Dated{kA, 11, 10});
+  expect_violations({Rule::presence_names_the_newest});
+}
+
+TEST_F(Checker, ThePreviousIncarnationIsTheCurrentOne) {
+  c.emplace_back(Dated{kA, 10, 11, 1});
+  expect_violations({});
+  c.emplace_back(Dated{kA, 11, 11, 1});
+  expect_violations({Rule::presence_names_the_newest});
+}
+
+TEST_F(Checker, ACallTimesOutEarly) {
+  c.emplace_back(TimedOut{1000, 999});
+  expect_violations({Rule::never_times_out_early});
+}
+
+TEST_F(Checker, ASmallMessageIsRefusedOnAnIdleChannel) {
+  append(c, {Refused{kA, 201}, Refused{kB, 200}});
+  expect_violations({});
+  c.emplace_back(Refused{kA, 200});
+  expect_violations({Rule::idle_channel_has_room});
+}
+
+// Only workers are hurt. C learns an event of A by 1 s, and A's last by 2.1 s.
+class Freshness : public Checker {
+ protected:
+  Freshness() {
+    circumstances.sound = 9 * kSecond;
+    erase_all<Judged>(c);
+    erase_all<Claimed>(c);
+    for (std::size_t index = 0; index < 21; ++index) nth<Alive>(a1, index).reading = 0;
+    append(c, {knows(1000, kA, {10, 4}), knows(2100, kA, {10, 5})});
+  }
+};
+
+TEST_F(Freshness, ARowIsFiveSecondsStale) {
+  b2.emplace_back(Claimed{at(7000), Query::knows, kA, {10, 4}, kC, 30});
+  expect_violations({});
+  b2.emplace_back(Claimed{at(7100), Query::knows, kA, {10, 4}, kC, 30});
+  expect_violations({Rule::rows_keep_up});
+}
+
+TEST_F(Freshness, ADeadWorkersStateIsNotListed) {
+  nth<Opening>(a2).time = at(5900);
+  append(c, {Unheard{at(4000), at(4000), kA, 0}, Unheard{at(4100), at(4100), kA, 2 * kSecond}});
+  expect_violations({});
+  c.emplace_back(Unheard{at(4200), at(4200), kA, 0});
+  expect_violations({Rule::old_state_is_listed});
+}
+
+TEST_F(Freshness, AWorkerIsListedThoughANewEventWasLearnt) {
+  c.emplace_back(Unheard{at(1900), at(1900), kA, 1800 * kMillisecond});
+  expect_violations({});
+  c.emplace_back(Unheard{at(2000), at(2000), kA, 1900 * kMillisecond});
+  expect_violations({Rule::new_state_is_not_listed});
 }
 
 TEST_F(Checker, AProcessPassesItsMemoryBound) {

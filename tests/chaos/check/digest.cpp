@@ -16,6 +16,9 @@ namespace fs = std::filesystem;
 // A longer gap between two `Alive` entries ends a span.
 constexpr Micros kLongestGap = 200 * kMillisecond;
 
+// An idle channel must take a message of this size.
+constexpr Word kSmallMessageBytes = 200;
+
 void extend(std::vector<Span>& spans, Micros time, bool over_any_gap) {
   if (spans.empty() || (time > spans.back().to + kLongestGap && !over_any_gap)) {
     spans.push_back({time});
@@ -198,6 +201,35 @@ void Digester::on(const Claimed& entry) {
 void Digester::on(const Judged& entry) { life_.judged.push_back(entry); }
 
 void Digester::on(const Named& entry) { life_.named.push_back(entry); }
+
+void Digester::on(const Unheard& entry) { life_.unheard.push_back(entry); }
+
+void Digester::on(const Dated& entry) {
+  const bool previous = entry.asked_for_previous != 0;
+  findings_.expect(
+      previous ? entry.incarnation < entry.current : entry.incarnation <= entry.current,
+      Rule::presence_names_the_newest,
+      "worker {} at {}: presence({}) named {}, with {} stamp of {}", summary_.worker, now_,
+      entry.subject, entry.current, previous ? "a previous" : "a", entry.incarnation);
+}
+
+void Digester::on(const TimedOut& entry) {
+  findings_.expect(entry.returned >= entry.deadline, Rule::never_times_out_early,
+                   "worker {}: a call timed out at {} ns, with a deadline of {}", summary_.worker,
+                   entry.returned, entry.deadline);
+}
+
+// Until a message of its own is delivered, the channel may still hold a predecessor's.
+void Digester::on(const Refused& entry) {
+  if (entry.bytes > kSmallMessageBytes) return;
+  const Outgoing& channel = outgoing_[entry.peer];
+  const bool idle = channel.awaited.empty() && !channel.told.empty() &&
+                    static_cast<Fate>(channel.told.back().told.fate) == Fate::delivered;
+  findings_.expect(!idle, Rule::idle_channel_has_room, "{}->{}: {} bytes were refused at {}",
+                   summary_.worker, entry.peer, entry.bytes, now_);
+}
+
+void Digester::on(const CaughtUp& entry) { summary_.catch_ups = entry.times; }
 
 void Digester::on(const Formed& entry) {
   findings_.expect(entry.well != 0, Rule::answers_are_well_formed,

@@ -40,6 +40,11 @@ class Digester {
   void on(const Claimed& entry);
   void on(const Judged& entry);
   void on(const Named& entry);
+  void on(const Unheard& entry);
+  void on(const Dated& entry);
+  void on(const TimedOut& entry);
+  void on(const Refused& entry);
+  void on(const CaughtUp& entry);
   void on(const Formed& entry);
   void on(const Flushed& entry);
   void on(const Alive& entry);

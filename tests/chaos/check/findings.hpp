@@ -16,6 +16,8 @@
   X(freshest_leaves_out)       \
   X(freshest_names_the_living) \
   X(answers_are_well_formed)   \
+  X(presence_names_the_newest) \
+  X(rows_keep_up)              \
   X(knowledge_arrives)         \
   X(knowledge_never_falls)     \
   X(row_is_inherited)          \
@@ -37,6 +39,10 @@
   X(no_crash)                  \
   X(silent_lists_the_silent)   \
   X(silent_spares_the_living)  \
+  X(old_state_is_listed)       \
+  X(new_state_is_not_listed)   \
+  X(never_times_out_early)     \
+  X(idle_channel_has_room)     \
   X(calm_means_delivered)      \
   X(healthy_channels_move)     \
   X(clocks_were_measured)      \

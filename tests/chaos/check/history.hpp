@@ -68,6 +68,7 @@ class History {
 
 // Each adds to `findings` the rules that compare one life with others.
 void check_delivery(const History& history, Findings& findings);
+void check_freshness(const History& history, Findings& findings);
 void check_isolation(const History& history, Findings& findings);
 void check_knowledge(const History& history, Findings& findings);
 void check_liveness(const History& history, Findings& findings);

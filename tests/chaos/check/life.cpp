@@ -3,6 +3,8 @@
 #include <xxhash.h>
 #include <zlib.h>
 
+#include <algorithm>
+
 #include "record/words.hpp"
 
 namespace hearsay::chaos {
@@ -35,9 +37,10 @@ void read_table(Reader& in, std::vector<T>& rows) {
 }
 
 void for_each_table(auto& life, auto action) {
-  std::apply([&](auto&... tables) { (action(tables), ...); },
-             std::tie(life.sent, life.told, life.read, life.knows, life.claimed, life.judged,
-                      life.named, life.active, life.reading, life.held, life.offsets));
+  std::apply(
+      [&](auto&... tables) { (action(tables), ...); },
+      std::tie(life.sent, life.told, life.read, life.knows, life.claimed, life.judged, life.named,
+               life.unheard, life.active, life.reading, life.held, life.offsets));
 }
 
 void write_life(Buffer& out, const Life& life) {
@@ -72,6 +75,17 @@ Life read_life(Reader& in) {
 bool ChannelSample::has(Word sender, Word receiver) const {
   const Word channel = sender << 32 | receiver;
   return XXH3_64bits_withSeed(&channel, sizeof channel, seed) % one_in == 0;
+}
+
+std::span<const Knows> Life::readings_of(Word subject) const {
+  return {std::ranges::lower_bound(knows, subject, {}, &Knows::subject),
+          std::ranges::upper_bound(knows, subject, {}, &Knows::subject)};
+}
+
+Stamp Life::reading_by(Word subject, Micros time) const {
+  const std::span<const Knows> readings = readings_of(subject);
+  const auto later = std::ranges::upper_bound(readings, time, {}, &Knows::answered);
+  return later == readings.begin() ? Stamp{} : later[-1].stamp;
 }
 
 void save_digest(const std::filesystem::path& file, const std::vector<Life>& lives) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <vector>
 
 #include "check/findings.hpp"
@@ -35,6 +36,7 @@ struct LifeSummary {
   Word not_delivered;
   Word unknown;
   Micros last_delivered_sent_at;
+  Word catch_ups;  // By its agent, for any worker.
   Word worker_peak_bytes;
   Word agent_peak_bytes;
   ChannelSample sample;
@@ -83,11 +85,17 @@ struct Life {
   std::vector<Claimed> claimed;
   std::vector<Judged> judged;
   std::vector<Named> named;
+  std::vector<Unheard> unheard;
   std::vector<Span> active;   // It kept calling the library.
   std::vector<Span> reading;  // It also kept taking its messages.
   std::vector<Held> held;
   std::vector<Offset> offsets;
   Findings findings;  // Of the rules that one journal is enough for.
+
+  // Its readings of one cell of its row, in order of time.
+  [[nodiscard]] std::span<const Knows> readings_of(Word subject) const;
+  // The last of them that had been answered by `time` on its own clock; empty if none had.
+  [[nodiscard]] Stamp reading_by(Word subject, Micros time) const;
 };
 
 inline constexpr std::string_view kDigestExtension = ".digest";

@@ -12,13 +12,19 @@ Word total(std::span<const Life> lives, Word LifeSummary::*field) {
   return sum;
 }
 
+Word most(std::span<const Life> lives, Word LifeSummary::*field) {
+  Word highest = 0;
+  for (const Life& life : lives) highest = std::max(highest, life.summary.*field);
+  return highest;
+}
+
 double most_mib(std::span<const Life> lives, Word LifeSummary::*field) {
-  Word most = 0;
-  for (const Life& life : lives) most = std::max(most, life.summary.*field);
-  return static_cast<double>(most) / (1 << 20);
+  return static_cast<double>(most(lives, field)) / (1 << 20);
 }
 
 }  // namespace
+
+Word most_catch_ups(std::span<const Life> lives) { return most(lives, &LifeSummary::catch_ups); }
 
 Findings judge(std::span<const Life> lives, const Circumstances& circumstances) {
   Findings findings;
@@ -30,6 +36,7 @@ Findings judge(std::span<const Life> lives, const Circumstances& circumstances) 
                     "machine {} never learnt its clock's offset", life.summary.machine);
   }
   check_delivery(history, findings);
+  check_freshness(history, findings);
   check_isolation(history, findings);
   check_knowledge(history, findings);
   check_liveness(history, findings);
@@ -50,6 +57,9 @@ std::string report(std::span<const Life> lives, const Findings& findings) {
       total(lives, &S::exact), total(lives, &S::delivered), total(lives, &S::not_delivered),
       total(lives, &S::unknown), most_mib(lives, &S::worker_peak_bytes),
       most_mib(lives, &S::agent_peak_bytes));
+  if (const Word times = most_catch_ups(lives)) {
+    text += fmt::format("one agent let its workers catch up {} times\n", times);
+  }
   text += Clocks(lives, 0).summary();
   for (std::size_t rule = 0; rule < kRuleNames.size(); ++rule) {
     const Tally& tally = findings.tallies[rule];

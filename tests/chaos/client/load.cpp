@@ -62,6 +62,7 @@ class Load {
     }
     const Micros ended = std::min(until, wall_now());
     worker_.note(LoadEnded{ended});
+    worker_.note(CaughtUp{worker_.worker().status().metric("rows_caught_up")});
     while (wall_now() < ended + static_cast<Micros>(options_.linger * kSecond)) {
       if (auto stepped = step(false); !stepped) return stepped;
     }
@@ -122,6 +123,7 @@ class Load {
     if (due(next_row_, options_.row_ms * 1ms, now)) worker_.read_row(watched_);
     if (due(next_silent_, options_.silent_ms * 1ms, now)) {
       worker_.ask_silent(worker_.worker(), watched_);
+      worker_.ask_unheard(watched_);
       if (observer_ != nullptr) worker_.ask_silent(*observer_, watched_);
       worker_.read_changes(watched_);
     }

@@ -36,6 +36,12 @@ bool is_well_formed(const Freshest& answer, std::span<const WorkerId> excluded) 
          is_ranked(readers, &Holder::send_count, excluded);
 }
 
+// Empty if the subject is not listed.
+Presence entry_for(WorkerId subject, const Silent& answer) {
+  const auto entry = std::ranges::lower_bound(answer.workers, subject, {}, &Presence::worker);
+  return entry != answer.workers.end() && entry->worker == subject ? *entry : Presence{};
+}
+
 std::string spelt_out(const Ranking& ranking) {
   std::string text;
   for (const Holder& holder : ranking) {
@@ -70,6 +76,7 @@ void RecordedWorker::ask_freshest(WorkerId subject) {
   std::vector<WorkerId> excluded(random_() % 2 * (random_() % 5));
   for (WorkerId& id : excluded) id = any_member();
   const FreshestOptions options{.exclude = excluded, .previous_incarnation = random_() % 4 == 0};
+  const Incarnation current_before = worker_->presence(subject).incarnation;
   const Micros asked = wall_now();
   Freshest answer;
   if (random_() % (kAskAllOneIn * (1 + ids_.size() / 1000)) == 0) {
@@ -81,6 +88,11 @@ void RecordedWorker::ask_freshest(WorkerId subject) {
     answer = worker_->freshest(subject, options);
   }
   const Micros time = wall_now();
+  if (!answer.holders.empty()) {
+    note(Dated{subject, answer.holders[0].stamp.incarnation,
+               std::max(current_before, worker_->presence(subject).incarnation),
+               options.previous_incarnation ? 1U : 0U});
+  }
   const bool well_formed = is_well_formed(answer, excluded);
   note(Formed{Query::holder, subject, well_formed ? 1U : 0U});
   if (!well_formed) {
@@ -127,11 +139,21 @@ void RecordedWorker::ask_silent(Queries& asker, std::span<const WorkerId> subjec
   const Micros answered = wall_now();
   if (!answer.coverage.reliable) return;
   for (const WorkerId subject : subjects) {
-    const auto entry = std::ranges::lower_bound(answer.workers, subject, {}, &Presence::worker);
-    const Presence said =
-        entry != answer.workers.end() && entry->worker == subject ? *entry : Presence{};
+    const Presence said = entry_for(subject, answer);
     note(Judged{as_of(asked, answer.coverage), answered, subject, static_cast<Word>(said.cause),
                 said.incarnation});
+  }
+}
+
+void RecordedWorker::ask_unheard(std::span<const WorkerId> subjects) {
+  const Micros asked = wall_now();
+  const Silent answer = worker_->silent(std::chrono::microseconds(kSilence), Silence::state);
+  const Micros answered = wall_now();
+  if (!answer.coverage.reliable) return;
+  for (const WorkerId subject : subjects) {
+    const Duration listed_for = entry_for(subject, answer).unheard_for;
+    note(Unheard{as_of(asked, answer.coverage), answered, subject,
+                 static_cast<Micros>(listed_for / std::chrono::microseconds(1))});
   }
 }
 

@@ -14,6 +14,8 @@ Word error_of(const Result<T>& result) {
   return result ? 0 : static_cast<Word>(result.error().code);
 }
 
+Word nanoseconds_of(Deadline time) { return Duration(time.time_since_epoch()).count(); }
+
 bool adds_up(const News& news) {
   if (news.verdict == News::Verdict::cannot_tell) return !news.exact;
   return (news.verdict == News::Verdict::newer) == (news.count > 0);
@@ -57,6 +59,12 @@ Result<T> RecordedWorker::returned(Result<T> result) {
   return result;
 }
 
+template <class T>
+void RecordedWorker::note_if_timed_out(const Result<T>& result, std::optional<Deadline> deadline) {
+  if (!deadline || result || result.error().code != Errc::timed_out) return;
+  note(TimedOut{nanoseconds_of(*deadline), nanoseconds_of(Clock::now())});
+}
+
 void RecordedWorker::refresh_members() {
   if (auto members = worker_->members(); !members.empty()) members_ = std::move(members);
   ids_.clear();
@@ -91,6 +99,8 @@ Result<MessageId> RecordedWorker::send(WorkerId peer, std::size_t bytes,
   note(Calling{Call::send, peer});
   auto id = deadline ? worker_->send(peer, payload_.bytes(), *deadline)
                      : worker_->try_send(peer, payload_.bytes());
+  note_if_timed_out(id, deadline);
+  if (!id && id.error().code == Errc::no_room) note(Refused{peer, bytes});
   if (id) {
     note_own_event(every_call_is_an_event_);
     note(Sent{started, peer, id->number});
@@ -111,6 +121,7 @@ Result<Message> RecordedWorker::receive(std::optional<Deadline> deadline) {
   }
   note(Calling{Call::receive});
   auto message = deadline ? worker_->receive(*deadline) : worker_->try_receive();
+  note_if_timed_out(message, deadline);
   if (message) note_message(*message);
   return returned(std::move(message));
 }
@@ -174,6 +185,7 @@ std::vector<Outcome> RecordedWorker::outcomes() {
 
 Result<> RecordedWorker::flush(Deadline deadline) {
   Result<> result = worker_->flush(deadline);
+  note_if_timed_out(result, deadline);
   outcomes();
   if (result || result.error().code == Errc::undelivered) note(Flushed{error_of(result)});
   return result;
@@ -184,6 +196,7 @@ Result<> RecordedWorker::close(Deadline deadline) {
   note(Alive{wall_now()});  // So that a gap before the call is not taken for waiting in it.
   note(Calling{Call::close});
   Result<> result = worker_->close(deadline);
+  note_if_timed_out(result, deadline);
   outcomes();
   note(Closed{wall_now(), error_of(result)});
   return result;
@@ -202,6 +215,10 @@ void RecordedWorker::read_row(std::span<const WorkerId> subjects) {
   probes_.erase(kept, probes_.end());
   const Micros answered = wall_now();
   for (const Probe& probe : probes_) note(Knows{asked, answered, probe.subject, probe.stamp});
+  const Probe any = probes_.empty() ? Probe{} : probes_[random_() % probes_.size()];
+  if (any.stamp.known()) {
+    note(Dated{any.subject, any.stamp.incarnation, worker_->presence(any.subject).incarnation});
+  }
 }
 
 }  // namespace hearsay::chaos

@@ -35,6 +35,8 @@ class RecordedWorker {
   void ask_about(WorkerId subject);
   // Asks `silent`, and records what it says of each of `subjects`.
   void ask_silent(Queries& asker, std::span<const WorkerId> subjects);
+  // The same for silence about state.
+  void ask_unheard(std::span<const WorkerId> subjects);
   // Records what an observer on this machine knows of `subject`.
   void ask_observer(Observer& observer, WorkerId subject);
   // Records the changes that a `Watch` has for `subjects`.
@@ -58,6 +60,8 @@ class RecordedWorker {
   void ask_freshest(WorkerId subject);
   void ask_known_by(WorkerId subject);
   void note_claim(const Claimed& claim);
+  template <class T>
+  void note_if_timed_out(const Result<T>& result, std::optional<Deadline> deadline);
   template <class T>
   Result<T> returned(Result<T> result);
 

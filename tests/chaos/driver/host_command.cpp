@@ -107,7 +107,7 @@ bool thin_answers(std::vector<Life>& lives) {
   const auto every_other = [&](const auto&) { return drop = !drop; };
   for (Life& life : lives) {
     dropped += std::erase_if(life.claimed, every_other) + std::erase_if(life.judged, every_other) +
-               std::erase_if(life.named, every_other);
+               std::erase_if(life.named, every_other) + std::erase_if(life.unheard, every_other);
   }
   return dropped != 0;
 }

@@ -125,6 +125,34 @@ struct Named {
   Word holder;
   Word incarnation;
 };
+// What a reliable answer of `silent` about state said of one worker.
+struct Unheard {
+  Micros as_of;
+  Micros answered;
+  Word subject;
+  Micros listed_for;  // 0 if it was not listed.
+};
+// An answer had a stamp of this incarnation, at a time when `presence` named `current`.
+struct Dated {
+  Word subject;
+  Word incarnation;
+  Word current;
+  Word asked_for_previous;
+};
+// A call failed with `timed_out`. Both times are nanoseconds on the clock of deadlines.
+struct TimedOut {
+  Word deadline;
+  Word returned;
+};
+// A send failed with `no_room`.
+struct Refused {
+  Word peer;
+  Word bytes;
+};
+// How often the present agent of this machine has let a worker catch up.
+struct CaughtUp {
+  Word times;
+};
 // Whether an answer had the form that its header gives: in order, and with nobody left in or out.
 struct Formed {
   Query query;
@@ -172,8 +200,10 @@ struct Offset {
   std::int64_t most;
 };
 
-using Entry = std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming,
-                           Told, Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive,
-                           LoadEnded, Closed, Resident, Broke, Offset>;
+// New kinds go last, so that the journals of an earlier release can still be read.
+using Entry =
+    std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming, Told,
+                 Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive, LoadEnded, Closed,
+                 Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, CaughtUp>;
 
 }  // namespace hearsay::chaos

@@ -1,0 +1,136 @@
+// While only workers are being hurt, answers about others' knowledge must keep up with it: their
+// rows, and how long it is since any of them learnt a new event of a worker.
+#include <algorithm>
+
+#include "check/history.hpp"
+
+namespace hearsay::chaos {
+namespace {
+
+constexpr Micros kStalestRow = 5 * kSecond;
+// For the news that a worker has learnt something to reach every machine.
+constexpr Micros kSpreadTime = kSecond;
+// An age can be too long by its route's delay.
+constexpr Micros kAgeError = 300 * kMillisecond;
+
+class FreshnessCheck {
+ public:
+  FreshnessCheck(const History& history, Findings& findings)
+      : history_(history), findings_(findings) {}
+
+  void run() {
+    for (const auto& [worker, lives] : history_.workers()) {
+      for (const Life* life : lives) {
+        for (const Claimed& claim : life->claimed) check_row(*life, claim);
+        for (const Unheard& answer : life->unheard) check_state(*life, answer);
+      }
+    }
+  }
+
+ private:
+  // When `time` on the clock of `from` was, on that of `to`.
+  [[nodiscard]] Span convert(Micros time, const Life& from, const Life& to) const {
+    return history_.clocks().convert(time, from.summary.machine, to.summary.machine);
+  }
+
+  void check_row(const Life& asker, const Claimed& claim) {
+    const Micros then = claim.answered - kStalestRow;
+    const Life* holder = history_.find(claim.holder, claim.holder_incarnation);
+    if (claim.query != Query::knows || holder == nullptr ||
+        !history_.sound(then, asker.summary.worker, claim.holder) ||
+        holder->active.back().to < convert(claim.answered, asker, *holder).to) {
+      return;
+    }
+    const Stamp knew = holder->reading_by(claim.subject, convert(then, asker, *holder).from);
+    findings_.expect(claim.stamp >= knew, Rule::rows_keep_up,
+                     "worker {} was told at {} that {} knew {} of {}, who knew {} 5 s before",
+                     asker.summary.worker, claim.answered, claim.holder, claim.stamp, claim.subject,
+                     knew);
+  }
+
+  // Each stamp of `subject` that another worker read, and the latest that it can first have done so
+  // on the subject's clock. Only workers that ran on long enough to tell of it count.
+  const std::map<Stamp, Micros>& sightings(const Life& subject) {
+    const auto [entry, is_new] = sightings_.try_emplace(&subject);
+    if (!is_new) return entry->second;
+    for (const auto& [worker, lives] : history_.workers()) {
+      if (worker == subject.summary.worker) continue;
+      for (const Life* life : lives) {
+        for (const Knows& reading : life->readings_of(subject.summary.worker)) {
+          if (reading.stamp.incarnation != subject.summary.incarnation) continue;
+          const Micros seen = runs_on(*life, reading.answered)
+                                  ? convert(reading.answered, *life, subject).to
+                                  : kNeverTold;
+          Micros& first = entry->second.try_emplace(reading.stamp, seen).first->second;
+          first = std::min(first, seen);
+        }
+      }
+    }
+    return entry->second;
+  }
+
+  static bool runs_on(const Life& life, Micros from) {
+    return std::ranges::any_of(life.active, [&](const Span& span) {
+      return span.from <= from && span.to >= from + kSpreadTime;
+    });
+  }
+
+  void check_state(const Life& asker, const Unheard& answer) {
+    for (const Life* subject : history_.lives_of(answer.subject)) {
+      if (answer.listed_for != 0) check_not_newer(asker, answer, *subject);
+      check_listed_once_ended(asker, answer, *subject);
+    }
+  }
+
+  // An event that came well within the time listed must not have been learnt.
+  void check_not_newer(const Life& asker, const Unheard& answer, const Life& subject) {
+    if (!history_.sound(answer.as_of - answer.listed_for, asker.summary.worker, answer.subject)) {
+      return;
+    }
+    const Micros since =
+        convert(answer.answered - answer.listed_for, asker, subject).to + kAgeError;
+    const Micros until = convert(answer.as_of, asker, subject).from - kSpreadTime;
+    const std::span<const Knows> own = subject.readings_of(answer.subject);
+    const auto before = std::ranges::lower_bound(own, since, {}, &Knows::asked);
+    if (before == own.end() || before->asked > until) return;
+    const std::map<Stamp, Micros>& seen = sightings(subject);
+    const bool learnt = std::any_of(seen.upper_bound(before->stamp), seen.end(),
+                                    [&](const auto& stamp) { return stamp.second <= until; });
+    findings_.expect(!learnt, Rule::new_state_is_not_listed,
+                     "worker {} listed {} at {} as unheard for {} ms", asker.summary.worker,
+                     answer.subject, answer.answered, answer.listed_for / kMillisecond);
+  }
+
+  // However many workers learn an ended incarnation's last event later on, it is no news.
+  void check_listed_once_ended(const Life& asker, const Unheard& answer, const Life& subject) {
+    const Micros settled = convert(answer.as_of, asker, subject).from - kSilence - kSpreadTime;
+    const Micros ended = subject.active.back().to;
+    const auto lives = history_.lives_of(answer.subject);
+    const auto successor = std::ranges::find(lives, &subject) + 1;
+    if (ended > settled || successor == lives.end() || history_.killed_opening(answer.subject) ||
+        (*successor)->summary.opening_at <
+            convert(answer.answered, asker, **successor).to + kSecond ||
+        !history_.sound(ended, asker.summary.worker, answer.subject)) {
+      return;
+    }
+    const std::map<Stamp, Micros>& seen = sightings(subject);
+    if (seen.empty() || seen.rbegin()->second > settled) return;
+    findings_.expect(answer.listed_for != 0, Rule::old_state_is_listed,
+                     "worker {} did not list {} at {}, whose last event was learnt by {}",
+                     asker.summary.worker, answer.subject, answer.answered, seen.rbegin()->second);
+  }
+
+  static constexpr Micros kNeverTold = ~Micros{};
+
+  const History& history_;
+  Findings& findings_;
+  std::map<const Life*, std::map<Stamp, Micros>> sightings_;
+};
+
+}  // namespace
+
+void check_freshness(const History& history, Findings& findings) {
+  FreshnessCheck(history, findings).run();
+}
+
+}  // namespace hearsay::chaos
