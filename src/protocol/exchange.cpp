@@ -97,7 +97,8 @@ void Exchange::tick(unsigned phase) {
     if (resident->wants_new_range()) network_.reservation.begin();
   }
   residents.sweep();
-  inbound.status_delay.tick(network_.pacer.batching(), context_.topology.dimensions() > 1);
+  inbound.status_delay.tick(network_.pacer.batching(), context_.topology.dimensions() > 1,
+                            context_.strain());
 
   if (std::exchange(matrix_emptied_, false)) reports.restore();
   for (std::size_t index = 0; phase == 0 && index < network_.routes.machine_limit(); ++index) {

@@ -16,9 +16,10 @@ class StatusDelay {
       heard_on_.push_back(name);
   }
 
-  void tick(bool batching, bool relayed) {
-    const bool thrifty = batching || (relayed && heard_on_.size() > kFewChannels);
-    delay_ = thrifty ? 15 * kMillisecond : kMillisecond;
+  // Under strain, workers read late. A longer wait then lets one status tell of that too.
+  void tick(bool batching, bool relayed, Time strain) {
+    const bool thrifty = batching || strain > 1 || (relayed && heard_on_.size() > kFewChannels);
+    delay_ = thrifty ? 15 * kMillisecond * strain : kMillisecond;
     heard_on_.clear();
   }
 

@@ -116,7 +116,7 @@ Bytes Lane::new_bytes(const Piece& piece, std::size_t spare, Time now) {
     gap_due_ = std::min(gap_due_, kept ? now + kReorderTime : now);
     return {};
   }
-  ack_by(now + kAckDelay);
+  ack_by(now + kAckDelay * context_->strain());
   return piece.data.subspan(std::min<std::uint64_t>(received_ - piece.offset, piece.data.size()));
 }
 
