@@ -234,6 +234,15 @@ class Mailbox {
   [[nodiscard]] Latch<Stamp>& learnt(std::size_t worker) const {
     return groups[worker / kBlockCells].learnt[worker % kBlockCells];
   }
+  // Reads each page of what is kept about these workers. The system clears a page when it is first
+  // used, and thousands of those faults would otherwise come with a large fleet's first messages.
+  void touch_groups(std::size_t first, std::size_t end) const {
+    const auto* bytes = reinterpret_cast<const volatile std::byte*>(groups);
+    for (std::size_t at = blocks_for(first) * sizeof(ContactGroup);
+         at < blocks_for(end) * sizeof(ContactGroup); at += 4096) {
+      [[maybe_unused]] const std::byte first_byte = bytes[at];
+    }
+  }
   // What the worker knows of another.
   [[nodiscard]] Stamp knows(std::size_t worker) const {
     return std::max(row_cell(worker), learnt(worker).load());

@@ -32,6 +32,7 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Grant>& latch,
 void Resident::grow() {
   row.grow();
   outbox.grow();
+  mailbox.touch_groups(correspondents.size(), context_.columns);
   correspondents.reserve(context_.plan.max_columns);
   correspondents.resize(context_.columns);
 }
