@@ -1,4 +1,4 @@
-// Routes to and through machines that come back.
+// Machines that go away, and routes to and through them when they come back.
 #include <gtest/gtest.h>
 
 #include "sim/world/agent_process.hpp"
@@ -6,6 +6,20 @@
 
 namespace hearsay::sim {
 namespace {
+
+// To the agent, a message that is sent during a long turn seems to be from the future.
+TEST(Outage, AMessageSentDuringALongTurnWaitsItsWholeTimeout) {
+  Rig rig{make_fleet(3, 3)};
+  ASSERT_TRUE(rig.boot());
+  rig.computers[1].kill_agent();
+  rig.run_for(2 * kSecond);
+  const Time sent_at = rig.computers[0].now() + 200 * kMillisecond;
+  ASSERT_TRUE(rig.endpoint(0).try_send(1, {}, sent_at));
+  rig.workers[0]->ring_if_needed();
+  ASSERT_TRUE(rig.run_until([&] { return rig.endpoint(0).ledger().has_outcomes(); }, 10 * kSecond));
+  EXPECT_GE(rig.computers[0].now() - sent_at,
+            rig.computers[0].fleet.settings.delivery_timeout.count());
+}
 
 // The last two lines of a square of 36 are down. Each had links to many of the others.
 TEST(Outage, AMachineThatReturnsLeadsToNoneThatAreStillDown) {

@@ -69,7 +69,9 @@ std::optional<WorkerId> Outbox::enqueue(std::uint32_t block) {
   Waiting message{.envelope = {}, .block = block};
   std::memcpy(&message.envelope, mailbox_.block(block), sizeof(Envelope));
   Envelope& envelope = message.envelope;
-  envelope.sent_at = std::clamp<Time>(envelope.sent_at, 0, context_.now);
+  // It may have been sent since this turn began, and must still get its whole timeout.
+  envelope.sent_at = std::clamp<Time>(
+      envelope.sent_at, 0, context_.now + context_.fleet.settings.delivery_timeout.count());
   const std::size_t blocks = send_blocks_for(envelope.length);
   const bool sane = envelope.receiver < channels_.size() && envelope.mark.incarnation != 0 &&
                     envelope.mark.number >> 62 == 0 &&
