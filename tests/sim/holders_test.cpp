@@ -1,6 +1,7 @@
 // Cases of `freshest` that random runs reach too seldom.
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "sim/world/agent_process.hpp"
@@ -81,6 +82,50 @@ TEST_F(RunnersUp, ARetiredHolderMakesRoomForAnother) {
   EXPECT_EQ(holding_machines(4), (std::set<std::size_t>{1, 3}));
 }
 
+// All other machines still count it, and so see no need for another.
+TEST_F(RunnersUp, AHolderRetiredOnlyByTheAskersFileMakesRoomForAnother) {
+  constexpr WorkerId kRetired = 2;
+  pass_on(kSubject, {kRetired});
+  pass_on(kRetired, {1, 6, 11, 16});
+  pass_on(kRetired, {3});
+  ASSERT_EQ(holding_machines(4), (std::set<std::size_t>{1, 2}));
+
+  rig.computers[4].fleet.workers[kRetired].retired = true;
+  rig.computers[4].agent()->note_new_fleet();
+  rig.run_for(kSecond);
+  EXPECT_EQ(holding_machines(4), (std::set<std::size_t>{1, 3}));
+}
+
+TEST_F(RunnersUp, HoldersThatAreCutOffAreReplacedBeforeTheyCountAsSilent) {
+  pass_on(kSubject, {3, 4, 1, 2, 6, 7});
+  ASSERT_EQ(holders(0), (std::set<std::size_t>{1, 2, 6, 7}));
+
+  for (const std::size_t far : {1, 2}) {
+    for (const std::size_t near : {0, 3, 4}) rig.cut(rig.computers[far], rig.computers[near]);
+  }
+  const auto has_gap = [&] {
+    const Freshest answer = observer(0).freshest(kSubject, {}, rig.computers[0].now());
+    return answer.readers.empty() || holding_machines(0).size() < 2;
+  };
+  EXPECT_FALSE(rig.run_until(has_gap, 2 * kSecond));
+  EXPECT_EQ(holders(0), (std::set<std::size_t>{3, 4}));
+}
+
+TEST_F(RunnersUp, AnOverdueWinnerKeepsItsPlaceAndAnOverdueRunnerUpGetsItsBack) {
+  pass_on(kSubject, {3, 4, 1, 2, 6, 7});
+  const std::set<std::size_t> best{1, 2, 6, 7};
+  ASSERT_EQ(holders(0), best);
+
+  std::map<std::size_t, std::unique_ptr<WorkerProcess>> paused;
+  for (const std::size_t worker : best) paused[worker] = std::move(rig.workers[worker]);
+  rig.run_for(850 * kMillisecond);
+  ASSERT_EQ(holders(0), (std::set<std::size_t>{3, 4, 6, 7}));
+
+  for (auto& [worker, process] : paused) rig.workers[worker] = std::move(process);
+  rig.run_for(kSecond);
+  EXPECT_EQ(holders(0), best);
+}
+
 // Machine 4 still hears the best holders, so it has no reason to offer its own. Machine 3 can hear
 // them only through machine 4, and has no route to them.
 TEST_F(RunnersUp, MachinesBehindAOneWayCutAgreeOnThem) {
@@ -143,6 +188,26 @@ TEST_F(RunnersUp, ALostHoldersPlaceGoesToTheBestThoughAnotherTookItFirst) {
   rig.computers[3].pause_agent(false);
   rig.run_for(kSecond);
   EXPECT_EQ(holders(0), (std::set<std::size_t>{2, 3, 6, 7}));
+}
+
+class RunnersUpWithAnOldFile : public RunnersUp {
+ protected:
+  static constexpr std::size_t kBehind = 3;
+  static constexpr WorkerId kAdded = 4 * kMachines - 1;
+
+  RunnersUpWithAnOldFile() { rig.computers[kBehind].fleet.workers.pop_back(); }
+};
+
+TEST_F(RunnersUpWithAnOldFile, AHolderThatItLacksDoesNotKeepOutAnotherHoweverLongThatLasts) {
+  pass_on(kSubject, {kAdded});
+  pass_on(kAdded, {1, 6, 11, 16});
+  pass_on(kAdded, {2});
+  EXPECT_EQ(holding_machines(kBehind), (std::set<std::size_t>{1, 2}));
+
+  rig.run_for(30 * kSecond);
+  rig.endpoint(kSubject).tick(rig.computers[0].now());
+  pass_on(kSubject, {kAdded, 1, 6, 11});
+  EXPECT_EQ(holding_machines(kBehind), (std::set<std::size_t>{1, 2}));
 }
 
 class CoarseRunnersUp : public RunnersUp {

@@ -187,8 +187,11 @@ void Gossip::read_claims(std::uint64_t epoch, Time written_at, Reader& in) {
     claim.holding.event = in.varint();
     claim.holding.send_count = in.varint();
     claim.holding.since_ms = std::max<Time>(written_at - take_age(in), 0) / kMillisecond;
-    if (in.ok() && claim.subject_incarnation != 0 && claim.holding.incarnation != 0 &&
-        claim.holding.worker < context_.columns && context_.has_column(claim.subject)) {
+    if (!in.ok() || claim.holding.incarnation == 0 || claim.holding.worker >= context_.columns)
+      continue;
+    if (claim.subject_incarnation == 0) {
+      holders_.note_objection(claim.holding.worker);
+    } else if (context_.has_column(claim.subject)) {
       holders_.offer(claim);
     }
   }

@@ -15,13 +15,15 @@ constexpr Time kSecondRepeat = 16 * kTick;
 }  // namespace
 
 void Holders::grow() {
+  doubts_.grow();
   tables_.grow();
   hesitations_.reserve(context_.plan.max_columns);
   hesitations_.resize(context_.columns);
   restarts_seen_.reserve(context_.plan.max_columns);
   restarts_seen_.resize(context_.columns);
   for (auto* set : {&straggling_, &earlier_}) set->resize(blocks_for(context_.columns));
-  for (auto* set : {&touched_, &read_, &doubted_}) set->resize(blocks_for(context_.columns), kAll);
+  for (auto* set : {&touched_, &read_, &uninspected_})
+    set->resize(blocks_for(context_.columns), kAll);
 }
 
 void Holders::touch(const Raised& raised) {
@@ -215,15 +217,15 @@ void Holders::inspect(WorkerId subject) {
   effort_ += 2;
   const std::uint32_t restarts = roster_.life(subject).restarts;
   const bool restarted = std::exchange(restarts_seen_[subject], restarts) != restarts;
-  const bool has_lost = tables_.inspect(subject);
-  if (restarts != 0 && (restarted || has_lost)) straggling_[subject / 64] |= bit_of(subject);
-  if (restarted || has_lost) note_reading(subject);
+  const bool is_shaken = tables_.inspect(subject);
+  if (restarts != 0 && (restarted || is_shaken)) straggling_[subject / 64] |= bit_of(subject);
+  if (restarted || is_shaken) note_reading(subject);
   // Tables that break ties differently lose different holders, so others may now need ours.
-  if (has_lost) repeat_later(subject);
+  if (is_shaken) repeat_later(subject);
 }
 
 void Holders::review(std::size_t word) {
-  for_each_bit(std::exchange(doubted_[word], 0),
+  for_each_bit(std::exchange(uninspected_[word], 0),
                [&](std::size_t bit) { inspect(static_cast<WorkerId>(word * 64 + bit)); });
   for_each_bit(std::exchange(touched_[word], 0), [&](std::size_t bit) {
     const auto subject = static_cast<WorkerId>(word * 64 + bit);
@@ -272,17 +274,30 @@ void Holders::repeat(WorkerId subject) {
   }
 }
 
-// A holder that is lost leaves a place in any table, and one of this machine's that starts or comes
-// back may deserve one.
+void Holders::review_doubts() {
+  doubts_.review();
+  for (const WorkerId worker : doubts_.objections()) {
+    if (!may_volunteer() || !volunteer_budget_.is_ample()) return;
+    const auto now_ms = static_cast<std::uint64_t>(context_.now / kMillisecond);
+    outgoing_.push_back({worker, 0, {roster_.life(worker).incarnation, 0, 0, worker, now_ms}});
+    pay_to_volunteer();
+    doubts_.note_objection(worker);
+  }
+}
+
+// A holder that is lost or in doubt leaves a place in any table, and one of this machine's that
+// starts or comes back may deserve one.
 void Holders::follow_roster() {
-  if (roster_version_ == roster_.version() ||
+  const std::uint64_t version = roster_.version() + doubts_.version();
+  if (roster_version_ == version ||
       context_.now - all_touched_at_ < 100 * kMillisecond * context_.slowdown) {
     return;
   }
-  roster_version_ = roster_.version();
+  roster_version_ = version;
   all_touched_at_ = context_.now;
-  std::ranges::fill(doubted_, kAll);
-  if (std::exchange(revivals_, roster_.revivals_here()) == roster_.revivals_here()) return;
+  std::ranges::fill(uninspected_, kAll);
+  const std::uint64_t revivals = roster_.revivals_here() + doubts_.cleared_here();
+  if (std::exchange(revivals_, revivals) == revivals) return;
   std::ranges::fill(touched_, kAll);
   std::ranges::fill(read_, kAll);
   std::ranges::fill(restarts_seen_, 0);
@@ -290,6 +305,7 @@ void Holders::follow_roster() {
 
 void Holders::tick() {
   if (touched_.empty() || ++ticks_ % context_.slowdown != 0) return;
+  if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) review_doubts();
   follow_roster();
   const std::size_t words =
       std::max(std::min<std::size_t>(touched_.size(), 8), (touched_.size() + 3) / 4);

@@ -21,7 +21,11 @@ inline Time announcement_gap(const Context& context) {
 class Holders {
  public:
   Holders(Context& context, const Roster& roster, const Residents& residents)
-      : context_(context), roster_(roster), residents_(residents), tables_(context, roster) {}
+      : context_(context),
+        roster_(roster),
+        residents_(residents),
+        doubts_(context, roster),
+        tables_(context, roster, doubts_) {}
   void grow();
 
   // What this machine's workers know of these subjects has changed.
@@ -36,6 +40,8 @@ class Holders {
   void nominate(WorkerId subject);
   // Another machine's claim. It is in its table after the next `update`.
   void offer(const HolderClaim& claim);
+  // Another machine cannot name this worker.
+  void note_objection(WorkerId worker) { doubts_.note_objection(worker); }
 
   void tick();
   // Call each turn.
@@ -44,7 +50,7 @@ class Holders {
 
   [[nodiscard]] bool awaits_announcement() const { return has_news_ || !nominated_.empty(); }
   void answer_nominations();
-  // The claims for the next bulletin.
+  // The claims for the next bulletin. One about no incarnation is an objection to its holder.
   [[nodiscard]] std::span<const HolderClaim> outgoing() const { return outgoing_; }
   // Whether any of them is a new winner, which should not wait.
   [[nodiscard]] bool has_news() const { return has_news_; }
@@ -69,6 +75,7 @@ class Holders {
   bool consider(WorkerId subject);
   void inspect(WorkerId subject);
   void review(std::size_t word);
+  void review_doubts();
   void follow_roster();
   void repeat(WorkerId subject);
   void repeat_later(WorkerId subject);
@@ -84,11 +91,12 @@ class Holders {
   Context& context_;
   const Roster& roster_;
   const Residents& residents_;
+  Doubts doubts_;
   Tables tables_;
   // Sets of subjects to review: all, those whose readings count, and those to inspect first.
   std::vector<std::uint64_t> touched_;
   std::vector<std::uint64_t> read_;
-  std::vector<std::uint64_t> doubted_;
+  std::vector<std::uint64_t> uninspected_;
   // Restarted subjects: those whose earlier incarnation's messages may yet be read here, and those
   // to review for that incarnation's sake, however busy the current one is.
   std::vector<std::uint64_t> straggling_;

@@ -36,6 +36,10 @@ class Roster {
   [[nodiscard]] bool is_alive(std::size_t worker, Incarnation incarnation) const {
     return briefs_[worker].alive == incarnation && incarnation != 0;
   }
+  // The same for its current incarnation, and also if it is retired.
+  [[nodiscard]] bool shows_life(std::size_t worker) const {
+    return briefs_[worker].flag == Flag::alive;
+  }
   // Starts to fetch what the calls around this one read.
   void expect(std::size_t worker) const { prefetch(&briefs_[worker]); }
   [[nodiscard]] bool is_retired(std::size_t worker) const { return briefs_[worker].retired; }
@@ -58,6 +62,8 @@ class Roster {
   [[nodiscard]] Time patience() const {
     return kHeardWithin + (context_.strain() - 1) * kSecond / 4;
   }
+  // The moment as of which silence is judged.
+  [[nodiscard]] Time as_of() const { return listened_until_ != 0 ? listened_until_ : context_.now; }
   // Rises when a worker starts, ends, goes silent or comes back, or a machine is heard again.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   // Rises when one of this machine's starts or comes back.
@@ -80,7 +86,6 @@ class Roster {
   void judge_overdue();
   void judge(WorkerId worker, Time as_of);
   void record(Change::Kind kind, WorkerId worker, Cause cause);
-  [[nodiscard]] Time as_of() const { return listened_until_ != 0 ? listened_until_ : context_.now; }
 
   Context& context_;
   std::vector<LifeRecord> lives_;

@@ -6,7 +6,8 @@ namespace hearsay {
 namespace {
 
 constexpr Generation kEmpty;
-constexpr int kWide = 2;
+// Two machines, counted both with the holders in doubt and without.
+constexpr int kWide = 4;
 // What some twenty slow hops can add to an age.
 constexpr Time kLargestCorrection = 250 * kMillisecond;
 
@@ -15,12 +16,12 @@ constexpr Time kLargestCorrection = 250 * kMillisecond;
 // One list's living entries, with perhaps a claim among them. It points into both.
 class Tables::Lineup {
  public:
-  Lineup(const Roster& roster, WorkerId subject, const Holdings& holdings)
-      : roster_(roster), home_(roster.machine_of(subject)) {
+  Lineup(const Tables& tables, WorkerId subject, const Holdings& holdings)
+      : tables_(tables), home_(tables.roster_.machine_of(subject)) {
     for (const Holding& held : holdings) {
       if (held.incarnation == 0) break;
-      if (roster.is_alive(held.worker, held.incarnation)) {
-        entries_[count_++] = {&held, roster.machine_of(held.worker)};
+      if (tables.roster_.is_alive(held.worker, held.incarnation)) {
+        entries_[count_++] = enter(held);
       } else {
         has_lost_ = true;
       }
@@ -28,17 +29,13 @@ class Tables::Lineup {
   }
 
   [[nodiscard]] bool has_lost() const { return has_lost_; }
+  [[nodiscard]] bool has_doubted() const { return has_doubted_; }
+  [[nodiscard]] bool is_shaken() const { return has_lost_ || has_doubted_; }
 
-  // How many machines besides the subject's the entries are on, up to `kWide`.
+  // How well the entries are spread over machines, up to `kWide`.
   [[nodiscard]] int spread(std::size_t skipped = kNobody) const {
-    MachineId first = home_;
-    for (std::size_t index = 0; index < count_; ++index) {
-      const MachineId machine = entries_[index].machine;
-      if (index == skipped || machine == home_ || machine == first) continue;
-      if (first != home_) return kWide;
-      first = machine;
-    }
-    return first != home_ ? 1 : 0;
+    const int all = machines(skipped, true);
+    return all + (has_doubted_ ? machines(skipped, false) : all);
   }
 
   // Among equals the older entry stays, so that a table settles.
@@ -52,12 +49,14 @@ class Tables::Lineup {
     std::size_t place = count_++;
     for (; place > 0 && entries_[place - 1].holding->*key < fresh.*key; --place)
       entries_[place] = entries_[place - 1];
-    entries_[place] = {&fresh, roster_.machine_of(fresh.worker)};
+    entries_[place] = enter(fresh);
 
     if (count_ > Ranking::kCapacity) {
-      const int machines = spread();
+      // At most three of the last four are needed, so the first never loses.
+      const int whole = spread();
+      const std::size_t heir = first_beyond_doubt();
       std::size_t loser = count_ - 1;
-      while (spread(loser) < machines) --loser;
+      while (loser == heir || spread(loser) < whole) --loser;
       remove(loser);
       if (loser == place) return Rank::none;
     }
@@ -76,15 +75,42 @@ class Tables::Lineup {
   struct Entry {
     const Holding* holding;
     MachineId machine;
+    bool doubted;
   };
+
+  Entry enter(const Holding& holding) {
+    const bool doubted = tables_.doubts_.covers(holding.worker);
+    has_doubted_ |= doubted;
+    return {&holding, tables_.roster_.machine_of(holding.worker), doubted};
+  }
+
+  // How many besides the subject's the entries are on, up to two.
+  [[nodiscard]] int machines(std::size_t skipped, bool with_doubted) const {
+    MachineId first = home_;
+    for (std::size_t index = 0; index < count_; ++index) {
+      const Entry& entry = entries_[index];
+      if (index == skipped || entry.machine == home_ || entry.machine == first) continue;
+      if (entry.doubted && !with_doubted) continue;
+      if (first != home_) return 2;
+      first = entry.machine;
+    }
+    return first != home_ ? 1 : 0;
+  }
+
+  [[nodiscard]] std::size_t first_beyond_doubt() const {
+    std::size_t index = 0;
+    while (index < count_ && entries_[index].doubted) ++index;
+    return index;
+  }
 
   void remove(std::size_t index) {
     for (--count_; index < count_; ++index) entries_[index] = entries_[index + 1];
   }
 
-  const Roster& roster_;
+  const Tables& tables_;
   MachineId home_;
   bool has_lost_ = false;
+  bool has_doubted_ = false;
   std::size_t count_ = 0;
   std::array<Entry, Ranking::kCapacity + 1> entries_;
 };
@@ -134,7 +160,7 @@ Tables::Placing Tables::plan(const HolderClaim& claim) const {
   placing.is_new = claim.subject_incarnation != stored.incarnation;
   const Generation& old = placing.is_new ? kEmpty : stored;
 
-  Lineup& holders = placing.holders.emplace(roster_, claim.subject, old.holders);
+  Lineup& holders = placing.holders.emplace(*this, claim.subject, old.holders);
   const int spread = holders.spread();
   placing.rank = holders.insert(fresh, &Holding::event);
   placing.widens = holders.spread() > spread;
@@ -142,7 +168,7 @@ Tables::Placing Tables::plan(const HolderClaim& claim) const {
   if (placing.rank != Rank::none && fresh.event <= old.best_event)
     placing.rank = placing.widens ? Rank::outsider : Rank::runner_up;
   if (fresh.send_count != 0) {
-    Lineup& readers = placing.readers.emplace(roster_, claim.subject, old.readers);
+    Lineup& readers = placing.readers.emplace(*this, claim.subject, old.readers);
     placing.rank = std::max(placing.rank, readers.insert(fresh, &Holding::send_count));
   }
   return placing;
@@ -157,7 +183,7 @@ bool Tables::widens(const HolderClaim& claim) const {
 
 Stamp Tables::bar(WorkerId subject) const {
   const Generation& newest = of(subject)[0];
-  const Lineup holders(roster_, subject, newest.holders);
+  const Lineup holders(*this, subject, newest.holders);
   if (holders.has_lost() || holders.spread() != kWide) return {};
   return {newest.incarnation, newest.holders.back().event};
 }
@@ -198,8 +224,8 @@ Rank Tables::place(const HolderClaim& claim) {
     column.learnt_at.store(static_cast<Time>(claim.holding.since_ms) * kMillisecond,
                            std::memory_order_relaxed);
   });
-  progress_[claim.subject].dropped_lost |=
-      placing.holders->has_lost() || (placing.readers && placing.readers->has_lost());
+  progress_[claim.subject].was_shaken |=
+      placing.holders->is_shaken() || (placing.readers && placing.readers->is_shaken());
   std::array<Time, 2>& improved_at = progress_[claim.subject].improved_at;
   if (placing.is_new && is_newest) improved_at[1] = improved_at[0];
   // A later reader of the same event does not count, or each would make the last one wait again.
@@ -209,14 +235,17 @@ Rank Tables::place(const HolderClaim& claim) {
 }
 
 bool Tables::inspect(WorkerId subject) {
-  bool has_lost = std::exchange(progress_[subject].dropped_lost, false);
+  bool& was_shaken = progress_[subject].was_shaken;
+  bool is_shaken = std::exchange(was_shaken, false);
   for (const Generation& generation : of(subject)) {
     if (generation.incarnation == 0) break;
-    const Lineup holders(roster_, subject, generation.holders);
+    const Lineup holders(*this, subject, generation.holders);
     if (&generation == of(subject).data()) note_spread(subject, holders.spread() == kWide);
-    has_lost |= holders.has_lost() || Lineup(roster_, subject, generation.readers).has_lost();
+    const Lineup readers(*this, subject, generation.readers);
+    is_shaken |= holders.is_shaken() || readers.is_shaken();
+    was_shaken |= holders.has_doubted() || readers.has_doubted();
   }
-  return has_lost;
+  return is_shaken;
 }
 
 }  // namespace hearsay

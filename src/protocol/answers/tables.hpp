@@ -1,10 +1,11 @@
 // The best few holders and readers of each worker's events, as the view shows them.
 //
 // A table keeps holders on two machines besides its subject's, once it has heard of them. Whoever
-// then wins, a runner-up would outlive both its machine and the subject's.
+// then wins, a runner-up would outlive both its machine and the subject's. It keeps the best holder
+// and the last reader, and it does all that again with the holders in doubt left out.
 #pragma once
 
-#include "protocol/answers/roster.hpp"
+#include "protocol/answers/doubts.hpp"
 
 namespace hearsay {
 
@@ -23,10 +24,13 @@ class Tables {
   struct Progress {
     std::array<Time, 2> improved_at{};  // For each generation: when its best event rose.
     Time narrow_since = 0;              // While the newer one lacks an outsider.
-    bool dropped_lost = false;  // A claim removed a lost holder before `inspect` could see it.
+    // `inspect` may no longer see why the tables need a review: a claim has removed the lost
+    // holder, or a doubt has ended that kept a better holder out.
+    bool was_shaken = false;
   };
 
-  Tables(Context& context, const Roster& roster) : context_(context), roster_(roster) {}
+  Tables(Context& context, const Roster& roster, const Doubts& doubts)
+      : context_(context), roster_(roster), doubts_(doubts) {}
   void grow();
 
   // These start to fetch what `place` will need. The second reads what the first fetches.
@@ -39,7 +43,8 @@ class Tables {
   // higher.
   [[nodiscard]] Stamp bar(WorkerId subject) const;
   Rank place(const HolderClaim& claim);
-  // Call after lives have changed. Returns whether the tables name a worker that is lost.
+  // Call after lives or doubts have changed. Returns whether the tables name a worker that is lost
+  // or in doubt, or lately did.
   bool inspect(WorkerId subject);
 
   [[nodiscard]] const Standings& of(WorkerId subject) const {
@@ -60,6 +65,7 @@ class Tables {
 
   Context& context_;
   const Roster& roster_;
+  const Doubts& doubts_;
   std::vector<Progress> progress_;
 };
 
