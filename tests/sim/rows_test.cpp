@@ -37,6 +37,7 @@ class Rows : public testing::Test {
         if (rig.workers[to]) std::ignore = rig.send(from, to, {});
       }
     }
+    if (ticking) rig.endpoint(*ticking).tick(rig.computer_of(*ticking).now());
     rig.run_for(kStep);
     for (std::size_t id = 0; id < rig.workers.size(); ++id) {
       while (rig.workers[id] && rig.receive(static_cast<WorkerId>(id))) {
@@ -81,6 +82,7 @@ class Rows : public testing::Test {
   Fleet fleet;
   Rig rig{fleet};
   std::vector<Group> groups;
+  std::optional<WorkerId> ticking;
 };
 
 // Without landmarks, a busy worker's row would wait for 2.5 s.
@@ -118,6 +120,21 @@ TEST_F(Rows, ARestartedAgentAsksForRowsThatNoLongerChange) {
   rig.computers.back().kill_agent();
   ASSERT_TRUE(rig.computers.back().start_agent());
   EXPECT_LT(stalest(6 * kSecond, {0, 100, 200, kWorkers - 1}), 5 * kSecond);
+}
+
+// A worker that learns nothing new passes the same landmark for ever, and each of its reports is
+// replaced before a second inventory can list it.
+TEST_F(Rows, ARestartedAgentAsksForABusyRowWhoseLandmarkItMissed) {
+  rig.require_delivery(2, 0);
+  ticking = 0;
+  stalest(10 * kSecond, {});
+  ticking.reset();
+  stalest(2 * kSecond, {});
+  ticking = 0;
+  stalest(2 * kSecond, {});
+  rig.computers.back().kill_agent();
+  ASSERT_TRUE(rig.computers.back().start_agent());
+  EXPECT_LT(stalest(8 * kSecond, {0}), 3 * kSecond);
 }
 
 // Workers that have passed frontiers fall idle, and wait in vain to pass the next. Their whole rows

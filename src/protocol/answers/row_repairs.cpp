@@ -56,10 +56,13 @@ void RowRepairs::take_inventory(MachineId machine, Reader& in) {
     listed_.push_back(peer.newest.sequence - in.varint());
   std::erase_if(peer.held, [&](std::uint64_t sequence) { return !contains(listed_, sequence); });
   std::erase_if(listed_, [&](std::uint64_t sequence) { return contains(peer.held, sequence); });
+  // A busy worker may name the same landmark for ever, so its next report would be of no more use.
+  const bool is_stuck = peer.lacks_landmark && peer.lacked_landmark;
+  peer.lacked_landmark = std::exchange(peer.lacks_landmark, false);
   peer.wanted.clear();
   for (const std::uint64_t sequence : listed_) {
     // Repairs cost more than reports, so they get only what those leave.
-    if (!contains(peer.missing, sequence) || !allowance_.has_plenty() ||
+    if (!(is_stuck || contains(peer.missing, sequence)) || !allowance_.has_plenty() ||
         !ask_budget_.allows(context_.now))
       continue;
     peer.wanted.push_back(sequence);
@@ -80,6 +83,16 @@ void RowRepairs::on_row_asks(Session& session, Reader& in) {
   Sequences& asked = entry_for(peers_, session.peer).asked;
   asked.clear();
   while (!in.empty()) add_once(asked, in.varint());
+  std::uint64_t oldest_replaced = std::numeric_limits<std::uint64_t>::max();
+  for (const std::uint64_t sequence : asked) {
+    if (std::ranges::find(standing_, sequence, &RowReport::sequence) == standing_.end())
+      oldest_replaced = std::min(oldest_replaced, sequence);
+  }
+  // The asker may lack the landmark that a replacement names.
+  for (const RowReport& report : standing_) {
+    if (report.form == RowReport::Form::passed_landmark && report.sequence > oldest_replaced)
+      add_once(asked, report.sequence);
+  }
   sessions_.wake(session.peer, context_.now);
 }
 

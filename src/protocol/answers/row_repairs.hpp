@@ -21,9 +21,10 @@ class RowRepairs {
   [[nodiscard]] std::span<const RowReport> standing() const { return standing_; }
   void put_inventory(Buffer& out, std::uint64_t sequence) const;
 
-  // Whether another machine's report is its newest so far. The next two calls are about that one.
+  // Whether another machine's report is its newest so far. The next three calls are about that one.
   bool note_if_newest(MachineId machine, const Edition& edition);
   void note_stored(MachineId machine);
+  void note_unknown_landmark(MachineId machine) { peers_[machine].lacks_landmark = true; }
   void take_inventory(MachineId machine, Reader& in);
   // The matrix was emptied.
   void forget_stored();
@@ -44,6 +45,9 @@ class RowRepairs {
     Sequences held;     // Its reports that are in the matrix.
     Sequences missing;  // At its last inventory.
     Sequences wanted;   // Those of them that are to be asked for.
+    // Whether it named a landmark that is not here: since its last inventory, and before that.
+    bool lacks_landmark = false;
+    bool lacked_landmark = false;
     bool must_ask = false;
     Sequences asked;  // By it, of this machine.
   };

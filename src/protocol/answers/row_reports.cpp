@@ -98,6 +98,7 @@ void RowReports::take_report(MachineId machine, Form form, std::uint64_t landmar
   if (form >= Form::landmark) {
     const Landmark* known = note_landmark(
         form, landmark, owners_, row != nullptr ? std::make_shared<const Row>(*row) : nullptr);
+    if (known == nullptr && form == Form::passed_landmark) repairs_.note_unknown_landmark(machine);
     if (known == nullptr || owners_.empty()) return;
     row = known->row.get();
   }
