@@ -43,6 +43,16 @@ void close_all_in_child() {
   }
 }
 
+// A program that has closed a standard stream may still print to its number, or read from it.
+int above_standard_streams(int fd) {
+  if (fd < 0 || fd > STDERR_FILENO) return fd;
+  const int moved = fcntl(fd, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+  const int cause = errno;
+  ::close(fd);
+  errno = cause;
+  return moved;
+}
+
 }  // namespace
 
 tl::unexpected<Error> refused(std::string_view action, std::string_view subject) {
@@ -68,7 +78,7 @@ Descriptor::Descriptor(const std::function<int()>& open) {
   std::unique_lock lock(registry().mutex);
   ++registry().changing;
   lock.unlock();
-  fd_ = open();
+  fd_ = above_standard_streams(open());
   lock.lock();
   --registry().changing;
   if (fd_ < 0) return;

@@ -25,7 +25,7 @@ class Origin {
 };
 
 // Owns a descriptor. A forked child closes its copy at once, so it never keeps its parent's locks,
-// ports or connections alive.
+// ports or connections alive. It never has the number of a standard stream.
 class Descriptor {
  public:
   Descriptor() = default;

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 
@@ -38,6 +39,16 @@ TEST(Lock, IsNeitherKeptNorReleasedByAForkedChild) {
   const Process lingering = forked([] { return pause() != 0; });
   lock.release();
   EXPECT_TRUE(os::LockFile::acquire(file, "the child", os::to_time(patiently())));
+}
+
+TEST(Descriptor, LeavesTheNumbersOfClosedStandardStreamsFree) {
+  const TempFolder folder;
+  EXPECT_TRUE(succeeds(forked([&] {
+    for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) close(stream);
+    const auto file = os::open_file(folder.path() / "file", O_RDWR | O_CREAT);
+    return file && file->get() > STDERR_FILENO && write(file->get(), "x", 1) == 1 &&
+           fcntl(file->get(), F_GETFD) == FD_CLOEXEC && fcntl(STDIN_FILENO, F_GETFD) == -1;
+  })));
 }
 
 TEST(Bell, KeepsARingWhileTheOtherSideComesAndGoes) {
