@@ -247,6 +247,11 @@ Fleet read_fleet(const Section& top, const std::filesystem::path& folder) {
               .key_file = path("key_file", "fleet.key"),
               .state_dir = path("state_dir", "fleet.state"),
               .run_dir = path("run_dir", default_run_dir(*id))};
+  // Run folders are cleared out, which must never take the incarnation record along.
+  if (fleet.run_dir / "" == fleet.state_dir / "") {
+    top.refuse_key(top.has("run_dir") ? "run_dir" : "state_dir",
+                   "run_dir and state_dir must be different folders");
+  }
   if (top.has("settings")) fleet.settings = read_settings({top.at("settings"), "settings"});
   fleet.machines = read_machines(top);
   fleet.workers = read_workers(top, fleet.machines);

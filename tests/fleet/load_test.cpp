@@ -42,6 +42,7 @@ TEST(LoadFleet, NamesTheLineAndCauseOfEachMistake) {
            {"format = 1", "", "\"format\" is missing"},
            {"00000000000000ab", "xyz", ":2: id: expected up to 16 hex"},
            {"[settings]", "run_dir = '~/run'\n[settings]", ":3: run_dir: expected an absolute"},
+           {"[settings]", "run_dir = 'fleet.state/'\n[settings]", ":3: run_dir: run_dir and state"},
            {"[settings]", "[setings]", ":3: unknown key \"setings\""},
            {"delivery_timeout", "timeout", ":4: settings: unknown key \"timeout\""},
            {"\"1.5 s\"", "5", ":4: settings: delivery_timeout: \"5\" is not a duration"},
