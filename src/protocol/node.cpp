@@ -5,6 +5,7 @@
 #include "protocol/residents/deadline_grain.hpp"
 #include "protocol/shared_memory.hpp"
 #include "protocol/status_board.hpp"
+#include "protocol/unheard_log.hpp"
 
 namespace hearsay {
 namespace {
@@ -30,6 +31,7 @@ class RunningNode final : public Node, NetworkUser {
                  options.seed, now),
         network_(context_, *this, std::move(floors), options.cores),
         exchange_(context_, network_),
+        unheard_log_(context_, exchange_.roster),
         pid_(options.pid),
         expected_at_(now) {}
 
@@ -101,6 +103,7 @@ class RunningNode final : public Node, NetworkUser {
   Context context_;
   Network network_;
   Exchange exchange_;
+  UnheardLog unheard_log_;
   DeadlineGrain deadline_grain_;
   std::int32_t pid_;
   Time expected_at_;  // When the last wait was to end.
@@ -205,6 +208,7 @@ void RunningNode::tick() {
       deadline_grain_.at(context_.now, network_.pacer.batching()), std::memory_order_relaxed);
   if (context_.ready()) exchange_.tick(phase);
   exchange_.roster.tick(context_.ready() ? AgentState::running : AgentState::waiting, pid_);
+  if (context_.ready()) unheard_log_.tick();
   if (context_.now - status_at_ >= 9 * kTick + kTick / 2 || next_tick_ == 0 ||
       status_links_ != network_.links.neighbours_version()) {
     status_links_ = network_.links.neighbours_version();

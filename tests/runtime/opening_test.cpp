@@ -101,6 +101,15 @@ TEST(Stopping, FreesTheMachineForAnotherAgent) {
   EXPECT_TRUE(fleet.try_start(0));
 }
 
+TEST(Stopping, IsLoggedByTheOtherMachinesAndSoIsTheReturn) {
+  RunningFleet fleet({.machines = 3, .workers = 3});
+  pass(*fleet.open(0), *fleet.open(2));
+  fleet.stop(2);
+  EXPECT_TRUE(fleet.logs("m0: does not hear m2\n"));
+  fleet.start(2);
+  EXPECT_TRUE(fleet.logs("m0: now hears m2\n"));
+}
+
 TEST(Stopping, FollowsTheRemovalOfTheRunFolderAndEvictsTheWorkers) {
   RunningFleet fleet({.machines = 1, .workers = 1});
   const auto worker = fleet.open(0);
