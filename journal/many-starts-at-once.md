@@ -34,6 +34,19 @@ one, on a host that had other work.
 The price is that 4,000 workers take about 5 s to be exact after a start. Charging rows from a snapshot a third as much
 was quicker, but doubled the fleet's bytes just while it was recovering.
 
+On a host of its own with real clocks, and 4 million messages a run:
+
+| Build | Failed, in each run |
+|---|---|
+| 0.1.1 | 543,614; 201,803; 56,360 |
+| With the steps above | 149; 1; 0 |
+| Statuses and acknowledgements wait longer under strain | 25,438 on a new host; then 0; 0; 0 |
+| A mailbox's contacts are faulted in before its first messages | 31,335 on a new host; otherwise 0 in six runs |
+
+We expected the last step to cure the first run on a new virtual machine. It did not: the start then took 53 s, not 25, and the
+hypervisor still kept the cores waiting over ten times as long as in later runs. Faulting in more would pass the 60 s allowed for the start.
+What is left to try is a smaller mailbox, whose 1.5 KB for each pair of workers is 24 GB on this host.
+
 ## A third of 500 machines
 
 166 machines lose power for 3 s, at 1,000 messages a second, with 0.43 of a core for each machine.
@@ -56,7 +69,20 @@ would then be slower to stop listening to a dead neighbour, and could flag the l
 
 ## The recorded run again
 
-RESULTS
+We ran the recorder and the checker on 500 agents with slowed clocks, restarted 166 of them at once, and judged channels from 5 s
+after the restart. The real run had been judged from about 25 s after.
+
+| Messages a second | Build | Verdict | Exact | `not_delivered` |
+|---|---|---|---|---|
+| 1,300 | 0.1.1 | Every rule held | 24% | 20,354 |
+| 1,300 | With the changes | Every rule held | 62% | 2,224 |
+| 2,600 | 0.1.1 | Every rule held | 23% | |
+| 2,600 | With the changes | Every rule held | 54% | |
+
+So **the stand-in does not reproduce the real failure**, and we cannot say that it is fixed. Its busy agents borrow CPU from
+idle ones, and nothing throttles them. Each mechanism above was seen and removed, and each fits what the real machines did.
+80 agents on real hosts passed the whole schedule of faults with the same 5 s. The test that would settle it is the
+real run again, on 500 machines.
 
 Only 20% of the real run's messages were exact, which we had taken for part of the failure. Part of it is the recorder's own
 load. Its workers tick and fall quiet at random, so no snapshot ever settles, and differences sit at the edge of their budget.

@@ -101,6 +101,9 @@ in 3 runs of 16 at 19,000 and 32,000 (25 to 52), where the worst of 8 at 0.8 ms 
 lateness chooses. With two grains the highest rates were 26,908, 45,255, 22,627, 32,000 and 13,455, and with three they are
 16,000 to 38,055. The worst of each came while the hypervisor took much of the time, and that noise hides any difference between them.
 
+Would ZeroMQ gain as much? With the load's timer slack at 0.8 ms for both, its highest rate rose from 2,828 to 3,363 to between
+3,363 and 4,757, and ours was 32,000 to 45,255. So the lead is about nine times on equal terms.
+
 With each agent and its 8 workers pinned to two cores, at the reference load, two or three runs each:
 
 | Grain, ms | None | 0.25 | 0.5 |
