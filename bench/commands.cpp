@@ -104,6 +104,7 @@ void add_load_options(CLI::App& app, Arguments& args) {
   app.add_flag("--json", args.json, "Print the figures as one line of JSON");
   app.add_flag("--per-host", args.per_host, "Add every host's own figures");
   app.add_option("--output", args.part.output, "Write this host's raw result here, for --merge")
+      ->check([](const std::string& file) { return CLI::ExistingDirectory(folder_of(file)); })
       ->type_name("FILE");
 }
 
