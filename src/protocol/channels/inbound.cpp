@@ -165,7 +165,8 @@ News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
   }
   // A row that covers the sender's proves that it knew nothing newer, but not that it did.
   const bool exact = !run.resent && run.knowledge != Knowledge::machine_row;
-  if (count == 0) return {News::Verdict::nothing_newer, 0, exact};
+  // An agent may have died between merging a run and queueing it, so a resent one proves nothing.
+  if (count == 0 && !run.resent) return {News::Verdict::nothing_newer, 0, exact};
   if (!exact) return {News::Verdict::cannot_tell, 0, false};
   return {News::Verdict::newer, static_cast<std::uint32_t>(count), true};
 }
