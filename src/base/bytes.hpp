@@ -26,6 +26,12 @@ inline bool starts_with(Bytes bytes, Bytes start) {
   return bytes.size() >= start.size() && std::memcmp(bytes.data(), start.data(), start.size()) == 0;
 }
 
+// The C library's copy. In g++ 12, `std::ranges::copy` moves constant bytes one at a time, and a
+// `memcpy` that is known to be short becomes `rep movs`, which is slow to start.
+inline void copy_bytes(Bytes from, std::byte* to) {
+  if (!from.empty()) std::memmove(to, from.data(), from.size());
+}
+
 // A queue of bytes: appended at the back, dropped from the front. It keeps its memory, so a
 // buffer in steady use allocates nothing. Offsets count from the front.
 class Buffer {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/bytes.hpp"
+
 namespace hearsay {
 
 SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns)
@@ -89,6 +91,8 @@ void SendBuffer::reclaim() {
         block = mailbox_.chain[block];
         free_.push_back(block);
       }
+      // So that they are taken in the same order again, and adjacent ones stay one piece.
+      std::reverse(free_.end() - message.blocks, free_.end());
       queue.blocks -= message.blocks;
       queue.head = message.next;
     }
@@ -113,7 +117,7 @@ void SendBuffer::submit(const Envelope& envelope, Bytes payload) {
   }
   std::memcpy(mailbox_.block(first), &envelope, sizeof envelope);
   mailbox_.for_each_piece(first, payload.size(), [&](std::byte* piece, std::size_t count) {
-    std::memcpy(piece, payload.data(), count);
+    copy_bytes(payload.first(count), piece);
     payload = payload.subspan(count);
   });
   hold(envelope.receiver, first, blocks);

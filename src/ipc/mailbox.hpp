@@ -259,15 +259,21 @@ class Mailbox {
   }
 
   // Calls `visit(bytes, count)` on each piece of the payload of the message that starts at
-  // `first`. It stays inside the blocks whatever the chain holds.
+  // `first`. Adjacent blocks make one piece. It stays inside the blocks whatever the chain holds.
   template <class Visit>
   void for_each_piece(std::uint32_t first, std::size_t length, Visit visit) const {
     std::size_t skip = sizeof(Envelope);
     for (std::uint32_t index = first; length != 0; skip = 0) {
-      const std::size_t count = std::min(length, kSendBlockBytes - skip);
-      visit(block(index) + skip, count);
+      std::byte* const piece = block(index) + skip;
+      std::size_t count = kSendBlockBytes - skip;
+      for (; count < length; count += kSendBlockBytes) {
+        const std::uint32_t adjacent = index + 1;
+        index = std::min(chain[index], geometry.send_blocks - 1);
+        if (index != adjacent) break;
+      }
+      count = std::min(count, length);
+      visit(piece, count);
       length -= count;
-      if (length != 0) index = std::min(chain[index], geometry.send_blocks - 1);
     }
   }
 

@@ -99,7 +99,7 @@ const Row* DifferenceReader::read_row(Reader& in, std::size_t max_blocks, Row& s
       row != nullptr && length <= name.bytes.size()) {
     name.snapshot = reference_.serial();
     name.length = static_cast<std::uint8_t>(length);
-    std::ranges::copy(bytes.first(length), name.bytes.begin());
+    copy_bytes(bytes.first(length), name.bytes.data());
   }
   return row;
 }

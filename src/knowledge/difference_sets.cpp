@@ -116,7 +116,7 @@ void write_set(ConstMasks set, std::size_t count, Buffer& out) {
 void read_set(Reader& in, Masks set) {
   const std::size_t count = in.below(set.size() * kBlockCells / 4);
   if (count != 0) return read_gaps(in, count, set);
-  std::ranges::copy(in.take(set.size_bytes()), std::as_writable_bytes(set).begin());
+  copy_bytes(in.take(set.size_bytes()), std::as_writable_bytes(set).data());
 }
 
 std::size_t estimate_set_bytes(std::size_t blocks, std::size_t count) {

@@ -59,30 +59,31 @@ std::size_t Departures::send_run(Session& session, Resident& sender, WorkerId re
   // A resent run may be overtaken or lost after its messages are known to be accepted.
   channel.row_version = exact && !run.resent ? sender.row.version() : 0;
 
-  Envelope last;
+  static constexpr Envelope kBeforeFirst;
+  const Envelope* last = &kBeforeFirst;
   std::uint64_t count = 0;
   const std::size_t size = put_record(lane.out, Record::run, [&] {
     run.put(lane.out);
     put_knowledge(session, lane, sender, run.knowledge);
     for (const std::size_t limit = lane.out.size() + kRunBytes; lane.out.size() < limit;) {
-      lane.out.step(last.event, message->envelope.event);
-      lane.out.step(last.send_count, message->envelope.send_count);
+      lane.out.step(last->event, message->envelope.event);
+      lane.out.step(last->send_count, message->envelope.send_count);
       lane.out.varint(message->envelope.length);
       outbox.copy_payload(*message, lane.out);
-      last = message->envelope;
+      last = &message->envelope;
       ++count;
-      channel.last_in_flight = last.mark;
+      channel.last_in_flight = last->mark;
       channel.cursor = message->next;
-      if (channel.cursor == kNoMessage || last.mark == channel.state.left) break;
+      if (channel.cursor == kNoMessage || last->mark == channel.state.left) break;
       message = &outbox.message(channel.cursor);
       if (!may_follow(channel, *message)) break;
     }
   });
   exact ? valve_.note_exact(count) : lane.require_machine_row();
-  channel.state.left = std::max(channel.state.left, last.mark);
+  channel.state.left = std::max(channel.state.left, last->mark);
   outbox.commit(receiver);
   (run.resent ? context_.metrics.messages_resent : context_.metrics.messages_sent) += count;
-  if (receiver != sender.id) nominations_.note_sent(sender, session.peer, last);
+  if (receiver != sender.id) nominations_.note_sent(sender, session.peer, *last);
   return size;
 }
 

@@ -74,7 +74,8 @@ void Outbound::expect_statuses(Reader in) const {
 std::uint64_t Outbound::poll(Resident& sender) {
   const std::uint64_t count = sender.outbox.untaken();
   for (std::uint64_t taken = 0; taken < count; ++taken) {
-    if (const std::optional<WorkerId> receiver = sender.outbox.take()) schedule(sender, *receiver);
+    if (const WorkerId receiver = sender.outbox.take(); receiver != kNoReceiver)
+      schedule(sender, receiver);
   }
   return count;
 }

@@ -106,18 +106,19 @@ std::uint32_t Inbox::checksum(const Letterhead& letter, Bytes payload,
   return static_cast<std::uint32_t>(XXH3_64bits_withSeed(head.data(), head.size(), seed));
 }
 
-void Inbox::append(Letterhead letter, Bytes payload) {
+void Inbox::append(const Letterhead& letter, Bytes payload) {
   const std::size_t size = letter_bytes(payload.size());
   ++state_.letters;
   if (spilled_bytes() == 0 && ring_has_room(size)) {
     std::byte* place = ring_place(size);
     prefetch_to_write(place + 2048, size);
+    copy_bytes(payload, place + sizeof letter);
     std::memcpy(place, &letter, sizeof letter);
-    std::ranges::copy(payload, place + sizeof letter);
     return;
   }
-  letter.checksum = checksum(letter, payload, state_.overflow_tail);
-  copy_in(state_.overflow_tail, std::as_bytes(std::span(&letter, 1)));
+  Letterhead summed = letter;
+  summed.checksum = checksum(letter, payload, state_.overflow_tail);
+  copy_in(state_.overflow_tail, std::as_bytes(std::span(&summed, 1)));
   copy_in(state_.overflow_tail + sizeof letter, payload);
   state_.overflow_tail += size;
 }

@@ -13,7 +13,7 @@ class Inbox {
 
   [[nodiscard]] bool has_room(std::size_t payload_bytes);
   // There must be room. Nobody sees the letter until `publish`.
-  void append(Letterhead letter, Bytes payload);
+  void append(const Letterhead& letter, Bytes payload);
   // Shows the letters, and records their acceptance, with one store.
   void publish(WorkerId sender, Mark last);
 

@@ -42,7 +42,7 @@ std::uint64_t Outbox::untaken() const {
   return count <= mailbox_.geometry.send_blocks ? count : 0;
 }
 
-std::optional<WorkerId> Outbox::take() {
+WorkerId Outbox::take() {
   const std::uint32_t block = mailbox_.submissions[taken_++ % mailbox_.geometry.send_blocks];
   if (const std::uint32_t later =
           mailbox_.submissions[(taken_ + kMostExpected - 1) % mailbox_.geometry.send_blocks];
@@ -51,7 +51,7 @@ std::optional<WorkerId> Outbox::take() {
   }
   if (block < mailbox_.geometry.send_blocks) return enqueue(block);
   ++context_.metrics.malformed_input;
-  return std::nullopt;
+  return kNoReceiver;
 }
 
 void Outbox::expect_envelopes() const {
@@ -65,7 +65,7 @@ void Outbox::release(std::uint32_t block) {
   mailbox_.tickets[block].store(0, std::memory_order_release);
 }
 
-std::optional<WorkerId> Outbox::enqueue(std::uint32_t block) {
+WorkerId Outbox::enqueue(std::uint32_t block) {
   Waiting message{.envelope = {}, .block = block};
   std::memcpy(&message.envelope, mailbox_.block(block), sizeof(Envelope));
   Envelope& envelope = message.envelope;
@@ -84,7 +84,7 @@ std::optional<WorkerId> Outbox::enqueue(std::uint32_t block) {
       envelope.mark <= (channel->head == kNoMessage ? channel->state.accepted
                                                     : messages_[channel->tail].envelope.mark)) {
     release(block);
-    return std::nullopt;
+    return kNoReceiver;
   }
 
   std::uint32_t index = free_;
@@ -110,7 +110,7 @@ void Outbox::copy_payload(const Waiting& message, Buffer& out) const {
   std::byte* place = out.prepare(message.envelope.length);
   mailbox_.for_each_piece(message.block, message.envelope.length,
                           [&](const std::byte* piece, std::size_t count) {
-                            std::memcpy(place, piece, count);
+                            copy_bytes({piece, count}, place);
                             place += count;
                           });
   out.commit(message.envelope.length);

@@ -8,6 +8,7 @@ namespace hearsay {
 
 inline constexpr std::uint32_t kNoMessage = 0xffffffff;
 inline constexpr MachineId kNoMachine = 0xffff;
+inline constexpr WorkerId kNoReceiver = 0xffff;
 
 // The envelope is copied once, and checked, since the worker can change the original.
 struct Waiting {
@@ -54,8 +55,8 @@ class Outbox {
 
   // How many messages the worker has submitted that are not yet taken.
   [[nodiscard]] std::uint64_t untaken() const;
-  // Queues the next of them, and returns its receiver unless it made no sense.
-  std::optional<WorkerId> take();
+  // Queues the next of them, and returns its receiver, or `kNoReceiver` if it made no sense.
+  WorkerId take();
 
   // Start loading the first few of those messages, and all that a channel's next change touches.
   void expect_envelopes() const;
@@ -101,7 +102,7 @@ class Outbox {
       visit(mailbox_.submissions[place % blocks] % blocks);
     }
   }
-  std::optional<WorkerId> enqueue(std::uint32_t block);
+  WorkerId enqueue(std::uint32_t block);
   void release(std::uint32_t block);
 
   Context& context_;
