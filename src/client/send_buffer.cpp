@@ -5,16 +5,29 @@
 #include "base/bytes.hpp"
 
 namespace hearsay {
+namespace {
+
+// All that an ample buffer can spare. A smaller one still serves a small fleet, as long as the
+// largest message fits beside those blocks and the last sixteenth.
+std::size_t blocks_to_keep(const Geometry& geometry) {
+  constexpr std::size_t kSmallFleet = 96;
+  const std::size_t total = geometry.send_blocks;
+  const auto beyond = [&](std::size_t needed) { return total - std::min(total, needed); };
+  const std::size_t largest = send_blocks_for(geometry.max_message_bytes);
+  return std::max({beyond(ample_send_blocks(geometry.max_message_bytes)), total / 16,
+                   std::min(kSmallFleet, beyond(largest + largest / 15 + 1))});
+}
+
+}  // namespace
 
 SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns)
     : mailbox_(mailbox),
       held_(mailbox.geometry.send_blocks),
       queues_(columns),
+      most_kept_(blocks_to_keep(mailbox.geometry)),
       submitted_(mailbox.header->submitted.load()),
       releases_seen_(mailbox.header->releases.load()) {
   const std::uint32_t total = mailbox.geometry.send_blocks;
-  const std::size_t ample = ample_send_blocks(mailbox.geometry.max_message_bytes);
-  most_kept_ = std::max<std::size_t>({total - std::min<std::size_t>(total, ample), total / 16, 32});
   busy_.reserve(columns);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> inherited;
   for (std::uint32_t block = 0; block < total; ++block) {

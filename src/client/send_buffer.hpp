@@ -45,7 +45,7 @@ class SendBuffer {
   std::vector<Held> held_;
   std::vector<Queue> queues_;
   std::vector<WorkerId> busy_;  // The channels that hold blocks.
-  std::size_t most_kept_ = 0;   // For idle channels. The rest has room for the largest message.
+  std::size_t most_kept_;       // For idle channels. The rest has room for the largest message.
   std::uint64_t submitted_;
   std::uint64_t releases_seen_;
 };

@@ -1,6 +1,7 @@
 // Promise 6 at a sender, with more stuck channels than random runs have.
 #include <gtest/gtest.h>
 
+#include "protocol/common/memory_plan.hpp"
 #include "sim/world/rig.hpp"
 
 namespace hearsay::sim {
@@ -9,10 +10,14 @@ namespace {
 class StuckChannels : public testing::TestWithParam<std::uint64_t> {
  protected:
   // Only the sender runs, so no message leaves its buffer.
-  void start(std::size_t workers) {
+  void start(std::size_t workers, bool in_least_memory = false) {
     Fleet fleet = make_fleet(workers / 8, workers);
     for (MachineEntry& machine : fleet.machines) machine.witness = machine.id == 0;
     fleet.settings = {.max_message_bytes = GetParam()};
+    if (in_least_memory) {
+      fleet.settings.worker_memory = 8 << 20;
+      while (!plan_memory(fleet, 0, nullptr)) fleet.settings.worker_memory += 4096;
+    }
     Computer& computer = site.add_computer(0, fleet);
     ASSERT_TRUE(computer.start_agent());
     sender.emplace(computer, 0, Confirm::automatic);
@@ -43,6 +48,17 @@ TEST_P(StuckChannels, LeaveRoomForASmallMessageOnEveryOther) {
   }
 }
 
+TEST_P(StuckChannels, LeaveThatRoomInASmallFleetWithTheLeastMemory) {
+  constexpr WorkerId kWorkers = 72;
+  ASSERT_NO_FATAL_FAILURE(start(kWorkers, true));
+  ASSERT_TRUE(send(1, largest.size()));
+  for (WorkerId peer = 2; peer < kWorkers; ++peer) {
+    std::size_t bytes = largest.size();
+    while (bytes > 200 && !send(peer, bytes)) bytes /= 2;
+    ASSERT_TRUE(bytes > 200 || send(peer, 200)) << "with " << peer - 1 << " stuck";
+  }
+}
+
 // At this size the default bounds have no room for a block for each worker.
 TEST_P(StuckChannels, OneLeavesRoomForTheLargestMessageInTheLargestFleet) {
   ASSERT_NO_FATAL_FAILURE(start(8000));
@@ -69,7 +85,7 @@ TEST_P(StuckChannels, LeaveThatRoomWhenTheFleetGrows) {
 }
 
 INSTANTIATE_TEST_SUITE_P(LargestMessages, StuckChannels,
-                         testing::Values(1 << 10, 64 << 10, 1 << 20));
+                         testing::Values(1 << 10, 12 << 10, 64 << 10, 1 << 20));
 
 }  // namespace
 }  // namespace hearsay::sim
