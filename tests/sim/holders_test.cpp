@@ -224,6 +224,28 @@ TEST_F(CoarseRunnersUp, ABusySubjectsSecondReceiverIsOneThoughItIsNeverNominated
   EXPECT_EQ(holders(4), (std::set<std::size_t>{1, 2}));
 }
 
+class MissedRunnersUp : public CoarseRunnersUp, public testing::WithParamInterface<Time> {};
+
+// A busy subject's holder is repeated only once it has stood for a while, so each claim needs its
+// own repeats. Those that come round for every subject could help at only one of the two starts.
+TEST_P(MissedRunnersUp, ABusySubjectsAreRepeatedAfterTheirLastClaim) {
+  rig.run_for(GetParam());
+  rig.computers[4].kill_agent();
+  for (int event = 0; event < 2; ++event) {
+    rig.require_delivery(kSubject, 1);
+    rig.run_for(100 * kMillisecond);
+  }
+  ASSERT_TRUE(rig.computers[4].start_agent());
+  for (int round = 0; round < 14; ++round) {
+    rig.require_delivery(kSubject, 2);
+    rig.run_for(45 * kMillisecond);
+  }
+  EXPECT_EQ(holders(4), (std::set<std::size_t>{1, 2}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Starts, MissedRunnersUp,
+                         testing::Values(100 * kMillisecond, 500 * kMillisecond));
+
 class LastReader : public FiveMachines {
  protected:
   static constexpr std::size_t kAsking = 4;

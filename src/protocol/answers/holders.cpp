@@ -114,8 +114,9 @@ void Holders::claim(const HolderClaim& claim, Rank rank) {
 
 void Holders::repeat_later(WorkerId subject) {
   auto& first = repeats_[0];
-  if (first.size() < context_.columns && (first.empty() || first.back().second != subject))
-    first.emplace_back(context_.now + hold_off() + 100 * kMillisecond, subject);
+  const std::pair entry(context_.now + hold_off() + 100 * kMillisecond, subject);
+  if (first.size() < context_.columns && (first.empty() || first.back() != entry))
+    first.push_back(entry);
 }
 
 void Holders::repeat_those_due() {
