@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "sim/world/lone_context.hpp"
 
 namespace hearsay::sim {
@@ -28,6 +30,19 @@ class Lanes : public testing::Test {
   void acknowledge() {
     now = std::max(now, receiver.next_due());
     sender.on_ack(receiver.received(), receiver.take_gap(now), now);
+  }
+
+  // Of so many new lanes, which are never answered.
+  int tries_within(Time duration, std::size_t count) {
+    std::deque<Lane> lanes;
+    while (lanes.size() < count) lanes.emplace_back(*context).out.append(as_bytes("hello"));
+    int tries = 0;
+    for (const Time end = now + duration; now < end; now += kMillisecond) {
+      for (Lane& lane : lanes) {
+        for (lane.check_timeout(now); lane.has_unsent(); ++tries) lane.take_piece(now);
+      }
+    }
+    return tries;
   }
 
   LoneContext context;
@@ -66,6 +81,21 @@ TEST_F(Lanes, MuchIsSentAgainOnceAProbeShowsThatItWasLost) {
   acknowledge();
   EXPECT_EQ(transmit(true), kMuch);
   EXPECT_EQ(receiver.received(), kMuch);
+}
+
+// Each try, or its answer, may meet another link that has just died.
+TEST_F(Lanes, TriesDoNotGrowRareWhileLinksComeAndGo) {
+  EXPECT_LE(tries_within(2 * kSecond, 1), 6);
+  context->mending_until = kEndOfTime;
+  EXPECT_GE(tries_within(2 * kSecond, 1), 16);
+}
+
+TEST_F(Lanes, ManyAtOnceStillBackOffThenAndSoDoThoseOfAStarvedMachine) {
+  const int usual = tries_within(2 * kSecond, 500);
+  context->mending_until = kEndOfTime;
+  EXPECT_LT(tries_within(2 * kSecond, 500), usual + usual / 4);
+  context->slowdown = 2;
+  EXPECT_EQ(tries_within(2 * kSecond, 500), usual);
 }
 
 TEST_F(Lanes, ACutThatLosesAnAcknowledgementIsNotTakenForARoundTrip) {

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "knowledge/snapshots.hpp"
+#include "protocol/common/budget.hpp"
 #include "protocol/common/memory_plan.hpp"
 #include "protocol/common/topology.hpp"
 #include "protocol/common/wire.hpp"
@@ -55,6 +56,10 @@ struct Context {
   // 1, or a power of two while the machine is short of CPU. Work that can wait is done that much
   // less often.
   Time slowdown = 1;
+  // Until then, some link of the fleet has lately come or gone. Sessions then back off less, but
+  // not so many of them that it would add to the load.
+  Time mending_until = 0;
+  Budget hurried_resends{100, 100};
   Metrics metrics;
   std::optional<Error> failure;
 

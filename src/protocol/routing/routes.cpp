@@ -7,6 +7,8 @@ constexpr Time kGradeGap = 2 * kMillisecond;
 // In a storm of changes, these let many share one search or one link state.
 constexpr Time kSearchGap = 10 * kMillisecond;
 constexpr Time kAdvertiseGap = 50 * kMillisecond;
+// Time enough for the next dead link to be noticed.
+constexpr Time kMending = kSecond;
 constexpr int kMostDetoured = 2;
 // When a machine comes back, its links in the grid are known everywhere well within this time.
 constexpr Time kOfferAfter = 300 * kMillisecond;
@@ -74,7 +76,10 @@ void Routes::update() {
                                                                                 : 0;
   const bool outdated = graph_changed_ || shunned != detoured_;
   if (reordered || (outdated && now - searched_at_ >= kSearchGap * context_.slowdown)) {
-    if (reordered || graph_changed_) find_paths();
+    if (reordered || graph_changed_) {
+      find_paths();
+      context_.mending_until = now + kMending;
+    }
     detoured_ = shunned;
     if (shunned != 0) search(offered_ & ~shunned, shunned, detours_);
     graph_changed_ = false;

@@ -69,16 +69,27 @@ bool Lane::on_ack(std::uint64_t acknowledged, bool gap, Time now) {
   return true;
 }
 
+// While links come and go, a loss says nothing of the load, and a way may work only briefly.
+bool Lane::may_hurry(Time now) {
+  if (now >= context_->mending_until || context_->slowdown != 1 ||
+      !context_->hurried_resends.allows(now)) {
+    return false;
+  }
+  context_->hurried_resends.spend(1);
+  return true;
+}
+
 bool Lane::check_timeout(Time now) {
   if (now < resend_at_) return false;
-  timeouts_ = std::min(timeouts_ + 1, 8U);
+  const bool is_repeated = timeouts_ != 0;
+  timeouts_ = is_repeated && may_hurry(now) ? 1 : std::min(timeouts_ + 1, 8U);
   if (sent_ <= kMostResentUnasked) {
     go_back(0, now);
     return true;
   }
   owes_probe_ = true;
   // The acknowledgement may now be the answer to a probe, long after a cut.
-  if (timeouts_ > 1) timed_at_ = 0;
+  if (is_repeated) timed_at_ = 0;
   resend_at_ = now + timeout();
   return false;
 }

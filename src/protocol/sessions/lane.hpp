@@ -65,9 +65,10 @@ class Lane {
 
   [[nodiscard]] Time timeout() const;
   bool keep_early(const Piece& piece);
+  bool may_hurry(Time now);
   void go_back(std::size_t window, Time now);
 
-  const Context* context_;
+  Context* context_;
   std::uint64_t acked_ = 0;
   std::uint64_t highest_sent_ = 0;
   std::size_t sent_ = 0;  // Of `out`.
