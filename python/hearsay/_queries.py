@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Iterable, Iterator
 from typing import TypeVar, overload
 
 from . import _native
+from ._errors import Closed
 from ._readable import Readable
 from ._values import (
     Change,
@@ -71,8 +72,12 @@ class Watch(Handle):
         self.close()
 
     def __iter__(self) -> Iterator[Change]:
-        while self._handle is not None:
-            yield self.next()
+        """The changes, until the watch is closed."""
+        try:
+            while True:
+                yield self.next()
+        except Closed:
+            return
 
     async def __aiter__(self) -> AsyncIterator[Change]:
         while self._handle is not None:

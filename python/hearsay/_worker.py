@@ -62,6 +62,8 @@ class BaseWorker(Queries):
 
     def confirm(self, id: MessageId) -> None:
         """Says that this message, and its channel's earlier ones, have been handled."""
+        if isinstance(id, Message):
+            raise TypeError("expected a message's id, not the message: use message.id")
         _native.confirm(self._live, *id)
 
     def tick(self) -> Stamp:

@@ -51,7 +51,7 @@ bool read(PyObject* from, hearsay_queries*& to);  // From a worker or an observe
 template <class Handle>
 bool read(PyObject* from, Handle*& to) {
   if (from == Py_None) {
-    raise(HEARSAY_CLOSED, "it has been closed");
+    raise(HEARSAY_CLOSED, "it has been closed, or is not open yet");
     return false;
   }
   to = static_cast<Handle*>(PyCapsule_GetPointer(from, kKind<Handle>));

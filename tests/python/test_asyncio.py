@@ -85,3 +85,9 @@ async def test_watching(fleet):
                     if change.worker == other.id and change.kind == "started":
                         break
     assert change.incarnation == other.incarnation
+
+
+@in_event_loop
+async def test_a_worker_that_was_never_awaited_says_so(fleet):
+    with pytest.raises(hearsay.Closed, match="not open yet"):
+        await AsyncWorker(fleet, "w0").send(1, b"")

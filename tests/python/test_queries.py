@@ -1,6 +1,7 @@
 import itertools
 import os
 import re
+import threading
 from pathlib import Path
 
 import pytest
@@ -70,6 +71,12 @@ def test_a_watch_reports_a_close(observer, w1):
     expected = {0: Cause.NEVER_STARTED, 1: Cause.CLOSED, 2: Cause.NEVER_STARTED}
     expected[3] = Cause.NEVER_STARTED
     eventually(lambda: {p.worker: p.cause for p in observer.silent(0.05).workers} == expected)
+
+
+def test_closing_a_watch_ends_its_loop(observer):
+    watch = observer.watch()
+    threading.Timer(0.2, watch.close).start()
+    assert all(isinstance(change, hearsay.Change) for change in watch)
 
 
 def test_members_and_status(observer, w0):

@@ -70,6 +70,12 @@ def test_manual_confirming(w0, open_worker):
     w0.flush(PATIENCE)
 
 
+def test_confirming_a_message_instead_of_its_id_says_so(w0):
+    w0.send(w0.id, b"")
+    with pytest.raises(TypeError, match=r"use message\.id"):
+        w0.confirm(w0.receive(PATIENCE))
+
+
 def test_iterating_ends_when_the_queue_is_drained(w0, w1):
     for payload in (b"1", b"2"):
         w0.send(w1.id, payload)
