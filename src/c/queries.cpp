@@ -63,7 +63,7 @@ hearsay_code hearsay_query_silent(hearsay_queries* queries, int64_t threshold_ns
   return guard([&] {
     Answer memory;
     const Silent silent =
-        object(queries)->silent(Duration(threshold_ns), static_cast<Silence>(kind));
+        object(queries)->silent(timeout(threshold_ns), static_cast<Silence>(kind));
     *answer = memory.release(hearsay_silent{memory.list(silent.workers, kToC),
                                             silent.workers.size(), to_c(silent.coverage)});
   });

@@ -188,6 +188,16 @@ TEST_F(CApi, ADestroyedWorkerIsReportedAsCrashed) {
   EXPECT_EQ(hearsay_query_presence(queries, 2).cause, HEARSAY_CAUSE_CRASHED);
 }
 
+TEST_F(CApi, NoRunningWorkerHasBeenSilentForEver) {
+  const hearsay_silent* silent = nullptr;
+  ASSERT_OK(hearsay_query_silent(hearsay_worker_queries(w0), HEARSAY_FOREVER, HEARSAY_SILENCE_LIFE,
+                                 &silent));
+  for (const hearsay_presence& presence : std::span(silent->workers, silent->count)) {
+    EXPECT_EQ(presence.cause, HEARSAY_CAUSE_NEVER_STARTED) << presence.worker;
+  }
+  hearsay_free(silent);
+}
+
 TEST_F(CApi, AnObserversAnswersOutliveIt) {
   hearsay_observer* observer = nullptr;
   ASSERT_OK(hearsay_observer_open(file.c_str(), "m1", kPatience, &observer));
