@@ -3,7 +3,7 @@ import { byId, count, duration, element, oneAtATime, render } from "./common.js"
 import { drawFleet } from "./fleet.js";
 import { drawLists } from "./lists.js";
 import { refreshMatrix } from "./matrix.js";
-import { machineName, model, refreshModel } from "./model.js";
+import { model, refreshModel } from "./model.js";
 import { drawSearch } from "./search.js";
 import { refreshWorker } from "./worker.js";
 
@@ -11,13 +11,11 @@ const POLL_MS = 1000;
 let answeredAt = performance.now();
 
 function warningFor(view) {
-  const here = machineName(view.machine);
+  const here = view.machine_name;
   const heard = `${here} hears ${count(view.machines_heard)} of ${count(view.machines)} machines.`;
-  const trouble = {
-    stopped: "is not running",
-    waiting: "is waiting for witnesses",
-    running: `has been stalled for ${duration(view.agent_age_ms)}`,
-  }[view.agent];
+  // The view cannot tell an agent that has exited from one that is frozen.
+  const trouble = view.agent === "waiting" ? "is waiting for witnesses"
+    : `has been stopped or stalled for ${duration(view.agent_age_ms)}`;
   return {
     stale: ["Stale view", `The agent on ${here} ${trouble}. Nothing below is current.`],
     unreliable: ["Unreliable view", `${heard} It is cut off, or has just started or stalled, so the fault ` +
@@ -41,7 +39,7 @@ function drawTotals() {
     view.machines_heard < view.machines);
   show("total-silent", count(silent.size), silent.size > 0);
   show("total-unheard", count(unheard.size), unheard.size > 0);
-  byId("viewpoint").textContent = `as seen from ${machineName(view.machine)}`;
+  byId("viewpoint").textContent = `as seen from ${view.machine_name}`;
   document.title = silent.size > 0 ? `(${count(silent.size)} silent) Hearsay` : "Hearsay";
 }
 

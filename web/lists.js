@@ -1,6 +1,6 @@
 // The tables of silent workers and of those whose state is unheard.
 import { badge, byId, count, duration, note, render, table, workerLink } from "./common.js";
-import { machineName, model } from "./model.js";
+import { model } from "./model.js";
 
 const MAX_ROWS = 100;
 const URGENCY = ["crashed", "stalled", "machine_unheard", "closed", "never_started"];
@@ -14,8 +14,8 @@ function drawList(id, headings, entries, toRow, whenEmpty) {
 
 // An unheard machine is one line, so that a partition does not bury the single failures.
 function silentEntries() {
-  const lostMachines = [...model.unheardMachines.values()].map(({ id, unheard_for_ms }) =>
-    ({ machine: id, cause: "machine_unheard", silent_for_ms: unheard_for_ms }));
+  const lostMachines = [...model.unheardMachines.values()].map(({ name, unheard_for_ms }) =>
+    ({ machine: name, cause: "machine_unheard", silent_for_ms: unheard_for_ms }));
   const workers = [...model.silent.values()].filter(({ id, cause }) =>
     cause !== "machine_unheard" || !model.unheardMachines.has(model.byId.get(id).machine));
   const rank = ({ cause }) => URGENCY.indexOf(cause);
@@ -26,7 +26,7 @@ function silentRow(entry) {
   const verdict = [badge(entry.cause), duration(entry.silent_for_ms)];
   const worker = model.byId.get(entry.id);
   if (worker) return [workerLink(worker), worker.machine_name, ...verdict, count(entry.unread)];
-  return ["whole machine", machineName(entry.machine), ...verdict, "–"];
+  return ["whole machine", entry.machine, ...verdict, "–"];
 }
 
 function unheardRow({ id, unheard_for_ms, unread }) {

@@ -42,7 +42,4 @@ export async function refreshModel(thresholds) {
 export const stateOf = (id) =>
   model.silent.get(id)?.cause ?? (model.unheard.has(id) ? "unheard" : "none");
 
-// The API names only the machines that have workers.
-export const machineName = (id) => model.machines.get(id)?.name ?? `machine ${id}`;
-
 export const selectedWorker = () => model.byName.get(selectedName());

@@ -89,11 +89,9 @@ Exit run_up(const Options& options) {
 
 void add_agent(CLI::App& app) {
   auto [command, options] = add_command(app, "agent", "Run this machine's agent", run_agent);
-  command
-      .add_option("-m,--machine", options.machine,
-                  "Which machine this is; by default the only one, or the one named like this host")
-      ->envname("HEARSAY_MACHINE")
-      ->type_name("NAME");
+  add_machine_option(
+      command, options.machine,
+      "Which machine this is; by default the only one, or the one named like this host");
   command.add_flag("-q,--quiet", options.quiet, "Log errors only");
   command.footer(
       "Runs until SIGINT or SIGTERM, and follows changes to the fleet file and the key file.\n"

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/error.hpp"
+#include "cli/table.hpp"
 #include "protocol/common/memory_plan.hpp"
 
 namespace hearsay::cli {
@@ -19,7 +20,7 @@ inline Result<> check_capacity(const Fleet& fleet) {
       *std::ranges::max_element(workers_on, {}, [](const auto& entry) { return entry.second; });
   const auto plan = plan_memory(fleet, fullest, nullptr);
   if (plan) return {};
-  return fail(Errc::bad_config, "with " + std::to_string(workers) + " workers on " +
+  return fail(Errc::bad_config, "with " + counted(workers, "worker") + " on " +
                                     fleet.machine(fullest)->name + ", " + plan.error().detail);
 }
 

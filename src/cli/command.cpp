@@ -37,6 +37,12 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const
       help);
 }
 
+CLI::Option* add_text_option(CLI::App& command, const std::string& name,
+                             std::optional<std::string>& value, const std::string& help) {
+  return command.add_option_function<std::string>(
+      name, [&value](const std::string& text) { value = text; }, help);
+}
+
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
                                  std::optional<Duration>& value, const std::string& help) {
   const auto accept = [&value](const std::string& text) {
@@ -70,12 +76,12 @@ void add_json_flag(CLI::App& command, bool& json) {
   command.add_flag("--json", json, "Print JSON, one object a line");
 }
 
+void add_machine_option(CLI::App& command, std::string& machine, const std::string& help) {
+  command.add_option("-m,--machine", machine, help)->envname("HEARSAY_MACHINE")->type_name("NAME");
+}
+
 void add_view_options(CLI::App& command, ViewOptions& options) {
-  command
-      .add_option("-m,--machine", options.machine,
-                  "Whose agent to ask; by default the first that runs on this host")
-      ->envname("HEARSAY_MACHINE")
-      ->type_name("NAME");
+  add_machine_option(command, options.machine);
   add_json_flag(command, options.json);
 }
 

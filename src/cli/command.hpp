@@ -27,6 +27,9 @@ void add_dashboard(CLI::App& app);
 CLI::App& make_group(CLI::App& group);
 
 void add_fleet_option(CLI::App& command, std::string& file);
+void add_machine_option(
+    CLI::App& command, std::string& machine,
+    const std::string& help = "Whose agent to ask; by default the first that runs on this host");
 
 template <class Options>
 struct Command {
@@ -52,6 +55,9 @@ Command<Options> add_command(CLI::App& parent, const std::string& name, const st
 // An option whose text `accept` parses and stores. A refusal becomes a usage error.
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const std::string& help,
                                std::function<Result<>(const std::string&)> accept);
+// Tells an empty text, as from an unset shell variable, from none.
+CLI::Option* add_text_option(CLI::App& command, const std::string& name,
+                             std::optional<std::string>& value, const std::string& help);
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
                                  std::optional<Duration>& value, const std::string& help);
 CLI::Option* add_count_option(CLI::App& command, const std::string& name, std::size_t& value,

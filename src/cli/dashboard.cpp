@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
+
 #include "cli/command.hpp"
 #include "cli/signals.hpp"
 #include "cli/view.hpp"
@@ -17,13 +19,21 @@ struct Options {
 };
 
 Exit run(const Options& options) {
-  const auto observer = observe(Names(options.fleet), options.machine);
-  const auto dashboard = must(http::Dashboard::start(*observer, options.listen));
+  Names names(options.fleet);
+  const auto observer = observe(names, options.machine);
+  std::mutex names_mutex;
+  auto started = http::Dashboard::start(*observer, options.listen, [&](MachineId id) {
+    const std::scoped_lock lock(names_mutex);
+    if (names.fleet().machine(id) == nullptr) names.reload();
+    return names.machine(id);
+  });
+  if (!started && started.error().code == Errc::bad_config) {
+    throw Failure(Exit::usage, "--listen: " + started.error().message());
+  }
+  const auto dashboard = must(std::move(started));
   catch_stop_signals();
   if (!dashboard->on_loopback()) {
-    fmt::print(stderr,
-               "hearsay: there is no login: whoever reaches {} can read the fleet's state\n",
-               options.listen);
+    warn("there is no login: whoever reaches " + options.listen + " can read the fleet's state");
   }
   fmt::print("Dashboard at {} (Ctrl-C stops it)\n", dashboard->url());
   flush_output();
@@ -36,10 +46,7 @@ Exit run(const Options& options) {
 void add_dashboard(CLI::App& app) {
   auto [command, options] =
       add_command(app, "dashboard", "Serve a live page and a read-only JSON API", run);
-  command
-      .add_option("-m,--machine", options.machine,
-                  "Whose agent to read; by default the first that runs on this host")
-      ->type_name("NAME");
+  add_machine_option(command, options.machine);
   command.add_option("--listen", options.listen, "Where to serve; port 0 takes a free one")
       ->type_name("HOST:PORT")
       ->capture_default_str();

@@ -35,6 +35,11 @@ Exit exit_for(Errc code) {
 
 Failure::Failure(const Error& error) : Failure(exit_for(error.code), error.message()) {}
 
+void warn(std::string_view message) {
+  std::fflush(stdout);
+  std::fputs(("hearsay: " + std::string(message) + '\n').c_str(), stderr);
+}
+
 void throw_errno(std::string_view action) {
   const std::string cause = std::generic_category().message(errno);
   throw Failure(Exit::system, "cannot " + std::string(action) + ": " + cause);

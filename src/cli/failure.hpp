@@ -36,6 +36,16 @@ T must(Result<T> result) {
   if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
+// For a check of something typed on the command line, which the library would blame on a file.
+template <class T>
+T must_as_usage(Result<T> result) {
+  if (!result) throw Failure(Exit::usage, result.error().message());
+  return must(std::move(result));
+}
+
+// Prints "hearsay: MESSAGE" on standard error, after what was printed before. Ignores failure.
+void warn(std::string_view message);
+
 // Throws a `Failure` that adds errno's meaning to `action`.
 [[noreturn]] void throw_errno(std::string_view action);
 

@@ -59,7 +59,7 @@ Entry& editable(std::vector<Entry>& entries, const Entry& entry) {
 
 template <class Entry>
 void append(std::vector<Entry>& entries, Entry entry) {
-  must(check_name(entry.name));
+  must_as_usage(check_name(entry.name));
   if (const auto old = std::ranges::find(entries, entry.name, &Entry::name); old != entries.end()) {
     throw Failure(Exit::usage, entry.name + (old->retired ? " was retired, and names are not reused"
                                                           : " is already in the fleet"));
@@ -102,17 +102,21 @@ std::string move_workers(Fleet& fleet, const Options& options) {
                      fmt::join(options.names, ", "), options.machine);
 }
 
-std::string add_machine(Fleet& fleet, const Options& options) {
+MachineEntry given_machine(const Options& options) {
   MachineEntry machine = options.entry;
   if (machine.address == "local") machine.address = must(ReservedPort::reserve()).address();
-  append(fleet.machines, must(complete_machine(machine, {})));
-  return fmt::format("Added {} at {}. It also needs the key file.", machine.name,
+  return must_as_usage(complete_machine(machine, {}));
+}
+
+std::string add_machine(Fleet& fleet, const Options& options) {
+  append(fleet.machines, given_machine(options));
+  return fmt::format("Added {} at {}. It also needs the key file.", fleet.machines.back().name,
                      fleet.machines.back().address);
 }
 
 std::string move_machine(Fleet& fleet, const Options& options) {
   MachineEntry& machine = editable(fleet.machines, active_machine(fleet, options.entry.name));
-  const MachineEntry given = must(complete_machine(options.entry, {}));
+  const MachineEntry given = given_machine(options);
   machine.address = given.address;
   machine.listen = given.listen;
   if (!given.metrics.empty()) machine.metrics = given.metrics;
@@ -135,7 +139,8 @@ std::string retire_machine(Fleet& fleet, const Options& options) {
   }
   for (WorkerEntry& worker : fleet.workers) worker.retired |= worker.machine == machine.id;
   machine.retired = true;
-  return fmt::format("Retired {} and {}.", machine.name, counted(workers, "worker"));
+  return fmt::format("Retired {} and {}. Stop its agent.", machine.name,
+                     counted(workers, "worker"));
 }
 
 // One witness a step: every majority of the old set then meets every majority of the new one.
@@ -212,10 +217,12 @@ void with_home(Command<Options> command, const std::string& flag) {
       ->required();
 }
 
-void with_address(Command<Options> command, const std::string& address_help) {
+void with_address(Command<Options> command) {
   MachineEntry& entry = command.options.entry;
   command.app.add_option("name", entry.name, "The machine")->required();
-  command.app.add_option("address", entry.address, address_help)->required();
+  command.app
+      .add_option("address", entry.address, "HOST[:PORT], or \"local\" for a free loopback port")
+      ->required();
   command.app.add_option("--listen", entry.listen, "Where it listens, if that differs");
   command.app.add_option("--metrics", entry.metrics, "HOST:PORT for its metrics");
   command.app.add_option("--zone", entry.zone, "Its rack or zone");
@@ -233,8 +240,7 @@ void add_fleet(CLI::App& app) {
 
   CLI::App& add = add_verb(fleet, "add", "Add workers, a machine or a witness");
   with_home(for_workers(add_command(add, "worker", "Add workers", edit<add_workers>)), "--on");
-  with_address(add_command(add, "machine", "Add a machine", edit<add_machine>),
-               "HOST[:PORT], or \"local\" for a free loopback port");
+  with_address(add_command(add, "machine", "Add a machine", edit<add_machine>));
   for_machine(add_command(add, "witness", "Make a machine a witness", edit<set_witness<true>>));
 
   CLI::App& retire = add_verb(fleet, "retire", "Retire workers, a machine or a witness");
@@ -249,8 +255,7 @@ void add_fleet(CLI::App& app) {
   with_home(for_workers(
                 add_command(move, "worker", "Move workers to another machine", edit<move_workers>)),
             "--to");
-  with_address(add_command(move, "machine", "Give a machine a new address", edit<move_machine>),
-               "HOST[:PORT]");
+  with_address(add_command(move, "machine", "Give a machine a new address", edit<move_machine>));
 
   fleet.footer(
       "Examples:\n"

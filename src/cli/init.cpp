@@ -40,9 +40,12 @@ FleetPlan checked_plan(const Options& options) {
   if (plan.hosts.empty() && options.defaults.metrics_port != 0) {
     throw Failure(Exit::usage, "use --metrics for local machines and --metrics-port for hosts");
   }
+  if (plan.hosts.empty() && options.defaults.port != HostDefaults{}.port) {
+    throw Failure(Exit::usage, "--port is for --hosts or --host; local machines take free ports");
+  }
   must(check_settings(plan.settings));
   for (std::set<std::string> seen; const std::string& name : plan.worker_names) {
-    must(check_name(name));
+    must_as_usage(check_name(name));
     if (!seen.insert(name).second) throw Failure(Exit::usage, "worker " + name + " is given twice");
   }
   // On the command line a path is relative to the working folder, not to the fleet file.
@@ -55,6 +58,10 @@ FleetPlan checked_plan(const Options& options) {
 Exit run(const Options& options) {
   const FleetPlan plan = checked_plan(options);
   const Fleet fleet = must(plan_fleet(options.fleet, plan));
+  if (weakly_canonical(std::filesystem::absolute(options.fleet)) ==
+      weakly_canonical(fleet.key_file)) {
+    throw Failure(Exit::usage, "the key file and the fleet file would both be " + options.fleet);
+  }
   must(check_capacity(fleet));
   must(write_new_fleet(options.fleet, fleet));
   if (options.json) {

@@ -70,7 +70,10 @@ bool LocalAgents::start() {
 std::size_t LocalAgents::supervise() {
   if (const auto version = os::FileVersion::of(names_.file()); version != file_version_) {
     file_version_ = version;
-    if (names_.reload()) start_missing();
+    if (names_.reload()) {
+      start_missing();
+      stop_retired();
+    }
   }
   std::size_t running = 0;
   for (auto& [id, process] : agents_) {
@@ -78,11 +81,17 @@ std::size_t LocalAgents::supervise() {
     if (!code) {
       ++running;
     } else if (!std::exchange(process.reported, true)) {
-      fmt::print(stderr, "hearsay: the agent of {} exited with code {}\n", names_.machine(id),
-                 *code);
+      warn(fmt::format("the agent of {} exited with code {}", names_.machine(id), *code));
     }
   }
   return running;
+}
+
+void LocalAgents::stop_retired() {
+  for (auto& [id, process] : agents_) {
+    if (!names_.fleet().machine(id)->retired || process.child->exit_code()) continue;
+    process.child->signal(SIGTERM);
+  }
 }
 
 void LocalAgents::start_missing() {

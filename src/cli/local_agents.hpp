@@ -18,12 +18,13 @@ class LocalAgents {
 
   // Returns once every agent is running, or false if the user asked to stop before that.
   bool start();
-  // Reports agents that have exited, and starts those of machines added to the fleet file.
-  // Returns how many are left.
+  // Reports agents that have exited, starts those of machines added to the fleet file and stops
+  // those of retired ones. Returns how many are left.
   std::size_t supervise();
 
  private:
   void start_missing();
+  void stop_retired();
 
   struct Started {
     std::optional<Process> child;

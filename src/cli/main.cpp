@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "bench/commands.hpp"
 #include "cli/command.hpp"
@@ -30,12 +32,20 @@ void add_commands(CLI::App& app) {
 }
 
 int complain(Exit code, std::string_view message) {
-  std::fflush(stdout);
-  std::fputs(fmt::format("hearsay: {}\n", message).c_str(), stderr);
+  warn(message);
   return static_cast<int>(code);
 }
 
+// Otherwise the next file opened would take a closed stream's place, and be read or printed to.
+// Each stand-in is open the wrong way round, so that using it still fails.
+void occupy_closed_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", stream == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 int run(int argc, char** argv) {
+  occupy_closed_streams();
   CLI::App app("Message passing in which each message carries what its sender knew.", "hearsay");
   app.set_version_flag("--version", "hearsay " HEARSAY_VERSION);
   make_group(app);

@@ -63,7 +63,7 @@ Exit knows(const KnowsOptions& options) {
 }
 
 struct FreshestQuery : ViewOptions {
-  std::string worker;
+  std::optional<std::string> worker;
   std::vector<std::string> exclude;
   bool previous = false;
 };
@@ -105,10 +105,10 @@ Exit freshest(const FreshestQuery& options) {
   const std::vector<WorkerId> exclude = names.ids_of(options.exclude);
   const FreshestOptions filter{.exclude = exclude, .previous_incarnation = options.previous};
   const auto observer = observe(names, options.machine);
-  const bool all = options.worker.empty();
+  const bool all = !options.worker;
   const std::vector<Freshest> answers =
       all ? observer->freshest_all(filter)
-          : std::vector{observer->freshest(names.id_of(options.worker), filter)};
+          : std::vector{observer->freshest(names.id_of(*options.worker), filter)};
 
   if (options.json) {
     for (const Freshest& answer : answers) {
@@ -185,7 +185,17 @@ Exit watch(const WatchOptions& options) {
   const auto observer = observe(names, options.machine);
   const auto changes = must(observer->watch());
   fmt::print(stderr, "Watching from {}.\n", names.machine(observer->status().machine));
+  bool reliable = true;
   return stream(options.limits, [&](Deadline deadline) {
+    // A dead agent reports no changes, which would look like a healthy fleet.
+    if (const Coverage coverage = observer->coverage(); coverage.reliable != reliable) {
+      reliable = coverage.reliable;
+      if (reliable) {
+        warn("this view is reliable again");
+      } else {
+        warn_of(coverage);
+      }
+    }
     const auto change = unless_timed_out(changes->next(deadline));
     if (!change) return false;
     if (change->kind != Change::Kind::missed) {
@@ -211,7 +221,7 @@ void add_knows(CLI::App& app) {
 void add_freshest(CLI::App& app) {
   auto [command, options] =
       add_command(app, "freshest", "Show who holds the newest knowledge of a worker", freshest);
-  command.add_option("worker", options.worker, "By default, the winners for every worker");
+  add_text_option(command, "worker", options.worker, "By default, the winners for every worker");
   add_list_option(command, "--exclude", options.exclude, "Leave these holders out");
   command.add_flag("--previous", options.previous, "Ask about its previous incarnation");
   add_view_options(command, options);

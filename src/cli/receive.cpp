@@ -4,6 +4,7 @@
 #include <hearsay/worker.hpp>
 
 #include "cli/json.hpp"
+#include "cli/open_worker.hpp"
 #include "cli/stream.hpp"
 #include "cli/table.hpp"
 #include "fleet/text.hpp"
@@ -88,8 +89,9 @@ class Unwritten {
 
 Exit run(const Options& options) {
   Names names(options.fleet);
-  const auto worker = must(
-      Worker::open({.fleet = options.fleet, .name = options.name, .confirm = Confirm::manual}));
+  const auto worker =
+      open_worker({.fleet = options.fleet, .name = options.name, .confirm = Confirm::manual},
+                  options.limits.timeout);
   Unwritten unwritten(*worker);
   const Exit code = stream(options.limits, [&](Deadline deadline) {
     auto message = unless_timed_out(worker->receive(Deadline{}));

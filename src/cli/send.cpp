@@ -7,6 +7,7 @@
 
 #include "cli/command.hpp"
 #include "cli/json.hpp"
+#include "cli/open_worker.hpp"
 #include "cli/signals.hpp"
 #include "cli/table.hpp"
 
@@ -28,7 +29,7 @@ class Sender {
   Sender(const Options& options, WorkerId peer)
       : options_(options),
         peer_(peer),
-        worker_(must(Worker::open({.fleet = options.fleet, .name = options.from}))) {
+        worker_(open_worker({.fleet = options.fleet, .name = options.from}, options.timeout)) {
     // It reads nothing, so its messages should wait for the next incarnation.
     worker_->stop_receiving();
   }
@@ -76,7 +77,7 @@ class Sender {
         throw Failure(Exit::timed_out, fmt::format("no room for message {}; try `hearsay why {}`",
                                                    sent_ + 1, options_.to));
       }
-      collect_outcomes();
+      follow_outcomes();
     }
     ++sent_;
   }
@@ -98,13 +99,25 @@ class Sender {
     pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
     do {
       if (stop_requested()) throw Failure(Exit::no, "interrupted");
-      collect_outcomes();
+      follow_outcomes();
     } while (poll(&input, 1, kStopCheckInterval.count()) <= 0);
     std::array<char, 65536> chunk{};
     const ssize_t count = read(STDIN_FILENO, chunk.data(), chunk.size());
     if (count < 0) throw_errno("read standard input");
     pending.append(chunk.data(), count);
     return count > 0;
+  }
+
+  // The input may never end, so the first failure cannot wait for the final report.
+  void follow_outcomes() {
+    collect_outcomes();
+    if (warned_) return;
+    const auto failed = std::ranges::find_if(
+        outcomes_, [](const Outcome& outcome) { return outcome.fate != Fate::delivered; });
+    if (failed == outcomes_.end()) return;
+    warned_ = true;
+    warn(fmt::format("message {} failed, and the rest are still being sent; try `hearsay why {}`",
+                     failed->first.number, options_.to));
   }
 
   void collect_outcomes() {
@@ -160,11 +173,16 @@ class Sender {
   WorkerId peer_;
   std::unique_ptr<Worker> worker_;
   std::uint64_t sent_ = 0;
+  bool warned_ = false;
   std::vector<Outcome> outcomes_;  // Of this incarnation, with like neighbours joined.
 };
 
 Exit run(const Options& options) {
-  Sender sender(options, Names(options.fleet).id_of(options.to));
+  const WorkerId peer = Names(options.fleet).id_of(options.to);
+  if (options.from == options.to) {
+    throw Failure(Exit::usage, "--from and --to must differ, since this command receives nothing");
+  }
+  Sender sender(options, peer);
   catch_stop_signals();
   try {
     sender.send_all();
@@ -185,9 +203,8 @@ void add_send(CLI::App& app) {
       ->required();
   command.add_option("--to", options.to, "The receiver")->type_name("NAME")->required();
   // Not a list, in which CLI11 would split a payload such as "[1,2]" at its commas.
-  auto* message = command.add_option_function<std::string>(
-      "message", [&given = options.message](const std::string& text) { given = text; },
-      "The payload; by default, each line of standard input is one");
+  auto* message = add_text_option(command, "message", options.message,
+                                  "The payload; by default, each line of standard input is one");
   command.add_flag("--whole", options.whole, "Send all of standard input as one message")
       ->excludes(message);
   add_duration_option(command, "--timeout", options.timeout,

@@ -1,5 +1,7 @@
 #include "cli/signals.hpp"
 
+#include <unistd.h>
+
 #include <atomic>
 #include <csignal>
 
@@ -28,6 +30,13 @@ void catch_stop_signals(void (*on_stop)()) {
 }
 
 bool stop_requested() { return requested; }
+
+void interrupt_stuck_writes() {
+  struct sigaction without_restart {};
+  without_restart.sa_handler = [](int /*signal*/) { alarm(1); };
+  sigaction(SIGALRM, &without_restart, nullptr);
+  alarm(1);
+}
 
 Deadline next_stop_check(Deadline deadline) {
   return std::min(deadline, Clock::now() + kStopCheckInterval);

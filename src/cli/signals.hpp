@@ -13,6 +13,10 @@ inline constexpr std::chrono::milliseconds kStopCheckInterval{100};
 void catch_stop_signals(void (*on_stop)() = nullptr);
 bool stop_requested();
 
+// An `on_stop` for commands that print: a write that then stands still for a second fails, so a
+// pipe that nobody reads cannot keep the command from ending.
+void interrupt_stuck_writes();
+
 // The earlier of `deadline` and the next such look.
 Deadline next_stop_check(Deadline deadline);
 

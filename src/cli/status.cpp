@@ -11,7 +11,7 @@ namespace hearsay::cli {
 namespace {
 
 struct Options : ViewOptions {
-  std::string route;
+  std::optional<std::string> route;
   bool all = false;
   bool safe_to_stop = false;
 };
@@ -103,9 +103,15 @@ void print_queues(const Names& names, const Status& status) {
 }
 
 void print_status(const Names& names, const Status& status, bool all) {
-  fmt::print("The agent of {} is {}, as process {}. It hears {} of {}.\n",
-             names.machine(status.machine), name(status.state), status.pid,
-             status.coverage.machines_heard, counted(status.coverage.machines, "machine"));
+  if (status.state == AgentState::stopped) {
+    // An agent that has exited cannot be observed, so this one still has its process.
+    fmt::print("The agent of {}, process {}, has been stalled for {}. What follows is that old.\n",
+               names.machine(status.machine), status.pid, rough(status.coverage.agent_age));
+  } else {
+    fmt::print("The agent of {} is {}, as process {}. It hears {} of {}.\n",
+               names.machine(status.machine), name(status.state), status.pid,
+               status.coverage.machines_heard, counted(status.coverage.machines, "machine"));
+  }
   if (status.state == AgentState::waiting) {
     fmt::print("A majority of the witnesses must record its start. It waits for: {}.\n",
                fmt::join(names.machines(status.waiting_for), ", "));
@@ -123,16 +129,17 @@ void print_status(const Names& names, const Status& status, bool all) {
   print_section(metrics);
 }
 
-Exit show_route(const Names& names, const Status& status, const Options& options) {
-  const MachineId target = active_machine(names.fleet(), options.route).id;
+Exit show_route(const Names& names, const Status& status, const std::string& machine, bool json) {
+  const MachineId target = active_machine(names.fleet(), machine).id;
   const auto found = std::ranges::find(status.machines, target, &MachineStatus::machine);
   const MachineStatus to = found != status.machines.end() ? *found : MachineStatus{target};
-  if (options.json) {
+  if (json) {
     print_json(machine_json(names, to));
   } else {
-    fmt::print("{} to {}: {}{}\n", names.machine(status.machine), options.route,
+    fmt::print("{} to {}: {}{}\n", names.machine(status.machine), machine,
                describe_route(names, status, to), to.heard ? "" : "; it is not heard");
   }
+  if (status.state == AgentState::stopped) return verdict(false, status.coverage);
   return to.heard && (to.hops != 0 || target == status.machine) ? Exit::ok : Exit::no;
 }
 
@@ -156,7 +163,7 @@ Exit run(const Options& options) {
   const Names names(options.fleet);
   const Status status = observe(names, options.machine)->status();
   if (options.safe_to_stop) return show_safety(names, status, options.json);
-  if (!options.route.empty()) return show_route(names, status, options);
+  if (options.route) return show_route(names, status, *options.route, options.json);
   if (options.json) {
     print_json(status_json(names, status));
   } else {
@@ -172,9 +179,10 @@ void add_status(CLI::App& app) {
       add_command(app, "status", "Show an agent's links, routes and queues", run);
   add_view_options(command, options);
   auto* all = command.add_flag("--all", options.all, "List every machine and every metric");
-  auto* route = command.add_option("--route", options.route, "Show only the route to this machine")
-                    ->type_name("NAME")
-                    ->excludes(all);
+  auto* route =
+      add_text_option(command, "--route", options.route, "Show only the route to this machine")
+          ->type_name("NAME")
+          ->excludes(all);
   command.add_flag("--safe-to-stop", options.safe_to_stop, "Say whether this machine can go now")
       ->excludes(all, route);
   command.footer(

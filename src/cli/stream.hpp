@@ -23,7 +23,7 @@ inline void add_limit_options(CLI::App& command, StreamLimits& limits) {
 // `step(deadline)` handles at most one thing, and returns whether it printed one.
 template <class Step>
 Exit stream(const StreamLimits& limits, Step step) {
-  catch_stop_signals();
+  catch_stop_signals(interrupt_stuck_writes);
   const Deadline deadline = deadline_after(limits.timeout);
   for (std::size_t printed = 0; printed < limits.count && !stop_requested();) {
     if (step(next_stop_check(deadline))) ++printed;

@@ -90,14 +90,17 @@ std::string describe(const Stamp& stamp) {
   return fmt::format("event {} of incarnation {}", stamp.event, stamp.incarnation);
 }
 
+void warn_of(const Coverage& coverage) {
+  warn(fmt::format(
+      "this view is not reliable, so the fault may be on this machine: its agent "
+      "hears {} of {}, and last updated the answers {} ago",
+      coverage.machines_heard, counted(coverage.machines, "machine"), rough(coverage.agent_age)));
+}
+
 Exit verdict(bool yes, const Coverage& coverage) {
   if (coverage.reliable) return yes ? Exit::ok : Exit::no;
   flush_output();
-  fmt::print(stderr,
-             "hearsay: this view is not reliable, so the fault may be on this machine: its agent "
-             "hears {} of {}, and last updated the answers {} ago\n",
-             coverage.machines_heard, counted(coverage.machines, "machine"),
-             rough(coverage.agent_age));
+  warn_of(coverage);
   return Exit::no_view;
 }
 

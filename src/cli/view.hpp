@@ -47,6 +47,9 @@ std::optional<Status> local_status(const Names& names, const MachineEntry& machi
 // "event 7 of incarnation 12", or "nothing".
 std::string describe(const Stamp& stamp);
 
+// For a view that is not reliable.
+void warn_of(const Coverage& coverage);
+
 // The exit code of a yes-or-no question. Warns on standard error if the view is not reliable.
 Exit verdict(bool yes, const Coverage& coverage);
 

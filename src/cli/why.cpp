@@ -24,8 +24,12 @@ Exit run(const Options& options) {
   }
   const Explanation found = explain(*observer, worker.id, agents);
   std::vector<std::string> lines = sentences(names, found);
-  if (found.presence.cause != Cause::machine_unheard &&
-      std::ranges::count(agents, worker.machine, &Status::machine) == 0) {
+  if (const Status asked = observer->status(); asked.state == AgentState::waiting) {
+    lines = {fmt::format("Nothing is known of {} yet: the agent of {} waits for the witnesses {}.",
+                         worker.name, names.machine(asked.machine),
+                         fmt::join(names.machines(asked.waiting_for), ", "))};
+  } else if (found.presence.cause != Cause::machine_unheard &&
+             std::ranges::count(agents, worker.machine, &Status::machine) == 0) {
     lines.push_back(fmt::format("Run this on {} to see the channels that it sends on.",
                                 names.machine(worker.machine)));
   }

@@ -72,11 +72,14 @@ std::string_view quality_of(const Status& status) {
   return coverage.machines_heard < coverage.machines ? "partial" : "whole";
 }
 
-Json view_json(const Status& status) {
-  return {
-      {"quality", quality_of(status)},        {"machine", status.machine},
-      {"agent", name(status.state)},          {"agent_age_ms", in_ms(status.coverage.agent_age)},
-      {"machines", status.coverage.machines}, {"machines_heard", status.coverage.machines_heard}};
+Json view_json(const Status& status, const MachineNames& names) {
+  return {{"quality", quality_of(status)},
+          {"machine", status.machine},
+          {"machine_name", names(status.machine)},
+          {"agent", name(status.state)},
+          {"agent_age_ms", in_ms(status.coverage.agent_age)},
+          {"machines", status.coverage.machines},
+          {"machines_heard", status.coverage.machines_heard}};
 }
 
 // The order of the matrix, in which a lost machine is one band.
@@ -106,13 +109,16 @@ Json members_answer(Queries& queries) {
   return {{"version", version_of(members)}, {"workers", array_of(members, member_json)}};
 }
 
-Json fleet_answer(const Request& request, Queries& queries, const Status& status) {
+Json fleet_answer(const Request& request, Queries& queries, const Status& status,
+                  const MachineNames& names) {
   const milliseconds silent(number(request, "silent_ms", 1000, 1, kMaxThresholdMs));
   const milliseconds unheard(number(request, "unheard_ms", 5000, 1, kMaxThresholdMs));
   Json machines = Json::array();
   for (const MachineStatus& machine : status.machines) {
     if (machine.heard) continue;
-    machines.push_back({{"id", machine.machine}, {"unheard_for_ms", in_ms(machine.unheard_for)}});
+    machines.push_back({{"id", machine.machine},
+                        {"name", names(machine.machine)},
+                        {"unheard_for_ms", in_ms(machine.unheard_for)}});
   }
   return {{"members_version", version_of(members_by_machine(queries))},
           {"silent", array_of(queries.silent(silent, Silence::life).workers, presence_json)},
@@ -173,9 +179,9 @@ Json matrix_answer(const Request& request, Queries& queries, const StampHistory&
 }
 
 Json route(const Request& request, Queries& queries, const StampHistory& history,
-           const Status& status) {
+           const Status& status, const MachineNames& names) {
   if (request.path == "/api/members") return members_answer(queries);
-  if (request.path == "/api/fleet") return fleet_answer(request, queries, status);
+  if (request.path == "/api/fleet") return fleet_answer(request, queries, status, names);
   if (request.path == "/api/worker") return worker_answer(request, queries);
   if (request.path == "/api/matrix") return matrix_answer(request, queries, history);
   throw Refusal{404, "the API has /api/members, /api/fleet, /api/worker and /api/matrix"};
@@ -188,11 +194,12 @@ Reply json_reply(int status, const Json& body) {
 
 }  // namespace
 
-Reply answer_api(const Request& request, Queries& queries, const StampHistory& history) {
+Reply answer_api(const Request& request, Queries& queries, const StampHistory& history,
+                 const MachineNames& names) {
   try {
     const Status status = queries.status();
-    Json answer = route(request, queries, history, status);
-    answer["view"] = view_json(status);
+    Json answer = route(request, queries, history, status, names);
+    answer["view"] = view_json(status, names);
     return json_reply(200, answer);
   } catch (const Refusal& refusal) {
     return json_reply(refusal.status, {{"error", refusal.reason}});

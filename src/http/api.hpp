@@ -8,7 +8,11 @@
 
 namespace hearsay::http {
 
+// The queries name only the machines that have workers. Called from any thread.
+using MachineNames = std::function<std::string(MachineId)>;
+
 // Answers a request for a path under /api/.
-Reply answer_api(const Request& request, Queries& queries, const StampHistory& history);
+Reply answer_api(const Request& request, Queries& queries, const StampHistory& history,
+                 const MachineNames& names);
 
 }  // namespace hearsay::http

@@ -1,7 +1,6 @@
 #include "http/dashboard.hpp"
 
 #include "base/error.hpp"
-#include "http/api.hpp"
 
 namespace hearsay::http {
 namespace {
@@ -32,11 +31,12 @@ bool names_loopback(std::string_view text) {
 
 }  // namespace
 
-Dashboard::Dashboard(Queries& queries, std::string_view address)
-    : queries_(queries), on_loopback_(names_loopback(address)) {}
+Dashboard::Dashboard(Queries& queries, std::string_view address, MachineNames names)
+    : queries_(queries), names_(std::move(names)), on_loopback_(names_loopback(address)) {}
 
-Result<std::unique_ptr<Dashboard>> Dashboard::start(Queries& queries, std::string_view address) {
-  std::unique_ptr<Dashboard> dashboard(new Dashboard(queries, address));
+Result<std::unique_ptr<Dashboard>> Dashboard::start(Queries& queries, std::string_view address,
+                                                    MachineNames names) {
+  std::unique_ptr<Dashboard> dashboard(new Dashboard(queries, address, std::move(names)));
   auto server =
       Server::start(address, kThreads, std::bind_front(&Dashboard::answer, dashboard.get()));
   if (!server) return fail(server.error());
@@ -53,7 +53,7 @@ Reply Dashboard::answer(const Request& request) const {
   if (on_loopback_ && !names_loopback(request.host)) {
     return {403, "this dashboard is on loopback: open it as localhost, 127.0.0.1 or [::1]\n"};
   }
-  if (request.path.starts_with("/api/")) return answer_api(request, queries_, history_);
+  if (request.path.starts_with("/api/")) return answer_api(request, queries_, history_, names_);
   const std::string path = request.path == "/" ? "/index.html" : request.path;
   for (const WebFile& file : kWebFiles) {
     if (file.path == path) return {200, std::string(file.content), std::string(file.content_type)};

@@ -3,6 +3,7 @@
 
 #include <hearsay/observer.hpp>
 
+#include "http/api.hpp"
 #include "http/server.hpp"
 #include "http/stamp_history.hpp"
 
@@ -13,18 +14,20 @@ class Dashboard {
   // `queries` must outlive the dashboard. `address` is host:port or [v6]:port; port 0 takes a free
   // one. Fails with `bad_config` or `io`.
   [[nodiscard]] static Result<std::unique_ptr<Dashboard>> start(Queries& queries,
-                                                                std::string_view address);
+                                                                std::string_view address,
+                                                                MachineNames names);
 
   [[nodiscard]] std::uint16_t port() const { return server_->port(); }
   [[nodiscard]] std::string url() const;
   [[nodiscard]] bool on_loopback() const { return on_loopback_; }
 
  private:
-  Dashboard(Queries& queries, std::string_view address);
+  Dashboard(Queries& queries, std::string_view address, MachineNames names);
   [[nodiscard]] Reply answer(const Request& request) const;
   void keep_history(const std::stop_token& stop);
 
   Queries& queries_;
+  MachineNames names_;
   bool on_loopback_;
   StampHistory history_;
   // Last, so that their threads end first.

@@ -48,6 +48,9 @@ def test_init_reads_a_host_list_saved_on_windows(shell):
         ("--workers -1", b"", "not a whole number"),
         ("--worker a,a", b"", "given twice"),
         ("--worker a/b", b"", "not a valid name"),
+        ("--port 8000", b"", "--port is for --hosts"),
+        ("--key-file ./fleet.toml", b"", "would both be fleet.toml"),
+        ("--agent-memory 16MiB --workers 1", b"", "with 1 worker on m0"),
         ("--worker-memory 32", b"", "not a size"),
         ("--max-message-bytes 8MiB", b"", "needs a worker_memory"),
         ("--workers 60 --agent-memory 16MiB", b"", "60 workers on m0, agent_memory is 16 MiB"),
@@ -101,6 +104,19 @@ def test_edits_keep_comments_and_are_valid_successors(shell):
     assert (extra["address"], extra["zone"], extra["witness"]) == ("192.0.2.10:5", "z", True)
     assert extra["workers"] == ["w1", "a", "b"]
     assert "cannot come back" in shell.run("fleet check -f before.toml --after fleet.toml", 3)
+
+
+def test_a_machine_can_move_to_a_free_local_port(shell):
+    shell.run("init --host 192.0.2.1")
+    shell.run("fleet move machine m0 local")
+    assert shell.fleet()["machines"]["m0"]["address"].startswith("127.0.0.1:")
+
+
+def test_a_mistyped_argument_is_not_blamed_on_the_fleet_file(shell):
+    shell.run("init --worker 'a b'", 2)
+    shell.run("init")
+    shell.run("fleet add worker a,b --on m0", 2)
+    shell.run("fleet add machine m1 192.0.2.256", 2)
 
 
 def test_refused_edits_change_nothing(shell):

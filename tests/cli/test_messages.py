@@ -2,10 +2,12 @@
 
 import json
 import os
+import select
 import signal
 import subprocess
+import time
 
-from conftest import eventually
+from conftest import PATIENCE, eventually
 
 
 def test_arguments_and_lines_arrive_in_order_as_harmless_text(shell):
@@ -97,9 +99,53 @@ def test_a_sender_waiting_for_input_is_alive_and_reports_when_interrupted(shell)
     assert "Delivered 0 of 0" in sender.text()
 
 
+def test_a_closed_input_is_an_error_and_nothing_is_sent(shell):
+    shell.boot("")
+    sender = shell.start("send --from w0 --to w1 --timeout 0", preexec_fn=lambda: os.close(0))
+    assert sender.finish() == 7
+    assert "Delivered 0 of 0" in sender.text()
+    assert "cannot read standard input" in sender.err.read_text()
+
+
+def test_a_sender_reports_a_failure_before_its_input_ends(shell):
+    shell.boot("--delivery-timeout 100ms")
+    sender = shell.start("send --from w0 --to w1", stdin=subprocess.PIPE, bufsize=0)
+    sender.stdin.write(b"a\nb\n")
+    sender.wait_for("message 1 failed")
+    sender.stdin.close()
+    assert sender.finish() == 1
+    assert sender.err.read_text().count("failed") == 1
+
+
+def test_a_receiver_whose_pipe_is_full_can_still_be_stopped(shell):
+    shell.boot("")
+    receiver = shell.start("receive --as w1 --raw", stdout=subprocess.PIPE)
+    sender = shell.start("send --from w0 --to w1 --whole --json", stdin=subprocess.PIPE)
+    sender.stdin.write(bytes(500_000))
+    sender.stdin.close()
+    assert select.select([receiver.stdout], [], [], PATIENCE)[0]
+    receiver.terminate()
+    assert receiver.finish() == 7
+    assert sender.finish() == 1
+    assert json.loads(sender.text())["unknown"] == 1
+
+
+def test_waiting_for_an_agent_is_explained_and_ends_with_the_timeout(shell):
+    shell.run("init")
+    started = time.monotonic()
+    assert "is not running" in shell.run("receive --as w1 --timeout 1s", 4)
+    assert time.monotonic() - started < 10  # The wait without --timeout.
+
+    receiver = shell.start("receive --as w1 --count 0")
+    receiver.wait_for("waiting 9 s more: the agent of machine m0 is not running")
+    shell.start_agents("m0")
+    assert receiver.finish() == 0
+
+
 def test_each_failure_has_its_exit_code(shell):
     shell.boot("")
     assert 'no worker named "w9"' in shell.run("send --from w0 --to w9 a", 2)
+    assert "must differ" in shell.run("send --from w0 --to w0 a", 2)
     shell.run("receive --as w9", 2)
     shell.run("receive --as w1 --count 1 --timeout 100ms", 5)
     eventually(lambda: shell.cause("w1") == "closed")

@@ -1,9 +1,11 @@
-"""`agent`, `up`, `status` and `demo`."""
+"""`agent`, `up`, `status`, `dashboard` and `demo`."""
 
+import json
 import os
 import re
 import signal
 from pathlib import Path
+from urllib.request import ProxyHandler, build_opener
 
 from conftest import eventually
 
@@ -37,6 +39,15 @@ def test_up_starts_added_machines_and_leaves_nothing_behind(shell):
     shell.run("status", 4)
 
 
+def test_up_stops_the_agent_of_a_retired_machine(shell):
+    up = shell.up("")
+    shell.run("fleet add machine m1 local")
+    shell.until("status -m m1")
+    shell.run("fleet retire machine m1")
+    up.wait_for("the agent of m1 exited with code 0")
+    shell.until("status -m m0")
+
+
 def test_agents_end_when_up_is_killed(shell):
     up = shell.up("--machines 2")
     pids = [shell.json(f"status -m {machine}", None)["pid"] for machine in ["m0", "m1"]]
@@ -55,6 +66,7 @@ def test_status_follows_witnesses_as_they_come_and_go(shell):
     shell.run("init --machines 3")
     shell.start_agents("m0")
     eventually(lambda: "It waits for: m1, m2" in shell.run("status", None))
+    assert "m0 waits for the witnesses m1, m2" in shell.run("why w0", 4)
     assert "not finished starting" in shell.run("status --safe-to-stop", 1)
 
     shell.start_agents("m1", "m2")
@@ -68,6 +80,29 @@ def test_status_follows_witnesses_as_they_come_and_go(shell):
     assert shell.agents["m2"].finish() == 0
     assert "Witnesses not heard: m2" in shell.until("status --safe-to-stop", 1)
     shell.until("status --route m2", 1)
+
+
+def test_status_does_not_pass_off_a_frozen_agents_answers_as_current(shell):
+    shell.boot("--machines 2")
+    shell.agents["m0"].send_signal(signal.SIGSTOP)
+    eventually(lambda: "has been stalled for" in shell.run("status -m m0", None))
+    assert "not reliable" in shell.run("status -m m0 --route m1", 4)
+
+
+def test_the_dashboard_names_machines_without_workers(shell):
+    shell.boot("--machines 3 --workers 1")
+    assert "--listen: " in shell.run("dashboard --listen 8470", 2)
+    shell.options["env"]["HEARSAY_MACHINE"] = "m1"
+    dashboard = shell.start("dashboard --listen 127.0.0.1:0")
+    dashboard.wait_for("Ctrl-C")
+    url = dashboard.text().split()[2] + "api/fleet"
+
+    def answer():
+        return json.load(build_opener(ProxyHandler({})).open(url))
+
+    assert answer()["view"]["machine_name"] == "m1"
+    shell.agents["m2"].kill()
+    eventually(lambda: [machine["name"] for machine in answer()["unheard_machines"]] == ["m2"])
 
 
 def test_the_demo_tells_its_story_and_ends(shell):

@@ -106,6 +106,23 @@ def test_watch_ends_after_its_count(shell):
     assert json.loads(watch.text())["change"] == "went_silent"
 
 
+def test_watch_says_when_its_own_agent_is_gone_and_back(shell):
+    shell.boot("")
+    watch = shell.start("watch")
+    watch.wait_for("Watching from m0")
+    shell.agents["m0"].kill()
+    shell.agents["m0"].wait()
+    eventually(lambda: "not reliable" in watch.err.read_text().splitlines()[-1])
+    shell.start_agents("m0")
+    eventually(lambda: "reliable again" in watch.err.read_text().splitlines()[-1])
+
+
+def test_an_empty_name_is_not_taken_for_none(shell):
+    shell.boot("")
+    assert 'no worker named ""' in shell.run("freshest ''", 2)
+    assert 'no machine named ""' in shell.run("status --route ''", 2)
+
+
 def test_why_and_status_show_a_stuck_channel_and_a_backlog(shell):
     def send_lines(lines):
         process = shell.start("send --from w0 --to w1 --timeout 1h", stdin=subprocess.PIPE)

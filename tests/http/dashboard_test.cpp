@@ -23,7 +23,8 @@ class DashboardTest : public testing::Test {
   }
 
   FakeFleet fleet{500};
-  std::unique_ptr<Dashboard> dashboard = Dashboard::start(fleet, "127.0.0.1:0").value();
+  std::unique_ptr<Dashboard> dashboard =
+      Dashboard::start(fleet, "127.0.0.1:0", FakeFleet::machine_name).value();
   httplib::Client client{"127.0.0.1", dashboard->port()};
 };
 

@@ -8,7 +8,8 @@
 int main() {
   using namespace hearsay;
   http::FakeFleet fleet(500);
-  const auto dashboard = http::Dashboard::start(fleet, "127.0.0.1:0").value();
+  const auto dashboard =
+      http::Dashboard::start(fleet, "127.0.0.1:0", http::FakeFleet::machine_name).value();
   std::cout << dashboard->url() << std::endl;
   std::string order;
   unsigned value = 0;

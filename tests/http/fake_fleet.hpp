@@ -11,6 +11,8 @@ namespace hearsay::http {
 
 class FakeFleet final : public Queries {
  public:
+  static std::string machine_name(MachineId id) { return "host-" + std::to_string(id); }
+
   static constexpr Incarnation kIncarnation = (Incarnation{1} << 60) + 1;
   static constexpr WorkerId kCrashed = 17;
   static constexpr WorkerId kQuiet = 23;
@@ -68,7 +70,7 @@ class FakeFleet final : public Queries {
     std::vector<Member> all;
     for (WorkerId id = 0; id < workers(); ++id) {
       const auto machine = static_cast<MachineId>(id % machines);
-      all.push_back({id, name_of(id), machine, "host-" + std::to_string(machine)});
+      all.push_back({id, name_of(id), machine, machine_name(machine)});
     }
     return all;
   }

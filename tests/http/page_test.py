@@ -101,6 +101,6 @@ def test_says_when_it_cannot_be_trusted(page, server):
     server.order("cut 100")
     page.shows("#banner", "Unreliable view")
     server.order("agent 0")
-    page.shows("#banner", "The agent on host-0 is not running")
+    page.shows("#banner", "The agent on host-0 has been stopped or stalled")
     server.stdin.close()
     page.shows("#banner", "No answer from the dashboard")
