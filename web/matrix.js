@@ -81,10 +81,19 @@ function drawAxis(context, first, title, flipped) {
   }
   if (selectedWorker()) mark(selectedWorker().id, themeColour("text"));
 
-  const ends = [Math.floor(first), last].map((position) => model.workers[position]?.name ?? "");
-  if (flipped) ends.reverse();
   context.fillStyle = themeColour("muted");
   context.font = `11px ${style.fontFamily}`;
+  const nameAt = (position) => model.workers[position]?.name ?? "";
+  if (viewport.span <= MIN_SPAN) {
+    context.textAlign = "center";
+    for (let position = Math.round(first); position + 0.5 < first + viewport.span; ++position) {
+      const middle = (position + 0.5 - first) * scale();
+      context.fillText(nameAt(position), flipped ? side - middle : middle, -STRIP - 8, scale() - 4);
+    }
+    return;
+  }
+  const ends = [Math.floor(first), last].map(nameAt);
+  if (flipped) ends.reverse();
   [["left", ends[0]], ["center", title], ["right", ends[1]]].forEach(([align, text], index) => {
     context.textAlign = align;
     context.fillText(text, (index * side) / 2, -STRIP - 8, side / 3.2);

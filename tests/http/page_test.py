@@ -7,6 +7,11 @@ import pytest
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
 
+RECORD_LABELS = """
+window.labels = new Set();
+document.getElementById("matrix").getContext("2d").fillText = (text) => labels.add(text);
+"""
+
 
 class FakeDashboard(subprocess.Popen):
     def __init__(self):
@@ -89,6 +94,16 @@ def test_zooms_and_drags_down_to_single_cells(page, server):
     assert page.one("#worker h2").text.split()[0] == picked
     page.one("#zoom-all").click()
     page.shows("#matrix-scale", "4,000 × 4,000")
+
+
+def test_names_every_row_and_column_when_few_are_in_view(page, server):
+    page.shows("#matrix-scale", "4,000 × 4,000, sampled")
+    page.execute_script(RECORD_LABELS)
+    for _ in range(20):
+        page.one("#zoom-in").click()
+    page.shows("#matrix-scale", "8 × 8, every cell")
+    page.execute_script("labels.clear()")
+    page.until(lambda: page.execute_script("return labels.size") >= 7, "a name for each column")
 
 
 def test_follows_the_fleet_file(page, server):
