@@ -36,7 +36,8 @@ void UnheardLog::tick() {
     if (std::exchange(entry_for(reported_, machine.id), unheard) != std::uint8_t{unheard})
       (unheard ? lost : found).add(machine.name);
   }
-  if (!lost.empty()) context_.warn("does not hear " + lost.text());
+  // No warning, since every agent says it, also whenever a fleet starts slowly.
+  if (!lost.empty()) context_.host.log(LogLevel::info, "does not hear " + lost.text());
   if (!found.empty()) context_.host.log(LogLevel::info, "now hears " + found.text());
 }
 
