@@ -35,6 +35,27 @@ depend on the layout of a tuple, and one wheel serves every later Python.
 The tool also found that a row could stay stale for good. With about 100 workers on each machine, the memory plan shrank the
 matrix along with the send buffers, until 512 workers had room for 332 rows.
 
+## Copies that were not `memcpy`
+
+A profile by function looked even, so we had left the stream alone. By instruction it showed that the receiving agent copied
+every payload **one byte at a time**: g++ 12 does that for `std::ranges::copy` from constant bytes. And since a send block
+has 256 bytes, the compiler knew each copy to be short, and made it `rep movs`. Now both call the C library, and adjacent blocks are one copy.
+Four runs of each, in turn, on a host of its own:
+
+| Stream | Before | After | After, with `-O3` and link-time optimisation |
+|---|---|---|---|
+| 128 B, millions a second | 4.2, 4.6, 4.0, 3.6 | 4.9, 5.4, 5.3, 4.4 | 5.3, 4.9, 5.1, 4.7 |
+| The same in `make compare` | 5.2, 4.9, 5.3, 5.1 | 5.6, 4.4, 4.2, 4.9 | |
+| 16 KiB, thousands a second | 45, 48, 45, 39 | 50, 56, 56, 46 | 51, 61, 53, 45 |
+| 1 MiB, a second | 629, 678, 734, 702 | 1,125, 1,087, 1,092, 1,084 | 1,018, 1,210, 1,074, 689 |
+| The agent's µs a message, at the reference load on 16 agents | 14.1, 12.7, 13.0, 15.3 | 12.9, 12.6, 12.7, 15.2 | 12.4, 14.3, 13.9, 15.3 |
+
+Large messages gain, and for small ones the two measures disagree, so we claim nothing there. In a flood the agents can now outrun the
+receiver, so a queue forms and the stream's p99 was often longer (4 to 122 ms, against 3 to 21). The compiler's flags gained nothing, and were left.
+
+Eight times ZeroMQ's rate would be 75 ns a message in each of four threads. Each worker spends about that on its lock, its clock and the
+fence before it decides whether to ring. Only a call that takes a batch would avoid those.
+
 ## The load generator
 
 A worker under the reference load was suspected of wasting CPU in the generator and the checker. A profile of 16 workers on four

@@ -33,7 +33,8 @@ class Queries {
   virtual ~Queries() = default;
 
   /// The newest event of `q` that I know of. For a worker it never falls within an incarnation.
-  /// For an observer it is the newest that any worker is known to hold.
+  /// For an observer it is the newest that any worker has claimed to hold. That can miss what a
+  /// worker learnt just before it ended, even if `knows(p, q)` shows it.
   [[nodiscard]] virtual Stamp knows(WorkerId q) = 0;
   /// The newest event of `q` that I know `p` knows of, and which incarnation of `p` knew it.
   [[nodiscard]] virtual Claim knows(WorkerId p, WorkerId q) = 0;
