@@ -246,6 +246,20 @@ TEST_P(MissedRunnersUp, ABusySubjectsAreRepeatedAfterTheirLastClaim) {
 INSTANTIATE_TEST_SUITE_P(Starts, MissedRunnersUp,
                          testing::Values(100 * kMillisecond, 500 * kMillisecond));
 
+// Worker 4 learns of the event before its machine has heard any claim to it.
+TEST_F(FiveMachines, AMachineThatTookAnOldEventForNewsCorrectsItsAge) {
+  const Computer& late = rig.computers[4];
+  const auto unheard_for = [&] { return observer(4).presence(kSubject, late.now()).unheard_for; };
+  rig.computers[4].kill_agent();
+  pass_on(kSubject, {1});
+  rig.run_for(2 * kSecond);
+  ASSERT_TRUE(rig.computers[4].start_agent());
+  rig.require_delivery(1, 4);
+  ASSERT_TRUE(rig.run_until([&] { return unheard_for().count() < kSecond; }, kSecond));
+  rig.run_for(2 * kSecond);
+  EXPECT_NEAR(seconds(unheard_for().count()), 5, 0.3);
+}
+
 class LastReader : public FiveMachines {
  protected:
   static constexpr std::size_t kAsking = 4;

@@ -206,7 +206,9 @@ bool Holders::consider(WorkerId subject) {
         earlier |= bit_of(subject);
       continue;
     }
+    const Stamp best = tables_.best(subject);
     claim(candidate, rank);
+    if (tables_.best(subject) != best) tables_.note_age_guessed(subject);
     pay_to_volunteer();
     repeat_later(subject);
   }

@@ -195,13 +195,17 @@ void Tables::note_spread(WorkerId subject, bool wide) {
 
 // Each hop makes a claim's time too early, so of those for one event the latest is the best. But a
 // holder that missed the first claim gives its own time, which may be much later than the first's.
-void Tables::correct_age(const HolderClaim& claim) const {
+void Tables::correct_age(const HolderClaim& claim) {
   if (Stamp{claim.subject_incarnation, claim.holding.event} != best(claim.subject)) return;
   std::atomic<Time>& learnt_at = context_.view.column(claim.subject).learnt_at;
   const Time known = learnt_at.load(std::memory_order_relaxed);
   const Time since = static_cast<Time>(claim.holding.since_ms) * kMillisecond;
   const Time latest = std::min(known + kLargestCorrection, progress_[claim.subject].improved_at[0]);
   if (known < since && since <= latest) learnt_at.store(since, std::memory_order_relaxed);
+  if (since < known - kLargestCorrection &&
+      std::exchange(progress_[claim.subject].is_age_guessed, false)) {
+    learnt_at.store(since, std::memory_order_relaxed);
+  }
 }
 
 Rank Tables::place(const HolderClaim& claim) {
@@ -221,6 +225,7 @@ Rank Tables::place(const HolderClaim& claim) {
     if (claim.holding.event <= generation.best_event) return;
     generation.best_event = claim.holding.event;
     if (!is_newest) return;
+    progress_[claim.subject].is_age_guessed = false;
     column.learnt_at.store(static_cast<Time>(claim.holding.since_ms) * kMillisecond,
                            std::memory_order_relaxed);
   });

@@ -27,6 +27,8 @@ class Tables {
     // `inspect` may no longer see why the tables need a review: a claim has removed the lost
     // holder, or a doubt has ended that kept a better holder out.
     bool was_shaken = false;
+    // This machine claimed the best event unasked, and may only have missed an earlier claim.
+    bool is_age_guessed = false;
   };
 
   Tables(Context& context, const Roster& roster, const Doubts& doubts)
@@ -43,6 +45,7 @@ class Tables {
   // higher.
   [[nodiscard]] Stamp bar(WorkerId subject) const;
   Rank place(const HolderClaim& claim);
+  void note_age_guessed(WorkerId subject) { progress_[subject].is_age_guessed = true; }
   // Call after lives or doubts have changed. Returns whether the tables name a worker that is lost
   // or in doubt, or lately did.
   bool inspect(WorkerId subject);
@@ -60,7 +63,7 @@ class Tables {
   struct Placing;
 
   [[nodiscard]] Placing plan(const HolderClaim& claim) const;
-  void correct_age(const HolderClaim& claim) const;
+  void correct_age(const HolderClaim& claim);
   void note_spread(WorkerId subject, bool wide);
 
   Context& context_;
