@@ -137,10 +137,25 @@ machines are short of CPU. Kept bulletins have a budget of 64 KiB a second, sinc
 
 ### Holders lost faster than they are replaced
 
-One failure of `stale freshest` is **open**: 1 of those 993 seeds had 14 partitions in 3 s. The audit looked five times,
-500 ms apart, and each time another machine had just lost the holders of another subject. Each was mended by the next
-look. A lost holder is replaced only once it counts as silent, so an answer can lack its runner-up, or be empty, for a
-moment. Looking for a replacement while a holder is merely overdue would close that gap.
+One of those 993 seeds had 14 partitions in 3 s (seed 986 with `--machines 36 --faults partition`, at commit 6959b8e). The
+audit looked five times, 500 ms apart, and each time another machine had just lost the holders of another subject. At the last
+look they had been unheard for 1,003 to 1,012 ms. A holder was replaced only once it counted as silent, so an answer could
+lack its runner-up, or be empty, for a moment.
+
+Scarce seed 713368, at commit 2e200b2, had the same shape. Every table held a worker that had just been added, and needed
+no other machine. One machine's fleet file lacked that worker, so its answers left it out. A worker that only the asker's file
+has retired does the same.
+
+| Option | Finding |
+|---|---|
+| Drop a holder as soon as it is overdue | Not built. A winner that only pauses would leave the answer |
+| Search the matrix when an answer is thin | Not built. Rows lag by seconds, and after a big cut `freshest_all` would search for every subject |
+| Name workers that the asker's file lacks | Not built. The caller could neither look them up nor send to them |
+| Only the asker's machine ignores them | Not built. The others would still see no need to offer theirs |
+| **Doubt:** a table also keeps the best holders that are neither overdue nor objected to | Chosen. An objection is a claim about no incarnation, which earlier agents ignore |
+
+In 300 seeds of only partitions on 36 machines, 142 audits had found a gap at their first look, and 4 still did at their third.
+Now none does. In one profile of 4,000 simulated workers on 100 machines, tables and doubts went from 5.6% of the time to 6.3%.
 
 ### Seeds from 500,001
 
@@ -150,7 +165,30 @@ About 81,000 seeds ran on three commits in turn, 29,000 of them scarce. Three fa
 |---|---|---|
 | `watch`, seed 613483 | An agent reported a silence between two ticks, and died. Its successor judged as of the last tick, took the worker for alive, and never reported its return | A new agent takes each worker's flag from the changes that watches have read |
 | `no outcome`, scarce seed 712474 | A worker was retired while its machine was down, so the next boot never listed it, and it counted as running for good. Each reset of the session forgot its refusal and began the timeout again | A boot's first roll ends all that the machine ran in earlier boots |
-| `stale freshest`, scarce seed 713368 | A runner-up was missing while an added worker was in some fleet files and not in others. Most likely it held the place, on a machine that could not yet name it | **Open** |
+| `stale freshest`, scarce seed 713368 | A runner-up was missing while an added worker was in some fleet files and not in others. It held the place, on a machine that could not yet name it | [Objections](#holders-lost-faster-than-they-are-replaced) |
+
+### Seeds from 1,000,001
+
+About 205,000 seeds ran on successive commits, over half of them scarce, and most with a chosen size or a few kinds of fault.
+The last 107,365 ran after the first four fixes below, and none of those failed. None lost, repeated, reordered or overstated anything.
+
+| Found by | What went wrong | Fix |
+|---|---|---|
+| `stale row`, 15 of 5,000 scarce seeds that only add and retire | A worker that learns nothing new names the same landmark for ever. Each report was replaced before two inventories had listed it, so a machine that started later never got its row | A machine that lacks landmarks for two inventories asks, and is sent whatever replaced the report |
+| `needless refusal`, 1 of 400 with only partitions | The smallest send buffer kept blocks for 32 idle channels, and a worker had over 50 stuck. The promise allowed that | It keeps 73 to 96. The price is less room for other messages, at the least memory bounds only |
+| `needless failure` and `held up`, 52 of 2,000 scarce seeds in which links of 12 machines only die in silence | Each resend, or its answer, met another dead link. The waits grew to 800 ms, and missed the moments when a way worked | No backing off for a second after a link comes or goes, for up to 100 resends a second |
+| `stale freshest`, 1 of 15,000 scarce seeds | A second claim about a busy subject shared the repeats of the first, which skipped it as too young | Each has its own |
+| `stale freshest`, 1 of 8,000 more with links that die in silence | A machine lost a claim and all its repeats, learnt of the event from a message, and took it for news. `unheard_for` was 1.3 s too short, for good | The next repeat corrects an age that a machine guessed |
+
+The first guess for the resends was that a `delivery_timeout` of 2 s left too few tries. Shorter waits for short timeouts
+left 34 of the 52.
+
+**Storms of dead links still fail the checks on time**, in 6 of 8,000 of those seeds (`HEARSAY_PLANT=scarce`, `--machines 12 --faults black_hole`).
+Five held up a message for 2.1 to 2.8 s. In the one such trace that was read, over 30 links died in 2 s, and each try met one that was not yet
+known to be dead. The sixth is the last row above: its age is now corrected, but only by a repeat that comes after the audit's second.
+Resending up to 8 KiB instead of probing did not help: 7 of 8,000 failed, one with a message that timed out after 2 s.
+
+### Fuzzing
 
 Each fuzz target ran for 3,601 s on one core of a heavily loaded machine, under ASan and UBSan, and
 found nothing. The targets that run whole agents are slow, so this is thin evidence for them.
