@@ -170,7 +170,7 @@ About 81,000 seeds ran on three commits in turn, 29,000 of them scarce. Three fa
 ### Seeds from 1,000,001
 
 About 205,000 seeds ran on successive commits, over half of them scarce, and most with a chosen size or a few kinds of fault.
-The last 107,365 ran after the first four fixes below, and none of those failed. None lost, repeated, reordered or overstated anything.
+After the first four fixes below, 107,365 passed; the storms of dead links at the end are counted apart. None lost, repeated, reordered or overstated anything.
 
 | Found by | What went wrong | Fix |
 |---|---|---|
