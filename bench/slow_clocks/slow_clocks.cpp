@@ -14,6 +14,7 @@
 #include <array>
 #include <cstdarg>
 #include <cstdlib>
+#include <utility>
 
 #include "os/clock.hpp"
 
@@ -45,6 +46,33 @@ timespec to_real(const timespec& slowed) {
 
 int to_real(int milliseconds) {
   return static_cast<int>(std::clamp<Time>(milliseconds * factor(), -1, INT32_MAX));
+}
+
+Time read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * kSecond + time.tv_nsec;
+}
+
+// Makes this thread's work since the last call take as much slowed time as it would on its share of
+// a core, so that a busy agent cannot borrow the others' CPU. Returns how long it slept.
+Time pay_for_cpu() {
+  static const Time percent = setting("SLOW_CLOCKS_AGENT_PERCENT", 0);
+  if (percent <= 0) return 0;
+  // Like a kernel's quota, this lets a short burst through.
+  constexpr Time kBurst = hearsay::kMillisecond;
+  thread_local Time used = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  thread_local Time paid_until = 0;
+  thread_local Time last_call = read_clock(CLOCK_MONOTONIC);
+  const Time before = std::exchange(used, read_clock(CLOCK_THREAD_CPUTIME_ID));
+  const Time now = read_clock(CLOCK_MONOTONIC);
+  paid_until =
+      std::max(paid_until, std::exchange(last_call, now)) + (used - before) * 100 / percent;
+  const Time owed = paid_until - kBurst - now;
+  if (owed <= 0) return 0;
+  const timespec span = to_timespec(owed);
+  nanosleep(&span, nullptr);
+  return owed;
 }
 
 }  // namespace
@@ -90,8 +118,11 @@ int epoll_wait(int poller, epoll_event* events, int most, int milliseconds) {
 int epoll_pwait2(int poller, epoll_event* events, int most, const timespec* span,
                  const sigset_t* mask) {
   NEXT(epoll_pwait2);
-  const timespec real = span != nullptr ? to_real(*span) : timespec{};
-  return next(poller, events, most, span != nullptr ? &real : nullptr, mask);
+  const Time slept = pay_for_cpu();
+  if (span == nullptr) return next(poller, events, most, nullptr, mask);
+  const Time left = std::max<Time>(span->tv_sec * kSecond + span->tv_nsec - slept, 0);
+  const timespec real = to_real(to_timespec(left));
+  return next(poller, events, most, &real, mask);
 }
 
 int timerfd_settime(int timer, int flags, const itimerspec* setting, itimerspec* old) {
