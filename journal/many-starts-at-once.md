@@ -78,11 +78,21 @@ after the restart. The real run had been judged from about 25 s after.
 | 1,300 | With the changes | Every rule held | 62% | 2,224 |
 | 2,600 | 0.1.1 | Every rule held | 23% | |
 | 2,600 | With the changes | Every rule held | 54% | |
+| 2,600, agents held to 90% of a core | 0.1.1 | Every rule held | 33% | 0 |
+| 2,600, held to 55% | 0.1.1 | Every rule held | 10% | 0 |
+| 2,600, held to 55% | With the changes | `rows_keep_up` failed 44 of 12,047 checks; 0.1.1's checker lacks that rule | 40% | 0 |
 
-So **the stand-in does not reproduce the real failure**, and we cannot say that it is fixed. Its busy agents borrow CPU from
-idle ones, and nothing throttles them. Each mechanism above was seen and removed, and each fits what the real machines did.
+So **the stand-in does not reproduce the real failure**, and we cannot say that it is fixed. We guessed that this was because
+its busy agents borrow CPU from idle ones, and taught it to forbid that. It made no difference, even with every agent at its limit.
+So an agent's CPU alone is not the cause. Still missing from the stand-in are the real tunnels, which can take seconds to carry a
+first packet to a new peer, and restarts that arrive at different times. Each mechanism above was seen and removed.
 80 agents on real hosts passed the whole schedule of faults with the same 5 s. The test that would settle it is the
 real run again, on 500 machines.
+
+The starved run showed one cost. 2.0 million messages ended as `unknown`, against 0.34 million with 0.1.1. On 66 agents both builds gave
+about 42,000 with CPU to spare and 310,000 to 365,000 when starved. So it is probably slowing down that does it, which now sets in sooner:
+link states then leave less often, and messages keep leaving for the dead machines. Sending a state that *loses* a link at the
+usual pace should cure it. That is not tried.
 
 Only 20% of the real run's messages were exact, which we had taken for part of the failure. Part of it is the recorder's own
 load. Its workers tick and fall quiet at random, so no snapshot ever settles, and differences sit at the edge of their budget.

@@ -1,5 +1,5 @@
-// What the queries return. Ages are measured on the asker's own clock. Silence errs on the long
-// side, but stands still while this machine's agent is down.
+// What the queries return. Ages are measured on the asker's own clock. `silent_for` errs on the
+// long side, but stands still while this machine's agent is down.
 #pragma once
 
 #include <array>
@@ -84,7 +84,7 @@ struct Presence {
   Incarnation incarnation = 0;  ///< The newest heard of, from its machine or by a stamp.
   Cause cause = Cause::none;
   Duration silent_for{};       ///< Since it last showed life, or else since this agent started.
-  Duration unheard_for{};      ///< Since another worker last learnt a new event of it.
+  Duration unheard_for{};      ///< Since another worker last learnt a new event of it, roughly.
   std::uint32_t restarts = 0;  ///< Since its machine booted.
   std::uint64_t unread = 0;    ///< Messages in its queue, as last reported.
 };
