@@ -3,7 +3,7 @@ foreach(suite IN LISTS suites)
   cmake_path(GET suite STEM name)
   add_test(NAME cli.${name} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${suite})
   set_tests_properties(cli.${name} PROPERTIES
-    ENVIRONMENT HEARSAY_BIN=$<TARGET_FILE_DIR:hearsay_program>)
+    ENVIRONMENT "HEARSAY_BIN=$<TARGET_FILE_DIR:hearsay_program>;SANITIZERS=${HEARSAY_SANITIZE}")
 endforeach()
 
 # Seventy agents take too much memory under a sanitizer.

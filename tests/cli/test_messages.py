@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 
+import pytest
 from conftest import PATIENCE, eventually
 
 
@@ -117,6 +118,10 @@ def test_a_sender_reports_a_failure_before_its_input_ends(shell):
     assert sender.err.read_text().count("failed") == 1
 
 
+@pytest.mark.skipif(
+    os.environ.get("SANITIZERS") == "thread",
+    reason="ThreadSanitizer runs no signal handler until the blocked fwrite returns",
+)
 def test_a_receiver_whose_pipe_is_full_can_still_be_stopped(shell):
     shell.boot("")
     receiver = shell.start("receive --as w1 --raw", stdout=subprocess.PIPE)
