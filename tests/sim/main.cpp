@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstring>
 #include <map>
+#include <ranges>
 #include <thread>
 
 #include "sim/run/simulation.hpp"
@@ -137,8 +138,10 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", options.jobs, "How many to run at once")->check(CLI::PositiveNumber);
   app.add_flag("--trace", options.trace, "Print all that happens in one seed")->excludes(count);
   app.add_flag("--summary", options.summary, "Print how often each check applied");
+  const auto faults = hearsay::sim::faults_by_name();
   app.add_option("--faults", options.choices.faults, "Use just these kinds of fault")
-      ->transform(CLI::CheckedTransformer(hearsay::sim::faults_by_name()));
+      ->transform(CLI::CheckedTransformer(faults).description(""))
+      ->type_name(fmt::format("{{{}}}", fmt::join(std::views::keys(faults), ",")));
   app.add_option("--machines", options.choices.machines, "Use a fleet of this size")
       ->check(CLI::Range(1, 500));
   app.add_option("--expect", options.expect, "Succeed only if one of these checks fails");
