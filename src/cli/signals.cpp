@@ -32,6 +32,9 @@ void catch_stop_signals(void (*on_stop)()) {
 bool stop_requested() { return requested; }
 
 void interrupt_stuck_writes() {
+  // Setting the alarm again would put it off, for as long as the signals keep coming.
+  static std::atomic<bool> armed = false;
+  if (armed.exchange(true)) return;
   struct sigaction without_restart {};
   without_restart.sa_handler = [](int /*signal*/) { alarm(1); };
   sigaction(SIGALRM, &without_restart, nullptr);

@@ -122,7 +122,8 @@ def test_a_sender_reports_a_failure_before_its_input_ends(shell):
     os.environ.get("SANITIZERS") == "thread",
     reason="ThreadSanitizer runs no signal handler until the blocked fwrite returns",
 )
-def test_a_receiver_whose_pipe_is_full_can_still_be_stopped(shell):
+@pytest.mark.parametrize("impatient", [False, True])
+def test_a_receiver_whose_pipe_is_full_can_still_be_stopped(shell, impatient):
     shell.boot("")
     receiver = shell.start("receive --as w1 --raw", stdout=subprocess.PIPE)
     sender = shell.start("send --from w0 --to w1 --whole --json", stdin=subprocess.PIPE)
@@ -130,6 +131,8 @@ def test_a_receiver_whose_pipe_is_full_can_still_be_stopped(shell):
     sender.stdin.close()
     assert select.select([receiver.stdout], [], [], PATIENCE)[0]
     receiver.terminate()
+    if impatient:
+        eventually(lambda: receiver.terminate() or receiver.poll() is not None)
     assert receiver.finish() == 7
     assert sender.finish() == 1
     assert json.loads(sender.text())["unknown"] == 1
