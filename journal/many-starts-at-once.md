@@ -91,8 +91,8 @@ real run again, on 500 machines.
 
 The starved run showed one cost. 2.0 million messages ended as `unknown`, against 0.34 million with 0.1.1. On 66 agents both builds gave
 about 42,000 with CPU to spare and 310,000 to 365,000 when starved. So it is probably slowing down that does it, which now sets in sooner:
-link states then leave less often, and messages keep leaving for the dead machines. Sending a state that *loses* a link at the
-usual pace should cure it. That is not tried.
+link states then leave up to 0.8 s apart, and those 2.0 million are 0.86 s of the traffic to the dead machines. Sending a state that
+*loses* a link at the usual pace should cure it, but a starved fleet loses links all the time, and might drown in states. That is not tried.
 
 Only 20% of the real run's messages were exact, which we had taken for part of the failure. Part of it is the recorder's own
 load. Its workers tick and fall quiet at random, so no snapshot ever settles, and differences sit at the edge of their budget.
