@@ -47,6 +47,10 @@ We expected the last step to cure the first run on a new virtual machine. It did
 hypervisor still kept the cores waiting over ten times as long as in later runs. Faulting in more would pass the 60 s allowed for the start.
 What is left to try is a smaller mailbox, whose 1.5 KB for each pair of workers is 24 GB on this host.
 
+On one more host, every run lost a few: 239 and 264 with that build, and 42 to 728 with later ones. Where we looked, they were sent in the first three
+seconds, when the slowest message in 10,000 waited 6 to 7 s. So the margin against the 5 s timeout is thin everywhere, and the runs with none
+were not proof of more. The next thing to read is a lane's resend timeout under strain, which starts near a second.
+
 ## A third of 500 machines
 
 166 machines lose power for 3 s, at 1,000 messages a second, with 0.43 of a core for each machine.
