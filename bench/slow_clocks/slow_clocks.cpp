@@ -23,6 +23,7 @@ namespace {
 using hearsay::kEndOfTime;
 using hearsay::kSecond;
 using hearsay::Time;
+using hearsay::os::read_clock;
 using hearsay::os::to_timespec;
 
 // Added to the slowed wall clock, which would otherwise show a year that agents take for unset.
@@ -46,12 +47,6 @@ timespec to_real(const timespec& slowed) {
 
 int to_real(int milliseconds) {
   return static_cast<int>(std::clamp<Time>(milliseconds * factor(), -1, INT32_MAX));
-}
-
-Time read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return time.tv_sec * kSecond + time.tv_nsec;
 }
 
 // Makes this thread's work since the last call take as much slowed time as it would on its share of

@@ -27,7 +27,7 @@ void UnheardLog::tick() {
   if (context_.now < next_look_) return;
   next_look_ = context_.now + kSecond;
   // The roster's moment stands still while this agent makes up for a pause of its own.
-  const Time overdue = roster_.as_of() - kSecond;
+  const Time overdue = roster_.as_of() - kHeardWithin;
   NameList lost;
   NameList found;
   for (const MachineEntry& machine : context_.fleet.machines) {

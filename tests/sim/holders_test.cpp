@@ -62,15 +62,20 @@ class RunnersUp : public FiveMachines {
     return machines;
   }
 
+  // Machine 1 fills the table, and machine 3 holds the event too, but finds no place.
+  void spread_through(WorkerId first) {
+    pass_on(kSubject, {first});
+    pass_on(first, {1, 6, 11, 16});
+    pass_on(first, {3});
+  }
+
   void cut(std::size_t from, std::size_t to) { ++path(from, to).cuts; }
 };
 
 // Its own machine has not been told, and goes on reporting it as alive.
 TEST_F(RunnersUp, ARetiredHolderMakesRoomForAnother) {
   constexpr WorkerId kRetired = 2;
-  pass_on(kSubject, {kRetired});
-  pass_on(kRetired, {1, 6, 11, 16});
-  pass_on(kRetired, {3});
+  spread_through(kRetired);
   ASSERT_EQ(holding_machines(4), (std::set<std::size_t>{1, 2}));
 
   fleet.workers[kRetired].retired = true;
@@ -85,9 +90,7 @@ TEST_F(RunnersUp, ARetiredHolderMakesRoomForAnother) {
 // All other machines still count it, and so see no need for another.
 TEST_F(RunnersUp, AHolderRetiredOnlyByTheAskersFileMakesRoomForAnother) {
   constexpr WorkerId kRetired = 2;
-  pass_on(kSubject, {kRetired});
-  pass_on(kRetired, {1, 6, 11, 16});
-  pass_on(kRetired, {3});
+  spread_through(kRetired);
   ASSERT_EQ(holding_machines(4), (std::set<std::size_t>{1, 2}));
 
   rig.computers[4].fleet.workers[kRetired].retired = true;

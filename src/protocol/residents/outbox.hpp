@@ -8,6 +8,7 @@ namespace hearsay {
 
 inline constexpr std::uint32_t kNoMessage = 0xffffffff;
 inline constexpr MachineId kNoMachine = 0xffff;
+// Not `std::optional`, which g++ 12 returns through the stack, stalling on every message.
 inline constexpr WorkerId kNoReceiver = 0xffff;
 
 // The envelope is copied once, and checked, since the worker can change the original.
