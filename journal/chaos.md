@@ -101,6 +101,16 @@ On 343 real machines the clocks were up to 195 ms apart, and known to within 1.9
 Every rule held. With the measurements left out and 100 ms assumed, the same record fails `holder_knew` 45 times, so
 clocks alone can cause what the earlier run showed.
 
+## A client in lock step
+
+A record cannot show that `news` is right, so we had left that to the simulator. `lockstep.py` sends one message at a time
+and keeps a textbook clock beside the real one. It found a wrong answer that the simulator's kills had not reached: an agent that
+died between merging a row and queueing its message had already taught the receiver, so the resent copy said `nothing_newer`.
+
+That happened in 7 of 407 kills aimed within 0.6 ms of a send, and in none of 610 once a resent message said `cannot_tell`.
+The price is that resent messages which truly bring nothing say so too. The client caught 7 of 10 planted bugs. It missed
+a merge of the machine row, a resent message called exact, and `any_row_will_do`.
+
 ## The recorder's cost
 
 Most of it was waking up. With 16 workers at 2,600 messages a second, a recorder took 24 µs a message, the library

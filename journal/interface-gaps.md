@@ -40,6 +40,7 @@ matrix along with the send buffers, until 512 workers had room for 332 rows.
 A profile by function looked even, so we had left the stream alone. By instruction it showed that the receiving agent copied
 every payload **one byte at a time**: g++ 12 does that for `std::ranges::copy` from constant bytes. And since a send block
 has 256 bytes, the compiler knew each copy to be short, and made it `rep movs`. Now both call the C library, and adjacent blocks are one copy.
+The same commit removed three stalls on values passed through the stack, which the profile showed but which were not timed apart.
 Four runs of each, in turn, on a host of its own:
 
 | Stream | Before | After | After, with `-O3` and link-time optimisation |
