@@ -251,34 +251,42 @@ std::optional<Report> obtain_report(const Arguments& args) {
   return report;
 }
 
-cli::Exit run(const Arguments& args) {
-  try {
-    const auto report = obtain_report(args);
-    if (!report) return cli::Exit::ok;
-    const Summary summary = summarise(*report, args.per_host);
-    fmt::print("{}", args.json ? summary.dump() + '\n' : format_summary(summary));
-    return clean(summary) ? cli::Exit::ok : cli::Exit::no;
-  } catch (const Failure& failure) {
-    fmt::print(stderr, "hearsay: {}\n", failure.what());
-    return failure.code();
-  }
+Exit run(const Arguments& args) {
+  const auto report = obtain_report(args);
+  if (!report) return Exit::ok;
+  const Summary summary = summarise(*report, args.per_host);
+  fmt::print("{}", args.json ? summary.dump() + '\n' : format_summary(summary));
+  if (std::fflush(stdout) != 0) throw_errno("cannot write to standard output");
+  return clean(summary) ? Exit::ok : Exit::no;
+}
+
+int complain(Exit code, std::string_view message) {
+  std::fputs(fmt::format("hearsay: {}\n", message).c_str(), stderr);
+  return static_cast<int>(code);
 }
 
 }  // namespace
 
-void add_commands(CLI::App& app) {
-  const auto args = std::make_shared<Arguments>();
-  CLI::App& bench =
-      *app.add_subcommand("bench", "Measure waits, CPU and memory under a checked load");
-  add_load_options(bench, *args);
-  add_fleet_options(bench, *args);
-  bench.footer(
+int run_command(int argc, char** argv) {
+  Arguments args;
+  CLI::App app("Measure waits, CPU and memory under a checked load", "hearsay bench");
+  add_load_options(app, args);
+  add_fleet_options(app, args);
+  app.footer(
       "Exits with 1 if a machine did not report, a process crashed,\n"
       "a promise was broken, or a message between healthy workers was refused or lost.");
-  bench.callback([args] {
-    const cli::Exit exit = run(*args);
-    if (exit != cli::Exit::ok) throw CLI::RuntimeError(static_cast<int>(exit));
-  });
+  try {
+    app.parse(argc, argv);
+    return static_cast<int>(run(args));
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    return complain(Exit::usage, fmt::format("{}\nRun with --help for usage.", error.what()));
+  } catch (const Failure& failure) {
+    return complain(failure.code(), failure.what());
+  } catch (const std::exception& error) {
+    return complain(Exit::system, error.what());
+  }
 }
 
 }  // namespace hearsay::bench

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <CLI/App.hpp>
-
 namespace hearsay::bench {
 
-// Adds `bench`. When it fails, it prints why and throws `CLI::RuntimeError` with the exit code.
-void add_commands(CLI::App& app);
+// Does what the command line asks, and returns the exit code. When it fails, it prints why.
+int run_command(int argc, char** argv);
 
 }  // namespace hearsay::bench

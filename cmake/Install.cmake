@@ -18,7 +18,7 @@ foreach(library IN ITEMS hearsay hearsay-client)
 endforeach()
 install(DIRECTORY include/hearsay TYPE INCLUDE)
 if(TARGET hearsay_program)
-  install(TARGETS hearsay_program)
+  install(TARGETS hearsay_program hearsay-bench)
 endif()
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/Hearsay)

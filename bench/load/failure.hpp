@@ -6,32 +6,32 @@
 #include <stdexcept>
 #include <system_error>
 
-#include "cli/failure.hpp"
+#include "spawn/exit.hpp"
 
 namespace hearsay::bench {
 
 class Failure : public std::runtime_error {
  public:
-  explicit Failure(const std::string& message, cli::Exit code = cli::Exit::system)
+  explicit Failure(const std::string& message, Exit code = Exit::system)
       : std::runtime_error(message), code_(code) {}
 
-  [[nodiscard]] cli::Exit code() const { return code_; }
+  [[nodiscard]] Exit code() const { return code_; }
 
  private:
-  cli::Exit code_;
+  Exit code_;
 };
 
 // The options or the fleet file are at fault.
 class BadUsage : public Failure {
  public:
-  explicit BadUsage(const std::string& message) : Failure(message, cli::Exit::usage) {}
+  explicit BadUsage(const std::string& message) : Failure(message, Exit::usage) {}
 };
 
 template <class T>
 T must(Result<T> result) {
   if (!result) {
     const bool bad_config = result.error().code == Errc::bad_config;
-    throw Failure(result.error().message(), bad_config ? cli::Exit::bad_config : cli::Exit::system);
+    throw Failure(result.error().message(), bad_config ? Exit::bad_config : Exit::system);
   }
   if constexpr (!std::is_void_v<T>) return std::move(*result);
 }

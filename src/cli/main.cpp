@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "bench/commands.hpp"
 #include "cli/command.hpp"
+#include "spawn/process.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -28,7 +28,15 @@ void add_commands(CLI::App& app) {
   add_key(app);
   add_demo(app);
   add_dashboard(app);
-  bench::add_commands(app);
+  // Only for the list of commands: see `become_benchmark`.
+  app.add_subcommand("bench", "Measure waits, CPU and memory under a checked load");
+}
+
+// The benchmark is a program of its own, so that the agent's binary holds no load generator.
+[[noreturn]] void become_benchmark(char** arguments) {
+  const std::string program = sibling_program("hearsay-bench");
+  execv(program.c_str(), arguments);
+  throw_errno("run " + program);
 }
 
 int complain(Exit code, std::string_view message) {
@@ -52,6 +60,7 @@ int run(int argc, char** argv) {
   add_commands(app);
   app.footer(kFooter);  // Last, or every command would inherit it.
   try {
+    if (argc > 1 && argv[1] == std::string_view("bench")) become_benchmark(argv + 1);
     app.parse(argc, argv);
     flush_output();
     return static_cast<int>(Exit::ok);
