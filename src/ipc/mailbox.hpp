@@ -17,7 +17,7 @@
 
 namespace hearsay {
 
-inline constexpr std::uint64_t kMailboxMagic = 0x3258'4f42'5953'5248;  // "HRSYBOX2"
+inline constexpr std::uint64_t kMailboxMagic = 0x3358'4f42'5953'5248;  // "HRSYBOX3"
 
 // A place on a channel: the sender's incarnation and a message number. Marks only rise, across
 // the sender's incarnations too.

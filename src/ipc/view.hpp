@@ -10,7 +10,7 @@
 namespace hearsay {
 
 inline constexpr std::uint64_t kViewFamily = 0x0057'4556'5953'5248;  // "HRSYVEW"
-inline constexpr std::uint64_t kViewMagic = kViewFamily | (std::uint64_t{'2'} << 56);
+inline constexpr std::uint64_t kViewMagic = kViewFamily | (std::uint64_t{'3'} << 56);
 
 // A machine counts as heard for this long after its last bulletin was written.
 inline constexpr Time kHeardWithin = kSecond;

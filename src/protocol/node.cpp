@@ -28,7 +28,7 @@ class RunningNode final : public Node, NetworkUser {
  public:
   RunningNode(Host& host, NodeOptions& options, const SharedMemory& memory, Floors floors, Time now)
       : context_(host, std::move(options.fleet), options.machine, memory.plan, memory.view,
-                 options.seed, now),
+                 options.seed, now, options.tuning),
         network_(context_, *this, std::move(floors), options.cores),
         exchange_(context_, network_),
         unheard_log_(context_, exchange_.roster),

@@ -8,6 +8,7 @@
 #include "base/metrics.hpp"
 #include "fleet/fleet.hpp"
 #include "protocol/host.hpp"
+#include "protocol/tuning/tuning.hpp"
 
 namespace hearsay {
 
@@ -19,6 +20,7 @@ struct NodeOptions {
   std::uint64_t seed = 0;     // Truly random in a real agent: it tells clones apart.
   unsigned cores = 1;
   std::int32_t pid = 0;
+  Tuning tuning;
 };
 
 // When the next turn is due.

@@ -4,7 +4,7 @@ if(HEARSAY_SANITIZE STREQUAL thread)
 endif()
 
 file(GLOB world_sources CONFIGURE_DEPENDS world/*.cpp)
-file(GLOB run_sources CONFIGURE_DEPENDS checks/*.cpp run/*.cpp)
+file(GLOB run_sources CONFIGURE_DEPENDS checks/*.cpp run/*.cpp run/tuning/*.cpp)
 
 add_library(hearsay_sim_world STATIC ${world_sources})
 target_link_libraries(hearsay_sim_world PUBLIC hearsay_protocol hearsay_client)

@@ -4,12 +4,14 @@
 #include <functional>
 #include <random>
 
+#include "base/assert.hpp"
 #include "knowledge/snapshots.hpp"
 #include "protocol/common/budget.hpp"
 #include "protocol/common/memory_plan.hpp"
 #include "protocol/common/topology.hpp"
 #include "protocol/common/wire.hpp"
 #include "protocol/host.hpp"
+#include "protocol/tuning/tuning.hpp"
 
 namespace hearsay {
 
@@ -29,8 +31,9 @@ struct MachineRow {
 
 struct Context {
   Context(Host& the_host, Fleet the_fleet, MachineId machine, const MemoryPlan& the_plan,
-          View the_view, std::uint64_t seed, Time start)
+          View the_view, std::uint64_t seed, Time start, const Tuning& the_tuning = {})
       : host(the_host),
+        tuning(the_tuning),
         fleet(std::move(the_fleet)),
         self(machine),
         topology(fleet, machine),
@@ -42,6 +45,7 @@ struct Context {
         awake_since(start) {}
 
   Host& host;
+  Tuning tuning;
   Fleet fleet;
   MachineId self;
   Topology topology;

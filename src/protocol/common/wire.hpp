@@ -8,8 +8,8 @@
 namespace hearsay {
 
 // The range of wire versions that this build speaks. Two agents use the highest they share.
-inline constexpr std::uint16_t kOldestWireVersion = 2;
-inline constexpr std::uint16_t kNewestWireVersion = 2;
+inline constexpr std::uint16_t kOldestWireVersion = 3;
+inline constexpr std::uint16_t kNewestWireVersion = 3;
 
 enum class Record : std::uint8_t {
   // Between neighbours.

@@ -23,6 +23,7 @@ Cluster::Cluster(std::uint64_t seed, Scenario plan, bool tracing)
 Computer& Cluster::add_computer(MachineId machine) {
   Random& random = site.timeline.random;
   Computer& computer = site.add_computer(machine, fleet);
+  computer.tuning = scenario.tuning;
   computer.cores = random.pick({1, 2, 8});
   computer.disk.latency = random.spread(200 * kMicrosecond, 20 * kMillisecond);
   // The same for every copy of a machine, or a copy's clock would have been set back.

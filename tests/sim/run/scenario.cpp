@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/common/memory_plan.hpp"
+#include "sim/run/tuning/tuning.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -105,6 +106,7 @@ std::map<std::string, Fault> faults_by_name() {
 Scenario draw_scenario(std::uint64_t seed, const Choices& chosen) {
   Random random(~seed);
   Scenario scenario;
+  scenario.tuning = draw_tuning(seed);
   const std::size_t machines =
       seed % kLargeEvery == 0 ? draw_large_machine_count(random) : draw_machine_count(random);
   scenario.fleet = draw_fleet(random, chosen.machines.value_or(machines), scenario.spare_ids);

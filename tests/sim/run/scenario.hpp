@@ -51,6 +51,7 @@ struct Scenario {
   Fleet fleet;
   std::vector<WorkerId> spare_ids;  // For workers that are added later.
   NetworkShape network;
+  Tuning tuning;
   // Wall clocks may step back. Incarnations are then promised to rise only while disks or other
   // machines remember them.
   bool clocks_go_back = false;

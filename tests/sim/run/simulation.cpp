@@ -1,5 +1,6 @@
 #include "sim/run/simulation.hpp"
 
+#include "base/assert.hpp"
 #include "sim/run/faults.hpp"
 
 namespace hearsay::sim {
@@ -65,6 +66,9 @@ Report simulate(std::uint64_t seed, const Choices& chosen, bool tracing) {
   } catch (const Violation& violation) {
     report.check = violation.check;
     report.detail = fmt::format("at {:.6f}, {}", seconds(timeline.now()), violation.what());
+  } catch (const BrokenInvariant& broken) {
+    report.check = "invariant";
+    report.detail = fmt::format("at {:.6f}, {}", seconds(timeline.now()), broken.what());
   }
   timeline.tracing = false;
   for (Computer& computer : cluster.site.computers) computer.kill_agent();

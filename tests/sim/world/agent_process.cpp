@@ -40,7 +40,8 @@ Result<> AgentProcess::start() {
                         .boot_id = computer_.boot_id,
                         .seed = timeline_.random.next(),
                         .cores = computer_.cores,
-                        .pid = 1},
+                        .pid = 1,
+                        .tuning = computer_.tuning},
                        computer_.now());
   });
   if (!node) return fail(node.error());

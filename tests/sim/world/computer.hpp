@@ -6,6 +6,7 @@
 
 #include "ipc/view.hpp"
 #include "protocol/node.hpp"
+#include "protocol/tuning/tuning.hpp"
 #include "sim/world/disk.hpp"
 #include "sim/world/memory.hpp"
 #include "sim/world/network.hpp"
@@ -48,6 +49,7 @@ class Computer {
   Disk disk;
   Fleet fleet;
   unsigned cores = 1;
+  Tuning tuning;
 
   std::uint64_t boot_id = 0;
   std::shared_ptr<Mapping> view_file;

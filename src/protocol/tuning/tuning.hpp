@@ -1,0 +1,20 @@
+// Every value that trades one cost for another, in one place. No promise may depend on any of them:
+// the simulator draws them by seed, so that a small fleet soon takes the paths that only large,
+// busy or old fleets take with the defaults. All machines of a fleet have the same values.
+#pragma once
+
+#include "protocol/tuning/answers.hpp"
+#include "protocol/tuning/network.hpp"
+#include "protocol/tuning/residents.hpp"
+#include "protocol/tuning/transport.hpp"
+
+namespace hearsay {
+
+struct Tuning {
+  NetworkTuning network;
+  TransportTuning transport;
+  ResidentTuning residents;
+  AnswerTuning answers;
+};
+
+}  // namespace hearsay
