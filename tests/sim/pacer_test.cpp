@@ -16,7 +16,7 @@ class Pacing : public testing::Test {
   void run(Time duration, Time late) {
     for (const Time end = context->now + duration; context->now < end;) {
       context->now += 50 * kMillisecond;
-      pacer.note_lateness(late);
+      context->cpu.note_lateness(late);
       pacer.open_dimensions();
     }
   }
@@ -27,7 +27,7 @@ class Pacing : public testing::Test {
 
 TEST_F(Pacing, OneLongStallSlowsNothing) {
   context->now += 2 * kSecond;
-  pacer.note_lateness(2 * kSecond);
+  context->cpu.note_lateness(2 * kSecond);
   pacer.open_dimensions();
   EXPECT_EQ(context->slowdown, 1);
 }

@@ -10,6 +10,7 @@
 #include "protocol/common/memory_plan.hpp"
 #include "protocol/common/topology.hpp"
 #include "protocol/common/wire.hpp"
+#include "protocol/control/controller.hpp"
 #include "protocol/host.hpp"
 #include "protocol/tuning/tuning.hpp"
 
@@ -57,9 +58,8 @@ struct Context {
   Time awake_since;      // The end of the last gap in which this agent heard nothing.
   Time clock_shift = 0;  // `now` plus this is the fleet's clock. Only speed depends on it.
   Identity identity;     // Its epoch is 0 until the witnesses have recorded one.
-  // 1, or a power of two while the machine is short of CPU. Work that can wait is done that much
-  // less often.
-  Time slowdown = 1;
+  Controller cpu{tuning.network.cpu};
+  Time slowdown = 1;  // The same as `cpu.stretch(Work::claims)`.
   // Until then, some link of the fleet has lately come or gone. Sessions then back off less, but
   // not so many of them that it would add to the load.
   Time mending_until = 0;

@@ -7,8 +7,6 @@ constexpr double kLeastBurst = 96;
 constexpr double kMostBurst = 32768;
 // A frame this full could not have been saved by waiting.
 constexpr std::size_t kFullFrame = 48 << 10;
-constexpr Time kWindow = 250 * kMillisecond;
-constexpr Time kMostSlowdown = 16;
 constexpr Time kCyclesPerTiming = 17;
 
 // Two and three of each divide a minute, as periods on the fleet's clock must.
@@ -65,29 +63,6 @@ void Pacer::note_received(std::size_t bytes) {
   allowance_ += frames_worth(bytes);
 }
 
-// One long stall says little, so each counts for only so much.
-void Pacer::note_lateness(Time late) {
-  if (late > 2 * kMillisecond) window_lateness_ += std::min(late, kWindow / 2);
-}
-
-// Only a machine that is late most of the time slows down: a slow relay delays everybody.
-void Pacer::adapt() {
-  const Time elapsed = context_.now - window_began_;
-  if (elapsed < kWindow) return;
-  const Time lateness = std::exchange(window_lateness_, 0);
-  window_began_ = context_.now;
-  streak_ = lateness * 2 > elapsed   ? std::max(streak_, 0) + 1
-            : lateness * 3 < elapsed ? std::min(streak_, 0) - 1
-                                     : 0;
-  // While it hardly runs, its backlog grows with every window that it waits to be sure.
-  const bool starved = lateness * 4 > elapsed * 3;
-  if (starved) streak_ = 2;
-  const Time factor = starved && context_.slowdown > 1 ? 4 : 2;
-  if (streak_ >= 2) context_.slowdown = std::min(context_.slowdown * factor, kMostSlowdown);
-  if (streak_ <= -2) context_.slowdown = std::max<Time>(context_.slowdown / 2, 1);
-  if (streak_ >= 2 || streak_ <= -2) streak_ = 0;
-}
-
 void Pacer::start_batching() {
   batching_ = true;
   next_slot_ = reviewed_at_ = context_.now;
@@ -121,7 +96,8 @@ void Pacer::review_batching() {
 unsigned Pacer::open_dimensions() {
   constexpr unsigned kAll = ~0U;
   const Time now = context_.now;
-  adapt();
+  context_.cpu.review(now);
+  context_.slowdown = context_.cpu.stretch(Work::claims);
   if (batching_) review_batching();
   if (!batching_) {
     allowance_ += frames_per_second() * static_cast<double>(now - refilled_at_) / kSecond;
@@ -132,7 +108,8 @@ unsigned Pacer::open_dimensions() {
     if (allowance_ <= 0) start_batching();
   }
   const Time length = slot_length();
-  context_.metrics.frame_cycle_microseconds = batching_ ? length * slots() / kMicrosecond : 0;
+  context_.cpu.set_cycle(batching_ ? length * slots() : 0);
+  context_.metrics.frame_cycle_microseconds = context_.cpu.cycle() / kMicrosecond;
   if (!batching_) return kAll;
   if (now < next_slot_) return 0;
 

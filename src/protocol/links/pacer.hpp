@@ -23,8 +23,7 @@ class Pacer {
   void note_received(std::size_t bytes);
   // Messages submitted and segments relayed: each would take a frame if it went at once.
   void note_demand(std::uint64_t count) { demand_ += count; }
-  // A turn began this long after it was due.
-  void note_lateness(Time late);
+  void note_lateness(Time late) { context_.cpu.note_lateness(late); }
 
   [[nodiscard]] bool batching() const { return batching_; }
   // A frame that is read at the next slot seems to have taken until then, whatever the clocks say.
@@ -42,15 +41,11 @@ class Pacer {
   }
   [[nodiscard]] unsigned slots() const;
   [[nodiscard]] Time slot_length() const;
-  void adapt();
   void start_batching();
   void review_batching();
 
   Context& context_;
   double base_rate_;
-  Time window_began_ = 0;
-  Time window_lateness_ = 0;
-  int streak_ = 0;  // Of windows that were late if above 0, and of prompt ones if below.
 
   // Sending at once.
   double burst_;

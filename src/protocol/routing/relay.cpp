@@ -23,8 +23,8 @@ bool Relay::has_room(const Link& link, bool bulk, std::size_t limit) const {
          held + queued_bytes_ < context_.plan.link_bytes;
 }
 
-Link* Relay::exit_for(MachineId machine, bool bulk) const {
-  Link* link = routes_.next_hop(machine);
+Link* Relay::exit_for(MachineId machine, bool bulk, MachineId avoid) const {
+  Link* link = routes_.next_hop(machine, avoid);
   return link != nullptr && has_room(*link, bulk, kOwnLimit) ? link : nullptr;
 }
 

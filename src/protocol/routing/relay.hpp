@@ -23,7 +23,8 @@ class Relay {
       : context_(context), links_(links), routes_(routes) {}
 
   // The first link to that machine, if it has room for a segment of this machine's own.
-  [[nodiscard]] Link* exit_for(MachineId machine, bool bulk) const;
+  // It does not lead to `avoid` if another is as good.
+  [[nodiscard]] Link* exit_for(MachineId machine, bool bulk, MachineId avoid = kMaxMachines) const;
   // Queues a segment whose body is `head` and then `data`.
   void send(Link& link, SegmentHeader header, Bytes head, Bytes data);
 

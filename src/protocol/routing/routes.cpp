@@ -133,8 +133,10 @@ std::uint64_t Routes::choices(MachineId machine) const {
   return has_detour ? detours_[machine].first_hops : all;
 }
 
-Link* Routes::next_hop(MachineId machine) const {
-  const std::uint64_t places = choices(machine);
+Link* Routes::next_hop(MachineId machine, MachineId avoid) const {
+  std::uint64_t places = choices(machine);
+  if (std::popcount(places) > 1 && links_.neighbours()[std::countr_zero(places)]->peer == avoid)
+    places &= places - 1;
   return places == 0 ? nullptr : links_.neighbours()[std::countr_zero(places)];
 }
 

@@ -19,7 +19,7 @@ class Routes {
   // Routes cross the dimensions in rising order, and keep clear of links that are late or slow.
   // Where a hole in the grid leaves no other way around a late one, they take a hop more.
   // Null if there is none.
-  [[nodiscard]] Link* next_hop(MachineId machine) const;
+  [[nodiscard]] Link* next_hop(MachineId machine, MachineId avoid = kMaxMachines) const;
   // The neighbour to hear this machine from: the last link of its route to here, as a place in
   // `Links::neighbours`.
   [[nodiscard]] std::optional<std::size_t> last_hop(MachineId machine) const;
