@@ -43,4 +43,7 @@ gtest_discover_tests(sim_test)
 add_executable(row_ages row_ages.cpp)
 target_link_libraries(row_ages PRIVATE hearsay_sim_world)
 
+add_executable(overloads overloads.cpp)
+target_link_libraries(overloads PRIVATE hearsay_sim_world)
+
 add_subdirectory(planted)

@@ -168,6 +168,19 @@ void Faults::slow_link() {
   });
 }
 
+void Faults::bottleneck() {
+  const auto is_near = [sides = random_.next()](const Station& station) {
+    return (sides >> station.index % 64 & 1) != 0;
+  };
+  const Time duration = any_duration();
+  const std::int64_t rate = random_.spread(100'000, 10'000'000);
+  timeline_.trace("two halves share {} bytes/s for {:.3f}", rate, seconds(duration));
+  network_.divide(is_near, Bottleneck(rate, random_.spread(5 * kMillisecond, 200 * kMillisecond)));
+  for (auto senders = random_.below(4); senders > 0; --senders) flood();
+  spoil(health_.speed(), duration);
+  undo_after(duration, [this, is_near] { network_.divide(is_near, std::nullopt); });
+}
+
 void Faults::kill_worker() { any_program().kill(random_.one_in(3) ? 0 : any_duration()); }
 
 void Faults::close_worker() {

@@ -46,6 +46,22 @@ void Faults::pause_machine() {
   }
 }
 
+// One agent, or all at once as when they share a host.
+void Faults::starve_agents() {
+  const Computer* only = random_.one_in(2) ? &any_computer() : nullptr;
+  const Time duration = any_duration();
+  const std::int64_t thousandths = random_.spread(2, 100);
+  timeline_.trace("{} {}/1000 of a core for {:.3f}",
+                  only != nullptr ? fmt::format("c{} has", only->index()) : "each agent has",
+                  thousandths, seconds(duration));
+  for (Computer& computer : cluster_.site.computers) {
+    if (only != nullptr && only != &computer) continue;
+    computer.processor.thousandths = thousandths;
+    undo_after(duration, [&computer] { computer.processor.thousandths = 0; });
+  }
+  spoil(health_.speed(), duration);
+}
+
 void Faults::power_cycle(Computer& computer, Time downtime) {
   cluster_.cut_power(computer);
   if (cluster_.scenario.clocks_go_back && random_.one_in(2)) {

@@ -13,6 +13,7 @@ namespace hearsay::sim {
   X(isolate, 2)           \
   X(partition, 2)         \
   X(slow_link, 1)         \
+  X(bottleneck, 2)        \
   X(kill_worker, 5)       \
   X(close_worker, 3)      \
   X(drain_worker, 2)      \
@@ -26,6 +27,7 @@ namespace hearsay::sim {
   X(stop_agent, 2)        \
   X(pause_agent, 2)       \
   X(pause_machine, 1)     \
+  X(starve_agents, 2)     \
   X(power_loss, 3)        \
   X(blackout, 1)          \
   X(old_disk, 2)          \

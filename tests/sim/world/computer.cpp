@@ -119,7 +119,10 @@ void Computer::wake_agent() {
 
 void Computer::step() {
   if (!agent_ || station.paused) return;
+  if (timeline.now() < processor.busy_until()) return alarm_.ring_by(processor.busy_until());
+  const Metrics before = agent_->metrics();
   const std::optional<Time> next = agent_->step();
+  processor.charge(before, agent_->metrics(), timeline.now());
   on_step();
   require_within_bounds(*this);
   if (next) {

@@ -10,6 +10,7 @@
 #include "sim/world/disk.hpp"
 #include "sim/world/memory.hpp"
 #include "sim/world/network.hpp"
+#include "sim/world/processor.hpp"
 
 namespace hearsay::sim {
 
@@ -47,6 +48,7 @@ class Computer {
   Station station;
   Clocks clocks;
   Disk disk;
+  Processor processor;
   Fleet fleet;
   unsigned cores = 1;
   Tuning tuning;

@@ -4,6 +4,8 @@ namespace hearsay::sim {
 namespace {
 
 constexpr std::size_t kLargestSegment = 16 << 10;
+// As the agent sets TCP_NOTSENT_LOWAT.
+constexpr std::size_t kKernelUnsent = 128 << 10;
 constexpr Time kDialTimeout = 3 * kSecond;
 constexpr Time kFirstRetry = 200 * kMillisecond;
 
@@ -74,30 +76,65 @@ void Network::flush(LinkId link) {
   transmit(link);
 }
 
-std::size_t Network::unsent(LinkId link) const { return socket(link).flushed - socket(link).sent; }
+std::size_t Network::unsent(LinkId link) const { return socket(link).flushed - socket(link).taken; }
 
 std::size_t Network::buffered(LinkId link) const {
   const Socket& end = socket(link);
-  return end.read + end.stream.size() - end.sent;
+  return end.read + end.stream.size() - end.taken;
 }
 
 void Network::transmit(LinkId link) {
-  const Socket& end = socket(link);
+  Socket& end = socket(link);
   const std::uint64_t limit = std::min(end.flushed, end.read + shape_.window);
-  while (end.sent < limit) send_up_to(link, std::min(limit, end.sent + kLargestSegment));
+  if (Bottleneck* bottleneck = path_from(link).bottleneck.get()) {
+    squeeze(link, *bottleneck, limit);
+  } else {
+    while (end.sent < limit) send_up_to(link, std::min(limit, end.sent + kLargestSegment));
+  }
+  end.taken = std::min(limit, end.sent + kKernelUnsent);
 }
 
-void Network::send_up_to(LinkId link, std::uint64_t offset) {
+// A dropped packet is sent again in its place, so it costs the connection a stall and nothing else.
+void Network::squeeze(LinkId link, Bottleneck& bottleneck, std::uint64_t limit) {
+  Socket& end = socket(link);
+  const Time now = timeline_.now();
+  while (end.sent < limit && end.flow.may_send(end.sent - end.landed, now)) {
+    const std::size_t count = std::min<std::uint64_t>(limit - end.sent, Bottleneck::kPacketBytes);
+    if (const std::optional<Time> queued = bottleneck.enter(count, now)) {
+      send_up_to(link, end.sent + count, *queued);
+    } else {
+      const Time round_trip = bottleneck.wait(now) + 2 * path_from(link).delay;
+      timeline_.at(end.flow.on_drop(end.sent - end.landed, round_trip, now),
+                   [this, link] { resume(link); });
+    }
+  }
+}
+
+void Network::resume(LinkId link) {
+  const Socket& end = socket(link);
+  if (!end.open || end.sent == end.flushed) return;
+  const bool was_held_up = unsent(link) != 0;
+  transmit(link);
+  if (was_held_up && unsent(link) == 0) end.station->on_drained();
+}
+
+void Network::send_up_to(LinkId link, std::uint64_t offset, Time queued) {
   Socket& end = socket(link);
   const Path& way = path_from(link);
   const std::int64_t rate = way.throttle != 0 ? way.throttle : shape_.bytes_per_second;
-  const Time delay = way.delay + way.extra_delay + timeline_.random.between(0, way.delay / 4);
+  const Time delay =
+      queued + way.delay + way.extra_delay + timeline_.random.between(0, way.delay / 4);
   const auto count = static_cast<std::uint32_t>(offset - end.sent);
   end.last_landing = std::max(end.last_landing, timeline_.now() + delay) + count * kSecond / rate;
   end.sent = offset;
   timeline_.at(end.last_landing, [this, id = static_cast<std::uint32_t>(link), count] {
     socket(id).landed += count;
     if (socket(id).retry_gap == 0) deliver(id);
+  });
+  if (queued == 0) return;
+  timeline_.at(end.last_landing + way.delay, [this, id = static_cast<std::uint32_t>(link), count] {
+    socket(id).flow.on_acknowledged(count);
+    resume(id);
   });
 }
 
@@ -147,9 +184,7 @@ void Network::read(LinkId link, Input& input) {
   input.bytes.assign(bytes.begin(), bytes.end());
   peer.stream.drop_front(bytes.size());
   peer.read = peer.arrived;
-  if (!peer.open || peer.sent == peer.flushed) return;
-  transmit(peer_of(link));
-  if (peer.sent == peer.flushed) peer.station->on_drained();
+  resume(peer_of(link));
 }
 
 void Network::close(LinkId link, bool silently) {
@@ -164,7 +199,7 @@ void Network::close(LinkId link, bool silently) {
     end.stream = {};
     peer.stream = {};
   } else if (!silently) {
-    send_up_to(link, end.sent);
+    send_up_to(link, end.taken);
   }
 }
 
@@ -182,6 +217,17 @@ void Network::release(const Station& from, const Station& to) {
   path(from, to).held = false;
   for (const LinkId link : from.links) {
     if (peer_station(link) == &to) deliver(link);
+  }
+}
+
+void Network::divide(const std::function<bool(const Station&)>& is_near,
+                     std::optional<Bottleneck> link) {
+  const auto one_way = [&] { return link ? std::make_shared<Bottleneck>(*link) : nullptr; };
+  const std::array ways{one_way(), one_way()};
+  for (const Station* from : stations_) {
+    for (const Station* to : stations_) {
+      if (is_near(*from) != is_near(*to)) path(*from, *to).bottleneck = ways[is_near(*from)];
+    }
   }
 }
 

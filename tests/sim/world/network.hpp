@@ -5,6 +5,7 @@
 
 #include "base/bytes.hpp"
 #include "protocol/host.hpp"
+#include "sim/world/bottleneck.hpp"
 #include "sim/world/timeline.hpp"
 
 namespace hearsay::sim {
@@ -30,6 +31,7 @@ struct Path {
   bool held = false;   // Nothing arrives until `Network::release`.
   Time extra_delay = 0;
   std::int64_t throttle = 0;  // Bytes a second; 0 for the network's usual rate.
+  std::shared_ptr<Bottleneck> bottleneck;
 };
 
 struct NetworkShape {
@@ -70,13 +72,16 @@ class Network {
   void swallow(LinkId link);
 
   void release(const Station& from, const Station& to);
+  // From now on all that passes between the stations that `is_near` picks and the others shares
+  // one such link each way. Without one, it no longer does.
+  void divide(const std::function<bool(const Station&)>& is_near, std::optional<Bottleneck> link);
 
   // If set, it may change each frame as it is written.
   std::function<void(const Station& from, std::vector<std::byte>& frame)> tamper;
 
  private:
   // One end of a link, and the stream that it writes.
-  // read <= arrived <= landed <= sent <= flushed.
+  // read <= arrived <= landed <= sent <= taken <= flushed.
   struct Socket {
     Station* station = nullptr;
     bool open = false;
@@ -90,7 +95,9 @@ class Network {
     std::uint64_t arrived = 0;
     std::uint64_t landed = 0;  // Would have arrived but for a cut.
     std::uint64_t sent = 0;
+    std::uint64_t taken = 0;  // By the kernel.
     std::uint64_t flushed = 0;
+    TcpFlow flow;
     Time last_landing = 0;
     Time retry_gap = 0;  // Not 0 while bytes wait behind a cut.
     bool ending = false;
@@ -105,7 +112,9 @@ class Network {
 
   void try_connect(LinkId link, MachineId machine, Time give_up_at);
   void transmit(LinkId link);
-  void send_up_to(LinkId link, std::uint64_t offset);
+  void squeeze(LinkId link, Bottleneck& bottleneck, std::uint64_t limit);
+  void resume(LinkId link);
+  void send_up_to(LinkId link, std::uint64_t offset, Time queued = 0);
   void deliver(LinkId link);
   void report_closed(LinkId link, Time delay);
   void make_readable(LinkId link);

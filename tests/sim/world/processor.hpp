@@ -1,0 +1,42 @@
+// The CPU that an agent gets, and how long its work keeps it from its next turn.
+#pragma once
+
+#include <algorithm>
+
+#include "base/metrics.hpp"
+#include "base/time.hpp"
+
+namespace hearsay::sim {
+
+class Processor {
+ public:
+  // Charges a turn that took the agent's figures from `before` to `after`. The costs are roughly
+  // those of a real agent on a small virtual machine.
+  void charge(const Metrics& before, const Metrics& after, Time now) {
+    const auto rise = [&](std::uint64_t Metrics::*figure) {
+      return static_cast<Time>(after.*figure - before.*figure);
+    };
+    const Time messages = rise(&Metrics::messages_sent) + rise(&Metrics::messages_resent) +
+                          rise(&Metrics::messages_accepted) + rise(&Metrics::messages_repeated);
+    const Time work = 10 * kMicrosecond + 15 * kMicrosecond * rise(&Metrics::frames_sent) +
+                      10 * kMicrosecond * rise(&Metrics::frames_received) +
+                      3 * kMicrosecond * messages + 500 * rise(&Metrics::segments_relayed) +
+                      2 * rise(&Metrics::bytes_sent);
+    used += work;
+    if (thousandths == 0) return;
+    const Time taken = work * 1000 / thousandths;
+    withheld += std::max<Time>(0, taken - work);
+    busy_until_ = now + taken;
+  }
+  // In true time.
+  [[nodiscard]] Time busy_until() const { return busy_until_; }
+
+  std::int64_t thousandths = 0;  // Of a core. At 0, turns take no time at all.
+  Time used = 0;                 // By all turns so far.
+  Time withheld = 0;             // How long they waited for the core.
+
+ private:
+  Time busy_until_ = 0;
+};
+
+}  // namespace hearsay::sim
