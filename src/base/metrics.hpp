@@ -45,8 +45,7 @@
   X(frame_cycle_microseconds, false, "Time between a busy link's frames; 0 while sent at once")    \
   X(resident_bytes, false, "The resident memory of the agent's process")                           \
   X(memory_bound_bytes, false, "The agent's configured memory bound")                              \
-  X(messages_repeated, true, "Messages that arrived a second time, and were dropped")              \
-  X(rows_caught_up, true, "Times that a worker was given a frontier, since rows did not fit")
+  X(messages_repeated, true, "Messages that arrived a second time, and were dropped")
 
 namespace hearsay {
 

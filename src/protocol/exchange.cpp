@@ -22,7 +22,7 @@ Exchange::Exchange(Context& context, Network& network)
       repairs(context, matrix, sessions, row_allowance),
       reports(context, matrix, subscriptions, row_allowance, repairs),
       piggyback(context, residents, matrix),
-      reporter(context, residents, roster, holders, reports),
+      reporter(context, residents, reports),
       gossip(context, network.links, network.link_states, subscriptions, residents, roster,
              holders),
       nominations(context, residents, sessions),

@@ -63,11 +63,9 @@ int measure(const Options& options) {
     for (auto& [worker, history] : histories)
       stalest = std::max(stalest, history.staleness(rig, worker, observer));
   }
-  fmt::print("stalest row {:.1f} s; rows take {} KB a second a machine; {} catch-ups\n",
-             seconds(stalest),
+  fmt::print("stalest row {:.1f} s; rows take {} KB a second a machine\n", seconds(stalest),
              (total(rig, &Metrics::other_row_bytes) - bytes_before) / options.machines /
-                 options.seconds / 1000,
-             total(rig, &Metrics::rows_caught_up));
+                 options.seconds / 1000);
   return 0;
 }
 

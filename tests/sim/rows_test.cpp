@@ -4,7 +4,6 @@
 
 #include <numeric>
 
-#include "protocol/answers/row_repairs.hpp"
 #include "protocol/common/memory_plan.hpp"
 #include "sim/row_history.hpp"
 #include "sim/world/agent_process.hpp"
@@ -51,13 +50,6 @@ class Rows : public testing::Test {
     std::vector<WorkerId> all(kWorkers);
     std::iota(all.begin(), all.end(), 0);
     return all;
-  }
-
-  [[nodiscard]] std::uint64_t catch_ups() const {
-    std::uint64_t count = 0;
-    for (const Computer& computer : rig.computers)
-      count += computer.agent()->metrics().rows_caught_up;
-    return count;
   }
 
   // Runs the traffic, and returns the greatest staleness of these workers' rows.
@@ -137,20 +129,9 @@ TEST_F(Rows, ARestartedAgentAsksForABusyRowWhoseLandmarkItMissed) {
   EXPECT_LT(stalest(8 * kSecond, {0}), 3 * kSecond);
 }
 
-// Workers that have passed frontiers fall idle, and wait in vain to pass the next. Their whole rows
-// may then be lost, and it takes two inventories to ask for them.
-TEST_F(Rows, AReportThatWaitedForAFrontierLeavesTimeForItsRepair) {
-  talk(0, kWorkers, 5);
-  stalest(8 * kSecond, {});
-  const auto idle = [&] { groups = {{0, kWorkers / 2, 5}}; };
-  rig.timeline.after(4 * kSecond, idle);
-  EXPECT_LT(stalest(9 * kSecond, everyone()) + 2 * RowRepairs::kInventoryGap, 5 * kSecond);
-}
-
-TEST_F(Rows, NobodyCatchesUpWhileRowsFit) {
+TEST_F(Rows, SparseRowsThatFitStayWithinFiveSeconds) {
   talk(0, kWorkers, 1);
-  EXPECT_LT(stalest(10 * kSecond, {0, 100, 200}), 5 * kSecond);
-  EXPECT_EQ(catch_ups(), 0U);
+  EXPECT_LT(stalest(10 * kSecond, everyone()), 5 * kSecond);
 }
 
 TEST(RowsOnCrowdedMachines, KeepTheirRoomWhenSendBuffersMustShrink) {
@@ -166,95 +147,31 @@ TEST(RowsOnCrowdedMachines, KeepTheirRoomWhenSendBuffersMustShrink) {
 
 class RowsInLittleMemory : public Rows {
  protected:
-  explicit RowsInLittleMemory(std::size_t arena_bytes = 0) : Rows(tightest_fleet(arena_bytes)) {}
+  RowsInLittleMemory() : Rows(tightest_fleet()) {}
 
-  static Fleet tightest_fleet(std::size_t arena_bytes) {
+  static Fleet tightest_fleet() {
     Fleet tight = make_fleet(kMachines, kWorkers);
     tight.settings.worker_memory = 8 << 20;
     while (!plan_memory(tight, 0, nullptr)) tight.settings.worker_memory += 4096;
-    while (plan_memory(tight, 0, nullptr)->geometry.matrix_bytes < arena_bytes)
-      tight.settings.worker_memory += 4096;
     return tight;
   }
 };
 
-TEST_F(RowsInLittleMemory, FrontiersKeepSparseTrafficWithinTheTarget) {
-  talk(0, kWorkers, 3);
-  stalest(8 * kSecond, {});
-  EXPECT_LT(stalest(6 * kSecond, {20, 60, 100, 140, 180, 220, 260}), 5 * kSecond);
-  EXPECT_GT(catch_ups(), 0U);
-}
-
-TEST_F(RowsInLittleMemory, WorkersCatchUpWhenMessagesAreTooFewToPassFrontiers) {
-  talk(0, kWorkers, 1);
-  EXPECT_LT(stalest(12 * kSecond, everyone()), 5 * kSecond);
-}
-
-TEST_F(RowsInLittleMemory, IdleWorkersMakeRoomSoThatCatchingUpEnds) {
-  // So slowly that each row is reported whole, until they no longer fit.
-  for (WorkerId worker = 4; catch_ups() == 0; worker += 2) {
-    ASSERT_LT(worker, kWorkers);
-    rig.require_delivery(worker, worker + 1);
-    rig.run_for(100 * kMillisecond);
-  }
-  EXPECT_LT(stalest(6 * kSecond, everyone()), 5 * kSecond);
-  const std::uint64_t before = catch_ups();
-  rig.run_for(15 * kSecond);
+// Worker 1 never sends, so however short of room the rows are, the event can go no further.
+TEST_F(RowsInLittleMemory, AnEventSpreadsOnlyByMessages) {
+  talk(2, kWorkers, 1);
+  stalest(5 * kSecond, {});
   rig.require_delivery(0, 1);
-  EXPECT_LT(stalest(6 * kSecond, {0, 1}), 5 * kSecond);
-  EXPECT_EQ(catch_ups(), before);
-}
-
-TEST_F(RowsInLittleMemory, CatchingUpSpreadsNoEventThatOnlyItsOwnerKnows) {
-  talk(0, kWorkers, 1);
-  stalest(5 * kSecond, {});
-  groups = {{1, kWorkers, 1}};
-  stalest(kSecond, {});
-  const Stamp unsent = rig.endpoint(0).tick(rig.computer_of(0).now());
-  stalest(6 * kSecond, {});
-  ASSERT_GT(catch_ups(), 0U);
-  for (WorkerId worker = 1; worker < kWorkers; ++worker)
-    EXPECT_LT(rig.endpoint(worker).knows(0), unsent);
-  EXPECT_GT(observer().presence(0, rig.computers.back().now()).unheard_for.count(), 6 * kSecond);
-}
-
-TEST_F(RowsInLittleMemory, OnlyAWorkerThatRunsAndTalksCatchesUp) {
-  talk(0, kWorkers, 1);
-  stalest(6 * kSecond, {});
-  groups = {{2, kWorkers, 1}};
-  rig.require_delivery(2, 0);
-  rig.workers[0].reset();
-  const Stamp after_death = rig.endpoint(2).tick(rig.computer_of(2).now());
-  rig.require_delivery(2, 3);
-  stalest(5 * kSecond, {});
-  const Stamp after_last_talk = rig.endpoint(2).tick(rig.computer_of(2).now());
-  rig.require_delivery(2, 3);
-  const std::uint64_t before = catch_ups();
-  stalest(5 * kSecond, {});
-  ASSERT_GT(catch_ups(), before);
-  EXPECT_LT(observer().knows(0, 2).stamp, after_death);
-  EXPECT_LT(rig.endpoint(1).knows(2), after_last_talk);
-}
-
-class RowsInModestMemory : public RowsInLittleMemory {
- protected:
-  RowsInModestMemory() : RowsInLittleMemory(288 << 10) {}
-};
-
-// Each frontier has some more of the new incarnations, and so highs of its own.
-TEST_F(RowsInModestMemory, OldFrontiersMakeRoomAfterEveryWorkerHasRestarted) {
-  talk(0, kWorkers, 20);
-  stalest(2 * kSecond, {});
-  for (const WorkerId id : everyone()) {
-    rig.workers[id].reset();
-    rig.workers[id] = std::make_unique<WorkerProcess>(rig.computer_of(id), id, Confirm::automatic);
+  stalest(8 * kSecond, {});
+  ASSERT_GT(rig.computers.back().agent()->metrics().rows_coarsened, 0U);
+  for (WorkerId worker = 2; worker < kWorkers; ++worker) {
+    EXPECT_FALSE(rig.endpoint(worker).knows(0).known());
+    EXPECT_FALSE(observer().knows(worker, 0).stamp.known());
   }
-  const auto all_open = [&] {
-    return std::ranges::count_if(rig.workers, &WorkerProcess::try_open) == kWorkers;
-  };
-  ASSERT_TRUE(rig.timeline.run_until(all_open, kSecond, kStep));
-  groups = {{0, kWorkers, 1}};
-  EXPECT_LT(stalest(10 * kSecond, everyone()), 5 * kSecond);
+  rig.workers[0].reset();
+  rig.workers[1].reset();
+  stalest(2 * kSecond, {});
+  EXPECT_TRUE(observer().freshest(0, {}, rig.computers.back().now()).holders.empty());
 }
 
 }  // namespace

@@ -1,15 +1,11 @@
 #include "protocol/answers/landmarks.hpp"
 
-#include <ranges>
-
 namespace hearsay {
 namespace {
 
 // More are kept than are used, since they reach each machine in a slightly different order.
 constexpr std::size_t kUsed = 24;
 constexpr std::size_t kKept = 32;
-constexpr std::size_t kFrontiersUsed = 16;
-constexpr std::size_t kFrontiersKept = 20;
 // Groups of workers that do not talk to each other need a source each.
 constexpr std::size_t kMostSources = 3;
 constexpr Time kSpreadTime = 5 * kTick;
@@ -38,27 +34,13 @@ void Landmarks::add(std::uint64_t name, WorkerId source, SharedRow row) {
   all_.push_front({name, source, context_.now, std::move(row)});
 }
 
-void Landmarks::add_frontier(std::uint64_t name, SharedRow row) {
-  if (frontiers_.size() == kFrontiersKept) frontiers_.pop_back();
-  frontiers_.push_front({name, Landmark::kNobody, context_.now, std::move(row)});
-}
-
 const Landmark* Landmarks::find(std::uint64_t name) const {
-  for (const std::deque<Landmark>* list : {&all_, &frontiers_}) {
-    const auto found = std::ranges::find(*list, name, &Landmark::name);
-    if (found != list->end()) return &*found;
-  }
-  return nullptr;
+  const auto found = std::ranges::find(all_, name, &Landmark::name);
+  return found != all_.end() ? &*found : nullptr;
 }
 
 bool Landmarks::has_spread(const Landmark& landmark) const {
   return context_.now - landmark.seen_at >= kSpreadTime * context_.strain();
-}
-
-const Landmark* Landmarks::usable_frontier(std::uint64_t name) const {
-  const auto used = frontiers_ | std::views::take(kFrontiersUsed);
-  const auto found = std::ranges::find(used, name, &Landmark::name);
-  return found != used.end() && has_spread(*found) ? &*found : nullptr;
 }
 
 const Landmark* Landmarks::between(const Row& earlier, const Row& present,

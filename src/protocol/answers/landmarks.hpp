@@ -1,8 +1,5 @@
 // In a busy fleet, every worker soon knows all that any of them knew a moment ago. So a few workers
 // offer their rows as landmarks, and the others say only which landmark they have passed.
-//
-// Where messages are sparse, a row takes seconds to cover what one worker knows, and as long again
-// to be covered. A frontier, which is the newest that anyone is known to hold, halves that.
 #pragma once
 
 #include <deque>
@@ -14,10 +11,8 @@ namespace hearsay {
 using SharedRow = std::shared_ptr<const Row>;
 
 struct Landmark {
-  static constexpr std::size_t kNobody = kMaxWorkers;
-
   std::uint64_t name = 0;
-  std::size_t source = 0;  // A worker, or `kNobody` for a frontier.
+  WorkerId source = 0;
   Time seen_at = 0;
   SharedRow row;
 };
@@ -28,7 +23,6 @@ class Landmarks {
   explicit Landmarks(const Context& context) : context_(context) {}
 
   void add(std::uint64_t name, WorkerId source, SharedRow row);
-  void add_frontier(std::uint64_t name, SharedRow row);
   [[nodiscard]] const Landmark* find(std::uint64_t name) const;
   // The newest that has all of `earlier` and no more than `present`, and that other machines have
   // had time to get. Only sources below `source_limit` count.
@@ -36,11 +30,6 @@ class Landmarks {
                                         std::size_t source_limit) const;
   // Whether so few workers of lower ids are offering theirs that this one may too.
   [[nodiscard]] bool has_room_for(WorkerId source) const;
-  [[nodiscard]] const Landmark* newest_frontier() const {
-    return frontiers_.empty() ? nullptr : &frontiers_.front();
-  }
-  // Null unless other machines have it too.
-  [[nodiscard]] const Landmark* usable_frontier(std::uint64_t name) const;
 
  private:
   [[nodiscard]] bool has_spread(const Landmark& landmark) const;
@@ -48,7 +37,6 @@ class Landmarks {
   const Context& context_;
   // The newest first.
   std::deque<Landmark> all_;
-  std::deque<Landmark> frontiers_;
 };
 
 }  // namespace hearsay

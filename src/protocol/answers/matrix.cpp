@@ -14,6 +14,8 @@ bool Matrix::grow() {
   for (std::size_t worker = 0; worker < context_.view.column_count(); ++worker) {
     context_.view.row(worker).store({});
   }
+  // As in `assign`: no reader may see the arena reused before it sees that its entry is gone.
+  std::atomic_thread_fence(std::memory_order_release);
   arena_.reset(context_.columns + 2 * kSpareSlots);
   return true;
 }
@@ -112,15 +114,6 @@ void Matrix::store_landmark(std::span<const RowOwner> owners, std::uint64_t name
   if (slot == kNoSlot) return store(owners, &row);
   for (const RowOwner& owner : owners) {
     if (is_wanted(owner) && !raise_to(owner, slot)) store({&owner, 1}, &row);
-  }
-  arena_.drop(slot);
-}
-
-void Matrix::store_floor(std::span<const RowOwner> owners, std::uint64_t name, const Row& row) {
-  const Slot slot = hold_landmark(name, row);
-  if (slot == kNoSlot) return;
-  for (const RowOwner& owner : owners) {
-    if (is_wanted(owner)) raise_to(owner, slot);
   }
   arena_.drop(slot);
 }

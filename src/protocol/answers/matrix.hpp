@@ -25,13 +25,10 @@ class Matrix {
   void store(std::span<const RowOwner> owners, const Row* row);
   // The same, with no look at the cells if the row of that name is already here.
   void store_landmark(std::span<const RowOwner> owners, std::uint64_t name, const Row& row);
-  // The same, but only for owners of whose stored row it has all.
-  void store_floor(std::span<const RowOwner> owners, std::uint64_t name, const Row& row);
   // The owner's incarnation is 0 if there is no row.
   RowOwner load(WorkerId worker, Row& row) const;
   void forget(WorkerId worker) { assign({worker}, kNoSlot); }
 
-  [[nodiscard]] const RowArena& arena() const { return arena_; }
   // Counts changes.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   [[nodiscard]] std::uint64_t version_of(WorkerId worker) const { return entries_[worker].version; }

@@ -11,18 +11,10 @@ constexpr Time kTicksPerCut = 8;
 constexpr unsigned kBusyCuts = 3;
 // How long a change waits for a landmark before its row goes out whole.
 constexpr Time kPatience = 2500 * kMillisecond;
-// A row that is lost after this long can still be repaired within 5 s.
+// The same while the row is filling in.
 constexpr Time kLongestPatience = 3 * kSecond;
-static_assert(kLongestPatience + 2 * kTicksPerCut * kTick + 2 * RowRepairs::kInventoryGap <
-              5 * kSecond);
-// How old a frontier a worker catches up with, if there is one so old.
-constexpr Time kCatchUpLag = 2 * kSecond;
-constexpr Time kCatchUpLagWhileFull = 700 * kMillisecond;
 constexpr Time kPatienceWhileRare = 500 * kMillisecond;
 constexpr double kLongestDebt = 30;  // In seconds.
-constexpr Time kLeastFrontierGap = 11 * kTick + kTick / 2;
-constexpr Time kMostFrontierGap = 3 * kSecond;
-constexpr Time kFrontiersWantedFor = 10 * kSecond;
 // About this many machines begin to offer landmarks in one cut.
 constexpr std::size_t kNewSources = 8;
 // A row is written once for each link, so a turn takes only so many cells.
@@ -43,9 +35,13 @@ std::size_t take_highs(std::vector<HighsRef>& highs, const Row& row) {
 
 }  // namespace
 
-bool Reporter::uses_landmarks() const { return context_.columns > kMostColumnsUnshared; }
+void Reporter::Sample::take(const Resident& resident, Time now) {
+  row = resident.row.row();
+  if (owner_of(resident).own_event != 0) row.set(resident.id, {});
+  taken = {resident.row.version(), now};
+}
 
-bool Reporter::is_crowded() const { return uses_landmarks() && reports_.crowding().is_crowded(); }
+bool Reporter::uses_landmarks() const { return context_.columns > kMostColumnsUnshared; }
 
 bool Reporter::is_source(const Progress& progress) const {
   return progress.offered_at > progress.served_at &&
@@ -64,10 +60,9 @@ bool Reporter::should_offer(const Resident& resident, const Progress& progress) 
 
 bool Reporter::is_due(const Resident& resident, const Progress& progress) {
   const Time behind = context_.now - progress.reported_at;
-  if (progress.filling || is_crowded()) return behind > kLongestPatience;
-  const bool follows_frontiers = context_.now - progress.passed_frontier_at < kPatience;
+  if (progress.filling) return behind > kLongestPatience;
   return !uses_landmarks() || progress.incarnation != resident.grant().incarnation ||
-         behind > (follows_frontiers ? kLongestPatience : kPatience) ||
+         behind > kPatience ||
          (behind > kPatienceWhileRare && progress.changing_for < kBusyCuts &&
           reports_.allowance().are_rare());
 }
@@ -87,23 +82,17 @@ void Reporter::note_reported(const Resident& resident, Progress& progress) const
   progress.reported_at = context_.now;
 }
 
-void Reporter::note_passed(const Resident& resident, Progress& progress, const Landmark& landmark,
-                           Sample::Moment covered) {
-  join(Form::passed_landmark, &landmark, resident);
-  progress.incarnation = resident.grant().incarnation;
-  progress.takes_a_slot = false;
-  progress.reported_version = covered.version;
-  progress.reported_at = covered.at;
-}
-
-// These three report the worker without its row if that can be done, and say whether they did.
+// Reports the worker without its row if that can be done, and says whether it did.
 bool Reporter::pass_landmark(const Resident& resident, Progress& progress) {
   Sample& sample = progress.sample;
   if (sample.taken.version != 0) {
     const std::size_t limit = is_source(progress) ? resident.id : kMaxWorkers;
     if (const Landmark* found =
             reports_.landmarks().between(sample.row, resident.row.row(), limit)) {
-      note_passed(resident, progress, *found, sample.taken);
+      join(Form::passed_landmark, found, resident);
+      progress.incarnation = resident.grant().incarnation;
+      progress.reported_version = sample.taken.version;
+      progress.reported_at = sample.taken.at;
       progress.served_at = context_.now;
       sample.take(resident, context_.now);
       return true;
@@ -118,45 +107,6 @@ bool Reporter::pass_landmark(const Resident& resident, Progress& progress) {
   return true;
 }
 
-bool Reporter::pass_frontier(const Resident& resident, Progress& progress) {
-  if (context_.now - progress.served_at < kTicksPerCut * kTick * kBusyCuts) return false;
-  progress.trail.follow(resident, reports_.landmarks(), context_.now);
-  const auto [frontier, covered] = progress.trail.take_passed(resident, reports_.landmarks());
-  if (frontier == nullptr) return false;
-  progress.passed_frontier_at = context_.now;
-  if (covered.at <= progress.reported_at) {
-    join(Form::floor, frontier, resident);
-    return false;
-  }
-  note_passed(resident, progress, *frontier, covered);
-  return true;
-}
-
-bool Reporter::catch_up(Resident& resident, Progress& progress) {
-  // An incarnation that has ended must learn no more.
-  if (!is_crowded() || resident.grant().phase != Phase::running) return false;
-  const bool is_busy = is_source(progress) || context_.now - progress.served_at < kPatience;
-  const bool must_move = reports_.crowding().is_full() && !is_busy;
-  if (!must_move && !progress.takes_a_slot && context_.now - progress.reported_at <= kPatience)
-    return false;
-  const Time lag = must_move ? kCatchUpLagWhileFull : kCatchUpLag;
-  progress.trail.follow(resident, reports_.landmarks(), context_.now);
-  const auto [frontier, covered] = progress.trail.take_covering(
-      {progress.reported_version, context_.now - lag}, reports_.landmarks());
-  if (frontier == nullptr) return false;
-  resident.row.merge(*frontier->row);
-  holders_.touch(context_.raised);
-  ++context_.metrics.rows_caught_up;
-  // A landmark that covers its old sample might have less than this frontier.
-  progress.sample.taken = {};
-  // If that is now all it knows, it must not seem to have changed, or it would catch up for ever.
-  Sample present(context_.highs);
-  present.take(resident, context_.now);
-  note_passed(resident, progress, *frontier,
-              frontier->row->covers(present.row) ? present.taken : covered);
-  return true;
-}
-
 double Reporter::report_whole(const Resident& resident, Progress& progress, Form form) {
   const RowOwner owner = owner_of(resident);
   auto row = std::make_shared<Row>(resident.row.row());
@@ -166,7 +116,6 @@ double Reporter::report_whole(const Resident& resident, Progress& progress, Form
     row->set(owner.worker, std::min(row->get(owner.worker), {held.incarnation, held.best_event}));
   }
   note_reported(resident, progress);
-  progress.takes_a_slot = form == Form::row;
   // A source keeps its sample, to find out whether another's landmarks would serve it.
   if (form == Form::landmark) {
     progress.offered_at = context_.now;
@@ -195,12 +144,9 @@ void Reporter::cut() {
         progress.reported_version == version) {
       progress.reported_at = context_.now;
       if (!is_source(progress)) progress.sample.taken = {};
-      catch_up(*resident, progress);
       continue;
     }
-    if (uses_landmarks() && (pass_landmark(*resident, progress) ||
-                             pass_frontier(*resident, progress) || catch_up(*resident, progress)))
-      continue;
+    if (uses_landmarks() && pass_landmark(*resident, progress)) continue;
     // Rows are dearest while they fill, and every machine's are due at once.
     if (context_.slowdown > 1 && context_.now - filled_at_ < kSecond * context_.strain() &&
         context_.now - progress.reported_at < kLongestPatience * context_.slowdown) {
@@ -238,31 +184,8 @@ void Reporter::update() {
   }
 }
 
-// It is for the lowest machine in reach to do.
-void Reporter::offer_frontier() {
-  frontier_at_ = context_.now;
-  const Time wanted_at = is_crowded()
-                             ? context_.now
-                             : std::max(reports_.allowance().common_at(), reports_.passed_at());
-  if (!uses_landmarks() || wanted_at == 0 || context_.now - wanted_at > kFrontiersWantedFor) {
-    unwanted_at_ = context_.now;
-    return;
-  }
-  // Only so many are kept, and they must last until workers have passed them.
-  const Time unpassed_for = context_.now - std::max(reports_.passed_at(), unwanted_at_);
-  frontier_gap_ = std::min(std::max(reports_.passing_age(), unpassed_for) / 12, kMostFrontierGap);
-  for (MachineId lower = 0; lower < context_.self; ++lower) {
-    if (roster_.is_heard(lower)) return;
-  }
-  if (!reports_.allowance().allows_landmark()) return;
-  reports_.publish({Form::frontier, {}, std::make_shared<Row>(make_frontier(context_, roster_))});
-}
-
 // Machines cut at different ticks, so that none gets all their reports at once.
 void Reporter::tick() {
-  const Time gap = is_crowded() ? 0 : frontier_gap_;
-  if (context_.now - frontier_at_ > std::max(gap, kLeastFrontierGap * context_.strain()))
-    offer_frontier();
   const Time period = kTicksPerCut * context_.strain();
   const Time since = (context_.now - cut_at_) / kTick;
   const bool is_turn = (context_.fleet_time() / kTick + context_.self) % period == 0;

@@ -31,8 +31,7 @@ double RowAllowance::cost(std::size_t bytes) const {
 
 bool RowAllowance::spend_on_row(std::size_t bytes) {
   const double amount = std::min(cost(bytes), kMostRowCost);
-  if (!spend(rare_, static_cast<double>(context_.slowdown), context_.now))
-    common_at_ = context_.now;
+  spend(rare_, static_cast<double>(context_.slowdown), context_.now);
   spend(rows_, amount, context_.now);
   return spend(relayed_, amount, context_.now);
 }

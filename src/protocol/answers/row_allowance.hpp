@@ -23,9 +23,8 @@ class RowAllowance {
   [[nodiscard]] bool allows_row() { return rows_.allows(context_.now); }
   [[nodiscard]] bool allows_landmark() { return landmarks_.allows(context_.now); }
   [[nodiscard]] bool has_plenty() { return allows_row() && rows_.is_ample(); }
-  // Whether rows are so few that their CPU time does not matter, and when they last were not.
+  // Whether rows are so few that their CPU time does not matter.
   [[nodiscard]] bool are_rare() { return rare_.allows(context_.now); }
-  [[nodiscard]] Time common_at() const { return common_at_; }
 
  private:
   const Context& context_;
@@ -34,7 +33,6 @@ class RowAllowance {
   Budget relayed_{1.25 * kBytesPerSecond, kBytesPerSecond};
   Budget landmarks_{150 << 10, 300 << 10};
   Budget rare_{100, 50};
-  Time common_at_ = 0;
 };
 
 }  // namespace hearsay

@@ -28,7 +28,6 @@ class RowArena {
   void drop(Slot slot);
 
   [[nodiscard]] const SlotPool& slots() const { return slots_; }
-  [[nodiscard]] const SlotPool& slots_for_highs() const { return highs_.slots(); }
   [[nodiscard]] StoredRow row(Slot slot) const { return blocks_of(slot); }
   void load(Slot slot, Row& row) const;
 

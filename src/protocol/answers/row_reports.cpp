@@ -7,8 +7,7 @@ namespace {
 
 using Form = RowReport::Form;
 
-bool is_offer(Form form) { return form == Form::landmark || form == Form::frontier; }
-bool has_row(Form form) { return form == Form::row || is_offer(form); }
+bool has_row(Form form) { return form == Form::row || form == Form::landmark; }
 
 }  // namespace
 
@@ -36,57 +35,36 @@ std::size_t RowReports::pass_on(MachineId origin, Bytes head, const Row* row, co
 }
 
 bool RowReports::spend(Form form, std::size_t bytes) {
-  return is_offer(form) ? allowance_.spend_on_landmark(bytes) : allowance_.spend_on_row(bytes);
-}
-
-// Keeps it if it is offered. Null if it is unknown.
-const Landmark* RowReports::note_landmark(Form form, std::uint64_t name,
-                                          std::span<const RowOwner> owners, SharedRow row) {
-  if (form == Form::frontier) {
-    landmarks_.add_frontier(name, std::move(row));
-  } else if (form == Form::landmark && !owners.empty()) {
-    landmarks_.add(name, owners.front().worker, std::move(row));
-  }
-  const Landmark* known = landmarks_.find(name);
-  if (!is_offer(form) && known != nullptr && known->source == Landmark::kNobody) {
-    passing_age_ += (context_.now - known->seen_at - passing_age_) / 64;
-    passed_at_ = context_.now;
-    if (form != Form::floor) crowding_.note_passers(owners);
-  }
-  return known;
+  return form == Form::landmark ? allowance_.spend_on_landmark(bytes)
+                                : allowance_.spend_on_row(bytes);
 }
 
 void RowReports::store(Form form, std::span<const RowOwner> owners, std::uint64_t landmark,
                        const Row* row) {
-  if (form == Form::floor) return matrix_.store_floor(owners, landmark, *row);
   if (form >= Form::landmark) return matrix_.store_landmark(owners, landmark, *row);
-  crowding_.note_whole_row(owners);
   matrix_.store(owners, row);
 }
 
 double RowReports::publish(RowReport report) {
   report.sequence = ++sequence_;
-  if (is_offer(report.form)) {
+  if (report.form == Form::landmark) {
     const std::array unique{context_.identity.epoch, context_.identity.run, context_.identity.copy,
                             std::uint64_t{context_.self}, sequence_};
     report.landmark = XXH3_64bits(unique.data(), sizeof unique) | 1;
+    landmarks_.add(report.landmark, report.owners.front().worker, report.row);
   }
-  if (report.landmark != 0) note_landmark(report.form, report.landmark, report.owners, report.row);
   start_head(report.sequence, report.form);
   put_owners(head_, context_.identity.epoch, report.owners);
   if (report.landmark != 0) head_.fixed(report.landmark);
   const Row* row = has_row(report.form) ? report.row.get() : nullptr;
   const std::size_t size = pass_on(context_.self, head_.bytes(), row, nullptr);
   if (row != nullptr) spend(report.form, size);
-  if (report.owners.empty()) return 0;
   store(report.form, report.owners, report.landmark, report.row.get());
-  if (report.form == Form::floor) return 0;
   repairs_.keep(std::move(report));
   return allowance_.cost(size);
 }
 
 void RowReports::tick() {
-  crowding_.tick();
   if (context_.now < inventory_at_) return;
   inventory_at_ = context_.now + RowRepairs::kInventoryGap * context_.strain();
   start_head(++sequence_, Form::inventory);
@@ -95,22 +73,23 @@ void RowReports::tick() {
 }
 
 void RowReports::take_report(MachineId machine, Form form, std::uint64_t landmark, const Row* row) {
-  if (form >= Form::landmark) {
-    const Landmark* known = note_landmark(
-        form, landmark, owners_, row != nullptr ? std::make_shared<const Row>(*row) : nullptr);
-    if (known == nullptr && form == Form::passed_landmark) repairs_.note_unknown_landmark(machine);
-    if (known == nullptr || owners_.empty()) return;
+  if (owners_.empty()) return;
+  if (form == Form::landmark)
+    landmarks_.add(landmark, owners_.front().worker, std::make_shared<const Row>(*row));
+  if (form == Form::passed_landmark) {
+    const Landmark* known = landmarks_.find(landmark);
+    if (known == nullptr) return repairs_.note_unknown_landmark(machine);
     row = known->row.get();
   }
   store(form, owners_, landmark, row);
-  if (form != Form::floor) repairs_.note_stored(machine);
+  repairs_.note_stored(machine);
 }
 
 void RowReports::on_report(Link& link, Reader& in) {
   const Bytes whole = in.rest();
   const MachineId machine = take_machine(in);
   const Edition edition = Edition::take(in);
-  const auto form = static_cast<Form>(in.below(static_cast<unsigned>(Form::floor) + 1));
+  const auto form = static_cast<Form>(in.below(static_cast<unsigned>(Form::passed_landmark) + 1));
   if (form != Form::inventory) take_owners(context_, in, edition.epoch, owners_);
   const auto landmark = form >= Form::landmark ? in.fixed<std::uint64_t>() : 0;
   // 0 stands for no name.

@@ -2,7 +2,6 @@
 // other machine's matrix. Any of them may be lost on the way.
 #pragma once
 
-#include "protocol/answers/crowding.hpp"
 #include "protocol/answers/row_repairs.hpp"
 #include "protocol/answers/subscriptions.hpp"
 
@@ -17,17 +16,12 @@ class RowReports {
         subscriptions_(subscriptions),
         allowance_(allowance),
         repairs_(repairs),
-        landmarks_(context),
-        crowding_(context, matrix, allowance) {}
+        landmarks_(context) {}
 
   // Names it if it is a landmark. Returns what it costs each machine that reads it.
   double publish(RowReport report);
   [[nodiscard]] const Landmarks& landmarks() const { return landmarks_; }
   [[nodiscard]] RowAllowance& allowance() { return allowance_; }
-  [[nodiscard]] const Crowding& crowding() const { return crowding_; }
-  // How old the frontiers are that workers have lately passed, and when one last was.
-  [[nodiscard]] Time passing_age() const { return passing_age_; }
-  [[nodiscard]] Time passed_at() const { return passed_at_; }
 
   void on_report(Link& link, Reader& in);
   // Fills a matrix that was emptied.
@@ -39,8 +33,6 @@ class RowReports {
   std::size_t pass_on(MachineId origin, Bytes head, const Row* row, const Link* from);
   bool spend(RowReport::Form form, std::size_t bytes);
   void take_report(MachineId machine, RowReport::Form form, std::uint64_t landmark, const Row* row);
-  const Landmark* note_landmark(RowReport::Form form, std::uint64_t name,
-                                std::span<const RowOwner> owners, SharedRow row);
   void store(RowReport::Form form, std::span<const RowOwner> owners, std::uint64_t landmark,
              const Row* row);
 
@@ -50,11 +42,8 @@ class RowReports {
   RowAllowance& allowance_;
   RowRepairs& repairs_;
   Landmarks landmarks_;
-  Crowding crowding_;
   std::uint64_t sequence_ = 0;
   Time inventory_at_ = 0;
-  Time passing_age_ = 0;
-  Time passed_at_ = 0;
   std::vector<RowOwner> owners_;
   Buffer head_;
   CodedRow coded_;

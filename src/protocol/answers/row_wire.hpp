@@ -14,16 +14,7 @@ RowOwner owner_of(const Resident& resident);
 
 // Each of the owners knows at least the row.
 struct RowReport {
-  enum class Form : std::uint8_t {
-    inventory,
-    no_row,
-    row,
-    landmark,
-    passed_landmark,
-    frontier,
-    // A frontier that is older than the owners' last report, for machines with no room for that.
-    floor
-  };
+  enum class Form : std::uint8_t { inventory, no_row, row, landmark, passed_landmark };
 
   Form form = Form::no_row;
   std::vector<RowOwner> owners;

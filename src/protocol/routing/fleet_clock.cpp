@@ -3,17 +3,14 @@
 namespace hearsay {
 namespace {
 
-// Only the place within a minute matters, since every period that is aligned divides a minute.
-constexpr Time kCycle = 60 * kSecond;
 constexpr Time kFarOff = 5 * kMillisecond;
-
-Time within_cycle(Time time) { return (time % kCycle + kCycle) % kCycle; }
+// Whatever a peer says, the clock stays positive, and its shift within what the wire takes.
+constexpr Time kLargestShift = Time{1} << 59;
 
 // How far the fleet's clock at the link's other end is ahead of this one.
 std::optional<Time> lead_of(const Link& link, Time shift) {
   if (link.state != LinkState::up || !link.clock.is_known()) return std::nullopt;
-  const Time lead = link.peer_clock_shift - link.clock.best_offset() - shift;
-  return within_cycle(lead + kCycle / 2) - kCycle / 2;
+  return link.peer_clock_shift - link.clock.best_offset() - shift;
 }
 
 // Of the neighbour on the way to the lowest machine in reach.
@@ -41,7 +38,7 @@ void follow_fleet_clock(Context& context, const Links& links, const Routes& rout
     }
     change = sum / count / 8;
   }
-  context.clock_shift = within_cycle(context.clock_shift + change);
+  context.clock_shift = std::clamp(context.clock_shift + change, -context.now, kLargestShift);
   context.view.header->clock_shift.store(context.clock_shift, std::memory_order_relaxed);
 }
 

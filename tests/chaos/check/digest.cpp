@@ -229,8 +229,6 @@ void Digester::on(const Refused& entry) {
                    summary_.worker, entry.peer, entry.bytes, now_);
 }
 
-void Digester::on(const CaughtUp& entry) { summary_.catch_ups = entry.times; }
-
 void Digester::on(const Formed& entry) {
   findings_.expect(entry.well != 0, Rule::answers_are_well_formed,
                    "worker {}: the answer about {} (query {}) is malformed", summary_.worker,

@@ -44,7 +44,6 @@ class Digester {
   void on(const Dated& entry);
   void on(const TimedOut& entry);
   void on(const Refused& entry);
-  void on(const CaughtUp& entry);
   void on(const Formed& entry);
   void on(const Flushed& entry);
   void on(const Alive& entry);

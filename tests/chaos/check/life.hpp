@@ -36,7 +36,6 @@ struct LifeSummary {
   Word not_delivered;
   Word unknown;
   Micros last_delivered_sent_at;
-  Word catch_ups;  // By its agent, for any worker.
   Word worker_peak_bytes;
   Word agent_peak_bytes;
   ChannelSample sample;

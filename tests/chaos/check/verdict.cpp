@@ -24,8 +24,6 @@ double most_mib(std::span<const Life> lives, Word LifeSummary::*field) {
 
 }  // namespace
 
-Word most_catch_ups(std::span<const Life> lives) { return most(lives, &LifeSummary::catch_ups); }
-
 Findings judge(std::span<const Life> lives, const Circumstances& circumstances) {
   Findings findings;
   for (const Life& life : lives) findings.add(life.findings);
@@ -57,9 +55,6 @@ std::string report(std::span<const Life> lives, const Findings& findings) {
       total(lives, &S::exact), total(lives, &S::delivered), total(lives, &S::not_delivered),
       total(lives, &S::unknown), most_mib(lives, &S::worker_peak_bytes),
       most_mib(lives, &S::agent_peak_bytes));
-  if (const Word times = most_catch_ups(lives)) {
-    text += fmt::format("one agent let its workers catch up {} times\n", times);
-  }
   text += Clocks(lives, 0).summary();
   for (std::size_t rule = 0; rule < kRuleNames.size(); ++rule) {
     const Tally& tally = findings.tallies[rule];

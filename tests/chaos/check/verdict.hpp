@@ -14,7 +14,4 @@ std::string report(std::span<const Life> lives, const Findings& findings);
 // For diagnosis: each life of these workers, with what passed between them.
 std::string describe(std::span<const Life> lives, const std::set<Word>& workers);
 
-// The most times that any one agent let its workers catch up.
-Word most_catch_ups(std::span<const Life> lives);
-
 }  // namespace hearsay::chaos

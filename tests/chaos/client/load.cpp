@@ -62,7 +62,6 @@ class Load {
     }
     const Micros ended = std::min(until, wall_now());
     worker_.note(LoadEnded{ended});
-    worker_.note(CaughtUp{worker_.worker().status().metric("rows_caught_up")});
     while (wall_now() < ended + static_cast<Micros>(options_.linger * kSecond)) {
       if (auto stepped = step(false); !stepped) return stepped;
     }

@@ -26,7 +26,6 @@ struct RunOptions {
   unsigned longest_ms = 7000;
   unsigned report_seconds = 0;
   bool outgrow_mesh = false;
-  bool must_catch_up = false;
   std::vector<Rule> must_check;
   fs::path record;
   LoadOptions load{.rate = 500, .large_one_in = 2000, .linger = 3};
@@ -108,14 +107,9 @@ void crowd_workers(LocalFleet& fleet, std::size_t every_nth_machine) {
 }
 
 // A run that never meets what it is for proves nothing by passing.
-bool reached_its_aims(const RunOptions& options, const Faults& faults, std::span<const Life> lives,
-                      const Findings& findings) {
+bool reached_its_aims(const RunOptions& options, const Faults& faults, const Findings& findings) {
   bool reached = !options.outgrow_mesh || faults.outgrew_mesh();
   if (!reached) fmt::print("FAIL: the fleet did not grow from a mesh into a grid under faults\n");
-  if (options.must_catch_up && most_catch_ups(lives) == 0) {
-    fmt::print("FAIL: no worker had to catch up\n");
-    reached = false;
-  }
   for (const Rule rule : options.must_check) {
     const auto index = static_cast<std::size_t>(rule);
     if (findings.tallies.at(index).checked != 0) continue;
@@ -177,8 +171,7 @@ bool run(const RunOptions& options) {
   const Findings findings = judge(lives, circumstances);
   fmt::print("seed {}, {} faults; the proxy stalled for at most {} ms\n{}", options.load.seed,
              faults.count(), proxy_stall / 1ms, report(lives, findings));
-  const bool passed =
-      reached_its_aims(options, faults, lives, findings) && findings.violated().empty();
+  const bool passed = reached_its_aims(options, faults, findings) && findings.violated().empty();
   if (passed && !keep_record) {
     fs::remove_all(record);
   } else {
@@ -214,7 +207,6 @@ void add_run_command(CLI::App& app, int& exit_status) {
       ->check(CLI::PositiveNumber);
   command.add_flag("--outgrow-mesh", options->outgrow_mesh,
                    "Add a machine, and fail unless that turns a mesh into a grid");
-  command.add_flag("--must-catch-up", options->must_catch_up, "Fail unless some worker catches up");
   command.add_option("--must-check", options->must_check, "Fail if these rules never apply")
       ->take_all()
       ->transform(CLI::CheckedTransformer(rules_by_name()));

@@ -149,10 +149,6 @@ struct Refused {
   Word peer;
   Word bytes;
 };
-// How often the present agent of this machine has let a worker catch up.
-struct CaughtUp {
-  Word times;
-};
 // Whether an answer had the form that its header gives: in order, and with nobody left in or out.
 struct Formed {
   Query query;
@@ -204,6 +200,6 @@ struct Offset {
 using Entry =
     std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming, Told,
                  Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive, LoadEnded, Closed,
-                 Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, CaughtUp>;
+                 Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused>;
 
 }  // namespace hearsay::chaos

@@ -84,16 +84,6 @@ Complaint Audit::stale_holder(const Questioner& observer, const Notes& seen, Wor
 }
 
 Complaint Audit::lacks_runner_up(const Notes& seen, const Freshest& answer) {
-  // A busy subject's outsider may be a worker that began after the audit did, and has just ended.
-  const auto came_and_went = [&](WorkerId worker) {
-    return std::ranges::any_of(lives_.of(worker), [&](const Lifetime* life) {
-      return life->opened_at > started_at_ && life->ended_at != kEndOfTime;
-    });
-  };
-  if (lives_.last_learnt(answer.subject).at > started_at_ &&
-      std::ranges::any_of(lives_.ids(), came_and_went)) {
-    return std::nullopt;
-  }
   const Holder& winner = answer.holders[0];
   const std::array machines{lives_.ranked(answer.subject).back()->computer,
                             lives_.find(winner.worker, winner.incarnation)->computer};
@@ -105,6 +95,18 @@ Complaint Audit::lacks_runner_up(const Notes& seen, const Freshest& answer) {
            is_elsewhere(note->life);
   };
   if (std::ranges::none_of(seen, could_be_named)) return std::nullopt;
+  // A busy subject's outsider may have begun after the audit did, and be only just gone.
+  const auto was_the_outsider = [&](const Lifetime* life) {
+    return life->opened_at > started_at_ && life->ended_at != kEndOfTime &&
+           site_.timeline.now() - life->ended_at < kFreshestDue && is_elsewhere(life) &&
+           life->row[answer.subject].incarnation == winner.stamp.incarnation;
+  };
+  if (lives_.last_learnt(answer.subject).at > started_at_ &&
+      std::ranges::any_of(lives_.ids(), [&](WorkerId worker) {
+        return std::ranges::any_of(lives_.of(worker), was_the_outsider);
+      })) {
+    return std::nullopt;
+  }
   ++tally_.runners_up;
   for (const Holder& holder : answer.holders) {
     if (is_elsewhere(lives_.find(holder.worker, holder.incarnation))) return std::nullopt;

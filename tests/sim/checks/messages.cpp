@@ -61,6 +61,12 @@ void Messages::refused(const Lifetime& sender, WorkerId peer, std::size_t bytes,
 void Messages::notice_arrivals(const Computer& computer) {
   // Every row is refreshed first, since a sender on this computer may have learnt in this step too.
   std::vector<std::tuple<const Lifetime*, PlainRow, std::uint64_t>> arrivals;
+  // A message that comes a second time adds no letter, but its knowledge is merged.
+  AgentRecord& agent = agents_[{computer.index(), computer.agent_started_at}];
+  const std::uint64_t repeats = computer.agent()->metrics().messages_repeated;
+  const bool merged_more = std::exchange(agent.repeats, repeats) != repeats;
+  // An agent that dies between a merge and its letter takes no further step.
+  if (agent.taught) violate("taught", "{}", *agent.taught);
   for (Lifetime* life : lives_.residents(computer)) {
     const InboxState state = life->mailbox().header->inbox.load();
     if (std::max(state.overflow_tail - state.refilled, computer.disk.spill_bytes(life->worker)) >
@@ -72,14 +78,17 @@ void Messages::notice_arrivals(const Computer& computer) {
     if (state.letters > before && newest && life->granted_at != timeline_.now()) {
       arrivals.emplace_back(life, life->row, state.letters - before);
     }
+    // A queue that is ended forgets the letters of the same step.
+    const bool is_open = life->stopped_receiving_at == kEndOfTime && life->endpoint != nullptr &&
+                         !life->endpoint->evicted() && state.binding == life->incarnation;
+    const bool may_learn = state.letters > before || merged_more || !is_open;
+    const PlainRow known = may_learn ? PlainRow{} : life->row;
     lives_.refresh(*life);
+    if (!may_learn && known != life->row) {
+      agent.taught = fmt::format("{} learnt something at {:.6f} with no message or query",
+                                 life->label(), seconds(timeline_.now()));
+    }
   }
-  // A message that comes a second time adds no letter, but its knowledge is merged. So is a
-  // frontier that a worker catches up with.
-  const Metrics& metrics = computer.agent()->metrics();
-  const std::uint64_t merges = metrics.messages_repeated + metrics.rows_caught_up;
-  const bool merged_more =
-      std::exchange(other_merges_[{computer.index(), computer.agent_started_at}], merges) != merges;
   for (const auto& [life, before, count] : arrivals) {
     judge_last_arrival(*life, before, count == 1 && !merged_more);
   }

@@ -83,7 +83,11 @@ class Messages {
   Health& health_;
   std::map<std::pair<WorkerId, WorkerId>, Channel> channels_;
   std::map<const Lifetime*, Sender> senders_;
-  std::map<std::pair<std::size_t, Time>, std::uint64_t> other_merges_;  // For each agent.
+  struct AgentRecord {
+    std::uint64_t repeats = 0;
+    Complaint taught;
+  };
+  std::map<std::pair<std::size_t, Time>, AgentRecord> agents_;  // By computer and start.
 };
 
 inline std::string label(const MessageId& id) {

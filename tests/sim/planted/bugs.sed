@@ -44,8 +44,8 @@ s/send_count = read\.send_count;/if (!PLANTED("no_last_reader")) &/
 # in protocol/answers/row_arena.cpp
 s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
 
-# in protocol/answers/frontier.cpp
-s/!resident\.row\.row\(\)\.covers\(\*passing\.frontier->row\)/(& \&\& !PLANTED("any_frontier_will_do"))/
+# in protocol/answers/reporter.cpp
+s/if \(resident->grant\(\)\.incarnation == 0\) continue;/&\nif (PLANTED("agent_teaches")) resident->row.merge((*residents_.begin())->row.row());/
 
 # in protocol/answers/landmarks.cpp
 s/!present\.covers\(\*landmark\.row\)/(& \&\& !PLANTED("any_landmark_will_do"))/

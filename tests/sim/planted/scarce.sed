@@ -39,8 +39,6 @@ s/context_\.plan\.geometry\.matrix_bytes/(PLANTED("scarce") ? blocks_ * (3 << 10
 # Workers pass landmarks.
 # in protocol/answers/reporter.cpp
 s/constexpr (\S+ kMostColumnsUnshared =)/const \1 PLANTED("scarce") ? 0 :/
-# Half the fleets have frontiers unasked.
-s/reports_\.allowance\(\)\.common_at\(\)/PLANTED("scarce") \&\& context_.fleet.workers.size() % 2 == 0 ? context_.now : &/
 
 # A new range of incarnations is reserved after a few restarts.
 # in protocol/residents/resident.cpp
