@@ -1,5 +1,5 @@
 // Polls the API, and says how far the page can be trusted.
-import { byId, count, duration, element, oneAtATime, render } from "./common.js";
+import { byId, clockTime, count, duration, element, oneAtATime, render } from "./common.js";
 import { drawFleet } from "./fleet.js";
 import { drawLists } from "./lists.js";
 import { refreshMatrix } from "./matrix.js";
@@ -8,7 +8,8 @@ import { drawSearch } from "./search.js";
 import { refreshWorker } from "./worker.js";
 
 const POLL_MS = 1000;
-let answeredAt = performance.now();
+const OVERDUE_MS = 5000;
+let answeredAt = Date.now();
 
 function warningFor(view) {
   const here = view.machine_name;
@@ -28,6 +29,7 @@ function drawBanner(quality, warning) {
   document.body.dataset.quality = quality;
   byId("banner").hidden = !warning;
   if (warning) render(byId("banner"), ...warning.map((text) => element("span", {}, text)));
+  drawTitle();
 }
 
 function drawTotals() {
@@ -40,7 +42,19 @@ function drawTotals() {
   show("total-silent", count(silent.size), silent.size > 0);
   show("total-unheard", count(unheard.size), unheard.size > 0);
   byId("viewpoint").textContent = `as seen from ${view.machine_name}`;
-  document.title = silent.size > 0 ? `(${count(silent.size)} silent) Hearsay` : "Hearsay";
+}
+
+function verdict(quality) {
+  if (quality === "stale" || quality === "unreliable") return `${quality} view`;
+  if (model.silent.size > 0) return `${count(model.silent.size)} silent`;
+  return quality === "partial" ? "partial view" : "all alive";
+}
+
+// A browser may slow or freeze a hidden tab, so there the title says when it was true.
+function drawTitle() {
+  const { quality } = document.body.dataset;
+  const when = document.hidden && quality !== "stale" ? ` at ${clockTime(answeredAt)}` : "";
+  document.title = `(${verdict(quality)}${when}) Hearsay`;
 }
 
 const refresh = oneAtATime(async () => {
@@ -53,22 +67,30 @@ const refresh = oneAtATime(async () => {
     drawFleet();
     drawLists();
     drawSearch();
-    await Promise.all([refreshWorker(), refreshMatrix()]);
-    answeredAt = performance.now();
+    if (!document.hidden) await Promise.all([refreshWorker(), refreshMatrix()]);
+    answeredAt = Date.now();
     drawBanner(model.view.quality, warningFor(model.view));
   } catch (error) {
-    const age = duration(Math.round(performance.now() - answeredAt));
-    drawBanner("stale", ["Stale view", `No answer from the dashboard for ${age}: ${error.message}`]);
+    drawUnanswered(error.message);
   }
 });
 
+function drawUnanswered(reason) {
+  const age = duration(Date.now() - answeredAt);
+  drawBanner("stale", ["Stale view", `No answer from the dashboard for ${age}: ${reason}`]);
+}
+
 async function poll() {
-  if (!document.hidden) await refresh();
+  await refresh();
   setTimeout(poll, POLL_MS);
 }
 
 byId("silent-after").onchange = refresh;
 byId("unheard-after").onchange = refresh;
 window.onhashchange = refresh;
-document.onvisibilitychange = refresh;
+document.onvisibilitychange = () => {
+  if (Date.now() - answeredAt > OVERDUE_MS) drawUnanswered("this tab was asleep");
+  else if (model.view) drawTitle();
+  refresh();
+};
 poll();

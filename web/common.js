@@ -59,6 +59,13 @@ export function duration(ms) {
   return `${Math.floor(ms / 3_600_000)} h`;
 }
 
+// On the viewer's clock, with the date unless that is today.
+export function clockTime(ms) {
+  const time = new Date(ms);
+  const date = time.toDateString() === new Date().toDateString() ? {} : { dateStyle: "short" };
+  return time.toLocaleString("sv-SE", { ...date, timeStyle: "medium" }); // ISO 8601's order.
+}
+
 export async function ask(path, parameters = {}) {
   const url = `api/${path}?${new URLSearchParams(parameters)}`;
   const response = await fetch(url, { signal: AbortSignal.timeout(3000) });

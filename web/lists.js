@@ -5,11 +5,12 @@ import { model } from "./model.js";
 const MAX_ROWS = 100;
 const URGENCY = ["crashed", "stalled", "machine_unheard", "closed", "never_started"];
 
-function drawList(id, headings, entries, toRow, whenEmpty) {
-  if (entries.length === 0) return render(byId(id), note(whenEmpty));
+function drawList(id, headings, entries, toRow, footnote) {
   const rest = entries.length - MAX_ROWS;
-  render(byId(id), table(headings, entries.slice(0, MAX_ROWS).map(toRow)),
-    ...(rest > 0 ? [note(`and ${count(rest)} more; the search finds any of them`)] : []));
+  render(byId(id),
+    ...(entries.length > 0 ? [table(headings, entries.slice(0, MAX_ROWS).map(toRow))] : []),
+    ...(rest > 0 ? [note(`and ${count(rest)} more; the search finds any of them`)] : []),
+    ...(footnote ? [note(footnote)] : []));
 }
 
 // An unheard machine is one line, so that a partition does not bury the single failures.
@@ -34,10 +35,21 @@ function unheardRow({ id, unheard_for_ms, unread }) {
   return [workerLink(worker), worker.machine_name, duration(unheard_for_ms), count(unread)];
 }
 
+function drawSilent() {
+  const least = Number(byId("silent-after").value);
+  const all = silentEntries();
+  // The default hides nothing, so that a crash is listed at once.
+  const listed = all.filter(({ silent_for_ms }) => least <= 1000 || silent_for_ms >= least);
+  const hidden = all.length - listed.length;
+  drawList("silent", ["Worker", "Machine", "Cause", "Silent for", "Unread"], listed, silentRow,
+    all.length === 0 ? "No worker is silent."
+      : hidden > 0 && `Not listed: ${count(hidden)} silent for less than ${duration(least)}.`);
+}
+
 export function drawLists() {
-  drawList("silent", ["Worker", "Machine", "Cause", "Silent for", "Unread"], silentEntries(),
-    silentRow, "No worker is silent.");
+  drawSilent();
   drawList("unheard", ["Worker", "Machine", "Unheard for", "Unread"],
     [...model.unheard.values()].sort((a, b) => b.unheard_for_ms - a.unheard_for_ms), unheardRow,
-    "Every live worker has been heard from.");
+    model.unheard.size === 0 &&
+      `Every live worker was heard from within ${duration(Number(byId("unheard-after").value))}.`);
 }

@@ -33,12 +33,12 @@ function setViewport(row, column, span) {
   viewport.column = clamp(column, 0, total - span);
 }
 
-function paint({ behind_ms: cells, columns }) {
+function paint({ behind_ms: cells, history_ms, columns }) {
   const image = new ImageData(columns.length, cells.length);
   const silent = columns.map((id) => model.silent.has(id));
   image.data.fill(255);
   cells.forEach((line, y) => line.forEach((behind, x) =>
-    image.data.set(colourOf(behind, silent[x]), 4 * (y * columns.length + x))));
+    image.data.set(colourOf(behind, history_ms, silent[x]), 4 * (y * columns.length + x))));
   return createImageBitmap(image);
 }
 
@@ -158,7 +158,8 @@ function describe(cell) {
   const [knower, subject] = [cell.knower.name, cell.subject.name];
   if (cell.behind === null) return `Nothing is known of what ${knower} knows of ${subject}.`;
   if (cell.behind === 0) return `${knower} has the newest known event of ${subject}.`;
-  return `${knower} is behind on ${subject} by ${duration(cell.behind)}, as far as is known here.`;
+  const over = cell.behind >= tile.answer.history_ms ? "over " : "";
+  return `${knower} is behind on ${subject} by ${over}${duration(cell.behind)}, as far as is known here.`;
 }
 
 function move(row, column, span) {

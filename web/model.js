@@ -10,7 +10,7 @@ export const model = {
   byName: new Map(),
   machines: new Map(),
   view: null,
-  silent: new Map(),
+  silent: new Map(), // Every flagged worker, whatever the list's threshold.
   unheard: new Map(), // Only those that are not silent as well.
   unheardMachines: new Map(),
 };
@@ -33,7 +33,7 @@ export async function refreshModel(thresholds) {
   // The fleet file may have changed between the two answers.
   const isMember = ({ id }) => model.byId.has(id);
   model.view = fleet.view;
-  model.silent = indexed(fleet.silent.filter(isMember));
+  model.silent = indexed([...fleet.silent, ...fleet.flagged].filter(isMember));
   model.unheard = indexed(fleet.unheard.filter((one) => isMember(one) && !model.silent.has(one.id)));
   model.unheardMachines = indexed(fleet.unheard_machines);
 }

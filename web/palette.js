@@ -8,13 +8,15 @@ const STOPS = [
   { ms: 30_000, label: "30 s", rgb: [255, 208, 112] },
 ];
 const NOTHING_KNOWN = [9, 12, 18];
+const BEFORE_RECORD = [120, 126, 138];
 const LAST_OF_SILENT = [112, 88, 178];
 
 const css = (rgb) => `rgb(${rgb.join(" ")})`;
 
 // Nobody can be behind on a worker that has gone silent, so its column would look healthy.
-export function colourOf(behindMs, subjectIsSilent) {
+export function colourOf(behindMs, historyMs, subjectIsSilent) {
   if (behindMs === null) return NOTHING_KNOWN;
+  if (behindMs > 0 && behindMs >= historyMs && historyMs < STOPS.at(-1).ms) return BEFORE_RECORD;
   if (subjectIsSilent && behindMs === 0) return LAST_OF_SILENT;
   const above = STOPS.findIndex(({ ms }) => ms > behindMs);
   if (above < 0) return STOPS.at(-1).rgb;
@@ -33,4 +35,4 @@ const ramp = element("span", { className: "ramp" },
   ...STOPS.map(({ label }) => element("span", {}, label)));
 ramp.style.setProperty("--stops", STOPS.map(({ rgb }) => css(rgb)).join());
 byId("matrix-legend").append("behind by", ramp, key("has a silent worker's last", LAST_OF_SILENT),
-  key("nothing known", NOTHING_KNOWN));
+  key("behind, for a time unknown", BEFORE_RECORD), key("nothing known", NOTHING_KNOWN));

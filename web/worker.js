@@ -8,7 +8,8 @@ function facts({ presence, newest }) {
   const pairs = [
     ["Last sign of life", presence.incarnation ? `${duration(presence.silent_for_ms)} ago` : "none"],
     ["State last heard", newest ? `${duration(presence.unheard_for_ms)} ago` : "never"],
-    ["Newest event", newest ? count(newest.event) : "none known"],
+    ["Newest event", newest?.incarnation === presence.incarnation && newest ? count(newest.event)
+      : "none known"],
     ["Incarnation", presence.incarnation ?? "none known"],
     ["Restarts", count(presence.restarts)],
     ["Unread messages", count(presence.unread)],
@@ -29,20 +30,28 @@ function ranking(title, explanation, holders, heading, figure) {
   ];
 }
 
-function rankings({ holders, readers }, incarnation) {
-  const event = ({ stamp }) => (stamp?.incarnation === incarnation ? "" : "old ") + count(stamp?.event ?? 0);
+function lostReader(reader) {
+  if (!reader) return [];
+  const name = model.byId.get(reader.id)?.name ?? `Worker ${reader.id}`;
+  return [element("p", { className: "note warning" }, `${name} read it last, at send ` +
+    `${count(reader.send_count)}, but has since gone silent or restarted.`)];
+}
+
+function rankings({ holders, readers, lost_reader }) {
   return [
-    ...ranking("Best holders", "know its newest events", holders, "Event", event),
+    ...ranking("Best holders", "know its newest events", holders, "Event",
+      ({ stamp }) => count(stamp.event)),
     ...ranking("Last readers", "read its latest messages", readers, "Send",
       ({ send_count }) => count(send_count)),
+    ...lostReader(lost_reader),
   ];
 }
 
-function previousIncarnation({ holders, readers }) {
-  const incarnation = (holders[0] ?? readers[0])?.stamp?.incarnation;
+function previousIncarnation(previous) {
+  const incarnation = (previous.holders[0] ?? previous.lost_reader)?.stamp?.incarnation;
   if (!incarnation) return [];
   return [element("div", { className: "previous" }, note(`Previous incarnation, ${incarnation}`),
-    ...rankings({ holders, readers }, incarnation))];
+    ...rankings(previous))];
 }
 
 export async function refreshWorker() {
@@ -53,11 +62,12 @@ export async function refreshWorker() {
     return render(byId("worker"), element("h2", {}, "Worker"), note(hint));
   }
   const answer = await ask("worker", { name: worker.name });
-  const state = stateOf(worker.id);
+  const { cause } = answer.presence;
+  const state = cause !== "none" ? cause : stateOf(worker.id);
   render(byId("worker"),
     element("h2", {}, worker.name, element("small", {}, `on ${worker.machine_name}`), badge(state)),
     note(STATES[state].meaning),
     facts(answer),
-    ...rankings(answer.freshest, answer.presence.incarnation),
+    ...rankings(answer.freshest),
     ...previousIncarnation(answer.previous));
 }

@@ -59,6 +59,9 @@ struct Freshest {
   Ranking holders;  ///< By stamp. A tie goes to the last reader. Empty if none is known.
   Ranking readers;  ///< By the send count of the message read. Empty if none is known.
   Coverage coverage;
+  /// Who read a later message than any of `readers`, but has since gone silent or restarted. Its
+  /// `incarnation` is 0 if no such reader is known.
+  Holder lost_reader;
 };
 
 struct FreshestOptions {

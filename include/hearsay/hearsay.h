@@ -168,6 +168,7 @@ hearsay_code hearsay_worker_receive(hearsay_worker* worker, int64_t timeout_ns,
 hearsay_code hearsay_worker_confirm(hearsay_worker* worker, hearsay_message_id id);
 /* `stamp` may be null. */
 hearsay_code hearsay_worker_tick(hearsay_worker* worker, hearsay_stamp* stamp);
+hearsay_code hearsay_worker_busy_for(hearsay_worker* worker, int64_t span_ns);
 
 hearsay_code hearsay_worker_outcomes(hearsay_worker* worker, const hearsay_outcomes** outcomes);
 bool hearsay_worker_earlier_outcomes_lost(const hearsay_worker* worker);
@@ -220,6 +221,7 @@ typedef struct hearsay_freshest {
   hearsay_ranking holders;
   hearsay_ranking readers;
   hearsay_coverage coverage;
+  hearsay_holder lost_reader; /* Its incarnation is 0 if there is none. */
 } hearsay_freshest;
 
 typedef struct hearsay_freshest_all {

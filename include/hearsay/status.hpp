@@ -44,6 +44,7 @@ struct QueueStatus {
   std::uint64_t spilled_bytes = 0;
   std::uint64_t send_buffer_bytes = 0;  ///< Held by messages that no receiver has accepted yet.
   std::uint64_t refusals = 0;           ///< Sends refused to its current incarnation.
+  std::uint64_t stuck_channels = 0;     ///< Of those that it sends on.
 };
 
 enum class Obstacle : std::uint8_t {
@@ -53,15 +54,31 @@ enum class Obstacle : std::uint8_t {
   receiver_stopping,
   outcomes_unread,
 };
+inline constexpr std::size_t kObstacles = static_cast<std::size_t>(Obstacle::outcomes_unread) + 1;
 std::string_view name(Obstacle obstacle);
 
-/// A channel from a worker of this machine whose messages cannot move.
+/// A channel from a worker of this machine whose messages cannot move, or that takes no more until
+/// its outcomes are read.
 struct StuckChannel {
   WorkerId sender = 0;
   WorkerId receiver = 0;
   Obstacle obstacle = Obstacle::receiver_not_running;
   Duration stuck_for{};
   std::uint64_t waiting = 0;  ///< Messages.
+};
+
+/// All the stuck channels that have one obstacle.
+struct StuckTotal {
+  Obstacle obstacle = Obstacle::receiver_not_running;
+  std::uint64_t channels = 0;
+  Duration longest{};
+};
+
+/// A channel from a worker of this machine into a queue that `Queries::health` lists as a backlog.
+struct FedBacklog {
+  WorkerId sender = 0;
+  WorkerId receiver = 0;
+  std::uint64_t queued = 0;  ///< Messages that the receiver has accepted, and not yet confirmed.
 };
 
 /// A figure that the agent keeps. Counters start from 0 when the agent starts.
@@ -84,6 +101,9 @@ struct Status {
   std::vector<QueueStatus> queues;
   std::vector<StuckChannel> stuck;  ///< At most 64.
   std::vector<Metric> metrics;
+  std::vector<StuckTotal> stuck_totals;  ///< One for each obstacle, however many are stuck.
+  std::vector<FedBacklog> fed_backlogs;  ///< At most 256.
+  std::string version;                   ///< The agent's, such as "0.2.0".
 
   /// The named metric's value, or 0.
   [[nodiscard]] std::uint64_t metric(std::string_view name) const;

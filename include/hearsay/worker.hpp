@@ -76,7 +76,7 @@ struct Stats {
 /// Fork: in a child, every call that can fail does so with `forked`. The child may destroy the
 /// handle or open another worker, and never keeps the parent's name in use.
 ///
-/// Life: a worker counts as alive while it calls the library or waits in it.
+/// Life: a worker counts as alive while it calls the library or waits in it, or is `busy_for`.
 ///
 /// Every call that returns a `Result` may also fail with `closed`, `forked` or `evicted`.
 /// A stopped agent is not an error: messages wait, and move again when it is back.
@@ -114,6 +114,12 @@ class Worker : public Queries {
 
   /// Records a local event, which is always a new one.
   [[nodiscard]] virtual Result<Stamp> tick() = 0;
+
+  static constexpr Duration kLongestBusy = std::chrono::hours(24);
+  /// "I may make no call for this long." Until then the worker counts as alive, but a crash still
+  /// shows at once. Each call replaces the last, so 0 ends it early. Fails with `invalid_argument`
+  /// unless `span` is from 0 to `kLongestBusy`.
+  [[nodiscard]] virtual Result<> busy_for(Duration span) = 0;
 
   /// The outcomes not yet reported, each once. A channel's come in the order of their ids.
   /// Works after `close` too.

@@ -49,16 +49,18 @@ inline hearsay_coverage to_c(const Coverage& coverage) {
 
 inline hearsay_claim to_c(const Claim& claim) { return {claim.incarnation, to_c(claim.stamp)}; }
 
+inline hearsay_holder to_c(const Holder& holder) {
+  return {.worker = holder.worker,
+          .incarnation = holder.incarnation,
+          .stamp = to_c(holder.stamp),
+          .age_ns = holder.age.count(),
+          .send_count = holder.send_count};
+}
+
 inline hearsay_ranking to_c(const Ranking& ranking) {
   hearsay_ranking converted{};
   static_assert(std::size(converted.items) == Ranking::kCapacity);
-  for (const Holder& holder : ranking) {
-    converted.items[converted.count++] = {.worker = holder.worker,
-                                          .incarnation = holder.incarnation,
-                                          .stamp = to_c(holder.stamp),
-                                          .age_ns = holder.age.count(),
-                                          .send_count = holder.send_count};
-  }
+  for (const Holder& holder : ranking) converted.items[converted.count++] = to_c(holder);
   return converted;
 }
 
@@ -66,7 +68,8 @@ inline hearsay_freshest to_c(const Freshest& freshest) {
   return {.subject = freshest.subject,
           .holders = to_c(freshest.holders),
           .readers = to_c(freshest.readers),
-          .coverage = to_c(freshest.coverage)};
+          .coverage = to_c(freshest.coverage),
+          .lost_reader = to_c(freshest.lost_reader)};
 }
 
 inline hearsay_presence to_c(const Presence& presence) {

@@ -78,6 +78,10 @@ hearsay_code hearsay_worker_tick(hearsay_worker* worker, hearsay_stamp* stamp) {
   return guard([&] { return store(object(worker)->tick(), stamp); });
 }
 
+hearsay_code hearsay_worker_busy_for(hearsay_worker* worker, int64_t span_ns) {
+  return guard([&] { return object(worker)->busy_for(Duration(span_ns)); });
+}
+
 hearsay_code hearsay_worker_outcomes(hearsay_worker* worker, const hearsay_outcomes** outcomes) {
   return guard([&] {
     Answer memory;

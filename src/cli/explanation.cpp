@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cli/table.hpp"
 
 namespace hearsay::cli {
@@ -40,34 +42,49 @@ std::string describe_life(const Names& names, const Presence& presence) {
                      fmt::arg("time", utc_time(presence.silent_for)));
 }
 
-void describe_hearers(const Names& names, const Explanation& explanation,
+std::string who(const Names& names, const Holder& holder) {
+  return fmt::format("{} on {}", names.worker(holder.worker), names.home_of(holder.worker));
+}
+
+// `subject` is what the sentences call the incarnation that `answer` is about.
+void describe_hearers(const Names& names, const Freshest& answer, std::string_view subject,
                       std::vector<std::string>& lines) {
-  const auto& [subject, holders, readers, coverage] = explanation.freshest;
-  const auto who = [&](const Holder& holder) {
-    return fmt::format("{} on {}", names.worker(holder.worker), names.home_of(holder.worker));
-  };
-  if (!readers.empty()) {
-    lines.push_back(fmt::format("{} heard from it last, and read its send number {}.",
-                                who(readers[0]), readers[0].send_count));
+  const bool has_lost_reader = answer.lost_reader.incarnation != 0;
+  if (has_lost_reader) lines.push_back(describe_lost_reader(names, answer.lost_reader, subject));
+  if (!answer.readers.empty()) {
+    lines.push_back(fmt::format("{}{} heard from {} last, and read its send number {}.",
+                                has_lost_reader ? "Of those still running, " : "",
+                                who(names, answer.readers[0]), subject,
+                                answer.readers[0].send_count));
   }
-  if (!holders.empty()) {
-    lines.push_back(fmt::format("{} holds the newest knowledge of it: {}.", who(holders[0]),
-                                describe(holders[0].stamp)));
+  if (!answer.holders.empty()) {
+    lines.push_back(fmt::format("{} holds the newest knowledge of {}: {}.",
+                                who(names, answer.holders[0]), subject,
+                                describe(answer.holders[0].stamp)));
+  }
+}
+
+void describe_knowledge(const Names& names, const Explanation& explanation,
+                        std::vector<std::string>& lines) {
+  describe_hearers(names, explanation.current, "it", lines);
+  if (!explanation.current.holders.empty()) {
     lines.push_back(fmt::format("Another worker last learnt something new of it {} ago.",
                                 rough(explanation.presence.unheard_for)));
   } else if (explanation.presence.incarnation != 0) {
-    lines.emplace_back("No running worker is known to have heard of it.");
+    lines.emplace_back("No running worker is known to have heard of its current incarnation.");
+    describe_hearers(names, explanation.previous, "an earlier incarnation", lines);
   }
 }
 
 std::string describe_backlog(const Explanation& explanation) {
   const auto& queue = explanation.queue;
-  const std::uint64_t unread = queue ? queue->unread : explanation.presence.unread;
-  if (unread == 0) return "It has no unread messages.";
-  if (!queue)
-    return fmt::format("It had {} when last reported.", counted(unread, "unread message"));
+  if (!queue) {
+    return fmt::format("It had {} when last reported.",
+                       counted(explanation.presence.unread, "unread message"));
+  }
+  if (queue->unread == 0) return "It has no unread messages.";
   return fmt::format("It has {}, the oldest {} old, with {} on disk.",
-                     counted(unread, "unread message"), rough(queue->oldest_unread),
+                     counted(queue->unread, "unread message"), rough(queue->oldest_unread),
                      rough_size(queue->spilled_bytes));
 }
 
@@ -89,8 +106,11 @@ std::string describe_stuck(const Names& names, const StuckChannel& channel) {
       cause = receiver + " has stopped taking messages";
       break;
     case Obstacle::outcomes_unread:
-      cause = sender + " has not read the outcomes of its failed messages";
-      break;
+      return fmt::format(
+          "The channel from {0} to {1} has been stuck for {2}: {0} has not read the outcomes of "
+          "its "
+          "failed messages, and must call `outcomes`.",
+          sender, receiver, rough(channel.stuck_for));
   }
   return fmt::format("The channel from {} to {} has been stuck for {} with {}: {}.", sender,
                      receiver, rough(channel.stuck_for), counted(channel.waiting, "message"),
@@ -99,8 +119,16 @@ std::string describe_stuck(const Names& names, const StuckChannel& channel) {
 
 }  // namespace
 
+std::string describe_lost_reader(const Names& names, const Holder& reader,
+                                 std::string_view subject) {
+  return fmt::format(
+      "{} read the last known message from {}, send number {}, but has since gone silent or "
+      "restarted.",
+      who(names, reader), subject, reader.send_count);
+}
+
 Explanation explain(Observer& observer, WorkerId worker, std::span<const Status> agents) {
-  Explanation explanation{observer.presence(worker), observer.freshest(worker)};
+  Explanation explanation{http::hearers_of(observer, worker)};
   for (const Status& agent : agents) {
     for (const QueueStatus& queue : agent.queues) {
       if (queue.worker == worker) explanation.queue = queue;
@@ -120,7 +148,7 @@ std::vector<std::string> sentences(const Names& names, const Explanation& explan
     lines.push_back(fmt::format("It has restarted {} since its machine booted.",
                                 counted(presence.restarts, "time")));
   }
-  describe_hearers(names, explanation, lines);
+  describe_knowledge(names, explanation, lines);
   if (presence.incarnation != 0) lines.push_back(describe_backlog(explanation));
   if (explanation.queue && explanation.queue->refusals != 0) {
     lines.push_back(
@@ -128,6 +156,13 @@ std::vector<std::string> sentences(const Names& names, const Explanation& explan
   }
   for (const StuckChannel& channel : explanation.stuck) {
     lines.push_back(describe_stuck(names, channel));
+  }
+  const std::uint64_t listed =
+      std::ranges::count(explanation.stuck, presence.worker, &StuckChannel::sender);
+  if (explanation.queue && explanation.queue->stuck_channels > listed) {
+    lines.push_back(fmt::format("It sends on {}, which its agent has no room to list.",
+                                counted(explanation.queue->stuck_channels - listed,
+                                        listed == 0 ? "stuck channel" : "more stuck channel")));
   }
   return lines;
 }

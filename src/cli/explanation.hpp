@@ -2,20 +2,25 @@
 #pragma once
 
 #include "cli/view.hpp"
+#include "http/hearers.hpp"
 
 namespace hearsay::cli {
 
-struct Explanation {
-  Presence presence;
-  Freshest freshest;
+struct Explanation : http::Hearers {
   std::optional<QueueStatus> queue;  // Only its own agent knows this.
   std::vector<StuckChannel> stuck;   // To or from it. Only a sender's agent knows of each.
 
-  [[nodiscard]] bool healthy() const { return presence.cause == Cause::none && stuck.empty(); }
+  [[nodiscard]] bool healthy() const {
+    return presence.cause == Cause::none && stuck.empty() && (!queue || queue->stuck_channels == 0);
+  }
 };
 
 // `agents` are those that can be read from this host.
 Explanation explain(Observer& observer, WorkerId worker, std::span<const Status> agents);
+
+// Says that the worker which read a subject's last message can no longer be asked.
+std::string describe_lost_reader(const Names& names, const Holder& reader,
+                                 std::string_view subject);
 
 std::vector<std::string> sentences(const Names& names, const Explanation& explanation);
 

@@ -31,15 +31,20 @@ Json presence_json(const Names& names, const Presence& presence) {
                     {"unread", presence.unread}});
 }
 
-Json ranking_json(const Names& names, const Ranking& ranking) {
-  return array_of(ranking, [&](const Holder& holder) {
+Json freshest_json(const Names& names, const Freshest& answer) {
+  const auto holder_json = [&](const Holder& holder) {
     return object_of({{"worker", names.worker(holder.worker)},
                       {"machine", names.home_of(holder.worker)},
                       {"incarnation", incarnation_json(holder.incarnation)},
                       {"stamp", stamp_json(holder.stamp)},
                       {"send_count", holder.send_count},
                       {"age_ms", milliseconds(holder.age)}});
-  });
+  };
+  return object_of(
+      {{"holders", array_of(answer.holders, holder_json)},
+       {"readers", array_of(answer.readers, holder_json)},
+       {"lost_reader",
+        answer.lost_reader.incarnation != 0 ? holder_json(answer.lost_reader) : Json()}});
 }
 
 Json queue_json(const Names& names, const QueueStatus& queue) {
@@ -48,7 +53,8 @@ Json queue_json(const Names& names, const QueueStatus& queue) {
           {"oldest_unread_ms", milliseconds(queue.oldest_unread)},
           {"spilled_bytes", queue.spilled_bytes},
           {"send_buffer_bytes", queue.send_buffer_bytes},
-          {"refusals", queue.refusals}};
+          {"refusals", queue.refusals},
+          {"stuck_channels", queue.stuck_channels}};
 }
 
 Json stuck_json(const Names& names, const StuckChannel& channel) {

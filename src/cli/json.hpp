@@ -20,7 +20,7 @@ double milliseconds(Duration duration);
 
 Json coverage_json(const Coverage& coverage);
 Json presence_json(const Names& names, const Presence& presence);
-Json ranking_json(const Names& names, const Ranking& ranking);
+Json freshest_json(const Names& names, const Freshest& answer);
 Json queue_json(const Names& names, const QueueStatus& queue);
 Json stuck_json(const Names& names, const StuckChannel& channel);
 

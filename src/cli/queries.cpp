@@ -1,6 +1,7 @@
 // `hearsay knows`, `freshest`, `silent` and `watch`.
 #include <fmt/format.h>
 
+#include "cli/explanation.hpp"
 #include "cli/json.hpp"
 #include "cli/stream.hpp"
 #include "cli/table.hpp"
@@ -85,17 +86,28 @@ void print_freshest(const Names& names, const Freshest& answer) {
     fmt::print("No holder of {} is known.\n", names.worker(answer.subject));
   fmt::print("\n");
   print_ranking(names, answer.readers, "LAST READER");
-  if (answer.readers.empty()) fmt::print("No last reader is known.\n");
+  if (answer.lost_reader.incarnation != 0) {
+    fmt::print("{}\n",
+               describe_lost_reader(names, answer.lost_reader, names.worker(answer.subject)));
+  } else if (answer.readers.empty()) {
+    fmt::print("No last reader is known.\n");
+  }
 }
 
-void print_winners(const Names& names, const std::vector<Freshest>& answers) {
+void print_winners(const Names& names, Observer& observer, const std::vector<Freshest>& answers) {
   const auto winner = [&](const Ranking& ranking) {
     return ranking.empty() ? "-" : names.worker(ranking[0].worker);
   };
   Table table({"WORKER", "HOLDER", "LAST READER", "NEWEST KNOWN"});
   for (const Freshest& answer : answers) {
-    table.add({names.worker(answer.subject), winner(answer.holders), winner(answer.readers),
-               describe(answer.holders.empty() ? Stamp{} : answer.holders[0].stamp)});
+    const Stamp newest = answer.holders.empty() ? Stamp{} : answer.holders[0].stamp;
+    const bool is_earlier =
+        newest.known() && newest.incarnation < observer.presence(answer.subject).incarnation;
+    const std::string lost = answer.lost_reader.incarnation != 0
+                                 ? " (lost: " + names.worker(answer.lost_reader.worker) + ")"
+                                 : "";
+    table.add({names.worker(answer.subject), winner(answer.holders), winner(answer.readers) + lost,
+               describe(newest) + (is_earlier ? " (an earlier one)" : "")});
   }
   table.print();
 }
@@ -112,15 +124,20 @@ Exit freshest(const FreshestQuery& options) {
 
   if (options.json) {
     for (const Freshest& answer : answers) {
-      print_json(object_of({{"subject", names.worker(answer.subject)},
-                            {"holders", ranking_json(names, answer.holders)},
-                            {"readers", ranking_json(names, answer.readers)},
-                            {"coverage", coverage_json(answer.coverage)}}));
+      Json json = object_of({{"subject", names.worker(answer.subject)}});
+      json.update(freshest_json(names, answer));
+      json["coverage"] = coverage_json(answer.coverage);
+      print_json(json);
     }
   } else if (all) {
-    print_winners(names, answers);
+    print_winners(names, *observer, answers);
   } else {
-    print_freshest(names, answers.front());
+    const Freshest& answer = answers.front();
+    print_freshest(names, answer);
+    if (!options.previous && !answer.holders.empty() &&
+        answer.holders[0].stamp.incarnation < observer->presence(answer.subject).incarnation) {
+      fmt::print("These are of an earlier incarnation: no holder of the current one is known.\n");
+    }
   }
   return verdict(all || !answers.front().holders.empty(), observer->coverage());
 }

@@ -100,6 +100,13 @@ void print_queues(const Names& names, const Status& status) {
                std::string(name(channel.obstacle))});
   }
   print_section(stuck);
+  for (const StuckTotal& total : status.stuck_totals) {
+    const std::uint64_t listed =
+        std::ranges::count(status.stuck, total.obstacle, &StuckChannel::obstacle);
+    if (total.channels <= listed) continue;
+    fmt::print("Not listed: {} stuck on {}.\n", counted(total.channels - listed, "channel"),
+               name(total.obstacle));
+  }
 }
 
 void print_status(const Names& names, const Status& status, bool all) {

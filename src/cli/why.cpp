@@ -36,17 +36,17 @@ Exit run(const Options& options) {
 
   if (options.json) {
     Json json = presence_json(names, found.presence);
-    json["holders"] = ranking_json(names, found.freshest.holders);
-    json["readers"] = ranking_json(names, found.freshest.readers);
+    json.update(freshest_json(names, found.current));
+    json["previous"] = freshest_json(names, found.previous);
     json["queue"] = found.queue ? queue_json(names, *found.queue) : Json();
     json["stuck"] = array_of(found.stuck, [&](auto& each) { return stuck_json(names, each); });
     json["explanation"] = lines;
-    json["coverage"] = coverage_json(found.freshest.coverage);
+    json["coverage"] = coverage_json(found.current.coverage);
     print_json(json);
   } else {
     fmt::print("{}\n", fmt::join(lines, "\n"));
   }
-  return verdict(found.healthy(), found.freshest.coverage);
+  return verdict(found.healthy(), found.current.coverage);
 }
 
 }  // namespace

@@ -8,6 +8,8 @@ namespace hearsay {
 
 std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now) {
   mailbox.header->life.store(now);
+  mailbox.header->busy_until.store(0);
+  mailbox.header->refused.clear();
   return mailbox.header->request.fetch_add(1) + 1;
 }
 
@@ -58,6 +60,14 @@ Stamp Endpoint::tick(Time now) {
   return stamp_;
 }
 
+Result<> Endpoint::busy_for(Duration span, Time now) {
+  if (span < Duration() || span > Worker::kLongestBusy)
+    return fail(Errc::invalid_argument, "a worker can be busy for 0 to 24 hours");
+  show_life(now);
+  mailbox_.header->busy_until.store(now + span.count());
+  return {};
+}
+
 void Endpoint::note_event(Time now) {
   if (now >= interval_ends_) tick(now);
 }
@@ -73,7 +83,10 @@ Result<MessageId> Endpoint::try_send(WorkerId peer, Bytes payload, Time now) {
     return fail(Errc::unknown_worker);
   }
   const std::uint64_t number = ledger_.next_number(peer);
-  if (number == 0) return fail(Errc::outcomes_unread);
+  if (number == 0) {
+    mailbox_.header->refused.add(peer, now);
+    return fail(Errc::outcomes_unread);
+  }
   if (!buffer_.make_room(peer, payload.size(), view_.column_count())) {
     refused_at_ = buffer_.releases_seen();
     return fail(Errc::no_room);

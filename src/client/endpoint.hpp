@@ -36,6 +36,7 @@ class Endpoint final : public Asker {
   Result<Message> try_receive(Time now);
   Result<> confirm(const MessageId& id);
   Stamp tick(Time now);
+  Result<> busy_for(Duration span, Time now);
   void stop_receiving();
   // Stopped, and no message is or will be waiting.
   [[nodiscard]] bool drained() const;

@@ -97,16 +97,17 @@ class Judge {
     if (q >= columns_) return;
     Field field;
     if (!options_.previous_incarnation) {
-      gather(q, field, [](Incarnation) { return 0; });
+      gather(out, field, [](Incarnation) { return 0; });
       // If a successor comes between the two, the same generation is found empty twice.
       if (field.size() == 0 && field.incarnation() != 0)
-        gather(q, field, [](Incarnation) { return 1; });
+        gather(out, field, [](Incarnation) { return 1; });
     } else {
       const Incarnation reported = view_.column(q).life.load().incarnation;
-      gather(q, field, [&](Incarnation held) {
+      gather(out, field, [&](Incarnation held) {
         return held < current_incarnation(reported, held, asker_, q) ? 0 : 1;
       });
     }
+    if (asker_ != nullptr) asker_->learn(q, out.lost_reader.stamp);
     if (field.size() == 0) return;
     rank(field, out);
     if (asker_ != nullptr) asker_->learn(q, out.holders[0].stamp);
@@ -132,11 +133,14 @@ class Judge {
 
   // `choose` is given the newer generation's incarnation, and returns the index of the one wanted.
   template <class Choose>
-  void gather(WorkerId subject, Field& field, Choose choose) const {
+  void gather(Freshest& out, Field& field, Choose choose) const {
+    const WorkerId subject = out.subject;
+    Holding last_reader;
     bool is_thinned = false;
     const bool whole = view_.column(subject).standings.read([&](const Standings& all) {
       const Generation& generation = all[choose(all[0].incarnation)];
       field.start(generation.incarnation);
+      last_reader = generation.last_reader;
       for (const Holdings* holdings : {&generation.holders, &generation.readers}) {
         for (const Holding held : *holdings) {
           if (!may_name(held.worker, held.incarnation)) continue;
@@ -153,6 +157,20 @@ class Judge {
     });
     if (!whole) return field.start(0);
     if (is_thinned) search_matrix(subject, field);
+    if (out.lost_reader.incarnation == 0 && is_lost(last_reader)) {
+      const Time since = static_cast<Time>(std::uint64_t{last_reader.since_ms} * kMillisecond);
+      out.lost_reader = {.worker = static_cast<WorkerId>(last_reader.worker),
+                         .incarnation = last_reader.incarnation,
+                         .stamp = {field.incarnation(), last_reader.event},
+                         .age = Duration(std::max<Time>(0, now_ - since)),
+                         .send_count = last_reader.send_count};
+    }
+  }
+
+  // Whether the reader is left out for a reason that the caller does not know.
+  [[nodiscard]] bool is_lost(const Holding& reader) const {
+    return reader.incarnation != 0 && !may_name(reader.worker, reader.incarnation) &&
+           reader.worker != asker_id_ && !is_excluded(reader.worker);
   }
 
   void search_matrix(WorkerId subject, Field& field) const {
@@ -218,7 +236,8 @@ class Judge {
 Freshest ViewReader::freshest(WorkerId q, const FreshestOptions& options, Time now) const {
   const Judge judge(view_, asker_, options, now);
   judge.expect(q);
-  Freshest answer{.subject = q, .holders = {}, .readers = {}, .coverage = coverage(now)};
+  Freshest answer{
+      .subject = q, .holders = {}, .readers = {}, .coverage = coverage(now), .lost_reader = {}};
   judge.answer(answer);
   return answer;
 }

@@ -113,6 +113,7 @@ std::vector<Outcome> Ledger::outcomes() {
     channels_[peer].listed = false;
   }
   unreported_.clear();
+  mailbox_.header->refused.clear();
   return out;
 }
 

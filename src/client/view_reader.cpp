@@ -136,6 +136,9 @@ Status ViewReader::status(Time now) const {
   fill(status.machines, board->machines);
   fill(status.queues, board->queues);
   fill(status.stuck, board->stuck);
+  fill(status.fed_backlogs, board->fed_backlogs);
+  fill(status.version, board->version);
+  fill(status.stuck_totals, board->stuck_totals);
 #define HEARSAY_COPY(name, is_counter, help) \
   status.metrics.push_back({#name, help, is_counter, board->metrics.name});
   HEARSAY_METRICS(HEARSAY_COPY)

@@ -34,6 +34,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Result<Message> receive(Deadline deadline) override;
   Result<> confirm(const MessageId& id) override;
   Result<Stamp> tick() override;
+  Result<> busy_for(Duration span) override;
   std::vector<Outcome> outcomes() override;
   void stop_receiving() override;
   Result<> flush(Deadline deadline) override;
@@ -275,6 +276,10 @@ Result<> SeatedWorker::confirm(const MessageId& id) {
 
 Result<Stamp> SeatedWorker::tick() {
   return while_open([&](Call& call) -> Result<Stamp> { return endpoint_.tick(call.now); });
+}
+
+Result<> SeatedWorker::busy_for(Duration span) {
+  return while_open([&](Call& call) { return endpoint_.busy_for(span, call.now); });
 }
 
 std::vector<Outcome> SeatedWorker::outcomes() {

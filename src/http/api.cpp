@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "fleet/text.hpp"
+#include "http/hearers.hpp"
 #include "http/json.hpp"
 
 namespace hearsay::http {
@@ -60,7 +61,9 @@ Json holder_json(const Holder& holder) {
 
 Json freshest_json(const Freshest& freshest) {
   return {{"holders", array_of(freshest.holders, holder_json)},
-          {"readers", array_of(freshest.readers, holder_json)}};
+          {"readers", array_of(freshest.readers, holder_json)},
+          {"lost_reader",
+           freshest.lost_reader.incarnation != 0 ? holder_json(freshest.lost_reader) : Json()}};
 }
 
 std::string_view quality_of(const Status& status) {
@@ -120,7 +123,15 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
                         {"name", names(machine.machine)},
                         {"unheard_for_ms", in_ms(machine.unheard_for)}});
   }
-  return {{"members_version", version_of(members_by_machine(queries))},
+  const auto members = members_by_machine(queries);
+  // The thresholds only choose what to list. A worker's state does not depend on them.
+  Json flagged = Json::array();
+  for (const Member& member : members) {
+    const Presence presence = queries.presence(member.id);
+    if (presence.cause != Cause::none) flagged.push_back(presence_json(presence));
+  }
+  return {{"members_version", version_of(members)},
+          {"flagged", std::move(flagged)},
           {"silent", array_of(queries.silent(silent, Silence::life).workers, presence_json)},
           {"unheard", array_of(queries.silent(unheard, Silence::state).workers, presence_json)},
           {"unheard_machines", std::move(machines)}};
@@ -131,11 +142,12 @@ Json worker_answer(const Request& request, Queries& queries) {
   if (name == nullptr) throw Refusal{400, "name is required"};
   const Result<WorkerId> id = queries.find(*name);
   if (!id) throw Refusal{404, id.error().message()};
+  const Hearers hearers = hearers_of(queries, *id);
   return {{"name", *name},
-          {"presence", presence_json(queries.presence(*id))},
+          {"presence", presence_json(hearers.presence)},
           {"newest", stamp_json(queries.knows(*id))},
-          {"freshest", freshest_json(queries.freshest(*id))},
-          {"previous", freshest_json(queries.freshest(*id, {.previous_incarnation = true}))}};
+          {"freshest", freshest_json(hearers.current)},
+          {"previous", freshest_json(hearers.previous)}};
 }
 
 // The workers that stand for one side of a viewport: the middle one of each equal slice.

@@ -131,21 +131,12 @@ void add_queues(Exposition& out, const Status& status, const MetricsServer::Work
 }
 
 void add_stuck_channels(Exposition& out, const Status& status) {
-  for (const auto obstacle :
-       {Obstacle::receiver_not_running, Obstacle::receiver_unreachable, Obstacle::receiver_full,
-        Obstacle::receiver_stopping, Obstacle::outcomes_unread}) {
-    unsigned count = 0;
-    Duration longest{};
-    for (const StuckChannel& channel : status.stuck) {
-      if (channel.obstacle != obstacle) continue;
-      ++count;
-      longest = std::max(longest, channel.stuck_for);
-    }
-    const Labels labels{{"obstacle", std::string(name(obstacle))}};
-    out.gauge("stuck_channels", "Channels from this machine that cannot move; at most 64", count,
+  for (const StuckTotal& total : status.stuck_totals) {
+    const Labels labels{{"obstacle", std::string(name(total.obstacle))}};
+    out.gauge("stuck_channels", "Channels from this machine that cannot move", total.channels,
               labels);
     out.gauge("stuck_longest_seconds", "How long the oldest of those has been stuck",
-              seconds(longest), labels);
+              seconds(total.longest), labels);
   }
 }
 

@@ -13,7 +13,8 @@ constexpr int kAgeToGap = 4;
 
 Duration StampHistory::Column::behind(Stamp held) const {
   const auto newer = std::ranges::upper_bound(sightings, held, {}, &Sighting::stamp);
-  return newer == sightings.end() ? Duration() : newer->age;
+  if (newer == sightings.end()) return {};
+  return (newer == sightings.begin() ? newer : newer - 1)->age;
 }
 
 void StampHistory::record(std::vector<Stamp> newest, Clock::time_point now) {

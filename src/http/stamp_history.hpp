@@ -21,7 +21,8 @@ class StampHistory {
   struct Column {
     std::vector<Sighting> sightings;
 
-    // How long ago a stamp above `held` was first seen, or 0. Errs on the short side.
+    // The age of the last moment at which `held` was still the newest, or 0 if it is now. If there
+    // was no such moment, this is the history's `reach`, and the true age is unknown.
     [[nodiscard]] Duration behind(Stamp held) const;
   };
 

@@ -13,6 +13,7 @@
 #include "base/time.hpp"
 #include "fleet/fleet.hpp"
 #include "ipc/latch.hpp"
+#include "ipc/refused_channels.hpp"
 #include "knowledge/row.hpp"
 
 namespace hearsay {
@@ -166,6 +167,7 @@ struct MailboxHeader {
   std::atomic<Incarnation> stopping;
   std::atomic<Incarnation> done_reading;
   std::atomic<std::uint64_t> refusals;
+  std::atomic<Time> busy_until;  // Until then it is alive for as long as it holds its lock.
   alignas(64) std::atomic<Time> life;
   std::atomic<Time> spins_until;  // The worker spins for replies, and asks the agent to as well.
   alignas(64) std::atomic<std::uint64_t> submitted;  // The tail of the submission ring.
@@ -189,6 +191,8 @@ struct MailboxHeader {
   DirtySet heard;    // Worker: `read` or `confirmed` changed.
   DirtySet learnt;   // Worker.
   DirtySet settled;  // Agent: `send` changed.
+
+  RefusedChannels refused;  // Worker.
 };
 
 // The sizes of a machine's mailboxes and matrix, fixed when its shared memory is first made.

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "base/metrics.hpp"
+#include "ipc/health_records.hpp"
 #include "ipc/mailbox.hpp"
 
 namespace hearsay {
@@ -71,6 +72,7 @@ struct Generation {
   std::uint64_t best_event = 0;  // Of any holder, gone or not.
   Holdings holders{};
   Holdings readers{};
+  Holding last_reader;  // Gone or not.
 };
 
 using Standings = std::array<Generation, 2>;  // The newer first.
@@ -126,6 +128,7 @@ struct ColumnGroup {
   std::array<Vitals, kBlockCells> vitals;
   std::array<Latch<RowEntry>, kBlockCells> rows;
   std::array<Column, kBlockCells> columns;
+  std::array<Seqlock<HealthRecord>, kBlockCells> health;
 };
 
 // The agent's record of a worker of this machine.
@@ -142,6 +145,7 @@ struct Grant {
   bool hosted = false;  // The mailbox exists, and the fleet file puts the worker here.
   bool earlier_outcomes_lost = false;
   std::uint16_t moves = 0;  // In the agent's fleet file, and so in any incarnation that it draws.
+  CrashRecord crashes;
 };
 inline constexpr std::size_t kMaxResidents = 1024;
 
@@ -190,8 +194,11 @@ struct StatusBoard {
   FixedList<MachineId, 64> waiting_for;
   FixedList<LinkStatus, 128> links;
   FixedList<StuckChannel, 64> stuck;
+  FixedList<StuckTotal, kObstacles> stuck_totals;
   FixedList<QueueStatus, kMaxResidents> queues;
   FixedList<MachineStatus, kMaxMachines> machines;
+  FixedList<FedBacklog, 256> fed_backlogs;
+  FixedList<char, 32> version;
 };
 
 struct Tenure {
@@ -225,6 +232,7 @@ struct ViewHeader {
   std::array<Latch<Grant>, kMaxResidents> grants;
   std::array<Latch<ChangeEntry>, kChangeRing> changes;
   Seqlock<StatusBoard> status;
+  IncidentRing incidents;
 };
 
 // Finds the parts of a mapped view, whose header must be ready.
@@ -252,6 +260,9 @@ class View {
   }
   [[nodiscard]] Column& column(std::size_t worker) const {
     return groups[worker / kBlockCells].columns[worker % kBlockCells];
+  }
+  [[nodiscard]] Seqlock<HealthRecord>& health(std::size_t worker) const {
+    return groups[worker / kBlockCells].health[worker % kBlockCells];
   }
   [[nodiscard]] bool is_member(std::size_t worker) const {
     return (header->members[worker / kBlockCells].load(std::memory_order_relaxed) &

@@ -26,6 +26,32 @@ void list_machines(StatusBoard& board, const Context& context, const Network& ne
   }
 }
 
+void list_stuck(StatusBoard& board, const StuckChannel& channel) {
+  board.stuck.push(channel);
+  StuckTotal& total = board.stuck_totals.items[static_cast<std::size_t>(channel.obstacle)];
+  ++total.channels;
+  total.longest = std::max(total.longest, channel.stuck_for);
+  const auto queues = std::span(board.queues.items).first(board.queues.count);
+  const auto queue = std::ranges::lower_bound(queues, channel.sender, {}, &QueueStatus::worker);
+  if (queue != queues.end() && queue->worker == channel.sender) ++queue->stuck_channels;
+}
+
+// The channels that the worker itself refuses sends on. The agent may have no trouble with them.
+void list_refused(StatusBoard& board, Resident& sender, const Context& context) {
+  const RefusedChannels& refused = sender.mailbox.header->refused;
+  const Time since = refused.since();
+  if (since == 0 || sender.grant().phase != Phase::running) return;
+  for (std::size_t index = 0; index < context.columns; ++index) {
+    const auto receiver = static_cast<WorkerId>(index);
+    if (!refused.has(receiver)) continue;
+    const Channel& channel = sender.outbox.channel(receiver);
+    if (channel.stuck_since != 0 && channel.obstacle == Obstacle::outcomes_unread) continue;
+    list_stuck(board,
+               {sender.id, receiver, Obstacle::outcomes_unread,
+                Duration(context.now - std::clamp<Time>(since, 0, context.now)), channel.count});
+  }
+}
+
 }  // namespace
 
 void publish_status(Context& context, const Network& network, const Exchange& exchange) {
@@ -47,8 +73,12 @@ void publish_status(Context& context, const Network& network, const Exchange& ex
            .send_buffer_bytes = resident->outbox.bytes(),
            .refusals = resident->mailbox.header->refusals.load(std::memory_order_relaxed)});
     }
+    board.stuck_totals.count = 0;
+    for (std::size_t obstacle = 0; obstacle < kObstacles; ++obstacle)
+      board.stuck_totals.push({.obstacle = static_cast<Obstacle>(obstacle)});
+    for (const auto& resident : exchange.residents) list_refused(board, *resident, context);
     exchange.outbound.for_each_stuck(
-        [&](const StuckChannel& channel) { board.stuck.push(channel); });
+        [&](const StuckChannel& channel) { list_stuck(board, channel); });
   });
 }
 

@@ -32,6 +32,23 @@ def test_knows_and_freshest_follow_a_message(shell):
     shell.listener("w0")
     eventually(lambda: shell.json("freshest w0 --previous", None)["readers"])
     assert shell.json("freshest w0 --previous")["readers"][0]["worker"] == "w1"
+    why = shell.json("why w0", None)
+    assert (why["readers"], why["previous"]["readers"][0]["worker"]) == ([], "w1")
+    assert "w1 on m1 heard from an earlier incarnation last" in shell.run("why w0", None)
+    assert "of an earlier incarnation" in shell.run("freshest w0")
+    assert "(an earlier one)" in shell.run("freshest").splitlines()[1]
+
+
+def test_a_last_reader_that_goes_silent_is_still_named(shell):
+    shell.boot("--machines 3 --workers 3")
+    reader = shell.listener("w1")
+    shell.run("send --from w0 --to w1 hello")
+    eventually(lambda: shell.json("why w0 -m m2", None)["readers"])
+    assert shell.json("why w0 -m m2", None)["lost_reader"] is None
+    reader.kill()
+    assert eventually(lambda: shell.json("why w0 -m m2", None)["lost_reader"])["worker"] == "w1"
+    for command in ["why", "freshest"]:
+        assert "w1 on m1 read the last known message" in shell.run(f"{command} w0 -m m2", 1)
 
 
 def test_silent_and_why_name_each_cause(shell):

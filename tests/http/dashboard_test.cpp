@@ -46,6 +46,19 @@ TEST_F(DashboardTest, ListsSilentAndUnheardWorkers) {
   EXPECT_TRUE(get("/api/fleet?silent_ms=3600000")["silent"].empty());
 }
 
+TEST_F(DashboardTest, FlagsWorkersWhateverTheThresholds) {
+  json flagged = get("/api/fleet?silent_ms=3600000")["flagged"];
+  ASSERT_EQ(flagged.size(), 1);
+  EXPECT_EQ(flagged[0]["cause"], "crashed");
+}
+
+TEST_F(DashboardTest, KeepsIncarnationsApart) {
+  json answer = get("/api/worker?name=worker-29");
+  EXPECT_TRUE(answer["freshest"]["holders"].empty());
+  EXPECT_TRUE(answer["freshest"]["readers"].empty());
+  EXPECT_EQ(answer["previous"]["readers"][0]["send_count"], 77);
+}
+
 TEST_F(DashboardTest, SaysHowGoodItsViewIs) {
   EXPECT_EQ(get("/api/fleet")["view"]["quality"], "whole");
   fleet.cut(400);
@@ -96,7 +109,7 @@ TEST_F(DashboardTest, NamesWhatIsWrongWithARequest) {
   EXPECT_THAT(error("/api/other", 404), HasSubstr("/api/fleet"));
 }
 
-TEST(StampHistory, StaysSmallAndErrsShortByAtMostAQuarter) {
+TEST(StampHistory, StaysSmallAndErrsLongByAtMostAQuarter) {
   StampHistory history;
   const auto moment = [](std::uint64_t step) { return Clock::time_point(100ms * step); };
   for (std::uint64_t step = 1; step <= 36'000; ++step) {
@@ -107,10 +120,11 @@ TEST(StampHistory, StaysSmallAndErrsShortByAtMostAQuarter) {
   EXPECT_GE(history.reach(moment(36'000)), 5min);
   EXPECT_EQ(column.behind({1, 36'000}), 0s);
   for (std::uint64_t steps = 0; steps < 3000; ++steps) {
-    const Duration truth = 100ms * steps;
-    ASSERT_LE(column.behind({1, 35'999 - steps}), truth);
-    ASSERT_GE(column.behind({1, 35'999 - steps}), truth * 3 / 4);
+    const Duration truth = 100ms * (steps + 1);
+    ASSERT_GE(column.behind({1, 35'999 - steps}), truth);
+    ASSERT_LE(column.behind({1, 35'999 - steps}), truth * 5 / 4);
   }
+  EXPECT_EQ(column.behind({1, 1}), history.reach(moment(36'000)));
 }
 
 TEST(StampHistory, RemembersWhatARestartedAgentForgot) {

@@ -16,6 +16,8 @@ class FakeFleet final : public Queries {
   static constexpr Incarnation kIncarnation = (Incarnation{1} << 60) + 1;
   static constexpr WorkerId kCrashed = 17;
   static constexpr WorkerId kQuiet = 23;
+  static constexpr WorkerId kRestarted = 29;  // Nobody has heard from its new incarnation.
+  static constexpr WorkerId kBereaved = 31;   // Its last reader was `kCrashed`.
   static constexpr WorkerId kOddlyNamed = 5;
   static constexpr std::string_view kOddName = "<img src=x> &#é";
 
@@ -41,7 +43,8 @@ class FakeFleet final : public Queries {
 
   Freshest freshest(WorkerId q, const FreshestOptions& options) override {
     Freshest answer{q};
-    if (options.previous_incarnation) return answer;
+    if (options.previous_incarnation && q != kRestarted) return answer;
+    if (q == kBereaved) answer.lost_reader = {kCrashed, kIncarnation, knows(q), kEvent, 78};
     answer.holders = {{{{1, kIncarnation, knows(q), kEvent}, {2, kIncarnation, knows(q), kEvent}}},
                       2};
     answer.readers = {{{{3, kIncarnation, knows(q), kEvent, 77}}}, 1};
@@ -53,7 +56,8 @@ class FakeFleet final : public Queries {
                         : q == kCrashed ? Cause::crashed
                                         : Cause::none;
     const Duration age = kEvent * (now() - last_event(q));
-    return {q, kIncarnation, cause, cause == Cause::none ? Duration() : age, age};
+    return {q, kIncarnation + (q == kRestarted), cause, cause == Cause::none ? Duration() : age,
+            age};
   }
 
   Silent silent(Duration threshold, Silence kind) override {

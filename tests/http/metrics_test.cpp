@@ -22,6 +22,7 @@ Status busy_agent() {
   status.links = {{1, LinkState::up, 2ms, 10}, {2, LinkState::suspect, 9s, 5}, {3, LinkState::up}};
   status.queues = {{7, 12, 1500ms, 4096, 64, 3}, {8}};
   status.stuck = {{7, 16, Obstacle::receiver_full, 4s, 1}, {8, 17, Obstacle::receiver_full, 2s, 1}};
+  status.stuck_totals = {{Obstacle::receiver_full, 2, 4s}};
 #define HEARSAY_ADD(name, is_counter, help) \
   status.metrics.push_back({#name, help, is_counter, 250000});
   HEARSAY_METRICS(HEARSAY_ADD)

@@ -1,11 +1,18 @@
 """The page in a browser, over a fake fleet of 4,000 workers. FAKE_DASHBOARD names the server."""
 
 import os
+import re
 import subprocess
 
 import pytest
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
+from selenium.webdriver.support.select import Select
+
+HIDE_TAB = """
+Object.defineProperty(document, "hidden", { value: true });
+document.dispatchEvent(new Event("visibilitychange"));
+"""
 
 RECORD_LABELS = """
 window.labels = new Set();
@@ -119,3 +126,42 @@ def test_says_when_it_cannot_be_trusted(page, server):
     page.shows("#banner", "The agent on host-0 has been stopped or stalled")
     server.stdin.close()
     page.shows("#banner", "No answer from the dashboard")
+
+
+def test_a_long_threshold_calls_no_crashed_worker_alive(page, server):
+    Select(page.one("#silent-after")).select_by_value("60000")
+    page.shows("#silent", "Not listed: 1 silent for less than 1 min")
+    page.one("#search").send_keys("worker-17", Keys.ENTER)
+    page.shows("#worker h2", "crashed")
+    assert page.count("#fleet .crashed") == 1
+    assert page.one("#total-alive").text == "3,999 / 4,000"
+    assert page.title == "(1 silent) Hearsay"
+
+
+def test_the_title_gives_no_false_all_clear(page, server):
+    def title_matches(pattern):
+        page.until(lambda: re.fullmatch(pattern, page.title), f"never titled {pattern}")
+
+    server.order("retire 3990")
+    title_matches(r"\(all alive\) Hearsay")
+    page.execute_script(HIDE_TAB)
+    assert re.fullmatch(r"\(all alive at [\d: -]+\) Hearsay", page.title)
+    server.order("retire 0")
+    title_matches(r"\(1 silent at [\d: -]+\) Hearsay")
+    server.order("retire 3990")
+    server.order("cut 400")
+    title_matches(r"\(partial view at .*")
+    server.order("agent 0")
+    title_matches(r"\(stale view\) Hearsay")
+    server.order("agent 1")
+    title_matches(r"\(partial view at .*")
+    server.stdin.close()
+    title_matches(r"\(stale view\) Hearsay")
+
+
+def test_shows_earlier_and_lost_readers_as_such(page, server):
+    page.get(server.url + "#worker=worker-29")
+    page.shows("#worker .previous", "worker-3 host-3 77")
+    assert page.count("#worker > table") == 0
+    page.get(server.url + "#worker=worker-31")
+    page.shows("#worker", "worker-17 read it last, at send 78, but has since gone silent")

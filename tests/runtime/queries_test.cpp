@@ -104,6 +104,31 @@ TEST_F(Asking, WaitingInAWatchShowsLife) {
   EXPECT_TRUE(eventually([&] { return observer->presence(0).cause == Cause::none; }));
 }
 
+TEST_F(Asking, AChannelThatRefusesSendsIsStuckUntilItsOutcomesAreRead) {
+  const auto refused = [&] {
+    return observer->status().stuck_totals.at(static_cast<int>(Obstacle::outcomes_unread)).channels;
+  };
+  // Each round leaves one more failure unread, between deliveries.
+  while (a->try_send(1, as_bytes("delivered"))) {
+    must(b->confirm(must(b->receive(patiently())).id));
+    must(a->flush(patiently()));
+    send(*a, 1, "lost");
+    must(b->receive(patiently()));
+    b.reset();
+    EXPECT_EQ(code_of(a->flush(patiently())), Errc::undelivered);
+    b = fleet.open(1);
+  }
+  EXPECT_EQ(code_of(a->try_send(1, {})), Errc::outcomes_unread);
+  ASSERT_TRUE(eventually([&] { return refused() == 1; }));
+  const Status status = observer->status();
+  EXPECT_EQ(status.stuck.at(0).receiver, 1);
+  EXPECT_EQ(status.stuck.at(0).obstacle, Obstacle::outcomes_unread);
+  EXPECT_EQ(status.queues.at(0).stuck_channels, 1U);
+
+  EXPECT_FALSE(a->outcomes().empty());
+  EXPECT_TRUE(eventually([&] { return refused() == 0; }));
+}
+
 TEST_F(Asking, MembersHaveNames) {
   const std::vector<Member> members = a->members();
   ASSERT_EQ(members.size(), 4U);

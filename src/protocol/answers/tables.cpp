@@ -222,6 +222,8 @@ Rank Tables::place(const HolderClaim& claim) {
     if (placing.is_new) generation = {.incarnation = claim.subject_incarnation};
     generation.holders = placing.holders->holdings();
     if (placing.readers) generation.readers = placing.readers->holdings();
+    if (claim.holding.send_count > generation.last_reader.send_count)
+      generation.last_reader = claim.holding;
     if (claim.holding.event <= generation.best_event) return;
     generation.best_event = claim.holding.event;
     if (!is_newest) return;

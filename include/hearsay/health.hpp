@@ -1,0 +1,75 @@
+// Trouble that silence does not show, anywhere in the fleet. Each agent reports on its own workers
+// about once a second.
+#pragma once
+
+#include <hearsay/answers.hpp>
+
+namespace hearsay {
+
+struct Feeder {
+  WorkerId sender = 0;
+  std::uint64_t unread = 0;  ///< Of its messages, roughly.
+};
+
+/// A queue whose oldest unread message has waited for `kLeastAge` or more.
+struct Backlog {
+  static constexpr Duration kLeastAge = std::chrono::seconds(1);
+  static constexpr std::size_t kMostFeeders = 3;
+
+  WorkerId worker = 0;
+  std::uint64_t unread = 0;
+  Duration oldest_unread{};  ///< When last reported.
+  std::int64_t growth = 0;   ///< In messages a second, lately. Negative while it drains.
+  std::uint32_t senders = 0;
+  std::vector<Feeder> feeders;  ///< The senders with the most messages in it, the most first.
+};
+
+/// `kLeastCrashes` or more in a row, each within `kWindow` of the one before. It is over once
+/// `kWindow` has passed without another.
+struct CrashLoop {
+  static constexpr std::uint32_t kLeastCrashes = 3;
+  static constexpr Duration kWindow = std::chrono::minutes(5);
+
+  WorkerId worker = 0;
+  std::uint32_t crashes = 0;
+  Duration first_age{};
+  Duration last_age{};
+};
+
+/// A worker that has called `busy_for`.
+struct Busy {
+  WorkerId worker = 0;
+  Duration remaining{};
+};
+
+struct Incident {
+  enum class Kind : std::uint8_t {
+    crashed,
+    closed,
+    stalled,
+    resumed,  ///< After a stall.
+    restarted,
+    machine_lost,  ///< It is down or cut off, or the asker's own machine is cut off.
+    machine_back,
+  };
+  Kind kind = Kind::crashed;
+  std::uint16_t subject = 0;  ///< A `MachineId` if `is_about_machine()`, and else a `WorkerId`.
+  std::uint32_t times = 1;    ///< Over 1 for crashes that were heard of together.
+  Duration age{};
+
+  [[nodiscard]] bool is_about_machine() const { return kind >= Kind::machine_lost; }
+};
+std::string_view name(Incident::Kind kind);
+
+struct Health {
+  static constexpr std::size_t kMostIncidents = 2048;
+
+  std::vector<Backlog> backlogs;  ///< These three are in order of id.
+  std::vector<CrashLoop> crash_loops;
+  std::vector<Busy> busy;
+  /// The latest that this machine has heard of since it booted, the newest first.
+  std::vector<Incident> history;
+  Coverage coverage;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,35 @@
+// Who heard from a worker, by incarnation. The dashboard and `hearsay why` both show this.
+#pragma once
+
+#include <hearsay/observer.hpp>
+
+namespace hearsay::http {
+
+struct Hearers {
+  Presence presence;
+  Freshest current;   // Only about `presence.incarnation`.
+  Freshest previous;  // Only about an earlier one.
+};
+
+// Removes from `answer` whatever is about an incarnation that `wanted` rejects.
+template <class Wanted>
+Freshest only_about(Freshest answer, Wanted wanted) {
+  if (!answer.holders.empty() && !wanted(answer.holders[0].stamp.incarnation)) {
+    answer.holders = answer.readers = {};
+  }
+  if (!wanted(answer.lost_reader.stamp.incarnation)) answer.lost_reader = {};
+  return answer;
+}
+
+// `freshest` falls back to an earlier incarnation when nobody holds the current one, and the worker
+// may restart between the calls. So the stamps decide where each answer belongs.
+inline Hearers hearers_of(Queries& queries, WorkerId worker) {
+  const Freshest newest = queries.freshest(worker);
+  const Freshest earlier = queries.freshest(worker, {.previous_incarnation = true});
+  const Presence presence = queries.presence(worker);
+  return {presence,
+          only_about(newest, [&](Incarnation one) { return one == presence.incarnation; }),
+          only_about(earlier, [&](Incarnation one) { return one < presence.incarnation; })};
+}
+
+}  // namespace hearsay::http

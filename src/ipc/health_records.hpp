@@ -1,0 +1,61 @@
+// What the view holds for `Queries::health`.
+#pragma once
+
+#include <hearsay/health.hpp>
+
+#include "base/time.hpp"
+#include "ipc/latch.hpp"
+
+namespace hearsay {
+
+// A worker's crashes, as its own agent counts them.
+struct CrashRecord {
+  Incarnation incarnation = 0;  // The last that crashed.
+  Time first_at = 0;            // Of the streak.
+  Time last_at = 0;
+  std::uint32_t streak = 0;  // Crashes in a row, each within `CrashLoop::kWindow` of the last.
+  std::uint32_t total = 0;   // Since the machine booted.
+
+  [[nodiscard]] bool is_recent(Time now) const {
+    return streak != 0 && Duration(now - last_at) < CrashLoop::kWindow;
+  }
+  void add(Incarnation crashed, Time now) {
+    if (!is_recent(now)) *this = {.first_at = now, .total = total};
+    incarnation = crashed;
+    last_at = now;
+    ++streak;
+    ++total;
+  }
+};
+
+struct BacklogRecord {
+  Time oldest_at = 0;       // When the oldest unread message arrived.
+  std::int32_t growth = 0;  // In messages a second.
+  std::array<std::uint32_t, Backlog::kMostFeeders> counts{};
+  std::array<WorkerId, Backlog::kMostFeeders> feeders{};
+  std::uint16_t senders = 0;  // 0 if there is no backlog.
+};
+
+// The last health report on a worker. Its agent sends one only while there is something to tell.
+struct HealthRecord {
+  Incarnation incarnation = 0;
+  Time reported_at = 0;
+  Time busy_until = 0;
+  BacklogRecord backlog;
+  CrashRecord crashes;
+};
+
+struct IncidentEntry {
+  std::uint32_t index = 0;  // The low bits of its place in the history.
+  std::uint32_t times = 0;
+  Time at = 0;
+  std::uint16_t subject = 0;  // A worker or a machine, by the kind.
+  Incident::Kind kind = Incident::Kind::crashed;
+};
+
+struct IncidentRing {
+  std::atomic<std::uint64_t> written;
+  std::array<Latch<IncidentEntry>, Health::kMostIncidents> entries;
+};
+
+}  // namespace hearsay
