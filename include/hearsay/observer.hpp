@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <hearsay/answers.hpp>
+#include <hearsay/health.hpp>
 #include <hearsay/status.hpp>
 #include <memory>
 
@@ -50,6 +51,8 @@ class Queries {
   /// One worker's entry, silent or not. Its cause is judged by the fleet's `silence_threshold`.
   [[nodiscard]] virtual Presence presence(WorkerId q) = 0;
   [[nodiscard]] virtual Result<std::unique_ptr<Watch>> watch() = 0;
+  /// The fleet's backlogs, crash loops and latest incidents.
+  [[nodiscard]] virtual Health health() = 0;
 
   /// The least that any of `group` knows of `q`, and who lags.
   [[nodiscard]] virtual KnownBy known_by(std::span<const WorkerId> group, WorkerId q) = 0;

@@ -59,6 +59,11 @@ std::string_view name(Change::Kind kind) {
   return pick(kind, {"went_silent", "came_back", "started", "restarted", "missed"});
 }
 
+std::string_view name(Incident::Kind kind) {
+  return pick(kind, {"crashed", "closed", "stalled", "resumed", "restarted", "machine_lost",
+                     "machine_back"});
+}
+
 std::string_view name(Fate fate) { return pick(fate, {"delivered", "not_delivered", "unknown"}); }
 
 std::string_view name(AgentState state) { return pick(state, {"stopped", "waiting", "running"}); }

@@ -47,6 +47,9 @@ class Answering : public Interface {
   Coverage coverage() final {
     return ask([](const ViewReader& reader, Time now) { return reader.coverage(now); });
   }
+  Health health() final {
+    return ask([](const ViewReader& reader, Time now) { return reader.health(now); });
+  }
   Status status() final {
     return ask([](const ViewReader& reader, Time now) { return reader.status(now); });
   }

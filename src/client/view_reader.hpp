@@ -39,6 +39,7 @@ class ViewReader {
   [[nodiscard]] Presence presence(WorkerId q, Time now) const;
   [[nodiscard]] KnownBy known_by(std::span<const WorkerId> group, WorkerId q, Time now) const;
   [[nodiscard]] Coverage coverage(Time now) const;
+  [[nodiscard]] Health health(Time now) const;
   [[nodiscard]] Status status(Time now) const;
 
   // A watch is a cursor, which starts here.

@@ -8,6 +8,8 @@
 
 namespace hearsay {
 
+inline constexpr Time kHealthReportEvery = kSecond;
+
 // A worker's crashes, as its own agent counts them.
 struct CrashRecord {
   Incarnation incarnation = 0;  // The last that crashed.
@@ -18,6 +20,9 @@ struct CrashRecord {
 
   [[nodiscard]] bool is_recent(Time now) const {
     return streak != 0 && Duration(now - last_at) < CrashLoop::kWindow;
+  }
+  [[nodiscard]] bool is_loop(Time now) const {
+    return streak >= CrashLoop::kLeastCrashes && is_recent(now);
   }
   void add(Incarnation crashed, Time now) {
     if (!is_recent(now)) *this = {.first_at = now, .total = total};
@@ -34,6 +39,10 @@ struct BacklogRecord {
   std::array<std::uint32_t, Backlog::kMostFeeders> counts{};
   std::array<WorkerId, Backlog::kMostFeeders> feeders{};
   std::uint16_t senders = 0;  // 0 if there is no backlog.
+
+  [[nodiscard]] std::size_t named() const {
+    return std::min<std::size_t>(senders, Backlog::kMostFeeders);
+  }
 };
 
 // The last health report on a worker. Its agent sends one only while there is something to tell.
@@ -43,6 +52,12 @@ struct HealthRecord {
   Time busy_until = 0;
   BacklogRecord backlog;
   CrashRecord crashes;
+
+  // Whether `busy_until` and `backlog` still hold. The report that ended them may have been lost.
+  [[nodiscard]] bool stands(Incarnation running, Time machine_heard_at) const {
+    return running != 0 && running == incarnation &&
+           machine_heard_at - reported_at < 4 * kHealthReportEvery;
+  }
 };
 
 struct IncidentEntry {

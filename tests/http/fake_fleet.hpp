@@ -18,6 +18,10 @@ class FakeFleet final : public Queries {
   static constexpr WorkerId kQuiet = 23;
   static constexpr WorkerId kRestarted = 29;  // Nobody has heard from its new incarnation.
   static constexpr WorkerId kBereaved = 31;   // Its last reader was `kCrashed`.
+  static constexpr WorkerId kBacklogged = 41;
+  static constexpr WorkerId kLooping = 43;
+  static constexpr WorkerId kBusy = 47;
+  static constexpr WorkerId kLongNamed = 250;  // With the others of its machine.
   static constexpr WorkerId kOddlyNamed = 5;
   static constexpr std::string_view kOddName = "<img src=x> &#é";
 
@@ -96,6 +100,21 @@ class FakeFleet final : public Queries {
     return answer;
   }
 
+  Health health() override {
+    using namespace std::chrono_literals;
+    using Kind = Incident::Kind;
+    if (retired != 0) return {};
+    return {.backlogs = {{kBacklogged, 4000, 75s, 120, 5, {{1, 3000}, {2, 600}, {kLongNamed, 300}}},
+                         {kLongNamed, 90, 2s, -40, 1, {{1, 90}}}},
+            .crash_loops = {{kLooping, 15, 24s, 1s}},
+            .busy = {{kBusy, 42s}},
+            .history = {{Kind::restarted, kLooping, 1, 900ms},
+                        {Kind::crashed, kLooping, 2, 1s},
+                        {Kind::crashed, kCrashed, 1, 10s},
+                        {Kind::machine_back, 7, 1, 50min},
+                        {Kind::machine_lost, 7, 1, 1h}}};
+  }
+
   // The dashboard asks none of these.
   std::vector<Freshest> freshest_all(const FreshestOptions&) override { return {}; }
   Result<std::unique_ptr<Watch>> watch() override { return fail(Errc::invalid_argument); }
@@ -104,7 +123,9 @@ class FakeFleet final : public Queries {
  private:
   static constexpr Duration kEvent = std::chrono::milliseconds(100);
 
-  static std::string name_of(WorkerId id) {
+  [[nodiscard]] std::string name_of(WorkerId id) const {
+    if (id % machines == kLongNamed)
+      return "disk-usage-collector-primary-eu-west-0" + std::to_string(id / machines);
     return id == kOddlyNamed ? std::string(kOddName) : "worker-" + std::to_string(id);
   }
   WorkerId workers() const { return machines * 8 - retired; }

@@ -1,0 +1,58 @@
+// Turns the view's health reports and incidents into the answer to `health`.
+#include <algorithm>
+
+#include "client/view_reader.hpp"
+
+namespace hearsay {
+namespace {
+
+Duration age_of(Time then, Time now) { return Duration(std::max<Time>(0, now - then)); }
+
+Backlog backlog_in(const HealthRecord& report, WorkerId worker, std::uint64_t unread) {
+  const BacklogRecord& record = report.backlog;
+  Backlog backlog{.worker = worker,
+                  .unread = unread,
+                  .oldest_unread = age_of(record.oldest_at, report.reported_at),
+                  .growth = record.growth,
+                  .senders = record.senders};
+  for (std::size_t rank = 0; rank < record.named(); ++rank)
+    backlog.feeders.push_back({record.feeders[rank], record.counts[rank]});
+  return backlog;
+}
+
+std::vector<Incident> incidents_in(const IncidentRing& ring, Time now) {
+  std::vector<Incident> incidents;
+  const std::uint64_t end = ring.written.load();
+  for (std::uint64_t index = end; index > end - std::min(end, ring.entries.size()); --index) {
+    const IncidentEntry entry = ring.entries[(index - 1) % ring.entries.size()].load();
+    if (entry.index != static_cast<std::uint32_t>(index - 1)) break;  // Overwritten just now.
+    incidents.push_back({entry.kind, entry.subject, entry.times, age_of(entry.at, now)});
+  }
+  // An incident is dated when it began, which may be before others that were noticed sooner.
+  std::ranges::stable_sort(incidents, {}, &Incident::age);
+  return incidents;
+}
+
+}  // namespace
+
+Health ViewReader::health(Time now) const {
+  Health answer{.history = incidents_in(view_.header->incidents, now), .coverage = coverage(now)};
+  for (std::size_t q = 0, count = view_.column_count(); q < count; ++q) {
+    if (!view_.is_member(q)) continue;
+    const auto worker = static_cast<WorkerId>(q);
+    const HealthRecord report = view_.health(q).copy();
+    if (const CrashRecord& crashes = report.crashes; crashes.is_loop(now)) {
+      answer.crash_loops.push_back(
+          {worker, crashes.streak, age_of(crashes.first_at, now), age_of(crashes.last_at, now)});
+    }
+    if (!report.stands(view_.vitals(q).running.load(), view_.vitals(q).machine_heard_at.load()))
+      continue;
+    if (report.busy_until > now) answer.busy.push_back({worker, Duration(report.busy_until - now)});
+    const std::uint64_t unread = view_.vitals(q).unread.load();
+    if (report.backlog.senders != 0 && unread != 0)
+      answer.backlogs.push_back(backlog_in(report, worker, unread));
+  }
+  return answer;
+}
+
+}  // namespace hearsay
