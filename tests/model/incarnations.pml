@@ -1,5 +1,5 @@
 /*
- * How the starts of one machine's agent reserve their epochs (src/protocol/epochs/reservation.cpp).
+ * How the starts of one machine's agent reserve their eras (src/protocol/epochs/reservation.cpp).
  *
  * Any step can be put off for ever, which stands for pauses, lost messages and cuts in either
  * direction. A new start ends the copy's last one wherever it was, and may find an old, empty or
@@ -18,8 +18,8 @@
 #ifndef RESTARTS
 #define RESTARTS 1 /* Of the other machines. */
 #endif
-#ifndef LAST_EPOCH
-#define LAST_EPOCH 2 /* At most 4. */
+#ifndef LAST_ERA
+#define LAST_ERA 2 /* At most 4. */
 #endif
 #ifndef BYSTANDERS
 #define BYSTANDERS 1 /* Machines that remember, but have no vote. */
@@ -30,16 +30,17 @@
 
 #define WITNESSES (3 - OWN_VOTE)
 #define OTHERS (WITNESSES + BYSTANDERS)
-#ifdef WITHOUT_QUORUM
+/* ONLY_WITNESS, with OWN_VOTE, makes the machine's own vote a majority. */
+#if defined(WITHOUT_QUORUM) || defined(ONLY_WITNESS)
 #define QUORUM 1
 #else
 #define QUORUM 2
 #endif
 
-/* A floor is an epoch and the nonce of the start that proposed it. */
+/* A floor is an era and the nonce of the start that proposed it. */
 #define CONTESTED 0
-#define floor_of(epoch, nonce) ((epoch) * 4 + (nonce))
-#define epoch_of(floor) ((floor) / 4)
+#define floor_of(era, nonce) ((era) * 4 + (nonce))
+#define era_of(floor) ((floor) / 4)
 
 #define bit_of(n) (1 << (n))
 #define votes(set) (OWN_VOTE + (set & 1) + (set >> 1 & 1) + (set >> 2 & 1))
@@ -54,14 +55,16 @@
 byte floor[OTHERS];
 byte synced[OTHERS];
 
-byte disk[COPIES]; /* The epoch on each copy's own disk. */
+byte disk[COPIES]; /* The era on each copy's own disk. */
 byte starts;
 byte restarts;
 
 /* History, which only the assertions use. */
-byte spoken;                   /* A bit for each epoch that has been used. */
+byte spoken;                   /* A bit for each era that has been used. */
 byte spoken_from_disk[COPIES]; /* The last one since this disk was last replaced. */
-bool witness_lost_disk;
+byte spoken_in_share[2];       /* The same as `spoken`, for each share of an era's numbers. */
+bool witness_lost_disk;        /* Another machine's. */
+bool own_vote_forgotten;
 
 /* Scratch values, cleared after each step so that they do not tell states apart. */
 byte machine, source, wall_clock, told;
@@ -69,10 +72,10 @@ byte machine, source, wall_clock, told;
 
 inline merge(mine, theirs) {
   if
-  :: epoch_of(theirs) > epoch_of(mine) -> mine = theirs
+  :: era_of(theirs) > era_of(mine) -> mine = theirs
 #ifndef WITHOUT_CONTESTED_FLOORS
-  :: epoch_of(theirs) == epoch_of(mine) && theirs != mine ->
-     mine = floor_of(epoch_of(mine), CONTESTED)
+  :: era_of(theirs) == era_of(mine) && theirs != mine ->
+     mine = floor_of(era_of(mine), CONTESTED)
 #endif
   :: else
   fi
@@ -84,7 +87,7 @@ inline restart() {
   :: skip
   :: synced[machine] = floor[machine]
   :: synced[machine] != 0 ->
-     select(told : 0 .. epoch_of(synced[machine]) - 1);
+     select(told : 0 .. era_of(synced[machine]) - 1);
      synced[machine] = floor_of(told, CONTESTED);
      witness_lost_disk = witness_lost_disk || machine < WITNESSES
   fi;
@@ -110,7 +113,7 @@ inline start() {
      select(told : 0 .. disk[0]);
      disk[copy] = told;
      spoken_from_disk[copy] = 0;
-     witness_lost_disk = witness_lost_disk || OWN_VOTE
+     own_vote_forgotten = OWN_VOTE
   fi;
 #ifdef WITHOUT_DISK_FLOOR
   own = 0;
@@ -127,7 +130,7 @@ inline start() {
 /* The machine's floor arrives. It remembers every earlier start up to that, unless all it holds is
  * our own proposal. */
 inline hear() {
-  told = (floor[machine] == proposal -> 0 : epoch_of(floor[machine]));
+  told = (floor[machine] == proposal -> 0 : era_of(floor[machine]));
   raise(owed, highest_up_to(earlier, told))
 }
 
@@ -138,12 +141,12 @@ inline gather() {
 #endif
 }
 
-/* An agent speaks only once its clock has left the tick of its epoch, so `wall_clock` is the last
- * epoch that the clock has passed. */
+/* An agent speaks only once its clock has left the tick of its era, so `wall_clock` is the last
+ * era that the clock has passed. */
 inline propose() {
-  select(wall_clock : 0 .. LAST_EPOCH - 1);
+  select(wall_clock : 0 .. LAST_ERA - 1);
   raise(owed, highest_up_to(earlier, wall_clock));
-  told = epoch_of(own);
+  told = era_of(own);
 #ifndef WITHOUT_CLOCK_FLOOR
   raise(told, wall_clock);
 #endif
@@ -156,7 +159,7 @@ inline propose() {
 }
 
 #ifdef WITHOUT_NONCE
-#define holds_proposal(floor) (epoch_of(floor) == epoch_of(proposal))
+#define holds_proposal(floor) (era_of(floor) == era_of(proposal))
 #else
 #define holds_proposal(floor) (floor == proposal)
 #endif
@@ -170,28 +173,42 @@ inline ask() {
 #ifndef WITHOUT_WITNESS_SYNC
      synced[machine] = floor[machine]
 #endif
-  :: else -> hear(); own = floor_of(epoch_of(floor[machine]), CONTESTED)
+  :: else -> hear(); own = floor_of(era_of(floor[machine]), CONTESTED)
   fi
 }
 
 #ifdef CLAIM_NO_LIMITS
-#define excused false
+#define may_repeat false
 #else
-#define excused witness_lost_disk
+#define may_repeat witness_lost_disk
+#endif
+#ifdef CLAIM_CLONES_ARE_ORDERED
+#define may_fall may_repeat
+#else
+#define may_fall (may_repeat || own_vote_forgotten)
+#endif
+
+/* A witness divides an era's numbers among the other witnesses, and uses the share of the first
+ * that voted for it. Within a share only a random offset differs, which the model leaves out. */
+#if OWN_VOTE && !defined(WITHOUT_SHARES) && !defined(ONLY_WITNESS)
+#define share (recorded & 1 -> 0 : 1)
+#else
+#define share 0
 #endif
 
 inline speak() {
-  told = epoch_of(proposal);
+  told = era_of(proposal);
   /* Promise 3: above each earlier start that the disk, the clock or a machine in reach recalls. */
   assert(told > owed);
-  /* While the witnesses keep their disks, no clock, disk or cut is an excuse, and copies that
-   * start at the same time get different epochs. */
-  assert(excused || told > highest_up_to(earlier, LAST_EPOCH));
-  assert(excused || !(spoken & bit_of(told)));
+  /* While all the witnesses keep their disks, no clock, disk or cut is an excuse. */
+  assert(may_fall || told > highest_up_to(earlier, LAST_ERA));
+  /* While the other witnesses keep theirs, no two starts or copies get the same numbers. */
+  assert(may_repeat || !(spoken_in_share[share] & bit_of(told)));
 #ifdef CLAIM_NO_SECOND_START_SPEAKS
   assert(earlier == 0);
 #endif
   spoken = spoken | bit_of(told);
+  spoken_in_share[share] = spoken_in_share[share] | bit_of(told);
   spoken_from_disk[copy] = told;
   speaking = true;
   recorded = 0;
@@ -206,13 +223,13 @@ active [COPIES] proctype agent() {
   byte copy = _pid - 1;
   byte nonce, own, proposal, recorded;
   bool speaking;
-  byte earlier; /* History: the epochs that had been used when this start began. */
+  byte earlier; /* History: the eras that had been used when this start began. */
   byte owed;    /* History: the highest of them for which promise 3 has no excuse. */
 end:
   do
   :: step(starts < STARTS && (copy == 0 || starts > 0) -> start())
   :: step(starting -> select(machine : 0 .. OTHERS - 1); gather())
-  :: step(starting && must_propose && epoch_of(own) < LAST_EPOCH -> propose())
+  :: step(starting && must_propose && era_of(own) < LAST_ERA -> propose())
   :: step(starting && !must_propose -> select(machine : 0 .. WITNESSES - 1); ask())
   :: step(starting && !must_propose && votes(recorded) >= QUORUM -> speak())
   :: step(proposal != 0 -> select(machine : 0 .. OTHERS - 1); merge(floor[machine], own))
