@@ -201,9 +201,16 @@ struct StatusBoard {
   FixedList<char, 32> version;
 };
 
+// Serial numbers, the part of an incarnation below its worker's moves, from `first` up to `end`.
+struct SerialRange {
+  std::uint64_t first = 0;
+  std::uint64_t renew_at = 0;  // Once a worker has drawn this, the agent reserves another range.
+  std::uint64_t end = 0;
+};
+
 struct Tenure {
   Identity identity;
-  std::uint64_t range = 0;  // The newest epoch reserved; workers draw incarnations from it.
+  SerialRange range;  // The newest that was reserved. Workers draw incarnations from it.
 };
 
 struct ViewHeader {

@@ -96,7 +96,7 @@ class RunningNode final : public Node, NetworkUser {
 
   void advance(Time now);
   Result<> follow_fleet();
-  void take_up(std::uint64_t epoch);
+  void take_up(const SerialRange& range);
   void tick();
   Wait plan_wait(Time frames_due);
 
@@ -143,7 +143,7 @@ Result<> RunningNode::start() {
   if (Result<> followed = follow_fleet(); !followed) return followed;
   if (context_.ready()) {
     network_.reservation.remember(context_.self,
-                                  {.epoch = tenure.range, .copy = tenure.identity.copy});
+                                  {.epoch = tenure.range.first, .copy = tenure.identity.copy});
   } else {
     network_.reservation.begin();
   }
@@ -187,11 +187,11 @@ void RunningNode::advance(Time now) {
   exchange_.roster.note_gap(before, late < kSecond ? 300 * kMillisecond : 1500 * kMillisecond);
 }
 
-void RunningNode::take_up(std::uint64_t epoch) {
+void RunningNode::take_up(const SerialRange& range) {
   Tenure tenure = context_.view.header->tenure.live();
-  tenure.range = epoch;
+  tenure.range = range;
   if (!context_.ready()) {
-    tenure.identity.epoch = epoch;
+    tenure.identity.epoch = range.first;
     exchange_.roster.note_gap(context_.now, 1500 * kMillisecond);
     context_.host.log(LogLevel::info, "the witnesses have recorded this start");
   }
@@ -241,7 +241,7 @@ Wait RunningNode::plan_wait(Time frames_due) {
 Wait RunningNode::turn(Time now) {
   advance(now);
   if (context_.failure) return {now + kTick, true};
-  if (const auto epoch = network_.reservation.take_epoch()) take_up(*epoch);
+  if (const auto range = network_.reservation.take_range()) take_up(*range);
   const bool ticks = now >= next_tick_;
   network_.update();
   if (context_.ready()) network_.pacer.note_demand(exchange_.poll(ticks));

@@ -8,8 +8,8 @@ namespace {
 
 TEST(DiskFormat, TheIncarnationRecordIsUnchanged) {
   Floors floors;
-  floors.raise(0, {.epoch = 6'431'040'000, .copy = 0xa1a2'a3a4'a5a6'a7a9});
-  floors.raise(300, {.epoch = 5, .copy = 0});
+  floors.raise(0, {.era = 6'431'040'000, .copy = 0xa1a2'a3a4'a5a6'a7a9});
+  floors.raise(300, {.era = 5, .copy = 0});
   Buffer record;
   floors.save(record, sample_fleet().id);
   expect_golden("disk.txt", dump("machine 0 at epoch 6431040000, and machine 300 at 5, contested",
@@ -17,9 +17,9 @@ TEST(DiskFormat, TheIncarnationRecordIsUnchanged) {
 
   Floors loaded;
   ASSERT_TRUE(loaded.load(record.bytes(), sample_fleet().id));
-  EXPECT_EQ(loaded.of(0).epoch, floors.of(0).epoch);
+  EXPECT_EQ(loaded.of(0).era, floors.of(0).era);
   EXPECT_EQ(loaded.of(0).copy, floors.of(0).copy);
-  EXPECT_EQ(loaded.of(300).epoch, 5U);
+  EXPECT_EQ(loaded.of(300).era, 5U);
 }
 
 }  // namespace

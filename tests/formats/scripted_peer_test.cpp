@@ -10,11 +10,10 @@
 namespace hearsay::test {
 namespace {
 
-constexpr std::uint64_t kEpoch = 700;
+constexpr std::uint64_t kEpoch = 700 * 65536 + 9;
 constexpr std::uint64_t kRun = 2;
 constexpr std::uint64_t kCopy = 0xc0c1'c2c3'c4c5'c6c7;
-constexpr std::uint64_t kBase = kEpoch * 65536;
-constexpr Incarnation kRemote = kBase + 3;  // Of worker 1.
+constexpr Incarnation kRemote = kEpoch + 3;  // Of worker 1.
 
 struct Var {
   std::uint64_t value;
@@ -73,10 +72,10 @@ class ScriptedPeer : public testing::Test {
   void join() {
     greet(0);
     say(record(4, Var{1}, Var{kEpoch}, Var{kRun}, kCopy, Var{1}, Var{1}, Var{0}));
-    const Buffer roll = fields(Var{1}, U8{1}, step(kBase, kRemote), Var{0}, Var{3});
+    const Buffer roll = fields(Var{1}, U8{1}, step(kEpoch, kRemote), Var{0}, Var{3});
     const Buffer signs = fields(Var{1}, Var{20}, Var{4});
-    const Buffer claim =
-        fields(Var{1}, step(kBase, kRemote), Var{0}, step(kBase, local()), Var{1}, Var{6}, Var{30});
+    const Buffer claim = fields(Var{1}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()),
+                                Var{1}, Var{6}, Var{30});
     say(record(6, host.now, Var{1}, Var{kEpoch}, Var{kRun}, Var{1}, U8{2}, Var{roll.size()}, roll,
                Var{signs.size()}, signs, claim));
   }
@@ -186,7 +185,7 @@ TEST_F(ScriptedPeer, AsksNominationsAndRowsAreUnderstood) {
   join();
   say_in_session(fields(record(34, U16{1}, U16{0}, Binding{77}), record(35, Var{1}),
                         record(36, Var{kEpoch}, Var{kRun}, Var{0}, Var{1}, Var{1},
-                               step(kBase, kRemote), Var{12}, difference(lane, 0, {local(), 1}))));
+                               step(kEpoch, kRemote), Var{12}, difference(lane, 0, {local(), 1}))));
   EXPECT_EQ(queries().knows(1, 1).stamp, (Stamp{kRemote, 12}));
   EXPECT_EQ(queries().knows(1, 0).stamp, (Stamp{local(), 1}));
   EXPECT_TRUE(
@@ -199,7 +198,7 @@ TEST_F(ScriptedPeer, ReportsGiveRowsAndOneThatIsLostIsAskedFor) {
     say(record(13, Var{1}, Var{kEpoch}, Var{kRun}, Var{sequence}, form, rest...));
   };
   const auto owner = [](std::uint64_t own_event) {
-    return fields(Var{1}, Var{1}, step(kBase, kRemote), Var{own_event});
+    return fields(Var{1}, Var{1}, step(kEpoch, kRemote), Var{own_event});
   };
   constexpr std::uint64_t kName = 0xabcd;
   DifferenceWriter link(snapshots);
@@ -229,14 +228,14 @@ TEST_F(ScriptedPeer, ALandmarkNamedZeroIsRefused) {
   join();
   DifferenceWriter link(snapshots);
   say(record(13, Var{1}, Var{kEpoch}, Var{kRun}, Var{1}, U8{3}, Var{1}, Var{1},
-             step(kBase, kRemote), Var{12}, std::uint64_t{0}, difference(link, 0, {local(), 1})));
+             step(kEpoch, kRemote), Var{12}, std::uint64_t{0}, difference(link, 0, {local(), 1})));
   EXPECT_EQ(queries().knows(1, 0).stamp, Stamp{});
   meant_to_be_malformed = 1;
 }
 
 TEST_F(ScriptedPeer, AWitnessVotes) {
   greet(1);
-  EXPECT_TRUE(heard(record(9, Var{0}, Var{host.identity().epoch}, host.identity().copy)));
+  EXPECT_TRUE(heard(record(9, Var{0}, Var{era_of(host.identity().epoch)}, host.identity().copy)));
   say(record(9, Var{1}, Var{900}, std::uint64_t{7}));
   say(record(10, Var{800}));
   EXPECT_TRUE(heard(record(11, Var{800}, U8{1}, Var{900})));

@@ -74,8 +74,8 @@ void record(Bytes input) {
 
   sim::Rig rig(fleet);
   rig.computers[0].disk.restore({bytes.bytes().begin(), bytes.bytes().end()});
-  if (!rig.boot(200 * kMillisecond)) return;
-  if (readable && rig.endpoint(kSender).incarnation() >> kEpochShift <= floors.of(0).epoch) {
+  if (!rig.boot(400 * kMillisecond)) return;
+  if (readable && era_of(rig.endpoint(kSender).incarnation()) <= floors.of(0).era) {
     sim::violate("reused", "an incarnation is not above the record");
   }
   rig.require_delivery(kSender, kReceiver);

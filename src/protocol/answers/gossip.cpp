@@ -84,7 +84,7 @@ void Gossip::put_lives() {
     roll_.varint(resident->id);
     roll_.byte(static_cast<unsigned>(life.phase));
     if (!started) continue;
-    roll_.step(context_.identity.epoch << kEpochShift, life.incarnation);
+    roll_.step(context_.identity.epoch, life.incarnation);
     roll_.varint(life.binding - life.incarnation);
     roll_.varint(life.restarts);
   }
@@ -97,7 +97,7 @@ void Gossip::put_lives() {
 }
 
 void Gossip::put_claims() {
-  const std::uint64_t base = context_.identity.epoch << kEpochShift;
+  const std::uint64_t base = context_.identity.epoch;
   for (const HolderClaim& claim : holders_.outgoing()) {
     body_.varint(claim.holding.worker);
     body_.step(base, claim.holding.incarnation);
@@ -130,7 +130,7 @@ bool Gossip::read_roll(const Life& heading, Reader roll, Reader signs) {
     if (take_worker(roll) != worker) roll.fail();
     life.phase = static_cast<Phase>(roll.below(4));
     if (life.phase != Phase::never_started) {
-      life.incarnation = roll.step(life.machine_epoch << kEpochShift);
+      life.incarnation = roll.step(life.machine_epoch);
       life.binding = life.incarnation + roll.varint();
       life.restarts = roll.below<std::uint32_t>(kCountLimit);
     }
@@ -177,7 +177,7 @@ void Gossip::read_lives(MachineId machine, Time written_at, Reader& in) {
 }
 
 void Gossip::read_claims(std::uint64_t epoch, Time written_at, Reader& in) {
-  const std::uint64_t base = epoch << kEpochShift;
+  const std::uint64_t base = epoch;
   while (!in.empty()) {
     HolderClaim claim;
     claim.holding.worker = take_worker(in);

@@ -10,7 +10,7 @@ RowOwner owner_of(const Resident& resident) {
 
 void put_owners(Buffer& out, std::uint64_t epoch, std::span<const RowOwner> owners) {
   out.varint(owners.size());
-  Incarnation previous = epoch << kEpochShift;
+  Incarnation previous = epoch;
   for (const RowOwner& owner : owners) {
     out.varint(owner.worker);
     out.step(std::exchange(previous, owner.incarnation), owner.incarnation);
@@ -20,7 +20,7 @@ void put_owners(Buffer& out, std::uint64_t epoch, std::span<const RowOwner> owne
 
 void take_owners(Context& context, Reader& in, std::uint64_t epoch, std::vector<RowOwner>& owners) {
   owners.resize(in.below(kMaxResidents + 1));
-  Incarnation previous = epoch << kEpochShift;
+  Incarnation previous = epoch;
   for (RowOwner& owner : owners) {
     owner = {take_worker(in), previous = in.step(previous), in.varint()};
     if (owner.incarnation == 0 || !context.has_column(owner.worker)) in.fail();

@@ -3,7 +3,7 @@
 
 #include "base/bytes.hpp"
 #include "fleet/fleet.hpp"
-#include "ipc/view.hpp"
+#include "protocol/epochs/numbers.hpp"
 
 namespace hearsay {
 
@@ -105,12 +105,6 @@ class RecordStream {
   Buffer partial_;
   std::size_t admitted_ = 0;
 };
-
-// An incarnation is | the worker's moves: 10 bits | an epoch: 38 bits | a count: 16 bits |.
-// An epoch is at least the wall clock, in hundredths of a second since 2025.
-inline constexpr unsigned kEpochShift = 16;
-inline constexpr unsigned kMovesShift = 54;
-inline constexpr std::uint64_t kEpochLimit = std::uint64_t{1} << (kMovesShift - kEpochShift);
 
 inline void put_identity(Buffer& out, const Identity& identity) {
   out.varint(identity.epoch);

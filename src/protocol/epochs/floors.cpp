@@ -15,18 +15,18 @@ constexpr std::uint32_t kFormat = 1;
 
 bool Floors::raise(MachineId machine, Floor floor) {
   const Floor old = of(machine);
-  const bool contested = floor.epoch == old.epoch && old.copy != 0 && floor.copy != old.copy;
-  if (floor.epoch <= old.epoch && !contested) return false;
-  entry_for(floors_, machine) = {floor.epoch, contested ? 0 : floor.copy};
+  const bool contested = floor.era == old.era && old.copy != 0 && floor.copy != old.copy;
+  if (floor.era <= old.era && !contested) return false;
+  entry_for(floors_, machine) = {floor.era, contested ? 0 : floor.copy};
   ++version_;
   return true;
 }
 
 void Floors::put(Buffer& out) const {
   for (std::size_t machine = 0; machine < floors_.size(); ++machine) {
-    if (floors_[machine].epoch == 0) continue;
+    if (floors_[machine].era == 0) continue;
     out.varint(machine);
-    out.varint(floors_[machine].epoch);
+    out.varint(floors_[machine].era);
     out.fixed(floors_[machine].copy);
   }
 }
@@ -35,7 +35,7 @@ bool Floors::merge(Reader& in) {
   bool rose = false;
   while (!in.empty()) {
     const MachineId machine = take_machine(in);
-    const Floor floor{in.below(kEpochLimit), in.fixed<std::uint64_t>()};
+    const Floor floor{in.below(kEraLimit), in.fixed<std::uint64_t>()};
     if (in.ok() && raise(machine, floor)) rose = true;
   }
   return rose;

@@ -1,4 +1,4 @@
-// The highest epoch that this machine remembers for each machine, itself included. This table is
+// The highest era that this machine remembers for each machine, itself included. This table is
 // all that an agent keeps on its disk.
 #pragma once
 
@@ -7,7 +7,7 @@
 namespace hearsay {
 
 struct Floor {
-  std::uint64_t epoch = 0;
+  std::uint64_t era = 0;
   std::uint64_t copy = 0;  // Who reserved it; 0 if two copies tried to.
 };
 

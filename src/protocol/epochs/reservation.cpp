@@ -3,18 +3,20 @@
 namespace hearsay {
 namespace {
 
-constexpr Time kEpochUnit = 10 * kMillisecond;
-constexpr Time kEpochZero = Time{1'735'689'600} * kSecond;  // 2025-01-01.
+constexpr Time kEraLength = 10 * kMillisecond;
+constexpr Time kEraZero = Time{1'735'689'600} * kSecond;  // 2025-01-01.
+// A clock that is further behind the floor than this is wrong, and is not waited for.
+constexpr std::uint64_t kMostErasToWait = 100;
 constexpr Time kAskAgain = 200 * kMillisecond;
 // A copy that lost power is not heard for long. One heard for longer than this is alive.
 constexpr Time kRivalProven = 3 * kSecond;
 constexpr Time kLazyStoreGap = 2 * kSecond;
 
-// A clock so far ahead that it would use up the epochs is no floor worth having.
-std::uint64_t epoch_at(Time wall_clock) {
-  if (wall_clock < kEpochZero) return 0;
-  const auto epoch = static_cast<std::uint64_t>((wall_clock - kEpochZero) / kEpochUnit);
-  return epoch < kEpochLimit - kEpochLimit / 64 ? epoch : 0;
+// A clock so far ahead that it would use up the eras is no floor worth having.
+std::uint64_t era_at(Time wall_clock) {
+  if (wall_clock < kEraZero) return 0;
+  const auto era = static_cast<std::uint64_t>((wall_clock - kEraZero) / kEraLength);
+  return era < kEraLimit - kEraLimit / 64 ? era : 0;
 }
 
 }  // namespace
@@ -35,13 +37,10 @@ void Reservation::begin() {
   if (step_ == Step::idle) start_errands();
 }
 
-std::optional<std::uint64_t> Reservation::take_epoch() {
-  return std::exchange(epoch_, std::nullopt);
-}
+std::optional<SerialRange> Reservation::take_range() { return std::exchange(range_, std::nullopt); }
 
 void Reservation::start_errands() {
   step_ = Step::gathering;
-  step_began_ = context_.now;
   run_errands();
 }
 
@@ -74,7 +73,7 @@ Reservation::Errand* Reservation::errand_of(const Link& link) {
 
 void Reservation::remember(MachineId machine, const Identity& identity) {
   // Its link state goes everywhere by itself, so this need not be spread.
-  floors_.raise(machine, {identity.epoch, identity.copy});
+  floors_.raise(machine, {era_of(identity.epoch), identity.copy});
 }
 
 void Reservation::on_open(Link& link) {
@@ -101,7 +100,7 @@ void Reservation::on_record(Link& link, Record type, Reader& in) {
     if (floors_.merge(in)) floors_rose_ = true;
     if (Errand* errand = errand_of(link)) errand->gathered = true;
   } else if (type == Record::reserve && link.errand) {
-    if (const std::uint64_t epoch = in.below(kEpochLimit); in.ok()) witness(link, epoch);
+    if (const std::uint64_t era = in.below(kEraLimit); in.ok()) witness(link, era);
   } else if (type == Record::verdict && link.errand) {
     on_verdict(link, in);
   } else {
@@ -110,45 +109,45 @@ void Reservation::on_record(Link& link, Record type, Reader& in) {
   advance();
 }
 
-void Reservation::answer(Link& link, std::uint64_t epoch, Verdict verdict) {
+void Reservation::answer(Link& link, std::uint64_t era, Verdict verdict) {
   // A peer that asks and never reads must not grow this queue.
   if (link.control.size() > 4096) return;
   put_record(link.control, Record::verdict, [&] {
-    link.control.varint(epoch);
+    link.control.varint(era);
     link.control.byte(static_cast<unsigned>(verdict));
-    link.control.varint(floors_.of(link.peer).epoch);
+    link.control.varint(floors_.of(link.peer).era);
   });
   links_.send_frame(link);
 }
 
 // Any agent votes if asked, since the asker's fleet file may be the newer.
-void Reservation::witness(Link& link, std::uint64_t epoch) {
+void Reservation::witness(Link& link, std::uint64_t era) {
   if (!caught_up_) {
     if (step_ == Step::idle) start_errands();
     return;
   }
   const std::uint64_t copy = link.identity.copy;
-  if (hears_rival_(link.peer, copy)) return answer(link, epoch, Verdict::in_use);
-  if (floors_.raise(link.peer, {epoch, copy})) floors_rose_ = true;
-  if (const Floor floor = floors_.of(link.peer); floor.epoch != epoch || floor.copy != copy) {
-    return answer(link, epoch, Verdict::too_low);
+  if (hears_rival_(link.peer, copy)) return answer(link, era, Verdict::in_use);
+  if (floors_.raise(link.peer, {era, copy})) floors_rose_ = true;
+  if (const Floor floor = floors_.of(link.peer); floor.era != era || floor.copy != copy) {
+    return answer(link, era, Verdict::too_low);
   }
-  if (stored_version_ == floors_.version()) return answer(link, epoch, Verdict::recorded);
+  if (stored_version_ == floors_.version()) return answer(link, era, Verdict::recorded);
   const auto earlier = std::ranges::find(promises_, link.id, &Promise::link);
   if (earlier == promises_.end()) {
-    promises_.push_back({link.id, epoch, floors_.version()});
-  } else if (earlier->epoch != epoch) {
-    *earlier = {link.id, epoch, floors_.version()};
+    promises_.push_back({link.id, era, floors_.version()});
+  } else if (earlier->era != era) {
+    *earlier = {link.id, era, floors_.version()};
   }
   store();
 }
 
 void Reservation::on_verdict(Link& link, Reader& in) {
-  const std::uint64_t epoch = in.varint();
+  const std::uint64_t era = in.varint();
   const auto verdict = static_cast<Verdict>(in.byte());
-  const std::uint64_t floor = in.below(kEpochLimit);
+  const std::uint64_t floor = in.below(kEraLimit);
   Errand* errand = errand_of(link);
-  if (!in.ok() || errand == nullptr || step_ != Step::asking || epoch != proposal_) return;
+  if (!in.ok() || errand == nullptr || step_ != Step::asking || era != proposal_) return;
   if (verdict == Verdict::recorded) {
     errand->recorded = true;
   } else if (verdict == Verdict::too_low) {
@@ -164,12 +163,16 @@ void Reservation::on_verdict(Link& link, Reader& in) {
 }
 
 void Reservation::propose() {
-  const std::uint64_t floor = floors_.of(context_.self).epoch;
-  const std::uint64_t clock = epoch_at(context_.host.wall_clock());
-  proposal_ = std::max(floor + 1, clock);
-  // With the clock behind, two clones of one disk would otherwise propose the very same epoch.
-  if (floor > clock + 100) proposal_ += context_.random() % 256;
-  if (proposal_ >= kEpochLimit) {
+  const std::uint64_t floor = floors_.of(context_.self).era;
+  const std::uint64_t clock = era_at(context_.host.wall_clock());
+  // The random step makes it unlikely that two copies of one disk propose the same era.
+  const bool clock_is_behind = floor > clock + kMostErasToWait;
+  proposal_ = std::max(floor + 1, clock) +
+              context_.random() % (clock_is_behind ? 256 : context_.tuning.epochs.random_eras);
+  // The clock is a floor for the next start only once it has passed this era.
+  usable_at_ =
+      context_.now + kEraLength * (clock_is_behind ? 1 : static_cast<Time>(proposal_ + 1 - clock));
+  if (proposal_ >= kEraLimit) {
     context_.failure = Error{Errc::io, "this machine has used up its incarnation numbers"};
     return;
   }
@@ -180,7 +183,6 @@ void Reservation::propose() {
     errand.retry_at = 0;
   }
   step_ = Step::storing;
-  step_began_ = context_.now;
   store();
 }
 
@@ -207,7 +209,7 @@ void Reservation::on_stored(const Result<>& result) {
     Link* link = links_.find(promise.link);
     if (link == nullptr) return true;
     if (promise.floors_version > version) return false;
-    answer(*link, promise.epoch, Verdict::recorded);
+    answer(*link, promise.era, Verdict::recorded);
     return true;
   });
   if (!promises_.empty() || (step_ == Step::storing && version < proposal_version_)) store();
@@ -221,6 +223,26 @@ std::vector<MachineId> Reservation::waiting_for() const {
       missing.push_back(errand.machine);
   }
   return missing;
+}
+
+// Two majorities of the witnesses overlap, and so cannot both record one era, unless they overlap
+// only in a witness that was cloned and voted for itself twice. The two copies then have no other
+// voter in common. So a witness takes only the share of the era that stands for one of its voters.
+SerialRange Reservation::won_range() const {
+  std::uint64_t others = 0;
+  std::optional<std::uint64_t> share;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (!is_witness(context_.self) || !is_witness(machine.id) || machine.id == context_.self)
+      continue;
+    const auto errand = std::ranges::find(errands_, machine.id, &Errand::machine);
+    if (!share && errand != errands_.end() && errand->recorded) share = others;
+    ++others;
+  }
+  SerialRange range =
+      share_of(proposal_, share.value_or(0), std::max<std::uint64_t>(others, 1), context_.random());
+  range.renew_at = range.first + std::min((range.end - range.first) / 2,
+                                          context_.tuning.epochs.starts_before_renewal);
+  return range;
 }
 
 void Reservation::advance() {
@@ -241,19 +263,17 @@ void Reservation::advance() {
   if (step_ != Step::asking) return;
   // A memory that turned up late.
   if (const Floor own = floors_.of(context_.self);
-      own.epoch > proposal_ || own.copy != context_.identity.copy)
+      own.era > proposal_ || own.copy != context_.identity.copy)
     return propose();
 
   std::size_t witnesses = 0;
   std::size_t votes = is_witness(context_.self) ? 1 : 0;
   for (const MachineEntry& machine : context_.fleet.machines) witnesses += is_witness(machine.id);
   for (const Errand& errand : errands_) votes += errand.recorded && is_witness(errand.machine);
-  // The clock is a floor for the next start only once it has passed this epoch.
-  const bool clock_passed = context_.now - step_began_ >= kEpochUnit;
   const bool rival_gone =
       rival_last_heard_ == 0 || context_.now - rival_last_heard_ > 2 * kAskAgain;
-  if (2 * votes > witnesses && clock_passed && rival_gone) {
-    epoch_ = proposal_;
+  if (2 * votes > witnesses && context_.now >= usable_at_ && rival_gone) {
+    range_ = won_range();
     wanted_ = false;
     finish();
   }

@@ -1,6 +1,6 @@
-// Reserves the epoch that this machine's incarnations are drawn from, and witnesses others'.
+// Reserves the era that this machine's incarnations are drawn from, and witnesses others'.
 //
-// An epoch is above three floors: this machine's disk, its wall clock, and what the machines in
+// An era is above three floors: this machine's disk, its wall clock, and what the machines in
 // reach remember. It is used only once it is synced here and at a majority of the witnesses.
 #pragma once
 
@@ -16,11 +16,11 @@ class Reservation {
 
   Reservation(Context& context, Links& links, Floors floors, HearsRival hears_rival);
 
-  // Starts to reserve a new epoch, unless that is under way.
+  // Starts to reserve a new era, unless that is under way.
   void begin();
-  // The epoch, once, when it may be used.
-  std::optional<std::uint64_t> take_epoch();
-  [[nodiscard]] std::uint64_t own_floor() const { return floors_.of(context_.self).epoch; }
+  // The numbers that were reserved, once, when they may be used.
+  std::optional<SerialRange> take_range();
+  [[nodiscard]] std::uint64_t own_floor() const { return floors_.of(context_.self).era; }
   [[nodiscard]] std::vector<MachineId> waiting_for() const;
 
   // An agent was heard to run with this identity.
@@ -47,7 +47,7 @@ class Reservation {
   // A vote that waits for this machine's disk.
   struct Promise {
     LinkId link = 0;
-    std::uint64_t epoch = 0;
+    std::uint64_t era = 0;
     std::uint64_t floors_version = 0;
   };
 
@@ -56,10 +56,11 @@ class Reservation {
   void start_errands();
   void run_errands();
   void advance();
+  [[nodiscard]] SerialRange won_range() const;
   void propose();
   void store();
-  void witness(Link& link, std::uint64_t epoch);
-  void answer(Link& link, std::uint64_t epoch, Verdict verdict);
+  void witness(Link& link, std::uint64_t era);
+  void answer(Link& link, std::uint64_t era, Verdict verdict);
   void on_verdict(Link& link, Reader& in);
 
   Context& context_;
@@ -70,11 +71,11 @@ class Reservation {
   Step step_ = Step::idle;
   bool wanted_ = false;
   bool caught_up_ = false;  // It has gathered floors since it started, and so may witness.
-  Time step_began_ = 0;
   std::vector<Errand> errands_;
   std::uint64_t proposal_ = 0;
   std::uint64_t proposal_version_ = 0;
-  std::optional<std::uint64_t> epoch_;
+  Time usable_at_ = 0;
+  std::optional<SerialRange> range_;
   Time rival_first_heard_ = 0;
   Time rival_last_heard_ = 0;
 

@@ -1,13 +1,6 @@
 #include "protocol/residents/resident.hpp"
 
 namespace hearsay {
-namespace {
-
-constexpr std::uint64_t kCountMask = (std::uint64_t{1} << kEpochShift) - 1;
-
-std::uint64_t epoch_of(std::uint64_t number) { return number >> kEpochShift & (kEpochLimit - 1); }
-
-}  // namespace
 
 Resident::Resident(Context& context, const Mailbox& memory, Latch<Grant>& latch, bool fresh)
     : id(latch.live().worker),
@@ -47,26 +40,26 @@ void Resident::save_grant() {
   wake_for(kWakeAll);
 }
 
-// A worker's moves rank above every epoch, so a worker that moves needs no word from its old
-// machine to start above all that it was there.
+// A worker's moves rank above every serial number, so a worker that moves needs no word from its
+// old machine to start above all that it was there.
 std::optional<std::uint64_t> Resident::draw_number() const {
   const WorkerEntry* entry = context_.fleet.worker(id);
-  const std::uint64_t range = context_.view.header->tenure.live().range;
-  if (entry == nullptr || range == 0) return std::nullopt;
-  const std::uint64_t number = std::max(
-      grant_.binding + 1, std::uint64_t{entry->moves} << kMovesShift | range << kEpochShift);
-  return epoch_of(number) <= range ? std::optional(number) : std::nullopt;
+  const SerialRange range = context_.view.header->tenure.live().range;
+  if (entry == nullptr) return std::nullopt;
+  const std::uint64_t number =
+      std::max(grant_.binding + 1, std::uint64_t{entry->moves} << kMovesShift | range.first);
+  return serial_of(number) < range.end ? std::optional(number) : std::nullopt;
 }
 
 bool Resident::wants_new_range() const {
-  return epoch_of(grant_.binding) == context_.view.header->tenure.live().range &&
-         (grant_.binding & kCountMask) > kCountMask / 2;
+  return serial_of(grant_.binding) >= context_.view.header->tenure.live().range.renew_at;
 }
 
 bool Resident::knows_of_clone(std::uint64_t floor) const {
   const Incarnation heard = row.row().get(id).incarnation;
   return grant_.incarnation != 0 && heard >> kMovesShift == grant_.incarnation >> kMovesShift &&
-         epoch_of(heard) > context_.view.header->tenure.live().range && epoch_of(heard) <= floor;
+         serial_of(heard) >= context_.view.header->tenure.live().range.end &&
+         era_of(heard) <= floor;
 }
 
 void Resident::end(Phase phase) {

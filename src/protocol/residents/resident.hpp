@@ -34,7 +34,7 @@ class Resident {
   void evict();
   void host(std::uint16_t moves);
   [[nodiscard]] bool wants_new_range() const;
-  // Whether the worker has heard of a later incarnation of itself, from an epoch up to `floor`
+  // Whether the worker has heard of a later incarnation of itself, from an era up to `floor`
   // that this copy of the machine never had.
   [[nodiscard]] bool knows_of_clone(std::uint64_t floor) const;
 

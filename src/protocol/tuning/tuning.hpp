@@ -4,6 +4,7 @@
 #pragma once
 
 #include "protocol/tuning/answers.hpp"
+#include "protocol/tuning/epochs.hpp"
 #include "protocol/tuning/network.hpp"
 #include "protocol/tuning/residents.hpp"
 #include "protocol/tuning/transport.hpp"
@@ -15,6 +16,7 @@ struct Tuning {
   TransportTuning transport;
   ResidentTuning residents;
   AnswerTuning answers;
+  EpochTuning epochs;
 };
 
 }  // namespace hearsay

@@ -74,9 +74,8 @@ void Lives::begin(Computer& computer, const Grant& grant) {
 
 void Lives::require_synced(const Computer& computer, const Lifetime& life) const {
   Floors synced;
-  const std::uint64_t epoch = (life.incarnation >> kEpochShift) % kEpochLimit;
   if (!synced.load(computer.disk.backups().back(), computer.fleet.id) ||
-      synced.of(computer.machine()).epoch < epoch) {
+      synced.of(computer.machine()).era < era_of(life.incarnation)) {
     violate("unsynced", "{} was granted before a synced record covered it", life.label());
   }
 }

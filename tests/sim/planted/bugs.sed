@@ -11,7 +11,7 @@ s/if \(piece\.offset > received_\) \{/if (PLANTED("no_offset_check") \&\& piece.
 
 # in protocol/epochs/reservation.cpp
 s/stored_version_ >= proposal_version_/(& || PLANTED("number_before_sync"))/
-s/if \(wall_clock < kEpochZero/& || PLANTED("no_clock_floor")/
+s/if \(wall_clock < kEraZero/& || PLANTED("no_clock_floor")/
 
 # in protocol/channels/inbound.cpp
 s/const bool repeated = /&!PLANTED("no_dedup") \&\& /

@@ -40,10 +40,6 @@ s/context_\.plan\.geometry\.matrix_bytes/(PLANTED("scarce") ? blocks_ * (3 << 10
 # in protocol/answers/reporter.cpp
 s/constexpr (\S+ kMostColumnsUnshared =)/const \1 PLANTED("scarce") ? 0 :/
 
-# A new range of incarnations is reserved after a few restarts.
-# in protocol/residents/resident.cpp
-s/kCountMask \/ 2/(PLANTED("scarce") ? 1 : &)/
-
 # Spill files are cut back as they are read.
 # in protocol/residents/inbox.cpp
 s/constexpr (\S+ kDiscardStep =)/const \1 PLANTED("scarce") ? 4096 :/

@@ -11,6 +11,7 @@ void vary(NetworkTuning& tuning, Random& random);
 void vary(TransportTuning& tuning, Random& random);
 void vary(ResidentTuning& tuning, Random& random);
 void vary(AnswerTuning& tuning, Random& random);
+void vary(EpochTuning& tuning, Random& random);
 
 // Half of the seeds keep the defaults, which is what users run.
 inline Tuning draw_tuning(std::uint64_t seed) {
@@ -25,6 +26,7 @@ inline Tuning draw_tuning(std::uint64_t seed) {
   vary_part(tuning.transport);
   vary_part(tuning.residents);
   vary_part(tuning.answers);
+  vary_part(tuning.epochs);
   return tuning;
 }
 

@@ -1,0 +1,33 @@
+// How incarnation numbers are laid out, and which of them a reservation may use.
+//
+//   | the worker's moves: 10 bits | era: 38 bits | offset: 16 bits |
+//                                 |<------- serial number ------->|
+//
+// An era is at least the wall clock, in hundredths of a second since 2025. Disks and witnesses
+// remember eras. An agent's epoch is the first serial number that it reserved.
+#pragma once
+
+#include "ipc/view.hpp"
+
+namespace hearsay {
+
+inline constexpr unsigned kEraShift = 16;
+inline constexpr unsigned kMovesShift = 54;
+inline constexpr std::uint64_t kEpochLimit = std::uint64_t{1} << kMovesShift;
+inline constexpr std::uint64_t kEraLimit = kEpochLimit >> kEraShift;
+
+constexpr std::uint64_t serial_of(Incarnation incarnation) { return incarnation % kEpochLimit; }
+constexpr std::uint64_t era_of(Incarnation incarnation) {
+  return serial_of(incarnation) >> kEraShift;
+}
+
+// One of `shares` equal parts of an era, from a random point in its first half. Copies of a machine
+// that nothing else has kept apart then most likely draw different numbers.
+constexpr SerialRange share_of(std::uint64_t era, std::uint64_t share, std::uint64_t shares,
+                               std::uint64_t random) {
+  const std::uint64_t size = (std::uint64_t{1} << kEraShift) / shares;
+  const std::uint64_t start = (era << kEraShift) + share * size;
+  return {.first = start + random % (size / 2), .end = start + size};
+}
+
+}  // namespace hearsay
