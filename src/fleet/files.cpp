@@ -6,7 +6,6 @@
 
 #include <array>
 #include <cstdio>
-#include <memory>
 
 #include "os/descriptor.hpp"
 
@@ -15,11 +14,6 @@ namespace {
 
 // Several times the largest fleet; it stops a wrong path from exhausting memory.
 constexpr std::size_t kMaxConfigBytes = 16 << 20;
-
-struct Closer {
-  void operator()(std::FILE* stream) const { std::fclose(stream); }
-};
-using Stream = std::unique_ptr<std::FILE, Closer>;
 
 tl::unexpected<Error> refused(Errc code, std::string_view verb, const std::filesystem::path& file) {
   return fail(code, os::refused(verb, file.string()).value().detail);
@@ -31,32 +25,48 @@ bool copy_access(int fd, const std::filesystem::path& target, Readers readers) {
     return fchmod(fd, readers == Readers::owner ? 0600 : 0644) == 0;
   }
   // When root edits the file of a service's account, the service must still be able to read it.
-  if (geteuid() == 0 && fchown(fd, old.st_uid, old.st_gid) != 0) return false;
+  // A service's system call filter may refuse fchown, so it is called only for a real change.
+  struct stat made {};
+  if (fstat(fd, &made) != 0) return false;
+  const bool differs = made.st_uid != old.st_uid || made.st_gid != old.st_gid;
+  if (differs && geteuid() == 0 && fchown(fd, old.st_uid, old.st_gid) != 0) return false;
   return fchmod(fd, old.st_mode & (readers == Readers::owner ? 0700 : 0777)) == 0;
 }
 
+// No stdio here: a forked child would keep the descriptor, and flush its copy of the buffer.
+os::Descriptor open_to_read(const std::filesystem::path& file) {
+  return os::Descriptor([&] { return open(file.c_str(), O_RDONLY | O_CLOEXEC); });
+}
+
 bool sync_folder(const std::filesystem::path& folder) {
-  const Stream stream(std::fopen(folder.c_str(), "re"));
-  return stream && fsync(fileno(stream.get())) == 0;
+  const os::Descriptor opened = open_to_read(folder);
+  return opened && fsync(opened.get()) == 0;
+}
+
+bool write_whole(const os::Descriptor& file, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t written = TEMP_FAILURE_RETRY(write(file.get(), text.data(), text.size()));
+    if (written < 0) return false;
+    text.remove_prefix(static_cast<std::size_t>(written));
+  }
+  return true;
 }
 
 }  // namespace
 
 Result<std::string> read_config(const std::filesystem::path& file, Readers readers) {
-  const Stream stream(std::fopen(file.c_str(), "re"));
+  const os::Descriptor opened = open_to_read(file);
   struct stat status {};
-  if (!stream || fstat(fileno(stream.get()), &status) != 0) {
-    return refused(Errc::bad_config, "read", file);
-  }
+  if (!opened || fstat(opened.get(), &status) != 0) return refused(Errc::bad_config, "read", file);
   std::string text;
   std::array<char, 16384> chunk{};
-  while (const std::size_t count = std::fread(chunk.data(), 1, chunk.size(), stream.get())) {
-    text.append(chunk.data(), count);
+  while (const ssize_t count = TEMP_FAILURE_RETRY(read(opened.get(), chunk.data(), chunk.size()))) {
+    if (count < 0) return refused(Errc::bad_config, "read", file);
+    text.append(chunk.data(), static_cast<std::size_t>(count));
     if (text.size() > kMaxConfigBytes) {
       return fail(Errc::bad_config, file.string() + " is too large to be a configuration file");
     }
   }
-  if (std::ferror(stream.get()) != 0) return refused(Errc::bad_config, "read", file);
   if (readers == Readers::owner && (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     return fail(Errc::bad_config,
                 file.string() + " is open to other users; run: chmod 600 " + file.string());
@@ -70,12 +80,11 @@ Result<> write_config(const std::filesystem::path& file, std::string_view text, 
   if (error) return fail(Errc::io, "cannot write " + file.string() + ": " + error.message());
 
   std::string temporary = target.string() + ".XXXXXX";
-  const int fd = mkostemp(temporary.data(), O_CLOEXEC);
-  if (fd < 0) return refused(Errc::io, "write", file);
-  const Stream stream(fdopen(fd, "w"));
-  if (stream && std::fwrite(text.data(), 1, text.size(), stream.get()) == text.size() &&
-      std::fflush(stream.get()) == 0 && copy_access(fd, target, readers) && fsync(fd) == 0 &&
-      std::rename(temporary.c_str(), target.c_str()) == 0 && sync_folder(target.parent_path())) {
+  const os::Descriptor made([&] { return mkostemp(temporary.data(), O_CLOEXEC); });
+  if (!made) return refused(Errc::io, "write", file);
+  if (write_whole(made, text) && copy_access(made.get(), target, readers) &&
+      fsync(made.get()) == 0 && std::rename(temporary.c_str(), target.c_str()) == 0 &&
+      sync_folder(target.parent_path())) {
     return {};
   }
   auto failure = refused(Errc::io, "write", file);

@@ -11,6 +11,7 @@
 #include "fleet/settings.hpp"
 #include "fleet/text.hpp"
 #include "fleet/toml.hpp"
+#include "fleet/toml_limits.hpp"
 
 namespace hearsay {
 namespace {
@@ -261,6 +262,7 @@ Fleet read_fleet(const Section& top, const std::filesystem::path& folder) {
 }  // namespace
 
 Result<Fleet> parse_fleet(std::string_view text, const std::filesystem::path& file) {
+  if (const Result<> small = check_toml_limits(text, file); !small) return fail(small.error());
   try {
     const toml::table document = toml::parse(text);
     return read_fleet({document, ""}, folder_of(file));

@@ -3,11 +3,12 @@
 #pragma once
 
 #define TOML_HEADER_ONLY 1
-#include <toml++/impl/preprocessor.h>
-
-// Version 3.3 asserts, or lets the optimiser assume, that a table's name starts well, and only
-// then checks it. A typo such as "[=workers]" must reach that check.
-#undef TOML_ASSERT_ASSUME
-#define TOML_ASSERT_ASSUME(condition) static_assert(true)
-
+// A fleet file nests two tables in a line at most, and the parser recurses for each.
+#define TOML_MAX_NESTED_VALUES 8
+// Version 3.3 asserts that a table's name starts well, and only then checks it. A typo such as
+// "[=workers]" must reach that check. With NDEBUG, the optimiser would be told to assume it.
+#define TOML_ASSERT(condition) static_assert(true)
+#pragma push_macro("NDEBUG")
+#undef NDEBUG
 #include <toml++/toml.h>
+#pragma pop_macro("NDEBUG")

@@ -33,6 +33,41 @@ TEST(LoadFleet, ReadsWindowsTextLikeClean) {
   EXPECT_EQ(must(parse_fleet(text, kSampleFile)), sample());
 }
 
+std::string repeated(std::string_view text, std::size_t count) {
+  std::string all;
+  while (count-- > 0) all += text;
+  return all;
+}
+
+TEST(LoadFleet, RefusesWhatWouldExhaustTheParsersStackOrMemory) {
+  const std::string deep = repeated("a.", 300'000) + "a";
+  for (const std::string& line : {
+           deep + " = 1",
+           "[" + deep + "]",
+           "[[" + deep + "]]",
+           "x = { " + deep + " = 1 }",
+           repeated("'=' . ", 300'000) + "a = 1",
+           repeated("\"\\\",\".", 300'000) + "a = 1",
+           "x = { y = \"\"\"#\"\"\"\", " + deep + " = 1 }",
+           "x = { y = '\\', " + deep + " = 1 }",
+           "x = " + repeated("[", 300'000),
+           "x = " + repeated("{ a = ", 300'000),
+           "x = [" + repeated("1,", 3'000'000) + "]",
+       }) {
+    const auto fleet = parse_fleet("# It's \"\n" + line + '\n' + std::string(kSample), kSampleFile);
+    ASSERT_FALSE(fleet);
+    const std::string& error = fleet.error().detail;
+    EXPECT_NE(error.find("fleet.toml:2: "), std::string::npos) << error;
+    EXPECT_EQ(error.find("unknown key"), std::string::npos) << error;
+  }
+}
+
+TEST(LoadFleet, CountsNoDotsInCommentsOrText) {
+  const std::string dots = repeated("../", 100);
+  EXPECT_TRUE(parse_fleet("key_file = '" + dots + "k' # " + dots + '\n' + std::string(kSample),
+                          kSampleFile));
+}
+
 TEST(LoadFleet, NamesTheLineAndCauseOfEachMistake) {
   struct Case {
     std::string_view from, to, error;
