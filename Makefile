@@ -1,4 +1,5 @@
-# Each target installs the Debian packages that it lacks (scripts/packages.txt).
+# Each target installs the Debian packages that it lacks (scripts/packages.txt). None starts a
+# server or removes a package.
 
 BUILD ?= build
 JOBS ?= $(shell nproc)
@@ -7,6 +8,7 @@ CTEST_FLAGS ?=
 export JOBS
 
 NEED = scripts/install-packages
+UNPACK = scripts/unpack-program $(BUILD)/tools
 CONFIGURE = cmake -G Ninja -S . -B $(BUILD) --log-level=WARNING $(CMAKE_FLAGS)
 COMPILE = cmake --build $(BUILD) --parallel $(JOBS)
 
@@ -26,6 +28,7 @@ build-all:
 	$(COMPILE)
 
 test: build-all
+	@$(UNPACK) promtool promtool prometheus
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --timeout 600 $(CTEST_FLAGS)
 
 # Each way of installing, and the programs in the README and the docs.
@@ -43,9 +46,11 @@ chaos: build-all
 # The same load through Hearsay and through other libraries.
 compare:
 	@$(NEED) build compare
+	@$(UNPACK) nats-server nats-server
+	@$(UNPACK) serf serf
 	$(CONFIGURE)
 	$(COMPILE) --target hearsay-compare
-	$(BUILD)/bin/hearsay-compare
+	PATH="$(abspath $(BUILD))/tools:$$PATH" $(BUILD)/bin/hearsay-compare
 
 # A .deb in dist/.
 package: build

@@ -1,11 +1,15 @@
+# `make test` puts promtool there.
+set(with_promtool ENVIRONMENT_MODIFICATION PATH=path_list_prepend:${PROJECT_BINARY_DIR}/tools)
+
 add_executable(http_test server_test.cpp metrics_test.cpp dashboard_test.cpp)
 target_link_libraries(http_test PRIVATE
   hearsay_http_metrics hearsay_http_dashboard PkgConfig::cpp-httplib GTest::gmock GTest::gtest_main)
 target_compile_definitions(http_test PRIVATE HEARSAY_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-gtest_discover_tests(http_test TEST_PREFIX http.)
+gtest_discover_tests(http_test TEST_PREFIX http. PROPERTIES ${with_promtool})
 
 add_test(NAME http.alert_rules
-  COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
+  COMMAND env promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
+set_tests_properties(http.alert_rules PROPERTIES ${with_promtool})
 
 add_executable(fake_dashboard fake_dashboard.cpp)
 target_link_libraries(fake_dashboard PRIVATE hearsay_http_dashboard)
@@ -19,5 +23,5 @@ set_tests_properties(http.page PROPERTIES
 add_executable(chatter chatter.cpp)
 target_link_libraries(chatter PRIVATE hearsay_client hearsay_test_support)
 add_test(NAME http.live COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/live_test.py)
-set_tests_properties(http.live PROPERTIES
+set_tests_properties(http.live PROPERTIES ${with_promtool}
   ENVIRONMENT "HEARSAY=$<TARGET_FILE:hearsay_program>;CHATTER=$<TARGET_FILE:chatter>")
