@@ -31,7 +31,8 @@ class ThreadedAgent final : public Agent {
     }
   }
 
-  Result<> launch(const AgentOptions& options) {
+  Result<> launch(AgentOptions options) {
+    if (!options.log) options.log = agent::Log::standard_error(options.machine);
     auto started = started_.get_future();
     thread_ =
         os::start_thread("hearsay-agent", [this, options] { ending_.set_value(live(options)); });
@@ -74,10 +75,8 @@ class ThreadedAgent final : public Agent {
 Result<std::unique_ptr<Agent>> Agent::start(const AgentOptions& options) {
   auto queue = agent::LoopQueue::make();
   if (!queue) return fail(queue.error());
-  AgentOptions complete = options;
-  if (!complete.log) complete.log = agent::Log::standard_error(options.machine);
   auto handle = std::make_unique<ThreadedAgent>(std::move(*queue));
-  const auto launched = without_exceptions([&] { return handle->launch(complete); });
+  const auto launched = without_exceptions([&] { return handle->launch(options); });
   if (!launched) return fail(launched.error());
   return handle;
 }

@@ -6,15 +6,16 @@
 
 #include "fleet/text.hpp"
 #include "os/clock.hpp"
+#include "os/standard_error.hpp"
 
 namespace hearsay::agent {
 
 Log::Sink Log::standard_error(std::string machine) {
-  return [machine = std::move(machine)](LogLevel level, std::string_view line) {
+  return [machine = std::move(machine), out = std::make_shared<os::StandardError>()](
+             LogLevel level, std::string_view line) {
     static constexpr std::array kPrefixes = {"", "warning: ", "error: "};
-    const std::string text = fmt::format("hearsay agent {}: {}{}\n", machine,
-                                         kPrefixes.at(static_cast<std::size_t>(level)), line);
-    std::fputs(text.c_str(), stderr);
+    out->write_line(fmt::format("hearsay agent {}: {}{}", machine,
+                                kPrefixes.at(static_cast<std::size_t>(level)), line));
   };
 }
 

@@ -14,6 +14,7 @@ class Log {
   using Sink = decltype(AgentOptions::log);
 
   Log(Sink sink, unsigned burst) : sink_(std::move(sink)), burst_(burst) {}
+  // It never blocks. Throws as `os::StandardError` does.
   static Sink standard_error(std::string machine);
 
   void write(LogLevel level, std::string_view line);

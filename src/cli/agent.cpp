@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <climits>
+#include <csignal>
 #include <hearsay/agent.hpp>
 #include <thread>
 
@@ -13,6 +14,7 @@
 #include "cli/table.hpp"
 #include "fleet/text.hpp"
 #include "os/descriptor.hpp"
+#include "os/standard_error.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -47,29 +49,37 @@ std::string own_machine(const Fleet& fleet) {
                             matches.empty() ? "no" : "more than one", quote(host)));
 }
 
-void log_line(std::string_view machine, LogLevel level, std::string_view text) {
+std::string log_line(std::string_view machine, LogLevel level, std::string_view text) {
   const std::string_view label = level == LogLevel::error     ? "error: "
                                  : level == LogLevel::warning ? "warning: "
                                                               : "";
-  const auto line = fmt::format("{} {} {}{}\n", utc_time(), machine, label, one_line(text));
-  std::fputs(line.c_str(), stderr);
+  return fmt::format("{} {} {}{}", utc_time(), machine, label, one_line(text));
 }
 
 Exit run_agent(const Options& options) {
   const std::string machine =
       options.machine.empty() ? own_machine(must(load_fleet(options.fleet))) : options.machine;
+  const os::StandardError out;
   const auto log = [&](LogLevel level, std::string_view text) {
-    if (level == LogLevel::error || !options.quiet) log_line(machine, level, text);
+    if (level == LogLevel::error || !options.quiet) out.write_line(log_line(machine, level, text));
   };
   os::allow_many_descriptors();  // A witness of a large fleet needs more than the usual 1,024.
   catch_stop_signals(stop_agent);
-  const auto agent = must(Agent::start({.fleet = options.fleet, .machine = machine, .log = log}));
-  running_agent = agent.get();
-  if (stop_requested()) agent->stop();
-  const Result<> ended = agent->wait();
-  running_agent = nullptr;
-  must(ended);
-  return Exit::ok;
+  // By custom it asks a daemon to read its files again, which this one does unasked.
+  std::signal(SIGHUP, SIG_IGN);
+  const Result<> ended = Agent::start({.fleet = options.fleet, .machine = machine, .log = log})
+                             .and_then([](const std::unique_ptr<Agent>& agent) {
+                               running_agent = agent.get();
+                               if (stop_requested()) agent->stop();
+                               Result<> result = agent->wait();
+                               running_agent = nullptr;
+                               return result;
+                             });
+  if (ended) return Exit::ok;
+  // Not thrown, since printing it there would wait for standard error.
+  const Failure failure(ended.error());
+  out.write_line(std::string("hearsay: ") + failure.what());
+  return failure.code();
 }
 
 Exit run_up(const Options& options) {
@@ -95,7 +105,7 @@ void add_agent(CLI::App& app) {
   command.add_flag("-q,--quiet", options.quiet, "Log errors only");
   command.footer(
       "Runs until SIGINT or SIGTERM, and follows changes to the fleet file and the key file.\n"
-      "Workers outlive it, and carry on when it is started again.");
+      "SIGHUP is ignored. Workers outlive it, and carry on when it is started again.");
 }
 
 void add_up(CLI::App& app) {

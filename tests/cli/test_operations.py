@@ -1,5 +1,6 @@
 """`agent`, `up`, `status`, `dashboard` and `demo`."""
 
+import fcntl
 import json
 import os
 import re
@@ -125,3 +126,24 @@ def test_the_kept_demo_can_be_queried_and_cleans_up(shell):
     assert demo.finish() == 0
     assert len(children) == 7 and not any(map(is_running, children))
     assert not file.parent.exists() and not run_dir.exists()
+
+
+def test_an_agent_works_and_stops_while_nobody_reads_its_log(shell):
+    shell.run("init --workers 2")
+    unread, log = os.pipe()
+    os.write(log, bytes(fcntl.fcntl(log, fcntl.F_GETPIPE_SZ)))
+    agent = shell.agents["m0"] = shell.start("agent", stderr=log)
+    os.close(log)
+    shell.listener("w1")
+    shell.run("send --as w0 --to w1", stdin=b"hello\n")
+    agent.terminate()
+    assert agent.finish() == 0
+    os.close(unread)
+
+
+def test_an_agent_outlives_sighup(shell):
+    shell.boot("--workers 1")
+    shell.agents["m0"].send_signal(signal.SIGHUP)
+    shell.run("fleet add worker later --on m0")
+    shell.agents["m0"].wait_for("took up the changed fleet file")
+    assert shell.agents["m0"].poll() is None
