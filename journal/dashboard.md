@@ -25,10 +25,12 @@ without a GPU, on a shared 32-core machine, against `fake_dashboard`:
 
 ## Serving from inside an agent
 
-cpp-httplib 0.11 has no limit on queued connections or on a header line's length, and its constructor
-ignores SIGPIPE for the whole process. So `src/http/server.cpp` accepts connections itself and uses
-the library only to parse and write.
+cpp-httplib 0.11 has no limit on queued connections or on a header line's length, its constructor
+ignores SIGPIPE for the whole process, and its sockets survive a fork. So `src/http/server.cpp` accepts connections itself.
+At first it lent cpp-httplib a bounded stream, but that took a protected method, whose signature differs in Debian 13.
+No public call of that library parses a request from memory. Boost.Beast's parser is made for that and is header-only, so
+it replaced it, and the workarounds for ranges, compression and SIGPIPE went too.
 
 A 16 KiB limit on requests was thought enough, and a test with an 8 KB `Range` header passed. Under
 `ulimit -s 4096` the same test crashed, since the library hands that header to `std::regex`, which
-recurses on each character. Long `Range` headers are now refused before the library sees them.
+recurses on each character. That was one more reason to leave it.

@@ -14,7 +14,8 @@ Result<> Listener::listen(const SocketAddresses& addresses) {
 }
 
 Result<> Listener::replace(const SocketAddresses& addresses) {
-  auto sockets = listen_on(addresses);
+  auto sockets = listen_on(
+      addresses, "; if other machines reach this one through that address, set `listen` too");
   if (!sockets) return fail(sockets.error());
   for (const os::Descriptor& socket : *sockets) {
     if (auto added = poller_.add(socket.get(), EPOLLIN, token_); !added) return added;

@@ -1,7 +1,7 @@
 // The agent's listening sockets.
 #pragma once
 
-#include "agent/socket.hpp"
+#include "net/socket.hpp"
 #include "os/poller.hpp"
 
 namespace hearsay::agent {

@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "agent/socket.hpp"
 #include "agent/tasks.hpp"
+#include "net/socket.hpp"
 
 namespace hearsay::agent {
 

@@ -1,7 +1,7 @@
-hearsay_require(cpp-httplib prometheus-cpp-core)
+hearsay_require(prometheus-cpp-core)
 
-add_library(hearsay_http STATIC server.cpp)
-target_link_libraries(hearsay_http PUBLIC hearsay_fleet PRIVATE PkgConfig::cpp-httplib)
+add_library(hearsay_http STATIC request.cpp server.cpp)
+target_link_libraries(hearsay_http PUBLIC hearsay_net)
 
 add_library(hearsay_http_metrics STATIC metrics_server.cpp)
 target_link_libraries(hearsay_http_metrics PUBLIC hearsay_http PRIVATE PkgConfig::prometheus-cpp-core)

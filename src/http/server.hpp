@@ -3,26 +3,15 @@
 
 #include <functional>
 #include <hearsay/types.hpp>
-#include <map>
 #include <memory>
 #include <thread>
 #include <vector>
 
 #include "fleet/address.hpp"
+#include "http/request.hpp"
+#include "os/descriptor.hpp"
 
 namespace hearsay::http {
-
-struct Request {
-  std::string path;
-  std::string host;  // The Host header.
-  std::multimap<std::string, std::string> parameters;
-};
-
-struct Reply {
-  int status = 200;
-  std::string body;
-  std::string content_type = "text/plain; charset=utf-8";
-};
 
 class Server {
  public:
@@ -40,12 +29,13 @@ class Server {
   [[nodiscard]] std::uint16_t port() const { return address_.port; }
 
  private:
-  class Engine;
-  Server();
+  Server() = default;
+  void serve() const;
 
-  std::unique_ptr<Engine> engine_;
+  Handler handler_;
+  std::vector<os::Descriptor> listeners_;
   Address address_;
-  std::vector<std::jthread> threads_;  // Last, so that they are joined while the engine exists.
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace hearsay::http

@@ -27,6 +27,19 @@ TEST(Server, SendsALargeReplyWholeAndPlain) {
   EXPECT_FALSE(reply->has_header("Content-Encoding"));
 }
 
+TEST(Request, IsTakenApartAndUnescaped) {
+  const auto head = parse_head("GET /a%20b+c?x=1+%32&y&x=%zz%4&&=3 HTTP/1.1\r\nhOsT: h:1\r\n\r\n");
+  ASSERT_TRUE(head);
+  EXPECT_EQ(head->request.path, "/a b+c");
+  EXPECT_EQ(head->request.host, "h:1");
+  using testing::Pair;
+  EXPECT_THAT(head->request.parameters,
+              testing::ElementsAre(Pair("x", "1 2"), Pair("x", "%zz%4"), Pair("y", "")));
+  for (const char* text : {"GET /\r\n\r\n", "GET / HTTP/1.1\r\n", "GET / HTTP/1.1\r\nx\r\n\r\n"}) {
+    EXPECT_FALSE(parse_head(text)) << text;
+  }
+}
+
 TEST(Server, IsReadOnly) {
   const auto server = serve("127.0.0.1:0").value();
   EXPECT_EQ(client_of(*server).Post("/")->status, 405);
@@ -42,10 +55,10 @@ TEST(Server, RefusesAnOversizedRequestAndCarriesOn) {
   EXPECT_EQ(client_of(*server).Get("/")->status, 200);
 }
 
-TEST(Server, RefusesARangeHeaderThatCouldOverflowTheStack) {
+TEST(Server, IgnoresALongRangeHeader) {
   const auto server = serve("127.0.0.1:0").value();
   const std::string value = "bytes=0-" + std::string(8100, '1');
-  EXPECT_EQ(client_of(*server).Get("/", {{"range", value}})->status, 400);
+  EXPECT_EQ(client_of(*server).Get("/", {{"range", value}})->body, "xxxxx");
   EXPECT_EQ(client_of(*server).Get("/", {{"Cookie", value}})->status, 200);
 }
 

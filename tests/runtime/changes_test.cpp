@@ -3,9 +3,9 @@
 
 #include <fstream>
 
-#include "agent/socket.hpp"
 #include "fleet/keys.hpp"
 #include "fleet/save.hpp"
+#include "net/socket.hpp"
 #include "running_fleet.hpp"
 
 namespace hearsay::test {
@@ -52,15 +52,14 @@ TEST(Addresses, MayBeNames) { try_addresses("localhost", "localhost"); }
 TEST(Addresses, MayDifferFromWhereTheAgentListens) { try_addresses("localhost", "127.0.0.1"); }
 
 TEST(Addresses, MayBeIpv6) {
-  if (!agent::listen_on(must(agent::resolve({"::1", 0, true})))) GTEST_SKIP() << "no IPv6 here";
+  if (!listen_on(must(resolve({"::1", 0, true})))) GTEST_SKIP() << "no IPv6 here";
   try_addresses("[::1]", "[::1]");
 }
 
 TEST(Addresses, ThatAreTakenAreNamed) {
   RunningFleet fleet({.machines = 1}, RunningFleet::Start::none);
   const std::string address = fleet.fleet().machines[0].address;
-  const auto squatter =
-      must(agent::listen_on(must(parse_address(address).and_then(agent::resolve))));
+  const auto squatter = must(listen_on(must(parse_address(address).and_then(resolve))));
   EXPECT_EQ(message_of(fleet.try_start(0)),
             "cannot listen on " + address + ": Address already in use");
 }

@@ -1,4 +1,6 @@
 // Starting agents, opening handles, and losing them to a fork or to missing files.
+#include <fcntl.h>
+
 #include <fstream>
 #include <future>
 
@@ -154,14 +156,33 @@ TEST(Forking, GivesTheChildErrorsAndLeavesTheParentUnharmed) {
   pass(*a, *b);
 }
 
-TEST(Forking, KeepsNeitherTheParentsNameNorItsPort) {
-  RunningFleet fleet({.machines = 1, .workers = 1});
+TEST(Forking, KeepsNeitherTheParentsNameNorItsPorts) {
+  RunningFleet fleet({.machines = 1, .local_metrics = true, .workers = 1});
   auto worker = fleet.open(0);
   const Process lingering = forked([] { return pause() != 0; });
   worker.reset();
   fleet.stop(0);
   fleet.start(0);
   EXPECT_TRUE(fleet.try_open(0));
+}
+
+TEST(Forking, LeavesTheChildNoDescriptorOfTheLibrary) {
+  const auto count_open = [] {
+    int count = 0;
+    for (int fd = 0; fd < 1024; ++fd) count += fcntl(fd, F_GETFD) >= 0 ? 1 : 0;
+    return count;
+  };
+  RunningFleet fleet({.machines = 2, .local_metrics = true, .workers = 2},
+                     RunningFleet::Start::none);
+  const int before = count_open();
+  fleet.start(0);
+  fleet.start(1);
+  const auto a = fleet.open(0);
+  const auto b = fleet.open(1);
+  pass(*a, *b);
+  ASSERT_GE(b->fd(), 0);
+  ASSERT_GT(count_open(), before);
+  EXPECT_TRUE(succeeds(forked([&] { return count_open() <= before; })));
 }
 
 // The child's new mappings and descriptors may take the places of the inherited ones.

@@ -1,4 +1,4 @@
-#include "agent/socket.hpp"
+#include "net/socket.hpp"
 
 #include <fmt/core.h>
 #include <netdb.h>
@@ -9,7 +9,7 @@
 #include <array>
 #include <cstring>
 
-namespace hearsay::agent {
+namespace hearsay {
 namespace {
 
 // What waits in the kernel can be neither rerouted nor overtaken, so keep that short.
@@ -78,7 +78,8 @@ Result<SocketAddresses> resolve(const Address& address) {
   return found;
 }
 
-Result<std::vector<os::Descriptor>> listen_on(const SocketAddresses& addresses) {
+Result<std::vector<os::Descriptor>> listen_on(const SocketAddresses& addresses,
+                                              std::string_view advice) {
   std::vector<os::Descriptor> listeners;
   Error failure{Errc::io};
   for (const SocketAddress& address : addresses) {
@@ -94,10 +95,16 @@ Result<std::vector<os::Descriptor>> listen_on(const SocketAddresses& addresses) 
     failure = os::refused("listen on", text).value();
     if (errno == EADDRINUSE) return fail(Errc::name_in_use, failure.detail);
     if (errno != EADDRNOTAVAIL && errno != EAFNOSUPPORT) return fail(failure);
-    failure.detail += "; if other machines reach this one through that address, set `listen` too";
+    failure.detail += advice;
   }
   if (listeners.empty()) return fail(failure);
   return listeners;
+}
+
+std::uint16_t local_port(const os::Descriptor& socket) {
+  SocketAddress address;
+  getsockname(socket.get(), &address.any, &address.length);
+  return ntohs(address.v6.sin6_port);  // An IPv4 address has its port in the same place.
 }
 
 os::Descriptor start_connecting(const SocketAddress& address) {
@@ -120,4 +127,4 @@ int connect_error(const os::Descriptor& socket) {
   return getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &length) == 0 ? error : errno;
 }
 
-}  // namespace hearsay::agent
+}  // namespace hearsay

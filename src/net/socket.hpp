@@ -8,7 +8,7 @@
 #include "fleet/address.hpp"
 #include "os/descriptor.hpp"
 
-namespace hearsay::agent {
+namespace hearsay {
 
 struct SocketAddress {
   union {
@@ -26,8 +26,10 @@ using SocketAddresses = std::vector<SocketAddress>;
 Result<SocketAddresses> resolve(const Address& address);
 
 // Listens on each of the addresses that this host has, which must be at least one. Fails with
-// `name_in_use` if a port is taken.
-Result<std::vector<os::Descriptor>> listen_on(const SocketAddresses& addresses);
+// `name_in_use` if a port is taken. `advice` is added to the error if it has none of them.
+Result<std::vector<os::Descriptor>> listen_on(const SocketAddresses& addresses,
+                                              std::string_view advice = {});
+std::uint16_t local_port(const os::Descriptor& socket);
 
 // These two leave some descriptors for the disk and the workers: running out there is worse.
 // On failure `errno` says why.
@@ -37,4 +39,4 @@ os::Descriptor accept_from(const os::Descriptor& listener, SocketAddress& peer);
 // 0 if a socket that has become writable is connected, and otherwise an errno.
 int connect_error(const os::Descriptor& socket);
 
-}  // namespace hearsay::agent
+}  // namespace hearsay
