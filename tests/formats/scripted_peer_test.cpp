@@ -40,8 +40,8 @@ Buffer record(std::uint32_t type, const auto&... field) {
   return fields(static_cast<std::uint32_t>(body.size() << 8 | type), body);
 }
 
-bool contains(const Buffer& stream, const Buffer& part) {
-  return !std::ranges::search(stream.bytes(), part.bytes()).empty();
+bool contains(Bytes stream, const Buffer& part) {
+  return !std::ranges::search(stream, part.bytes()).empty();
 }
 
 class ScriptedPeer : public testing::Test {
@@ -84,14 +84,14 @@ class ScriptedPeer : public testing::Test {
     const Identity own = host.identity();
     const Buffer ends = fields(kEpoch, kRun, kCopy, own.epoch, own.run, own.copy);
     const std::uint64_t tag = XXH3_64bits(ends.bytes().data(), ends.size());
-    say(record(8, U16{1}, U16{0}, U8{1}, flags, tag, Var{4 * generation_}, Var{0}, Var{offset_},
-               records));
-    offset_ += records.size();
+    say(record(8, U16{1}, U16{0}, U8{1}, flags, tag, Var{generation_}, U8{2 * 2}, Var{0}, Var{8},
+               std::uint32_t{77}, Var{offset}, records));
+    offset += records.size();
   }
 
   void start_session_again() {
     ++generation_;
-    offset_ = 0;
+    offset = 0;
     say_in_session({});
   }
 
@@ -111,8 +111,9 @@ class ScriptedPeer : public testing::Test {
   [[nodiscard]] Incarnation local() const { return host.worker->incarnation(); }
   [[nodiscard]] ViewReader queries() const { return {host.view(), nullptr}; }
   bool heard(const Buffer& part) {
-    for (int tries = 0; tries < 20 && !contains(host.written[kLink], part); ++tries) say({});
-    return contains(host.written[kLink], part);
+    for (int tries = 0; tries < 20 && !contains(host.written[kLink].bytes(), part); ++tries)
+      say({});
+    return contains(host.written[kLink].bytes(), part);
   }
 
   std::uint64_t meant_to_be_malformed = 0;
@@ -120,10 +121,10 @@ class ScriptedPeer : public testing::Test {
   HighsPool highs;
   Snapshots snapshots{highs};
   DifferenceWriter lane{snapshots};
+  std::uint64_t offset = 0;  // Of the next piece.
 
  private:
   std::uint64_t generation_ = 0;
-  std::uint64_t offset_ = 0;
 };
 
 TEST_F(ScriptedPeer, BulletinsGiveLivesAndClaims) {
@@ -159,6 +160,20 @@ TEST_F(ScriptedPeer, ARunIsQueuedAndAnswered) {
   ASSERT_TRUE(host.worker->confirm(first.id));
   EXPECT_TRUE(heard(record(33, U16{1}, U16{0}, local(), U8{0}, step(local(), kRemote), step(0, 2),
                            Var{0}, step(2, 1))));
+}
+
+TEST_F(ScriptedPeer, AnEarlyPieceIsKeptAndAcknowledgedAsARange) {
+  join();
+  const Buffer first = run(1, 4, step(0, 1), step(0, 1), Var{0});
+  const Buffer second = run(2, 0, step(0, 1), step(0, 2), Var{0});
+  offset = first.size();
+  say_in_session(second);
+  EXPECT_TRUE(heard(fields(Var{0}, Var{2}, Var{first.size()}, Var{second.size()})));
+  EXPECT_FALSE(host.worker->try_receive(host.now));
+  offset = 0;
+  say_in_session(first);
+  for (const std::uint64_t number : {1, 2})
+    EXPECT_EQ(host.worker->try_receive(host.now).value().id.number, number);
 }
 
 TEST_F(ScriptedPeer, AMachineRowStandsInForADifference) {
@@ -220,8 +235,10 @@ TEST_F(ScriptedPeer, AnAskThatIsLostWithItsSessionIsRepeatedAtOnce) {
     say(record(13, Var{1}, Var{kEpoch}, Var{kRun}, Var{sequence}, U8{0}, Var{sequence - 1}));
   const Buffer ask = record(37, Var{1});
   ASSERT_TRUE(heard(ask));
+  const std::size_t before = host.written[kLink].size();
   start_session_again();
-  EXPECT_TRUE(heard(fields(Var{4}, Var{0}, Var{0}, ask)));
+  const Buffer& written = host.written[kLink];
+  EXPECT_TRUE(contains(written.bytes().subspan(before), fields(Var{0}, ask)));
 }
 
 TEST_F(ScriptedPeer, ALandmarkNamedZeroIsRefused) {

@@ -43,7 +43,7 @@ std::size_t Departures::send_run(Session& session, Resident& sender, WorkerId re
   Channel& channel = outbox.channel(receiver);
   const Waiting* message = &outbox.message(channel.cursor);
   if (!channel.in_flight()) channel.lane = is_large(*message) ? 1 : 0;
-  Lane& lane = session.lanes[channel.lane];
+  Lane& lane = session.lane(channel.lane);
   if (!session.has_room(lane)) return 0;
 
   // All that the sender knew when it submitted these messages was published before them.
@@ -79,6 +79,7 @@ std::size_t Departures::send_run(Session& session, Resident& sender, WorkerId re
       if (!may_follow(channel, *message)) break;
     }
   });
+  lane.expedite();
   exact ? valve_.note_exact(count) : lane.require_machine_row();
   channel.state.left = std::max(channel.state.left, last->mark);
   outbox.commit(receiver);

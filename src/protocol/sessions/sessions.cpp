@@ -5,52 +5,48 @@
 namespace hearsay {
 namespace {
 
-constexpr std::size_t kMaxLaneBytes = 2 << 20;
 constexpr std::size_t kLoopbackBytes = 128 << 10;
 constexpr std::size_t kIdleBufferBytes = 8 << 10;
+// How soon a session looks again for room on its link, at first and at last.
+constexpr Time kFirstRetry = 100 * kMicrosecond;
+constexpr Time kLastRetry = 3 * kMillisecond;
 
 std::uint64_t tag_of(const Identity& from, const Identity& to) {
   const std::array both{from, to};
   return XXH3_64bits(both.data(), sizeof both);
 }
 
-struct Segment {
-  explicit Segment(Reader& in)
-      : header(in.fixed<SegmentHeader>()),
-        tag(in.fixed<std::uint64_t>()),
-        bits(in.varint()),
-        acknowledged(in.varint()),
-        piece{in.varint(), in.rest()} {}
-
-  [[nodiscard]] std::uint64_t generation() const { return bits >> 2; }
-  [[nodiscard]] std::size_t lane() const { return bits >> 1 & 1; }
-  [[nodiscard]] bool reports_gap() const { return (bits & 1) != 0; }
-
-  SegmentHeader header;
-  std::uint64_t tag;
-  std::uint64_t bits;
-  std::uint64_t acknowledged;
-  Lane::Piece piece;
-};
-
-std::size_t unacknowledged(const Session& session) {
-  return session.lanes[0].out.size() + session.lanes[1].out.size();
-}
-
 }  // namespace
+
+Sessions::Sessions(Context& context, const Routes& routes, Relay& relay, ExtraLinks& extra_links,
+                   SessionUser& user)
+    : context_(context),
+      routes_(routes),
+      relay_(relay),
+      extra_links_(extra_links),
+      user_(user),
+      timing_(context.tuning.transport),
+      reassembly_(context.plan, [this](MachineId machine, std::size_t lane) -> ReceiveStream& {
+        return peers_[machine].session->lane(lane).in;
+      }) {}
 
 Session& Sessions::open(MachineId machine) {
   Peer& peer = entry_for(peers_, machine);
-  if (!peer.session) peer.session = std::make_unique<Session>(machine, context_);
+  if (!peer.session)
+    peer.session = std::make_unique<Session>(machine, timing_.tuning, context_.snapshots);
   return *peer.session;
 }
 
 void Sessions::reset(MachineId machine, std::uint64_t generation) {
   Peer& peer = entry_for(peers_, machine);
   if (peer.session) {
-    stream_bytes_ -= unacknowledged(*peer.session);
-    for (const Lane& lane : peer.session->lanes) reassembly_bytes_ -= lane.held();
+    for (const Lane& lane : peer.session->all_lanes()) {
+      stream_bytes_ -= lane.counted;
+      reassembly_.release(lane.in);
+    }
+    reassembly_.forget(machine);
     peer.session.reset();
+    serve_grants();
     ++context_.metrics.resyncs;
   }
   peer.generation = generation;
@@ -71,18 +67,39 @@ void Sessions::abandon(MachineId machine) {
   }
 }
 
-bool Sessions::fill(Session& session) {
-  const std::size_t before = unacknowledged(session);
-  const bool more = user_.fill(session);
-  stream_bytes_ += unacknowledged(session) - before;
-  return more;
+void Sessions::on_ways_lost(const std::function<bool(MachineId, MachineId)>& may_be_lost) {
+  for (const Peer& peer : peers_) {
+    if (!peer.session) continue;
+    for (Lane& lane : peer.session->active_lanes())
+      lane.give_up_on([&](MachineId via) { return may_be_lost(via, peer.session->peer); });
+    set_timer(*peer.session);
+  }
+}
+
+void Sessions::on_ways_found() {
+  for (const Peer& peer : peers_) {
+    if (!peer.session) continue;
+    for (Lane& lane : peer.session->active_lanes()) lane.end_backoff(context_.now, timing_);
+    set_timer(*peer.session);
+  }
+}
+
+void Sessions::count(Lane& lane) {
+  stream_bytes_ += lane.out.size() - std::exchange(lane.counted, lane.out.size());
+}
+
+void Sessions::set_timer(Session& session, Time earliest) {
+  Time due = kEndOfTime;
+  for (const Lane& lane : session.active_lanes())
+    due = std::min({due, lane.has_piece() ? context_.now : lane.next_due(), lane.in.next_due()});
+  due = std::max(due, earliest);
+  entry_for(due_, session.peer).lanes = due;
+  next_due_ = std::min(next_due_, due);
 }
 
 bool Sessions::deliver(Session& session, Lane& lane, Record type, Bytes body) {
-  const std::size_t before = unacknowledged(session);
   Reader in(body);
   user_.on_record(session, lane, type, in);
-  stream_bytes_ += unacknowledged(session) - before;
   if (!in.ok()) {
     ++context_.metrics.malformed_input;
     context_.warn("started the session with " + context_.machine_name(session.peer) +
@@ -96,67 +113,90 @@ bool Sessions::deliver(Session& session, Lane& lane, Record type, Bytes body) {
 void Sessions::serve_self() {
   Session& session = open(context_.self);
   session.room = kLoopbackBytes;
-  if (fill(session)) wake(context_.self, context_.now);
-  for (Lane& lane : session.lanes) {
+  if (user_.fill(session)) wake(context_.self, context_.now);
+  for (Lane& lane : session.active_lanes()) {
     if (lane.out.empty()) continue;
     std::swap(lane.out, looped_);
-    stream_bytes_ -= looped_.size();
     bool ok = true;
-    lane.in.feed(
-        looped_.bytes(), [](std::size_t) { return true; },
+    RecordStream().feed(
+        looped_.bytes(), [](std::size_t) { return false; },
         [&](Record type, Bytes body) { return ok = deliver(session, lane, type, body); });
     looped_.clear();
     if (!ok) return reset(context_.self, 0);
+    session.busy = true;
   }
-  if (unacknowledged(session) != 0) wake(context_.self, context_.now);
+  if (!session.small().out.empty()) wake(context_.self, context_.now);
 }
 
 // Returns false if the link had no room.
 bool Sessions::transmit(Peer& peer, std::size_t lane_index) {
   const Time now = context_.now;
-  Lane& lane = peer.session->lanes[lane_index];
-  if (lane.check_timeout(now)) ++context_.metrics.segments_resent;
-  while (lane.has_unsent() || lane.owes_probe() || lane.owes_ack(now)) {
-    // A bare acknowledgement must not wait behind bulk, and a probe must not overtake it.
-    const bool bulk = lane_index == 1 && (lane.has_unsent() || lane.owes_probe());
-    Link* link = relay_.exit_for(peer.session->peer, bulk);
+  Session& session = *peer.session;
+  Lane& lane = session.lane(lane_index);
+  while (lane.has_piece() || lane.in.next_due() <= now) {
+    // A probe takes the same queues as the data that it asks about.
+    bool bulk = lane_index == 1 && lane.has_piece();
+    bool has_piece = lane.has_piece();
+    Link* link = relay_.exit_for(session.peer, bulk,
+                                 has_piece ? lane.way_to_avoid() : lane.in.way_to_avoid());
+    // An acknowledgement must not wait behind bulk.
+    if (bulk && lane.in.next_due() <= now) {
+      bulk = has_piece = false;
+      link = relay_.exit_for(session.peer, false, lane.in.way_to_avoid());
+    }
     if (link == nullptr) return false;
-    const Lane::Piece piece = lane.take_piece(now);
-    if (!piece.data.empty() && peer.unanswered_since == 0) peer.unanswered_since = now;
+    const Segment segment{
+        .tag = peer.send_tag,
+        .generation = peer.generation,
+        .lane = lane_index,
+        .ack = lane.in.take_ack(now, reassembly_.allowance(lane.in, lane_index), ranges_),
+        .piece = has_piece ? lane.take_piece(link->peer, now, timing_) : Piece{}};
+    lane.in.note_way(link->peer);
+    if (has_piece && peer.unanswered_since == 0) peer.unanswered_since = now;
+    if (lane.is_resend(segment.piece)) ++context_.metrics.segments_resent;
     head_.clear();
-    head_.fixed(peer.send_tag);
-    head_.varint(peer.generation << 2 | lane_index << 1 | (lane.take_gap(now) ? 1U : 0U));
-    head_.varint(lane.received());
-    head_.varint(piece.offset);
-    SegmentHeader header{.source = context_.self, .destination = peer.session->peer};
+    segment.put_head(head_);
+    SegmentHeader header{.source = context_.self, .destination = session.peer};
     if (bulk) header.flags |= SegmentHeader::kBulk;
-    if (lane.needs_machine_row(piece)) header.flags |= SegmentHeader::kNeedsMachineRow;
-    relay_.send(*link, header, head_.bytes(), piece.data);
-    extra_links_.note_sent(header.destination, piece.data.size());
+    if (lane.needs_machine_row(segment.piece)) header.flags |= SegmentHeader::kNeedsMachineRow;
+    relay_.send(*link, header, head_.bytes(), segment.piece.data);
+    extra_links_.note_sent(session.peer, segment.piece.data.size());
+    session.busy = true;
+    session.retry_gap = 0;
   }
   return true;
 }
 
 void Sessions::serve_peer(MachineId machine) {
+  const Time now = context_.now;
   const unsigned hops = routes_.hops(machine);
   if (Peer& peer = entry_for(peers_, machine); hops == 0 || peer.send_tag == 0) {
-    if (peer.unanswered_since == 0) peer.unanswered_since = context_.now;
+    if (peer.unanswered_since == 0) peer.unanswered_since = now;
     return wake(machine, context_.next_aligned(kTick));
   }
   Session& session = open(machine);
   Peer& peer = peers_[machine];
   session.hops = hops;
-  if (unacknowledged(session) == 0) peer.unanswered_since = 0;
+  std::size_t held = 0;
+  for (const Lane& lane : session.active_lanes()) held += lane.counted;
+  if (held == 0) peer.unanswered_since = 0;
   // A lane may hold a quarter of what is left, so those to dead machines cannot take it all.
   const std::size_t left =
       context_.plan.stream_bytes - std::min(context_.plan.stream_bytes, stream_bytes_);
-  session.room = std::min(kMaxLaneBytes, left / 4 + unacknowledged(session) / 4);
-  peer.user_waits_for_room = fill(session);
-  if (peer.user_waits_for_room) wake(machine, context_.now + kTick);
-  for (std::size_t index = 0; index < session.lanes.size(); ++index) {
-    const bool done = transmit(peer, index);
-    wake(machine, done ? session.lanes[index].next_due() : context_.now + 100 * kMicrosecond);
+  session.room = std::min(timing_.tuning.lane_bytes, left / 4 + held / 4);
+  session.user_waits_for_room = user_.fill(session);
+  if (session.user_waits_for_room) wake(machine, now + kTick);
+  for (Lane& lane : session.active_lanes()) {
+    count(lane);
+    // Bulk may wait in queues for long, and the small lane shows that the machine is still there.
+    if (lane.update(now, timing_) && &lane != &session.small()) session.small().probe();
   }
+  bool done = true;
+  for (std::size_t index = 0; index < session.active_lanes().size(); ++index)
+    done &= transmit(peer, index);
+  if (!done) session.retry_gap = std::clamp(2 * session.retry_gap, kFirstRetry, kLastRetry);
+  set_timer(session, done ? 0 : now + session.retry_gap);
+  session.rest_bulk();
 }
 
 void Sessions::serve() {
@@ -164,57 +204,56 @@ void Sessions::serve() {
   next_due_ = kEndOfTime;
   serving_.clear();
   for (std::size_t index = 0; index < due_.size(); ++index) {
-    if (due_[index].time > context_.now) {
-      next_due_ = std::min(next_due_, due_[index].time);
+    if (const Time due = std::min(due_[index].fill, due_[index].lanes); due > context_.now) {
+      next_due_ = std::min(next_due_, due);
       continue;
     }
     serving_.push_back(static_cast<MachineId>(index));
-    prefetch(entry_for(peers_, serving_.back()).session.get());
+    Session::expect(entry_for(peers_, serving_.back()).session.get());
   }
+  if (serving_.empty()) return;
+  // Whoever is first gets the room on a full link.
+  std::ranges::rotate(serving_,
+                      serving_.begin() + static_cast<std::ptrdiff_t>(++turns_ % serving_.size()));
   for (const MachineId machine : serving_) {
     if (Session* session = peers_[machine].session.get()) session->small().out.prefetch_end();
     user_.expect_fill(machine);
   }
   for (const MachineId machine : serving_) {
-    due_[machine].time = kEndOfTime;
+    due_[machine] = {};
     machine == context_.self ? serve_self() : serve_peer(machine);
   }
 }
 
+void Sessions::serve_grants() {
+  reassembly_.serve(context_.now, [&](MachineId machine) { set_timer(*peers_[machine].session); });
+}
+
 // Returns false if the session had to start again.
-bool Sessions::receive(Session& session, Lane& lane, const Lane::Piece& piece) {
-  const std::size_t largest = context_.plan.geometry.max_message_bytes + (64 << 10) +
-                              max_row_bytes(context_.plan.max_columns);
-  const std::size_t budget = context_.plan.reassembly_bytes;
-  bool ok = true;
-  reassembly_bytes_ -= lane.held();
-  const std::size_t spare = budget - std::min(budget, reassembly_bytes_);
-  // A record that finds no room here is not acknowledged, and so is sent again.
-  const auto admit = [&](std::size_t size) {
-    ok = size <= largest;
-    return ok && size <= spare;
-  };
-  const auto visit = [&](Record type, Bytes body) {
-    return ok = deliver(session, lane, type, body);
-  };
-  for (std::optional next(piece); next && ok; next = lane.take_early(early_)) {
-    // Early pieces leave room for the largest record, or they could wait for it for ever.
-    const Bytes bytes = lane.new_bytes(*next, spare - std::min(spare, largest), context_.now);
-    lane.note_used(lane.in.feed(bytes, admit, visit), context_.now);
+bool Sessions::receive(Session& session, std::size_t lane_index, const Piece& piece) {
+  Lane& lane = session.lane(lane_index);
+  lane.in.note_arrival(piece, context_.now, timing_);
+  const std::size_t spare = reassembly_.spare(lane_index);
+  reassembly_.release(lane.in);
+  const auto visit = [&](Record type, Bytes body) { return deliver(session, lane, type, body); };
+  if (!lane.in.accept(piece, spare, visit) ||
+      lane.in.record_bytes() > reassembly_.largest_record()) {
+    lane.in = {};
+    abandon(session.peer);
+    return false;
   }
-  reassembly_bytes_ += lane.held();
-  // Large buffers are not in the budget once their record is whole.
-  if (lane.in.capacity() > 96 << 10) lane.in.trim(0);
-  if (!ok) abandon(session.peer);
-  return ok;
+  reassembly_.account(lane.in, session.peer, lane_index, context_.now);
+  serve_grants();
+  return true;
 }
 
 // Nothing is trusted or changed here, so a piece that starts inside a record does no harm.
 void Sessions::expect_segment(Reader in) const {
-  const Segment segment(in);
-  if (segment.header.source >= peers_.size()) return;
-  prefetch(peers_[segment.header.source].session.get());
-  if (segment.lane() != 0) return;
+  const MachineId machine = in.fixed<SegmentHeader>().source;
+  if (machine >= peers_.size()) return;
+  Session::expect(peers_[machine].session.get());
+  const Segment segment = Segment::take(in);
+  if (segment.lane != 0) return;
   for (Bytes rest = segment.piece.data; record_size(rest) - 1 < rest.size();) {
     const Bytes record = rest.first(record_size(rest));
     user_.expect_record(static_cast<Record>(record[0]), Reader(record.subspan(kRecordHeaderBytes)));
@@ -223,35 +262,31 @@ void Sessions::expect_segment(Reader in) const {
 }
 
 void Sessions::on_segment(Reader in) {
-  const Segment segment(in);
-  const MachineId machine = segment.header.source;
+  const auto header = in.fixed<SegmentHeader>();
+  const Segment segment = Segment::take(in);
+  const MachineId machine = header.source;
   // A segment between other agents than the two that now run, or before they have heard of each
   // other, is dropped.
   if (!in.ok() || machine >= peers_.size() || segment.tag == 0 ||
       segment.tag != peers_[machine].receive_tag)
     return;
 
-  const std::uint64_t generation = segment.generation();
-  if (generation > peers_[machine].generation) reset(machine, generation);
+  if (segment.generation > peers_[machine].generation) reset(machine, segment.generation);
   Session& session = open(machine);
-  Peer& peer = peers_[machine];
-  Lane& lane = session.lanes[segment.lane()];
-  if (generation < peer.generation) {
-    lane.ack_by(context_.now);
-    return wake(machine, context_.now);
+  Lane& lane = session.lane(segment.lane);
+  if (segment.generation < peers_[machine].generation) {
+    lane.in.ack_by(context_.now);
+    return set_timer(session);
   }
-  peer.unanswered_since = 0;
+  peers_[machine].unanswered_since = 0;
   const std::size_t before = lane.out.size();
-  if (lane.on_ack(segment.acknowledged, segment.reports_gap(), context_.now))
-    ++context_.metrics.segments_resent;
-  stream_bytes_ -= before - lane.out.size();
-  if (peer.user_waits_for_room && before != lane.out.size()) wake(machine, context_.now);
+  lane.on_ack(segment.ack, context_.now, timing_);
+  if (session.user_waits_for_room && before != lane.out.size()) wake(machine, context_.now);
+  count(lane);
 
-  session.hops = segment.header.hops;
-  if (!receive(session, lane, segment.piece)) return;
-  for (const Lane& each : session.lanes) {
-    wake(machine, each.has_unsent() ? context_.now : each.next_due());
-  }
+  session.hops = header.hops;
+  if (segment.piece.urgency == Urgency::no_piece || receive(session, segment.lane, segment.piece))
+    set_timer(session);
 }
 
 // References are a cache: dropping a session's costs one absolute row each way.
@@ -261,7 +296,8 @@ void Sessions::keep_references_in_bound() {
   const auto bytes_of = [&](const Peer& peer) {
     std::size_t bytes = 0;
     if (!peer.session) return bytes;
-    for (const Lane& lane : peer.session->lanes) bytes += lane.writer.bytes() + lane.reader.bytes();
+    for (const Lane& lane : peer.session->all_lanes())
+      bytes += lane.writer.bytes() + lane.reader.bytes();
     return bytes;
   };
   const std::size_t limit = std::max(
@@ -287,16 +323,17 @@ void Sessions::keep_references_in_bound() {
 }
 
 void Sessions::tick() {
+  timing_.fade();
   keep_references_in_bound();
+  if (context_.now / kTick % 32 == 0) reassembly_.trim();
   // Each session is looked at five times a second.
   for (std::size_t count = (peers_.size() + 7) / 8; count > 0; --count) {
     next_to_trim_ = (next_to_trim_ + 1) % peers_.size();
-    if (!peers_[next_to_trim_].session) continue;
-    for (Lane& lane : peers_[next_to_trim_].session->lanes) {
-      const bool roomy = std::exchange(lane.busy, false) && peers_.size() <= 16;
-      lane.out.trim(roomy ? 2 * kMaxLaneBytes : kIdleBufferBytes);
-      lane.in.trim(roomy ? 96 << 10 : 0);
-    }
+    Session* session = peers_[next_to_trim_].session.get();
+    if (session == nullptr) continue;
+    const bool roomy = std::exchange(session->busy, false) && peers_.size() <= 16;
+    for (Lane& lane : session->all_lanes())
+      lane.trim(roomy ? 2 * timing_.tuning.lane_bytes : kIdleBufferBytes);
   }
 }
 

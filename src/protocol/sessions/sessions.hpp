@@ -5,28 +5,10 @@
 
 #include "protocol/routing/extra_links.hpp"
 #include "protocol/routing/relay.hpp"
-#include "protocol/sessions/lane.hpp"
+#include "protocol/sessions/reassembly.hpp"
+#include "protocol/sessions/session.hpp"
 
 namespace hearsay {
-
-// The two lanes to one machine, as their users see them.
-class Session {
- public:
-  Session(MachineId machine, Context& context)
-      : peer(machine), lanes{Lane(context), Lane(context)} {}
-
-  Lane& small() { return lanes[0]; }
-  // Whether another record may be appended.
-  [[nodiscard]] bool has_room(const Lane& lane) const {
-    // However much is held for dead machines, small messages and statuses still move.
-    return lane.out.size() < (&lane == lanes.data() ? std::max<std::size_t>(room, 4096) : room);
-  }
-
-  MachineId peer;
-  std::array<Lane, 2> lanes;
-  std::size_t room = 0;
-  unsigned hops = 0;  // Of the route there; 0 for this machine itself.
-};
 
 class SessionUser {
  public:
@@ -44,12 +26,11 @@ class SessionUser {
 class Sessions {
  public:
   Sessions(Context& context, const Routes& routes, Relay& relay, ExtraLinks& extra_links,
-           SessionUser& user)
-      : context_(context), routes_(routes), relay_(relay), extra_links_(extra_links), user_(user) {}
+           SessionUser& user);
 
   // Asks for `fill` to be called by this time, or as soon after as there is a route.
   void wake(MachineId machine, Time time) {
-    Time& due = entry_for(due_, machine).time;
+    Time& due = entry_for(due_, machine).fill;
     due = std::min(due, time);
     next_due_ = std::min(next_due_, time);
   }
@@ -62,8 +43,14 @@ class Sessions {
   void on_restart(MachineId machine);
   // Frees all that is held for a machine that has not been heard for a while.
   void abandon(MachineId machine);
+  // Sends again, at once, what is unacknowledged and may have been lost: what left through the
+  // neighbour `via` for `destination`.
+  void on_ways_lost(const std::function<bool(MachineId via, MachineId destination)>& may_be_lost);
+  // A link has come up somewhere, so sessions that get no answer try again soon.
+  void on_ways_found();
   void tick();
 
+  [[nodiscard]] const SharedTiming& timing() const { return timing_; }
   // Since when bytes have been sent to the machine with nothing coming back, or 0.
   [[nodiscard]] Time unanswered_since(MachineId machine) const {
     return machine < peers_.size() ? peers_[machine].unanswered_since : 0;
@@ -76,20 +63,22 @@ class Sessions {
     std::uint64_t send_tag = 0;    // Hashes of the two identities.
     std::uint64_t receive_tag = 0;
     Time unanswered_since = 0;
-    bool user_waits_for_room = false;
   };
   struct Due {
-    Time time = kEndOfTime;
+    Time fill = kEndOfTime;
+    Time lanes = kEndOfTime;
   };
 
   Session& open(MachineId machine);
   void reset(MachineId machine, std::uint64_t generation);
-  bool fill(Session& session);
+  void count(Lane& lane);
+  void set_timer(Session& session, Time earliest = 0);
   bool deliver(Session& session, Lane& lane, Record type, Bytes body);
   void serve_self();
   void serve_peer(MachineId machine);
   bool transmit(Peer& peer, std::size_t lane_index);
-  bool receive(Session& session, Lane& lane, const Lane::Piece& piece);
+  bool receive(Session& session, std::size_t lane_index, const Piece& piece);
+  void serve_grants();
   void keep_references_in_bound();
 
   Context& context_;
@@ -97,18 +86,20 @@ class Sessions {
   Relay& relay_;
   ExtraLinks& extra_links_;
   SessionUser& user_;
+  SharedTiming timing_;
+  Reassembly reassembly_;
   std::vector<Peer> peers_;
   std::vector<Due> due_;
   std::vector<MachineId> serving_;
   Time next_due_ = kEndOfTime;
   std::size_t stream_bytes_ = 0;
-  std::size_t reassembly_bytes_ = 0;
+  std::size_t turns_ = 0;
   std::size_t next_to_trim_ = 0;
   std::size_t unfreed_ = 0;
   Time unfreed_until_ = 0;
   Buffer head_;
   Buffer looped_;
-  Buffer early_;
+  Buffer ranges_;
 };
 
 }  // namespace hearsay

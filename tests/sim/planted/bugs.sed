@@ -6,8 +6,8 @@ s/if \(in\.varint\(\) != read_\)/if (in.varint() != read_ \&\& !PLANTED("no_refe
 s/coded\.version != version/(& \&\& !PLANTED("stale_coded_row"))/
 s/name\.snapshot == reference_\.serial\(\)/(& || PLANTED("skip_from_any_snapshot"))/
 
-# in protocol/sessions/lane.cpp
-s/if \(piece\.offset > received_\) \{/if (PLANTED("no_offset_check") \&\& piece.offset > received_) received_ = piece.offset;\n&/
+# in protocol/sessions/receive_stream.cpp
+s/timestamp_ = piece\.timestamp;/if (PLANTED("no_offset_check") \&\& held_.empty() \&\& piece.offset > received_) start_ = received_ = piece.offset;\n&/
 
 # in protocol/epochs/reservation.cpp
 s/stored_version_ >= proposal_version_/(& || PLANTED("number_before_sync"))/

@@ -23,13 +23,8 @@ s/constexpr (\S+ kManyChannels =)/const \1 PLANTED("scarce") ? 0 :/
 # in protocol/links/pacer.cpp
 s/constexpr (\S+ kLeastBurst =)/const \1 PLANTED("scarce") ? 4 :/
 
-# Records cross segments, and lanes fill.
-# in protocol/sessions/lane.cpp
-s/constexpr (\S+ kMaxPiece =)/const \1 PLANTED("scarce") ? 3000 :/
-# in protocol/sessions/sessions.cpp
-s/constexpr (\S+ kMaxLaneBytes =)/const \1 PLANTED("scarce") ? 6000 :/
-
 # Now and then, references are evicted.
+# in protocol/sessions/sessions.cpp
 s/context_\.plan\.reference_bytes/(PLANTED("scarce") \&\& context_.random() % 100 == 0 ? 0 : &)/
 
 # Rows do not fit.

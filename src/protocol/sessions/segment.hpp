@@ -1,0 +1,104 @@
+// What a segment says to its destination, after the header that relays read.
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+namespace hearsay {
+
+// How soon a piece is to be acknowledged.
+enum class Urgency : std::uint8_t { no_piece, lazy, soon, at_once };
+
+// Some bytes of a stream. With none, it is a probe.
+struct Piece {
+  Urgency urgency = Urgency::no_piece;
+  std::uint32_t timestamp = 0;  // The sender's microseconds. No two of a lane's are the same.
+  std::uint64_t offset = 0;
+  std::uint64_t wanted = 0;  // If not 0, the sender has bytes up to here, and lacks the room.
+  Bytes data = {};
+};
+
+struct Acknowledgement {
+  struct Echo {
+    std::uint32_t timestamp = 0;  // Of the piece that came last.
+    Time held = 0;                // Since it came.
+  };
+
+  std::uint64_t received = 0;  // Every byte before this one has come.
+  std::uint64_t granted = 0;   // Memory is kept for every byte before this one.
+  // So many bytes past `received` will most likely find room without a grant.
+  std::size_t allowance = 0;
+  std::optional<Echo> echo;
+  // All else that has come: the lengths of gaps and ranges in turn, from `received` on.
+  Bytes ranges = {};
+};
+
+struct Segment {
+  std::uint64_t tag = 0;         // Names the two agents, and the direction.
+  std::uint64_t generation = 0;  // Counts restarts of the session between them.
+  std::size_t lane = 0;
+  Acknowledgement ack;
+  Piece piece;
+
+  // All but the piece's data, which follows.
+  void put_head(Buffer& out) const {
+    const bool reassembles = ack.granted > ack.received || !ack.ranges.empty();
+    out.fixed(tag);
+    out.varint(generation);
+    out.byte(lane | static_cast<unsigned>(piece.urgency) << 1 | (ack.echo ? kEchoes : 0) |
+             (reassembles ? kReassembles : 0) | (piece.wanted != 0 ? kWants : 0));
+    out.varint(ack.received);
+    out.varint(ack.allowance / kAllowanceUnit);
+    if (ack.echo) {
+      out.fixed(ack.echo->timestamp);
+      out.varint(static_cast<std::uint64_t>(ack.echo->held / kHeldUnit));
+    }
+    if (reassembles) {
+      out.varint(std::max(ack.granted, ack.received) - ack.received);
+      out.varint(ack.ranges.size());
+      out.append(ack.ranges);
+    }
+    if (piece.urgency == Urgency::no_piece) return;
+    out.fixed(piece.timestamp);
+    out.varint(piece.offset);
+    if (piece.wanted != 0) out.varint(piece.wanted - piece.offset);
+  }
+
+  static Segment take(Reader& in) {
+    Segment segment{.tag = in.fixed<std::uint64_t>(), .generation = in.varint()};
+    const unsigned flags = in.byte();
+    segment.lane = flags & 1;
+    Acknowledgement& ack = segment.ack;
+    ack.received = ack.granted = in.below(kOffsetLimit);
+    ack.allowance = in.below(kLengthLimit / kAllowanceUnit) * kAllowanceUnit;
+    if ((flags & kEchoes) != 0)
+      ack.echo = {in.fixed<std::uint32_t>(), in.below<Time>(kOffsetLimit / kHeldUnit) * kHeldUnit};
+    if ((flags & kReassembles) != 0) {
+      ack.granted += in.below(kLengthLimit);
+      ack.ranges = in.take(in.varint());
+    }
+    Piece& piece = segment.piece;
+    piece.urgency = static_cast<Urgency>(flags >> 1 & 3);
+    if (piece.urgency == Urgency::no_piece) return segment;
+    piece.timestamp = in.fixed<std::uint32_t>();
+    piece.offset = in.below(kOffsetLimit);
+    if ((flags & kWants) != 0) piece.wanted = piece.offset + in.below(kLengthLimit);
+    piece.data = in.rest();
+    return segment;
+  }
+
+  // These keep sums of a peer's numbers from overflowing.
+  static constexpr std::uint64_t kOffsetLimit = std::uint64_t{1} << 62;
+  static constexpr std::uint64_t kLengthLimit = std::uint64_t{1} << 40;
+  static constexpr std::size_t kAllowanceUnit = 4 << 10;
+
+ private:
+  static constexpr unsigned kEchoes = 8;
+  static constexpr unsigned kReassembles = 16;
+  static constexpr unsigned kWants = 32;
+  static constexpr Time kHeldUnit = 16 * kMicrosecond;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,199 @@
+#include "protocol/sessions/send_stream.hpp"
+
+#include "base/assert.hpp"
+
+namespace hearsay {
+namespace {
+
+// Past so many entries, neighbours share one.
+constexpr std::size_t kManyEntries = 256;
+// With this much in flight, acknowledgements cost little beside the data, and free its memory.
+constexpr std::size_t kAckAtOnce = 64 << 10;
+// Up to here, sending it all again costs about as much as asking whether that is needed.
+constexpr std::size_t kAlwaysResent = 1500;
+
+}  // namespace
+
+DelayWindow::Bounds SendStream::bounds(const TransportTuning& tuning) const {
+  return {tuning.least_window, bulk_ ? tuning.bulk_window : tuning.small_window, tuning.lane_bytes,
+          tuning.queueing_target};
+}
+
+Time SendStream::reorder_time(const SharedTiming& timing) const {
+  return timing.tuning.reorder_time + std::max(4 * round_trip_.deviation(), timing.queueing());
+}
+
+Time SendStream::timeout(const SharedTiming& timing) const {
+  const Time answer = std::max(round_trip_.smoothed() + 4 * round_trip_.deviation(),
+                               window_.base() + 3 * timing.queueing());
+  const Time first =
+      answer + timing.tuning.reorder_time + timing.ack_delay(expedited_until_ <= acked_);
+  // The second try may have met the same dead relay, so the third comes as quickly.
+  return std::min(first << std::max(timeouts_ - 1, 0),
+                  std::max(first, timing.tuning.longest_backoff));
+}
+
+std::size_t SendStream::first_lost() const {
+  return std::ranges::find(flight_, Sent::State::lost, &Sent::state) - flight_.begin();
+}
+
+void SendStream::mark(Sent& sent, Sent::State state) {
+  if (sent.state == Sent::State::flying) in_flight_ -= sent.length;
+  if (sent.state == Sent::State::lost) lost_ -= sent.length;
+  sent.state = state;
+  if (state == Sent::State::flying) in_flight_ += sent.length;
+  if (state == Sent::State::lost) lost_ += sent.length;
+}
+
+MachineId SendStream::way_to_avoid() const {
+  if (lost_ != 0) return flight_[first_lost()].via;
+  return timeouts_ != 0 ? last_via_ : MachineId{kMaxMachines};
+}
+
+// Makes one entry of up to `most` lost bytes, and returns how many.
+std::size_t SendStream::resend(std::size_t most, MachineId via) {
+  const auto first = flight_.begin() + static_cast<std::ptrdiff_t>(first_lost());
+  Sent again{.offset = first->offset, .at = stamped_at_, .via = via};
+  auto last = first;
+  for (; last != flight_.end() && last->state == Sent::State::lost; ++last) {
+    const auto taken = std::min<std::uint32_t>(last->length, most - again.length);
+    again.length += taken;
+    last->offset += taken;
+    if ((last->length -= taken) != 0) break;
+  }
+  flight_.insert(flight_.erase(first, last), again);
+  lost_ -= again.length;
+  resent_until_ = sent_;
+  return again.length;
+}
+
+void SendStream::send_new(std::size_t length, MachineId via) {
+  Sent sent{sent_, stamped_at_, static_cast<std::uint32_t>(length), via};
+  sent_ += length;
+  if (flight_.size() >= kManyEntries && flight_.back().state == Sent::State::flying &&
+      flight_.back().length < kAckAtOnce / 4) {
+    sent.offset = flight_.back().offset;
+    sent.length += flight_.back().length;
+    flight_.pop_back();
+  }
+  flight_.push_back(sent);
+}
+
+Piece SendStream::take_piece(MachineId via, Time now, const SharedTiming& timing) {
+  HEARSAY_ASSERT(has_piece());
+  const bool probes = std::exchange(owes_probe_, false);
+  stamped_at_ = std::max(now / kMicrosecond * kMicrosecond, stamped_at_ + kMicrosecond);
+  last_via_ = via;
+  Piece piece{.timestamp = static_cast<std::uint32_t>(stamped_at_ / kMicrosecond),
+              .offset = next_offset()};
+  if (has_piece()) {
+    // A piece holds up its links for as long as it takes, so a small window has small pieces.
+    std::size_t length = std::min(
+        {std::min(end(), limit_) - piece.offset, window_.bytes() / 2, timing.tuning.largest_piece});
+    if (lost_ != 0) {
+      length = resend(length, via);
+    } else {
+      send_new(length, via);
+    }
+    in_flight_ += length;
+    window_.note_in_flight(in_flight_);
+    piece.data = out.bytes().subspan(piece.offset - acked_, length);
+  }
+  if (end() > limit_) piece.wanted = asked_for_ = end();
+  const bool presses = in_flight_ >= std::min(window_.bytes() / 2, kAckAtOnce);
+  piece.urgency = probes || presses || piece.wanted != 0 || is_resend(piece) ? Urgency::at_once
+                  : expedited_until_ > acked_                                ? Urgency::soon
+                                                                             : Urgency::lazy;
+  if (!out.empty()) timeout_at_ = std::min(timeout_at_, now + timeout(timing));
+  return piece;
+}
+
+void SendStream::drop_before(std::uint64_t offset) {
+  out.drop_front(offset - std::exchange(acked_, offset));
+  // The usual case, which need not bring the entries into the cache.
+  if (offset == sent_) {
+    in_flight_ = lost_ = 0;
+    return flight_.clear();
+  }
+  auto kept = flight_.begin();
+  for (; kept->offset + kept->length <= offset; ++kept) mark(*kept, Sent::State::arrived);
+  const Sent::State state = kept->state;
+  mark(*kept, Sent::State::arrived);
+  kept->length -= offset - std::exchange(kept->offset, offset);
+  mark(*kept, state);
+  flight_.erase(flight_.begin(), kept);
+}
+
+void SendStream::note_ranges(const Acknowledgement& ack) {
+  auto sent = flight_.begin();
+  std::uint64_t end = ack.received;
+  for (Reader in(ack.ranges); !in.empty();) {
+    const std::uint64_t begin = end + in.below(Segment::kLengthLimit);
+    end = begin + in.below(Segment::kLengthLimit);
+    for (; sent != flight_.end() && sent->offset + sent->length <= end; ++sent) {
+      if (sent->offset >= begin) mark(*sent, Sent::State::arrived);
+    }
+  }
+}
+
+void SendStream::note_echo(const Acknowledgement::Echo& echo, Time now, SharedTiming& timing) {
+  const std::uint32_t behind =
+      static_cast<std::uint32_t>(stamped_at_ / kMicrosecond) - echo.timestamp;
+  const Time sent_at = stamped_at_ - Time{behind} * kMicrosecond;
+  const Time sample = std::max(now - sent_at - echo.held, kMicrosecond);
+  // A piece sent before this instant was given its time to come, and had not.
+  const Time lost_before = std::min(sent_at, sent_at + echo.held - reorder_time(timing));
+  for (Sent& sent : flight_) {
+    if (sent.state != Sent::State::flying || sent.at >= lost_before) continue;
+    mark(sent, Sent::State::lost);
+    window_.on_loss(sent.at, now, bounds(timing.tuning));
+  }
+  round_trip_.note(sample);
+  window_.on_sample(sent_at, sample, now, bounds(timing.tuning));
+  timing.note_queueing(sample - window_.base());
+  timeouts_ = 0;
+}
+
+void SendStream::on_ack(const Acknowledgement& ack, Time now, SharedTiming& timing) {
+  if (ack.received < acked_ || ack.received > sent_) return;
+  const bool advanced = ack.received != acked_;
+  if (advanced) drop_before(ack.received);
+  granted_ = std::max(granted_, ack.granted);
+  limit_ = std::max(granted_, acked_ + ack.allowance);
+  if (!ack.ranges.empty()) note_ranges(ack);
+  if (ack.echo) note_echo(*ack.echo, now, timing);
+  if (!advanced && !ack.echo) return;
+  overdue_ = false;
+  timeout_at_ = out.empty() ? kEndOfTime : now + timeout(timing);
+}
+
+bool SendStream::update(Time now, const SharedTiming& timing) {
+  // The receiver must hear that room is wanted, and again whenever it has granted all of that.
+  if (next_offset() >= limit_ && end() > limit_ && asked_for_ <= limit_) owes_probe_ = true;
+  if (now < timeout_at_) return false;
+  // The answer may have come while this agent was not running, so it gets one more turn.
+  if (!std::exchange(overdue_, true)) {
+    timeout_at_ = now + 1;
+    return false;
+  }
+  overdue_ = false;
+  timeouts_ = static_cast<std::uint8_t>(std::min(timeouts_ + 1, 8));
+  timeout_at_ = now + timeout(timing);
+  owes_probe_ = true;
+  if (in_flight_ <= (timeouts_ == 1 ? std::max(kAlwaysResent, window() / 8) : kAlwaysResent))
+    give_up_on([](MachineId) { return true; });
+  return true;
+}
+
+void SendStream::end_backoff(Time now, const SharedTiming& timing) {
+  if (timeouts_ <= 1) return;
+  timeouts_ = 1;
+  timeout_at_ = std::min(timeout_at_, std::max(now, stamped_at_ + timeout(timing)));
+}
+
+void SendStream::trim(std::size_t keep) {
+  out.trim(keep);
+  if (flight_.empty() && flight_.capacity() * sizeof(Sent) > keep / 16) flight_.shrink_to_fit();
+}
+
+}  // namespace hearsay

@@ -1,0 +1,116 @@
+// The sending half of a lane: what is in flight, what was lost, and how much more may leave.
+//
+// Segments take any way, so order says nothing about loss. A piece is lost if it was still missing
+// well after a later one had come (RFC 9002, section 6.1.2). When nothing is heard at all, a probe
+// asks for that evidence.
+#pragma once
+
+#include <vector>
+
+#include "fleet/fleet.hpp"
+#include "protocol/common/delay_window.hpp"
+#include "protocol/sessions/segment.hpp"
+#include "protocol/sessions/timing.hpp"
+
+namespace hearsay {
+
+class SendStream {
+ public:
+  // Until the receiver has said how much room it has.
+  static constexpr std::size_t kFirstAllowance = 32 << 10;
+
+  SendStream(bool bulk, const TransportTuning& tuning)
+      : window_(bulk ? tuning.bulk_window : tuning.small_window), bulk_(bulk) {}
+
+  // Records are appended here, and stay until they are acknowledged.
+  Buffer out;
+  // Somebody waits for the records appended so far, so their loss must be found soon.
+  void expedite() { expedited_until_ = end(); }
+  // They rely on the machine row.
+  void require_machine_row() { machine_row_until_ = end(); }
+  [[nodiscard]] bool needs_machine_row(const Piece& piece) const {
+    return !piece.data.empty() && piece.offset < machine_row_until_;
+  }
+
+  [[nodiscard]] bool has_piece() const {
+    return owes_probe_ || (in_flight_ < window_.bytes() && next_offset() < std::min(end(), limit_));
+  }
+  // The first hop that the next piece should not take, or `kMaxMachines`.
+  [[nodiscard]] MachineId way_to_avoid() const;
+  // There must be one. It leaves through the neighbour `via`.
+  Piece take_piece(MachineId via, Time now, const SharedTiming& timing);
+  [[nodiscard]] bool is_resend(const Piece& piece) const {
+    return !piece.data.empty() && piece.offset < resent_until_;
+  }
+
+  void on_ack(const Acknowledgement& ack, Time now, SharedTiming& timing);
+  // Call before `has_piece`, after records were appended and by `next_due`. Returns whether an
+  // answer is overdue.
+  bool update(Time now, const SharedTiming& timing);
+  [[nodiscard]] Time next_due() const { return timeout_at_; }
+
+  // Takes what left through the neighbours that `is_gone` picks for lost.
+  template <class IsGone>
+  void give_up_on(IsGone is_gone) {
+    for (Sent& sent : flight_) {
+      if (sent.state == Sent::State::flying && is_gone(sent.via)) mark(sent, Sent::State::lost);
+    }
+  }
+  // A way may have opened, so the next try should not wait as long as the last.
+  void end_backoff(Time now, const SharedTiming& timing);
+  void probe() { owes_probe_ = true; }
+
+  [[nodiscard]] std::size_t window() const { return window_.bytes(); }
+  [[nodiscard]] Time round_trip() const { return round_trip_.smoothed(); }
+  // Gives back the memory of an idle stream.
+  void trim(std::size_t keep);
+
+ private:
+  // The entries of `flight_` are in order, and cover `acked_` to `sent_` without a gap.
+  struct Sent {
+    enum class State : std::uint8_t { flying, lost, arrived };
+    std::uint64_t offset = 0;
+    Time at = 0;
+    std::uint32_t length = 0;
+    MachineId via = 0;
+    State state = State::flying;
+  };
+
+  [[nodiscard]] std::uint64_t end() const { return acked_ + out.size(); }
+  [[nodiscard]] std::size_t first_lost() const;
+  [[nodiscard]] std::uint64_t next_offset() const {
+    return lost_ == 0 ? sent_ : flight_[first_lost()].offset;
+  }
+  [[nodiscard]] DelayWindow::Bounds bounds(const TransportTuning& tuning) const;
+  [[nodiscard]] Time reorder_time(const SharedTiming& timing) const;
+  [[nodiscard]] Time timeout(const SharedTiming& timing) const;
+  void mark(Sent& sent, Sent::State state);
+  std::size_t resend(std::size_t most, MachineId via);
+  void send_new(std::size_t length, MachineId via);
+  void drop_before(std::uint64_t offset);
+  void note_ranges(const Acknowledgement& ack);
+  void note_echo(const Acknowledgement::Echo& echo, Time now, SharedTiming& timing);
+
+  std::uint64_t acked_ = 0;
+  std::uint64_t sent_ = 0;
+  std::uint64_t granted_ = 0;
+  std::uint64_t limit_ = kFirstAllowance;  // Nothing past here may be sent.
+  std::uint64_t asked_for_ = 0;            // The last `Piece::wanted`.
+  std::uint64_t resent_until_ = 0;
+  std::uint64_t expedited_until_ = 0;
+  std::uint64_t machine_row_until_ = 0;
+  std::vector<Sent> flight_;
+  Time stamped_at_ = 0;  // The last piece's timestamp.
+  Time timeout_at_ = kEndOfTime;
+  RoundTrip round_trip_;
+  DelayWindow window_;
+  std::uint32_t in_flight_ = 0;  // The bytes of the entries in each state.
+  std::uint32_t lost_ = 0;
+  MachineId last_via_ = kMaxMachines;
+  std::uint8_t timeouts_ = 0;  // Since the last answer.
+  bool overdue_ = false;
+  bool owes_probe_ = false;
+  bool bulk_;
+};
+
+}  // namespace hearsay

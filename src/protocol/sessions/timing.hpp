@@ -1,0 +1,51 @@
+// How long sessions wait for each other.
+#pragma once
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "protocol/tuning/transport.hpp"
+
+namespace hearsay {
+
+// What all of an agent's lanes share. In a fleet that is short of CPU, round trips can grow a
+// hundredfold before any one lane has a sample, so each also goes by what the others have seen.
+class SharedTiming {
+ public:
+  explicit SharedTiming(const TransportTuning& values) : tuning(values) {}
+
+  // The mean time by which recent round trips exceeded their paths' own.
+  [[nodiscard]] Time queueing() const { return queueing_; }
+  void note_queueing(Time sample) { queueing_ += (std::min(sample, 3 * kSecond) - queueing_) / 32; }
+  // Call each tick, so that an old delay is forgotten when there are no new samples.
+  void fade() { queueing_ -= queueing_ / 32; }
+
+  // Beside a long round trip a longer wait costs little, and saves segments when they are dear.
+  [[nodiscard]] Time ack_delay(bool lazy) const {
+    return std::max(lazy ? tuning.lazy_ack_delay : tuning.ack_delay, queueing_ * (lazy ? 2 : 1));
+  }
+
+  const TransportTuning& tuning;
+
+ private:
+  Time queueing_ = 0;
+};
+
+// The smoothed round trip and its mean deviation, as in RFC 9002.
+class RoundTrip {
+ public:
+  void note(Time sample) {
+    // A segment that sat out a cut or a pause says little about the next.
+    sample = std::min(sample, 2 * smoothed_ + 100 * kMillisecond);
+    deviation_ += (std::abs(sample - smoothed_) - deviation_) / 4;
+    smoothed_ += (sample - smoothed_) / 8;
+  }
+  [[nodiscard]] Time smoothed() const { return smoothed_; }
+  [[nodiscard]] Time deviation() const { return deviation_; }
+
+ private:
+  Time smoothed_ = 30 * kMillisecond;
+  Time deviation_ = 10 * kMillisecond;
+};
+
+}  // namespace hearsay
