@@ -5,10 +5,9 @@
 #include <CLI/CLI.hpp>
 
 #include "bench/load/failure.hpp"
-#include "bench/results/summary.hpp"
+#include "bench/results/brief.hpp"
 #include "bench/run/children.hpp"
 #include "bench/run/fleets.hpp"
-#include "bench/runs.hpp"
 #include "fleet/units.hpp"
 
 namespace hearsay::bench {
@@ -19,6 +18,7 @@ struct Arguments {
   RunOptions run;
   FleetPart part;
   bool json = false;
+  bool brief = false;
   bool per_host = false;
 
   // Those that are unset depend on the test.
@@ -61,11 +61,36 @@ CLI::Validator between(double low, double high) {
   return {check, ""};
 }
 
+template <class Value>
+CLI::Option* add_number(CLI::App& app, const char* name, Value& value, double low, double high,
+                        const char* help) {
+  return app.add_option(name, value, help)->check(between(low, high))->capture_default_str();
+}
+
+void add_shape_options(CLI::App& app, Plan& plan) {
+  app.option_defaults()->group("Shapes of traffic");
+  add_number(app, "--fan-in", plan.fan_in, 0, 1, "The share of messages that go to a collector");
+  app.add_option("--collectors", plan.collectors, "By default one worker in 100, and at least one")
+      ->check(between(1, kMaxWorkers));
+  add_number(app, "--clock-share", plan.clock_share, 0, 1,
+             "The share of messages that all workers send at the same moments");
+  add_number(app, "--clock-ms", plan.clock_ms, 1, 60'000, "The time between those moments");
+  app.add_option("--chains", plan.chains,
+                 "Also run chains of calls with so many hops: 2 is a request and its reply")
+      ->delimiter(',')
+      ->check(between(2, 1000));
+  add_number(app, "--chain-rate", plan.chain_rate, 0, 1e6,
+             "Chains of each length that a worker starts in a second");
+  add_number(app, "--senders", plan.senders, 1, kMaxWorkers, "Of a stream, into one receiver");
+  add_number(app, "--receivers", plan.receivers, 1, kMaxWorkers, "Of each payload of a stream");
+  add_number(app, "--threads", plan.threads, 1, kMostThreads, "That send a stream on one handle");
+}
+
 void add_load_options(CLI::App& app, Arguments& args) {
   Plan& plan = args.plan;
   const auto number = [&](const char* name, auto& value, double low, double high,
                           const char* help) {
-    return app.add_option(name, value, help)->check(between(low, high))->capture_default_str();
+    return add_number(app, name, value, low, high, help);
   };
   app.option_defaults()->group("The load");
   add_choice(app, "--test", plan.test, kTestNames, "What to run");
@@ -93,6 +118,8 @@ void add_load_options(CLI::App& app, Arguments& args) {
   number("--query-rate", plan.query_rate, 1, 1e7, "The coordinator's questions a second");
   number("--silence-ms", plan.silence_ms, 400, 1500, "The dashboard's threshold for silence");
 
+  add_shape_options(app, plan);
+
   app.option_defaults()->group("The run");
   number("--generator-seconds", args.run.generator_seconds, 0, 3600,
          "First run the load with no messaging for this long, to measure its own CPU");
@@ -102,6 +129,7 @@ void add_load_options(CLI::App& app, Arguments& args) {
       ->default_str(std::to_string(args.run.start_timeout.count()));
   app.add_flag("--verbose", args.run.verbose, "Show all that the agents log");
   app.add_flag("--json", args.json, "Print the figures as one line of JSON");
+  app.add_flag("--brief", args.brief, "Print the main figures as one line, after any JSON");
   app.add_flag("--per-host", args.per_host, "Add every host's own figures");
   app.add_option("--output", args.part.output, "Write this host's raw result here, for --merge")
       ->check([](const std::string& file) { return CLI::ExistingDirectory(folder_of(file)); })
@@ -128,7 +156,8 @@ void add_fleet_options(CLI::App& app, Arguments& args) {
                  "Ids of machines that will be failed, such as 7,20-29: their messages count apart")
       ->delimiter(',');
   app.add_option("--outage", args.outages,
-                 "Fail them from here: kill, power or freeze, then from and until which second "
+                 "Fail them from here: kill, power, freeze, restart or rolling, then from and "
+                 "until which second "
                  "since the start of the warm-up, as in power:20:28")
       ->type_name("KIND:FROM:UNTIL")
       ->delimiter(',');
@@ -137,7 +166,8 @@ void add_fleet_options(CLI::App& app, Arguments& args) {
                     ->excludes(fleet);
 
   app.option_defaults()->group("A new fleet (on this host, or for --make-fleet)");
-  app.add_option("--workers", args.workers, "By default 8 a machine, or 2 for one-to-one tests")
+  app.add_option("--workers", args.workers,
+                 "By default 8 a machine, or as many as a stream or ping-pong needs")
       ->check(between(2, kMaxWorkers))
       ->excludes(fleet);
   app.add_option("--machines", args.machines, "By default one for 8 workers, and at least 2")
@@ -182,17 +212,16 @@ std::vector<MachineId> parse_machine_ranges(const std::vector<std::string>& rang
 
 Outage parse_outage(const std::string& text) {
   const std::vector<std::string> parts = CLI::detail::split(text, ':');
-  const auto* const last_kind = kOutageNames.end() - 1;
-  const auto* const kind = std::find(kOutageNames.begin(), last_kind, parts.at(0));
+  const auto* const kind = std::ranges::find(kOutageNames, parts.at(0));
   const auto time_of = [&](std::size_t part) {
     double seconds = -1;
-    if (kind == last_kind || parts.size() != 3 ||
+    if (kind == kOutageNames.end() || parts[0] == "outside" || parts.size() != 3 ||
         !CLI::detail::lexical_cast(parts[part], seconds) ||
         !(seconds >= 0 && seconds <= kSecondsInTenths)) {
-      throw BadUsage(
-          fmt::format("--outage: \"{}\" is not kill, power or freeze with two times "
-                      "from 0 to {} s, as in power:20:28",
-                      text, kSecondsInTenths));
+      throw BadUsage(fmt::format(
+          "--outage: \"{}\" is not kill, power, freeze, restart or rolling with two times "
+          "from 0 to {} s, as in power:20:28",
+          text, kSecondsInTenths));
     }
     return RunTime(std::llround(seconds * 1e9));
   };
@@ -219,10 +248,12 @@ Plan complete_plan(const Arguments& args) {
 FleetPlan plan_fleet(const Arguments& args) {
   constexpr std::uint32_t kWorkersOnMachine = 8;
   FleetPlan fleet;
-  fleet.machines =
-      args.machines.value_or(std::max(2U, args.workers.value_or(0) / kWorkersOnMachine));
+  const Plan& plan = args.plan;
+  const std::uint32_t ends = plan.senders + plan.receivers;
+  fleet.machines = args.machines.value_or(
+      std::max(1 + plan.receivers, args.workers.value_or(ends) / kWorkersOnMachine));
   fleet.workers =
-      args.workers.value_or(args.plan.open_loop() ? fleet.machines * kWorkersOnMachine : 2);
+      args.workers.value_or(plan.open_loop() ? fleet.machines * kWorkersOnMachine : ends);
   if (!args.state_dir.empty()) fleet.state_dir = std::filesystem::absolute(args.state_dir);
   if (!args.event_resolution.empty()) {
     const auto resolution = parse_duration(args.event_resolution);
@@ -255,7 +286,9 @@ Exit run(const Arguments& args) {
   const auto report = obtain_report(args);
   if (!report) return Exit::ok;
   const Summary summary = summarise(*report, args.per_host);
-  fmt::print("{}", args.json ? summary.dump() + '\n' : format_summary(summary));
+  if (args.json) fmt::print("{}\n", summary.dump());
+  if (args.brief) fmt::print("{}", format_brief(summary));
+  if (!args.json && !args.brief) fmt::print("{}", format_summary(summary));
   if (std::fflush(stdout) != 0) throw_errno("cannot write to standard output");
   return clean(summary) ? Exit::ok : Exit::no;
 }
@@ -267,10 +300,15 @@ int complain(Exit code, std::string_view message) {
 
 }  // namespace
 
-int run_command(int argc, char** argv) {
+int run_command(int argc, char** argv, const std::map<std::string, MakePeer>& peers) {
   Arguments args;
   CLI::App app("Measure waits, CPU and memory under a checked load", "hearsay bench");
   add_load_options(app, args);
+  if (!peers.empty()) {
+    const auto choose = [&](const std::string& name) { args.run.peer = peers.at(name); };
+    app.add_option_function<std::string>("--system", choose, "What to run the load through")
+        ->check(CLI::IsMember(peers));
+  }
   add_fleet_options(app, args);
   app.footer(
       "Exits with 1 if a machine did not report, a process crashed,\n"

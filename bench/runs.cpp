@@ -50,12 +50,32 @@ Address leader_address(const Fleet& fleet, const FleetPart& part) {
   return address;
 }
 
+std::unique_ptr<System> make_peer(const Plan& plan, const std::vector<Address>& hosts,
+                                  const RunOptions& options) {
+  if (!options.peer) return nullptr;
+  if (plan.queries || !plan.outages.empty() || plan.test == Workload::backlog || plan.threads > 1) {
+    throw BadUsage("--queries, --outage, --threads and --test backlog are for Hearsay alone");
+  }
+  return options.peer(plan, hosts);
+}
+
+std::vector<Address> addresses_of(const Fleet& fleet) {
+  std::vector<Address> addresses;
+  addresses.reserve(fleet.machines.size());
+  for (const MachineEntry& machine : fleet.machines) {
+    addresses.push_back(must(parse_address(machine.address)));
+  }
+  return addresses;
+}
+
 }  // namespace
 
 Report run_here(Plan plan, const FleetPlan& fleet, const RunOptions& options) {
   const TemporaryFleet temporary(fleet);
-  HearsaySystem system(temporary.file(), options.start_timeout, options.verbose);
-  system.fit(plan);
+  HearsaySystem hearsay(temporary.file(), options.start_timeout, options.verbose);
+  hearsay.fit(plan);
+  const auto peer = make_peer(plan, {}, options);
+  System& system = peer ? *peer : hearsay;
   const std::vector<MachineId> machines = all_machines(plan);
   const double generator_us = generator_cpu_us(plan, machines, options);
   SoloLink link(options.start_timeout);
@@ -68,9 +88,11 @@ std::optional<Report> run_fleet_part(Plan plan, const FleetPart& part, const Run
   if (plan.test == Workload::backlog)
     throw BadUsage("--test backlog runs on one host, without --fleet");
   const Duration patience = options.start_timeout + kHeadStart;
-  HearsaySystem system(part.fleet, patience, options.verbose);
-  system.fit(plan);
-  const Fleet& fleet = system.fleet();
+  HearsaySystem hearsay(part.fleet, patience, options.verbose);
+  hearsay.fit(plan);
+  const Fleet& fleet = hearsay.fleet();
+  const auto peer = make_peer(plan, addresses_of(fleet), options);
+  System& system = peer ? *peer : hearsay;
   const std::vector<MachineId> machines = own_machines(fleet, part);
   const Address leader = leader_address(fleet, part);
   const Ticket ticket{fleet.id, fingerprint(plan)};

@@ -1,16 +1,23 @@
-// The two ways to run a plan through Hearsay: a whole fleet on this host, or this host's part of a
+// The two ways to run a plan: a whole fleet on this host, or this host's part of a
 // real one. Both throw `Failure`.
 #pragma once
 
-#include "bench/results/report.hpp"
+#include "bench/run/system.hpp"
+#include "fleet/address.hpp"
 #include "fleet/create.hpp"
 
 namespace hearsay::bench {
+
+// Makes a system to run in Hearsay's place. `hosts` has each machine's address, with a port above
+// which the system may listen; it is empty if all are on this host.
+using MakePeer =
+    std::function<std::unique_ptr<System>(const Plan& plan, const std::vector<Address>& hosts)>;
 
 struct RunOptions {
   std::chrono::seconds start_timeout{120};
   std::uint32_t generator_seconds = 1;  // To measure the generator's own CPU; 0 not to.
   bool verbose = false;
+  MakePeer peer = {};  // Unset: Hearsay.
 };
 
 // On a temporary fleet, which decides the plan's workers and machines.

@@ -3,12 +3,11 @@
 
 #include <CLI/CLI.hpp>
 
+#include "bench/commands.hpp"
 #include "bench/compare/peers.hpp"
 #include "bench/compare/serf.hpp"
 #include "bench/results/summary.hpp"
 #include "bench/run/generator_cost.hpp"
-#include "bench/run/host.hpp"
-#include "bench/runs.hpp"
 
 namespace hearsay::bench {
 namespace {
@@ -16,6 +15,18 @@ namespace {
 constexpr double kUsualRate = 2000;
 constexpr double kWaitLimitMs = 10;
 constexpr std::size_t kVectorEntries = 4000;
+
+std::map<std::string, MakePeer> systems() {
+  const auto zeromq = [](std::size_t entries) {
+    return [entries](const Plan& plan, const std::vector<Address>& hosts) {
+      return make_zeromq(plan, hosts, entries);
+    };
+  };
+  return {{"hearsay", nullptr},
+          {"zeromq", zeromq(0)},
+          {"zeromq-vector", zeromq(kVectorEntries)},
+          {"nats", make_nats}};
+}
 
 struct Options {
   std::uint32_t workers = 128;
@@ -43,15 +54,8 @@ Plan plan_for(const Options& options, Workload test, double rate = kUsualRate) {
 }
 
 Summary run(const std::string& name, const Plan& plan) {
-  const RunOptions options{.generator_seconds = 0};
-  if (name == "hearsay") {
-    return summarise(
-        run_here(plan, {.machines = plan.machines, .workers = plan.workers()}, options));
-  }
-  const auto system =
-      name == "nats" ? make_nats() : make_zeromq(plan, name == "zeromq" ? 0 : kVectorEntries);
-  SoloLink link(options.start_timeout);
-  return summarise(run_host(plan, all_machines(plan), *system, link));
+  return summarise(run_here(plan, {.machines = plan.machines, .workers = plan.workers()},
+                            {.generator_seconds = 0, .peer = systems().at(name)}));
 }
 
 // What went wrong in the warm-up is left out: peers may still be connecting then.
@@ -153,8 +157,12 @@ void compare(const Options& options) {
 }  // namespace hearsay::bench
 
 int main(int argc, char** argv) {
+  if (argc > 1 && argv[1] == std::string_view("run")) {
+    return hearsay::bench::run_command(argc - 1, argv + 1, hearsay::bench::systems());
+  }
   hearsay::bench::Options options;
   CLI::App app("Compare Hearsay with ZeroMQ, NATS and Serf. The last line printed is JSON.");
+  app.footer("`hearsay-compare run --system NAME` takes all the options of `hearsay bench`.");
   app.option_defaults()->always_capture_default();
   app.add_option("--workers", options.workers)->check(CLI::Range(4, 512));
   app.add_option("--machines", options.machines)->check(CLI::Range(2, 512));

@@ -1,10 +1,13 @@
-// Core NATS: one server, and a subject for each worker. The client runs on the worker's own
+// Core NATS: a server on each host, all in one cluster, and a subject for each worker.
+// The client runs on the worker's own
 // thread, through the library's hooks for event loops, which spares it two thread wake-ups a
 // message.
+#include <fmt/format.h>
 #include <nats/nats.h>
 #include <poll.h>
 
 #include <atomic>
+#include <set>
 #include <thread>
 
 #include "bench/compare/peers.hpp"
@@ -104,10 +107,22 @@ class NatsEndpoint : public Endpoint {
 
 class Nats : public System {
  public:
+  explicit Nats(std::vector<Address> hosts) : hosts_(std::move(hosts)) {}
+
   void start(Children& children, std::span<const MachineId> /*machines*/) override {
-    // Debian puts it in /usr/sbin, which is not on an ordinary user's path.
-    spawn_program(children, {"/usr/sbin/nats-server", "--addr", "127.0.0.1", "--port",
-                             std::to_string(port_.number())});
+    std::vector<std::string> command{"nats-server", "--addr", "127.0.0.1", "--port",
+                                     std::to_string(port_.number())};
+    if (!hosts_.empty()) {
+      // A server leaves out the route to itself.
+      const std::uint16_t port = hosts_.front().port;
+      std::set<std::string> routes;
+      for (const Address& host : hosts_)
+        routes.insert(fmt::format("nats://{}:{}", host.host, port));
+      command.insert(command.end(), {"--cluster_name", "bench", "--cluster",
+                                     fmt::format("nats://0.0.0.0:{}", port), "--routes",
+                                     fmt::format("{}", fmt::join(routes, ","))});
+    }
+    spawn_program(children, command);
   }
 
   std::unique_ptr<Endpoint> open(WorkerId worker) override {
@@ -115,11 +130,14 @@ class Nats : public System {
   }
 
  private:
+  std::vector<Address> hosts_;
   ReservedPort port_ = must(ReservedPort::reserve());
 };
 
 }  // namespace
 
-std::unique_ptr<System> make_nats() { return std::make_unique<Nats>(); }
+std::unique_ptr<System> make_nats(const Plan& /*plan*/, const std::vector<Address>& hosts) {
+  return std::make_unique<Nats>(hosts);
+}
 
 }  // namespace hearsay::bench

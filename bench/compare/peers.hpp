@@ -1,14 +1,15 @@
 // The systems that Hearsay is compared with. Both run bare: no encryption and no outcomes.
 #pragma once
 
-#include "bench/run/system.hpp"
+#include "bench/runs.hpp"
 
 namespace hearsay::bench {
 
 // With `vector_entries`, each message also carries a plain vector clock of that many entries.
-std::unique_ptr<System> make_zeromq(const Plan& plan, std::size_t vector_entries);
+std::unique_ptr<System> make_zeromq(const Plan& plan, const std::vector<Address>& hosts,
+                                    std::size_t vector_entries);
 
-std::unique_ptr<System> make_nats();
+std::unique_ptr<System> make_nats(const Plan& plan, const std::vector<Address>& hosts);
 
 // Starts a program as an agent, with its output thrown away.
 pid_t spawn_program(Children& children, std::vector<std::string> command);

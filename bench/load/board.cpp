@@ -16,6 +16,7 @@ void add_shared(std::uint64_t& total, std::uint64_t count) {
 
 Board::Board(const Plan& plan)
     : windows_(plan.windows),
+      warmup_(std::chrono::seconds(plan.warmup)),
       tenth_count_(plan.tenths()),
       absent_(plan.machines),
       slots_(plan.workers()),
@@ -23,6 +24,7 @@ Board::Board(const Plan& plan)
       losses_(plan.workers() * plan.windows),
       timeline_(plan.total_seconds()),
       tenths_(tenth_count_),
+      chains_(plan.chains.size()),
       notes_fd_(memfd_create("hearsay-bench-notes", MFD_CLOEXEC)) {
   // O_APPEND keeps the writes of different processes apart.
   if (notes_fd_ < 0 || fcntl(notes_fd_, F_SETFL, O_APPEND) < 0) {
@@ -52,6 +54,17 @@ void Board::add_to_tenth(RunTime intended, Duration wait) {
   const auto index = static_cast<std::size_t>(intended / kTenth);
   if (index >= tenth_count_) return;
   add_shared(tenths_[index].waits.counts[CoarseHistogram::bucket_of(wait)], 1);
+}
+
+void Board::chain_started(const Chain& chain) const {
+  if (chain.began >= warmup_) add_shared(chains_[chain.kind].sent, 1);
+}
+
+void Board::chain_finished(const Chain& chain, RunTime now) const {
+  if (chain.began < warmup_) return;
+  Tally& tally = chains_[chain.kind];
+  add_shared(tally.received, 1);
+  add_shared(tally.waits.counts[CoarseHistogram::bucket_of(now - chain.began)], 1);
 }
 
 void Board::drop_record_pages() const {

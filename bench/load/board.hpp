@@ -85,6 +85,10 @@ class Board {
   void add_to_tenth(RunTime intended, std::uint64_t Tally::*count);
   void add_to_tenth(RunTime intended, Duration wait);
   [[nodiscard]] const Tally& tenth(std::size_t index) const { return tenths_[index]; }
+  // Those that began in the warm-up are not counted.
+  void chain_started(const Chain& chain) const;
+  void chain_finished(const Chain& chain, RunTime now) const;
+  [[nodiscard]] const Tally& chains(std::size_t kind) const { return chains_[kind]; }
   // So that a long run's records do not show as a worker's own growth.
   void drop_record_pages() const;
 
@@ -108,6 +112,7 @@ class Board {
   [[nodiscard]] Clock::time_point epoch() const { return control_->epoch; }
 
   std::uint32_t windows_;
+  RunTime warmup_;
   std::size_t tenth_count_;
   SharedArray<Control> control_{1};
   SharedArray<bool> absent_;
@@ -116,6 +121,7 @@ class Board {
   SharedArray<std::atomic<std::uint64_t>> losses_;
   SharedArray<Second> timeline_;
   SharedArray<Tally> tenths_;
+  SharedArray<Tally> chains_;
   int notes_fd_;
 };
 

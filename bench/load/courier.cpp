@@ -39,28 +39,55 @@ Courier::Courier(Stage& stage, Endpoint& endpoint, WorkerId self)
       next_chores_(now_ + Duration(scramble(self) >> 1) % kChoreInterval),
       chores_done_(self) {}
 
-bool Courier::send(const Send& send, bool timed, Deadline deadline) {
+Bytes Courier::compose(const Send& send, bool timed) {
   if (stage_.plan.tick) {
     endpoint_.tick();
     knowledge_.count_event();
   }
-  Channel& channel = channels_[send.peer];
   Header header{.intended_ns = send.intended.count(),
                 .timed = timed,
                 .wants_reply = send.wants_reply,
-                .number = static_cast<std::uint32_t>(channel.sent + 1),
+                .chained = send.chain.has_value(),
+                .number = static_cast<std::uint32_t>(channels_[send.peer].sent + 1),
                 .sender = self_};
   const auto payload = std::span(buffer_).first(send.size);
-  knowledge_.add_evidence(header, payload, send.peer);
+  if (send.chain) {
+    write_stamp(payload, 0, std::bit_cast<Stamp>(*send.chain));
+    header.stamp_count = 1;
+  } else if (stage_.plan.receivers == 1) {  // Evidence is for one receiver.
+    knowledge_.add_evidence(header, payload, send.peer);
+  }
   stage_.pool.fill(payload, header, send.peer);
-  if (!endpoint_.send(send.peer, payload, deadline)) return false;
+  return payload;
+}
 
-  ++channel.sent;
+void Courier::count_sent(WorkerId peer, RunTime intended) {
+  ++channels_[peer].sent;
   ++sent_;
   knowledge_.count_event();
-  recorder_.sent(send.peer, send.intended);
-  if (!recorder_.faulted(send.peer)) diary_.sent(now_);
+  recorder_.sent(peer, intended);
+  if (!recorder_.faulted(peer)) diary_.sent(now_);
+}
+
+bool Courier::send(const Send& send, bool timed, Deadline deadline) {
+  if (!endpoint_.send(send.peer, compose(send, timed), deadline)) return false;
+  count_sent(send.peer, send.intended);
   return true;
+}
+
+void Courier::send_to_all(std::span<const WorkerId> peers, const Send& send, bool timed) {
+  constexpr std::chrono::seconds kPatience{30};
+  if (!endpoint_.send_to_all(peers, compose(send, timed),
+                             stage_.board.deadline(now_ + kPatience))) {
+    throw Failure(fmt::format("a receiver had no room for {} s", kPatience.count()));
+  }
+  for (const WorkerId peer : peers) count_sent(peer, send.intended);
+}
+
+void Courier::sent_by_threads(WorkerId peer, RunTime intended, std::uint64_t count) {
+  channels_[peer].sent += count;
+  sent_ += count;
+  recorder_.sent_in_bulk(peer, intended, count);
 }
 
 std::optional<Arrival> Courier::receive(RunTime until) {
@@ -86,6 +113,7 @@ Arrival Courier::take(const Message& message) {
     return arrival;
   }
   if (!in_order(id)) return arrival;
+  if (header.thread != 0) check_thread_order(header, id);
   if (header.evidence != Evidence::none) knowledge_.check(header, message);
 
   const RunTime intended(header.intended_ns);
@@ -97,6 +125,7 @@ Arrival Courier::take(const Message& message) {
     slot_.books.received += book_value(id);
   }
   arrival.wants_reply = header.wants_reply;
+  if (header.chained) arrival.chain = std::bit_cast<Chain>(read_stamp(message.payload, 0));
   return arrival;
 }
 
@@ -111,6 +140,11 @@ bool Courier::in_order(const MessageId& id) {
   channel.incarnation = id.incarnation;
   channel.received = id.number;
   return true;
+}
+
+void Courier::check_thread_order(const Header& header, const MessageId& id) {
+  if (std::exchange(last_of_thread_[header.thread], header.number) < header.number) return;
+  stage_.board.violation(Violation::order, describe(id) + " is out of its thread's order");
 }
 
 void Courier::settle(const Outcome& outcome) {

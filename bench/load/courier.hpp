@@ -13,6 +13,7 @@ struct Arrival {
   WorkerId sender = 0;
   std::uint32_t size = 0;
   bool wants_reply = false;
+  std::optional<Chain> chain = {};
 };
 
 class Courier {
@@ -27,6 +28,11 @@ class Courier {
 
   // Whether it was accepted. A refusal is not counted: a closed loop just tries again.
   bool send(const Send& send, bool timed, Deadline deadline = kAtOnce);
+  // Sends one payload to each of `peers`, which must have had the same messages so far. It waits
+  // for room as long as a system that works could need, and then throws `Failure`.
+  void send_to_all(std::span<const WorkerId> peers, const Send& send, bool timed);
+  // Takes note of messages that other threads have sent through the endpoint.
+  void sent_by_threads(WorkerId peer, RunTime intended, std::uint64_t count);
   // A send of the open loop, which has one chance.
   void offer(const Send& send) {
     if (!this->send(send, true)) recorder_.refused(send.peer, send.intended);
@@ -54,8 +60,11 @@ class Courier {
     std::uint64_t received = 0;   // That message's number.
   };
 
+  Bytes compose(const Send& send, bool timed);
+  void count_sent(WorkerId peer, RunTime intended);
   Arrival take(const Message& message);
   bool in_order(const MessageId& id);
+  void check_thread_order(const Header& header, const MessageId& id);
   void settle(const Outcome& outcome);
   void chores();
   void publish();
@@ -69,6 +78,7 @@ class Courier {
   KnowledgeCheck knowledge_;
   Diary diary_;
   std::vector<Channel> channels_;
+  std::array<std::uint32_t, kMostThreads + 1> last_of_thread_{};  // Of the one sender that has any.
   std::vector<std::byte> buffer_;
   RunTime now_;
   RunTime next_chores_;

@@ -1,6 +1,7 @@
 // What the load needs of a messaging system, so that the same code drives Hearsay and its peers.
 #pragma once
 
+#include <algorithm>
 #include <hearsay/worker.hpp>
 
 namespace hearsay::bench {
@@ -8,7 +9,7 @@ namespace hearsay::bench {
 // The deadline of a send that may not wait.
 inline constexpr Deadline kAtOnce = Deadline::min();
 
-// One worker's handle. The calls mean what they do in `Worker`. Those that have a body here are
+// One worker's handle. The calls mean what they do in `Worker`. Those from `knows` on are
 // what only Hearsay offers: a system without them knows nothing and reports no outcomes.
 class Endpoint {
  public:
@@ -17,6 +18,11 @@ class Endpoint {
   // Whether the message was accepted.
   virtual bool send(WorkerId peer, Bytes payload, Deadline deadline) = 0;
   virtual std::optional<Message> receive(Deadline deadline) = 0;
+
+  // Whether it was accepted for every peer.
+  virtual bool send_to_all(std::span<const WorkerId> peers, Bytes payload, Deadline deadline) {
+    return std::ranges::all_of(peers, [&](WorkerId peer) { return send(peer, payload, deadline); });
+  }
 
   virtual Stamp knows(WorkerId /*q*/) { return {}; }
   virtual Claim knows(WorkerId /*p*/, WorkerId /*q*/) { return {}; }

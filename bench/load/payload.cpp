@@ -42,7 +42,7 @@ void write_stamp(std::span<std::byte> payload, std::size_t index, Stamp stamp) {
 }
 
 PayloadPool::PayloadPool(const Plan& plan)
-    : bytes_(kCutStarts + plan.payload.value_or(kLargePayload)) {
+    : bytes_(kCutStarts + plan.payload.value_or(kLargePayload)), same_for_all_(plan.receivers > 1) {
   Random random(plan.seed, kPoolStream);
   for (std::byte& byte : bytes_) byte = static_cast<std::byte>(random.next());
 }
@@ -65,11 +65,14 @@ void PayloadPool::fill(std::span<std::byte> payload, const Header& header,
 bool PayloadPool::intact(Bytes payload, const MessageId& id) const {
   if (payload.empty()) return true;
   if (payload.size() > largest_payload()) return false;
-  const auto number = static_cast<std::uint32_t>(id.number);
+  auto number = static_cast<std::uint32_t>(id.number);
   std::size_t prefix = 0;
   if (payload.size() >= kHeaderBytes) {
     const auto header = read_header(payload);
-    if (!header || header->sender != id.sender || header->number != number) return false;
+    if (!header || header->sender != id.sender) return false;
+    // A thread cannot know which number the channel will give its message.
+    if (header->thread != 0) number = header->number;
+    if (header->number != number) return false;
     prefix = stamp_offset(header->stamp_count);
   }
   return std::memcmp(payload.data() + prefix,
@@ -79,6 +82,7 @@ bool PayloadPool::intact(Bytes payload, const MessageId& id) const {
 
 const std::byte* PayloadPool::cut(Bytes prefix, std::size_t size, WorkerId receiver,
                                   std::uint32_t number) const {
+  if (same_for_all_) receiver = 0;
   std::uint64_t hash = std::rotl(size, 48) ^ (std::uint64_t{receiver} << 32) ^ number;
   for (std::size_t offset = 0; offset < prefix.size(); offset += sizeof hash) {
     hash = std::rotl(hash * 0x9e3779b97f4a7c15, 32) ^ load<std::uint64_t>(prefix, offset);

@@ -23,17 +23,21 @@ enum class Evidence : std::uint8_t {
 };
 
 struct Header {
-  std::int64_t intended_ns : 56 = 0;
+  std::int64_t intended_ns : 53 = 0;
   bool timed : 1 = true;  // Otherwise its wait is not recorded.
   bool wants_reply : 1 = false;
-  Evidence evidence : 6 = Evidence::none;
-  std::uint32_t number = 0;  // The low bits of its number on the channel.
+  bool chained : 1 = false;  // A `Chain` stands in the place of its one stamp.
+  Evidence evidence : 2 = Evidence::none;
+  std::uint8_t thread : 6 = 0;  // From 1, if several threads share the channel.
+  std::uint32_t number = 0;     // The low bits of its number on the channel, or among its thread's.
   WorkerId sender = 0;
   std::uint16_t stamp_count = 0;
 };
 
 inline constexpr std::uint32_t kHeaderBytes = 16;
 static_assert(sizeof(Header) == kHeaderBytes && sizeof(Stamp) == 16);
+static_assert(sizeof(Chain) == sizeof(Stamp));
+inline constexpr std::uint32_t kLeastChainPayload = kHeaderBytes + sizeof(Chain);
 
 constexpr std::size_t room_for_stamps(std::size_t payload_size) {
   return payload_size < kHeaderBytes ? 0 : (payload_size - kHeaderBytes) / sizeof(Stamp);
@@ -59,6 +63,7 @@ class PayloadPool {
                                      std::uint32_t number) const;
 
   std::vector<std::byte> bytes_;
+  bool same_for_all_;  // One payload goes to several receivers.
 };
 
 }  // namespace hearsay::bench

@@ -44,6 +44,33 @@ void validate_outages(const Plan& plan) {
           fmt::format("--outage: each must be over {} s after the start of the warm-up", last - 1));
 }
 
+void validate_shapes(const Plan& plan) {
+  require(plan.test == Workload::load ||
+              (plan.fan_in == 0 && plan.clock_share == 0 && plan.chains.empty()),
+          "--fan-in, --clock-share and --chains go only with --test load");
+  require(plan.collectors == 0 || plan.fan_in > 0, "--collectors needs --fan-in");
+  require(plan.clock_ms > 0, "--clock-ms must be at least 1");
+  if (plan.chains.empty()) return;
+  require(std::ranges::min(plan.chains) >= 2, "--chains: a chain has at least 2 hops");
+  require(plan.workers() >= kLeastInChain,
+          fmt::format("--chains needs at least {} workers", kLeastInChain));
+  require(plan.payload.value_or(kLeastChainPayload) >= kLeastChainPayload,
+          fmt::format("--chains needs a --payload of at least {}", kLeastChainPayload));
+}
+
+void validate_stream(const Plan& plan) {
+  const std::array counts{plan.senders, plan.receivers, plan.threads};
+  if (std::ranges::count(counts, 1) == std::ssize(counts)) return;
+  require(plan.test == Workload::stream && std::ranges::count(counts, 1) == 2 &&
+              std::ranges::min(counts) == 1 && plan.threads <= kMostThreads,
+          "--senders, --receivers and --threads go only with --test stream, and one at a time");
+  require(plan.workers() >= std::size_t{plan.senders} + plan.receivers,
+          "--workers must be at least the stream's senders and receivers together");
+  require(plan.payload.value_or(0) >= kHeaderBytes,
+          fmt::format("--senders, --receivers and --threads need a --payload of at least {}",
+                      kHeaderBytes));
+}
+
 }  // namespace
 
 std::vector<WorkerId> all_workers(const Plan& plan) { return ids_below<WorkerId>(plan.workers()); }
@@ -80,6 +107,8 @@ void validate(const Plan& plan) {
   require(plan.quiet_rate * plan.quiet_share <= plan.rate * (1 - plan.quiet_share),
           "--quiet-rate: the quiet workers cannot get more than the busy ones send");
   validate_outages(plan);
+  validate_shapes(plan);
+  validate_stream(plan);
   if (plan.alternate_queries) {
     require(plan.queries && plan.windows >= 2,
             "--alternate-queries needs --queries and at least 2 --windows");

@@ -27,6 +27,8 @@ struct Outage {
     power,    // They stop without a word, and start again with their shared memory gone.
     freeze,   // The agent alone is stopped and resumed, which isolates its workers.
     outside,  // Not the benchmark's doing: the leader noticed it.
+    restart,  // The agents alone are asked to stop, all at once, and later started again.
+    rolling,  // One after another, each agent is asked to stop and is started again at once.
   };
   static constexpr std::size_t kMost = 8;
   static constexpr RunTime kNoEnd = std::chrono::days(2);
@@ -35,11 +37,23 @@ struct Outage {
   RunTime began{};
   RunTime ended{};
 };
-inline constexpr std::array kOutageNames{"kill", "power", "freeze", "outside"};
+inline constexpr std::array kOutageNames{"kill",    "power",   "freeze",
+                                         "outside", "restart", "rolling"};
 
 // The return from an outage is timed in tenths of a second, which only a run's start has room for.
 inline constexpr Duration kTenth = std::chrono::milliseconds(100);
 inline constexpr std::uint32_t kSecondsInTenths = 600;
+
+// What each message of a chain of calls says of it.
+struct Chain {
+  RunTime began{};
+  WorkerId origin = 0;
+  std::uint16_t kind = 0;       // Its place in `Plan::chains`.
+  std::uint32_t hops_left = 0;  // After this message.
+};
+// With fewer workers, a chain could not avoid both its origin and its last caller.
+inline constexpr std::size_t kLeastInChain = 3;
+inline constexpr std::uint32_t kMostThreads = 63;
 
 struct Plan {
   Workload test = Workload::load;
@@ -60,6 +74,18 @@ struct Plan {
   double quiet_rate = 0;  // Messages a second from, and to, each quiet worker.
   bool tick = false;
   std::uint32_t send_slack_us = 50;
+
+  double fan_in = 0;             // The share of messages that go to a collector.
+  std::uint32_t collectors = 0;  // 0: one worker in 100, and at least one.
+  double clock_share = 0;        // The share of messages that all workers send at the same times,
+  std::uint32_t clock_ms = 100;  // which are this far apart.
+  std::vector<std::uint32_t> chains;  // The hops of each kind of chain.
+  double chain_rate = 10;             // Chains of each kind that a worker starts in a second.
+
+  // Of a stream. At most one of the three is above 1.
+  std::uint32_t senders = 1;
+  std::uint32_t receivers = 1;
+  std::uint32_t threads = 1;
 
   std::uint64_t backlog = 0;       // Messages that the backlog test piles up.
   std::vector<MachineId> failing;  // Machines that will fail.

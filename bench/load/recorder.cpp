@@ -27,7 +27,7 @@ void Recorder::waited(WorkerId sender, RunTime intended, Duration wait) {
 }
 
 void Recorder::flush() {
-  for (const Path path : {Path::healthy, Path::crossed, Path::faulted}) {
+  for (const Path path : {Path::healthy, Path::faulted}) {
     for (Pending& pending : pending_[static_cast<std::size_t>(path)]) flush(pending, path);
   }
   stage_.board.drop_record_pages();
@@ -35,11 +35,7 @@ void Recorder::flush() {
 
 Recorder::Path Recorder::path(WorkerId from, WorkerId to) const {
   const Plan& plan = stage_.plan;
-  if (!stage_.faulted(from) && !stage_.faulted(to)) {
-    const bool crosses =
-        stage_.routes.crosses(plan.machine_of[from], plan.machine_of[to], plan.failing);
-    return crosses ? Path::crossed : Path::healthy;
-  }
+  if (!stage_.faulted(from) && !stage_.faulted(to)) return Path::healthy;
   const auto has_other_trouble = [&](WorkerId worker) {
     return stage_.roster.fault_of(worker) != nullptr ||
            stage_.board.absent(plan.machine_of[worker]);
@@ -73,7 +69,6 @@ void Recorder::flush(Pending& pending, Path path) {
   Board& board = stage_.board;
   board.add(*pending.second, path == Path::faulted ? &Second::faulted : &Second::healthy,
             pending.tally);
-  if (path == Path::crossed) board.add(*pending.second, &Second::crossed, pending.tally);
   pending = {};
 }
 

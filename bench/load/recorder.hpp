@@ -13,6 +13,10 @@ class Recorder {
   [[nodiscard]] bool faulted(WorkerId peer) const { return peers_[peer].to >= Path::faulted; }
 
   void sent(WorkerId peer, RunTime intended) { count(peers_[peer].to, intended, &Tally::sent); }
+  // For messages that were sent without this recorder.
+  void sent_in_bulk(WorkerId peer, RunTime intended, std::uint64_t count) {
+    tally(peers_[peer].to, intended).sent += count;
+  }
   void refused(WorkerId peer, RunTime intended);
   void failed(WorkerId peer, RunTime now, std::uint64_t count);
   void received(WorkerId sender, RunTime intended) {
@@ -24,7 +28,7 @@ class Recorder {
 
  private:
   // `stranded` is the part of `faulted` that only a failing machine disturbs.
-  enum class Path : std::uint8_t { healthy, crossed, faulted, stranded };
+  enum class Path : std::uint8_t { healthy, faulted, stranded };
   struct Peer {
     Path to;
     Path from;
@@ -45,7 +49,7 @@ class Recorder {
   Stage& stage_;
   WorkerId self_;
   std::vector<Peer> peers_;
-  std::array<std::array<Pending, kSecondsHeld>, 3> pending_;  // By path, up to `faulted`.
+  std::array<std::array<Pending, kSecondsHeld>, 2> pending_;  // By path, up to `faulted`.
 };
 
 }  // namespace hearsay::bench

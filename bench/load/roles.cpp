@@ -4,7 +4,9 @@
 
 #include <thread>
 
+#include "bench/load/chains.hpp"
 #include "bench/load/courier.hpp"
+#include "bench/load/threaded_stream.hpp"
 
 namespace hearsay::bench {
 namespace {
@@ -22,7 +24,8 @@ class Player {
         endpoint_(endpoint),
         self_(self),
         courier_(stage, endpoint, self),
-        traffic_(stage.plan, stage.roster, self, from) {}
+        traffic_(stage.plan, stage.roster, self, from),
+        chains_(stage, self) {}
 
   void play() {
     const bool source = self_ == stage_.roster.source;
@@ -32,8 +35,8 @@ class Player {
         carry_load();
         break;
       case Workload::stream:
-        if (source) pour_stream();
-        if (sink) count_stream();
+        if (self_ < stage_.plan.senders) pour_stream();
+        if (std::ranges::count(stream_receivers(), self_) > 0) count_stream();
         break;
       case Workload::pingpong:
         if (source) ping();
@@ -53,8 +56,18 @@ class Player {
  private:
   [[nodiscard]] bool running() const { return courier_.now() < board_.end(); }
   [[nodiscard]] RunTime warmup_end() const { return std::chrono::seconds(stage_.plan.warmup); }
+  [[nodiscard]] RunTime next_time() const {
+    return std::min(traffic_.next_time(), chains_.next_time());
+  }
+  Send take_send() {
+    return chains_.next_time() < traffic_.next_time() ? chains_.start() : traffic_.take();
+  }
   [[nodiscard]] bool send_is_due() const {
-    return traffic_.next_time() <= courier_.now() && traffic_.next_time() < board_.end();
+    return next_time() <= courier_.now() && next_time() < board_.end();
+  }
+  [[nodiscard]] std::vector<WorkerId> stream_receivers() const {
+    const std::vector<WorkerId> workers = all_workers(stage_.plan);
+    return {workers.end() - stage_.plan.receivers, workers.end()};
   }
   [[nodiscard]] Send closed_loop_send(WorkerId peer) const {
     constexpr std::uint32_t kTypicalPayload = 256;
@@ -67,13 +80,17 @@ class Player {
     if (arrival && arrival->wants_reply && running()) {
       courier_.offer({courier_.now(), arrival->sender, arrival->size});
     }
+    if (arrival && arrival->chain) {
+      const auto next = chains_.pass_on(*arrival->chain, courier_.now());
+      if (next && running()) courier_.offer(*next);
+    }
     return arrival;
   }
 
   // One turn of the open loop: sends what is due, then receives until the next send or `until`.
   void take_turn(RunTime until) {
-    for (int sends = 0; sends < kBatch && send_is_due(); ++sends) courier_.offer(traffic_.take());
-    const RunTime next = std::min(traffic_.next_time(), until);
+    for (int sends = 0; sends < kBatch && send_is_due(); ++sends) courier_.offer(take_send());
+    const RunTime next = std::min(next_time(), until);
     // A worker that has fallen behind must still keep up with its queue, which may fill 15 times
     // as fast as it sends.
     int overtime = next <= courier_.now() ? 16 * kBatch : 0;
@@ -84,19 +101,41 @@ class Player {
   void carry_load() {
     while ((running() || send_is_due()) && !board_.finished()) take_turn(board_.end());
     // A worker that never caught up must not look better for it.
-    while (traffic_.next_time() < board_.end()) {
-      const Send send = traffic_.take();
+    while (next_time() < board_.end()) {
+      const Send send = take_send();
       courier_.recorder().refused(send.peer, send.intended);
     }
   }
 
   void pour_stream() {
     while (courier_.now() < 0s) receive(0s);
+    if (stage_.plan.threads > 1) return pour_stream_from_threads();
+    if (stage_.plan.receivers > 1) return pour_stream_to_all();
     while (courier_.read_clock() < board_.end()) {
       const Send send = closed_loop_send(stage_.roster.sink);
       const Deadline deadline = board_.deadline(send.intended + 100ms);
       for (int sends = 0; sends < kBatch && courier_.send(send, sends == 0, deadline); ++sends) {
       }
+      courier_.do_chores();
+    }
+  }
+
+  void pour_stream_from_threads() {
+    const WorkerId sink = stage_.roster.sink;
+    RunTime second = 0s;
+    for (const std::uint64_t count : pour_from_threads(stage_, endpoint_, self_, sink)) {
+      courier_.sent_by_threads(sink, second, count);
+      second += 1s;
+    }
+    courier_.read_clock();
+  }
+
+  void pour_stream_to_all() {
+    const std::vector<WorkerId> receivers = stream_receivers();
+    while (courier_.read_clock() < board_.end()) {
+      const Send send = closed_loop_send(stage_.roster.sink);
+      for (int sends = 0; sends < kBatch; ++sends)
+        courier_.send_to_all(receivers, send, sends == 0);
       courier_.do_chores();
     }
   }
@@ -171,6 +210,7 @@ class Player {
   WorkerId self_;
   Courier courier_;
   Traffic traffic_;
+  Chains chains_;
 };
 
 }  // namespace

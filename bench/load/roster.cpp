@@ -44,6 +44,23 @@ void skew(const Plan& plan, const std::vector<WorkerId>& active,
   }
 }
 
+// They are taken from the end of `active`, far from the hot workers, and share a machine only if
+// there are more of them than machines.
+std::vector<WorkerId> choose_collectors(const Plan& plan, const std::vector<WorkerId>& active) {
+  const std::size_t count =
+      plan.collectors != 0 ? plan.collectors : std::max<std::size_t>(1, plan.workers() / 100);
+  if (count > active.size()) throw BadUsage("--collectors: there are not so many busy workers");
+  std::vector<WorkerId> chosen;
+  std::vector<WorkerId> others;
+  std::set<MachineId> machines;
+  for (auto worker = active.rbegin(); worker != active.rend(); ++worker) {
+    (machines.insert(plan.machine_of[*worker]).second ? chosen : others).push_back(*worker);
+  }
+  chosen.insert(chosen.end(), others.begin(), others.end());
+  chosen.resize(count);
+  return chosen;
+}
+
 // Takes the victims from the end of `candidates`.
 std::vector<Fault> choose_faults(const Plan& plan, std::vector<WorkerId>& candidates) {
   const Duration silence = std::chrono::milliseconds(plan.silence_ms);
@@ -106,6 +123,7 @@ Roster::Roster(const Plan& plan) : weight(plan.workers()), sink(choose_sink(plan
   for (const WorkerId worker : active) weight[worker] = 1;
   if (plan.pattern != Pattern::uniform) skew(plan, active, weight);
   for (const WorkerId worker : active) lottery.insert(lottery.end(), weight[worker], worker);
+  if (plan.fan_in > 0) collectors = choose_collectors(plan, active);
 
   for (const MachineId machine : plan.machine_of) faulted.push_back(plan.fails(machine));
   if (plan.queries) cast_for_queries(plan, active, *this);

@@ -25,10 +25,12 @@ struct Roster {
   std::vector<std::uint8_t> weight;
   std::vector<WorkerId> lottery;  // Each worker, as many times as its weight.
   std::vector<WorkerId> quiet;
+  std::vector<WorkerId> collectors;  // The receivers of `Plan::fan_in`.
   // Victims, and the workers of failing machines. Their messages are counted apart.
   std::vector<bool> faulted;
 
-  // The ends of the stream, the ping-pong and the backlog.
+  // The ends of the stream, the ping-pong and the backlog. A stream's further senders follow the
+  // source, and its further receivers come before the sink.
   WorkerId source = 0;
   WorkerId sink = 0;
 

@@ -3,19 +3,13 @@
 #include "bench/load/board.hpp"
 #include "bench/load/payload.hpp"
 #include "bench/load/roster.hpp"
-#include "bench/load/route_map.hpp"
 
 namespace hearsay::bench {
 
 // What every process of a host inherits from it.
 struct Stage {
-  Stage(Plan run_plan, bool system_tracks, RouteMap system_routes = {})
-      : plan(std::move(run_plan)),
-        tracks(system_tracks),
-        routes(std::move(system_routes)),
-        roster(plan),
-        pool(plan),
-        board(plan) {}
+  Stage(Plan run_plan, bool system_tracks)
+      : plan(std::move(run_plan)), tracks(system_tracks), roster(plan), pool(plan), board(plan) {}
 
   // Valid once the run has started.
   [[nodiscard]] bool faulted(WorkerId worker) const {
@@ -24,7 +18,6 @@ struct Stage {
 
   const Plan plan;
   const bool tracks;  // The system under test has knowledge and outcomes to check.
-  const RouteMap routes;
   const Roster roster;
   const PayloadPool pool;
   Board board;

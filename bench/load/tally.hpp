@@ -42,12 +42,10 @@ struct Tally {
 struct Second {
   Tally healthy;
   Tally faulted;  // From or to a worker that the run fails on purpose, or that never started.
-  Tally crossed;  // Those of `healthy` whose route leads through a failing machine.
 
   Second& operator+=(const Second& other) {
     healthy += other.healthy;
     faulted += other.faulted;
-    crossed += other.crossed;
     return *this;
   }
 };

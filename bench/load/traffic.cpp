@@ -12,15 +12,21 @@ constexpr std::uint32_t kLargeOneIn = 10'000;
 
 }  // namespace
 
+Duration poisson_gap(Random& random, double per_second) {
+  constexpr double kLongestGapNs = 1e15;  // Past any run's end, and far from overflow.
+  const double gap_ns = per_second > 0 ? random.exponential(1e9 / per_second) : kLongestGapNs;
+  return Duration(static_cast<std::int64_t>(std::min(gap_ns, kLongestGapNs)));
+}
+
 Traffic::Traffic(const Plan& plan, const Roster& roster, WorkerId self, RunTime from)
     : plan_(plan),
       roster_(roster),
       self_(self),
       rate_(roster.is_quiet(self) ? plan.quiet_rate : plan.rate),
       random_(plan.seed, self),
-      next_time_(from) {
+      next_poisson_(from) {
   if (rate_ == 0) {
-    next_time_ = RunTime::max();
+    next_poisson_ = RunTime::max();
     return;
   }
   const std::size_t busy = plan.workers() - roster.quiet.size();
@@ -35,22 +41,35 @@ Traffic::Traffic(const Plan& plan, const Roster& roster, WorkerId self, RunTime 
     }
   }
   draw_gap();
+  if (plan.clock_share > 0) {
+    next_on_clock_ = from - from % std::chrono::milliseconds(plan.clock_ms);
+    advance_clock();
+  }
 }
 
 Send Traffic::take() {
   const Send send{
-      .intended = next_time_,
+      .intended = next_time(),
       .peer = draw_peer(),
       .size = draw_size(),
       .wants_reply = plan_.reply_share > 0 && random_.fraction() < plan_.reply_share,
   };
-  if (--left_in_burst_ == 0) draw_gap();
+  if (send.intended == next_on_clock_) {
+    --owed_on_clock_;
+    advance_clock();
+  } else if (--left_in_burst_ == 0) {
+    draw_gap();
+  }
   return send;
 }
 
 WorkerId Traffic::draw_peer() {
   if (share_to_quiet_ > 0 && random_.fraction() < share_to_quiet_) {
     return roster_.quiet[random_.below(roster_.quiet.size())];
+  }
+  if (plan_.fan_in > 0 && random_.fraction() < plan_.fan_in) {
+    const WorkerId collector = roster_.collectors[random_.below(roster_.collectors.size())];
+    if (collector != self_) return collector;
   }
   return peers_.empty() ? draw_receiver() : peers_[random_.below(peers_.size())];
 }
@@ -69,10 +88,18 @@ std::uint32_t Traffic::draw_size() {
 }
 
 void Traffic::draw_gap() {
-  constexpr double kLongestGapNs = 1e15;  // Past any run's end, and far from overflow.
-  const double gap_ns = random_.exponential(1e9 * plan_.burst / rate_);
-  next_time_ += Duration(static_cast<std::int64_t>(std::min(gap_ns, kLongestGapNs)));
+  next_poisson_ += poisson_gap(random_, rate_ * (1 - plan_.clock_share) / plan_.burst);
   left_in_burst_ = plan_.burst;
+}
+
+// Moves on to the first beat of the clock by which a whole message is owed.
+void Traffic::advance_clock() {
+  if (owed_on_clock_ >= 1) return;
+  constexpr double kMostBeats = 1e8;  // Past any run's end.
+  const double per_beat = rate_ * plan_.clock_share * plan_.clock_ms / 1000;
+  const double beats = std::min(std::ceil((1 - owed_on_clock_) / per_beat), kMostBeats);
+  owed_on_clock_ += beats * per_beat;
+  next_on_clock_ += static_cast<std::int64_t>(beats) * std::chrono::milliseconds(plan_.clock_ms);
 }
 
 }  // namespace hearsay::bench

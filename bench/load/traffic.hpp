@@ -14,7 +14,11 @@ struct Send {
   WorkerId peer = 0;
   std::uint32_t size = 0;
   bool wants_reply = false;
+  std::optional<Chain> chain = {};
 };
+
+// The time to the next of these events. At a rate of 0 it is past any run's end.
+Duration poisson_gap(Random& random, double per_second);
 
 class Traffic {
  public:
@@ -22,7 +26,7 @@ class Traffic {
   Traffic(const Plan& plan, const Roster& roster, WorkerId self, RunTime from);
 
   // `RunTime::max()` for a worker that never sends.
-  [[nodiscard]] RunTime next_time() const { return next_time_; }
+  [[nodiscard]] RunTime next_time() const { return std::min(next_poisson_, next_on_clock_); }
   Send take();
 
  private:
@@ -30,6 +34,7 @@ class Traffic {
   WorkerId draw_receiver();
   std::uint32_t draw_size();
   void draw_gap();
+  void advance_clock();
 
   const Plan& plan_;
   const Roster& roster_;
@@ -38,8 +43,10 @@ class Traffic {
   double share_to_quiet_ = 0;
   Random random_;
   std::vector<WorkerId> peers_;  // Empty unless the pattern is `peers`.
-  RunTime next_time_;
+  RunTime next_poisson_;
   std::uint32_t left_in_burst_ = 0;
+  RunTime next_on_clock_ = RunTime::max();
+  double owed_on_clock_ = 0;  // Messages, up to `next_on_clock_`.
 };
 
 }  // namespace hearsay::bench

@@ -43,7 +43,7 @@ class OutageFigures {
                 {"began_s", rounded(to_seconds(outage_.began))}};
     if (outage_.ended != Outage::kNoEnd) out["ended_s"] = rounded(to_seconds(outage_.ended));
     out["healthy"] = waits_of(&Second::healthy);
-    out["crossed"] = waits_of(&Second::crossed);
+    out["own"] = waits_of(&Second::faulted);
     if (outage_.ended >= next_) return out;
     const double own = own_recovery_s();
     const double others = others_recovery_s();
@@ -54,6 +54,11 @@ class OutageFigures {
   }
 
  private:
+  // The seconds before this one count as the return from the outage.
+  [[nodiscard]] std::size_t aftermath_end() const {
+    return std::min(second_at(next_), second_at(outage_.ended + 10s));
+  }
+
   [[nodiscard]] Summary waits_of(Tally Second::*part) const {
     const std::size_t end =
         std::min(std::max(second_after(outage_.ended), second_at(outage_.began) + 1),
@@ -67,11 +72,16 @@ class OutageFigures {
       worst_second_ms = std::max(worst_second_ms, wait_ms(report_.timeline[second].*part, 0.99));
       max_ms = std::max(max_ms, wait_ms(report_.timeline[second].*part, 1));
     }
+    double worst_after_ms = 0;
+    for (std::size_t second = end; second < aftermath_end(); ++second) {
+      worst_after_ms = std::max(worst_after_ms, wait_ms(report_.timeline[second].*part, 0.99));
+    }
     return {{"sent", during.sent},
             {"lost", during.never()},
             {"p99_ms_before", wait_ms(before_.*part, 0.99)},
             {"p99_ms", wait_ms(during, 0.99)},
             {"worst_second_p99_ms", worst_second_ms},
+            {"worst_second_after_p99_ms", worst_after_ms},
             {"max_ms", max_ms}};
   }
 
@@ -101,7 +111,7 @@ class OutageFigures {
 
   // Until the end of the healthy messages' last second that is not normal, among the next ten.
   [[nodiscard]] double others_recovery_s() const {
-    const std::size_t end = std::min(second_at(next_), second_at(outage_.ended + 10s));
+    const std::size_t end = aftermath_end();
     double seconds = 0;
     for (std::size_t second = second_at(outage_.ended); second < end; ++second) {
       if (is_normal(report_.timeline[second].healthy, before_.healthy)) continue;
@@ -121,10 +131,6 @@ class OutageFigures {
 }  // namespace
 
 void add_outages(Summary& summary, const Report& report) {
-  double routes_on_map = 0;
-  for (const HostRecord& host : report.hosts) routes_on_map += host.routes_on_map;
-  summary["routes_on_map_share"] =
-      rounded(routes_on_map / static_cast<double>(report.hosts.size()));
   summary["outages"] = Summary::array();
   for (std::size_t index = 0; index < report.outages.size(); ++index) {
     summary["outages"].push_back(OutageFigures(report, index).describe());

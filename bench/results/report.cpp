@@ -62,6 +62,7 @@ void Report::merge(Report other) {
   for (std::size_t tenth = 0; tenth < other.tenths.size(); ++tenth) {
     tenths[tenth] += other.tenths[tenth];
   }
+  for (std::size_t kind = 0; kind < chains.size(); ++kind) chains[kind] += other.chains[kind];
   // A host that was cut off may not have heard of the last outage, or of its end.
   outages.resize(std::max(outages.size(), other.outages.size()), {.ended = Outage::kNoEnd});
   for (std::size_t index = 0; index < other.outages.size(); ++index) {

@@ -51,7 +51,6 @@ struct HostRecord {
   double worker_peak_mib = 0;
   double worker_library_mib = 0;
   double agent_peak_mib = 0;
-  double routes_on_map = 1;   // Their share, as the warm-up ended.
   std::uint32_t crashes = 0;  // Processes that ended when they should not have.
   std::vector<Usage> windows;
 };
@@ -78,7 +77,9 @@ struct Report {
   std::vector<Loss> losses;
   std::vector<Second> timeline;  // From the start of the warm-up.
   std::vector<Tally> tenths;     // The same, of just the messages from or to failing machines.
-  std::vector<Outage> outages;   // The plan's, or those that the leader noticed.
+  std::vector<Tally>
+      chains;  // For each kind, those started in the windows, as if they were messages.
+  std::vector<Outage> outages;  // The plan's, or those that the leader noticed.
   ViolationCounts violations{};
   Books books;
   std::vector<Note> notes;

@@ -73,6 +73,15 @@ void visit_plain_fields(SomePlan& plan, Visit visit) {
   visit("quiet_rate", plan.quiet_rate);
   visit("tick", plan.tick);
   visit("send_slack_us", plan.send_slack_us);
+  visit("fan_in", plan.fan_in);
+  visit("collectors", plan.collectors);
+  visit("clock_share", plan.clock_share);
+  visit("clock_ms", plan.clock_ms);
+  visit("chains", plan.chains);
+  visit("chain_rate", plan.chain_rate);
+  visit("senders", plan.senders);
+  visit("receivers", plan.receivers);
+  visit("threads", plan.threads);
   visit("backlog", plan.backlog);
   visit("failing", plan.failing);
   visit("outages", plan.outages);
@@ -104,21 +113,20 @@ void from_json(const json& in, Plan& plan) {
 }
 
 // What has defaults may be missing from the results of an earlier release.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Second, healthy, faulted, crossed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Second, healthy, faulted)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Books, delivered, received, unknown, stamps_checked)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentFigures, counters, gauges)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Usage, seconds, agents, workers, askers, busy,
                                                 stolen, agents_queued, workers_queued, switches,
                                                 segments_in, segments_out, segments_resent, figures)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostRecord, machines, name, worker_library_mib,
-                                                routes_on_map, cores, startup_s, clock_error_ms,
-                                                generator_cpu_us, worker_peak_mib, agent_peak_mib,
-                                                crashes, windows)
+                                                cores, startup_s, clock_error_ms, generator_cpu_us,
+                                                worker_peak_mib, agent_peak_mib, crashes, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiverRecord, worker, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, receiver, window, count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Report, plan, run, tracks, absent, hosts, receivers,
-                                                losses, timeline, tenths, outages, violations,
-                                                books, notes)
+                                                losses, timeline, tenths, chains, outages,
+                                                violations, books, notes)
 
 namespace {
 
@@ -140,10 +148,12 @@ bool fits_its_plan(const Report& report) {
            (note.subject < plan.workers() || note.kind == Note::Kind::call_time);
   };
   const auto outage_fits = [&](const Outage& outage) {
-    return outage.kind <= Outage::Kind::outside && outage.began >= RunTime(0) &&
-           outage.began <= outage.ended && outage.ended <= Outage::kNoEnd;
+    return static_cast<std::size_t>(outage.kind) < kOutageNames.size() &&
+           outage.began >= RunTime(0) && outage.began <= outage.ended &&
+           outage.ended <= Outage::kNoEnd;
   };
   return std::ranges::all_of(report.outages, outage_fits) && !report.hosts.empty() &&
+         report.chains.size() == plan.chains.size() &&
          report.timeline.size() == plan.total_seconds() &&
          std::ranges::all_of(report.absent, is_machine) &&
          std::ranges::all_of(report.hosts, host_fits) &&

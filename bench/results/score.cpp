@@ -125,6 +125,8 @@ class Judge {
     const RunTime run_end = std::chrono::seconds(report_.plan.total_seconds());
     const RunTime first_question = std::chrono::seconds(report_.plan.warmup);
     if (outage.began < first_question || outage.began + silence() + 1s > run_end) return;
+    // Its machines are gone one at a time, and only for a moment.
+    if (outage.kind == Outage::Kind::rolling) return;
     score.last_readers = last_readers_.judge_outage(index);
     if (outage.ended < outage.began + silence() + 1s) return;
     for (const WorkerId worker : roster_.stranded) {

@@ -129,19 +129,35 @@ void add_backlog(Summary& out, const Report& report) {
   out["others_p99_ms_draining"] = p99_ms(to_seconds(full.time), to_seconds(drained.time));
 }
 
+void add_chains(Summary& out, const Report& report) {
+  for (std::size_t kind = 0; const Tally& tally : report.chains) {
+    out["chains"].push_back({{"hops", report.plan.chains[kind++]},
+                             {"started", tally.sent},
+                             {"unfinished", tally.never()},
+                             {"p50_ms", tally_quantile_ms(report.plan, tally, 0.5)},
+                             {"p99_ms", tally_quantile_ms(report.plan, tally, 0.99)}});
+  }
+}
+
 void add_test(Summary& out, const Report& report) {
   const Plan& plan = report.plan;
   if (plan.test == Workload::stream) {
-    out["messages_per_s"] =
-        find_note(report, Note::Kind::streamed).value / (plan.windows * plan.seconds);
+    std::uint64_t streamed = 0;
+    for (const Note& note : report.notes)
+      streamed += note.kind == Note::Kind::streamed ? note.value : 0;
+    const std::uint64_t per_s = streamed / (plan.windows * plan.seconds);
+    out["messages_per_s"] = per_s;
+    out["gigabytes_per_s"] = rounded(static_cast<double>(per_s * plan.payload.value_or(0)) / 1e9);
   } else if (plan.test == Workload::pingpong) {
     FineHistogram trips;
     for (const ReceiverRecord& receiver : report.receivers) {
       for (const FineHistogram& window : receiver.windows) trips += window;
     }
     const std::uint64_t never = trips.total() == 0 ? 1 : 0;
-    out["rtt_p50_us"] = rounded(1000 * trips.quantile_ms(0.5, never));
-    out["rtt_p99_us"] = rounded(1000 * trips.quantile_ms(0.99, never));
+    for (const int percent : {10, 50, 90, 99}) {
+      out[fmt::format("rtt_p{}_us", percent)] =
+          rounded(1000 * trips.quantile_ms(percent / 100.0, never));
+    }
   } else if (plan.test == Workload::backlog) {
     add_backlog(out, report);
   }
@@ -170,14 +186,12 @@ Summary timeline_of(const Report& report) {
     // A failure is read seconds after its message went missing, and must not be late twice.
     out["failed"].push_back(std::exchange(second.healthy.failed, 0));
     second.faulted.failed = 0;
-    second.crossed.failed = 0;
     out["p99_ms"].push_back(tally_quantile_ms(report.plan, second.healthy, 0.99));
     out["p9999_ms"].push_back(tally_quantile_ms(report.plan, second.healthy, 0.9999));
     out["lost"].push_back(second.healthy.never());
     if (report.plan.failing.empty()) continue;
     out["faulted_p99_ms"].push_back(tally_quantile_ms(report.plan, second.faulted, 0.99));
     out["faulted_lost"].push_back(second.faulted.never());
-    out["crossed_p99_ms"].push_back(tally_quantile_ms(report.plan, second.crossed, 0.99));
   }
   return out;
 }
@@ -185,7 +199,7 @@ Summary timeline_of(const Report& report) {
 void add_lines(std::string& text, const std::string& prefix, const Summary& figures) {
   for (const auto& [name, value] : figures.items()) {
     if (value.is_structured() && (value.empty() || name == "timeline")) continue;
-    if (name == "windows" || name == "outages") {
+    if (name == "windows" || name == "outages" || name == "chains") {
       for (std::size_t index = 0; index < value.size(); ++index) {
         add_lines(text, fmt::format("{} {}: ", name.substr(0, name.size() - 1), index + 1),
                   value[index]);
@@ -216,6 +230,7 @@ Summary summarise(const Report& report, bool per_host) {
   out["failed"] = whole_run.failed;
   out["lost"] = whole_run.never();
   add_test(out, report);
+  add_chains(out, report);
   if (!plan.failing.empty()) add_outages(out, report);
   const Score score = plan.queries ? score_answers(report) : Score{};
   if (plan.queries) add_score(out, score, plan);
@@ -227,7 +242,12 @@ Summary summarise(const Report& report, bool per_host) {
     add_stretch(out["windows"].emplace_back(), report, window, window + 1);
   }
   add_host_tables(out, report, per_host);
-  if (plan.open_loop()) out["timeline"] = timeline_of(report);
+  if (plan.open_loop()) {
+    const Summary timeline = timeline_of(report);
+    const Summary& p99s = timeline["p99_ms"];
+    out["worst_second_p99_ms"] = *std::max_element(p99s.begin() + plan.warmup, p99s.end());
+    out["timeline"] = timeline;
+  }
   return out;
 }
 

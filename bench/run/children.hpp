@@ -29,7 +29,7 @@ class Children {
   void signal(Role role, int number);
   // Takes note of those that have ended.
   void reap();
-  // For a child that has been killed.
+  // For a child that has been told to end.
   void await(pid_t pid);
   // Waits for all of a role to end, and kills those that miss the deadline, as crashed.
   void await(Role role, Deadline deadline);

@@ -39,6 +39,7 @@ double measure_generator(Plan plan, std::span<const MachineId> machines, std::ui
   plan.windows = 1;
   plan.queries = false;
   plan.outages.clear();
+  plan.chains.clear();
   NoSystem system;
   SoloLink link(std::chrono::minutes(1));
   const Report report = run_host(plan, machines, system, link);

@@ -97,19 +97,6 @@ void HearsaySystem::restart(Children& children, MachineId machine, bool rebooted
   local = spawn_agent(children, machine);
 }
 
-double HearsaySystem::share_of_routes_on(const RouteMap& map) {
-  double routes = 0;
-  double on_map = 0;
-  for (Local& local : locals_) {
-    for (const MachineStatus& route : observer_of(local).status().machines) {
-      if (route.hops == 0) continue;
-      ++routes;
-      if (route.next_hop == map.next_hop(local.machine, route.machine)) ++on_map;
-    }
-  }
-  return routes == 0 ? 1 : on_map / routes;
-}
-
 HearsaySystem::Local HearsaySystem::spawn_agent(Children& children, MachineId machine) const {
   const std::string& name = fleet_.machines[machine].name;
   return {machine, children.spawn(Role::agent, "agent " + name, [&] { run_agent(name); })};

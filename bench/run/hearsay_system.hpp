@@ -21,8 +21,6 @@ class HearsaySystem : public System {
   void start(Children& children, std::span<const MachineId> machines) override;
   [[nodiscard]] pid_t agent(MachineId machine) const override;
   void restart(Children& children, MachineId machine, bool rebooted) override;
-  [[nodiscard]] RouteMap routes() const override { return RouteMap(fleet_); }
-  double share_of_routes_on(const RouteMap& map) override;
   std::string obstacle() override;
   AgentFigures take_figures() override;
   std::unique_ptr<Endpoint> open(WorkerId worker) override;

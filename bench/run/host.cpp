@@ -23,9 +23,7 @@ constexpr Duration kTick = 100ms;
 class Host {
  public:
   Host(const Plan& plan, std::span<const MachineId> machines, System& system, Link& link)
-      : stage_(plan, system.tracks(), plan.failing.empty() ? RouteMap() : system.routes()),
-        system_(system),
-        link_(link) {
+      : stage_(plan, system.tracks()), system_(system), link_(link) {
     record_.machines.assign(machines.begin(), machines.end());
     record_.cores = std::thread::hardware_concurrency();
     for (const WorkerId worker : all_workers(plan)) {
@@ -110,10 +108,7 @@ class Host {
   }
 
   void schedule() {
-    agenda_.emplace(std::chrono::seconds(plan_.warmup), [this] {
-      if (!plan_.failing.empty()) record_.routes_on_map = system_.share_of_routes_on(stage_.routes);
-      meter_.take();
-    });
+    agenda_.emplace(std::chrono::seconds(plan_.warmup), [this] { meter_.take(); });
     for (std::uint32_t window = 1; window < plan_.windows; ++window) {
       agenda_.emplace(std::chrono::seconds(plan_.warmup + window * plan_.seconds),
                       [this] { close_window(); });
@@ -124,8 +119,26 @@ class Host {
       agenda_.emplace(fault.at + fault.lasts, [&] { end_fault(fault); });
     }
     for (const Outage& outage : plan_.outages) {
-      agenda_.emplace(outage.began, [&] { begin_outage(outage.kind); });
-      agenda_.emplace(outage.ended, [&] { end_outage(outage.kind); });
+      if (outage.kind == Outage::Kind::rolling) {
+        schedule_rolling(outage);
+      } else {
+        agenda_.emplace(outage.began, [&] { begin_outage(outage.kind); });
+        agenda_.emplace(outage.ended, [&] { end_outage(outage.kind); });
+      }
+    }
+  }
+
+  void schedule_rolling(const Outage& outage) {
+    const Duration step = (outage.ended - outage.began) / std::ssize(plan_.failing);
+    RunTime at = outage.began;
+    for (const MachineId machine : plan_.failing) {
+      if (hosts(machine)) {
+        agenda_.emplace(at, [this, machine] {
+          children_.signal(system_.agent(machine), SIGTERM);
+          start_agent_again(machine, false);
+        });
+      }
+      at += step;
     }
   }
 
@@ -165,9 +178,16 @@ class Host {
   }
 
   void begin_outage(Outage::Kind kind) {
-    for (const pid_t pid : failing_processes(kind != Outage::Kind::freeze)) {
-      children_.signal(pid, kind == Outage::Kind::kill ? SIGKILL : SIGSTOP);
+    using enum Outage::Kind;
+    const int signal = kind == kill ? SIGKILL : kind == restart ? SIGTERM : SIGSTOP;
+    for (const pid_t pid : failing_processes(kind == kill || kind == power)) {
+      children_.signal(pid, signal);
     }
+  }
+
+  void start_agent_again(MachineId machine, bool rebooted) {
+    children_.await(system_.agent(machine));
+    system_.restart(children_, machine, rebooted);
   }
 
   void end_outage(Outage::Kind kind) {
@@ -175,13 +195,16 @@ class Host {
       for (const pid_t pid : failing_processes(false)) children_.signal(pid, SIGCONT);
       return;
     }
-    begin_outage(Outage::Kind::kill);
-    for (const pid_t pid : failing_processes(true)) children_.await(pid);
+    const bool with_workers = kind != Outage::Kind::restart;
+    if (with_workers) {
+      begin_outage(Outage::Kind::kill);
+      for (const pid_t pid : failing_processes(true)) children_.await(pid);
+    }
     for (const MachineId machine : plan_.failing) {
-      if (hosts(machine)) system_.restart(children_, machine, kind == Outage::Kind::power);
+      if (hosts(machine)) start_agent_again(machine, kind == Outage::Kind::power);
     }
     for (const auto& [worker, pid] : workers_) {
-      if (plan_.fails(plan_.machine_of[worker])) spawn_worker(worker);
+      if (with_workers && plan_.fails(plan_.machine_of[worker])) spawn_worker(worker);
     }
   }
 
@@ -238,6 +261,9 @@ class Host {
     drop_needless_reads(report, stage_.roster);
     for (std::size_t tenth = 0; tenth < plan_.tenths(); ++tenth) {
       report.tenths.push_back(board_.tenth(tenth));
+    }
+    for (std::size_t kind = 0; kind < plan_.chains.size(); ++kind) {
+      report.chains.push_back(board_.chains(kind));
     }
     const auto seconds = static_cast<std::uint32_t>(board_.end() / 1s);
     if (plan_.test == Workload::backlog) report.plan.seconds = seconds - plan_.warmup;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "bench/load/endpoint.hpp"
-#include "bench/load/route_map.hpp"
 #include "bench/results/report.hpp"
 #include "bench/run/children.hpp"
 
@@ -21,11 +20,8 @@ class System {
   virtual void start(Children& /*children*/, std::span<const MachineId> /*machines*/) {}
   // The process that `start` spawned for this machine, or 0.
   [[nodiscard]] virtual pid_t agent(MachineId /*machine*/) const { return 0; }
-  // Spawns it again, once it and its workers have ended. `rebooted` clears what was in memory.
+  // Spawns it again, once it has ended. `rebooted` clears what was in memory.
   virtual void restart(Children& /*children*/, MachineId /*machine*/, bool /*rebooted*/) {}
-  [[nodiscard]] virtual RouteMap routes() const { return {}; }
-  // The share of these machines' routes that now begin as on the map.
-  virtual double share_of_routes_on(const RouteMap& /*map*/) { return 1; }
   // Why they are not ready for load; empty once they are. Called after their workers have opened.
   virtual std::string obstacle() { return {}; }
   // Counters are since the last call.

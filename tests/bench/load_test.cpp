@@ -88,6 +88,30 @@ TEST(Traffic, BurstsKeepTheMeanRate) {
   EXPECT_NE(sends[9].intended, sends[10].intended);
 }
 
+TEST(Traffic, SendsItsShareToCollectorsOnSeparateMachines) {
+  const Plan plan = sample_plan(400, 4, {.pattern = Pattern::uniform, .fan_in = 0.25});
+  const Roster roster(plan);
+  std::set<MachineId> machines;
+  for (const WorkerId worker : roster.collectors) machines.insert(plan.machine_of[worker]);
+  EXPECT_EQ(machines.size(), 4U);
+  const auto sends = sends_of(plan, roster.lottery.front(), 50s);
+  const auto collected = std::ranges::count_if(sends, [&](const Send& send) {
+    return std::ranges::count(roster.collectors, send.peer) > 0;
+  });
+  EXPECT_NEAR(1.0 * collected / sends.size(), 0.25 + 0.75 * 4 / 399, 0.005);
+}
+
+TEST(Traffic, BurstsOnTheClockKeepTheMeanRate) {
+  for (const double rate : {2000.0, 6.0}) {
+    const auto sends = sends_of(sample_plan(8, 2, {.rate = rate, .clock_share = 0.25}), 3, 1000s);
+    const auto on_clock =
+        std::ranges::count_if(sends, [](const Send& send) { return send.intended % 100ms == 0s; });
+    EXPECT_NEAR(sends.size(), rate * 1000, rate * 50);
+    EXPECT_NEAR(on_clock, rate * 250, 1 + rate / 20);
+    EXPECT_TRUE(std::ranges::is_sorted(sends, {}, &Send::intended));
+  }
+}
+
 TEST(Traffic, LeavesQuietWorkersOut) {
   const Plan plan = sample_plan(8, 2, {.quiet_share = 0.5});
   const Roster roster(plan);
@@ -104,6 +128,9 @@ TEST(Plan, RefusesWhatCannotBeRun) {
   EXPECT_THROW(validate(sample_plan(8, 2, {.failing = {2}})), BadUsage);
   EXPECT_THROW(validate(sample_plan(8, 2, {.seconds = 2, .queries = true})), BadUsage);
   EXPECT_THROW(Roster(sample_plan(8, 2, {.quiet_share = 1})), BadUsage);
+  EXPECT_THROW(validate(sample_plan(2, 2, {.chains = {2}})), BadUsage);
+  EXPECT_THROW(validate(sample_plan(8, 2, {.payload = 16, .chains = {2}})), BadUsage);
+  EXPECT_THROW(validate(sample_plan(8, 2, {.payload = 64, .threads = 2})), BadUsage);
   EXPECT_NO_THROW(validate(sample_plan(2, 2, {.test = Workload::stream, .payload = 0})));
 }
 

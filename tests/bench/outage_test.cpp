@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "bench/load/roster.hpp"
-#include "bench/load/route_map.hpp"
 #include "bench/results/report_file.hpp"
 #include "bench/results/summary.hpp"
 #include "sample.hpp"
@@ -12,21 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using enum Note::Kind;
-
-RouteMap map_of(MachineId machines) {
-  Fleet fleet;
-  for (MachineId id = 0; id < machines; ++id) fleet.machines.push_back({.id = id});
-  return RouteMap(fleet);
-}
-
-TEST(RouteMap, CrossesTheDimensionsInRisingOrder) {
-  const RouteMap square = map_of(36);
-  const std::array<MachineId, 1> failing{7};
-  EXPECT_TRUE(square.crosses(6, 13, failing));
-  EXPECT_FALSE(square.crosses(13, 6, failing));
-  EXPECT_FALSE(square.crosses(6, 7, failing));
-  EXPECT_FALSE(map_of(16).crosses(6, 13, failing));
-}
 
 class Outages : public testing::Test {
  protected:
@@ -55,11 +39,14 @@ class Outages : public testing::Test {
   WorkerId q_ = roster_.watched[1];
 };
 
-TEST_F(Outages, KeepCrossingMessagesApart) {
-  arrive(report_.timeline[4].crossed, 200ms);
-  arrive(report_.timeline[9].crossed, 900ms);
-  EXPECT_NEAR(outage()["crossed"]["p99_ms"], 200, 13);
+TEST_F(Outages, KeepTheFailingMachinesMessagesAndTheAftermathApart) {
+  arrive(report_.timeline[4].faulted, 200ms);
+  arrive(report_.timeline[9].faulted, 900ms);
+  arrive(report_.timeline[8].healthy, 500ms);
+  EXPECT_NEAR(outage()["own"]["p99_ms"], 200, 13);
   EXPECT_NEAR(outage()["healthy"]["p99_ms"], 2, 0.2);
+  EXPECT_NEAR(outage()["healthy"]["worst_second_p99_ms"], 2, 0.2);
+  EXPECT_NEAR(outage()["healthy"]["worst_second_after_p99_ms"], 500, 32);
 }
 
 TEST_F(Outages, AreOverWhenAllWaitsAreNormalAgain) {

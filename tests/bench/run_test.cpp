@@ -12,10 +12,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr RunOptions kNoGenerator{.generator_seconds = 0};
+const RunOptions kNoGenerator{.generator_seconds = 0};
 const Plan kLightLoad{.warmup = 0, .seconds = 1, .rate = 200};
 
-Summary run_clean(const Plan& plan, std::size_t workers, RunOptions options = kNoGenerator) {
+Summary run_clean(const Plan& plan, std::size_t workers, const RunOptions& options = kNoGenerator) {
   Summary summary = summarise(run_here(plan, {.machines = 2, .workers = workers}, options));
   EXPECT_TRUE(clean(summary)) << summary;
   EXPECT_GT(summary["received"], 0);
@@ -39,6 +39,45 @@ TEST(Run, CarriesTheLoadInEveryWindow) {
 TEST(Run, StreamsEmptyPayloads) {
   const Plan plan{.test = Workload::stream, .warmup = 0, .seconds = 1, .payload = 0};
   EXPECT_GT(run_clean(plan, 2)["messages_per_s"], 0);
+}
+
+TEST(Run, StreamsFromManyToManyAndFromThreads) {
+  for (const auto count : {&Plan::senders, &Plan::receivers, &Plan::threads}) {
+    Plan plan{.test = Workload::stream, .warmup = 0, .seconds = 1, .payload = 64};
+    plan.*count = 3;
+    const Summary summary = run_clean(plan, 4);
+    EXPECT_EQ(summary["received"], summary["sent"]);
+  }
+}
+
+TEST(Run, PassesChainsOnForTheirHops) {
+  const Plan plan{.warmup = 0, .seconds = 3, .rate = 0, .chains = {2, 6}, .chain_rate = 20};
+  const Summary summary = run_clean(plan, 5);
+  int least = 0;
+  int most = 0;
+  for (const Summary& chains : summary["chains"]) {
+    EXPECT_NEAR(chains["started"], 250, 60);
+    // On a stalled host, the end of the run may cut the last ones short.
+    const int finished = chains["started"].get<int>() - chains["unfinished"].get<int>();
+    EXPECT_GT(finished, 0);
+    least += finished * chains["hops"].get<int>();
+    most += chains["started"].get<int>() * chains["hops"].get<int>();
+  }
+  EXPECT_GE(summary["sent"], least);
+  EXPECT_LE(summary["sent"], most);
+}
+
+TEST(Run, RestartsAgentsUnderTheirWorkers) {
+  using enum Outage::Kind;
+  const Plan plan{.warmup = 0,
+                  .seconds = 5,
+                  .rate = 100,
+                  .failing = {2, 3},
+                  .outages = {{restart, 1s, 2s}, {rolling, 3s, 4s}}};
+  const Summary summary = summarise(run_here(plan, {.machines = 4, .workers = 8}, kNoGenerator));
+  EXPECT_TRUE(clean(summary)) << summary;
+  EXPECT_GE(summary["outages"][0]["own"]["max_ms"], 100);
+  EXPECT_GT(summary["outages"][1]["own"]["sent"], 0);
 }
 
 TEST(Run, TimesRoundTrips) {
