@@ -1,5 +1,7 @@
 #include "cli/command.hpp"
 
+#include <unistd.h>
+
 #include "base/error.hpp"
 #include "fleet/text.hpp"
 #include "fleet/units.hpp"
@@ -19,8 +21,12 @@ CLI::App& make_group(CLI::App& group) {
 }
 
 void add_fleet_option(CLI::App& command, std::string& file) {
-  file = "fleet.toml";
-  command.add_option("-f,--fleet", file, "The fleet file; by default fleet.toml")
+  constexpr const char* kPackaged = "/etc/hearsay/fleet.toml";
+  const bool is_packaged = access("fleet.toml", F_OK) != 0 && access(kPackaged, F_OK) == 0;
+  file = is_packaged ? kPackaged : "fleet.toml";
+  command
+      .add_option("-f,--fleet", file,
+                  "The fleet file; by default fleet.toml, here or in /etc/hearsay")
       ->envname("HEARSAY_FLEET")
       ->type_name("FILE");
 }

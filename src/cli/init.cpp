@@ -125,6 +125,8 @@ void add_setting_options(CLI::App& command, Settings& settings) {
 
 void add_init(CLI::App& app) {
   auto [command, options] = add_command(app, "init", "Write a new fleet file and its key", run);
+  options.fleet = "fleet.toml";
+  command.get_option("--fleet")->description("The file to write; by default fleet.toml");
   add_machine_options(command, options);
   auto* count = add_count_option(command, "--workers", options.plan.workers,
                                  "Workers w0, w1, ... dealt out over the machines; by default 2");

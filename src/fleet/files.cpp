@@ -19,6 +19,9 @@ tl::unexpected<Error> refused(Errc code, std::string_view verb, const std::files
   return fail(code, os::refused(verb, file.string()).value().detail);
 }
 
+// The most that a secret file may allow. Root can hand one to a service only through its group.
+mode_t private_mode(const struct stat& file) { return file.st_uid == 0 ? 0740 : 0700; }
+
 bool copy_access(int fd, const std::filesystem::path& target, Readers readers) {
   struct stat old {};
   if (stat(target.c_str(), &old) != 0) {
@@ -30,7 +33,8 @@ bool copy_access(int fd, const std::filesystem::path& target, Readers readers) {
   if (fstat(fd, &made) != 0) return false;
   const bool differs = made.st_uid != old.st_uid || made.st_gid != old.st_gid;
   if (differs && geteuid() == 0 && fchown(fd, old.st_uid, old.st_gid) != 0) return false;
-  return fchmod(fd, old.st_mode & (readers == Readers::owner ? 0700 : 0777)) == 0;
+  if (geteuid() != 0) old.st_uid = made.st_uid;
+  return fchmod(fd, old.st_mode & (readers == Readers::owner ? private_mode(old) : 0777)) == 0;
 }
 
 // No stdio here: a forked child would keep the descriptor, and flush its copy of the buffer.
@@ -67,9 +71,11 @@ Result<std::string> read_config(const std::filesystem::path& file, Readers reade
       return fail(Errc::bad_config, file.string() + " is too large to be a configuration file");
     }
   }
-  if (readers == Readers::owner && (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+  if (readers == Readers::owner && (status.st_mode & 077 & ~private_mode(status)) != 0) {
     return fail(Errc::bad_config,
-                file.string() + " is open to other users; run: chmod 600 " + file.string());
+                file.string() + " is open to other users; run: chmod 600 " + file.string() +
+                    " (a file that root owns may also let its group read: for a Kubernetes "
+                    "Secret, set defaultMode to 0440 and give the pod an fsGroup)");
   }
   return text;
 }

@@ -8,7 +8,8 @@ namespace hearsay {
 
 enum class Readers : std::uint8_t { anyone, owner };
 
-// With `Readers::owner`, refuses a file that others have any access to. Fails with `bad_config`.
+// With `Readers::owner`, refuses a file that others have any access to, except that the group of
+// a file that root owns may read it. Fails with `bad_config`.
 Result<std::string> read_config(const std::filesystem::path& file, Readers readers);
 
 // Readers see the old contents or the new, also after a power loss. An existing file keeps its

@@ -13,7 +13,7 @@ using Key = std::array<std::uint8_t, 32>;
 inline constexpr std::size_t kMaxKeys = 8;
 
 // At least one key: the first is used to dial, and all are accepted. Fails with `bad_config`,
-// also if anyone but its owner has access to the file. Errors never quote the file's contents.
+// also if the file is not private, as `read_config` has it. Errors never quote the file's contents.
 Result<std::vector<Key>> load_keys(const std::filesystem::path& file);
 
 // Atomically, and private to the owner. `comment` is a first line that starts with #. Fails with

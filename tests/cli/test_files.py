@@ -1,9 +1,12 @@
 """The commands that need no agent."""
 
+import os
 import re
+import shutil
 import socket
 
 import pytest
+from conftest import BIN
 
 
 def test_every_command_has_help_and_bad_usage_exits_with_2(shell):
@@ -173,3 +176,16 @@ def test_key_rotation_takes_its_steps_in_order(shell):
             shell.run("key " + wrong, 2)
         shell.run("key " + step)
         assert ["old" if key == old else "new" for key in keys()] == expected
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a private /etc")
+def test_the_packaged_fleet_file_is_found_but_never_replaced(shell):
+    shell.run("init -f etc/hearsay/fleet.toml --worker packaged")
+
+    def with_etc(line):
+        script = f"mount --bind etc /etc && {BIN}/hearsay {line}"
+        return shell.run(f"--mount sh -c '{script}'", program=shutil.which("unshare"))
+
+    assert "packaged" in with_etc("fleet check")
+    with_etc("init --worker nearby")
+    assert "nearby" in with_etc("fleet check")

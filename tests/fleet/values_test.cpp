@@ -1,3 +1,11 @@
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <thread>
+
 #include "fleet/address.hpp"
 #include "fleet/files.hpp"
 #include "fleet/keys.hpp"
@@ -51,8 +59,48 @@ TEST_F(KeyFile, RoundTripsInOrderAndMustBePrivate) {
   const std::vector<Key> keys{must(random_key()), must(random_key())};
   must(save_keys(file, keys));
   EXPECT_EQ(must(load_keys(file)), keys);
+  for (const unsigned mode : {0620, 0610, 0604, 0602, 0644}) {
+    std::filesystem::permissions(file, std::filesystem::perms{mode});
+    EXPECT_TRUE(fails_with(load_keys(file), "chmod 600")) << mode;
+  }
+  if (geteuid() == 0) {
+    ASSERT_EQ(chown(file.c_str(), 1, 1), 0);
+  }
   std::filesystem::permissions(file, std::filesystem::perms{0640});
   EXPECT_TRUE(fails_with(load_keys(file), "chmod 600"));
+}
+
+TEST_F(KeyFile, ThatRootOwnsMayBeReadByItsGroupAndStaysSo) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can make such a file";
+  const std::vector keys{must(random_key())};
+  must(save_keys(file, keys));
+  ASSERT_EQ(chown(file.c_str(), 0, 2000), 0);
+  std::filesystem::permissions(file, std::filesystem::perms{0440});
+  must(save_keys(file, keys));
+  EXPECT_EQ(must(load_keys(file)), keys);
+  struct stat status {};
+  ASSERT_EQ(stat(file.c_str(), &status), 0);
+  EXPECT_EQ(status.st_gid, 2000U);
+  EXPECT_EQ(status.st_mode & 0777, 0440U);
+}
+
+// The systemd unit's filter refuses it, and the incarnation record is replaced in the same way.
+TEST_F(KeyFile, IsReplacedWithoutFchown) {
+  const std::vector keys{must(random_key())};
+  must(save_keys(file, keys));
+  std::array<sock_filter, 4> rules{{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fchown, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  }};
+  const sock_fprog filter{rules.size(), rules.data()};
+  // A filter applies to the thread that installs it.
+  std::thread([&] {
+    ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+    ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+    EXPECT_TRUE(save_keys(file, keys));
+  }).join();
 }
 
 TEST_F(KeyFile, IgnoresWindowsTextAndComments) {
