@@ -12,7 +12,7 @@ UNPACK = scripts/unpack-program $(BUILD)/tools
 CONFIGURE = cmake -G Ninja -S . -B $(BUILD) --log-level=WARNING $(CMAKE_FLAGS)
 COMPILE = cmake --build $(BUILD) --parallel $(JOBS)
 
-.PHONY: build build-all test test-install demo chaos compare package format lint clean
+.PHONY: build build-all test test-install test-systems demo chaos compare package format lint clean
 .NOTPARALLEL:
 
 # The optimised program, at build/bin/hearsay, and the libraries.
@@ -35,6 +35,11 @@ test: build-all
 test-install: build-all
 	@$(NEED) package install
 	tests/install/run $(BUILD)
+
+# The other supported release of Debian, and the other architecture.
+test-systems:
+	@$(NEED) systems
+	tests/systems/run $(BUILD)
 
 demo: build
 	$(BUILD)/bin/hearsay demo
