@@ -39,6 +39,49 @@ groups:
         annotations:
           summary: "No agent hears a majority of the witnesses, so a rebooted machine cannot start"
 
+      # Across a cut, two agents may export one worker. Its own machine's word is the better.
+      - alert: HearsayWorkerDown
+        expr: >-
+          max by (job, worker, machine, cause) (hearsay_worker_up{cause!="machine_unheard"}) == 0
+          unless on (job, worker) hearsay_worker_up == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Worker {{ $labels.worker }} on {{ $labels.machine }} is down: {{ $labels.cause }}"
+
+      - alert: HearsayWorkersOutOfReach
+        expr: >-
+          count by (job, machine) (
+            max by (job, worker, machine) (hearsay_worker_up{cause="machine_unheard"})
+            unless on (job, worker) hearsay_worker_up{cause!="machine_unheard"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.machine }} is not heard, with {{ $value }} of the workers"
+
+      - alert: HearsayWorkerCrashLooping
+        expr: max by (job, worker, machine) (hearsay_worker_crash_loop) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Worker {{ $labels.worker }} on {{ $labels.machine }} keeps crashing"
+
+      # A worker that was never heard from, such as one that only receives, has an infinite age.
+      - alert: HearsayWorkerUnheard
+        expr: >-
+          min by (job, worker, machine) (hearsay_worker_unheard_seconds) > 600 < Inf
+          and on (job, worker) hearsay_worker_up == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Worker {{ $labels.worker }} is alive, but nobody hears from it"
+
+      - alert: HearsayLinkDown
+        expr: hearsay_links_broken > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches some of its neighbours only by a detour"
+
       - alert: HearsayMessagesFailing
         expr: >-
           increase(hearsay_outcomes_not_delivered_total[5m])

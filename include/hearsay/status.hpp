@@ -34,6 +34,7 @@ struct MachineStatus {
   Duration unheard_for{};
   std::uint8_t hops = 0;   ///< 0 for this machine, and where there is no route.
   MachineId next_hop = 0;  ///< Where `hops` is not 0.
+  bool serves_metrics = false;
 };
 
 /// The queues of one worker of this machine.

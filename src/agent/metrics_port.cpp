@@ -15,7 +15,8 @@ Result<> MetricsPort::serve_on(const std::string& address) {
   }
   auto server = http::MetricsServer::start(
       address, [this] { return observer_->status(); },
-      [this](WorkerId id) { return observer_->directory().worker_name(id); });
+      [this](WorkerId id) { return observer_->directory().worker_name(id); },
+      [this](const Status& status) { return http::worker_figures(*observer_, status); });
   if (!server) return fail(server.error());
   server_ = std::move(*server);
   return {};

@@ -3,11 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "cli/health.hpp"
 #include "cli/table.hpp"
 
 namespace hearsay::cli {
 namespace {
+
+constexpr std::size_t kIncidentsShown = 5;
 
 std::string describe_life(const Names& names, const Presence& presence) {
   std::string_view pattern;
@@ -88,6 +92,33 @@ std::string describe_backlog(const Explanation& explanation) {
                      rough_size(queue->spilled_bytes));
 }
 
+// A backlog names only its top senders, but a sender's own agent knows all that it feeds.
+std::uint64_t share_of(const Backlog& backlog, WorkerId sender, std::span<const Status> agents) {
+  const auto named = std::ranges::find(backlog.feeders, sender, &Feeder::sender);
+  if (named != backlog.feeders.end()) return named->unread;
+  for (const Status& agent : agents) {
+    for (const FedBacklog& fed : agent.fed_backlogs) {
+      if (fed.sender == sender && fed.receiver == backlog.worker) return fed.queued;
+    }
+  }
+  return 0;
+}
+
+void describe_health(const Names& names, const Explanation& explanation,
+                     std::vector<std::string>& lines) {
+  for (const Backlog& backlog : explanation.health.backlogs) {
+    lines.push_back(fmt::format("That is a backlog {} old, {}, and filled by {}.",
+                                rough(backlog.oldest_unread), describe_trend(backlog),
+                                describe_feeders(names, backlog)));
+  }
+  for (const auto& [backlog, messages] : explanation.feeds) {
+    lines.push_back(fmt::format("It feeds the backlog of {}: {} of {}, {} old and {}.",
+                                names.worker(backlog.worker), messages,
+                                counted(backlog.unread, "unread message"),
+                                rough(backlog.oldest_unread), describe_trend(backlog)));
+  }
+}
+
 std::string describe_stuck(const Names& names, const StuckChannel& channel) {
   const std::string sender = names.worker(channel.sender);
   const std::string receiver = names.worker(channel.receiver);
@@ -138,18 +169,36 @@ Explanation explain(Observer& observer, WorkerId worker, std::span<const Status>
         explanation.stuck.push_back(channel);
     }
   }
+  explanation.health = http::health_of(observer, worker);
+  for (Backlog& backlog : std::exchange(explanation.health.backlogs, {})) {
+    if (backlog.worker == worker) {
+      explanation.health.backlogs.push_back(std::move(backlog));
+    } else if (const std::uint64_t messages = share_of(backlog, worker, agents); messages != 0) {
+      explanation.feeds.push_back({std::move(backlog), messages});
+    }
+  }
+  std::vector<Incident>& history = explanation.health.history;
+  history.resize(std::min(history.size(), kIncidentsShown));
   return explanation;
 }
 
 std::vector<std::string> sentences(const Names& names, const Explanation& explanation) {
   const Presence& presence = explanation.presence;
   std::vector<std::string> lines{describe_life(names, presence)};
+  for (const Busy& busy : explanation.health.busy)
+    lines.push_back(
+        fmt::format("It has said that it is busy for another {}.", rough(busy.remaining)));
+  for (const CrashLoop& loop : explanation.health.crash_loops) {
+    lines.push_back(fmt::format("It is in a crash loop: {} crashes in {}, the last at {}.",
+                                loop.crashes, rough(loop.first_age), utc_time(loop.last_age)));
+  }
   if (presence.restarts != 0) {
     lines.push_back(fmt::format("It has restarted {} since its machine booted.",
                                 counted(presence.restarts, "time")));
   }
   describe_knowledge(names, explanation, lines);
   if (presence.incarnation != 0) lines.push_back(describe_backlog(explanation));
+  describe_health(names, explanation, lines);
   if (explanation.queue && explanation.queue->refusals != 0) {
     lines.push_back(
         fmt::format("It has had {} refused.", counted(explanation.queue->refusals, "send")));
@@ -164,6 +213,9 @@ std::vector<std::string> sentences(const Names& names, const Explanation& explan
                                 counted(explanation.queue->stuck_channels - listed,
                                         listed == 0 ? "stuck channel" : "more stuck channel")));
   }
+  if (!explanation.health.history.empty()) lines.emplace_back("Lately:");
+  for (const Incident& incident : explanation.health.history)
+    lines.push_back("  " + describe(names, incident));
   return lines;
 }
 

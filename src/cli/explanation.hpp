@@ -6,12 +6,23 @@
 
 namespace hearsay::cli {
 
+// Another worker's backlog, and how many of its messages are from the worker in question.
+struct Feeding {
+  Backlog backlog;
+  std::uint64_t messages = 0;
+};
+
 struct Explanation : http::Hearers {
   std::optional<QueueStatus> queue;  // Only its own agent knows this.
   std::vector<StuckChannel> stuck;   // To or from it. Only a sender's agent knows of each.
 
+  Health health;  // With only its own backlog.
+  std::vector<Feeding> feeds;
+
   [[nodiscard]] bool healthy() const {
-    return presence.cause == Cause::none && stuck.empty() && (!queue || queue->stuck_channels == 0);
+    return presence.cause == Cause::none && stuck.empty() &&
+           (!queue || queue->stuck_channels == 0) && health.backlogs.empty() &&
+           health.crash_loops.empty();
   }
 };
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "base/version.hpp"
 #include "cli/command.hpp"
 #include "spawn/process.hpp"
 
@@ -23,6 +24,7 @@ void add_commands(CLI::App& app) {
   add_send(app);
   add_receive(app);
   add_queries(app);
+  add_health(app);
   add_why(app);
   add_fleet(app);
   add_key(app);
@@ -55,7 +57,7 @@ void occupy_closed_streams() {
 int run(int argc, char** argv) {
   occupy_closed_streams();
   CLI::App app("Message passing in which each message carries what its sender knew.", "hearsay");
-  app.set_version_flag("--version", "hearsay " HEARSAY_VERSION);
+  app.set_version_flag("--version", std::string("hearsay ") + version());
   make_group(app);
   add_commands(app);
   app.footer(kFooter);  // Last, or every command would inherit it.

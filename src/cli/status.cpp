@@ -47,6 +47,7 @@ Json status_json(const Names& names, const Status& status) {
   return {{"machine", names.machine(status.machine)},
           {"state", name(status.state)},
           {"pid", status.pid},
+          {"version", status.version},
           {"coverage", coverage_json(status.coverage)},
           {"event_resolution_ms", milliseconds(status.event_resolution)},
           {"waiting_for", names.machines(status.waiting_for)},
@@ -58,12 +59,6 @@ Json status_json(const Names& names, const Status& status) {
           {"metrics", metrics}};
 }
 
-void print_section(const Table& table) {
-  if (table.empty()) return;
-  fmt::print("\n");
-  table.print();
-}
-
 void print_network(const Names& names, const Status& status, bool all) {
   Table links({"LINK TO", "STATE", "ROUND TRIP", "QUEUED"});
   for (const LinkStatus& link : status.links) {
@@ -71,7 +66,7 @@ void print_network(const Names& names, const Status& status, bool all) {
                link.round_trip > Duration{} ? rough(link.round_trip) : "-",
                rough_size(link.queued_bytes)});
   }
-  print_section(links);
+  links.print_section();
 
   Table machines({"MACHINE", "WITNESS", "HEARD", "ROUTE"});
   for (const MachineStatus& machine : status.machines) {
@@ -80,7 +75,7 @@ void print_network(const Names& names, const Status& status, bool all) {
                   machine.heard ? "yes" : "not for " + rough(machine.unheard_for),
                   describe_route(names, status, machine)});
   }
-  print_section(machines);
+  machines.print_section();
 }
 
 void print_queues(const Names& names, const Status& status) {
@@ -91,7 +86,7 @@ void print_queues(const Names& names, const Status& status) {
                 rough_size(queue.spilled_bytes), rough_size(queue.send_buffer_bytes),
                 std::to_string(queue.refusals)});
   }
-  print_section(queues);
+  queues.print_section();
 
   Table stuck({"STUCK FROM", "TO", "MESSAGES", "FOR", "OBSTACLE"});
   for (const StuckChannel& channel : status.stuck) {
@@ -99,7 +94,7 @@ void print_queues(const Names& names, const Status& status) {
                std::to_string(channel.waiting), rough(channel.stuck_for),
                std::string(name(channel.obstacle))});
   }
-  print_section(stuck);
+  stuck.print_section();
   for (const StuckTotal& total : status.stuck_totals) {
     const std::uint64_t listed =
         std::ranges::count(status.stuck, total.obstacle, &StuckChannel::obstacle);
@@ -123,9 +118,10 @@ void print_status(const Names& names, const Status& status, bool all) {
     fmt::print("A majority of the witnesses must record its start. It waits for: {}.\n",
                fmt::join(names.machines(status.waiting_for), ", "));
   }
-  fmt::print(
-      "Memory: {} of {}. Event resolution: {}.\n", rough_size(status.metric("resident_bytes")),
-      rough_size(status.metric("memory_bound_bytes")), format_duration(status.event_resolution));
+  fmt::print("Version {}. Memory: {} of {}. Event resolution: {}.\n", status.version,
+             rough_size(status.metric("resident_bytes")),
+             rough_size(status.metric("memory_bound_bytes")),
+             format_duration(status.event_resolution));
   print_network(names, status, all);
   print_queues(names, status);
   if (!all) return;
@@ -133,7 +129,7 @@ void print_status(const Names& names, const Status& status, bool all) {
   for (const Metric& metric : status.metrics) {
     metrics.add({std::string(metric.name), std::to_string(metric.value)});
   }
-  print_section(metrics);
+  metrics.print_section();
 }
 
 Exit show_route(const Names& names, const Status& status, const std::string& machine, bool json) {

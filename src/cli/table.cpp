@@ -25,6 +25,12 @@ void Table::print(std::string_view indent) const {
   }
 }
 
+void Table::print_section() const {
+  if (empty()) return;
+  fmt::print("\n");
+  print();
+}
+
 std::string rough(Duration duration) {
   const double seconds = std::chrono::duration<double>(duration).count();
   if (seconds < 0.01) return fmt::format("{:.1f} ms", seconds * 1000);

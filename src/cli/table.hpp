@@ -13,6 +13,8 @@ class Table {
   void add(std::vector<std::string> row) { rows_.push_back(std::move(row)); }
   [[nodiscard]] bool empty() const { return rows_.size() == 1; }
   void print(std::string_view indent = "") const;
+  // After a blank line, or not at all if it has no rows.
+  void print_section() const;
 
  private:
   std::vector<std::vector<std::string>> rows_;

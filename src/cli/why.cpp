@@ -3,7 +3,7 @@
 
 #include "cli/command.hpp"
 #include "cli/explanation.hpp"
-#include "cli/json.hpp"
+#include "cli/health.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -11,6 +11,17 @@ namespace {
 struct Options : ViewOptions {
   std::string worker;
 };
+
+void add_health_json(const Names& names, const Explanation& found, Json& json) {
+  const auto& [backlogs, crash_loops, busy, history, coverage] = found.health;
+  json["backlog"] = backlogs.empty() ? Json() : backlog_json(names, backlogs[0]);
+  json["feeds"] = array_of(found.feeds, [&](const Feeding& feeding) {
+    return Json{{"messages", feeding.messages}, {"backlog", backlog_json(names, feeding.backlog)}};
+  });
+  json["crash_loop"] = crash_loops.empty() ? Json() : crash_loop_json(names, crash_loops[0]);
+  json["busy_for_ms"] = busy.empty() ? Json() : Json(milliseconds(busy[0].remaining));
+  json["history"] = array_of(history, [&](auto& each) { return incident_json(names, each); });
+}
 
 Exit run(const Options& options) {
   const Names names(options.fleet);
@@ -40,6 +51,7 @@ Exit run(const Options& options) {
     json["previous"] = freshest_json(names, found.previous);
     json["queue"] = found.queue ? queue_json(names, *found.queue) : Json();
     json["stuck"] = array_of(found.stuck, [&](auto& each) { return stuck_json(names, each); });
+    add_health_json(names, found, json);
     json["explanation"] = lines;
     json["coverage"] = coverage_json(found.current.coverage);
     print_json(json);
@@ -57,8 +69,8 @@ void add_why(CLI::App& app) {
   command.add_option("worker", options.worker, "The worker")->required();
   add_view_options(command, options);
   command.footer(
-      "A stuck channel shows on its sender's machine. Exits with 1 if the worker is silent or a\n"
-      "channel is stuck.");
+      "A stuck channel shows on its sender's machine. Exits with 1 if the worker is silent, is\n"
+      "in a crash loop or has a backlog, or a channel is stuck.");
 }
 
 }  // namespace hearsay::cli

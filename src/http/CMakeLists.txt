@@ -3,7 +3,7 @@ hearsay_require(prometheus-cpp-core)
 add_library(hearsay_http STATIC request.cpp server.cpp)
 target_link_libraries(hearsay_http PUBLIC hearsay_net)
 
-add_library(hearsay_http_metrics STATIC metrics_server.cpp)
+add_library(hearsay_http_metrics STATIC metrics_server.cpp worker_figures.cpp)
 target_link_libraries(hearsay_http_metrics PUBLIC hearsay_http PRIVATE PkgConfig::prometheus-cpp-core)
 
 # The page is compiled in: each file of web/ becomes an entry of dashboard.cpp's table.

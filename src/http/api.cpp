@@ -16,6 +16,8 @@ using std::chrono::milliseconds;
 constexpr std::size_t kMaxSamples = 256;
 constexpr std::size_t kMaxThresholdMs = 86'400'000;
 constexpr std::size_t kMaxPosition = 65'536;
+constexpr std::size_t kIncidentsByDefault = 100;
+constexpr std::size_t kIncidentsOfAWorker = 10;
 
 // Thrown at a request that cannot be answered.
 struct Refusal {
@@ -64,6 +66,38 @@ Json freshest_json(const Freshest& freshest) {
           {"readers", array_of(freshest.readers, holder_json)},
           {"lost_reader",
            freshest.lost_reader.incarnation != 0 ? holder_json(freshest.lost_reader) : Json()}};
+}
+
+Json backlog_json(const Backlog& backlog) {
+  const auto feeder_json = [](const Feeder& feeder) -> Json {
+    return {{"id", feeder.sender}, {"unread", feeder.unread}};
+  };
+  return {{"id", backlog.worker},
+          {"unread", backlog.unread},
+          {"oldest_unread_ms", in_ms(backlog.oldest_unread)},
+          {"growth", backlog.growth},
+          {"senders", backlog.senders},
+          {"feeders", array_of(backlog.feeders, feeder_json)}};
+}
+
+Json crash_loop_json(const CrashLoop& loop) {
+  return {{"id", loop.worker},
+          {"crashes", loop.crashes},
+          {"first_age_ms", in_ms(loop.first_age)},
+          {"last_age_ms", in_ms(loop.last_age)}};
+}
+
+Json history_json(std::vector<Incident> history, std::size_t most, const MachineNames& names) {
+  history.resize(std::min(history.size(), most));
+  const Duration since_1970 = std::chrono::system_clock::now().time_since_epoch();
+  return array_of(history, [&](const Incident& incident) {
+    Json json = {{"kind", name(incident.kind)},
+                 {"id", incident.subject},
+                 {"times", incident.times},
+                 {"time_ms", in_ms(since_1970 - incident.age)}};
+    if (incident.is_about_machine()) json["machine_name"] = names(incident.subject);
+    return json;
+  });
 }
 
 std::string_view quality_of(const Status& status) {
@@ -130,24 +164,35 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
     const Presence presence = queries.presence(member.id);
     if (presence.cause != Cause::none) flagged.push_back(presence_json(presence));
   }
+  const Silent unheard_state = queries.silent(unheard, Silence::state);
+  const Health health = queries.health();
+  const std::size_t incidents =
+      number(request, "history", kIncidentsByDefault, 0, Health::kMostIncidents);
   return {{"members_version", version_of(members)},
           {"flagged", std::move(flagged)},
           {"silent", array_of(queries.silent(silent, Silence::life).workers, presence_json)},
-          {"unheard", array_of(queries.silent(unheard, Silence::state).workers, presence_json)},
-          {"unheard_machines", std::move(machines)}};
+          {"unheard", array_of(unheard_state.workers, presence_json)},
+          {"unheard_reliable", unheard_state.coverage.reliable},
+          {"unheard_machines", std::move(machines)},
+          {"backlogs", array_of(health.backlogs, backlog_json)},
+          {"crash_loops", array_of(health.crash_loops, crash_loop_json)},
+          {"history", history_json(health.history, incidents, names)}};
 }
 
-Json worker_answer(const Request& request, Queries& queries) {
+Json worker_answer(const Request& request, Queries& queries, const MachineNames& names) {
   const std::string* name = parameter(request, "name");
   if (name == nullptr) throw Refusal{400, "name is required"};
   const Result<WorkerId> id = queries.find(*name);
   if (!id) throw Refusal{404, id.error().message()};
   const Hearers hearers = hearers_of(queries, *id);
+  const Health health = health_of(queries, *id);
   return {{"name", *name},
           {"presence", presence_json(hearers.presence)},
           {"newest", stamp_json(queries.knows(*id))},
           {"freshest", freshest_json(hearers.current)},
-          {"previous", freshest_json(hearers.previous)}};
+          {"previous", freshest_json(hearers.previous)},
+          {"busy_for_ms", health.busy.empty() ? Json() : Json(in_ms(health.busy[0].remaining))},
+          {"history", history_json(health.history, kIncidentsOfAWorker, names)}};
 }
 
 // The workers that stand for one side of a viewport: the middle one of each equal slice.
@@ -194,7 +239,7 @@ Json route(const Request& request, Queries& queries, const StampHistory& history
            const Status& status, const MachineNames& names) {
   if (request.path == "/api/members") return members_answer(queries);
   if (request.path == "/api/fleet") return fleet_answer(request, queries, status, names);
-  if (request.path == "/api/worker") return worker_answer(request, queries);
+  if (request.path == "/api/worker") return worker_answer(request, queries, names);
   if (request.path == "/api/matrix") return matrix_answer(request, queries, history);
   throw Refusal{404, "the API has /api/members, /api/fleet, /api/worker and /api/matrix"};
 }

@@ -1,6 +1,7 @@
-// Who heard from a worker, by incarnation. The dashboard and `hearsay why` both show this.
+// The answers about one worker that the dashboard and `hearsay why` both show.
 #pragma once
 
+#include <algorithm>
 #include <hearsay/observer.hpp>
 
 namespace hearsay::http {
@@ -30,6 +31,21 @@ inline Hearers hearers_of(Queries& queries, WorkerId worker) {
   return {presence,
           only_about(newest, [&](Incarnation one) { return one == presence.incarnation; }),
           only_about(earlier, [&](Incarnation one) { return one < presence.incarnation; })};
+}
+
+// `health`, with only what is about the worker or its machine. The backlogs are all kept, since it
+// may feed any of them.
+inline Health health_of(Queries& queries, WorkerId worker) {
+  const std::vector<Member> members = queries.members();
+  const auto member = std::ranges::find(members, worker, &Member::id);
+  const int machine = member != members.end() ? member->machine : -1;
+  Health health = queries.health();
+  std::erase_if(health.crash_loops, [&](const CrashLoop& loop) { return loop.worker != worker; });
+  std::erase_if(health.busy, [&](const Busy& busy) { return busy.worker != worker; });
+  std::erase_if(health.history, [&](const Incident& incident) {
+    return incident.subject != (incident.is_about_machine() ? machine : worker);
+  });
+  return health;
 }
 
 }  // namespace hearsay::http

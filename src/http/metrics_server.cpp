@@ -14,7 +14,11 @@ using Labels = std::vector<prometheus::ClientMetric::Label>;
 constexpr unsigned kThreads = 2;
 constexpr auto kStalledAfter = std::chrono::seconds(1);
 
-double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+// An age that is not known is the longest there is.
+double seconds(Duration duration) {
+  return duration == Duration::max() ? std::numeric_limits<double>::infinity()
+                                     : std::chrono::duration<double>(duration).count();
+}
 
 // Empty if the agent is ready.
 std::string why_not_ready(const Status& status) {
@@ -82,6 +86,7 @@ void add_health(Exposition& out, const Status& status) {
       return machine.witness && machine.heard == heard;
     });
   };
+  out.gauge("build_info", "The agent's version", 1, {{"version", status.version}});
   out.gauge("ready", "1 if /ready succeeds", why_not_ready(status).empty());
   out.gauge("agent_age_seconds", "Time since the agent last updated its answers",
             seconds(coverage.agent_age));
@@ -105,10 +110,14 @@ void add_links(Exposition& out, const Status& status) {
   }
   Duration slowest{};
   std::uint64_t queued_bytes = 0;
+  unsigned broken = 0;
   for (const LinkStatus& link : status.links) {
     if (link.state == LinkState::up) slowest = std::max(slowest, link.round_trip);
     queued_bytes += link.queued_bytes;
+    const auto peer = std::ranges::find(status.machines, link.machine, &MachineStatus::machine);
+    broken += link.state != LinkState::up && peer != status.machines.end() && peer->heard;
   }
+  out.gauge("links_broken", "Links that are not up, although their other machine is heard", broken);
   out.gauge("link_round_trip_max_seconds", "The longest round trip of a link that is up",
             seconds(slowest));
   out.gauge("link_queued_bytes", "Bytes waiting to be written, over all links", queued_bytes);
@@ -130,6 +139,24 @@ void add_queues(Exposition& out, const Status& status, const MetricsServer::Work
   }
 }
 
+void add_workers(Exposition& out, const std::vector<WorkerFigures>& workers) {
+  for (const auto& [member, presence, is_unheard_reliable, is_in_crash_loop] : workers) {
+    Labels labels{{"worker_id", std::to_string(member.id)},
+                  {"worker", member.name},
+                  {"machine", member.machine_name}};
+    out.counter("worker_restarts", "A worker's restarts since its machine booted",
+                presence.restarts, labels);
+    out.gauge("worker_crash_loop", "1 while a worker keeps crashing", is_in_crash_loop, labels);
+    if (is_unheard_reliable) {
+      out.gauge("worker_unheard_seconds",
+                "Time since another worker learnt a new event of this one",
+                seconds(presence.unheard_for), labels);
+    }
+    labels.push_back({"cause", std::string(name(presence.cause))});
+    out.gauge("worker_up", "1 while a worker shows life", presence.cause == Cause::none, labels);
+  }
+}
+
 void add_stuck_channels(Exposition& out, const Status& status) {
   for (const StuckTotal& total : status.stuck_totals) {
     const Labels labels{{"obstacle", std::string(name(total.obstacle))}};
@@ -143,11 +170,12 @@ void add_stuck_channels(Exposition& out, const Status& status) {
 }  // namespace
 
 Result<std::unique_ptr<MetricsServer>> MetricsServer::start(std::string_view address,
-                                                            StatusSource status,
-                                                            WorkerNames names) {
+                                                            StatusSource status, WorkerNames names,
+                                                            WorkerSource workers) {
   std::unique_ptr<MetricsServer> metrics(new MetricsServer);
   metrics->status_ = std::move(status);
   metrics->names_ = std::move(names);
+  metrics->workers_ = std::move(workers);
   auto server =
       Server::start(address, kThreads, std::bind_front(&MetricsServer::answer, metrics.get()));
   if (!server) return fail(server.error());
@@ -168,6 +196,7 @@ Reply MetricsServer::answer(const Request& request) {
   add_health(out, status);
   add_links(out, status);
   add_queues(out, status, names_);
+  if (workers_) add_workers(out, workers_(status));
   add_stuck_channels(out, status);
   add_agent_figures(out, status);
   return {200, out.text(), "text/plain; version=0.0.4; charset=utf-8"};

@@ -5,21 +5,24 @@
 #include <mutex>
 
 #include "http/server.hpp"
+#include "http/worker_figures.hpp"
 
 namespace hearsay::http {
 
 class MetricsServer {
  public:
-  // Both are called on the server's threads, one call at a time, until it is destroyed. Neither
+  // These are called on the server's threads, one call at a time, until it is destroyed. None
   // should wait for the agent's thread: /ready must still answer when that is stuck.
   using StatusSource = std::function<Status()>;
   using WorkerNames = std::function<std::string(WorkerId)>;
+  using WorkerSource = std::function<std::vector<WorkerFigures>(const Status&)>;
 
   // `address` is host:port or [v6]:port. Without `names`, queues are labelled by id alone.
   // Fails with `bad_config` or `io`.
   [[nodiscard]] static Result<std::unique_ptr<MetricsServer>> start(std::string_view address,
                                                                     StatusSource status,
-                                                                    WorkerNames names = {});
+                                                                    WorkerNames names = {},
+                                                                    WorkerSource workers = {});
 
   [[nodiscard]] std::uint16_t port() const { return server_->port(); }
 
@@ -30,6 +33,7 @@ class MetricsServer {
   std::mutex sources_mutex_;
   StatusSource status_;
   WorkerNames names_;
+  WorkerSource workers_;
   std::unique_ptr<Server> server_;  // Last, so that its threads end first.
 };
 

@@ -1,5 +1,7 @@
 #include "protocol/status_board.hpp"
 
+#include "base/version.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -15,7 +17,8 @@ void list_machines(StatusBoard& board, const Context& context, const Network& ne
          .heard = roster.is_heard(machine.id),
          .unheard_for = Duration(context.now - (heard_at != 0 ? heard_at : context.started_at)),
          .hops = static_cast<std::uint8_t>(network.routes.hops(machine.id)),
-         .next_hop = next != nullptr ? next->peer : MachineId{0}});
+         .next_hop = next != nullptr ? next->peer : MachineId{0},
+         .serves_metrics = !machine.metrics.empty()});
     if (const Link* link = network.links.neighbour(machine.id)) {
       const Time round_trip = link->clock.is_known() ? link->clock.round_trip() : 0;
       board.links.push({machine.id, link->state, Duration(round_trip), link->queued()});
@@ -52,6 +55,17 @@ void list_refused(StatusBoard& board, Resident& sender, const Context& context) 
   }
 }
 
+void list_fed_backlogs(StatusBoard& board, Resident& sender, const View& view) {
+  for (const WorkerId receiver : sender.outbox.listed()) {
+    const SendState& state = sender.outbox.channel(receiver).state;
+    if (state.accepted <= state.settled || view.health(receiver).peek().backlog.senders == 0)
+      continue;
+    const bool one_incarnation = state.accepted.incarnation == state.settled.incarnation;
+    board.fed_backlogs.push({sender.id, receiver,
+                             state.accepted.number - (one_incarnation ? state.settled.number : 0)});
+  }
+}
+
 }  // namespace
 
 void publish_status(Context& context, const Network& network, const Exchange& exchange) {
@@ -76,7 +90,12 @@ void publish_status(Context& context, const Network& network, const Exchange& ex
     board.stuck_totals.count = 0;
     for (std::size_t obstacle = 0; obstacle < kObstacles; ++obstacle)
       board.stuck_totals.push({.obstacle = static_cast<Obstacle>(obstacle)});
-    for (const auto& resident : exchange.residents) list_refused(board, *resident, context);
+    board.fed_backlogs.count = board.version.count = 0;
+    for (const char letter : std::string_view(version())) board.version.push(letter);
+    for (const auto& resident : exchange.residents) {
+      list_refused(board, *resident, context);
+      list_fed_backlogs(board, *resident, context.view);
+    }
     exchange.outbound.for_each_stuck(
         [&](const StuckChannel& channel) { list_stuck(board, channel); });
   });

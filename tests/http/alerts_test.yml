@@ -188,3 +188,64 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "a refused a changed fleet file or key file"}
+
+  # w1 crashes. w2's machine is cut off from the fleet, but not from Prometheus. w3's is gone.
+  - interval: 1m
+    input_series:
+      - {series: 'hearsay_worker_up{instance="a",worker="w1",machine="a",cause="none"}', values: 1x19 stale}
+      - {series: 'hearsay_worker_up{instance="a",worker="w1",machine="a",cause="crashed"}', values: _x20 0x20}
+      - {series: 'hearsay_worker_up{instance="b",worker="w2",machine="b",cause="none"}', values: 1x40}
+      - {series: 'hearsay_worker_up{instance="a",worker="w2",machine="b",cause="machine_unheard"}', values: _x20 0x20}
+      - {series: 'hearsay_worker_up{instance="c",worker="w3",machine="c",cause="none"}', values: 1x19 stale}
+      - {series: 'hearsay_worker_up{instance="a",worker="w3",machine="c",cause="machine_unheard"}', values: _x20 0x20}
+      - {series: 'hearsay_worker_up{instance="b",worker="w3",machine="c",cause="machine_unheard"}', values: _x20 0x20}
+    alert_rule_test:
+      - {eval_time: 18m, alertname: HearsayWorkerDown}
+      - {eval_time: 18m, alertname: HearsayWorkersOutOfReach}
+      - eval_time: 35m
+        alertname: HearsayWorkerDown
+        exp_alerts:
+          - exp_labels: {worker: w1, machine: a, cause: crashed, severity: critical}
+            exp_annotations: {summary: "Worker w1 on a is down: crashed"}
+      - eval_time: 35m
+        alertname: HearsayWorkersOutOfReach
+        exp_alerts:
+          - exp_labels: {machine: c, severity: critical}
+            exp_annotations: {summary: "c is not heard, with 1 of the workers"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'hearsay_worker_crash_loop{worker="w1",machine="a"}', values: 0x19 1x20}
+    alert_rule_test:
+      - {eval_time: 18m, alertname: HearsayWorkerCrashLooping}
+      - eval_time: 35m
+        alertname: HearsayWorkerCrashLooping
+        exp_alerts:
+          - exp_labels: {worker: w1, machine: a, severity: critical}
+            exp_annotations: {summary: "Worker w1 on a keeps crashing"}
+
+  # w2 only ever receives.
+  - interval: 1m
+    input_series:
+      - {series: 'hearsay_worker_up{worker="w1",machine="a",cause="none"}', values: 1x40}
+      - {series: 'hearsay_worker_up{worker="w2",machine="a",cause="none"}', values: 1x40}
+      - {series: 'hearsay_worker_unheard_seconds{worker="w1",machine="a"}', values: 0x19 0+60x20}
+      - {series: 'hearsay_worker_unheard_seconds{worker="w2",machine="a"}', values: Inf+0x40}
+    alert_rule_test:
+      - {eval_time: 18m, alertname: HearsayWorkerUnheard}
+      - eval_time: 35m
+        alertname: HearsayWorkerUnheard
+        exp_alerts:
+          - exp_labels: {worker: w1, machine: a, severity: warning}
+            exp_annotations: {summary: "Worker w1 is alive, but nobody hears from it"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'hearsay_links_broken{instance="a"}', values: 0x15 1 1 0 0 1x20}
+    alert_rule_test:
+      - {eval_time: 17m, alertname: HearsayLinkDown}
+      - eval_time: 35m
+        alertname: HearsayLinkDown
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a reaches some of its neighbours only by a detour"}

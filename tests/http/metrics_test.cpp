@@ -19,7 +19,11 @@ Status busy_agent() {
   for (MachineId id = 0; id < 500; ++id) {
     status.machines.push_back({.machine = id, .witness = id < 5, .heard = id != 2});
   }
-  status.links = {{1, LinkState::up, 2ms, 10}, {2, LinkState::suspect, 9s, 5}, {3, LinkState::up}};
+  status.links = {{1, LinkState::up, 2ms, 10},
+                  {2, LinkState::suspect, 9s, 5},
+                  {3, LinkState::up},
+                  {4, LinkState::connecting}};
+  status.version = "1.2.3";
   status.queues = {{7, 12, 1500ms, 4096, 64, 3}, {8}};
   status.stuck = {{7, 16, Obstacle::receiver_full, 4s, 1}, {8, 17, Obstacle::receiver_full, 2s, 1}};
   status.stuck_totals = {{Obstacle::receiver_full, 2, 4s}};
@@ -32,8 +36,12 @@ Status busy_agent() {
 
 httplib::Response get(const Status& status, const char* path) {
   const auto names = [](WorkerId id) { return id == 7 ? "ingest-7" : "a\"b\\c\nd"; };
+  const auto workers = [](const Status&) {
+    const Presence crashed{.cause = Cause::crashed, .unheard_for = Duration::max(), .restarts = 4};
+    return std::vector<WorkerFigures>{{{7, "ingest-7", 0, "m0"}, crashed, true, true}};
+  };
   const auto server = MetricsServer::start(
-                          "127.0.0.1:0", [&] { return status; }, names)
+                          "127.0.0.1:0", [&] { return status; }, names, workers)
                           .value();
   const auto result = httplib::Client("127.0.0.1", server->port()).Get(path);
   return result ? *result : httplib::Response();
@@ -67,6 +75,11 @@ TEST(Metrics, ReportTheStatus) {
            R"(hearsay_links{state="down"} 0)",
            R"(hearsay_stuck_channels{obstacle="receiver_full"} 2)",
            R"(hearsay_stuck_longest_seconds{obstacle="receiver_full"} 4)",
+           R"(hearsay_worker_up{worker_id="7",worker="ingest-7",machine="m0",cause="crashed"} 0)",
+           R"(hearsay_worker_restarts_total{worker_id="7",worker="ingest-7",machine="m0"} 4)",
+           R"(hearsay_worker_unheard_seconds{worker_id="7",worker="ingest-7",machine="m0"} +Inf)",
+           R"(hearsay_build_info{version="1.2.3"} 1)",
+           "hearsay_links_broken 1",
            "hearsay_link_queued_bytes 15",
            "hearsay_machines_heard 499",
            "hearsay_witnesses 5",
@@ -87,6 +100,37 @@ TEST(Metrics, DoNotGrowWithTheFleet) {
   }
   EXPECT_EQ(std::ranges::count(get(large, "/metrics").body, '\n'),
             std::ranges::count(get(busy_agent(), "/metrics").body, '\n'));
+}
+
+// Every mix of five machines that are down, or serve no metrics.
+TEST(Metrics, HaveEachMachinesWorkersExactlyOnce) {
+  constexpr MachineId kMachines = 5;
+  for (unsigned mix = 0; mix < 1U << 2 * kMachines; ++mix) {
+    Status status{.state = AgentState::running, .coverage = {.reliable = true}};
+    for (MachineId id = 0; id < kMachines; ++id) {
+      status.machines.push_back({.machine = id,
+                                 .heard = (mix >> id & 1) != 0,
+                                 .serves_metrics = (mix >> kMachines >> id & 1) != 0});
+    }
+    std::vector<MachineId> exported;
+    for (const MachineStatus& machine : status.machines) {
+      status.machine = machine.machine;
+      if (machine.heard && machine.serves_metrics)
+        std::ranges::copy(exported_machines(status), std::back_inserter(exported));
+    }
+    if ((mix & mix >> kMachines) == 0) continue;
+    ASSERT_THAT(exported, testing::UnorderedElementsAre(0, 1, 2, 3, 4)) << mix;
+  }
+}
+
+TEST(Metrics, OfACutOffAgentHaveOthersWorkersOnlyIfItIsAWitness) {
+  Status status{.machine = 1, .state = AgentState::running};
+  status.machines = {{0}, {.machine = 1, .heard = true}, {2}};
+  EXPECT_THAT(exported_machines(status), testing::ElementsAre(1));
+  status.machines[1].witness = true;
+  EXPECT_THAT(exported_machines(status), testing::ElementsAre(0, 1, 2));
+  status.state = AgentState::stopped;
+  EXPECT_TRUE(exported_machines(status).empty());
 }
 
 TEST(Metrics, PassPromtool) {

@@ -1,0 +1,160 @@
+// `hearsay health` and `hearsay history`.
+#include "cli/health.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/command.hpp"
+#include "cli/table.hpp"
+#include "http/hearers.hpp"
+
+namespace hearsay::cli {
+namespace {
+
+void print_health(const Names& names, Health health, const Silent& silent) {
+  Table flagged({"SILENT", "MACHINE", "CAUSE", "FOR"});
+  for (const Presence& presence : silent.workers) {
+    flagged.add({names.worker(presence.worker), names.home_of(presence.worker),
+                 std::string(name(presence.cause)), rough(presence.silent_for)});
+  }
+  Table loops({"CRASH LOOP", "MACHINE", "CRASHES", "FIRST", "LAST"});
+  for (const CrashLoop& loop : health.crash_loops) {
+    loops.add({names.worker(loop.worker), names.home_of(loop.worker), std::to_string(loop.crashes),
+               utc_time(loop.first_age), utc_time(loop.last_age)});
+  }
+  Table backlogs({"BACKLOG", "MACHINE", "UNREAD", "OLDEST", "TREND", "FILLED BY"});
+  std::ranges::stable_sort(health.backlogs, std::greater{}, &Backlog::oldest_unread);
+  for (const Backlog& backlog : health.backlogs) {
+    backlogs.add({names.worker(backlog.worker), names.home_of(backlog.worker),
+                  std::to_string(backlog.unread), rough(backlog.oldest_unread),
+                  fmt::format("{:+}/s", backlog.growth), describe_feeders(names, backlog)});
+  }
+  Table busy({"BUSY", "MACHINE", "FOR ANOTHER"});
+  for (const Busy& one : health.busy)
+    busy.add({names.worker(one.worker), names.home_of(one.worker), rough(one.remaining)});
+
+  fmt::print("{} silent, {} and {}.\n", silent.workers.size(),
+             counted(health.crash_loops.size(), "crash loop"),
+             counted(health.backlogs.size(), "backlog"));
+  for (const Table* table : {&flagged, &loops, &backlogs, &busy}) table->print_section();
+}
+
+Exit show_health(const ViewOptions& options) {
+  const Names names(options.fleet);
+  const auto observer = observe(names, options.machine);
+  const Health health = observer->health();
+  // Unlike `silent`, this lists a worker from the moment that it crashes.
+  Silent silent;
+  for (const Member& member : observer->members()) {
+    const Presence presence = observer->presence(member.id);
+    if (presence.cause != Cause::none) silent.workers.push_back(presence);
+  }
+  const auto list = [&](const auto& items, auto convert) {
+    return array_of(items, [&](const auto& item) { return convert(names, item); });
+  };
+  const auto busy_json = [](const Names& known, const Busy& busy) {
+    return Json{{"worker", known.worker(busy.worker)},
+                {"remaining_ms", milliseconds(busy.remaining)}};
+  };
+  if (options.json) {
+    print_json({{"silent", list(silent.workers, presence_json)},
+                {"crash_loops", list(health.crash_loops, crash_loop_json)},
+                {"backlogs", list(health.backlogs, backlog_json)},
+                {"busy", list(health.busy, busy_json)},
+                {"coverage", coverage_json(health.coverage)}});
+  } else {
+    print_health(names, health, silent);
+  }
+  return verdict(silent.workers.empty() && health.crash_loops.empty() && health.backlogs.empty(),
+                 health.coverage);
+}
+
+struct HistoryOptions : ViewOptions {
+  std::optional<std::string> worker;
+};
+
+Exit show_history(const HistoryOptions& options) {
+  const Names names(options.fleet);
+  const auto observer = observe(names, options.machine);
+  Health health = options.worker ? http::health_of(*observer, names.id_of(*options.worker))
+                                 : observer->health();
+  std::ranges::reverse(health.history);
+  for (const Incident& incident : health.history) {
+    if (options.json) {
+      print_json(incident_json(names, incident));
+    } else {
+      fmt::print("{}\n", describe(names, incident));
+    }
+  }
+  if (health.history.empty() && !options.json) fmt::print("No incident is on record.\n");
+  return verdict(true, health.coverage);
+}
+
+std::string subject_of(const Names& names, const Incident& incident) {
+  return incident.is_about_machine() ? names.machine(incident.subject)
+                                     : names.worker(incident.subject);
+}
+
+}  // namespace
+
+std::string describe_trend(const Backlog& backlog) {
+  if (backlog.growth == 0) return "steady";
+  return fmt::format("{} by {} a second", backlog.growth > 0 ? "growing" : "draining",
+                     std::abs(backlog.growth));
+}
+
+std::string describe_feeders(const Names& names, const Backlog& backlog) {
+  std::string text;
+  for (const Feeder& feeder : backlog.feeders)
+    text += fmt::format("{}{} ({})", text.empty() ? "" : ", ", names.worker(feeder.sender),
+                        feeder.unread);
+  if (backlog.senders > backlog.feeders.size())
+    text += fmt::format(" and {} more", backlog.senders - backlog.feeders.size());
+  return text;
+}
+
+std::string describe(const Names& names, const Incident& incident) {
+  return fmt::format("{} {} {}{}", utc_time(incident.age), subject_of(names, incident),
+                     name(incident.kind),
+                     incident.times > 1 ? " " + counted(incident.times, "time") : "");
+}
+
+Json backlog_json(const Names& names, const Backlog& backlog) {
+  const auto feeder_json = [&](const Feeder& feeder) {
+    return Json{{"worker", names.worker(feeder.sender)}, {"unread", feeder.unread}};
+  };
+  return {{"worker", names.worker(backlog.worker)},
+          {"unread", backlog.unread},
+          {"oldest_unread_ms", milliseconds(backlog.oldest_unread)},
+          {"growth", backlog.growth},
+          {"senders", backlog.senders},
+          {"feeders", array_of(backlog.feeders, feeder_json)}};
+}
+
+Json crash_loop_json(const Names& names, const CrashLoop& loop) {
+  return {{"worker", names.worker(loop.worker)},
+          {"crashes", loop.crashes},
+          {"first", utc_time(loop.first_age)},
+          {"last", utc_time(loop.last_age)}};
+}
+
+Json incident_json(const Names& names, const Incident& incident) {
+  return {{"time", utc_time(incident.age)},
+          {"kind", name(incident.kind)},
+          {incident.is_about_machine() ? "machine" : "worker", subject_of(names, incident)},
+          {"times", incident.times}};
+}
+
+void add_health(CLI::App& app) {
+  auto [health, health_options] =
+      add_command(app, "health", "List silent workers, crash loops and backlogs", show_health);
+  add_view_options(health, health_options);
+  health.footer(
+      "Exits with 1 if any is listed, and with 4 if this machine's view is not reliable.");
+
+  auto [history, options] = add_command(
+      app, "history", "List the latest crashes, stalls, restarts and cuts", show_history);
+  add_text_option(history, "worker", options.worker, "Only this worker and its machine");
+  add_view_options(history, options);
+}
+
+}  // namespace hearsay::cli
