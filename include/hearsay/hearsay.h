@@ -105,7 +105,7 @@ typedef struct hearsay_message {
   hearsay_stamp stamp;
   uint64_t send_count;
   hearsay_news news;
-  const void* payload; /* Valid until the worker's next receive, or its close or destroy. */
+  const void* payload; /* Valid until the next receive, destroy, or close by this thread. */
   size_t size;
 } hearsay_message;
 
@@ -137,10 +137,14 @@ typedef struct hearsay_stats {
   uint64_t shared_memory_bytes;
 } hearsay_stats;
 
-typedef enum hearsay_confirm { HEARSAY_CONFIRM_AUTOMATIC, HEARSAY_CONFIRM_MANUAL } hearsay_confirm;
+typedef enum hearsay_confirm {
+  HEARSAY_CONFIRM_AUTOMATIC,
+  HEARSAY_CONFIRM_MANUAL,
+  HEARSAY_CONFIRM_INDIVIDUAL
+} hearsay_confirm;
 
 /* What makes `hearsay_worker_fd` readable. Combine with `|`. */
-enum { HEARSAY_MESSAGES = 1, HEARSAY_OUTCOMES = 2, HEARSAY_ROOM = 4 };
+enum { HEARSAY_MESSAGES = 1, HEARSAY_OUTCOMES = 2, HEARSAY_ROOM = 4, HEARSAY_FLUSH = 8 };
 
 /* `fleet` is the fleet file's path. `timeout_ns` is how long to wait for the agent. */
 hearsay_code hearsay_worker_open(const char* fleet, const char* name, hearsay_confirm confirm,
@@ -174,6 +178,8 @@ hearsay_code hearsay_worker_outcomes(hearsay_worker* worker, const hearsay_outco
 bool hearsay_worker_earlier_outcomes_lost(const hearsay_worker* worker);
 void hearsay_worker_stop_receiving(hearsay_worker* worker);
 hearsay_code hearsay_worker_flush(hearsay_worker* worker, int64_t timeout_ns);
+hearsay_code hearsay_worker_flush_first(hearsay_worker* worker, uint64_t count, int64_t timeout_ns);
+void hearsay_worker_begin_close(hearsay_worker* worker);
 int hearsay_worker_fd(hearsay_worker* worker, unsigned interest);
 hearsay_stats hearsay_worker_stats(hearsay_worker* worker);
 

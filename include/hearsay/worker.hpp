@@ -19,7 +19,8 @@ struct Message {
   Stamp stamp;                   ///< The sender's event for this send.
   std::uint64_t send_count = 0;  ///< From 1, over all channels of the sender's incarnation.
   News news;
-  /// Points into shared memory. Valid until the next `receive`, `try_receive` or `close`.
+  /// Points into shared memory. Valid until the next `receive` or `try_receive`, or until this
+  /// thread calls `close` or `begin_close`. Another thread's `close` leaves it intact.
   Bytes payload;
 };
 
@@ -42,15 +43,23 @@ struct Outcome {
 };
 
 enum class Confirm : std::uint8_t {
-  automatic,  ///< A message is confirmed by the next `receive`, `try_receive` or `close`.
-  manual,     ///< By `confirm` alone.
+  automatic,   ///< A message is confirmed by the next `receive`, `try_receive` or `close`.
+  manual,      ///< By `confirm` alone, which covers the channel's earlier messages too.
+  individual,  ///< By `confirm` alone, which covers just the one. For handlers that run at once.
+};
+
+/// What becomes of the failures that earlier incarnations left, and of `earlier_outcomes_lost`.
+enum class Inherit : std::uint8_t {
+  take,   ///< This incarnation answers for them.
+  leave,  ///< It is told, and so is the next. For a tool that borrows a program's name.
 };
 
 /// What makes `fd()` readable. Combine with `|`.
 enum Interest : std::uint8_t {
   kMessages = 1,  ///< `try_receive` has a message, or must be called to free a large last one.
-  kOutcomes = 2,  ///< `outcomes` has a range.
+  kOutcomes = 2,  ///< `outcomes` has a range, or has not been called since it gave a failure.
   kRoom = 4,      ///< Room was freed since a send was last refused; until the next send.
+  kFlush = 8,     ///< A `flush_first` that timed out can now finish.
 };
 
 struct WorkerOptions {
@@ -58,6 +67,7 @@ struct WorkerOptions {
   std::string name;
   Confirm confirm = Confirm::automatic;
   Duration timeout = std::chrono::seconds(10);  ///< How long `open` waits for the agent.
+  Inherit inherit = Inherit::take;
 };
 
 struct Stats {
@@ -108,8 +118,9 @@ class Worker : public Queries {
   /// The same, but waits for a message. Fails with `timed_out`. After `stop_receiving` it fails
   /// with `empty` once the agent has seen the stop and the queue is drained.
   [[nodiscard]] virtual Result<Message> receive(Deadline deadline) = 0;
-  /// "I have handled this channel up to here." Fails with `invalid_argument` if the id is past
-  /// the last message received on its channel.
+  /// "I have handled this channel up to here", or with `Confirm::individual`, "this message". The
+  /// sender hears of it once the channel's earlier messages are confirmed too. Fails with
+  /// `invalid_argument` if the id is past the last message received on its channel.
   [[nodiscard]] virtual Result<> confirm(const MessageId& id) = 0;
 
   /// Records a local event, which is always a new one.
@@ -123,21 +134,34 @@ class Worker : public Queries {
 
   /// The outcomes not yet reported, each once. A channel's come in the order of their ids.
   /// Works after `close` too.
+  ///
+  /// A failure counts as acted on when the thread that was given it calls `outcomes` again or
+  /// closes the worker. If the incarnation ends before that, its successor is told again. One given
+  /// after `close` also counts once the process destroys the handle or opens the successor.
   [[nodiscard]] virtual std::vector<Outcome> outcomes() = 0;
-  /// True for the first incarnation since this machine booted or the worker moved here. If earlier
-  /// ones ran, their records are gone, and any message of theirs without an outcome is `unknown`.
+  /// Whether any message of earlier incarnations that has no outcome must be taken as `unknown`.
+  /// It becomes true when this machine boots, when the worker moves here, or when over 512 failed
+  /// ranges were not acted on. It stays so for each successor, until one has asked, and has then
+  /// closed or called `outcomes` twice.
   [[nodiscard]] virtual bool earlier_outcomes_lost() const = 0;
 
   /// Takes no more messages into the queue, so that the rest can be drained. Their senders hold
   /// them for the next incarnation, and fail them as `not_delivered` after `delivery_timeout`.
   virtual void stop_receiving() = 0;
   /// Waits until every message sent before the call has an outcome. Fails with `timed_out`, or
-  /// with `undelivered` if a message of this incarnation has failed that no earlier `flush`
-  /// has failed for.
+  /// with `undelivered` if a message of this incarnation has failed, unless a flush had already
+  /// failed for it when this one began.
   [[nodiscard]] virtual Result<> flush(Deadline deadline) = 0;
+  /// The same for the first `count` messages, as `stats().sent` counted them just before the first
+  /// try. An event loop can repeat it on `kFlush`, without waiting for what was sent meanwhile.
+  [[nodiscard]] virtual Result<> flush_first(std::uint64_t count, Deadline deadline) = 0;
+  /// The part of `close` that comes before its flush, for an event loop that must not wait. After
+  /// it only `flush_first`, `outcomes`, `fd`, the queries and `close` work.
+  virtual void begin_close() = 0;
   /// Wakes all waiting threads, flushes, and ends the incarnation whatever the result. `outcomes`
   /// then has every range not yet reported, with `unknown` for messages still under way.
-  /// Unread messages fail back to their senders.
+  /// Unread messages fail back to their senders. If another thread has the last message, this waits
+  /// up to a second for it to receive again or end. Otherwise that message is not confirmed.
   [[nodiscard]] virtual Result<> close(Deadline deadline) = 0;
 
   /// A level-triggered descriptor for poll or epoll, readable while any of `interest` holds, and

@@ -1,10 +1,11 @@
 """A machine's agent, inside this process."""
 
 import os
+import time
 
 from . import _native
 from ._queries import Handle, Path
-from ._waiting import slices
+from ._waiting import shares_its_thread, slices
 
 
 class Agent(Handle):
@@ -20,8 +21,12 @@ class Agent(Handle):
     def wait(self, timeout: float | None = None) -> None:
         """Waits until it has stopped. Raises TimedOut, or why it stopped by itself."""
         waits = slices(timeout, "the agent is still running")
-        while not _native.wait_for_agent(self._handle, next(waits)):
-            pass
+        if shares_its_thread():
+            while not _native.wait_for_agent(self._handle, 0):
+                time.sleep(next(waits) / 10)
+        else:
+            while not _native.wait_for_agent(self._handle, next(waits)):
+                pass
 
     def close(self) -> None:
         """Stops the agent, and waits for that. A second call does nothing."""

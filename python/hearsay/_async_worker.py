@@ -3,17 +3,21 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import AsyncIterator, Generator
+import threading
+from collections.abc import AsyncIterator, Callable, Coroutine, Generator
+from concurrent.futures import Future
+from contextlib import closing, suppress
 from typing import TYPE_CHECKING, Any
 
 from . import _native
-from ._errors import Closed, Empty, Undelivered
+from ._errors import Closed, Empty
+from ._handlers import Handler, current_task
 from ._native import Message
 from ._queries import Path
 from ._readable import Readable
 from ._values import Confirm, Interest, MessageId
-from ._waiting import in_background, slices
-from ._worker import NO_MESSAGE_IN_TIME, NO_ROOM_IN_TIME, BaseWorker
+from ._waiting import ROOM_SLICE, slices
+from ._worker import NO_MESSAGE_IN_TIME, NO_ROOM_IN_TIME, BaseWorker, Steps
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -22,12 +26,29 @@ if TYPE_CHECKING:
 CALLS_PER_TURN = 64
 
 
+def in_background(call: Callable[[], None]) -> Future[None]:
+    """Unlike an executor, it never holds up exit."""
+    future: Future[None] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run() -> None:
+        try:
+            future.set_result(call())
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, name="hearsay", daemon=True).start()
+    return future
+
+
 class AsyncWorker(BaseWorker):
     """A worker whose waiting calls are coroutines. Open it with `async with` or `await`.
 
     It belongs to one event loop, where any number of tasks may use it. A cancelled `send` has sent
     nothing, and a cancelled `receive` has taken nothing.
     """
+
+    _current_handler = staticmethod(current_task)
 
     def __init__(
         self,
@@ -38,10 +59,8 @@ class AsyncWorker(BaseWorker):
         timeout: float | None = 10,
     ) -> None:
         self._options = (fleet, name, confirm, timeout)
-        self._readable = Readable(lambda interest: _native.worker_fd(self._live, interest))
+        self._readable = Readable(lambda interest: _native.worker_fd(self._handle, interest))
         self._calls = 0
-        # Found by a flush's thread. If that flush was cancelled, the next or `close` raises it.
-        self._undelivered: str | None = None
 
     async def __aenter__(self) -> AsyncWorker:
         if self._handle is None:
@@ -57,18 +76,28 @@ class AsyncWorker(BaseWorker):
         """Like `try_send`, but waits for room. Raises TimedOut."""
         if self._turn_is_over():
             await asyncio.sleep(0)
-        waits = slices(timeout, NO_ROOM_IN_TIME)
+        waits = slices(timeout, NO_ROOM_IN_TIME, ROOM_SLICE)
         while (sent := _native.try_send(self._live, peer, payload)) is None:
             await self._readable.wait(Interest.ROOM, next(waits))
         return sent
 
-    async def receive(self, timeout: float | None = None) -> Message:
+    # `receive` and `close` note their caller at once, since `wait_for` and `shield` run the
+    # coroutine in a task of its own.
+    def receive(self, timeout: float | None = None) -> Coroutine[Any, Any, Message]:
         """Waits for a message. Raises TimedOut, or Empty when drained after `stop_receiving`."""
+        return self._receive(self._begin_receive(), timeout)
+
+    async def _receive(self, handler: Handler, timeout: float | None) -> Message:
         if self._turn_is_over():
             await asyncio.sleep(0)
-        waits = slices(timeout, NO_MESSAGE_IN_TIME)
-        while (message := _native.receive_now(self._live)) is None:
-            await self._readable.wait(Interest.MESSAGES, next(waits))
+        message = _native.receive_now(self._live)
+        if message is None:
+            self._confirming.idle(self._handle)
+            waits = slices(timeout, NO_MESSAGE_IN_TIME)
+            while message is None:
+                await self._readable.wait(Interest.MESSAGES, next(waits))
+                message = _native.receive_now(self._live)
+        self._confirming.received(handler, message)
         return message
 
     async def __aiter__(self) -> AsyncIterator[Message]:
@@ -81,21 +110,24 @@ class AsyncWorker(BaseWorker):
 
     async def flush(self, timeout: float | None = None) -> None:
         """Waits until all that was sent has an outcome. Raises TimedOut or Undelivered."""
+        await self._run(self._flushing(timeout))
 
-        def flush() -> None:
-            try:
-                self._flush(timeout)
-            except Undelivered as error:
-                self._undelivered = str(error)
-
-        await asyncio.wrap_future(in_background(flush))
-        self._raise_undelivered()
-
-    async def close(self, timeout: float | None = 10) -> None:
+    def close(self, timeout: float | None = 10) -> Coroutine[Any, Any, None]:
         """Flushes, and ends the incarnation even if that raises. A second call does nothing."""
+        return self._close(current_task(), timeout)
+
+    async def _close(self, handler: Handler, timeout: float | None) -> None:
         self._readable.wake()
-        await asyncio.wrap_future(in_background(self._begin_close(timeout)))
-        self._raise_undelivered()
+        await self._run(self._closing(handler, timeout))
+
+    async def _run(self, steps: Steps) -> None:
+        with closing(steps), suppress(StopIteration):
+            interest, seconds = next(steps)
+            while True:
+                await (
+                    self._readable.wait(interest, seconds) if interest else asyncio.sleep(seconds)
+                )
+                interest, seconds = steps.send(0)
 
     def abandon(self) -> None:
         self._readable.wake()
@@ -110,8 +142,3 @@ class AsyncWorker(BaseWorker):
     def _turn_is_over(self) -> bool:
         self._calls += 1
         return self._calls % CALLS_PER_TURN == 0
-
-    def _raise_undelivered(self) -> None:
-        message, self._undelivered = self._undelivered, None
-        if message is not None:
-            raise Undelivered(message)

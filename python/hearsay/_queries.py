@@ -20,7 +20,7 @@ from ._values import (
     Stamp,
     Status,
 )
-from ._waiting import in_background, slices, wait_readable
+from ._waiting import open_patiently, slices, wait_readable
 
 Path = str | os.PathLike[str]
 Self = TypeVar("Self")
@@ -153,10 +153,8 @@ class Observer(Queries):
     """The queries alone, read from `machine`'s agent or the first that runs on this host."""
 
     def __init__(self, fleet: Path, machine: str = "", *, timeout: float | None = 10) -> None:
-        def attach() -> None:
-            self._handle = _native.open_observer(os.fsencode(fleet), os.fsencode(machine), timeout)
-
-        in_background(attach).result()
+        names = os.fsencode(fleet), os.fsencode(machine)
+        self._handle = open_patiently(lambda: _native.open_observer(*names), timeout)
 
     def close(self) -> None:
         self._handle = None

@@ -9,9 +9,11 @@ from typing import NamedTuple
 
 class Confirm(StrEnum):
     AUTOMATIC = auto()
-    """A message is confirmed by the next receive, or by `close`."""
+    """A message is confirmed by the next receive or `close` of the thread or task that got it."""
     MANUAL = auto()
-    """By `confirm` alone."""
+    """By `confirm` alone, which also covers the earlier ones that the same thread or task got."""
+    INDIVIDUAL = auto()
+    """By `confirm` alone, which covers just the one. For messages passed on to other handlers."""
 
 
 class Interest(IntFlag):

@@ -1,18 +1,25 @@
-"""Ways to wait that leave the main thread free to run signal handlers, such as Ctrl-C's."""
+"""Waits in short slices, so that signal handlers such as Ctrl-C's run, and with no extra thread,
+which the interpreter cannot start while it exits."""
 
+import contextlib
+import functools
 import math
+import operator
 import select
-import threading
+import sys
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
 from typing import TypeVar
 
-from ._errors import InvalidArgument, TimedOut
+from ._errors import InvalidArgument, NameInUse, NoAgent, TimedOut
 
 T = TypeVar("T")
 
 SLICE = 0.1
+# Another task's send clears the sign of room, so a task that waits for it also looks by itself.
+ROOM_SLICE = 0.01
+# A killed process keeps its worker's name until the kernel has taken its memory apart.
+DYING_TIME = 1.0
 
 
 class Deadline:
@@ -25,11 +32,11 @@ class Deadline:
         return self._end - time.monotonic()
 
 
-def slices(timeout: float | None, failure: str) -> Iterator[float]:
+def slices(timeout: float | None, failure: str, longest: float = SLICE) -> Iterator[float]:
     """Cuts a timeout into at least one short wait, and then raises TimedOut."""
     deadline = Deadline(timeout)
     while True:
-        yield max(0.0, min(SLICE, deadline.left()))
+        yield max(0.0, min(longest, deadline.left()))
         if deadline.left() <= 0:
             raise TimedOut(failure)
 
@@ -40,16 +47,35 @@ def wait_readable(descriptor: int, timeout: float) -> None:
     poll.poll(timeout * 1000)
 
 
-def in_background(call: Callable[[], T]) -> Future[T]:
-    """Runs a call that cannot be cut into slices. Unlike an executor, it never holds up exit."""
-    future: Future[T] = Future()
-    future.set_running_or_notify_cancel()
+def shares_its_thread() -> bool:
+    """Under gevent's patches a native wait would stop every greenlet, but `select` does not."""
+    monkey = sys.modules.get("gevent.monkey")
+    return monkey is not None and bool(monkey.is_module_patched("select"))
 
-    def run() -> None:
+
+class Waiters(list[int]):
+    """The interests of all who wait on one descriptor."""
+
+    @contextlib.contextmanager
+    def adding(self, interest: int) -> Iterator[int]:
+        """Gives the union of them all."""
+        self.append(interest)
         try:
-            future.set_result(call())
-        except BaseException as error:
-            future.set_exception(error)
+            yield functools.reduce(operator.or_, map(int, self))
+        finally:
+            self.remove(interest)
 
-    threading.Thread(target=run, name="hearsay", daemon=True).start()
-    return future
+
+def open_patiently(attempt: Callable[[], T], timeout: float | None) -> T:
+    """Repeats an attempt that does not wait for the agent."""
+    deadline, dying = Deadline(timeout), Deadline(DYING_TIME)
+    while True:
+        started = time.monotonic()
+        try:
+            return attempt()
+        except (NoAgent, NameInUse) as error:
+            if deadline.left() <= 0 or (isinstance(error, NameInUse) and dying.left() <= 0):
+                raise
+        # Each attempt reads the fleet file, which may be large.
+        pause = min(max(0.01, 4 * (time.monotonic() - started)), 1.0)
+        time.sleep(max(0.0, min(pause, deadline.left())))

@@ -3,15 +3,27 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import Generator, Iterator
+from contextlib import closing, suppress
 from typing import TYPE_CHECKING
 
 from . import _native
-from ._errors import Closed, Empty, NoRoom, TimedOut
+from ._errors import Closed, Empty, NoRoom, TimedOut, Undelivered
+from ._handlers import Handler, confirming, current_thread
 from ._native import Message
 from ._queries import Path, Queries
 from ._values import Confirm, Interest, MessageId, Outcome, Stamp, Stats
-from ._waiting import SLICE, Deadline, in_background, slices, wait_readable
+from ._waiting import (
+    ROOM_SLICE,
+    SLICE,
+    Deadline,
+    Waiters,
+    open_patiently,
+    shares_its_thread,
+    slices,
+    wait_readable,
+)
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -20,6 +32,15 @@ NO_ROOM_IN_TIME = "the channel had no room in time"
 NO_MESSAGE_IN_TIME = "no message came in time"
 UNFLUSHED = "some messages had no outcome in time"
 
+# The interest in a flush that can finish.
+FLUSH = 8
+# How long `close` waits for other handlers, which may themselves be waiting for it to return.
+HANDLER_GRACE = 1.0
+
+# What a call does whose waits are its caller's: it yields an interest, or 0 to sleep, and the most
+# seconds to wait, and is sent the seconds that it may spend in a native wait instead.
+Steps = Generator[tuple[int, float], float, None]
+
 
 class BaseWorker(Queries):
     """The calls that never wait, which Worker and AsyncWorker share."""
@@ -27,14 +48,14 @@ class BaseWorker(Queries):
     id: int
     incarnation: int
 
-    # The handle again, until closing begins. A native close runs without the GIL and ends the last
-    # payload's life, so no receive may start once one is under way.
-    _live: object = None
-    _interest: int = Interest.MESSAGES
+    _live: object = None  # The handle again, until closing begins.
+    _failed_flushes: tuple[int, str] = (0, "")  # How many, and why the last one did.
+    _current_handler = staticmethod(current_thread)
 
     def _open(self, fleet: Path, name: str, confirm: Confirm, timeout: float | None) -> None:
-        manual = Confirm(confirm) is Confirm.MANUAL
-        self._handle = _native.open_worker(os.fsencode(fleet), os.fsencode(name), manual, timeout)
+        self._confirming = confirming(confirm)
+        names = os.fsencode(fleet), os.fsencode(name)
+        self._handle = open_patiently(lambda: _native.open_worker(*names), timeout)
         self._live = self._handle
         self.id = _native.worker_id(self._handle)
         self.incarnation = _native.incarnation(self._handle)
@@ -58,13 +79,19 @@ class BaseWorker(Queries):
 
     def try_receive(self) -> Message | None:
         """The next message, or None if there is none."""
-        return _native.try_receive(self._live)
+        handler = self._begin_receive()
+        message = _native.try_receive(self._live)
+        if message is None:
+            self._confirming.idle(self._handle)
+        else:
+            self._confirming.received(handler, message)
+        return message
 
     def confirm(self, id: MessageId) -> None:
-        """Says that this message, and its channel's earlier ones, have been handled."""
+        """Says that this message has been handled. `Confirm` says which others that covers."""
         if isinstance(id, Message):
             raise TypeError("expected a message's id, not the message: use message.id")
-        _native.confirm(self._live, *id)
+        self._confirming.confirm(self._handle, self._current_handler(), id)
 
     def tick(self) -> Stamp:
         """Records a local event, which is always a new one."""
@@ -86,30 +113,44 @@ class BaseWorker(Queries):
         """Ends the incarnation as a crash would: it confirms nothing and waits for nothing."""
         self._live = self._handle = None
 
-    def _flush(self, timeout: float | None) -> None:
-        deadline = Deadline(timeout)
-        wait = SLICE
-        sent = self.stats().sent
-        while not _native.flush(self._live, min(wait, deadline.left())):
-            if deadline.left() <= 0:
-                raise TimedOut(UNFLUSHED)
-            # Each slice also waits for whatever others have sent since the last began. Only a
-            # longer one can get ahead of them.
-            sent_before, sent = sent, self.stats().sent
-            if sent != sent_before:
-                wait *= 2
+    def _begin_receive(self) -> Handler:
+        handler = self._current_handler()
+        if self._handle is not None:
+            self._confirming.receiving(self._handle, handler)
+        return handler
 
-    def _begin_close(self, timeout: float | None) -> Callable[[], None]:
-        """Refuses further calls at once, and returns the part of closing that waits."""
-        was_open = self._live is not None
-        Deadline(timeout)  # Refuses a bad timeout while the worker is still whole.
+    def _flushing(self, timeout: float | None) -> Steps:
+        """Only the call that raises a failure takes it, so one that is cancelled loses none."""
+        waits = slices(timeout, UNFLUSHED)
+        count, failed_before = self.stats().sent, self._failed_flushes[0]
+        wait = 0.0
+        try:
+            while not _native.flush_first(self._handle, count, wait):
+                wait = yield FLUSH, next(waits)
+        except Undelivered as error:
+            self._failed_flushes = self._failed_flushes[0] + 1, str(error)
+            raise
+        if self._failed_flushes[0] != failed_before:  # One that overlapped this took the failure.
+            raise Undelivered(self._failed_flushes[1])
+
+    def _closing(self, handler: Handler, timeout: float | None) -> Steps:
+        deadline, grace = Deadline(timeout), Deadline(HANDLER_GRACE)
+        if self._live is None:
+            return
         self._live = None
-
-        def finish() -> None:
-            if was_open and not _native.close(self._handle, timeout):
-                raise TimedOut(UNFLUSHED)
-
-        return finish
+        try:
+            while self._confirming.closing(self._handle, handler):
+                if min(deadline.left(), grace.left()) <= 0:
+                    break
+                yield 0, 0.002
+            _native.begin_close(self._handle)
+            yield from self._flushing(deadline.left())
+        except TimedOut:
+            pass  # The native close judges that, with whatever has come since.
+        finally:
+            flushed = _native.close(self._handle)
+        if not flushed:
+            raise TimedOut(UNFLUSHED)
 
 
 class Worker(BaseWorker):
@@ -127,34 +168,57 @@ class Worker(BaseWorker):
         confirm: Confirm = Confirm.AUTOMATIC,
         timeout: float | None = 10,
     ) -> None:
-        in_background(lambda: self._open(fleet, name, confirm, timeout)).result()
+        self._open(fleet, name, confirm, timeout)
+        self._interest: int = Interest.MESSAGES
+        self._waiters = Waiters()
 
     def send(self, peer: int, payload: ReadableBuffer, timeout: float | None = None) -> MessageId:
         """Like `try_send`, but waits for room. Raises TimedOut."""
         sent = _native.try_send(self._live, peer, payload)
         if sent is None:
-            waits = slices(timeout, NO_ROOM_IN_TIME)
+            waits = slices(timeout, NO_ROOM_IN_TIME, ROOM_SLICE if shares_its_thread() else SLICE)
             while sent is None:
-                sent = _native.send(self._live, peer, payload, next(waits))
+                wait = self._share_wait(Interest.ROOM, next(waits))
+                sent = _native.send(self._live, peer, payload, wait)
         return sent
 
     def receive(self, timeout: float | None = None) -> Message:
         """Waits for a message. Raises TimedOut, or Empty when drained after `stop_receiving`."""
+        handler = self._begin_receive()
         message = _native.receive_now(self._live)
-        return self._wait_for_message(timeout) if message is None else message
+        if message is None:
+            self._confirming.idle(self._handle)
+            waits = slices(timeout, NO_MESSAGE_IN_TIME)
+            while message is None:
+                # Waiting on the descriptor leaves a message queued if a signal handler raises.
+                self._poll(Interest.MESSAGES, next(waits))
+                message = _native.receive_now(self._live)
+        self._confirming.received(handler, message)
+        return message
 
-    def _wait_for_message(self, timeout: float | None) -> Message:
-        # Waiting on the descriptor leaves a message in the queue if a signal handler raises.
-        waits = slices(timeout, NO_MESSAGE_IN_TIME)
-        descriptor = _native.worker_fd(self._live, Interest.MESSAGES)
+    def _poll(self, interest: int, seconds: float) -> None:
         try:
-            while True:
-                wait_readable(descriptor, next(waits))
-                if (message := _native.receive_now(self._live)) is not None:
-                    return message
+            with self._waiters.adding(interest) as interests:
+                wait_readable(_native.worker_fd(self._handle, interests), seconds)
         finally:
-            if self._interest != Interest.MESSAGES and self._live is not None:
+            if interest != self._interest and self._live is not None and not self._waiters:
                 self.fileno()
+
+    def _share_wait(self, interest: int, seconds: float) -> float:
+        """Returns how much of the wait is left to a native call."""
+        if interest == 0:
+            time.sleep(seconds)
+        elif shares_its_thread():
+            self._poll(interest, seconds)
+        else:
+            return seconds
+        return 0
+
+    def _run(self, steps: Steps) -> None:
+        with closing(steps), suppress(StopIteration):
+            step = next(steps)
+            while True:
+                step = steps.send(self._share_wait(*step))
 
     def __iter__(self) -> Iterator[Message]:
         """The messages, until the worker is closed, or drained after `stop_receiving`."""
@@ -166,11 +230,11 @@ class Worker(BaseWorker):
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until all that was sent has an outcome. Raises TimedOut or Undelivered."""
-        self._flush(timeout)
+        self._run(self._flushing(timeout))
 
     def close(self, timeout: float | None = 10) -> None:
         """Flushes, and ends the incarnation even if that raises. A second call does nothing."""
-        in_background(self._begin_close(timeout)).result()
+        self._run(self._closing(current_thread(), timeout))
 
     def fileno(self, interest: Interest | None = None) -> int:
         """A level-triggered descriptor for `select`, readable for the interest last given."""

@@ -26,15 +26,14 @@ struct Time {
   std::int64_t ns = 0;
 };
 
-// From any object with the buffer protocol.
+// From any object with the buffer protocol. `call` releases it, rather than a destructor, which
+// would also run without the GIL when the interpreter's exit ends a daemon thread.
 struct Payload {
-  Payload() = default;
-  Payload(const Payload&) = delete;
-  Payload& operator=(const Payload&) = delete;
-  ~Payload() { PyBuffer_Release(&view); }
-
   Py_buffer view{};
 };
+
+inline void release(Payload& payload) { PyBuffer_Release(&payload.view); }
+void release(const auto& /*argument*/) {}
 
 using WorkerIds = std::vector<hearsay_worker_id>;
 
@@ -46,7 +45,8 @@ bool read(PyObject* from, WorkerIds& to);
 bool read(PyObject* from, Time& to);
 bool read(PyObject* from, const char*& to);  // From bytes.
 bool read(PyObject* from, Payload& to);
-bool read(PyObject* from, hearsay_queries*& to);  // From a worker or an observer.
+bool read(PyObject* from, hearsay_message_id& to);  // From a message.
+bool read(PyObject* from, hearsay_queries*& to);    // From a worker or an observer.
 
 template <class Handle>
 bool read(PyObject* from, Handle*& to) {
@@ -65,7 +65,9 @@ PyObject* call(PyObject* (*function)(Parameters...), PyObject* const* arguments,
   }
   std::tuple<std::remove_cvref_t<Parameters>...> values;
   const auto read_all = [&](auto&... value) { return (read(*arguments++, value) && ...); };
-  return std::apply(read_all, values) ? std::apply(function, values) : nullptr;
+  PyObject* result = std::apply(read_all, values) ? std::apply(function, values) : nullptr;
+  std::apply([](auto&... value) { (release(value), ...); }, values);
+  return result;
 }
 
 template <auto Function>

@@ -1,5 +1,6 @@
 // hearsay.Message. Most handlers read only the payload and the sender, so the other fields become
 // Python objects when they are asked for.
+#include "arguments.hpp"
 #include "values.hpp"
 
 namespace hearsay::python {
@@ -47,6 +48,15 @@ PyObject* to_python(const hearsay_message& message) {
   made.payload = PyBytes_FromStringAndSize(static_cast<const char*>(message.payload),
                                            static_cast<Py_ssize_t>(message.size));
   return made.payload == nullptr ? nullptr : self.release();
+}
+
+bool read(PyObject* from, hearsay_message_id& to) {
+  if (Py_TYPE(from) != message_class) {
+    PyErr_SetString(PyExc_TypeError, "expected a hearsay.Message");
+    return false;
+  }
+  to = message_of(from).fields.id;
+  return true;
 }
 
 bool add_message_class(PyObject* module) {

@@ -1,7 +1,7 @@
 // hearsay._native: the C API as plain functions. hearsay/_native.pyi gives their types.
 //
-// A call that may wait releases the GIL, and handles no signals: the package keeps such calls short
-// or off the main thread. Calls that cannot wait keep the GIL, which costs less than passing it on.
+// A call that may wait releases the GIL, and handles no signals: the package keeps such calls
+// short. Calls that cannot wait keep the GIL, which costs less than passing it on.
 #include "arguments.hpp"
 #include "values.hpp"
 
@@ -53,20 +53,15 @@ constexpr auto kAsk<Function> = +[](Handle* handle) {
   return result(Function(handle, &value), value);
 };
 
-// Exports one that takes a handle and a timeout. It gives False if the time ran out.
-template <auto Function>
-constexpr auto kWait = nullptr;
-template <class Handle, hearsay_code (*Function)(Handle*, std::int64_t)>
-constexpr auto kWait<Function> = +[](Handle* handle, Time timeout) {
-  const hearsay_code code = without_gil([&] { return Function(handle, timeout.ns); });
+// False if the time ran out.
+PyObject* finished(hearsay_code code) {
   return code == HEARSAY_TIMED_OUT ? to_python(false) : result(code, true);
-};
+}
 
-PyObject* open_worker(const char* fleet, const char* name, bool manual_confirm, Time timeout) {
-  const auto confirm = manual_confirm ? HEARSAY_CONFIRM_MANUAL : HEARSAY_CONFIRM_AUTOMATIC;
+PyObject* open_worker(const char* fleet, const char* name) {
   hearsay_worker* worker = nullptr;
-  const auto code =
-      without_gil([&] { return hearsay_worker_open(fleet, name, confirm, timeout.ns, &worker); });
+  const auto code = without_gil(
+      [&] { return hearsay_worker_open(fleet, name, HEARSAY_CONFIRM_INDIVIDUAL, 0, &worker); });
   return capsule<hearsay_worker_destroy>(code, worker);
 }
 
@@ -102,14 +97,28 @@ PyObject* confirm(hearsay_worker* worker, hearsay_worker_id sender, hearsay_work
   return result(hearsay_worker_confirm(worker, {sender, receiver, incarnation, number}));
 }
 
+// It is not an error if the worker has ended: the receive that follows says so.
+PyObject* confirm_message(hearsay_worker* worker, hearsay_message_id id) {
+  hearsay_worker_confirm(worker, id);
+  return none();
+}
+
+PyObject* flush_first(hearsay_worker* worker, std::uint64_t count, Time timeout) {
+  const auto flush = [&] { return hearsay_worker_flush_first(worker, count, timeout.ns); };
+  return finished(timeout.ns == 0 ? flush() : without_gil(flush));
+}
+
+// It ends the last payload's life, so it keeps the GIL, and does not wait.
+PyObject* close(hearsay_worker* worker) { return finished(hearsay_worker_close(worker, 0)); }
+
 PyObject* worker_fd(hearsay_worker* worker, std::uint64_t interest) {
   return to_python(hearsay_worker_fd(worker, static_cast<unsigned>(interest)));
 }
 
-PyObject* open_observer(const char* fleet, const char* machine, Time timeout) {
+PyObject* open_observer(const char* fleet, const char* machine) {
   hearsay_observer* observer = nullptr;
   const auto code =
-      without_gil([&] { return hearsay_observer_open(fleet, machine, timeout.ns, &observer); });
+      without_gil([&] { return hearsay_observer_open(fleet, machine, 0, &observer); });
   return capsule<hearsay_observer_destroy>(code, observer);
 }
 
@@ -162,6 +171,10 @@ PyObject* start_agent(const char* fleet, const char* machine) {
   return capsule<hearsay_agent_destroy>(code, agent);
 }
 
+PyObject* wait_for_agent(hearsay_agent* agent, Time timeout) {
+  return finished(without_gil([&] { return hearsay_agent_wait(agent, timeout.ns); }));
+}
+
 PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<kPlain<hearsay_worker_self>>("worker_id"),
                            exported<kPlain<hearsay_worker_incarnation>>("incarnation"),
@@ -171,12 +184,14 @@ PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<try_receive>("try_receive"),
                            exported<receive_now>("receive_now"),
                            exported<confirm>("confirm"),
+                           exported<confirm_message>("confirm_message"),
                            exported<kAsk<hearsay_worker_tick>>("tick"),
                            exported<kAsk<hearsay_worker_outcomes>>("outcomes"),
                            exported<kPlain<hearsay_worker_earlier_outcomes_lost>>("outcomes_lost"),
                            exported<kPlain<hearsay_worker_stop_receiving>>("stop_receiving"),
-                           exported<kWait<hearsay_worker_flush>>("flush"),
-                           exported<kWait<hearsay_worker_close>>("close"),
+                           exported<flush_first>("flush_first"),
+                           exported<kPlain<hearsay_worker_begin_close>>("begin_close"),
+                           exported<close>("close"),
                            exported<worker_fd>("worker_fd"),
                            exported<kPlain<hearsay_worker_stats>>("stats"),
                            exported<open_observer>("open_observer"),
@@ -196,7 +211,7 @@ PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<kPlain<hearsay_watch_fd>>("watch_fd"),
                            exported<start_agent>("start_agent"),
                            exported<kPlain<hearsay_agent_stop>>("stop_agent"),
-                           exported<kWait<hearsay_agent_wait>>("wait_for_agent"),
+                           exported<wait_for_agent>("wait_for_agent"),
                            {}};
 
 PyModuleDef definition{.m_base = PyModuleDef_HEAD_INIT,
@@ -210,7 +225,7 @@ PyModuleDef definition{.m_base = PyModuleDef_HEAD_INIT,
 PyMODINIT_FUNC PyInit__native() {
   using namespace hearsay::python;
   Owned module(PyModule_Create(&definition));
-  if (!module || !add_message_class(module.get()) ||
+  if (!module || !import_classes() || !add_message_class(module.get()) ||
       PyModule_AddStringConstant(module.get(), "version", hearsay_version()) != 0) {
     return nullptr;
   }

@@ -11,7 +11,11 @@ namespace hearsay::python {
 
 // A `PyObject*` that a function returns is a new reference, or null with an exception set.
 struct Release {
-  void operator()(PyObject* object) const { Py_DECREF(object); }
+  // Once the interpreter is exiting, this may be a daemon thread that is being ended in the middle
+  // of a call, and so has no GIL.
+  void operator()(PyObject* object) const {
+    if (Py_IsInitialized() != 0) Py_DECREF(object);
+  }
 };
 using Owned = std::unique_ptr<PyObject, Release>;
 

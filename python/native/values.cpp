@@ -11,10 +11,10 @@
 namespace hearsay::python {
 namespace {
 
-PyObject* import_from(const char* module_name, const char* name) {
-  const Owned module(PyImport_ImportModule(module_name));
-  return module ? PyObject_GetAttrString(module.get(), name) : nullptr;
-}
+// The modules' own names are cleared at exit, so this is a copy of them.
+PyObject* package_names = nullptr;
+
+PyObject* find_name(const char* name) { return PyMapping_GetItemString(package_names, name); }
 
 // A string literal as a template argument.
 template <std::size_t Size>
@@ -27,7 +27,7 @@ struct Name {
 template <Name ClassName>
 PyObject* value_class() {
   static PyObject* cached = nullptr;
-  if (cached == nullptr) cached = import_from("hearsay._values", ClassName.text);
+  if (cached == nullptr) cached = find_name(ClassName.text);
   return cached;
 }
 
@@ -218,10 +218,20 @@ class FreshestMaker {
 
 }  // namespace
 
+bool import_classes() {
+  package_names = PyDict_New();
+  return package_names != nullptr &&
+         std::ranges::all_of(
+             std::array{"hearsay._values", "hearsay._errors"}, [](const char* name) {
+               const Owned module(PyImport_ImportModule(name));
+               return module && PyDict_Update(package_names, PyModule_GetDict(module.get())) == 0;
+             });
+}
+
 PyObject* raise(hearsay_code code, const char* message) {
   // First, since the Python code below may run a call that replaces the last error's text.
   const Owned sentence(text(message)());
-  const Owned make(sentence ? import_from("hearsay._errors", "from_code") : nullptr);
+  const Owned make(sentence ? find_name("from_code") : nullptr);
   if (!make) return nullptr;
   const Owned error(
       PyObject_CallFunction(make.get(), "sO", hearsay_code_name(code), sentence.get()));

@@ -42,6 +42,10 @@ PyObject* to_python(const Answer* answer) {
   return to_python(*owned);
 }
 
+// Finds the package's classes, which cannot be imported once the interpreter is exiting. Returns
+// false with an exception set.
+bool import_classes();
+
 // Adds the class Message to the module. Returns false with an exception set.
 bool add_message_class(PyObject* module);
 

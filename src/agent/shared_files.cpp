@@ -27,7 +27,7 @@ Result<std::byte*> SharedFiles::map_view(std::size_t bytes) {
 Result<SharedFiles::Resident> SharedFiles::open_resident(WorkerId worker) const {
   auto memory = map_file(folder_.mailbox(worker));
   if (!memory) return fail(memory.error());
-  auto lock = os::LockFile::open(folder_.lock(worker));
+  auto lock = os::LockFile::open(folder_.mailbox(worker), os::LockFile::IfMissing::fail);
   if (!lock) return fail(lock.error());
   auto bell = os::Bell::open(folder_.bell(worker));
   if (!bell) return fail(bell.error());
@@ -63,7 +63,7 @@ std::shared_ptr<void> SharedFiles::remove_all() {
 bool SharedFiles::is_open(WorkerId worker) const {
   const auto found = residents_.find(worker);
   if (found != residents_.end()) return found->second.lock.held_by_another();
-  const auto lock = os::LockFile::open(folder_.lock(worker));
+  const auto lock = os::LockFile::open(folder_.mailbox(worker), os::LockFile::IfMissing::fail);
   return lock && lock->held_by_another();
 }
 

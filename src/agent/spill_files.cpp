@@ -53,7 +53,26 @@ Result<> SpillFiles::write(WorkerId worker, std::uint64_t offset, Bytes bytes) {
     return fail(Errc::io, fmt::format("cannot write to {}: under {} MiB would stay free",
                                       folder.native(), spare_bytes_ >> 20));
   }
-  return transfer(folder, offset, bytes, O_WRONLY | O_CREAT, pwrite);
+  // Writing on past the end of a lost file would leave a hole, which `check` cannot see.
+  if (std::exchange(ends_[worker], 0) == offset && offset % kSegmentBytes != 0) {
+    if (auto whole = check(worker, offset - 1, 1); !whole) return whole;
+  }
+  return transfer(folder, offset, bytes, O_WRONLY | O_CREAT, pwrite).map([&] {
+    ends_[worker] = offset + bytes.size();
+  });
+}
+
+Result<> SpillFiles::check(WorkerId worker, std::uint64_t offset, std::uint64_t count) const {
+  const std::uint64_t end = offset + count;
+  for (std::uint64_t start = offset - offset % kSegmentBytes; start < end; start += kSegmentBytes) {
+    const auto file = folder_of(worker) / std::to_string(start / kSegmentBytes);
+    struct stat status {};
+    if (stat(file.c_str(), &status) != 0) return os::refused("find", file.native());
+    if (static_cast<std::uint64_t>(status.st_size) < std::min(end - start, kSegmentBytes)) {
+      return fail(Errc::io, file.string() + " is cut short");
+    }
+  }
+  return {};
 }
 
 Result<> SpillFiles::read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) const {
@@ -75,12 +94,14 @@ void SpillFiles::discard_below(WorkerId worker, std::uint64_t offset) {
 
 void SpillFiles::discard(WorkerId worker) {
   first_segments_.erase(worker);
+  ends_.erase(worker);
   std::error_code ignored;
   std::filesystem::remove_all(folder_of(worker), ignored);
 }
 
 void SpillFiles::discard_all() {
   first_segments_.clear();
+  ends_.clear();
   std::error_code ignored;
   std::filesystem::remove_all(folder_, ignored);
 }

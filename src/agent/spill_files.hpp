@@ -19,6 +19,7 @@ class SpillFiles {
 
   Result<> write(WorkerId worker, std::uint64_t offset, Bytes bytes);
   Result<> read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) const;
+  Result<> check(WorkerId worker, std::uint64_t offset, std::uint64_t count) const;
   void discard_below(WorkerId worker, std::uint64_t offset);
   void discard(WorkerId worker);
   void discard_all();
@@ -29,6 +30,7 @@ class SpillFiles {
   std::filesystem::path folder_;
   std::uint64_t spare_bytes_;
   std::map<WorkerId, std::uint64_t> first_segments_;  // No file below these is left.
+  std::map<WorkerId, std::uint64_t> ends_;            // Of the last write.
 };
 
 }  // namespace hearsay::agent

@@ -67,6 +67,12 @@ void SystemHost::spill_read(WorkerId worker, std::uint64_t offset, std::span<std
   });
 }
 
+void SystemHost::spill_check(WorkerId worker, std::uint64_t offset, std::uint64_t count) {
+  spill_thread_.post([=, this] {
+    report_spill(&Node::on_spill_read, worker, spills_.check(worker, offset, count));
+  });
+}
+
 void SystemHost::spill_discard(WorkerId worker, std::uint64_t offset, bool all) {
   spill_thread_.post(
       [=, this] { all ? spills_.discard(worker) : spills_.discard_below(worker, offset); });

@@ -40,6 +40,7 @@ class SystemHost final : public Host, public LinkEvents {
   void store(Bytes record) override;
   void spill_write(WorkerId worker, std::uint64_t offset, Bytes bytes) override;
   void spill_read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) override;
+  void spill_check(WorkerId worker, std::uint64_t offset, std::uint64_t count) override;
   void spill_discard(WorkerId worker, std::uint64_t offset, bool all) override;
 
   [[nodiscard]] Time wall_clock() override;

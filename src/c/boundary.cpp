@@ -22,9 +22,10 @@ constexpr bool same(Enum cpp, CEnum c) {
 static_assert(same(Errc::empty, HEARSAY_EMPTY) && same(Errc::io, HEARSAY_IO));
 static_assert(same(News::Verdict::cannot_tell, HEARSAY_CANNOT_TELL));
 static_assert(same(Fate::unknown, HEARSAY_UNKNOWN));
-static_assert(same(Confirm::manual, HEARSAY_CONFIRM_MANUAL));
+static_assert(same(Confirm::manual, HEARSAY_CONFIRM_MANUAL) &&
+              same(Confirm::individual, HEARSAY_CONFIRM_INDIVIDUAL));
 static_assert(same(kMessages, HEARSAY_MESSAGES) && same(kOutcomes, HEARSAY_OUTCOMES) &&
-              same(kRoom, HEARSAY_ROOM));
+              same(kRoom, HEARSAY_ROOM) && same(kFlush, HEARSAY_FLUSH));
 static_assert(same(Cause::machine_unheard, HEARSAY_CAUSE_MACHINE_UNHEARD));
 static_assert(same(Silence::state, HEARSAY_SILENCE_STATE));
 static_assert(same(Change::Kind::missed, HEARSAY_MISSED));

@@ -18,6 +18,8 @@ hearsay_code hearsay_worker_open(const char* fleet, const char* name, hearsay_co
   return guard([&]() -> Result<> {
     if (fleet == nullptr) return fail(Errc::invalid_argument, "the fleet file's path is null");
     if (name == nullptr) return fail(Errc::invalid_argument, "the worker's name is null");
+    if (static_cast<unsigned>(confirm) > HEARSAY_CONFIRM_INDIVIDUAL)
+      return fail(Errc::invalid_argument, "confirm is not a hearsay_confirm");
     return hand_over(Worker::open({.fleet = fleet,
                                    .name = name,
                                    .confirm = static_cast<Confirm>(confirm),
@@ -99,6 +101,13 @@ void hearsay_worker_stop_receiving(hearsay_worker* worker) { object(worker)->sto
 hearsay_code hearsay_worker_flush(hearsay_worker* worker, int64_t timeout_ns) {
   return guard([&] { return object(worker)->flush(deadline(timeout_ns)); });
 }
+
+hearsay_code hearsay_worker_flush_first(hearsay_worker* worker, uint64_t count,
+                                        int64_t timeout_ns) {
+  return guard([&] { return object(worker)->flush_first(count, deadline(timeout_ns)); });
+}
+
+void hearsay_worker_begin_close(hearsay_worker* worker) { object(worker)->begin_close(); }
 
 int hearsay_worker_fd(hearsay_worker* worker, unsigned interest) {
   return object(worker)->fd(interest);

@@ -5,6 +5,7 @@
 #include <hearsay/worker.hpp>
 
 #include "cli/failure.hpp"
+#include "cli/table.hpp"
 #include "fleet/units.hpp"
 
 namespace hearsay::cli {
@@ -15,6 +16,7 @@ inline std::unique_ptr<Worker> open_worker(WorkerOptions options, std::optional<
   constexpr Duration kQuietWait = std::chrono::seconds(1);
   const Duration rest = std::min(timeout.value_or(options.timeout), options.timeout) - kQuietWait;
   options.timeout = kQuietWait;
+  options.inherit = Inherit::leave;
   auto worker = Worker::open(options);
   if (worker || worker.error().code != Errc::no_agent || rest <= Duration{}) {
     return must(std::move(worker));
@@ -22,6 +24,20 @@ inline std::unique_ptr<Worker> open_worker(WorkerOptions options, std::optional<
   warn("waiting " + format_duration(rest) + " more: " + worker.error().message());
   options.timeout = rest;
   return must(Worker::open(options));
+}
+
+// Returns this incarnation's outcomes. Those of earlier ones are only mentioned, since they are for
+// the program whose name the command has borrowed.
+inline std::vector<Outcome> own_outcomes(Worker& worker) {
+  std::vector<Outcome> outcomes = worker.outcomes();
+  const std::size_t inherited = std::erase_if(outcomes, [&](const Outcome& outcome) {
+    return outcome.first.incarnation != worker.incarnation();
+  });
+  if (inherited != 0) {
+    warn("earlier incarnations left " + counted(inherited, "range") +
+         " of failed messages, which the next program to open this worker will be given");
+  }
+  return outcomes;
 }
 
 }  // namespace hearsay::cli

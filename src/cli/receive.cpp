@@ -92,6 +92,7 @@ Exit run(const Options& options) {
   const auto worker =
       open_worker({.fleet = options.fleet, .name = options.name, .confirm = Confirm::manual},
                   options.limits.timeout);
+  own_outcomes(*worker);
   Unwritten unwritten(*worker);
   const Exit code = stream(options.limits, [&](Deadline deadline) {
     auto message = unless_timed_out(worker->receive(Deadline{}));

@@ -121,8 +121,7 @@ class Sender {
   }
 
   void collect_outcomes() {
-    for (const Outcome& outcome : worker_->outcomes()) {
-      if (outcome.first.incarnation != worker_->incarnation()) continue;
+    for (const Outcome& outcome : own_outcomes(*worker_)) {
       if (!outcomes_.empty() && outcomes_.back().fate == outcome.fate) {
         outcomes_.back().last = outcome.last;
       } else {

@@ -58,26 +58,28 @@ Result<> check_agent(View view, const Applicant& applicant) {
   return {};
 }
 
-Result<os::Mapping> map_mailbox(View view, const Applicant& applicant) {
-  const auto file = applicant.site.folder.mailbox(applicant.id);
-  const std::size_t needed = Mailbox::bytes(view.header->geometry, view.column_count());
-  auto memory = os::Mapping::open(file, os::Mapping::Access::write, kMappingReserve);
-  if (!memory && errno != ENOENT) return memory;
-  if (!memory || memory->size() < needed ||
-      reinterpret_cast<const MailboxHeader*>(memory->data())->magic.load() != kMailboxMagic) {
-    return applicant.site.no_agent(
-        fmt::format("has not prepared the {} bytes of {}", needed, file.native()));
-  }
-  return memory;
-}
-
 Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
   const os::RunFolder& folder = applicant.site.folder;
-  auto lock = os::LockFile::acquire(folder.lock(applicant.id), applicant.title,
-                                    std::min(deadline, os::now() + os::kDyingTime));
-  if (!lock) return fail(lock.error());
-  auto memory = map_mailbox(view, applicant);
-  if (!memory) return fail(memory.error());
+  const auto file = folder.mailbox(applicant.id);
+  const std::size_t needed = Mailbox::bytes(view.header->geometry, view.column_count());
+  const auto unprepared = [&] {
+    return applicant.site.no_agent(
+        fmt::format("has not prepared the {} bytes of {}", needed, file.native()));
+  };
+  const auto explain = [&](const Error& error) {
+    return error.code == Errc::io && errno == ENOENT ? unprepared() : fail(error);
+  };
+  auto lock =
+      os::LockFile::acquire(file, applicant.title, std::min(deadline, os::now() + os::kDyingTime),
+                            os::LockFile::IfMissing::fail);
+  if (!lock) return explain(lock.error());
+  auto memory = os::Mapping::open(file, os::Mapping::Access::write, kMappingReserve);
+  if (!memory) return explain(memory.error());
+  // The locked file still has the name, so it is the one that was mapped.
+  if (lock->is_unlinked() || memory->size() < needed ||
+      reinterpret_cast<const MailboxHeader*>(memory->data())->magic.load() != kMailboxMagic) {
+    return unprepared();
+  }
   auto agent_bell = os::Bell::open(folder.agent_bell());
   if (!agent_bell) return fail(agent_bell.error());
   auto readiness = Readiness::open(folder.bell(applicant.id));

@@ -13,20 +13,24 @@ std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now) {
   return mailbox.header->request.fetch_add(1) + 1;
 }
 
-Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Grant>& grant, Confirm confirm, Time now)
+Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Grant>& grant, Confirm confirm, Time now,
+                   Heir heir)
     : view_(view),
       mailbox_(mailbox),
       live_grant_(&grant),
       grant_(grant.load()),
       confirm_(confirm),
       buffer_(mailbox, view.column_count()),
-      ledger_(mailbox, buffer_, grant_, view.column_count()),
+      ledger_(mailbox, buffer_, grant_, heir, view.column_count()),
       stamp_{grant_.incarnation, 0},
       head_(grant_.inbox_start),
-      tail_(grant_.inbox_start) {
+      tail_(grant_.inbox_start),
+      claim_(grant_.inbox_start) {
   mailbox_.header->refusals.store(0);
   mailbox_.header->letters_taken.store(grant_.letters_start);
   mailbox_.header->inbox_head.store(head_);
+  mailbox_.header->inbox_claim.store(head_);
+  mailbox_.header->inbox_read.store(head_);
   tick(now);
 }
 
@@ -126,43 +130,71 @@ void Endpoint::finish_last_message() {
   ring_reasons_ |= kRingForRest;
 }
 
-Result<Message> Endpoint::try_receive(Time now) {
-  show_life(now);
-  if (last_received_) finish_last_message();
-  const std::optional<MessageId> previous = std::exchange(last_received_, std::nullopt);
-  if (!has_message()) {
-    if (previous) mailbox_.header->heard.mark(previous->sender);
-    return fail(Errc::empty);
-  }
-
+// The one place where a letter is handed over. Null if there is none.
+const std::byte* Endpoint::take_letter() {
   const std::size_t capacity = mailbox_.geometry.inbox_bytes;
-  std::size_t offset = head_ % capacity;
-  Letterhead letter;
-  std::memcpy(&letter.length, mailbox_.inbox + offset + offsetof(Letterhead, length), 4);
-  // The agent publishes a wrap together with the letter after it.
-  if (letter.length == Letterhead::kWrap) head_ += capacity - std::exchange(offset, 0);
-  std::memcpy(&letter, mailbox_.inbox + offset, sizeof letter);
-  head_ += letter_bytes(letter.length);
-  note_event(now);
+  const auto length_at = [&](std::size_t offset) {
+    std::uint32_t length = 0;
+    std::memcpy(&length, mailbox_.inbox + offset + offsetof(Letterhead, length), sizeof length);
+    return length;
+  };
+  while (has_message()) {
+    std::size_t offset = head_ % capacity;
+    std::uint64_t end = head_;
+    // The agent publishes a wrap together with the letter after it.
+    if (length_at(offset) == Letterhead::kWrap) end += capacity - std::exchange(offset, 0);
+    end += letter_bytes(length_at(offset));
+    if (mailbox_.header->inbox_claim.compare_exchange_strong(claim_, end)) {
+      head_ = claim_ = end;
+      return mailbox_.inbox + offset;
+    }
+    head_ = claim_ & ~kLettersWithdrawn;
+    mailbox_.header->inbox_head.store(head_, std::memory_order_release);
+    ring_reasons_ |= kRingForRest;
+  }
+  return nullptr;
+}
 
+void Endpoint::note_reading(const Letterhead& letter) {
   Contact& contact = mailbox_.contact(letter.sender);
-  if (const Reading& before = contact.read.live();
-      before.reader != 0 && before.mark.incarnation != letter.mark.incarnation) {
+  const Reading& before = contact.read.live();
+  if (before.reader != 0 && before.mark.incarnation != letter.mark.incarnation) {
     contact.read_earlier.store(before);
+  }
+  if (confirm_ == Confirm::individual) {
+    unconfirmed_.add(letter.sender, before.reader == incarnation() ? before.mark : Mark{},
+                     letter.mark);
   }
   contact.read.store({incarnation(), letter.mark, letter.event, letter.send_count});
   mailbox_.header->letters_taken.store(grant_.letters_start + ++stats_.received,
                                        std::memory_order_release);
+  mailbox_.header->inbox_read.store(head_, std::memory_order_release);
+}
+
+Result<Message> Endpoint::try_receive(Time now) {
+  show_life(now);
+  if (last_received_) finish_last_message();
+  const std::optional<MessageId> previous = std::exchange(last_received_, std::nullopt);
+  const std::byte* const place = take_letter();
+  if (place == nullptr) {
+    if (previous) mailbox_.header->heard.mark(previous->sender);
+    return fail(Errc::empty);
+  }
+  Letterhead letter;
+  std::memcpy(&letter, place, sizeof letter);
+  note_event(now);
+  note_reading(letter);
   if (previous && previous->sender != letter.sender) mailbox_.header->heard.mark(previous->sender);
   mailbox_.header->heard.mark(letter.sender);
 
   last_received_ = MessageId{letter.sender, id(), letter.mark.incarnation, letter.mark.number};
+  last_payload_ = {place + sizeof letter, letter.length};
   return Message{.id = *last_received_,
                  .sender = letter.sender,
                  .stamp = {letter.mark.incarnation, letter.event},
                  .send_count = letter.send_count,
                  .news = {letter.verdict, letter.news_count, letter.exact != 0},
-                 .payload = {mailbox_.inbox + offset + sizeof letter, letter.length}};
+                 .payload = last_payload_};
 }
 
 Result<> Endpoint::confirm(const MessageId& message) {
@@ -170,7 +202,13 @@ Result<> Endpoint::confirm(const MessageId& message) {
   if (message.receiver == id() && message.sender < view_.column_count()) {
     const Reading& read = mailbox_.contact(message.sender).read.live();
     if (read.reader == incarnation() && mark <= read.mark && mark.number != 0) {
-      confirm_mark(message.sender, mark);
+      if (confirm_ == Confirm::individual) {
+        unconfirmed_.remove(message.sender, mark);
+        confirm_mark(message.sender,
+                     unconfirmed_.before_oldest(message.sender).value_or(read.mark));
+      } else {
+        confirm_mark(message.sender, mark);
+      }
       mailbox_.header->heard.mark(message.sender);
       ring_reasons_ |= kRingForRest;
       return {};
@@ -190,21 +228,26 @@ bool Endpoint::drained() const {
   return mailbox_.header->inbox.load().letters <= grant_.letters_start + stats_.received;
 }
 
+std::optional<Bytes> Endpoint::payload_in_hand() const {
+  return last_received_ ? std::optional(last_payload_) : std::nullopt;
+}
+
+void Endpoint::finish_message() {
+  if (!last_received_) return;
+  finish_last_message();
+  mailbox_.header->heard.mark(std::exchange(last_received_, std::nullopt)->sender);
+}
+
 void Endpoint::begin_close() {
-  if (last_received_) {
-    finish_last_message();
-    mailbox_.header->heard.mark(std::exchange(last_received_, std::nullopt)->sender);
-  }
   stop_receiving();
   // Nothing more will be read. Saying so now fails the unread back to their senders, so that two
   // workers that close at once do not wait for each other.
   mailbox_.header->done_reading.store(incarnation());
 }
 
-std::vector<Outcome> Endpoint::finish_close() {
-  std::vector<Outcome> outcomes = ledger_.final_outcomes();
+void Endpoint::finish_close() {
+  ledger_.close();
   mailbox_.header->closed.store(incarnation());
-  return outcomes;
 }
 
 // A large payload that the program still holds can leave no room for the next letter. Only another
@@ -223,6 +266,7 @@ unsigned Endpoint::ready(unsigned interest) {
   if ((interest & kRoom) != 0 && refused_at_ && mailbox_.header->releases.load() != *refused_at_) {
     found |= kRoom;
   }
+  if ((interest & kFlush) != 0 && ledger_.has_reached_target()) found |= kFlush;
   return found;
 }
 

@@ -4,6 +4,7 @@
 
 #include "client/ledger.hpp"
 #include "client/send_buffer.hpp"
+#include "client/unconfirmed.hpp"
 #include "client/view_reader.hpp"
 
 namespace hearsay {
@@ -15,7 +16,8 @@ class Endpoint final : public Asker {
   // `request` and ring the agent's bell. Wait (kWakeControl) until the grant names that request.
   // Then construct the endpoint.
   static std::uint64_t request(const Mailbox& mailbox, Time now);
-  Endpoint(View view, Mailbox mailbox, const Latch<Grant>& grant, Confirm confirm, Time now);
+  Endpoint(View view, Mailbox mailbox, const Latch<Grant>& grant, Confirm confirm, Time now,
+           Heir heir = {});
 
   [[nodiscard]] WorkerId id() const override { return grant_.worker; }
   [[nodiscard]] Incarnation incarnation() const override { return grant_.incarnation; }
@@ -46,12 +48,16 @@ class Endpoint final : public Asker {
   // Outcomes and flushing.
   Ledger& ledger() { return ledger_; }
 
-  // The first half of `close`: confirms the last message if that is automatic, and gives up the
-  // unread. Flush between the halves, but do not receive or confirm.
+  // The last payload, until the next receive or `finish_message` ends its life.
+  [[nodiscard]] std::optional<Bytes> payload_in_hand() const;
+  // The program is done with that message, which confirms it if that is automatic.
+  void finish_message();
+
+  // The first half of `close`: gives up the unread. Flush between the halves, but do not receive.
   void begin_close();
-  // Ends the incarnation, and returns every outcome not yet reported. Then ring the agent's bell
-  // and release the lock. Make no call after it that writes: no query through an `Asker` either.
-  std::vector<Outcome> finish_close();
+  // Ends the incarnation. Then ring the agent's bell and release the lock. After it, only the
+  // ledger's `outcomes` and `failures` may be used: no query through an `Asker` either.
+  void finish_close();
 
   // Which of the `Interest` bits hold now. To sleep: read the header's `futex`, set the reasons in
   // `worker_waits_for`, issue a sequentially consistent fence, and look once more.
@@ -59,7 +65,6 @@ class Endpoint final : public Asker {
   // Whether the calls since the last time need the agent's bell rung. Ask after each call.
   [[nodiscard]] bool take_ring();
 
-  [[nodiscard]] bool earlier_outcomes_lost() const { return grant_.earlier_outcomes_lost; }
   [[nodiscard]] Stats stats();
 
  private:
@@ -67,6 +72,8 @@ class Endpoint final : public Asker {
   void confirm_mark(WorkerId sender, Mark mark);
   void finish_last_message();
   bool has_message();
+  const std::byte* take_letter();
+  void note_reading(const Letterhead& letter);
   [[nodiscard]] bool blocks_inbox() const;
 
   View view_;
@@ -87,7 +94,10 @@ class Endpoint final : public Asker {
 
   std::uint64_t head_;  // Past the last message returned.
   std::uint64_t tail_;
+  std::uint64_t claim_;  // What `inbox_claim` holds, unless the agent has moved it.
   std::optional<MessageId> last_received_;
+  Bytes last_payload_;
+  Unconfirmed unconfirmed_;
 };
 
 }  // namespace hearsay

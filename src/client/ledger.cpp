@@ -10,6 +10,7 @@ namespace {
 
 // With delivered runs before, between and after them, this many failures still fit the ring.
 constexpr unsigned kMaxUnreadFailures = 3;
+constexpr std::size_t kMostTargets = 8;
 
 std::string describe(const MessageId& first, const MessageId& last) {
   return "messages " + std::to_string(first.number) + " to " + std::to_string(last.number) +
@@ -18,13 +19,14 @@ std::string describe(const MessageId& first, const MessageId& last) {
 
 }  // namespace
 
-Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant& grant,
+Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant& grant, Heir heir,
                std::size_t columns)
     : mailbox_(mailbox),
       self_(grant.worker),
       incarnation_(grant.incarnation),
       first_recorded_(grant.first_binding),
-      channels_(columns) {
+      channels_(columns),
+      failures_(mailbox, grant, heir, columns) {
   unreported_.reserve(columns);
   // Nothing was ever sent from a new mailbox, and looking would only make its pages resident.
   if (mailbox.header->submitted.load() == 0) return;
@@ -32,7 +34,7 @@ Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant&
     const auto peer = static_cast<WorkerId>(index);
     const SendState state = mailbox.contact(peer).send.load();
     channels_[peer].inherited = std::max({inherited.newest(peer), state.left, state.accepted});
-    update(peer, nullptr);
+    update(peer, false);
   }
 }
 
@@ -53,7 +55,7 @@ void Ledger::split(WorkerId peer, Mark after, Mark last, Fate fate, Visit visit)
 
 // Reads the channel's runs after the `reported` mark. The agent reuses a run's place only once all
 // of that run is reported, so these hold still.
-void Ledger::update(WorkerId peer, std::vector<Outcome>* report) {
+void Ledger::update(WorkerId peer, bool report) {
   if (peer >= channels_.size()) channels_.resize(peer + std::size_t{1});
   Channel& channel = channels_[peer];
   Contact& contact = mailbox_.contact(peer);
@@ -71,15 +73,16 @@ void Ledger::update(WorkerId peer, std::vector<Outcome>* report) {
     split(peer, std::max(reported, run(index).after), last, run(index).fate,
           [&](const Outcome& outcome) {
             any = true;
-            if (report != nullptr) report->push_back(outcome);
+            if (report) this->report(outcome);
             if (outcome.fate == Fate::delivered) return;
-            if (report == nullptr) ++channel.unread_failures;
+            if (!report) ++channel.unread_failures;
             const bool fresh = last.incarnation == incarnation_ && last.number > channel.settled;
-            if (fresh && outcome.last.incarnation == incarnation_ && !failure_) failure_ = outcome;
+            if (!fresh || outcome.last.incarnation != incarnation_) return;
+            if (failures_seen_++ == failures_flushed_) failure_ = outcome;
           });
   }
   if (state.settled.incarnation == incarnation_) channel.settled = state.settled.number;
-  if (report != nullptr || !any) {
+  if (report || !any) {
     contact.reported.store(state.settled);
   } else if (!std::exchange(channel.listed, true)) {
     unreported_.push_back(peer);
@@ -88,7 +91,7 @@ void Ledger::update(WorkerId peer, std::vector<Outcome>* report) {
 
 void Ledger::collect() {
   mailbox_.header->settled.drain(
-      [&](std::size_t peer) { update(static_cast<WorkerId>(peer), nullptr); });
+      [&](std::size_t peer) { update(static_cast<WorkerId>(peer), false); });
 }
 
 std::uint64_t Ledger::next_number(WorkerId peer) {
@@ -98,48 +101,64 @@ std::uint64_t Ledger::next_number(WorkerId peer) {
   return channel.unread_failures >= kMaxUnreadFailures ? 0 : channel.sent + 1;
 }
 
-void Ledger::note_sent(WorkerId peer) { ++channels_[peer].sent; }
+void Ledger::note_sent(WorkerId peer) {
+  ++channels_[peer].sent;
+  ++sent_;
+}
 
 bool Ledger::has_outcomes() {
   collect();
-  return !unreported_.empty();
+  // Asking for one more call lets an event loop show that it has acted on a failure.
+  return !unreported_.empty() || failures_.any_untaken() || gave_failure_;
 }
 
-std::vector<Outcome> Ledger::outcomes() {
+void Ledger::report(const Outcome& outcome) {
+  outcome.fate == Fate::delivered ? delivered_.push_back(outcome) : failures_.add(outcome);
+}
+
+void Ledger::report_listed() {
   collect();
-  std::vector<Outcome> out;
   for (const WorkerId peer : unreported_) {
-    update(peer, &out);
+    update(peer, true);
     channels_[peer].listed = false;
   }
   unreported_.clear();
   mailbox_.header->refused.clear();
+}
+
+std::vector<Outcome> Ledger::outcomes(Caller caller) {
+  failures_.came_back(caller);
+  closed_ ? failures_.note_collected() : report_listed();
+  std::vector<Outcome> out = std::exchange(delivered_, {});
+  gave_failure_ = failures_.any_untaken();
+  if (!gave_failure_) return out;
+  failures_.take(caller, out);
+  std::ranges::sort(out, {}, &Outcome::first);
   return out;
 }
 
-std::vector<Outcome> Ledger::final_outcomes() {
-  std::vector<Outcome> out = outcomes();
-  for (std::size_t index = 0; index < channels_.size(); ++index) {
-    const auto peer = static_cast<WorkerId>(index);
-    const Channel& channel = channels_[peer];
-    if (channel.settled == channel.sent) continue;
-    Latch<Mark>& reported = mailbox_.contact(peer).reported;
-    update(peer, &out);
-    const Mark last{incarnation_, channel.sent};
-    split(peer, reported.load(), last, Fate::unknown,
-          [&](const Outcome& outcome) { out.push_back(outcome); });
+void Ledger::close() {
+  report_listed();
+  for (const MessageId& id : flush_target().last_sent) {
+    Latch<Mark>& reported = mailbox_.contact(id.receiver).reported;
+    update(id.receiver, true);
+    const Mark last{incarnation_, id.number};
+    split(id.receiver, reported.load(), last, Fate::unknown,
+          [&](const Outcome& outcome) { report(outcome); });
     reported.store(last);
   }
-  return out;
+  // That may have found more outcomes.
+  report_listed();
+  closed_ = true;
 }
 
 Ledger::Target Ledger::flush_target() {
   collect();
-  Target target;
+  Target target{{}, failures_flushed_};
   for (std::size_t peer = 0; peer < channels_.size(); ++peer) {
     const Channel& channel = channels_[peer];
     if (channel.settled < channel.sent) {
-      target.push_back({self_, static_cast<WorkerId>(peer), incarnation_, channel.sent});
+      target.last_sent.push_back({self_, static_cast<WorkerId>(peer), incarnation_, channel.sent});
     }
   }
   return target;
@@ -147,26 +166,49 @@ Ledger::Target Ledger::flush_target() {
 
 bool Ledger::reached(Target& target) {
   collect();
-  std::erase_if(target,
-                [&](const MessageId& id) { return channels_[id.receiver].settled >= id.number; });
-  return target.empty();
+  std::vector<MessageId>& ids = target.last_sent;
+  while (!ids.empty() && channels_[ids.back().receiver].settled >= ids.back().number) {
+    ids.pop_back();
+  }
+  return ids.empty();
 }
 
 Result<> Ledger::verdict(const Target& target) {
-  if (!target.empty()) {
-    MessageId first = target.front();
+  const auto is_open = [&](const MessageId& id) {
+    return channels_[id.receiver].settled < id.number;
+  };
+  if (const auto open = std::ranges::find_if(target.last_sent, is_open);
+      open != target.last_sent.end()) {
+    MessageId first = *open;
     first.number = channels_[first.receiver].settled + 1;
-    std::string detail =
-        "the deadline passed with no outcome for " + describe(first, target.front());
-    if (target.size() > 1)
-      detail += ", and on " + std::to_string(target.size() - 1) + " more channels";
+    std::string detail = "the deadline passed with no outcome for " + describe(first, *open);
+    if (const auto more = std::ranges::count_if(target.last_sent, is_open) - 1; more != 0)
+      detail += ", and on " + std::to_string(more) + " more channels";
     return fail(Errc::timed_out, std::move(detail));
   }
-  if (const auto failure = std::exchange(failure_, std::nullopt)) {
-    return fail(Errc::undelivered, describe(failure->first, failure->last) + " ended as " +
-                                       std::string(name(failure->fate)));
+  if (failures_seen_ == target.failures_flushed) return {};
+  failures_flushed_ = failures_seen_;
+  return fail(Errc::undelivered, describe(failure_.first, failure_.last) + " ended as " +
+                                     std::string(name(failure_.fate)));
+}
+
+// A later target covers an earlier one. So when there are too many, the newest gives way to a newer
+// still, and the oldest is sure to stay until it is reached.
+Ledger::Target Ledger::target_for_first(std::uint64_t count) {
+  count = std::min(count, sent_);
+  if (count <= flushed_count_) return {{}, failures_flushed_};
+  auto kept = targets_.lower_bound(count);
+  if (kept == targets_.end()) {
+    if (targets_.size() == kMostTargets) targets_.erase(std::prev(kept));
+    kept = targets_.emplace(sent_, flush_target()).first;
   }
-  return {};
+  return {kept->second.last_sent, failures_flushed_};
+}
+
+bool Ledger::has_reached_target() { return !targets_.empty() && reached(targets_.begin()->second); }
+
+void Ledger::drop_reached_targets() {
+  while (has_reached_target()) flushed_count_ = targets_.extract(targets_.begin()).key();
 }
 
 }  // namespace hearsay

@@ -1,8 +1,10 @@
 // The worker's side of outcomes: numbering its messages, and reading what became of them.
 #pragma once
 
+#include <map>
 #include <vector>
 
+#include "client/failures.hpp"
 #include "client/send_buffer.hpp"
 #include "ipc/view.hpp"
 
@@ -10,11 +12,14 @@ namespace hearsay {
 
 class Ledger {
  public:
-  // For each channel, the last message sent.
-  using Target = std::vector<MessageId>;
+  // What one flush waits for.
+  struct Target {
+    std::vector<MessageId> last_sent;  // On each channel.
+    std::uint64_t failures_flushed = 0;
+  };
 
-  // Takes over the failures that earlier incarnations never read.
-  Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant& grant,
+  // Takes over the failures that earlier incarnations never acted on.
+  Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant& grant, Heir heir,
          std::size_t columns);
 
   // The next message's number, or 0 if the channel has too many unread failures.
@@ -22,9 +27,11 @@ class Ledger {
   void note_sent(WorkerId peer);
 
   [[nodiscard]] bool has_outcomes();
-  std::vector<Outcome> outcomes();
-  // Also reports as `unknown` whatever has no outcome yet, and spares the successor all of it.
-  std::vector<Outcome> final_outcomes();
+  std::vector<Outcome> outcomes(Caller caller = 1);
+  [[nodiscard]] Failures& failures() { return failures_; }
+  // Takes whatever has no outcome yet as `unknown`, and keeps all that is unreported for
+  // `outcomes`, which from now on leaves the channels to the successor.
+  void close();
 
   // A flush takes a target, waits (kOutcomes) until it is reached, and returns the verdict.
   Target flush_target();
@@ -32,6 +39,11 @@ class Ledger {
   bool reached(Target& target);
   // `timed_out` if the target still has channels; else `undelivered`, once, if a message failed.
   Result<> verdict(const Target& target);
+  // For a flush that is tried again and again: what is left of the first `count` messages. Each try
+  // is followed by `drop_reached_targets`.
+  Target target_for_first(std::uint64_t count);
+  [[nodiscard]] bool has_reached_target();
+  void drop_reached_targets();
 
  private:
   struct Channel {
@@ -43,7 +55,9 @@ class Ledger {
   };
 
   void collect();
-  void update(WorkerId peer, std::vector<Outcome>* report);
+  void update(WorkerId peer, bool report);
+  void report(const Outcome& outcome);
+  void report_listed();
   template <class Visit>
   void split(WorkerId peer, Mark after, Mark last, Fate fate, Visit visit) const;
 
@@ -53,7 +67,17 @@ class Ledger {
   Incarnation first_recorded_;
   std::vector<Channel> channels_;
   std::vector<WorkerId> unreported_;
-  std::optional<Outcome> failure_;  // The first that no flush has failed for.
+  Failures failures_;
+  std::vector<Outcome> delivered_;  // Reported, but not yet taken.
+  bool gave_failure_ = false;       // The last call of `outcomes` did.
+  bool closed_ = false;
+
+  std::uint64_t sent_ = 0;
+  Outcome failure_;  // The first that no flush has failed for, or else the last that one has.
+  std::uint64_t failures_seen_ = 0;
+  std::uint64_t failures_flushed_ = 0;
+  std::map<std::uint64_t, Target> targets_;  // Of flushes under way, by the messages sent.
+  std::uint64_t flushed_count_ = 0;          // So many messages are known to have outcomes.
 };
 
 }  // namespace hearsay

@@ -8,6 +8,10 @@ namespace {
 // only this often: the call that ends a batch, or one in a busy loop, then costs no system call.
 constexpr Time kStrayRingTime = 50 * kMicrosecond;
 
+std::uint32_t reasons_for(unsigned interest) {
+  return ((interest & ~kFlush) | ((interest & kFlush) != 0 ? kOutcomes : 0)) << kWakeByBell;
+}
+
 }  // namespace
 
 Result<Readiness> Readiness::open(const std::filesystem::path& bell_file) {
@@ -24,9 +28,9 @@ Result<Readiness> Readiness::open(const std::filesystem::path& bell_file) {
 }
 
 void Readiness::set_interest(unsigned interest, MailboxHeader& header) {
-  interest &= kMessages | kOutcomes | kRoom;
-  if (const unsigned dropped = interest_ & ~interest) {
-    header.worker_waits_for.fetch_and(~(dropped << kWakeByBell));
+  interest &= kMessages | kOutcomes | kRoom | kFlush;
+  if (const unsigned dropped = reasons_for(interest_) & ~reasons_for(interest)) {
+    header.worker_waits_for.fetch_and(~dropped);
   }
   interest_ = interest;
   in_use_ = true;
@@ -40,7 +44,7 @@ void Readiness::update(Endpoint& endpoint, MailboxHeader& header, Time now, bool
     alarm_.set(alarm_at_);
   }
   if (endpoint.ready(interest_) == 0) {
-    const std::uint32_t reasons = interest_ << kWakeByBell;
+    const std::uint32_t reasons = reasons_for(interest_);
     const bool asked = (header.worker_waits_for.load() & reasons) == reasons;
     const bool maybe_stray = alarm_due || (!made_progress && now - silenced_at_ >= kStrayRingTime);
     if (asked && !rung_ && !maybe_stray) return;

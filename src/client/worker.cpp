@@ -1,5 +1,8 @@
 // `Worker`: an `Endpoint`, with a lock, waiting and wake-ups around it.
 #include <sched.h>
+#include <unistd.h>
+
+#include <random>
 
 #include "client/admission.hpp"
 #include "client/answering.hpp"
@@ -7,16 +10,27 @@
 #include "client/deadline_rounding.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
+#include "os/threads.hpp"
 
 namespace hearsay {
 namespace {
 
+// How long `close` waits for another thread to finish with its message. That thread may itself be
+// waiting for `close` to return.
+constexpr Time kHandlerGrace = kSecond;
+
+std::uint64_t this_process() {
+  static const std::uint64_t drawn = std::uint64_t{std::random_device()()} << 32;
+  return drawn | static_cast<std::uint32_t>(getpid());
+}
+
 class SeatedWorker final : public Answering<Worker, SeatedWorker> {
  public:
-  SeatedWorker(Admission admission, Confirm confirm)
+  SeatedWorker(Admission admission, const WorkerOptions& options)
       : Answering(std::move(admission.view), std::move(admission.directory)),
         seat_(std::move(admission.seat)),
-        endpoint_(view_.view(), seat_.mailbox, *seat_.grant, confirm, os::now()) {}
+        endpoint_(view_.view(), seat_.mailbox, *seat_.grant, options.confirm, os::now(),
+                  {options.inherit, this_process()}) {}
   ~SeatedWorker() override;
 
   [[nodiscard]] WorkerId id() const override { return endpoint_.id(); }
@@ -24,9 +38,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   [[nodiscard]] std::size_t max_message_bytes() const override {
     return seat_.mailbox.geometry.max_message_bytes;
   }
-  [[nodiscard]] bool earlier_outcomes_lost() const override {
-    return endpoint_.earlier_outcomes_lost();
-  }
+  [[nodiscard]] bool earlier_outcomes_lost() const override;
 
   Result<MessageId> try_send(WorkerId peer, Bytes payload) override;
   Result<MessageId> send(WorkerId peer, Bytes payload, Deadline deadline) override;
@@ -38,6 +50,8 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   std::vector<Outcome> outcomes() override;
   void stop_receiving() override;
   Result<> flush(Deadline deadline) override;
+  Result<> flush_first(std::uint64_t count, Deadline deadline) override;
+  void begin_close() override;
   Result<> close(Deadline deadline) override;
   int fd(unsigned interest) override;
   Stats stats() override;
@@ -45,8 +59,12 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
  private:
   friend Answering;
 
-  // Once `closed`, the mailbox may be a successor's and is never written again.
-  enum class Stage : std::uint8_t { open, closing, closed };
+  enum class Stage : std::uint8_t {
+    open,
+    finishing,  // Another thread is still handling a message, and may confirm it.
+    flushing,
+    closed  // The mailbox may be a successor's. Only its log of failures is still used.
+  };
 
   // Lets watches show life for a worker that they may outlive.
   struct Tether {
@@ -61,7 +79,12 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   template <class Attempt>
   Result<> wait_for(Call& call, std::uint32_t reasons, Deadline deadline, Attempt attempt);
   Time start_spinning(Time now);
-  Result<> flush(Call& call, Deadline deadline);
+  template <class Act>
+  Result<Message> receiving(Act act);
+  Result<> flush(Call& call, Ledger::Target target, Deadline deadline);
+  [[nodiscard]] bool another_thread_has_message() const;
+  void enter_stage(Stage stage);
+  void stop_reading();
   Result<MessageId> count_send(Call& call, Result<MessageId> result);
   template <class Question>
   auto consult(Question question);
@@ -70,16 +93,17 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   std::function<void()> life_sign();
   [[nodiscard]] MailboxHeader& header() const { return *seat_.mailbox.header; }
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   Seat seat_;
-  Endpoint endpoint_;
+  mutable Endpoint endpoint_;  // Asking about lost outcomes takes that word.
   Conversation conversation_;
   DeadlineRounding rounding_;
   Stage stage_ = Stage::open;
+  bool close_called_ = false;
+  Caller receiver_ = 0;  // The thread that was given the last message.
   Time called_at_ = 0;
   bool evicted_ = false;
   unsigned waiters_ = 0;
-  std::vector<Outcome> final_outcomes_;
   Stats final_stats_;
   const std::shared_ptr<Tether> tether_ = std::make_shared<Tether>();
 };
@@ -101,7 +125,7 @@ class SeatedWorker::Call {
     bool ring = false;
     if (worker_.stage_ != Stage::closed) {
       Readiness& readiness = worker_.seat_.readiness;
-      if (readiness.in_use() && worker_.stage_ == Stage::open && !worker_.evicted_) {
+      if (readiness.in_use() && !worker_.close_called_ && !worker_.evicted_) {
         readiness.update(worker_.endpoint_, worker_.header(), now, made_progress);
       }
       ring = worker_.endpoint_.take_ring();
@@ -131,6 +155,10 @@ SeatedWorker::~SeatedWorker() {
   {
     const std::lock_guard lock(tether_->mutex);
     tether_->worker = nullptr;
+  }
+  // An exception may have come between taking a failure and acting on it.
+  if (stage_ == Stage::closed && std::uncaught_exceptions() == 0) {
+    endpoint_.ledger().failures().forget_taken();
   }
   if (stage_ == Stage::closed) return;
   seat_.lock.release();
@@ -245,33 +273,45 @@ Result<MessageId> SeatedWorker::send(WorkerId peer, Bytes payload, Deadline dead
   });
 }
 
+template <class Act>
+Result<Message> SeatedWorker::receiving(Act act) {
+  if (origin_.forked()) return fail(Errc::forked);
+  Call call(*this);
+  if (const auto obstacle = call.obstacle(Stage::open)) {
+    const bool closing = stage_ == Stage::finishing || stage_ == Stage::flushing;
+    if (closing && receiver_ == os::thread_id()) endpoint_.finish_message();
+    return fail(*obstacle);
+  }
+  Result<Message> result = act(call);
+  call.made_progress = result.has_value();
+  if (result) receiver_ = os::thread_id();
+  return result;
+}
+
 Result<Message> SeatedWorker::try_receive() {
-  return while_open([&](Call& call) {
-    auto result = endpoint_.try_receive(call.now);
-    call.made_progress = result.has_value();
-    return result;
-  });
+  return receiving([&](Call& call) { return endpoint_.try_receive(call.now); });
 }
 
 Result<Message> SeatedWorker::receive(Deadline deadline) {
-  return while_open([&](Call& call) {
+  return receiving([&](Call& call) {
     Result<Message> result;
     const auto waited = wait_for(call, kMessages, deadline, [&] {
       result = endpoint_.try_receive(call.now);
       return result || result.error().code != Errc::empty || endpoint_.drained();
     });
     if (!waited) result = fail(waited.error());
-    call.made_progress = result.has_value();
     if (result) conversation_.on_receive(result->sender, call.now);
     return result;
   });
 }
 
 Result<> SeatedWorker::confirm(const MessageId& id) {
-  return while_open([&](Call& call) {
-    call.made_progress = true;
-    return endpoint_.confirm(id);
-  });
+  if (origin_.forked()) return fail(Errc::forked);
+  Call call(*this);
+  if (const auto obstacle = call.obstacle(std::min(stage_, Stage::finishing)))
+    return fail(*obstacle);
+  call.made_progress = true;
+  return endpoint_.confirm(id);
 }
 
 Result<Stamp> SeatedWorker::tick() {
@@ -285,8 +325,13 @@ Result<> SeatedWorker::busy_for(Duration span) {
 std::vector<Outcome> SeatedWorker::outcomes() {
   if (origin_.forked()) return {};
   const Call call(*this);
-  if (stage_ == Stage::closed) return std::exchange(final_outcomes_, {});
-  return endpoint_.ledger().outcomes();
+  return endpoint_.ledger().outcomes(os::thread_id());
+}
+
+bool SeatedWorker::earlier_outcomes_lost() const {
+  if (origin_.forked()) return true;
+  const std::lock_guard lock(mutex_);
+  return endpoint_.ledger().failures().take_lost(os::thread_id());
 }
 
 void SeatedWorker::stop_receiving() {
@@ -296,44 +341,86 @@ void SeatedWorker::stop_receiving() {
   });
 }
 
-Result<> SeatedWorker::flush(Call& call, Deadline deadline) {
+Result<> SeatedWorker::flush(Call& call, Ledger::Target target, Deadline deadline) {
   Ledger& ledger = endpoint_.ledger();
-  Ledger::Target target = ledger.flush_target();
   auto waited = wait_for(call, kOutcomes, deadline, [&] { return ledger.reached(target); });
   if (!waited && waited.error().code != Errc::timed_out) return waited;
+  ledger.drop_reached_targets();
   return ledger.verdict(target);
 }
 
 Result<> SeatedWorker::flush(Deadline deadline) {
-  return while_open([&](Call& call) { return flush(call, deadline); });
+  return while_open(
+      [&](Call& call) { return flush(call, endpoint_.ledger().flush_target(), deadline); });
+}
+
+Result<> SeatedWorker::flush_first(std::uint64_t count, Deadline deadline) {
+  if (origin_.forked()) return fail(Errc::forked);
+  Call call(*this);
+  if (close_called_) return fail(Errc::closed);
+  if (const auto obstacle = call.obstacle(stage_)) return fail(*obstacle);
+  return flush(call, endpoint_.ledger().target_for_first(count), deadline);
+}
+
+bool SeatedWorker::another_thread_has_message() const {
+  return endpoint_.payload_in_hand() && receiver_ != os::thread_id() &&
+         os::thread_exists(receiver_);
+}
+
+// Every wait belongs to one stage, and fails when that ends.
+void SeatedWorker::enter_stage(Stage stage) {
+  stage_ = stage;
+  if (waiters_ == 0) return;
+  header().futex.fetch_add(1);
+  os::futex_wake_all(header().futex);
+}
+
+void SeatedWorker::stop_reading() {
+  if (!another_thread_has_message()) endpoint_.finish_message();
+  endpoint_.begin_close();
+  enter_stage(Stage::flushing);
+}
+
+void SeatedWorker::begin_close() {
+  if (origin_.forked()) return;
+  const Call call(*this);
+  if (stage_ == Stage::open) stop_reading();
 }
 
 Result<> SeatedWorker::close(Deadline deadline) {
   if (origin_.forked()) return fail(Errc::forked);
   Call call(*this);
-  const auto obstacle = call.obstacle(Stage::open);
-  if (obstacle == Errc::closed) return fail(Errc::closed);
-  stage_ = Stage::closing;
+  if (std::exchange(close_called_, true)) return fail(Errc::closed);
+  const auto obstacle = call.obstacle(stage_);
   seat_.readiness.end(call.now);
-  if (waiters_ != 0) {
-    header().futex.fetch_add(1);
-    os::futex_wake_all(header().futex);
+  Ledger& ledger = endpoint_.ledger();
+  ledger.failures().closing(os::thread_id());
+  if (stage_ == Stage::open) {
+    enter_stage(Stage::finishing);
+    // Nothing announces the end of a thread, so this polls.
+    for (const Time until = std::min(os::to_time(deadline), call.now + kHandlerGrace);
+         call.now < until && another_thread_has_message(); call.enter()) {
+      call.leave();
+      os::sleep_until(std::min(until, call.now + kMillisecond));
+    }
+    stop_reading();
   }
-  endpoint_.begin_close();
-  Result<> result = obstacle ? fail(*obstacle) : flush(call, deadline);
+  Result<> result = obstacle ? fail(*obstacle) : flush(call, ledger.flush_target(), deadline);
 
   final_stats_ = endpoint_.stats();
-  final_outcomes_ = endpoint_.finish_close();
-  stage_ = Stage::closed;
+  endpoint_.finish_close();
+  enter_stage(Stage::closed);
   seat_.agent_bell.ring();
-  seat_.lock.release();
+  // A successor's letters would overwrite a payload that is still in use. If it cannot be set
+  // apart, there must be no successor until the handle is destroyed.
+  if (seat_.memory.detach(endpoint_.payload_in_hand().value_or(Bytes()))) seat_.lock.release();
   return result;
 }
 
 int SeatedWorker::fd(unsigned interest) {
   if (origin_.forked()) return -1;
   const Call call(*this);
-  if (call.obstacle(Stage::open)) {
+  if (close_called_ || call.obstacle(stage_)) {
     seat_.readiness.end(call.now);
   } else {
     seat_.readiness.set_interest(interest, header());
@@ -352,7 +439,7 @@ Stats SeatedWorker::stats() {
 Result<std::unique_ptr<Worker>> Worker::open(const WorkerOptions& options) {
   auto admission = admit(options);
   if (!admission) return fail(admission.error());
-  return std::make_unique<SeatedWorker>(std::move(*admission), options.confirm);
+  return std::make_unique<SeatedWorker>(std::move(*admission), options);
 }
 
 }  // namespace hearsay

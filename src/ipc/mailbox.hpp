@@ -12,6 +12,7 @@
 #include "base/prefetch.hpp"
 #include "base/time.hpp"
 #include "fleet/fleet.hpp"
+#include "ipc/failure_log.hpp"
 #include "ipc/latch.hpp"
 #include "ipc/refused_channels.hpp"
 #include "knowledge/row.hpp"
@@ -116,8 +117,12 @@ struct InboxState {
   // The newest acceptance is published by the same store as its letter. A new agent copies it to
   // the channel's entry, in case the old one died in between.
   Accepted last;
-  std::uint64_t last_sender = 0;
+  std::uint32_t last_sender = 0;
+  std::uint32_t damaged = 0;  // Letters were lost, so this queue must end.
 };
+
+// In `MailboxHeader::inbox_claim`: the letters before that position must not be handed over.
+inline constexpr std::uint64_t kLettersWithdrawn = 1;
 
 struct Reading {
   Incarnation reader = 0;
@@ -130,7 +135,7 @@ struct Reading {
 struct Contact {
   Latch<SendState> send;                      // Agent.
   std::array<OutcomeRun, kOutcomeRuns> runs;  // Agent; a ring, published by `send`.
-  Latch<Mark> reported;                       // Worker: outcomes up to here were read.
+  Latch<Mark> reported;                       // Worker: outcomes up to here were read or logged.
   Latch<Accepted> accepted;                   // Agent.
   Latch<Reading> read;                        // Worker; stored before `receive` returns.
   Latch<Mark> confirmed;                      // Worker.
@@ -149,7 +154,7 @@ struct ContactGroup {
 };
 
 // Reasons to wake a worker. The first three are the public `Interest` bits.
-inline constexpr std::uint32_t kWakeControl = 8;  // Its grant changed, or its stop was seen.
+inline constexpr std::uint32_t kWakeControl = 128;  // Its grant changed, or its stop was seen.
 inline constexpr std::uint32_t kWakeAll = kMessages | kOutcomes | kRoom | kWakeControl;
 // Reasons shifted by this ask for the worker's bell instead of its futex.
 inline constexpr unsigned kWakeByBell = 8;
@@ -172,8 +177,12 @@ struct MailboxHeader {
   std::atomic<Time> spins_until;  // The worker spins for replies, and asks the agent to as well.
   alignas(64) std::atomic<std::uint64_t> submitted;  // The tail of the submission ring.
   Latch<Stamp> stamp;
-  alignas(64) std::atomic<std::uint64_t> inbox_head;
+  alignas(64) std::atomic<std::uint64_t> inbox_head;  // The inbox is free up to here.
   std::atomic<std::uint64_t> letters_taken;
+  // Both, by compare-and-swap. The worker moves it past a letter to take that letter, and then
+  // records the reading and moves `inbox_read` up to it. The agent moves it to withdraw letters.
+  alignas(64) std::atomic<std::uint64_t> inbox_claim;
+  std::atomic<std::uint64_t> inbox_read;
 
   // Agent.
   alignas(64) Latch<InboxState> inbox;
@@ -193,6 +202,7 @@ struct MailboxHeader {
   DirtySet settled;  // Agent: `send` changed.
 
   RefusedChannels refused;  // Worker.
+  FailureLog failures;      // Worker.
 };
 
 // The sizes of a machine's mailboxes and matrix, fixed when its shared memory is first made.

@@ -142,8 +142,7 @@ struct Grant {
   std::uint32_t restarts = 0;
   WorkerId worker = 0;
   Phase phase = Phase::never_started;
-  bool hosted = false;  // The mailbox exists, and the fleet file puts the worker here.
-  bool earlier_outcomes_lost = false;
+  bool hosted = false;      // The mailbox exists, and the fleet file puts the worker here.
   std::uint16_t moves = 0;  // In the agent's fleet file, and so in any incarnation that it draws.
   CrashRecord crashes;
 };

@@ -15,8 +15,8 @@ Result<> check_own_folder(const std::filesystem::path& folder);
 // other users.
 Result<> make_private_folder(const std::filesystem::path& folder);
 
-// Locks and bells are never removed: a process may be about to open them, and two that opened
-// different files of one name would not meet.
+// The agent's lock and the bells are never removed: a process may be about to open them, and two
+// that opened different files of one name would not meet.
 struct RunFolder {
   static constexpr std::string_view kMailboxExtension = ".mailbox";
 
@@ -25,10 +25,10 @@ struct RunFolder {
   [[nodiscard]] std::filesystem::path view() const { return path / "view"; }
   [[nodiscard]] std::filesystem::path agent_lock() const { return path / "agent.lock"; }
   [[nodiscard]] std::filesystem::path agent_bell() const { return path / "agent.bell"; }
+  // A worker locks this very file, so whatever is deleted, no two handles ever share one.
   [[nodiscard]] std::filesystem::path mailbox(WorkerId id) const {
     return file_of(id, kMailboxExtension);
   }
-  [[nodiscard]] std::filesystem::path lock(WorkerId id) const { return file_of(id, ".lock"); }
   [[nodiscard]] std::filesystem::path bell(WorkerId id) const { return file_of(id, ".bell"); }
 
  private:

@@ -4,6 +4,9 @@
 #include <fmt/core.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
 
 namespace hearsay::os {
 
@@ -52,6 +55,24 @@ Result<> Mapping::grow(std::size_t bytes) {
   }
   allocated_ = bytes;
   return {};
+}
+
+Result<> Mapping::detach(Bytes part) {
+  if (part.empty()) return {};
+  const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
+  const auto offset = static_cast<std::size_t>(part.data() - data_);
+  std::byte* const start = data_ + offset / page * page;
+  const std::size_t size = (offset % page + part.size() + page - 1) / page * page;
+  void* copy = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (copy == MAP_FAILED) return refused("copy part of", path_.native());
+  std::memcpy(copy, start, size);
+  if (madvise(copy, size, MADV_DONTFORK) == 0 &&
+      mremap(copy, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, start) != MAP_FAILED) {
+    return {};
+  }
+  auto error = refused("copy part of", path_.native());
+  munmap(copy, size);
+  return error;
 }
 
 }  // namespace hearsay::os

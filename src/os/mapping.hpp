@@ -25,6 +25,9 @@ class Mapping {
   [[nodiscard]] bool is_unlinked() const { return os::is_unlinked(file_); }
   // Allocates the first `bytes`. It never shrinks the file.
   Result<> grow(std::size_t bytes);
+  // Puts a private copy in place of the pages that hold `part`, so that it stays as it is whatever
+  // is written to the file. Other threads may be reading it meanwhile.
+  Result<> detach(Bytes part);
 
  private:
   Mapping(std::filesystem::path path, Descriptor file, std::byte* data, std::size_t reserve);

@@ -1,8 +1,11 @@
 #include "os/threads.hpp"
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <csignal>
+
+#include "os/descriptor.hpp"
 
 namespace hearsay::os {
 namespace {
@@ -31,6 +34,14 @@ std::thread start_thread(const char* name, std::function<void()> body) {
     body();
   });
 }
+
+std::int32_t thread_id() {
+  thread_local std::pair<Origin, pid_t> known{{}, gettid()};
+  if (known.first.forked()) known = {{}, gettid()};
+  return known.second;
+}
+
+bool thread_exists(std::int32_t id) { return tgkill(getpid(), id, 0) == 0 || errno != ESRCH; }
 
 unsigned core_count() {
   cpu_set_t allowed;

@@ -1,6 +1,7 @@
 // Starting threads, and where they run.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <thread>
 
@@ -9,6 +10,11 @@ namespace hearsay::os {
 // A thread that takes none of the program's signals. `name` has at most 15 characters. Throws
 // std::system_error, as std::thread does.
 std::thread start_thread(const char* name, std::function<void()> body);
+
+// The kernel's number for the calling thread. Only its first call in a process is a system call.
+std::int32_t thread_id();
+// Whether that thread of this process has yet to end.
+bool thread_exists(std::int32_t id);
 
 // Those that this thread may run on.
 unsigned core_count();

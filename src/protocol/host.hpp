@@ -54,6 +54,8 @@ class Host {
   // way, and the memory stays valid until they end in `on_spill_written` or `on_spill_read`.
   virtual void spill_write(WorkerId worker, std::uint64_t offset, Bytes bytes) = 0;
   virtual void spill_read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) = 0;
+  // Counts as a read, but only looks whether the files still have room for those bytes.
+  virtual void spill_check(WorkerId worker, std::uint64_t offset, std::uint64_t count) = 0;
   // Bytes below `offset` will not be read again. If `all`, nothing is stored above it either.
   // Takes effect after the operations already asked for, and before later ones.
   virtual void spill_discard(WorkerId worker, std::uint64_t offset, bool all) = 0;

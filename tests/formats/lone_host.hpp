@@ -64,6 +64,7 @@ class LoneHost final : Host {
   void ring_bell(WorkerId) override {}
   void store(Bytes) override { storing_ = true; }
   void spill_write(WorkerId, std::uint64_t, Bytes bytes) override { spilled.append(bytes); }
+  void spill_check(WorkerId, std::uint64_t, std::uint64_t) override {}
   void spill_read(WorkerId, std::uint64_t, std::span<std::byte>) override {}
   void spill_discard(WorkerId, std::uint64_t, bool) override {}
   Time wall_clock() override { return Time{1'800'000'000} * kSecond; }

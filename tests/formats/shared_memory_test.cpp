@@ -29,13 +29,19 @@ std::string describe_mailbox() {
             AT(max_message_bytes));
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
             AT(refusals), AT(life), AT(spins_until), AT(submitted), AT(stamp), AT(inbox_head),
-            AT(letters_taken), AT(inbox), AT(releases), AT(stop_seen), AT(worker_waits_for),
-            AT(futex), AT(sleeps_until), AT(agent_waits_for), AT(heard), AT(learnt), AT(settled));
+            AT(letters_taken), AT(inbox_claim), AT(inbox_read), AT(inbox), AT(releases),
+            AT(stop_seen), AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for),
+            AT(heard), AT(learnt), AT(settled), AT(failures));
   STRUCTURE(Envelope, AT(length), AT(receiver), AT(mark), AT(event), AT(send_count), AT(sent_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
             AT(news_count), AT(mark), AT(event), AT(send_count), AT(arrived_at));
   STRUCTURE(InboxState, AT(tail), AT(overflow_tail), AT(written), AT(refilled), AT(letters),
-            AT(binding), AT(last), AT(last_sender));
+            AT(binding), AT(last), AT(last_sender), AT(damaged));
+  STRUCTURE(FailureLog, AT(lost), AT(overflowed), AT(records_from), AT(collected_by), AT(used),
+            AT(failures));
+  STRUCTURE(LoggedFailure, AT(holder), AT(outcome));
+  STRUCTURE(Outcome, AT(first), AT(last), AT(fate));
+  STRUCTURE(MessageId, AT(sender), AT(receiver), AT(incarnation), AT(number));
   STRUCTURE(Accepted, AT(binding), AT(mark));
   STRUCTURE(SendState, AT(settled), AT(accepted), AT(left), AT(binding), AT(machine), AT(runs));
   STRUCTURE(OutcomeRun, AT(after), AT(fate));
@@ -59,8 +65,7 @@ std::string describe_view() {
   STRUCTURE(Pulse, AT(beat), AT(listened_until), AT(machines_heard), AT(machines), AT(pid),
             AT(state));
   STRUCTURE(Grant, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(inbox_start),
-            AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted),
-            AT(earlier_outcomes_lost), AT(moves));
+            AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
   STRUCTURE(ColumnGroup, AT(vitals), AT(rows), AT(columns));
   STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine));

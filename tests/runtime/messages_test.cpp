@@ -129,6 +129,8 @@ TEST_P(Messages, ReceivedButUnconfirmedAreUnknownWhenTheReceiverDies) {
 }
 
 TEST_P(Messages, OfADeadSenderArriveAheadOfItsSuccessors) {
+  EXPECT_TRUE(a->earlier_outcomes_lost());
+  for (int call = 0; call < 2; ++call) std::ignore = a->outcomes();
   const Incarnation first = a->incarnation();
   b.reset();
   EXPECT_TRUE(eventually([&] { return a->presence(1).cause == Cause::crashed; }));

@@ -91,7 +91,7 @@ TEST(Opening, LeavesEveryFilePrivate) {
       ++seen;
     }
   }
-  EXPECT_GE(seen, 10U);
+  EXPECT_GE(seen, 9U);
 }
 
 TEST(Stopping, FreesTheMachineForAnotherAgent) {

@@ -7,14 +7,15 @@ namespace {
 
 // So that draining a deep queue does not delay the machine's other workers.
 constexpr std::size_t kRefillPerTurn = 128 << 10;
-constexpr std::uint64_t kDiscardStep = 32 << 20;
 
 }  // namespace
 
 Inbox::Inbox(Context& context, const Mailbox& mailbox, const Grant& grant)
     : context_(context),
+      tuning_(context.tuning.residents),
       mailbox_(mailbox),
       worker_(grant.worker),
+      reader_(grant.incarnation),
       state_(mailbox.header->inbox.load()),
       head_(grant.inbox_start),
       // The last agent may have begun a write that it never recorded.
@@ -24,7 +25,7 @@ Inbox::Inbox(Context& context, const Mailbox& mailbox, const Grant& grant)
       std::max(state_.tail, state_.overflow_tail) >> 62 != 0) {
     ++context_.metrics.malformed_input;
     state_ = {.tail = head_, .binding = grant.binding, .last = {}};
-    damaged_ = true;
+    state_.damaged = 1;
   }
   if (state_.last.binding != 0 && state_.last_sender < context.columns) {
     mailbox_.contact(state_.last_sender).accepted.store(state_.last);
@@ -34,12 +35,13 @@ Inbox::Inbox(Context& context, const Mailbox& mailbox, const Grant& grant)
 
 void Inbox::restart(const Grant& grant) {
   head_ = std::max(head_, grant.inbox_start);
+  reader_ = grant.incarnation;
   state_.binding = grant.binding;
+  state_.damaged = 0;
   state_.refilled = state_.overflow_tail;
   state_.letters = std::max(grant.letters_start,
                             std::min(state_.letters, mailbox_.header->letters_taken.load()));
   mailbox_.header->inbox.store(state_);
-  damaged_ = false;
 }
 
 std::uint64_t Inbox::head() {
@@ -49,6 +51,11 @@ std::uint64_t Inbox::head() {
 
 std::uint64_t Inbox::unread() const {
   return state_.letters - std::min(state_.letters, mailbox_.header->letters_taken.load());
+}
+
+bool Inbox::ring_is_read() {
+  return head() == state_.tail ||
+         mailbox_.header->inbox_claim.load() == (state_.tail | kLettersWithdrawn);
 }
 
 Time Inbox::oldest_age() {
@@ -80,7 +87,7 @@ std::byte* Inbox::ring_place(std::size_t size) {
 
 bool Inbox::has_room(std::size_t payload_bytes) {
   const std::size_t size = letter_bytes(payload_bytes);
-  if (damaged_) return false;
+  if (damaged()) return false;
   if (spilled_bytes() == 0 && ring_has_room(size)) return true;
   const std::uint64_t oldest =
       writing_ != 0 ? state_.written : std::max(state_.written, state_.refilled);
@@ -152,10 +159,24 @@ bool Inbox::copy_out(std::uint64_t position, std::span<std::byte> into) const {
 }
 
 void Inbox::note_damage() {
-  damaged_ = true;
+  state_.damaged = 1;
+  // Stored before any letter is withdrawn, so that a new agent also ends the queue.
+  mailbox_.header->inbox.store(state_);
+  withdraw_at_ = context_.now + tuning_.damaged_queue_grace;
   ++context_.metrics.spills_damaged;
   context_.warn("the spilled queue of worker " + std::to_string(worker_) +
                 " cannot be read back: its messages fail back to their senders");
+}
+
+// The worker takes each letter by moving the claim, and moves `inbox_read` up to it once it has
+// recorded the reading. So if this exchange succeeds, the channels' read marks are final.
+void Inbox::withdraw_ring() {
+  MailboxHeader& header = *mailbox_.header;
+  if (header.stamp.load().incarnation != reader_) return;  // It has yet to set both words.
+  std::uint64_t claim = header.inbox_claim.load();
+  if ((claim & kLettersWithdrawn) != 0 || claim == header.inbox_read.load()) {
+    header.inbox_claim.compare_exchange_strong(claim, state_.tail | kLettersWithdrawn);
+  }
 }
 
 bool Inbox::refill_one() {
@@ -185,7 +206,7 @@ bool Inbox::refill_one() {
 }
 
 void Inbox::start_read() {
-  if (std::exchange(reading_, true)) return;
+  if (checking_to_ != 0 || std::exchange(reading_, true)) return;
   window_start_ = state_.refilled;
   window_.reserve(mailbox_.geometry.overflow_bytes);
   window_.resize(
@@ -193,7 +214,21 @@ void Inbox::start_read() {
   context_.host.spill_read(worker_, window_start_, window_);
 }
 
+// A queue that nobody reads would otherwise not miss its files until somebody did.
+void Inbox::start_check() {
+  if (reading_ || checking_to_ != 0 || context_.now < check_at_) return;
+  check_at_ = context_.now + tuning_.spill_check_gap;
+  const std::uint64_t from = std::max(state_.refilled, window_start_ + window_.size());
+  if (from >= state_.written) return;
+  checking_to_ = state_.written;
+  context_.host.spill_check(worker_, from, checking_to_ - from);
+}
+
 void Inbox::on_read(bool ok) {
+  if (const std::uint64_t checked_to = std::exchange(checking_to_, 0)) {
+    if (!ok && checked_to > state_.refilled && !damaged()) note_damage();
+    return;
+  }
   reading_ = false;
   if (ok) return;
   window_.clear();
@@ -223,6 +258,7 @@ void Inbox::on_written(bool ok) {
   const std::size_t count = std::exchange(writing_, 0);
   if (!ok) {
     ++context_.metrics.spill_failures;
+    check_at_ = 0;
     write_again_at_ = context_.now + 500 * kMillisecond;
     return;
   }
@@ -233,6 +269,10 @@ void Inbox::on_written(bool ok) {
 
 bool Inbox::advance() {
   can_advance_ = false;
+  if (damaged()) {
+    if (context_.now >= withdraw_at_) withdraw_ring();
+    return false;
+  }
   if (spilled_bytes() == 0) {
     if (has_files_ && !uses_disk()) {
       context_.host.spill_discard(worker_, state_.refilled, true);
@@ -242,11 +282,12 @@ bool Inbox::advance() {
     return false;
   }
   const std::uint64_t before = state_.refilled;
-  while (!damaged_ && spilled_bytes() != 0 && !can_advance_ && refill_one()) {
+  while (!damaged() && spilled_bytes() != 0 && !can_advance_ && refill_one()) {
     can_advance_ = state_.refilled - before >= kRefillPerTurn;
   }
   if (state_.refilled != before) mailbox_.header->inbox.store(state_);
-  if (state_.refilled - discarded_ >= kDiscardStep) discard_read();
+  if (state_.refilled - discarded_ >= tuning_.spill_discard_step) discard_read();
+  start_check();
   start_write();
   return state_.refilled != before;
 }

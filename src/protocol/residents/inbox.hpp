@@ -27,9 +27,10 @@ class Inbox {
   // Forgets what has not reached the worker's ring, and starts the queue that the grant names.
   void restart(const Grant& grant);
   // Letters were lost. The queue takes no more, and must be restarted once its ring is read.
-  [[nodiscard]] bool damaged() const { return damaged_; }
-  [[nodiscard]] bool ring_is_read() { return head() == state_.tail; }
-  [[nodiscard]] bool uses_disk() const { return writing_ != 0 || reading_; }
+  [[nodiscard]] bool damaged() const { return state_.damaged != 0; }
+  // Or withdrawn, because the worker took too long over a damaged queue.
+  [[nodiscard]] bool ring_is_read();
+  [[nodiscard]] bool uses_disk() const { return writing_ != 0 || reading_ || checking_to_ != 0; }
 
   [[nodiscard]] const InboxState& state() const { return state_; }
   [[nodiscard]] std::uint64_t unread() const;
@@ -50,20 +51,26 @@ class Inbox {
   void discard_read();
   void start_write();
   void start_read();
+  void start_check();
   void note_damage();
+  void withdraw_ring();
 
   Context& context_;
+  const ResidentTuning& tuning_;
   Mailbox mailbox_;
   WorkerId worker_;
+  Incarnation reader_;
   InboxState state_;
   std::uint64_t head_;
-  bool damaged_ = false;
+  Time withdraw_at_ = 0;
   bool can_advance_ = false;
 
   std::size_t writing_ = 0;
   Time write_again_at_ = 0;
   std::uint64_t discarded_ = 0;
   bool has_files_;
+  Time check_at_ = 0;
+  std::uint64_t checking_to_ = 0;  // 0 unless a check is under way.
   // A window of the files, which starts at a letter.
   bool reading_ = false;
   std::vector<std::byte> window_;

@@ -74,11 +74,6 @@ bool Resident::start(std::uint64_t request) {
   // A worker that has been on another machine meanwhile has left records there.
   const bool remembers =
       grant_.first_binding != 0 && grant_.first_binding >> kMovesShift == *number >> kMovesShift;
-  // An incarnation that died before it opened was never told.
-  const bool untold = grant_.earlier_outcomes_lost &&
-                      mailbox.header->stamp.load().incarnation != grant_.incarnation;
-  // An empty disk cannot be told from a first boot.
-  grant_.earlier_outcomes_lost = !remembers || untold;
   if (grant_.incarnation != 0) ++grant_.restarts;
   if (!remembers) grant_.first_binding = *number;
   // One that was evicted may have had events since, which its unsent messages must carry.

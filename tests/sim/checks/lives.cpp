@@ -127,7 +127,6 @@ Lifetime& Lives::opened(const Endpoint& endpoint) {
   }
   life->endpoint = &endpoint;
   life->opened_at = life->called_at = life->lively_since = timeline_.now();
-  life->told_of_lost_outcomes = endpoint.earlier_outcomes_lost();
   refresh(*life);
   timeline_.trace("{} opens", life->label());
   return *life;

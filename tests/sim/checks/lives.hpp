@@ -40,7 +40,7 @@ struct Lifetime {
   Time stopped_receiving_at = kEndOfTime;
   Time ended_at = kEndOfTime;
   bool closed = false;
-  bool told_of_lost_outcomes = false;
+  bool told_of_lost_outcomes = false;  // And it lived on.
 
   // For each incarnation of a sender, the highest send count that this one has read.
   std::map<const Lifetime*, std::uint64_t> read;

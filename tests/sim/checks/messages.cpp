@@ -202,9 +202,10 @@ void Messages::check_news(const SentMessage& sent, const News& news) {
   }
 }
 
-void Messages::confirmed(const Lifetime& reader, const MessageId& id) {
+void Messages::confirmed(const Lifetime& reader, const MessageId& id, Confirm how) {
   std::erase_if(channel(id).unconfirmed, [&](SentMessage* message) {
-    message->confirmed = message->reader == &reader && message->id <= id;
+    message->confirmed = message->reader == &reader &&
+                         (how == Confirm::individual ? message->id == id : message->id <= id);
     return message->confirmed || message->reader->ended_at != kEndOfTime;
   });
 }

@@ -27,6 +27,9 @@ struct SentMessage {
   const Lifetime* reader = nullptr;
   bool confirmed = false;
   std::optional<Fate> outcome;
+  const Lifetime* told_to =
+      nullptr;             // It was given the failure, and has not shown that it lived on.
+  bool abandoned = false;  // It had no outcome when an incarnation of its sender closed.
 };
 
 class Messages {
@@ -40,8 +43,11 @@ class Messages {
   // Refreshes the rows of the computer's workers, after a step of its agent.
   void notice_arrivals(const Computer& computer);
   void received(Lifetime& reader, const Message& message);
-  void confirmed(const Lifetime& reader, const MessageId& id);
+  void confirmed(const Lifetime& reader, const MessageId& id, Confirm how);
   void reported(const Lifetime& life, const std::vector<Outcome>& outcomes);
+  // It has acted on the failures that it was given: all, or only its own.
+  void lived_on(const Lifetime& life, Inherit inherit);
+  void closed(const Lifetime& life);
   // Its flush succeeded, and covered all that it has sent.
   void flushed(const Lifetime& life);
   // An incarnation that has closed must have been told of all that it sent.
@@ -65,6 +71,7 @@ class Messages {
     std::uint64_t send_count = 0;
     std::shared_ptr<PlainRow> row;
     bool failed = false;
+    std::vector<SentMessage*> failures_in_hand;
   };
 
   Channel& channel(const MessageId& id) { return channels_[{id.sender, id.receiver}]; }
@@ -73,7 +80,7 @@ class Messages {
   void check_order(const Channel& channel, const SentMessage& message) const;
   void check_wait(const SentMessage& message);
   void check_news(const SentMessage& sent, const News& news);
-  void settle(SentMessage& message, Fate fate);
+  void settle(const Lifetime& told, SentMessage& message, Fate fate);
   [[nodiscard]] const Lifetime* due_reader(const SentMessage& message);
   [[nodiscard]] bool is_owed(const SentMessage& message, const Fleet& fleet) const;
 

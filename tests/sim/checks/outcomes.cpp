@@ -21,8 +21,15 @@ const Lifetime* Messages::due_reader(const SentMessage& message) {
   return due ? &reader : nullptr;
 }
 
-void Messages::settle(SentMessage& message, Fate fate) {
-  if (message.outcome) violate("outcome", "{} has a second outcome", label(message.id));
+void Messages::settle(const Lifetime& told, SentMessage& message, Fate fate) {
+  const bool again = message.outcome.has_value();
+  if (again && (message.told_to == nullptr || message.told_to == &told || message.outcome != fate))
+    violate("outcome", "{} has a second outcome", label(message.id));
+  if (fate != Fate::delivered) {
+    message.told_to = &told;
+    senders_[&told].failures_in_hand.push_back(&message);
+  }
+  if (again) return;
   message.outcome = fate;
   if (fate == Fate::delivered) {
     if (message.confirmed) return;
@@ -34,12 +41,7 @@ void Messages::settle(SentMessage& message, Fate fate) {
   }
   senders_[message.sender].failed = true;
   // Closing gives up on whatever is under way.
-  const auto& lives = lives_.of(message.id.sender);
-  if (fate == Fate::unknown && std::ranges::any_of(lives, [&](const Lifetime* life) {
-        return life->closed && life->ended_at == timeline_.now();
-      })) {
-    return;
-  }
+  if (fate == Fate::unknown && message.abandoned) return;
   if (const Lifetime* reader = due_reader(message)) {
     violate("needless failure", "{}, sent at {:.3f}, ended as {} though {} was there for it",
             label(message.id), seconds(message.sent_at), name(fate), reader->label());
@@ -66,9 +68,25 @@ void Messages::reported(const Lifetime& life, const std::vector<Outcome>& outcom
       for (auto number = std::max<std::uint64_t>(from, 1); number <= list.size(); ++number) {
         SentMessage& message = list[number - 1];
         if (message.id > last) break;
-        settle(message, fate);
+        settle(life, message, fate);
         tally_.inherited_failures += own ? 0 : 1;
       }
+    }
+  }
+}
+
+void Messages::lived_on(const Lifetime& life, Inherit inherit) {
+  for (SentMessage* message : std::exchange(senders_[&life].failures_in_hand, {})) {
+    if (inherit == Inherit::take || message->sender == &life) message->told_to = nullptr;
+  }
+}
+
+void Messages::closed(const Lifetime& life) {
+  for (const WorkerId peer : lives_.ids()) {
+    const auto way = channels_.find({life.worker, peer});
+    if (way == channels_.end()) continue;
+    for (auto& [incarnation, list] : way->second.sent) {
+      for (SentMessage& message : list) message.abandoned |= !message.outcome;
     }
   }
 }
@@ -92,7 +110,7 @@ void Messages::require_all_reported(const Lifetime& life) {
 // A dead sender's successor hears only of failures, or else that the records are gone.
 bool Messages::is_owed(const SentMessage& message, const Fleet& fleet) const {
   const Lifetime& sender = *message.sender;
-  if (message.outcome) return false;
+  if (message.outcome && message.told_to == nullptr) return false;
   if (sender.ended_at == kEndOfTime) return true;
   if (message.confirmed || fleet.worker(sender.worker)->retired) return false;
   const auto& lives = lives_.of(sender.worker);

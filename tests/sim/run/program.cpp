@@ -7,6 +7,7 @@ namespace {
 constexpr Time kLongestSleep = 100 * kMillisecond;
 // The longest pause that must not get a worker flagged.
 constexpr Time kShortPause = 300 * kMillisecond;
+constexpr Caller kOnlyThread = 1;
 
 // Payloads are slices of this, so that the judge need not copy them.
 Bytes noise() {
@@ -57,6 +58,10 @@ void Program::close(Time patience, Time downtime) {
   downtime_ = downtime;
   life_->stopped_receiving_at = timeline_.now();
   if (habits_.confirm == Confirm::automatic) confirm_some();
+  endpoint().finish_message();
+  endpoint().ledger().failures().closing(kOnlyThread);
+  judge_.messages.lived_on(*life_, process_->inherit);
+  life_->told_of_lost_outcomes = told_of_loss_;
   endpoint().begin_close();
   flush_target_ = endpoint().ledger().flush_target();
   process_->ring_if_needed();
@@ -89,6 +94,9 @@ void Program::flood(WorkerId peer, std::size_t count) {
 void Program::heal() {
   runs_from_ = reads_from_ = outcomes_from_ = downtime_ = 0;
   close_by_ = flood_left_ = 0;
+  healed_ = true;
+  // Somebody must answer for what it has left to its successor.
+  if (process_ && process_->inherit == Inherit::leave) kill(0);
   wake_within(0);
 }
 
@@ -102,7 +110,8 @@ void Program::step() {
   endpoint().show_life(computer_.now());
   if (state_ == State::closing) return try_to_finish_closing();
   work();
-  if (state_ == State::draining && endpoint().drained()) close(kSecond, downtime_);
+  if (life_ != nullptr && state_ == State::draining && endpoint().drained())
+    close(kSecond, downtime_);
 }
 
 bool Program::open() {
@@ -111,7 +120,9 @@ bool Program::open() {
     return false;
   }
   if (!process_) {
-    habits_ = {.confirm = random_.one_in(3) ? Confirm::manual : Confirm::automatic,
+    habits_ = {.confirm = random_.pick(
+                   {Confirm::automatic, Confirm::automatic, Confirm::manual, Confirm::individual}),
+               .fatal_failure_rarity = random_.pick<std::uint64_t>({2, 100'000, 100'000}),
                .reply_rarity = random_.pick<std::uint64_t>({3, 20, 1000}),
                .query_rarity = random_.pick<std::uint64_t>({3, 30, 100'000}),
                .tick_rarity = random_.pick<std::uint64_t>({1, 10, 100'000}),
@@ -122,11 +133,17 @@ bool Program::open() {
     if (random_.one_in(3)) habits_.favourite = random_.pick(computer_.fleet.workers).id;
     process_.emplace(computer_, worker_, habits_.confirm,
                      [this] { wake_within(random_.spread(5 * kMicrosecond, 500 * kMicrosecond)); });
+    // Only a successor, since healing replaces it.
+    if (!healed_ && !judge_.lives.of(worker_).empty() && random_.one_in(8))
+      process_->inherit = Inherit::leave;
   }
   if (!process_->try_open()) return false;
   life_ = &judge_.lives.opened(endpoint());
   state_ = State::working;
   unconfirmed_.clear();
+  outcomes_calls_ = 0;
+  told_of_loss_ =
+      endpoint().ledger().failures().take_lost(kOnlyThread) && process_->inherit == Inherit::take;
   next_send_ = timeline_.now();
   return true;
 }
@@ -135,7 +152,7 @@ void Program::work() {
   const bool reads = timeline_.now() >= reads_from_;
   const bool takes_outcomes = timeline_.now() >= outcomes_from_;
   if (reads) read_messages();
-  if (takes_outcomes) judge_.messages.reported(*life_, endpoint().ledger().outcomes());
+  if (takes_outcomes && !take_outcomes()) return kill(random_.spread(kMillisecond, kSecond));
   if (orders_.asking && random_.one_in(habits_.query_rarity)) {
     judge_.answers.ask_anything({computer_, process_->queries(), life_});
   }
@@ -150,6 +167,17 @@ void Program::work() {
   if (process_->sleep(interest) != 0) wake_within(random_.spread(kMicrosecond, kMillisecond));
 }
 
+// Returns false if the program crashes over what it was told.
+bool Program::take_outcomes() {
+  judge_.messages.lived_on(*life_, process_->inherit);
+  if (++outcomes_calls_ == 2) life_->told_of_lost_outcomes = told_of_loss_;
+  const std::vector<Outcome> outcomes = endpoint().ledger().outcomes(kOnlyThread);
+  judge_.messages.reported(*life_, outcomes);
+  const bool bad_news = std::ranges::any_of(
+      outcomes, [](const Outcome& outcome) { return outcome.fate != Fate::delivered; });
+  return healed_ || !bad_news || !random_.one_in(habits_.fatal_failure_rarity);
+}
+
 void Program::read_messages() {
   for (std::size_t count = 0; count < habits_.batch; ++count) {
     if (habits_.confirm == Confirm::automatic) confirm_some();
@@ -159,17 +187,21 @@ void Program::read_messages() {
     unconfirmed_.push_back(message->id);
     if (orders_.sending && random_.one_in(habits_.reply_rarity)) send_one(message->sender);
   }
-  if (habits_.confirm == Confirm::manual && random_.one_in(2)) confirm_some();
+  if (habits_.confirm != Confirm::automatic && random_.one_in(2)) confirm_some();
 }
 
 // In automatic mode there is at most one, and the caller's next call confirms it.
 void Program::confirm_some() {
   if (unconfirmed_.empty()) return;
+  for (std::size_t index = 1; habits_.confirm == Confirm::individual && index < unconfirmed_.size();
+       ++index) {
+    std::swap(unconfirmed_[index], unconfirmed_[random_.below(index + 1)]);
+  }
   const std::size_t count = 1 + random_.below(unconfirmed_.size());
   const std::size_t most = orders_.sending ? count : unconfirmed_.size();
   for (const MessageId& id : std::span(unconfirmed_).first(most)) {
-    judge_.messages.confirmed(*life_, id);
-    if (habits_.confirm == Confirm::manual && !endpoint().confirm(id)) {
+    judge_.messages.confirmed(*life_, id, habits_.confirm);
+    if (habits_.confirm != Confirm::automatic && !endpoint().confirm(id)) {
       violate("confirm", "{} could not be confirmed", label(id));
     }
   }
@@ -214,11 +246,19 @@ void Program::try_to_finish_closing() {
     return alarm_.ring_by(close_by_);
   }
   const bool flushed = ledger.verdict(flush_target_).has_value();
-  const std::vector<Outcome> outcomes = endpoint().finish_close();
+  endpoint().finish_close();
   const Lifetime& life = *life_;
+  judge_.messages.closed(life);
+  // Some exit without asking, and some die as soon as they have.
+  if (!random_.one_in(3)) {
+    judge_.messages.reported(life, ledger.outcomes(kOnlyThread));
+    judge_.messages.require_all_reported(life);
+  }
+  if (!random_.one_in(3)) {
+    ledger.failures().forget_taken();
+    judge_.messages.lived_on(life, process_->inherit);
+  }
   end(true);
-  judge_.messages.reported(life, outcomes);
-  judge_.messages.require_all_reported(life);
   if (flushed) judge_.messages.flushed(life);
   computer_.wake_agent();
 }

@@ -43,6 +43,7 @@ class Program {
   // Drawn afresh for each incarnation.
   struct Habits {
     Confirm confirm = Confirm::automatic;
+    std::uint64_t fatal_failure_rarity = 0;  // Of dying with word of a failure in hand.
     Time send_gap = kEndOfTime;
     std::uint64_t reply_rarity = 0;
     std::uint64_t query_rarity = 0;
@@ -55,6 +56,7 @@ class Program {
   bool open();
   void work();
   void read_messages();
+  bool take_outcomes();
   void confirm_some();
   void send_due();
   bool send(WorkerId peer, std::size_t bytes);
@@ -81,6 +83,9 @@ class Program {
   WorkerId flood_peer_ = 0;
   std::size_t flood_left_ = 0;
   std::size_t ticks_due_ = 0;
+  bool told_of_loss_ = false;
+  unsigned outcomes_calls_ = 0;
+  bool healed_ = false;
 
   // True times.
   Time runs_from_ = 0;

@@ -128,7 +128,8 @@ void AgentProcess::finish_disk_work(Time now) {
     const bool ok = perform(job);
     in_node([&] {
       if (job.kind == SpillJob::Kind::write) node_->on_spill_written(job.worker, ok, now);
-      if (job.kind == SpillJob::Kind::read) node_->on_spill_read(job.worker, ok, now);
+      if (job.kind == SpillJob::Kind::read || job.kind == SpillJob::Kind::check)
+        node_->on_spill_read(job.worker, ok, now);
     });
   }
 }
@@ -137,6 +138,7 @@ bool AgentProcess::perform(const SpillJob& job) {
   Disk& disk = computer_.disk;
   if (job.kind == SpillJob::Kind::write) return disk.write_spill(job.worker, job.offset, job.from);
   if (job.kind == SpillJob::Kind::read) return disk.read_spill(job.worker, job.offset, job.into);
+  if (job.kind == SpillJob::Kind::check) return disk.has_spill(job.worker, job.offset, job.count);
   disk.discard_spill(job.worker, job.offset, job.kind == SpillJob::Kind::discard_all);
   return true;
 }
@@ -237,6 +239,10 @@ void AgentProcess::spill_write(WorkerId worker, std::uint64_t offset, Bytes byte
 
 void AgentProcess::spill_read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) {
   queue({.kind = SpillJob::Kind::read, .worker = worker, .offset = offset, .into = into});
+}
+
+void AgentProcess::spill_check(WorkerId worker, std::uint64_t offset, std::uint64_t count) {
+  queue({SpillJob::Kind::check, worker, offset, count});
 }
 
 void AgentProcess::spill_discard(WorkerId worker, std::uint64_t offset, bool all) {

@@ -45,6 +45,7 @@ class AgentProcess final : public Host {
   void store(Bytes record) override;
   void spill_write(WorkerId worker, std::uint64_t offset, Bytes bytes) override;
   void spill_read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) override;
+  void spill_check(WorkerId worker, std::uint64_t offset, std::uint64_t count) override;
   void spill_discard(WorkerId worker, std::uint64_t offset, bool all) override;
   [[nodiscard]] Time wall_clock() override;
   void log(LogLevel level, std::string_view line) override;
@@ -56,10 +57,11 @@ class AgentProcess final : public Host {
     Disk::Record record;
   };
   struct SpillJob {
-    enum class Kind : std::uint8_t { write, read, discard, discard_all };
+    enum class Kind : std::uint8_t { write, read, check, discard, discard_all };
     Kind kind = Kind::write;
     WorkerId worker = 0;
     std::uint64_t offset = 0;
+    std::uint64_t count = 0;
     Bytes from = {};
     std::span<std::byte> into = {};
     Time due = 0;

@@ -37,14 +37,16 @@ bool Disk::write_spill(WorkerId worker, std::uint64_t offset, Bytes bytes) {
   return full == 0;
 }
 
-bool Disk::read_spill(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) const {
+bool Disk::has_spill(WorkerId worker, std::uint64_t offset, std::uint64_t count) const {
   const auto found = spills_.find(worker);
-  if (found == spills_.end()) return false;
-  const Spill& spill = found->second;
-  if (offset < spill.start || offset - spill.start > spill.bytes.size()) return false;
-  const Bytes rest = spill.bytes.bytes().subspan(offset - spill.start);
-  if (rest.size() < into.size()) return false;
-  std::ranges::copy(rest.first(into.size()), into.begin());
+  return found != spills_.end() && offset >= found->second.start &&
+         offset + count <= found->second.start + found->second.bytes.size();
+}
+
+bool Disk::read_spill(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) const {
+  if (!has_spill(worker, offset, into.size())) return false;
+  const Spill& spill = spills_.at(worker);
+  std::ranges::copy(spill.bytes.bytes().subspan(offset - spill.start, into.size()), into.begin());
   return true;
 }
 
@@ -63,7 +65,7 @@ bool Disk::damage_spills() {
     any = true;
     const std::size_t place = random_.below(spill.bytes.size());
     if (random_.one_in(3)) {
-      spill.bytes.truncate(place);
+      spill.bytes.truncate(random_.one_in(2) ? place : 0);
     } else {
       spill.bytes.data()[place] ^= static_cast<std::byte>(1U << random_.below(8));
     }

@@ -27,6 +27,7 @@ class Disk {
 
   bool write_spill(WorkerId worker, std::uint64_t offset, Bytes bytes);
   bool read_spill(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) const;
+  [[nodiscard]] bool has_spill(WorkerId worker, std::uint64_t offset, std::uint64_t count) const;
   void discard_spill(WorkerId worker, std::uint64_t offset, bool all);
   void remove_spills() { spills_.clear(); }
   // The window that is kept.
@@ -35,7 +36,7 @@ class Disk {
     const auto found = spills_.find(worker);
     return found == spills_.end() ? 0 : found->second.bytes.size();
   }
-  // Flips a bit in each spill, or cuts off its end. Says whether there was any.
+  // Flips a bit in each spill, cuts off its end, or removes it. Says whether there was any.
   bool damage_spills();
 
   Time latency = 2 * kMillisecond;

@@ -26,7 +26,8 @@ bool WorkerProcess::try_open() {
     mailbox().header->worker_waits_for.fetch_or(kWakeControl);
     return false;
   }
-  endpoint_.emplace(view(), mailbox(), *grant, confirm_, computer_.now());
+  endpoint_.emplace(view(), mailbox(), *grant, confirm_, computer_.now(),
+                    Heir{inherit, grant->load().incarnation * 0x9e3779b97f4a7c15});
   return true;
 }
 

@@ -24,6 +24,8 @@ class WorkerProcess {
   // Asks to be woken for these reasons, and returns those that hold already.
   unsigned sleep(unsigned interest);
 
+  Inherit inherit = Inherit::take;  // Until it is open.
+
  private:
   [[nodiscard]] View view() const { return View(view_->base()); }
 

@@ -1,0 +1,204 @@
+"""Who has which message, so that no thread or task confirms one that another is still handling.
+
+The native worker always confirms single messages. These classes build the three modes on that.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import signal
+import sys
+import threading
+import weakref
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any, TypeAlias
+
+from . import _native
+from ._native import Message
+from ._values import Confirm, MessageId
+
+# A thread, a greenlet or an asyncio task.
+Handler: TypeAlias = Any
+
+# While messages keep coming, the handlers that have ended are looked for only this often.
+RECEIVES_PER_SWEEP = 64
+
+_failed_threads: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+_excepthook: object = None
+
+
+def _watch_for_failed_threads() -> None:
+    """A thread keeps no record of how it ended, so this goes in front of the program's hook."""
+    global _excepthook
+    previous = threading.excepthook
+
+    def note(failure: threading.ExceptHookArgs) -> None:
+        if failure.thread is not None:
+            _failed_threads.add(failure.thread)
+        previous(failure)
+
+    threading.excepthook = _excepthook = note
+
+
+def current_thread() -> Handler:
+    if (gevent := sys.modules.get("gevent")) is not None:
+        if isinstance(greenlet := gevent.getcurrent(), gevent.Greenlet):
+            return greenlet
+    thread = threading.current_thread()
+    if threading.excepthook is not _excepthook and thread is not threading.main_thread():
+        _watch_for_failed_threads()
+    return thread
+
+
+def current_task() -> Handler:
+    try:
+        return asyncio.current_task() or current_thread()
+    except RuntimeError:  # No loop is running.
+        return current_thread()
+
+
+def is_running(handler: Handler) -> bool:
+    if isinstance(handler, threading.Thread):
+        return handler.is_alive()
+    return not (handler.done() if isinstance(handler, asyncio.Task) else handler.ready())
+
+
+def has_returned(handler: Handler) -> bool:
+    """Whether it has ended, and not by an exception or by being cancelled."""
+    if is_running(handler):
+        return False
+    if isinstance(handler, threading.Thread):
+        return handler not in _failed_threads
+    if isinstance(handler, asyncio.Task):
+        # Only a task that raised keeps a stack. Asking for its exception would hide it from the log.
+        return not handler.cancelled() and not handler.get_stack(limit=1)
+    return bool(handler.successful()) and not isinstance(handler.value, BaseException)
+
+
+def _in_signal_handler() -> bool:
+    handlers = map(signal.getsignal, signal.valid_signals())
+    codes = {getattr(getattr(one, "func", one), "__code__", None) for one in handlers}
+    frame = sys._getframe().f_back
+    while frame is not None and frame.f_code not in codes:
+        frame = frame.f_back
+    return frame is not None
+
+
+class Individual:
+    """`Confirm.INDIVIDUAL`, where it does not matter who has a message."""
+
+    def receiving(self, worker: object, handler: Handler) -> None:
+        """The handler asks for a message."""
+
+    def idle(self, worker: object) -> None:
+        """It got none."""
+
+    def received(self, handler: Handler, message: Message) -> None:
+        """It got this one."""
+
+    def confirm(self, worker: object, handler: Handler, id: MessageId) -> None:
+        _native.confirm(worker, *id)
+
+    def closing(self, worker: object, handler: Handler) -> bool:
+        """Whether another handler is still at work, and may yet confirm its message."""
+        return any(other is not handler and is_running(other) for other in self._handlers())
+
+    def _handlers(self) -> Iterable[Handler]:
+        return ()
+
+
+class Automatic(Individual):
+    """A message is confirmed when its handler comes back for another, or has returned."""
+
+    def __init__(self) -> None:
+        self._in_hand: dict[
+            Handler, list[Message]
+        ] = {}  # A task may have several receives under way.
+        self._receives = 0
+
+    def receiving(self, worker: object, handler: Handler) -> None:
+        for message in self._in_hand.pop(handler, ()):
+            _native.confirm_message(worker, message)
+        if self._in_hand:
+            self._receives += 1
+            if self._receives % RECEIVES_PER_SWEEP == 0:
+                self.idle(worker)
+
+    def idle(self, worker: object) -> None:
+        for handler in list(self._in_hand):
+            if not is_running(handler):
+                for message in self._in_hand.pop(handler, ()):
+                    if has_returned(handler):
+                        _native.confirm_message(worker, message)
+
+    def received(self, handler: Handler, message: Message) -> None:
+        self._in_hand.setdefault(handler, []).append(message)
+
+    def closing(self, worker: object, handler: Handler) -> bool:
+        # A signal may have come in the middle of the handling.
+        if handler in self._in_hand and not _in_signal_handler():
+            self.receiving(worker, handler)
+        self.idle(worker)
+        return super().closing(worker, handler)
+
+    def _handlers(self) -> Iterable[Handler]:
+        return list(self._in_hand)
+
+
+@dataclass(slots=True)
+class Run:
+    """Consecutive messages of one channel."""
+
+    incarnation: int
+    first: int
+    last: int
+
+
+class Manual(Individual):
+    """`confirm` covers the channel's earlier messages, except those that another handler has."""
+
+    def __init__(self) -> None:
+        self._lock = threading.RLock()
+        self._runs: dict[int, dict[Handler, deque[Run]]] = {}  # By sender.
+
+    def received(self, handler: Handler, message: Message) -> None:
+        sender, _, incarnation, number = message.id
+        with self._lock:
+            runs = self._runs.setdefault(sender, {}).setdefault(handler, deque())
+            if runs and (runs[-1].incarnation, runs[-1].last + 1) == (incarnation, number):
+                runs[-1].last = number
+            else:
+                runs.append(Run(incarnation, number, number))
+
+    def confirm(self, worker: object, handler: Handler, id: MessageId) -> None:
+        _native.confirm(worker, *id)
+        sender, receiver, incarnation, number = id
+        with self._lock:
+            channel = self._runs.get(sender, {})
+            for holder, runs in list(channel.items()):
+                if holder is handler or _holds(runs, incarnation, number) or has_returned(holder):
+                    while runs and ((run := runs[0]).incarnation, run.first) <= id[2:]:
+                        _native.confirm(worker, sender, receiver, run.incarnation, run.first)
+                        run.first += 1
+                        if run.first > run.last:
+                            runs.popleft()
+                    if not runs:
+                        del channel[holder]
+
+    def _handlers(self) -> Iterable[Handler]:
+        with self._lock:
+            return {handler for channel in self._runs.values() for handler in channel}
+
+
+def _holds(runs: Iterable[Run], incarnation: int, number: int) -> bool:
+    for run in runs:
+        if (run.incarnation, run.last) >= (incarnation, number):
+            return (run.incarnation, run.first) <= (incarnation, number)
+    return False
+
+
+def confirming(mode: Confirm) -> Individual:
+    modes = {Confirm.AUTOMATIC: Automatic, Confirm.MANUAL: Manual, Confirm.INDIVIDUAL: Individual}
+    return modes[Confirm(mode)]()

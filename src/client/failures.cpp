@@ -1,0 +1,108 @@
+#include "client/failures.hpp"
+
+#include <algorithm>
+
+namespace hearsay {
+
+Failures::Failures(const Mailbox& mailbox, const Grant& grant, Heir heir, std::size_t columns)
+    : log_(mailbox.header->failures), incarnation_(grant.incarnation), heir_(heir) {
+  const std::uint64_t collected_by = log_.collected_by.load();
+  const auto is_left = [&](Incarnation holder) {
+    return holder != 0 && (holder ^ heir.process) != collected_by;
+  };
+  // The first start on a machine cannot be told from the first after it was wiped. Each word is
+  // written before the one that it replaces, in case this process dies in between.
+  lost_ = log_.lost.load() != 0 || is_left(log_.overflowed.load()) ||
+          log_.records_from.load() != grant.first_binding;
+  if (lost_) log_.lost.store(incarnation_);
+  log_.overflowed.store(0);
+  log_.records_from.store(grant.first_binding);
+
+  const std::size_t used = std::min<std::uint64_t>(log_.used.load(), FailureLog::kCapacity);
+  for (LoggedFailure& place : std::span(log_.failures).first(used)) {
+    const MessageId& last = place.outcome.last;
+    // One that its channel has yet to pass was logged just before a crash, and is still there.
+    const bool left =
+        is_left(place.holder.load()) && last.receiver < columns &&
+        Mark{last.incarnation, last.number} <= mailbox.contact(last.receiver).reported.load();
+    place.holder.store(left ? incarnation_ : 0);
+    if (!left) continue;
+    kept_.push_back({place.outcome, heir.inherit == Inherit::take ? &place.holder : nullptr});
+    untaken_ = true;
+  }
+}
+
+std::atomic<Incarnation>* Failures::find_place(const Outcome& failure) {
+  while (first_free_ < FailureLog::kCapacity && log_.failures[first_free_].holder.load() != 0) {
+    ++first_free_;
+  }
+  if (first_free_ == FailureLog::kCapacity) return nullptr;
+  LoggedFailure& place = log_.failures[first_free_++];
+  if (log_.used.load() < first_free_) log_.used.store(first_free_);
+  place.outcome = failure;
+  place.holder.store(incarnation_);
+  return &place.holder;
+}
+
+void Failures::add(const Outcome& failure) {
+  const bool stays = heir_.inherit == Inherit::leave && failure.last.incarnation != incarnation_;
+  std::atomic<Incarnation>* holder = find_place(failure);
+  if (holder == nullptr) {
+    holder = stays ? &log_.lost : &log_.overflowed;
+    holder->store(incarnation_);
+  }
+  kept_.push_back({failure, stays ? nullptr : holder});
+  untaken_ = true;
+}
+
+void Failures::take(Caller caller, std::vector<Outcome>& out) {
+  if (!std::exchange(untaken_, false)) return;
+  for (Kept& kept : kept_) {
+    if (kept.taker != kNobody) continue;
+    kept.taker = caller;
+    out.push_back(kept.outcome);
+  }
+}
+
+bool Failures::take_lost(Caller caller) {
+  if (heir_.inherit == Inherit::take && lost_taker_ == kNobody) lost_taker_ = caller;
+  return lost_;
+}
+
+void Failures::free(std::atomic<Incarnation>& holder) const {
+  Incarnation own = incarnation_;
+  holder.compare_exchange_strong(own, 0);
+}
+
+template <class Done>
+void Failures::forget(Done done) {
+  if (kept_.empty()) return;
+  std::erase_if(kept_, [&](const Kept& kept) {
+    if (kept.taker == kNobody || !done(kept.taker)) return false;
+    if (kept.holder != nullptr && kept.holder != &log_.overflowed) free(*kept.holder);
+    return true;
+  });
+  first_free_ = 0;
+  if (std::ranges::count(kept_, &log_.overflowed, &Kept::holder) == 0) free(log_.overflowed);
+}
+
+void Failures::came_back(Caller caller) {
+  forget([&](Caller taker) { return taker == caller; });
+  if (lost_ && lost_taker_ == caller && std::exchange(lost_is_taken_, true)) free(log_.lost);
+}
+
+void Failures::closing(Caller caller) {
+  if (lost_taker_ == caller) lost_is_taken_ = true;
+  came_back(caller);
+}
+
+void Failures::note_collected() {
+  if (heir_.inherit == Inherit::take) log_.collected_by.store(incarnation_ ^ heir_.process);
+}
+
+void Failures::forget_taken() {
+  forget([](Caller) { return true; });
+  if (lost_taker_ != kNobody) free(log_.lost);
+}
+
+}  // namespace hearsay

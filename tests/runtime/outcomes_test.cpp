@@ -1,0 +1,262 @@
+// Word of a failure outlives its reader, and `delivered` is never said of an unhandled message.
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <fstream>
+#include <future>
+#include <thread>
+
+#include "running_fleet.hpp"
+
+namespace hearsay::test {
+namespace {
+
+using Numbers = std::vector<std::tuple<std::uint64_t, std::uint64_t, Fate>>;
+
+// Joins like neighbours, since ranges are cut wherever a status happened to end.
+Numbers numbers_of(const std::vector<Outcome>& outcomes) {
+  Numbers numbers;
+  for (const auto& [first, last, fate] : outcomes) {
+    if (!numbers.empty() && std::get<Fate>(numbers.back()) == fate) {
+      std::get<1>(numbers.back()) = last.number;
+    } else {
+      numbers.emplace_back(first.number, last.number, fate);
+    }
+  }
+  return numbers;
+}
+
+// Whether the thread sleeps on a futex that processes share, as only the library's waits do.
+bool sleeps(pid_t thread) {
+  std::ifstream call("/proc/self/task/" + std::to_string(thread) + "/syscall");
+  long number = 0;
+  unsigned long word = 0;
+  unsigned long operation = 0;
+  call >> number >> std::hex >> word >> operation;
+  return number == SYS_futex && operation == FUTEX_WAIT_BITSET;
+}
+
+class Outcomes : public testing::Test {
+ protected:
+  // Message 1 from w0 to w1 fails. Its sender knows only from a flush.
+  std::unique_ptr<Worker> sender_with_failure() {
+    auto sender = fleet.open(0);
+    auto receiver = fleet.open(1);
+    failed = send(*sender, 1, "x");
+    receive(*receiver);
+    receiver.reset();
+    EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
+    return sender;
+  }
+
+  [[nodiscard]] bool is_told(Worker& worker) const {
+    return std::ranges::any_of(worker.outcomes(), [&](const Outcome& outcome) {
+      return outcome.first <= failed && failed <= outcome.last && outcome.fate == Fate::unknown;
+    });
+  }
+  // The worker then crashes.
+  [[nodiscard]] bool successor_is_told() const { return is_told(*fleet.open(0)); }
+
+  RunningFleet fleet{{.machines = 2, .workers = 3, .settings = kPatient}};
+  MessageId failed;
+};
+
+TEST_F(Outcomes, AFailureIsToldAgainUntilItsReaderLivesOn) {
+  EXPECT_TRUE(is_told(*sender_with_failure()));
+  EXPECT_TRUE(successor_is_told());
+  auto survivor = fleet.open(0);
+  EXPECT_TRUE(is_told(*survivor));
+  EXPECT_TRUE(readable(survivor->fd(kOutcomes)));
+  EXPECT_FALSE(is_told(*survivor));
+  survivor.reset();
+  EXPECT_FALSE(successor_is_told());
+}
+
+TEST_F(Outcomes, AnotherThreadDoesNotAnswerForAFailure) {
+  auto sender = sender_with_failure();
+  EXPECT_TRUE(is_told(*sender));
+  std::thread([&] {
+    EXPECT_FALSE(is_told(*sender));
+    must(sender->close(patiently()));
+  }).join();
+  EXPECT_TRUE(successor_is_told());
+}
+
+TEST_F(Outcomes, ClosingKeepsTheFailuresThatWereNeverTaken) {
+  must(sender_with_failure()->close(patiently()));
+  must(fleet.open(0)->close(patiently()));
+  const auto heir = fleet.open(0);
+  EXPECT_TRUE(is_told(*heir));
+  must(heir->close(patiently()));
+  EXPECT_FALSE(successor_is_told());
+}
+
+TEST_F(Outcomes, AFailureTakenAfterClosingIsNotToldAgain) {
+  for (const bool destroyed_first : {true, false}) {
+    auto sender = sender_with_failure();
+    must(sender->close(patiently()));
+    EXPECT_TRUE(is_told(*sender));
+    if (destroyed_first) sender.reset();
+    EXPECT_FALSE(successor_is_told());
+  }
+}
+
+TEST_F(Outcomes, AClosedHandleTakesNothingFromItsSuccessor) {
+  auto sender = sender_with_failure();
+  must(sender->close(patiently()));
+  auto successor = fleet.open(0);
+  EXPECT_TRUE(is_told(*sender));
+  sender.reset();
+  EXPECT_TRUE(is_told(*successor));
+  successor.reset();
+  EXPECT_TRUE(successor_is_told());
+}
+
+TEST_F(Outcomes, ABorrowerIsToldAndLeavesEverything) {
+  sender_with_failure();
+  {
+    const auto tool =
+        must(Worker::open({.fleet = fleet.file(), .name = "w0", .inherit = Inherit::leave}));
+    EXPECT_TRUE(tool->earlier_outcomes_lost());
+    EXPECT_TRUE(is_told(*tool));
+    must(tool->close(patiently()));
+    EXPECT_FALSE(is_told(*tool));
+  }
+  const auto heir = fleet.open(0);
+  EXPECT_TRUE(heir->earlier_outcomes_lost());
+  EXPECT_TRUE(is_told(*heir));
+}
+
+TEST_F(Outcomes, LostRecordsAreToldOfUntilSomebodyAsksAndLivesOn) {
+  must(fleet.open(0)->close(patiently()));
+  for (const int calls : {0, 1, 2}) {
+    const auto worker = fleet.open(0);
+    EXPECT_TRUE(worker->earlier_outcomes_lost()) << calls;
+    for (int call = 0; call < calls; ++call) std::ignore = worker->outcomes();
+  }
+  EXPECT_FALSE(fleet.open(0)->earlier_outcomes_lost());
+}
+
+TEST_F(Outcomes, MoreFailuresThanTheLogHoldsAreToldAsLostRecords) {
+  const auto first = fleet.open(0);
+  EXPECT_TRUE(first->earlier_outcomes_lost());
+  must(first->close(patiently()));
+  // Each gives up on one message to a worker that is not running.
+  for (int round = 0; round < 513; ++round) {
+    const auto worker = fleet.open(0);
+    send(*worker, 2, "");
+    EXPECT_EQ(code_of(worker->close(Clock::now())), Errc::timed_out);
+  }
+  const auto heir = fleet.open(0);
+  EXPECT_EQ(heir->outcomes().size(), 512U);
+  EXPECT_TRUE(heir->earlier_outcomes_lost());
+}
+
+TEST_F(Outcomes, NoDeletedFileLetsTwoHandlesShareAMailbox) {
+  const auto first = fleet.open(0);
+  for (const auto& entry : std::filesystem::directory_iterator(fleet.run_folder(0))) {
+    const auto& file = entry.path();
+    if (file.stem() == "worker-0" && file.extension() != ".mailbox") std::filesystem::remove(file);
+  }
+  EXPECT_EQ(code_of(fleet.try_open(0)), Errc::name_in_use);
+  pass(*first, *fleet.open(1));
+}
+
+TEST_F(Outcomes, FlushesThatOverlapBothFail) {
+  const auto sender = fleet.open(0);
+  auto receiver = fleet.open(1);
+  send(*sender, 1, "x");
+  receive(*receiver);
+  // A flush that began only after the other had ended would rightly succeed.
+  std::atomic<pid_t> waiter = 0;
+  auto other = std::async(std::launch::async, [&] {
+    waiter = gettid();
+    return code_of(sender->flush(patiently()));
+  });
+  ASSERT_TRUE(eventually([&] { return waiter != 0 && sleeps(waiter); }));
+  const pid_t self = gettid();
+  const std::jthread crash([&] {
+    EXPECT_TRUE(eventually([&] { return sleeps(self); }));
+    receiver.reset();
+  });
+  EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
+  EXPECT_EQ(other.get(), Errc::undelivered);
+}
+
+TEST_F(Outcomes, AnEventLoopFlushesAndClosesWithoutWaiting) {
+  const auto sender = fleet.open(0);
+  const auto receiver = fleet.open(1);
+  send(*sender, 1, "x");
+  EXPECT_EQ(code_of(sender->flush_first(1, Clock::now())), Errc::timed_out);
+  send(*sender, 2, "to a worker that never runs");
+  sender->begin_close();
+  EXPECT_EQ(code_of(sender->try_send(1, {})), Errc::closed);
+  must(receiver->confirm(must(receiver->receive(patiently())).id));
+  EXPECT_TRUE(eventually([&] { return !sender->outcomes().empty(); }));
+  EXPECT_TRUE(readable(sender->fd(kFlush)));
+  must(sender->flush_first(1, Clock::now()));
+  EXPECT_EQ(code_of(sender->close(Clock::now())), Errc::timed_out);
+}
+
+TEST_F(Outcomes, AMessageConfirmedOutOfTurnSaysNothingOfEarlierOnes) {
+  const auto sender = fleet.open(0);
+  auto receiver = must(fleet.try_open(1, 30s, Confirm::individual));
+  std::vector<MessageId> ids;
+  for (int count = 0; count < 5; ++count) {
+    ids.push_back(send(*sender, 1, "x"));
+    receive(*receiver);
+  }
+  for (const int index : {4, 1, 3, 0, 1}) must(receiver->confirm(ids.at(index)));
+  must(receiver->close(patiently()));
+  EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
+  EXPECT_EQ(numbers_of(sender->outcomes()),
+            (Numbers{{1, 2, Fate::delivered}, {3, 5, Fate::unknown}}));
+}
+
+TEST_F(Outcomes, ClosingLeavesAnotherThreadsMessageIntactAndUnconfirmed) {
+  const auto sender = fleet.open(0);
+  const auto receiver = fleet.open(1);
+  const std::string payload = noise(300'000);
+  send(*sender, 1, payload);
+  const Message message = must(receiver->receive(patiently()));
+  std::thread([&] { must(receiver->close(Clock::now())); }).join();
+  EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
+  EXPECT_EQ(numbers_of(sender->outcomes()), (Numbers{{1, 1, Fate::unknown}}));
+
+  const auto successor = fleet.open(1);
+  for (int count = 0; count < 20; ++count) pass(*sender, *successor, std::string(300'000, 'z'));
+  EXPECT_TRUE(as_text(message.payload) == payload);
+}
+
+TEST_F(Outcomes, ClosingConfirmsTheMessageOfAThreadThatHasEnded) {
+  const auto sender = fleet.open(0);
+  const auto receiver = fleet.open(1);
+  send(*sender, 1, "x");
+  std::thread([&] { receive(*receiver); }).join();
+  must(receiver->close(patiently()));
+  must(sender->flush(patiently()));
+}
+
+TEST_F(Outcomes, SendersHearOfVanishedFilesThoughTheReaderNeverReads) {
+  const auto sender = fleet.open(0);
+  const auto receiver = fleet.open(1);
+  const auto observer = fleet.observe(1);
+  const std::string payload(100'000, 'x');
+  for (int count = 0; count < 200; ++count) send(*sender, 1, payload);
+  ASSERT_TRUE(eventually([&] { return receiver->stats().unread == 200; }));
+  ASSERT_TRUE(fleet.counts(1, "spill_bytes_written", 10'000'000));
+  const Message in_hand = must(receiver->try_receive());
+  const auto state = fleet.fleet().state_dir_of(*fleet.fleet().machine(1));
+  std::error_code ignored;  // The agent may still be writing there.
+  std::filesystem::remove_all(state / "spill", ignored);
+
+  EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
+  EXPECT_EQ(numbers_of(sender->outcomes()),
+            (Numbers{{1, 1, Fate::unknown}, {2, 200, Fate::not_delivered}}));
+  EXPECT_TRUE(eventually([&] { return observer->presence(1).unread == 0; }));
+  EXPECT_TRUE(as_text(in_hand.payload) == payload);
+  pass(*sender, *receiver);
+}
+
+}  // namespace
+}  // namespace hearsay::test
