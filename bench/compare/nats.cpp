@@ -109,6 +109,8 @@ class Nats : public System {
  public:
   explicit Nats(std::vector<Address> hosts) : hosts_(std::move(hosts)) {}
 
+  [[nodiscard]] int stop_signal() const override { return SIGINT; }
+
   void start(Children& children, std::span<const MachineId> /*machines*/) override {
     std::vector<std::string> command{"nats-server", "--addr", "127.0.0.1", "--port",
                                      std::to_string(port_.number())};

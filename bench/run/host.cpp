@@ -242,7 +242,7 @@ class Host {
     board_.finish();
     children_.await(Role::worker, Clock::now() + kPatience);
     children_.await(Role::asker, Clock::now() + kPatience);
-    children_.signal(Role::agent, SIGTERM);
+    children_.signal(Role::agent, system_.stop_signal());
     children_.await(Role::agent, Clock::now() + kPatience);
   }
 

@@ -1,6 +1,8 @@
 // A messaging system under test, as a host sees it.
 #pragma once
 
+#include <csignal>
+
 #include "bench/load/endpoint.hpp"
 #include "bench/results/report.hpp"
 #include "bench/run/children.hpp"
@@ -14,7 +16,9 @@ class System {
   // Whether it has knowledge and outcomes.
   [[nodiscard]] virtual bool tracks() const { return false; }
   // How long after the last send its messages may still arrive or fail.
-  [[nodiscard]] virtual Duration drain_time() const { return std::chrono::seconds(2); }
+  [[nodiscard]] virtual Duration drain_time() const { return std::chrono::seconds(5); }
+  // What asks its agents to end with an exit code of 0.
+  [[nodiscard]] virtual int stop_signal() const { return SIGTERM; }
 
   // Spawns what these machines need besides their workers, as `Role::agent`.
   virtual void start(Children& /*children*/, std::span<const MachineId> /*machines*/) {}
