@@ -1,11 +1,13 @@
 // Polls the API, and says how far the page can be trusted.
-import { byId, clockTime, count, duration, element, oneAtATime, render } from "./common.js";
+import { byId, clockTime, count, duration, element, oneAtATime, plural, render } from "./common.js";
 import { drawFleet } from "./fleet.js";
+import "./gestures.js";
+import { drawHealth } from "./health.js";
 import { drawLists } from "./lists.js";
 import { refreshMatrix } from "./matrix.js";
 import { model, refreshModel } from "./model.js";
 import { drawSearch } from "./search.js";
-import { refreshWorker } from "./worker.js";
+import { refreshWorker, revealWorker } from "./worker.js";
 
 const POLL_MS = 1000;
 const OVERDUE_MS = 5000;
@@ -40,13 +42,17 @@ function drawTotals() {
   show("total-machines", `${count(view.machines_heard)} / ${count(view.machines)}`,
     view.machines_heard < view.machines);
   show("total-silent", count(silent.size), silent.size > 0);
-  show("total-unheard", count(unheard.size), unheard.size > 0);
+  show("total-loops", count(model.crashLoops.size), model.crashLoops.size > 0);
+  show("total-backlogs", count(model.backlogs.size), model.backlogs.size > 0);
+  show("total-unheard", model.unheardIsReliable ? count(unheard.size) : "?", unheard.size > 0);
   byId("viewpoint").textContent = `as seen from ${view.machine_name}`;
 }
 
 function verdict(quality) {
   if (quality === "stale" || quality === "unreliable") return `${quality} view`;
-  if (model.silent.size > 0) return `${count(model.silent.size)} silent`;
+  const troubles = [[model.silent, "silent", "silent"], [model.crashLoops, "crash loop"], [model.backlogs, "backlog"]]
+    .filter(([flagged]) => flagged.size > 0).map(([flagged, ...words]) => plural(flagged.size, ...words));
+  if (troubles.length > 0) return troubles.join(", ");
   return quality === "partial" ? "partial view" : "all alive";
 }
 
@@ -66,6 +72,7 @@ const refresh = oneAtATime(async () => {
     drawTotals();
     drawFleet();
     drawLists();
+    drawHealth();
     drawSearch();
     if (!document.hidden) await Promise.all([refreshWorker(), refreshMatrix()]);
     answeredAt = Date.now();
@@ -87,10 +94,10 @@ async function poll() {
 
 byId("silent-after").onchange = refresh;
 byId("unheard-after").onchange = refresh;
-window.onhashchange = refresh;
+window.onhashchange = () => refresh().then(revealWorker);
 document.onvisibilitychange = () => {
   if (Date.now() - answeredAt > OVERDUE_MS) drawUnanswered("this tab was asleep");
   else if (model.view) drawTitle();
   refresh();
 };
-poll();
+poll().then(revealWorker);

@@ -9,17 +9,28 @@ export function element(tag, properties = {}, ...children) {
   return node;
 }
 
-// Changes only the nodes that differ, so that a refresh keeps focus, selected text and a click
-// under way.
-export function render(parent, ...wanted) {
+// Changes only the nodes that differ, so that a refresh keeps selected text and a click under way.
+function patch(parent, wanted) {
   const shell = (node) => node.cloneNode(false);
   wanted.forEach((node, index) => {
     const present = parent.childNodes[index];
     if (!present) parent.append(node);
-    else if (shell(present).isEqualNode(shell(node))) render(present, ...node.childNodes);
+    else if (shell(present).isEqualNode(shell(node))) patch(present, [...node.childNodes]);
     else present.replaceWith(node);
   });
   while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
+}
+
+// A link whose row has moved is a new node, so focus is handed on: to the nearest link to the same
+// place, or else to `parent`.
+export function render(parent, ...wanted) {
+  const focused = parent.contains(document.activeElement) ? document.activeElement : null;
+  const twins = () => [...parent.querySelectorAll("a")].filter(({ href }) => href === focused.href);
+  const rank = focused && twins().indexOf(focused);
+  patch(parent, wanted);
+  if (!focused || focused.isConnected) return;
+  if (!parent.hasAttribute("tabindex")) parent.tabIndex = -1;
+  (twins()[rank] ?? twins().at(-1) ?? parent).focus({ preventScroll: true });
 }
 
 export const note = (text) => element("p", { className: "note" }, text);
@@ -36,10 +47,12 @@ export const workerHash = (worker) => `#${new URLSearchParams({ worker: worker.n
 export const selectedName = () => new URLSearchParams(location.hash.slice(1)).get("worker");
 export const workerLink = (worker) => element("a", { href: workerHash(worker) }, worker.name);
 
-// The API's causes, and "unheard" for a worker that is alive but whose state is not spreading.
+// The API's causes, and three kinds of trouble that a live worker can have.
 export const STATES = {
   none: { label: "alive", meaning: "It shows life." },
   unheard: { label: "state unheard", meaning: "It shows life, but nobody hears from it." },
+  backlog: { label: "backlog", meaning: "It shows life, but its messages wait." },
+  crash_loop: { label: "crash loop", meaning: "It shows life now, but keeps crashing." },
   stalled: { label: "stalled", meaning: "Its process exists, but is not calling the library." },
   crashed: { label: "crashed", meaning: "It ended without closing." },
   machine_unheard: { label: "machine unheard", meaning: "Its machine is down or cut off." },
@@ -52,7 +65,11 @@ export const badge = (state) => element("span", { className: `badge ${state}` },
 const numbers = new Intl.NumberFormat("en-US");
 export const count = (value) => numbers.format(value);
 
+export const plural = (value, one, many = `${one}s`) => `${count(value)} ${value === 1 ? one : many}`;
+
+// The API gives null for an age that is not known.
 export function duration(ms) {
+  if (ms === null) return "unknown";
   if (ms < 1000) return `${ms} ms`;
   if (ms < 60_000) return `${(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s`;
   if (ms < 7_200_000) return `${Math.floor(ms / 60_000)} min`;

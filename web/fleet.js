@@ -1,6 +1,6 @@
 // The machines as tiles. They are built once for each fleet file; a refresh only changes classes.
 import { STATES, badge, byId, element, selectedName, workerHash } from "./common.js";
-import { model, stateOf } from "./model.js";
+import { model, selectedWorker, stateOf } from "./model.js";
 
 let builtFor = null;
 const tiles = new Map();
@@ -35,7 +35,13 @@ export function drawFleet() {
     byId("fleet").classList.toggle("nameless", model.machines.size > 80);
     byId("fleet").replaceChildren(...[...model.machines.values()].map(buildTile));
   }
-  for (const [id, tile] of tiles) tile.classList.toggle("lost", model.unheardMachines.has(id));
+  const troubled = new Set([...model.silent.keys(), ...model.crashLoops.keys(), ...model.backlogs.keys()]
+    .map((id) => model.byId.get(id).machine));
+  for (const [id, tile] of tiles) {
+    tile.classList.toggle("lost", model.unheardMachines.has(id));
+    tile.classList.toggle("troubled", troubled.has(id));
+    tile.classList.toggle("picked", id === selectedWorker()?.machine);
+  }
   const selected = selectedName();
   for (const [worker, square] of squares) {
     const state = stateOf(worker.id);

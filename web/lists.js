@@ -5,11 +5,11 @@ import { model } from "./model.js";
 const MAX_ROWS = 100;
 const URGENCY = ["crashed", "stalled", "machine_unheard", "closed", "never_started"];
 
-function drawList(id, headings, entries, toRow, footnote) {
+export function drawList(id, headings, entries, toRow, footnote) {
   const rest = entries.length - MAX_ROWS;
   render(byId(id),
     ...(entries.length > 0 ? [table(headings, entries.slice(0, MAX_ROWS).map(toRow))] : []),
-    ...(rest > 0 ? [note(`and ${count(rest)} more; the search finds any of them`)] : []),
+    ...(rest > 0 ? [note(`and ${count(rest)} more`)] : []),
     ...(footnote ? [note(footnote)] : []));
 }
 
@@ -20,14 +20,14 @@ function silentEntries() {
   const workers = [...model.silent.values()].filter(({ id, cause }) =>
     cause !== "machine_unheard" || !model.unheardMachines.has(model.byId.get(id).machine));
   const rank = ({ cause }) => URGENCY.indexOf(cause);
-  return [...workers, ...lostMachines].sort((a, b) => rank(a) - rank(b));
+  return [...workers.sort((a, b) => a.id - b.id), ...lostMachines].sort((a, b) => rank(a) - rank(b));
 }
 
 function silentRow(entry) {
   const verdict = [badge(entry.cause), duration(entry.silent_for_ms)];
   const worker = model.byId.get(entry.id);
   if (worker) return [workerLink(worker), worker.machine_name, ...verdict, count(entry.unread)];
-  return ["whole machine", entry.machine, ...verdict, "–"];
+  return ["all", entry.machine, ...verdict, "–"];
 }
 
 function unheardRow({ id, unheard_for_ms, unread }) {
@@ -39,7 +39,7 @@ function drawSilent() {
   const least = Number(byId("silent-after").value);
   const all = silentEntries();
   // The default hides nothing, so that a crash is listed at once.
-  const listed = all.filter(({ silent_for_ms }) => least <= 1000 || silent_for_ms >= least);
+  const listed = all.filter(({ silent_for_ms }) => least <= 1000 || (silent_for_ms ?? Infinity) >= least);
   const hidden = all.length - listed.length;
   drawList("silent", ["Worker", "Machine", "Cause", "Silent for", "Unread"], listed, silentRow,
     all.length === 0 ? "No worker is silent."
@@ -49,7 +49,9 @@ function drawSilent() {
 export function drawLists() {
   drawSilent();
   drawList("unheard", ["Worker", "Machine", "Unheard for", "Unread"],
-    [...model.unheard.values()].sort((a, b) => b.unheard_for_ms - a.unheard_for_ms), unheardRow,
-    model.unheard.size === 0 &&
+    [...model.unheard.values()].sort((a, b) => (b.unheard_for_ms ?? 1e15) - (a.unheard_for_ms ?? 1e15)),
+    unheardRow,
+    !model.unheardIsReliable ? "This cannot be told now: news of state is late or missing."
+      : model.unheard.size === 0 &&
       `Every live worker was heard from within ${duration(Number(byId("unheard-after").value))}.`);
 }

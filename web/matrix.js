@@ -1,6 +1,7 @@
 // The zoomable heat map. The server samples each viewport into a tile. While the next tile is on
 // its way the last ones are stretched into place, so moving never waits for the network.
-import { STATES, ask, byId, count, duration, oneAtATime, workerHash } from "./common.js";
+import { STATES, ask, byId, count, duration, oneAtATime, render } from "./common.js";
+import { shorten } from "./labels.js";
 import { model, selectedWorker, stateOf } from "./model.js";
 import { colourOf } from "./palette.js";
 
@@ -8,9 +9,11 @@ const SAMPLES = 200;
 const MIN_SPAN = 8;
 const MARGIN = 26; // For the axis labels and the strips of silent workers.
 const STRIP = 6;
-const HINT = "Each row is what one worker knows. Scroll to zoom, drag to move, click to pick.";
+const HINT = "Each row is what one worker knows. " + (matchMedia("(pointer: coarse)").matches
+  ? "Pinch to zoom, tap to read a cell, tap again to pick."
+  : "Scroll or +/− zooms, a drag or the arrows move, a click or Enter picks.");
 
-const canvas = byId("matrix");
+export const canvas = byId("matrix");
 const style = getComputedStyle(document.documentElement);
 const themeColour = (name) => style.getPropertyValue(`--${name}`);
 const stateColours = new Map(Object.keys(STATES).map((state) => [state, themeColour(state)]));
@@ -20,14 +23,22 @@ let total = 0;
 let side = 0; // Of the cells' square, in CSS pixels.
 let tile = null;
 let overview = null; // The last tile of the whole fleet, which fills what a move uncovers.
-let pointer = null;
-let drag = null;
+let cursor = null; // The cell that the readout describes, in positions.
 let drawPending = false;
 
 const clamp = (value, least, most) => Math.max(least, Math.min(most, value));
 const scale = () => side / viewport.span;
 
+// Null unless the cursor is in view.
+function cursorPlace() {
+  if (!cursor) return null;
+  const [x, y] = [(cursor.column - viewport.column) * scale(), (cursor.row - viewport.row) * scale()];
+  return Math.min(x, y) >= 0 && Math.max(x, y) <= side ? { x, y } : null;
+}
+
 function setViewport(row, column, span) {
+  // With nowhere to move the map to, a swipe scrolls the page.
+  canvas.classList.toggle("whole", span >= total);
   viewport.span = span;
   viewport.row = clamp(row, 0, total - span);
   viewport.column = clamp(column, 0, total - span);
@@ -76,23 +87,27 @@ function drawAxis(context, first, title, flipped) {
     context.fillRect(flipped ? side - to : from, -STRIP - 2, to - from, STRIP);
   };
   // Sampling may skip a single worker; its mark here is never skipped.
-  for (const id of [...model.unheard.keys(), ...model.silent.keys()]) {
-    mark(id, stateColours.get(stateOf(id)));
+  for (const flagged of [model.unheard, model.backlogs, model.crashLoops, model.silent]) {
+    for (const id of flagged.keys()) mark(id, stateColours.get(stateOf(id)));
   }
   if (selectedWorker()) mark(selectedWorker().id, themeColour("text"));
 
   context.fillStyle = themeColour("muted");
   context.font = `11px ${style.fontFamily}`;
   const nameAt = (position) => model.workers[position]?.name ?? "";
+  const labels = (names, width) => shorten(names, (text) => context.measureText(text).width <= width);
   if (viewport.span <= MIN_SPAN) {
+    const inView = model.workers.slice(Math.floor(first), last + 1);
+    const names = labels(inView.map(({ name }) => name), scale() - 4);
     context.textAlign = "center";
     for (let position = Math.round(first); position + 0.5 < first + viewport.span; ++position) {
       const middle = (position + 0.5 - first) * scale();
-      context.fillText(nameAt(position), flipped ? side - middle : middle, -STRIP - 8, scale() - 4);
+      context.fillText(names[position - Math.floor(first)], flipped ? side - middle : middle,
+        -STRIP - 8, scale() - 4);
     }
     return;
   }
-  const ends = [Math.floor(first), last].map(nameAt);
+  const ends = labels([Math.floor(first), last].map(nameAt), side / 3.2);
   if (flipped) ends.reverse();
   [["left", ends[0]], ["center", title], ["right", ends[1]]].forEach(([align, text], index) => {
     context.textAlign = align;
@@ -118,6 +133,13 @@ function drawCells(context) {
       context.fillRect(0, y(Math.floor(viewport.row) + line), side, 1);
     }
   }
+  if (cursorPlace()) {
+    const size = Math.max(scale(), 8);
+    const corner = (position) => Math.floor(position) + 0.5 - size / scale() / 2;
+    context.strokeStyle = themeColour("text");
+    context.lineWidth = 2;
+    context.strokeRect(x(corner(cursor.column)), y(corner(cursor.row)), size, size);
+  }
   context.restore();
 }
 
@@ -140,15 +162,15 @@ function draw() {
   const span = count(Math.round(viewport.span));
   const sampled = tile.answer.rows.length < tile.area.rows;
   byId("matrix-scale").textContent = `${span} × ${span}, ${sampled ? "sampled" : "every cell"}`;
-  byId("matrix-readout").textContent = describe(cellAtPointer());
+  render(byId("matrix-readout"), new Text(describe(cursorCell())));
 }
 
-function cellAtPointer() {
-  if (!pointer || !tile || pointer.x < 0 || pointer.y < 0) return null;
+export function cursorCell() {
+  if (!cursor || !tile) return null;
   const { area, answer } = tile;
   const index = (position, first, size, ids) => Math.floor(((position - first) / size) * ids.length);
-  const y = index(viewport.row + pointer.y / scale(), area.row, area.rows, answer.rows);
-  const x = index(viewport.column + pointer.x / scale(), area.column, area.columns, answer.columns);
+  const y = index(cursor.row, area.row, area.rows, answer.rows);
+  const x = index(cursor.column, area.column, area.columns, answer.columns);
   const [knower, subject] = [model.byId.get(answer.rows[y]), model.byId.get(answer.columns[x])];
   return knower && subject ? { knower, subject, behind: answer.behind_ms[y][x] } : null;
 }
@@ -168,49 +190,36 @@ function move(row, column, span) {
   refreshMatrix().catch(() => {}); // The next poll fails too, and raises the banner.
 }
 
-// Keeps the cell at (x, y) in place.
-function zoom(factor, { x, y } = { x: side / 2, y: side / 2 }) {
+// The rest take places in CSS pixels from the cells' corner.
+export const place = (event) => ({ x: event.offsetX - MARGIN, y: event.offsetY - MARGIN });
+
+export const pan = (dx, dy) =>
+  move(viewport.row - dy / scale(), viewport.column - dx / scale(), viewport.span);
+
+// Keeps the cell at (x, y) in place: by default the cursor's, or else the middle one.
+export function zoom(factor, { x, y } = cursorPlace() ?? { x: side / 2, y: side / 2 }) {
   const span = clamp(viewport.span * factor, Math.min(MIN_SPAN, total), total);
   const shift = (viewport.span - span) / side;
   move(viewport.row + y * shift, viewport.column + x * shift, span);
 }
 
-const place = (event) => ({ x: event.offsetX - MARGIN, y: event.offsetY - MARGIN });
-
-canvas.addEventListener("wheel", (event) => {
-  event.preventDefault();
-  zoom(Math.exp(clamp(event.deltaY, -200, 200) / 300), place(event));
-}, { passive: false });
-
-canvas.onpointerdown = (event) => {
-  pointer = place(event);
-  drag = { ...pointer, ...viewport, moved: false };
-  canvas.setPointerCapture(event.pointerId);
-};
-
-canvas.onpointermove = (event) => {
-  pointer = place(event);
+export function pointAt(point) {
+  cursor = point && point.x >= 0 && point.y >= 0
+    ? { row: viewport.row + point.y / scale(), column: viewport.column + point.x / scale() } : null;
   requestDraw();
-  if (!drag) return;
-  const [dx, dy] = [pointer.x - drag.x, pointer.y - drag.y];
-  drag.moved ||= Math.hypot(dx, dy) > 3;
-  if (drag.moved) move(drag.row - dy / scale(), drag.column - dx / scale(), viewport.span);
-};
+}
 
-canvas.onpointerup = () => {
-  const cell = cellAtPointer();
-  if (cell && drag && !drag.moved) location.hash = workerHash(cell.subject);
-  drag = null;
-};
+// Moves the cursor by drawn cells, and the viewport with it at an edge.
+export function stepCursor(rows, columns) {
+  const stride = Math.max(1, viewport.span / SAMPLES);
+  const middle = (first) => first + viewport.span / 2;
+  const from = cursorPlace() ? cursor : { row: middle(viewport.row), column: middle(viewport.column) };
+  const step = (position, cells) => clamp(Math.floor(position + cells * stride), 0, total - 1) + 0.5;
+  cursor = { row: step(from.row, rows), column: step(from.column, columns) };
+  const follow = (first, position) => clamp(first, position + 0.5 - viewport.span, position - 0.5);
+  move(follow(viewport.row, cursor.row), follow(viewport.column, cursor.column), viewport.span);
+}
 
-canvas.onpointerleave = () => {
-  pointer = drag = null;
-  requestDraw();
-};
-
-byId("zoom-in").onclick = () => zoom(0.5);
-byId("zoom-out").onclick = () => zoom(2);
-byId("zoom-all").onclick = () => zoom(Infinity);
 new ResizeObserver(() => {
   side = canvas.clientWidth - MARGIN;
   requestDraw();

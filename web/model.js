@@ -1,5 +1,5 @@
 // The latest answers about the fleet, indexed for the page's parts.
-import { ask, selectedName } from "./common.js";
+import { ask, selectedName, workerLink } from "./common.js";
 
 const indexed = (entries) => new Map(entries.map((entry) => [entry.id, entry]));
 
@@ -12,7 +12,11 @@ export const model = {
   view: null,
   silent: new Map(), // Every flagged worker, whatever the list's threshold.
   unheard: new Map(), // Only those that are not silent as well.
+  unheardIsReliable: true,
   unheardMachines: new Map(),
+  backlogs: new Map(),
+  crashLoops: new Map(),
+  history: [], // The newest first.
 };
 
 function setMembers({ version, workers }) {
@@ -36,10 +40,22 @@ export async function refreshModel(thresholds) {
   model.silent = indexed([...fleet.silent, ...fleet.flagged].filter(isMember));
   model.unheard = indexed(fleet.unheard.filter((one) => isMember(one) && !model.silent.has(one.id)));
   model.unheardMachines = indexed(fleet.unheard_machines);
+  model.unheardIsReliable = fleet.unheard_reliable;
+  if (!model.unheardIsReliable) model.unheard.clear();
+  model.backlogs = indexed(fleet.backlogs.filter(isMember));
+  model.crashLoops = indexed(fleet.crash_loops.filter(isMember));
+  model.history = fleet.history;
 }
 
 // A key of STATES.
-export const stateOf = (id) =>
-  model.silent.get(id)?.cause ?? (model.unheard.has(id) ? "unheard" : "none");
+export function stateOf(id) {
+  if (model.silent.has(id)) return model.silent.get(id).cause;
+  if (model.crashLoops.has(id)) return "crash_loop";
+  if (model.backlogs.has(id)) return "backlog";
+  return model.unheard.has(id) ? "unheard" : "none";
+}
+
+// A worker that has been retired has no name here.
+export const linkTo = (id) => (model.byId.has(id) ? workerLink(model.byId.get(id)) : `worker ${id}`);
 
 export const selectedWorker = () => model.byName.get(selectedName());

@@ -1,32 +1,52 @@
 // The selected worker: its life, who knows most about it, and who read its last messages.
 import {
-  STATES, ask, badge, byId, count, duration, element, note, render, selectedName, table, workerLink,
+  STATES, ask, badge, byId, count, duration, element, note, plural, render, selectedName, table,
 } from "./common.js";
-import { model, selectedWorker, stateOf } from "./model.js";
+import { feedersOf, incidentCells, trend } from "./health.js";
+import { linkTo, model, selectedWorker, stateOf } from "./model.js";
 
-function facts({ presence, newest }) {
+const ago = (ms) => (ms === null ? "not known" : `${duration(ms)} ago`);
+const heading = (title, explanation) => element("h3", {}, title, element("small", {}, explanation));
+
+function facts({ presence, newest, busy_for_ms }) {
+  const [loop, backlog] = [model.crashLoops.get(presence.id), model.backlogs.get(presence.id)];
   const pairs = [
-    ["Last sign of life", presence.incarnation ? `${duration(presence.silent_for_ms)} ago` : "none"],
-    ["State last heard", newest ? `${duration(presence.unheard_for_ms)} ago` : "never"],
+    ["Last sign of life", presence.incarnation ? ago(presence.silent_for_ms) : "none"],
+    ...(busy_for_ms ? [["Says it is busy", `for ${duration(busy_for_ms)} more`]] : []),
+    ["State last heard", newest ? ago(presence.unheard_for_ms) : "never"],
     ["Newest event", newest?.incarnation === presence.incarnation && newest ? count(newest.event)
       : "none known"],
     ["Incarnation", presence.incarnation ?? "none known"],
     ["Restarts", count(presence.restarts)],
+    ...(loop ? [["Crash loop", `${plural(loop.crashes, "crash", "crashes")} in ${duration(loop.first_age_ms)}`]] : []),
     ["Unread messages", count(presence.unread)],
+    ...(backlog ? [["Oldest unread", duration(backlog.oldest_unread_ms)], ["Trend", trend(backlog.growth)],
+      ["Filled by", feedersOf(backlog)]] : []),
   ];
   return element("dl", {}, ...pairs.flatMap(([term, value]) =>
     [element("dt", {}, term), element("dd", {}, value)]));
 }
 
-function ranking(title, explanation, holders, heading, figure) {
-  const rows = holders.map((holder) => {
-    const worker = model.byId.get(holder.id);
-    return [worker ? workerLink(worker) : `worker ${holder.id}`, worker?.machine_name ?? "",
-      figure(holder), duration(holder.age_ms)];
-  });
+function fedBacklogs(id) {
+  const rows = [...model.backlogs.values()].flatMap((backlog) =>
+    backlog.feeders.filter((feeder) => feeder.id === id).map(({ unread }) =>
+      [linkTo(backlog.id), count(unread), duration(backlog.oldest_unread_ms)]));
+  if (rows.length === 0) return [];
+  return [heading("Feeds backlogs", "as one of their top senders"), table(["Worker", "Its part", "Oldest"], rows)];
+}
+
+function ownHistory({ history }) {
+  if (history.length === 0) return [];
+  return [element("div", {}, heading("History", "of it and its machine"),
+    table(["What", "When"], history.map(incidentCells)))];
+}
+
+function ranking(title, explanation, holders, column, figure) {
+  const rows = holders.map((holder) => [linkTo(holder.id), model.byId.get(holder.id)?.machine_name ?? "",
+    figure(holder), duration(holder.age_ms)]);
   return [
-    element("h3", {}, title, element("small", {}, explanation)),
-    rows.length > 0 ? table(["Worker", "Machine", heading, "Age"], rows) : note("None is known."),
+    heading(title, explanation),
+    rows.length > 0 ? table(["Worker", "Machine", column, "Age"], rows) : note("None is known."),
   ];
 }
 
@@ -68,6 +88,14 @@ export async function refreshWorker() {
     element("h2", {}, worker.name, element("small", {}, `on ${worker.machine_name}`), badge(state)),
     note(STATES[state].meaning),
     facts(answer),
+    ...fedBacklogs(worker.id),
     ...rankings(answer.freshest),
-    ...previousIncarnation(answer.previous));
+    ...previousIncarnation(answer.previous),
+    ...ownHistory(answer));
+}
+
+// On a small screen the panel may be far from the link or cell that picked the worker.
+export function revealWorker() {
+  const { top } = byId("worker-panel").getBoundingClientRect();
+  if (selectedName() && (top < 0 || top > innerHeight / 2)) byId("worker-panel").scrollIntoView();
 }

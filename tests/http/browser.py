@@ -26,6 +26,17 @@ const at = (share) => Math.floor(share * canvas.width);
 return [...canvas.getContext("2d").getImageData(at(arguments[1]), at(arguments[0]), 1, 1).data];
 """
 
+# Whether nothing hides or clips the middle of an element.
+IN_VIEW = """
+const { x, y, width, height } = arguments[0].getBoundingClientRect();
+return arguments[0].contains(document.elementFromPoint(x + width / 2, y + height / 2));
+"""
+
+CENTRE = """
+arguments[0].scrollIntoView({ block: "center" });
+return arguments[0].getBoundingClientRect();
+"""
+
 
 class Browser(webdriver.Chrome):
     def __init__(self):
@@ -52,6 +63,24 @@ class Browser(webdriver.Chrome):
 
     def has(self, selector, number):
         self.until(lambda: self.count(selector) == number, f"never {number} of {selector}")
+
+    def is_in_view(self, selector):
+        return self.execute_script(IN_VIEW, self.one(selector))
+
+    def touch(self, selector, *fingers):
+        """Each finger is a list of places to pass through, as shares of the element's size."""
+        box = self.execute_script(CENTRE, self.one(selector))
+
+        def send(kind, places):
+            points = [
+                {"id": finger, "x": box["x"] + x * box["width"], "y": box["y"] + y * box["height"]}
+                for finger, (x, y) in enumerate(places)
+            ]
+            self.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": kind, "touchPoints": points})
+
+        for step, places in enumerate(zip(*fingers)):
+            send("touchMove" if step else "touchStart", places)
+        send("touchEnd", [])
 
     def hue(self, row, column):
         red, green, blue, alpha = self.execute_script(PIXEL, row, column)

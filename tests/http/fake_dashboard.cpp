@@ -1,5 +1,6 @@
 // The real dashboard over a fake fleet of 4,000 workers. It prints its address, then obeys lines of
-// standard input: "cut <first lost machine>", "retire <workers>" and "agent <0 or 1>".
+// standard input: "cut <first lost machine>", "retire <workers>", "crash <worker>" and "agent <0 or
+// 1>".
 #include <iostream>
 
 #include "fake_fleet.hpp"
@@ -15,6 +16,7 @@ int main() {
   unsigned value = 0;
   while (std::cin >> order >> value) {
     if (order == "cut") fleet.cut(value);
+    if (order == "crash") fleet.also_crashed = value;
     if (order == "retire") fleet.retired = value;
     if (order == "agent") fleet.state = value != 0 ? AgentState::running : AgentState::stopped;
   }

@@ -21,7 +21,7 @@ class FakeFleet final : public Queries {
   static constexpr WorkerId kBacklogged = 41;
   static constexpr WorkerId kLooping = 43;
   static constexpr WorkerId kBusy = 47;
-  static constexpr WorkerId kLongNamed = 250;  // With the others of its machine.
+  static constexpr WorkerId kLongNamed = 350;  // With the others of its machine.
   static constexpr WorkerId kOddlyNamed = 5;
   static constexpr std::string_view kOddName = "<img src=x> &#é";
 
@@ -35,6 +35,7 @@ class FakeFleet final : public Queries {
 
   std::atomic<AgentState> state = AgentState::running;
   std::atomic<unsigned> retired = 0;  // The workers with the highest ids.
+  std::atomic<unsigned> also_crashed = kCrashed;
   const MachineId machines;
 
   Stamp knows(WorkerId q) override { return {kIncarnation, last_event(q)}; }
@@ -56,16 +57,17 @@ class FakeFleet final : public Queries {
   }
 
   Presence presence(WorkerId q) override {
-    const Cause cause = lost(q)         ? Cause::machine_unheard
-                        : q == kCrashed ? Cause::crashed
-                                        : Cause::none;
+    const Cause cause = lost(q)             ? Cause::machine_unheard
+                        : q == kCrashed     ? Cause::crashed
+                        : q == also_crashed ? Cause::crashed
+                                            : Cause::none;
     const Duration age = kEvent * (now() - last_event(q));
     return {q, kIncarnation + (q == kRestarted), cause, cause == Cause::none ? Duration() : age,
             age};
   }
 
   Silent silent(Duration threshold, Silence kind) override {
-    Silent answer;
+    Silent answer{.coverage = coverage()};
     for (WorkerId q = 0; q < workers(); ++q) {
       const Presence entry = presence(q);
       const Duration age = kind == Silence::life ? entry.silent_for : entry.unheard_for;

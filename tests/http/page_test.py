@@ -9,6 +9,11 @@ from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
 from selenium.webdriver.support.select import Select
 
+SHORTEN = """
+const [names, done] = arguments;
+import("/labels.js").then(({ shorten }) => done(shorten(names, (text) => text.length <= 10)));
+"""
+
 HIDE_TAB = """
 Object.defineProperty(document, "hidden", { value: true });
 document.dispatchEvent(new Event("visibilitychange"));
@@ -91,12 +96,14 @@ def test_zooms_and_drags_down_to_single_cells(page, server):
     for _ in range(10):
         ActionChains(page).scroll_from_origin(ScrollOrigin.from_element(canvas), 0, -200).perform()
     page.shows("#matrix-scale", "8 × 8, every cell")
-    ActionChains(page).click(canvas).perform()
+    # Off the diagonal, where the row would keep the picked worker in the readout.
+    ActionChains(page).move_to_element_with_offset(canvas, 100, 0).click().perform()
     page.shows("#worker h2", "on host-")
     picked = page.one("#worker h2").text.split()[0]
     page.shows("#matrix-readout", picked)
 
-    ActionChains(page).drag_and_drop_by_offset(canvas, 150, 0).move_to_element(canvas).perform()
+    ActionChains(page).drag_and_drop_by_offset(canvas, 150, 0).perform()
+    ActionChains(page).move_to_element_with_offset(canvas, 100, 0).perform()
     page.until(lambda: picked not in page.one("#matrix-readout").text, "the map moving")
     assert page.one("#worker h2").text.split()[0] == picked
     page.one("#zoom-all").click()
@@ -135,7 +142,7 @@ def test_a_long_threshold_calls_no_crashed_worker_alive(page, server):
     page.shows("#worker h2", "crashed")
     assert page.count("#fleet .crashed") == 1
     assert page.one("#total-alive").text == "3,999 / 4,000"
-    assert page.title == "(1 silent) Hearsay"
+    assert page.title == "(1 silent, 1 crash loop, 2 backlogs) Hearsay"
 
 
 def test_the_title_gives_no_false_all_clear(page, server):
@@ -147,7 +154,7 @@ def test_the_title_gives_no_false_all_clear(page, server):
     page.execute_script(HIDE_TAB)
     assert re.fullmatch(r"\(all alive at [\d: -]+\) Hearsay", page.title)
     server.order("retire 0")
-    title_matches(r"\(1 silent at [\d: -]+\) Hearsay")
+    title_matches(r"\(1 silent, .* at [\d: -]+\) Hearsay")
     server.order("retire 3990")
     server.order("cut 400")
     title_matches(r"\(partial view at .*")
@@ -165,3 +172,88 @@ def test_shows_earlier_and_lost_readers_as_such(page, server):
     assert page.count("#worker > table") == 0
     page.get(server.url + "#worker=worker-31")
     page.shows("#worker", "worker-17 read it last, at send 78, but has since gone silent")
+
+
+def test_lists_backlogs_crash_loops_and_history(page, server):
+    page.shows("#backlogs", "worker-1 (3,000)")
+    page.shows("#backlogs", "4,000 1 min ▲ 120/s")
+    page.shows("#loops", "worker-43 15 crashes in 24 s")
+    assert (page.count("#fleet .backlog"), page.count("#fleet .crash_loop")) == (2, 1)
+    assert re.search(
+        r"machine host-7 lost or cut off [\d -]*\d\d:\d\d:\d\d", page.one("#history").text
+    )
+    for name, words in [
+        ("worker-1", "Feeds backlogs"),
+        ("worker-43", "crashed 2 times"),
+        ("worker-47", "for 42 s more"),
+        ("worker-507", "lost or cut off"),
+    ]:
+        page.get(f"{server.url}#worker={name}")
+        page.shows("#worker", words)
+
+
+def test_long_names_stay_distinguishable(page, server):
+    groups = [
+        [f"disk-usage-collector-primary-eu-west-{number:02}" for number in range(1, 9)],
+        [f"{kind}-collector-{role}-eu-west-01" for kind in ["disk", "cpu"] for role in "ab"],
+        [f"averylongnamewithnobreaks{digit}andmuchmoreafterit" for digit in "123"],
+        ["ingest-primary-1", "ingest-primary-10", "ingest-primary-100"],
+    ]
+    for names in groups:
+        labels = page.execute_async_script(SHORTEN, names)
+        assert len(set(labels)) == len(names) and max(map(len, labels)) <= 10, labels
+
+
+def test_the_heat_map_works_by_keyboard(page, server):
+    page.shows("#matrix-scale", "4,000 × 4,000")
+    page.one("#zoom-all").send_keys(Keys.TAB)
+    assert page.switch_to.active_element == page.one("#matrix")
+    ActionChains(page).send_keys("+" * 10, Keys.RIGHT).perform()
+    page.shows("#matrix-scale", "8 × 8, every cell")
+    page.shows("#matrix-readout", "worker-750")
+    # Past the edge of the view, which must follow.
+    ActionChains(page).send_keys(Keys.RIGHT * 10).perform()
+    page.shows("#matrix-readout", "worker-1751")
+    ActionChains(page).send_keys(Keys.ENTER).perform()
+    page.shows("#worker h2", "worker-1751")
+    ActionChains(page).send_keys("0").perform()
+    page.shows("#matrix-scale", "4,000 × 4,000")
+
+
+def test_focus_survives_rows_that_come_and_go(page, server):
+    page.execute_script("arguments[0].focus()", page.one("#silent a"))
+    server.order("crash 3")
+    page.has("#silent a", 2)
+    assert page.one("#silent a").text == "worker-3"
+    assert page.switch_to.active_element.text == "worker-17"
+
+    page.execute_script("arguments[0].focus()", page.one("#silent a"))
+    server.order("crash 17")
+    page.has("#silent a", 1)
+    assert page.switch_to.active_element == page.one("#silent")
+
+
+def test_on_a_phone_failures_and_the_picked_worker_are_in_view(phone, server):
+    server.order("cut 498")
+    phone.has("#fleet .lost", 2)
+    phone.shows("#silent", "host-499")
+    assert phone.is_in_view("#silent tbody tr:last-child")
+    assert phone.execute_script("return document.documentElement.scrollWidth") <= 390
+    phone.execute_script("arguments[0].scrollIntoView()", phone.one("#fleet-panel"))
+    phone.execute_script("scrollBy(0, -150)")
+    assert phone.is_in_view("#fleet .machine:last-child")
+    phone.execute_script("scrollTo(0, 0)")
+    phone.one("#silent a").click()
+    phone.shows("#worker h2", "worker-17")
+    phone.until(lambda: phone.is_in_view("#worker h2"), "the worker coming into view")
+
+
+def test_the_heat_map_works_by_touch(phone, server):
+    phone.shows("#matrix-scale", "4,000 × 4,000")
+    phone.touch("#matrix", [(0.45, 0.5), (0.2, 0.5)], [(0.55, 0.5), (0.9, 0.5)])
+    phone.until(lambda: "4,000" not in phone.one("#matrix-scale").text, "the pinch zooming")
+    phone.touch("#matrix", [(0.3, 0.3)])
+    phone.until(lambda: "worker-" in phone.one("#matrix-readout").text, "the tap reading a cell")
+    assert "#" not in phone.current_url
+    phone.touch("#matrix", [(0.3, 0.3)])
+    phone.shows("#worker h2", "on host-")
