@@ -31,7 +31,6 @@ target_link_libraries(hearsay_agent PUBLIC hearsay_http_metrics)
 hearsay_layer(c hearsay_client)
 hearsay_layer(c_agent hearsay_c hearsay_agent)
 target_compile_definitions(hearsay_base PRIVATE HEARSAY_VERSION="${PROJECT_VERSION}")
-target_compile_definitions(hearsay_c PRIVATE HEARSAY_VERSION="${PROJECT_VERSION}")
 
 # Every layer with its private headers, for this project's own programs and tests.
 add_library(hearsay INTERFACE)

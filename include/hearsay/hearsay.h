@@ -294,6 +294,65 @@ typedef struct hearsay_change {
   int64_t age_ns;
 } hearsay_change;
 
+/* ---- Backlogs, crash loops and incidents (health.hpp) ---- */
+
+typedef struct hearsay_feeder {
+  hearsay_worker_id sender;
+  uint64_t unread;
+} hearsay_feeder;
+
+typedef struct hearsay_backlog {
+  hearsay_worker_id worker;
+  uint64_t unread;
+  int64_t oldest_unread_ns;
+  int64_t growth;
+  uint32_t senders;
+  const hearsay_feeder* feeders;
+  size_t feeder_count;
+} hearsay_backlog;
+
+typedef struct hearsay_crash_loop {
+  hearsay_worker_id worker;
+  uint32_t crashes;
+  int64_t first_age_ns;
+  int64_t last_age_ns;
+} hearsay_crash_loop;
+
+typedef struct hearsay_busy {
+  hearsay_worker_id worker;
+  int64_t remaining_ns;
+} hearsay_busy;
+
+typedef enum hearsay_incident_kind {
+  HEARSAY_INCIDENT_CRASHED,
+  HEARSAY_INCIDENT_CLOSED,
+  HEARSAY_INCIDENT_STALLED,
+  HEARSAY_INCIDENT_RESUMED,
+  HEARSAY_INCIDENT_RESTARTED,
+  HEARSAY_INCIDENT_MACHINE_LOST,
+  HEARSAY_INCIDENT_MACHINE_BACK
+} hearsay_incident_kind;
+const char* hearsay_incident_kind_name(hearsay_incident_kind kind);
+
+typedef struct hearsay_incident {
+  hearsay_incident_kind kind;
+  uint16_t subject; /* A machine's id for the last two kinds, and else a worker's. */
+  uint32_t times;
+  int64_t age_ns;
+} hearsay_incident;
+
+typedef struct hearsay_health {
+  const hearsay_backlog* backlogs;
+  size_t backlog_count;
+  const hearsay_crash_loop* crash_loops;
+  size_t crash_loop_count;
+  const hearsay_busy* busy;
+  size_t busy_count;
+  const hearsay_incident* history;
+  size_t incident_count;
+  hearsay_coverage coverage;
+} hearsay_health;
+
 /* ---- The agent's status (status.hpp) ---- */
 
 typedef enum hearsay_agent_state {
@@ -378,6 +437,7 @@ typedef struct hearsay_status {
   size_t stuck_count;
   const hearsay_metric* metrics;
   size_t metric_count;
+  const char* version;
 } hearsay_status;
 
 /* ---- Observers, queries and watches (observer.hpp) ---- */
@@ -409,6 +469,7 @@ hearsay_code hearsay_query_known_by(hearsay_queries* queries, const hearsay_work
 hearsay_code hearsay_query_members(hearsay_queries* queries, const hearsay_members** answer);
 hearsay_code hearsay_query_find(hearsay_queries* queries, const char* name, hearsay_worker_id* id);
 hearsay_coverage hearsay_query_coverage(hearsay_queries* queries);
+hearsay_code hearsay_query_health(hearsay_queries* queries, const hearsay_health** answer);
 hearsay_code hearsay_query_status(hearsay_queries* queries, const hearsay_status** answer);
 
 hearsay_code hearsay_watch_open(hearsay_queries* queries, hearsay_watch** watch);

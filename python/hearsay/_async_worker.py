@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import threading
+import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Generator
 from concurrent.futures import Future
 from contextlib import closing, suppress
@@ -24,6 +25,8 @@ if TYPE_CHECKING:
 
 # A task whose calls never have to wait still lets other tasks run this often.
 CALLS_PER_TURN = 64
+# As often as a worker that waits in the library shows life.
+HEARTBEAT = 0.1
 
 
 def in_background(call: Callable[[], None]) -> Future[None]:
@@ -41,11 +44,19 @@ def in_background(call: Callable[[], None]) -> Future[None]:
     return future
 
 
+def keep_alive(reference: weakref.ref[AsyncWorker]) -> None:
+    """The reference is weak, so that a worker which nobody holds still ends."""
+    worker = reference()
+    if worker is not None and worker._live is not None:
+        worker.coverage()  # Any call is a sign of life.
+        asyncio.get_running_loop().call_later(HEARTBEAT, keep_alive, reference)
+
+
 class AsyncWorker(BaseWorker):
     """A worker whose waiting calls are coroutines. Open it with `async with` or `await`.
 
     It belongs to one event loop, where any number of tasks may use it. A cancelled `send` has sent
-    nothing, and a cancelled `receive` has taken nothing.
+    nothing, and a cancelled `receive` has taken nothing. It counts as alive while that loop runs.
     """
 
     _current_handler = staticmethod(current_task)
@@ -65,6 +76,7 @@ class AsyncWorker(BaseWorker):
     async def __aenter__(self) -> AsyncWorker:
         if self._handle is None:
             await asyncio.wrap_future(in_background(lambda: self._open(*self._options)))
+            keep_alive(weakref.ref(self))
         return self
 
     def __await__(self) -> Generator[Any, None, AsyncWorker]:

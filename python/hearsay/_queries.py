@@ -12,6 +12,7 @@ from ._values import (
     Claim,
     Coverage,
     Freshest,
+    Health,
     KnownBy,
     Member,
     Presence,
@@ -143,6 +144,10 @@ class Queries(Handle):
     def coverage(self) -> Coverage:
         """How much of the fleet is in view."""
         return _native.coverage(self._handle)
+
+    def health(self) -> Health:
+        """The fleet's backlogs, crash loops and latest incidents."""
+        return _native.health(self._handle)
 
     def status(self) -> Status:
         """The state of this machine's agent."""

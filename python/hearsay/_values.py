@@ -60,6 +60,16 @@ class ChangeKind(StrEnum):
     MISSED = auto()
 
 
+class IncidentKind(StrEnum):
+    CRASHED = auto()
+    CLOSED = auto()
+    STALLED = auto()
+    RESUMED = auto()
+    RESTARTED = auto()
+    MACHINE_LOST = auto()
+    MACHINE_BACK = auto()
+
+
 class AgentState(StrEnum):
     STOPPED = auto()
     WAITING = auto()
@@ -165,6 +175,8 @@ class Freshest(NamedTuple):
     holders: list[Holder]
     readers: list[Holder]
     coverage: Coverage
+    lost_reader: Holder | None = None
+    """Who read a later message than any of `readers`, but has since gone silent or restarted."""
 
 
 class Presence(NamedTuple):
@@ -195,6 +207,51 @@ class Change(NamedTuple):
     incarnation: int
     cause: Cause
     age: float
+
+
+class Feeder(NamedTuple):
+    sender: int
+    unread: int
+
+
+class Backlog(NamedTuple):
+    """A queue whose oldest message has waited a second. `growth` is in messages a second."""
+
+    worker: int
+    unread: int
+    oldest_unread: float
+    growth: int
+    senders: int
+    feeders: list[Feeder]
+
+
+class CrashLoop(NamedTuple):
+    worker: int
+    crashes: int
+    first_age: float
+    last_age: float
+
+
+class Busy(NamedTuple):
+    worker: int
+    remaining: float
+
+
+class Incident(NamedTuple):
+    """`subject` is a machine's id for the kinds that are about machines, and else a worker's."""
+
+    kind: IncidentKind
+    subject: int
+    times: int
+    age: float
+
+
+class Health(NamedTuple):
+    backlogs: list[Backlog]
+    crash_loops: list[CrashLoop]
+    busy: list[Busy]
+    history: list[Incident]
+    coverage: Coverage
 
 
 class LinkStatus(NamedTuple):
@@ -251,3 +308,4 @@ class Status(NamedTuple):
     queues: list[QueueStatus]
     stuck: list[StuckChannel]
     metrics: list[Metric]
+    version: str

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import os
+import threading
 import time
 from collections.abc import Generator, Iterator
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from typing import TYPE_CHECKING
 
 from . import _native
-from ._errors import Closed, Empty, NoRoom, TimedOut, Undelivered
+from ._errors import Closed, Empty, Evicted, InvalidArgument, NoRoom, TimedOut, Undelivered
 from ._handlers import Handler, confirming, current_thread
 from ._native import Message
 from ._queries import Path, Queries
@@ -57,6 +58,8 @@ class BaseWorker(Queries):
         names = os.fsencode(fleet), os.fsencode(name)
         self._handle = open_patiently(lambda: _native.open_worker(*names), timeout)
         self._live = self._handle
+        self._busy: list[Deadline] = []
+        self._busy_lock = threading.RLock()
         self.id = _native.worker_id(self._handle)
         self.incarnation = _native.incarnation(self._handle)
 
@@ -96,6 +99,30 @@ class BaseWorker(Queries):
     def tick(self) -> Stamp:
         """Records a local event, which is always a new one."""
         return _native.tick(self._live)
+
+    def busy_for(self, seconds: float) -> None:
+        """Counts as alive for that long without a call. Each call replaces the last."""
+        if not seconds >= 0:
+            raise InvalidArgument("a worker can be busy for 0 to 24 hours")
+        _native.busy_for(self._live, seconds)
+
+    @contextmanager
+    def busy(self, seconds: float) -> Iterator[None]:
+        """`busy_for`, until the block ends. Blocks may overlap, also across threads and tasks."""
+
+        def renew() -> None:
+            self.busy_for(max([0, *(other.left() for other in self._busy)]))
+
+        with self._busy_lock:
+            self.busy_for(seconds)
+            self._busy.append(until := Deadline(seconds))
+            renew()
+        try:
+            yield
+        finally:
+            with self._busy_lock, suppress(Closed, Evicted):
+                self._busy.remove(until)
+                renew()
 
     def outcomes(self) -> list[Outcome]:
         """What became of sent messages, each reported once. Works after `close` too."""

@@ -103,6 +103,10 @@ PyObject* confirm_message(hearsay_worker* worker, hearsay_message_id id) {
   return none();
 }
 
+PyObject* busy_for(hearsay_worker* worker, Time span) {
+  return result(hearsay_worker_busy_for(worker, span.ns));
+}
+
 PyObject* flush_first(hearsay_worker* worker, std::uint64_t count, Time timeout) {
   const auto flush = [&] { return hearsay_worker_flush_first(worker, count, timeout.ns); };
   return finished(timeout.ns == 0 ? flush() : without_gil(flush));
@@ -189,6 +193,7 @@ PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<kAsk<hearsay_worker_outcomes>>("outcomes"),
                            exported<kPlain<hearsay_worker_earlier_outcomes_lost>>("outcomes_lost"),
                            exported<kPlain<hearsay_worker_stop_receiving>>("stop_receiving"),
+                           exported<busy_for>("busy_for"),
                            exported<flush_first>("flush_first"),
                            exported<kPlain<hearsay_worker_begin_close>>("begin_close"),
                            exported<close>("close"),
@@ -206,6 +211,7 @@ PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<find>("find"),
                            exported<kPlain<hearsay_query_coverage>>("coverage"),
                            exported<kAsk<hearsay_query_status>>("status"),
+                           exported<kAsk<hearsay_query_health>>("health"),
                            exported<open_watch>("open_watch"),
                            exported<try_next>("try_next"),
                            exported<kPlain<hearsay_watch_fd>>("watch_fd"),

@@ -126,6 +126,35 @@ PyObject* part(const hearsay_stuck_channel& channel) {
                                 seconds(channel.stuck_for_ns), channel.waiting);
 }
 
+PyObject* part(const hearsay_holder& holder) {
+  return record<"Holder">(holder.worker, holder.incarnation, holder.stamp, seconds(holder.age_ns),
+                          holder.send_count);
+}
+
+PyObject* part(const hearsay_feeder& feeder) {
+  return record<"Feeder">(feeder.sender, feeder.unread);
+}
+
+PyObject* part(const hearsay_backlog& backlog) {
+  return record<"Backlog">(backlog.worker, backlog.unread, seconds(backlog.oldest_unread_ns),
+                           backlog.growth, backlog.senders,
+                           list(backlog.feeders, backlog.feeder_count));
+}
+
+PyObject* part(const hearsay_crash_loop& loop) {
+  return record<"CrashLoop">(loop.worker, loop.crashes, seconds(loop.first_age_ns),
+                             seconds(loop.last_age_ns));
+}
+
+PyObject* part(const hearsay_busy& busy) {
+  return record<"Busy">(busy.worker, seconds(busy.remaining_ns));
+}
+
+PyObject* part(const hearsay_incident& incident) {
+  return record<"Incident">(enumerator<"IncidentKind">(hearsay_incident_kind_name(incident.kind)),
+                            incident.subject, incident.times, seconds(incident.age_ns));
+}
+
 PyObject* part(const hearsay_metric& metric) {
   return record<"Metric">(text(metric.name), text(metric.help), metric.is_counter, metric.value);
 }
@@ -183,9 +212,12 @@ class FreshestMaker {
                   [&](const hearsay_holder& one) { return holder(freshest.subject, one); });
     };
     if (!coverage_) coverage_.reset(to_python(freshest.coverage));
-    return record<"Freshest">(ids_.get(freshest.subject, freshest.subject, freshest.subject),
-                              ranking(freshest.holders), ranking(freshest.readers),
-                              [&] { return Py_XNewRef(coverage_.get()); });
+    return record<"Freshest">(
+        ids_.get(freshest.subject, freshest.subject, freshest.subject), ranking(freshest.holders),
+        ranking(freshest.readers), [&] { return Py_XNewRef(coverage_.get()); },
+        [&] {
+          return freshest.lost_reader.incarnation != 0 ? part(freshest.lost_reader) : none();
+        });
   }
 
  private:
@@ -310,13 +342,21 @@ PyObject* to_python(const hearsay_change& change) {
                           seconds(change.age_ns));
 }
 
+PyObject* to_python(const hearsay_health& health) {
+  return record<"Health">(list(health.backlogs, health.backlog_count),
+                          list(health.crash_loops, health.crash_loop_count),
+                          list(health.busy, health.busy_count),
+                          list(health.history, health.incident_count), health.coverage);
+}
+
 PyObject* to_python(const hearsay_status& status) {
   return record<"Status">(
       status.machine, enumerator<"AgentState">(hearsay_agent_state_name(status.state)), status.pid,
       status.coverage, seconds(status.event_resolution_ns),
       list(status.waiting_for, status.waiting_for_count), list(status.links, status.link_count),
       list(status.machines, status.machine_count), list(status.queues, status.queue_count),
-      list(status.stuck, status.stuck_count), list(status.metrics, status.metric_count));
+      list(status.stuck, status.stuck_count), list(status.metrics, status.metric_count),
+      text(status.version));
 }
 
 }  // namespace hearsay::python

@@ -22,6 +22,7 @@ PyObject* to_python(const hearsay_presence& presence);
 PyObject* to_python(const hearsay_silent& silent);
 PyObject* to_python(const hearsay_known_by& known);
 PyObject* to_python(const hearsay_change& change);
+PyObject* to_python(const hearsay_health& health);
 PyObject* to_python(const hearsay_status& status);
 
 template <std::integral Number>

@@ -1,5 +1,6 @@
 #include "c/boundary.hpp"
 
+#include "base/version.hpp"
 #include "c/answer.hpp"
 
 namespace hearsay::c {
@@ -29,6 +30,7 @@ static_assert(same(kMessages, HEARSAY_MESSAGES) && same(kOutcomes, HEARSAY_OUTCO
 static_assert(same(Cause::machine_unheard, HEARSAY_CAUSE_MACHINE_UNHEARD));
 static_assert(same(Silence::state, HEARSAY_SILENCE_STATE));
 static_assert(same(Change::Kind::missed, HEARSAY_MISSED));
+static_assert(same(Incident::Kind::machine_back, HEARSAY_INCIDENT_MACHINE_BACK));
 static_assert(same(AgentState::running, HEARSAY_AGENT_RUNNING));
 static_assert(same(LinkState::suspect, HEARSAY_LINK_SUSPECT));
 static_assert(same(Obstacle::outcomes_unread, HEARSAY_OBSTACLE_OUTCOMES_UNREAD));
@@ -53,7 +55,7 @@ hearsay_code report(const std::exception& exception) noexcept {
 using namespace hearsay;
 using namespace hearsay::c;
 
-const char* hearsay_version() { return HEARSAY_VERSION; }
+const char* hearsay_version() { return version(); }
 
 void hearsay_free(const void* answer) {
   if (answer != nullptr) Answer::free(answer);
@@ -85,6 +87,9 @@ const char* hearsay_fate_name(hearsay_fate fate) { return name_of<Fate>(fate); }
 const char* hearsay_cause_name(hearsay_cause cause) { return name_of<Cause>(cause); }
 const char* hearsay_change_kind_name(hearsay_change_kind kind) {
   return name_of<Change::Kind>(kind);
+}
+const char* hearsay_incident_kind_name(hearsay_incident_kind kind) {
+  return name_of<Incident::Kind>(kind);
 }
 const char* hearsay_agent_state_name(hearsay_agent_state state) {
   return name_of<AgentState>(state);

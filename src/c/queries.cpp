@@ -134,7 +134,8 @@ hearsay_code hearsay_query_status(hearsay_queries* queries, const hearsay_status
                                             .stuck = memory.list(status.stuck, kToC),
                                             .stuck_count = status.stuck.size(),
                                             .metrics = metrics,
-                                            .metric_count = status.metrics.size()});
+                                            .metric_count = status.metrics.size(),
+                                            .version = memory.text(status.version)});
   });
 }
 
