@@ -80,7 +80,8 @@ extern "C" {
 int clock_gettime(clockid_t clock, timespec* time) {
   NEXT(clock_gettime);
   const int result = next(clock, time);
-  if (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE || clock == CLOCK_REALTIME)
+  if (clock == CLOCK_BOOTTIME || clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE ||
+      clock == CLOCK_REALTIME)
     *time = to_timespec((time->tv_sec * kSecond + time->tv_nsec) / factor());
   if (clock == CLOCK_REALTIME) time->tv_sec += kWallClockStart;
   return result;

@@ -1,5 +1,5 @@
-// What the queries return. Ages are measured on the asker's own clock. `silent_for` errs on the
-// long side, but stands still while this machine's agent is down.
+// What the queries return. Ages are measured on the asker's own clock, and count a suspend. They
+// err on the long side, but those in a `Presence` stand still while this machine's agent is down.
 #pragma once
 
 #include <array>
@@ -8,6 +8,10 @@
 #include <vector>
 
 namespace hearsay {
+
+/// An age that is not known, such as that of a worker which died before this machine booted. It is
+/// longer than any other, so do not add to it.
+inline constexpr Duration kUnknownAge = Duration::max();
 
 struct Member {
   WorkerId id = 0;
@@ -21,8 +25,9 @@ struct Coverage {
   std::uint32_t machines_heard = 0;  ///< Within the last second, this machine included.
   std::uint32_t machines = 0;
   Duration agent_age{};  ///< Since this machine's agent last updated the answers.
-  /// False once this machine's agent has been down or stalled for 250 ms, when it has only just
-  /// woken, and while it hears fewer than half of the machines. The fault is then more likely here.
+  /// False while the fault is more likely here or on the way than with those who look silent: this
+  /// machine's agent has been down or stalled for 250 ms, has only just woken, hears fewer than
+  /// half of the machines, or gets their news late. `silent` and `freshest` have further causes.
   bool reliable = false;
 };
 
@@ -30,13 +35,15 @@ struct Coverage {
 struct Claim {
   Incarnation incarnation = 0;  ///< Of the worker that knew.
   Stamp stamp;
+  /// The answer has all that the worker knew this long ago. Keep asking, and it stays under 1 s.
+  Duration age = kUnknownAge;
 };
 
 struct Holder {
   WorkerId worker = 0;
   Incarnation incarnation = 0;
   Stamp stamp;                   ///< The subject's event that it knows.
-  Duration age{};                ///< Since that event was first reported; 0 if not known.
+  Duration age{};                ///< Since that event was first reported, or `kUnknownAge`.
   std::uint64_t send_count = 0;  ///< Of the subject's message that it read; 0 if none is known.
 };
 
@@ -58,6 +65,7 @@ struct Freshest {
   WorkerId subject = 0;
   Ranking holders;  ///< By stamp. A tie goes to the last reader. Empty if none is known.
   Ranking readers;  ///< By the send count of the message read. Empty if none is known.
+  /// Also not reliable for a second after the best holder was lost, unless an equal one is named.
   Coverage coverage;
   /// Who read a later message than any of `readers`, but has since gone silent or restarted. Its
   /// `incarnation` is 0 if no such reader is known.
@@ -86,8 +94,8 @@ struct Presence {
   WorkerId worker = 0;
   Incarnation incarnation = 0;  ///< The newest heard of, from its machine or by a stamp.
   Cause cause = Cause::none;
-  Duration silent_for{};       ///< Since it last showed life, or else since this agent started.
-  Duration unheard_for{};      ///< Since another worker last learnt a new event of it, roughly.
+  Duration silent_for{};       ///< Since it last showed life, or `kUnknownAge`.
+  Duration unheard_for{};      ///< Since another worker last learnt a new event of it, likewise.
   std::uint32_t restarts = 0;  ///< Since its machine booted.
   std::uint64_t unread = 0;    ///< Messages in its queue, as last reported.
 };
@@ -101,6 +109,8 @@ struct Silent {
   /// While this machine's agent is down or catching up, silence is judged as of the last moment
   /// it was listening. A cut-off asker lists the others as `machine_unheard`, and is not reliable.
   std::vector<Presence> workers;
+  /// About state, a list that is not empty is also not reliable while any machine that is heard is
+  /// late in saying what its workers have learnt.
   Coverage coverage;
 };
 
@@ -109,6 +119,7 @@ struct KnownBy {
   Stamp most;                     ///< The best that any member is known to know.
   std::vector<WorkerId> lagging;  ///< Members below `most`, the furthest behind first.
   Coverage coverage;
+  Duration age = kUnknownAge;  ///< The greatest `Claim::age` of the members' rows.
 };
 
 struct Change {

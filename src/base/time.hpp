@@ -5,14 +5,20 @@
 
 namespace hearsay {
 
-// Nanoseconds, or an instant on this machine's CLOCK_MONOTONIC. A plain integer, since instants
-// live in shared memory and cross the wire. An instant of 0 means "never".
+// Nanoseconds, or an instant on this machine's CLOCK_BOOTTIME. A plain integer, since instants
+// live in shared memory and cross the wire. An instant before the boot is negative,
+// and where nothing else is said, 0 means "never".
 using Time = std::int64_t;
 
 inline constexpr Time kMicrosecond = 1000;
 inline constexpr Time kMillisecond = 1000 * kMicrosecond;
 inline constexpr Time kSecond = 1000 * kMillisecond;
 inline constexpr Time kEndOfTime = std::numeric_limits<Time>::max();
+
+// Stands for an instant that is not known, so that its age is never taken for short. It stays
+// unknown when it is moved to another machine's clock.
+inline constexpr Time kLongAgo = -(Time{1} << 40) * kMillisecond;
+constexpr bool is_unknown(Time instant) { return instant < kLongAgo / 2; }
 
 // The first multiple of `period` after `instant`.
 constexpr Time next_multiple(Time instant, Time period) { return (instant / period + 1) * period; }

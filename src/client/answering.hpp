@@ -9,7 +9,7 @@ namespace hearsay {
 
 // Implements the `Queries` part of `Interface`. `Handle` derives from this, and provides:
 //   consult(question)  calls question(const ViewReader&, Time now) under the handle's lock
-//   glance(question)   calls question(const ViewReader&) likewise, without the exact time
+//   glance(question)   the same, with a time that may be a few milliseconds late
 //   life_sign()        what a watch should call to show life
 template <class Interface, class Handle>
 class Answering : public Interface {
@@ -19,12 +19,13 @@ class Answering : public Interface {
     // A worker answers this from its own row.
     if (std::is_same_v<Interface, Observer>)
       prefetch_line(reinterpret_cast<const std::byte*>(&group_of(q).columns[q % kBlockCells]));
-    return handle().glance([&](const ViewReader& reader) { return reader.knows(q); });
+    return handle().glance([&](const ViewReader& reader, Time) { return reader.knows(q); });
   }
   Claim knows(WorkerId p, WorkerId q) final {
     if (origin_.forked()) return {};
     prefetch(&group_of(p).rows[p % kBlockCells]);
-    return handle().glance([&](const ViewReader& reader) { return reader.knows(p, q); });
+    return handle().glance(
+        [&](const ViewReader& reader, Time now) { return reader.knows(p, q, now); });
   }
   Freshest freshest(WorkerId q, const FreshestOptions& options) final {
     return ask(

@@ -53,6 +53,10 @@ class Field {
 
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
   [[nodiscard]] std::size_t size() const { return count_; }
+  [[nodiscard]] bool has_event(std::uint64_t event) const {
+    return std::ranges::any_of(std::span(entries_).first(count_),
+                               [&](const Candidate& one) { return one.event >= event; });
+  }
 
   // The highest key first, and among equals the first added. It counts who beats whom, since the
   // branches of a sort could not be predicted.
@@ -136,16 +140,17 @@ class Judge {
   void gather(Freshest& out, Field& field, Choose choose) const {
     const WorkerId subject = out.subject;
     Holding last_reader;
+    Holding best;
     bool is_thinned = false;
     const bool whole = view_.column(subject).standings.read([&](const Standings& all) {
       const Generation& generation = all[choose(all[0].incarnation)];
       field.start(generation.incarnation);
       last_reader = generation.last_reader;
+      best = generation.holders[0];
       for (const Holdings* holdings : {&generation.holders, &generation.readers}) {
         for (const Holding held : *holdings) {
           if (!may_name(held.worker, held.incarnation)) continue;
-          field.add({held.incarnation, held.event, held.send_count,
-                     static_cast<Time>(std::uint64_t{held.since_ms} * kMillisecond),
+          field.add({held.incarnation, held.event, held.send_count, held.since(),
                      static_cast<WorkerId>(held.worker)});
         }
       }
@@ -157,14 +162,26 @@ class Judge {
     });
     if (!whole) return field.start(0);
     if (is_thinned) search_matrix(subject, field);
+    if (is_lost(best) && !field.has_event(best.event) && awaits_heir(best))
+      out.coverage.reliable = false;
     if (out.lost_reader.incarnation == 0 && is_lost(last_reader)) {
-      const Time since = static_cast<Time>(std::uint64_t{last_reader.since_ms} * kMillisecond);
       out.lost_reader = {.worker = static_cast<WorkerId>(last_reader.worker),
                          .incarnation = last_reader.incarnation,
                          .stamp = {field.incarnation(), last_reader.event},
-                         .age = Duration(std::max<Time>(0, now_ - since)),
+                         .age = age_of(last_reader.since(), now_),
                          .send_count = last_reader.send_count};
     }
+  }
+
+  // Other machines offer their holders only once they have seen the loss.
+  [[nodiscard]] bool awaits_heir(const Holding& lost) const {
+    if (lost.worker >= columns_) return false;
+    const LifeRecord life = view_.column(lost.worker).life.load();
+    const bool has_ended = life.incarnation != lost.incarnation || life.phase != Phase::running;
+    const Time lost_at =
+        has_ended ? life.last_end_at
+                  : view_.vitals(lost.worker).alive_at.load() + threshold_ - kDoubtNotice;
+    return as_of_ - lost_at < kSecond;
   }
 
   // Whether the reader is left out for a reason that the caller does not know.
@@ -176,14 +193,14 @@ class Judge {
   void search_matrix(WorkerId subject, Field& field) const {
     std::array<Candidate, Ranking::kCapacity> best{};
     for (std::size_t p = 0; p < columns_; ++p) {
-      const Claim claim = view_.matrix_cell(p, subject);
+      const Claim claim = view_.matrix_cell(p, subject, now_);
       if (p == subject || claim.stamp.incarnation != field.incarnation() ||
           !may_name(p, claim.incarnation)) {
         continue;
       }
       Candidate& least = *std::ranges::min_element(best, {}, &Candidate::event);
       if (claim.stamp.event > least.event)
-        least = {claim.incarnation, claim.stamp.event, 0, now_, static_cast<WorkerId>(p)};
+        least = {claim.incarnation, claim.stamp.event, 0, kLongAgo, static_cast<WorkerId>(p)};
     }
     for (const Candidate& candidate : best) {
       if (candidate.incarnation != 0) field.add(candidate);
@@ -192,12 +209,11 @@ class Judge {
 
   void rank(const Field& field, Freshest& out) const {
     const auto name = [&](Ranking& ranking, const Candidate& candidate) {
-      ranking.entries[ranking.count++] = {
-          .worker = candidate.worker,
-          .incarnation = candidate.incarnation,
-          .stamp = {field.incarnation(), candidate.event},
-          .age = Duration(std::max<Time>(0, now_ - candidate.since)),
-          .send_count = candidate.send_count};
+      ranking.entries[ranking.count++] = {.worker = candidate.worker,
+                                          .incarnation = candidate.incarnation,
+                                          .stamp = {field.incarnation(), candidate.event},
+                                          .age = age_of(candidate.since, now_),
+                                          .send_count = candidate.send_count};
     };
     Field::Order holders = field.order_by(kKnowledge);
     keep_an_outsider(out.subject, std::span(holders).first(field.size()));

@@ -6,8 +6,6 @@
 namespace hearsay {
 namespace {
 
-Duration age_of(Time then, Time now) { return Duration(std::max<Time>(0, now - then)); }
-
 Backlog backlog_in(const HealthRecord& report, WorkerId worker, std::uint64_t unread) {
   const BacklogRecord& record = report.backlog;
   Backlog backlog{.worker = worker,

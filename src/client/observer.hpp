@@ -23,12 +23,14 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
   template <class Question>
   auto glance(Question question) {
     const std::lock_guard lock(mutex_);
-    follow_view(os::coarse_now());
-    return question(ViewReader(view_.view(), nullptr));
+    if (kernel_tick_.has_passed()) follow_view(glanced_at_ = os::now());
+    return question(ViewReader(view_.view(), nullptr), glanced_at_ + os::KernelTick::kLongest);
   }
   static std::function<void()> life_sign() { return {}; }
 
   std::mutex mutex_;
+  os::KernelTick kernel_tick_;
+  Time glanced_at_ = 0;
 };
 
 // `Observer::open` for a caller that has read the fleet file, which is most of the cost.

@@ -8,8 +8,6 @@ namespace {
 
 constexpr Time kAgentOverdue = 250 * kMillisecond;
 
-Duration since(Time now, Time then) { return Duration(std::max<Time>(0, now - then)); }
-
 // The newest event that any worker is known to hold.
 Stamp best_held(const Column& column) {
   Stamp best;
@@ -35,8 +33,8 @@ Presence ViewReader::presence_of(WorkerId q, Time as_of, Time threshold) const {
   return {.worker = q,
           .incarnation = current,
           .cause = life.cause(as_of, threshold),
-          .silent_for = since(as_of, life.alive_at),
-          .unheard_for = since(as_of, view_.column(q).learnt_at.load()),
+          .silent_for = age_of(life.alive_at, as_of),
+          .unheard_for = age_of(view_.column(q).learnt_at.load(), as_of),
           .restarts = life.restarts,
           .unread = life.unread};
 }
@@ -46,11 +44,11 @@ Stamp ViewReader::knows(WorkerId q) const {
   return q < view_.column_count() ? best_held(view_.column(q)) : Stamp{};
 }
 
-Claim ViewReader::knows(WorkerId p, WorkerId q) const {
+Claim ViewReader::knows(WorkerId p, WorkerId q, Time now) const {
   if (std::max(p, q) >= view_.column_count()) return {};
-  if (asker_ == nullptr) return view_.matrix_cell(p, q);
-  if (p == asker_->id()) return {asker_->incarnation(), asker_->knows(q)};
-  const Claim claim = view_.matrix_cell(p, q);
+  if (asker_ == nullptr) return view_.matrix_cell(p, q, now);
+  if (p == asker_->id()) return {asker_->incarnation(), asker_->knows(q), Duration(0)};
+  const Claim claim = view_.matrix_cell(p, q, now);
   asker_->learn(q, claim.stamp);
   return claim;
 }
@@ -59,37 +57,46 @@ Coverage ViewReader::coverage(Time now) const {
   const Pulse pulse = view_.header->pulse.load();
   return {.machines_heard = pulse.machines_heard,
           .machines = pulse.machines,
-          .agent_age = since(now, pulse.beat),
+          .agent_age = age_of(pulse.beat, now),
           .reliable = pulse.state == AgentState::running && now - pulse.beat < kAgentOverdue &&
-                      pulse.listened_until == 0 && pulse.machines_heard * 2 >= pulse.machines};
+                      pulse.listened_until == 0 && !pulse.is_news_late &&
+                      pulse.machines_heard * 2 >= pulse.machines};
 }
 
 Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
   Silent answer{.workers = {}, .coverage = coverage(now)};
-  const Time as_of = view_.header->pulse.load().as_of(now);
+  const Pulse pulse = view_.header->pulse.load();
+  const Time as_of = pulse.as_of(now);
+  const Time life_threshold =
+      kind == Silence::life ? threshold.count() : view_.header->silence_threshold.load();
   for (std::size_t q = 0, count = view_.column_count(); q < count; ++q) {
     const Vitals& vitals = view_.vitals(q);
     const bool lively =
         vitals.running.load() != 0 && as_of - vitals.alive_at.load() < threshold.count();
     if (!view_.is_member(q) || (kind == Silence::life && lively && threshold.count() > 0)) continue;
-    const Presence entry = presence_of(static_cast<WorkerId>(q), as_of, threshold.count());
-    // One that has not started since its machine booted may have been silent for any time before.
-    if (entry.cause == Cause::never_started ||
-        (kind == Silence::life ? entry.silent_for : entry.unheard_for) >= threshold) {
+    const Presence entry = presence_of(static_cast<WorkerId>(q), as_of, life_threshold);
+    if ((kind == Silence::life ? entry.silent_for : entry.unheard_for) >= threshold) {
       answer.workers.push_back(entry);
     }
   }
+  // Late claims only make ages too long.
+  if (kind == Silence::state && pulse.are_claims_late && !answer.workers.empty())
+    answer.coverage.reliable = false;
   return answer;
 }
 
 Presence ViewReader::presence(WorkerId q, Time now) const {
-  if (q >= view_.column_count()) return {.worker = q, .cause = Cause::never_started};
+  if (q >= view_.column_count())
+    return {.worker = q,
+            .cause = Cause::never_started,
+            .silent_for = kUnknownAge,
+            .unheard_for = kUnknownAge};
   return presence_of(q, view_.header->pulse.load().as_of(now),
                      view_.header->silence_threshold.load(std::memory_order_relaxed));
 }
 
 KnownBy ViewReader::known_by(std::span<const WorkerId> group, WorkerId q, Time now) const {
-  KnownBy answer{.least = {}, .most = {}, .lagging = {}, .coverage = coverage(now)};
+  KnownBy answer{.least = {}, .most = {}, .lagging = {}, .coverage = coverage(now), .age = {}};
   std::vector<std::pair<Stamp, WorkerId>> cells;
   cells.reserve(group.size());
   for (const WorkerId p : group) cells.emplace_back(Stamp{}, p);
@@ -101,11 +108,12 @@ KnownBy ViewReader::known_by(std::span<const WorkerId> group, WorkerId q, Time n
       stamp = cells[index - 1].first;
       continue;
     }
-    const Claim claim = knows(p, q);
+    const Claim claim = knows(p, q, now);
     // What an earlier incarnation knew says nothing about the worker as it is now.
     const bool current =
         p < view_.column_count() && claim.incarnation >= view_.column(p).life.load().incarnation;
     if (current) stamp = claim.stamp;
+    answer.age = std::max(answer.age, current ? claim.age : kUnknownAge);
   }
   if (cells.empty()) return answer;
   std::ranges::sort(cells);
@@ -157,7 +165,7 @@ std::optional<Change> ViewReader::next_change(std::uint64_t& cursor, Time now) c
     return Change{.kind = Change::Kind::missed};
   }
   ++cursor;
-  return Change{entry.kind, entry.worker, entry.incarnation, entry.cause, since(now, entry.at)};
+  return Change{entry.kind, entry.worker, entry.incarnation, entry.cause, age_of(entry.at, now)};
 }
 
 }  // namespace hearsay

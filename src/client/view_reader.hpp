@@ -32,7 +32,7 @@ class ViewReader {
   ViewReader(View view, Asker* asker) : view_(view), asker_(asker) {}
 
   [[nodiscard]] Stamp knows(WorkerId q) const;
-  [[nodiscard]] Claim knows(WorkerId p, WorkerId q) const;
+  [[nodiscard]] Claim knows(WorkerId p, WorkerId q, Time now) const;
   [[nodiscard]] Freshest freshest(WorkerId q, const FreshestOptions& options, Time now) const;
   [[nodiscard]] std::vector<Freshest> freshest_all(const FreshestOptions& options, Time now) const;
   [[nodiscard]] Silent silent(Duration threshold, Silence kind, Time now) const;

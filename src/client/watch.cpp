@@ -40,7 +40,7 @@ class ViewWatch final : public Watch {
     if (origin_.forked()) return fail(Errc::forked);
     for (;;) {
       if (const auto change = try_next()) return *change;
-      if (os::now() >= os::to_time(deadline)) return fail(Errc::timed_out);
+      if (Clock::now() >= deadline) return fail(Errc::timed_out);
       os::sleep_until(std::min(alarm_at_, os::to_time(deadline)));
     }
   }

@@ -102,6 +102,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   bool close_called_ = false;
   Caller receiver_ = 0;  // The thread that was given the last message.
   Time called_at_ = 0;
+  os::KernelTick kernel_tick_;
   bool evicted_ = false;
   unsigned waiters_ = 0;
   Stats final_stats_;
@@ -186,12 +187,12 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
                                 Attempt attempt) {
   if (attempt()) return {};
   const Stage stage = stage_;
-  const Time until = os::to_time(deadline);
+  Time until = os::to_time(deadline);
   const Time spin_until = reasons == kMessages ? start_spinning(call.now) : 0;
   std::optional<Errc> obstacle;
   ++waiters_;
   do {
-    if (call.now >= until) {
+    if (call.now >= until && os::has_passed(deadline, until)) {
       obstacle = Errc::timed_out;
       break;
     }
@@ -235,9 +236,9 @@ auto SeatedWorker::consult(Question question) {
 template <class Question>
 auto SeatedWorker::glance(Question question) {
   if (const std::lock_guard lock(mutex_);
-      stage_ != Stage::closed && !seat_.readiness.in_use() && os::coarse_now() <= called_at_)
-    return question(ViewReader(view_.view(), &endpoint_));
-  return consult([&](const ViewReader& reader, Time) { return question(reader); });
+      stage_ != Stage::closed && !seat_.readiness.in_use() && !kernel_tick_.has_passed())
+    return question(ViewReader(view_.view(), &endpoint_), called_at_ + os::KernelTick::kLongest);
+  return consult(question);
 }
 
 std::function<void()> SeatedWorker::life_sign() {

@@ -15,6 +15,12 @@ inline constexpr std::uint64_t kViewMagic = kViewFamily | (std::uint64_t{'3'} <<
 
 // A machine counts as heard for this long after its last bulletin was written.
 inline constexpr Time kHeardWithin = kSecond;
+// Other holders are sought this long before one counts as silent.
+inline constexpr Time kDoubtNotice = 500 * kMillisecond;
+
+inline Duration age_of(Time then, Time now) {
+  return is_unknown(then) ? kUnknownAge : Duration(std::max<Time>(0, now - then));
+}
 
 // One agent process. `epoch` was reserved when the shared memory was made, `copy` is random and
 // tells clones apart, and `run` counts the agents that have used this shared memory.
@@ -61,7 +67,10 @@ struct Holding {
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
   std::uint64_t worker : 16 = 0;
-  std::uint64_t since_ms : 48 = 0;
+  std::int64_t since_ms : 48 = 0;  // When the event was first learnt, by any worker.
+
+  [[nodiscard]] Time since() const { return Time{since_ms} * kMillisecond; }
+  void set_since(Time time) { since_ms = std::max(time, kLongAgo) / kMillisecond; }
 };
 static_assert(sizeof(Holding) == 32);
 using Holdings = std::array<Holding, Ranking::kCapacity>;
@@ -92,6 +101,7 @@ struct RowEntry {
   std::uint64_t own_event = 0;  // Kept apart, so that it does not stop workers from sharing a row.
   std::uint32_t offset = 0;
   std::uint32_t blocks = 0;
+  Time as_of = kLongAgo;  // The row has all that the worker knew then.
 };
 
 // The part of a worker's entry that every bulletin changes and most queries read.
@@ -112,6 +122,7 @@ struct LifeRecord {
   std::uint32_t restarts = 0;
   MachineId machine = 0;
   Phase phase = Phase::never_started;
+  Time last_end_at = kLongAgo;  // When this machine last heard that an incarnation had ended.
 };
 
 struct alignas(64) Column {
@@ -156,6 +167,8 @@ struct Pulse {
   std::uint32_t machines = 0;
   std::int32_t pid = 0;
   AgentState state = AgentState::stopped;
+  bool is_news_late = false;     // Signs of life are held up on their way here.
+  bool are_claims_late = false;  // Some machine that is heard has claims that have not come.
 
   [[nodiscard]] Time as_of(Time now) const {
     return listened_until != 0 ? listened_until : std::min(now, beat + 100 * kMillisecond);
@@ -298,15 +311,18 @@ class View {
     return nullptr;
   }
 
-  [[nodiscard]] Claim matrix_cell(std::size_t p, std::size_t q) const {
+  [[nodiscard]] Claim matrix_cell(std::size_t p, std::size_t q, Time now) const {
     return row(p).read([&](const RowEntry& live) {
       const RowEntry entry = live;
       const std::size_t limit = header->geometry.matrix_bytes;
       const std::size_t at = entry.offset / 8 * 8 + q / kBlockCells * sizeof(MatrixBlock);
       const std::size_t cell = q % kBlockCells;
-      Claim claim{entry.incarnation, {}};
-      if (p == q && entry.own_event != 0)
-        return Claim{entry.incarnation, {entry.incarnation, entry.own_event}};
+      Claim claim{
+          entry.incarnation, {}, entry.incarnation != 0 ? age_of(entry.as_of, now) : kUnknownAge};
+      if (p == q && entry.own_event != 0) {
+        claim.stamp = {entry.incarnation, entry.own_event};
+        return claim;
+      }
       if (q / kBlockCells >= entry.blocks || at + sizeof(MatrixBlock) > limit) return claim;
       const auto& block = *reinterpret_cast<const MatrixBlock*>(arena + at);
       const std::uint64_t highs = block.highs_offset;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <ctime>
 #include <hearsay/types.hpp>
+#include <utility>
 
 #include "base/time.hpp"
 
@@ -15,13 +16,44 @@ inline Time read_clock(clockid_t clock) {
   return value.tv_sec * kSecond + value.tv_nsec;
 }
 
-inline Time now() { return read_clock(CLOCK_MONOTONIC); }
-// `now` as of the kernel's last tick, a few milliseconds ago. It waits for no earlier instruction.
-inline Time coarse_now() { return read_clock(CLOCK_MONOTONIC_COARSE); }
+// It counts the time that the machine was suspended, which ages must not skip.
+inline Time now() { return read_clock(CLOCK_BOOTTIME); }
 inline Time wall_clock() { return read_clock(CLOCK_REALTIME); }
 
-// `Clock` is CLOCK_MONOTONIC, and `kNever` becomes `kEndOfTime`.
-inline Time to_time(Deadline deadline) { return Duration(deadline.time_since_epoch()).count(); }
+// How far `now` is ahead of CLOCK_MONOTONIC, which `Clock` and futexes use. It errs high.
+inline Time time_suspended() {
+  const Time monotonic = read_clock(CLOCK_MONOTONIC);
+  return now() - monotonic;
+}
+
+// `kNever` becomes `kEndOfTime`.
+inline Time to_time(Deadline deadline) {
+  const Time monotonic = std::max<Time>(Duration(deadline.time_since_epoch()).count(), 0);
+  return monotonic >= kEndOfTime / 2 ? kEndOfTime : monotonic + time_suspended();
+}
+
+// Call once `until`, which came from `to_time`, is reached. If a suspend has moved the deadline
+// meanwhile, this moves `until` too.
+inline bool has_passed(Deadline deadline, Time& until) {
+  if (Clock::now() >= deadline) return true;
+  until = to_time(deadline);
+  return false;
+}
+
+// Tells whether the time is worth reading again. Unlike `now`, it waits for no earlier instruction.
+class KernelTick {
+ public:
+  static constexpr Time kLongest = 10 * kMillisecond;
+
+  // Whether the kernel has ticked since the last call.
+  bool has_passed() {
+    const Time tick = read_clock(CLOCK_MONOTONIC_COARSE);
+    return std::exchange(last_, tick) != tick;
+  }
+
+ private:
+  Time last_ = -1;
+};
 
 inline Time time_after(Duration wait) {
   const Time start = now();
@@ -33,7 +65,7 @@ inline timespec to_timespec(Time time) { return {time / kSecond, time % kSecond}
 // A signal may end it early.
 inline void sleep_until(Time instant) {
   const timespec until = to_timespec(instant);
-  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+  clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &until, nullptr);
 }
 
 // Repeats `attempt` while it fails with `transient`, and returns its last result.

@@ -34,7 +34,7 @@ Result<std::span<epoll_event>> Poller::wait(std::span<epoll_event> events, Time 
 }
 
 Result<Alarm> Alarm::make() {
-  Descriptor timer([] { return timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK); });
+  Descriptor timer([] { return timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK); });
   if (!timer) return refused("make", "a timer");
   return Alarm(std::move(timer));
 }

@@ -18,13 +18,14 @@ Exchange::Exchange(Context& context, Network& network)
       matrix(context, roster),
       sessions(context, network.routes, network.relay, network.extra_links, *this),
       subscriptions(context, network.links, network.routes),
-      row_allowance(context),
-      repairs(context, matrix, sessions, row_allowance),
-      reports(context, matrix, subscriptions, row_allowance, repairs),
+      repairs(context, sessions, clocks),
+      claims(context, roster, holders, repairs, clocks),
+      reports(context, matrix, subscriptions, clocks),
       piggyback(context, residents, matrix),
       reporter(context, residents, reports),
-      gossip(context, network.links, network.link_states, subscriptions, residents, roster,
-             holders),
+      pulls(context, roster, matrix, repairs, reports, reporter),
+      gossip(context, network.links, network.link_states, subscriptions, residents, roster, holders,
+             claims, clocks),
       nominations(context, residents, sessions),
       snapshot_timer(context, residents),
       departures(context, holders, piggyback, nominations, snapshot_timer),
@@ -41,7 +42,8 @@ Result<> Exchange::grow(std::size_t columns) {
   if (Result<> grown = residents.grow(columns); !grown) return grown;
   roster.grow();
   holders.grow();
-  if (matrix.grow()) matrix_emptied_ = true;
+  claims.grow();
+  matrix.grow();
   context_.view.header->columns.store(columns, std::memory_order_release);
   return {};
 }
@@ -62,7 +64,14 @@ void Exchange::report_life(Resident& resident) {
   if (resident.is_reported_here()) roster.update(resident.id, resident.life());
 }
 
+// Call before any row can rise.
+void Exchange::follow_gap() {
+  if (std::exchange(awake_since_, context_.awake_since) != context_.awake_since)
+    holders.note_gap(roster.as_of());
+}
+
 std::uint64_t Exchange::poll(bool look_for_deaths) {
+  follow_gap();
   std::uint64_t submitted = 0;
   outbound.expect_submissions();
   for (const auto& resident : residents) {
@@ -100,7 +109,6 @@ void Exchange::tick(unsigned phase) {
   inbound.status_delay.tick(network_.pacer.batching(), context_.topology.dimensions() > 1,
                             context_.strain());
 
-  if (std::exchange(matrix_emptied_, false)) reports.restore();
   for (std::size_t index = 0; phase == 0 && index < network_.routes.machine_limit(); ++index) {
     const auto machine = static_cast<MachineId>(index);
     const Time heard_at = std::max(roster.heard_at(machine), context_.awake_since);
@@ -113,7 +121,10 @@ void Exchange::tick(unsigned phase) {
   holders.tick();
   subscriptions.tick(phase);
   reporter.tick();
-  reports.tick();
+  repairs.tick();
+  claims.tick();
+  pulls.tick();
+  roster.review_news(network_.routes);
   gossip.tick(phase);
   if (++ticks_ % context_.strain() != 0) return;
   reviewed_at_ = now;
@@ -173,6 +184,7 @@ bool Exchange::fill(Session& session) {
 }
 
 void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) {
+  follow_gap();
   switch (type) {
     case Record::run:
       return inbound.on_run(session, lane, in);
@@ -183,9 +195,11 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
     case Record::nominations:
       return inbound.on_nominations(in);
     case Record::rows:
-      return repairs.on_rows(session, lane, in);
-    case Record::row_asks:
-      return repairs.on_row_asks(session, in);
+      return piggyback.on_rows(lane, in);
+    case Record::repair_asks:
+      return repairs.on_asks(session, in);
+    case Record::repair:
+      return repairs.on_repair(session, lane, in);
     default:
       return in.fail();
   }

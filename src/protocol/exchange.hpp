@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/answers/gossip.hpp"
-#include "protocol/answers/reporter.hpp"
+#include "protocol/answers/row_pulls.hpp"
 #include "protocol/channels/inbound.hpp"
 #include "protocol/channels/outbound.hpp"
 #include "protocol/network.hpp"
@@ -34,11 +34,13 @@ class Exchange final : SessionUser {
   Matrix matrix;
   Sessions sessions;
   Subscriptions subscriptions;
-  RowAllowance row_allowance;
-  RowRepairs repairs;
+  OriginClocks clocks;
+  Repairs repairs;
+  ClaimStream claims;
   RowReports reports;
   RowPiggyback piggyback;
   Reporter reporter;
+  RowPulls pulls;
   Gossip gossip;
   Nominations nominations;
   SnapshotTimer snapshot_timer;
@@ -52,6 +54,7 @@ class Exchange final : SessionUser {
   void on_reset(MachineId machine) override;
   void expect_fill(MachineId machine) const override { inbound.expect_fill(machine); }
   void expect_record(Record type, Reader in) const override;
+  void follow_gap();
   void report_life(Resident& resident);
 
   Context& context_;
@@ -59,7 +62,7 @@ class Exchange final : SessionUser {
   std::uint64_t roster_version_ = 0;
   Time reviewed_at_ = 0;
   Time ticks_ = 0;
-  bool matrix_emptied_ = false;
+  Time awake_since_ = kLongAgo;
 };
 
 }  // namespace hearsay

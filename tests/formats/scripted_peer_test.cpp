@@ -69,15 +69,24 @@ class ScriptedPeer : public testing::Test {
   }
 
   // Worker 1 runs, has restarted 3 times, has 4 unread, and read message 6 of worker 0 at event 1.
-  void join() {
+  void join(std::uint64_t claims_version = 2) {
     greet(0);
     say(record(4, Var{1}, Var{kEpoch}, Var{kRun}, kCopy, Var{1}, Var{1}, Var{0}));
     const Buffer roll = fields(Var{1}, U8{1}, step(kEpoch, kRemote), Var{0}, Var{3});
     const Buffer signs = fields(Var{1}, Var{20}, Var{4});
     const Buffer claim = fields(Var{1}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()),
                                 Var{1}, Var{6}, Var{30});
-    say(record(6, host.now, Var{1}, Var{kEpoch}, Var{kRun}, Var{1}, U8{2}, Var{roll.size()}, roll,
-               Var{signs.size()}, signs, claim));
+    say(record(6, host.now, Var{1}, Var{kEpoch}, Var{kRun}, Var{1}, U8{2}, clock(),
+               Var{roll.size()}, roll, Var{signs.size()}, signs, Var{2 * claims_version}, claim));
+  }
+
+  [[nodiscard]] Var clock() const { return {static_cast<std::uint64_t>(host.now / kMillisecond)}; }
+  // Worker 1, whose row had changed so often 40 ms ago.
+  static Buffer owner(std::uint64_t own_event, std::uint64_t changes) {
+    return fields(Var{1}, Var{1}, step(kEpoch, kRemote), Var{own_event}, Var{changes}, Var{40});
+  }
+  void report(std::uint64_t sequence, U8 form, const auto&... rest) {
+    say(record(13, Var{1}, Var{kEpoch}, Var{kRun}, Var{sequence}, clock(), form, rest...));
   }
 
   void say_in_session(const Buffer& records, U8 flags = 0) {
@@ -199,41 +208,48 @@ TEST_F(ScriptedPeer, AStatusGivesOutcomes) {
 TEST_F(ScriptedPeer, AsksNominationsAndRowsAreUnderstood) {
   join();
   say_in_session(fields(record(34, U16{1}, U16{0}, Binding{77}), record(35, Var{1}),
-                        record(36, Var{kEpoch}, Var{kRun}, Var{0}, Var{1}, Var{1},
-                               step(kEpoch, kRemote), Var{12}, difference(lane, 0, {local(), 1}))));
-  EXPECT_EQ(queries().knows(1, 1).stamp, (Stamp{kRemote, 12}));
-  EXPECT_EQ(queries().knows(1, 0).stamp, (Stamp{local(), 1}));
+                        record(36, Var{kEpoch}, Var{1}, Var{1}, step(kEpoch, kRemote), Var{12},
+                               Var{0}, difference(lane, 0, {local(), 1}))));
+  EXPECT_EQ(queries().knows(1, 1, host.now).stamp, (Stamp{kRemote, 12}));
+  EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 1}));
   EXPECT_TRUE(
       heard(record(33, U16{1}, U16{0}, Binding{77}, U8{5}, step(77, 0), Var{0}, Var{0}, Var{0})));
 }
 
 TEST_F(ScriptedPeer, ReportsGiveRowsAndOneThatIsLostIsAskedFor) {
   join();
-  const auto report = [&](std::uint64_t sequence, U8 form, const auto&... rest) {
-    say(record(13, Var{1}, Var{kEpoch}, Var{kRun}, Var{sequence}, form, rest...));
-  };
-  const auto owner = [](std::uint64_t own_event) {
-    return fields(Var{1}, Var{1}, step(kEpoch, kRemote), Var{own_event});
-  };
   constexpr std::uint64_t kName = 0xabcd;
   DifferenceWriter link(snapshots);
-  report(1, 3, owner(12), kName, difference(link, 0, {local(), 1}));
-  EXPECT_EQ(queries().knows(1, 0).stamp, (Stamp{local(), 1}));
-  report(2, 4, owner(13), kName);
-  EXPECT_EQ(queries().knows(1, 1).stamp, (Stamp{kRemote, 13}));
-  report(3, 2, owner(14), difference(link, 0, {local(), 2}));
-  EXPECT_EQ(queries().knows(1, 0).stamp, (Stamp{local(), 2}));
+  report(1, 3, owner(12, 20), kName, difference(link, 0, {local(), 1}));
+  EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 1}));
+  report(2, 4, owner(13, 21), kName);
+  EXPECT_EQ(queries().knows(1, 1, host.now).stamp, (Stamp{kRemote, 13}));
+  report(3, 2, owner(14, 22), difference(link, 0, {local(), 2}));
+  EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 2}));
+  EXPECT_NEAR(queries().knows(1, 0, host.now).age.count(), 42 * kMillisecond, 30 * kMillisecond);
 
-  report(5, 0, Var{2}, Var{1});
-  report(6, 0, Var{3}, Var{2});
-  EXPECT_TRUE(heard(record(37, Var{4})));
+  report(5, 0, owner(14, 23));
+  const Buffer ask = fields(U8{1}, Var{1}, Var{(kRun << 44) + 22});
+  ASSERT_TRUE(heard(ask));
+  say_in_session(record(38, ask, Var{kEpoch}, Var{kRun}, Var{0}, clock(), owner(14, 23),
+                        difference(lane, 0, {local(), 3})));
+  EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 3}));
+}
+
+TEST_F(ScriptedPeer, ClaimsThatWereMissedAreAskedFor) {
+  join(5);
+  const Buffer ask = fields(U8{0}, Var{0}, Var{0});
+  ASSERT_TRUE(heard(record(37, ask)));
+  const Buffer claim =
+      fields(Var{1}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()), Var{1}, Var{9}, Var{30});
+  say_in_session(record(38, ask, Var{kEpoch}, Var{kRun}, Var{0}, clock(), Var{5}, Var{0}, claim));
+  say({});
+  EXPECT_EQ(queries().freshest(0, {}, host.now).readers[0].send_count, 9U);
 }
 
 TEST_F(ScriptedPeer, AnAskThatIsLostWithItsSessionIsRepeatedAtOnce) {
-  join();
-  for (const std::uint64_t sequence : {2, 3})
-    say(record(13, Var{1}, Var{kEpoch}, Var{kRun}, Var{sequence}, U8{0}, Var{sequence - 1}));
-  const Buffer ask = record(37, Var{1});
+  join(5);
+  const Buffer ask = record(37, U8{0}, Var{0}, Var{0});
   ASSERT_TRUE(heard(ask));
   const std::size_t before = host.written[kLink].size();
   start_session_again();
@@ -244,9 +260,8 @@ TEST_F(ScriptedPeer, AnAskThatIsLostWithItsSessionIsRepeatedAtOnce) {
 TEST_F(ScriptedPeer, ALandmarkNamedZeroIsRefused) {
   join();
   DifferenceWriter link(snapshots);
-  say(record(13, Var{1}, Var{kEpoch}, Var{kRun}, Var{1}, U8{3}, Var{1}, Var{1},
-             step(kEpoch, kRemote), Var{12}, std::uint64_t{0}, difference(link, 0, {local(), 1})));
-  EXPECT_EQ(queries().knows(1, 0).stamp, Stamp{});
+  report(1, 3, owner(12, 20), std::uint64_t{0}, difference(link, 0, {local(), 1}));
+  EXPECT_EQ(queries().knows(1, 0, host.now).stamp, Stamp{});
   meant_to_be_malformed = 1;
 }
 

@@ -63,7 +63,7 @@ std::string describe_view() {
   STRUCTURE(Tenure, AT(identity), AT(range));
   STRUCTURE(SerialRange, AT(first), AT(renew_at), AT(end));
   STRUCTURE(Pulse, AT(beat), AT(listened_until), AT(machines_heard), AT(machines), AT(pid),
-            AT(state));
+            AT(state), AT(is_news_late), AT(are_claims_late));
   STRUCTURE(Grant, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(inbox_start),
             AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
@@ -71,8 +71,8 @@ std::string describe_view() {
   STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine));
   STRUCTURE(Column, AT(learnt_at), AT(standings), AT(life));
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(machine_epoch), AT(restarts), AT(machine),
-            AT(phase));
-  STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks));
+            AT(phase), AT(last_end_at));
+  STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks), AT(as_of));
   STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(highs_offset));
   STRUCTURE(Generation, AT(incarnation), AT(best_event), AT(holders), AT(readers));
   return text;

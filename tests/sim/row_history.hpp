@@ -16,7 +16,8 @@ class RowHistory {
     Cells seen;
     for (std::size_t q = 0; q < rig.workers.size(); ++q) {
       truth.push_back(rig.endpoint(worker).knows(static_cast<WorkerId>(q)));
-      seen.push_back(observer.knows(worker, static_cast<WorkerId>(q)).stamp);
+      seen.push_back(
+          observer.knows(worker, static_cast<WorkerId>(q), rig.computers.back().now()).stamp);
     }
     if (!covers(truth, seen))
       violate("overstated", "w{} is credited with more than it knows", worker);

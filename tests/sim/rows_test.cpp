@@ -96,7 +96,7 @@ TEST_F(Rows, QuietWorkersAmongBusyOnesStayWithinTheTarget) {
 TEST_F(Rows, OthersOfferLandmarksWhenTheSourcesDie) {
   talk(0, 100, 60);
   stalest(3 * kSecond, {});
-  ASSERT_TRUE(observer().knows(99, 0).stamp.known());
+  ASSERT_TRUE(observer().knows(99, 0, rig.computers.back().now()).stamp.known());
   for (std::size_t id = 0; id < 80; ++id) rig.workers[id].reset();
   groups.clear();
   talk(80, 100, 60);
@@ -166,7 +166,7 @@ TEST_F(RowsInLittleMemory, AnEventSpreadsOnlyByMessages) {
   ASSERT_GT(rig.computers.back().agent()->metrics().rows_coarsened, 0U);
   for (WorkerId worker = 2; worker < kWorkers; ++worker) {
     EXPECT_FALSE(rig.endpoint(worker).knows(0).known());
-    EXPECT_FALSE(observer().knows(worker, 0).stamp.known());
+    EXPECT_FALSE(observer().knows(worker, 0, rig.computers.back().now()).stamp.known());
   }
   rig.workers[0].reset();
   rig.workers[1].reset();

@@ -72,7 +72,8 @@ class Pair {
   }
 
   void ask(WorkerId asker, WorkerId p, WorkerId q) {
-    clocks_[asker].learn(q, rig_.workers[asker]->queries().knows(p, q).stamp.event);
+    clocks_[asker].learn(
+        q, rig_.workers[asker]->queries().knows(p, q, rig_.computer_of(asker).now()).stamp.event);
   }
 
   void compare() {
@@ -84,7 +85,7 @@ class Pair {
         RC_ASSERT(rig_.endpoint(self).knows(q).event == clocks_[self].knows(q));
         for (std::size_t p = 0; p < clocks_.size(); ++p) {
           if (p == self) continue;
-          const std::uint64_t cell = machine.knows(p, q).stamp.event;
+          const std::uint64_t cell = machine.knows(p, q, rig_.computer_of(self).now()).stamp.event;
           RC_ASSERT(cell >= clocks_[self].matrix()[p][q]);
           RC_ASSERT(cell <= clocks_[p].knows(q));
         }

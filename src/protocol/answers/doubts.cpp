@@ -3,8 +3,6 @@
 namespace hearsay {
 namespace {
 
-// Time enough to find another holder. No sign of life that is younger than this is overdue.
-constexpr Time kNotice = 500 * kMillisecond;
 // A bulletin can be lost, and an agent that restarts forgets what it heard.
 constexpr Time kObjectionGap = kSecond;
 constexpr Time kDisputeLasts = 10 * kSecond;
@@ -41,7 +39,9 @@ void Doubts::review() {
   const Time now = context_.now;
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   // A machine that is short of CPU hears everybody late.
-  const Time overdue = roster_.as_of() - std::max(kNotice, threshold - kNotice) * context_.slowdown;
+  const Time overdue =
+      roster_.as_of() -
+      context_.cpu.period(Work::claims, std::max(kDoubtNotice, threshold - kDoubtNotice));
   objections_.clear();
   for (std::size_t index = 0; index < context_.columns; ++index) {
     const auto worker = static_cast<WorkerId>(index);

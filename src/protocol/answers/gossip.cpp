@@ -53,11 +53,12 @@ void Gossip::on_subscription(Link& link, Reader& in) {
     if (machine >= origins_.size()) return;
     const Origin& origin = origins_[machine];
     if (origin.kept.empty() || context_.now - origin.kept_written_at > kKeptFor ||
-        !Subscriptions::has_room(link) || !catch_up_budget_.allows(context_.now)) {
+        !Subscriptions::has_room(link) || !context_.cpu.allows(Work::life, context_.now)) {
       return;
     }
     const std::size_t size = put_bulletin(link, origin.kept_written_at, origin.kept);
-    catch_up_budget_.spend(static_cast<double>(size * context_.slowdown));
+    // Under load, routes change often and miss nothing.
+    context_.cpu.spend(Work::life, static_cast<double>(size * context_.cpu.stretch(Work::claims)));
     link.send_by(context_.now);
   });
 }
@@ -96,27 +97,16 @@ void Gossip::put_lives() {
   hurried_ = false;
 }
 
-void Gossip::put_claims() {
-  const std::uint64_t base = context_.identity.epoch;
-  for (const HolderClaim& claim : holders_.outgoing()) {
-    body_.varint(claim.holding.worker);
-    body_.step(base, claim.holding.incarnation);
-    body_.varint(claim.subject);
-    body_.step(base, claim.subject_incarnation);
-    body_.varint(claim.holding.event);
-    body_.varint(claim.holding.send_count);
-    put_age(body_, context_.now - static_cast<Time>(claim.holding.since_ms) * kMillisecond);
-  }
-  holders_.note_announced();
-}
-
 void Gossip::write(bool with_lives, bool urgent) {
   body_.clear();
   body_.varint(context_.self);
   Edition::of(context_.identity, ++sequence_).put(body_);
   body_.byte((urgent ? kUrgent : 0) | (with_lives ? kHasLives : 0));
-  if (with_lives) put_lives();
-  put_claims();
+  if (with_lives) {
+    put_clock(body_, context_.now);
+    put_lives();
+  }
+  claims_.put(body_);
   if (with_lives) keep(context_.self, context_.now, body_.bytes());
   pass_on(context_.self, context_.now, urgent, body_.bytes(), nullptr);
 }
@@ -176,27 +166,6 @@ void Gossip::read_lives(MachineId machine, Time written_at, Reader& in) {
   if (std::exchange(origin.roll_epoch, epoch) != epoch) roster_.end_earlier_boots(heading);
 }
 
-void Gossip::read_claims(std::uint64_t epoch, Time written_at, Reader& in) {
-  const std::uint64_t base = epoch;
-  while (!in.empty()) {
-    HolderClaim claim;
-    claim.holding.worker = take_worker(in);
-    claim.holding.incarnation = in.step(base);
-    claim.subject = take_worker(in);
-    claim.subject_incarnation = in.step(base);
-    claim.holding.event = in.varint();
-    claim.holding.send_count = in.varint();
-    claim.holding.since_ms = std::max<Time>(written_at - take_age(in), 0) / kMillisecond;
-    if (!in.ok() || claim.holding.incarnation == 0 || claim.holding.worker >= context_.columns)
-      continue;
-    if (claim.subject_incarnation == 0) {
-      holders_.note_objection(claim.holding.worker);
-    } else if (context_.has_column(claim.subject)) {
-      holders_.offer(claim);
-    }
-  }
-}
-
 void Gossip::on_bulletin(Link& link, Reader& in) {
   const Time written_at =
       std::clamp(link.clock.earliest(take_time(in)), -(Time{1} << 59), context_.now);
@@ -211,10 +180,11 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   subscriptions_.note_bulletin(machine, link);
   // A machine counts as heard only once it has said who lives, or answers turn reliable too soon.
   if ((flags & kHasLives) != 0) {
+    clocks_.note(machine, edition.epoch, take_clock(in), written_at);
     roster_.note_heard(machine, written_at);
     read_lives(machine, written_at, in);
   }
-  read_claims(edition.epoch, written_at, in);
+  claims_.take(machine, edition, written_at, in);
   if (!in.ok()) return;
   if ((flags & kHasLives) != 0) keep(machine, written_at, body);
   // A way round a cut can have many hops, and each would wait up to four ticks for its link's turn.
@@ -223,13 +193,13 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
 }
 
 Time Gossip::hurry_due() const {
-  return hurried_ ? lives_written_at_ + kHurriedGap * context_.slowdown : kEndOfTime;
+  return hurried_ ? lives_written_at_ + context_.cpu.period(Work::claims, kHurriedGap) : kEndOfTime;
 }
 
 // Every worker's new event is claimed at the start of an interval. Machines take turns, so that
 // the claims do not all arrive at once.
 Time Gossip::next_announcement() const {
-  const Time period = kTick * context_.slowdown;
+  const Time period = context_.cpu.period(Work::claims, kTick);
   const Time shift =
       context_.clock_shift + context_.self % kAnnouncementShifts * period / kAnnouncementShifts;
   return next_multiple(context_.now + shift, period) - shift;
@@ -256,7 +226,7 @@ void Gossip::tick(unsigned phase) {
   const Time since = now - lives_written_at_;
   // A machine very short of CPU writes every other one, which still shows life well within a
   // second.
-  const Time period = (context_.slowdown >= 8 ? 8 : 4) * kTick;
+  const Time period = context_.cpu.period(Work::life, 4 * kTick);
   if ((phase == kLivesPhase && since > period - 4 * kTick) || since > period + kTick)
     write(true, holders_.has_news() || hurried_);
   for (Link* link : links_.neighbours()) {

@@ -5,8 +5,7 @@
 // only when it has changed.
 #pragma once
 
-#include "protocol/answers/edition.hpp"
-#include "protocol/answers/holders.hpp"
+#include "protocol/answers/claim_stream.hpp"
 #include "protocol/answers/subscriptions.hpp"
 
 namespace hearsay {
@@ -14,14 +13,17 @@ namespace hearsay {
 class Gossip {
  public:
   Gossip(Context& context, const Links& links, LinkStates& link_states,
-         Subscriptions& subscriptions, const Residents& residents, Roster& roster, Holders& holders)
+         Subscriptions& subscriptions, const Residents& residents, Roster& roster, Holders& holders,
+         ClaimStream& claims, OriginClocks& clocks)
       : context_(context),
         links_(links),
         link_states_(link_states),
         subscriptions_(subscriptions),
         residents_(residents),
         roster_(roster),
-        holders_(holders) {}
+        holders_(holders),
+        claims_(claims),
+        clocks_(clocks) {}
 
   void on_bulletin(Link& link, Reader& in);
   // A neighbour that begins to ask for a machine's bulletins gets the latest at once.
@@ -44,12 +46,10 @@ class Gossip {
   };
 
   void put_lives();
-  void put_claims();
   void write(bool with_lives, bool urgent);
   bool read_roll(const Life& heading, Reader roll, Reader signs);
   bool read_signs(const Life& heading, Reader signs);
   void read_lives(MachineId machine, Time written_at, Reader& in);
-  void read_claims(std::uint64_t epoch, Time written_at, Reader& in);
   std::size_t put_bulletin(Link& link, Time written_at, Bytes body);
   void keep(MachineId machine, Time written_at, Bytes body);
   void pass_on(MachineId origin, Time written_at, bool urgent, Bytes body, const Link* from);
@@ -63,13 +63,13 @@ class Gossip {
   const Residents& residents_;
   Roster& roster_;
   Holders& holders_;
+  ClaimStream& claims_;
+  OriginClocks& clocks_;
   std::vector<Origin> origins_;
   std::uint64_t sequence_ = 0;
   Time lives_written_at_ = 0;
   Time announce_at_ = kEndOfTime;
   bool hurried_ = false;
-  // Bytes of kept bulletins. Under load, routes change often and miss nothing.
-  Budget catch_up_budget_{64 << 10, 256 << 10};
   Buffer body_;
   Buffer roll_;
   Buffer signs_;

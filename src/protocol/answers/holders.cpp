@@ -8,9 +8,11 @@ constexpr std::uint64_t kAll = ~std::uint64_t{0};
 constexpr std::size_t kOffersAtOnce = 16;
 // A review stops for a while after about 50 microseconds.
 constexpr std::size_t kMostEffort = 512;
+// Claims are behind if nominations wait longer than the first, or two passes over all subjects take
+// longer than the second. A pass usually takes four ticks.
+constexpr Time kLongestPromptGap = 4 * kTick;
+constexpr Time kLongestPromptPasses = 24 * kTick;
 constexpr Time kReviewPause = kMillisecond;
-constexpr std::size_t kMostRepeats = 128;  // In one tick.
-constexpr Time kSecondRepeat = 16 * kTick;
 
 }  // namespace
 
@@ -19,9 +21,12 @@ void Holders::grow() {
   tables_.grow();
   hesitations_.reserve(context_.plan.max_columns);
   hesitations_.resize(context_.columns);
+  notices_.reserve(context_.plan.max_columns);
+  notices_.resize(context_.columns);
   restarts_seen_.reserve(context_.plan.max_columns);
   restarts_seen_.resize(context_.columns);
-  for (auto* set : {&straggling_, &earlier_}) set->resize(blocks_for(context_.columns));
+  for (auto* set : {&straggling_, &earlier_, &to_restate_})
+    set->resize(blocks_for(context_.columns));
   for (auto* set : {&touched_, &read_, &uninspected_})
     set->resize(blocks_for(context_.columns), kAll);
 }
@@ -60,6 +65,28 @@ Time Holders::runner_up_hold_off() const {
   return hold_off() + static_cast<Time>(context_.fleet.machines.size()) * kMillisecond;
 }
 
+// A tie gives the first claim's time, since a machine that missed it must not take this for news.
+Time Holders::first_learnt(WorkerId subject, Stamp stamp) {
+  const Stamp best = tables_.best(subject);
+  if (stamp == best) return context_.view.column(subject).learnt_at.load();
+  if (stamp < best) return tables_.first_reported(subject, stamp);
+  Notice& notice = notices_[subject];
+  if (stamp > notice.stamp) notice = {stamp, context_.now};
+  return notice.at;
+}
+
+void Holders::note_gap(Time from) {
+  for (const auto& resident : residents_) {
+    resident->absorb([&](WorkerId column) { touch(column); });
+    for (std::size_t index = 0; index < notices_.size(); ++index) {
+      const auto subject = static_cast<WorkerId>(index);
+      const Stamp known = resident->row.row().get(subject);
+      if (subject != resident->id && known > notices_[subject].stamp)
+        notices_[subject] = {known, from};
+    }
+  }
+}
+
 // All that this machine's workers could claim about the subject, the strongest first. A worker that
 // has read nothing is left out if it knows the bar's incarnation, and no more than the bar.
 void Holders::gather(WorkerId subject, bool with_readings, Stamp bar) {
@@ -71,14 +98,9 @@ void Holders::gather(WorkerId subject, bool with_readings, Stamp bar) {
     if (!known.known() || resident->id == subject || !roster_.is_alive(resident->id, incarnation))
       continue;
     const auto add = [&](Stamp stamp, std::uint64_t send_count) {
-      // A machine that missed the first claim to an event must not take this one for fresh news.
-      const Time since = stamp > tables_.best(subject)
-                             ? context_.now
-                             : context_.view.column(subject).learnt_at.load();
-      candidates_.push_back({subject,
-                             stamp.incarnation,
-                             {incarnation, stamp.event, send_count, resident->id,
-                              static_cast<std::uint64_t>(since / kMillisecond)}});
+      Holding holding{incarnation, stamp.event, send_count, resident->id};
+      holding.set_since(first_learnt(subject, stamp));
+      candidates_.push_back({subject, stamp.incarnation, holding});
     };
     const Contact& contact = resident->mailbox.contact(subject);
     std::uint64_t send_count = 0;
@@ -102,8 +124,10 @@ void Holders::gather(WorkerId subject, bool with_readings, Stamp bar) {
   });
 }
 
+// A claim that nobody asked for is counted once for each machine that must read it. Without a
+// bound, late nominations would set off a flood that makes them later still.
 void Holders::pay_to_volunteer() {
-  volunteer_budget_.spend(static_cast<double>(context_.fleet.machines.size() * context_.slowdown));
+  context_.cpu.spend(Work::claims, static_cast<double>(context_.fleet.machines.size()));
 }
 
 void Holders::claim(const HolderClaim& claim, Rank rank) {
@@ -112,24 +136,21 @@ void Holders::claim(const HolderClaim& claim, Rank rank) {
   has_news_ |= rank == Rank::top;
 }
 
-void Holders::repeat_later(WorkerId subject) {
-  auto& first = repeats_[0];
-  const std::pair entry(context_.now + hold_off() + 100 * kMillisecond, subject);
-  if (first.size() < context_.columns && (first.empty() || first.back() != entry))
-    first.push_back(entry);
+void Holders::restate_later(WorkerId subject) {
+  if ((to_restate_[subject / 64] & bit_of(subject)) != 0) return;
+  to_restate_[subject / 64] |= bit_of(subject);
+  const Time delay = context_.cpu.period(Work::claims, context_.tuning.answers.restate_after);
+  restatements_.emplace_back(context_.now + delay, subject);
 }
 
-void Holders::repeat_those_due() {
-  auto& [first, second] = repeats_;
-  const auto is_due = [&](const auto& queue) {
-    return !queue.empty() && queue.front().first <= context_.now;
-  };
-  for (std::size_t done = 0; done < kMostRepeats && is_due(first); ++done, first.pop_front()) {
-    repeat(first.front().second);
-    second.emplace_back(context_.now + kSecondRepeat, first.front().second);
-  }
-  for (std::size_t done = 0; done < kMostRepeats && is_due(second); ++done, second.pop_front()) {
-    if (volunteer_budget_.is_ample()) repeat(second.front().second);
+void Holders::restate_those_due() {
+  while (!restatements_.empty() && restatements_.front().first <= context_.now && may_volunteer()) {
+    const WorkerId subject = restatements_.front().second;
+    restatements_.pop_front();
+    to_restate_[subject / 64] &= ~bit_of(subject);
+    const std::size_t before = outgoing_.size();
+    list_standing(subject, outgoing_);
+    for (std::size_t index = before; index < outgoing_.size(); ++index) pay_to_volunteer();
   }
 }
 
@@ -140,7 +161,6 @@ void Holders::answer_nominations() {
     for (const HolderClaim& candidate : candidates_) {
       if (!has_room() || tables_.rank(candidate) != Rank::top) continue;
       claim(candidate, Rank::top);
-      repeat_later(subject);
     }
   }
   nominated_.clear();
@@ -206,11 +226,8 @@ bool Holders::consider(WorkerId subject) {
         earlier |= bit_of(subject);
       continue;
     }
-    const Stamp best = tables_.best(subject);
     claim(candidate, rank);
-    if (tables_.best(subject) != best) tables_.note_age_guessed(subject);
     pay_to_volunteer();
-    repeat_later(subject);
   }
   if (!left) read &= ~bit_of(subject);
   return left || winners_only;
@@ -223,8 +240,7 @@ void Holders::inspect(WorkerId subject) {
   const bool is_shaken = tables_.inspect(subject);
   if (restarts != 0 && (restarted || is_shaken)) straggling_[subject / 64] |= bit_of(subject);
   if (restarted || is_shaken) note_reading(subject);
-  // Tables that break ties differently lose different holders, so others may now need ours.
-  if (is_shaken) repeat_later(subject);
+  if (is_shaken) restate_later(subject);
 }
 
 void Holders::review(std::size_t word) {
@@ -245,17 +261,19 @@ void Holders::update() {
       return;
     }
     next_word_ = (next_word_ + 1) % touched_.size();
+    if (next_word_ == 0) passes_began_ = {context_.now, passes_began_[0]};
     review(next_word_);
   }
   review_at_ = context_.now + kReviewPause;
 }
 
-void Holders::repeat(WorkerId subject) {
-  const Standings& standings = tables_.of(subject);
-  for (std::size_t index = 0; index < standings.size(); ++index) {
-    // A busy subject's winners are soon replaced, but its outsiders may stand for good.
-    const bool is_busy = context_.now - tables_.progress(subject).improved_at[index] < hold_off();
-    const Generation& generation = standings[index];
+bool Holders::is_behind() const {
+  return announcement_gap(context_) > kLongestPromptGap ||
+         context_.now - passes_began_[1] > kLongestPromptPasses;
+}
+
+void Holders::list_standing(WorkerId subject, std::vector<HolderClaim>& claims) const {
+  for (const Generation& generation : tables_.of(subject)) {
     if (generation.incarnation == 0) return;
     for (const Holdings* holdings : {&generation.readers, &generation.holders}) {
       for (const Holding& held : *holdings) {
@@ -263,25 +281,31 @@ void Holders::repeat(WorkerId subject) {
           return other.worker == held.worker && other.event == held.event &&
                  other.incarnation == held.incarnation;
         };
-        const Time age = context_.now - static_cast<Time>(held.since_ms) * kMillisecond;
-        if (held.incarnation == 0 || (is_busy && age < 4 * hold_off()) ||
-            residents_.find(held.worker) == nullptr ||
-            !roster_.is_alive(held.worker, held.incarnation) || !may_volunteer() ||
-            (holdings == &generation.holders && std::ranges::any_of(generation.readers, same))) {
-          continue;
+        if (roster_.machine_of(held.worker) == context_.self &&
+            roster_.is_alive(held.worker, held.incarnation) &&
+            (holdings == &generation.readers || std::ranges::none_of(generation.readers, same))) {
+          claims.push_back({subject, generation.incarnation, held});
         }
-        outgoing_.push_back({subject, generation.incarnation, held});
-        pay_to_volunteer();
       }
     }
+  }
+}
+
+void Holders::list_own_ages(std::vector<HolderClaim>& claims) const {
+  for (const auto& resident : residents_) {
+    const Stamp best = tables_.best(resident->id);
+    if (!best.known()) continue;
+    Holding holding{best.incarnation, best.event, 0, resident->id};
+    holding.set_since(context_.view.column(resident->id).learnt_at.load());
+    claims.push_back({resident->id, best.incarnation, holding});
   }
 }
 
 void Holders::review_doubts() {
   doubts_.review();
   for (const WorkerId worker : doubts_.objections()) {
-    if (!may_volunteer() || !volunteer_budget_.is_ample()) return;
-    const auto now_ms = static_cast<std::uint64_t>(context_.now / kMillisecond);
+    if (!may_volunteer() || !context_.cpu.has_plenty(Work::claims, context_.now)) return;
+    const Time now_ms = context_.now / kMillisecond;
     outgoing_.push_back({worker, 0, {roster_.life(worker).incarnation, 0, 0, worker, now_ms}});
     pay_to_volunteer();
     doubts_.note_objection(worker);
@@ -293,7 +317,7 @@ void Holders::review_doubts() {
 void Holders::follow_roster() {
   const std::uint64_t version = roster_.version() + doubts_.version();
   if (roster_version_ == version ||
-      context_.now - all_touched_at_ < 100 * kMillisecond * context_.slowdown) {
+      context_.now - all_touched_at_ < context_.cpu.period(Work::claims, 100 * kMillisecond)) {
     return;
   }
   roster_version_ = version;
@@ -307,20 +331,13 @@ void Holders::follow_roster() {
 }
 
 void Holders::tick() {
-  if (touched_.empty() || ++ticks_ % context_.slowdown != 0) return;
+  if (touched_.empty() || ++ticks_ % context_.cpu.stretch(Work::claims) != 0) return;
   if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) review_doubts();
   follow_roster();
   const std::size_t words =
       std::max(std::min<std::size_t>(touched_.size(), 8), (touched_.size() + 3) / 4);
   words_due_ = std::min(words_due_ + words, touched_.size());
-
-  repeat_those_due();
-  // Every subject comes round in 0.8 s in a small fleet, and in 3.2 s in a large one.
-  const std::size_t count = context_.columns / (context_.columns <= 512 ? 32 : 128);
-  for (std::size_t done = 0; done < count && volunteer_budget_.is_ample(); ++done) {
-    next_to_repeat_ = (next_to_repeat_ + 1) % context_.columns;
-    repeat(static_cast<WorkerId>(next_to_repeat_));
-  }
+  restate_those_due();
 }
 
 }  // namespace hearsay

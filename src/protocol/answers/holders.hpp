@@ -8,14 +8,13 @@
 #include <deque>
 
 #include "protocol/answers/tables.hpp"
-#include "protocol/common/budget.hpp"
 #include "protocol/residents/residents.hpp"
 
 namespace hearsay {
 
 // The least time between one worker's nominations.
 inline Time announcement_gap(const Context& context) {
-  return (context.fleet.machines.size() <= 64 ? kTick : 2 * kTick) * context.slowdown;
+  return context.cpu.period(Work::claims, context.fleet.machines.size() <= 64 ? kTick : 2 * kTick);
 }
 
 class Holders {
@@ -43,6 +42,15 @@ class Holders {
   // Another machine cannot name this worker.
   void note_objection(WorkerId worker) { doubts_.note_objection(worker); }
 
+  // The agent has not run since then, so what its workers know may have been learnt that long ago.
+  void note_gap(Time from);
+  // Whether this machine's claims may come much later than its workers learn.
+  [[nodiscard]] bool is_behind() const;
+  // These append to `claims`: this machine's that are in the subject's tables, and for each of its
+  // workers one that says only when another last learnt a new event of it.
+  void list_standing(WorkerId subject, std::vector<HolderClaim>& claims) const;
+  void list_own_ages(std::vector<HolderClaim>& claims) const;
+
   void tick();
   // Call each turn.
   void update();
@@ -66,6 +74,13 @@ class Holders {
     std::uint8_t count = 0;
   };
 
+  // When this machine first saw that a worker of its own knew a stamp above the table's.
+  struct Notice {
+    Stamp stamp;
+    Time at = 0;
+  };
+
+  Time first_learnt(WorkerId subject, Stamp stamp);
   void place_offers();
   void gather(WorkerId subject, bool with_readings, Stamp bar);
   bool is_my_turn(WorkerId subject);
@@ -77,14 +92,15 @@ class Holders {
   void review(std::size_t word);
   void review_doubts();
   void follow_roster();
-  void repeat(WorkerId subject);
-  void repeat_later(WorkerId subject);
-  void repeat_those_due();
+  void restate_later(WorkerId subject);
+  void restate_those_due();
   [[nodiscard]] Time hold_off() const;
   [[nodiscard]] Time runner_up_hold_off() const;
-  [[nodiscard]] bool has_room() const { return outgoing_.size() < 96; }
+  [[nodiscard]] bool has_room() const {
+    return outgoing_.size() < context_.tuning.answers.claims_per_bulletin;
+  }
   [[nodiscard]] bool may_volunteer() {
-    return has_room() && volunteer_budget_.allows(context_.now);
+    return has_room() && context_.cpu.allows(Work::claims, context_.now);
   }
   void pay_to_volunteer();
 
@@ -97,29 +113,29 @@ class Holders {
   std::vector<std::uint64_t> touched_;
   std::vector<std::uint64_t> read_;
   std::vector<std::uint64_t> uninspected_;
+  std::vector<std::uint64_t> to_restate_;  // Those in `restatements_`.
   // Restarted subjects: those whose earlier incarnation's messages may yet be read here, and those
   // to review for that incarnation's sake, however busy the current one is.
   std::vector<std::uint64_t> straggling_;
   std::vector<std::uint64_t> earlier_;
   std::vector<std::uint32_t> restarts_seen_;
   std::vector<Hesitation> hesitations_;
+  std::vector<Notice> notices_;
   std::vector<WorkerId> nominated_;
   std::vector<HolderClaim> offers_;
   std::vector<HolderClaim> candidates_;
   std::vector<HolderClaim> outgoing_;
   bool has_news_ = false;
-  // Claims that nobody asked for, counted once for each machine that must read them. Without a
-  // bound, late nominations would set off a flood that makes them later still.
-  Budget volunteer_budget_{16'000, 128'000};
-  // A bulletin can be lost, so a claim that still stands is repeated soon, once more when a cut
-  // would have been noticed, and then now and again.
-  std::array<std::deque<std::pair<Time, WorkerId>>, 2> repeats_;
-  std::size_t next_to_repeat_ = 0;
+  // Machines see the loss of a holder at different times. One that had not yet seen it may have
+  // found no place for a claim, so after a loss this machine's claims are made once more.
+  std::deque<std::pair<Time, WorkerId>> restatements_;
 
   std::size_t next_word_ = 0;
   std::size_t words_due_ = 0;
   std::size_t effort_ = 0;  // Of this turn's review, in likely cache misses.
   Time review_at_ = 0;
+  // When the present pass over all subjects began, and the one before.
+  std::array<Time, 2> passes_began_{};
   std::uint64_t roster_version_ = 0;
   std::uint64_t revivals_ = 0;
   Time all_touched_at_ = 0;

@@ -40,7 +40,7 @@ const Landmark* Landmarks::find(std::uint64_t name) const {
 }
 
 bool Landmarks::has_spread(const Landmark& landmark) const {
-  return context_.now - landmark.seen_at >= kSpreadTime * context_.strain();
+  return context_.now - landmark.seen_at >= context_.cpu.period(Work::messages, kSpreadTime);
 }
 
 const Landmark* Landmarks::between(const Row& earlier, const Row& present,
@@ -62,7 +62,7 @@ const Landmark* Landmarks::between(const Row& earlier, const Row& present,
 bool Landmarks::has_room_for(WorkerId source) const {
   Sources lower;
   for (const Landmark& landmark : all_) {
-    if (context_.now - landmark.seen_at > kSourceLapse * context_.strain()) break;
+    if (context_.now - landmark.seen_at > context_.cpu.period(Work::messages, kSourceLapse)) break;
     if (landmark.source < source) lower.add(landmark.source);
   }
   return lower.size() < kMostSources;

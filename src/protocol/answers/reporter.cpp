@@ -5,15 +5,10 @@ namespace {
 
 using Form = RowReport::Form;
 
-// Up to here, rows are small enough to send whole whenever they change.
-constexpr std::size_t kMostColumnsUnshared = 256;
 constexpr Time kTicksPerCut = 8;
 constexpr unsigned kBusyCuts = 3;
-// How long a change waits for a landmark before its row goes out whole.
-constexpr Time kPatience = 2500 * kMillisecond;
-// The same while the row is filling in.
-constexpr Time kLongestPatience = 3 * kSecond;
-constexpr Time kPatienceWhileRare = 500 * kMillisecond;
+// By then a report has most likely reached every machine that it will.
+constexpr Time kReportSpread = 300 * kMillisecond;
 constexpr double kLongestDebt = 30;  // In seconds.
 // About this many machines begin to offer landmarks in one cut.
 constexpr std::size_t kNewSources = 8;
@@ -41,17 +36,17 @@ void Reporter::Sample::take(const Resident& resident, Time now) {
   taken = {resident.row.version(), now};
 }
 
-bool Reporter::uses_landmarks() const { return context_.columns > kMostColumnsUnshared; }
+bool Reporter::uses_landmarks() const { return context_.columns > tuning_.most_columns_unshared; }
 
 bool Reporter::is_source(const Progress& progress) const {
   return progress.offered_at > progress.served_at &&
-         context_.now - progress.offered_at < kSecond * context_.strain();
+         context_.now - progress.offered_at < stretched(kSecond);
 }
 
 // Busy workers that no landmark serves offer their own, until one of a lower id does.
 bool Reporter::should_offer(const Resident& resident, const Progress& progress) {
-  const bool stands = progress.changing_for >= kBusyCuts &&
-                      context_.now - progress.served_at > kSecond * context_.strain();
+  const bool stands =
+      progress.changing_for >= kBusyCuts && context_.now - progress.served_at > stretched(kSecond);
   if (!uses_landmarks() || progress.filling || !(stands || is_source(progress))) return false;
   const std::size_t odds = context_.fleet.machines.size() * residents_.size();
   return (is_source(progress) || context_.random() % odds < kNewSources) &&
@@ -60,26 +55,53 @@ bool Reporter::should_offer(const Resident& resident, const Progress& progress) 
 
 bool Reporter::is_due(const Resident& resident, const Progress& progress) {
   const Time behind = context_.now - progress.reported_at;
-  if (progress.filling) return behind > kLongestPatience;
+  if (context_.now < progress.popular_until) return true;
+  if (progress.filling) return behind > tuning_.row_patience_while_filling;
   return !uses_landmarks() || progress.incarnation != resident.grant().incarnation ||
-         behind > kPatience ||
-         (behind > kPatienceWhileRare && progress.changing_for < kBusyCuts &&
+         behind > tuning_.row_patience ||
+         (behind > tuning_.row_patience_while_rare && progress.changing_for < kBusyCuts &&
           reports_.allowance().are_rare());
 }
 
-void Reporter::join(Form form, const Landmark* landmark, const Resident& resident) {
+void Reporter::join(Form form, const Landmark* landmark, const RowOwner& owner) {
   const std::uint64_t name = landmark != nullptr ? landmark->name : 0;
   auto report = std::ranges::find_if(
       joint_, [&](const RowReport& other) { return other.form == form && other.landmark == name; });
   if (report == joint_.end())
     report = joint_.insert(report, {form, {}, landmark != nullptr ? landmark->row : nullptr, name});
-  report->owners.push_back(owner_of(resident));
+  report->owners.push_back(owner);
 }
 
-void Reporter::note_reported(const Resident& resident, Progress& progress) const {
+RowOwner Reporter::dated(const Resident& resident, std::uint64_t changes, Time as_of) const {
+  RowOwner owner = owner_of(resident);
+  owner.version = row_version(context_.identity.run, changes);
+  owner.as_of = as_of;
+  return owner;
+}
+
+RowOwner Reporter::note_reported(const Resident& resident, Progress& progress,
+                                 Sample::Moment covered) const {
   progress.incarnation = resident.grant().incarnation;
-  progress.reported_version = resident.row.version();
-  progress.reported_at = context_.now;
+  progress.reported_version = covered.version;
+  progress.reported_at = covered.at;
+  progress.sent_at = context_.now;
+  return dated(resident, covered.version, covered.at);
+}
+
+std::optional<RowOwner> Reporter::note_pull(WorkerId worker) {
+  const Resident* resident = residents_.find(worker);
+  if (resident == nullptr || resident->grant().incarnation == 0) return std::nullopt;
+  if (const auto found = progress_.find(worker); found != progress_.end()) ++found->second.pulls;
+  return dated(*resident, resident->row.version(), absorbed_at_);
+}
+
+Row Reporter::shareable_row(const RowOwner& owner) const {
+  Row row = residents_.find(owner.worker)->row.row();
+  if (uses_landmarks() && owner.own_event != 0) {
+    const Generation& held = context_.view.column(owner.worker).standings.peek()[0];
+    row.set(owner.worker, std::min(row.get(owner.worker), {held.incarnation, held.best_event}));
+  }
+  return row;
 }
 
 // Reports the worker without its row if that can be done, and says whether it did.
@@ -89,40 +111,29 @@ bool Reporter::pass_landmark(const Resident& resident, Progress& progress) {
     const std::size_t limit = is_source(progress) ? resident.id : kMaxWorkers;
     if (const Landmark* found =
             reports_.landmarks().between(sample.row, resident.row.row(), limit)) {
-      join(Form::passed_landmark, found, resident);
-      progress.incarnation = resident.grant().incarnation;
-      progress.reported_version = sample.taken.version;
-      progress.reported_at = sample.taken.at;
+      join(Form::passed_landmark, found, note_reported(resident, progress, sample.taken));
       progress.served_at = context_.now;
       sample.take(resident, context_.now);
       return true;
     }
-    if (context_.now - sample.taken.at < 2 * kPatience) return false;
+    if (context_.now - sample.taken.at < 2 * tuning_.row_patience) return false;
   }
   sample.take(resident, context_.now);
   if (!Row(context_.highs).covers(sample.row)) return false;
-  join(Form::no_row, nullptr, resident);
-  note_reported(resident, progress);
+  join(Form::no_row, nullptr, note_reported(resident, progress, sample.taken));
   sample.taken = {};
   return true;
 }
 
 double Reporter::report_whole(const Resident& resident, Progress& progress, Form form) {
-  const RowOwner owner = owner_of(resident);
-  auto row = std::make_shared<Row>(resident.row.row());
-  // With its own cell as others know it, the row can be theirs too.
-  if (uses_landmarks() && owner.own_event != 0) {
-    const Generation& held = context_.view.column(owner.worker).standings.peek()[0];
-    row->set(owner.worker, std::min(row->get(owner.worker), {held.incarnation, held.best_event}));
-  }
-  note_reported(resident, progress);
+  const RowOwner owner = note_reported(resident, progress, {resident.row.version(), absorbed_at_});
   // A source keeps its sample, to find out whether another's landmarks would serve it.
   if (form == Form::landmark) {
     progress.offered_at = context_.now;
   } else {
     progress.sample.taken = {};
   }
-  return reports_.publish({form, {owner}, std::move(row)});
+  return reports_.publish({form, {owner}, std::make_shared<const Row>(shareable_row(owner))});
 }
 
 void Reporter::cut() {
@@ -148,8 +159,9 @@ void Reporter::cut() {
     }
     if (uses_landmarks() && pass_landmark(*resident, progress)) continue;
     // Rows are dearest while they fill, and every machine's are due at once.
-    if (context_.slowdown > 1 && context_.now - filled_at_ < kSecond * context_.strain() &&
-        context_.now - progress.reported_at < kLongestPatience * context_.slowdown) {
+    if (context_.cpu.sheds(Work::rows) && context_.now - filled_at_ < stretched(kSecond) &&
+        context_.now - progress.reported_at <
+            context_.cpu.period(Work::claims, tuning_.row_patience_while_filling)) {
       continue;
     }
     if (should_offer(*resident, progress)) {
@@ -167,7 +179,7 @@ void Reporter::cut() {
 
 void Reporter::update() {
   if (context_.now < next_due()) return;
-  send_at_ = context_.now + kMillisecond * context_.slowdown;
+  send_at_ = context_.now + context_.cpu.period(Work::claims, kMillisecond);
   for (std::size_t cells = 0; !due_.empty() && cells < kCellsPerTurn; cells += context_.columns) {
     RowAllowance& allowance = reports_.allowance();
     // A machine may have more than its share while others leave theirs unused.
@@ -180,16 +192,36 @@ void Reporter::update() {
     if (!within_share) continue;
     const double scale =
         static_cast<double>(context_.fleet.workers.size()) / static_cast<double>(residents_.size());
-    share_.spend(std::min(cost * scale, kLongestDebt * RowAllowance::kBytesPerSecond));
+    share_.spend(std::min(cost * scale, kLongestDebt * allowance.bytes_per_second()));
   }
+}
+
+// A row that has changed since its last report is listed as that report had it.
+void Reporter::take_inventory() {
+  const Time gap = stretched(tuning_.inventory_gap);
+  inventory_at_ = context_.now + gap - kTicksPerCut * kTick / 2;
+  std::vector<RowOwner> owners;
+  for (auto& [worker, progress] : progress_) {
+    if (std::exchange(progress.pulls, 0) * kSecond > tuning_.pulls_worth_a_report * gap)
+      progress.popular_until = context_.now + tuning_.interest_lasts;
+    const Resident& resident = *residents_.find(worker);
+    if (progress.incarnation == resident.grant().incarnation &&
+        context_.now - progress.sent_at > stretched(kReportSpread)) {
+      owners.push_back(dated(resident, progress.reported_version, progress.reported_at));
+    }
+  }
+  if (!owners.empty()) reports_.publish_inventory(owners);
 }
 
 // Machines cut at different ticks, so that none gets all their reports at once.
 void Reporter::tick() {
-  const Time period = kTicksPerCut * context_.strain();
+  absorbed_at_ = context_.now;
+  const Time period = stretched(kTicksPerCut);
   const Time since = (context_.now - cut_at_) / kTick;
   const bool is_turn = (context_.fleet_time() / kTick + context_.self) % period == 0;
-  if ((is_turn && since > period / 2) || since > period + period / 2) cut();
+  if (since <= (is_turn ? period / 2 : period + period / 2)) return;
+  cut();
+  if (context_.now >= inventory_at_) take_inventory();
 }
 
 }  // namespace hearsay

@@ -5,6 +5,8 @@
 // worker's row: nothing here may change one.
 #pragma once
 
+#include <map>
+
 #include "protocol/answers/row_reports.hpp"
 
 namespace hearsay {
@@ -14,6 +16,12 @@ class Reporter {
   Reporter(Context& context, const Residents& residents, RowReports& reports)
       : context_(context), residents_(residents), reports_(reports) {}
 
+  // Another machine wants this worker's row as it is now. Nothing if it has none here.
+  std::optional<RowOwner> note_pull(WorkerId worker);
+  // That row. With its own cell as others know it, it can be theirs too.
+  [[nodiscard]] Row shareable_row(const RowOwner& owner) const;
+
+  // Call after the residents have absorbed what their workers learnt.
   void tick();
   // Call each turn.
   void update();
@@ -42,6 +50,10 @@ class Reporter {
     Incarnation incarnation = 0;  // In the last report.
     std::uint64_t reported_version = 0;
     Time reported_at;  // The last report has all that it knew at this time.
+    Time sent_at = 0;  // When the last report was made.
+
+    unsigned pulls = 0;  // Since the last inventory.
+    Time popular_until = 0;
 
     std::uint64_t row_version = 0;  // At the last cut.
     unsigned changing_for = 0;      // Cuts in turn.
@@ -59,22 +71,31 @@ class Reporter {
   [[nodiscard]] bool should_offer(const Resident& resident, const Progress& progress);
   [[nodiscard]] bool is_due(const Resident& resident, const Progress& progress);
   bool pass_landmark(const Resident& resident, Progress& progress);
-  void note_reported(const Resident& resident, Progress& progress) const;
+  RowOwner note_reported(const Resident& resident, Progress& progress,
+                         Sample::Moment covered) const;
   double report_whole(const Resident& resident, Progress& progress, RowReport::Form form);
-  void join(RowReport::Form form, const Landmark* landmark, const Resident& resident);
+  [[nodiscard]] RowOwner dated(const Resident& resident, std::uint64_t changes, Time as_of) const;
+  [[nodiscard]] Time stretched(Time usual) const {
+    return context_.cpu.period(Work::messages, usual);
+  }
+  void join(RowReport::Form form, const Landmark* landmark, const RowOwner& owner);
+  void take_inventory();
   void cut();
 
   Context& context_;
   const Residents& residents_;
   RowReports& reports_;
+  const AnswerTuning& tuning_ = context_.tuning.answers;
   std::map<WorkerId, Progress> progress_;
   std::vector<RowReport> joint_;  // This cut's reports that several workers can share.
   std::vector<WorkerId> due_;     // For a whole row, the stalest last.
+  Time absorbed_at_ = kLongAgo;
   Time cut_at_ = 0;
+  Time inventory_at_ = 0;
   Time filled_at_ = 0;  // When a row was last filling.
   Time send_at_ = 0;
   // This machine's part of the fleet's bytes, scaled up as if every machine used as much.
-  Budget share_{RowAllowance::kBytesPerSecond, RowAllowance::kBytesPerSecond};
+  Budget share_{reports_.allowance().bytes_per_second(), reports_.allowance().bytes_per_second()};
 };
 
 }  // namespace hearsay

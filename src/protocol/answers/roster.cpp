@@ -1,5 +1,7 @@
 #include "protocol/answers/roster.hpp"
 
+#include "protocol/routing/routes.hpp"
+
 namespace hearsay {
 
 void Roster::grow() {
@@ -7,13 +9,14 @@ void Roster::grow() {
   const bool starting = lives_.empty();
   lives_.reserve(context_.plan.max_columns);
   briefs_.reserve(context_.plan.max_columns);
+  listed_at_.reserve(context_.plan.max_columns);
+  listed_at_.resize(context_.columns, context_.now);
   while (lives_.size() < context_.columns) {
     const auto worker = static_cast<WorkerId>(lives_.size());
     lives_.emplace_back();
     briefs_.emplace_back();
-    if (worker >= published) context_.view.column(worker).learnt_at.store(context_.now);
-    const Life life =
-        worker < published ? context_.view.life(worker) : Life{.alive_at = context_.now};
+    if (worker >= published) context_.view.column(worker).learnt_at.store(kLongAgo);
+    const Life life = worker < published ? context_.view.life(worker) : Life{.alive_at = kLongAgo};
     publish(worker, life);
     const bool alive = life.shows_life(as_of(), context_.fleet.settings.silence_threshold.count());
     set_flag(worker, alive ? Flag::alive : life.incarnation == 0 ? Flag::never_seen : Flag::silent);
@@ -36,8 +39,7 @@ void Roster::follow_fleet() {
   for (const WorkerEntry& entry : context_.fleet.workers) {
     if (lives_[entry.id].incarnation == 0) {
       Life life = context_.view.life(entry.id);
-      // A worker just added has not been silent since this agent started.
-      if (!context_.view.is_member(entry.id)) life.alive_at = context_.now;
+      if (!context_.view.is_member(entry.id)) listed_at_[entry.id] = context_.now;
       life.machine = entry.machine;
       publish(entry.id, life);
     }
@@ -55,11 +57,21 @@ void Roster::follow_fleet() {
 
 void Roster::set_flag(WorkerId worker, Flag flag) {
   Brief& brief = briefs_[worker];
-  brief.flag = flag;
+  const bool was_silent = std::exchange(brief.flag, flag) == Flag::silent;
   const Incarnation alive = flag == Flag::alive && !brief.retired ? lives_[worker].incarnation : 0;
-  if (std::exchange(brief.alive, alive) != alive && alive != 0 && brief.machine == context_.self)
-    ++revivals_here_;
-  if (flag != Flag::silent) least_alive_at_ = std::min(least_alive_at_, alive_at(worker));
+  if (std::exchange(brief.alive, alive) != alive && alive != 0) {
+    if (brief.machine == context_.self) ++revivals_here_;
+    if (revivals_.size() < context_.columns)
+      revivals_.push_back(
+          {brief.machine, was_silent && brief.last_alive == static_cast<std::uint32_t>(alive)});
+    brief.last_alive = static_cast<std::uint32_t>(alive);
+  }
+  if (flag != Flag::silent) least_alive_at_ = std::min(least_alive_at_, quiet_since(worker));
+}
+
+// A watch tells of a worker that was never seen only once it has had time to show itself.
+Time Roster::quiet_since(WorkerId worker) const {
+  return briefs_[worker].flag == Flag::never_seen ? listed_at_[worker] : alive_at(worker);
 }
 
 void Roster::publish_signs(WorkerId worker, const Life& life) const {
@@ -76,8 +88,16 @@ void Roster::publish(WorkerId worker, const Life& life) {
   vitals.machine.store(life.machine, std::memory_order_release);
   vitals.running.store(life.phase == Phase::running ? life.incarnation : 0,
                        std::memory_order_release);
-  lives_[worker] = {life.incarnation, life.binding, life.machine_epoch,
-                    life.restarts,    life.machine, life.phase};
+  LifeRecord& record = lives_[worker];
+  const bool has_ended = record.phase == Phase::running &&
+                         (life.incarnation != record.incarnation || life.phase != Phase::running);
+  record = {life.incarnation,
+            life.binding,
+            life.machine_epoch,
+            life.restarts,
+            life.machine,
+            life.phase,
+            has_ended ? context_.now : record.last_end_at};
   context_.view.column(worker).life.store(lives_[worker]);
   briefs_[worker].machine = life.machine;
 }
@@ -101,7 +121,7 @@ void Roster::judge(WorkerId worker, Time as_of) {
     set_flag(worker, Flag::alive);
     if (flag == Flag::silent) record(Change::Kind::came_back, worker, cause);
   } else if (flag == Flag::alive ||
-             (flag == Flag::never_seen && as_of - life.alive_at >= threshold)) {
+             (flag == Flag::never_seen && as_of - listed_at_[worker] >= threshold)) {
     set_flag(worker, Flag::silent);
     record(Change::Kind::went_silent, worker, cause);
   }
@@ -164,6 +184,10 @@ void Roster::end_earlier_boots(const Life& heading) {
 void Roster::note_heard(MachineId machine, Time written_at) {
   const bool was_reachable = is_reachable(machine);
   Time& heard = entry_for(heard_at_, machine);
+  // After a gap of this agent's own, `listened_until_` answers for that.
+  const Time awaited_since = std::max(heard, context_.awake_since);
+  if (heard != 0 && context_.now - awaited_since > context_.tuning.answers.late_news)
+    entry_for(late_at_, machine) = context_.now;
   heard = std::max(heard, written_at);
   if (is_reachable(machine) != was_reachable) ++version_;
 }
@@ -181,10 +205,34 @@ void Roster::judge_overdue() {
   least_alive_at_ = kEndOfTime;
   for (std::size_t index = 0; index < briefs_.size(); ++index) {
     const auto worker = static_cast<WorkerId>(index);
-    if (briefs_[worker].flag != Flag::silent && alive_at(worker) <= overdue) judge(worker, moment);
+    if (briefs_[worker].flag != Flag::silent && quiet_since(worker) <= overdue)
+      judge(worker, moment);
     if (briefs_[worker].flag != Flag::silent)
-      least_alive_at_ = std::min(least_alive_at_, alive_at(worker));
+      least_alive_at_ = std::min(least_alive_at_, quiet_since(worker));
   }
+}
+
+// Readers must not go on trusting their answers until the next tick.
+void Roster::set_claims_late(bool are_late) {
+  if (std::exchange(are_claims_late_, are_late) || !are_late) return;
+  Pulse pulse = context_.view.header->pulse.live();
+  pulse.are_claims_late = true;
+  context_.view.header->pulse.store(pulse);
+}
+
+// A machine that has died sends nothing, and its neighbours soon say that its links are down. One
+// that can be reached but is not heard, or many that are heard only late, show that the fault lies
+// on the way: agents are short of CPU, or routes are mending.
+bool Roster::is_news_late(const Routes& routes) const {
+  const AnswerTuning& tuning = context_.tuning.answers;
+  std::size_t late = 0;
+  for (const MachineId machine : machines_) {
+    if (context_.now - heard_at(machine) > tuning.late_news && routes.hops(machine) != 0)
+      return true;
+    late += machine < late_at_.size() && late_at_[machine] != 0 &&
+            context_.now - late_at_[machine] < tuning.late_news_hold_down;
+  }
+  return late > 1 + machines_.size() / 64;
 }
 
 void Roster::tick(AgentState state, std::int32_t pid) {
@@ -192,7 +240,7 @@ void Roster::tick(AgentState state, std::int32_t pid) {
     const bool all_back = std::ranges::all_of(machines_, [&](MachineId machine) {
       return context_.now - heard_at(machine) < 200 * kMillisecond;
     });
-    if (all_back || context_.now >= caught_up_at_) listened_until_ = 0;
+    if ((all_back && !are_claims_late_) || context_.now >= caught_up_at_) listened_until_ = 0;
   }
   const auto heard = std::ranges::count_if(machines_, [&](MachineId id) { return is_heard(id); });
   context_.view.header->pulse.store({.beat = context_.now,
@@ -200,7 +248,9 @@ void Roster::tick(AgentState state, std::int32_t pid) {
                                      .machines_heard = static_cast<std::uint32_t>(heard),
                                      .machines = static_cast<std::uint32_t>(machines_.size()),
                                      .pid = pid,
-                                     .state = state});
+                                     .state = state,
+                                     .is_news_late = is_news_late_,
+                                     .are_claims_late = are_claims_late_});
   judge_overdue();
 }
 

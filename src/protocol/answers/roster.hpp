@@ -6,8 +6,16 @@
 
 namespace hearsay {
 
+class Routes;
+
 class Roster {
  public:
+  // A worker that has begun to count as alive.
+  struct Revival {
+    MachineId machine = 0;
+    bool was_silent = false;  // Otherwise it is a new incarnation.
+  };
+
   // Carries on from what the view holds.
   explicit Roster(Context& context) : context_(context) {}
   void grow();
@@ -23,8 +31,12 @@ class Roster {
   // and leaves out the workers that have been moved or retired.
   void end_earlier_boots(const Life& heading);
   void note_heard(MachineId machine, Time written_at);
+  void review_news(const Routes& routes) { is_news_late_ = is_news_late(routes); }
+  void set_claims_late(bool are_late);
   // Publishes the pulse, and records who went silent or came back.
   void tick(AgentState state, std::int32_t pid);
+  // Those since the last call.
+  std::vector<Revival> take_revivals() { return std::exchange(revivals_, {}); }
   // This agent has not been listening, so for a while silence proves nothing.
   void note_gap(Time from, Time catch_up);
 
@@ -60,7 +72,7 @@ class Roster {
     return lives_[worker].phase == Phase::running && is_reachable(lives_[worker].machine);
   }
   [[nodiscard]] Time patience() const {
-    return kHeardWithin + (context_.strain() - 1) * kSecond / 4;
+    return kHeardWithin + (context_.cpu.stretch(Work::messages) - 1) * kSecond / 4;
   }
   // The moment as of which silence is judged.
   [[nodiscard]] Time as_of() const { return listened_until_ != 0 ? listened_until_ : context_.now; }
@@ -74,6 +86,7 @@ class Roster {
   // What claims look up, kept small enough to stay in the cache.
   struct Brief {
     Incarnation alive = 0;
+    std::uint32_t last_alive = 0;  // The low half of the last `alive` that was not 0.
     MachineId machine = 0;
     Flag flag = Flag::never_seen;
     bool retired = false;
@@ -83,6 +96,8 @@ class Roster {
   void set_flag(WorkerId worker, Flag flag);
   void publish_signs(WorkerId worker, const Life& life) const;
   void publish(WorkerId worker, const Life& life);
+  [[nodiscard]] Time quiet_since(WorkerId worker) const;
+  [[nodiscard]] bool is_news_late(const Routes& routes) const;
   void judge_overdue();
   void judge(WorkerId worker, Time as_of);
   void record(Change::Kind kind, WorkerId worker, Cause cause);
@@ -92,6 +107,11 @@ class Roster {
   std::vector<Brief> briefs_;
   std::vector<MachineId> machines_;  // Those that are not retired.
   std::vector<Time> heard_at_;
+  std::vector<Time> late_at_;    // When each machine's bulletin last came too late to be of use.
+  std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
+  std::vector<Revival> revivals_;
+  bool is_news_late_ = false;
+  bool are_claims_late_ = false;
   std::uint64_t version_ = 0;
   std::uint64_t revivals_here_ = 0;
   Time least_alive_at_ = 0;  // At most that of any worker that is not flagged silent.

@@ -7,8 +7,8 @@ namespace {
 constexpr std::size_t kCellsForAByte = 8;
 // Absolute values have incarnations, which take several times longer for each byte.
 constexpr std::size_t kAbsoluteWeight = 4;
-// No row holds the others up for more than about two seconds.
-constexpr double kMostRowCost = 2 * RowAllowance::kBytesPerSecond;
+// No row holds the others up for longer than this.
+constexpr double kLongestDebtSeconds = 2;
 constexpr double kMostLandmarkCost = 300 << 10;
 
 // What is overspent is forgotten, or a burst would hold everything up long after it.
@@ -26,13 +26,15 @@ double RowAllowance::cost(std::size_t bytes) const {
   const std::size_t absolute = absolute_bytes(bytes, columns);
   return static_cast<double>(std::max(bytes, columns / kCellsForAByte) +
                              (kAbsoluteWeight - 1) * absolute) *
-         context_.scarcity();
+         static_cast<double>(context_.cpu.stretch(Work::rows));
 }
 
 bool RowAllowance::spend_on_row(std::size_t bytes) {
-  const double amount = std::min(cost(bytes), kMostRowCost);
-  spend(rare_, static_cast<double>(context_.slowdown), context_.now);
-  spend(rows_, amount, context_.now);
+  const double amount = std::min(cost(bytes), kLongestDebtSeconds * bytes_per_second());
+  spend(rare_, static_cast<double>(context_.cpu.stretch(Work::claims)), context_.now);
+  // The controller applies the stretch itself.
+  if (allows_row())
+    context_.cpu.spend(Work::rows, amount / static_cast<double>(context_.cpu.stretch(Work::rows)));
   return spend(relayed_, amount, context_.now);
 }
 

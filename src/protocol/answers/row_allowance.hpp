@@ -9,28 +9,28 @@ namespace hearsay {
 
 class RowAllowance {
  public:
+  explicit RowAllowance(Context& context) : context_(context) {}
+
   // For all whole rows of the fleet together. Each machine reads and, on average, sends them once.
-  static constexpr double kBytesPerSecond = 750 << 10;
-
-  explicit RowAllowance(const Context& context) : context_(context) {}
-
+  [[nodiscard]] double bytes_per_second() const {
+    return context_.tuning.network.cpu.rows.per_second;
+  }
   // What a row of this size counts for, which follows its CPU time.
   [[nodiscard]] double cost(std::size_t bytes) const;
   // Each of these notes a row that was read or written, and says whether it may be passed on.
   bool spend_on_row(std::size_t bytes);
   bool spend_on_landmark(std::size_t bytes);
 
-  [[nodiscard]] bool allows_row() { return rows_.allows(context_.now); }
+  [[nodiscard]] bool allows_row() { return context_.cpu.allows(Work::rows, context_.now); }
   [[nodiscard]] bool allows_landmark() { return landmarks_.allows(context_.now); }
-  [[nodiscard]] bool has_plenty() { return allows_row() && rows_.is_ample(); }
+  [[nodiscard]] bool has_plenty() { return context_.cpu.has_plenty(Work::rows, context_.now); }
   // Whether rows are so few that their CPU time does not matter.
   [[nodiscard]] bool are_rare() { return rare_.allows(context_.now); }
 
  private:
-  const Context& context_;
-  Budget rows_{kBytesPerSecond, kBytesPerSecond / 2};
+  Context& context_;
   // Origins hear late how much the others send. Relays stop what goes past this.
-  Budget relayed_{1.25 * kBytesPerSecond, kBytesPerSecond};
+  Budget relayed_{1.25 * bytes_per_second(), bytes_per_second()};
   Budget landmarks_{150 << 10, 300 << 10};
   Budget rare_{100, 50};
 };

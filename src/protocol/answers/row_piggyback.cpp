@@ -19,6 +19,22 @@ void RowPiggyback::store_residents_rows() {
   }
 }
 
+// Writes `loaded_`, and returns its size. Only a worker's own agent can date its row.
+std::size_t RowPiggyback::put_row(Lane& lane, RowOwner owner) {
+  owner.version = 0;
+  return put_record(lane.out, Record::rows, [&] {
+    lane.out.varint(context_.identity.epoch);
+    put_owners(context_, lane.out, {&owner, 1});
+    if (loaded_.blocks() != 0) lane.writer.write_row(loaded_, lane.out);
+  });
+}
+
+void RowPiggyback::on_rows(Lane& lane, Reader& in) {
+  take_owners(context_, in, {.epoch = in.varint()}, kLongAgo, owners_);
+  const Row* row = in.empty() ? nullptr : take_row(context_, lane.reader, in);
+  if (in.ok()) matrix_.store(owners_, row);
+}
+
 void RowPiggyback::put_changed_rows(Session& session, Lane& lane) {
   if (context_.columns > kBlockCells || !budget_.allows(context_.now)) return;
   store_residents_rows();
@@ -29,9 +45,11 @@ void RowPiggyback::put_changed_rows(Session& session, Lane& lane) {
     if (matrix_.version_of(worker) <= sent) continue;
     const RowOwner owner = matrix_.load(worker, loaded_);
     if (owner.incarnation == 0) continue;
-    const std::size_t size =
-        std::max(put_rows(context_, session, lane, 0, {&owner, 1}, &loaded_), kLeastRowCost);
-    budget_.spend(steady_cost(size, context_.columns, context_.strain()) * session.hops);
+    const std::size_t size = put_row(lane, owner);
+    context_.count_knowledge(&Metrics::other_row_bytes, size * session.hops);
+    const Time stretch = context_.cpu.stretch(Work::messages);
+    budget_.spend(steady_cost(std::max(size, kLeastRowCost), context_.columns, stretch) *
+                  session.hops);
   }
   sent = matrix_.version();
 }

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "protocol/answers/row_wire.hpp"
-#include "protocol/common/budget.hpp"
+#include "protocol/sessions/sessions.hpp"
 
 namespace hearsay {
 
@@ -16,10 +16,12 @@ class RowPiggyback {
 
   // Call before each run of messages.
   void put_changed_rows(Session& session, Lane& lane);
+  void on_rows(Lane& lane, Reader& in);
   void on_reset(MachineId machine) { entry_for(sent_versions_, machine) = {}; }
 
  private:
   void store_residents_rows();
+  std::size_t put_row(Lane& lane, RowOwner owner);
 
   Context& context_;
   const Residents& residents_;
@@ -28,6 +30,7 @@ class RowPiggyback {
   std::vector<std::array<std::uint64_t, 2>> sent_versions_;
   std::map<WorkerId, std::uint64_t> stored_versions_;  // Of residents' rows.
   Budget budget_{128 << 10, 512 << 10};
+  std::vector<RowOwner> owners_;
   Row loaded_{context_.highs};
 };
 

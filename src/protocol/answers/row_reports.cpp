@@ -11,11 +11,13 @@ bool has_row(Form form) { return form == Form::row || form == Form::landmark; }
 
 }  // namespace
 
-void RowReports::start_head(std::uint64_t sequence, Form form) {
+void RowReports::start_head(Form form, std::span<const RowOwner> owners) {
   head_.clear();
   head_.varint(context_.self);
-  Edition::of(context_.identity, sequence).put(head_);
+  Edition::of(context_.identity, ++sequence_).put(head_);
+  put_clock(head_, context_.now);
   head_.byte(static_cast<unsigned>(form));
+  put_owners(context_, head_, owners);
 }
 
 // Each link has its own reference row, so the row may be written anew for each. Returns the least
@@ -46,69 +48,77 @@ void RowReports::store(Form form, std::span<const RowOwner> owners, std::uint64_
 }
 
 double RowReports::publish(RowReport report) {
-  report.sequence = ++sequence_;
+  start_head(report.form, report.owners);
   if (report.form == Form::landmark) {
     const std::array unique{context_.identity.epoch, context_.identity.run, context_.identity.copy,
                             std::uint64_t{context_.self}, sequence_};
     report.landmark = XXH3_64bits(unique.data(), sizeof unique) | 1;
     landmarks_.add(report.landmark, report.owners.front().worker, report.row);
   }
-  start_head(report.sequence, report.form);
-  put_owners(head_, context_.identity.epoch, report.owners);
   if (report.landmark != 0) head_.fixed(report.landmark);
   const Row* row = has_row(report.form) ? report.row.get() : nullptr;
   const std::size_t size = pass_on(context_.self, head_.bytes(), row, nullptr);
   if (row != nullptr) spend(report.form, size);
   store(report.form, report.owners, report.landmark, report.row.get());
-  repairs_.keep(std::move(report));
   return allowance_.cost(size);
 }
 
-void RowReports::tick() {
-  if (context_.now < inventory_at_) return;
-  inventory_at_ = context_.now + RowRepairs::kInventoryGap * context_.strain();
-  start_head(++sequence_, Form::inventory);
-  repairs_.put_inventory(head_, sequence_);
+void RowReports::publish_inventory(std::span<const RowOwner> owners) {
+  start_head(Form::inventory, owners);
   pass_on(context_.self, head_.bytes(), nullptr, nullptr);
+  take_versions(owners);
 }
 
-void RowReports::take_report(MachineId machine, Form form, std::uint64_t landmark, const Row* row) {
-  if (owners_.empty()) return;
+void RowReports::take_versions(std::span<const RowOwner> owners) {
+  for (const RowOwner& owner : owners) {
+    if (!matrix_.renew(owner) && matrix_.is_wanted(owner))
+      missed_[owner.worker] = {owner.incarnation, owner.version};
+  }
+}
+
+std::optional<WorkerId> RowReports::take_missed() {
+  while (!missed_.empty()) {
+    const auto next = missed_.upper_bound(last_missed_);
+    const auto [worker, wanted] = *(next != missed_.end() ? next : missed_.begin());
+    missed_.erase(last_missed_ = worker);
+    const RowOwner& held = matrix_.owner(worker);
+    if (Version{held.incarnation, held.version} < wanted) return worker;
+  }
+  return std::nullopt;
+}
+
+void RowReports::take_report(Form form, std::uint64_t landmark, const Row* row) {
+  if (form == Form::inventory || owners_.empty()) return take_versions(owners_);
   if (form == Form::landmark)
     landmarks_.add(landmark, owners_.front().worker, std::make_shared<const Row>(*row));
   if (form == Form::passed_landmark) {
     const Landmark* known = landmarks_.find(landmark);
-    if (known == nullptr) return repairs_.note_unknown_landmark(machine);
+    if (known == nullptr) return take_versions(owners_);
     row = known->row.get();
   }
   store(form, owners_, landmark, row);
-  repairs_.note_stored(machine);
 }
 
 void RowReports::on_report(Link& link, Reader& in) {
   const Bytes whole = in.rest();
   const MachineId machine = take_machine(in);
   const Edition edition = Edition::take(in);
+  const Time written_at =
+      std::min(clocks_.here(machine, edition.epoch, take_clock(in)), context_.now);
   const auto form = static_cast<Form>(in.below(static_cast<unsigned>(Form::passed_landmark) + 1));
-  if (form != Form::inventory) take_owners(context_, in, edition.epoch, owners_);
+  take_owners(context_, in, edition, written_at, owners_);
   const auto landmark = form >= Form::landmark ? in.fixed<std::uint64_t>() : 0;
   // 0 stands for no name.
   if (form >= Form::landmark && landmark == 0) in.fail();
-  const Bytes head = has_row(form) ? whole.first(whole.size() - in.rest().size()) : whole;
+  const Bytes head = whole.first(whole.size() - in.rest().size());
   // Every row is read, new or not, since the next is a difference from it.
   const Row* row = has_row(form) ? take_row(context_, link.report_reader, in) : nullptr;
-  if (!in.ok() || machine == context_.self || !repairs_.note_if_newest(machine, edition)) return;
+  if (!in.ok() || machine == context_.self || edition <= entry_for(newest_, machine)) return;
+  newest_[machine] = edition;
 
   const bool may_pass = row == nullptr || spend(form, whole.size());
-  form == Form::inventory ? repairs_.take_inventory(machine, in)
-                          : take_report(machine, form, landmark, row);
-  if (in.ok() && may_pass) pass_on(machine, head, row, &link);
-}
-
-void RowReports::restore() {
-  repairs_.forget_stored();
-  for (const RowReport& report : repairs_.standing())
-    store(report.form, report.owners, report.landmark, report.row.get());
+  take_report(form, landmark, row);
+  if (may_pass) pass_on(machine, head, row, &link);
 }
 
 }  // namespace hearsay

@@ -8,21 +8,28 @@ RowOwner owner_of(const Resident& resident) {
   return {resident.id, incarnation, own.incarnation == incarnation ? own.event : 0};
 }
 
-void put_owners(Buffer& out, std::uint64_t epoch, std::span<const RowOwner> owners) {
+void put_owners(const Context& context, Buffer& out, std::span<const RowOwner> owners) {
   out.varint(owners.size());
-  Incarnation previous = epoch;
+  Incarnation previous = context.identity.epoch;
   for (const RowOwner& owner : owners) {
     out.varint(owner.worker);
     out.step(std::exchange(previous, owner.incarnation), owner.incarnation);
     out.varint(owner.own_event);
+    out.varint(owner.version != 0 ? owner.version - row_version(context.identity.run, 0) : 0);
+    if (owner.version != 0) put_age(out, context.now - owner.as_of);
   }
 }
 
-void take_owners(Context& context, Reader& in, std::uint64_t epoch, std::vector<RowOwner>& owners) {
+void take_owners(Context& context, Reader& in, const Edition& origin, Time written_at,
+                 std::vector<RowOwner>& owners) {
   owners.resize(in.below(kMaxResidents + 1));
-  Incarnation previous = epoch;
+  Incarnation previous = origin.epoch;
   for (RowOwner& owner : owners) {
     owner = {take_worker(in), previous = in.step(previous), in.varint()};
+    if (const std::uint64_t changes = in.varint(); changes != 0) {
+      owner.version = row_version(origin.run, changes);
+      owner.as_of = written_at - take_age(in);
+    }
     if (owner.incarnation == 0 || !context.has_column(owner.worker)) in.fail();
   }
 }
@@ -32,17 +39,6 @@ const Row* take_row(Context& context, DifferenceReader& reader, Reader& in) {
       in.ok() ? reader.read_row(in, context.max_blocks(), context.scratch_row) : nullptr;
   if (row == nullptr || !context.has_columns_of(*row)) in.fail();
   return row;
-}
-
-std::size_t put_rows(Context& context, const Session& session, Lane& lane, std::uint64_t sequence,
-                     std::span<const RowOwner> owners, const Row* row) {
-  const std::size_t size = put_record(lane.out, Record::rows, [&] {
-    Edition::of(context.identity, sequence).put(lane.out);
-    put_owners(lane.out, context.identity.epoch, owners);
-    if (row != nullptr && row->blocks() != 0) lane.writer.write_row(*row, lane.out);
-  });
-  context.count_knowledge(&Metrics::other_row_bytes, size * session.hops);
-  return size;
 }
 
 }  // namespace hearsay

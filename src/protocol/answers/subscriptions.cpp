@@ -11,12 +11,12 @@ constexpr Time kMending = kSecond;
 
 bool Subscriptions::is_overdue(const Origin& origin) const {
   const Time received_at = std::max(origin.received_at, context_.awake_since);
-  return context_.now - received_at > kOverdue + kTick * context_.slowdown;
+  return context_.now - received_at > kOverdue + context_.cpu.period(Work::claims, kTick);
 }
 
 void Subscriptions::note_bulletin(MachineId machine, const Link& from) {
   Origin& origin = entry_for(origins_, machine);
-  if (is_overdue(origin) && origin.received_at != 0 && context_.slowdown == 1) {
+  if (is_overdue(origin) && origin.received_at != 0 && !context_.cpu.sheds(Work::claims)) {
     origin.mending_until = context_.now + kMending;
     origin.found_through = from.peer;
   }
@@ -67,7 +67,7 @@ std::uint64_t Subscriptions::sources_of(MachineId machine) {
   // The way here is cut or stuck, and routes may take several rounds to find out. If all who miss
   // the machine ask everybody, it is heard over any way that works. A machine short of CPU misses
   // many for its own reasons, and can afford only one more source.
-  if (context_.slowdown == 1) return all;
+  if (!context_.cpu.sheds(Work::claims)) return all;
   return bit_of(*place) | bit_of((machine + context_.now / (8 * kTick)) % count);
 }
 
@@ -95,7 +95,7 @@ void Subscriptions::subscribe() {
 
 void Subscriptions::update() {
   if (routes_version_ != routes_.version() &&
-      context_.now - subscribed_at_ >= 10 * kMillisecond * context_.slowdown)
+      context_.now - subscribed_at_ >= context_.cpu.period(Work::claims, 10 * kMillisecond))
     subscribe();
 }
 

@@ -38,8 +38,13 @@ class Tables::Lineup {
     return all + (has_doubted_ ? machines(skipped, false) : all);
   }
 
-  // Among equals the older entry stays, so that a table settles.
-  Rank insert(const Holding& fresh, std::uint64_t Holding::*key) {
+  // A tie is no reason to make a claim, or a table would never settle. But among claims that were
+  // made it goes to the lower id, so that every machine keeps the same ones in whatever order.
+  Rank insert(const Holding& fresh, std::uint64_t Holding::*key, bool settles_ties) {
+    const auto beats = [&](const Holding& other) {
+      return fresh.*key > other.*key ||
+             (settles_ties && fresh.*key == other.*key && fresh.worker < other.worker);
+    };
     for (std::size_t index = 0; index < count_; ++index) {
       if (entries_[index].holding->worker != fresh.worker) continue;
       if (entries_[index].holding->*key >= fresh.*key) return Rank::none;
@@ -47,7 +52,7 @@ class Tables::Lineup {
       break;
     }
     std::size_t place = count_++;
-    for (; place > 0 && entries_[place - 1].holding->*key < fresh.*key; --place)
+    for (; place > 0 && beats(*entries_[place - 1].holding); --place)
       entries_[place] = entries_[place - 1];
     entries_[place] = enter(fresh);
 
@@ -148,11 +153,9 @@ void Tables::expect(const HolderClaim& claim) const {
                     Column::kNewestBytes);
 }
 
-Tables::Placing Tables::plan(const HolderClaim& claim) const {
+Tables::Placing Tables::plan(const HolderClaim& claim, bool settles_ties) const {
   Placing placing;
   const Holding& fresh = claim.holding;
-  if (fresh.worker == claim.subject || !roster_.is_alive(fresh.worker, fresh.incarnation))
-    return placing;
   const Standings& standings = of(claim.subject);
   placing.generation = claim.subject_incarnation >= standings[0].incarnation ? 0 : 1;
   const Generation& stored = standings[placing.generation];
@@ -161,23 +164,26 @@ Tables::Placing Tables::plan(const HolderClaim& claim) const {
   const Generation& old = placing.is_new ? kEmpty : stored;
 
   Lineup& holders = placing.holders.emplace(*this, claim.subject, old.holders);
+  if (fresh.worker == claim.subject || !roster_.is_alive(fresh.worker, fresh.incarnation))
+    return placing;
   const int spread = holders.spread();
-  placing.rank = holders.insert(fresh, &Holding::event);
+  placing.rank = holders.insert(fresh, &Holding::event, settles_ties);
   placing.widens = holders.spread() > spread;
   // When a winner is lost, every machine that ties could take its place. Few need to.
   if (placing.rank != Rank::none && fresh.event <= old.best_event)
     placing.rank = placing.widens ? Rank::outsider : Rank::runner_up;
   if (fresh.send_count != 0) {
     Lineup& readers = placing.readers.emplace(*this, claim.subject, old.readers);
-    placing.rank = std::max(placing.rank, readers.insert(fresh, &Holding::send_count));
+    placing.rank =
+        std::max(placing.rank, readers.insert(fresh, &Holding::send_count, settles_ties));
   }
   return placing;
 }
 
-Rank Tables::rank(const HolderClaim& claim) const { return plan(claim).rank; }
+Rank Tables::rank(const HolderClaim& claim) const { return plan(claim, false).rank; }
 
 bool Tables::widens(const HolderClaim& claim) const {
-  const Placing placing = plan(claim);
+  const Placing placing = plan(claim, false);
   return placing.widens && placing.generation == 0 && !placing.is_new;
 }
 
@@ -188,34 +194,42 @@ Stamp Tables::bar(WorkerId subject) const {
   return {newest.incarnation, newest.holders.back().event};
 }
 
+Time Tables::first_reported(WorkerId subject, Stamp stamp) const {
+  for (const Generation& generation : of(subject)) {
+    if (generation.incarnation != stamp.incarnation) continue;
+    for (const Holding& held : generation.holders) {
+      if (held.incarnation != 0 && held.event == stamp.event) return held.since();
+    }
+  }
+  return kLongAgo;
+}
+
 void Tables::note_spread(WorkerId subject, bool wide) {
   Time& since = progress_[subject].narrow_since;
   since = wide ? 0 : since != 0 ? since : context_.now;
 }
 
-// Each hop makes a claim's time too early, so of those for one event the latest is the best. But a
-// holder that missed the first claim gives its own time, which may be much later than the first's.
+// Each hop makes a claim's time a little too early, so of close ones the latest is the best. A
+// holder that missed the first claim gives its own time, so of distant ones the earliest is.
 void Tables::correct_age(const HolderClaim& claim) {
   if (Stamp{claim.subject_incarnation, claim.holding.event} != best(claim.subject)) return;
   std::atomic<Time>& learnt_at = context_.view.column(claim.subject).learnt_at;
   const Time known = learnt_at.load(std::memory_order_relaxed);
-  const Time since = static_cast<Time>(claim.holding.since_ms) * kMillisecond;
+  const Time since = claim.holding.since();
   const Time latest = std::min(known + kLargestCorrection, progress_[claim.subject].improved_at[0]);
-  if (known < since && since <= latest) learnt_at.store(since, std::memory_order_relaxed);
-  if (since < known - kLargestCorrection &&
-      std::exchange(progress_[claim.subject].is_age_guessed, false)) {
+  if ((known < since && since <= latest) || since < known - kLargestCorrection)
     learnt_at.store(since, std::memory_order_relaxed);
-  }
 }
 
-Rank Tables::place(const HolderClaim& claim) {
+void Tables::place(const HolderClaim& claim) {
   correct_age(claim);
-  const Placing placing = plan(claim);
-  if (placing.rank == Rank::none || !placing.holders) return Rank::none;
+  const Placing placing = plan(claim, true);
+  if (!placing.holders) return;
   const bool is_newest = placing.generation == 0;
   Column& column = context_.view.column(claim.subject);
   const bool is_new_event =
       placing.is_new || claim.holding.event > of(claim.subject)[placing.generation].best_event;
+  if (placing.rank == Rank::none && !is_new_event) return;
   column.standings.edit([&](Standings& all) {
     if (placing.is_new && is_newest) all[1] = all[0];
     Generation& generation = all[placing.generation];
@@ -227,9 +241,7 @@ Rank Tables::place(const HolderClaim& claim) {
     if (claim.holding.event <= generation.best_event) return;
     generation.best_event = claim.holding.event;
     if (!is_newest) return;
-    progress_[claim.subject].is_age_guessed = false;
-    column.learnt_at.store(static_cast<Time>(claim.holding.since_ms) * kMillisecond,
-                           std::memory_order_relaxed);
+    column.learnt_at.store(claim.holding.since(), std::memory_order_relaxed);
   });
   progress_[claim.subject].was_shaken |=
       placing.holders->is_shaken() || (placing.readers && placing.readers->is_shaken());
@@ -238,7 +250,6 @@ Rank Tables::place(const HolderClaim& claim) {
   // A later reader of the same event does not count, or each would make the last one wait again.
   if (is_new_event) improved_at[placing.generation] = context_.now;
   if (is_newest) note_spread(claim.subject, placing.holders->spread() == kWide);
-  return placing.rank;
 }
 
 bool Tables::inspect(WorkerId subject) {

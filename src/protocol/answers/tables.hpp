@@ -27,8 +27,6 @@ class Tables {
     // `inspect` may no longer see why the tables need a review: a claim has removed the lost
     // holder, or a doubt has ended that kept a better holder out.
     bool was_shaken = false;
-    // This machine claimed the best event unasked, and may only have missed an earlier claim.
-    bool is_age_guessed = false;
   };
 
   Tables(Context& context, const Roster& roster, const Doubts& doubts)
@@ -44,8 +42,8 @@ class Tables {
   // A claim of no reading, about the same incarnation as this stamp, has no rank unless it is
   // higher.
   [[nodiscard]] Stamp bar(WorkerId subject) const;
-  Rank place(const HolderClaim& claim);
-  void note_age_guessed(WorkerId subject) { progress_[subject].is_age_guessed = true; }
+  // A claim whose holder is its subject, or is lost, still says that the event has been learnt.
+  void place(const HolderClaim& claim);
   // Call after lives or doubts have changed. Returns whether the tables name a worker that is lost
   // or in doubt, or lately did.
   bool inspect(WorkerId subject);
@@ -56,13 +54,15 @@ class Tables {
   [[nodiscard]] Stamp best(WorkerId subject) const {
     return {of(subject)[0].incarnation, of(subject)[0].best_event};
   }
+  // By a claim that is still in the tables, or `kLongAgo`.
+  [[nodiscard]] Time first_reported(WorkerId subject, Stamp stamp) const;
   [[nodiscard]] const Progress& progress(WorkerId subject) const { return progress_[subject]; }
 
  private:
   class Lineup;
   struct Placing;
 
-  [[nodiscard]] Placing plan(const HolderClaim& claim) const;
+  [[nodiscard]] Placing plan(const HolderClaim& claim, bool settles_ties) const;
   void correct_age(const HolderClaim& claim);
   void note_spread(WorkerId subject, bool wide);
 

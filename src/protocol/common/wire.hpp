@@ -32,7 +32,8 @@ enum class Record : std::uint8_t {
   asks = 34,
   nominations = 35,
   rows = 36,
-  row_asks = 37,
+  repair_asks = 37,
+  repair = 38,
 };
 
 inline constexpr std::size_t kRecordHeaderBytes = 4;
@@ -128,12 +129,12 @@ inline Time take_time(Reader& in) {
   return 0;
 }
 
-// Ages travel in whole milliseconds, rounded up.
+// Ages travel in whole milliseconds, rounded up. That of `kLongAgo` is the greatest.
 inline void put_age(Buffer& out, Time age) {
-  out.varint(
-      static_cast<std::uint64_t>((std::max<Time>(age, 0) + kMillisecond - 1) / kMillisecond));
+  age = std::clamp<Time>(age, 0, -kLongAgo - kMillisecond);
+  out.varint(static_cast<std::uint64_t>((age + kMillisecond - 1) / kMillisecond));
 }
-inline Time take_age(Reader& in) { return in.below<Time>(std::uint64_t{1} << 40) * kMillisecond; }
+inline Time take_age(Reader& in) { return in.below<Time>(-kLongAgo / kMillisecond) * kMillisecond; }
 
 // The longest that a row of this many columns can be on the wire, with room to spare.
 constexpr std::size_t max_row_bytes(std::size_t columns) { return 24 * columns + 4096; }

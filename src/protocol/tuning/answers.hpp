@@ -1,10 +1,62 @@
-// The values that tune bulletins, claims and row reports.
+// The values that tune bulletins, claims, row reports and their repair.
 #pragma once
+
+#include <cstddef>
 
 #include "base/time.hpp"
 
 namespace hearsay {
 
-struct AnswerTuning {};
+struct AnswerTuning {
+  // ---- When answers stop being reliable.
+
+  // Signs of life are late at this age: a pause of 300 ms on top of it would be flagged.
+  Time late_news = 700 * kMillisecond;
+  // After that was so for several machines, answers are not reliable for this long.
+  Time late_news_hold_down = 1500 * kMillisecond;
+  // How far a machine's claims may be behind its signs of life.
+  Time late_claims = 250 * kMillisecond;
+
+  // ---- Claims.
+
+  std::size_t claims_per_bulletin = 96;
+  // Long enough for every machine to have seen the loss of a holder that one has seen.
+  Time restate_after = 400 * kMillisecond;
+  // Claims are asked for again once a machine's times could be placed this much more exactly.
+  Time age_error = 20 * kMillisecond;
+
+  // ---- Repair.
+
+  // For each topic. More would only queue, and be lost together.
+  std::size_t most_open_asks = 64;
+  Time ask_timeout = kSecond;
+  // An answer that would be longer is split, so that it does not hold up messages.
+  std::size_t claim_page_bytes = 8 << 10;
+
+  // ---- Rows.
+
+  // Up to this many worker ids, rows are small enough to send whole whenever they change.
+  std::size_t most_columns_unshared = 256;
+  // How long a changed row waits for a landmark before it goes out whole: usually, while it is
+  // hearing of many workers for the first time, and while hardly any rows are being sent.
+  Time row_patience = 2500 * kMillisecond;
+  Time row_patience_while_filling = 3 * kSecond;
+  Time row_patience_while_rare = 500 * kMillisecond;
+  // How often a machine lists the versions of its workers' rows.
+  Time inventory_gap = 750 * kMillisecond;
+  // A row counts as asked about for this long after the last question.
+  Time interest_lasts = 10 * kSecond;
+  // It is then pulled at an age between these two, which rises with the number of such rows.
+  Time least_pull_age = 200 * kMillisecond;
+  Time most_pull_age = 600 * kMillisecond;
+  // What a machine may spend on pulling rows, and as much again on answering pulls.
+  double pull_bytes_per_second = 1 << 20;
+  // A row that is pulled this often in a second is cheaper to send to all.
+  unsigned pulls_worth_a_report = 64;
+  // With no room for rows, those that nobody asks about are not repaired for this long.
+  Time full_arena_hold_down = 2 * kSecond;
+  // A cap on the arena that the memory plan gives, for each 64 worker ids. 0 for none.
+  std::size_t most_arena_bytes = 0;
+};
 
 }  // namespace hearsay

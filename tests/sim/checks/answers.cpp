@@ -6,6 +6,9 @@ namespace {
 // For clocks that run at different rates.
 constexpr Time kSlack = 10 * kMillisecond;
 constexpr Time kAgentLate = 100 * kMillisecond;
+// How far claims may be behind signs of life in a reliable answer.
+constexpr Time kLateNews = 600 * kMillisecond;
+constexpr Time kLongestDoubt = 3 * kSecond;
 // An answer can be newer than the changes, which the agent writes.
 constexpr Time kWatchLag = 2 * kAgentLate;
 
@@ -14,6 +17,7 @@ constexpr Time kWatchLag = 2 * kAgentLate;
 void Answers::ask_anything(const Questioner& asker) {
   Random& random = timeline_.random;
   const auto anyone = [&] { return random.pick(lives_.ids()); };
+  note_learnings();
   const WorkerId q = anyone();
   const std::array group{anyone(), anyone(), anyone()};
   switch (random.below(5)) {
@@ -33,6 +37,18 @@ void Answers::ask_anything(const Questioner& asker) {
   if (asker.life != nullptr) lives_.refresh(*asker.life);
 }
 
+void Answers::note_learnings() {
+  if (timeline_.now() - noted_at_ < 10 * kMillisecond) return;
+  noted_at_ = timeline_.now();
+  for (const WorkerId q : lives_.ids()) {
+    std::deque<Learning>& recent = learnings_[q];
+    const Learning& last = lives_.last_learnt(q);
+    if (last.by != nullptr && (recent.empty() || recent.back().stamp != last.stamp))
+      recent.push_back(last);
+    while (recent.size() > 1 && noted_at_ - recent.front().at > kSilence) recent.pop_front();
+  }
+}
+
 void Answers::require_learnt(const Questioner& asker, WorkerId q, Stamp stamp) {
   if (asker.life == nullptr || q == asker.life->worker || asker.queries.knows(q) >= stamp) return;
   violate("knowledge", "{} was shown w{} at {}, and does not know it", asker.life->label(), q,
@@ -40,7 +56,7 @@ void Answers::require_learnt(const Questioner& asker, WorkerId q, Stamp stamp) {
 }
 
 Claim Answers::knows(const Questioner& asker, WorkerId p, WorkerId q) {
-  const Claim claim = asker.queries.knows(p, q);
+  const Claim claim = asker.queries.knows(p, q, asker.computer.now());
   if (claim.stamp == Stamp{}) return claim;
   if (asker.life != nullptr && p == asker.life->worker) lives_.refresh(*asker.life);
   lives_.require_knew(p, claim.incarnation, q, claim.stamp, "knows(p, q)");
@@ -141,6 +157,56 @@ void Answers::silent(const Questioner& asker) {
     const Presence* flag = found == answer.workers.end() ? nullptr : &*found;
     check_flag(asker, worker.id, flag, current);
     if (flag != nullptr) check_cause(asker, *flag);
+    if (current && asker.computer.serving()) check_age(asker, worker.id);
+  }
+  silent_about_state(asker);
+}
+
+void Answers::check_age(const Questioner& asker, WorkerId q) {
+  const Presence presence = asker.queries.presence(q, asker.computer.now());
+  ++tally_.ages;
+  if (presence.silent_for.count() >= true_silence(q) - kSlack) return;
+  violate("short age", "c{} has w{} silent for {:.3f} s, and it is {:.3f} s",
+          asker.computer.index(), q, seconds(presence.silent_for.count()),
+          seconds(true_silence(q)));
+}
+
+// Saying that nothing is reliable would pass every other check.
+void Answers::check_reliability(const Questioner& asker, bool reliable) {
+  const Time now = timeline_.now();
+  Time& since = unreliable_since_.try_emplace(asker.computer.index(), kEndOfTime).first->second;
+  since =
+      reliable || !health_.joined_to_all(asker.computer, now) ? kEndOfTime : std::min(since, now);
+  if (since > now - kLongestDoubt) return;
+  violate("unreliable", "c{} has reached every machine, but not been reliable since {:.3f}",
+          asker.computer.index(), seconds(since));
+}
+
+// Whatever is starved, slow or just back: a worker whose state has been spreading all along, among
+// machines that are all heard, is not listed by an answer that calls itself reliable.
+void Answers::silent_about_state(const Questioner& asker) {
+  const Time now = asker.computer.now();
+  const Silent answer = asker.queries.silent(Duration(kSilence), Silence::state, now);
+  check_reliability(asker, answer.coverage.reliable);
+  if (!answer.coverage.reliable || !asker.computer.serving() ||
+      answer.coverage.agent_age.count() >= kAgentLate)
+    return;
+  for (const Presence& entry : answer.workers) {
+    ++tally_.listed_for_state;
+    const Stamp heard_of = ViewReader(*asker.computer.view(), nullptr).knows(entry.worker);
+    for (const Learning& learning : learnings_[entry.worker]) {
+      const Time age = timeline_.now() - learning.at;
+      const Presence learner = asker.queries.presence(learning.by->worker, now);
+      // The asker has heard from the learner since well after it learnt.
+      if (learning.stamp <= heard_of || age > kSilence - kAgentLate ||
+          learner.incarnation != learning.by->incarnation || learner.cause != Cause::none ||
+          learning.by->lively_since > learning.at || learner.silent_for.count() > age - kLateNews) {
+        continue;
+      }
+      violate("false flag", "c{} has w{} unheard for {:.3f} s, though {} learnt of it {:.3f} s ago",
+              asker.computer.index(), entry.worker, seconds(entry.unheard_for.count()),
+              learning.by->label(), seconds(age));
+    }
   }
 }
 
@@ -160,15 +226,15 @@ void Answers::check_flag(const Questioner& asker, WorkerId q, const Presence* fl
     violate("false flag", "c{} lists the live {} as {} for {:.3f} s", here.index(), life->label(),
             name(flag->cause), seconds(flag->silent_for.count()));
   }
-  // Without a sign of life, silence counts from when the asker could first have seen one.
+  // A watch tells of a worker that it has never seen only once it could have.
   const Time placed_at = health_.placement(q).since();
   const Time listening_since =
       placed_at < 0 ? here.agent_started_at : std::max(here.fleet_read_at, placed_at);
   const Time silence = std::min(true_silence(q), now - std::min(now, listening_since));
-  if (!reliable || !here.serving() || silence <= kSilence + kSlack) return;
-  if (flag == nullptr) {
+  if (!reliable || !here.serving() || true_silence(q) <= kSilence + kSlack) return;
+  if (flag == nullptr && here.view()->is_member(q)) {
     violate("missed flag", "c{} does not list w{}, silent for {:.3f} s", here.index(), q,
-            seconds(silence));
+            seconds(true_silence(q)));
   }
   if (watched && !seen_to_go &&
       std::min(silence - kSilence, now - watcher.seen_at.at(q)) > kWatchLag) {

@@ -39,6 +39,10 @@ class Answers {
   void require_learnt(const Questioner& asker, WorkerId q, Stamp stamp);
   const Lifetime& check_holder(const Questioner& asker, WorkerId q, const Holder& holder,
                                const FreshestOptions& options);
+  void check_age(const Questioner& asker, WorkerId q);
+  void check_reliability(const Questioner& asker, bool reliable);
+  void note_learnings();
+  void silent_about_state(const Questioner& asker);
   void check_flag(const Questioner& asker, WorkerId q, const Presence* flag, bool reliable);
   [[nodiscard]] bool may_be_called_closed(const Lifetime& life) const;
   [[nodiscard]] bool may_be_called_crashed(const Lifetime& life) const;
@@ -50,6 +54,9 @@ class Answers {
   Lives& lives_;
   Health& health_;
   std::map<std::shared_ptr<Mapping>, Watcher> watchers_;
+  std::map<std::size_t, Time> unreliable_since_;        // By computer.
+  std::map<WorkerId, std::deque<Learning>> learnings_;  // Those of the last second.
+  Time noted_at_ = 0;
 };
 
 }  // namespace hearsay::sim

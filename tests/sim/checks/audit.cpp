@@ -7,6 +7,9 @@ namespace {
 
 // An age errs on the old side by up to a round trip for each hop.
 constexpr Time kAgeSlack = 50 * kMillisecond;
+// An agent notes that a worker has learnt something only when it is about to claim it.
+constexpr Time kNoticeSlack = 400 * kMillisecond;
+constexpr Time kDrift = 2 * kMillisecond;
 
 }  // namespace
 
@@ -17,6 +20,9 @@ Audit::Audit(Site& site, Tally& tally, Lives& lives, Health& health, Answers& an
       health_(health),
       answers_(answers),
       started_at_(site.timeline.now()) {
+  for (const Computer& computer : site.computers)
+    coarsened_.push_back(computer.agent() != nullptr ? computer.agent()->metrics().rows_coarsened
+                                                     : 0);
   for (const WorkerId worker : lives.ids()) {
     for (const Lifetime* life : lives.of(worker)) {
       if (life->endpoint != nullptr) notes_.push_back({life, life->row, life->read});
@@ -126,7 +132,7 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   ++tally_.unheard;
   const Time truth = site_.timeline.now() - last.at;
   const Time said = observer.queries.presence(q, observer.computer.now()).unheard_for.count();
-  if (said < truth + kAgeSlack && said > truth - kFreshestDue) return std::nullopt;
+  if (said < truth + kAgeSlack && said > truth - kNoticeSlack) return std::nullopt;
   return fmt::format("c{} has w{} unheard for {:.3f} s, and it is {:.3f} s",
                      observer.computer.index(), q, seconds(said), seconds(truth));
 }
@@ -156,13 +162,21 @@ Complaint Audit::stale_reader(const Questioner& observer, const Notes& seen,
 Complaint Audit::stale_row() {
   return for_each_observer(
       [&](const Questioner& observer, const Notes& seen, WorkerId q) -> Complaint {
-        // Short of memory, rows may lag.
-        if (observer.computer.agent()->metrics().rows_coarsened != 0) return std::nullopt;
+        const bool is_short_of_memory = coarsened_.at(observer.computer.index()) !=
+                                        observer.computer.agent()->metrics().rows_coarsened;
         for (const Note* note : seen) {
           const WorkerId p = note->life->worker;
           const Claim claim = answers_.knows(observer, p, q);
           ++tally_.fresh_cells;
           if (claim.stamp >= note->row[q] && claim.incarnation == note->life->incarnation) continue;
+          const bool admits_it = claim.age.count() >= site_.timeline.now() - started_at_ - kDrift;
+          if (!admits_it && claim.incarnation == note->life->incarnation) {
+            violate("short age", "c{} has the row of {} as {:.3f} s old, but it lacks w{} at {}",
+                    observer.computer.index(), note->life->label(), seconds(claim.age.count()), q,
+                    note->row[q]);
+          }
+          // A row may lag only while rows are still being turned away for want of memory.
+          if (is_short_of_memory) continue;
           return fmt::format("c{} has w{}/{:x} knowing w{} at {}, though {} knew {} at {:.3f}",
                              observer.computer.index(), p, claim.incarnation, q, claim.stamp,
                              note->life->label(), note->row[q], seconds(started_at_));

@@ -45,6 +45,7 @@ class Audit {
   Answers& answers_;
   Time started_at_;
   std::vector<Note> notes_;
+  std::vector<std::uint64_t> coarsened_;  // Rows, by each computer's agent.
 };
 
 }  // namespace hearsay::sim

@@ -52,6 +52,10 @@ class Health {
   // Whether, from `kRecovery` before `instant` until now, both agents have served, no link has been
   // slow, and some way of two-way links of the mesh or grid has joined them, however it changed.
   [[nodiscard]] bool joined(const Computer& a, const Computer& b, Time instant);
+  [[nodiscard]] bool joined_to_all(const Computer& a, Time instant) {
+    return std::ranges::all_of(site_.computers,
+                               [&](const Computer& b) { return joined(a, b, instant); });
+  }
   // The same, and the incarnation has been the worker's only one, and lively since `instant`.
   [[nodiscard]] bool in_view(const Lifetime& life, const Computer& from, Time instant);
   // Whether any computer's fleet file has moved or retired the worker since this incarnation.

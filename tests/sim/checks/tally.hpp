@@ -20,6 +20,8 @@
   X(claims)                \
   X(holders)               \
   X(readers)               \
+  X(ages)                  \
+  X(listed_for_state)      \
   X(flagged)               \
   X(not_flagged)           \
   X(causes)                \

@@ -2,6 +2,15 @@
 
 namespace hearsay::sim {
 
-void vary(AnswerTuning& /*tuning*/, Random& /*random*/) {}
+void vary(AnswerTuning& tuning, Random& random) {
+  // Workers pass landmarks.
+  if (random.one_in(2)) tuning.most_columns_unshared = 0;
+  // Rows do not fit.
+  if (random.one_in(2)) tuning.most_arena_bytes = (3 << 10) + 4096 * random.below(8);
+  // Repairs come in pages, and wait their turn.
+  if (random.one_in(2)) tuning.claim_page_bytes = 256;
+  if (random.one_in(2)) tuning.most_open_asks = 8;
+  if (random.one_in(2)) tuning.pulls_worth_a_report = 2;
+}
 
 }  // namespace hearsay::sim
