@@ -1,5 +1,6 @@
 #include "agent/lookout.hpp"
 
+#include "os/clock.hpp"
 #include "os/procfs.hpp"
 #include "os/threads.hpp"
 
@@ -36,6 +37,7 @@ void Lookout::follow_key_file(const std::filesystem::path& file) {
 }
 
 void Lookout::serve() {
+  cpu_meter_.sample(os::now());
   std::unique_lock lock(mutex_);
   while (!ended_.wait_for(lock, kLookEvery, [&] { return ending_; })) {
     // No real file has this version, so even a missing one is news.
@@ -48,6 +50,8 @@ void Lookout::serve() {
 
 void Lookout::look() {
   resident_bytes_.store(os::resident_bytes(), std::memory_order_relaxed);
+  if (const auto sample = cpu_meter_.sample(os::now()))
+    loop_.post([this, use = *sample] { events_.on_cpu_sample(use); });
   if (premises_.run_lock.is_unlinked()) {
     return loop_.post([this] { events_.on_run_folder_removed(); });
   }

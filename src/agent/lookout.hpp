@@ -1,6 +1,7 @@
 // Watches the agent's surroundings from a thread of its own.
 #pragma once
 
+#include "agent/cpu_meter.hpp"
 #include "agent/premises.hpp"
 #include "agent/tasks.hpp"
 #include "fleet/keys.hpp"
@@ -15,6 +16,7 @@ class LookoutEvents {
   virtual void on_fleet_file(Result<Fleet> fleet) = 0;
   virtual void on_key_file(const Result<std::vector<Key>>& keys) = 0;
   virtual void on_run_folder_removed() = 0;
+  virtual void on_cpu_sample(CpuSample sample) = 0;
 };
 
 // A file that is read again when it changes.
@@ -68,6 +70,7 @@ class Lookout {
   LoopQueue& loop_;
   LookoutEvents& events_;
   std::atomic<std::uint64_t> resident_bytes_;
+  CpuMeter cpu_meter_;
 
   std::mutex mutex_;
   std::condition_variable ended_;

@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include "agent/tuning_overrides.hpp"
 #include "os/procfs.hpp"
 #include "os/threads.hpp"
 
@@ -28,7 +29,14 @@ Result<NodeOptions> describe_host() {
   if (!boot) return fail(boot.error());
   const auto seed = random_number();
   if (!seed) return fail(seed.error());
-  return NodeOptions{.boot_id = *boot, .seed = *seed, .cores = os::core_count(), .pid = getpid()};
+  const char* overrides = secure_getenv(kTuningVariable);
+  const auto tuning = parse_tuning(overrides != nullptr ? overrides : "");
+  if (!tuning) return fail(tuning.error());
+  return NodeOptions{.boot_id = *boot,
+                     .seed = *seed,
+                     .cores = os::core_count(),
+                     .pid = getpid(),
+                     .tuning = *tuning};
 }
 
 }  // namespace
@@ -117,8 +125,11 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
   if (getpriority(PRIO_PROCESS, 0) == 0) setpriority(PRIO_PROCESS, 0, -10);
   log_.info("listening on " + machine_.listen);
   Node& node = host_.node();
-  while (!stopping.load() && !failure_ && !node.failure()) {
+  sampled_at_ = os::now();
+  cpu_time_ = os::thread_cpu_time();
+  while (!failure_ && !node.failure()) {
     const Time now = os::now();
+    if (stopping.load() && node.withdraw(now)) break;
     if (now >= move_listener_at_) move_listener();
     node.metrics().resident_bytes = lookout_->resident_bytes();
     const Wait wait = node.turn(now);
@@ -163,6 +174,16 @@ Result<> Loop::take_input(const Wait& wait) {
   }
   connections.tend(os::now());
   return {};
+}
+
+void Loop::on_cpu_sample(CpuSample sample) {
+  const Time now = os::now();
+  // Samples that queued up behind a stall would divide by almost nothing.
+  if (now - sampled_at_ < 50 * kMillisecond) return;
+  const Time cpu_time = os::thread_cpu_time();
+  sample.own = seconds_in(cpu_time - std::exchange(cpu_time_, cpu_time)) /
+               seconds_in(now - std::exchange(sampled_at_, now));
+  host_.node().on_cpu_sample(sample, now);
 }
 
 void Loop::refuse_file(std::string_view kind, const Error& error) {

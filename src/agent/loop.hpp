@@ -13,7 +13,8 @@ class Loop final : public LookoutEvents {
   static Result<std::unique_ptr<Loop>> start(const AgentOptions& options,
                                              const std::shared_ptr<LoopQueue>& queue);
 
-  // Until `stopping` is set and the queue is woken, or the agent fails.
+  // Until `stopping` is set and the queue is woken, and the fleet has routed round this machine.
+  // Or until the agent fails.
   Result<> run(const std::atomic<bool>& stopping);
 
  private:
@@ -28,6 +29,7 @@ class Loop final : public LookoutEvents {
   void on_fleet_file(Result<Fleet> fleet) override;
   void on_key_file(const Result<std::vector<Key>>& keys) override;
   void on_run_folder_removed() override;
+  void on_cpu_sample(CpuSample sample) override;
   void refuse_file(std::string_view kind, const Error& error);
 
   const Premises premises_;
@@ -44,6 +46,8 @@ class Loop final : public LookoutEvents {
 
   std::array<epoll_event, 256> events_{};
   Time move_listener_at_ = kEndOfTime;
+  Time sampled_at_ = 0;
+  Time cpu_time_ = 0;  // This thread's, by then.
   std::optional<Error> failure_;
 };
 

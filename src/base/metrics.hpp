@@ -45,7 +45,8 @@
   X(frame_cycle_microseconds, false, "Time between a busy link's frames; 0 while sent at once")    \
   X(resident_bytes, false, "The resident memory of the agent's process")                           \
   X(memory_bound_bytes, false, "The agent's configured memory bound")                              \
-  X(messages_repeated, true, "Messages that arrived a second time, and were dropped")
+  X(messages_repeated, true, "Messages that arrived a second time, and were dropped")              \
+  X(segments_rerouted, true, "Segments sent another way because their link was late or had closed")
 
 namespace hearsay {
 

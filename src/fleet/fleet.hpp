@@ -25,6 +25,7 @@ struct Settings {
   std::uint64_t worker_memory = 32 << 20;
   std::uint64_t agent_memory = 256 << 20;
   std::uint64_t spill_quota = std::uint64_t{8} << 30;  // For each queue.
+  std::optional<unsigned> agent_cpu;                   // In percent of one core.
 
   friend bool operator==(const Settings&, const Settings&) = default;
 };

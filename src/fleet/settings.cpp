@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/error.hpp"
+#include "fleet/text.hpp"
 #include "fleet/units.hpp"
 
 namespace hearsay {
@@ -19,6 +20,20 @@ constexpr std::uint64_t kMessagesInWorkerMemory = 8;
 std::string show(std::uint64_t bytes) { return format_size(bytes); }
 std::string show(Duration duration) { return format_duration(duration); }
 std::string show(std::optional<Duration> duration) { return duration ? show(*duration) : ""; }
+std::string show(std::optional<unsigned> percent) {
+  return percent ? std::to_string(*percent) + '%' : "";
+}
+
+Result<> set_agent_cpu(Settings& settings, std::string_view text) {
+  const auto percent =
+      text.ends_with('%') ? parse_number<unsigned>(trim(text.substr(0, text.size() - 1))) : 0;
+  if (!percent || *percent < 1 || *percent > 100) {
+    return fail(Errc::bad_config,
+                quote(text) + " is not a share of one core: use a whole 1% to 100%");
+  }
+  settings.agent_cpu = percent;
+  return {};
+}
 
 template <auto Member>
 std::string get(const Settings& settings) {
@@ -69,6 +84,8 @@ constexpr auto kFields = std::to_array<SettingField>({
        return assign(settings.agent_memory, parse_size(text), 16 * kMiB, 1024 * kGiB);
      },
      get<&Settings::agent_memory>},
+    {"agent_cpu", "The share of one core past which an agent makes messages wait, to save CPU",
+     true, set_agent_cpu, get<&Settings::agent_cpu>},
     {"spill_quota", "The disk space that one worker's unread messages may take", true,
      [](Settings& settings, std::string_view text) {
        return assign(settings.spill_quota, parse_size(text), 0, kMiB * kGiB);

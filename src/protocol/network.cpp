@@ -3,18 +3,25 @@
 #include "protocol/routing/fleet_clock.hpp"
 
 namespace hearsay {
+namespace {
 
-Network::Network(Context& context, NetworkUser& user, Floors floors, unsigned cores)
-    : links(context, *this),
+constexpr Time kQuietRelay = 30 * kMillisecond;
+// A machine may be the only way between two others, and its workers may never stop sending.
+constexpr Time kLongestWithdrawal = 250 * kMillisecond;
+
+}  // namespace
+
+Network::Network(Context& context, NetworkUser& user, Floors floors)
+    : pacer(context),
+      links(context, *this),
       link_states(context, links),
       routes(context, links, link_states),
-      relay(context, links, routes),
+      relay(context, links, routes, pacer),
       dialler(context, links, routes),
       extra_links(context, links, routes, dialler),
       reservation(
           context, links, std::move(floors),
           [this](MachineId machine, std::uint64_t copy) { return hears_rival(machine, copy); }),
-      pacer(context, cores),
       context_(context),
       user_(user) {}
 
@@ -35,6 +42,8 @@ void Network::on_open(Link& link) {
 }
 
 void Network::on_close(Link& link) {
+  relay.recall(link);
+  if (link.bit != 0) user_.on_way_lost(link.peer);
   dialler.on_close(link);
   reservation.on_close(link);
 }
@@ -57,6 +66,7 @@ void Network::on_link_state(Link& link, Reader& in) {
 void Network::on_segment(Link& link, Reader& in) {
   const Bytes whole = in.rest();
   if (!relay.on_segment(link, in)) return pacer.note_demand(1);
+  pacer.note_arrival();
   if (pacer.batching() && arrivals_.hold(whole)) return;
   release_arrivals();
   user_.on_segment(Reader(whole));
@@ -106,9 +116,23 @@ void Network::on_frame(Link& link) {
 
 void Network::update() {
   links.reap();
+  pacer.begin_turn(std::popcount(routes.grades().direct));
   if (!context_.ready()) return;
-  routes.update();
-  relay.measure();
+  if (routes.update()) user_.on_ways_changed();
+  relay.update();
+}
+
+bool Network::withdraw() {
+  if (!context_.ready()) return true;
+  if (withdrawn_at_ == 0) {
+    withdrawn_at_ = context_.now;
+    routes.withdraw();
+  }
+  const bool sending = std::ranges::any_of(links.neighbours(), [](const Link* link) {
+    return link->state == LinkState::up && link->queued() != 0;
+  });
+  const bool relaying = context_.now - relay.relayed_at() < kQuietRelay + 2 * context_.cpu.cycle();
+  return (!sending && !relaying) || context_.now - withdrawn_at_ > kLongestWithdrawal;
 }
 
 void Network::tick() {
@@ -122,15 +146,14 @@ void Network::tick() {
 
 Time Network::flush() {
   Time next = kEndOfTime;
-  const unsigned open = pacer.open_dimensions();
   for (Link* link : links.neighbours()) {
-    if (link->due <= context_.now &&
-        ((open >> link->dimension & 1) != 0 ||
-         (link->passes_on && pacer.take_second_chance(link->dimension, open)))) {
+    if (link->due == kEndOfTime) continue;
+    if (pacer.send_time(*link) <= context_.now) {
       if (const std::size_t size = links.send_frame(*link)) pacer.note_frame(size);
     }
-    if (!link->congested) next = std::min(next, link->due);
+    if (!link->congested) next = std::min(next, pacer.send_time(*link));
   }
+  pacer.end_turn();
   return next;
 }
 

@@ -21,12 +21,16 @@ class NetworkUser {
   virtual void on_subscription(Link& link, Reader& in) = 0;
   // Another agent than before now runs that machine.
   virtual void on_restart(MachineId machine) = 0;
+  // The link to this neighbour has closed, and what went through it lately may be lost.
+  virtual void on_way_lost(MachineId neighbour) = 0;
+  // Some link of the fleet has come or gone, so a machine that gave no answer may now.
+  virtual void on_ways_changed() = 0;
   [[nodiscard]] virtual Time heard_at(MachineId machine) const = 0;
 };
 
 class Network final : LinkListener {
  public:
-  Network(Context& context, NetworkUser& user, Floors floors, unsigned cores);
+  Network(Context& context, NetworkUser& user, Floors floors);
 
   // Call at the start of each turn.
   void update();
@@ -35,9 +39,13 @@ class Network final : LinkListener {
   void give_way(const std::string& witness);
   // Sends the frames that are due, and returns when the next will be.
   Time flush();
+  // Asks the fleet to route round this machine. Returns whether it has, and nothing is left to
+  // send.
+  bool withdraw();
   // Hands over the segments for this machine that were held so that relayed ones could leave first.
   void release_arrivals();
 
+  Pacer pacer;
   Links links;
   LinkStates link_states;
   Routes routes;
@@ -45,7 +53,6 @@ class Network final : LinkListener {
   Dialler dialler;
   ExtraLinks extra_links;
   Reservation reservation;
-  Pacer pacer;
 
  private:
   void on_open(Link& link) override;
@@ -59,6 +66,7 @@ class Network final : LinkListener {
   Context& context_;
   NetworkUser& user_;
   Arrivals arrivals_;
+  Time withdrawn_at_ = 0;
 };
 
 }  // namespace hearsay

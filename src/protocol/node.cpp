@@ -2,7 +2,6 @@
 
 #include "base/error.hpp"
 #include "protocol/links/greeting.hpp"
-#include "protocol/residents/deadline_grain.hpp"
 #include "protocol/shared_memory.hpp"
 #include "protocol/status_board.hpp"
 #include "protocol/unheard_log.hpp"
@@ -29,11 +28,13 @@ class RunningNode final : public Node, NetworkUser {
   RunningNode(Host& host, NodeOptions& options, const SharedMemory& memory, Floors floors, Time now)
       : context_(host, std::move(options.fleet), options.machine, memory.plan, memory.view,
                  options.seed, now, options.tuning),
-        network_(context_, *this, std::move(floors), options.cores),
+        network_(context_, *this, std::move(floors)),
         exchange_(context_, network_),
         unheard_log_(context_, exchange_.roster),
         pid_(options.pid),
-        expected_at_(now) {}
+        expected_at_(now) {
+    context_.cpu.assume_cores(options.cores);
+  }
 
   Result<> start();
   Wait turn(Time now) override;
@@ -64,6 +65,14 @@ class RunningNode final : public Node, NetworkUser {
     advance(now);
     if (Resident* resident = exchange_.residents.find(worker)) resident->inbox.on_read(ok);
   }
+  void on_cpu_sample(const CpuSample& sample, Time now) override {
+    advance(now);
+    context_.cpu.note_sample(sample, context_.fleet.settings.agent_cpu.value_or(0) / 100.0, now);
+  }
+  bool withdraw(Time now) override {
+    advance(now);
+    return network_.withdraw();
+  }
   void stop(Time now) override {
     advance(now);
     exchange_.roster.tick(AgentState::stopped, pid_);
@@ -90,6 +99,10 @@ class RunningNode final : public Node, NetworkUser {
          .machine = machine});
     exchange_.sessions.on_restart(machine);
   }
+  void on_way_lost(MachineId neighbour) override {
+    exchange_.sessions.on_ways_lost([&](MachineId via, MachineId) { return via == neighbour; });
+  }
+  void on_ways_changed() override { exchange_.sessions.on_ways_found(); }
   [[nodiscard]] Time heard_at(MachineId machine) const override {
     return exchange_.roster.heard_at(machine);
   }
@@ -104,7 +117,6 @@ class RunningNode final : public Node, NetworkUser {
   Network network_;
   Exchange exchange_;
   UnheardLog unheard_log_;
-  DeadlineGrain deadline_grain_;
   std::int32_t pid_;
   Time expected_at_;  // When the last wait was to end.
   Time next_tick_ = 0;
@@ -165,7 +177,7 @@ Result<> RunningNode::reload(Fleet fleet, Time now) {
     context_.plan = *plan;
     return followed;
   }
-  context_.topology = Topology(context_.fleet, context_.self);
+  context_.topology = Topology(context_.fleet, context_.self, context_.tuning.network.shape);
   network_.links.on_reload();
   exchange_.gossip.hurry();
   ++context_.metrics.fleet_reloads;
@@ -177,8 +189,7 @@ Result<> RunningNode::reload(Fleet fleet, Time now) {
 void RunningNode::advance(Time now) {
   const Time before = std::exchange(context_.now, now);
   const Time late = now - std::max(before, expected_at_);
-  network_.pacer.note_lateness(late);
-  deadline_grain_.note_lateness(now, late);
+  context_.cpu.note_lateness(late);
   if (late < kStall) return;
   ++context_.metrics.stalls;
   for (Link* link : network_.links.neighbours()) link->health.forgive(now);
@@ -204,8 +215,8 @@ void RunningNode::tick() {
   // Taken first, since the network's tick moves the fleet's clock.
   const auto phase = static_cast<unsigned>(context_.fleet_time() / kTick % 4);
   network_.tick();
-  context_.view.header->deadline_grain.store(
-      deadline_grain_.at(context_.now, network_.pacer.batching()), std::memory_order_relaxed);
+  context_.view.header->deadline_grain.store(network_.pacer.deadline_grain(),
+                                             std::memory_order_relaxed);
   if (context_.ready()) exchange_.tick(phase);
   exchange_.roster.tick(context_.ready() ? AgentState::running : AgentState::waiting, pid_);
   if (context_.ready()) unheard_log_.tick();
@@ -224,7 +235,7 @@ Wait RunningNode::plan_wait(Time frames_due) {
   if (!context_.ready()) return {next_tick_, true};
   // Everything else waits for the next slot, so that the agent wakes once for all of it.
   if (const Pacer& pacer = network_.pacer; pacer.batching())
-    return {exchange_.is_refilling() ? now : pacer.next_slot(), pacer.is_timing_links()};
+    return {exchange_.is_refilling() ? now : pacer.next_turn(), pacer.is_timing_links()};
   Time until = std::min({next_tick_, frames_due, exchange_.next_due()});
   if (std::exchange(accepted_seen_, context_.metrics.messages_accepted) !=
           context_.metrics.messages_accepted ||
@@ -242,11 +253,13 @@ Wait RunningNode::turn(Time now) {
   advance(now);
   if (context_.failure) return {now + kTick, true};
   if (const auto range = network_.reservation.take_range()) take_up(*range);
-  const bool ticks = now >= next_tick_;
   network_.update();
-  if (context_.ready()) network_.pacer.note_demand(exchange_.poll(ticks));
-  if (ticks) tick();
-  if (context_.ready()) exchange_.serve();
+  if (!network_.pacer.is_between_slots() || !context_.ready() || exchange_.is_refilling()) {
+    const bool ticks = now >= next_tick_;
+    if (context_.ready()) network_.pacer.note_demand(exchange_.poll(ticks));
+    if (ticks) tick();
+    if (context_.ready()) exchange_.serve();
+  }
   // Frames first: the next machines' slots do not wait, and a woken worker may take this core.
   const Time frames_due = network_.flush();
   network_.release_arrivals();

@@ -7,6 +7,7 @@
 
 #include "base/metrics.hpp"
 #include "fleet/fleet.hpp"
+#include "protocol/control/cpu_sample.hpp"
 #include "protocol/host.hpp"
 #include "protocol/tuning/tuning.hpp"
 
@@ -18,7 +19,7 @@ struct NodeOptions {
   Bytes stored_record;        // What `Host::store` last left on the disk; empty if nothing.
   std::uint64_t boot_id = 0;  // Shared memory from another boot is thrown away.
   std::uint64_t seed = 0;     // Truly random in a real agent: it tells clones apart.
-  unsigned cores = 1;
+  unsigned cores = 1;         // Until the first `on_cpu_sample`.
   std::int32_t pid = 0;
   Tuning tuning;
 };
@@ -51,9 +52,14 @@ class Node {
   virtual void on_spill_written(WorkerId worker, bool ok, Time now) = 0;
   // Not `ok` if any byte could not be read.
   virtual void on_spill_read(WorkerId worker, bool ok, Time now) = 0;
+  // About five times a second, if the system says.
+  virtual void on_cpu_sample(const CpuSample& sample, Time now) = 0;
 
   // Puts a changed fleet file in force, or fails and keeps the old one.
   virtual Result<> reload(Fleet fleet, Time now) = 0;
+  // Prepares for `stop`, by asking the fleet to route round this machine. Call it before each turn
+  // until it returns true, which takes at most a quarter of a second.
+  virtual bool withdraw(Time now) = 0;
   // Tells readers that the agent has stopped. Make no call after it.
   virtual void stop(Time now) = 0;
 

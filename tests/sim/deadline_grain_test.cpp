@@ -1,6 +1,4 @@
 // When an agent lets its workers put off their deadlines.
-#include "protocol/residents/deadline_grain.hpp"
-
 #include <gtest/gtest.h>
 
 #include "sim/world/rig.hpp"
@@ -19,18 +17,11 @@ class Grain : public testing::Test {
 
   void keep_busy(Time duration) {
     const auto pass_one = [&] {
-      std::ignore = rig.send(0, 1, {});  // The buffer fills while the agent is held up.
+      std::ignore = rig.send(0, 1, {});
       while (rig.receive(1)) continue;
       return false;
     };
     rig.run_until(pass_one, duration, 100 * kMicrosecond);
-  }
-
-  void hold_up_agent(Time duration) {
-    computer.pause_agent(true);
-    keep_busy(duration);
-    computer.pause_agent(false);
-    keep_busy(10 * kMillisecond);
   }
 
   Rig rig{make_fleet(2, 2)};
@@ -40,31 +31,9 @@ class Grain : public testing::Test {
 TEST_F(Grain, IsThereOnlyWhileTheMachineIsBusy) {
   EXPECT_EQ(grain(), 0);
   keep_busy(200 * kMillisecond);
-  EXPECT_EQ(grain(), DeadlineGrain::kFine);
+  EXPECT_EQ(grain(), PaceTuning().finest_grain);
   rig.run_for(200 * kMillisecond);
   EXPECT_EQ(grain(), 0);
-}
-
-TEST_F(Grain, IsCoarseForAWhileIfTheAgentIsOftenKeptWaiting) {
-  keep_busy(200 * kMillisecond);
-  for (int turn = 0; turn < 6; ++turn) hold_up_agent(5 * kMillisecond);
-  keep_busy(kSecond);
-  EXPECT_EQ(grain(), 2 * DeadlineGrain::kFine);
-  keep_busy(DeadlineGrain::kStaysCoarse);
-  EXPECT_EQ(grain(), DeadlineGrain::kFine);
-}
-
-TEST_F(Grain, IsCoarserStillIfThatGoesOn) {
-  keep_busy(200 * kMillisecond);
-  for (int turn = 0; turn < 30; ++turn) hold_up_agent(5 * kMillisecond);
-  EXPECT_EQ(grain(), 4 * DeadlineGrain::kFine);
-}
-
-TEST_F(Grain, StaysFineAfterOneLongStall) {
-  keep_busy(200 * kMillisecond);
-  hold_up_agent(50 * kMillisecond);
-  keep_busy(200 * kMillisecond);
-  EXPECT_EQ(grain(), DeadlineGrain::kFine);
 }
 
 }  // namespace

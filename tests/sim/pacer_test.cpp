@@ -1,4 +1,4 @@
-// How soon an agent that is short of CPU slows down, and when it sends out of turn.
+// How long an agent's slots are, for its load and for what the controller can afford.
 #include "protocol/links/pacer.hpp"
 
 #include <gtest/gtest.h>
@@ -10,64 +10,94 @@ namespace {
 
 class Pacing : public testing::Test {
  protected:
-  Pacing() { pacer.open_dimensions(); }
+  Pacing() { context->topology = Topology(make_fleet(125, 0), 0); }
 
-  // Turns come every 50 ms, each so late.
-  void run(Time duration, Time late) {
+  // One frame for each message, up to one for each of the four links along a dimension. A frame
+  // takes `frame_cost` of the machine's CPU, on top of `others` cores.
+  void run(Time duration, double per_second, double cores, double others, Time frame_cost = 0) {
     for (const Time end = context->now + duration; context->now < end;) {
-      context->now += 50 * kMillisecond;
-      context->cpu.note_lateness(late);
-      pacer.open_dimensions();
+      const Time step = pacer.batching() ? pacer.next_turn() - context->now
+                                         : static_cast<Time>(kSecond / per_second);
+      context->now += step;
+      waiting += per_second * seconds_in(step) + 1e-6;
+      if (context->now - sampled_at >= 200 * kMillisecond) {
+        const double own = seconds_in(frames * frame_cost) / seconds_in(context->now - sampled_at);
+        last = {
+            .cores = cores, .busy = std::min(cores, others + own), .stolen = stolen, .own = own};
+        context->cpu.note_sample(last, cap, context->now);
+        sampled_at = context->now;
+        frames = 0;
+      }
+      pacer.begin_turn(0);
+      for (int taken = 0; !pacer.is_between_slots() && waiting >= 1; ++taken, --waiting) {
+        pacer.note_demand(1);
+        if (taken >= 4) continue;
+        pacer.note_frame(300);
+        ++frames;
+      }
+      pacer.end_turn();
     }
   }
+  [[nodiscard]] Time slot() { return context->cpu.cycle() / 3; }
 
   LoneContext context;
-  Pacer pacer{*context, 2};
+  Pacer pacer{*context};
+  CpuSample last;
+  double cap = 0;
+  double stolen = 0;
+  double waiting = 0;
+  Time frames = 0;
+  Time sampled_at = 0;
 };
 
-TEST_F(Pacing, OneLongStallSlowsNothing) {
-  context->now += 2 * kSecond;
-  context->cpu.note_lateness(2 * kSecond);
-  pacer.open_dimensions();
-  EXPECT_EQ(context->slowdown, 1);
+TEST_F(Pacing, ALightLoadIsSentAtOnceEvenByABusyMachine) {
+  run(2 * kSecond, 300, 1, 1);
+  EXPECT_EQ(slot(), 0);
+  EXPECT_EQ(pacer.deadline_grain(), 0);
 }
 
-TEST_F(Pacing, AnAgentThatIsLateForAThirdOfTheTimeKeepsItsPace) {
-  run(5 * kSecond, 17 * kMillisecond);
-  EXPECT_EQ(context->slowdown, 1);
+TEST_F(Pacing, ABusyMachineKeepsTheFramesThatItsCoresAssure) {
+  run(2 * kSecond, 40'000, 1, 1);
+  EXPECT_EQ(slot(), 3200 * kMicrosecond);
+  run(2 * kSecond, 40'000, 2, 2);
+  EXPECT_EQ(slot(), 1600 * kMicrosecond);
+  run(2 * kSecond, 40'000, 0.5, 0.5);
+  EXPECT_EQ(slot(), 6400 * kMicrosecond);
 }
 
-TEST_F(Pacing, AnAgentThatHardlyRunsIsAtItsSlowestWithinASecondAndRecovers) {
-  run(kSecond, 45 * kMillisecond);
-  EXPECT_EQ(context->slowdown, 16);
-  run(2 * kSecond, 0);
-  EXPECT_EQ(context->slowdown, 1);
+TEST_F(Pacing, SpareCoresBuyTheShortestSlotsUntilOthersWantThem) {
+  run(2 * kSecond, 40'000, 16, 1, 20 * kMicrosecond);
+  EXPECT_EQ(slot(), 100 * kMicrosecond);
+  EXPECT_TRUE(context->cpu.has_spare());
+  run(2 * kSecond, 40'000, 16, 15, 20 * kMicrosecond);
+  EXPECT_EQ(slot(), 800 * kMicrosecond);
+  EXPECT_FALSE(context->cpu.has_spare());
 }
 
-class SecondChances : public Pacing {
- protected:
-  SecondChances() { context->topology = Topology(make_fleet(125, 0), 0); }
-};
-
-TEST_F(SecondChances, AreOnlyForTheSlotAfterALinksOwn) {
-  EXPECT_TRUE(pacer.take_second_chance(1, 0b100));
-  EXPECT_TRUE(pacer.take_second_chance(2, 0b001));
-  EXPECT_FALSE(pacer.take_second_chance(1, 0b001));
-  EXPECT_FALSE(pacer.take_second_chance(1, 0));
+TEST_F(Pacing, DearFramesStopShortOfTheLimit) {
+  run(5 * kSecond, 40'000, 4, 0.5, 120 * kMicrosecond);
+  EXPECT_EQ(slot(), 400 * kMicrosecond);
+  EXPECT_LT(last.busy, 0.62 * 4);
 }
 
-TEST_F(SecondChances, AddAboutAQuarterToTheFramesAtMost) {
-  int taken = 0;
-  for (int slot = 0; slot < 500; ++slot, context->now += 2 * kMillisecond) {
-    for (int link = 0; link < 7; ++link) taken += pacer.take_second_chance(1, 0b100) ? 1 : 0;
-  }
-  EXPECT_NEAR(taken, 3500.0 / 4, 50);
+TEST_F(Pacing, StolenTimeLengthensSlots) {
+  stolen = 0.6;
+  run(5 * kSecond, 40'000, 4, 0.5, 120 * kMicrosecond);
+  EXPECT_EQ(slot(), 800 * kMicrosecond);
 }
 
-TEST_F(SecondChances, AreNotGivenByAMachineShortOfCpu) {
-  EXPECT_FALSE(Pacer(*context, 1).take_second_chance(1, 0b100));
-  context->slowdown = 2;
-  EXPECT_FALSE(pacer.take_second_chance(1, 0b100));
+TEST_F(Pacing, ACapHoldsHoweverIdleTheMachine) {
+  cap = 0.02;
+  run(5 * kSecond, 40'000, 16, 0, 20 * kMicrosecond);
+  EXPECT_LE(last.own, cap);
+  EXPECT_GT(last.own, cap / 4);
+}
+
+TEST_F(Pacing, TheGrainOfDeadlinesFollowsTheSlot) {
+  run(2 * kSecond, 40'000, 2, 2);
+  EXPECT_EQ(pacer.deadline_grain(), 400 * kMicrosecond);
+  run(2 * kSecond, 40'000, 0.5, 0.5);
+  EXPECT_EQ(pacer.deadline_grain(), 800 * kMicrosecond);
 }
 
 }  // namespace

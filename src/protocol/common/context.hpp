@@ -37,7 +37,7 @@ struct Context {
         tuning(the_tuning),
         fleet(std::move(the_fleet)),
         self(machine),
-        topology(fleet, machine),
+        topology(fleet, machine, tuning.network.shape),
         plan(the_plan),
         view(the_view),
         random(seed),
@@ -60,10 +60,6 @@ struct Context {
   Identity identity;     // Its epoch is 0 until the witnesses have recorded one.
   Controller cpu{tuning.network.cpu};
   Time slowdown = 1;  // The same as `cpu.stretch(Work::claims)`.
-  // Until then, some link of the fleet has lately come or gone. Sessions then back off less, but
-  // not so many of them that it would add to the load.
-  Time mending_until = 0;
-  Budget hurried_resends{100, 100};
   Metrics metrics;
   std::optional<Error> failure;
 

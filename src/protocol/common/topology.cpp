@@ -1,13 +1,10 @@
 #include "protocol/common/topology.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace hearsay {
 namespace {
-
-// Each dimension more costs a hop, and saves links, whose number sets the length of a cycle.
-constexpr std::size_t kLargestMesh = 16;
-constexpr std::size_t kLargestSquare = 64;
 
 std::size_t power(std::size_t base, unsigned exponent) {
   std::size_t result = 1;
@@ -15,33 +12,74 @@ std::size_t power(std::size_t base, unsigned exponent) {
   return result;
 }
 
+// A place is a number whose digits in base `side` are the coordinates. The last has no limit, and
+// the places that share it are a layer.
+struct Layout {
+  std::map<MachineId, std::size_t> places;  // Of the machines that are not retired.
+  std::size_t side = 1;
+};
+
+// A machine's place is its id, so that adding or retiring one moves no other. Only a grid that
+// would be a quarter holes is closed up.
+Layout lay_out_by_id(const std::vector<MachineId>& live, unsigned dimensions) {
+  const bool sparse = dimensions == 1 || 4 * live.size() < 3 * (live.back() + std::size_t{1});
+  Layout layout;
+  for (std::size_t rank = 0; rank < live.size(); ++rank)
+    layout.places[live[rank]] = sparse ? rank : live[rank];
+  while (power(layout.side, dimensions) <= layout.places[live.back()]) ++layout.side;
+  return layout;
+}
+
+// Gives each zone whole layers, so that it is a grid in itself, and its traffic need not leave it.
+// Zones that are much smaller than a layer would need too many links for that.
+void group_by_zone(const Fleet& fleet, unsigned dimensions, Layout& layout) {
+  const bool keeps_holes = 4 * layout.places.size() >= 3 * fleet.machines.size();
+  std::map<std::string_view, std::vector<MachineId>> zones;
+  for (const MachineEntry& machine : fleet.machines) {
+    if (!machine.retired || keeps_holes) zones[machine.zone].push_back(machine.id);
+  }
+  if (zones.size() == 1) return;
+  const std::size_t layer = power(layout.side, dimensions - 1);
+  std::map<MachineId, std::size_t> places;
+  std::size_t next = 0;
+  for (const auto& [zone, machines] : zones) {
+    for (const MachineId machine : machines) places[machine] = next++;
+    next = (next + layer - 1) / layer * layer;
+  }
+  if (next / layer > 2 * layout.side) return;
+  for (auto& [machine, place] : layout.places) place = places[machine];
+}
+
 }  // namespace
 
-Topology::Topology(const Fleet& fleet, MachineId self) {
+Topology::Topology(const Fleet& fleet, MachineId self, const ShapeTuning& tuning) {
   std::vector<MachineId> live;
   for (const MachineEntry& machine : fleet.machines) {
     if (!machine.retired) live.push_back(machine.id);
   }
   if (live.empty()) return;
-  dimensions_ = live.size() <= kLargestMesh ? 1 : live.size() <= kLargestSquare ? 2 : 3;
+  for (const std::size_t most : {tuning.largest_mesh, tuning.largest_square, tuning.largest_cube}) {
+    if (live.size() <= most) break;
+    ++dimensions_;
+  }
+  Layout layout = lay_out_by_id(live, dimensions_);
+  if (dimensions_ > 1) group_by_zone(fleet, dimensions_, layout);
 
-  // A machine's place is its id, so that adding or retiring one moves no other. Only a grid that
-  // would be a quarter holes is closed up.
-  const bool by_id = dimensions_ > 1 && 4 * live.size() >= 3 * (live.back() + std::size_t{1});
-  const auto place_of = [&](MachineId machine) -> std::size_t {
-    return by_id ? machine : std::ranges::lower_bound(live, machine) - live.begin();
+  const unsigned last = dimensions_ - 1;
+  const auto coordinate = [&](std::size_t place, unsigned dimension) {
+    const std::size_t digits = place / power(layout.side, dimension);
+    return dimension == last ? digits : digits % layout.side;
   };
-  std::size_t side = 1;
-  while (power(side, dimensions_) <= place_of(live.back())) ++side;
-  const std::size_t layers = place_of(live.back()) / power(side, dimensions_ - 1) + 1;
-  nominal_links_ = (dimensions_ - 1) * (side - 1) + layers - 1;
-
-  for (const MachineId machine : live) {
+  // A retired machine has no place of its own, and takes the next one's.
+  const auto own = layout.places.lower_bound(self);
+  const std::size_t own_place = own != layout.places.end() ? own->second : 0;
+  std::size_t last_layer = 0;
+  for (const auto& [machine, place] : layout.places) {
+    last_layer = std::max(last_layer, coordinate(place, last));
     unsigned differences = 0;
     unsigned along = 0;
     for (unsigned dimension = 0; dimension < dimensions_; ++dimension) {
-      const std::size_t stride = power(side, dimension);
-      if (place_of(machine) / stride % side == place_of(self) / stride % side) continue;
+      if (coordinate(place, dimension) == coordinate(own_place, dimension)) continue;
       ++differences;
       along = dimension;
     }
@@ -49,6 +87,7 @@ Topology::Topology(const Fleet& fleet, MachineId self) {
     neighbours_.push_back(machine);
     neighbour_dimensions_.push_back(along);
   }
+  nominal_links_ = last * (layout.side - 1) + last_layer;
 }
 
 bool Topology::is_neighbour(MachineId machine) const {
@@ -57,7 +96,7 @@ bool Topology::is_neighbour(MachineId machine) const {
 
 unsigned Topology::dimension_of(MachineId machine) const {
   const auto found = std::ranges::lower_bound(neighbours_, machine);
-  if (found == neighbours_.end() || *found != machine) return dimensions_ - 1;
+  if (found == neighbours_.end() || *found != machine) return kMaxDimensions;
   return neighbour_dimensions_[found - neighbours_.begin()];
 }
 

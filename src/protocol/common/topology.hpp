@@ -1,14 +1,18 @@
-// Which machines keep a link to each other. A small fleet is a full mesh. A larger one is a square
-// or a cube, perhaps with holes, in which each machine has a link to every other on its lines.
+// Which machines keep a link to each other. A small fleet is a full mesh. A larger one is a grid of
+// two to four dimensions, perhaps with holes, in which each machine has a link to every other on
+// its lines.
 #pragma once
 
 #include "fleet/fleet.hpp"
+#include "protocol/tuning/network.hpp"
 
 namespace hearsay {
 
+inline constexpr unsigned kMaxDimensions = 4;
+
 class Topology {
  public:
-  Topology(const Fleet& fleet, MachineId self);
+  Topology(const Fleet& fleet, MachineId self, const ShapeTuning& tuning = {});
 
   // The machines that this one should have links to.
   [[nodiscard]] const std::vector<MachineId>& neighbours() const { return neighbours_; }
@@ -16,7 +20,7 @@ class Topology {
   [[nodiscard]] unsigned dimensions() const { return dimensions_; }
   // What a machine has where there are no holes. The same on every machine.
   [[nodiscard]] std::size_t nominal_links() const { return nominal_links_; }
-  // The dimension that a link to this machine runs along. Other links count as the last.
+  // The dimension that a link to this machine runs along, or `kMaxDimensions` if none.
   [[nodiscard]] unsigned dimension_of(MachineId machine) const;
 
  private:

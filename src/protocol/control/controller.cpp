@@ -6,6 +6,8 @@ namespace hearsay {
 namespace {
 
 constexpr Time kMostPressure = 16;
+constexpr double kCheapestFrame = 5e-6;  // Seconds.
+constexpr double kFewestFrames = 50;
 
 Budget bucket_of(const CpuTuning::Bucket& bucket) { return {bucket.per_second, bucket.burst}; }
 
@@ -15,6 +17,40 @@ Controller::Controller(const CpuTuning& tuning)
     : tuning_(tuning),
       buckets_{bucket_of(tuning.rows), bucket_of(tuning.claims), bucket_of(tuning.messages),
                bucket_of(tuning.life)} {}
+
+double Controller::assured_frames() const {
+  const double usual = std::min(tuning_.frames_per_core * cores_, tuning_.most_assured_frames);
+  return std::min(usual / static_cast<double>(stretch(Work::claims)), by_cap_.value_or(usual));
+}
+
+double Controller::affordable_frames() const {
+  if (sheds(Work::claims)) return assured_frames();
+  return std::max(assured_frames(), std::min(by_machine_, by_cap_.value_or(by_machine_)));
+}
+
+// What a frame costs cannot be measured alone, since much of it is in the kernel or the hypervisor.
+// Putting all of the busy time down to frames overstates it, so each step towards a limit falls
+// short, and the steps converge, also when many agents share the machine.
+void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
+  const Time elapsed = now - std::exchange(sampled_at_, now);
+  const double rate = std::exchange(frames_, 0) / seconds_in(std::max(elapsed, kMillisecond));
+  const auto room_for = [&](double used, double limit) {
+    const double cost = std::min(used / std::max(rate, 1.0), seconds_in(tuning_.dearest_frame));
+    return std::max(rate + (limit - used) / std::max(cost, kCheapestFrame), kFewestFrames);
+  };
+
+  cores_ = sample.cores;
+  if (sample.stolen > tuning_.stolen_share * cores_)
+    throttled_until_ = now + tuning_.throttle_memory;
+  const double share = now < throttled_until_ ? tuning_.throttled_busy_share : tuning_.busy_share;
+  const double limit = std::min(share * cores_, cores_ - 1);
+  const double used = sample.busy + sample.stolen;
+  // A sample is a few ticks of the kernel's clock, and so is noisy.
+  by_machine_ = (std::min(by_machine_, 4 * room_for(used, limit)) + room_for(used, limit)) / 2;
+  has_spare_ = by_machine_ > assured_frames();
+  by_cap_ = cap > 0 ? std::optional(room_for(sample.own, cap)) : std::nullopt;
+  if (by_cap_ && *by_cap_ < by_machine_) has_spare_ = sample.own < cap;
+}
 
 // One long stall says little, so each counts for only so much.
 void Controller::note_lateness(Time late) {

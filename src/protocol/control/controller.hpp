@@ -3,8 +3,10 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "protocol/common/budget.hpp"
+#include "protocol/control/cpu_sample.hpp"
 #include "protocol/tuning/network.hpp"
 
 namespace hearsay {
@@ -40,12 +42,23 @@ class Controller {
     bucket(work).spend(bytes * static_cast<double>(stretch(work)));
   }
 
+  // The frames a second that the agent can afford, with a wake-up counting as half of one.
+  [[nodiscard]] double affordable_frames() const;
+  // The frames a second that it may send even if it cannot afford them.
+  [[nodiscard]] double assured_frames() const;
+  [[nodiscard]] bool has_spare() const { return has_spare_ && !sheds(Work::claims); }
+
   // The time between two frames of a busy link, or 0 while frames are sent at once.
   [[nodiscard]] Time cycle() const { return cycle_; }
   void set_cycle(Time cycle) { cycle_ = cycle; }
 
   // ---- What it measures.
 
+  // Until the first sample, the machine is taken to have these cores and none to spare.
+  void assume_cores(double cores) { cores_ = cores; }
+  // `cap` is the most cores that the agent should use, or 0 for no limit.
+  void note_sample(const CpuSample& sample, double cap, Time now);
+  void note_frames(double frames) { frames_ += frames; }
   // A turn began this long after it was due.
   void note_lateness(Time late);
   // Call once a turn.
@@ -59,6 +72,14 @@ class Controller {
   std::array<Budget, 4> buckets_;
   std::array<Time, 4> stretch_{1, 1, 1, 1};
   Time cycle_ = 0;
+
+  double cores_ = 1;
+  double frames_ = 0;  // Since the last sample.
+  Time sampled_at_ = 0;
+  Time throttled_until_ = 0;
+  bool has_spare_ = false;
+  double by_machine_ = 0;         // The frames a second that the machine has room for,
+  std::optional<double> by_cap_;  // and those that the agent's cap has.
 
   Time window_began_ = 0;
   Time window_lateness_ = 0;

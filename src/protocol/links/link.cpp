@@ -36,11 +36,12 @@ void LinkHealth::forgive(Time now) {
   if (waiting_since_ != 0) waiting_since_ = now;
 }
 
-LinkState LinkHealth::state(Time now) const {
+LinkState LinkHealth::state(Time now, Time answer_within) const {
   // Each end sends at least every 100 ms, so progress is at most about 200 ms apart.
   const Time slack = 2 * answer_time_;
   if (silent_for(now) > 400 * kMillisecond + slack) return LinkState::down;
-  const bool late = waiting_since_ != 0 && now - waiting_since_ > 22 * kMillisecond + slack;
+  const bool late =
+      waiting_since_ != 0 && now - waiting_since_ > answer_within + 2 * kMillisecond + slack;
   return late || silent_for(now) > 260 * kMillisecond + slack ? LinkState::suspect : LinkState::up;
 }
 

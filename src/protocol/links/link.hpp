@@ -5,6 +5,7 @@
 
 #include "knowledge/difference.hpp"
 #include "protocol/common/context.hpp"
+#include "protocol/links/segment_queue.hpp"
 
 namespace hearsay {
 
@@ -19,6 +20,7 @@ class LinkClock {
   void learn_peer_bound(Time bound) {
     peer_bound_ = bound;
     known_ = true;
+    least_round_trip_ = std::min(least_round_trip_, round_trip());
   }
   [[nodiscard]] bool is_known() const { return known_; }
 
@@ -30,6 +32,8 @@ class LinkClock {
   }
   [[nodiscard]] Time best_offset() const { return (bound() - peer_bound_) / 2; }
   [[nodiscard]] Time round_trip() const { return std::max<Time>(0, bound() + peer_bound_); }
+  // Over the link's whole life, so that no queue or stall counts.
+  [[nodiscard]] Time least_round_trip() const { return known_ ? least_round_trip_ : 0; }
 
  private:
   // A bound is at most two seconds old, and clocks drift by far less than this in that time.
@@ -38,6 +42,7 @@ class LinkClock {
   std::array<Time, 2> windows_{kEndOfTime, kEndOfTime};
   Time window_began_ = 0;
   Time peer_bound_ = 0;
+  Time least_round_trip_ = kEndOfTime;
   bool known_ = false;
 };
 
@@ -51,7 +56,8 @@ class LinkHealth {
   void forgive(Time now);
 
   [[nodiscard]] Time silent_for(Time now) const { return now - progress_at_; }
-  [[nodiscard]] LinkState state(Time now) const;
+  [[nodiscard]] LinkState state(Time now, Time answer_within) const;
+  [[nodiscard]] std::uint64_t sent() const { return sent_; }
   // How long the peer usually takes to answer.
   [[nodiscard]] Time answer_time() const { return answer_time_; }
 
@@ -88,23 +94,29 @@ struct Link {
   bool dialled = false;
   bool errand = false;   // It serves a reservation, and carries nothing else.
   bool offered = false;  // To other machines, as a way through this one. It stays so.
+  bool direct = false;   // It is outside the grid, and worth its frames as a way to its peer.
+  bool leaves_zone = false;
   std::uint8_t dimension = 0;
+  std::uint8_t cost = 1;  // In the search for routes.
+  std::uint64_t bit = 0;  // Of its place in `Links::neighbours`, once it has one.
   LinkState state = LinkState::connecting;
+  LinkState recalled_in = LinkState::up;  // Its state when the relay last looked.
 
   RecordStream in;
   std::uint64_t bytes_read = 0;
   LinkClock clock;
   LinkHealth health;
   Time doubted_at = 0;  // When it was last down, or did badly soon after being down or new.
+  Time used_at = 0;     // When it last brought a segment, or was `direct`.
   Time peer_clock_shift = 0;
+  Time peer_cycle = 0;  // Of its slots, or 0 if it has CPU to spare.
 
   // Records for the next frames. Bulk segments go last, and only so many at a time.
   Buffer control;
-  Buffer small;
+  SegmentQueue small;
   Buffer bulk;
   Time due = kEndOfTime;
   Time sent_at = 0;
-  bool passes_on = false;  // A queued segment came along the dimension before this link's.
   bool congested = false;  // The system had not taken the last frames.
 
   // A queued segment relies on the machine row, which must then go ahead of it.

@@ -17,10 +17,10 @@ constexpr std::size_t kBulkPerFrame = 96 << 10;
 constexpr std::size_t kSmallPerFrame = 256 << 10;
 
 // The length of the whole records at the front of `queue` that first reach `limit`.
-std::size_t whole_records(const Buffer& queue, std::size_t limit) {
+std::size_t whole_records(Bytes queue, std::size_t limit) {
   if (queue.size() <= limit) return queue.size();
   std::size_t length = 0;
-  while (length < limit) length += record_size(queue.bytes().subspan(length));
+  while (length < limit) length += record_size(queue.subspan(length));
   return length;
 }
 
@@ -70,8 +70,20 @@ void Links::reap() {
   if (!std::exchange(changed_, false)) return;
   std::vector<Link*> current;
   std::ranges::copy_if(by_machine_, std::back_inserter(current), [](Link* link) { return link; });
-  for (Link* link : current) link->dimension = context_.topology.dimension_of(link->peer);
+  const auto zone_of = [&](MachineId machine) {
+    const MachineEntry* entry = context_.fleet.machine(machine);
+    return entry != nullptr ? std::string_view(entry->zone) : std::string_view();
+  };
+  along_ = {};
+  for (Link* link : current) {
+    link->dimension = context_.topology.dimension_of(link->peer);
+    link->leaves_zone = zone_of(link->peer) != zone_of(context_.self);
+  }
   std::ranges::stable_sort(current, {}, &Link::dimension);
+  for (std::size_t place = 0; place < current.size(); ++place) {
+    current[place]->bit = bit_of(place);
+    along_[current[place]->dimension] |= bit_of(place);
+  }
   if (current != neighbours_) ++neighbours_version_;
   neighbours_ = std::move(current);
   std::erase_if(links_,
@@ -90,10 +102,14 @@ void Links::on_connected(LinkId id) {
   }
 }
 
+void Links::write(Link& link, Bytes bytes) {
+  if (bytes.empty()) return;
+  context_.host.write(link.id, bytes);
+  context_.metrics.bytes_sent += bytes.size();
+}
+
 void Links::write(Link& link, Buffer& queue, std::size_t count) {
-  if (count == 0) return;
-  context_.host.write(link.id, queue.bytes().first(count));
-  context_.metrics.bytes_sent += count;
+  write(link, queue.bytes().first(count));
   queue.drop_front(count);
 }
 
@@ -153,12 +169,15 @@ void Links::handle_frame(Link& link, Reader& in) {
   const Time peer_bound = take_time(in);
   const Time shift = take_time(in);
   const std::uint64_t peer_read = in.varint();
+  const Time cycle = in.below<Time>(1 << 20) * kMicrosecond;
   if (!in.ok()) return;
   ++context_.metrics.frames_received;
   link.clock.observe(sent_at, context_.now);
   link.clock.learn_peer_bound(peer_bound);
   link.peer_clock_shift = shift;
+  link.peer_cycle = cycle;
   link.health.note_peer_read(peer_read, context_.now);
+  link.small.note_read(peer_read);
 }
 
 void Links::handle(Link& link, Record type, Reader& in) {
@@ -239,7 +258,8 @@ void Links::tick() {
     const bool sweep = (now / kTick + id) % 16 == 0;
     if (!sweep && !link->errand) continue;
     const std::size_t keep = link->errand ? 0 : 32 << 10;
-    for (Buffer* queue : {&link->control, &link->small, &link->bulk}) queue->trim(keep);
+    for (Buffer* queue : {&link->control, &link->bulk}) queue->trim(keep);
+    link->small.trim(2 * keep);
     link->in.trim(keep);
   }
 }
@@ -258,20 +278,21 @@ std::size_t Links::send_frame(Link& link) {
     preface_.fixed(link.clock.bound());
     preface_.fixed(context_.clock_shift);
     preface_.varint(link.bytes_read);
+    preface_.varint(context_.cpu.has_spare() ? 0 : context_.cpu.cycle() / kMicrosecond);
   });
-  const std::size_t small = whole_records(link.small, kSmallPerFrame);
-  const std::size_t bulk = whole_records(link.bulk, kBulkPerFrame);
+  const std::size_t small = whole_records(link.small.unsent(), kSmallPerFrame);
+  const std::size_t bulk = whole_records(link.bulk.bytes(), kBulkPerFrame);
   const std::size_t size = preface_.size() + link.control.size() + small + bulk;
   link.health.note_sent(size, small + bulk != 0, context_.now);
   write(link, preface_, preface_.size());
   write(link, link.control, link.control.size());
-  write(link, link.small, small);
+  write(link, link.small.unsent().first(small));
+  link.small.note_sent(small, link.health.sent(), context_.tuning.network.routes.kept_bytes);
   write(link, link.bulk, bulk);
   context_.host.flush(link.id);
 
   ++context_.metrics.frames_sent;
   link.sent_at = context_.now;
-  link.passes_on = false;
   link.due = link.queued() == 0 ? kEndOfTime : context_.now;
   return size;
 }

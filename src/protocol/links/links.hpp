@@ -48,6 +48,8 @@ class Links {
   }
   // The open links that are not errands, by dimension. Fixed from one `reap` to the next.
   [[nodiscard]] const std::vector<Link*>& neighbours() const { return neighbours_; }
+  // The places in `neighbours` of those along this dimension.
+  [[nodiscard]] std::uint64_t along(unsigned dimension) const { return along_[dimension]; }
   [[nodiscard]] std::uint64_t neighbours_version() const { return neighbours_version_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
 
@@ -60,6 +62,7 @@ class Links {
   void open(Link& link);
   [[nodiscard]] bool has_place_for(MachineId machine) const;
   bool displaces(const Link& fresh, const Link& old) const;
+  void write(Link& link, Bytes bytes);
   void write(Link& link, Buffer& queue, std::size_t count);
 
   Context& context_;
@@ -68,6 +71,7 @@ class Links {
   std::map<LinkId, std::unique_ptr<Link>> links_;
   std::vector<Link*> by_machine_;
   std::vector<Link*> neighbours_;
+  std::array<std::uint64_t, kMaxDimensions + 1> along_{};
   std::uint64_t neighbours_version_ = 0;
   std::size_t neighbour_count_ = 0;
   bool changed_ = false;

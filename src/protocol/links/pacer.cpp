@@ -3,124 +3,163 @@
 namespace hearsay {
 namespace {
 
-constexpr double kLeastBurst = 96;
 constexpr double kMostBurst = 32768;
+constexpr double kWakeUp = 0.5;  // In frames.
 // A frame this full could not have been saved by waiting.
 constexpr std::size_t kFullFrame = 48 << 10;
+constexpr Time kReviewAtOnce = 20 * kMillisecond;
 constexpr Time kCyclesPerTiming = 17;
-
-// Two and three of each divide a minute, as periods on the fleet's clock must.
-constexpr auto kSlotMicroseconds = std::to_array<Time>(
-    {500, 625, 800, 1000, 1250, 1600, 2000, 2500, 3125, 4000, 5000, 6250, 8000});
+// A slower neighbour is still answered in good time.
+constexpr Time kLongestCourtesy = 10 * kMillisecond;
 
 double frames_worth(std::size_t bytes) { return static_cast<double>(bytes) / (16 << 10); }
 
 }  // namespace
 
-Pacer::Pacer(Context& context, unsigned cores)
+Pacer::Pacer(Context& context)
     : context_(context),
-      base_rate_(cores <= 1   ? 1500
-                 : cores <= 3 ? 3500
-                              : 5000),
-      burst_(kLeastBurst),
-      allowance_(kLeastBurst),
-      // On one core the frames cost more time than they save.
-      second_chances_(cores <= 1 ? 0 : base_rate_ / 4, cores <= 1 ? 0 : 32) {}
+      tuning_(context.tuning.network.pace),
+      burst_(tuning_.burst),
+      tokens_(tuning_.burst) {}
 
-// A mesh has a second slot only to read what the first sent.
-unsigned Pacer::slots() const { return std::max(context_.topology.dimensions(), 2U); }
-
-Time Pacer::slot_length() const {
-  const double wanted =
-      1e6 * static_cast<double>(context_.topology.nominal_links()) / base_rate_ / slots();
-  const auto* fit = std::ranges::find_if(
-      kSlotMicroseconds, [&](Time length) { return static_cast<double>(length) >= wanted; });
-  const Time length = fit != kSlotMicroseconds.end() ? *fit : kSlotMicroseconds.back();
-  return std::min(length * kMicrosecond * context_.slowdown, 20 * kMillisecond);
+double Pacer::rate_at_once() const {
+  return std::min(context_.cpu.affordable_frames(), tuning_.most_at_once);
 }
 
-bool Pacer::is_timing_links() const {
-  const Time cycle = context_.fleet_time() / (slot_length() * slots());
-  return (cycle + context_.self) % kCyclesPerTiming == 0 && context_.slowdown == 1;
+double Pacer::per_second(std::uint64_t count) const {
+  return static_cast<double>(count) /
+         seconds_in(std::max(context_.now - window_.began, tuning_.shortest_slot));
 }
 
-// With two slots, a segment that is one late looks just like one that is early.
-bool Pacer::take_second_chance(unsigned dimension, unsigned open) {
-  if (slots() < 3 || (open >> (dimension + 1) % slots() & 1) == 0) return false;
-  if (context_.slowdown != 1 || !second_chances_.allows(context_.now)) return false;
-  second_chances_.spend(1);
-  return true;
+Time Pacer::affordable_slot() const {
+  const double in_grid = static_cast<double>(context_.topology.nominal_links()) / dimensions();
+  const double links = std::max(1.0, in_grid + static_cast<double>(direct_links_));
+  const double demand = per_second(window_.departures);
+  Time slot = tuning_.shortest_slot;
+  for (; slot < tuning_.longest_slot; slot *= 2) {
+    const double seconds = seconds_in(slot);
+    // The chance that a link has something to send is about 1 - exp(-load).
+    const double load = demand * seconds / links;
+    const double frames = links * (1 - 1 / (1 + load + load * load / 2));
+    if (frames + kWakeUp <= context_.cpu.affordable_frames() * seconds ||
+        std::max(1.0, in_grid) <= context_.cpu.assured_frames() * seconds) {
+      break;
+    }
+  }
+  return slot;
+}
+
+bool Pacer::gains_by_slots() const {
+  if (std::max(window_.sent_bytes, window_.received_bytes) > (window_.frames + 1) * kFullFrame)
+    return false;
+  const double departures = per_second(window_.departures);
+  const double arrivals = per_second(window_.arrivals);
+  // Traffic that waits for its replies never has a message for every slot, however short.
+  if (std::max(departures, arrivals) * seconds_in(slot_) < 0.8) return false;
+  return departures + kWakeUp * (departures + arrivals) > rate_at_once() / 2;
+}
+
+void Pacer::spend(double frames) {
+  tokens_ -= frames;
+  context_.cpu.note_frames(frames);
 }
 
 void Pacer::note_frame(std::size_t bytes) {
-  ++frames_;
-  sent_bytes_ += bytes;
-  allowance_ += frames_worth(bytes) - 1;
+  ++window_.frames;
+  window_.sent_bytes += bytes;
+  tokens_ += frames_worth(bytes);
+  spend(1);
 }
 
 void Pacer::note_received(std::size_t bytes) {
-  received_bytes_ += bytes;
-  allowance_ += frames_worth(bytes);
+  window_.received_bytes += bytes;
+  tokens_ += frames_worth(bytes);
 }
 
-void Pacer::start_batching() {
-  batching_ = true;
-  next_slot_ = reviewed_at_ = context_.now;
-  reviews_ = 0;
-  demand_ = frames_ = sent_bytes_ = received_bytes_ = 0;
+void Pacer::review_at_once() {
+  const Time now = context_.now;
+  tokens_ += rate_at_once() * seconds_in(now - std::exchange(refilled_at_, now));
+  if (tokens_ < burst_ - tuning_.burst / 2) pressed_at_ = now;
+  if (now - pressed_at_ > kSecond) burst_ = tuning_.burst;
+  tokens_ = std::min(tokens_, burst_);
+  if (tokens_ <= 0) {
+    slot_ = affordable_slot();
+    next_slot_ = now;
+    reviews_ = 0;
+  }
+  if (batching() || now - window_.began >= kReviewAtOnce) window_ = {.began = now};
 }
 
-void Pacer::review_batching() {
-  const Time cycle = slot_length() * slots();
-  const Time elapsed = context_.now - reviewed_at_;
-  // The first look comes early, for the sake of traffic that waits for its replies.
-  if (elapsed < (reviews_ == 0 ? 4 : 16) * cycle) return;
-  const double seconds = static_cast<double>(elapsed) / kSecond;
-  const Time whole_cycles = elapsed / cycle;
-  const double worth_batching =
-      std::max(frames_per_second() * seconds / 4, 2.5 * static_cast<double>(whole_cycles));
-  const bool light = static_cast<double>(demand_) < worth_batching;
-  if (light || std::max(sent_bytes_, received_bytes_) > (frames_ + 1) * kFullFrame) {
+void Pacer::review_slots() {
+  const Time now = context_.now;
+  // The first review comes early, for the sake of traffic that waits for its replies.
+  if (now - window_.began < (reviews_ == 0 ? 12 : 48) * slot_) return;
+  if (gains_by_slots()) {
+    slot_ = affordable_slot();
+  } else {
     // If demand collapses as soon as frames wait, it was waiting for them: let it run for longer.
-    burst_ =
-        reviews_ <= 1 && context_.slowdown == 1 ? std::min(burst_ * 8, kMostBurst) : kLeastBurst;
-    allowance_ = burst_;
-    refilled_at_ = pressed_at_ = context_.now;
-    batching_ = false;
+    const bool collapsed = reviews_ <= 1 && !context_.cpu.sheds(Work::claims);
+    tokens_ = burst_ = collapsed ? std::min(burst_ * 8, kMostBurst) : tuning_.burst;
+    refilled_at_ = pressed_at_ = now;
+    slot_ = 0;
   }
   ++reviews_;
-  reviewed_at_ = context_.now;
-  demand_ = frames_ = sent_bytes_ = received_bytes_ = 0;
+  window_ = {.began = now};
 }
 
-unsigned Pacer::open_dimensions() {
-  constexpr unsigned kAll = ~0U;
-  const Time now = context_.now;
-  context_.cpu.review(now);
-  context_.slowdown = context_.cpu.stretch(Work::claims);
-  if (batching_) review_batching();
-  if (!batching_) {
-    allowance_ += frames_per_second() * static_cast<double>(now - refilled_at_) / kSecond;
-    refilled_at_ = now;
-    if (allowance_ < burst_ - kLeastBurst / 2) pressed_at_ = now;
-    if (now - pressed_at_ > kSecond) burst_ = kLeastBurst;
-    allowance_ = std::min(allowance_, burst_);
-    if (allowance_ <= 0) start_batching();
-  }
-  const Time length = slot_length();
-  context_.cpu.set_cycle(batching_ ? length * slots() : 0);
-  context_.metrics.frame_cycle_microseconds = context_.cpu.cycle() / kMicrosecond;
-  if (!batching_) return kAll;
-  if (now < next_slot_) return 0;
-
+void Pacer::open_slots() {
+  // The margin keeps a small change of the fleet's clock from repeating a slot.
+  const Time shift = context_.clock_shift + slot_ / 8;
+  const Time current = (context_.now + shift) / slot_;
   // A late turn makes up for the slots that it missed.
-  const Time current = (context_.fleet_time() + length / 8) / length;
-  const Time first =
-      std::max((next_slot_ + context_.clock_shift + length / 8) / length, current - slots() + 1);
-  unsigned open = 0;
-  for (Time slot = first; slot <= current; ++slot) open |= 1U << (slot % slots());
-  next_slot_ = (current + 1) * length - context_.clock_shift;
-  return open;
+  const Time first = std::clamp((next_slot_ + shift) / slot_, current - dimensions() + 1, current);
+  open_ = 1U << kMaxDimensions;
+  for (Time slot = first; slot <= current; ++slot) open_ |= 1U << (slot % dimensions());
+  leading_ = current % dimensions();
+  next_slot_ = (current + 1) * slot_ - context_.clock_shift;
+  const bool reads_between =
+      slot_ >= tuning_.read_between_from && !context_.cpu.sheds(Work::claims);
+  const auto after = static_cast<Time>(static_cast<double>(slot_) * tuning_.read_after);
+  read_at_ = reads_between ? next_slot_ - slot_ + std::min(after, tuning_.latest_read) : 0;
+}
+
+void Pacer::begin_turn(std::size_t direct_links) {
+  direct_links_ = direct_links;
+  context_.cpu.review(context_.now);
+  context_.slowdown = context_.cpu.stretch(Work::claims);
+  spend(kWakeUp);
+  open_ = 0;
+  if (batching() && context_.now < next_slot_) return;
+  batching() ? review_slots() : review_at_once();
+  context_.cpu.set_cycle(slot_ * dimensions());
+  context_.metrics.frame_cycle_microseconds = context_.cpu.cycle() / kMicrosecond;
+  if (batching()) return open_slots();
+  open_ = ~0U;
+  leading_ = 0;
+}
+
+void Pacer::end_turn() {
+  if (batching() && open_ != 0) leading_ = (leading_ + 1) % dimensions();
+}
+
+Time Pacer::send_time(const Link& link) const {
+  if ((open_ >> link.dimension & 1) == 0) return kEndOfTime;
+  // Frames cost their reader too, so a neighbour with much longer slots is sent fewer.
+  if (link.peer_cycle <= 2 * context_.cpu.cycle()) return link.due;
+  return std::max(link.due, link.sent_at + std::min(link.peer_cycle / 2, kLongestCourtesy));
+}
+
+Time Pacer::next_turn() const { return context_.now < read_at_ ? read_at_ : next_slot_; }
+
+bool Pacer::is_timing_links() const {
+  const Time cycle = context_.fleet_time() / context_.cpu.cycle();
+  return (cycle + context_.self) % kCyclesPerTiming == 0 && !context_.cpu.sheds(Work::claims);
+}
+
+// Grains are slots too, so the workers of several agents on one host share their timers.
+Time Pacer::deadline_grain() const {
+  const Time grain = std::max(slot_ / 4, std::min(slot_, tuning_.finest_grain));
+  return std::min(grain, tuning_.coarsest_grain);
 }
 
 }  // namespace hearsay

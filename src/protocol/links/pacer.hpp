@@ -1,68 +1,89 @@
-// Bounds the frames that an agent sends. On small machines packets cost, and bytes hardly do.
+// Keeps an agent's frames and wake-ups within what the controller can afford. On small machines
+// packets cost, and bytes hardly do.
 //
 // While frames are plentiful, each goes at once. Once they are scarce, the agent runs in slots on
-// the fleet's clock and serves one dimension in each. Every machine serves the same dimension at
-// the same moment, so a message crosses the grid in one cycle, and nobody waits for anybody.
+// the fleet's clock, as short as it can afford, and serves one dimension in each. Machines serve
+// the same dimension at the same moment, so a message makes a hop a slot, and nobody waits for
+// anybody.
 #pragma once
 
-#include "protocol/common/budget.hpp"
-#include "protocol/common/context.hpp"
+#include "protocol/links/link.hpp"
 
 namespace hearsay {
 
 class Pacer {
  public:
-  Pacer(Context& context, unsigned cores);
+  explicit Pacer(Context& context);
 
-  // Call once a turn. Returns the dimensions whose links may send now, as bits.
-  unsigned open_dimensions();
-  // A relayed segment that has just missed its slot would lose a whole cycle. Says whether its link
-  // may send in this one, the next, which is worth a bounded number of frames.
-  bool take_second_chance(unsigned dimension, unsigned open);
+  // Call at the start of each turn. `direct_links` are those outside the grid that are in use.
+  void begin_turn(std::size_t direct_links);
+  // When the link may send what it has: now, later, or in a later slot, which is `kEndOfTime`.
+  [[nodiscard]] Time send_time(const Link& link) const;
+
   void note_frame(std::size_t bytes);
   void note_received(std::size_t bytes);
   // Messages submitted and segments relayed: each would take a frame if it went at once.
-  void note_demand(std::uint64_t count) { demand_ += count; }
-  void note_lateness(Time late) { context_.cpu.note_lateness(late); }
+  void note_demand(std::uint64_t count) { window_.departures += count; }
+  void note_arrival() { ++window_.arrivals; }
 
-  [[nodiscard]] bool batching() const { return batching_; }
+  [[nodiscard]] bool batching() const { return slot_ != 0; }
+  // Such a turn sends nothing, and only hands over what has arrived.
+  [[nodiscard]] bool is_between_slots() const { return open_ == 0; }
+  // The dimension that sends first what is queued now.
+  [[nodiscard]] unsigned leading_dimension() const { return leading_; }
+  // While batching, when the next turn is due.
+  [[nodiscard]] Time next_turn() const;
+  // Call once a turn's frames have left.
+  void end_turn();
   // A frame that is read at the next slot seems to have taken until then, whatever the clocks say.
   // So in one cycle of many, frames are read as they come, and show how far apart the clocks are.
   [[nodiscard]] bool is_timing_links() const;
   // How long a worker may be left asleep: little beside the wait for a slot.
   [[nodiscard]] Time patience() const {
-    return batching_ ? std::min(slot_length() / 2, kMillisecond * context_.slowdown) : 0;
+    return std::min(slot_ / 2, context_.cpu.period(Work::claims, kMillisecond));
   }
-  [[nodiscard]] Time next_slot() const { return next_slot_; }
+  // How far workers may put off their deadlines, so as to share timers.
+  [[nodiscard]] Time deadline_grain() const;
 
  private:
-  [[nodiscard]] double frames_per_second() const {
-    return base_rate_ / static_cast<double>(context_.slowdown);
-  }
-  [[nodiscard]] unsigned slots() const;
-  [[nodiscard]] Time slot_length() const;
-  void start_batching();
-  void review_batching();
+  // The traffic since the last review.
+  struct Window {
+    Time began = 0;
+    std::uint64_t departures = 0;
+    std::uint64_t arrivals = 0;
+    std::uint64_t frames = 0;
+    std::uint64_t sent_bytes = 0;
+    std::uint64_t received_bytes = 0;
+  };
+
+  [[nodiscard]] unsigned dimensions() const { return context_.topology.dimensions(); }
+  [[nodiscard]] double rate_at_once() const;
+  [[nodiscard]] double per_second(std::uint64_t count) const;
+  [[nodiscard]] Time affordable_slot() const;
+  [[nodiscard]] bool gains_by_slots() const;
+  void spend(double frames);
+  void review_at_once();
+  void review_slots();
+  void open_slots();
 
   Context& context_;
-  double base_rate_;
+  const PaceTuning& tuning_;
+  Window window_;
+  std::size_t direct_links_ = 0;
+  unsigned open_ = ~0U;  // The dimensions that may send in this turn, as bits.
+  unsigned leading_ = 0;
 
-  // Sending at once.
+  // Sending at once, from a token bucket.
   double burst_;
-  double allowance_;
+  double tokens_;
   Time refilled_at_ = 0;
-  Time pressed_at_ = 0;  // When the allowance was last less than full.
+  Time pressed_at_ = 0;  // When the bucket was last far from full.
 
   // Sending in slots.
-  bool batching_ = false;
+  Time slot_ = 0;
   Time next_slot_ = 0;
-  Time reviewed_at_ = 0;
+  Time read_at_ = 0;
   unsigned reviews_ = 0;
-  std::uint64_t demand_ = 0;
-  std::uint64_t frames_ = 0;
-  std::uint64_t sent_bytes_ = 0;
-  std::uint64_t received_bytes_ = 0;
-  Budget second_chances_;
 };
 
 }  // namespace hearsay

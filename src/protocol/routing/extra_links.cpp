@@ -4,64 +4,115 @@ namespace hearsay {
 namespace {
 
 // Without these limits, a big cut would turn the grid back into a mesh.
-constexpr std::size_t kMaxExtraLinks = 4;
+constexpr std::size_t kMostReaching = 4;
 constexpr Time kReachGap = kSecond;
+constexpr std::size_t kMostHeavy = 2;
+constexpr Time kWeighEvery = 250 * kMillisecond;
+// How long a link outlives its traffic.
 constexpr Time kExtraLinkLife = 4 * kSecond;
-// A relay carries about 20 MB a second at the reference load.
-constexpr Time kWeighEvery = 500 * kMillisecond;
-constexpr std::size_t kHeavyBytes = 2 << 20;
-constexpr std::size_t kMaxShortcuts = 2;
+constexpr Time kHoldDown = 10 * kSecond;
+constexpr std::size_t kDialsPerTick = 3;
 
 }  // namespace
 
 void ExtraLinks::tick() {
-  if (context_.now - weighed_at_ >= kWeighEvery) cut_short();
+  if (context_.now - weighed_at_ >= kWeighEvery) weigh();
+  choose_direct();
+  dial_wanted();
   if (context_.now < next_reach_at_) return;
   if (next_reach_at_ != 0) reach_out();
   next_reach_at_ = context_.now + context_.jitter(kReachGap);
 }
 
-void ExtraLinks::cut_short() {
-  weighed_at_ = context_.now;
-  std::vector<MachineId> wanted;
-  for (std::size_t index = 0; index < traffic_.size(); ++index) {
-    if (std::exchange(traffic_[index].sent, 0) < kHeavyBytes) continue;
-    traffic_[index].heavy_at = context_.now;
-    const auto machine = static_cast<MachineId>(index);
-    if (!dialler_.is_dialling(machine) && routes_.hops(machine) > 1) wanted.push_back(machine);
-  }
-  if (!wanted.empty() && dialler_.off_topology() < kMaxShortcuts)
-    dialler_.try_dial(wanted[context_.random() % wanted.size()]);
+// Over direct links, nearly every segment takes a frame of its own.
+void ExtraLinks::review_spare(double segments_per_second) {
+  const double needed = segments_per_second * (affords_direct_ ? 0.75 : 1);
+  const bool affords = context_.cpu.has_spare() && context_.cpu.affordable_frames() >= needed;
+  if (affords_direct_ && !affords) hold_down_until_ = context_.now + kExtraLinkLife / 2;
+  affords_direct_ = affords && context_.now >= hold_down_until_;
 }
 
-// A link is kept while its traffic stays heavy, or while it is the only way to its machine.
-bool ExtraLinks::has_served(const Link& link) const {
-  const Time heavy_at = link.peer < traffic_.size() ? traffic_[link.peer].heavy_at : 0;
-  return link.stage == Link::Stage::open &&
-         context_.now - std::max(link.since, heavy_at) > kExtraLinkLife &&
-         routes_.is_redundant(link);
+void ExtraLinks::weigh() {
+  const RouteTuning& tuning = context_.tuning.network.routes;
+  const Time now = context_.now;
+  const double seconds = seconds_in(now - std::exchange(weighed_at_, now));
+  double segments = 0;
+  for (const Sent sent : sent_) segments += sent.segments;
+  review_spare(segments / seconds);
+
+  wanted_.clear();
+  demands_.resize(sent_.size());
+  const bool may_add_heavy = dialler_.off_topology() < kMostHeavy;
+  for (std::size_t index = 0; index < sent_.size(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    Demand& demand = demands_[index];
+    const bool heavy = sent_[index].bytes >= tuning.heavy_bytes * seconds;
+    const bool frequent = affords_direct_ && now >= demand.hold_down_until &&
+                          sent_[index].segments >= tuning.direct_segments * seconds;
+    if (heavy) demand.heavy_until = now + kExtraLinkLife;
+    if (frequent) demand.frequent_until = now + kExtraLinkLife;
+    if ((frequent || (heavy && may_add_heavy)) && routes_.hops(machine) > 1 &&
+        links_.neighbour(machine) == nullptr && !context_.topology.is_neighbour(machine)) {
+      wanted_.push_back(machine);
+    }
+  }
+  // Ties fall differently on each machine, or all would dial the same one first.
+  std::ranges::sort(wanted_, {}, [&](MachineId machine) {
+    return std::pair(sent_[machine].bytes, machine ^ context_.self);
+  });
+  if (!affords_direct_ && !wanted_.empty()) wanted_ = {wanted_.back()};
+  std::ranges::fill(sent_, Sent{});
+  close_one_unused();
+}
+
+void ExtraLinks::choose_direct() {
+  const Time now = context_.now;
+  for_each_bit(links_.along(kMaxDimensions), [&](std::size_t place) {
+    Link& link = *links_.neighbours()[place];
+    Demand& demand = entry_for(demands_, link.peer);
+    if (link.peer_cycle != 0) demand.hold_down_until = now + kHoldDown;
+    link.direct = now < demand.heavy_until ||
+                  (affords_direct_ && link.peer_cycle == 0 && now < demand.frequent_until);
+    if (link.direct) link.used_at = now;
+  });
+}
+
+// A place stays free for a link that some machine needs to be reached at all.
+void ExtraLinks::dial_wanted() {
+  for (std::size_t count = 0; count < kDialsPerTick && !wanted_.empty(); ++count) {
+    if (links_.neighbours().size() + count + 1 >= kMaxNeighbours) return;
+    if (links_.neighbour(wanted_.back()) == nullptr) dialler_.try_dial(wanted_.back());
+    wanted_.pop_back();
+  }
+}
+
+// A link is kept while either end uses it, or while it is the only way to its machine.
+void ExtraLinks::close_one_unused() {
+  bool closed = false;
+  for_each_bit(links_.along(kMaxDimensions), [&](std::size_t place) {
+    Link& link = *links_.neighbours()[place];
+    if (closed || !link.dialled || link.stage != Link::Stage::open) return;
+    const Time used_at = std::max(link.since, link.offered ? 0 : link.used_at);
+    closed = context_.now - used_at > kExtraLinkLife && routes_.is_redundant(link);
+    if (closed) links_.close(link);
+  });
 }
 
 // One extra link to the far side joins the two sides for every machine.
 void ExtraLinks::reach_out() {
-  std::size_t extra = 0;
-  bool closed_one = false;
+  std::size_t reaching = 0;
   std::vector<MachineId> unreached;
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (machine.retired || machine.id == context_.self) continue;
     if (context_.topology.is_neighbour(machine.id)) continue;
-    Link* link = dialler_.link_to(machine.id);
-    if (link == nullptr) {
-      if (routes_.hops(machine.id) == 0) unreached.push_back(machine.id);
-    } else if (!closed_one && has_served(*link)) {
-      links_.close(*link);
-      closed_one = true;
-    } else {
-      ++extra;
+    if (const Link* link = dialler_.link_to(machine.id)) {
+      if (link->offered || routes_.hops(machine.id) == 0) ++reaching;
+    } else if (routes_.hops(machine.id) == 0) {
+      unreached.push_back(machine.id);
     }
   }
   const std::optional<MachineId> missed = std::exchange(missed_, std::nullopt);
-  if (unreached.empty() || extra >= kMaxExtraLinks) return;
+  if (unreached.empty() || reaching >= kMostReaching) return;
   // Few dial when few are missing, or a machine that returns would be mobbed.
   const std::size_t machines = context_.fleet.machines.size();
   if (context_.random() % machines >= 8 * unreached.size()) return;

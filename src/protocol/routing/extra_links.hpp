@@ -1,5 +1,6 @@
-// A few links that the topology does not call for: where it leaves a machine out of reach, and
-// where so much goes to one machine that relays would suffer.
+// The links that the topology does not call for: where it leaves a machine out of reach, where so
+// much goes to one machine that relays would suffer, and, while there is CPU to spare, to any
+// machine that this one talks to.
 #pragma once
 
 #include "protocol/routing/dialler.hpp"
@@ -14,29 +15,41 @@ class ExtraLinks {
   void tick();
   // Messages are waiting for this machine, and no route leads there.
   void note_missed(MachineId machine) { missed_ = machine; }
-  // This machine's own session has sent these bytes there.
+  // This machine's own session has sent a segment there, with these bytes.
   void note_sent(MachineId machine, std::size_t bytes) {
-    if (bytes > kSlightBytes) entry_for(traffic_, machine).sent += bytes;
+    Sent& sent = entry_for(sent_, machine);
+    ++sent.segments;
+    sent.bytes += bytes;
   }
 
  private:
-  // Heavy traffic comes in larger pieces, so these are not worth a cache miss to count.
-  static constexpr std::size_t kSlightBytes = 2 << 10;
-
-  struct Traffic {
-    std::size_t sent = 0;  // Since it was last weighed.
-    Time heavy_at = 0;
+  // Since traffic was last weighed.
+  struct Sent {
+    std::uint32_t segments = 0;
+    std::uint32_t bytes = 0;
+  };
+  struct Demand {
+    Time heavy_until = 0;
+    Time frequent_until = 0;
+    Time hold_down_until = 0;  // The machine had no CPU to spare for a link.
   };
 
-  void cut_short();
+  void weigh();
+  void review_spare(double segments_per_second);
+  void choose_direct();
+  void dial_wanted();
+  void close_one_unused();
   void reach_out();
-  [[nodiscard]] bool has_served(const Link& link) const;
 
   Context& context_;
   Links& links_;
   const Routes& routes_;
   Dialler& dialler_;
-  std::vector<Traffic> traffic_;  // For each machine.
+  std::vector<Sent> sent_;  // For each machine, as is the next.
+  std::vector<Demand> demands_;
+  std::vector<MachineId> wanted_;  // To be dialled, the most wanted last.
+  bool affords_direct_ = false;
+  Time hold_down_until_ = 0;
   std::optional<MachineId> missed_;
   Time next_reach_at_ = 0;
   Time weighed_at_ = 0;

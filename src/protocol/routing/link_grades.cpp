@@ -6,35 +6,67 @@ namespace {
 // A machine that returns has a backlog to work off, and relays badly until it has.
 constexpr Time kProbation = kSecond;
 constexpr std::size_t kLongQueue = 128 << 10;
+// The first round trips of a link also wait for handshakes.
+constexpr Time kTimedAfter = 500 * kMillisecond;
+constexpr unsigned kCostStep = 4;
+constexpr unsigned kHighestCost = 64;
+
+// Costs are coarse, so that links which are much alike tie, and share the traffic.
+unsigned cost_of(const Context& context, const Link& link) {
+  unsigned by_delay = 1;
+  if (context.now - link.since >= kTimedAfter) {
+    for (Time far = context.tuning.network.routes.far_round_trip;
+         link.clock.least_round_trip() >= far && by_delay < kHighestCost; far *= kCostStep) {
+      by_delay *= kCostStep;
+    }
+  }
+  // On a starved machine every link seems far.
+  if (context.cpu.sheds(Work::claims)) by_delay = std::min<unsigned>(by_delay, link.cost);
+  return std::max(by_delay, link.leaves_zone ? kCostStep : 1);
+}
+
+// The part of the time to an answer that is not distance.
+Time sluggishness(const Link& link) {
+  return std::max<Time>(0, link.health.answer_time() - link.clock.least_round_trip());
+}
 
 }  // namespace
 
 LinkGrades grade_links(Context& context, const Links& links) {
   const std::vector<Link*>& neighbours = links.neighbours();
   if (neighbours.empty()) return {};
-  Time total_answer_time = 0;
-  for (const Link* link : neighbours) total_answer_time += link->health.answer_time();
-  const Time usual = total_answer_time / static_cast<Time>(neighbours.size());
-
   LinkGrades grades;
+  Time total = 0;
+  unsigned cheapest = kHighestCost;
+  for (Link* link : neighbours) {
+    total += sluggishness(*link);
+    const unsigned cost = cost_of(context, *link);
+    if (std::exchange(link->cost, cost) != cost) grades.costs_changed = true;
+    cheapest = std::min(cheapest, cost);
+  }
+  const Time usual = total / static_cast<Time>(neighbours.size());
+
   for (std::size_t place = 0; place < neighbours.size(); ++place) {
     Link& link = *neighbours[place];
-    const LinkState state = link.health.state(context.now);
+    const LinkState state =
+        link.health.state(context.now, context.tuning.network.routes.answer_within);
     if (state == LinkState::suspect && link.state == LinkState::up) {
       ++context.metrics.links_suspected;
     }
     link.state = state;
-    const bool slow = link.health.answer_time() > 3 * usual / 2 + 3 * kMillisecond;
-    const bool poor =
-        state != LinkState::up || slow || link.congested || link.small.size() > kLongQueue;
+    const bool up = state == LinkState::up;
+    const bool slow = sluggishness(link) > 3 * usual / 2 + 3 * kMillisecond;
+    const bool poor = !up || slow || link.congested || link.small.size() > kLongQueue;
     const bool unproven = context.now - std::max(link.since, link.doubted_at) < kProbation;
     if (state == LinkState::down || (unproven && poor)) link.doubted_at = context.now;
 
-    if (state != LinkState::down) grades.usable |= bit_of(place);
-    if (state == LinkState::suspect || (unproven && state == LinkState::up)) {
-      grades.suspect |= bit_of(place);
-    }
-    if (poor) grades.poor |= bit_of(place);
+    const std::uint64_t bit = bit_of(place);
+    if (state != LinkState::down) grades.usable |= bit;
+    if (!up) grades.late |= bit;
+    if (!up || unproven) grades.suspect |= bit;
+    if (poor) grades.poor |= bit;
+    if (up && link.direct) grades.direct |= bit;
+    if (link.cost > cheapest) grades.far |= bit;
   }
   return grades;
 }

@@ -39,12 +39,15 @@ std::optional<MachineId> LinkStates::on_link_state(Link& link, Reader& in) {
     link.states_owed[origin] = order < 0;
     return std::nullopt;
   }
-  std::vector<MachineId> neighbours(in.below(kMaxNeighbours + 1));
-  for (MachineId& neighbour : neighbours) neighbour = take_machine(in);
+  std::vector<Edge> edges(in.below(kMaxNeighbours + 1));
+  for (Edge& edge : edges) {
+    edge = {take_machine(in), in.byte()};
+    if (edge.cost == 0) in.fail();
+  }
   if (!in.ok()) return std::nullopt;
 
   const bool restarted = identity != state.identity;
-  state = {identity, sequence, std::move(neighbours)};
+  state = {identity, sequence, std::move(edges)};
   changed_ = true;
   spread(origin, &link);
   return restarted ? std::optional(origin) : std::nullopt;
@@ -66,21 +69,24 @@ void LinkStates::put_owed(Link& link) {
       link.control.varint(origin);
       put_identity(link.control, state.identity);
       link.control.varint(state.sequence);
-      link.control.varint(state.neighbours.size());
-      for (const MachineId neighbour : state.neighbours) link.control.varint(neighbour);
+      link.control.varint(state.edges.size());
+      for (const Edge edge : state.edges) {
+        link.control.varint(edge.to);
+        link.control.byte(edge.cost);
+      }
     });
   }
   link.states_owed.reset();
 }
 
 void LinkStates::advertise(std::uint64_t usable) {
-  State& own = entry_for(states_, context_.self);
-  own.identity = context_.identity;
-  ++own.sequence;
-  own.neighbours.clear();
+  std::vector<Edge> edges;
   for_each_bit(usable, [&](std::size_t place) {
-    own.neighbours.push_back(links_.neighbours()[place]->peer);
+    edges.push_back({links_.neighbours()[place]->peer, links_.neighbours()[place]->cost});
   });
+  State& own = entry_for(states_, context_.self);
+  if (own.identity == context_.identity && own.edges == edges) return;
+  own = {context_.identity, own.sequence + 1, std::move(edges)};
   spread(context_.self, nullptr);
 }
 

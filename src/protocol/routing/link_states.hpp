@@ -7,6 +7,13 @@ namespace hearsay {
 
 class LinkStates {
  public:
+  struct Edge {
+    MachineId to = 0;
+    std::uint8_t cost = 1;
+
+    friend bool operator==(Edge, Edge) = default;
+  };
+
   LinkStates(Context& context, const Links& links) : context_(context), links_(links) {}
 
   // Returns the machine whose identity changed, if any.
@@ -14,7 +21,8 @@ class LinkStates {
   // The roster outlives this agent, and may remember a newer copy of a machine than any link state
   // does. Spreading that stops the older copy, whose workers would otherwise be ignored for good.
   void recall(MachineId machine, std::uint64_t epoch);
-  // Tells the fleet which of this machine's links work, as places in `Links::neighbours`.
+  // Tells the fleet which of this machine's links work, as places in `Links::neighbours`, if that
+  // is news.
   void advertise(std::uint64_t usable);
   // Owes each new neighbour every state.
   void brief_new_links();
@@ -25,8 +33,8 @@ class LinkStates {
   [[nodiscard]] Identity identity(MachineId machine) const {
     return machine < states_.size() ? states_[machine].identity : Identity{};
   }
-  [[nodiscard]] std::span<const MachineId> neighbours_of(MachineId machine) const {
-    return machine < states_.size() ? states_[machine].neighbours : std::span<const MachineId>{};
+  [[nodiscard]] std::span<const Edge> edges_of(MachineId machine) const {
+    return machine < states_.size() ? states_[machine].edges : std::span<const Edge>{};
   }
   // One more than the highest machine id that has a state.
   [[nodiscard]] std::size_t size() const { return states_.size(); }
@@ -35,7 +43,7 @@ class LinkStates {
   struct State {
     Identity identity;
     std::uint64_t sequence = 0;
-    std::vector<MachineId> neighbours;
+    std::vector<Edge> edges;
   };
 
   void spread(MachineId origin, const Link* from);

@@ -6,30 +6,118 @@ namespace {
 // This machine's own sessions can wait for room, so they leave most of it to relayed segments.
 constexpr std::size_t kOwnLimit = 256 << 10;
 constexpr std::size_t kRelayedLimit = 2 << 20;
-// A neighbour hears back within this time, so that it can tell quickly when it does not.
-constexpr Time kAnswerWithin = 20 * kMillisecond;
+// A last link that is late has more often lost its machine than its wire, and then no way helps.
+constexpr unsigned kLastHopDetours = 3;
+
+bool is_bulk(SegmentHeader header) { return (header.flags & SegmentHeader::kBulk) != 0; }
+
+std::size_t nth_place(std::uint64_t places, std::uint64_t number) {
+  if (!std::has_single_bit(places)) {
+    for (number %= std::popcount(places); number > 0; --number) places &= places - 1;
+  }
+  return std::countr_zero(places);
+}
 
 }  // namespace
 
-void Relay::measure() {
+void Relay::update() {
   queued_bytes_ = 0;
-  for (const Link* link : links_.neighbours()) queued_bytes_ += link->queued();
+  for (Link* link : links_.neighbours()) {
+    if (link->state != link->recalled_in && link->state != LinkState::up) recall(*link);
+    link->recalled_in = link->state;
+    queued_bytes_ += link->queued() + link->small.unread().size();
+  }
+  if (!unread_.empty()) send_recalled(unread_, true);
+  if (!unsent_.empty()) send_recalled(unsent_, false);
+}
+
+// On a starved machine links are late for its own reasons, and copies would add to its load.
+void Relay::recall(Link& link) {
+  if (!context_.cpu.sheds(Work::messages)) unread_.append(link.small.unread());
+  unsent_.append(link.small.unsent());
+  unsent_.append(link.bulk.bytes());
+  link.small.clear();
+  link.bulk.clear();
+}
+
+void Relay::send_recalled(Buffer& records, bool are_copies) {
+  for (Bytes rest = records.bytes(); !rest.empty(); rest = rest.subspan(record_size(rest))) {
+    Reader in(rest.first(record_size(rest)).subspan(kRecordHeaderBytes));
+    auto header = in.fixed<SegmentHeader>();
+    --header.hops;
+    if (are_copies && header.detours_left() == 0) continue;
+    if (are_copies) header.use_detours(1);
+    Link* onward = choose(header, 0, 0);
+    if (are_copies && (onward == nullptr || onward->state != LinkState::up)) continue;
+    if (pass_on(onward, header, in.rest()) && onward->state == LinkState::up)
+      ++context_.metrics.segments_rerouted;
+  }
+  records = {};
 }
 
 // A queue may hold as much as is left of the budget, so a stalled link cannot take all of it.
 bool Relay::has_room(const Link& link, bool bulk, std::size_t limit) const {
-  const std::size_t held = (bulk ? link.bulk : link.small).size();
+  const std::size_t held = bulk ? link.bulk.size() : link.small.size();
   return link.stage == Link::Stage::open && held < limit &&
          held + queued_bytes_ < context_.plan.link_bytes;
 }
 
+std::uint64_t Relay::bit_of_link_to(MachineId machine) const {
+  const Link* link = links_.neighbour(machine);
+  return link != nullptr ? link->bit : 0;
+}
+
+// Takes the dimension that sends next. Several links along it tie only where the grid has holes.
+Link* Relay::pick(std::uint64_t places, MachineId destination) const {
+  unsigned dimension = context_.tuning.network.routes.rotate ? pacer_.leading_dimension() : 0;
+  while ((places & links_.along(dimension)) == 0)
+    dimension = (dimension + 1) % (kMaxDimensions + 1);
+  const std::uint64_t along = places & links_.along(dimension);
+  return links_.neighbours()[nth_place(along, destination + context_.self)];
+}
+
+// Another machine on the same line is as near to the destination as this one, and has other ways.
+Link* Relay::side_step(std::uint64_t blocked, std::uint64_t shunned) const {
+  const LinkGrades& grades = routes_.grades();
+  std::uint64_t good = grades.usable & ~grades.suspect & ~shunned & ~blocked;
+  if ((blocked & grades.far) == 0) good &= ~grades.far;
+  if (good == 0) return nullptr;
+  std::uint64_t lines = 0;
+  for (unsigned dimension = 0; dimension < kMaxDimensions; ++dimension) {
+    if ((blocked & links_.along(dimension)) != 0) lines |= links_.along(dimension);
+  }
+  good = avoiding(avoiding(good, ~lines), grades.poor);
+  return links_.neighbours()[nth_place(good, context_.random())];
+}
+
+Link* Relay::choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t avoided) const {
+  const LinkGrades& grades = routes_.grades();
+  const Routes::Ways ways = routes_.ways_to(header.destination);
+  if (ways.places == 0) return nullptr;
+  // A machine that is lately back is a poor relay, but the best way to itself.
+  const std::uint64_t unfit = (ways.is_last_hop ? grades.late : grades.suspect) | came_by;
+  const unsigned price = ways.is_last_hop ? kLastHopDetours : 1;
+  if ((ways.places & ~unfit) == 0 && header.detours_left() >= price &&
+      !context_.cpu.sheds(Work::messages)) {
+    if (Link* beside = side_step(ways.places, came_by)) {
+      header.use_detours(price);
+      return beside;
+    }
+  }
+  std::uint64_t places = ways.places;
+  for (const std::uint64_t shunned : {grades.late, came_by, grades.suspect, avoided, grades.poor})
+    places = avoiding(places, shunned);
+  return pick(places, header.destination);
+}
+
 Link* Relay::exit_for(MachineId machine, bool bulk, MachineId avoid) const {
-  Link* link = routes_.next_hop(machine, avoid);
+  SegmentHeader header{.destination = machine};
+  Link* link = choose(header, 0, bit_of_link_to(avoid));
   return link != nullptr && has_room(*link, bulk, kOwnLimit) ? link : nullptr;
 }
 
 void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
-  Buffer& queue = (header.flags & SegmentHeader::kBulk) != 0 ? link.bulk : link.small;
+  Buffer& queue = is_bulk(header) ? link.bulk : link.small.tail();
   ++header.hops;
   queued_bytes_ += put_record(queue, Record::segment, [&] {
     queue.fixed(header);
@@ -41,23 +129,28 @@ void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
   link.send_by(context_.now);
 }
 
+bool Relay::pass_on(Link* onward, SegmentHeader header, Bytes rest) {
+  // While link states spread, a route can loop.
+  const bool looping = header.hops > std::min<std::size_t>(routes_.machine_limit(), 64) + 12;
+  if (looping || onward == nullptr || !has_room(*onward, is_bulk(header), kRelayedLimit)) {
+    ++context_.metrics.segments_dropped;
+    return false;
+  }
+  send(*onward, header, {}, rest);
+  return true;
+}
+
 bool Relay::on_segment(Link& link, Reader& in) {
-  const auto header = in.fixed<SegmentHeader>();
+  auto header = in.fixed<SegmentHeader>();
   if (std::max(header.source, header.destination) >= kMaxMachines) in.fail();
   if (!in.ok()) return false;
-  link.send_by(context_.now + kAnswerWithin);
+  // A neighbour hears back in good time, so that it can tell quickly when it does not.
+  link.send_by(context_.now + context_.tuning.network.routes.answer_within);
+  link.used_at = context_.now;
   if (header.destination == context_.self) return header.source != context_.self;
-  // While link states spread, a route can loop.
-  const bool looping = header.hops > std::min<std::size_t>(routes_.machine_limit(), 64) + 4;
-  Link* onward = routes_.next_hop(header.destination);
-  if (looping || onward == nullptr ||
-      !has_room(*onward, (header.flags & SegmentHeader::kBulk) != 0, kRelayedLimit)) {
-    ++context_.metrics.segments_dropped;
-  } else {
-    send(*onward, header, {}, in.rest());
-    if (onward->dimension == link.dimension + 1) onward->passes_on = true;
-    ++context_.metrics.segments_relayed;
-  }
+  Link* onward = choose(header, link.bit, 0);
+  if (pass_on(onward, header, in.rest())) ++context_.metrics.segments_relayed;
+  relayed_at_ = context_.now;
   return false;
 }
 

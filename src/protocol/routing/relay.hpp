@@ -1,6 +1,10 @@
-// Moves segments from one machine to another, hop by hop. It may drop any of them.
+// Moves segments from one machine to another, hop by hop. It may drop, repeat or reorder any.
+//
+// The fleet hears of a dead link only after half a second. Until then the machines at its ends mend
+// the way by themselves: they send again what it had not delivered, and step round it.
 #pragma once
 
+#include "protocol/links/pacer.hpp"
 #include "protocol/routing/routes.hpp"
 
 namespace hearsay {
@@ -9,6 +13,14 @@ struct SegmentHeader {
   static constexpr std::uint8_t kBulk = 1;
   // It holds messages with no difference of their own, so each hop sends its machine row first.
   static constexpr std::uint8_t kNeedsMachineRow = 2;
+  // Three bits count what it has used of its allowance for detours and copies.
+  static constexpr unsigned kDetourShift = 4;
+  static constexpr unsigned kMostDetours = 7;
+
+  [[nodiscard]] unsigned detours_left() const {
+    return kMostDetours - (flags >> kDetourShift & kMostDetours);
+  }
+  void use_detours(unsigned count) { flags += count << kDetourShift; }
 
   MachineId source = 0;
   MachineId destination = 0;
@@ -19,11 +31,11 @@ static_assert(sizeof(SegmentHeader) == 6);
 
 class Relay {
  public:
-  Relay(Context& context, const Links& links, const Routes& routes)
-      : context_(context), links_(links), routes_(routes) {}
+  Relay(Context& context, const Links& links, const Routes& routes, const Pacer& pacer)
+      : context_(context), links_(links), routes_(routes), pacer_(pacer) {}
 
-  // The first link to that machine, if it has room for a segment of this machine's own.
-  // It does not lead to `avoid` if another is as good.
+  // The first link to that machine, if it has room for a segment of this machine's own. It does not
+  // lead to `avoid` if another is as good.
   [[nodiscard]] Link* exit_for(MachineId machine, bool bulk, MachineId avoid = kMaxMachines) const;
   // Queues a segment whose body is `head` and then `data`.
   void send(Link& link, SegmentHeader header, Bytes head, Bytes data);
@@ -32,16 +44,32 @@ class Relay {
   bool on_segment(Link& link, Reader& in);
   void on_machine_row(Link& link, Reader& in);
   void put_machine_row(Link& link);
-  // Call once a turn.
-  void measure();
+  // Takes back what the link still holds, since it is late or closed.
+  void recall(Link& link);
+  // Call once a turn, after the routes are up to date.
+  void update();
+  // When a segment was last passed on for another machine.
+  [[nodiscard]] Time relayed_at() const { return relayed_at_; }
 
  private:
   [[nodiscard]] bool has_room(const Link& link, bool bulk, std::size_t limit) const;
+  [[nodiscard]] std::uint64_t bit_of_link_to(MachineId machine) const;
+  [[nodiscard]] Link* pick(std::uint64_t places, MachineId destination) const;
+  // A link to a machine beside those at the end of the `blocked` links, or null.
+  [[nodiscard]] Link* side_step(std::uint64_t blocked, std::uint64_t shunned) const;
+  // Charges any detour to the header. Null if there is no route.
+  Link* choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t avoided) const;
+  bool pass_on(Link* onward, SegmentHeader header, Bytes rest);
+  void send_recalled(Buffer& records, bool are_copies);
 
   Context& context_;
   const Links& links_;
   const Routes& routes_;
+  const Pacer& pacer_;
   std::size_t queued_bytes_ = 0;
+  Time relayed_at_ = 0;
+  Buffer unsent_;  // Records that were recalled before they left,
+  Buffer unread_;  // and after.
 };
 
 }  // namespace hearsay

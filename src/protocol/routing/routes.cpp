@@ -1,5 +1,7 @@
 #include "protocol/routing/routes.hpp"
 
+#include <queue>
+
 namespace hearsay {
 namespace {
 
@@ -7,9 +9,6 @@ constexpr Time kGradeGap = 2 * kMillisecond;
 // In a storm of changes, these let many share one search or one link state.
 constexpr Time kSearchGap = 10 * kMillisecond;
 constexpr Time kAdvertiseGap = 50 * kMillisecond;
-// Time enough for the next dead link to be noticed.
-constexpr Time kMending = kSecond;
-constexpr int kMostDetoured = 2;
 // When a machine comes back, its links in the grid are known everywhere well within this time.
 constexpr Time kOfferAfter = 300 * kMillisecond;
 
@@ -25,7 +24,8 @@ void Routes::regrade() {
     if (states_.identity(link.peer) < link.identity) grades_.usable &= ~bit_of(place);
   });
   if (grades_.poor != before.poor) ++version_;
-  if (grades_.usable != before.usable) graph_changed_ = true;
+  if (grades_.usable != before.usable || grades_.costs_changed) graph_changed_ = true;
+  if (grades_.costs_changed) own_links_changed_ = true;
 }
 
 // Any other link would draw more than a relay's share of the traffic, since ways through it are
@@ -37,7 +37,7 @@ void Routes::choose_offers() {
     link.offered = link.offered || context_.topology.is_neighbour(link.peer);
     if (link.offered) offered |= bit_of(place);
   });
-  search(offered, 0, paths_);
+  search(offered, paths_);
   offer_at_ = kEndOfTime;
   for_each_bit(grades_.usable & ~offered, [&](std::size_t place) {
     Link& link = *links_.neighbours()[place];
@@ -46,7 +46,7 @@ void Routes::choose_offers() {
       offer_at_ = std::min(offer_at_, link.since + kOfferAfter);
     } else {
       link.offered = true;
-      search(offered |= bit_of(place), 0, paths_);
+      search(offered |= bit_of(place), paths_);
     }
   });
   if (std::exchange(offered_, offered) != offered) own_links_changed_ = true;
@@ -54,12 +54,14 @@ void Routes::choose_offers() {
 
 void Routes::find_paths() {
   choose_offers();
-  for_each_bit(grades_.usable & ~offered_, [&](std::size_t place) {
-    entry_for(paths_, links_.neighbours()[place]->peer) = {bit_of(place), 1};
+  for_each_bit(grades_.usable, [&](std::size_t place) {
+    Path& path = entry_for(paths_, links_.neighbours()[place]->peer);
+    if (path.hops == 0) path = {.first_hops = bit_of(place), .hops = 1};
+    path.own_link = place;
   });
 }
 
-void Routes::update() {
+bool Routes::update() {
   const Time now = context_.now;
   const bool reordered = neighbours_version_ != links_.neighbours_version();
   neighbours_version_ = links_.neighbours_version();
@@ -70,87 +72,84 @@ void Routes::update() {
   const bool told = states_.take_changed();
   if (told || now >= offer_at_) graph_changed_ = true;
   if (reordered || told || now - graded_at_ >= kGradeGap) regrade();
-  // Many late links at once mean a slow machine or a slow fleet, and detours would add to its load.
-  const std::uint64_t shunned =
-      std::popcount(grades_.suspect) <= kMostDetoured && context_.strain() == 1 ? grades_.suspect
-                                                                                : 0;
-  const bool outdated = graph_changed_ || shunned != detoured_;
-  if (reordered || (outdated && now - searched_at_ >= kSearchGap * context_.slowdown)) {
-    if (reordered || graph_changed_) {
-      find_paths();
-      context_.mending_until = now + kMending;
-    }
-    detoured_ = shunned;
-    if (shunned != 0) search(offered_ & ~shunned, shunned, detours_);
+  const bool searches =
+      reordered ||
+      (graph_changed_ && now - searched_at_ >= context_.cpu.period(Work::claims, kSearchGap));
+  if (searches) {
+    find_paths();
     graph_changed_ = false;
     searched_at_ = now;
     ++version_;
   }
-  if (own_links_changed_ && now - advertised_at_ >= kAdvertiseGap * context_.slowdown) {
-    states_.advertise(offered_);
+  if (own_links_changed_ &&
+      now - advertised_at_ >= context_.cpu.period(Work::claims, kAdvertiseGap)) {
+    states_.advertise(withdrawn_ ? 0 : offered_);
     own_links_changed_ = false;
     advertised_at_ = now;
   }
+  return searches;
 }
 
-void Routes::search(std::uint64_t usable, std::uint64_t shunned, std::vector<Path>& paths) const {
+void Routes::withdraw() {
+  withdrawn_ = true;
+  states_.advertise(0);
+}
+
+// Dijkstra's algorithm, keeping the first hops of every path that ties.
+void Routes::search(std::uint64_t usable, std::vector<Path>& paths) const {
   paths.assign(states_.size(), {});
-  for_each_bit(shunned, [&](std::size_t place) {
-    entry_for(paths, links_.neighbours()[place]->peer).hops = 1;
-  });
-  std::vector<MachineId> frontier;
-  frontier.reserve(states_.size());
+  // Each entry is a cost above a machine's id.
+  std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> frontier;
+  const auto reach = [&](MachineId machine, const Path& way) {
+    Path& best = entry_for(paths, machine);
+    if (best.hops == 0 || way.cost < best.cost) {
+      best = way;
+      frontier.push(std::uint64_t{way.cost} << 16 | machine);
+    } else if (way.cost == best.cost && way.hops <= best.hops) {
+      if (way.hops < best.hops) best = way;
+      best.first_hops |= way.first_hops;
+    }
+  };
   for_each_bit(usable, [&](std::size_t place) {
-    const MachineId peer = links_.neighbours()[place]->peer;
-    entry_for(paths, peer) = {bit_of(place), 1};
-    frontier.push_back(peer);
+    const Link& link = *links_.neighbours()[place];
+    reach(link.peer, {bit_of(place), link.cost, 1});
   });
-  for (std::size_t next = 0; next < frontier.size(); ++next) {
-    const MachineId from = frontier[next];
+  while (!frontier.empty()) {
+    const auto from = static_cast<MachineId>(frontier.top());
     const Path path = paths[from];
-    if (path.hops == 255) continue;
-    for (const MachineId to : states_.neighbours_of(from)) {
-      if (to == context_.self) continue;
-      Path& onward = to < paths.size() ? paths[to] : entry_for(paths, to);
-      if (onward.hops == 0) {
-        onward.hops = path.hops + 1;
-        frontier.push_back(to);
-      }
-      if (onward.hops == path.hops + 1) onward.first_hops |= path.first_hops;
+    const bool outdated = frontier.top() >> 16 != path.cost;
+    frontier.pop();
+    if (outdated || path.hops == 255) continue;
+    const auto hops = static_cast<std::uint8_t>(path.hops + 1);
+    for (const LinkStates::Edge edge : states_.edges_of(from)) {
+      if (edge.to != context_.self) reach(edge.to, {path.first_hops, path.cost + edge.cost, hops});
     }
   }
 }
 
-std::uint64_t Routes::choices(MachineId machine) const {
-  if (machine >= paths_.size()) return 0;
-  const std::uint64_t all = paths_[machine].first_hops;
-  if (const std::uint64_t good = all & ~grades_.suspect & ~grades_.poor) return good;
-  if ((all & ~grades_.suspect) != 0) return all & ~grades_.suspect;
-  // The machine at the end of a detour's first link is no farther than this one, so it has its own
-  // way there, and does not send the segment back.
-  const bool has_detour = detoured_ != 0 && machine < detours_.size() &&
-                          detours_[machine].hops == paths_[machine].hops + 1;
-  return has_detour ? detours_[machine].first_hops : all;
+Routes::Ways Routes::ways_to(MachineId machine) const {
+  if (machine >= paths_.size()) return {};
+  const Path& path = paths_[machine];
+  if (is_direct(path)) return {bit_of(path.own_link), true};
+  return {path.first_hops, path.hops == 1};
 }
 
-Link* Routes::next_hop(MachineId machine, MachineId avoid) const {
-  std::uint64_t places = choices(machine);
-  if (std::popcount(places) > 1 && links_.neighbours()[std::countr_zero(places)]->peer == avoid)
-    places &= places - 1;
+Link* Routes::next_hop(MachineId machine) const {
+  const std::uint64_t places = avoiding(ways_to(machine).places, grades_.suspect | grades_.poor);
   return places == 0 ? nullptr : links_.neighbours()[std::countr_zero(places)];
 }
 
 std::optional<std::size_t> Routes::last_hop(MachineId machine) const {
-  // Only shortest paths will do: two machines on detours could each wait to hear from the other.
+  // Only cheapest paths will do: two machines on detours could each wait to hear from the other.
   const std::uint64_t all = machine < paths_.size() ? paths_[machine].first_hops : 0;
   if (all == 0) return std::nullopt;
-  return 63 - std::countl_zero((all & ~grades_.poor) != 0 ? all & ~grades_.poor : all);
+  return 63 - std::countl_zero(avoiding(all, grades_.poor));
 }
 
 bool Routes::is_redundant(const Link& link) const {
   const auto place = std::ranges::find(links_.neighbours(), &link) - links_.neighbours().begin();
   std::vector<Path> paths;
-  search(offered_ & ~bit_of(static_cast<std::size_t>(place)), 0, paths);
+  search(offered_ & ~bit_of(static_cast<std::size_t>(place)), paths);
   return link.peer < paths.size() && paths[link.peer].hops != 0;
 }
 

@@ -1,4 +1,4 @@
-// The shortest ways to every machine, by the fleet's link states and the grades of this one's
+// The cheapest ways to every machine, by the fleet's link states and the grades of this one's
 // links.
 #pragma once
 
@@ -9,24 +9,33 @@ namespace hearsay {
 
 class Routes {
  public:
+  // The links that could take a segment one hop nearer, as places in `Links::neighbours`.
+  struct Ways {
+    std::uint64_t places = 0;
+    bool is_last_hop = false;
+  };
+
   Routes(Context& context, const Links& links, LinkStates& states)
       : context_(context), links_(links), states_(states) {}
 
   // Grades the links, advertises them, and brings the routes up to date. Call it after each
-  // `Links::reap`.
-  void update();
+  // `Links::reap`. Returns whether the graph of links has changed.
+  bool update();
+  // Tells the fleet to route nothing more through this machine, which it can still reach.
+  void withdraw();
 
-  // Routes cross the dimensions in rising order, and keep clear of links that are late or slow.
-  // Where a hole in the grid leaves no other way around a late one, they take a hop more.
-  // Null if there is none.
-  [[nodiscard]] Link* next_hop(MachineId machine, MachineId avoid = kMaxMachines) const;
+  [[nodiscard]] Ways ways_to(MachineId machine) const;
+  // One of those ways, for show. Null if there is none.
+  [[nodiscard]] Link* next_hop(MachineId machine) const;
   // The neighbour to hear this machine from: the last link of its route to here, as a place in
   // `Links::neighbours`.
   [[nodiscard]] std::optional<std::size_t> last_hop(MachineId machine) const;
   // 0 if there is no route.
   [[nodiscard]] unsigned hops(MachineId machine) const {
-    return machine < paths_.size() ? paths_[machine].hops : 0;
+    if (machine >= paths_.size()) return 0;
+    return is_direct(paths_[machine]) ? 1 : paths_[machine].hops;
   }
+  [[nodiscard]] const LinkGrades& grades() const { return grades_; }
   // Whether another link, of those that the fleet is told of, leads to this one's machine.
   [[nodiscard]] bool is_redundant(const Link& link) const;
   [[nodiscard]] Identity identity(MachineId machine) const { return states_.identity(machine); }
@@ -36,37 +45,46 @@ class Routes {
   [[nodiscard]] std::uint64_t version() const { return version_; }
 
  private:
+  static constexpr std::uint8_t kNoPlace = 64;
+
   struct Path {
-    std::uint64_t first_hops = 0;  // Of all shortest paths, as places in `Links::neighbours`.
+    std::uint64_t first_hops = 0;  // Of all cheapest paths, as places in `Links::neighbours`.
+    std::uint32_t cost = 0;
     std::uint8_t hops = 0;
+    std::uint8_t own_link = kNoPlace;  // The place of a usable link to the machine, if any.
   };
 
+  [[nodiscard]] bool is_direct(const Path& path) const {
+    return path.own_link != kNoPlace && (grades_.direct & bit_of(path.own_link)) != 0;
+  }
   void regrade();
   // Others may route through the grid's own links, and through an extra one that is the only way to
   // its machine. Leaves the paths over those links in `paths_`.
   void choose_offers();
   // Any other link leads only to the machine at its end.
   void find_paths();
-  // No path passes through the machine at the end of a `shunned` link.
-  void search(std::uint64_t usable, std::uint64_t shunned, std::vector<Path>& paths) const;
-  [[nodiscard]] std::uint64_t choices(MachineId machine) const;
+  void search(std::uint64_t usable, std::vector<Path>& paths) const;
 
   Context& context_;
   const Links& links_;
   LinkStates& states_;
   LinkGrades grades_;
   std::vector<Path> paths_;
-  std::vector<Path> detours_;  // Around the machines of the `detoured_` links.
-  std::uint64_t detoured_ = 0;
   std::uint64_t offered_ = 0;  // The links that the fleet is told of.
   Time offer_at_ = kEndOfTime;
   std::uint64_t neighbours_version_ = 0;
   std::uint64_t version_ = 0;
   bool graph_changed_ = false;
   bool own_links_changed_ = true;
+  bool withdrawn_ = false;
   Time graded_at_ = 0;
   Time searched_at_ = 0;
   Time advertised_at_ = 0;
 };
+
+// Those of `places` that are not `shunned`, or all of them if that leaves none.
+constexpr std::uint64_t avoiding(std::uint64_t places, std::uint64_t shunned) {
+  return (places & ~shunned) != 0 ? places & ~shunned : places;
+}
 
 }  // namespace hearsay

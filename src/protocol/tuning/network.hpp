@@ -1,6 +1,8 @@
 // The values that tune links, routes and the spending of CPU.
 #pragma once
 
+#include <cstddef>
+
 #include "base/time.hpp"
 
 namespace hearsay {
@@ -19,10 +21,71 @@ struct CpuTuning {
 
   // The agent's lateness is judged over this long.
   Time lateness_window = 250 * kMillisecond;
+
+  // However busy the machine, the agent may send this many frames a second for each core, up to a
+  // limit. Fewer would add more to every wait than they saved in CPU.
+  double frames_per_core = 1500;
+  double most_assured_frames = 5000;
+  // It sends more while the machine is less busy than this, and has a whole core idle.
+  double busy_share = 0.62;
+  // A host that takes this share of a machine's time is throttling it, and stalls it for tens of
+  // milliseconds at a time. The lower limit then holds for a while.
+  double stolen_share = 0.04;
+  double throttled_busy_share = 0.5;
+  Time throttle_memory = 10 * kSecond;
+  // The most CPU time that one more frame is assumed to cost, at both ends together.
+  Time dearest_frame = 200 * kMicrosecond;
+};
+
+struct PaceTuning {
+  // Slots are the shortest times a power of two, so those of different machines nest.
+  Time shortest_slot = 100 * kMicrosecond;
+  Time longest_slot = 12800 * kMicrosecond;
+  // Frames go at once up to this many a second, with a wake-up counting as half of one. Past that
+  // the shortest slot adds little to a wait, and saves much.
+  double most_at_once = 16'000;
+  // The frames that may go at once beyond the steady rate.
+  double burst = 96;
+  // In slots at least this long, links are also read this share of a slot after sending, or after
+  // `latest_read` if that is sooner.
+  Time read_between_from = 400 * kMicrosecond;
+  double read_after = 0.6;
+  Time latest_read = 2 * kMillisecond;
+  // How far workers may put off their own deadlines, so as to share timers, while slots are short
+  // and long.
+  Time finest_grain = 200 * kMicrosecond;
+  Time coarsest_grain = 800 * kMicrosecond;
+};
+
+// The most machines for each number of dimensions. One more costs a hop, and saves links, whose
+// number sets the length of a slot.
+struct ShapeTuning {
+  std::size_t largest_mesh = 16;
+  std::size_t largest_square = 64;
+  std::size_t largest_cube = 216;
+};
+
+struct RouteTuning {
+  // Whether a segment takes whichever of its dimensions sends next, or the lowest.
+  bool rotate = true;
+  // A neighbour answers a segment within this time. A link is late soon after that.
+  Time answer_within = 20 * kMillisecond;
+  // How much of what a link has sent it keeps until the peer has read it, to send another way.
+  std::size_t kept_bytes = 256 << 10;
+  // A link with this round trip costs as much as four near ones, and so on by factors of four.
+  Time far_round_trip = 8 * kMillisecond;
+  // A machine with CPU to spare dials those to which it sends this many segments a second.
+  double direct_segments = 20;
+  // Any machine dials up to two to which it sends this many bytes a second. A relay carries about
+  // 20 MB a second at the reference load.
+  double heavy_bytes = 4 << 20;
 };
 
 struct NetworkTuning {
   CpuTuning cpu;
+  PaceTuning pace;
+  ShapeTuning shape;
+  RouteTuning routes;
 };
 
 }  // namespace hearsay

@@ -27,7 +27,7 @@ std::vector<std::size_t> Health::components() {
     for (std::vector<const Computer*> pending{&root}; !pending.empty();) {
       const Computer& from = *pending.back();
       pending.pop_back();
-      const Topology topology(from.fleet, from.machine());
+      const Topology topology(from.fleet, from.machine(), from.tuning.network.shape);
       for (const Computer& to : site_.computers) {
         if (component[to.index()] != kAlone || !topology.is_neighbour(to.machine())) continue;
         if (!is_usable(to) || is_cut(from, to)) continue;

@@ -1,11 +1,6 @@
 # HEARSAY_PLANT=scarce shrinks limits that only large, busy or old fleets reach, so that a small
 # one reaches them in seconds. Every promise must still hold.
 
-# Squares from 4 machines, and cubes from 10.
-# in protocol/common/topology.cpp
-s/constexpr (\S+ kLargestMesh =)/const \1 PLANTED("scarce") ? 3 :/
-s/constexpr (\S+ kLargestSquare =)/const \1 PLANTED("scarce") ? 9 :/
-
 # The valve opens for one run in four.
 # in protocol/channels/valve.cpp
 s/constexpr (\S+ kValveTime =)/const \1 PLANTED("scarce") ? kMillisecond :/
@@ -19,10 +14,6 @@ s/!budget\.allows\(context_\.now\)/(& || (PLANTED("scarce") \&\& context_.random
 # Any channel to an absent worker is one of many.
 s/constexpr (\S+ kManyChannels =)/const \1 PLANTED("scarce") ? 0 :/
 
-# Batching starts in any burst.
-# in protocol/links/pacer.cpp
-s/constexpr (\S+ kLeastBurst =)/const \1 PLANTED("scarce") ? 4 :/
-
 # Now and then, references are evicted.
 # in protocol/sessions/sessions.cpp
 s/context_\.plan\.reference_bytes/(PLANTED("scarce") \&\& context_.random() % 100 == 0 ? 0 : &)/
@@ -34,7 +25,3 @@ s/context_\.plan\.geometry\.matrix_bytes/(PLANTED("scarce") ? blocks_ * (3 << 10
 # Workers pass landmarks.
 # in protocol/answers/reporter.cpp
 s/constexpr (\S+ kMostColumnsUnshared =)/const \1 PLANTED("scarce") ? 0 :/
-
-# Spill files are cut back as they are read.
-# in protocol/residents/inbox.cpp
-s/constexpr (\S+ kDiscardStep =)/const \1 PLANTED("scarce") ? 4096 :/

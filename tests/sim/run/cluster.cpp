@@ -25,6 +25,7 @@ Computer& Cluster::add_computer(MachineId machine) {
   Computer& computer = site.add_computer(machine, fleet);
   computer.tuning = scenario.tuning;
   computer.cores = random.pick({1, 2, 8});
+  computer.busy_cores = random.pick({0U, computer.cores});
   computer.disk.latency = random.spread(200 * kMicrosecond, 20 * kMillisecond);
   // The same for every copy of a machine, or a copy's clock would have been set back.
   computer.clocks.wall_origin += Random(machine).between(0, 50 * kMillisecond);

@@ -22,6 +22,7 @@ void Faults::doom_agent() {
 void Faults::stop_agent() {
   Computer& computer = any_computer();
   if (computer.agent() == nullptr || computer.station.paused) return;
+  if (random_.one_in(2)) return computer.ask_agent_to_stop();
   computer.stop_agent();
   restart_after(computer, any_duration());
 }

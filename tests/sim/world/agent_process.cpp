@@ -72,6 +72,10 @@ std::optional<Time> AgentProcess::step() {
   return std::max(next, timeline_.now());
 }
 
+bool AgentProcess::withdraw() {
+  return in_node([&] { return node_->withdraw(computer_.now()); });
+}
+
 void AgentProcess::stop() {
   calls_left_ = 0;
   in_node([&] { node_->stop(computer_.now()); });

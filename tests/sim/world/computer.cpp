@@ -91,8 +91,14 @@ void Computer::stop_agent() {
   kill_agent();
 }
 
+void Computer::ask_agent_to_stop() {
+  stopping_ = true;
+  wake_agent();
+}
+
 void Computer::kill_agent() {
   if (!agent_) return;
+  stopping_ = false;
   timeline.trace("c{} loses its agent", index());
   on_metrics(agent_->metrics());
   agent_->interrupt_disk();
@@ -117,9 +123,26 @@ void Computer::wake_agent() {
   alarm_.ring_by(timeline.now() + timeline.random.spread(5 * kMicrosecond, 200 * kMicrosecond));
 }
 
+void Computer::sample_cpu() {
+  const Time elapsed = timeline.now() - sampled_at_;
+  if (elapsed < 200 * kMillisecond) return;
+  const double own = seconds_in(processor.used - sampled_.used) / seconds_in(elapsed);
+  const double stolen = seconds_in(processor.withheld - sampled_.withheld) / seconds_in(elapsed);
+  // An agent that gets only a share of a core has none to spare.
+  const double others = processor.thousandths != 0 ? cores : busy_cores;
+  agent_->sample_cpu({static_cast<double>(cores), others + own, stolen, own});
+  sampled_at_ = timeline.now();
+  sampled_ = processor;
+}
+
 void Computer::step() {
   if (!agent_ || station.paused) return;
   if (timeline.now() < processor.busy_until()) return alarm_.ring_by(processor.busy_until());
+  if (stopping_ && agent_->withdraw()) {
+    stop_agent();
+    return on_exit(std::nullopt);
+  }
+  sample_cpu();
   const Metrics before = agent_->metrics();
   const std::optional<Time> next = agent_->step();
   processor.charge(before, agent_->metrics(), timeline.now());

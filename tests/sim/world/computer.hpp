@@ -37,6 +37,8 @@ class Computer {
   [[nodiscard]] AgentProcess* agent() const { return agent_.get(); }
   Result<> start_agent();
   void stop_agent();
+  // It stops once the fleet has routed round it, which ends in `on_exit`.
+  void ask_agent_to_stop();
   void kill_agent();
   void pause_agent(bool paused);
   void install(Fleet fleet_file);
@@ -51,6 +53,7 @@ class Computer {
   Processor processor;
   Fleet fleet;
   unsigned cores = 1;
+  double busy_cores = 0;  // With other work than the agent's.
   Tuning tuning;
 
   std::uint64_t boot_id = 0;
@@ -73,9 +76,13 @@ class Computer {
 
  private:
   void step();
+  void sample_cpu();
 
   std::unique_ptr<AgentProcess> agent_;
   Alarm alarm_;
+  bool stopping_ = false;
+  Time sampled_at_ = 0;
+  Processor sampled_;
 };
 
 }  // namespace hearsay::sim

@@ -1,0 +1,30 @@
+// What the kernel says of the CPU time that this process may use, and of how it was used.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/time.hpp"
+
+namespace hearsay::os {
+
+// The times are totals since some start, so only their differences mean anything.
+struct CpuTimes {
+  double cores = 0;
+  Time busy = 0;
+  Time stolen = 0;
+};
+
+// Of the cores that the calling thread may run on. Empty if the kernel does not say.
+std::optional<CpuTimes> machine_cpu_times(Time now,
+                                          const std::filesystem::path& stat = "/proc/stat");
+
+// The folder of this process's control group for CPU, or empty.
+std::filesystem::path own_control_group();
+// Of the group with the tightest quota among `group` and its ancestors, or empty if none has one.
+// Time for which it was throttled counts as stolen.
+std::optional<CpuTimes> quota_cpu_times(Time now, std::filesystem::path group);
+
+Time thread_cpu_time();
+
+}  // namespace hearsay::os

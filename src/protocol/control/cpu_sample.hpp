@@ -1,0 +1,18 @@
+#pragma once
+
+#include "base/time.hpp"
+
+namespace hearsay {
+
+// How the machine's CPU was used since the last sample, in cores. Under a quota that is tighter
+// than the machine, the first three are of the group that shares the quota.
+struct CpuSample {
+  double cores = 1;
+  double busy = 0;
+  double stolen = 0;  // Wanted, but withheld by the hypervisor or for the quota.
+  double own = 0;     // The part of `busy` that was the agent's loop.
+};
+
+constexpr double seconds_in(Time time) { return static_cast<double>(time) / kSecond; }
+
+}  // namespace hearsay

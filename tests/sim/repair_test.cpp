@@ -1,0 +1,144 @@
+// What faults and distance cost the workers that they do not touch. Times are the simulator's.
+#include <gtest/gtest.h>
+
+#include "protocol/common/topology.hpp"
+#include "sim/world/agent_process.hpp"
+#include "sim/world/load.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class Repair : public testing::Test {
+ protected:
+  static constexpr WorkerId kMachines = 81;
+  static constexpr WorkerId kHealthy = 54;
+
+  void SetUp() override {
+    for (Computer& computer : rig.computers) computer.busy_cores = computer.cores = 2;
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(2 * kSecond);
+    std::ignore = longest_wait(500 * kMillisecond);
+  }
+
+  Time longest_wait(Time duration) {
+    const Load::Result result = load.run({{{0, kHealthy}, {0, kHealthy}, 200, 1000}}, duration);
+    EXPECT_EQ(result.refused + result.failed, 0);
+    EXPECT_GT(result.received, result.sent * 9 / 10);
+    return result.wait_at(100);
+  }
+  void change_cuts(void (Rig::*change)(const Computer&, const Computer&)) {
+    for (std::size_t near = 0; near < kHealthy; ++near) {
+      for (std::size_t far = kHealthy; far < kMachines; ++far)
+        (rig.*change)(rig.computers[near], rig.computers[far]);
+    }
+  }
+
+  Rig rig{make_fleet(kMachines, kMachines)};
+  Load load{rig};
+};
+
+TEST_F(Repair, ASplitAndItsHealCostThePairsOnOneSideLittle) {
+  change_cuts(&Rig::cut);
+  EXPECT_LT(longest_wait(1500 * kMillisecond), 150 * kMillisecond);
+  EXPECT_GT(load.total(&Metrics::segments_rerouted), 0);
+  change_cuts(&Rig::mend);
+  EXPECT_LT(longest_wait(2 * kSecond), 50 * kMillisecond);
+}
+
+TEST_F(Repair, NobodyNoticesAgentsThatAreAskedToStop) {
+  const Time calm = longest_wait(500 * kMillisecond);
+  for (std::size_t index = kHealthy; index < kMachines; ++index)
+    rig.computers[index].ask_agent_to_stop();
+  EXPECT_LT(longest_wait(500 * kMillisecond), 2 * calm);
+  for (std::size_t index = kHealthy; index < kMachines; ++index)
+    EXPECT_EQ(rig.computers[index].agent(), nullptr);
+}
+
+TEST_F(Repair, ALinkThatDiesInSilenceIsSteppedRound) {
+  for (std::size_t index = 0; index < kHealthy; index += 3)
+    rig.network.swallow(rig.computers[index].station.links.front());
+  EXPECT_LT(longest_wait(kSecond), 150 * kMillisecond);
+}
+
+// Workers talk only within their own half.
+Time longest_wait_in_two_sites(const Fleet& fleet, Time between_sites) {
+  Rig rig(fleet);
+  for (const Computer& from : rig.computers) {
+    for (const Computer& to : rig.computers) {
+      if ((from.index() < 13) != (to.index() < 13))
+        rig.network.path(from.station, to.station).delay = between_sites;
+    }
+  }
+  EXPECT_TRUE(rig.boot());
+  rig.run_for(3 * kSecond);
+  return Load(rig)
+      .run({{{0, 13}, {0, 13}, 200, 100}, {{13, 26}, {13, 26}, 200, 100}}, kSecond)
+      .wait_at(100);
+}
+
+TEST(TwoSites, TrafficKeepsOffLinksThatAreMeasuredToBeFar) {
+  EXPECT_LT(longest_wait_in_two_sites(make_fleet(26, 26), 25 * kMillisecond), 25 * kMillisecond);
+}
+
+// The sites are too near for their delay to count.
+TEST(TwoSites, TrafficStaysInItsZone) {
+  Fleet fleet = make_fleet(26, 26);
+  EXPECT_GT(longest_wait_in_two_sites(fleet, 3 * kMillisecond), 6 * kMillisecond);
+  for (MachineEntry& machine : fleet.machines) machine.zone = machine.id < 13 ? "east" : "west";
+  EXPECT_LT(longest_wait_in_two_sites(fleet, 3 * kMillisecond), 6 * kMillisecond);
+}
+
+TEST(Zones, EachIsJoinedByItsOwnLinksHoweverIdsAreDealt) {
+  for (const std::size_t machines : {17, 40, 125, 500}) {
+    Fleet fleet = make_fleet(machines, 0);
+    for (MachineEntry& machine : fleet.machines) machine.zone = std::to_string(machine.id % 3);
+    std::vector<MachineId> reached{0};
+    for (std::size_t next = 0; next < reached.size(); ++next) {
+      const Topology topology(fleet, reached[next]);
+      for (const MachineId other : topology.neighbours()) {
+        if (other % 3 == 0 && std::ranges::count(reached, other) == 0) reached.push_back(other);
+      }
+    }
+    EXPECT_EQ(reached.size(), (machines + 2) / 3);
+  }
+}
+
+class DirectLinks : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (Computer& computer : rig.computers) computer.cores = 8;
+    ASSERT_TRUE(rig.boot());
+  }
+
+  // Once routes have settled.
+  std::uint64_t relayed_in_a_second() {
+    const std::vector<Load::Flow> flows{{{0, 25}, {0, 25}, 200, 2000}};
+    load.run(flows, 2 * kSecond);
+    const std::uint64_t before = load.total(&Metrics::segments_relayed);
+    load.run(flows, kSecond);
+    return load.total(&Metrics::segments_relayed) - before;
+  }
+
+  Rig rig{make_fleet(25, 25)};
+  Load load{rig};
+};
+
+TEST_F(DirectLinks, AreUsedWhileCoresAreSpareAndClosedWhenTheyAreNot) {
+  EXPECT_EQ(relayed_in_a_second(), 0);
+  for (Computer& computer : rig.computers) computer.busy_cores = 8;
+  EXPECT_GT(relayed_in_a_second(), 10'000);
+  const auto only_the_grid = [&] { return rig.computers[0].station.links.size() == 8; };
+  EXPECT_TRUE(rig.run_until(only_the_grid, 15 * kSecond, 100 * kMillisecond));
+}
+
+TEST_F(DirectLinks, DoNotSwampASmallMachineAmongLargeOnes) {
+  Computer& small = rig.computers[12];
+  small.busy_cores = small.cores = 1;
+  std::ignore = relayed_in_a_second();
+  const std::uint64_t before = small.agent()->metrics().frames_received;
+  load.run({{{0, 25}, {0, 25}, 200, 2000}, {{0, 25}, {12, 13}, 200, 1000}}, kSecond);
+  EXPECT_LT(small.agent()->metrics().frames_received - before, 4000);
+}
+
+}  // namespace
+}  // namespace hearsay::sim

@@ -1,0 +1,97 @@
+// Prints the waits between healthy workers of a grid in the simulator, calm and through faults.
+// Usage: routing_waits MACHINES CORES RATE [fixed-order] [no-copies]
+#include "sim/world/agent_process.hpp"
+#include "sim/world/load.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class Trial {
+ public:
+  Trial(WorkerId machines, unsigned cores, std::int64_t rate, const Tuning& tuning)
+      : rig_(make_fleet(machines, machines)) {
+    for (Computer& from : rig_.computers) {
+      (rig_.timeline.random.one_in(3) ? faulty_ : healthy_).push_back(from.index());
+      from.cores = cores;
+      from.tuning = tuning;
+      from.busy_cores = cores;
+      for (const Computer& to : rig_.computers) {
+        rig_.network.path(from.station, to.station).delay =
+            rig_.timeline.random.between(500 * kMicrosecond, kMillisecond);
+      }
+    }
+    for (const WorkerId from : healthy_) {
+      for (const WorkerId to : healthy_)
+        flows_.push_back({{from, from + 1}, {to, to + 1}, 200, rate / std::ssize(healthy_)});
+    }
+    if (!rig_.boot()) throw std::runtime_error("the fleet did not start");
+    rig_.run_for(2 * kSecond);
+  }
+
+  void run() {
+    phase("warm");
+    phase("calm");
+    change_cuts(&Rig::cut);
+    for (int count = 0; count < 4; ++count) phase("split");
+    change_cuts(&Rig::mend);
+    for (int count = 0; count < 3; ++count) phase("healed");
+    rig_.computers[faulty_[0]].pause_agent(true);
+    phase("frozen");
+    rig_.computers[faulty_[0]].pause_agent(false);
+    phase("thawed");
+    for (const WorkerId index : faulty_) rig_.computers[index].ask_agent_to_stop();
+    phase("stopped");
+  }
+
+ private:
+  void change_cuts(void (Rig::*change)(const Computer&, const Computer&)) {
+    for (const WorkerId near : healthy_) {
+      for (const WorkerId far : faulty_) (rig_.*change)(rig_.computers[near], rig_.computers[far]);
+    }
+  }
+
+  void phase(std::string_view name) {
+    const auto totals = [&] {
+      std::array<std::uint64_t, 4> sums{};
+      for (const WorkerId index : healthy_) {
+        const Metrics& metrics = rig_.computers[index].agent()->metrics();
+        sums[0] += metrics.frames_sent;
+        sums[1] += metrics.segments_rerouted;
+        sums[2] += metrics.segments_resent;
+        sums[3] += metrics.segments_dropped;
+      }
+      return sums;
+    };
+    const auto before = totals();
+    const Load::Result result = load_.run(flows_, kSecond, 250 * kMicrosecond);
+    const auto after = totals();
+    const auto ms = [&](std::size_t percent) { return 1e3 * seconds_in(result.wait_at(percent)); };
+    fmt::print(
+        "{:8} ms: p50 {:.1f} p99 {:.1f} most {:.1f}; frames a machine {} rerouted {} resent {} "
+        "dropped {} refused {} failed {}\n",
+        name, ms(50), ms(99), ms(100), (after[0] - before[0]) / healthy_.size(),
+        after[1] - before[1], after[2] - before[2], after[3] - before[3], result.refused,
+        result.failed);
+  }
+
+  Rig rig_;
+  Load load_{rig_};
+  std::vector<WorkerId> healthy_;
+  std::vector<WorkerId> faulty_;  // About a third, drawn at random.
+  std::vector<Load::Flow> flows_;
+};
+
+}  // namespace
+}  // namespace hearsay::sim
+
+int main(int argc, char** argv) {
+  const std::vector<std::string> words(argv + 1, argv + argc);
+  if (words.size() < 3) {
+    fmt::print(stderr, "Usage: routing_waits MACHINES CORES RATE [fixed-order] [no-copies]\n");
+    return 2;
+  }
+  hearsay::Tuning tuning;
+  tuning.network.routes.rotate = std::ranges::count(words, "fixed-order") == 0;
+  if (std::ranges::count(words, "no-copies") != 0) tuning.network.routes.kept_bytes = 0;
+  hearsay::sim::Trial(std::stoi(words[0]), std::stoi(words[1]), std::stoi(words[2]), tuning).run();
+}
