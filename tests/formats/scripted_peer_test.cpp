@@ -54,7 +54,8 @@ class ScriptedPeer : public testing::Test {
 
   // The two ends share a clock.
   void say(const Buffer& records) {
-    const Buffer frame = record(3, host.now, Time{0}, Time{0}, Var{host.written[kLink].size()});
+    const Buffer frame =
+        record(3, host.now, Time{0}, Time{0}, Var{host.written[kLink].size()}, Var{0});
     host.node->on_bytes(kLink, fields(frame, records).bytes(), host.now);
     host.step();
   }
@@ -71,7 +72,7 @@ class ScriptedPeer : public testing::Test {
   // Worker 1 runs, has restarted 3 times, has 4 unread, and read message 6 of worker 0 at event 1.
   void join(std::uint64_t claims_version = 2) {
     greet(0);
-    say(record(4, Var{1}, Var{kEpoch}, Var{kRun}, kCopy, Var{1}, Var{1}, Var{0}));
+    say(record(4, Var{1}, Var{kEpoch}, Var{kRun}, kCopy, Var{1}, Var{1}, Var{0}, std::uint8_t{1}));
     const Buffer roll = fields(Var{1}, U8{1}, step(kEpoch, kRemote), Var{0}, Var{3});
     const Buffer signs = fields(Var{1}, Var{20}, Var{4});
     const Buffer claim = fields(Var{1}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()),

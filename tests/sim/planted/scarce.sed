@@ -17,11 +17,3 @@ s/constexpr (\S+ kManyChannels =)/const \1 PLANTED("scarce") ? 0 :/
 # Now and then, references are evicted.
 # in protocol/sessions/sessions.cpp
 s/context_\.plan\.reference_bytes/(PLANTED("scarce") \&\& context_.random() % 100 == 0 ? 0 : &)/
-
-# Rows do not fit.
-# in protocol/answers/row_arena.cpp
-s/context_\.plan\.geometry\.matrix_bytes/(PLANTED("scarce") ? blocks_ * (3 << 10) + 4096 * (context_.self % 8) : &)/
-
-# Workers pass landmarks.
-# in protocol/answers/reporter.cpp
-s/constexpr (\S+ kMostColumnsUnshared =)/const \1 PLANTED("scarce") ? 0 :/
