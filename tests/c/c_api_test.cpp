@@ -70,6 +70,24 @@ class CApi : public testing::Test {
   hearsay_message message{};
 };
 
+TEST_F(CApi, SingleMessagesAreConfirmedAndAnEventLoopCanClose) {
+  hearsay_worker_destroy(std::exchange(w1, nullptr));
+  ASSERT_OK(open("w1", HEARSAY_CONFIRM_INDIVIDUAL, &w1));
+  ASSERT_TRUE(eventually_with_life([&] {
+    return hearsay_query_presence(hearsay_worker_queries(w0), 1).incarnation ==
+           hearsay_worker_incarnation(w1);
+  }));
+  pass_from_w0_to_w1();
+  const hearsay_message_id first = sent;
+  pass_from_w0_to_w1();
+  ASSERT_OK(hearsay_worker_confirm(w1, sent));
+  hearsay_worker_begin_close(w0);
+  EXPECT_EQ(hearsay_worker_flush_first(w0, 2, HEARSAY_SECOND / 10), HEARSAY_TIMED_OUT);
+  ASSERT_OK(hearsay_worker_confirm(w1, first));
+  ASSERT_OK(hearsay_worker_flush_first(w0, 2, kPatience));
+  ASSERT_OK(hearsay_worker_close(w0, 0));
+}
+
 TEST_F(CApi, AMessageArrivesWithItsIdAndKnowledge) {
   hearsay_stamp before{};
   ASSERT_OK(hearsay_worker_tick(w0, &before));

@@ -116,6 +116,7 @@ TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
     if (static_cast<Rule>(rule) == Rule::no_crash) continue;
     if (static_cast<Rule>(rule) == Rule::unknown_only_if_read) continue;
     if (static_cast<Rule>(rule) == Rule::failure_waits_its_time) continue;
+    if (static_cast<Rule>(rule) == Rule::failure_is_told_again) continue;
     // These need only workers to have been hurt for longer, as in `Freshness`.
     if (static_cast<Rule>(rule) == Rule::rows_keep_up) continue;
     if (static_cast<Rule>(rule) == Rule::old_state_is_listed) continue;
@@ -249,6 +250,37 @@ TEST_F(Checker, ADeadSendersMessageVanishesUnlessItsSuccessorIsWarned) {
   nth<Told>(a2, 1).first = {10, 5};
   expect_violations({Rule::never_lost_in_silence});
   nth<Opened>(a2).earlier_outcomes_lost = 1;
+  expect_violations({});
+}
+
+TEST_F(Checker, AFailureIsToldAgainJustIfItsReaderDiedWithIt) {
+  const Told failure{kB, {10, 2}, {10, 2}, kUnknown};
+  append(a1, {Calling{Call::outcomes}, failure, Returned{}});
+  expect_violations({Rule::failure_is_told_again});
+  a2.insert(a2.begin() + 2, failure);
+  expect_violations({});
+  a1.emplace_back(Calling{Call::outcomes});
+  expect_violations({});
+  a1.emplace_back(Returned{});
+  expect_violations({Rule::one_outcome});
+}
+
+TEST_F(Checker, ASenderThatDiesInsideOutcomesIsNoExcuse) {
+  a1.emplace_back(Calling{Call::outcomes});
+  nth<Told>(a2, 1).first = {10, 5};
+  expect_violations({Rule::never_lost_in_silence});
+}
+
+TEST_F(Checker, AWarningOfLostOutcomesDiesWithItsReader) {
+  nth<Told>(a2, 1).first = {10, 5};
+  nth<Opening>(a2).time = nth<Opened>(a2).time = at(5000);
+  nth<Opened>(a2).incarnation = 12;
+  nth<Told>(a2, 2) = {kB, {12, 1}, {12, 1}, kDelivered};
+  nth<Received>(b2).position = nth<Confirming>(b2).position = {12, 1};
+  supervisor = {Opening{at(4900), kA}, Opened{at(4900), 11, kA, 1}, Calling{Call::outcomes},
+                Returned{}};
+  expect_violations({Rule::never_lost_in_silence});
+  append(supervisor, {Calling{Call::outcomes}, Returned{}});
   expect_violations({});
 }
 

@@ -150,6 +150,26 @@ def test_waiting_for_an_agent_is_explained_and_ends_with_the_timeout(shell):
     assert receiver.finish() == 0
 
 
+def test_the_failures_of_a_killed_sender_outlast_other_commands(shell):
+    shell.boot("--workers 3 --delivery-timeout 500ms")
+    sender = shell.start("send --from w0 --to w1", stdin=subprocess.PIPE)
+    eventually(lambda: shell.cause("w0") == "none")
+    reader = shell.listener("w1")
+    reader.send_signal(signal.SIGSTOP)
+    sender.stdin.write(b"never read\n")
+    sender.stdin.flush()
+    eventually(lambda: shell.json("why w1", None).get("unread") == 1)
+    for process in (sender, reader):
+        process.kill()
+        process.finish()
+
+    words = "left 1 range of failed messages"
+    eventually(lambda: words in shell.run("receive --as w0 --count 0"))
+    shell.listener("w2")
+    assert words in shell.run("send --from w0 --to w2 hello")
+    assert words in shell.run("receive --as w0 --count 0")
+
+
 def test_each_failure_has_its_exit_code(shell):
     shell.boot("")
     assert 'no worker named "w9"' in shell.run("send --from w0 --to w9 a", 2)

@@ -1,3 +1,4 @@
+import contextlib
 import os
 import subprocess
 import tempfile
@@ -55,3 +56,14 @@ def eventually(condition):
         assert time.monotonic() < deadline
         time.sleep(0.005)
     return result
+
+
+def fates(sender):
+    """Of each message that it has sent, once all have one."""
+    with contextlib.suppress(hearsay.Undelivered):
+        sender.flush(PATIENCE)
+    return [
+        outcome.fate
+        for outcome in sender.outcomes()
+        for _ in range(outcome.first.number, outcome.last.number + 1)
+    ]

@@ -2,10 +2,10 @@ import asyncio
 import functools
 
 import pytest
-from conftest import PATIENCE
+from conftest import PATIENCE, fates
 
 import hearsay
-from hearsay import AsyncWorker
+from hearsay import AsyncWorker, Fate
 
 
 def in_event_loop(test):
@@ -74,6 +74,66 @@ async def test_a_failure_found_by_a_cancelled_flush_is_still_raised(fleet, w1):
         await asyncio.sleep(0.005)
     with pytest.raises(hearsay.Undelivered):
         await worker.close()
+
+
+@in_event_loop
+async def test_every_flush_that_a_failure_overlaps_raises_it(fleet, w1):
+    worker = await AsyncWorker(fleet, "w0")
+    await worker.send(w1.id, b"x")
+    w1.receive(PATIENCE)
+    cancelled, *flushes = (asyncio.create_task(worker.flush()) for _ in range(3))
+    await asyncio.sleep(0)
+    cancelled.cancel()
+    w1.abandon()
+    for flush in flushes:
+        with pytest.raises(hearsay.Undelivered):
+            await flush
+    await worker.close()
+
+
+@in_event_loop
+async def test_a_flush_does_not_wait_for_later_messages(fleet, w1):
+    worker = await AsyncWorker(fleet, "w0")
+    await worker.send(w1.id, b"x")
+    flush = asyncio.create_task(worker.flush())
+    await asyncio.sleep(0)
+    await worker.send(worker.id, b"never read")
+    w1.confirm(w1.receive(PATIENCE).id)
+    await flush
+    worker.abandon()
+
+
+@in_event_loop
+async def test_a_task_confirms_no_message_of_another(fleet, w0):
+    async def handle(worker):
+        async for message in worker:
+            await (stuck if message.payload == b"slow" else asyncio.sleep(0))
+            fast_is_done.set()
+
+    stuck, fast_is_done = asyncio.Future(), asyncio.Event()
+    async with AsyncWorker(fleet, "w1") as worker:
+        tasks = asyncio.gather(handle(worker), handle(worker))
+        w0.send(worker.id, b"slow")
+        w0.send(worker.id, b"fast")
+        await fast_is_done.wait()
+        tasks.cancel()
+        await asyncio.wait([tasks])
+    assert fates(w0) == [Fate.UNKNOWN] * 2
+
+
+@in_event_loop
+async def test_a_receive_that_runs_in_a_task_of_its_own_is_still_confirmed(fleet, w0):
+    async def next_message(worker):
+        return await worker.receive()
+
+    worker = await AsyncWorker(fleet, "w1")
+    for _ in range(3):
+        w0.send(worker.id, b"x")
+    await asyncio.wait_for(worker.receive(), PATIENCE)
+    await asyncio.create_task(next_message(worker))
+    await asyncio.create_task(worker.receive())
+    await asyncio.create_task(worker.close())
+    assert fates(w0) == [Fate.DELIVERED] * 3
 
 
 @in_event_loop

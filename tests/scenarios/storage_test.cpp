@@ -157,6 +157,15 @@ TEST_F(Backlog, FailsBackToItsSenderWhenTheReceiverDies) {
   EXPECT_EQ(drain(), count_);
 }
 
+TEST_F(Backlog, FailsBackToItsSenderWhenItsFilesVanishThoughNobodyReads) {
+  RecordedWorker* const idle = std::exchange(receiver_, nullptr);
+  std::error_code still_written;
+  fs::remove_all(fleet().host(1).state_folder() / "spill", still_written);
+  EXPECT_EQ(drain(), count_);
+  EXPECT_EQ(idle->worker().stats().unread, 0U);
+  exchange(*sender_, *idle, 100);
+}
+
 TEST_F(Backlog, DamageOnDiskGivesErrorsAndNoWrongPayload) {
   for (const fs::path& file : fs::recursive_directory_iterator(fleet().host(1).state_folder())) {
     if (!fs::is_regular_file(file) || fs::file_size(file) < kMiB) continue;

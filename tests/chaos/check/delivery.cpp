@@ -53,6 +53,7 @@ struct Channel {
   std::map<Incarnation, Word> sent;
   std::vector<std::pair<const Life*, ToldRun>> told;
   std::vector<std::pair<const Life*, ReadRun>> read;
+  std::vector<std::pair<const Life*, InHand>> in_hand;
 };
 
 class ChannelCheck {
@@ -63,11 +64,13 @@ class ChannelCheck {
         findings_(findings),
         sender_(sender),
         receiver_(receiver),
-        channel_(channel) {}
+        channel_(channel),
+        to_repeat_(channel.in_hand) {}
 
   void run() {
     check_reads();
     for (const auto& [life, run] : channel_.told) {
+      if (is_repeat(*life, run.told)) continue;
       for (const Range& range : sent_within(run.told)) check_outcome(*life, run, range);
     }
     if (!history_.lost(receiver_)) check_nothing_vanished();
@@ -93,6 +96,20 @@ class ChannelCheck {
       if (first <= last) ranges.push_back({at->first, first.number, last.number});
     }
     return ranges;
+  }
+
+  // Whether an earlier life died with just this failure in hand. That excuses one repeat.
+  bool is_repeat(const Life& life, const Told& told) {
+    const auto earlier = std::ranges::find_if(to_repeat_, [&](const auto& entry) {
+      const Told& before = entry.second.told;
+      return entry.first->summary.incarnation < life.summary.incarnation &&
+             std::tie(before.first, before.last, before.fate) ==
+                 std::tie(told.first, told.last, told.fate);
+    });
+    if (earlier == to_repeat_.end()) return false;
+    findings_.expect(true, Rule::failure_is_told_again, "");
+    to_repeat_.erase(earlier);
+    return true;
   }
 
   void check_reads() {
@@ -201,8 +218,13 @@ class ChannelCheck {
     }
     for (auto life = lives.rbegin(); life != lives.rend(); ++life) {
       const LifeSummary& summary = (*life)->summary;
-      // It may have taken outcomes, its own or inherited, and died before writing them down.
-      if (summary.unfinished.call == Call::outcomes) return;
+      for (const auto& [holder, failure] : to_repeat_) {
+        if (holder != *life || failure.surely == 0 || summary.closed_at != 0) continue;
+        findings_.expect(false, Rule::failure_is_told_again,
+                         "{}->{}: {} died just after hearing of {} to {}, and no successor did",
+                         sender_, receiver_, summary.incarnation, failure.told.first,
+                         failure.told.last);
+      }
       if (const auto sent = channel_.sent.find(summary.incarnation);
           sent != channel_.sent.end() && summary.closed_at == 0) {
         const Word missing = settled_.first_missing({sent->first, 1, sent->second});
@@ -210,7 +232,9 @@ class ChannelCheck {
                          "{}->{}: {}#{} (of {}) was not confirmed, and no incarnation was told",
                          sender_, receiver_, sent->first, missing, sent->second);
       }
-      if (summary.earlier_outcomes_lost != 0) return;
+      const bool lived_on = summary.closed_at != 0 || summary.outcomes_calls >= 2 ||
+                            summary.unfinished.call == Call::close;
+      if (summary.earlier_outcomes_lost != 0 && lived_on) return;
     }
   }
 
@@ -219,6 +243,7 @@ class ChannelCheck {
   Word sender_;
   Word receiver_;
   const Channel& channel_;
+  std::vector<std::pair<const Life*, InHand>> to_repeat_;
   Messages read_;
   Messages confirmed_;
   Messages settled_;
@@ -235,6 +260,9 @@ void check_delivery(const History& history, Findings& findings) {
       }
       for (const ToldRun& run : life->told) {
         channels[{worker, run.told.peer}].told.emplace_back(life, run);
+      }
+      for (const InHand& failure : life->in_hand) {
+        channels[{worker, failure.told.peer}].in_hand.emplace_back(life, failure);
       }
       for (const ReadRun& run : life->read) {
         channels[{run.sender, worker}].read.emplace_back(life, run);

@@ -52,11 +52,21 @@ void Digester::on(const Opened& entry) {
 
 void Digester::on(const Calling& entry) {
   summary_.unfinished = entry;
+  summary_.outcomes_calls += entry.call == Call::outcomes ? 1 : 0;
+  closing_ |= entry.call == Call::close;
+  if (entry.call == Call::outcomes || entry.call == Call::close) {
+    for (InHand& failure : life_.in_hand) failure.surely = 0;
+  }
   // Waiting in the library is life too.
   in_long_call_ |= entry.call == Call::open || entry.call == Call::close;
 }
 
 void Digester::on(const Returned& entry) {
+  if (summary_.unfinished.call == Call::outcomes) {
+    std::erase_if(life_.in_hand, [](const InHand& failure) { return failure.surely == 0; });
+    // What follows a close is let go of with the handle, of which there is no record.
+    for (InHand& failure : life_.in_hand) failure.surely = closing_ ? 0 : 1;
+  }
   if (summary_.unfinished.call == Call::send && entry.error != 0) {
     ++summary_.refused;
     Outgoing& channel = outgoing_[summary_.unfinished.peer];
@@ -126,6 +136,10 @@ void Digester::on(const Confirming& entry) {
 }
 
 void Digester::on(const Told& entry) {
+  if (static_cast<Fate>(entry.fate) != Fate::delivered &&
+      summary_.sample.has(summary_.worker, entry.peer)) {
+    life_.in_hand.push_back({entry, summary_.unfinished.call == Call::outcomes ? 1U : 0U});
+  }
   if (entry.last.incarnation == summary_.incarnation) return on_own_outcome(entry);
   const bool is_failure = static_cast<Fate>(entry.fate) != Fate::delivered;
   findings_.expect(

@@ -67,6 +67,7 @@ class Digester {
   Word reported_failures_ = 0;  // By a `flush` that failed for them.
   std::vector<std::pair<Outgoing*, std::size_t>> just_failed_;  // Runs, since the last `Alive`.
   bool in_long_call_ = false;
+  bool closing_ = false;
   Micros now_ = 0;  // The last `Alive`.
 };
 

@@ -33,6 +33,7 @@
   X(unknown_only_if_read)      \
   X(failure_waits_its_time)    \
   X(never_lost_in_silence)     \
+  X(failure_is_told_again)     \
   X(flush_tells_the_truth)     \
   X(close_tells_the_truth)     \
   X(memory_bound)              \

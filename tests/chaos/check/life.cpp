@@ -40,7 +40,7 @@ void for_each_table(auto& life, auto action) {
   std::apply(
       [&](auto&... tables) { (action(tables), ...); },
       std::tie(life.sent, life.told, life.read, life.knows, life.claimed, life.judged, life.named,
-               life.unheard, life.active, life.reading, life.held, life.offsets));
+               life.unheard, life.active, life.reading, life.held, life.offsets, life.in_hand));
 }
 
 void write_life(Buffer& out, const Life& life) {

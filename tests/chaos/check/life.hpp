@@ -23,6 +23,7 @@ struct LifeSummary {
   Word machine;
   Word incarnation;  // 0 if `open` did not return one.
   Word earlier_outcomes_lost;
+  Word outcomes_calls;
   Micros opening_at;  // 0 for a supervisor's journal.
   Micros load_ended_at;
   Micros closed_at;
@@ -51,6 +52,12 @@ struct ToldRun {
   Told told;
   Micros last_sent_at;  // Of a failure of this incarnation; otherwise 0.
   Micros told_by;       // When the last had failed at the latest; 0 if the record does not say.
+};
+
+// A failure that this life was told of, and is not known to have lived on from.
+struct InHand {
+  Told told;
+  Word surely;  // It never began the call that would have shown that it had.
 };
 
 // This life received every message from `first` to `last`, and asked to confirm up to `confirmed`.
@@ -89,6 +96,7 @@ struct Life {
   std::vector<Span> reading;  // It also kept taking its messages.
   std::vector<Held> held;
   std::vector<Offset> offsets;
+  std::vector<InHand> in_hand;
   Findings findings;  // Of the rules that one journal is enough for.
 
   // Its readings of one cell of its row, in order of time.

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 constexpr std::size_t kLargestUsualPayload = 440;
 constexpr std::size_t kLargePayload = 200'000;
 constexpr Duration kChoreInterval = 25ms;
+constexpr Duration kTimeOverFailure = 100ms;
 constexpr unsigned kFlushOneIn = 20;
 constexpr Duration kFlushPatience = 40ms;
 constexpr Duration kMeanQuietSpell = 750ms;
@@ -113,7 +114,11 @@ class Load {
 
   Result<> chores(Deadline now, bool sending) {
     worker_.note(Alive{wall_now(), now >= quiet_until_ ? 1U : 0U});
-    worker_.outcomes();
+    if (now >= next_outcomes_) {
+      const auto failed = [](const Outcome& outcome) { return outcome.fate != Fate::delivered; };
+      // So that a kill often finds it with word of a failure in hand.
+      if (std::ranges::any_of(worker_.outcomes(), failed)) next_outcomes_ = now + kTimeOverFailure;
+    }
     // Listing the members takes time in proportion to their number.
     if (due(next_members_, std::max<Duration>(500ms, ids_.size() * 1ms), now)) {
       worker_.refresh_members();
@@ -136,6 +141,7 @@ class Load {
                                     (kMeanQuietSpell / kChoreInterval))(random_)) {
       quiet_until_ = now + random_() % (2 * kMeanQuietSpell.count()) * 1ns;
     }
+    if (confirm_ == Confirm::individual) return worker_.confirm_all_but_one();
     return confirm_ == Confirm::manual ? worker_.confirm_all() : Result<>();
   }
 
@@ -188,15 +194,15 @@ class Load {
       worker_.worker().stop_receiving();
       while (worker_.receive(Clock::now() + 100ms)) worker_.note(Alive{wall_now()});
     }
-    return close(random_() % 500 * 1ms);
+    return close(random_() % 500 * 1ms, one_in(3));
   }
 
-  Result<> close(Duration patience) {
-    if (confirm_ == Confirm::manual) {
+  Result<> close(Duration patience, bool from_another_thread = false) {
+    if (confirm_ != Confirm::automatic) {
       if (auto confirmed = worker_.confirm_all(); !confirmed) return confirmed;
     }
     worker_.read_row(watched_);
-    return unless_expected(worker_.close(Clock::now() + patience));
+    return unless_expected(worker_.close(Clock::now() + patience, from_another_thread));
   }
 
   RecordedWorker& worker_;
@@ -211,6 +217,7 @@ class Load {
   std::vector<WorkerId> watched_;
   Deadline next_send_ = Clock::now();
   Deadline next_chores_;
+  Deadline next_outcomes_;
   Deadline next_members_;
   Deadline next_row_;
   Deadline next_silent_;

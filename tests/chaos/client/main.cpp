@@ -39,7 +39,9 @@ int main(int argc, char** argv) try {
   load.add_to(app);
   CLI11_PARSE(app, argc, argv);
 
-  options.confirm = (id + load.seed) % 3 == 0 ? Confirm::manual : Confirm::automatic;
+  constexpr std::array kModes{Confirm::manual, Confirm::automatic, Confirm::individual,
+                              Confirm::automatic};
+  options.confirm = kModes.at((id + load.seed) % kModes.size());
   std::unique_ptr<Observer> observer;
   if (load.observers != 0 && id % load.observers == 0) {
     auto opened = Observer::open({options.fleet, machine});

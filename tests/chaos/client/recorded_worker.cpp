@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <future>
 
 namespace hearsay::chaos {
 namespace {
@@ -134,6 +135,7 @@ void RecordedWorker::note_message(const Message& message) {
   note(Received{message.sender, position_of(message.id), message.send_count, intact ? 1U : 0U,
                 message.news.exact ? 1U : 0U, adds_up(message.news) ? 1U : 0U});
   unconfirmed_[{message.sender, message.id.incarnation}] = message.id;
+  if (confirm_ == Confirm::individual) each_unconfirmed_.push_back(message.id);
   note_own_event(every_call_is_an_event_);
 
   std::optional<Carried> worst;
@@ -157,10 +159,37 @@ std::optional<Stamp> RecordedWorker::knows_of_member(WorkerId subject) {
 
 Result<> RecordedWorker::confirm_all() {
   note_confirmations();
+  std::vector<MessageId> ids = std::exchange(each_unconfirmed_, {});
+  held_back_ = 0;
   for (const auto& [source, id] : std::exchange(unconfirmed_, {})) {
+    if (confirm_ == Confirm::manual) ids.push_back(id);
+  }
+  if (confirm_ == Confirm::individual) std::ranges::shuffle(ids, random_);
+  for (const MessageId& id : ids) {
     if (auto confirmed = worker_->confirm(id); !confirmed) return confirmed;
   }
   return {};
+}
+
+// The record has the held message's channel as confirmed only up to the one before it, which is
+// all that its sender may be told.
+Result<> RecordedWorker::confirm_all_but_one() {
+  if (each_unconfirmed_.size() == held_back_) return confirm_all();
+  const MessageId held =
+      each_unconfirmed_[held_back_ + random_() % (each_unconfirmed_.size() - held_back_)];
+  std::erase(each_unconfirmed_, held);
+  decltype(unconfirmed_) later;
+  later.swap(unconfirmed_);
+  for (const auto& [source, id] : later) {
+    if (id.sender != held.sender) unconfirmed_.emplace(source, id);
+  }
+  std::erase_if(later, [&](const auto& entry) { return entry.first.first != held.sender; });
+  note(Confirming{held.sender, {held.incarnation, held.number - 1}});
+  Result<> result = confirm_all();
+  unconfirmed_ = std::move(later);
+  each_unconfirmed_.push_back(held);
+  held_back_ = 1;
+  return result;
 }
 
 Result<Stamp> RecordedWorker::tick(std::size_t count) {
@@ -191,11 +220,12 @@ Result<> RecordedWorker::flush(Deadline deadline) {
   return result;
 }
 
-Result<> RecordedWorker::close(Deadline deadline) {
-  if (confirm_ == Confirm::automatic) note_confirmations();
+Result<> RecordedWorker::close(Deadline deadline, bool from_another_thread) {
+  if (confirm_ == Confirm::automatic && !from_another_thread) note_confirmations();
   note(Alive{wall_now()});  // So that a gap before the call is not taken for waiting in it.
   note(Calling{Call::close});
-  Result<> result = worker_->close(deadline);
+  const auto launch = from_another_thread ? std::launch::async : std::launch::deferred;
+  Result<> result = std::async(launch, [&] { return worker_->close(deadline); }).get();
   note_if_timed_out(result, deadline);
   outcomes();
   note(Closed{wall_now(), error_of(result)});

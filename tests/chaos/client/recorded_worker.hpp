@@ -22,12 +22,15 @@ class RecordedWorker {
   // Without a deadline these do not wait.
   Result<MessageId> send(WorkerId peer, std::size_t bytes, std::optional<Deadline> deadline = {});
   Result<Message> receive(std::optional<Deadline> deadline = {});
-  // With `Confirm::manual`: confirms all that has been received.
+  // Unless that is automatic: confirms all that has been received.
   Result<> confirm_all();
+  // With `Confirm::individual`: the same in any order, but for one that came since the last time.
+  Result<> confirm_all_but_one();
   Result<Stamp> tick(std::size_t count = 1);
   std::vector<Outcome> outcomes();
   Result<> flush(Deadline deadline);
-  Result<> close(Deadline deadline);
+  // Another thread's `close` must not confirm this thread's last message.
+  Result<> close(Deadline deadline, bool from_another_thread = false);
 
   // Reads its own row for itself and `subjects`.
   void read_row(std::span<const WorkerId> subjects);
@@ -77,6 +80,8 @@ class RecordedWorker {
   std::uint64_t send_count_ = 0;
   // The last message received from each incarnation of a sender, until it is confirmed.
   std::map<std::pair<WorkerId, Incarnation>, MessageId> unconfirmed_;
+  std::vector<MessageId> each_unconfirmed_;  // With `Confirm::individual`.
+  std::size_t held_back_ = 0;                // The first so many of those.
   Stamp own_;
   Probe last_learnt_;  // From a query. The next message must carry it.
   std::vector<Probe> probes_;

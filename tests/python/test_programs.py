@@ -1,0 +1,100 @@
+"""What only a whole program shows: how it exits, and how it runs under gevent."""
+
+import subprocess
+import sys
+import textwrap
+
+import pytest
+from conftest import PATIENCE, eventually, fates
+
+from hearsay import Cause, Fate
+
+
+def run(fleet, program):
+    source = f"FLEET = {str(fleet)!r}\n" + textwrap.dedent(program)
+    command = [sys.executable, "-X", "dev", "-c", source]
+    result = subprocess.run(command, timeout=PATIENCE, capture_output=True, text=True)
+    assert result.returncode == 0 and "Error" not in result.stderr, result.stderr
+    return result.stdout
+
+
+LAST_ACTS = {
+    "finalizer": """
+        class Owner:
+            def __del__(self, worker=worker):
+                worker.close()
+        owner = Owner()""",
+    "atexit": """
+        atexit.register(worker.close)""",
+    "late thread": """
+        threading.Thread(target=lambda: (threading.main_thread().join(), worker.close())).start()""",
+}
+
+
+@pytest.mark.parametrize("last_act", LAST_ACTS)
+def test_closing_works_while_the_interpreter_exits(fleet, w0, last_act):
+    w0.send(1, b"x")
+    start = """
+        import atexit, threading, hearsay
+        worker = hearsay.Worker(FLEET, "w1")
+        worker.receive()"""
+    run(fleet, start + LAST_ACTS[last_act])
+    assert fates(w0) == [Fate.DELIVERED]
+    eventually(lambda: w0.presence(1).cause is Cause.CLOSED)
+
+
+def test_a_daemon_thread_may_be_sending_at_exit(fleet):
+    # Development mode stops the interpreter if memory is freed without the GIL.
+    program = """
+        import threading, time, hearsay
+        worker = hearsay.Worker(FLEET, "w0")
+        def flood():
+            while True:
+                worker.send(3, bytearray(1 << 20))
+        threading.Thread(target=flood, daemon=True).start()
+        while worker.stats().refused == 0:
+            time.sleep(0.01)
+        class Lingerer:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.3)  # The sender's wait ends meanwhile.
+        time.lingerer = Lingerer()"""
+    run(fleet, program)
+
+
+def test_every_wait_lets_other_greenlets_run(fleet_file):
+    # Each wait here ends only by what another greenlet does.
+    program = """
+        from gevent import monkey; monkey.patch_all()
+        import gevent, hearsay
+        agents = gevent.spawn_later(0.01, lambda: [hearsay.Agent(FLEET, m) for m in ("m0", "m1")])
+        a, b = (hearsay.Worker(FLEET, name, timeout=None) for name in ("w0", "w1"))
+        reader = gevent.spawn(lambda: sum(1 for _ in b))
+        a.send(1, b"")
+        a.flush()
+        late = gevent.spawn_later(0.01, hearsay.Worker, FLEET, "w3")
+        for _ in range(20):
+            a.send(3, bytes(1 << 20))
+        gevent.spawn(lambda: sum(1 for _ in late.get()))
+        a.send(1, b"")
+        a.close(None)
+        b.close()
+        gevent.spawn_later(0.01, agents.get()[0].stop)
+        agents.get()[0].wait()
+        print(reader.get(), {outcome.fate.name for outcome in a.outcomes()})"""
+    assert run(fleet_file, program) == "2 {'DELIVERED'}\n"
+
+
+def test_a_greenlet_confirms_no_message_of_another(fleet, w0):
+    for _ in range(2):
+        w0.send(1, b"x")
+    program = """
+        from gevent import monkey; monkey.patch_all()
+        import gevent, gevent.event, hearsay
+        worker, taken = hearsay.Worker(FLEET, "w1"), gevent.event.Event()
+        slow = gevent.spawn(lambda: (worker.receive(), taken.set(), gevent.sleep(600)))
+        taken.wait()
+        worker.receive()
+        slow.kill()
+        worker.close()"""
+    run(fleet, program)
+    assert fates(w0) == [Fate.UNKNOWN] * 2
