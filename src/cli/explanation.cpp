@@ -23,27 +23,32 @@ std::string describe_life(const Names& names, const Presence& presence) {
       pattern = "{worker} has never started: the agent of {machine} has not seen it open.";
       break;
     case Cause::closed:
-      pattern = "{worker} on {machine} closed {age} ago, at {time}.";
+      pattern = "{worker} on {machine} closed {when}.";
       break;
     case Cause::crashed:
-      pattern = "{worker} on {machine} crashed: it ended without closing {age} ago, at {time}.";
+      pattern = "{worker} on {machine} crashed: it ended without closing {when}.";
       break;
     case Cause::stalled:
       pattern =
           "{worker} on {machine} is stalled: its process exists, but has not called the library "
-          "for {age}, since {time}. It may be stopped, hung or busy.";
+          "{since}. It may be stopped, hung or busy.";
       break;
     case Cause::machine_unheard:
       pattern =
           "{worker} is out of reach: its machine {machine} is not heard, and it has shown no life "
-          "for {age}, since {time}. The machine or its agent may be down or cut off; the worker "
+          "{since}. The machine or its agent may be down or cut off; the worker "
           "itself may still run.";
       break;
   }
+  std::string when = "at a time that is not known here";
+  std::string since = "for a time that is not known here";
+  if (const Duration age = presence.silent_for; age != kUnknownAge) {
+    when = fmt::format("{} ago, at {}", rough(age), utc_time(age));
+    since = fmt::format("for {}, since {}", rough(age), utc_time(age));
+  }
   return fmt::format(fmt::runtime(pattern), fmt::arg("worker", names.worker(presence.worker)),
-                     fmt::arg("machine", names.home_of(presence.worker)),
-                     fmt::arg("age", rough(presence.silent_for)),
-                     fmt::arg("time", utc_time(presence.silent_for)));
+                     fmt::arg("machine", names.home_of(presence.worker)), fmt::arg("when", when),
+                     fmt::arg("since", since));
 }
 
 std::string who(const Names& names, const Holder& holder) {
@@ -72,8 +77,9 @@ void describe_knowledge(const Names& names, const Explanation& explanation,
                         std::vector<std::string>& lines) {
   describe_hearers(names, explanation.current, "it", lines);
   if (!explanation.current.holders.empty()) {
-    lines.push_back(fmt::format("Another worker last learnt something new of it {} ago.",
-                                rough(explanation.presence.unheard_for)));
+    if (const Duration age = explanation.presence.unheard_for; age != kUnknownAge)
+      lines.push_back(
+          fmt::format("Another worker last learnt something new of it {} ago.", rough(age)));
   } else if (explanation.presence.incarnation != 0) {
     lines.emplace_back("No running worker is known to have heard of its current incarnation.");
     describe_hearers(names, explanation.previous, "an earlier incarnation", lines);

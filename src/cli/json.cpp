@@ -9,7 +9,8 @@ void print_json(const Json& value) {
   fmt::print("{}\n", value.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
-double milliseconds(Duration duration) {
+Json milliseconds(Duration duration) {
+  if (duration == kUnknownAge) return {};
   return static_cast<double>(std::chrono::round<std::chrono::microseconds>(duration).count()) / 1e3;
 }
 

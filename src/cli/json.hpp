@@ -16,7 +16,8 @@ using http::stamp_json;
 
 void print_json(const Json& value);
 
-double milliseconds(Duration duration);
+// Null for an age that is not known.
+Json milliseconds(Duration duration);
 
 Json coverage_json(const Coverage& coverage);
 Json presence_json(const Names& names, const Presence& presence);

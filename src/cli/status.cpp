@@ -72,7 +72,9 @@ void print_network(const Names& names, const Status& status, bool all) {
   for (const MachineStatus& machine : status.machines) {
     if (machine.heard && !all && status.machines.size() > kMachinesListed) continue;
     machines.add({names.machine(machine.machine), machine.witness ? "yes" : "no",
-                  machine.heard ? "yes" : "not for " + rough(machine.unheard_for),
+                  machine.heard                        ? "yes"
+                  : machine.unheard_for == kUnknownAge ? "not since this agent started"
+                                                       : "not for " + rough(machine.unheard_for),
                   describe_route(names, status, machine)});
   }
   machines.print_section();

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <hearsay/answers.hpp>
 
 #include "fleet/text.hpp"
 
@@ -32,6 +33,7 @@ void Table::print_section() const {
 }
 
 std::string rough(Duration duration) {
+  if (duration == kUnknownAge) return "unknown";
   const double seconds = std::chrono::duration<double>(duration).count();
   if (seconds < 0.01) return fmt::format("{:.1f} ms", seconds * 1000);
   if (seconds < 1) return fmt::format("{:.0f} ms", seconds * 1000);

@@ -41,7 +41,10 @@ std::size_t number(const Request& request, const std::string& name, std::size_t 
   return *value;
 }
 
-std::int64_t in_ms(Duration duration) { return std::chrono::floor<milliseconds>(duration).count(); }
+Json in_ms(Duration duration) {
+  return duration == kUnknownAge ? Json()
+                                 : Json(std::chrono::floor<milliseconds>(duration).count());
+}
 
 Json presence_json(const Presence& presence) {
   return {{"id", presence.worker},

@@ -16,8 +16,8 @@ constexpr auto kStalledAfter = std::chrono::seconds(1);
 
 // An age that is not known is the longest there is.
 double seconds(Duration duration) {
-  return duration == Duration::max() ? std::numeric_limits<double>::infinity()
-                                     : std::chrono::duration<double>(duration).count();
+  return duration == kUnknownAge ? std::numeric_limits<double>::infinity()
+                                 : std::chrono::duration<double>(duration).count();
 }
 
 // Empty if the agent is ready.
