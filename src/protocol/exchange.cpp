@@ -107,7 +107,7 @@ void Exchange::tick(unsigned phase) {
   }
   residents.sweep();
   inbound.status_delay.tick(network_.pacer.batching(), context_.topology.dimensions() > 1,
-                            context_.strain());
+                            sessions.timing().ack_delay(false));
 
   for (std::size_t index = 0; phase == 0 && index < network_.routes.machine_limit(); ++index) {
     const auto machine = static_cast<MachineId>(index);
@@ -126,7 +126,7 @@ void Exchange::tick(unsigned phase) {
   pulls.tick();
   roster.review_news(network_.routes);
   gossip.tick(phase);
-  if (++ticks_ % context_.strain() != 0) return;
+  if (++ticks_ % context_.cpu.stretch(Work::messages) != 0) return;
   reviewed_at_ = now;
   outbound.review(true);
 }
@@ -134,12 +134,11 @@ void Exchange::tick(unsigned phase) {
 void Exchange::serve() {
   // A receiver that has just started should not wait for the next tick.
   if (roster_version_ != roster.version() &&
-      context_.now - reviewed_at_ >= kReviewGap * context_.slowdown) {
+      context_.now - reviewed_at_ >= context_.cpu.period(Work::claims, kReviewGap)) {
     roster_version_ = roster.version();
     reviewed_at_ = context_.now;
     outbound.review(false);
   }
-  outbound.resume_backlogs();
   sessions.serve();
   subscriptions.update();
   holders.update();
@@ -154,10 +153,10 @@ bool Exchange::is_refilling() const {
 Time Exchange::next_due() const {
   if (is_refilling()) return context_.now;
   const Time review = roster_version_ != roster.version()
-                          ? reviewed_at_ + kReviewGap * context_.slowdown
+                          ? reviewed_at_ + context_.cpu.period(Work::claims, kReviewGap)
                           : kEndOfTime;
-  return std::min({sessions.next_due(), outbound.next_due(), holders.next_due(),
-                   reporter.next_due(), gossip.next_due(), review});
+  return std::min(
+      {sessions.next_due(), holders.next_due(), reporter.next_due(), gossip.next_due(), review});
 }
 
 bool Exchange::has_unread() const {

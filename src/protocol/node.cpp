@@ -242,7 +242,7 @@ Wait RunningNode::plan_wait(Time frames_due) {
       (now >= look_again_at_ && exchange_.inbound.take_heard() && exchange_.has_unread())) {
     if (now >= look_again_at_) look_again_at_ = now + kLookAgain;
   }
-  const bool looking = now < look_again_at_;
+  const bool looking = now < look_again_at_ && !exchange_.inbound.awaits_reading();
   if (looking) until = std::min(until, look_again_at_);
   if (until > now && !exchange_.listen(looking ? kRingForSends : kRingForSends | kRingForRest))
     until = now;

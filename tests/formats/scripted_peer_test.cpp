@@ -199,7 +199,7 @@ TEST_F(ScriptedPeer, AStatusGivesOutcomes) {
   join();
   for (int count = 0; count < 3; ++count) ASSERT_TRUE(host.worker->try_send(1, {}, host.now));
   ASSERT_TRUE(heard(fields(U16{0}, U16{1}, kRemote, step(kRemote, local()), Var{1})));
-  say_in_session(record(33, U16{0}, U16{1}, kRemote, U8{4}, step(kRemote, local()), step(0, 3),
+  say_in_session(record(33, U16{0}, U16{1}, kRemote, U8{3 * 2}, step(kRemote, local()), step(0, 3),
                         Var{0}, step(3, 1), Var{0}, step(3, 2)));
   std::vector<Fate> fates;
   for (const Outcome& outcome : host.worker->ledger().outcomes()) fates.push_back(outcome.fate);
@@ -208,13 +208,13 @@ TEST_F(ScriptedPeer, AStatusGivesOutcomes) {
 
 TEST_F(ScriptedPeer, AsksNominationsAndRowsAreUnderstood) {
   join();
-  say_in_session(fields(record(34, U16{1}, U16{0}, Binding{77}), record(35, Var{1}),
+  say_in_session(fields(record(34, U16{1}, U16{0}, Binding{77}, Var{0}, Var{0}), record(35, Var{1}),
                         record(36, Var{kEpoch}, Var{1}, Var{1}, step(kEpoch, kRemote), Var{12},
                                Var{0}, difference(lane, 0, {local(), 1}))));
   EXPECT_EQ(queries().knows(1, 1, host.now).stamp, (Stamp{kRemote, 12}));
   EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 1}));
-  EXPECT_TRUE(
-      heard(record(33, U16{1}, U16{0}, Binding{77}, U8{5}, step(77, 0), Var{0}, Var{0}, Var{0})));
+  EXPECT_TRUE(heard(
+      record(33, U16{1}, U16{0}, Binding{77}, U8{4 * 2}, step(77, 0), Var{0}, Var{0}, Var{0})));
 }
 
 TEST_F(ScriptedPeer, ReportsGiveRowsAndOneThatIsLostIsAskedFor) {

@@ -31,9 +31,15 @@ TEST(WireFormat, TheEncodersAreUnchanged) {
   show("the head of a run that is resent, with the machine row", [&](Buffer& out) {
     RunHeader{kName, kBinding, {kSender, 1}, Knowledge::machine_row, false, true}.put(out);
   });
+  show("the head of a run that asks for room", [&](Buffer& out) {
+    RunHeader{kName, kBinding, {kSender, 1}, Knowledge::unchanged, true, false, {{64, 4000}}}.put(
+        out);
+  });
+  show("a status that grants room", [&](Buffer& out) {
+    ChannelStatus{kName, kBinding, Reception::open, {kSender, 9}, {kSender, 6}, {}, 4000}.put(out);
+  });
   for (const auto& [title, reception] : {std::pair{"status: open", Reception::open},
                                          {"status: retry", Reception::retry},
-                                         {"status: full", Reception::full},
                                          {"status: stopping", Reception::stopping},
                                          {"status: ended", Reception::ended},
                                          {"status: forgotten", Reception::forgotten}}) {

@@ -89,7 +89,10 @@ TEST_F(Valves, NewLanesAreToldSoonAfterAStorm) {
 }
 
 TEST_F(Valves, AStarvedMachineTellsFewLanesAtATime) {
-  context->slowdown = 16;
+  for (; context->cpu.stretch(Work::claims) < 16; context->now += kSecond / 4) {
+    for (int stall = 0; stall < 2; ++stall) context->cpu.note_lateness(kSecond);
+    context->cpu.review(context->now);
+  }
   const int sent = count_first_rows(make_row());
   EXPECT_GT(sent, 0);
   EXPECT_LT(sent, 5);

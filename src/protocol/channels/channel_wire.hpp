@@ -2,7 +2,8 @@
 // lost with its session, or repeated after one, changes no outcome.
 #pragma once
 
-#include "protocol/channels/channel_state.hpp"
+#include "protocol/residents/reception.hpp"
+#include "protocol/residents/room_grants.hpp"
 
 namespace hearsay {
 
@@ -29,13 +30,16 @@ struct RunHeader {
   // Every earlier message is accepted or given up. Otherwise the one just before must be accepted.
   bool leads = false;
   bool resent = false;
+  std::optional<RoomRequest> request = {};  // Last, and of a fixed size, so it can be patched.
 
   void put(Buffer& out) const {
     out.fixed(name);
     out.fixed(binding);
     out.step(binding, first.incarnation);
     out.varint(first.number);
-    out.byte(static_cast<unsigned>(knowledge) | (leads ? 4U : 0U) | (resent ? 8U : 0U));
+    out.byte(static_cast<unsigned>(knowledge) | (leads ? 4U : 0U) | (resent ? 8U : 0U) |
+             (request ? 16U : 0U));
+    if (request) out.fixed(*request);
   }
   static RunHeader take(Reader& in) {
     RunHeader run;
@@ -46,6 +50,7 @@ struct RunHeader {
     run.knowledge = static_cast<Knowledge>(bits & 3);
     run.leads = (bits & 4) != 0;
     run.resent = (bits & 8) != 0;
+    if ((bits & 16) != 0) run.request = in.fixed<RoomRequest>();
     if (run.first.incarnation == 0 || run.name.sender >= kMaxWorkers) in.fail();
     return run;
   }
@@ -59,11 +64,14 @@ struct ChannelStatus {
   Mark accepted;
   Mark confirmed;
   Mark read;  // Only if the binding has ended.
+  // If the channel needs grants: the bytes of letters after `accepted` that it may send.
+  std::optional<std::uint32_t> room = {};
 
   void put(Buffer& out) const {
     out.fixed(name);
     out.fixed(binding);
-    out.byte(static_cast<unsigned>(reception));
+    out.byte(static_cast<unsigned>(reception) << 1 | (room ? 1U : 0U));
+    if (room) out.varint(*room);
     put_mark(out, accepted, {binding, 0});
     put_mark(out, confirmed, accepted);
     if (reception == Reception::ended) put_mark(out, read, accepted);
@@ -72,8 +80,9 @@ struct ChannelStatus {
     ChannelStatus status;
     status.name = in.fixed<ChannelName>();
     status.binding = in.fixed<Binding>();
-    status.reception =
-        static_cast<Reception>(in.below(static_cast<unsigned>(Reception::forgotten) + 1));
+    const auto bits = in.below<unsigned>((static_cast<unsigned>(Reception::forgotten) + 1) << 1);
+    status.reception = static_cast<Reception>(bits >> 1);
+    if ((bits & 1) != 0) status.room = in.below<std::uint32_t>(std::uint64_t{1} << 32);
     status.accepted = take_mark(in, {status.binding, 0});
     status.confirmed = take_mark(in, status.accepted);
     if (status.reception == Reception::ended) status.read = take_mark(in, status.accepted);

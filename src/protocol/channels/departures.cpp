@@ -10,11 +10,28 @@ bool is_large(const Waiting& message) { return message.envelope.length > kLarges
 
 }  // namespace
 
+// The receiver's ring is most likely as large as this machine's.
+std::size_t Departures::ungranted_bytes() const {
+  return std::min<std::size_t>(context_.tuning.transport.ungranted_bytes,
+                               context_.plan.geometry.inbox_bytes / 64);
+}
+
+bool Departures::has_room(const Outbox& outbox, const Channel& channel) const {
+  const std::size_t bytes = channel.flight_bytes + outbox.message(channel.cursor).letter();
+  if (channel.granted) return bytes <= channel.room;
+  return bytes <= outbox.message(channel.head).letter() + ungranted_bytes();
+}
+
 // The lanes keep no order between them, so a channel changes lanes only with nothing in flight.
-bool Departures::may_follow(const Channel& channel, const Waiting& message) {
-  if (!channel.in_flight()) return true;
-  const Mark next{channel.last_in_flight.incarnation, channel.last_in_flight.number + 1};
-  return message.envelope.mark == next && (channel.lane == 1 || !is_large(message));
+bool Departures::may_leave(const Outbox& outbox, const Channel& channel) const {
+  if (channel.cursor == kNoMessage || !has_room(outbox, channel)) return false;
+  const Waiting& message = outbox.message(channel.cursor);
+  return !channel.in_flight() || (message.follows && (channel.lane == 1 || !is_large(message)));
+}
+
+RoomRequest Departures::request_of(const Outbox& outbox, const Channel& channel) {
+  if (channel.cursor == kNoMessage) return {};
+  return {outbox.message(channel.cursor).letter(), channel.bytes - channel.flight_bytes};
 }
 
 Knowledge Departures::choose_knowledge(const Session& session, const Lane& lane, Resident& sender,
@@ -38,23 +55,27 @@ void Departures::put_knowledge(Session& session, Lane& lane, Resident& sender, K
   context_.count_knowledge(&Metrics::difference_bytes, size);
 }
 
-std::size_t Departures::send_run(Session& session, Resident& sender, WorkerId receiver) {
+bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
   const Waiting* message = &outbox.message(channel.cursor);
   if (!channel.in_flight()) channel.lane = is_large(*message) ? 1 : 0;
   Lane& lane = session.lane(channel.lane);
-  if (!session.has_room(lane)) return 0;
+  if (!session.has_room(lane)) return false;
 
   // All that the sender knew when it submitted these messages was published before them.
   sender.absorb([&](WorkerId column) { holders_.touch(column); });
   piggyback_.put_changed_rows(session, lane);
+  // It asks for room well before it has used up what it may send without.
+  const bool asks = channel.granted ||
+                    channel.bytes - outbox.message(channel.head).letter() > ungranted_bytes() / 2;
   const RunHeader run{.name = {sender.id, receiver},
                       .binding = channel.state.binding,
                       .first = message->envelope.mark,
                       .knowledge = choose_knowledge(session, lane, sender, channel),
                       .leads = !channel.in_flight(),
-                      .resent = message->envelope.mark <= channel.state.left};
+                      .resent = message->envelope.mark <= channel.state.left,
+                      .request = asks ? std::optional(RoomRequest{}) : std::nullopt};
   const bool exact = run.knowledge != Knowledge::machine_row;
   // A resent run may be overtaken or lost after its messages are known to be accepted.
   channel.row_version = exact && !run.resent ? sender.row.version() : 0;
@@ -62,8 +83,9 @@ std::size_t Departures::send_run(Session& session, Resident& sender, WorkerId re
   static constexpr Envelope kBeforeFirst;
   const Envelope* last = &kBeforeFirst;
   std::uint64_t count = 0;
-  const std::size_t size = put_record(lane.out, Record::run, [&] {
+  put_record(lane.out, Record::run, [&] {
     run.put(lane.out);
+    const std::size_t header_end = lane.out.size();
     put_knowledge(session, lane, sender, run.knowledge);
     for (const std::size_t limit = lane.out.size() + kRunBytes; lane.out.size() < limit;) {
       lane.out.step(last->event, message->envelope.event);
@@ -72,20 +94,21 @@ std::size_t Departures::send_run(Session& session, Resident& sender, WorkerId re
       outbox.copy_payload(*message, lane.out);
       last = &message->envelope;
       ++count;
-      channel.last_in_flight = last->mark;
+      channel.flight_bytes += message->letter();
       channel.cursor = message->next;
-      if (channel.cursor == kNoMessage || last->mark == channel.state.left) break;
+      if (last->mark == channel.state.left || !may_leave(outbox, channel)) break;
       message = &outbox.message(channel.cursor);
-      if (!may_follow(channel, *message)) break;
     }
+    if (asks) lane.out.patch(header_end - sizeof(RoomRequest), request_of(outbox, channel));
   });
+  channel.requested = asks && channel.cursor != kNoMessage;
   lane.expedite();
   exact ? valve_.note_exact(count) : lane.require_machine_row();
   channel.state.left = std::max(channel.state.left, last->mark);
   outbox.commit(receiver);
   (run.resent ? context_.metrics.messages_resent : context_.metrics.messages_sent) += count;
   if (receiver != sender.id) nominations_.note_sent(sender, session.peer, *last);
-  return size;
+  return true;
 }
 
 }  // namespace hearsay

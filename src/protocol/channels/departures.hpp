@@ -20,14 +20,16 @@ class Departures {
         nominations_(nominations),
         snapshot_timer_(snapshot_timer) {}
 
-  // Whether the message can go behind those that are in flight. If not, it waits until they are
-  // accepted, and then leads.
-  static bool may_follow(const Channel& channel, const Waiting& message);
-  // Sends some messages from the channel's cursor, and returns the bytes written: 0 if their lane
-  // has no room.
-  std::size_t send_run(Session& session, Resident& sender, WorkerId receiver);
+  // Whether the receiver has room for the message at the channel's cursor.
+  [[nodiscard]] bool has_room(const Outbox& outbox, const Channel& channel) const;
+  // Whether that message can go now. If not, it waits until those in flight are accepted.
+  [[nodiscard]] bool may_leave(const Outbox& outbox, const Channel& channel) const;
+  static RoomRequest request_of(const Outbox& outbox, const Channel& channel);
+  // Sends some messages from the channel's cursor, unless their lane has no room.
+  bool send_run(Session& session, Resident& sender, WorkerId receiver);
 
  private:
+  [[nodiscard]] std::size_t ungranted_bytes() const;
   Knowledge choose_knowledge(const Session& session, const Lane& lane, Resident& sender,
                              const Channel& channel);
   void put_knowledge(Session& session, Lane& lane, Resident& sender, Knowledge form);

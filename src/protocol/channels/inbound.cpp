@@ -3,6 +3,14 @@
 #include <ranges>
 
 namespace hearsay {
+namespace {
+
+// A letter that can never fit would hold up all who wait behind it.
+bool is_sane(RoomRequest request, const Geometry& geometry) {
+  return request.next <= letter_bytes(geometry.max_message_bytes);
+}
+
+}  // namespace
 
 // The marks of an ended binding stay as they are until its sender moves on to another, which it
 // does only once it has no message open under this one.
@@ -55,9 +63,10 @@ bool Inbound::fill(Session& session) {
       Correspondent& other = receiver->correspondents[name.sender];
       if (other.machine != session.peer || !std::exchange(other.owed, false)) return;
       ChannelStatus status = status_of(receiver, name, other.binding);
-      if (status.reception == Reception::open && other.retry != Retry::none) {
-        status.reception = other.retry == Retry::waiting ? Reception::full : Reception::retry;
-        if (other.retry == Retry::invited) other.retry = Retry::none;
+      if (status.reception == Reception::open) {
+        status.room = receiver->grants.room_of(name.sender);
+        if (std::exchange(other.turned_away, false)) status.reception = Reception::retry;
+        if (status.room) session.small().expedite();
       }
       other.satisfied =
           status.reception == Reception::ended ||
@@ -94,7 +103,7 @@ Resident* Inbound::address(Session& session, ChannelName name, Binding binding) 
     other.owed = false;
     // After a move two machines speak for the sender, and the other may have had this one's call
     // to try again.
-    if (other.binding != 0 && other.retry == Retry::none) other.retry = Retry::invited;
+    if (other.binding != 0) other.turned_away = true;
   }
   other.binding = binding;
   owe_status(*receiver, name.sender);
@@ -105,9 +114,15 @@ void Inbound::on_asks(Session& session, Reader& in) {
   while (!in.empty()) {
     const auto name = in.fixed<ChannelName>();
     const auto binding = in.fixed<Binding>();
-    if (!in.ok() || name.sender >= kMaxWorkers || !context_.has_column(name.sender))
+    const RoomRequest request{in.below<std::uint32_t>(~0U), in.below<std::uint32_t>(~0U)};
+    if (!in.ok() || name.sender >= kMaxWorkers || !is_sane(request, context_.plan.geometry) ||
+        !context_.has_column(name.sender)) {
       return in.fail();
-    address(session, name, binding);
+    }
+    Resident* receiver = address(session, name, binding);
+    if (receiver == nullptr || request.next == 0) continue;
+    receiver->grants.request(name.sender, request, session.round_trip(), context_.now);
+    grant_room(*receiver);
   }
 }
 
@@ -118,9 +133,17 @@ void Inbound::on_nominations(Reader& in) {
   }
 }
 
-void Inbound::turn_away(Resident& receiver, WorkerId sender) {
-  if (std::exchange(receiver.correspondents[sender].retry, Retry::waiting) != Retry::waiting) {
-    receiver.turned_away.push_back(sender);
+bool Inbound::has_room(Resident& receiver, std::size_t kept, std::size_t payload_bytes) {
+  return receiver.inbox.has_room(payload_bytes) &&
+         (kept == 0 || receiver.inbox.level().room >= kept + letter_bytes(payload_bytes));
+}
+
+void Inbound::grant_room(Resident& receiver) {
+  senders_.clear();
+  receiver.grants.serve(receiver.inbox.level(), context_.now, senders_);
+  for (const WorkerId sender : senders_) {
+    owe_status(receiver, sender);
+    sessions_.wake(receiver.correspondents[sender].machine, context_.now);
   }
 }
 
@@ -171,13 +194,18 @@ News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
   return {News::Verdict::newer, static_cast<std::uint32_t>(count), true};
 }
 
-void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, unsigned hops,
+void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Session& session,
                     Reader& in) {
   const WorkerId sender = run.name.sender;
   const Mark before = receiver.mailbox.contact(sender).accepted.load().mark;
   if (!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) {
-    return turn_away(receiver, sender);
+    receiver.correspondents[sender].turned_away = true;
+    return;
   }
+  RoomGrants& grants = receiver.grants;
+  const std::size_t kept = grants.has_claims() ? grants.kept_from(sender) : 0;
+  std::size_t used = 0;
+  std::size_t refused = 0;
   Letterhead letter{.sender = sender, .mark = run.first, .arrived_at = context_.now};
   std::uint64_t queued = 0;
   for (bool merged = false; !in.empty(); ++letter.mark.number) {
@@ -187,9 +215,10 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, un
         in.take(in.below(context_.plan.geometry.max_message_bytes + std::size_t{1}));
     if (!in.ok()) break;
     const bool repeated = letter.mark <= before;
-    if (!repeated && !receiver.inbox.has_room(payload.size())) {
+    if (!repeated && !has_room(receiver, kept, payload.size())) {
       ++context_.metrics.messages_turned_away;
-      turn_away(receiver, sender);
+      receiver.correspondents[sender].turned_away = true;
+      refused = letter_bytes(payload.size());
       break;
     }
     // A repeat's knowledge is merged too, since the next run says only what changed after it.
@@ -205,7 +234,14 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, un
     receiver.inbox.append(letter, payload);
     letter.verdict = News::Verdict::nothing_newer;
     letter.news_count = 0;
+    used += letter_bytes(payload.size());
     ++queued;
+  }
+  if (queued != 0 && grants.has_claims()) grants.use(sender, used, context_.now);
+  if (refused != 0) {
+    grants.refuse(sender, refused, session.round_trip(), context_.now);
+  } else if (run.request) {
+    grants.request(sender, *run.request, session.round_trip(), context_.now);
   }
   if (queued == 0) return;
   receiver.inbox.publish(sender, {letter.mark.incarnation, letter.mark.number - 1});
@@ -213,17 +249,19 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, un
   status_delay.note_arrival(run.name);
   context_.metrics.messages_accepted += queued;
   context_.metrics.messages_exact += letter.exact * queued;
-  context_.metrics.message_hops += std::max(hops, 1U) * queued;
+  context_.metrics.message_hops += std::max(session.hops, 1U) * queued;
 }
 
 void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
   const RunHeader run = RunHeader::take(in);
   const Row* row = nullptr;
-  if (!in.ok() || !context_.has_column(run.name.sender) || !read_knowledge(run, lane, in, row)) {
+  if (!in.ok() || !is_sane(run.request.value_or(RoomRequest{}), context_.plan.geometry) ||
+      !context_.has_column(run.name.sender) || !read_knowledge(run, lane, in, row)) {
     return in.fail();
   }
   if (Resident* receiver = address(session, run.name, run.binding)) {
-    queue(*receiver, run, row, session.hops, in);
+    queue(*receiver, run, row, session, in);
+    if (receiver->grants.has_waiters()) grant_room(*receiver);
   }
 }
 
@@ -240,17 +278,11 @@ void Inbound::poll(Resident& resident) {
     owe_status(resident, sender);
   }
   if (resident.inbox.advance()) resident.wake_for(kMessages);
-  if (resident.turned_away.empty() ||
-      !resident.inbox.has_room(context_.plan.geometry.max_message_bytes))
-    return;
-  for (const WorkerId sender : resident.turned_away) {
-    resident.correspondents[sender].retry = Retry::invited;
-    owe_status(resident, sender);
-  }
-  resident.turned_away.clear();
+  if (resident.grants.has_claims() || resident.inbox.spilled_bytes() != 0) grant_room(resident);
 }
 
 void Inbound::tell_all(Resident& resident) {
+  resident.grants.clear();
   for (std::size_t sender = 0; sender < context_.columns; ++sender) {
     if (!resident.correspondents[sender].satisfied)
       owe_status(resident, static_cast<WorkerId>(sender));

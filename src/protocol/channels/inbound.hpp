@@ -28,6 +28,11 @@ class Inbound {
   // The worker has stopped receiving or ended, so all who wait on it must be told.
   void tell_all(Resident& resident);
 
+  // Whether some sender waits for a worker to read.
+  [[nodiscard]] bool awaits_reading() const {
+    return std::ranges::any_of(residents_,
+                               [](const auto& one) { return one->grants.has_waiters(); });
+  }
   // Whether any worker has read or confirmed since the last call.
   bool take_heard() { return std::exchange(heard_, false); }
 
@@ -37,10 +42,13 @@ class Inbound {
   void expect(ChannelName name) const;
   bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const Row*& row);
   News merge(Resident& receiver, const RunHeader& run, const Row* row);
-  void queue(Resident& receiver, const RunHeader& run, const Row* row, unsigned hops, Reader& in);
+  void queue(Resident& receiver, const RunHeader& run, const Row* row, Session& session,
+             Reader& in);
   Resident* address(Session& session, ChannelName name, Binding binding);
   void owe_status(Resident& receiver, WorkerId sender);
-  void turn_away(Resident& receiver, WorkerId sender);
+  [[nodiscard]] static bool has_room(Resident& receiver, std::size_t kept,
+                                     std::size_t payload_bytes);
+  void grant_room(Resident& receiver);
   [[nodiscard]] ChannelStatus status_of(Resident* receiver, ChannelName name,
                                         Binding binding) const;
 

@@ -3,17 +3,10 @@
 namespace hearsay {
 namespace {
 
-// Statuses come unasked. Asking again covers those that the receiver's side could not keep track
-// of.
-constexpr Time kAskAgain = kSecond;
 // After its own gap, an agent listens this long before it gives up on anybody.
 constexpr Time kCatchUp = kSecond;
-// A reader this far behind has work for many pauses to come.
-constexpr std::uint64_t kDeepQueue = 32 << 10;
-constexpr Time kBacklogPause = 250 * kMicrosecond;
 // A machine may have run for this long after its last bulletin.
 constexpr Time kRanUnheard = 9 * kTick;
-constexpr std::size_t kManyChannels = 256;
 
 }  // namespace
 
@@ -29,18 +22,31 @@ std::optional<Obstacle> Outbound::obstacle(const Channel& channel, WorkerId rece
     return channel.bound() ? std::optional(Obstacle::receiver_not_running) : std::nullopt;
   }
   if (life.binding < channel.state.binding) return Obstacle::receiver_not_running;
-  if (channel.refused) return Obstacle::receiver_stopping;
-  return channel.full ? std::optional(Obstacle::receiver_full) : std::nullopt;
+  return channel.refused ? std::optional(Obstacle::receiver_stopping) : std::nullopt;
+}
+
+// With messages in flight, a status is on its way whatever the receiver's room.
+bool Outbound::awaits_room(const Resident& sender, const Channel& channel) const {
+  return channel.granted && channel.cursor != kNoMessage && !channel.in_flight() &&
+         !departures_.has_room(sender.outbox, channel);
 }
 
 bool Outbound::can_send(const Resident& sender, const Channel& channel, WorkerId receiver) const {
-  return channel.cursor != kNoMessage && !obstacle(channel, receiver) &&
-         Departures::may_follow(channel, sender.outbox.message(channel.cursor));
+  return departures_.may_leave(sender.outbox, channel) && !obstacle(channel, receiver);
 }
 
 void Outbound::schedule(Resident& sender, WorkerId receiver) {
   Channel& channel = sender.outbox.channel(receiver);
+  if (channel.cursor == kNoMessage) return;
   const MachineId machine = machine_of(channel, receiver);
+  if (channel.granted && !channel.bound() &&
+      roster_.life(receiver).binding > channel.state.binding) {
+    channel.start_afresh();
+  }
+  if (!channel.requested && awaits_room(sender, channel)) {
+    channel.requested = true;
+    ask(sender, receiver);
+  }
   if (channel.scheduled_for == machine || !can_send(sender, channel, receiver)) return;
   channel.scheduled_for = machine;
   entry_for(work_, machine).ready.push_back({sender.id, receiver});
@@ -80,27 +86,6 @@ std::uint64_t Outbound::poll(Resident& sender) {
   return count;
 }
 
-// The channel's own count is the fresher, but includes what was read and is not yet confirmed.
-bool Outbound::feeds_backlog(const Channel& channel, WorkerId receiver) const {
-  const SendState& state = channel.state;
-  const std::uint64_t settled =
-      state.settled.incarnation == state.accepted.incarnation ? state.settled.number : 0;
-  return state.accepted.number > settled + kDeepQueue &&
-         context_.view.vitals(receiver).unread.load() > kDeepQueue;
-}
-
-void Outbound::resume_backlogs() {
-  if (context_.now < resume_at_) return;
-  resume_at_ = kEndOfTime;
-  for (const ChannelName name : paused_) {
-    Resident* sender = residents_.find(name.sender);
-    if (sender == nullptr) continue;
-    sender->outbox.channel(name.receiver).scheduled_for = kNoMachine;
-    schedule(*sender, name.receiver);
-  }
-  paused_.clear();
-}
-
 // Sends one run, and returns whether the channel is still ready.
 bool Outbound::send_some(Session& session, ChannelName name, bool& wrote) {
   Resident* sender = residents_.find(name.sender);
@@ -114,20 +99,10 @@ bool Outbound::send_some(Session& session, ChannelName name, bool& wrote) {
   }
   if (const LifeRecord& life = roster_.life(name.receiver); life.binding != channel.state.binding) {
     channel.state.binding = life.binding;
-    channel.full = channel.refused = false;
-    channel.rewind();
+    channel.start_afresh();
   }
   channel.state.machine = session.peer;
-  const bool backlog = feeds_backlog(channel, name.receiver);
-  Budget& budget = work_[session.peer].backlog_budget;
-  if (backlog && !budget.allows(context_.now)) {
-    paused_.push_back(name);
-    resume_at_ = std::min(resume_at_, context_.now + kBacklogPause);
-    return false;
-  }
-  const std::size_t size = departures_.send_run(session, *sender, name.receiver);
-  if (size == 0) return true;
-  if (backlog) budget.spend(static_cast<double>(size));
+  if (!departures_.send_run(session, *sender, name.receiver)) return true;
   wrote = true;
   channel.stuck_since = 0;
   if (can_send(*sender, channel, name.receiver)) return true;
@@ -162,7 +137,11 @@ bool Outbound::fill(Session& session) {
       if (channel.state.machine != session.peer) return;
       out.fixed(name);
       out.fixed(channel.state.binding);
+      out.varint(awaits_room(*sender, channel) ? sender->outbox.message(channel.cursor).letter()
+                                               : 0);
+      out.varint(channel.bytes);
     });
+    session.small().expedite();
   }
   return !work.ready.empty() || !work.asks.empty();
 }
@@ -202,8 +181,11 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
   }
   outbox.commit(receiver);
 
-  const bool was_full = std::exchange(channel.full, status.reception == Reception::full);
-  if (was_full || status.reception != Reception::open) channel.rewind();
+  if (status.reception != Reception::open) channel.rewind();
+  channel.granted = status.room.has_value();
+  channel.room = status.room.value_or(0);
+  // A grant that is too small was for a message that has since been given up.
+  if (channel.room != 0) channel.requested = false;
   channel.record_full = !recorded;
   channel.quiet_since = context_.now;
   schedule(sender, receiver);
@@ -224,9 +206,8 @@ void Outbound::on_reset(MachineId machine) {
     for (const WorkerId receiver : sender->outbox.listed()) {
       Channel& channel = sender->outbox.channel(receiver);
       if (channel.state.machine != machine) continue;
-      channel.rewind();
       // A refusal may have come from an outdated copy of the machine. A true one is given again.
-      channel.full = channel.refused = false;
+      channel.start_afresh();
       if (channel.bound()) ask(*sender, receiver);
       schedule(*sender, receiver);
     }
@@ -254,7 +235,7 @@ bool Outbound::expire(Resident& sender, WorkerId receiver, Time since, bool unre
   if (channel.state.settled != before.settled) {
     outbox.commit(receiver);
     channel.rewind();
-    channel.full = false;
+    channel.granted = false;
   }
   return recorded;
 }
@@ -264,6 +245,8 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   Channel& channel = sender.outbox.channel(receiver);
   const MachineId machine = machine_of(channel, receiver);
   std::optional<Obstacle> found = obstacle(channel, receiver);
+  const bool full = awaits_room(sender, channel);
+  if (!found && full) found = Obstacle::receiver_full;
   // A machine can be heard and still not answer, if the way there is broken.
   const Time unanswered = sessions_.unanswered_since(machine);
   const bool mute =
@@ -290,13 +273,15 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
     channel.obstacle = Obstacle::outcomes_unread;
     if (channel.stuck_since == 0) channel.stuck_since = now;
   }
+  // Statuses come unasked. Asking covers those that the receiver's side could not keep track of.
   // A worker with many channels open asks about no more than 250 a second.
-  const Time patience = kAskAgain * static_cast<Time>(1 + sender.outbox.listed().size() / 250);
+  const Time patience = context_.tuning.transport.ask_gap *
+                        static_cast<Time>(1 + sender.outbox.listed().size() / 250);
   if (unreachable) {
     extra_links_.note_missed(machine);
-  } else if ((channel.bound() || channel.full) &&
+  } else if ((channel.bound() || full) &&
              now - channel.quiet_since >
-                 (found && !channel.full && !channel.refused ? 4 * kTick : patience)) {
+                 (found && !full && !channel.refused ? 4 * kTick : patience)) {
     ask(sender, receiver);
   }
   schedule(sender, receiver);
@@ -306,7 +291,7 @@ void Outbound::review(bool periodic) {
   if (periodic) ++reviews_;
   for (const auto& sender : residents_) {
     std::vector<WorkerId>& listed = sender->outbox.listed();
-    const bool many = listed.size() > kManyChannels;
+    const bool many = listed.size() > context_.tuning.transport.many_channels;
     std::erase_if(listed, [&](WorkerId receiver) {
       const bool its_turn = periodic && (receiver + reviews_) % 4 == 0;
       // When a zone is down, thousands wait for it. The roster says so without a cache miss each.
@@ -317,7 +302,7 @@ void Outbound::review(bool periodic) {
         if (channel.cursor != kNoMessage || its_turn) review(*sender, receiver);
         return false;
       }
-      channel.listed = channel.record_full = channel.full = channel.refused = false;
+      channel.listed = channel.record_full = channel.granted = channel.refused = false;
       channel.stuck_since = 0;
       return true;
     });

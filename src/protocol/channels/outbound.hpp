@@ -32,9 +32,6 @@ class Outbound {
   // Tries the waiting channels again, and times messages out. Call it each tick, as `periodic`, and
   // when the roster changes.
   void review(bool periodic);
-  // Call each turn, and by `next_due`.
-  void resume_backlogs();
-  [[nodiscard]] Time next_due() const { return resume_at_; }
 
   template <class Visit>
   void for_each_stuck(Visit visit) const {
@@ -52,9 +49,6 @@ class Outbound {
   struct Work {
     std::vector<ChannelName> ready;
     std::vector<ChannelName> asks;
-    // In bytes. What only lengthens a deep queue is in no hurry, and at full speed it would fill
-    // the link and both agents' turns ahead of everybody else's messages.
-    Budget backlog_budget{200'000'000, 200'000};
   };
 
   void expect(const Resident& sender, WorkerId receiver) const;
@@ -62,7 +56,7 @@ class Outbound {
   [[nodiscard]] std::optional<Obstacle> obstacle(const Channel& channel, WorkerId receiver) const;
   [[nodiscard]] bool can_send(const Resident& sender, const Channel& channel,
                               WorkerId receiver) const;
-  [[nodiscard]] bool feeds_backlog(const Channel& channel, WorkerId receiver) const;
+  [[nodiscard]] bool awaits_room(const Resident& sender, const Channel& channel) const;
   void schedule(Resident& sender, WorkerId receiver);
   bool send_some(Session& session, ChannelName name, bool& wrote);
   void ask(Resident& sender, WorkerId receiver);
@@ -78,9 +72,7 @@ class Outbound {
   Departures& departures_;
   Nominations& nominations_;
   std::uint64_t reviews_ = 0;
-  std::vector<Work> work_;           // For each machine.
-  std::vector<ChannelName> paused_;  // Backlogs that are over their budget.
-  Time resume_at_ = kEndOfTime;
+  std::vector<Work> work_;  // For each machine.
 };
 
 }  // namespace hearsay

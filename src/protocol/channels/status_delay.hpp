@@ -16,10 +16,10 @@ class StatusDelay {
       heard_on_.push_back(name);
   }
 
-  // Under strain, workers read late. A longer wait then lets one status tell of that too.
-  void tick(bool batching, bool relayed, Time strain) {
-    const bool thrifty = batching || strain > 1 || (relayed && heard_on_.size() > kFewChannels);
-    delay_ = thrifty ? 15 * kMillisecond * strain : kMillisecond;
+  // A thrifty status waits as long as the acknowledgement of its message, so one segment has both.
+  void tick(bool batching, bool relayed, Time ack_delay) {
+    const bool thrifty = batching || (relayed && heard_on_.size() > kFewChannels);
+    delay_ = thrifty ? ack_delay : kMillisecond;
     heard_on_.clear();
   }
 

@@ -24,8 +24,7 @@ class Valve {
   void spend_cells(std::size_t cells);
 
   Context& context_;
-  Budget bytes_{512 << 10, 1 << 20};
-  Time open_until_ = 0;
+  Time inexact_until_ = 0;
   // A lane must be told of every start in the fleet, in whole cells that take about 0.1
   // microseconds each at either end. While many starts are news, every row knows of others, and
   // the lane is told again and again. The machine row ends that, by telling everybody.

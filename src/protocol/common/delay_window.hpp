@@ -8,15 +8,17 @@
 
 namespace hearsay {
 
-// Once a round trip, the window moves half way to the size at which the delay would be on target.
-// A small constant is added too, so that flows which share a queue end up with equal windows.
+// Once a round trip, the window moves towards the size at which the delay would be on target. A
+// small constant is added too, so that flows which share a queue end up with equal windows.
 class DelayWindow {
  public:
   struct Bounds {
     std::size_t least;
-    std::size_t usual;  // Where it starts, and what it tends to while it is little used.
+    std::size_t usual;  // Where it starts. It grows past this only while it is used.
     std::size_t most;
     Time queueing;  // The target, on top of the path's own delay.
+    // The path's own delay is learnt, up to this. A first sample may itself have waited in a queue.
+    Time longest_base;
   };
 
   explicit DelayWindow(std::size_t bytes) : bytes_(static_cast<std::uint32_t>(bytes)) {}
@@ -25,22 +27,30 @@ class DelayWindow {
   // The round trip without queues, or 0 before the first sample.
   [[nodiscard]] Time base() const { return base_; }
 
-  void note_in_flight(std::size_t bytes) { used_ = used_ || bytes >= bytes_ / 2; }
+  void note_in_flight(std::size_t bytes) {
+    peak_ = std::max(peak_, static_cast<std::uint32_t>(bytes));
+  }
 
-  // What was sent at `sent_at` took `round_trip` to be answered.
+  // What was sent at `sent_at` took `round_trip` to be answered, which must be above 0.
   void on_sample(Time sent_at, Time round_trip, Time now, const Bounds& bounds) {
-    // A first sample may itself have waited in a queue, so no path is believed to be longer.
-    constexpr Time kLongestBase = 300 * kMillisecond;
-    base_ = std::min(base_ == 0 ? kLongestBase : base_, round_trip);
+    base_ = std::min(base_ == 0 ? bounds.longest_base : base_, round_trip);
     if (sent_at < changed_at_) return;
-    // The path may have grown longer. A flow that fills it would take its own queue for that.
-    if (!used_ || bytes_ <= 2 * bounds.least)
-      base_ = std::min({base_ + base_ / 32 + 100 * kMicrosecond, round_trip, kLongestBase});
+    const bool used = peak_ >= bytes_ / 2;
+    // The path may have grown longer. A flow that fills it would take its own queue for that, but
+    // a delay that outlasts the least window is not of this flow's making.
+    const Time unexplained = std::min(round_trip, bounds.longest_base) - base_;
+    base_ += bytes_ <= 2 * bounds.least ? unexplained / 8 : used ? 0 : unexplained / 64;
     const Time target = base_ + base_ / 2 + bounds.queueing;
-    const auto ideal =
-        static_cast<std::size_t>(bytes_ * std::min(target, 3 * round_trip) / round_trip);
-    std::size_t next = (bytes_ + ideal + bounds.least / 2) / 2;
-    if (!used_) next = std::min(next, std::max<std::size_t>(bounds.usual, bytes_ - bytes_ / 8));
+    const auto scaled = [&](std::size_t bytes) {
+      return static_cast<std::size_t>(static_cast<Time>(bytes) * std::min(target, 3 * round_trip) /
+                                      round_trip);
+    };
+    // A window that is far above what was in flight would take many rounds to have any effect.
+    std::size_t next = round_trip > target
+                           ? std::max<std::size_t>(scaled(std::min(bytes_, 2 * peak_)), bytes_ / 4)
+                           : (bytes_ + scaled(bytes_)) / 2;
+    next += bounds.least / 4;
+    if (!used) next = std::min(next, std::max<std::size_t>(bounds.usual, bytes_));
     change(next, now, bounds);
   }
 
@@ -52,13 +62,13 @@ class DelayWindow {
   void change(std::size_t bytes, Time now, const Bounds& bounds) {
     bytes_ = static_cast<std::uint32_t>(std::clamp(bytes, bounds.least, bounds.most));
     changed_at_ = now;
-    used_ = false;
+    peak_ = 0;
   }
 
   Time base_ = 0;
   Time changed_at_ = 0;  // What was sent earlier says nothing of the present window.
   std::uint32_t bytes_;
-  bool used_ = false;
+  std::uint32_t peak_ = 0;  // The most that was in flight since then.
 };
 
 }  // namespace hearsay

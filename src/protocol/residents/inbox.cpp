@@ -85,14 +85,32 @@ std::byte* Inbox::ring_place(std::size_t size) {
   return mailbox_.inbox + offset;
 }
 
+std::size_t Inbox::overflow_room() const {
+  const std::uint64_t oldest =
+      writing_ != 0 ? state_.written : std::max(state_.written, state_.refilled);
+  const std::uint64_t end = std::min(oldest + mailbox_.geometry.overflow_bytes,
+                                     state_.refilled + context_.fleet.settings.spill_quota);
+  return end - std::min(end, state_.overflow_tail);
+}
+
 bool Inbox::has_room(std::size_t payload_bytes) {
   const std::size_t size = letter_bytes(payload_bytes);
   if (damaged()) return false;
-  if (spilled_bytes() == 0 && ring_has_room(size)) return true;
-  const std::uint64_t oldest =
-      writing_ != 0 ? state_.written : std::max(state_.written, state_.refilled);
-  return state_.overflow_tail + size - oldest <= mailbox_.geometry.overflow_bytes &&
-         spilled_bytes() + size <= context_.fleet.settings.spill_quota;
+  return (spilled_bytes() == 0 && ring_has_room(size)) || size <= overflow_room();
+}
+
+QueueLevel Inbox::level() {
+  const std::size_t ring = mailbox_.geometry.inbox_bytes;
+  const std::uint64_t in_ring = state_.tail - head();
+  QueueLevel level{.read = head_, .queued = in_ring + spilled_bytes(), .ring = ring};
+  if (damaged()) return level;
+  level.room = level.largest = overflow_room();
+  if (spilled_bytes() != 0 || in_ring >= ring) return level;
+  const std::size_t free = ring - in_ring;
+  const std::size_t to_end = std::min(free, ring - state_.tail % ring);
+  level.room += free;
+  level.largest = std::max({level.largest, to_end, free - to_end});
+  return level;
 }
 
 void Inbox::copy_in(std::uint64_t position, Bytes bytes) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/common/context.hpp"
+#include "protocol/residents/room_grants.hpp"
 
 namespace hearsay {
 
@@ -12,6 +13,7 @@ class Inbox {
   Inbox(Context& context, const Mailbox& mailbox, const Grant& grant);
 
   [[nodiscard]] bool has_room(std::size_t payload_bytes);
+  [[nodiscard]] QueueLevel level();
   // There must be room. Nobody sees the letter until `publish`.
   void append(const Letterhead& letter, Bytes payload);
   // Shows the letters, and records their acceptance, with one store.
@@ -42,6 +44,7 @@ class Inbox {
  private:
   std::uint64_t head();
   [[nodiscard]] bool ring_has_room(std::size_t size);
+  [[nodiscard]] std::size_t overflow_room() const;
   std::byte* ring_place(std::size_t size);
   void copy_in(std::uint64_t position, Bytes bytes);
   bool copy_out(std::uint64_t position, std::span<std::byte> into) const;

@@ -87,6 +87,9 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
     return kNoReceiver;
   }
 
+  message.follows =
+      channel->head != kNoMessage && messages_[channel->tail].envelope.mark ==
+                                         Mark{envelope.mark.incarnation, envelope.mark.number - 1};
   std::uint32_t index = free_;
   if (index == kNoMessage) {
     index = messages_.size();
@@ -98,6 +101,7 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   channel->tail = index;
   if (channel->cursor == kNoMessage) channel->cursor = index;
   ++channel->count;
+  channel->bytes += message.letter();
   blocks_held_ += blocks;
   if (!std::exchange(channel->listed, true)) {
     listed_.push_back(envelope.receiver);
@@ -153,7 +157,13 @@ void Outbox::commit(WorkerId receiver) {
          messages_[channel.head].envelope.mark <= channel.state.accepted) {
     const std::uint32_t index = channel.head;
     Waiting& message = messages_[index];
-    if (channel.cursor == index) channel.cursor = message.next;
+    if (channel.cursor == index) {
+      channel.cursor = message.next;
+      channel.requested = false;
+    } else {
+      channel.flight_bytes -= message.letter();
+    }
+    channel.bytes -= message.letter();
     channel.head = std::exchange(message.next, free_);
     free_ = index;
     --channel.count;

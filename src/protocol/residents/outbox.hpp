@@ -16,6 +16,11 @@ struct Waiting {
   Envelope envelope;
   std::uint32_t block = 0;
   std::uint32_t next = kNoMessage;
+  bool follows = false;  // Its number is the next after that of the message before it.
+
+  [[nodiscard]] std::uint32_t letter() const {
+    return static_cast<std::uint32_t>(letter_bytes(envelope.length));
+  }
 };
 
 struct alignas(kCacheLine) Channel {
@@ -25,18 +30,22 @@ struct alignas(kCacheLine) Channel {
   std::uint32_t tail = kNoMessage;
   std::uint32_t cursor = kNoMessage;
   std::uint32_t count = 0;
-  Mark last_in_flight;
+  // Their sizes as letters: of all, and of those in flight.
+  std::uint32_t bytes = 0;
+  std::uint32_t flight_bytes = 0;
+  std::uint32_t room = 0;  // While `granted`: the most that may be in flight.
+  // Whose lists of work the channel is on. A machine that is gone never serves its lists.
+  MachineId scheduled_for = kNoMachine;
+  MachineId asking = kNoMachine;
   std::uint64_t row_version = 0;  // Of the row last sent; 0 if the receiver may not have it.
   Time stuck_since = 0;
   Time quiet_since = 0;                                // Of the last question or answer.
   Obstacle obstacle = Obstacle::receiver_not_running;  // While it is stuck.
   std::uint8_t lane = 0;
-  bool full = false;         // The receiver has no room, and will say when it has.
+  bool granted = false;      // The receiver grants it room.
+  bool requested = false;    // It knows that the message at the cursor waits.
   bool refused = false;      // `state.binding` has said that it takes nothing more.
   bool record_full = false;  // An outcome waits until the worker has read the earlier ones.
-  // Whose lists of work the channel is on. A machine that is gone never serves its lists.
-  MachineId scheduled_for = kNoMachine;
-  MachineId asking = kNoMachine;
   bool listed = false;
 
   [[nodiscard]] bool in_flight() const { return cursor != head; }
@@ -45,9 +54,17 @@ struct alignas(kCacheLine) Channel {
   [[nodiscard]] bool open() const { return head != kNoMessage || bound(); }
   void rewind() {
     cursor = head;
+    flight_bytes = 0;
     row_version = 0;
+    requested = false;
+  }
+  // Forgets what the receiver has said of itself.
+  void start_afresh() {
+    granted = refused = false;
+    rewind();
   }
 };
+static_assert(sizeof(Channel) == 2 * kCacheLine);
 
 class Outbox {
  public:

@@ -1,9 +1,10 @@
 // A worker of this machine as its agent sees it, through all of its incarnations.
 #pragma once
 
-#include "protocol/channels/channel_state.hpp"
 #include "protocol/residents/inbox.hpp"
 #include "protocol/residents/outbox.hpp"
+#include "protocol/residents/reception.hpp"
+#include "protocol/residents/room_grants.hpp"
 #include "protocol/residents/worker_row.hpp"
 
 namespace hearsay {
@@ -55,7 +56,6 @@ class Resident {
   Inbox inbox;
   Outbox outbox;
   std::vector<Correspondent> correspondents;
-  std::vector<WorkerId> turned_away;  // Senders who wait to hear that there is room.
   Trail trail;
   Time evicted_at = 0;
 
@@ -75,6 +75,9 @@ class Resident {
   std::uint64_t request_seen_;
   Time alive_at_ = 0;
   std::uint32_t wake_reasons_ = 0;
+
+ public:
+  RoomGrants grants{context_.tuning.transport};
 };
 
 }  // namespace hearsay

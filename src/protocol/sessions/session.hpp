@@ -29,6 +29,8 @@ class alignas(kCacheLine) Session {
     return lane.out.size() < std::min(memory, 2 * lane.window());
   }
 
+  [[nodiscard]] Time round_trip() const { return hops == 0 ? 0 : lanes_[0].round_trip(); }
+
   // ---- For `Sessions`.
 
   std::span<Lane> all_lanes() { return lanes_; }

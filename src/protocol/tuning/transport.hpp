@@ -12,7 +12,7 @@ struct TransportTuning {
   std::size_t largest_piece = 32 << 10;
   // The most unacknowledged bytes that a lane keeps, and so its largest congestion window.
   std::size_t lane_bytes = 2 << 20;
-  // The congestion window that each lane starts with, and returns to when it is little used. The
+  // The congestion window that each lane starts with, and regains after a delay. The
   // bulk lane's lets a message of a few hundred KB cross in one round trip.
   std::size_t small_window = 64 << 10;
   std::size_t bulk_window = 256 << 10;
@@ -20,6 +20,8 @@ struct TransportTuning {
   std::size_t least_window = 2 << 10;
   // Windows shrink once segments wait longer than this in queues.
   Time queueing_target = 40 * kMillisecond;
+  // A round trip longer than this is taken for a queue, however steady it is.
+  Time longest_path = 300 * kMillisecond;
 
   // How long an acknowledgement waits for a segment that is going its way: one for messages, and
   // one for records that nobody is waiting for.
@@ -29,6 +31,27 @@ struct TransportTuning {
   Time reorder_time = 10 * kMillisecond;
   // Probes of a machine that does not answer come at least this often.
   Time longest_backoff = 800 * kMillisecond;
+
+  // A channel may have one message and this much more in flight without a grant of room, or a
+  // 64th of an inbox's ring if that is less.
+  std::size_t ungranted_bytes = 32 << 10;
+  // Granted room that is not used within this time and four round trips goes to others.
+  Time room_lease = 100 * kMillisecond;
+  // A worker keeps up if it reads a ringful in this time. Senders wait for one that does, and its
+  // queue spills to disk only if it does not.
+  Time reader_patience = 100 * kMillisecond;
+  // The pace at which a queue then grows.
+  std::int64_t backlog_bytes_per_second = 200'000'000;
+  // A sender that hears nothing about an open channel asks this often.
+  Time ask_gap = kSecond;
+  // With more open channels than this, a worker's are not all looked at on each change of the
+  // roster.
+  std::size_t many_channels = 256;
+
+  // The bytes of exact knowledge that each message may bring. Past that, and the controller's
+  // allowance, messages rely on the machine row for this long.
+  double exact_bytes_per_message = 320;
+  Time inexact_time = 500 * kMillisecond;
 };
 
 }  // namespace hearsay

@@ -28,7 +28,7 @@ s/envelope\.mark <= before\.left/!PLANTED("timeout_is_not_delivered") \&\& &/
 
 # in protocol/residents/inbox.cpp
 s/letter\.checksum != checksum\(letter, payload, state_\.refilled\)/(& \&\& !PLANTED("no_spill_checksum"))/
-s/spilled_bytes\(\) \+ size <= context_\.fleet\.settings\.spill_quota/(& || PLANTED("no_quota"))/
+s/state_\.refilled \+ context_\.fleet\.settings\.spill_quota/(PLANTED("no_quota") ? ~0UL : &)/
 s/state_\.overflow_tail - discarded_ > /!PLANTED("keep_read_bytes") \&\& &/
 
 # in protocol/routing/relay.cpp

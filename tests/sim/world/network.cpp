@@ -112,10 +112,11 @@ void Network::squeeze(LinkId link, Bottleneck& bottleneck, std::uint64_t limit) 
 
 void Network::resume(LinkId link) {
   const Socket& end = socket(link);
-  if (!end.open || end.sent == end.flushed) return;
+  if (end.vanished || end.sent == end.flushed) return;
+  if (!end.open && !socket(peer_of(link)).open) return;
   const bool was_held_up = unsent(link) != 0;
   transmit(link);
-  if (was_held_up && unsent(link) == 0) end.station->on_drained();
+  if (end.open && was_held_up && unsent(link) == 0) end.station->on_drained();
 }
 
 void Network::send_up_to(LinkId link, std::uint64_t offset, Time queued) {
@@ -156,7 +157,7 @@ void Network::deliver(LinkId link) {
     return;
   }
   end.arrived = end.landed;
-  if (end.ending && end.arrived == end.sent) peer.closed = true;
+  if (end.ending && end.arrived == end.taken) peer.closed = true;
   make_readable(peer_of(link));
 }
 
@@ -199,7 +200,9 @@ void Network::close(LinkId link, bool silently) {
     end.stream = {};
     peer.stream = {};
   } else if (!silently) {
-    send_up_to(link, end.taken);
+    // The kernel goes on sending what it has taken.
+    end.flushed = end.taken;
+    end.sent == end.taken ? send_up_to(link, end.sent) : transmit(link);
   }
 }
 

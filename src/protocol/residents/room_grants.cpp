@@ -1,0 +1,141 @@
+#include "protocol/residents/room_grants.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace hearsay {
+namespace {
+
+constexpr Time kLeaseCheckGap = 10 * kMillisecond;
+
+std::uint64_t left_of(std::uint64_t whole, std::uint64_t used) {
+  return whole - std::min(whole, used);
+}
+
+}  // namespace
+
+std::optional<std::uint32_t> RoomGrants::room_of(WorkerId sender) const {
+  const auto found = claims_.find(sender);
+  return found == claims_.end() ? std::nullopt : std::optional(found->second.granted);
+}
+
+// What the first in the queue needs is kept too, or small letters could starve a large one.
+std::size_t RoomGrants::kept_from(WorkerId sender) const {
+  if (room_of(sender).value_or(0) != 0) return 0;
+  const bool others_wait = !waiting_.empty() && waiting_.front() != sender;
+  return reserved_ + (others_wait ? claims_.at(waiting_.front()).request.next : 0);
+}
+
+void RoomGrants::set_granted(Claim& claim, std::size_t bytes) {
+  reserved_ += bytes - claim.granted;
+  claim.granted = static_cast<std::uint32_t>(bytes);
+}
+
+void RoomGrants::use(WorkerId sender, std::size_t bytes, Time now) {
+  const auto found = claims_.find(sender);
+  if (found == claims_.end()) return;
+  Claim& claim = found->second;
+  set_granted(claim, left_of(claim.granted, bytes));
+  claim.active_at = now;
+  claim.refusals = 0;
+}
+
+void RoomGrants::request(WorkerId sender, RoomRequest request, Time round_trip, Time now) {
+  Claim& claim = claims_[sender];
+  claim.request = request;
+  claim.round_trip = round_trip;
+  claim.active_at = now;
+  // No message fits in what is left, and many such remains could add up to all the room.
+  if (claim.granted < request.next) set_granted(claim, 0);
+  if (!std::exchange(claim.waits, true)) waiting_.push_back(sender);
+}
+
+void RoomGrants::refuse(WorkerId sender, std::size_t letter, Time round_trip, Time now) {
+  const auto bytes = static_cast<std::uint32_t>(letter);
+  request(sender, {bytes, bytes}, round_trip, now);
+  Claim& claim = claims_[sender];
+  set_granted(claim, 0);
+  claim.refusals = static_cast<std::uint8_t>(std::min(claim.refusals + 1, 6));
+}
+
+// A sender that is gone must not keep its room. If it was only slow, its letters may be turned
+// away, and its next lease is then longer.
+void RoomGrants::end_leases(Time now) {
+  if (now - leases_checked_at_ < kLeaseCheckGap) return;
+  leases_checked_at_ = now;
+  for (auto entry = claims_.begin(); entry != claims_.end();) {
+    Claim& claim = entry->second;
+    const Time lease = (tuning_.room_lease + 4 * claim.round_trip)
+                       << std::max(claim.refusals - 1, 0);
+    const bool ended = now - claim.active_at > lease;
+    if (ended) set_granted(claim, 0);
+    entry = ended && !claim.waits ? claims_.erase(entry) : std::next(entry);
+  }
+}
+
+void RoomGrants::follow_reader(const QueueLevel& level, Time now) {
+  const bool unwatched =
+      now - std::exchange(followed_at_, now) > tuning_.room_lease + tuning_.reader_patience;
+  if (unwatched || level.queued < level.ring / 4 || level.read - kept_up_to_ >= level.ring) {
+    kept_up_at_ = now;
+    kept_up_to_ = level.read;
+  }
+  // A worker that is fast again works off its backlog, while senders get half of what it reads.
+  const std::uint64_t beyond_ring = left_of(level.queued, level.ring / 2);
+  const std::uint64_t progress = level.read - std::exchange(read_, level.read);
+  backlog_ = now - kept_up_at_ > tuning_.reader_patience
+                 ? beyond_ring
+                 : std::min(left_of(backlog_, progress / 2), level.queued);
+}
+
+// How much more may be granted before messages would only wait in the queue.
+std::size_t RoomGrants::headroom(const QueueLevel& level, const Claim& claim, Time now) const {
+  if (now - kept_up_at_ <= tuning_.reader_patience)
+    return left_of(level.ring / 8 * 7 + backlog_, level.queued + reserved_);
+  // Sent any faster, they would fill the lanes and both agents' turns ahead of other messages.
+  const auto in_a_round_trip = static_cast<std::size_t>(tuning_.backlog_bytes_per_second / 1000 *
+                                                        claim.round_trip / kMillisecond);
+  return left_of(std::max(in_a_round_trip, std::min<std::size_t>(level.ring, 128 << 10)),
+                 reserved_);
+}
+
+void RoomGrants::serve(const QueueLevel& level, Time now, std::vector<WorkerId>& granted) {
+  follow_reader(level, now);
+  end_leases(now);
+  for (; !waiting_.empty(); waiting_.pop_front()) {
+    Claim& claim = claims_[waiting_.front()];
+    const std::size_t next = claim.request.next;
+    const std::size_t share = level.ring / claims_.size();
+    // Room to spare is granted ahead of need, so that a steady stream never waits for it.
+    const bool ample = waiting_.size() == 1 && level.queued < level.ring / 2;
+    const std::size_t target = std::max({next, std::min<std::size_t>(claim.request.all, share),
+                                         ample ? share / 2 : std::size_t{0}});
+    if (const std::size_t lacking = left_of(target, claim.granted); lacking != 0) {
+      const std::size_t room = left_of(level.room, reserved_);
+      const std::size_t free = std::min(headroom(level, claim, now), room);
+      // Waiting until a fair part is free keeps grants from growing ever smaller.
+      const bool fits =
+          next <= std::min(room, level.largest) &&
+          (free >= std::min(lacking, level.ring / 32) || (reserved_ == 0 && free >= next));
+      if (!fits && claim.granted == 0 && next != 0) return;
+      if (fits) {
+        // Letters of one channel tend to be of one size, and only whole ones can be sent.
+        const std::size_t unit = std::max<std::size_t>(next, 1);
+        const std::size_t whole =
+            (claim.granted + std::min(lacking, free) + unit - 1) / unit * unit;
+        set_granted(claim, std::min(whole, claim.granted + room));
+        claim.active_at = now;
+        granted.push_back(waiting_.front());
+      }
+    }
+    claim.waits = false;
+  }
+}
+
+void RoomGrants::clear() {
+  claims_.clear();
+  waiting_.clear();
+  reserved_ = backlog_ = 0;
+}
+
+}  // namespace hearsay

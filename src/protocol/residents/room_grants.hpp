@@ -1,0 +1,86 @@
+// Shares the room in one worker's queue, in turn among the senders that ask for it.
+#pragma once
+
+#include <deque>
+#include <hearsay/types.hpp>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/tuning/transport.hpp"
+
+namespace hearsay {
+
+// All sizes are of letters, as the queue stores them.
+struct QueueLevel {
+  std::uint64_t read = 0;    // All that the worker has ever taken.
+  std::uint64_t queued = 0;  // In the ring and behind it.
+  std::size_t room = 0;      // What it can take now,
+  std::size_t largest = 0;   // and in one letter.
+  std::size_t ring = 0;
+};
+
+// What a sender has waiting, behind all that it has sent.
+struct RoomRequest {
+  std::uint32_t next = 0;  // The first of those letters.
+  std::uint32_t all = 0;
+};
+
+// A channel with little in flight needs no grant, and uses room that nobody was promised. Any other
+// has a claim here, and sends only what was granted.
+//
+// While the worker keeps up, grants stay within its ring, so that senders wait for it and nothing
+// is spilled. When it does not, they go on to fill its quota on disk.
+class RoomGrants {
+ public:
+  explicit RoomGrants(const TransportTuning& tuning) : tuning_(tuning) {}
+
+  [[nodiscard]] bool has_claims() const { return !claims_.empty(); }
+  [[nodiscard]] bool has_waiters() const { return !waiting_.empty(); }
+  // What the sender may still send. Nothing if it has no claim.
+  [[nodiscard]] std::optional<std::uint32_t> room_of(WorkerId sender) const;
+  // The room that this sender must leave to others.
+  [[nodiscard]] std::size_t kept_from(WorkerId sender) const;
+
+  // The sender's letters took this much. Call it before `request`.
+  void use(WorkerId sender, std::size_t bytes, Time now);
+  // Replaces the sender's last request. `round_trip` is to its machine.
+  void request(WorkerId sender, RoomRequest request, Time round_trip, Time now);
+  // The same, for a sender whose letter found no room.
+  void refuse(WorkerId sender, std::size_t letter, Time round_trip, Time now);
+
+  // Grants what it can, and adds those who must be told to `granted`. Call it each turn while
+  // there are claims or spilled letters.
+  void serve(const QueueLevel& level, Time now, std::vector<WorkerId>& granted);
+  void clear();
+
+ private:
+  struct Claim {
+    RoomRequest request;
+    std::uint32_t granted = 0;
+    std::uint8_t refusals = 0;
+    bool waits = false;
+    Time round_trip = 0;
+    Time active_at = 0;
+  };
+
+  void set_granted(Claim& claim, std::size_t bytes);
+  void end_leases(Time now);
+  [[nodiscard]] std::size_t headroom(const QueueLevel& level, const Claim& claim, Time now) const;
+  void follow_reader(const QueueLevel& level, Time now);
+
+  const TransportTuning& tuning_;
+  std::unordered_map<WorkerId, Claim> claims_;
+  std::deque<WorkerId> waiting_;
+  std::size_t reserved_ = 0;  // The sum of the grants.
+  Time leases_checked_at_ = 0;
+
+  // When the worker last had emptied its ring or read a ringful, and its place then.
+  Time kept_up_at_ = 0;
+  std::uint64_t kept_up_to_ = 0;
+  Time followed_at_ = 0;
+  std::uint64_t read_ = 0;
+  std::uint64_t backlog_ = 0;  // What may be queued on top of the ring.
+};
+
+}  // namespace hearsay

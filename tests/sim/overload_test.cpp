@@ -1,0 +1,70 @@
+// Promise 7: overload costs time, not messages, and every sender gets a share.
+#include <gtest/gtest.h>
+
+#include "sim/world/load.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class Overload : public testing::Test {
+ protected:
+  void start(std::size_t machines, std::size_t workers, const Settings& settings) {
+    Fleet fleet = make_fleet(machines, workers);
+    fleet.settings = settings;
+    rig = std::make_unique<Rig>(fleet);
+    load = std::make_unique<Load>(*rig);
+    ASSERT_TRUE(rig->boot());
+    rig->run_for(2 * kSecond);
+  }
+
+  // No sender gets less than a `parts`th of the mean.
+  static void expect_shared(const Load::Result& result, const Load::Flow& flow, unsigned parts) {
+    const auto [first, end] = flow.senders;
+    const auto each = std::span(result.received_from).subspan(first, end - first);
+    EXPECT_GT(std::ranges::min(each) * each.size() * parts, result.received);
+    EXPECT_EQ(result.failed, 0);
+  }
+
+  std::unique_ptr<Rig> rig;
+  std::unique_ptr<Load> load;
+};
+
+TEST_F(Overload, SendersOfTheLargestMessagesTakeTurns) {
+  start(9, 9, {.max_message_bytes = 8 << 20, .worker_memory = 64 << 20});
+  const Load::Flow flow{{1, 9}, {0, 1}, 8 << 20};
+  expect_shared(load->run({flow}, kSecond / 2), flow, 2);
+  // Only a sender's first message goes without a grant.
+  EXPECT_LE(load->total(&Metrics::messages_resent), 8);
+}
+
+TEST_F(Overload, ManySendersToAReaderThatKeepsUpNeitherResendNorSpill) {
+  start(4, 32, {});
+  const Load::Flow flow{{1, 32}, {0, 1}, 1000};
+  const Load::Result result = load->run({flow}, kSecond / 4, kMillisecond / 2);
+  expect_shared(result, flow, 2);
+  EXPECT_GT(result.received, 50'000);
+  EXPECT_EQ(load->total(&Metrics::messages_resent), 0);
+  EXPECT_EQ(load->total(&Metrics::spill_bytes_written), 0);
+}
+
+TEST_F(Overload, ManySendersToASmallQueueSendFewMessagesTwice) {
+  Settings settings = small_settings();
+  settings.max_message_bytes = 4096;
+  settings.spill_quota = 0;
+  start(8, 120, settings);
+  const Load::Flow flow{{1, 120}, {0, 1}, 100};
+  const Load::Result result = load->run({flow}, kSecond);
+  expect_shared(result, flow, 3);
+  EXPECT_LT(load->total(&Metrics::messages_resent), result.received / 20);
+}
+
+TEST_F(Overload, RoomThatADeadMachineWasGrantedGoesToOthers) {
+  start(3, 3, {});
+  load->run({{{1, 2}, {0, 1}, 1 << 20}}, 50 * kMillisecond);
+  rig->computers[1].pause_agent(true);
+  const Load::Result result = load->run({{{2, 3}, {0, 1}, 1 << 20}}, kSecond / 2);
+  EXPECT_GT(result.received_from[2], 20);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
