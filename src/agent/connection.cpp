@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include "net/socket.hpp"
+
 namespace hearsay::agent {
 namespace {
 
@@ -21,8 +23,13 @@ Result<std::unique_ptr<Connection>> Connection::make(os::Descriptor socket, TlsS
   std::unique_ptr<Connection> made(new Connection(std::move(socket), poller, token, dialling));
   made->tls_ = TlsStream::make(context, role, made->sealed_);
   if (!made->tls_) return fail(Errc::io, "TLS: out of memory");
+  if (!dialling) made->pad_handshake();
   return made;
 }
+
+// Each end's first flight fills a packet. So no link opens over a path that drops large packets,
+// where it would look alive and carry no messages.
+void Connection::pad_handshake() { tls_->pad_handshake(segment_bytes(socket_)); }
 
 Result<Bytes> Connection::read(Scratch& scratch) {
   const ssize_t count = recv(socket_.get(), scratch.sealed.data(), scratch.sealed.size(), 0);
@@ -59,7 +66,10 @@ bool Connection::flush() {
 }
 
 bool Connection::on_writable() {
-  if (!tls_->established() && !tls_->receive({}, {})) return false;
+  if (!tls_->established()) {
+    pad_handshake();
+    if (!tls_->receive({}, {})) return false;
+  }
   return send();
 }
 

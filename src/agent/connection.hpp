@@ -41,6 +41,7 @@ class Connection {
   Connection(os::Descriptor socket, const os::Poller& poller, std::uint64_t token, bool blocked)
       : socket_(std::move(socket)), poller_(poller), token_(token), blocked_(blocked) {}
 
+  void pad_handshake();
   void seal(Bytes bytes);
   void seal_gathered();
   bool send();

@@ -19,6 +19,10 @@ constexpr Time kGraceToNameKey = 100 * kMillisecond;
 constexpr Time kGraceToFinish = kSecond;
 constexpr Time kAcceptRetry = 20 * kMillisecond;
 constexpr Time kSweepEvery = kSecond;
+// A dial has stalled if the other end's kernel answered its first packet, but has not acknowledged
+// the padded handshake in this time. Once may be a cut, or loss.
+constexpr Time kStalledAfter = 100 * kMillisecond;
+constexpr unsigned kStallsToLog = 2;
 
 }  // namespace
 
@@ -26,7 +30,7 @@ Connections::Connections(const os::Poller& poller, TlsContext tls, Resolver& res
                          LinkEvents& events)
     : poller_(poller),
       tls_(std::move(tls)),
-      resolver_(resolver),
+      book_(resolver, log),
       log_(log),
       events_(events),
       listener_(poller, kListenerToken),
@@ -45,36 +49,69 @@ void Connections::set_keys(std::span<const Key> keys) {
 
 LinkId Connections::dial(const MachineEntry& machine) {
   const LinkId id = next_id_++;
+  const Time now = os::now();
   links_[id] = {.peer = fmt::format("machine {} at {}", machine.name, machine.address),
-                .since = os::now()};
-  resolver_.ask(machine.address,
-                [this, id](const Resolver::Answer& answer) { on_resolved(id, answer); });
+                .since = now,
+                .name = machine.address};
+  resolving_.insert(id);
+  book_.refresh(machine.address, now);
+  connect_resolved(now);
   return id;
 }
 
-void Connections::on_resolved(LinkId id, const Resolver::Answer& answer) {
-  if (!answer) log_.warn(answer.error().message());
-  const auto found = links_.find(id);
-  if (found == links_.end()) return;
-  if (answer) found->second.untried.assign(answer->rbegin(), answer->rend());
-  try_next_address(id, found->second);
+void Connections::connect_resolved(Time now) {
+  for (auto next = resolving_.begin(); next != resolving_.end();) {
+    const LinkId id = *next++;
+    Link& link = links_.at(id);
+    if (now < book_.ready_at(link.name)) continue;
+    const SocketAddresses& addresses = book_.addresses(link.name);
+    link.addresses.assign(addresses.rbegin(), addresses.rend());
+    try_next_address(id, link);
+  }
 }
 
 void Connections::try_next_address(LinkId id, Link& link) {
-  link.connection.reset();
-  for (; !link.untried.empty() && !link.connection; link.untried.pop_back()) {
-    os::Descriptor socket = start_connecting(link.untried.back());
+  resolving_.erase(id);
+  abandon_address(link);
+  link.stage = Stage::connecting;
+  link.since = os::now();
+  for (; !link.addresses.empty(); link.addresses.pop_back()) {
+    os::Descriptor socket = start_connecting(link.addresses.back());
     if (!socket) {
       if (errno == EMFILE || errno == ENFILE)
         log_.warn(os::refused("dial", link.peer).value().detail);
       continue;
     }
     auto made = Connection::make(std::move(socket), TlsStream::Role::dialler, tls_, poller_, id);
-    if (made) link.connection = std::move(*made);
+    if (!made) continue;
+    link.connection = std::move(*made);
+    return;
   }
-  link.stage = Stage::connecting;
-  link.since = os::now();
-  if (!link.connection) lose(id);
+  lose(id);
+}
+
+// Ends a dial's try at one address, if it has one under way, and remembers how that went.
+void Connections::abandon_address(Link& link) {
+  if (!link.connection || link.addresses.empty()) return;
+  const bool stalled = link.stage == Stage::shaking_hands &&
+                       os::now() - link.since >= kStalledAfter &&
+                       has_unacknowledged(link.connection->socket());
+  if (stalled && ++stalls_[link.name] == kStallsToLog) {
+    log_.warn(link.peer +
+              " takes connections, but large packets to it are lost, so the link is down: check "
+              "the MTU along the path, and that no firewall drops ICMP");
+  }
+  book_.note_failure(link.name, link.addresses.back());
+  link.addresses.pop_back();
+  link.connection.reset();
+}
+
+void Connections::erase(LinkId id) {
+  const auto found = links_.find(id);
+  if (found == links_.end()) return;
+  abandon_address(found->second);
+  links_.erase(found);
+  resolving_.erase(id);
 }
 
 Connection* Connections::open_connection(LinkId id) const {
@@ -98,13 +135,13 @@ std::size_t Connections::unsent(LinkId id) const {
 }
 
 void Connections::close(LinkId id) {
-  links_.erase(id);
+  erase(id);
   lost_.erase(id);
 }
 
 // Nobody was told of a stranger, so nobody is told of its end.
 void Connections::lose(LinkId id) {
-  links_.erase(id);
+  erase(id);
   if (strangers_.erase(id) == 0) lost_.insert(id);
 }
 
@@ -139,7 +176,8 @@ void Connections::read(LinkId id, Link& link) {
   }
   if (link.stage != Stage::open && link.connection->tls().established()) {
     link.stage = Stage::open;
-    link.untried = SocketAddresses();
+    link.addresses = SocketAddresses();
+    stalls_.erase(link.name);
     strangers_.erase(id);
     events_.on_connected(id);
     if (!links_.contains(id)) return;
@@ -179,7 +217,7 @@ void Connections::accept_some() {
     const LinkId id = next_id_++;
     auto made = Connection::make(std::move(socket), TlsStream::Role::acceptor, tls_, poller_, id);
     if (!made) continue;
-    links_[id] = {Stage::shaking_hands, std::move(*made), peer.to_string(), {}, now};
+    links_[id] = {Stage::shaking_hands, std::move(*made), peer.to_string(), now};
     strangers_.insert(id);
   }
 }
@@ -188,7 +226,7 @@ void Connections::sweep(Time now) {
   next_sweep_ = now + kSweepEvery;
   std::vector<LinkId> late;
   for (auto& [id, link] : links_) {
-    const bool has_other_address = link.stage == Stage::connecting && !link.untried.empty();
+    const bool has_other_address = link.stage == Stage::connecting && link.addresses.size() > 1;
     if (link.stage == Stage::open) {
       link.connection->trim();
     } else if (now - link.since >= (has_other_address ? kSweepEvery / 2 : kHandshakeTime)) {
@@ -204,6 +242,7 @@ void Connections::tend(Time now) {
     paused_until_ = kEndOfTime;
     listener_.set_paused(false);
   }
+  connect_resolved(now);
   if (now >= next_sweep_) sweep(now);
   // A report may lead to a dial that fails at once, and that is left for the next call.
   const LinkId end = next_id_;
@@ -213,7 +252,9 @@ void Connections::tend(Time now) {
 }
 
 Time Connections::next_tending() const {
-  return lost_.empty() ? std::min(next_sweep_, paused_until_) : 0;
+  Time next = lost_.empty() ? std::min(next_sweep_, paused_until_) : 0;
+  for (const LinkId id : resolving_) next = std::min(next, book_.ready_at(links_.at(id).name));
+  return next;
 }
 
 }  // namespace hearsay::agent

@@ -4,10 +4,9 @@
 #include <set>
 #include <unordered_map>
 
+#include "agent/address_book.hpp"
 #include "agent/connection.hpp"
 #include "agent/listener.hpp"
-#include "agent/log.hpp"
-#include "agent/resolver.hpp"
 #include "protocol/host.hpp"
 
 namespace hearsay::agent {
@@ -57,13 +56,17 @@ class Connections {
   struct Link {
     Stage stage = Stage::resolving;
     std::unique_ptr<Connection> connection;
-    std::string peer;         // For the log.
-    SocketAddresses untried;  // The next is last.
-    Time since = 0;           // When it was dialled or accepted, or last tried a new address.
+    std::string peer;  // For the log.
+    Time since = 0;    // When it was dialled or accepted, or last tried a new address.
+    // Of a dial, until it is open.
+    std::string name;
+    SocketAddresses addresses;  // The one being tried is last, and the next is before it.
   };
 
-  void on_resolved(LinkId id, const Resolver::Answer& answer);
+  void connect_resolved(Time now);
   void try_next_address(LinkId id, Link& link);
+  void abandon_address(Link& link);
+  void erase(LinkId id);
   void accept_some();
   bool make_room_for_stranger(Time now);
   void pause_accepting(Time until);
@@ -74,7 +77,7 @@ class Connections {
 
   const os::Poller& poller_;
   TlsContext tls_;
-  Resolver& resolver_;
+  AddressBook book_;
   Log& log_;
   LinkEvents& events_;
   Listener listener_;
@@ -82,7 +85,10 @@ class Connections {
 
   std::unordered_map<LinkId, Link> links_;
   std::set<LinkId> strangers_;  // Ids rise, so the first is the oldest.
-  std::set<LinkId> lost_;       // Gone, but not yet reported.
+  std::set<LinkId> resolving_;
+  std::set<LinkId> lost_;  // Gone, but not yet reported.
+  // By name: the dials that connected but stalled, since the last that opened.
+  std::map<std::string, unsigned> stalls_;
   LinkId next_id_ = kFirstToken + 1;
   unsigned handshake_steps_ = 0;  // In this batch of events.
   Time paused_until_ = kEndOfTime;

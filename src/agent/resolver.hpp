@@ -9,7 +9,7 @@
 namespace hearsay::agent {
 
 // getaddrinfo cannot be cancelled, so each lookup has a detached thread of its own: one that hangs
-// holds up neither other names nor the agent's end. Nothing is cached. For the loop's thread.
+// holds up neither other names nor the agent's end. For the loop's thread.
 class Resolver {
  public:
   using Answer = Result<SocketAddresses>;

@@ -16,6 +16,9 @@ constexpr const char* kCipherSuites = "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1
 constexpr std::array<unsigned char, 2> kAes128Gcm = {0x13, 0x01};
 // RFC 8446 (5.5) allows AES-GCM 2^24.5 records a key, and OpenSSL does not count them.
 constexpr std::size_t kRecordsPerKey = std::size_t{1} << 20;
+// From the range for private use. Its contents are ignored.
+constexpr unsigned kPaddingExtension = 0xff48;
+constexpr std::array<unsigned char, 9000> kPadding{};
 
 tl::unexpected<Error> tls_error() {
   const char* reason = ERR_reason_error_string(ERR_peek_error());
@@ -45,7 +48,10 @@ Result<TlsContext> TlsContext::make(std::span<const Key> keys) {
   if (context == nullptr || !made.buffers_ ||
       SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, kCipherSuites) != 1 ||
-      SSL_CTX_set1_groups_list(context, "X25519") != 1) {
+      SSL_CTX_set1_groups_list(context, "X25519") != 1 ||
+      SSL_CTX_add_custom_ext(context, kPaddingExtension,
+                             SSL_EXT_CLIENT_HELLO | SSL_EXT_TLS1_3_ENCRYPTED_EXTENSIONS,
+                             TlsStream::add_padding, nullptr, nullptr, nullptr, nullptr) != 1) {
     return tls_error();
   }
   SSL_CTX_set_num_tickets(context, 0);
@@ -173,6 +179,14 @@ int TlsStream::find_key(SSL* ssl, const unsigned char* identity, std::size_t len
   auto& stream = *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(ssl)));
   const TlsContext::NamedKey* key = stream.context_.find({identity, length});
   *session = key != nullptr ? stream.session_for(*key) : nullptr;
+  return 1;
+}
+
+int TlsStream::add_padding(SSL* ssl, unsigned, unsigned, const unsigned char** bytes,
+                           std::size_t* length, X509*, std::size_t, int*, void*) {
+  const auto& stream = *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(ssl)));
+  *bytes = kPadding.data();
+  *length = std::min(stream.padding_, kPadding.size());
   return 1;
 }
 

@@ -57,6 +57,8 @@ class TlsStream {
   static std::unique_ptr<TlsStream> make(const TlsContext& context, Role role,
                                          std::vector<std::byte>& output);
 
+  // Before the handshake: makes this end's first flight longer by so much, up to a jumbo frame.
+  void pad_handshake(std::size_t bytes) { padding_ = bytes; }
   // Takes all of `input`, goes on with the handshake, and returns the part of `plain` that it
   // filled. That needs room for `input` and two records. After a failure the stream is useless,
   // but `output` may have an alert for the peer.
@@ -84,6 +86,8 @@ class TlsStream {
                        std::size_t* length, SSL_SESSION** session);
   static int find_key(SSL* ssl, const unsigned char* identity, std::size_t length,
                       SSL_SESSION** session);
+  static int add_padding(SSL* ssl, unsigned type, unsigned message, const unsigned char** bytes,
+                         std::size_t* length, X509*, std::size_t, int*, void*);
   static int take_input(BIO* bio, char* into, std::size_t room, std::size_t* taken);
   static int put_output(BIO* bio, const char* bytes, std::size_t count, std::size_t* put);
 
@@ -92,6 +96,7 @@ class TlsStream {
   Bytes input_;
   std::unique_ptr<SSL, Freeing<SSL_free>> ssl_;
   std::optional<Fingerprint> key_;
+  std::size_t padding_ = 0;
   std::size_t records_ = 0;  // Sealed with the present traffic key.
   bool established_ = false;
 };

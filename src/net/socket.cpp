@@ -31,6 +31,14 @@ os::Descriptor make_socket(const SocketAddress& address) {
   return made;
 }
 
+// Zeros if the kernel does not say.
+tcp_info tcp_info_of(const os::Descriptor& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info;
+}
+
 // The kernel hands out the lowest free number, so a high one means that few are left.
 os::Descriptor unless_scarce(os::Descriptor socket) {
   rlimit limit{};
@@ -119,6 +127,12 @@ os::Descriptor accept_from(const os::Descriptor& listener, SocketAddress& peer) 
   return unless_scarce(os::Descriptor([&] {
     return accept4(listener.get(), &peer.any, &peer.length, SOCK_NONBLOCK | SOCK_CLOEXEC);
   }));
+}
+
+std::size_t segment_bytes(const os::Descriptor& socket) { return tcp_info_of(socket).tcpi_snd_mss; }
+
+bool has_unacknowledged(const os::Descriptor& socket) {
+  return tcp_info_of(socket).tcpi_unacked != 0;
 }
 
 int connect_error(const os::Descriptor& socket) {

@@ -39,4 +39,9 @@ os::Descriptor accept_from(const os::Descriptor& listener, SocketAddress& peer);
 // 0 if a socket that has become writable is connected, and otherwise an errno.
 int connect_error(const os::Descriptor& socket);
 
+// Of a connected socket: the most that one packet carries,
+std::size_t segment_bytes(const os::Descriptor& socket);
+// and whether the other end's kernel has yet to acknowledge some that were sent.
+bool has_unacknowledged(const os::Descriptor& socket);
+
 }  // namespace hearsay

@@ -18,12 +18,12 @@ using agent::Resolver;
 const Key kOld{1};
 const Key kNew{2};
 
-agent::SocketAddresses addresses_of(const std::string& text) {
-  return must(parse_address(text).and_then(agent::resolve));
+SocketAddresses addresses_of(const std::string& text) {
+  return must(parse_address(text).and_then(resolve));
 }
 
 struct Station final : agent::LinkEvents {
-  explicit Station(const std::vector<Key>& keys = {kOld}, Resolver::Lookup lookup = agent::resolve)
+  explicit Station(const std::vector<Key>& keys = {kOld}, Resolver::Lookup lookup = resolve)
       : resolver(queue, std::move(lookup)),
         connections(poller, must(agent::TlsContext::make(keys)), resolver, log, *this) {
     must(connections.listen(addresses_of(port.address())));
@@ -160,7 +160,7 @@ TEST(Connections, BoundAndTimeOutStrangersWhileAPeerGetsThrough) {
   Station b;
   std::vector<os::Descriptor> strangers;
   for (std::size_t count = 0; count < 3 * Connections::kMaxStrangers; ++count) {
-    strangers.push_back(agent::start_connecting(addresses_of(b.port.address()).front()));
+    strangers.push_back(start_connecting(addresses_of(b.port.address()).front()));
     ASSERT_TRUE(strangers.back());
   }
   connect(a, b);
@@ -189,7 +189,7 @@ TEST(Connections, NeitherSpinNorTakeTheLastDescriptors) {
   Station a;
   Station b;
   std::vector<os::Descriptor> callers(100);
-  for (auto& caller : callers) caller = agent::start_connecting(addresses_of(b.port.address())[0]);
+  for (auto& caller : callers) caller = start_connecting(addresses_of(b.port.address())[0]);
   rlimit before{};
   getrlimit(RLIMIT_NOFILE, &before);
   const rlimit tight{static_cast<rlim_t>(callers.back().get() + 40), before.rlim_max};
@@ -209,13 +209,49 @@ TEST(Connections, ResolveAtEachDialAndTryEveryAddress) {
   const auto nobody = must(ReservedPort::reserve());
   std::atomic<Station*> home = &first;
   Station a({kOld}, [&](const Address&) {
-    return agent::SocketAddresses{addresses_of(nobody.address())[0],
-                                  addresses_of(home.load()->port.address())[0]};
+    return SocketAddresses{addresses_of(nobody.address())[0],
+                           addresses_of(home.load()->port.address())[0]};
   });
   connect(a, first, "moving.test:1");
   home = &second;
+  a.skipped =
+      -3600 * kSecond;  // However long the lookup takes on a busy host, the dial waits for it.
   connect(a, second, "moving.test:1");
   EXPECT_TRUE(a.closed.empty());
+}
+
+TEST(Connections, RedialTheSecondAddressFirstIfTheFirstSaidNothing) {
+  Station mute;  // It gets no turns.
+  Station b;
+  const auto both =
+      std::vector{addresses_of(mute.port.address())[0], addresses_of(b.port.address())[0]};
+  Station a({kOld}, [=](const Address&) { return Resolver::Answer(both); });
+  a.skipped = -3600 * kSecond;  // No dial lasts long enough to try its next address.
+  const LinkId impatient = a.dial("two.test:1");
+  ASSERT_TRUE(eventually([&] { return a.turn() != 0; }));
+  a.connections.close(impatient);
+  connect(a, b, "two.test:1");
+  connect(a, b, "two.test:1");
+}
+
+TEST(Connections, DialTheLastKnownAddressWhileTheResolverFailsOrHangs) {
+  Station b;
+  std::promise<void> release;
+  const auto lookups = std::make_shared<std::atomic<int>>();
+  const auto real = addresses_of(b.port.address());
+  Station a({kOld}, [=, released = release.get_future().share()](const Address&) {
+    const int lookup = ++*lookups;
+    if (lookup > 3) released.wait();
+    return lookup == 1 ? Resolver::Answer(real) : fail(Errc::io, "no name server");
+  });
+  EXPECT_TRUE(eventually([&] {
+    connect(a, b, "known.test:1");
+    return *lookups > 3;
+  }));
+  connect(a, b, "known.test:1");
+  EXPECT_EQ(a.logged, "no name server; dialling its last known addresses\n");
+  EXPECT_TRUE(a.closed.empty());
+  release.set_value();
 }
 
 TEST(Connections, GoOnAndEndWhileAResolverHangs) {

@@ -1,0 +1,45 @@
+#include "agent/address_book.hpp"
+
+#include <algorithm>
+
+namespace hearsay::agent {
+
+void AddressBook::refresh(const std::string& name, Time now) {
+  Entry& entry = entries_[name];
+  if (entry.asked_at) return;
+  entry.asked_at = now;
+  resolver_.ask(name, [this, &entry](const Resolver::Answer& answer) { take(entry, answer); });
+}
+
+void AddressBook::take(Entry& entry, const Resolver::Answer& answer) {
+  entry.asked_at.reset();
+  const bool was_failing = std::exchange(entry.failing, !answer);
+  if (!answer) {
+    if (was_failing) return;
+    return log_.warn(answer.error().message() +
+                     (entry.addresses.empty() ? "" : "; dialling its last known addresses"));
+  }
+  // New addresses come first, in the resolver's order. The others keep theirs.
+  const SocketAddresses known = std::exchange(entry.addresses, *answer);
+  std::ranges::stable_sort(entry.addresses, {}, [&](const SocketAddress& address) {
+    const auto found = std::ranges::find(known, address);
+    return found == known.end() ? -1 : found - known.begin();
+  });
+}
+
+Time AddressBook::ready_at(const std::string& name) const {
+  const Entry& entry = entries_.at(name);
+  if (!entry.asked_at) return 0;
+  return entry.addresses.empty() ? kEndOfTime : *entry.asked_at + kPatience;
+}
+
+const SocketAddresses& AddressBook::addresses(const std::string& name) const {
+  return entries_.at(name).addresses;
+}
+
+void AddressBook::note_failure(const std::string& name, const SocketAddress& address) {
+  std::ranges::stable_partition(entries_.at(name).addresses,
+                                [&](const SocketAddress& other) { return other != address; });
+}
+
+}  // namespace hearsay::agent

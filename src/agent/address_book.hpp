@@ -1,0 +1,42 @@
+// Where to dial each machine. For the loop's thread.
+#pragma once
+
+#include "agent/log.hpp"
+#include "agent/resolver.hpp"
+
+namespace hearsay::agent {
+
+// Every dial looks its name up afresh, so that a machine that moves is found. But the last answer
+// is kept, and serves when the resolver fails or is slow (as in RFC 8767). The order of a name's
+// addresses is kept too, with those that failed last, since a dial may be given up before it has
+// reached the second.
+class AddressBook {
+ public:
+  // How long a dial waits for a lookup, if there is an earlier answer.
+  static constexpr Time kPatience = 50 * kMillisecond;
+
+  AddressBook(Resolver& resolver, Log& log) : resolver_(resolver), log_(log) {}
+
+  // Starts a lookup, unless one is under way. `name` is as in the fleet file, with its port.
+  void refresh(const std::string& name, Time now);
+  // From when a dial should go ahead with `addresses`.
+  [[nodiscard]] Time ready_at(const std::string& name) const;
+  // The most promising first. Empty if no lookup has succeeded yet.
+  [[nodiscard]] const SocketAddresses& addresses(const std::string& name) const;
+  void note_failure(const std::string& name, const SocketAddress& address);
+
+ private:
+  struct Entry {
+    SocketAddresses addresses;
+    std::optional<Time> asked_at;  // While a lookup is under way.
+    bool failing = false;          // The last lookup failed.
+  };
+
+  void take(Entry& entry, const Resolver::Answer& answer);
+
+  Resolver& resolver_;
+  Log& log_;
+  std::map<std::string, Entry> entries_;  // Never erased: lookups under way point at them.
+};
+
+}  // namespace hearsay::agent
