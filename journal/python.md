@@ -24,3 +24,26 @@ Medians of five runs of 500,000 messages, taken twice, on a machine with a load 
 The guess was that releasing would show, and with one thread it does not. The first form was kept because
 a thread that releases the GIL may have to wait for a busy one to give it back. Its price is that a send
 that waits counts as a refusal.
+
+## Waiting without threads
+
+Opening, `close` and the asyncio `flush` first waited on a daemon thread. That was one cause of three faults:
+
+| Fault | Why |
+|---|---|
+| `close` hung in `__del__` on 3.11, and raised on 3.12 and 3.13 | An exiting interpreter starts no thread |
+| An asyncio `flush` succeeded after a cancelled one, though a message had failed | The cancelled flush's thread lived on and took the failure |
+| Under gevent, `flush`, `close` and a `send` without room froze every greenlet | A patched thread is a greenlet, so the native wait held the hub |
+
+A native thread that signals an eventfd would have mended the first and the third, but a cancelled flush would still
+run on and have to be joined. So the C API gained what any event loop needs, `flush_first` and `begin_close`, and flushing and
+closing are each one generator that yields its waits. Plain threads spend them in the library, and greenlets and tasks on the
+descriptor. Only the call that raises a failure takes it. A plain `flush` repeated in slices would not do: each
+slice also waits for what others have sent since.
+
+## Who is handling a message
+
+The library confirms single messages, and the package notes which thread, greenlet or task got each. Two other signs were
+rejected without a trial. The life of the `Message` object fails both ways: `receive().payload` drops it before the handling,
+and a list of messages keeps it after. Asking only `current_task()` inside the coroutine names the wrong task under
+`wait_for`, so `receive` is a plain function that notes its caller and returns the coroutine.
