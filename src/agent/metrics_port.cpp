@@ -10,8 +10,8 @@ Result<> MetricsPort::serve_on(const std::string& address) {
     if (!loaded) return fail(loaded.error());
     auto view = MappedView::open(site_);
     if (!view) return fail(view.error());
-    observer_ =
-        std::make_unique<ViewObserver>(std::move(*view), std::make_unique<Directory>(*loaded));
+    observer_ = std::make_unique<ViewObserver>(std::move(*view),
+                                               std::make_unique<Directory>(*loaded, site_.folder));
   }
   auto server = http::MetricsServer::start(
       address, [this] { return observer_->status(); },

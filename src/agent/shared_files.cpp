@@ -1,5 +1,8 @@
 #include "agent/shared_files.hpp"
 
+#include "base/assert.hpp"
+#include "fleet/files.hpp"
+#include "fleet/listing.hpp"
 #include "os/futex.hpp"
 
 namespace hearsay::agent {
@@ -44,6 +47,18 @@ Result<std::byte*> SharedFiles::map_mailbox(WorkerId worker, std::size_t bytes) 
   auto memory = grown(resident.memory, bytes);
   if (memory) resident.header = reinterpret_cast<const MailboxHeader*>(*memory);
   return memory;
+}
+
+const os::Mapping& SharedFiles::mapping_of(std::span<std::byte> part) const {
+  for (const auto& [worker, resident] : residents_) {
+    if (resident.memory.contains(part.data())) return resident.memory;
+  }
+  HEARSAY_ASSERT(view_ && view_->contains(part.data()));
+  return *view_;
+}
+
+Result<> SharedFiles::publish_names(const Fleet& fleet) const {
+  return write_config(folder_.listing(), format_listing(fleet), Readers::owner);
 }
 
 std::shared_ptr<void> SharedFiles::remove_mailbox(WorkerId worker) {

@@ -20,6 +20,9 @@ class SharedFiles {
 
   Result<std::byte*> map_view(std::size_t bytes);
   Result<std::byte*> map_mailbox(WorkerId worker, std::size_t bytes);
+  // The mapping that a part of shared memory is in.
+  [[nodiscard]] const os::Mapping& mapping_of(std::span<std::byte> part) const;
+  [[nodiscard]] Result<> publish_names(const Fleet& fleet) const;
   // These return what keeps the memory mapped, since a spill may still be using it.
   [[nodiscard]] std::shared_ptr<void> remove_mailbox(WorkerId worker);
   [[nodiscard]] std::shared_ptr<void> remove_all();

@@ -31,6 +31,11 @@ class SystemHost final : public Host, public LinkEvents {
   Result<std::byte*> map_mailbox(WorkerId worker, std::size_t bytes) override {
     return files_.map_mailbox(worker, bytes);
   }
+  Result<> allocate(std::span<std::byte> part) override {
+    return files_.mapping_of(part).allocate(part);
+  }
+  void release(std::span<std::byte> part) override { files_.mapping_of(part).release(part); }
+  Result<> publish_names(const Fleet& fleet) override { return files_.publish_names(fleet); }
   void remove_mailbox(WorkerId worker) override;
   void remove_all() override;
   [[nodiscard]] bool is_open(WorkerId worker) override { return files_.is_open(worker); }

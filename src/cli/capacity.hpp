@@ -1,7 +1,6 @@
 // Catches a fleet that its agents would refuse, before the file is shipped.
 #pragma once
 
-#include <algorithm>
 #include <map>
 
 #include "base/error.hpp"
@@ -10,18 +9,22 @@
 
 namespace hearsay::cli {
 
-// Whether the machine with the most workers fits the memory bounds. Fails with `bad_config`.
+// Whether every machine fits the memory bounds. Fails with `bad_config`, naming the fullest that
+// does not.
 inline Result<> check_capacity(const Fleet& fleet) {
-  std::map<MachineId, std::size_t> workers_on{{fleet.machines.front().id, 0}};
-  for (const WorkerEntry& worker : fleet.workers) {
-    if (!worker.retired) ++workers_on[worker.machine];
+  std::vector<std::size_t> workers_on(kMaxMachines);
+  for (const WorkerEntry& worker : fleet.workers) workers_on[worker.machine] += !worker.retired;
+  std::multimap<std::size_t, const MachineEntry*, std::greater<>> fullest_first;
+  for (const MachineEntry& machine : fleet.machines) {
+    if (!machine.retired) fullest_first.emplace(workers_on[machine.id], &machine);
   }
-  const auto [fullest, workers] =
-      *std::ranges::max_element(workers_on, {}, [](const auto& entry) { return entry.second; });
-  const auto plan = plan_memory(fleet, fullest, nullptr);
-  if (plan) return {};
-  return fail(Errc::bad_config, "with " + counted(workers, "worker") + " on " +
-                                    fleet.machine(fullest)->name + ", " + plan.error().detail);
+  for (const auto& [workers, machine] : fullest_first) {
+    if (const Result<> fits = check_memory(fleet, machine->id, workers); !fits) {
+      return fail(Errc::bad_config, "with " + counted(workers, "worker") + " on " + machine->name +
+                                        ", " + fits.error().detail);
+    }
+  }
+  return {};
 }
 
 }  // namespace hearsay::cli

@@ -20,13 +20,12 @@ struct Applicant {
 Result<Applicant> identify(const WorkerOptions& options) {
   const auto loaded = LoadedFleet::load(options.fleet);
   if (!loaded) return fail(loaded.error());
-  auto directory = std::make_unique<Directory>(*loaded);
-  const auto id = directory->find(options.name);
-  if (!id) return fail(id.error());
   const Fleet& fleet = loaded->fleet;
-  return Applicant{*id, fleet.worker(*id)->moves, "worker " + options.name,
-                   Site::of(fleet, *fleet.machine(fleet.worker(*id)->machine)),
-                   std::move(directory)};
+  const WorkerEntry* entry = fleet.worker(options.name);
+  if (entry == nullptr || entry->retired) return Directory::lacks(loaded->file, options.name);
+  const Site site = Site::of(fleet, *fleet.machine(entry->machine));
+  return Applicant{entry->id, entry->moves, "worker " + options.name, site,
+                   std::make_unique<Directory>(*loaded, site.folder)};
 }
 
 // Why the agent cannot start this worker now, if there is a reason.
@@ -75,8 +74,10 @@ Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
   if (!lock) return explain(lock.error());
   auto memory = os::Mapping::open(file, os::Mapping::Access::write, kMappingReserve);
   if (!memory) return explain(memory.error());
-  // The locked file still has the name, so it is the one that was mapped.
-  if (lock->is_unlinked() || memory->size() < needed ||
+  // The locked file still has the name, so it is the one that was mapped. While it is locked, the
+  // agent gives its place among the grants to no other worker.
+  const Latch<Grant>* grant = view.grant(applicant.id);
+  if (grant == nullptr || lock->is_unlinked() || memory->size() < needed ||
       reinterpret_cast<const MailboxHeader*>(memory->data())->magic.load() != kMailboxMagic) {
     return unprepared();
   }
@@ -85,8 +86,8 @@ Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
   auto readiness = Readiness::open(folder.bell(applicant.id));
   if (!readiness) return fail(readiness.error());
   const Mailbox mailbox(memory->data(), view.header->geometry);
-  return Seat{std::move(*lock),         std::move(*memory),     mailbox,
-              view.grant(applicant.id), std::move(*agent_bell), std::move(*readiness)};
+  return Seat{std::move(*lock),       std::move(*memory),   mailbox, grant,
+              std::move(*agent_bell), std::move(*readiness)};
 }
 
 // The request stands through a restart of the agent, as long as the shared memory does.

@@ -6,30 +6,25 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "fleet/files.hpp"
+#include "fleet/listing.hpp"
 #include "fleet/text.hpp"
 
 namespace hearsay {
 
-Directory::Directory(const LoadedFleet& loaded)
-    : file_(loaded.file), fleet_id_(loaded.fleet.id), version_(loaded.version) {
-  fill(loaded.fleet);
+Directory::Directory(const LoadedFleet& loaded, const os::RunFolder& folder)
+    : file_(loaded.file), version_(loaded.version), listing_file_(folder.listing()) {
+  fill(format_listing(loaded.fleet));
 }
 
-void Directory::fill(const Fleet& fleet) {
-  names_.clear();
+void Directory::fill(std::string listing) {
+  listing_ = std::move(listing);
   workers_.clear();
   machines_.clear();
-  const auto entry_for = [&](const auto& source, MachineId machine) {
-    const Entry entry{static_cast<std::uint32_t>(names_.size()),
-                      static_cast<std::uint16_t>(source.name.size()), source.id, machine};
-    names_ += source.name;
-    return entry;
-  };
-  for (const MachineEntry& machine : fleet.machines) {
-    machines_.push_back(entry_for(machine, machine.id));
-  }
-  for (const WorkerEntry& worker : fleet.workers) {
-    if (!worker.retired) workers_.push_back(entry_for(worker, worker.machine));
+  for (std::string_view rest = listing_; const auto listed = take_listed_name(rest);) {
+    (listed->kind == ListedName::Kind::machine ? machines_ : workers_)
+        .push_back({static_cast<std::uint32_t>(listed->name.data() - listing_.data()),
+                    static_cast<std::uint16_t>(listed->name.size()), listed->id, listed->machine});
   }
   by_name_.resize(workers_.size());
   std::iota(by_name_.begin(), by_name_.end(), 0);
@@ -39,17 +34,17 @@ void Directory::fill(const Fleet& fleet) {
 void Directory::follow(std::uint64_t digest) {
   const std::lock_guard lock(mutex_);
   if (digest_ == digest) return;
-  if (os::FileVersion::of(file_) != version_) {
-    const auto loaded = LoadedFleet::load(file_);
-    if (!loaded || loaded->fleet.id != fleet_id_) return;
-    version_ = loaded->version;
-    fill(loaded->fleet);
+  // At first the file that was read stands, since the agent may be about to take it up.
+  if (digest_ || os::FileVersion::of(file_) != version_) {
+    auto listing = read_config(listing_file_, Readers::anyone);
+    if (!listing) return;
+    fill(std::move(*listing));
   }
   digest_ = digest;
 }
 
 std::string_view Directory::name_of(const Entry& entry) const {
-  return std::string_view(names_).substr(entry.name_at, entry.name_length);
+  return std::string_view(listing_).substr(entry.name_at, entry.name_length);
 }
 
 std::string Directory::name_in(const std::vector<Entry>& entries, std::uint16_t id) const {
@@ -73,8 +68,12 @@ Result<WorkerId> Directory::find(std::string_view name) const {
   const auto name_at = [&](std::uint16_t index) { return name_of(workers_[index]); };
   const auto found = std::ranges::lower_bound(by_name_, name, {}, name_at);
   if (found != by_name_.end() && name_at(*found) == name) return workers_[*found].id;
+  return lacks(file_, name);
+}
+
+tl::unexpected<Error> Directory::lacks(const std::filesystem::path& file, std::string_view worker) {
   return fail(Errc::unknown_worker, fmt::format("{} has no worker named {}, or it is retired",
-                                                file_.native(), quote(name)));
+                                                file.native(), quote(worker)));
 }
 
 std::string Directory::worker_name(WorkerId id) const {

@@ -8,16 +8,17 @@
 
 namespace hearsay {
 
-// Keeps about 12 bytes and the name for each worker. Safe to call from any thread.
+// Keeps about 25 bytes and the name for each worker. Safe to call from any thread.
 class Directory {
  public:
-  explicit Directory(const LoadedFleet& loaded);
+  Directory(const LoadedFleet& loaded, const os::RunFolder& folder);
 
-  // Reads the file again if the agent has taken up a new one, as its `fleet_digest` shows.
+  // Reads the agent's listing if it has taken up a new fleet file, as its `fleet_digest` shows.
   void follow(std::uint64_t digest);
 
   [[nodiscard]] std::vector<Member> members() const;
   [[nodiscard]] Result<WorkerId> find(std::string_view name) const;
+  static tl::unexpected<Error> lacks(const std::filesystem::path& file, std::string_view worker);
   // Empty if there is none.
   [[nodiscard]] std::string worker_name(WorkerId id) const;
   [[nodiscard]] std::string machine_name(MachineId id) const;
@@ -30,16 +31,16 @@ class Directory {
     MachineId machine;
   };
 
-  void fill(const Fleet& fleet);
+  void fill(std::string listing);
   [[nodiscard]] std::string_view name_of(const Entry& entry) const;
   [[nodiscard]] std::string name_in(const std::vector<Entry>& entries, std::uint16_t id) const;
 
   const std::filesystem::path file_;
-  const std::uint64_t fleet_id_;
+  const os::FileVersion version_;
+  const std::filesystem::path listing_file_;
   mutable std::mutex mutex_;
-  os::FileVersion version_;
   std::optional<std::uint64_t> digest_;
-  std::string names_;
+  std::string listing_;
   std::vector<Entry> workers_;  // These two are in order of id.
   std::vector<Entry> machines_;
   std::vector<std::uint16_t> by_name_;  // Indexes of `workers_`.

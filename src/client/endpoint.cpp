@@ -283,9 +283,12 @@ Stats Endpoint::stats() {
   const std::uint64_t taken = grant_.letters_start + stats_.received;
   stats.unread = std::max(mailbox_.header->inbox.load().letters, taken) - taken;
   stats.send_buffer_bytes = buffer_.bytes_in_use();
-  stats.send_buffer_capacity = std::uint64_t{mailbox_.geometry.send_blocks} * kSendBlockBytes;
-  stats.shared_memory_bytes = Mailbox::bytes(mailbox_.geometry, view_.column_count()) +
-                              View::bytes(mailbox_.geometry, view_.column_count());
+  stats.send_buffer_capacity = buffer_.capacity();
+  Geometry used = mailbox_.geometry;
+  used.send_blocks = stats.send_buffer_capacity / kSendBlockBytes;
+  used.matrix_bytes = view_.header->matrix_limit.load();
+  stats.shared_memory_bytes =
+      Mailbox::bytes(used, view_.column_count()) + View::bytes(used, view_.column_count());
   return stats;
 }
 

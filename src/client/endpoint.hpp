@@ -30,6 +30,7 @@ class Endpoint final : public Asker {
     if (now - life_ < kMillisecond) return;
     life_ = now;
     mailbox_.header->life.store(now, std::memory_order_relaxed);
+    buffer_.heed_limit();
   }
   // The agent has ended this incarnation, or the machine was superseded.
   [[nodiscard]] bool evicted() const;

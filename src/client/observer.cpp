@@ -42,7 +42,8 @@ Result<std::unique_ptr<Observer>> open_observer(const LoadedFleet& loaded,
   auto view = os::retry_until(os::time_after(timeout), Errc::no_agent,
                               [&] { return first_running(*sites); });
   if (!view) return fail(view.error());
-  return std::make_unique<ViewObserver>(std::move(*view), std::make_unique<Directory>(loaded));
+  auto directory = std::make_unique<Directory>(loaded, view->site().folder);
+  return std::make_unique<ViewObserver>(std::move(*view), std::move(directory));
 }
 
 }  // namespace hearsay

@@ -9,9 +9,8 @@ namespace {
 
 // All that an ample buffer can spare. A smaller one still serves a small fleet, as long as the
 // largest message fits beside those blocks and the last sixteenth.
-std::size_t blocks_to_keep(const Geometry& geometry) {
+std::size_t blocks_to_keep(const Geometry& geometry, std::size_t total) {
   constexpr std::size_t kSmallFleet = 96;
-  const std::size_t total = geometry.send_blocks;
   const auto beyond = [&](std::size_t needed) { return total - std::min(total, needed); };
   const std::size_t largest = send_blocks_for(geometry.max_message_bytes);
   return std::max({beyond(ample_send_blocks(geometry.max_message_bytes)), total / 16,
@@ -22,13 +21,13 @@ std::size_t blocks_to_keep(const Geometry& geometry) {
 
 SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns)
     : mailbox_(mailbox),
-      held_(mailbox.geometry.send_blocks),
       queues_(columns),
-      most_kept_(blocks_to_keep(mailbox.geometry)),
       submitted_(mailbox.header->submitted.load()),
       releases_seen_(mailbox.header->releases.load()) {
   const std::uint32_t total = mailbox.geometry.send_blocks;
   busy_.reserve(columns);
+  held_.reserve(total);
+  free_.reserve(total);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> inherited;
   for (std::uint32_t block = 0; block < total; ++block) {
     const std::uint64_t ticket = mailbox.tickets[block].load();
@@ -54,10 +53,48 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns)
     }
     if (blocks != 0) hold(envelope.receiver, first, blocks);
   }
-  free_.reserve(total);
-  for (std::uint32_t block = total; block-- > 0;) {
+  refit();
+}
+
+// Takes up the agent's limit, and lowers the extent to what the messages under way need.
+void SendBuffer::refit() {
+  const std::uint32_t total = mailbox_.geometry.send_blocks;
+  limit_ = std::min(mailbox_.header->send_limit.load(), total);
+  most_kept_ = blocks_to_keep(mailbox_.geometry, limit_);
+  std::vector<bool> used(total);
+  extent_ = 0;
+  stragglers_ = 0;
+  for (const WorkerId receiver : busy_) {
+    for (std::uint32_t first = queues_[receiver].head; first != kNone; first = held_[first].next) {
+      for (std::uint32_t block = first, count = 0; count < held_[first].blocks && block < total;
+           ++count, block = mailbox_.chain[block]) {
+        used[block] = true;
+        extent_ = std::max(extent_, block + 1);
+        stragglers_ += block >= limit_ ? 1 : 0;
+      }
+    }
+  }
+  mailbox_.header->send_extent.store(extent_);
+  free_.clear();
+  for (std::uint32_t block = std::min(extent_, limit_); block-- > 0;) {
     if (!used[block]) free_.push_back(block);
   }
+}
+
+// Brings the free list up to `blocks`. False if the limit has fallen meanwhile. The order of the
+// store and the load pairs with `SendLimits::apply`.
+bool SendBuffer::extend(std::size_t blocks) {
+  constexpr std::size_t kStep = 64;
+  const auto wanted = static_cast<std::uint32_t>(
+      std::min<std::size_t>(limit_, extent_ + std::max(kStep, blocks - free_.size())));
+  mailbox_.header->send_extent.store(wanted);
+  if (mailbox_.header->send_limit.load() < wanted) {
+    refit();
+    return false;
+  }
+  for (std::uint32_t block = wanted; block-- > extent_;) free_.push_back(block);
+  extent_ = wanted;
+  return true;
 }
 
 // A channel may hold about as much as it leaves free, so each stuck channel takes at most half of
@@ -67,17 +104,19 @@ bool SendBuffer::admits(WorkerId receiver, std::size_t blocks, std::size_t colum
   constexpr std::size_t kSmallBlocks = 16;
   const std::size_t held = receiver < queues_.size() ? queues_[receiver].blocks : 0;
   // Once the fleet has grown, fewer blocks may be free than should be kept.
-  if (held == 0 && blocks == 1) return !free_.empty();
+  if (held == 0 && blocks == 1) return free_blocks() != 0;
   const std::size_t kept = std::min(columns, most_kept_);
   const std::size_t busy = busy_.size() + (held == 0 ? 1 : 0);
   std::size_t reserve = kept - std::min(kept, busy);
-  if (held != 0 || blocks > kSmallBlocks) reserve += (held_.size() - kept) / 16;
-  return held + blocks + reserve <= free_.size();
+  if (held != 0 || blocks > kSmallBlocks)
+    reserve += (limit_ - std::min<std::size_t>(limit_, kept)) / 16;
+  return held + blocks + reserve <= free_blocks();
 }
 
 void SendBuffer::hold(WorkerId receiver, std::uint32_t first, std::size_t blocks) {
   if (receiver >= queues_.size()) queues_.resize(receiver + std::size_t{1});
   Queue& queue = queues_[receiver];
+  if (first >= held_.size()) held_.resize(first + std::size_t{1});
   held_[first] = {kNone, static_cast<std::uint32_t>(blocks)};
   if (queue.head == kNone) {
     queue.head = first;
@@ -90,9 +129,12 @@ void SendBuffer::hold(WorkerId receiver, std::uint32_t first, std::size_t blocks
 }
 
 void SendBuffer::reclaim() {
+  if (std::min(mailbox_.header->send_limit.load(), mailbox_.geometry.send_blocks) != limit_)
+    refit();
   const std::uint64_t releases = mailbox_.header->releases.load(std::memory_order_acquire);
   if (releases == releases_seen_) return;
   releases_seen_ = releases;
+  const std::size_t free_before = free_.size();
   std::erase_if(busy_, [&](WorkerId receiver) {
     Queue& queue = queues_[receiver];
     while (queue.head != kNone &&
@@ -111,13 +153,25 @@ void SendBuffer::reclaim() {
     }
     return queue.head == kNone;
   });
+  if (stragglers_ == 0) return;
+  const auto gone =
+      std::remove_if(free_.begin() + static_cast<std::ptrdiff_t>(free_before), free_.end(),
+                     [&](std::uint32_t block) { return block >= limit_; });
+  stragglers_ -= std::min<std::size_t>(stragglers_, free_.end() - gone);
+  free_.erase(gone, free_.end());
+  if (stragglers_ == 0) refit();
 }
 
 bool SendBuffer::make_room(WorkerId receiver, std::size_t payload_bytes, std::size_t columns) {
   const std::size_t blocks = send_blocks_for(payload_bytes);
-  if (submitted_ % 128 != 0 && admits(receiver, blocks, columns)) return true;
+  if (submitted_ % 128 != 0 && blocks <= free_.size() && admits(receiver, blocks, columns)) {
+    return true;
+  }
   reclaim();
-  return admits(receiver, blocks, columns);
+  while (admits(receiver, blocks, columns)) {
+    if (blocks <= free_.size() || extend(blocks)) return true;
+  }
+  return false;
 }
 
 void SendBuffer::submit(const Envelope& envelope, Bytes payload) {
@@ -135,7 +189,7 @@ void SendBuffer::submit(const Envelope& envelope, Bytes payload) {
   });
   hold(envelope.receiver, first, blocks);
 
-  mailbox_.submissions[submitted_ % held_.size()] = first;
+  mailbox_.submissions[submitted_ % mailbox_.geometry.send_blocks] = first;
   mailbox_.tickets[first].store(++submitted_, std::memory_order_relaxed);
   // The message exists from this store on, whoever dies.
   mailbox_.header->submitted.store(submitted_, std::memory_order_release);
@@ -155,7 +209,7 @@ Mark SendBuffer::newest(WorkerId receiver) const {
 
 std::size_t SendBuffer::bytes_in_use() {
   reclaim();
-  return (held_.size() - free_.size()) * kSendBlockBytes;
+  return (limit_ + stragglers_ - std::min<std::size_t>(limit_, free_blocks())) * kSendBlockBytes;
 }
 
 }  // namespace hearsay

@@ -16,6 +16,11 @@ class SendBuffer {
   bool make_room(WorkerId receiver, std::size_t payload_bytes, std::size_t columns);
   // Hands the message to the agent. There must be room.
   void submit(const Envelope& envelope, Bytes payload);
+  // Gives blocks back if the agent has lowered the limit. For a worker that may not be sending.
+  void heed_limit() {
+    if (extent_ > mailbox_.header->send_limit.load(std::memory_order_relaxed)) reclaim();
+  }
+  [[nodiscard]] std::size_t capacity() const { return limit_ * kSendBlockBytes; }
   // The agent's count of releases, as of the last look for freed blocks.
   [[nodiscard]] std::uint64_t releases_seen() const { return releases_seen_; }
   std::size_t bytes_in_use();
@@ -39,13 +44,21 @@ class SendBuffer {
   [[nodiscard]] bool admits(WorkerId receiver, std::size_t blocks, std::size_t columns) const;
   void hold(WorkerId receiver, std::uint32_t first, std::size_t blocks);
   void reclaim();
+  void refit();
+  bool extend(std::size_t blocks);
+  [[nodiscard]] std::size_t free_blocks() const {
+    return free_.size() + limit_ - std::min(limit_, extent_);
+  }
 
   Mailbox mailbox_;
   std::vector<std::uint32_t> free_;  // A stack, so that a light load keeps to a few warm blocks.
   std::vector<Held> held_;
   std::vector<Queue> queues_;
   std::vector<WorkerId> busy_;  // The channels that hold blocks.
-  std::size_t most_kept_;       // For idle channels. The rest has room for the largest message.
+  std::uint32_t limit_ = 0;     // The agent's, as last seen.
+  std::uint32_t extent_ = 0;    // The blocks from here on are neither held nor in `free_`.
+  std::size_t stragglers_ = 0;  // Blocks past the limit that still hold messages.
+  std::size_t most_kept_ = 0;   // For idle channels. The rest has room for the largest message.
   std::uint64_t submitted_;
   std::uint64_t releases_seen_;
 };

@@ -63,6 +63,7 @@ Result<std::string> read_config(const std::filesystem::path& file, Readers reade
   struct stat status {};
   if (!opened || fstat(opened.get(), &status) != 0) return refused(Errc::bad_config, "read", file);
   std::string text;
+  text.reserve(std::min(static_cast<std::size_t>(status.st_size), kMaxConfigBytes));
   std::array<char, 16384> chunk{};
   while (const ssize_t count = TEMP_FAILURE_RETRY(read(opened.get(), chunk.data(), chunk.size()))) {
     if (count < 0) return refused(Errc::bad_config, "read", file);

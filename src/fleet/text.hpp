@@ -17,6 +17,8 @@ constexpr bool is_alphanumeric(char c) {
 std::string lower_case(std::string_view text);
 
 std::string_view trim(std::string_view text);
+// Returns the text before the first `separator`, and leaves what follows it.
+std::string_view take_until(std::string_view& text, char separator);
 
 // Text made safe for a terminal or a log: every byte outside printable ASCII becomes \xNN.
 std::string printable(std::string_view text);

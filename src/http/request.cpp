@@ -25,13 +25,6 @@ std::string unescape(std::string_view text, char plus) {
   return plain;
 }
 
-// Returns the text before the first `separator`, and leaves what follows it.
-std::string_view take_until(std::string_view& text, char separator) {
-  const std::string_view taken = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(text.size(), taken.size() + 1));
-  return taken;
-}
-
 }  // namespace
 
 std::optional<RequestHead> parse_head(std::string_view text) {

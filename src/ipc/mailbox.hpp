@@ -172,6 +172,7 @@ struct MailboxHeader {
   std::atomic<Incarnation> stopping;
   std::atomic<Incarnation> done_reading;
   std::atomic<std::uint64_t> refusals;
+  std::atomic<std::uint32_t> send_extent;  // It uses no send block from here on.
   std::atomic<Time> busy_until;  // Until then it is alive for as long as it holds its lock.
   alignas(64) std::atomic<Time> life;
   std::atomic<Time> spins_until;  // The worker spins for replies, and asks the agent to as well.
@@ -188,6 +189,7 @@ struct MailboxHeader {
   alignas(64) Latch<InboxState> inbox;
   alignas(64) std::atomic<std::uint64_t> releases;  // Rises after tickets are cleared.
   std::atomic<Incarnation> stop_seen;
+  std::atomic<std::uint32_t> send_limit;  // The worker takes no send block from here on.
 
   // A sleeper sets its reasons, then looks for work once more; the other side publishes work,
   // then takes the reasons. Both use sequentially consistent operations, so no wake-up is lost.
@@ -205,7 +207,8 @@ struct MailboxHeader {
   FailureLog failures;      // Worker.
 };
 
-// The sizes of a machine's mailboxes and matrix, fixed when its shared memory is first made.
+// The layout of a machine's mailboxes and matrix, fixed when its shared memory is first made. Of
+// the send blocks and the matrix, only as much is allocated as the memory plan in force allows.
 struct Geometry {
   std::uint32_t send_blocks = 0;  // A multiple of 64.
   std::uint32_t inbox_bytes = 0;  // These three are multiples of 4096.

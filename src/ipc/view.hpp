@@ -158,6 +158,8 @@ struct Grant {
   CrashRecord crashes;
 };
 inline constexpr std::size_t kMaxResidents = 1024;
+// As `Grant::worker`: the place is free, since its worker has left.
+inline constexpr WorkerId kVacantGrant = 0xffff;
 
 struct Pulse {
   Time beat = 0;  // Every 25 ms while the agent runs.
@@ -235,6 +237,7 @@ struct ViewHeader {
 
   // Read on every call, and seldom written.
   alignas(64) std::atomic<std::uint32_t> columns;  // Rises after the files have grown.
+  std::atomic<std::uint32_t> matrix_limit;         // The bytes of the arena that are allocated.
   std::atomic<std::uint32_t> superseded;           // Another copy of the machine has won.
   std::atomic<Time> event_resolution;
   std::atomic<Time> clock_shift;  // Added to this machine's clock, it gives the fleet's.
@@ -302,7 +305,7 @@ class View {
             .phase = record.phase};
   }
 
-  // Null if the worker has never been on this machine.
+  // Null unless the worker has a mailbox on this machine.
   [[nodiscard]] Latch<Grant>* grant(WorkerId worker) const {
     const std::size_t count = header->residents.load(std::memory_order_acquire);
     for (std::size_t i = 0; i < std::min(count, kMaxResidents); ++i) {

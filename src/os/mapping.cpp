@@ -48,13 +48,28 @@ std::size_t Mapping::size() const {
 
 Result<> Mapping::grow(std::size_t bytes) {
   if (bytes <= allocated_) return {};
-  errno = EFBIG;
-  if (bytes > reserve_ ||
-      TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, 0, static_cast<off_t>(bytes))) != 0) {
+  if (bytes > reserve_) {
+    errno = EFBIG;
     return refused(fmt::format("allocate {} bytes for", bytes), path_.native());
+  }
+  if (const std::size_t old = size(); old < bytes) {
+    if (Result<> added = allocate({data_ + old, bytes - old}); !added) return added;
   }
   allocated_ = bytes;
   return {};
+}
+
+Result<> Mapping::allocate(std::span<std::byte> part) const {
+  if (TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, part.data() - data_, std::ssize(part))) != 0) {
+    return refused(fmt::format("allocate {} bytes for", part.size()), path_.native());
+  }
+  return {};
+}
+
+void Mapping::release(std::span<std::byte> part) const {
+  // tmpfs never fails here. On a file system that cannot punch holes, the part stays allocated.
+  fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, part.data() - data_,
+            std::ssize(part));
 }
 
 Result<> Mapping::detach(Bytes part) {

@@ -6,7 +6,8 @@
 namespace hearsay::os {
 
 // The file is mapped once, with room to grow in place. Touch only the first `size()` bytes: those
-// are allocated, so they never raise SIGBUS. A forked child does not inherit the memory.
+// are allocated unless released, so they never raise SIGBUS. A forked child does not inherit the
+// memory.
 class Mapping {
  public:
   enum class Access : std::uint8_t { read, write, create };
@@ -23,8 +24,14 @@ class Mapping {
   // Asks the kernel, since another process may have grown the file.
   [[nodiscard]] std::size_t size() const;
   [[nodiscard]] bool is_unlinked() const { return os::is_unlinked(file_); }
-  // Allocates the first `bytes`. It never shrinks the file.
+  // Allocates what it adds to make `bytes`. It never shrinks the file.
   Result<> grow(std::size_t bytes);
+  [[nodiscard]] bool contains(const std::byte* address) const {
+    return std::less_equal()(data_, address) && std::less()(address, data_ + reserve_);
+  }
+  // Releasing a part punches a hole in the file, which frees it in every process that maps it.
+  [[nodiscard]] Result<> allocate(std::span<std::byte> part) const;
+  void release(std::span<std::byte> part) const;
   // Puts a private copy in place of the pages that hold `part`, so that it stays as it is whatever
   // is written to the file. Other threads may be reading it meanwhile.
   Result<> detach(Bytes part);

@@ -30,10 +30,16 @@ class Host {
   virtual void close(LinkId link) = 0;
 
   // ---- Shared memory. A mapping creates its file, zeroed, or opens the one that survives, and
-  // grows it to at least `bytes`, all allocated. Mapping again returns the same address.
+  // grows it to at least `bytes`, allocating what it adds. Mapping again returns the same address.
 
   virtual Result<std::byte*> map_view(std::size_t bytes) = 0;
   virtual Result<std::byte*> map_mailbox(WorkerId worker, std::size_t bytes) = 0;
+  // For a part of a mapping. What is released takes no memory, loses its contents, and must not be
+  // written until it is allocated again. Allocating leaves what is there.
+  virtual Result<> allocate(std::span<std::byte> part) = 0;
+  virtual void release(std::span<std::byte> part) = 0;
+  // Replaces the names that running workers and observers see.
+  virtual Result<> publish_names(const Fleet& fleet) = 0;
   // Unmaps and unlinks the mailbox, and removes the worker's spill files.
   virtual void remove_mailbox(WorkerId worker) = 0;
   // The same for the view and every mailbox and spill file, mapped or not.

@@ -14,10 +14,10 @@ Result<SharedMemory> take_over(std::byte* memory, const NodeOptions& options) {
                     " when this machine's shared memory was made: to change it, stop the "
                     "machine's workers and remove its run folder");
   }
-  return plan_memory(options.fleet, options.machine, &geometry).map([&](MemoryPlan plan) {
-    plan.max_columns = std::max(plan.max_columns, view.column_count());
-    return SharedMemory{view, plan};
-  });
+  return plan_memory(options.fleet, options.machine, &geometry, {.columns = view.column_count()})
+      .map([&](const MemoryPlan& plan) {
+        return SharedMemory{view, plan};
+      });
 }
 
 Result<SharedMemory> make(Host& host, const NodeOptions& options) {

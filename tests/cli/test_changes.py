@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 from conftest import eventually
@@ -93,3 +94,27 @@ def test_rotation_shuts_out_a_machine_that_keeps_the_old_key(shell, exchange):
 
     shutil.copy(shell.folder / "fleet.key", shell.folder / "old.key")
     shell.wait_until_all_heard()
+
+
+def test_a_machine_takes_all_the_workers_that_the_check_passes(shell, exchange):
+    count = 0
+    while "too small" not in shell.run(f"fleet add worker more{count} --on m0", None):
+        count += 1
+    assert count > 20
+    shell.listener(f"more{count - 1}")
+    exchange()
+    stop(shell, "m0")
+    shell.start_agents("m0")
+    shell.listener("more0")
+    run_folder = Path(shell.fleet()["run_dir"]) / "m0"
+    assert sum(file.stat().st_blocks for file in run_folder.iterdir()) * 512 <= 256 << 20
+
+
+def test_a_key_too_deep_for_the_parser_is_refused(shell, exchange):
+    file = shell.folder / "fleet.toml"
+    good = file.read_text()
+    file.write_text("x." * 500_000 + "x = 1\n" + good)
+    assert "fleet.toml:1: this key has too many dots" in shell.run("fleet check", 3)
+    shell.agents["m0"].wait_for("too many dots")
+    exchange()
+    file.write_text(good)

@@ -57,6 +57,9 @@ class LoneHost final : Host {
   Result<std::byte*> map_mailbox(WorkerId, std::size_t bytes) override {
     return mailbox_.map(bytes);
   }
+  Result<> allocate(std::span<std::byte>) override { return {}; }
+  void release(std::span<std::byte>) override {}
+  Result<> publish_names(const Fleet&) override { return {}; }
   void remove_mailbox(WorkerId) override {}
   void remove_all() override {}
   bool is_open(WorkerId) override { return true; }

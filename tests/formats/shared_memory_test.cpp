@@ -28,10 +28,11 @@ std::string describe_mailbox() {
   STRUCTURE(Geometry, AT(send_blocks), AT(inbox_bytes), AT(overflow_bytes), AT(matrix_bytes),
             AT(max_message_bytes));
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
-            AT(refusals), AT(life), AT(spins_until), AT(submitted), AT(stamp), AT(inbox_head),
-            AT(letters_taken), AT(inbox_claim), AT(inbox_read), AT(inbox), AT(releases),
-            AT(stop_seen), AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for),
-            AT(heard), AT(learnt), AT(settled), AT(failures));
+            AT(refusals), AT(send_extent), AT(life), AT(spins_until), AT(submitted), AT(stamp),
+            AT(inbox_head), AT(letters_taken), AT(inbox_claim), AT(inbox_read), AT(inbox),
+            AT(releases), AT(stop_seen), AT(send_limit), AT(worker_waits_for), AT(futex),
+            AT(sleeps_until), AT(agent_waits_for), AT(heard), AT(learnt), AT(settled),
+            AT(failures));
   STRUCTURE(Envelope, AT(length), AT(receiver), AT(mark), AT(event), AT(send_count), AT(sent_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
             AT(news_count), AT(mark), AT(event), AT(send_count), AT(arrived_at));
@@ -56,7 +57,7 @@ std::string describe_mailbox() {
 std::string describe_view() {
   std::string text;
   STRUCTURE(ViewHeader, AT(magic), AT(fleet_id), AT(boot_id), AT(machine), AT(geometry), AT(tenure),
-            AT(columns), AT(superseded), AT(event_resolution), AT(clock_shift),
+            AT(columns), AT(matrix_limit), AT(superseded), AT(event_resolution), AT(clock_shift),
             AT(silence_threshold), AT(fleet_digest), AT(members), AT(deadline_grain), AT(pulse),
             AT(changes_written), AT(residents), AT(grants), AT(changes), AT(status));
   STRUCTURE(Identity, AT(epoch), AT(run), AT(copy));

@@ -1,7 +1,9 @@
 // Memory bounds, by peak resident size as the kernel reports it.
+#include <fstream>
 #include <regex>
 
 #include "fleet/units.hpp"
+#include "os/procfs.hpp"
 #include "scenario.hpp"
 
 namespace hearsay::chaos {
@@ -137,6 +139,43 @@ class Bounds : public Scenario {
 };
 
 TEST_F(Bounds, TheDefaultsHoldForWholeProcesses) { press({.spill_quota = 16 * kMiB}, 0); }
+
+// Parsing this file takes over 20 MiB.
+TEST(Reloading, ALargeFleetFileCostsAWorkerLittleMemory) {
+  test::TempFleet files({.settings = {.worker_memory = 256 * kMiB, .agent_memory = 1024 * kMiB}});
+  const auto add_workers = [&](std::size_t count, bool retired) {
+    files.edit([&](Fleet& fleet) {
+      for (; count > 0; --count) {
+        const auto id = static_cast<WorkerId>(fleet.workers.size());
+        fleet.workers.push_back({.id = id, .name = fmt::format("w{}", id), .retired = retired});
+      }
+    });
+  };
+  add_workers(1, false);
+  add_workers(30'000, true);
+  const Process agent({sibling_program("hearsay"), "agent", "--quiet", "--fleet", files.file()},
+                      {});
+  const auto opened = share<std::atomic<bool>>();
+  Process worker([&]() -> int {
+    const auto handle = must(Worker::open({.fleet = files.file(), .name = "w0", .timeout = 60s}));
+    std::ofstream("/proc/self/clear_refs") << 5;  // Forgets the peak so far.
+    const std::uint64_t before = os::resident_bytes();
+    *opened = true;
+    for (const Deadline end = patiently(); !handle->find("w30001");
+         std::this_thread::sleep_for(10ms)) {
+      if (Clock::now() > end) return 2;
+    }
+    std::ifstream status("/proc/self/status");
+    std::uint64_t peak_kib = 0;
+    for (std::string word; status >> word && word != "VmHWM:";) {
+    }
+    status >> peak_kib;
+    return peak_kib != 0 && peak_kib * 1024 < before + 2 * kMiB ? 0 : 1;
+  });
+  while (!*opened && !worker.poll()) std::this_thread::sleep_for(10ms);
+  add_workers(1, false);
+  EXPECT_EQ(worker.wait(), 0);
+}
 
 TEST_F(Bounds, TheSmallestThatStartHold) {
   Settings settings{

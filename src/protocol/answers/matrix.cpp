@@ -15,13 +15,17 @@ RowOwner undated(const RowOwner& owner) {
 }  // namespace
 
 void Matrix::grow() {
-  if (entries_.size() == context_.columns) return;
+  const std::uint32_t limit = context_.plan.matrix_bytes;
+  std::atomic<std::uint32_t>& old_limit = context_.view.header->matrix_limit;
+  if (entries_.size() == context_.columns && old_limit.load() == limit) return;
   entries_.assign(context_.columns, {});
   for (std::size_t worker = 0; worker < context_.view.column_count(); ++worker) {
     context_.view.row(worker).store({});
   }
   // As in `assign`: no reader may see the arena reused before it sees that its entry is gone.
   std::atomic_thread_fence(std::memory_order_release);
+  old_limit.store(limit);
+  context_.host.release({context_.view.arena + limit, context_.plan.geometry.matrix_bytes - limit});
   arena_.reset(context_.columns + 2 * kSpareSlots);
 }
 

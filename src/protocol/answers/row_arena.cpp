@@ -6,7 +6,7 @@ namespace hearsay {
 
 void RowArena::reset(std::size_t most_rows) {
   blocks_ = blocks_for(context_.columns);
-  std::size_t arena = context_.plan.geometry.matrix_bytes;
+  std::size_t arena = context_.plan.matrix_bytes;
   if (const std::size_t cap = context_.tuning.answers.most_arena_bytes; cap != 0)
     arena = std::min(arena, blocks_ * cap);
   const std::size_t row_bytes = blocks_ * sizeof(MatrixBlock);

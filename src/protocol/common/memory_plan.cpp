@@ -27,6 +27,10 @@ std::uint32_t pages(std::size_t bytes) {
   return static_cast<std::uint32_t>((bytes + 4095) / 4096 * 4096);
 }
 
+std::size_t least_matrix_bytes(std::size_t columns) {
+  return 64 * kKiB + 2 * blocks_for(columns) * sizeof(Highs);
+}
+
 // `scale` is 1 for the smallest send buffer, and up to 5.
 Geometry geometry_for(const Settings& settings, std::size_t scale, std::size_t matrix_bytes) {
   const std::size_t largest = letter_bytes(settings.max_message_bytes);
@@ -39,28 +43,44 @@ Geometry geometry_for(const Settings& settings, std::size_t scale, std::size_t m
           .max_message_bytes = static_cast<std::uint32_t>(settings.max_message_bytes)};
 }
 
+Geometry least_geometry(const Settings& settings, std::size_t columns) {
+  return geometry_for(settings, 1, least_matrix_bytes(columns));
+}
+
+// What a machine needs at most, if its shared memory has a given geometry.
 class Costs {
  public:
-  Costs(const Fleet& fleet, MachineId machine)
+  Costs(const Fleet& fleet, MachineId machine, std::size_t residents)
       : settings_(fleet.settings),
-        residents_(std::ranges::count_if(
-            fleet.workers,
-            [&](const WorkerEntry& entry) { return entry.machine == machine && !entry.retired; })),
+        residents_(residents),
         machines_(fleet.machines.size()),
         links_(Topology(fleet, machine).neighbours().size()) {}
+
+  // From now on, buffers must have room for rows of this many columns, however few there are yet.
+  void allow_rows_of(std::size_t columns) { row_columns_ = columns; }
+  void commit(const Commitments& commitments) {
+    residents_ += commitments.departed;
+    extents_ = commitments.send_extents;
+  }
 
   [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
     return kWorkerProcessBytes + Mailbox::bytes(geometry, columns) - geometry.overflow_bytes +
            View::bytes(geometry, columns) + columns * kWorkerColumnBytes +
            std::size_t{geometry.send_blocks} * 12;
   }
-  // All but the four budgets.
+  // With each of the four budgets at its least.
   [[nodiscard]] std::size_t agent(const Geometry& geometry, std::size_t columns) const {
     const std::size_t resident = Mailbox::bytes(geometry, columns) + geometry.overflow_bytes +
                                  columns * kResidentColumnBytes +
                                  geometry.send_blocks * kResidentBlockBytes;
+    std::size_t blocks_owed = 0;
+    for (const std::uint32_t extent : extents_) {
+      blocks_owed += extent - std::min(extent, geometry.send_blocks);
+    }
     return kAgentProcessBytes + links_ * kBytesPerLink + View::bytes(geometry, columns) +
-           columns * kAgentColumnBytes + residents_ * resident;
+           columns * kAgentColumnBytes + residents_ * resident +
+           blocks_owed * (kSendBlockBytes + 16 + kResidentBlockBytes) + least_references(columns) +
+           6 * least_buffer(columns);
   }
   // One row each way for each machine and link. Dropping sessions frees none of the highs that
   // residents, their reports, landmarks and links hold, so there is room for all of those.
@@ -72,55 +92,59 @@ class Costs {
   }
   // Of each of the three buffer budgets. A buffer may hold twice the memory that it uses.
   [[nodiscard]] std::size_t least_buffer(std::size_t columns) const {
-    return 2 * (settings_.max_message_bytes + max_row_bytes(columns)) + 256 * kKiB;
-  }
-  [[nodiscard]] std::size_t least_agent(const Geometry& geometry, std::size_t columns) const {
-    return agent(geometry, columns) + least_references(columns) + 6 * least_buffer(columns);
+    return 2 * (settings_.max_message_bytes + max_row_bytes(std::max(columns, row_columns_))) +
+           256 * kKiB;
   }
   [[nodiscard]] bool fits(const Geometry& geometry, std::size_t columns) const {
     return worker(geometry, columns) <= settings_.worker_memory &&
-           least_agent(geometry, columns) <= settings_.agent_memory;
+           agent(geometry, columns) <= settings_.agent_memory;
   }
-  [[nodiscard]] std::size_t residents() const { return residents_; }
 
  private:
   const Settings& settings_;
   std::size_t residents_;
   std::size_t machines_;
   std::size_t links_;
+  std::size_t row_columns_ = 0;
+  std::span<const std::uint32_t> extents_;
 };
 
-std::size_t growth_of(std::size_t columns) { return columns / 8 + 256; }
+// A worker gives send blocks back only once their messages have gone. With room for this many
+// columns, ordinary growth never has to wait for that.
+std::size_t with_headroom(std::size_t columns) { return columns + columns / 8 + 256; }
 
-// The roomiest geometry that fits, with room for the fleet to grow if that can be had.
+// The roomiest geometry that fits, with headroom if that can be had.
 Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size_t columns) {
-  const std::size_t least_matrix = 64 * kKiB + 2 * blocks_for(columns) * sizeof(Highs);
+  constexpr std::uint32_t kFewBlocks = 256;
+  const std::size_t least_matrix = least_matrix_bytes(columns);
   const std::size_t ample_matrix =
       std::clamp(columns * 3 * kKiB,
                  std::min<std::size_t>(4 * settings.max_message_bytes, 2 * kMiB), 16 * kMiB) +
       least_matrix;
-  for (const std::size_t growth : {growth_of(columns), std::size_t{0}}) {
+  for (const std::size_t planned : {with_headroom(columns), columns}) {
     for (std::size_t step = 20; step > 0; --step) {
       const auto with_matrix = [&](std::size_t hundredths) {
-        return geometry_for(settings, std::min<std::size_t>(5, (step + 1) / 2),
-                            std::max(least_matrix, ample_matrix * hundredths / 100));
+        Geometry geometry = geometry_for(settings, std::min<std::size_t>(5, (step + 1) / 2),
+                                         std::max(least_matrix, ample_matrix * hundredths / 100));
+        geometry.send_blocks = std::max(geometry.send_blocks, kFewBlocks);
+        return geometry;
       };
-      if (!costs.fits(with_matrix(5 * step), columns + growth)) continue;
+      if (!costs.fits(with_matrix(5 * step), planned)) continue;
       // An agent pays for a send buffer for each worker, but for the matrix only once.
       std::size_t hundredths = 100;
-      while (!costs.fits(with_matrix(hundredths), columns + growth)) --hundredths;
+      while (!costs.fits(with_matrix(hundredths), planned)) --hundredths;
       return with_matrix(hundredths);
     }
   }
-  return geometry_for(settings, 1, least_matrix);
+  return least_geometry(settings, columns);
 }
 
 // A send buffer keeps a block for each idle channel. Where those would take over a quarter of it,
 // it grows into whatever memory is spare.
 Geometry with_room_for_idle_channels(Geometry geometry, const Settings& settings,
                                      const Costs& costs, std::size_t columns) {
-  const std::size_t grown = columns + growth_of(columns);
-  const std::size_t planned = costs.fits(geometry, grown) ? grown : columns;
+  const std::size_t planned =
+      costs.fits(geometry, with_headroom(columns)) ? with_headroom(columns) : columns;
   const std::size_t wanted =
       planned + std::max<std::size_t>(geometry.send_blocks / 4 * 3,
                                       ample_send_blocks(settings.max_message_bytes));
@@ -131,6 +155,28 @@ Geometry with_room_for_idle_channels(Geometry geometry, const Settings& settings
   return geometry;
 }
 
+// A whole number of blocks, which holds `columns` at least.
+std::size_t most_columns(const Settings& settings, const Costs& costs, std::size_t columns,
+                         std::size_t limit) {
+  std::size_t most = std::max<std::size_t>(blocks_for(columns), 1) * kBlockCells;
+  while (most < limit &&
+         costs.fits(least_geometry(settings, most + kBlockCells), most + kBlockCells)) {
+    most += kBlockCells;
+  }
+  return most;
+}
+
+void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& costs,
+                    const Geometry& used, std::size_t columns) {
+  const std::size_t extra =
+      settings.agent_memory -
+      std::min<std::size_t>(settings.agent_memory, costs.agent(used, columns));
+  plan.reference_bytes = costs.least_references(columns) + extra * 5 / 8;
+  plan.stream_bytes = costs.least_buffer(columns) + extra / 12;
+  plan.reassembly_bytes = costs.least_buffer(columns) + extra / 24;
+  plan.link_bytes = costs.least_buffer(columns) + extra / 16;
+}
+
 tl::unexpected<Error> too_small(std::string_view setting, std::size_t bound, std::size_t least) {
   return fail(Errc::bad_config, std::string(setting) + " is " + std::to_string(bound / kMiB) +
                                     " MiB, which is too small for this fleet: the least is " +
@@ -139,46 +185,56 @@ tl::unexpected<Error> too_small(std::string_view setting, std::size_t bound, std
 
 }  // namespace
 
-Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geometry* fixed) {
-  const Settings& settings = fleet.settings;
-  const Costs costs(fleet, machine);
-  const std::size_t columns = columns_of(fleet);
-  if (costs.residents() > kMaxResidents) {
+Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers) {
+  if (workers > kMaxResidents) {
     return fail(Errc::bad_config,
                 "a machine may have at most " + std::to_string(kMaxResidents) + " workers");
   }
-  MemoryPlan plan;
-  plan.geometry = fixed != nullptr
-                      ? *fixed
-                      : with_room_for_idle_channels(choose_geometry(settings, costs, columns),
-                                                    settings, costs, columns);
-  if (const std::size_t least = costs.worker(plan.geometry, columns);
-      least > settings.worker_memory) {
+  const Settings& settings = fleet.settings;
+  const Costs costs(fleet, machine, workers);
+  const std::size_t columns = columns_of(fleet);
+  const Geometry geometry = least_geometry(settings, columns);
+  if (const std::size_t least = costs.worker(geometry, columns); least > settings.worker_memory) {
     return too_small("worker_memory", settings.worker_memory, least);
   }
-  if (const std::size_t least = costs.least_agent(plan.geometry, columns);
-      least > settings.agent_memory) {
+  if (const std::size_t least = costs.agent(geometry, columns); least > settings.agent_memory) {
     return too_small("agent_memory", settings.agent_memory, least);
   }
+  return {};
+}
 
-  // Half of what is spare lets the fleet grow before this machine's file says so, and the other
-  // half goes to the budgets.
-  const std::size_t spare = settings.agent_memory - costs.least_agent(plan.geometry, columns);
-  plan.max_columns = std::max<std::size_t>(blocks_for(columns), 1) * kBlockCells;
-  for (std::size_t next = plan.max_columns + kBlockCells;
-       next <= kMaxWorkers && costs.fits(plan.geometry, next) &&
-       costs.least_agent(plan.geometry, next) <= settings.agent_memory - spare / 2;
-       next += kBlockCells) {
-    plan.max_columns = next;
-  }
-  const std::size_t extra =
-      settings.agent_memory -
-      std::min<std::size_t>(settings.agent_memory,
-                            costs.least_agent(plan.geometry, plan.max_columns));
-  plan.reference_bytes = costs.least_references(plan.max_columns) + extra * 5 / 8;
-  plan.stream_bytes = costs.least_buffer(plan.max_columns) + extra / 12;
-  plan.reassembly_bytes = costs.least_buffer(plan.max_columns) + extra / 24;
-  plan.link_bytes = costs.least_buffer(plan.max_columns) + extra / 16;
+Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geometry* fixed,
+                               const Commitments& commitments) {
+  const std::size_t workers = std::ranges::count_if(fleet.workers, [&](const WorkerEntry& entry) {
+    return entry.machine == machine && !entry.retired;
+  });
+  if (const Result<> fits = check_memory(fleet, machine, workers); !fits) return fail(fits.error());
+  const Settings& settings = fleet.settings;
+  // The tables are rounded up to whole blocks, which the costs already allow for.
+  const bool outgrown = blocks_for(commitments.columns) > blocks_for(columns_of(fleet));
+  const std::size_t columns = outgrown ? commitments.columns : columns_of(fleet);
+  Costs costs(fleet, machine, workers);
+  MemoryPlan plan{.max_columns = most_columns(settings, costs, columns, commitments.max_columns)};
+  costs.allow_rows_of(plan.max_columns);
+
+  Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,
+                                              costs, columns);
+  plan.geometry = fixed != nullptr ? *fixed : used;
+  used.send_blocks = std::min(used.send_blocks, plan.geometry.send_blocks);
+  used.matrix_bytes = std::min(used.matrix_bytes, plan.geometry.matrix_bytes);
+
+  const std::size_t without_commitments = costs.agent(used, columns);
+  costs.commit(commitments);
+  const auto has_room = [&] {
+    return costs.agent(used, columns) <=
+           std::max<std::size_t>(settings.agent_memory, without_commitments);
+  };
+  const std::uint32_t least_blocks = least_geometry(settings, columns).send_blocks;
+  while (!has_room() && used.send_blocks > least_blocks) used.send_blocks -= 64;
+  plan.has_room = has_room();
+  plan.send_blocks = used.send_blocks;
+  plan.matrix_bytes = used.matrix_bytes;
+  share_out_heap(plan, settings, costs, used, columns);
   return plan;
 }
 

@@ -1,4 +1,8 @@
 // Divides the two memory bounds among the buffers, so that the bounds hold by construction.
+//
+// Whether a fleet fits depends on its file alone, never on what a machine ran before. The layout of
+// shared memory is fixed when it is made, but the send buffers and the matrix use only as much of
+// it as the plan in force allows, and give the rest back when the fleet grows.
 #pragma once
 
 #include "fleet/fleet.hpp"
@@ -6,8 +10,23 @@
 
 namespace hearsay {
 
+// Memory that a running machine cannot give back yet.
+struct Commitments {
+  std::size_t columns = 0;  // Tables never shrink, and grow with other machines' files too.
+  std::size_t max_columns = kMaxWorkers;  // Tables have room set aside for this many.
+  std::size_t departed = 0;               // Mailboxes of workers that have been moved or retired.
+  std::vector<std::uint32_t> send_extents = {};  // Of every mailbox: the blocks that are in use.
+
+  friend bool operator==(const Commitments&, const Commitments&) = default;
+};
+
 struct MemoryPlan {
   Geometry geometry;
+  // How much of that may be used.
+  std::uint32_t send_blocks = 0;
+  std::uint32_t matrix_bytes = 0;  // Of the commitments, only the columns affect it.
+  // False while the commitments leave no room for all of the file's workers.
+  bool has_room = true;
   std::size_t max_columns = 0;  // How far the fleet can grow within the bounds.
   // The agent's heap.
   std::size_t reference_bytes = 0;  // Rows that differences are made from, and their highs.
@@ -17,8 +36,13 @@ struct MemoryPlan {
 };
 
 // Plans for the fleet as `machine` sees it. `fixed` is the geometry of shared memory that already
-// exists, or null. Fails with `bad_config`, naming the least bound that would do.
-Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geometry* fixed);
+// exists, or null. Fails only as `check_memory` does.
+Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geometry* fixed,
+                               const Commitments& commitments = {});
+
+// Whether the machine fits the bounds with this many workers of its own. Fails with `bad_config`,
+// naming the least bound that would do.
+Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers);
 
 // One more than the highest worker id.
 inline std::size_t columns_of(const Fleet& fleet) {

@@ -52,7 +52,8 @@ std::optional<std::uint64_t> Resident::draw_number() const {
 }
 
 bool Resident::wants_new_range() const {
-  return serial_of(grant_.binding) >= context_.view.header->tenure.live().range.renew_at;
+  const SerialRange range = context_.view.header->tenure.live().range;
+  return std::max(range.first, serial_of(grant_.binding)) >= range.renew_at;
 }
 
 bool Resident::knows_of_clone(std::uint64_t floor) const {

@@ -4,23 +4,29 @@
 
 namespace hearsay {
 
-Result<> Residents::admit(WorkerId worker) {
+bool Residents::belongs(WorkerId worker) const {
+  const WorkerEntry* entry = context_.fleet.worker(worker);
+  return entry != nullptr && entry->machine == context_.self && !entry->retired;
+}
+
+// The worker's own place in the table of grants, or else a vacant one. The table must not be full.
+Latch<Grant>* Residents::grant_for(WorkerId worker) const {
+  if (Latch<Grant>* own = context_.view.grant(worker)) return own;
   ViewHeader& view = *context_.view.header;
+  Latch<Grant>* vacant = context_.view.grant(kVacantGrant);
+  Latch<Grant>* place = vacant != nullptr ? vacant : &view.grants.at(view.residents.load());
+  place->store({.worker = worker});
+  if (vacant == nullptr) view.residents.fetch_add(1);
+  return place;
+}
+
+Result<> Residents::admit(WorkerId worker) {
   const Geometry& geometry = context_.plan.geometry;
-  Latch<Grant>* latch = context_.view.grant(worker);
-  if (latch == nullptr && view.residents.load() == kMaxResidents) {
-    return fail(Errc::bad_config, "more than " + std::to_string(kMaxResidents) +
-                                      " workers have been on this machine since it booted");
-  }
   const Result<std::byte*> memory =
       context_.host.map_mailbox(worker, Mailbox::bytes(geometry, context_.columns));
   if (!memory) return fail(memory.error());
   const Mailbox mailbox(*memory, geometry);
-  if (latch == nullptr) {
-    latch = &view.grants[view.residents.load()];
-    latch->store({.worker = worker});
-    view.residents.fetch_add(1);
-  }
+  Latch<Grant>* latch = grant_for(worker);
 
   const bool fresh = mailbox.header->magic.load() != kMailboxMagic;
   if (fresh) {
@@ -43,22 +49,26 @@ Result<> Residents::admit(WorkerId worker) {
 }
 
 Result<> Residents::follow_fleet() {
-  const auto belongs = [&](WorkerId worker) {
-    const WorkerEntry* entry = context_.fleet.worker(worker);
-    return entry != nullptr && entry->machine == context_.self && !entry->retired;
-  };
-  // A worker that left while no agent ran may have messages under way.
+  // A new agent takes over every mailbox. A worker that left meanwhile may have messages under way.
   const ViewHeader& view = *context_.view.header;
-  std::vector<WorkerId> workers;
-  for (std::size_t index = 0; all_.empty() && index < view.residents.load(); ++index) {
-    workers.push_back(view.grants[index].load().worker);
-  }
-  for (const WorkerEntry& entry : context_.fleet.workers) {
-    if (belongs(entry.id)) workers.push_back(entry.id);
-  }
-  for (const WorkerId worker : workers) {
-    if (find(worker) != nullptr) continue;
+  for (std::size_t index = 0; index < view.residents.load(); ++index) {
+    const WorkerId worker = view.grants[index].load().worker;
+    if (worker == kVacantGrant || find(worker) != nullptr) continue;
     if (Result<> admitted = admit(worker); !admitted) return admitted;
+  }
+  if (Result<> named = context_.host.publish_names(context_.fleet); !named) return named;
+  waiting_.clear();
+  for (const WorkerEntry& entry : context_.fleet.workers) {
+    if (belongs(entry.id) && find(entry.id) == nullptr) waiting_.push_back(entry.id);
+  }
+  replan(commitments());
+  if (Result<> shared = share_memory(); !shared) {
+    waiting_.clear();
+    return shared;
+  }
+  if (!waiting_.empty()) {
+    context_.warn(std::to_string(waiting_.size()) +
+                  " new workers wait for the memory that messages under way still hold");
   }
   for (const auto& resident : all_) {
     // One that went away and came back while this machine was not told must start afresh.
@@ -71,6 +81,40 @@ Result<> Residents::follow_fleet() {
   return {};
 }
 
+Commitments Residents::commitments() const {
+  Commitments now{.columns = context_.columns, .max_columns = planned_for_.max_columns};
+  for (const auto& resident : all_) {
+    now.departed += belongs(resident->id) ? 0 : 1;
+    now.send_extents.push_back(send_limits_.extent(*resident, context_.plan.send_blocks));
+  }
+  return now;
+}
+
+void Residents::replan(const Commitments& commitments) {
+  planned_for_ = commitments;
+  // The fleet in force has been checked, so this cannot fail.
+  context_.plan =
+      plan_memory(context_.fleet, context_.self, &context_.plan.geometry, commitments).value();
+  planned_for_.max_columns = context_.plan.max_columns;
+}
+
+Result<> Residents::share_memory() {
+  const std::uint32_t limit = context_.plan.send_blocks;
+  for (const auto& resident : all_) {
+    if (Result<> applied = send_limits_.apply(*resident, limit); !applied) return applied;
+  }
+  // A worker may have extended its buffer just before it saw the limit.
+  if (waiting_.empty() || !context_.plan.has_room || commitments() != planned_for_) return {};
+  for (; !waiting_.empty() && all_.size() < kMaxResidents; waiting_.pop_back()) {
+    const WorkerId worker = waiting_.back();
+    Result<> admitted = find(worker) != nullptr ? Result<>() : admit(worker);
+    if (admitted) admitted = send_limits_.apply(*find(worker), limit);
+    if (!admitted) return admitted;
+    find(worker)->host(context_.fleet.worker(worker)->moves);
+  }
+  return {};
+}
+
 Result<> Residents::grow(std::size_t columns) {
   const Geometry& geometry = context_.plan.geometry;
   for (const auto& resident : all_) {
@@ -79,9 +123,29 @@ Result<> Residents::grow(std::size_t columns) {
   }
   const auto memory = context_.host.map_view(View::bytes(geometry, columns));
   if (!memory) return fail(memory.error());
+  Commitments grown = commitments();
+  grown.columns = columns;
+  const MemoryPlan old_plan = context_.plan;
+  replan(grown);
+  if (Result<> made = context_.host.allocate({context_.view.arena, context_.plan.matrix_bytes});
+      !made) {
+    context_.plan = old_plan;
+    return made;
+  }
   context_.columns = columns;
   for (const auto& resident : all_) resident->grow();
   return {};
+}
+
+// The worker may return under an older fleet file, and must then draw no number again.
+void Residents::forget(const Resident& resident) {
+  Tenure tenure = context_.view.header->tenure.live();
+  tenure.range.first = std::max(tenure.range.first, serial_of(resident.grant().binding) + 1);
+  context_.view.header->tenure.store(tenure);
+  by_id_[resident.id] = nullptr;
+  send_limits_.forget(resident.id);
+  context_.host.remove_mailbox(resident.id);
+  context_.view.grant(resident.id)->store({.worker = kVacantGrant});
 }
 
 void Residents::sweep() {
@@ -91,10 +155,19 @@ void Residents::sweep() {
         resident->outbox.untaken() != 0 || resident->inbox.uses_disk() ||
         context_.now - resident->evicted_at < 2 * context_.fleet.settings.delivery_timeout.count();
     if (needed || context_.host.is_open(resident->id)) return false;
-    by_id_[resident->id] = nullptr;
-    context_.host.remove_mailbox(resident->id);
+    forget(*resident);
     return true;
   });
+  if (context_.now < retry_at_) return;
+  // Once all is settled, extents can only move below the limit, where they cost nothing more.
+  const auto over_limit = [&](std::uint32_t extent) { return extent > context_.plan.send_blocks; };
+  const bool settled = waiting_.empty() && planned_for_.departed == 0 &&
+                       std::ranges::none_of(planned_for_.send_extents, over_limit);
+  if (!settled && commitments() != planned_for_) replan(commitments());
+  if (const Result<> shared = share_memory(); !shared) {
+    context_.warn(shared.error().message());
+    retry_at_ = context_.now + kSecond;
+  }
 }
 
 }  // namespace hearsay

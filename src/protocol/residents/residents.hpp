@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/residents/resident.hpp"
+#include "protocol/residents/send_limits.hpp"
 
 namespace hearsay {
 
@@ -9,11 +10,13 @@ class Residents {
  public:
   explicit Residents(Context& context) : context_(context) {}
 
-  // Makes or takes over a mailbox for each worker that the fleet file puts here.
+  // Makes or takes over a mailbox for each worker that the fleet file puts here. One for which
+  // others must first give memory back is made by a later `sweep`.
   Result<> follow_fleet();
-  // Grows every mailbox, then the view, so that a worker never reaches past the end of either.
+  // Grows every mailbox, then the view, so that a worker never reaches past the end of either. The
+  // memory plan follows.
   Result<> grow(std::size_t columns);
-  // Removes the mailboxes that nothing needs any more.
+  // Removes the mailboxes that nothing needs any more, and shares out the memory that is free.
   void sweep();
 
   [[nodiscard]] Resident* find(std::size_t worker) const {
@@ -24,11 +27,21 @@ class Residents {
   [[nodiscard]] auto end() const { return all_.end(); }
 
  private:
+  [[nodiscard]] bool belongs(WorkerId worker) const;
+  [[nodiscard]] Latch<Grant>* grant_for(WorkerId worker) const;
   Result<> admit(WorkerId worker);
+  void forget(const Resident& resident);
+  [[nodiscard]] Commitments commitments() const;
+  void replan(const Commitments& commitments);
+  Result<> share_memory();
 
   Context& context_;
   std::vector<std::unique_ptr<Resident>> all_;  // In order of id.
   std::vector<Resident*> by_id_;
+  SendLimits send_limits_{context_.host};
+  std::vector<WorkerId> waiting_;  // The fleet file puts them here, but they have no mailbox yet.
+  Commitments planned_for_;
+  Time retry_at_ = 0;
 };
 
 }  // namespace hearsay

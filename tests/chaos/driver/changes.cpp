@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "driver/faults.hpp"
+#include "protocol/common/memory_plan.hpp"
 #include "protocol/common/topology.hpp"
 
 namespace hearsay::chaos {
@@ -15,6 +16,16 @@ constexpr Duration kReloadTime = 2s;
 constexpr Duration kLongestStagger = 2s;
 
 bool is_mesh(const Fleet& fleet) { return Topology(fleet, 0).dimensions() == 1; }
+
+// As `hearsay fleet check` would judge it, with some more ids to spare.
+bool has_room_on(Fleet fleet, MachineId machine) {
+  fleet.workers.push_back(
+      {.id = static_cast<WorkerId>(fleet.workers.size() + 128), .machine = machine});
+  for (int spare = 0; spare < 4; ++spare) {
+    fleet.machines.push_back({.id = static_cast<MachineId>(fleet.machines.size())});
+  }
+  return plan_memory(fleet, machine, nullptr).has_value();
+}
 
 }  // namespace
 
@@ -56,6 +67,7 @@ void Faults::hand_out_keys(std::vector<std::vector<Key>> steps) {
 }
 
 void Faults::add_worker(Fleet& fleet, MachineId machine) {
+  if (fleet.machine(machine)->retired || !has_room_on(fleet, machine)) return;
   const auto id = static_cast<WorkerId>(fleet.workers.size());
   log(fmt::format("add worker {} to machine {}", id, machine));
   fleet.workers.push_back({.id = id, .name = fmt::format("w{}", id), .machine = machine});
@@ -73,7 +85,8 @@ void Faults::add_machine(Fleet& fleet) {
 
 void Faults::move_worker(Fleet& fleet, WorkerEntry& worker) {
   const MachineId target = any_machine();
-  if (target == worker.machine || fleet.machine(target)->retired) return;
+  if (target == worker.machine || fleet.machine(target)->retired || !has_room_on(fleet, target))
+    return;
   log(fmt::format("move worker {} from machine {} to {}", worker.id, worker.machine, target));
   // An operator stops a worker before starting it elsewhere.
   for (auto& [machine, host] : fleet_.hosts()) {

@@ -74,21 +74,41 @@ std::vector<Fault> draw_faults(Random& random, const Scenario& scenario) {
   return faults;
 }
 
-// To the least that every agent starts with. A fleet that may change needs room to grow.
+// The fullest that the scenario's changes could make the fleet, at each number of machines.
+std::vector<Fleet> fullest_fleets(const Scenario& scenario) {
+  const auto has = [&](auto is_kind) { return std::ranges::any_of(scenario.faults, is_kind); };
+  std::vector<Fleet> fleets{scenario.fleet};
+  if (!has([](Fault fault) { return fault >= Fault::add_worker; })) return fleets;
+  for (const WorkerId id : scenario.spare_ids) fleets[0].workers.push_back(make_worker(id, 0));
+  for (WorkerEntry& worker : fleets[0].workers) worker.machine = 0;
+  const std::size_t most = std::max<std::size_t>(42, scenario.fleet.machines.size() + 2);
+  while (has([](Fault fault) { return fault == Fault::add_machine; }) &&
+         fleets.back().machines.size() < most) {
+    Fleet larger = fleets.back();
+    larger.machines.push_back(make_machine(larger.machines.size()));
+    fleets.push_back(std::move(larger));
+  }
+  return fleets;
+}
+
+// To the least that `hearsay fleet check` passes for every file that the scenario could publish.
 void tighten_memory(Scenario& scenario) {
   constexpr std::uint64_t kStep = 64 << 10;
   Fleet& fleet = scenario.fleet;
-  const bool changes =
-      std::ranges::any_of(scenario.faults, [](Fault fault) { return fault >= Fault::add_worker; });
-  if (changes) return;
-  const auto fits = [&](const MachineEntry& machine) {
-    return plan_memory(fleet, machine.id, nullptr).has_value();
+  std::vector<Fleet> fullest = fullest_fleets(scenario);
+  const auto fits = [&](Fleet& file) {
+    file.settings = fleet.settings;
+    return std::ranges::all_of(file.machines, [&](const MachineEntry& machine) {
+      return check_memory(file, machine.id,
+                          std::ranges::count(file.workers, machine.id, &WorkerEntry::machine))
+          .has_value();
+    });
   };
   for (const auto bound : {&Settings::worker_memory, &Settings::agent_memory}) {
     std::uint64_t& bytes = fleet.settings.*bound;
     for (std::uint64_t cut = bytes / 2; cut >= kStep; cut /= 2) {
       bytes -= cut;
-      if (!std::ranges::all_of(fleet.machines, fits)) bytes += cut;
+      if (!std::ranges::all_of(fullest, fits)) bytes += cut;
     }
   }
 }

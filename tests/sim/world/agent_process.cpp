@@ -158,8 +158,8 @@ void AgentProcess::interrupt_disk() {
 std::size_t AgentProcess::memory() const {
   std::size_t total = std::max<std::int64_t>(heap_, 0);
   for (const LinkId link : computer_.station.links) total += computer_.network.buffered(link);
-  if (computer_.view_file) total += computer_.view_file->size();
-  for (const auto& [worker, file] : computer_.mailbox_files) total += file->size();
+  if (computer_.view_file) total += computer_.view_file->allocated();
+  for (const auto& [worker, file] : computer_.mailbox_files) total += file->allocated();
   return total;
 }
 
@@ -193,6 +193,25 @@ Result<std::byte*> AgentProcess::map_view(std::size_t bytes) {
 Result<std::byte*> AgentProcess::map_mailbox(WorkerId worker, std::size_t bytes) {
   const Charge call = enter();
   return map(computer_.mailbox_files[worker], bytes);
+}
+
+Mapping& AgentProcess::mapping_of(std::span<std::byte> part) const {
+  for (const auto& [worker, file] : computer_.mailbox_files) {
+    if (file->contains(part)) return *file;
+  }
+  if (!computer_.view_file->contains(part)) violate("host", "that memory is in no mapping");
+  return *computer_.view_file;
+}
+
+Result<> AgentProcess::allocate(std::span<std::byte> part) {
+  const Charge call = enter();
+  mapping_of(part).allocate(part);
+  return {};
+}
+
+void AgentProcess::release(std::span<std::byte> part) {
+  const Charge call = enter();
+  mapping_of(part).release(part);
 }
 
 void AgentProcess::remove_mailbox(WorkerId worker) {

@@ -39,6 +39,10 @@ class AgentProcess final : public Host {
   void close(LinkId link) override;
   Result<std::byte*> map_view(std::size_t bytes) override;
   Result<std::byte*> map_mailbox(WorkerId worker, std::size_t bytes) override;
+  Result<> allocate(std::span<std::byte> part) override;
+  void release(std::span<std::byte> part) override;
+  Result<> publish_names(const Fleet&) override { return {}; }
+  [[nodiscard]] Mapping& mapping_of(std::span<std::byte> part) const;
   void remove_mailbox(WorkerId worker) override;
   void remove_all() override;
   [[nodiscard]] bool is_open(WorkerId worker) override;

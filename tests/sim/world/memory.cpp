@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <new>
@@ -18,12 +19,39 @@ Mapping::Mapping()
 
 Mapping::~Mapping() { munmap(base_, kMappingReserve); }
 
+std::size_t Mapping::page_bytes() { return getpagesize(); }
+
 void Mapping::grow(std::size_t bytes) {
   if (bytes <= size_) return;
-  if (bytes > kMappingReserve || mprotect(base_, bytes, PROT_READ | PROT_WRITE) != 0) {
+  if (bytes > kMappingReserve) throw std::bad_alloc();
+  const std::size_t old_size = std::exchange(size_, bytes);
+  released_.resize((bytes + page_bytes() - 1) / page_bytes());
+  allocate({base_ + old_size, bytes - old_size});
+}
+
+void Mapping::mark(std::size_t first_page, std::size_t end_page, bool released) {
+  for (std::size_t page = first_page; page < end_page; ++page) {
+    released_pages_ = released_pages_ - released_[page] + released;
+    released_[page] = released;
+  }
+  std::byte* const start = base_ + first_page * page_bytes();
+  const std::size_t bytes = (end_page - first_page) * page_bytes();
+  if (released) madvise(start, bytes, MADV_DONTNEED);
+  if (mprotect(start, bytes, released ? PROT_READ : PROT_READ | PROT_WRITE) != 0) {
     throw std::bad_alloc();
   }
-  size_ = bytes;
+}
+
+void Mapping::allocate(std::span<std::byte> part) {
+  const std::size_t start = part.data() - base_;
+  mark(start / page_bytes(), (start + part.size() + page_bytes() - 1) / page_bytes(), false);
+}
+
+void Mapping::release(std::span<std::byte> part) {
+  const std::size_t start = part.data() - base_;
+  const std::size_t first = (start + page_bytes() - 1) / page_bytes();
+  const std::size_t end = (start + part.size()) / page_bytes();
+  if (first < end) mark(first, end, true);
 }
 
 }  // namespace hearsay::sim

@@ -3,7 +3,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <utility>
+#include <vector>
 
 namespace hearsay::sim {
 
@@ -19,8 +21,21 @@ class Mapping {
   [[nodiscard]] std::byte* base() const { return base_; }
   [[nodiscard]] std::size_t size() const { return size_; }
 
+  [[nodiscard]] bool contains(std::span<std::byte> part) const {
+    return part.data() >= base_ && part.data() + part.size() <= base_ + size_;
+  }
+  // The whole pages of a released part are zeroed, and writing to them is a fault.
+  void allocate(std::span<std::byte> part);
+  void release(std::span<std::byte> part);
+  [[nodiscard]] std::size_t allocated() const { return size_ - released_pages_ * page_bytes(); }
+
  private:
+  static std::size_t page_bytes();
+  void mark(std::size_t first_page, std::size_t end_page, bool released);
+
   std::byte* base_;
+  std::vector<bool> released_;
+  std::size_t released_pages_ = 0;
   std::size_t size_ = 0;
 };
 

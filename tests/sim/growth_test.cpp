@@ -1,0 +1,161 @@
+// Whatever fleet file passes the memory check, a running agent takes, and restarts with.
+#include <gtest/gtest.h>
+
+#include "protocol/common/memory_plan.hpp"
+#include "sim/world/agent_process.hpp"
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class Growth : public testing::Test {
+ protected:
+  static Fleet with_default_bounds(Fleet fleet) {
+    fleet.settings = {.delivery_timeout = std::chrono::seconds(2)};
+    return fleet;
+  }
+
+  void SetUp() override { ASSERT_TRUE(rig.boot()); }
+
+  [[nodiscard]] bool fits() const {
+    return plan_memory(fleet, 0, nullptr).has_value() && plan_memory(fleet, 1, nullptr).has_value();
+  }
+  // Adds workers to the machine until one more would not fit.
+  void fill(MachineId machine) {
+    while (fits()) fleet.workers.push_back(make_worker(fleet.workers.back().id + 1, machine));
+    fleet.workers.pop_back();
+  }
+  void install() {
+    for (Computer& computer : rig.computers) computer.install(fleet);
+    rig.run_for(200 * kMillisecond);
+  }
+  // The incarnation that the worker gets on machine 0, or 0.
+  Incarnation open(WorkerId worker, Time limit = kSecond) {
+    WorkerProcess process(host, worker, Confirm::automatic);
+    const bool opened = rig.run_until([&] { return process.try_open(); }, limit);
+    const Incarnation incarnation = opened ? process.endpoint().incarnation() : 0;
+    host.locks.erase(worker);
+    return incarnation;
+  }
+  void expect_within_bound() {
+    EXPECT_LE(host.agent()->memory(), fleet.settings.agent_memory);
+    EXPECT_LE(rig.endpoint(0).stats().shared_memory_bytes, fleet.settings.worker_memory);
+  }
+
+  Fleet fleet = with_default_bounds(make_fleet(2, 16));
+  Rig rig{fleet};
+  Computer& host = rig.computers[0];
+};
+
+TEST_F(Growth, AMachineTakesAsManyWorkersAsFitAndRestartsWithThem) {
+  const std::uint64_t roomy = rig.endpoint(0).stats().send_buffer_capacity;
+  fill(0);
+  install();
+  EXPECT_NE(open(fleet.workers.back().id), 0U);
+  EXPECT_LT(rig.endpoint(0).stats().send_buffer_capacity, roomy / 2);
+  expect_within_bound();
+
+  host.kill_agent();
+  ASSERT_TRUE(host.start_agent());
+  EXPECT_NE(open(fleet.workers.back().id), 0U);
+  const std::vector<std::byte> largest(fleet.settings.max_message_bytes);
+  EXPECT_TRUE(rig.send(0, 1, largest));
+  rig.run_for(kSecond);
+  rig.require_delivery(0, 1);
+  expect_within_bound();
+}
+
+TEST_F(Growth, TheFleetTakesAsManyIdsAsFitEvenBeforeAMachineHasTheFile) {
+  fleet.workers.push_back(make_worker(fleet.workers.size(), 1));
+  while (fits()) fleet.workers.back().id += 64;
+  const WorkerId last = fleet.workers.back().id -= 64;
+  ASSERT_GT(last, 4000);
+  rig.computers[1].install(fleet);
+  rig.run_for(200 * kMillisecond);
+  WorkerProcess newcomer(rig.computers[1], last, Confirm::automatic);
+  ASSERT_TRUE(rig.run_until([&] { return newcomer.try_open(); }, kSecond));
+  ASSERT_TRUE(newcomer.endpoint().try_send(0, {}, rig.computers[1].now()));
+  newcomer.ring_if_needed();
+  EXPECT_TRUE(rig.run_until([&] { return rig.receive(0).has_value(); }, kSecond));
+  expect_within_bound();
+  install();
+  rig.require_delivery(0, 1);
+  expect_within_bound();
+}
+
+TEST_F(Growth, MessagesInTheBlocksThatAreTakenAwayArriveWhole) {
+  rig.cut(host, rig.computers[1]);
+  std::map<WorkerId, std::size_t> sent;
+  const auto payload_of = [](std::size_t index) { return std::string(9000, 'a' + index % 26); };
+  for (WorkerId from = 0; from < 16; from += 2) {
+    for (WorkerId to = 1; to < 16; to += 2) {
+      for (std::size_t count = 0; rig.send(from, to, as_bytes(payload_of(count))); ++count) {
+        ++sent[to];
+      }
+    }
+  }
+  fill(0);
+  install();
+  EXPECT_EQ(open(fleet.workers.back().id, 100 * kMillisecond), 0U) << "there is no room yet";
+  expect_within_bound();
+
+  rig.mend(host, rig.computers[1]);
+  for (auto& [to, left] : sent) {
+    const auto all_read = [&, to = to, &left = left] {
+      for (Result<Message> message; (message = rig.receive(to)); --left) {
+        EXPECT_TRUE(as_text(message->payload) == payload_of(message->id.number - 1));
+      }
+      return left == 0;
+    };
+    ASSERT_TRUE(rig.run_until(all_read, 5 * kSecond)) << to;
+  }
+  EXPECT_NE(open(fleet.workers.back().id), 0U);
+  expect_within_bound();
+}
+
+TEST_F(Growth, SendBuffersGrowAgainWhenWorkersHaveLeft) {
+  const std::uint64_t roomy = rig.endpoint(0).stats().send_buffer_capacity;
+  fill(0);
+  install();
+  for (WorkerEntry& worker : fleet.workers) worker.retired = worker.id >= 16;
+  install();
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(rig.endpoint(0).stats().send_buffer_capacity, roomy);
+  expect_within_bound();
+}
+
+TEST(Turnover, AMachineOutlastsItsTableOfGrantsAndRepeatsNoNumber) {
+  Fleet fleet = make_fleet(1, 2);
+  fleet.settings.max_message_bytes = 64;
+  fleet.settings.delivery_timeout = std::chrono::milliseconds(10);
+  const Fleet first_file = fleet;
+  Rig rig(fleet);
+  ASSERT_TRUE(rig.boot());
+  Computer& host = rig.computers[0];
+  const Incarnation first = rig.endpoint(1).incarnation();
+  rig.workers[1].reset();
+  host.locks.erase(1);
+
+  while (fleet.workers.size() < kMaxResidents + 100) {
+    for (WorkerEntry& worker : fleet.workers) worker.retired = worker.id != 0;
+    for (int count = 0; count < 20; ++count) {
+      fleet.workers.push_back(make_worker(fleet.workers.size(), 0));
+    }
+    host.install(fleet);
+    rig.run_for(100 * kMillisecond);
+    ASSERT_TRUE(host.mailbox_files.contains(fleet.workers.back().id));
+  }
+  host.kill_agent();
+  ASSERT_TRUE(host.start_agent());
+  EXPECT_EQ(host.mailbox_files.size(), 21U);
+
+  host.kill_agent();
+  host.install(first_file);
+  ASSERT_TRUE(host.start_agent());
+  WorkerProcess returned(host, 1, Confirm::automatic);
+  ASSERT_TRUE(rig.run_until([&] { return returned.try_open(); }, kSecond));
+  EXPECT_GT(returned.endpoint().incarnation(), first);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
