@@ -53,12 +53,12 @@ Exit run(const Options& options) {
     json["stuck"] = array_of(found.stuck, [&](auto& each) { return stuck_json(names, each); });
     add_health_json(names, found, json);
     json["explanation"] = lines;
-    json["coverage"] = coverage_json(found.current.coverage);
+    json["coverage"] = coverage_json(found.health.coverage);
     print_json(json);
   } else {
     fmt::print("{}\n", fmt::join(lines, "\n"));
   }
-  return verdict(found.healthy(), found.current.coverage);
+  return verdict(found.healthy(), found.health.coverage);
 }
 
 }  // namespace

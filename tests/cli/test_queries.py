@@ -48,7 +48,7 @@ def test_a_last_reader_that_goes_silent_is_still_named(shell):
     reader.kill()
     assert eventually(lambda: shell.json("why w0 -m m2", None)["lost_reader"])["worker"] == "w1"
     for command in ["why", "freshest"]:
-        assert "w1 on m1 read the last known message" in shell.run(f"{command} w0 -m m2", 1)
+        assert "w1 on m1 read the last known message" in shell.until(f"{command} w0 -m m2", 1)
 
 
 def test_silent_and_why_name_each_cause(shell):
