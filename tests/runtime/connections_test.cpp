@@ -214,8 +214,7 @@ TEST(Connections, ResolveAtEachDialAndTryEveryAddress) {
   });
   connect(a, first, "moving.test:1");
   home = &second;
-  a.skipped =
-      -3600 * kSecond;  // However long the lookup takes on a busy host, the dial waits for it.
+  a.skipped = -os::now();  // However long the lookup takes on a busy host, the dial waits for it.
   connect(a, second, "moving.test:1");
   EXPECT_TRUE(a.closed.empty());
 }
@@ -226,7 +225,7 @@ TEST(Connections, RedialTheSecondAddressFirstIfTheFirstSaidNothing) {
   const auto both =
       std::vector{addresses_of(mute.port.address())[0], addresses_of(b.port.address())[0]};
   Station a({kOld}, [=](const Address&) { return Resolver::Answer(both); });
-  a.skipped = -3600 * kSecond;  // No dial lasts long enough to try its next address.
+  a.skipped = -os::now();  // No dial lasts long enough to try its next address.
   const LinkId impatient = a.dial("two.test:1");
   ASSERT_TRUE(eventually([&] { return a.turn() != 0; }));
   a.connections.close(impatient);
