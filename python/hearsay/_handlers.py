@@ -72,7 +72,7 @@ def has_returned(handler: Handler) -> bool:
     if isinstance(handler, threading.Thread):
         return handler not in _failed_threads
     if isinstance(handler, asyncio.Task):
-        # Only a task that raised keeps a stack. Asking for its exception would hide it from the log.
+        # Only a task that raised keeps a stack. Asking for the exception would keep it unlogged.
         return not handler.cancelled() and not handler.get_stack(limit=1)
     return bool(handler.successful()) and not isinstance(handler.value, BaseException)
 

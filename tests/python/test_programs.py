@@ -27,7 +27,8 @@ LAST_ACTS = {
     "atexit": """
         atexit.register(worker.close)""",
     "late thread": """
-        threading.Thread(target=lambda: (threading.main_thread().join(), worker.close())).start()""",
+        main = threading.main_thread()
+        threading.Thread(target=lambda: (main.join(), worker.close())).start()""",
 }
 
 

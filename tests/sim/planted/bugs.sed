@@ -26,7 +26,15 @@ s/if \(!is_party\(cell\.column\)/& || PLANTED("news_of_sender")/
 s/settle\(state\.accepted, Fate::not_delivered\)/(PLANTED("drop_outcome") || &)/
 s/envelope\.mark <= before\.left/!PLANTED("timeout_is_not_delivered") \&\& &/
 
+# in client/failures.cpp
+s/kept\.taker = caller;/& if (PLANTED("told_is_acted_on") \&\& kept.holder != nullptr) free(*kept.holder);/
+s/log_\.lost\.load\(\) != 0/(& \&\& !PLANTED("loss_told_once"))/
+
+# in client/unconfirmed.cpp
+s/if \(run == runs_\.end\(\) \|\| run->first/if (PLANTED("confirm_covers_earlier")) return std::nullopt;\n&/
+
 # in protocol/residents/inbox.cpp
+s/return head\(\) == state_\.tail/& || (PLANTED("no_withdrawal") \&\& damaged())/
 s/letter\.checksum != checksum\(letter, payload, state_\.refilled\)/(& \&\& !PLANTED("no_spill_checksum"))/
 s/state_\.refilled \+ context_\.fleet\.settings\.spill_quota/(PLANTED("no_quota") ? ~0UL : &)/
 s/state_\.overflow_tail - discarded_ > /!PLANTED("keep_read_bytes") \&\& &/
