@@ -65,6 +65,9 @@ struct Freshest {
   WorkerId subject = 0;
   Ranking holders;  ///< By stamp. A tie goes to the last reader. Empty if none is known.
   Ranking readers;  ///< By the send count of the message read. Empty if none is known.
+  /// Those that `hold` the subject's state, by the stamp held, whatever its incarnation. The asker
+  /// is not left out. `age` counts from the call of `hold`.
+  Ranking keepers = {};
   /// Also not reliable for a second after the best holder was lost, unless an equal one is named.
   Coverage coverage;
   /// Who read a later message than any of `readers`, but has since gone silent or restarted. Its
@@ -77,6 +80,8 @@ struct FreshestOptions {
   /// Ask about the newest incarnation before the subject's current one, which `presence` names.
   /// A restart can come between two calls, so check the incarnation of the answer's stamps.
   bool previous_incarnation = false;
+  /// Ask about exactly this incarnation of the subject.
+  Incarnation incarnation = 0;
 };
 
 enum class Cause : std::uint8_t {

@@ -226,6 +226,7 @@ typedef struct hearsay_freshest {
   hearsay_worker_id subject;
   hearsay_ranking holders;
   hearsay_ranking readers;
+  hearsay_ranking keepers;
   hearsay_coverage coverage;
   hearsay_holder lost_reader; /* Its incarnation is 0 if there is none. */
 } hearsay_freshest;

@@ -1,9 +1,11 @@
-// The queries. They read this machine's shared memory: none waits for the agent or the network.
+// The queries. They read this machine's shared memory: only `fetch` and `snapshot` wait for the
+// agent or the network.
 #pragma once
 
 #include <filesystem>
 #include <hearsay/answers.hpp>
 #include <hearsay/health.hpp>
+#include <hearsay/state.hpp>
 #include <hearsay/status.hpp>
 #include <memory>
 
@@ -45,6 +47,15 @@ class Queries {
   [[nodiscard]] virtual Freshest freshest(WorkerId q, const FreshestOptions& options = {}) = 0;
   /// The same for every worker, in order of id.
   [[nodiscard]] virtual std::vector<Freshest> freshest_all(const FreshestOptions& options = {}) = 0;
+
+  /// The newest state of `q` in reach, running or not: one whole version from `Worker::publish`.
+  /// Agents answer, so no backlog delays it. Fails with `empty` if none is known to exist,
+  /// `out_of_reach`, `timed_out`, `unknown_worker`, `no_agent`, `forked` or `io`.
+  [[nodiscard]] virtual Result<State> fetch(WorkerId q, Deadline deadline,
+                                            const FetchOptions& options = {}) = 0;
+  /// The same for every worker, as a stream. Fails with `unknown_worker` or `forked`.
+  [[nodiscard]] virtual Result<std::unique_ptr<StateStream>> snapshot(
+      Deadline deadline, const SnapshotOptions& options = {}) = 0;
 
   /// The workers that have been silent for at least `threshold` or never started, in order of id.
   [[nodiscard]] virtual Silent silent(Duration threshold, Silence kind = Silence::life) = 0;

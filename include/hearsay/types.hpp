@@ -50,14 +50,14 @@ struct MessageId {
 
 enum class Errc : std::uint8_t {
   // The same call may succeed later.
-  empty = 1,        ///< No message is waiting.
+  empty = 1,        ///< No message is waiting, or no state was published.
   no_room,          ///< The channel has used its share of the send buffer.
   outcomes_unread,  ///< The channel has too many unread failures: call `outcomes`.
   timed_out,        ///< The deadline passed.
   no_agent,         ///< This machine's agent is not running, or is waiting for witnesses.
   name_in_use,      ///< Another process has this worker or this agent open.
   // The same call will fail again.
-  too_large,         ///< The payload is over `max_message_bytes`.
+  too_large,         ///< Over `max_message_bytes`, or a state over `max_state_bytes`.
   unknown_worker,    ///< No such name or id in the fleet file, or it is retired.
   invalid_argument,  ///< The detail says which.
   undelivered,       ///< A message failed: `outcomes` says which.
@@ -68,6 +68,8 @@ enum class Errc : std::uint8_t {
   incompatible,      ///< A file was written in a format that this version does not read.
   superseded,        ///< Another copy of this machine is running.
   io,                ///< The system refused; the detail has the path and cause.
+  // This one may succeed later too.
+  out_of_reach,  ///< The machines that keep a worker's published state cannot be asked.
 };
 
 /// The enumerator's own name, such as "no_room".
@@ -79,7 +81,9 @@ struct Error {
 
   /// One sentence for a person: the detail, or else what the code means.
   [[nodiscard]] std::string message() const;
-  [[nodiscard]] bool retryable() const { return code <= Errc::name_in_use; }
+  [[nodiscard]] bool retryable() const {
+    return code <= Errc::name_in_use || code == Errc::out_of_reach;
+  }
 };
 
 template <class T = void>

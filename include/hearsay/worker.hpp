@@ -126,6 +126,20 @@ class Worker : public Queries {
   /// Records a local event, which is always a new one.
   [[nodiscard]] virtual Result<Stamp> tick() = 0;
 
+  /// "I keep `q`'s state as of this stamp", which `freshest(q).keepers` then ranks. It replaces the
+  /// last claim about `q`, and ends with this incarnation. An unknown stamp lets go. Where sends
+  /// share a stamp, call it before the next receive from `q`, and the later message wins the tie.
+  /// Fails with `unknown_worker`, or `invalid_argument` for a stamp above `knows(q)` or for itself.
+  [[nodiscard]] virtual Result<> hold(WorkerId q, Stamp stamp) = 0;
+  /// "This is my state now." Records an event, which names the version, and never waits. Agents
+  /// keep it on this machine and two others until a later one replaces it. Fails with `too_large`
+  /// over the fleet's `max_state_bytes`, 64 KiB by default.
+  [[nodiscard]] virtual Result<Stamp> publish(Bytes state) = 0;
+  /// Waits until that version, or a later one, is on three machines, or on all of a smaller fleet.
+  /// It then survives the loss of any two. Fails with `timed_out`, or with `invalid_argument` if
+  /// this incarnation has not published so far.
+  [[nodiscard]] virtual Result<> wait_for_copies(Stamp version, Deadline deadline) = 0;
+
   static constexpr Duration kLongestBusy = std::chrono::hours(24);
   /// "I may make no call for this long." Until then the worker counts as alive, but a crash still
   /// shows at once. Each call replaces the last, so 0 ends it early. Fails with `invalid_argument`

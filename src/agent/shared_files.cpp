@@ -3,6 +3,7 @@
 #include "base/assert.hpp"
 #include "fleet/files.hpp"
 #include "fleet/listing.hpp"
+#include "ipc/desks.hpp"
 #include "os/futex.hpp"
 
 namespace hearsay::agent {
@@ -16,15 +17,24 @@ Result<std::byte*> grown(os::Mapping& mapping, std::size_t bytes) {
   return mapping.grow(bytes).map([&] { return mapping.data(); });
 }
 
+Result<std::byte*> map_once(std::optional<os::Mapping>& kept, const std::filesystem::path& file,
+                            std::size_t bytes) {
+  if (!kept) {
+    auto mapping = map_file(file);
+    if (!mapping) return fail(mapping.error());
+    kept.emplace(std::move(*mapping));
+  }
+  return grown(*kept, bytes);
+}
+
 }  // namespace
 
 Result<std::byte*> SharedFiles::map_view(std::size_t bytes) {
-  if (!view_) {
-    auto mapping = map_file(folder_.view());
-    if (!mapping) return fail(mapping.error());
-    view_.emplace(std::move(*mapping));
-  }
-  return grown(*view_, bytes);
+  return map_once(view_, folder_.view(), bytes);
+}
+
+Result<std::byte*> SharedFiles::map_state(std::size_t bytes) {
+  return map_once(state_, folder_.state(), bytes);
 }
 
 Result<SharedFiles::Resident> SharedFiles::open_resident(WorkerId worker) const {
@@ -69,6 +79,8 @@ std::shared_ptr<void> SharedFiles::remove_mailbox(WorkerId worker) {
 std::shared_ptr<void> SharedFiles::remove_all() {
   unlink(folder_.view().c_str());
   view_.reset();
+  unlink(folder_.state().c_str());
+  state_.reset();
   os::remove_entries(folder_.path, [](const std::filesystem::path& file) {
     return file.extension() == os::RunFolder::kMailboxExtension;
   });
@@ -91,6 +103,10 @@ void SharedFiles::wake_futex(WorkerId worker) const {
 void SharedFiles::ring_bell(WorkerId worker) const {
   const auto found = residents_.find(worker);
   if (found != residents_.end()) found->second.bell.ring();
+}
+
+void SharedFiles::wake_desks() const {
+  if (state_) os::futex_wake_all(reinterpret_cast<const DesksHeader*>(state_->data())->futex);
 }
 
 bool SharedFiles::any_spins(Time now) const {

@@ -20,6 +20,7 @@ class SharedFiles {
 
   Result<std::byte*> map_view(std::size_t bytes);
   Result<std::byte*> map_mailbox(WorkerId worker, std::size_t bytes);
+  Result<std::byte*> map_state(std::size_t bytes);
   // The mapping that a part of shared memory is in.
   [[nodiscard]] const os::Mapping& mapping_of(std::span<std::byte> part) const;
   [[nodiscard]] Result<> publish_names(const Fleet& fleet) const;
@@ -30,6 +31,7 @@ class SharedFiles {
   [[nodiscard]] bool is_open(WorkerId worker) const;
   void wake_futex(WorkerId worker) const;
   void ring_bell(WorkerId worker) const;
+  void wake_desks() const;
   // Whether a worker is spinning for a reply.
   [[nodiscard]] bool any_spins(Time now) const;
 
@@ -46,6 +48,7 @@ class SharedFiles {
 
   os::RunFolder folder_;
   std::optional<os::Mapping> view_;
+  std::optional<os::Mapping> state_;
   Residents residents_;
 };
 

@@ -28,6 +28,8 @@ class SystemHost final : public Host, public LinkEvents {
   void close(LinkId link) override { connections_.close(link); }
 
   Result<std::byte*> map_view(std::size_t bytes) override { return files_.map_view(bytes); }
+  Result<std::byte*> map_state(std::size_t bytes) override { return files_.map_state(bytes); }
+  void wake_desks() override { files_.wake_desks(); }
   Result<std::byte*> map_mailbox(WorkerId worker, std::size_t bytes) override {
     return files_.map_mailbox(worker, bytes);
   }

@@ -36,6 +36,11 @@
   X(spill_failures, true, "Failed writes of a queue to disk")                                      \
   X(spills_damaged, true, "Spilled queues that could not be read back")                            \
   X(rows_coarsened, true, "Rows stored lower than reported, for want of memory")                   \
+  X(states_published, true, "Versions taken from this machine's workers")                          \
+  X(states_fetched, true, "Versions handed to this machine's workers and observers")               \
+  X(copies_kept, false, "Versions of published state that this machine keeps")                     \
+  X(copies_sent, true, "Versions sent for another machine to keep")                                \
+  X(copies_refused, true, "Versions that this machine had no memory to keep")                      \
   X(worker_wakeups, true, "Times that the agent woke a worker")                                    \
   X(fleet_reloads, true, "Changed fleet files put in force")                                       \
   X(fleet_reloads_refused, true, "Changed fleet files or key files that were refused")             \

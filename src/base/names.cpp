@@ -28,8 +28,9 @@ constexpr auto kErrors = std::to_array<ErrorText>({
     {"incompatible", "a file has a format that this version does not read"},
     {"superseded", "another copy of this machine is running"},
     {"io", "the system refused an operation"},
+    {"out_of_reach", "the machines that keep that state are out of reach"},
 });
-static_assert(kErrors.size() == static_cast<std::size_t>(Errc::io) + 1);
+static_assert(kErrors.size() == static_cast<std::size_t>(Errc::out_of_reach) + 1);
 
 // Values may come from shared memory, so one out of range is possible.
 template <class Enum>

@@ -68,6 +68,7 @@ inline hearsay_freshest to_c(const Freshest& freshest) {
   return {.subject = freshest.subject,
           .holders = to_c(freshest.holders),
           .readers = to_c(freshest.readers),
+          .keepers = to_c(freshest.keepers),
           .coverage = to_c(freshest.coverage),
           .lost_reader = to_c(freshest.lost_reader)};
 }

@@ -17,6 +17,7 @@ void add_status(CLI::App& app);
 void add_send(CLI::App& app);
 void add_receive(CLI::App& app);
 void add_queries(CLI::App& app);
+void add_state(CLI::App& app);
 void add_health(CLI::App& app);
 void add_why(CLI::App& app);
 void add_fleet(CLI::App& app);

@@ -24,6 +24,7 @@ void add_commands(CLI::App& app) {
   add_send(app);
   add_receive(app);
   add_queries(app);
+  add_state(app);
   add_health(app);
   add_why(app);
   add_fleet(app);

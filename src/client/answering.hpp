@@ -2,6 +2,8 @@
 #pragma once
 
 #include "client/directory.hpp"
+#include "client/fetcher.hpp"
+#include "client/snapshot.hpp"
 #include "client/view_reader.hpp"
 #include "client/watch.hpp"
 
@@ -11,6 +13,7 @@ namespace hearsay {
 //   consult(question)  calls question(const ViewReader&, Time now) under the handle's lock
 //   glance(question)   the same, with a time that may be a few milliseconds late
 //   life_sign()        what a watch should call to show life
+//   check_in()         as in `SnapshotOwner`
 template <class Interface, class Handle>
 class Answering : public Interface {
  public:
@@ -59,6 +62,20 @@ class Answering : public Interface {
     if (origin_.forked()) return fail(Errc::forked);
     return make_watch(handle().consult([&](const ViewReader&, Time) { return view_; }),
                       handle().life_sign());
+  }
+
+  Result<State> fetch(WorkerId q, Deadline deadline, const FetchOptions& options) final {
+    return snapshot(deadline, {std::span(&q, 1), options.incarnation})
+        .and_then([](const std::unique_ptr<StateStream>& stream) { return stream->next(); })
+        .and_then([](std::optional<State>&& state) { return require_version(std::move(*state)); });
+  }
+  Result<std::unique_ptr<StateStream>> snapshot(Deadline deadline,
+                                                const SnapshotOptions& options) final {
+    if (origin_.forked()) return fail(Errc::forked);
+    const auto learn = [this](WorkerId q, Stamp stamp) {
+      handle().glance([&](const ViewReader& reader, Time) { return reader.learn(q, stamp); });
+    };
+    return make_snapshot({[this] { return handle().check_in(); }, learn}, options, deadline);
   }
 
   std::vector<Member> members() final {

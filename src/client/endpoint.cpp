@@ -72,6 +72,28 @@ Result<> Endpoint::busy_for(Duration span, Time now) {
   return {};
 }
 
+Result<> Endpoint::hold(WorkerId q, Stamp stamp, Time now) {
+  show_life(now);
+  if (q >= view_.column_count() || (stamp.known() && !view_.is_member(q)))
+    return fail(Errc::unknown_worker);
+  if (q == id()) return fail(Errc::invalid_argument, "a worker cannot be its own keeper");
+  if (stamp > knows(q) || stamp.known() != (stamp.event != 0))
+    return fail(Errc::invalid_argument, "this worker does not know of that event");
+  state_.hold(q, stamp, now);
+  ring_reasons_ |= kRingForSends;
+  return {};
+}
+
+Result<Stamp> Endpoint::publish(Bytes state, Time now) {
+  if (const std::size_t limit = mailbox_.geometry.state.max_state_bytes; state.size() > limit) {
+    return fail(Errc::too_large,
+                "the state is over max_state_bytes, which is " + std::to_string(limit));
+  }
+  state_.publish(tick(now), state);
+  ring_reasons_ |= kRingForSends;
+  return stamp_;
+}
+
 void Endpoint::note_event(Time now) {
   if (now >= interval_ends_) tick(now);
 }

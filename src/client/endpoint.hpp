@@ -4,6 +4,7 @@
 
 #include "client/ledger.hpp"
 #include "client/send_buffer.hpp"
+#include "client/state_writer.hpp"
 #include "client/unconfirmed.hpp"
 #include "client/view_reader.hpp"
 
@@ -39,6 +40,9 @@ class Endpoint final : public Asker {
   Result<Message> try_receive(Time now);
   Result<> confirm(const MessageId& id);
   Stamp tick(Time now);
+  Result<> hold(WorkerId q, Stamp stamp, Time now);
+  Result<Stamp> publish(Bytes state, Time now);
+  [[nodiscard]] const StateWriter& state() const { return state_; }
   Result<> busy_for(Duration span, Time now);
   void stop_receiving();
   // Stopped, and no message is or will be waiting.
@@ -84,6 +88,7 @@ class Endpoint final : public Asker {
   Confirm confirm_;
   SendBuffer buffer_;
   Ledger ledger_;
+  StateWriter state_{mailbox_, grant_.incarnation};
 
   Stamp stamp_;
   Time interval_ends_ = 0;

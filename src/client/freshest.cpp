@@ -1,6 +1,7 @@
 // Turns a column's standings into the answer to `freshest`.
 #include <algorithm>
 
+#include "client/keepers.hpp"
 #include "client/view_reader.hpp"
 
 namespace hearsay {
@@ -99,6 +100,7 @@ class Judge {
   void answer(Freshest& out) const {
     const WorkerId q = out.subject;
     if (q >= columns_) return;
+    name_keepers(out);
     Field field;
     if (!options_.previous_incarnation) {
       gather(out, field, [](Incarnation) { return 0; });
@@ -128,8 +130,18 @@ class Judge {
     return !options_.exclude.empty() &&
            std::ranges::find(options_.exclude, p) != options_.exclude.end();
   }
+  void name_keepers(Freshest& out) const {
+    rank_keepers(
+        view_, out.subject, options_.incarnation, now_,
+        [&](std::size_t p, Incarnation incarnation) { return can_be_asked(p, incarnation); },
+        out.keepers);
+    if (asker_ != nullptr && !out.keepers.empty()) asker_->learn(out.subject, out.keepers[0].stamp);
+  }
   [[nodiscard]] bool may_name(std::size_t p, Incarnation incarnation) const {
-    if (incarnation == 0 || p >= columns_ || p == asker_id_) return false;
+    return p != asker_id_ && can_be_asked(p, incarnation);
+  }
+  [[nodiscard]] bool can_be_asked(std::size_t p, Incarnation incarnation) const {
+    if (incarnation == 0 || p >= columns_) return false;
     const Vitals& vitals = view_.vitals(p);
     return vitals.running.load() == incarnation && as_of_ - vitals.alive_at.load() < threshold_ &&
            view_.is_member(p) && !is_excluded(p);

@@ -26,6 +26,9 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
     if (kernel_tick_.has_passed()) follow_view(glanced_at_ = os::now());
     return question(ViewReader(view_.view(), nullptr), glanced_at_ + os::KernelTick::kLongest);
   }
+  Result<MappedView> check_in() {
+    return consult([&](const ViewReader&, Time) { return view_; });
+  }
   static std::function<void()> life_sign() { return {}; }
 
   std::mutex mutex_;

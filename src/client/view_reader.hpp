@@ -42,6 +42,11 @@ class ViewReader {
   [[nodiscard]] Health health(Time now) const;
   [[nodiscard]] Status status(Time now) const;
 
+  // The asker has been shown this stamp by other means.
+  void learn(WorkerId q, Stamp stamp) const {
+    if (asker_ != nullptr && q < view_.column_count()) asker_->learn(q, stamp);
+  }
+
   // A watch is a cursor, which starts here.
   [[nodiscard]] std::uint64_t changes_end() const;
   [[nodiscard]] std::optional<Change> next_change(std::uint64_t& cursor, Time now) const;

@@ -46,6 +46,9 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Result<Message> receive(Deadline deadline) override;
   Result<> confirm(const MessageId& id) override;
   Result<Stamp> tick() override;
+  Result<> hold(WorkerId q, Stamp stamp) override;
+  Result<Stamp> publish(Bytes state) override;
+  Result<> wait_for_copies(Stamp version, Deadline deadline) override;
   Result<> busy_for(Duration span) override;
   std::vector<Outcome> outcomes() override;
   void stop_receiving() override;
@@ -91,6 +94,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   template <class Question>
   auto glance(Question question);
   std::function<void()> life_sign();
+  Result<MappedView> check_in();
   [[nodiscard]] MailboxHeader& header() const { return *seat_.mailbox.header; }
 
   mutable std::mutex mutex_;
@@ -321,6 +325,30 @@ Result<Stamp> SeatedWorker::tick() {
 
 Result<> SeatedWorker::busy_for(Duration span) {
   return while_open([&](Call& call) { return endpoint_.busy_for(span, call.now); });
+}
+
+Result<> SeatedWorker::hold(WorkerId q, Stamp stamp) {
+  return while_open([&](Call& call) { return endpoint_.hold(q, stamp, call.now); });
+}
+
+Result<Stamp> SeatedWorker::publish(Bytes state) {
+  return while_open([&](Call& call) { return endpoint_.publish(state, call.now); });
+}
+
+Result<> SeatedWorker::wait_for_copies(Stamp version, Deadline deadline) {
+  return while_open([&](Call& call) -> Result<> {
+    if (version.incarnation != incarnation() || version > endpoint_.state().published())
+      return fail(Errc::invalid_argument, "this incarnation has not published that version");
+    Result<> waited =
+        wait_for(call, kWakeCopies, deadline, [&] { return endpoint_.state().is_copied(version); });
+    if (!waited && waited.error().code == Errc::timed_out)
+      waited.error().detail = "the deadline passed before the state had all of its copies";
+    return waited;
+  });
+}
+
+Result<MappedView> SeatedWorker::check_in() {
+  return while_open([&](Call&) -> Result<MappedView> { return view_; });
 }
 
 std::vector<Outcome> SeatedWorker::outcomes() {

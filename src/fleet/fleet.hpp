@@ -22,6 +22,7 @@ struct Settings {
   Duration delivery_timeout = std::chrono::seconds(5);
   Duration silence_threshold = std::chrono::seconds(1);
   std::uint64_t max_message_bytes = 1 << 20;
+  std::uint64_t max_state_bytes = 64 << 10;
   std::uint64_t worker_memory = 32 << 20;
   std::uint64_t agent_memory = 256 << 20;
   std::uint64_t spill_quota = std::uint64_t{8} << 30;  // For each queue.

@@ -74,6 +74,11 @@ constexpr auto kFields = std::to_array<SettingField>({
        return assign(settings.max_message_bytes, parse_size(text), 1, 8 * kMiB);
      },
      get<&Settings::max_message_bytes>},
+    {"max_state_bytes", "The largest state that a worker may publish", false,
+     [](Settings& settings, std::string_view text) {
+       return assign(settings.max_state_bytes, parse_size(text), 1, 8 * kMiB);
+     },
+     get<&Settings::max_state_bytes>},
     {"worker_memory", "The library's memory bound in each worker, shared mappings included", false,
      [](Settings& settings, std::string_view text) {
        return assign(settings.worker_memory, parse_size(text), 4 * kMiB, 4 * kGiB);
@@ -98,6 +103,11 @@ constexpr auto kFields = std::to_array<SettingField>({
 std::span<const SettingField> setting_fields() { return kFields; }
 
 Result<> check_settings(const Settings& settings) {
+  // A version travels as one record, and sessions make room for no larger ones.
+  if (settings.max_state_bytes > std::max(settings.max_message_bytes, Settings{}.max_state_bytes)) {
+    return fail(Errc::bad_config, "max_state_bytes of " + show(settings.max_state_bytes) +
+                                      " needs a max_message_bytes at least as large");
+  }
   const std::uint64_t needed = settings.max_message_bytes * kMessagesInWorkerMemory;
   if (settings.worker_memory >= needed) return {};
   return fail(Errc::bad_config, "max_message_bytes of " + show(settings.max_message_bytes) +

@@ -1,7 +1,8 @@
 // The memory that one worker shares with its agent. It outlives both: a new incarnation or a new
 // agent takes it over as it stands, so it holds everything that gives a message its outcome.
 //
-//   | header | tickets | submissions | chain | send blocks | inbox | overflow | groups ... |
+//   | header | tickets | submissions | chain | send blocks | inbox | overflow | states | groups ...
+//   |
 //
 // Each field has one writer, named beside it. The agent trusts none of it for its own safety.
 // The file grows at the end when the fleet does.
@@ -12,9 +13,11 @@
 #include "base/prefetch.hpp"
 #include "base/time.hpp"
 #include "fleet/fleet.hpp"
+#include "ipc/desks.hpp"
 #include "ipc/failure_log.hpp"
 #include "ipc/latch.hpp"
 #include "ipc/refused_channels.hpp"
+#include "ipc/state.hpp"
 #include "knowledge/row.hpp"
 
 namespace hearsay {
@@ -151,11 +154,14 @@ struct ContactGroup {
   Latch<RowBlock> row;  // Agent. Lows rise in place; a change of highs switches copies.
   std::array<Latch<Stamp>, kBlockCells> learnt;  // Worker: from its queries.
   std::array<Contact, kBlockCells> contacts;
+  std::array<Latch<Hold>, kBlockCells> holds;  // Worker.
 };
 
 // Reasons to wake a worker. The first three are the public `Interest` bits.
+inline constexpr std::uint32_t kWakeCopies = 64;    // `StateHeader::copied` rose.
 inline constexpr std::uint32_t kWakeControl = 128;  // Its grant changed, or its stop was seen.
-inline constexpr std::uint32_t kWakeAll = kMessages | kOutcomes | kRoom | kWakeControl;
+inline constexpr std::uint32_t kWakeAll =
+    kMessages | kOutcomes | kRoom | kWakeCopies | kWakeControl;
 // Reasons shifted by this ask for the worker's bell instead of its futex.
 inline constexpr unsigned kWakeByBell = 8;
 
@@ -204,7 +210,9 @@ struct MailboxHeader {
   DirtySet settled;  // Agent: `send` changed.
 
   RefusedChannels refused;  // Worker.
-  FailureLog failures;      // Worker.
+
+  StateHeader state;
+  FailureLog failures;  // Worker.
 };
 
 // The layout of a machine's mailboxes and matrix, fixed when its shared memory is first made. Of
@@ -215,6 +223,7 @@ struct Geometry {
   std::uint32_t overflow_bytes = 0;
   std::uint32_t matrix_bytes = 0;
   std::uint32_t max_message_bytes = 0;
+  StateGeometry state = {};
 
   // A letter that would cross the inbox's end starts at its beginning instead.
   [[nodiscard]] bool inbox_has_room(std::uint64_t head, std::uint64_t tail,
@@ -236,12 +245,13 @@ class Mailbox {
         blocks(reinterpret_cast<std::byte*>(chain + geometry.send_blocks)),
         inbox(blocks + std::size_t{geometry.send_blocks} * kSendBlockBytes),
         overflow(inbox + geometry.inbox_bytes),
-        groups(reinterpret_cast<ContactGroup*>(overflow + geometry.overflow_bytes)) {}
+        states(overflow + geometry.overflow_bytes),
+        groups(reinterpret_cast<ContactGroup*>(states + 2 * geometry.state.area_bytes())) {}
 
   // The file's size for a fleet of this many worker ids.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t columns) {
     return sizeof(MailboxHeader) + std::size_t{geometry.send_blocks} * (16 + kSendBlockBytes) +
-           geometry.inbox_bytes + geometry.overflow_bytes +
+           geometry.inbox_bytes + geometry.overflow_bytes + 2 * geometry.state.area_bytes() +
            blocks_for(columns) * sizeof(ContactGroup);
   }
 
@@ -250,6 +260,13 @@ class Mailbox {
   }
   [[nodiscard]] Latch<Stamp>& learnt(std::size_t worker) const {
     return groups[worker / kBlockCells].learnt[worker % kBlockCells];
+  }
+  [[nodiscard]] Latch<Hold>& hold(std::size_t subject) const {
+    return groups[subject / kBlockCells].holds[subject % kBlockCells];
+  }
+  // The buffer of one of `StateHeader::publications`.
+  [[nodiscard]] std::byte* published(std::size_t index) const {
+    return states + index * geometry.state.area_bytes();
   }
   // Reads each page of what is kept about these workers. The system clears a page when it is first
   // used, and thousands of those faults would otherwise come with a large fleet's first messages.
@@ -304,6 +321,7 @@ class Mailbox {
   std::byte* blocks;           // Worker.
   std::byte* inbox;            // Agent.
   std::byte* overflow;         // Agent, and the worker never reads it.
+  std::byte* states;           // Worker.
   ContactGroup* groups;
 };
 

@@ -139,6 +139,7 @@ struct ColumnGroup {
   std::array<Vitals, kBlockCells> vitals;
   std::array<Latch<RowEntry>, kBlockCells> rows;
   std::array<Column, kBlockCells> columns;
+  std::array<Seqlock<KeeperTable>, kBlockCells> keepers;
   std::array<Seqlock<HealthRecord>, kBlockCells> health;
 };
 
@@ -234,6 +235,7 @@ struct ViewHeader {
   std::uint64_t machine;
   Geometry geometry;
   Latch<Tenure> tenure;
+  std::atomic<std::uint32_t> store_blocks;  // In the file of published state, after it has grown.
 
   // Read on every call, and seldom written.
   alignas(64) std::atomic<std::uint32_t> columns;  // Rises after the files have grown.
@@ -285,6 +287,9 @@ class View {
   }
   [[nodiscard]] Seqlock<HealthRecord>& health(std::size_t worker) const {
     return groups[worker / kBlockCells].health[worker % kBlockCells];
+  }
+  [[nodiscard]] Seqlock<KeeperTable>& keepers(std::size_t subject) const {
+    return groups[subject / kBlockCells].keepers[subject % kBlockCells];
   }
   [[nodiscard]] bool is_member(std::size_t worker) const {
     return (header->members[worker / kBlockCells].load(std::memory_order_relaxed) &

@@ -23,6 +23,7 @@ struct RunFolder {
   std::filesystem::path path;
 
   [[nodiscard]] std::filesystem::path view() const { return path / "view"; }
+  [[nodiscard]] std::filesystem::path state() const { return path / "state"; }
   [[nodiscard]] std::filesystem::path listing() const { return path / "names"; }
   [[nodiscard]] std::filesystem::path agent_lock() const { return path / "agent.lock"; }
   [[nodiscard]] std::filesystem::path agent_bell() const { return path / "agent.bell"; }

@@ -24,8 +24,9 @@ Exchange::Exchange(Context& context, Network& network)
       piggyback(context, residents, matrix),
       reporter(context, residents, reports),
       pulls(context, roster, matrix, repairs, reports, reporter),
+      state(context, network.routes, residents, roster, sessions, repairs),
       gossip(context, network.links, network.link_states, subscriptions, residents, roster, holders,
-             claims, clocks),
+             claims, clocks, state.bulletin_part()),
       nominations(context, residents, sessions),
       snapshot_timer(context, residents),
       departures(context, holders, piggyback, nominations, snapshot_timer),
@@ -42,6 +43,7 @@ Result<> Exchange::grow(std::size_t columns) {
   if (Result<> grown = residents.grow(columns); !grown) return grown;
   roster.grow();
   holders.grow();
+  state.grow();
   claims.grow();
   matrix.grow();
   context_.view.header->columns.store(columns, std::memory_order_release);
@@ -51,6 +53,7 @@ Result<> Exchange::grow(std::size_t columns) {
 Result<> Exchange::follow_fleet() {
   if (Result<> followed = residents.follow_fleet(); !followed) return followed;
   roster.follow_fleet();
+  if (Result<> followed = state.follow_fleet(); !followed) return followed;
   for (const WorkerEntry& entry : context_.fleet.workers) {
     if (entry.retired) matrix.forget(entry.id);
   }
@@ -74,6 +77,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
   follow_gap();
   std::uint64_t submitted = 0;
   outbound.expect_submissions();
+  state.poll();
   for (const auto& resident : residents) {
     resident->mailbox.header->agent_waits_for.store(0, std::memory_order_relaxed);
     if (resident->follow_life(look_for_deaths)) {
@@ -119,6 +123,7 @@ void Exchange::tick(unsigned phase) {
   snapshot_timer.cut_if_due();
   nominations.tick();
   holders.tick();
+  state.tick();
   subscriptions.tick(phase);
   reporter.tick();
   repairs.tick();
@@ -139,6 +144,7 @@ void Exchange::serve() {
     reviewed_at_ = context_.now;
     outbound.review(false);
   }
+  state.serve();
   sessions.serve();
   subscriptions.update();
   holders.update();
@@ -170,7 +176,7 @@ bool Exchange::listen(std::uint32_t reasons) {
     resident->mailbox.header->agent_waits_for.store(reasons, std::memory_order_relaxed);
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  return std::ranges::none_of(residents, [&](const auto& one) {
+  return !state.is_behind() && std::ranges::none_of(residents, [&](const auto& one) {
     return one->outbox.untaken() != 0 || one->life_changed() ||
            ((reasons & kRingForRest) != 0 && one->mailbox.header->heard.any());
   });
@@ -178,8 +184,9 @@ bool Exchange::listen(std::uint32_t reasons) {
 
 bool Exchange::fill(Session& session) {
   const bool statuses_left = inbound.fill(session);
+  const bool state_left = state.fill(session);
   const bool messages_left = outbound.fill(session);
-  return repairs.fill(session) || statuses_left || messages_left;
+  return repairs.fill(session) || statuses_left || state_left || messages_left;
 }
 
 void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) {
@@ -200,7 +207,7 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
     case Record::repair:
       return repairs.on_repair(session, lane, in);
     default:
-      return in.fail();
+      return state.on_record(session, type, in);
   }
 }
 
@@ -211,6 +218,7 @@ void Exchange::expect_record(Record type, Reader in) const {
 
 void Exchange::on_reset(MachineId machine) {
   inbound.on_reset(machine);
+  state.on_reset(machine);
   outbound.on_reset(machine);
   repairs.on_reset(machine);
   piggyback.on_reset(machine);

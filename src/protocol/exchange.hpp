@@ -6,6 +6,7 @@
 #include "protocol/channels/inbound.hpp"
 #include "protocol/channels/outbound.hpp"
 #include "protocol/network.hpp"
+#include "protocol/state/state_service.hpp"
 
 namespace hearsay {
 
@@ -41,6 +42,7 @@ class Exchange final : SessionUser {
   RowPiggyback piggyback;
   Reporter reporter;
   RowPulls pulls;
+  StateService state;
   Gossip gossip;
   Nominations nominations;
   SnapshotTimer snapshot_timer;

@@ -40,15 +40,19 @@ class Host {
   virtual void release(std::span<std::byte> part) = 0;
   // Replaces the names that running workers and observers see.
   virtual Result<> publish_names(const Fleet& fleet) = 0;
+  // The desks and the store of published state.
+  virtual Result<std::byte*> map_state(std::size_t bytes) = 0;
   // Unmaps and unlinks the mailbox, and removes the worker's spill files.
   virtual void remove_mailbox(WorkerId worker) = 0;
-  // The same for the view and every mailbox and spill file, mapped or not.
+  // The same for the view, the state, and every mailbox and spill file, mapped or not.
   virtual void remove_all() = 0;
   // Whether a live process holds the worker's lock.
   [[nodiscard]] virtual bool is_open(WorkerId worker) = 0;
   // Wakes all who wait on the mailbox's futex.
   virtual void wake_futex(WorkerId worker) = 0;
   virtual void ring_bell(WorkerId worker) = 0;
+  // Wakes all who wait on the futex of the desks.
+  virtual void wake_desks() = 0;
 
   // ---- Disk.
 

@@ -265,6 +265,7 @@ Wait RunningNode::turn(Time now) {
   network_.release_arrivals();
   const Time patience = network_.pacer.patience();
   for (const auto& resident : exchange_.residents) resident->wake(patience);
+  exchange_.state.wake_clients();
   const Wait wait = plan_wait(frames_due);
   expected_at_ = wait.until;
   return wait;

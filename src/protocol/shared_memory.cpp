@@ -8,12 +8,16 @@ namespace {
 Result<SharedMemory> take_over(std::byte* memory, const NodeOptions& options) {
   const View view(memory);
   const Geometry& geometry = view.header->geometry;
-  if (geometry.max_message_bytes != options.fleet.settings.max_message_bytes) {
+  const auto changed = [](const std::string& setting, std::uint32_t was) {
     return fail(Errc::bad_config,
-                "max_message_bytes was " + std::to_string(geometry.max_message_bytes) +
+                setting + " was " + std::to_string(was) +
                     " when this machine's shared memory was made: to change it, stop the "
                     "machine's workers and remove its run folder");
-  }
+  };
+  if (geometry.max_message_bytes != options.fleet.settings.max_message_bytes)
+    return changed("max_message_bytes", geometry.max_message_bytes);
+  if (geometry.state.max_state_bytes != options.fleet.settings.max_state_bytes)
+    return changed("max_state_bytes", geometry.state.max_state_bytes);
   return plan_memory(options.fleet, options.machine, &geometry, {.columns = view.column_count()})
       .map([&](const MemoryPlan& plan) {
         return SharedMemory{view, plan};

@@ -54,6 +54,8 @@ class LoneHost final : Host {
   [[nodiscard]] std::size_t unsent(LinkId) const override { return 0; }
   void close(LinkId) override {}
   Result<std::byte*> map_view(std::size_t bytes) override { return view_.map(bytes); }
+  Result<std::byte*> map_state(std::size_t bytes) override { return state_.map(bytes); }
+  void wake_desks() override {}
   Result<std::byte*> map_mailbox(WorkerId, std::size_t bytes) override {
     return mailbox_.map(bytes);
   }
@@ -74,6 +76,7 @@ class LoneHost final : Host {
   void log(LogLevel, std::string_view) override {}
 
   Memory view_;
+  Memory state_;
   Memory mailbox_;
   std::vector<LinkId> dials_;
   LinkId last_dial_ = 1000;

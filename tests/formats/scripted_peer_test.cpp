@@ -64,7 +64,7 @@ class ScriptedPeer : public testing::Test {
     const Fleet fleet = sample_fleet();
     host.node->on_connected(kLink, host.now);
     const Buffer hello = record(1, U16{3}, U16{3}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun},
-                                kCopy, errand, digest_of(fleet), Var{1024}, host.now);
+                                kCopy, errand, digest_of(fleet), Var{1024}, Var{65536}, host.now);
     host.node->on_bytes(kLink, hello.bytes(), host.now);
     host.step();
   }

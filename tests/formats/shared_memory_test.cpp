@@ -26,12 +26,12 @@ std::string describe_mailbox() {
   STRUCTURE(Stamp, AT(incarnation), AT(event));
   STRUCTURE(Mark, AT(incarnation), AT(number));
   STRUCTURE(Geometry, AT(send_blocks), AT(inbox_bytes), AT(overflow_bytes), AT(matrix_bytes),
-            AT(max_message_bytes));
+            AT(max_message_bytes), AT(state));
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
             AT(refusals), AT(send_extent), AT(life), AT(spins_until), AT(submitted), AT(stamp),
             AT(inbox_head), AT(letters_taken), AT(inbox_claim), AT(inbox_read), AT(inbox),
             AT(releases), AT(stop_seen), AT(send_limit), AT(worker_waits_for), AT(futex),
-            AT(sleeps_until), AT(agent_waits_for), AT(heard), AT(learnt), AT(settled),
+            AT(sleeps_until), AT(agent_waits_for), AT(heard), AT(learnt), AT(state), AT(settled),
             AT(failures));
   STRUCTURE(Envelope, AT(length), AT(receiver), AT(mark), AT(event), AT(send_count), AT(sent_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
@@ -50,16 +50,17 @@ std::string describe_mailbox() {
   STRUCTURE(Contact, AT(send), AT(runs), AT(reported), AT(accepted), AT(read), AT(confirmed),
             AT(read_earlier));
   STRUCTURE(RowBlock, AT(lows), AT(highs));
-  STRUCTURE(ContactGroup, AT(row), AT(learnt), AT(contacts));
+  STRUCTURE(ContactGroup, AT(row), AT(learnt), AT(contacts), AT(holds));
   return text;
 }
 
 std::string describe_view() {
   std::string text;
   STRUCTURE(ViewHeader, AT(magic), AT(fleet_id), AT(boot_id), AT(machine), AT(geometry), AT(tenure),
-            AT(columns), AT(matrix_limit), AT(superseded), AT(event_resolution), AT(clock_shift),
-            AT(silence_threshold), AT(fleet_digest), AT(members), AT(deadline_grain), AT(pulse),
-            AT(changes_written), AT(residents), AT(grants), AT(changes), AT(status));
+            AT(store_blocks), AT(columns), AT(matrix_limit), AT(superseded), AT(event_resolution),
+            AT(clock_shift), AT(silence_threshold), AT(fleet_digest), AT(members),
+            AT(deadline_grain), AT(pulse), AT(changes_written), AT(residents), AT(grants),
+            AT(changes), AT(status));
   STRUCTURE(Identity, AT(epoch), AT(run), AT(copy));
   STRUCTURE(Tenure, AT(identity), AT(range));
   STRUCTURE(SerialRange, AT(first), AT(renew_at), AT(end));
@@ -68,7 +69,7 @@ std::string describe_view() {
   STRUCTURE(Grant, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(inbox_start),
             AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
-  STRUCTURE(ColumnGroup, AT(vitals), AT(rows), AT(columns));
+  STRUCTURE(ColumnGroup, AT(vitals), AT(rows), AT(columns), AT(keepers));
   STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine));
   STRUCTURE(Column, AT(learnt_at), AT(standings), AT(life));
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(machine_epoch), AT(restarts), AT(machine),
@@ -76,6 +77,20 @@ std::string describe_view() {
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks), AT(as_of));
   STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(highs_offset));
   STRUCTURE(Generation, AT(incarnation), AT(best_event), AT(holders), AT(readers));
+  return text;
+}
+
+std::string describe_state() {
+  std::string text;
+  STRUCTURE(StateGeometry, AT(max_state_bytes), AT(desks), AT(snapshot_desks));
+  STRUCTURE(StateHeader, AT(changes), AT(publications), AT(held), AT(copied));
+  STRUCTURE(Publication, AT(sequence), AT(stamp), AT(length));
+  STRUCTURE(Hold, AT(keeper), AT(stamp), AT(send_count), AT(at));
+  STRUCTURE(Keeping, AT(stamp), AT(incarnation), AT(detail));
+  STRUCTURE(DesksHeader, AT(futex), AT(posted));
+  STRUCTURE(Desk, AT(ticket), AT(batch), AT(answered), AT(replies));
+  STRUCTURE(Batch, AT(incarnation), AT(count), AT(subjects));
+  STRUCTURE(Reply, AT(stamp), AT(newer), AT(offset), AT(length), AT(source), AT(copies), AT(kind));
   return text;
 }
 
@@ -149,8 +164,8 @@ std::string describe_metrics() {
 
 TEST(SharedMemoryFormat, TheLayoutIsUnchanged) {
   expect_golden("shared-memory.txt", "Each field's offset and size.\n" + describe_mailbox() +
-                                         describe_view() + describe_status() + describe_files() +
-                                         describe_values() + describe_metrics());
+                                         describe_view() + describe_state() + describe_status() +
+                                         describe_files() + describe_values() + describe_metrics());
 }
 
 }  // namespace

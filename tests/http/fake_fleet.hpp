@@ -92,6 +92,12 @@ class FakeFleet final : public Queries {
     return fail(Errc::unknown_worker, "no worker is named " + std::string(name));
   }
 
+  Result<State> fetch(WorkerId, Deadline, const FetchOptions&) override {
+    return tl::unexpected(Error{Errc::empty});
+  }
+  Result<std::unique_ptr<StateStream>> snapshot(Deadline, const SnapshotOptions&) override {
+    return tl::unexpected(Error{Errc::empty});
+  }
   Coverage coverage() override { return {reachable_, machines, {}, 2 * reachable_ >= machines}; }
 
   Status status() override {

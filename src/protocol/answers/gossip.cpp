@@ -17,6 +17,7 @@ constexpr std::size_t kLargestKept = 2 << 10;
 
 constexpr unsigned kUrgent = 1;
 constexpr unsigned kHasLives = 2;
+constexpr unsigned kHasKeepers = 4;
 
 constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
 
@@ -98,14 +99,20 @@ void Gossip::put_lives() {
 }
 
 void Gossip::write(bool with_lives, bool urgent) {
+  urgent |= keepers_.urgent_at() != kEndOfTime;
+  part_.clear();
+  keepers_.put(with_lives, part_);
   body_.clear();
   body_.varint(context_.self);
   Edition::of(context_.identity, ++sequence_).put(body_);
-  body_.byte((urgent ? kUrgent : 0) | (with_lives ? kHasLives : 0));
+  body_.byte((urgent ? kUrgent : 0) | (with_lives ? kHasLives : 0) |
+             (part_.empty() ? 0 : kHasKeepers));
   if (with_lives) {
     put_clock(body_, context_.now);
     put_lives();
   }
+  if (!part_.empty()) body_.varint(part_.size());
+  body_.append(part_.bytes());
   claims_.put(body_);
   if (with_lives) keep(context_.self, context_.now, body_.bytes());
   pass_on(context_.self, context_.now, urgent, body_.bytes(), nullptr);
@@ -184,6 +191,9 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
     roster_.note_heard(machine, written_at);
     read_lives(machine, written_at, in);
   }
+  Reader part((flags & kHasKeepers) != 0 ? in.take(in.varint()) : Bytes{});
+  keepers_.take(machine, edition, written_at, part);
+  if (!part.ok()) return in.fail();
   claims_.take(machine, edition, written_at, in);
   if (!in.ok()) return;
   if ((flags & kHasLives) != 0) keep(machine, written_at, body);
@@ -205,7 +215,9 @@ Time Gossip::next_announcement() const {
   return next_multiple(context_.now + shift, period) - shift;
 }
 
-Time Gossip::next_due() const { return std::min(hurry_due(), announce_at_); }
+Time Gossip::next_due() const {
+  return std::min({hurry_due(), announce_at_, keepers_.urgent_at()});
+}
 
 void Gossip::update() {
   if (context_.now >= hurry_due()) write(true, true);
@@ -215,6 +227,7 @@ void Gossip::update() {
     // A claim counts only where its holder is known to be running.
     if (holders_.has_news()) write(hurried_, true);
   }
+  if (context_.now >= keepers_.urgent_at()) write(hurried_, true);
   if (announce_at_ == kEndOfTime && holders_.awaits_announcement())
     announce_at_ = next_announcement();
 }

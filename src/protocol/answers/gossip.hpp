@@ -10,11 +10,22 @@
 
 namespace hearsay {
 
+// Another layer's news, which rides in bulletins.
+class BulletinPart {
+ public:
+  virtual ~BulletinPart() = default;
+  // When it has news that is worth a bulletin of its own.
+  [[nodiscard]] virtual Time urgent_at() const = 0;
+  // It may append nothing. Every bulletin that is read is passed to `take` all the same.
+  virtual void put(bool with_lives, Buffer& out) = 0;
+  virtual void take(MachineId machine, const Edition& edition, Time written_at, Reader& in) = 0;
+};
+
 class Gossip {
  public:
   Gossip(Context& context, const Links& links, LinkStates& link_states,
          Subscriptions& subscriptions, const Residents& residents, Roster& roster, Holders& holders,
-         ClaimStream& claims, OriginClocks& clocks)
+         ClaimStream& claims, OriginClocks& clocks, BulletinPart& keepers)
       : context_(context),
         links_(links),
         link_states_(link_states),
@@ -23,7 +34,8 @@ class Gossip {
         roster_(roster),
         holders_(holders),
         claims_(claims),
-        clocks_(clocks) {}
+        clocks_(clocks),
+        keepers_(keepers) {}
 
   void on_bulletin(Link& link, Reader& in);
   // A neighbour that begins to ask for a machine's bulletins gets the latest at once.
@@ -65,6 +77,7 @@ class Gossip {
   Holders& holders_;
   ClaimStream& claims_;
   OriginClocks& clocks_;
+  BulletinPart& keepers_;
   std::vector<Origin> origins_;
   std::uint64_t sequence_ = 0;
   Time lives_written_at_ = 0;
@@ -73,6 +86,7 @@ class Gossip {
   Buffer body_;
   Buffer roll_;
   Buffer signs_;
+  Buffer part_;
 };
 
 }  // namespace hearsay

@@ -12,8 +12,8 @@
 
 namespace hearsay {
 
-enum class Topic : std::uint8_t { claims, row };
-inline constexpr std::size_t kTopics = 2;
+enum class Topic : std::uint8_t { claims, row, keepers };
+inline constexpr std::size_t kTopics = 3;
 
 struct Ask {
   Topic topic = Topic::claims;

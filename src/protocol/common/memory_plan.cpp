@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "knowledge/difference.hpp"
+#include "protocol/common/state_plan.hpp"
 #include "protocol/common/topology.hpp"
 #include "protocol/common/wire.hpp"
 
@@ -40,7 +41,8 @@ Geometry geometry_for(const Settings& settings, std::size_t scale, std::size_t m
           .inbox_bytes = pages(2 * largest + 4096),
           .overflow_bytes = pages(largest + largest / 2),
           .matrix_bytes = pages(matrix_bytes),
-          .max_message_bytes = static_cast<std::uint32_t>(settings.max_message_bytes)};
+          .max_message_bytes = static_cast<std::uint32_t>(settings.max_message_bytes),
+          .state = {.max_state_bytes = static_cast<std::uint32_t>(settings.max_state_bytes)}};
 }
 
 Geometry least_geometry(const Settings& settings, std::size_t columns) {
@@ -53,6 +55,7 @@ class Costs {
   Costs(const Fleet& fleet, MachineId machine, std::size_t residents)
       : settings_(fleet.settings),
         residents_(residents),
+        state_(fleet, residents),
         machines_(fleet.machines.size()),
         links_(Topology(fleet, machine).neighbours().size()) {}
 
@@ -64,8 +67,8 @@ class Costs {
   }
 
   [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
-    return kWorkerProcessBytes + Mailbox::bytes(geometry, columns) - geometry.overflow_bytes +
-           View::bytes(geometry, columns) + columns * kWorkerColumnBytes +
+    return kWorkerProcessBytes + state_.worker_bytes() + Mailbox::bytes(geometry, columns) -
+           geometry.overflow_bytes + View::bytes(geometry, columns) + columns * kWorkerColumnBytes +
            std::size_t{geometry.send_blocks} * 12;
   }
   // With each of the four budgets at its least.
@@ -77,8 +80,8 @@ class Costs {
     for (const std::uint32_t extent : extents_) {
       blocks_owed += extent - std::min(extent, geometry.send_blocks);
     }
-    return kAgentProcessBytes + links_ * kBytesPerLink + View::bytes(geometry, columns) +
-           columns * kAgentColumnBytes + residents_ * resident +
+    return kAgentProcessBytes + state_.agent_bytes(columns) + links_ * kBytesPerLink +
+           View::bytes(geometry, columns) + columns * kAgentColumnBytes + residents_ * resident +
            blocks_owed * (kSendBlockBytes + 16 + kResidentBlockBytes) + least_references(columns) +
            6 * least_buffer(columns);
   }
@@ -99,10 +102,12 @@ class Costs {
     return worker(geometry, columns) <= settings_.worker_memory &&
            agent(geometry, columns) <= settings_.agent_memory;
   }
+  [[nodiscard]] const StatePlan& state() const { return state_; }
 
  private:
   const Settings& settings_;
   std::size_t residents_;
+  StatePlan state_;
   std::size_t machines_;
   std::size_t links_;
   std::size_t row_columns_ = 0;
@@ -172,6 +177,8 @@ void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& cos
       settings.agent_memory -
       std::min<std::size_t>(settings.agent_memory, costs.agent(used, columns));
   plan.reference_bytes = costs.least_references(columns) + extra * 5 / 8;
+  plan.store_blocks = costs.state().store_blocks();
+  plan.own_store_blocks = costs.state().own_store_blocks();
   plan.stream_bytes = costs.least_buffer(columns) + extra / 12;
   plan.reassembly_bytes = costs.least_buffer(columns) + extra / 24;
   plan.link_bytes = costs.least_buffer(columns) + extra / 16;
@@ -219,6 +226,7 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
 
   Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,
                                               costs, columns);
+  used.state = costs.state().geometry();
   plan.geometry = fixed != nullptr ? *fixed : used;
   used.send_blocks = std::min(used.send_blocks, plan.geometry.send_blocks);
   used.matrix_bytes = std::min(used.matrix_bytes, plan.geometry.matrix_bytes);

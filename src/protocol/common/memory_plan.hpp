@@ -27,7 +27,9 @@ struct MemoryPlan {
   std::uint32_t matrix_bytes = 0;  // Of the commitments, only the columns affect it.
   // False while the commitments leave no room for all of the file's workers.
   bool has_room = true;
-  std::size_t max_columns = 0;  // How far the fleet can grow within the bounds.
+  std::size_t max_columns = 0;       // How far the fleet can grow within the bounds.
+  std::size_t store_blocks = 0;      // Of published state,
+  std::size_t own_store_blocks = 0;  // and those of them that only this machine's workers may use.
   // The agent's heap.
   std::size_t reference_bytes = 0;  // Rows that differences are made from, and their highs.
   std::size_t stream_bytes = 0;     // Sessions' unacknowledged bytes.

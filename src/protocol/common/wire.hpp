@@ -34,6 +34,10 @@ enum class Record : std::uint8_t {
   rows = 36,
   repair_asks = 37,
   repair = 38,
+  copy = 48,
+  receipt = 49,
+  state_questions = 50,
+  state_answer = 51,
 };
 
 inline constexpr std::size_t kRecordHeaderBytes = 4;

@@ -35,6 +35,7 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
     out.byte(link.errand ? 1 : 0);
     out.fixed(digest);
     out.varint(context.plan.geometry.max_message_bytes);
+    out.varint(context.plan.geometry.state.max_state_bytes);
     out.fixed(context.now);
   });
 }
@@ -54,6 +55,7 @@ Result<std::uint64_t> take_hello(Reader& in, const Context& context, Link& link)
   const bool errand = in.byte() != 0;
   const auto digest = in.fixed<std::uint64_t>();
   const std::uint64_t max_message_bytes = in.varint();
+  const std::uint64_t max_state_bytes = in.varint();
   const Time sent_at = take_time(in);
   if (!in.ok()) return refuse("its greeting is malformed");
   if (fleet_id != context.fleet.id) return refuse("it belongs to another fleet");
@@ -70,10 +72,13 @@ Result<std::uint64_t> take_hello(Reader& in, const Context& context, Link& link)
   if (const MachineEntry* entry = context.fleet.machine(peer); entry != nullptr && entry->retired) {
     return refuse("it is retired");
   }
-  if (max_message_bytes != context.plan.geometry.max_message_bytes) {
-    return refuse("its max_message_bytes is " + std::to_string(max_message_bytes) +
-                  ", and this machine's is " +
-                  std::to_string(context.plan.geometry.max_message_bytes));
+  const Geometry& geometry = context.plan.geometry;
+  for (const auto& [setting, theirs, ours] :
+       {std::tuple("max_message_bytes", max_message_bytes, geometry.max_message_bytes),
+        std::tuple("max_state_bytes", max_state_bytes, geometry.state.max_state_bytes)}) {
+    if (theirs == ours) continue;
+    return refuse("its " + std::string(setting) + " is " + std::to_string(theirs) +
+                  ", and this machine's is " + std::to_string(ours));
   }
   link.clock.observe(sent_at, context.now);
   return digest;

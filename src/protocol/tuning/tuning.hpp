@@ -7,6 +7,7 @@
 #include "protocol/tuning/epochs.hpp"
 #include "protocol/tuning/network.hpp"
 #include "protocol/tuning/residents.hpp"
+#include "protocol/tuning/state.hpp"
 #include "protocol/tuning/transport.hpp"
 
 namespace hearsay {
@@ -16,6 +17,7 @@ struct Tuning {
   TransportTuning transport;
   ResidentTuning residents;
   AnswerTuning answers;
+  StateTuning state;
   EpochTuning epochs;
 };
 

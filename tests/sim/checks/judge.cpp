@@ -9,6 +9,7 @@ Judge::Judge(Site& site, std::vector<WorkerId> ids)
       health(site),
       messages(site.timeline, tally, lives, health),
       answers(site.timeline, tally, lives, health),
+      states(site, tally, lives, health),
       site_(site) {}
 
 void Judge::watch(Computer& computer) {
@@ -22,6 +23,7 @@ void Judge::after_step(Computer& computer) {
   messages.notice_arrivals(computer);
   lives.drop_ended_grants(computer);
   health.notice(computer);
+  states.notice(computer);
   if (computer.agent()->metrics().malformed_input != 0) {
     violate("malformed", "the agent on c{} could not read what honest peers wrote",
             computer.index());

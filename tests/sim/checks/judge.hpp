@@ -3,6 +3,7 @@
 
 #include "sim/checks/audit.hpp"
 #include "sim/checks/messages.hpp"
+#include "sim/checks/states.hpp"
 
 namespace hearsay::sim {
 
@@ -21,6 +22,7 @@ class Judge {
   Health health;
   Messages messages;
   Answers answers;
+  States states;
 
  private:
   void after_step(Computer& computer);

@@ -22,6 +22,11 @@
   X(readers)               \
   X(ages)                  \
   X(listed_for_state)      \
+  X(keepers)               \
+  X(fresh_keepers)         \
+  X(fetched)               \
+  X(out_of_reach)          \
+  X(survivors)             \
   X(flagged)               \
   X(not_flagged)           \
   X(causes)                \

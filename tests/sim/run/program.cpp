@@ -9,17 +9,6 @@ constexpr Time kLongestSleep = 100 * kMillisecond;
 constexpr Time kShortPause = 300 * kMillisecond;
 constexpr Caller kOnlyThread = 1;
 
-// Payloads are slices of this, so that the judge need not copy them.
-Bytes noise() {
-  static const std::vector<std::uint64_t> words = [] {
-    Random random(0);
-    std::vector<std::uint64_t> result(16 << 10);
-    std::ranges::generate(result, [&] { return random.next(); });
-    return result;
-  }();
-  return std::as_bytes(std::span(words));
-}
-
 }  // namespace
 
 Program::Program(Computer& computer, WorkerId worker, Judge& judge, const Orders& orders)
@@ -139,6 +128,7 @@ bool Program::open() {
   }
   if (!process_->try_open()) return false;
   life_ = &judge_.lives.opened(endpoint());
+  state_habits_.emplace(random_, judge_, *life_, endpoint());
   state_ = State::working;
   unconfirmed_.clear();
   outcomes_calls_ = 0;
@@ -155,10 +145,13 @@ void Program::work() {
   if (takes_outcomes && !take_outcomes()) return kill(random_.spread(kMillisecond, kSecond));
   if (orders_.asking && random_.one_in(habits_.query_rarity)) {
     judge_.answers.ask_anything({computer_, process_->queries(), life_});
+    judge_.states.ask_keepers({computer_, process_->queries(), life_},
+                              random_.pick(judge_.lives.ids()));
   }
   if (orders_.sending) {
     if (random_.one_in(habits_.tick_rarity)) ++ticks_due_;
     for (; ticks_due_ != 0; --ticks_due_) endpoint().tick(computer_.now());
+    state_habits_->work();
     send_due();
   }
   judge_.lives.refresh(*life_);
@@ -184,6 +177,7 @@ void Program::read_messages() {
     const Result<Message> message = endpoint().try_receive(computer_.now());
     if (!message) break;
     judge_.messages.received(*life_, *message);
+    if (orders_.sending) state_habits_->on_message(*message);
     unconfirmed_.push_back(message->id);
     if (orders_.sending && random_.one_in(habits_.reply_rarity)) send_one(message->sender);
   }
@@ -229,7 +223,7 @@ void Program::send_due() {
 }
 
 bool Program::send(WorkerId peer, std::size_t bytes) {
-  const Bytes payload = noise().subspan(random_.below(noise().size() - bytes), bytes);
+  const Bytes payload = some_noise(random_, bytes);
   const Result<MessageId> id = endpoint().try_send(peer, payload, computer_.now());
   if (id) {
     judge_.messages.sent(*life_, *id, peer, payload);

@@ -2,7 +2,7 @@
 // that it does and is told.
 #pragma once
 
-#include "sim/checks/judge.hpp"
+#include "sim/run/state_habits.hpp"
 #include "sim/world/worker_process.hpp"
 
 namespace hearsay::sim {
@@ -76,6 +76,7 @@ class Program {
   std::optional<WorkerProcess> process_;
   Lifetime* life_ = nullptr;
   Habits habits_;
+  std::optional<StateHabits> state_habits_;
   State state_ = State::working;
   std::vector<MessageId> unconfirmed_;
   std::vector<WorkerId> replies_;

@@ -57,6 +57,7 @@ Fleet draw_fleet(Random& random, std::size_t machines, std::vector<WorkerId>& sp
   settings.delivery_timeout = random.pick<Duration>({5s, 5s, 2s});
   settings.spill_quota = random.pick({0, 64 << 10, 1 << 20, 64 << 20});
   settings.max_message_bytes = random.pick({1 << 10, 16 << 10, 16 << 10, 64 << 10});
+  settings.max_state_bytes = random.pick({1 << 10, 10 << 10, 64 << 10});
   return fleet;
 }
 

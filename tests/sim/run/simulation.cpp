@@ -20,6 +20,7 @@ void run(Cluster& cluster, Faults& faults) {
   Judge& judge = cluster.judge;
   const auto laggard = [&] { return cluster.laggard(); };
   judge.keep_asking();
+  judge.states.keep_fetching();
   // Most runs start clean, so that the promises about time bind from their first fault on.
   if (!timeline.random.one_in(4)) {
     demand(timeline, "no progress", kRecovery, laggard);
@@ -43,6 +44,7 @@ void run(Cluster& cluster, Faults& faults) {
 
   timeline.trace("QUIET");
   cluster.orders.sending = cluster.orders.asking = false;
+  judge.states.stop_fetching();
   const Time timeout = cluster.fleet.settings.delivery_timeout.count();
   demand(timeline, "no outcome", timeout + kSecond,
          [&] { return judge.messages.unsettled(cluster.fleet); });
@@ -51,6 +53,8 @@ void run(Cluster& cluster, Faults& faults) {
   timeline.run_for(kFreshestDue);
   demand(timeline, "stale freshest", 0, [&] { return audit.stale_freshest(); });
   demand(timeline, "stale row", kRowsDue - kFreshestDue, [&] { return audit.stale_row(); });
+  timeline.run_for(kSilence);
+  judge.states.require_survivors(cluster.fleet);
 }
 
 }  // namespace

@@ -159,6 +159,7 @@ std::size_t AgentProcess::memory() const {
   std::size_t total = std::max<std::int64_t>(heap_, 0);
   for (const LinkId link : computer_.station.links) total += computer_.network.buffered(link);
   if (computer_.view_file) total += computer_.view_file->allocated();
+  if (computer_.state_file) total += computer_.state_file->size();
   for (const auto& [worker, file] : computer_.mailbox_files) total += file->allocated();
   return total;
 }
@@ -214,6 +215,11 @@ void AgentProcess::release(std::span<std::byte> part) {
   mapping_of(part).release(part);
 }
 
+Result<std::byte*> AgentProcess::map_state(std::size_t bytes) {
+  const Charge call = enter();
+  return map(computer_.state_file, bytes);
+}
+
 void AgentProcess::remove_mailbox(WorkerId worker) {
   const Charge call = enter();
   for (const SpillJob& job : spill_jobs_) {
@@ -228,6 +234,7 @@ void AgentProcess::remove_mailbox(WorkerId worker) {
 void AgentProcess::remove_all() {
   const Charge call = enter();
   computer_.view_file.reset();
+  computer_.state_file.reset();
   computer_.mailbox_files.clear();
   computer_.disk.remove_spills();
 }

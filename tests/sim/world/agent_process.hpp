@@ -39,6 +39,7 @@ class AgentProcess final : public Host {
   void close(LinkId link) override;
   Result<std::byte*> map_view(std::size_t bytes) override;
   Result<std::byte*> map_mailbox(WorkerId worker, std::size_t bytes) override;
+  Result<std::byte*> map_state(std::size_t bytes) override;
   Result<> allocate(std::span<std::byte> part) override;
   void release(std::span<std::byte> part) override;
   Result<> publish_names(const Fleet&) override { return {}; }
@@ -48,6 +49,7 @@ class AgentProcess final : public Host {
   [[nodiscard]] bool is_open(WorkerId worker) override;
   void wake_futex(WorkerId worker) override;
   void ring_bell(WorkerId worker) override { wake_futex(worker); }
+  void wake_desks() override { const Charge call = enter(); }
   void store(Bytes record) override;
   void spill_write(WorkerId worker, std::uint64_t offset, Bytes bytes) override;
   void spill_read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) override;

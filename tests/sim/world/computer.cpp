@@ -67,6 +67,7 @@ void Computer::power_off() {
   station.powered = false;
   kill_agent();
   view_file.reset();
+  state_file.reset();
   mailbox_files.clear();
   disk.lose_power();
 }

@@ -58,6 +58,7 @@ class Computer {
 
   std::uint64_t boot_id = 0;
   std::shared_ptr<Mapping> view_file;
+  std::shared_ptr<Mapping> state_file;
   std::map<WorkerId, std::shared_ptr<Mapping>> mailbox_files;
   // The workers whose lock is held, each with the way to wake its holder.
   std::map<WorkerId, std::function<void()>> locks;

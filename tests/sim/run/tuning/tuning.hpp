@@ -11,6 +11,7 @@ void vary(NetworkTuning& tuning, Random& random);
 void vary(TransportTuning& tuning, Random& random);
 void vary(ResidentTuning& tuning, Random& random);
 void vary(AnswerTuning& tuning, Random& random);
+void vary(StateTuning& tuning, Random& random);
 void vary(EpochTuning& tuning, Random& random);
 
 // Half of the seeds keep the defaults, which is what users run.
@@ -27,6 +28,7 @@ inline Tuning draw_tuning(std::uint64_t seed) {
   vary_part(tuning.residents);
   vary_part(tuning.answers);
   vary_part(tuning.epochs);
+  vary_part(tuning.state);
   return tuning;
 }
 

@@ -1,0 +1,47 @@
+// The state that workers publish, as `fetch` and `snapshot` return it.
+#pragma once
+
+#include <hearsay/types.hpp>
+#include <optional>
+#include <vector>
+
+namespace hearsay {
+
+/// One whole version of what a worker published.
+struct State {
+  WorkerId worker = 0;
+  Stamp stamp;  ///< What `publish` returned. In a snapshot, not `known()` if none was found.
+  std::vector<std::byte> bytes;
+  MachineId source = 0;      ///< The machine whose copy this is.
+  std::uint32_t copies = 0;  ///< How many machines in reach are known to keep this version.
+  Stamp newer;               ///< If `known()`, this later version exists out of reach.
+  /// No version was found, but one is known to exist or most of the machines that would keep it
+  /// could not be asked.
+  bool out_of_reach = false;
+};
+
+struct FetchOptions {
+  /// The last version of this incarnation, instead of the newest of all. Agents keep one for each
+  /// of a worker's last four incarnations that published, while they have the memory.
+  Incarnation incarnation = 0;
+};
+
+struct SnapshotOptions {
+  std::span<const WorkerId> workers = {};  ///< Empty for all that are not retired.
+  Incarnation incarnation = 0;             ///< As in `FetchOptions`.
+};
+
+/// The newest state in reach of each worker, in the order of arrival. It is not a consistent cut.
+/// For one thread at a time, and it must not be read once the handle that made it is gone. It asks
+/// for more only while it is read, so it needs little memory.
+class StateStream {
+ public:
+  virtual ~StateStream() = default;
+
+  /// The next worker's state, or nothing once each has had its turn. Fails with `timed_out` at
+  /// `deadline` or at the snapshot's own, whichever is first, and may then be called again.
+  /// Also fails with `no_agent`, `forked` or `io`.
+  [[nodiscard]] virtual Result<std::optional<State>> next(Deadline deadline = kNever) = 0;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,43 @@
+// Turns a subject's table of keepers into that part of the answer to `freshest`.
+#pragma once
+
+#include "ipc/view.hpp"
+
+namespace hearsay {
+
+// `may_name(worker, incarnation)` leaves out those that are silent, restarted or excluded. An
+// `incarnation` of 0 takes the state of any.
+template <class MayName>
+void rank_keepers(View view, WorkerId subject, Incarnation incarnation, Time now, MayName may_name,
+                  Ranking& out) {
+  KeeperTable table;
+  std::size_t count = 0;
+  const bool whole = view.keepers(subject).read([&](const KeeperTable& all) {
+    count = 0;
+    for (std::size_t place = 0; place < all.size() && all[place].stamp.known(); ++place) {
+      const Keeping held = all[place];
+      if ((incarnation == 0 || held.stamp.incarnation == incarnation) &&
+          may_name(held.keeper, held.incarnation)) {
+        table[count++] = held;
+      }
+    }
+  });
+  if (!whole) return;
+  if (count > Ranking::kCapacity) {
+    const std::size_t outsider =
+        find_outsider(std::span(table).first(count), view.vitals(subject).machine.load(),
+                      [&](const Keeping& one) { return view.vitals(one.keeper).machine.load(); });
+    if (outsider >= Ranking::kCapacity && outsider < count)
+      table[Ranking::kCapacity - 1] = table[outsider];
+  }
+  for (const Keeping& held : std::span(table).first(std::min(count, Ranking::kCapacity))) {
+    const auto since = static_cast<Time>(std::uint64_t{held.since_ms} * kMillisecond);
+    out.entries[out.count++] = {.worker = static_cast<WorkerId>(held.keeper),
+                                .incarnation = held.incarnation,
+                                .stamp = held.stamp,
+                                .age = Duration(std::max<Time>(0, now - since)),
+                                .send_count = held.detail};
+  }
+}
+
+}  // namespace hearsay

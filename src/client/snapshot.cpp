@@ -1,0 +1,138 @@
+#include "client/snapshot.hpp"
+
+#include "base/error.hpp"
+#include "client/fetcher.hpp"
+#include "os/bell.hpp"
+#include "os/futex.hpp"
+#include "os/lock.hpp"
+
+namespace hearsay {
+namespace {
+
+// To show life, and to notice a machine whose shared memory was made afresh.
+constexpr Time kLookUpEvery = 50 * kMillisecond;
+// Nobody is told when a desk is given up.
+constexpr Time kLookForDeskEvery = 2 * kMillisecond;
+
+// All that is held of one machine's run folder.
+struct Visit {
+  MappedView view;
+  os::Mapping memory;
+  os::Bell agent_bell;
+  os::LockFile lock;  // A byte for each desk.
+  Desks desks;
+  Fetcher fetcher;
+  bool has_desk = false;
+
+  // One of any kind, and then those that are there for snapshots.
+  void take_desks() {
+    const std::size_t count = desks.geometry.desks;
+    for (std::size_t index = 0; index < count && fetcher.wants_desk(); ++index) {
+      const bool for_snapshots = index >= count - desks.geometry.snapshot_desks;
+      if ((has_desk && !for_snapshots) || !lock.try_lock_byte(index)) continue;
+      fetcher.add_desk(index);
+      has_desk = true;
+    }
+  }
+};
+
+class DeskSnapshot final : public StateStream {
+ public:
+  DeskSnapshot(SnapshotOwner owner, std::vector<WorkerId> subjects, Incarnation incarnation,
+               Deadline deadline)
+      : owner_(std::move(owner)),
+        subjects_(std::move(subjects)),
+        incarnation_(incarnation),
+        deadline_(deadline) {}
+
+  Result<std::optional<State>> next(Deadline deadline) override;
+
+ private:
+  Result<> follow_view();
+  [[nodiscard]] tl::unexpected<Error> explain_timeout() const;
+
+  os::Origin origin_;
+  SnapshotOwner owner_;
+  std::vector<WorkerId> subjects_;  // Those that no visit has taken on.
+  Incarnation incarnation_;
+  Deadline deadline_;
+  std::optional<Visit> visit_;
+};
+
+Result<> DeskSnapshot::follow_view() {
+  const Result<MappedView> view = owner_.check_in();
+  if (!view) return fail(view.error());
+  if (visit_ && visit_->view.view().header == view->view().header) return {};
+  if (visit_) subjects_ = visit_->fetcher.unanswered();
+  visit_.reset();
+
+  const os::RunFolder& folder = view->site().folder;
+  const StateGeometry geometry = view->view().header->geometry.state;
+  auto memory =
+      os::Mapping::open(folder.state(), os::Mapping::Access::write, geometry.desks_bytes());
+  if (!memory && errno != ENOENT) return fail(memory.error());
+  if (!memory || memory->size() < geometry.desks_bytes())
+    return view->site().no_agent("has not prepared " + folder.state().native());
+  auto bell = os::Bell::open(folder.agent_bell());
+  if (!bell) return fail(bell.error());
+  auto lock = os::LockFile::open(folder.state());
+  if (!lock) return fail(lock.error());
+  const Desks desks{memory->data(), geometry};
+  visit_.emplace(Visit{*view, std::move(*memory), std::move(*bell), std::move(*lock), desks,
+                       Fetcher(desks, std::exchange(subjects_, {}), incarnation_)});
+  return {};
+}
+
+tl::unexpected<Error> DeskSnapshot::explain_timeout() const {
+  const Pulse pulse = visit_->view.view().header->pulse.load();
+  const bool serving = pulse.state == AgentState::running && os::now() - pulse.beat < kHeardWithin;
+  return fail(Errc::timed_out, !serving ? "the deadline passed: this machine's agent is not serving"
+                               : !visit_->has_desk
+                                   ? "the deadline passed while waiting for other fetches to end"
+                                   : "the deadline passed before the keepers had answered");
+}
+
+Result<std::optional<State>> DeskSnapshot::next(Deadline deadline) {
+  if (origin_.forked()) return fail(Errc::forked);
+  const Time until = os::to_time(std::min(deadline, deadline_));
+  while (visit_ || !subjects_.empty()) {
+    if (const Result<> followed = follow_view(); !followed) return fail(followed.error());
+    Visit& visit = *visit_;
+    if (!visit.has_desk) visit.take_desks();
+    const std::uint32_t seen = visit.desks.header().futex.load();
+    std::optional<State> state = visit.fetcher.poll();
+    if (visit.fetcher.take_ring()) visit.agent_bell.ring();
+    if (state) {
+      owner_.learn(state->worker, std::max(state->stamp, state->newer));
+      if (visit.fetcher.left() == 0) visit_.reset();
+      return state;
+    }
+    const Time now = os::now();
+    if (now >= until) return explain_timeout();
+    os::futex_wait(visit.desks.header().futex, seen,
+                   std::min(until, now + (visit.has_desk ? kLookUpEvery : kLookForDeskEvery)));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,
+                                                   const SnapshotOptions& options,
+                                                   Deadline deadline) {
+  const Result<MappedView> mapped = owner.check_in();
+  if (!mapped) return fail(mapped.error());
+  const View view = mapped->view();
+  const auto is_member = [&](std::size_t q) {
+    return q < view.column_count() && view.is_member(q);
+  };
+  if (!std::ranges::all_of(options.workers, is_member)) return fail(Errc::unknown_worker);
+  std::vector<WorkerId> subjects(options.workers.begin(), options.workers.end());
+  for (std::size_t q = 0; options.workers.empty() && q < view.column_count(); ++q) {
+    if (is_member(q)) subjects.push_back(static_cast<WorkerId>(q));
+  }
+  return std::make_unique<DeskSnapshot>(std::move(owner), std::move(subjects), options.incarnation,
+                                        deadline);
+}
+
+}  // namespace hearsay

@@ -1,0 +1,22 @@
+// `StateStream`: a `Fetcher`, with the desks' locks and waiting around it.
+#pragma once
+
+#include <functional>
+#include <hearsay/state.hpp>
+
+#include "client/mapped_view.hpp"
+
+namespace hearsay {
+
+// What a snapshot needs of the handle that made it.
+struct SnapshotOwner {
+  // Shows life, and returns the view that the handle now reads, or why it cannot go on.
+  std::function<Result<MappedView>()> check_in;
+  std::function<void(WorkerId, Stamp)> learn;
+};
+
+Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,
+                                                   const SnapshotOptions& options,
+                                                   Deadline deadline);
+
+}  // namespace hearsay

@@ -1,0 +1,38 @@
+#include "client/state_writer.hpp"
+
+#include "base/bytes.hpp"
+
+namespace hearsay {
+
+void StateWriter::hold(WorkerId q, Stamp stamp, Time now) {
+  // Sends in one interval share a stamp, so their order tells the later state from the earlier.
+  const Reading& read = mailbox_.contact(q).read.live();
+  const bool came_with_last_read =
+      read.reader == incarnation_ && Stamp{read.mark.incarnation, read.event} == stamp;
+  mailbox_.hold(q).store({incarnation_, stamp, came_with_last_read ? read.send_count : 0, now});
+  StateHeader& header = mailbox_.header->state;
+  header.held.mark(q);
+  header.changes.fetch_add(1);
+}
+
+void StateWriter::publish(Stamp stamp, Bytes state) {
+  StateHeader& header = mailbox_.header->state;
+  const auto whole_stamp = [&](std::size_t index) {
+    const Publication& one = header.publications[index];
+    return one.sequence.load(std::memory_order_relaxed) % 2 == 0 ? one.stamp : Stamp{};
+  };
+  const std::size_t index = whole_stamp(0) <= whole_stamp(1) ? 0 : 1;
+  Publication& publication = header.publications[index];
+  const std::uint64_t odd = publication.sequence.load(std::memory_order_relaxed) | 1;
+  publication.sequence.store(odd, std::memory_order_relaxed);
+  // Pairs with the fence in `Publications::take`, as in `Seqlock`.
+  std::atomic_thread_fence(std::memory_order_release);
+  publication.stamp = stamp;
+  publication.length = state.size();
+  copy_bytes(state, mailbox_.published(index));
+  publication.sequence.store(odd + 1, std::memory_order_release);
+  header.changes.fetch_add(1);
+  published_ = stamp;
+}
+
+}  // namespace hearsay

@@ -1,0 +1,29 @@
+// A worker's side of `hold` and `publish`: what it writes to its mailbox. No I/O.
+#pragma once
+
+#include "ipc/mailbox.hpp"
+
+namespace hearsay {
+
+class StateWriter {
+ public:
+  StateWriter(const Mailbox& mailbox, Incarnation incarnation)
+      : mailbox_(mailbox), incarnation_(incarnation) {}
+
+  // An unknown stamp lets go.
+  void hold(WorkerId q, Stamp stamp, Time now);
+  // The state must fit.
+  void publish(Stamp stamp, Bytes state);
+  // This incarnation's last version.
+  [[nodiscard]] Stamp published() const { return published_; }
+  [[nodiscard]] bool is_copied(Stamp version) const {
+    return mailbox_.header->state.copied.load() >= version;
+  }
+
+ private:
+  Mailbox mailbox_;
+  Incarnation incarnation_;
+  Stamp published_;
+};
+
+}  // namespace hearsay

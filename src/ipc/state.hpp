@@ -1,0 +1,68 @@
+// The parts of a mailbox and of the view that say who keeps whose state.
+#pragma once
+
+#include <algorithm>
+#include <hearsay/types.hpp>
+#include <tuple>
+
+#include "base/time.hpp"
+#include "ipc/latch.hpp"
+
+namespace hearsay {
+
+// A worker's last call of `hold` for one subject. An unknown stamp means that it has let go.
+struct Hold {
+  Incarnation keeper = 0;
+  Stamp stamp;
+  std::uint64_t send_count = 0;  // Of the message that brought the state; 0 if not known.
+  Time at = 0;
+};
+
+// Describes one of a mailbox's two buffers for published state. The worker fills the one that
+// does not hold its newest whole version, so dying in `publish` loses only that call.
+struct Publication {
+  std::atomic<std::uint64_t> sequence;  // A seqlock: odd while the buffer is being written.
+  Stamp stamp;
+  std::uint64_t length;
+};
+
+struct StateHeader {
+  // Worker.
+  alignas(64) std::atomic<std::uint64_t> changes;  // Rises after each hold and publication.
+  std::array<Publication, 2> publications;
+  DirtySet held;
+  // Agent: this version, or a later one of its incarnation, is on every machine that should have
+  // it.
+  alignas(64) Latch<Stamp> copied;
+};
+
+// That a worker or an agent keeps a subject's state as of a stamp.
+struct Keeping {
+  Stamp stamp;                    // Unknown in a free place.
+  Incarnation incarnation = 0;    // The keeper's, if it is a worker.
+  std::uint64_t detail = 0;       // A worker's `Hold::send_count`, or the size of an agent's copy.
+  std::uint64_t keeper : 16 = 0;  // A worker's id, or an agent's machine.
+  std::uint64_t since_ms : 48 = 0;
+
+  // A total order, so that tables which have heard the same claims keep the same ones.
+  [[nodiscard]] bool beats(const Keeping& other) const {
+    return std::tuple(stamp, detail, WorkerId(other.keeper)) >
+           std::tuple(other.stamp, other.detail, WorkerId(keeper));
+  }
+};
+static_assert(sizeof(Keeping) == 40);
+
+// The workers that keep one subject's state, best first.
+using KeeperTable = std::array<Keeping, 6>;
+
+// The place of the best keeper that would outlive both the subject's machine and the winner's, or
+// the size of `ranked`.
+template <class MachineOf>
+std::size_t find_outsider(std::span<const Keeping> ranked, MachineId home, MachineOf machine_of) {
+  const auto outsider = std::ranges::find_if(ranked, [&](const Keeping& one) {
+    return machine_of(one) != home && machine_of(one) != machine_of(ranked.front());
+  });
+  return static_cast<std::size_t>(outsider - ranked.begin());
+}
+
+}  // namespace hearsay

@@ -1,0 +1,62 @@
+#include "protocol/common/state_plan.hpp"
+
+#include "ipc/view.hpp"
+
+namespace hearsay {
+namespace {
+
+// The agent's heap: for a block of the store, a subject's table of copies, each keeper's claim
+// about a subject, another machine, and a desk's open searches.
+constexpr std::size_t kStoreBlockHeapBytes = 512;
+constexpr std::size_t kCopyTableBytes = 736;
+constexpr std::size_t kOwnClaimBytes = 48;
+constexpr std::size_t kPeerBytes = 4 << 10;
+constexpr std::size_t kSearchesBytes = kBatchSubjects * 384;
+// Observers' desks, besides one for each worker.
+constexpr std::size_t kSpareDesks = 6;
+
+}  // namespace
+
+StatePlan::StatePlan(const Fleet& fleet, std::size_t residents)
+    : geometry_{.max_state_bytes = static_cast<std::uint32_t>(fleet.settings.max_state_bytes)},
+      residents_(residents),
+      machines_(fleet.machines.size()),
+      spare_bytes_(fleet.settings.agent_memory / 32) {
+  const auto workers =
+      static_cast<std::size_t>(std::ranges::count(fleet.workers, false, &WorkerEntry::retired));
+  const auto machines =
+      std::max<std::size_t>(1, std::ranges::count(fleet.machines, false, &MachineEntry::retired));
+  // Twice the mean, and once more for when a third of the machines are gone.
+  guests_ = std::min(workers - residents, 3 * ((workers + machines - 1) / machines));
+
+  // A snapshot's speed is its desks' room for each round trip.
+  const std::size_t affordable = fleet.settings.worker_memory / 16 / geometry_.desk_bytes();
+  const std::size_t for_snapshots = std::min({workers / 64 + 2, affordable, std::size_t{32}});
+  geometry_.snapshot_desks = static_cast<std::uint16_t>(for_snapshots);
+  geometry_.desks = static_cast<std::uint16_t>(std::min<std::size_t>(residents, 64) + kSpareDesks +
+                                               for_snapshots);
+}
+
+std::size_t StatePlan::worker_bytes() const {
+  return (geometry_.snapshot_desks + std::size_t{2}) * geometry_.desk_bytes();
+}
+
+std::size_t StatePlan::agent_bytes(std::size_t columns) const {
+  return geometry_.desks_bytes() + geometry_.desks * kSearchesBytes + geometry_.max_state_bytes +
+         store_blocks() * (kStoreBlockBytes + kStoreBlockHeapBytes) + machines_ * kPeerBytes +
+         columns * (kCopyTableBytes + (residents_ + 1) * kOwnClaimBytes);
+}
+
+std::size_t StatePlan::store_blocks() const {
+  const std::size_t least =
+      (residents_ + guests_ + 1) * store_blocks_for(geometry_.max_state_bytes);
+  const std::size_t most =
+      (kMappingReserve - std::min(kMappingReserve, geometry_.desks_bytes())) / kStoreBlockBytes;
+  return std::min(most, least + spare_bytes_ / (kStoreBlockBytes + kStoreBlockHeapBytes));
+}
+
+std::size_t StatePlan::own_store_blocks() const {
+  return residents_ * store_blocks_for(geometry_.max_state_bytes);
+}
+
+}  // namespace hearsay

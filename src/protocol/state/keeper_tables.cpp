@@ -1,0 +1,108 @@
+#include "protocol/state/keeper_tables.hpp"
+
+namespace hearsay {
+namespace {
+
+// Adds to a table that is in order, and says whether that left a keeper out. The first to go is one
+// that cannot be asked now. The best for each incarnation and the best outsider go last.
+template <class IsLive, class MachineOf>
+bool insert_keeping(std::vector<Keeping>& table, std::size_t capacity, const Keeping& fresh,
+                    MachineId home, IsLive is_live, MachineOf machine_of) {
+  table.reserve(table.size() + 1);
+  table.insert(std::ranges::find_if(table, [&](const Keeping& one) { return fresh.beats(one); }),
+               fresh);
+  if (table.size() <= capacity) return false;
+  const std::size_t outsider = find_outsider(table, home, machine_of);
+  const auto worth = [&](std::size_t place) {
+    if (!is_live(table[place])) return 0;
+    const bool leads =
+        place == 0 || table[place - 1].stamp.incarnation != table[place].stamp.incarnation;
+    return leads || place == outsider ? 2 : 1;
+  };
+  std::size_t loser = 0;
+  for (std::size_t place = 1; place < table.size(); ++place) {
+    if (worth(place) <= worth(loser)) loser = place;
+  }
+  table.erase(table.begin() + static_cast<std::ptrdiff_t>(loser));
+  return true;
+}
+
+}  // namespace
+
+void KeeperTables::grow() {
+  for (std::size_t subject = copies_.size(); subject < context_.columns; ++subject) {
+    Seqlock<KeeperTable>& table = context_.view.keepers(subject);
+    if (table.torn()) table.edit([](KeeperTable& all) { all = {}; });
+  }
+  copies_.reserve(context_.plan.max_columns);
+  copies_.resize(context_.columns);
+  is_crowded_.resize(context_.columns);
+}
+
+// A claim can overtake the news of its keeper's start, so one from a later incarnation stands.
+bool KeeperTables::has_ended(const Keeping& held) const {
+  const LifeRecord& life = roster_.life(held.keeper);
+  return held.incarnation < life.incarnation ||
+         (held.incarnation == life.incarnation && life.phase != Phase::running);
+}
+
+void KeeperTables::place_hold(const KeeperClaim& claim) {
+  Seqlock<KeeperTable>& table = context_.view.keepers(claim.subject);
+  scratch_.clear();
+  for (const Keeping& held : table.peek()) {
+    if (!held.stamp.known() || has_ended(held)) continue;
+    if (held.keeper != claim.keeper) scratch_.push_back(held);
+    // The worker has moved, and this is its old machine's word.
+    if (held.keeper == claim.keeper && held.incarnation > claim.incarnation) return;
+  }
+  for (const Keeping& fresh : claim.kept.span()) {
+    if (has_ended(fresh)) continue;
+    const bool left_out = insert_keeping(
+        scratch_, std::tuple_size_v<KeeperTable>, fresh, placement_.home_of(claim.subject),
+        [&](const Keeping& one) { return roster_.is_alive(one.keeper, one.incarnation); },
+        [&](const Keeping& one) { return roster_.machine_of(one.keeper); });
+    if (left_out && !is_crowded_[claim.subject]) {
+      is_crowded_[claim.subject] = true;
+      crowded_.push_back(claim.subject);
+    }
+  }
+  table.edit([&](KeeperTable& all) {
+    std::fill(std::ranges::copy(scratch_, all.begin()).out, all.end(), Keeping{});
+  });
+}
+
+void KeeperTables::place(MachineId origin, const KeeperClaim& claim) {
+  if (claim.keeper != KeeperClaim::kAgent) return place_hold(claim);
+  std::vector<Keeping>& table = copies_[claim.subject];
+  std::erase_if(table, [&](const Keeping& copy) { return copy.keeper == origin; });
+  const auto machine_of = [](const Keeping& one) { return static_cast<MachineId>(one.keeper); };
+  for (const Keeping& fresh : claim.kept.span()) {
+    insert_keeping(
+        table, kMostCopies, fresh, placement_.home_of(claim.subject),
+        [&](const Keeping& one) { return placement_.is_present(machine_of(one)); }, machine_of);
+  }
+  if (origin >= has_copies_.size()) has_copies_.resize(origin + std::size_t{1});
+  has_copies_[origin] = true;
+}
+
+void KeeperTables::forget_copies(MachineId origin) {
+  if (origin >= has_copies_.size() || !has_copies_[origin]) return;
+  has_copies_[origin] = false;
+  for (std::vector<Keeping>& table : copies_)
+    std::erase_if(table, [&](const Keeping& copy) { return copy.keeper == origin; });
+}
+
+Stamp KeeperTables::copy_on(MachineId machine, Store::Key key) const {
+  for (const Keeping& copy : copies_[key.first]) {
+    if (copy.keeper == machine && copy.stamp.incarnation == key.second) return copy.stamp;
+  }
+  return {};
+}
+
+bool KeeperTables::lists(const KeeperClaim& claim) const {
+  return std::ranges::any_of(context_.view.keepers(claim.subject).peek(), [&](const Keeping& one) {
+    return one.stamp.known() && one.keeper == claim.keeper && one.incarnation == claim.incarnation;
+  });
+}
+
+}  // namespace hearsay

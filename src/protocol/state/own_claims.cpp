@@ -1,0 +1,148 @@
+#include "protocol/state/own_claims.hpp"
+
+namespace hearsay {
+namespace {
+
+// Other machines may learn a moment later of the loss that made room for a claim.
+constexpr unsigned kRepeatsOnReturn = 10;
+// Tables that have heard different things can differ for good, unless claims come again.
+constexpr unsigned kReviewsPerRepeat = 50;
+
+}  // namespace
+
+OwnClaims::Standing& OwnClaims::standing(Key key) {
+  std::vector<Standing>& all = standings_[key.keeper];
+  if (key.subject >= all.size()) {
+    all.reserve(context_.columns);
+    all.resize(context_.columns);
+  }
+  return all[key.subject];
+}
+
+bool OwnClaims::stands(const Logged& entry) const {
+  return standings_.at(entry.key.keeper)[entry.key.subject].version == entry.version;
+}
+
+KeeperClaim OwnClaims::read(Key key) const {
+  KeeperClaim claim{.keeper = key.keeper, .subject = key.subject};
+  const auto add = [&](Stamp stamp, std::uint64_t detail, WorkerId keeper, Time since) {
+    const auto since_ms = std::clamp<Time>(since, 0, context_.now) / kMillisecond;
+    claim.kept.push(
+        {stamp, claim.incarnation, detail, keeper, static_cast<std::uint64_t>(since_ms)});
+  };
+  if (key.keeper == KeeperClaim::kAgent) {
+    for (const auto& [name, version] : store_.versions_of(key.subject))
+      add(version.stamp, version.length, context_.self, version.stored_at);
+  } else if (const Resident* resident = residents_.find(key.keeper)) {
+    claim.incarnation = resident->grant().incarnation;
+    const Hold hold = resident->mailbox.hold(key.subject).load();
+    if (hold.keeper == claim.incarnation && hold.stamp.known())
+      add(hold.stamp, hold.send_count, key.keeper, hold.at);
+  }
+  return claim;
+}
+
+void OwnClaims::touch(WorkerId keeper, WorkerId subject) {
+  if (keeper == subject) return;
+  const Key key{keeper, subject};
+  tables_.place(context_.self, read(key));
+  Standing& entry = standing(key);
+  if (entry.is_news != 0) return;
+  entry.is_news = 1;
+  news_.push_back(key);
+  urgent_ += keeper != KeeperClaim::kAgent ? 1 : 0;
+}
+
+void OwnClaims::put(Key key, Buffer& out) const {
+  const KeeperClaim claim = read(key);
+  const std::uint64_t base = context_.identity.epoch;
+  out.varint(key.subject);
+  const bool is_worker = key.keeper != KeeperClaim::kAgent;
+  out.byte(claim.kept.count << 1 | (is_worker ? 1U : 0U));
+  if (is_worker) {
+    out.varint(key.keeper);
+    out.step(base, claim.incarnation);
+  }
+  for (const Keeping& kept : claim.kept.span()) {
+    out.step(base, kept.stamp.incarnation);
+    out.varint(kept.stamp.event);
+    out.varint(kept.detail);
+    put_age(out, context_.now - static_cast<Time>(kept.since_ms) * kMillisecond);
+  }
+}
+
+KeeperClaim OwnClaims::take(Reader& in, MachineId origin, std::uint64_t epoch, Time written_at) {
+  KeeperClaim claim{.subject = take_worker(in)};
+  const unsigned bits = in.byte();
+  const bool is_worker = (bits & 1) != 0;
+  if (bits >> 1 > (is_worker ? 1 : kKeptIncarnations)) in.fail();
+  if (is_worker) {
+    claim.keeper = take_worker(in);
+    claim.incarnation = in.step(epoch);
+  }
+  for (unsigned left = bits >> 1; left != 0 && in.ok(); --left) {
+    Keeping kept{.stamp = {in.step(epoch), in.varint()},
+                 .incarnation = claim.incarnation,
+                 .detail = in.varint(),
+                 .keeper = is_worker ? claim.keeper : origin};
+    kept.since_ms = std::max<Time>(written_at - take_age(in), 0) / kMillisecond;
+    if (!kept.stamp.known()) in.fail();
+    claim.kept.push(kept);
+  }
+  return claim;
+}
+
+void OwnClaims::put_news(Buffer& out, std::size_t most) {
+  for (; most != 0 && !news_.empty(); --most, news_.pop_front()) {
+    const Key key = news_.front();
+    put(key, out);
+    urgent_ -= key.keeper != KeeperClaim::kAgent ? 1 : 0;
+    Standing& entry = standing(key);
+    superseded_ += entry.version != 0 ? 1 : 0;
+    entry.is_news = 0;
+    entry.version = ++version_;
+    log_.push_back({version_, key});
+  }
+  if (2 * superseded_ <= log_.size()) return;
+  std::erase_if(log_, [&](const Logged& entry) { return !stands(entry); });
+  superseded_ = 0;
+}
+
+std::uint64_t OwnClaims::put_since(std::uint64_t version, Buffer& out, std::size_t most) const {
+  for (auto next = std::ranges::upper_bound(log_, version, {}, &Logged::version);
+       next != log_.end(); ++next) {
+    if (!stands(*next)) continue;
+    put(next->key, out);
+    if (--most == 0) return next->version;
+  }
+  return version_;
+}
+
+// A claim that a table had no room for is made again when it has.
+void OwnClaims::review_crowded(Key key) {
+  const KeeperClaim claim = read(key);
+  if (claim.kept.count == 0) return;
+  Standing& entry = standing(key);
+  if (!tables_.lists(claim)) {
+    tables_.place(context_.self, claim);
+    if (!tables_.lists(claim)) return;
+    entry.repeats = kRepeatsOnReturn;
+  }
+  if (entry.repeats == 0 && context_.random() % kReviewsPerRepeat != 0) return;
+  if (entry.repeats != 0) --entry.repeats;
+  touch(key.keeper, key.subject);
+}
+
+void OwnClaims::tick() {
+  if (context_.now < review_at_) return;
+  review_at_ = context_.now + context_.tuning.state.crowded_review_gap;
+  for (const auto& [keeper, subjects] : standings_) {
+    if (keeper == KeeperClaim::kAgent) continue;
+    for (const WorkerId subject : tables_.crowded()) {
+      if (subject < subjects.size() && subjects[subject].version != 0)
+        review_crowded({keeper, subject});
+    }
+  }
+}
+
+}  // namespace hearsay

@@ -1,0 +1,50 @@
+#include "protocol/state/placement.hpp"
+
+#include <xxhash.h>
+
+#include <map>
+
+namespace hearsay {
+namespace {
+
+// Machines with neighbouring ids often share a rack, so the ring is not in order of id.
+std::uint64_t ring_order(MachineId machine) { return XXH3_64bits(&machine, sizeof machine); }
+
+}  // namespace
+
+void Placement::follow_fleet() {
+  ring_.clear();
+  std::map<std::string_view, std::size_t> zones;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (machine.retired) continue;
+    const std::size_t zone = zones.emplace(machine.zone, zones.size()).first->second;
+    ring_.push_back({ring_order(machine.id), machine.id, zone});
+  }
+  zones_ = zones.size();
+  std::ranges::sort(ring_, {}, &Place::order);
+}
+
+Placement::Machines Placement::of(WorkerId subject,
+                                  const std::function<bool(MachineId)>& usable) const {
+  const auto start = static_cast<std::size_t>(
+      std::ranges::lower_bound(ring_, ring_order(home_of(subject)), {}, &Place::order) -
+      ring_.begin());
+  Machines machines{};
+  FixedList<std::size_t, kCopies> zones{};
+  const auto has = [](const auto& list, auto item) {
+    return std::ranges::count(list.span(), item) != 0;
+  };
+  for (const bool new_zones_only : {true, false}) {
+    const std::size_t enough = std::min(wanted(), new_zones_only ? zones_ : kCopies);
+    for (std::size_t step = 0; step < ring_.size() && machines.count < enough; ++step) {
+      const Place& place = ring_[(start + step) % ring_.size()];
+      if (new_zones_only ? has(zones, place.zone) : has(machines, place.machine)) continue;
+      if (!usable(place.machine)) continue;
+      machines.push(place.machine);
+      zones.push(place.zone);
+    }
+  }
+  return machines;
+}
+
+}  // namespace hearsay

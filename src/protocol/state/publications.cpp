@@ -1,0 +1,66 @@
+#include "protocol/state/publications.hpp"
+
+namespace hearsay {
+
+void Publications::take(Resident& resident, std::size_t index) {
+  const Publication& publication = resident.mailbox.header->state.publications[index];
+  const std::uint64_t sequence = publication.sequence.load(std::memory_order_acquire);
+  const Stamp stamp = publication.stamp;
+  const std::uint64_t length = publication.length;
+  Stamp& taken = entry_for(seen_, resident.id).taken;
+  if (sequence % 2 != 0 || stamp <= taken || stamp.incarnation > resident.grant().incarnation ||
+      !stamp.known() || length > context_.plan.geometry.state.max_state_bytes) {
+    return;
+  }
+  const std::byte* bytes = resident.mailbox.published(index);
+  scratch_.assign(bytes, bytes + length);
+  std::atomic_thread_fence(std::memory_order_acquire);
+  if (publication.sequence.load(std::memory_order_relaxed) != sequence) return;
+  if (store_.put(resident.id, stamp, scratch_) == Store::Verdict::full) return;
+  taken = stamp;
+  ++context_.metrics.states_published;
+  replication_.review({resident.id, stamp.incarnation});
+}
+
+// Both may be new, and of two incarnations. Of one incarnation's, the older matters only if the
+// newer is being overwritten, so it comes second.
+void Publications::take_versions(Resident& resident) {
+  const auto& both = resident.mailbox.header->state.publications;
+  const std::array stamps{both[0].stamp, both[1].stamp};
+  const std::size_t newer = stamps[1] > stamps[0] ? 1 : 0;
+  const std::size_t first = stamps[0].incarnation == stamps[1].incarnation ? newer : 1 - newer;
+  take(resident, first);
+  take(resident, 1 - first);
+}
+
+void Publications::poll() {
+  for (const auto& resident : residents_) {
+    StateHeader& header = resident->mailbox.header->state;
+    const std::uint64_t changes = header.changes.load(std::memory_order_acquire);
+    const auto before = std::exchange(entry_for(seen_, resident->id).changes, changes);
+    if (before == changes) continue;
+    // The last agent may have died with marks in hand.
+    for (std::size_t subject = 0; !before && changes != 0 && subject < context_.columns;
+         ++subject) {
+      if (resident->mailbox.hold(subject).load().keeper == resident->grant().incarnation)
+        header.held.mark(subject);
+    }
+    header.held.drain([&](std::size_t subject) {
+      if (subject < context_.columns) claims_.touch(resident->id, static_cast<WorkerId>(subject));
+    });
+    take_versions(*resident);
+  }
+}
+
+bool Publications::is_behind() const {
+  return std::ranges::any_of(residents_, [&](const auto& resident) {
+    return resident->id >= seen_.size() ||
+           seen_[resident->id].changes != resident->mailbox.header->state.changes.load();
+  });
+}
+
+void Publications::tick() {
+  for (const auto& resident : residents_) take_versions(*resident);
+}
+
+}  // namespace hearsay

@@ -1,0 +1,64 @@
+#include "protocol/state/state_service.hpp"
+
+namespace hearsay {
+
+StateService::StateService(Context& context, const Routes& routes, Residents& residents,
+                           const Roster& roster, Sessions& sessions, Repairs& repairs)
+    : context_(context),
+      placement_(context, roster),
+      tables_(context, roster, placement_),
+      claims_(context, residents, store_, tables_),
+      replication_(context, residents, sessions, store_, placement_, tables_),
+      publications_(context, residents, store_, replication_, claims_),
+      fetches_(context, routes, sessions, store_, placement_, tables_),
+      stream_(context, repairs, claims_, tables_) {}
+
+Result<> StateService::follow_fleet() {
+  placement_.follow_fleet();
+  if (std::exchange(is_open_, true)) return {};
+  return store_.open(context_).and_then([&] { return fetches_.open(); });
+}
+
+void StateService::poll() {
+  publications_.poll();
+  fetches_.poll();
+}
+
+void StateService::serve() {
+  for (const WorkerId subject : store_.take_changed()) claims_.touch(KeeperClaim::kAgent, subject);
+}
+
+void StateService::tick() {
+  publications_.tick();
+  replication_.tick();
+  claims_.tick();
+  fetches_.tick();
+  context_.metrics.copies_kept = store_.versions().size();
+}
+
+bool StateService::fill(Session& session) {
+  const bool answers_left = fetches_.fill(session);
+  return replication_.fill(session) || answers_left;
+}
+
+void StateService::on_record(Session& session, Record type, Reader& in) {
+  switch (type) {
+    case Record::copy:
+      return replication_.on_copy(session, in);
+    case Record::receipt:
+      return replication_.on_receipt(session.peer, in);
+    case Record::state_questions:
+      return fetches_.on_questions(session, in);
+    case Record::state_answer:
+      return fetches_.on_answer(session.peer, in);
+    default:
+      return in.fail();
+  }
+}
+
+void StateService::on_reset(MachineId machine) {
+  replication_.on_reset(machine);
+  fetches_.on_reset(machine);
+}
+
+}  // namespace hearsay

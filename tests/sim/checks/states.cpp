@@ -1,0 +1,194 @@
+#include "sim/checks/states.hpp"
+
+#include <ranges>
+
+#include "protocol/state/placement.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// A lost claim must be repaired, and a silent keeper's place be filled, in this time.
+constexpr Time kKeepersDue = 2 * kSilence;
+
+}  // namespace
+
+void States::held(const Lifetime& keeper, WorkerId q, Stamp stamp) {
+  if (stamp > keeper.endpoint->knows(q))
+    violate("overstated", "{} holds w{} at {}, which it does not know", keeper.label(), q, stamp);
+  std::vector<Held>& history = holds_[q][{keeper.worker, keeper.incarnation}];
+  if (!history.empty()) history.back().until = timeline_.now();
+  history.push_back({stamp, timeline_.now()});
+}
+
+void States::published(const Lifetime& life, Stamp stamp, Bytes bytes) {
+  timeline_.trace("{} publishes {} bytes as {}", life.label(), bytes.size(), stamp);
+  if (!versions_[life.worker].emplace(stamp, Version{bytes, &life, timeline_.now()}).second)
+    violate("reused", "{} published {} twice", life.label(), stamp);
+}
+
+void States::copied(const Lifetime& life, Stamp stamp) {
+  const auto machines =
+      std::ranges::count(life.computer->fleet.machines, false, &MachineEntry::retired);
+  // Its agent may not have read the newest fleet file yet.
+  const bool may_be_fewer =
+      life.computer->fleet_read_at > versions_[life.worker][stamp].published_at ||
+      health_.standing(*life.computer).since() > timeline_.now() - kRecovery;
+  versions_[life.worker][stamp].copies =
+      std::min<std::size_t>(kCopies, may_be_fewer ? 1 : machines);
+}
+
+void States::notice(const Computer& computer) {
+  if (computer.state_file) memories_[computer.state_file] = timeline_.now();
+}
+
+void States::check_keeper(const Questioner& asker, WorkerId q, const Holder& keeper) {
+  const std::vector<Held>& history = holds_[q][{keeper.worker, keeper.incarnation}];
+  const auto held = std::ranges::find(history.rbegin(), history.rend(), keeper.stamp, &Held::stamp);
+  if (held == history.rend()) {
+    violate("overstated", "w{}/{:x} never held w{} at {}", keeper.worker, keeper.incarnation, q,
+            keeper.stamp);
+  }
+  if (asker.life != nullptr && asker.life->worker != q && asker.queries.knows(q) < keeper.stamp)
+    violate("knowledge", "{} was shown w{} at {}", asker.life->label(), q, keeper.stamp);
+  const Lifetime& life = *lives_.find(keeper.worker, keeper.incarnation);
+  const Time until = std::min(held->until, life.ended_at);
+  const Time due = timeline_.now() - kKeepersDue;
+  if (until < due && health_.joined(*life.computer, asker.computer, due) &&
+      health_.placement(life.worker).since() < due - kRecovery) {
+    violate("stale keeper", "c{} says that {} keeps w{} at {}, which ended at {:.3f}",
+            asker.computer.index(), life.label(), q, keeper.stamp, seconds(until));
+  }
+  ++tally_.keepers;
+}
+
+void States::ask_keepers(const Questioner& asker, WorkerId q) {
+  const Ranking keepers = asker.queries.freshest(q, {}, asker.computer.now()).keepers;
+  if (asker.life != nullptr) lives_.refresh(*asker.life);
+  for (const Holder& keeper : keepers) check_keeper(asker, q, keeper);
+  if (!std::ranges::is_sorted(keepers, std::greater{}, &Holder::stamp))
+    violate("freshest", "the keepers of w{} are out of order", q);
+
+  const Time due = timeline_.now() - kKeepersDue;
+  if (health_.placement(q).since() > due - kRecovery) return;
+  for (const auto& [name, history] : holds_[q]) {
+    if (history.empty() || !history.back().stamp.known() || history.back().since > due) continue;
+    const Lifetime& life = *lives_.find(name.first, name.second);
+    if (!health_.in_view(life, asker.computer, due)) continue;
+    ++tally_.fresh_keepers;
+    // A table of newer keepers that have all just gone takes a moment to fill again.
+    const auto was_newer = [&](const auto& entry) {
+      return std::ranges::any_of(entry.second, [&](const Held& held) {
+        return held.stamp >= history.back().stamp && held.until > due;
+      });
+    };
+    if ((!keepers.empty() && keepers[0].stamp >= history.back().stamp) ||
+        std::cmp_greater(std::ranges::count_if(holds_[q], was_newer), KeeperTable{}.size())) {
+      continue;
+    }
+    violate("stale keeper", "c{} does not know that {} has kept w{} at {} since {:.3f}",
+            asker.computer.index(), life.label(), q, history.back().stamp,
+            seconds(history.back().since));
+  }
+}
+
+void States::check_fetched(const Computer& computer, const Fetch& fetch, const State& state) {
+  const auto& versions = versions_[state.worker];
+  const auto version = versions.find(state.stamp);
+  if (state.stamp.known() &&
+      (version == versions.end() || !std::ranges::equal(state.bytes, version->second.bytes) ||
+       (fetch.incarnation != 0 && state.stamp.incarnation != fetch.incarnation))) {
+    violate("garbled state", "c{} fetched {} bytes of w{} as {}, which it did not publish",
+            computer.index(), state.bytes.size(), state.worker, state.stamp);
+  }
+  if (state.newer.known() && (!versions.contains(state.newer) || state.newer <= state.stamp))
+    violate("overstated", "w{} has no version {} after {}", state.worker, state.newer, state.stamp);
+  tally_.fetched += state.stamp.known() ? 1 : 0;
+  tally_.out_of_reach += state.newer.known() ? 1 : 0;
+
+  // What a worker in view published before the fetch began is returned, or else said to exist.
+  for (const auto& [stamp, published] : versions | std::views::reverse) {
+    if (published.published_at > fetch.began_at - kKeepersDue) continue;
+    if ((fetch.incarnation == 0 || fetch.incarnation == stamp.incarnation) &&
+        std::max(state.stamp, state.newer) < stamp &&
+        health_.in_view(*published.life, computer, fetch.began_at - kKeepersDue)) {
+      violate("stale state", "c{} fetched w{} at {}, though it published {} at {:.3f}",
+              computer.index(), state.worker, state.stamp, stamp, seconds(published.published_at));
+    }
+    break;
+  }
+}
+
+void States::begin_fetch(Computer& computer) {
+  Random& random = timeline_.random;
+  std::vector<WorkerId> subjects = lives_.ids();
+  Incarnation incarnation = 0;
+  if (!random.one_in(5)) subjects = {random.pick(subjects)};
+  if (const auto& lives = lives_.of(subjects[0]); !lives.empty() && random.one_in(4))
+    incarnation = random.pick(lives)->incarnation;
+  // It takes the desks of a fetch that is under way as if that one's process had been killed.
+  fetches_.erase(computer.index());
+  fetches_.emplace(
+      computer.index(),
+      Fetch{
+          {computer, subjects, incarnation, 0, 1 + random.below(2)}, incarnation, timeline_.now()});
+}
+
+void States::keep_fetching() {
+  if (stopped_) return;
+  Random& random = timeline_.random;
+  std::erase_if(fetches_, [](const auto& entry) {
+    return entry.second.process.is_stranded() || entry.second.process.is_done();
+  });
+  for (auto& [index, fetch] : fetches_) {
+    while (const auto state = fetch.process.poll())
+      check_fetched(site_.computers[index], fetch, *state);
+  }
+  Computer& computer = site_.computers[random.below(site_.computers.size())];
+  if (const std::optional<View> view = computer.view(); view && computer.state_file) {
+    ask_keepers({computer, {*view, nullptr}}, random.pick(lives_.ids()));
+    if (random.one_in(fetches_.contains(computer.index()) ? 30 : 3)) begin_fetch(computer);
+  }
+  timeline_.after(random.between(0, 40 * kMillisecond), [this] { keep_fetching(); });
+}
+
+std::size_t States::memories_lost_since(Time instant, const Fleet& fleet) const {
+  return std::ranges::count_if(memories_, [&](const auto& entry) {
+    return entry.second >= instant && std::ranges::none_of(site_.computers, [&](const auto& one) {
+             return one.state_file == entry.first && one.serving() &&
+                    !fleet.machine(one.machine())->retired;
+           });
+  });
+}
+
+void States::require_survivors(const Fleet& fleet) {
+  const auto asker = std::ranges::find_if(site_.computers, [&](const Computer& computer) {
+    return computer.serving() && !fleet.machine(computer.machine())->retired;
+  });
+  std::vector<WorkerId> subjects;
+  for (const WorkerEntry& worker : fleet.workers) {
+    if (!worker.retired) subjects.push_back(worker.id);
+  }
+  const std::size_t wanted = std::min<std::size_t>(
+      kCopies, std::ranges::count(fleet.machines, false, &MachineEntry::retired));
+  Fetch fetch{{*asker, subjects}, 0, timeline_.now()};
+  const auto check = [&](const State& state) {
+    check_fetched(*asker, fetch, state);
+    if (state.stamp.known() && state.copies < wanted)
+      violate("copies", "w{} at {} has {} copies", state.worker, state.stamp, state.copies);
+    for (const auto& [stamp, version] : versions_[state.worker]) {
+      if (memories_lost_since(version.published_at, fleet) >= version.copies) continue;
+      ++tally_.survivors;
+      if (state.stamp >= stamp) continue;
+      violate("lost state", "w{} is at {}, though {} had {} copies", state.worker, state.stamp,
+              stamp, version.copies);
+    }
+  };
+  const auto is_done = [&] {
+    while (const auto state = fetch.process.poll()) check(*state);
+    return fetch.process.is_done();
+  };
+  if (!timeline_.run_until(is_done, kRecovery, 5 * kMillisecond))
+    violate("no progress", "a snapshot on c{} does not end", asker->index());
+}
+
+}  // namespace hearsay::sim

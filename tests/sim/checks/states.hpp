@@ -1,0 +1,63 @@
+// The truth about what workers hold and publish, and the checks of keepers and fetches against it.
+#pragma once
+
+#include "sim/checks/answers.hpp"
+#include "sim/world/fetch_process.hpp"
+
+namespace hearsay::sim {
+
+class States {
+ public:
+  States(Site& site, Tally& tally, Lives& lives, Health& health)
+      : site_(site), timeline_(site.timeline), tally_(tally), lives_(lives), health_(health) {}
+
+  // What programs do and are told. An unknown stamp lets go.
+  void held(const Lifetime& keeper, WorkerId q, Stamp stamp);
+  void published(const Lifetime& life, Stamp stamp, Bytes bytes);
+  void copied(const Lifetime& life, Stamp stamp);
+
+  // After each step of the computer's agent.
+  void notice(const Computer& computer);
+  void ask_keepers(const Questioner& asker, WorkerId q);
+  // From now on, observers fetch and ask for keepers, until `stop_fetching`.
+  void keep_fetching();
+  void stop_fetching() { stopped_ = true; }
+  // Takes a snapshot of a fleet that has been at peace, and requires all that must have survived.
+  void require_survivors(const Fleet& fleet);
+
+ private:
+  struct Held {
+    Stamp stamp;
+    Time since = 0;
+    Time until = kEndOfTime;
+  };
+  struct Version {
+    Bytes bytes;
+    const Lifetime* life = nullptr;
+    Time published_at = 0;
+    std::size_t copies = 0;  // That its publisher was told exist.
+  };
+  struct Fetch {
+    FetchProcess process;
+    Incarnation incarnation = 0;
+    Time began_at = 0;
+  };
+
+  void check_keeper(const Questioner& asker, WorkerId q, const Holder& keeper);
+  void begin_fetch(Computer& computer);
+  void check_fetched(const Computer& computer, const Fetch& fetch, const State& state);
+  [[nodiscard]] std::size_t memories_lost_since(Time instant, const Fleet& fleet) const;
+
+  Site& site_;
+  Timeline& timeline_;
+  Tally& tally_;
+  Lives& lives_;
+  Health& health_;
+  std::map<WorkerId, std::map<std::pair<WorkerId, Incarnation>, std::vector<Held>>> holds_;
+  std::map<WorkerId, std::map<Stamp, Version>> versions_;
+  std::map<std::size_t, Fetch> fetches_;               // By computer.
+  std::map<std::shared_ptr<Mapping>, Time> memories_;  // When each was last in use.
+  bool stopped_ = false;
+};
+
+}  // namespace hearsay::sim

@@ -1,0 +1,234 @@
+// `hold`, and the keepers that `freshest` names.
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// The limits for a live subject and for a dead one.
+constexpr Time kLiveDue = 50 * kMillisecond;
+constexpr Time kDeadDue = 200 * kMillisecond;
+
+class Keepers : public testing::Test {
+ protected:
+  explicit Keepers(const Fleet& fleet = make_fleet(5, 20)) : rig(fleet) {}
+  void SetUp() override {
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(2 * kSecond);
+  }
+
+  Result<> hold(WorkerId keeper, WorkerId q, Stamp stamp) {
+    Result<> held = rig.endpoint(keeper).hold(q, stamp, rig.computer_of(keeper).now());
+    rig.workers[keeper]->ring_if_needed();
+    return held;
+  }
+  // The subject sends a new state, and the keeper holds it.
+  Stamp hand_over(WorkerId q, WorkerId keeper) {
+    rig.endpoint(q).tick(rig.computer_of(q).now());
+    rig.require_delivery(q, keeper);
+    const Stamp stamp = rig.endpoint(q).knows(q);
+    EXPECT_TRUE(hold(keeper, q, stamp));
+    return stamp;
+  }
+  Freshest freshest(std::size_t machine, WorkerId q, const FreshestOptions& options = {}) {
+    const Computer& computer = rig.computers[machine];
+    return ViewReader(*computer.view(), nullptr).freshest(q, options, computer.now());
+  }
+  std::vector<WorkerId> keepers(std::size_t machine, WorkerId q,
+                                const FreshestOptions& options = {}) {
+    std::vector<WorkerId> ids;
+    for (const Holder& keeper : freshest(machine, q, options).keepers) ids.push_back(keeper.worker);
+    return ids;
+  }
+  void restart(WorkerId worker) {
+    rig.workers[worker].reset();
+    rig.workers[worker] =
+        std::make_unique<WorkerProcess>(rig.computer_of(worker), worker, Confirm::automatic);
+    ASSERT_TRUE(rig.boot());
+  }
+
+  using Ids = std::vector<WorkerId>;
+  Rig rig;
+};
+
+TEST_F(Keepers, AreRankedByTheStampHeldAndNotByWhatTheyKnow) {
+  hand_over(0, 1);
+  hand_over(0, 2);
+  rig.require_delivery(0, 1);
+  rig.require_delivery(0, 3);
+  rig.run_for(kSecond);
+  EXPECT_EQ(freshest(4, 0).readers[0].worker, 3);
+  EXPECT_EQ(keepers(4, 0), (Ids{2, 1}));
+  EXPECT_EQ(keepers(4, 0, {.exclude = Ids{2}}), Ids{1});
+}
+
+TEST_F(Keepers, CannotClaimWhatTheyDoNotKnow) {
+  const Stamp stamp = hand_over(0, 1);
+  EXPECT_EQ(hold(1, 0, {stamp.incarnation, stamp.event + 1}).error().code, Errc::invalid_argument);
+  EXPECT_EQ(hold(2, 0, stamp).error().code, Errc::invalid_argument);
+  EXPECT_EQ(hold(0, 0, stamp).error().code, Errc::invalid_argument);
+  EXPECT_EQ(hold(1, 0, {stamp.incarnation, 0}).error().code, Errc::invalid_argument);
+  EXPECT_EQ(hold(1, 20, stamp).error().code, Errc::unknown_worker);
+  rig.run_for(kLiveDue);
+  EXPECT_EQ(keepers(4, 0), Ids{1});
+  EXPECT_EQ(freshest(4, 0).keepers[0].stamp, stamp);
+}
+
+TEST_F(Keepers, AClaimEndsWithItsIncarnationOrWhenItLetsGo) {
+  for (const WorkerId keeper : {1, 2, 3}) hand_over(0, keeper);
+  ASSERT_TRUE(hold(3, 0, {}));
+  restart(2);
+  rig.run_for(kDeadDue);
+  EXPECT_EQ(keepers(4, 0), Ids{1});
+}
+
+TEST_F(Keepers, TheStateOfAnEarlierIncarnationIsFoundAfterQuickRestarts) {
+  const Stamp precious = hand_over(0, 1);
+  for (int count = 0; count < 5; ++count) restart(0);
+  rig.run_for(kDeadDue);
+  EXPECT_EQ(keepers(4, 0), Ids{1});
+  for (WorkerId keeper = 2; keeper < 12; ++keeper) hand_over(0, keeper);
+  rig.run_for(kDeadDue);
+  EXPECT_EQ(keepers(4, 0).front(), 11);
+  EXPECT_EQ(keepers(4, 0, {.incarnation = precious.incarnation}), Ids{1});
+}
+
+TEST_F(Keepers, OneThatATableLeftOutReturnsWhenTheBetterOnesDie) {
+  for (WorkerId keeper = 1; keeper < 12; ++keeper) hand_over(0, keeper);
+  rig.run_for(kSecond);
+  for (WorkerId keeper = 3; keeper < 12; ++keeper) rig.workers[keeper].reset();
+  rig.run_for(500 * kMillisecond);
+  EXPECT_EQ(keepers(4, 0), (Ids{2, 1}));
+}
+
+TEST_F(Keepers, ARunnerUpIsOffTheMachinesOfTheSubjectAndTheWinner) {
+  for (const WorkerId keeper : {2, 5, 10, 15, 1, 6, 11, 16}) hand_over(0, keeper);
+  rig.run_for(kDeadDue);
+  EXPECT_EQ(keepers(4, 0), (Ids{16, 11, 6, 2}));
+}
+
+TEST_F(Keepers, AMachineCatchesUpAfterACutAndAfterItsAgentRestarts) {
+  hand_over(0, 1);
+  hand_over(0, 2);
+  for (std::size_t other = 0; other < 4; ++other) rig.cut(rig.computers[4], rig.computers[other]);
+  ASSERT_TRUE(hold(2, 0, {}));
+  hand_over(0, 3);
+  rig.run_for(10 * kSecond);
+  for (std::size_t other = 0; other < 4; ++other) rig.mend(rig.computers[4], rig.computers[other]);
+  EXPECT_TRUE(rig.run_until([&] { return keepers(4, 0) == Ids{3, 1}; }, 5 * kSecond));
+
+  rig.computers[3].kill_agent();
+  rig.computers[4].kill_agent();
+  ASSERT_TRUE(hold(3, 0, {}));
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(keepers(4, 0), Ids{1});
+}
+
+// Sources send batches to aggregators. An aggregator sends its state to one of its two replicas and
+// then acknowledges the batch, so its last reader and its best holder are mostly sources.
+class Pipeline : public Keepers {
+ protected:
+  static constexpr std::size_t kMachines = 18;
+  static constexpr WorkerId kAggregators = 48;
+  static constexpr WorkerId kReplicas = 24;
+  static constexpr WorkerId kSources = 24;
+  static constexpr WorkerId kWorkers = kAggregators + kReplicas + kSources;
+
+  struct Kept {
+    std::uint64_t state = 0;
+    Time since = 0;
+  };
+
+  static Fleet fleet() {
+    Fleet fleet = make_fleet(kMachines, kWorkers);
+    // Several states then share a stamp.
+    fleet.settings.event_resolution = Duration(100 * kMillisecond);
+    return fleet;
+  }
+  Pipeline() : Keepers(fleet()) {}
+
+  void serve(WorkerId worker) {
+    for (Result<Message> message; (message = rig.receive(worker));) {
+      if (worker < kAggregators) {
+        const std::uint64_t state = ++batches[worker];
+        const auto replica = static_cast<WorkerId>(kAggregators + (worker + state % 2) % kReplicas);
+        std::ignore = rig.send(worker, replica, as_bytes(std::to_string(state)));
+        std::ignore = rig.send(worker, message->sender, as_bytes("ack"));
+      } else if (worker < kAggregators + kReplicas) {
+        const std::uint64_t state = std::stoull(std::string(as_text(message->payload)));
+        kept[message->sender][worker].push_back({state, rig.timeline.now()});
+        ASSERT_TRUE(hold(worker, message->sender, message->stamp));
+      }
+    }
+  }
+  void run(Time duration) {
+    Random& random = rig.timeline.random;
+    const auto step = [&] {
+      const auto source = static_cast<WorkerId>(kAggregators + kReplicas + random.below(kSources));
+      std::ignore = rig.send(source, random.below(kAggregators), as_bytes("batch"));
+      for (WorkerId worker = 0; worker < kWorkers; ++worker) {
+        if (!rig.workers[worker]) continue;
+        serve(worker);
+        std::ignore = rig.endpoint(worker).ledger().outcomes();
+      }
+      return false;
+    };
+    rig.run_until(step, duration);
+  }
+  // The newest state that a living replica had by then.
+  std::uint64_t newest(WorkerId aggregator, Time by) {
+    std::uint64_t best = 0;
+    for (const auto& [replica, history] : kept[aggregator]) {
+      for (const Kept& one : history) {
+        if (rig.workers[replica] && one.since <= by) best = std::max(best, one.state);
+      }
+    }
+    return best;
+  }
+  bool has_state(const Ranking& ranking, WorkerId aggregator, Time by) {
+    const auto& replicas = kept[aggregator];
+    return !ranking.empty() && replicas.contains(ranking[0].worker) &&
+           replicas.at(ranking[0].worker).back().state >= newest(aggregator, by);
+  }
+
+  std::map<WorkerId, std::uint64_t> batches;
+  std::map<WorkerId, std::map<WorkerId, std::vector<Kept>>> kept;
+};
+
+TEST_F(Pipeline, TheFirstKeeperOfALiveAggregatorHasItsNewestState) {
+  run(kSecond);
+  std::size_t asked = 0;
+  std::size_t last_reader_had_it = 0;
+  for (std::size_t round = 0; round < 2 * kMachines; ++round) {
+    run(37 * kMillisecond);
+    for (WorkerId aggregator = 0; aggregator < kAggregators; ++aggregator, ++asked) {
+      const Freshest answer = freshest(round % kMachines, aggregator);
+      const Time by = rig.timeline.now() - kLiveDue;
+      EXPECT_TRUE(has_state(answer.keepers, aggregator, by)) << aggregator;
+      last_reader_had_it += has_state(answer.readers, aggregator, by) ? 1 : 0;
+    }
+  }
+  EXPECT_LT(last_reader_had_it, asked * 3 / 4) << "the load no longer tells keepers from readers";
+}
+
+TEST_F(Pipeline, TheFirstKeeperOfADeadAggregatorHasItsNewestSurvivingState) {
+  run(kSecond);
+  for (WorkerId aggregator = 0; aggregator < kReplicas; aggregator += 2) {
+    run(53 * kMillisecond);
+    rig.workers[aggregator].reset();
+    // Every other one takes its best replica with it.
+    if (aggregator % 4 == 0) rig.workers[keepers(0, aggregator).front()].reset();
+    run(kDeadDue);
+    for (std::size_t machine = 0; machine < kMachines; ++machine) {
+      EXPECT_TRUE(has_state(freshest(machine, aggregator).keepers, aggregator, kEndOfTime))
+          << aggregator << " on " << machine;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace hearsay::sim

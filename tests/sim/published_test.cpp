@@ -1,0 +1,270 @@
+// `publish`, and fetches of what was published.
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <set>
+
+#include "protocol/common/memory_plan.hpp"
+#include "sim/world/agent_process.hpp"
+#include "sim/world/fetch_process.hpp"
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// Worker w is on machine w % 6, and machine m is in zone m / 2.
+constexpr std::size_t kMachines = 6;
+constexpr std::size_t kLargest = 64 << 10;
+
+Fleet zoned_fleet() {
+  Fleet fleet = make_fleet(kMachines, 3 * kMachines);
+  for (MachineEntry& machine : fleet.machines) machine.zone = "z" + std::to_string(machine.id / 2);
+  fleet.settings.max_state_bytes = kLargest;
+  return fleet;
+}
+
+std::string text_of(std::size_t seed, std::size_t bytes) {
+  Random random(seed);
+  std::string text(bytes, ' ');
+  for (char& letter : text) letter = static_cast<char>(random.next());
+  return text;
+}
+
+class Published : public testing::Test {
+ protected:
+  explicit Published(const Fleet& fleet = zoned_fleet()) : rig(fleet) {}
+  void SetUp() override {
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(2 * kSecond);
+  }
+
+  Stamp publish(WorkerId worker, std::string_view state) {
+    const Stamp stamp =
+        rig.endpoint(worker).publish(as_bytes(state), rig.computer_of(worker).now()).value();
+    rig.workers[worker]->ring_if_needed();
+    return stamp;
+  }
+  bool is_copied_within(WorkerId worker, Time limit) {
+    const StateWriter& state = rig.endpoint(worker).state();
+    return rig.run_until([&] { return state.is_copied(state.published()); }, limit);
+  }
+  Stamp publish_and_wait(WorkerId worker, std::string_view state) {
+    const Stamp stamp = publish(worker, state);
+    EXPECT_TRUE(is_copied_within(worker, 5 * kSecond));
+    return stamp;
+  }
+  std::vector<State> drain(FetchProcess& process) {
+    std::vector<State> states;
+    const auto is_done = [&] {
+      while (auto state = process.poll()) states.push_back(std::move(*state));
+      return process.is_done();
+    };
+    EXPECT_TRUE(rig.run_until(is_done, 5 * kSecond, 100 * kMicrosecond));
+    return states;
+  }
+  State fetch(std::size_t machine, WorkerId q, Incarnation incarnation = 0) {
+    FetchProcess process(rig.computers[machine], std::array{q}, incarnation);
+    return drain(process).at(0);
+  }
+  // The machines that keep any copy.
+  std::set<std::size_t> keeping() {
+    rig.run_for(50 * kMillisecond);
+    std::set<std::size_t> machines;
+    for (const Computer& computer : rig.computers) {
+      if (computer.agent() != nullptr && computer.agent()->metrics().copies_kept != 0)
+        machines.insert(computer.index());
+    }
+    return machines;
+  }
+  void cut_power(std::size_t machine) {
+    for (std::size_t id = machine; id < rig.workers.size(); id += rig.computers.size())
+      rig.workers[id].reset();
+    rig.computers[machine].power_off();
+  }
+  void isolate(std::size_t machine) {
+    for (const Computer& other : rig.computers) {
+      if (other.index() != machine) rig.cut(rig.computers[machine], other);
+    }
+  }
+  std::size_t a_machine_outside(const std::set<std::size_t>& machines) {
+    return std::ranges::find_if(rig.computers,
+                                [&](const Computer& one) {
+                                  return one.agent() != nullptr && !machines.contains(one.index());
+                                })
+        ->index();
+  }
+
+  Rig rig;
+};
+
+TEST_F(Published, EveryMachineFetchesTheVersionJustPublished) {
+  for (const std::size_t bytes : {std::size_t{0}, std::size_t{1}, std::size_t{4096}, kLargest}) {
+    for (std::size_t machine = 0; machine < kMachines; ++machine) {
+      const std::string text = text_of(machine, bytes);
+      const Stamp stamp = publish(0, text);
+      const State state = fetch(machine, 0);
+      EXPECT_EQ(state.stamp, stamp);
+      EXPECT_EQ(as_text(state.bytes), text);
+      EXPECT_EQ(state.source, 0);
+    }
+  }
+  EXPECT_EQ(rig.endpoint(0).publish(as_bytes(text_of(0, kLargest + 1)), 0).error().code,
+            Errc::too_large);
+  EXPECT_EQ(require_version(fetch(2, 1)).error().code, Errc::empty);
+}
+
+TEST_F(Published, TheCopiesAreInThreeZonesAndSurviveTheLossOfTwo) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  const std::set<std::size_t> machines = keeping();
+  std::set<std::size_t> zones;
+  for (const std::size_t machine : machines) zones.insert(machine / 2);
+  ASSERT_EQ(machines.size(), 3);
+  EXPECT_EQ(zones.size(), 3);
+  EXPECT_TRUE(machines.contains(0));
+  cut_power(0);
+  cut_power(*machines.rbegin());
+  const State state = fetch(a_machine_outside(machines), 0);
+  EXPECT_EQ(state.stamp, stamp);
+  EXPECT_EQ(as_text(state.bytes), "precious");
+  EXPECT_FALSE(state.newer.known());
+}
+
+TEST_F(Published, LostCopiesAreMadeAgainUntilTheFirstThreeMachinesAreAllGone) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  const std::set<std::size_t> first = keeping();
+  for (const std::size_t machine : first) {
+    cut_power(machine);
+    EXPECT_TRUE(rig.run_until([&] { return keeping().size() == 3; }, 2 * kSecond));
+  }
+  rig.run_for(500 * kMillisecond);
+  const State state = fetch(a_machine_outside(first), 0);
+  EXPECT_EQ(state.stamp, stamp);
+  EXPECT_EQ(state.copies, 3);
+
+  // They move back, and those that stood in drop theirs.
+  for (const std::size_t machine : first) rig.computers[machine].power_on();
+  for (const std::size_t machine : first) ASSERT_TRUE(rig.computers[machine].start_agent());
+  EXPECT_TRUE(rig.run_until([&] { return keeping() == first; }, 5 * kSecond));
+  EXPECT_EQ(fetch(0, 0).stamp, stamp);
+}
+
+TEST_F(Published, ACutOffPublisherIsNotToldThatItsCopiesExist) {
+  const Stamp old = publish_and_wait(0, "old");
+  isolate(0);
+  publish(0, "new");
+  EXPECT_FALSE(is_copied_within(0, 5 * kSecond));
+  EXPECT_EQ(fetch(3, 0).stamp, old);
+}
+
+TEST_F(Published, ANewerVersionOutOfReachIsNamed) {
+  const Stamp old = publish_and_wait(0, "old");
+  const std::set<std::size_t> machines = keeping();
+  const std::size_t asker = a_machine_outside(machines);
+  // The other keepers' agents miss the new version, of which the asker hears.
+  for (const std::size_t machine : machines) {
+    if (machine != 0) rig.computers[machine].kill_agent();
+  }
+  const Stamp newer = publish(0, "new");
+  rig.run_for(300 * kMillisecond);
+  cut_power(0);
+  const Result<State> none = require_version(fetch(asker, 0));
+  ASSERT_FALSE(none);
+  EXPECT_EQ(none.error().code, Errc::out_of_reach);
+
+  for (const std::size_t machine : machines) {
+    ASSERT_TRUE(machine == 0 || rig.computers[machine].start_agent());
+  }
+  rig.run_for(2 * kSecond);
+  const State state = fetch(asker, 0);
+  EXPECT_EQ(state.stamp, old);
+  EXPECT_EQ(state.newer, newer);
+}
+
+TEST_F(Published, CopiesAndOpenFetchesOutliveEveryAgent) {
+  const std::string text = text_of(1, kLargest);
+  publish_and_wait(0, text);
+  rig.workers[0].reset();
+  FetchProcess process(rig.computers[1], std::array<WorkerId, 1>{0});
+  EXPECT_FALSE(process.poll());
+  for (Computer& computer : rig.computers) computer.kill_agent();
+  for (Computer& computer : rig.computers) ASSERT_TRUE(computer.start_agent());
+  EXPECT_EQ(as_text(drain(process).at(0).bytes), text);
+}
+
+TEST_F(Published, AVersionIsKeptIfItsPublisherDiesAtOnceWhileTheAgentIsDown) {
+  rig.computers[0].kill_agent();
+  const Stamp stamp = publish(0, "last words");
+  rig.workers[0].reset();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(kSecond);
+  EXPECT_EQ(fetch(3, 0).stamp, stamp);
+}
+
+TEST_F(Published, TheLastVersionsOfFourIncarnationsAreKept) {
+  std::vector<Stamp> stamps;
+  for (int life = 0; life < 5; ++life) {
+    publish(0, "early");
+    stamps.push_back(publish_and_wait(0, "life " + std::to_string(life)));
+    rig.workers[0].reset();
+    rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[0], 0, Confirm::automatic);
+    ASSERT_TRUE(rig.boot());
+  }
+  cut_power(0);
+  EXPECT_EQ(fetch(3, 0).stamp, stamps.back());
+  EXPECT_FALSE(fetch(3, 0, stamps[0].incarnation).stamp.known());
+  for (int life = 1; life < 5; ++life)
+    EXPECT_EQ(as_text(fetch(3, 0, stamps[life].incarnation).bytes), "life " + std::to_string(life));
+}
+
+TEST_F(Published, ASnapshotHasEachWorkerOnceWhateverTheSizes) {
+  std::vector<WorkerId> all(rig.workers.size());
+  std::iota(all.begin(), all.end(), 0);
+  const auto size_of = [](WorkerId q) { return kLargest >> q % 7; };
+  for (const WorkerId q : all) publish(q, text_of(q, size_of(q)));
+  // No claim has told the asker of any size yet.
+  FetchProcess process(rig.computers[2], all, 0, 0, 2);
+  std::set<WorkerId> seen;
+  for (const State& state : drain(process)) {
+    EXPECT_TRUE(seen.insert(state.worker).second);
+    EXPECT_EQ(as_text(state.bytes), text_of(state.worker, size_of(state.worker)));
+  }
+  EXPECT_EQ(seen.size(), all.size());
+}
+
+TEST_F(Published, AFastPublisherSendsOneVersionEachRoundTrip) {
+  for (int count = 0; count < 1000; ++count) {
+    publish(0, text_of(count, 1000));
+    rig.run_for(10 * kMicrosecond);
+  }
+  ASSERT_TRUE(is_copied_within(0, kSecond));
+  EXPECT_LT(rig.computers[0].agent()->metrics().copies_sent, 200);
+}
+
+class LeastMemory : public Published {
+ protected:
+  static Fleet fleet() {
+    Fleet fleet = zoned_fleet();
+    for (Fleet less = fleet; plan_memory(less, 0, nullptr); less.settings.agent_memory -= 64 << 10)
+      fleet = less;
+    return fleet;
+  }
+  LeastMemory() : Published(fleet()) {}
+};
+
+TEST_F(LeastMemory, EarlierIncarnationsGiveWayToEveryWorkersNewestVersion) {
+  for (std::size_t life = 0; life < 4; ++life) {
+    for (WorkerId q = 0; q < rig.workers.size(); ++q) {
+      rig.workers[q].reset();
+      rig.workers[q] = std::make_unique<WorkerProcess>(rig.computer_of(q), q, Confirm::automatic);
+      ASSERT_TRUE(rig.boot());
+      publish_and_wait(q, text_of(life + q, kLargest));
+    }
+  }
+  cut_power(0);
+  cut_power(3);
+  for (WorkerId q = 0; q < rig.workers.size(); ++q)
+    EXPECT_EQ(as_text(fetch(1, q).bytes), text_of(3 + q, kLargest));
+}
+
+}  // namespace
+}  // namespace hearsay::sim

@@ -1,0 +1,49 @@
+#include "sim/run/state_habits.hpp"
+
+namespace hearsay::sim {
+
+Bytes some_noise(Random& random, std::size_t bytes) {
+  static const std::vector<std::uint64_t> words = [] {
+    Random source(0);
+    std::vector<std::uint64_t> result(16 << 10);
+    std::ranges::generate(result, [&] { return source.next(); });
+    return result;
+  }();
+  const Bytes noise = std::as_bytes(std::span(words));
+  return noise.subspan(random.below(noise.size() - bytes), bytes);
+}
+
+StateHabits::StateHabits(Random& random, Judge& judge, Lifetime& life, Endpoint& endpoint)
+    : random_(random),
+      judge_(judge),
+      life_(life),
+      endpoint_(endpoint),
+      hold_rarity_(random.pick<std::uint64_t>({1, 10, 100'000})),
+      publish_rarity_(random.pick<std::uint64_t>({5, 50, 100'000})) {}
+
+void StateHabits::hold(WorkerId q, Stamp stamp) {
+  if (endpoint_.hold(q, stamp, life_.computer->now())) judge_.states.held(life_, q, stamp);
+}
+
+void StateHabits::on_message(const Message& message) {
+  if (!random_.one_in(hold_rarity_)) return;
+  // Now and then it claims more than it can know, which must be refused, or lets go.
+  const std::uint64_t excess = random_.one_in(20) ? 1000 : 0;
+  hold(message.sender, {message.stamp.incarnation, message.stamp.event + excess});
+  if (random_.one_in(5)) hold(random_.pick(judge_.lives.ids()), {});
+}
+
+void StateHabits::work() {
+  for (; !uncopied_.empty() && endpoint_.state().is_copied(uncopied_[0]); uncopied_.pop_front())
+    judge_.states.copied(life_, uncopied_[0]);
+  if (!random_.one_in(publish_rarity_)) return;
+  const auto largest = static_cast<std::int64_t>(life_.geometry.state.max_state_bytes);
+  const Bytes bytes =
+      some_noise(random_, random_.one_in(10) ? largest : random_.spread(1, largest) - 1);
+  const Result<Stamp> stamp = endpoint_.publish(bytes, life_.computer->now());
+  if (!stamp) violate("refusal", "{} could not publish {} bytes", life_.label(), bytes.size());
+  judge_.states.published(life_, *stamp, bytes);
+  uncopied_.push_back(*stamp);
+}
+
+}  // namespace hearsay::sim
