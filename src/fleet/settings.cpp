@@ -79,12 +79,12 @@ constexpr auto kFields = std::to_array<SettingField>({
        return assign(settings.max_state_bytes, parse_size(text), 1, 8 * kMiB);
      },
      get<&Settings::max_state_bytes>},
-    {"worker_memory", "The library's memory bound in each worker, shared mappings included", false,
+    {"worker_memory", "The library's memory bound in each worker, shared mappings included", true,
      [](Settings& settings, std::string_view text) {
        return assign(settings.worker_memory, parse_size(text), 4 * kMiB, 4 * kGiB);
      },
      get<&Settings::worker_memory>},
-    {"agent_memory", "The memory bound of each agent, shared mappings included", false,
+    {"agent_memory", "The memory bound of each agent, shared mappings included", true,
      [](Settings& settings, std::string_view text) {
        return assign(settings.agent_memory, parse_size(text), 16 * kMiB, 1024 * kGiB);
      },

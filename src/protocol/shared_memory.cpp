@@ -1,9 +1,28 @@
 #include "protocol/shared_memory.hpp"
 
 #include "base/error.hpp"
+#include "protocol/epochs/numbers.hpp"
 
 namespace hearsay {
 namespace {
+
+// A running agent refuses such a file, and a restart must not get round that: this machine's
+// numbers may be below those that the worker drew on its last. After a boot they are above, by the
+// clock.
+Result<> check_arrivals(View view, const NodeOptions& options) {
+  for (const WorkerEntry& worker : options.fleet.workers) {
+    if (worker.machine != options.machine || worker.retired || worker.id >= view.column_count())
+      continue;
+    const Life life = view.life(worker.id);
+    if (life.incarnation == 0 || life.machine == options.machine) continue;
+    if (life.incarnation >> kMovesShift == worker.moves) {
+      return fail(Errc::bad_config, "worker " + worker.name +
+                                        " changed machine, so it needs moves = " +
+                                        std::to_string(worker.moves + 1) + " or more");
+    }
+  }
+  return {};
+}
 
 Result<SharedMemory> take_over(std::byte* memory, const NodeOptions& options) {
   const View view(memory);
@@ -18,6 +37,8 @@ Result<SharedMemory> take_over(std::byte* memory, const NodeOptions& options) {
     return changed("max_message_bytes", geometry.max_message_bytes);
   if (geometry.state.max_state_bytes != options.fleet.settings.max_state_bytes)
     return changed("max_state_bytes", geometry.state.max_state_bytes);
+  if (const Result<> counted = check_arrivals(view, options); !counted)
+    return fail(counted.error());
   return plan_memory(options.fleet, options.machine, &geometry, {.columns = view.column_count()})
       .map([&](const MemoryPlan& plan) {
         return SharedMemory{view, plan};

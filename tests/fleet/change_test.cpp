@@ -35,8 +35,8 @@ TEST(Successor, MayNotContradict) {
   EXPECT_TRUE(fails_with(after([](Fleet& f) { ++f.id; }), "fleet's id"));
   EXPECT_TRUE(fails_with(after([](Fleet& f) { f.run_dir = "/x"; }), "run_dir"));
   EXPECT_TRUE(fails_with(after([](Fleet& f) { f.state_dir = "/x"; }), "state_dir"));
-  EXPECT_TRUE(fails_with(after([](Fleet& f) { ++f.settings.agent_memory; }), "agent_memory"));
-  EXPECT_TRUE(fails_with(after([](Fleet& f) { ++f.settings.worker_memory; }), "worker_memory"));
+  EXPECT_TRUE(after([](Fleet& f) { ++f.settings.agent_memory; }));
+  EXPECT_TRUE(after([](Fleet& f) { ++f.settings.worker_memory; }));
   EXPECT_TRUE(fails_with(after([](Fleet& f) { ++f.settings.max_message_bytes; }), "max_message"));
   EXPECT_TRUE(
       fails_with(after([](Fleet& f) { f.machines.pop_back(); }), "\"b\" (id 7) is missing"));

@@ -124,6 +124,28 @@ TEST_F(Growth, SendBuffersGrowAgainWhenWorkersHaveLeft) {
   expect_within_bound();
 }
 
+TEST_F(Growth, BoundsCanBeRaisedInTheSameFile) {
+  fleet.settings.agent_memory *= 2;
+  fill(0);
+  install();
+  EXPECT_GT(fleet.workers.size(), 60U);
+  EXPECT_NE(open(fleet.workers.back().id), 0U);
+  expect_within_bound();
+}
+
+TEST_F(Growth, AMoveThatWasNotCountedIsRefusedAfterARestartToo) {
+  rig.run_for(kSecond);
+  fleet.workers[1].machine = 0;
+  host.kill_agent();
+  host.install(fleet);
+  const Result<> started = host.start_agent();
+  ASSERT_FALSE(started);
+  EXPECT_EQ(started.error().detail, "worker w1 changed machine, so it needs moves = 1 or more");
+  ++fleet.workers[1].moves;
+  host.install(fleet);
+  EXPECT_TRUE(host.start_agent());
+}
+
 TEST(Turnover, AMachineOutlastsItsTableOfGrantsAndRepeatsNoNumber) {
   Fleet fleet = make_fleet(1, 2);
   fleet.settings.max_message_bytes = 64;

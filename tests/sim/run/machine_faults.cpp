@@ -112,7 +112,17 @@ void Faults::clone_machine() {
   cluster_.start_agent(copy, 10 * kMillisecond);
 
   const Time duration = random_.spread(kSecond, 10 * kSecond);
-  if (!random_.one_in(3)) {
+  if (random_.one_in(3)) {
+    // Both copies boot together, and each reaches its own half of the others.
+    power_cycle(original, kMillisecond);
+    bool with_copy = false;
+    for (const Computer& other : cluster_.site.computers) {
+      if (other.machine() == copy.machine()) continue;
+      const Computer& far = std::exchange(with_copy, !with_copy) ? original : copy;
+      cut(far, other, duration);
+      cut(other, far, duration);
+    }
+  } else if (!random_.one_in(3)) {
     const Time cut_for = random_.between(duration / 2, duration);
     for (const Computer& other : cluster_.site.computers) {
       cut(original, other, cut_for);
