@@ -27,6 +27,7 @@ typedef struct hearsay_worker hearsay_worker;
 typedef struct hearsay_observer hearsay_observer;
 typedef struct hearsay_queries hearsay_queries;
 typedef struct hearsay_watch hearsay_watch;
+typedef struct hearsay_snapshot hearsay_snapshot;
 typedef struct hearsay_agent hearsay_agent;
 
 /* The library's version, such as "0.1.0". */
@@ -55,7 +56,9 @@ typedef enum hearsay_code {
   HEARSAY_BAD_CONFIG = 14,
   HEARSAY_INCOMPATIBLE = 15,
   HEARSAY_SUPERSEDED = 16,
-  HEARSAY_IO = 17 /* Running out of memory too. */
+  HEARSAY_IO = 17, /* Running out of memory too. */
+  /* This one may succeed later too. */
+  HEARSAY_OUT_OF_REACH = 18
 } hearsay_code;
 
 /* Every `_name` call gives static text: the enumerator's C++ name, such as "no_room". */
@@ -479,6 +482,38 @@ void hearsay_watch_destroy(hearsay_watch* watch);
 hearsay_code hearsay_watch_try_next(hearsay_watch* watch, hearsay_change* change);
 hearsay_code hearsay_watch_next(hearsay_watch* watch, int64_t timeout_ns, hearsay_change* change);
 int hearsay_watch_fd(const hearsay_watch* watch);
+
+/* ---- Kept and published state (state.hpp) ---- */
+
+typedef struct hearsay_state {
+  hearsay_worker_id worker;
+  hearsay_stamp stamp;
+  const void* bytes; /* May be null if `size` is 0. */
+  size_t size;
+  hearsay_machine_id source;
+  uint32_t copies;
+  hearsay_stamp newer;
+  bool out_of_reach;
+} hearsay_state;
+
+/* A stamp of zeros lets go. */
+hearsay_code hearsay_worker_hold(hearsay_worker* worker, hearsay_worker_id q, hearsay_stamp stamp);
+/* `stamp` may be null. */
+hearsay_code hearsay_worker_publish(hearsay_worker* worker, const void* state, size_t size,
+                                    hearsay_stamp* stamp);
+hearsay_code hearsay_worker_wait_for_copies(hearsay_worker* worker, hearsay_stamp version,
+                                            int64_t timeout_ns);
+/* An `incarnation` of 0 asks for the newest state of all. */
+hearsay_code hearsay_query_fetch(hearsay_queries* queries, hearsay_worker_id q,
+                                 uint64_t incarnation, int64_t timeout_ns,
+                                 const hearsay_state** state);
+/* A `count` of 0 asks about every worker. It must not be read once `queries` is gone. */
+hearsay_code hearsay_snapshot_open(hearsay_queries* queries, const hearsay_worker_id* workers,
+                                   size_t count, uint64_t incarnation, hearsay_snapshot** snapshot);
+/* Fails with HEARSAY_EMPTY once each worker has had its turn. */
+hearsay_code hearsay_snapshot_next(hearsay_snapshot* snapshot, int64_t timeout_ns,
+                                   const hearsay_state** state);
+void hearsay_snapshot_destroy(hearsay_snapshot* snapshot);
 
 /* ---- An agent in this process (agent.hpp). Not in libhearsay-client. ---- */
 

@@ -17,6 +17,7 @@ from ._errors import (
     NoAgent,
     NoRoom,
     OutcomesUnread,
+    OutOfReach,
     Retryable,
     Superseded,
     TimedOut,
@@ -26,6 +27,7 @@ from ._errors import (
 )
 from ._native import Message
 from ._queries import Observer, Queries, Watch
+from ._snapshot import Snapshot
 from ._values import (
     AgentState,
     Backlog,
@@ -60,6 +62,7 @@ from ._values import (
     Silence,
     Silent,
     Stamp,
+    State,
     Stats,
     Status,
     StuckChannel,
@@ -115,13 +118,16 @@ __all__ = [
     "Obstacle",
     "Outcome",
     "OutcomesUnread",
+    "OutOfReach",
     "Presence",
     "Queries",
     "QueueStatus",
     "Retryable",
     "Silence",
     "Silent",
+    "Snapshot",
     "Stamp",
+    "State",
     "Stats",
     "Status",
     "StuckChannel",

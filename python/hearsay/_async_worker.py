@@ -16,9 +16,10 @@ from ._handlers import Handler, current_task
 from ._native import Message
 from ._queries import Path
 from ._readable import Readable
-from ._values import Confirm, Interest, MessageId
+from ._snapshot import POLL_SLICE, require_version
+from ._values import Confirm, Interest, MessageId, Stamp, State
 from ._waiting import ROOM_SLICE, slices
-from ._worker import NO_MESSAGE_IN_TIME, NO_ROOM_IN_TIME, BaseWorker, Steps
+from ._worker import NO_MESSAGE_IN_TIME, NO_ROOM_IN_TIME, UNCOPIED, BaseWorker, Steps
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -123,6 +124,17 @@ class AsyncWorker(BaseWorker):
     async def flush(self, timeout: float | None = None) -> None:
         """Waits until all that was sent has an outcome. Raises TimedOut or Undelivered."""
         await self._run(self._flushing(timeout))
+
+    async def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
+        """Waits until that version would survive the loss of two machines. Raises TimedOut."""
+        waits = slices(timeout, UNCOPIED, POLL_SLICE)
+        while not _native.wait_for_copies(self._live, *version, 0):
+            await asyncio.sleep(next(waits))
+
+    async def fetch(self, q: int, timeout: float | None = None, *, incarnation: int = 0) -> State:
+        """The newest state of q in reach. Raises Empty, OutOfReach or TimedOut."""
+        states = [one async for one in self.snapshot(timeout, workers=[q], incarnation=incarnation)]
+        return require_version(states[0])
 
     def close(self, timeout: float | None = 10) -> Coroutine[Any, Any, None]:
         """Flushes, and ends the incarnation even if that raises. A second call does nothing."""

@@ -50,6 +50,12 @@ class NameInUse(Retryable):
     code = "name_in_use"
 
 
+class OutOfReach(Retryable):
+    """The machines that keep that published state cannot be asked."""
+
+    code = "out_of_reach"
+
+
 class TooLarge(Error, ValueError):
     """The payload is over `max_message_bytes`."""
 

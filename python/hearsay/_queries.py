@@ -7,6 +7,7 @@ from typing import TypeVar, overload
 from . import _native
 from ._errors import Closed
 from ._readable import Readable
+from ._snapshot import Snapshot, require_version
 from ._values import (
     Change,
     Claim,
@@ -19,6 +20,7 @@ from ._values import (
     Silence,
     Silent,
     Stamp,
+    State,
     Status,
 )
 from ._waiting import open_patiently, slices, wait_readable
@@ -89,7 +91,7 @@ class Watch(Handle):
 
 
 class Queries(Handle):
-    """No query waits for the agent or the network. Answers never overstate, but may lag."""
+    """Answers never overstate, but may lag. Only reading a snapshot waits for the network."""
 
     @overload
     def knows(self, q: int, /) -> Stamp:
@@ -133,6 +135,16 @@ class Queries(Handle):
         """The least that any of the group knows of q, and who lags."""
         return _native.known_by(self._handle, group, q)
 
+    def snapshot(
+        self,
+        timeout: float | None = None,
+        *,
+        workers: Iterable[int] | None = None,
+        incarnation: int = 0,
+    ) -> Snapshot:
+        """The newest published state in reach of these workers, or else of all."""
+        return Snapshot(self, workers, incarnation, timeout)
+
     def members(self) -> list[Member]:
         """The workers that are not retired, in order of id."""
         return _native.members(self._handle)
@@ -154,7 +166,17 @@ class Queries(Handle):
         return _native.status(self._handle)
 
 
-class Observer(Queries):
+class BlockingQueries(Queries):
+    def fetch(self, q: int, timeout: float | None = None, *, incarnation: int = 0) -> State:
+        """The newest state of q in reach, or the last of that incarnation.
+
+        Raises Empty if none is known to exist, OutOfReach or TimedOut.
+        """
+        (state,) = self.snapshot(timeout, workers=[q], incarnation=incarnation)
+        return require_version(state)
+
+
+class Observer(BlockingQueries):
     """The queries alone, read from `machine`'s agent or the first that runs on this host."""
 
     def __init__(self, fleet: Path, machine: str = "", *, timeout: float | None = 10) -> None:

@@ -177,6 +177,19 @@ class Freshest(NamedTuple):
     coverage: Coverage
     lost_reader: Holder | None = None
     """Who read a later message than any of `readers`, but has since gone silent or restarted."""
+    keepers: list[Holder] = []
+
+
+class State(NamedTuple):
+    """One whole version of what a worker published. `newer` is one that exists out of reach."""
+
+    worker: int
+    stamp: Stamp
+    bytes: bytes
+    source: int
+    copies: int
+    newer: Stamp
+    out_of_reach: bool
 
 
 class Presence(NamedTuple):

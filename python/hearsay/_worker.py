@@ -13,7 +13,8 @@ from . import _native
 from ._errors import Closed, Empty, Evicted, InvalidArgument, NoRoom, TimedOut, Undelivered
 from ._handlers import Handler, confirming, current_thread
 from ._native import Message
-from ._queries import Path, Queries
+from ._queries import BlockingQueries, Path, Queries
+from ._snapshot import POLL_SLICE
 from ._values import Confirm, Interest, MessageId, Outcome, Stamp, Stats
 from ._waiting import (
     ROOM_SLICE,
@@ -32,6 +33,7 @@ if TYPE_CHECKING:
 NO_ROOM_IN_TIME = "the channel had no room in time"
 NO_MESSAGE_IN_TIME = "no message came in time"
 UNFLUSHED = "some messages had no outcome in time"
+UNCOPIED = "the state did not have all of its copies in time"
 
 # The interest in a flush that can finish.
 FLUSH = 8
@@ -124,6 +126,14 @@ class BaseWorker(Queries):
                 self._busy.remove(until)
                 renew()
 
+    def hold(self, q: int, stamp: Stamp | None) -> None:
+        """Says that this worker keeps q's state as of that stamp. None lets go."""
+        _native.hold(self._live, q, *(Stamp() if stamp is None else stamp))
+
+    def publish(self, state: ReadableBuffer) -> Stamp:
+        """Has agents keep this as the worker's state, and returns the version's stamp at once."""
+        return _native.publish(self._live, state)
+
     def outcomes(self) -> list[Outcome]:
         """What became of sent messages, each reported once. Works after `close` too."""
         return _native.outcomes(self._handle)
@@ -180,7 +190,7 @@ class BaseWorker(Queries):
             raise TimedOut(UNFLUSHED)
 
 
-class Worker(BaseWorker):
+class Worker(BaseWorker, BlockingQueries):
     """Opens a new incarnation of the named worker, waiting up to `timeout` for its agent.
 
     Every call is safe from any thread. Leaving a `with` block calls `close`, or `abandon` if an
@@ -262,6 +272,15 @@ class Worker(BaseWorker):
     def close(self, timeout: float | None = 10) -> None:
         """Flushes, and ends the incarnation even if that raises. A second call does nothing."""
         self._run(self._closing(current_thread(), timeout))
+
+    def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
+        """Waits until that version would survive the loss of two machines. Raises TimedOut."""
+        polls = shares_its_thread()
+        for wait in slices(timeout, UNCOPIED, POLL_SLICE if polls else SLICE):
+            if _native.wait_for_copies(self._live, *version, 0 if polls else wait):
+                return
+            if polls:
+                time.sleep(wait)
 
     def fileno(self, interest: Interest | None = None) -> int:
         """A level-triggered descriptor for `select`, readable for the interest last given."""

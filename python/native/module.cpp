@@ -167,6 +167,40 @@ PyObject* try_next(hearsay_watch* watch) {
   return result_unless(HEARSAY_EMPTY, hearsay_watch_try_next(watch, &change), change);
 }
 
+PyObject* hold(hearsay_worker* worker, hearsay_worker_id q, std::uint64_t incarnation,
+               std::uint64_t event) {
+  return result(hearsay_worker_hold(worker, q, {incarnation, event}));
+}
+
+PyObject* publish(hearsay_worker* worker, const Payload& state) {
+  hearsay_stamp stamp{};
+  return result(hearsay_worker_publish(worker, state.view.buf, state.view.len, &stamp), stamp);
+}
+
+PyObject* wait_for_copies(hearsay_worker* worker, std::uint64_t incarnation, std::uint64_t event,
+                          Time timeout) {
+  const auto wait = [&] {
+    return hearsay_worker_wait_for_copies(worker, {incarnation, event}, timeout.ns);
+  };
+  return finished(timeout.ns == 0 ? wait() : without_gil(wait));
+}
+
+PyObject* open_snapshot(hearsay_queries* queries, const WorkerIds& workers,
+                        std::uint64_t incarnation) {
+  hearsay_snapshot* snapshot = nullptr;
+  const auto code =
+      hearsay_snapshot_open(queries, workers.data(), workers.size(), incarnation, &snapshot);
+  return capsule<hearsay_snapshot_destroy>(code, snapshot);
+}
+
+// The snapshot's owner is passed to keep it alive during the call.
+PyObject* next_state(hearsay_queries* /*owner*/, hearsay_snapshot* snapshot, Time timeout) {
+  const hearsay_state* state = nullptr;
+  const auto next = [&] { return hearsay_snapshot_next(snapshot, timeout.ns, &state); };
+  const auto code = timeout.ns == 0 ? next() : without_gil(next);
+  return result_unless(HEARSAY_TIMED_OUT, code, state);
+}
+
 // No log callback: the agent's thread must never wait for the GIL.
 PyObject* start_agent(const char* fleet, const char* machine) {
   hearsay_agent* agent = nullptr;
@@ -215,6 +249,11 @@ PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<open_watch>("open_watch"),
                            exported<try_next>("try_next"),
                            exported<kPlain<hearsay_watch_fd>>("watch_fd"),
+                           exported<hold>("hold"),
+                           exported<publish>("publish"),
+                           exported<wait_for_copies>("wait_for_copies"),
+                           exported<open_snapshot>("open_snapshot"),
+                           exported<next_state>("next_state"),
                            exported<start_agent>("start_agent"),
                            exported<kPlain<hearsay_agent_stop>>("stop_agent"),
                            exported<wait_for_agent>("wait_for_agent"),

@@ -211,13 +211,18 @@ class FreshestMaker {
       return list(ranked.items, ranked.count,
                   [&](const hearsay_holder& one) { return holder(freshest.subject, one); });
     };
+    // A keeper's stamp is not what it knows, so it shares no object with its entry as a holder.
+    const auto keepers =
+        list(freshest.keepers.items, freshest.keepers.count, [](const hearsay_holder& one) {
+          return record<"Holder">(one.worker, one.incarnation, one.stamp, seconds(one.age_ns),
+                                  one.send_count);
+        });
     if (!coverage_) coverage_.reset(to_python(freshest.coverage));
     return record<"Freshest">(
         ids_.get(freshest.subject, freshest.subject, freshest.subject), ranking(freshest.holders),
         ranking(freshest.readers), [&] { return Py_XNewRef(coverage_.get()); },
-        [&] {
-          return freshest.lost_reader.incarnation != 0 ? part(freshest.lost_reader) : none();
-        });
+        [&] { return freshest.lost_reader.incarnation != 0 ? part(freshest.lost_reader) : none(); },
+        keepers);
   }
 
  private:
@@ -347,6 +352,15 @@ PyObject* to_python(const hearsay_health& health) {
                           list(health.crash_loops, health.crash_loop_count),
                           list(health.busy, health.busy_count),
                           list(health.history, health.incident_count), health.coverage);
+}
+
+PyObject* to_python(const hearsay_state& state) {
+  const auto bytes = [&] {
+    return PyBytes_FromStringAndSize(static_cast<const char*>(state.bytes),
+                                     static_cast<Py_ssize_t>(state.size));
+  };
+  return record<"State">(state.worker, state.stamp, bytes, state.source, state.copies, state.newer,
+                         state.out_of_reach);
 }
 
 PyObject* to_python(const hearsay_status& status) {

@@ -24,6 +24,7 @@ PyObject* to_python(const hearsay_known_by& known);
 PyObject* to_python(const hearsay_change& change);
 PyObject* to_python(const hearsay_health& health);
 PyObject* to_python(const hearsay_status& status);
+PyObject* to_python(const hearsay_state& state);
 
 template <std::integral Number>
 PyObject* to_python(Number number) {

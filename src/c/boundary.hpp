@@ -21,6 +21,8 @@ struct Behind<hearsay_queries> : std::type_identity<Queries> {};
 template <>
 struct Behind<hearsay_watch> : std::type_identity<Watch> {};
 template <>
+struct Behind<hearsay_snapshot> : std::type_identity<StateStream> {};
+template <>
 struct Behind<hearsay_agent> : std::type_identity<Agent> {};
 template <class Handle>
 struct Behind<const Handle> : std::type_identity<const typename Behind<Handle>::type> {};

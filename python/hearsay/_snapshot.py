@@ -1,0 +1,95 @@
+"""Fetching the state that workers have published."""
+
+from __future__ import annotations
+
+import asyncio
+import threading
+import time
+from collections.abc import AsyncIterator, Iterable, Iterator
+from typing import TYPE_CHECKING
+
+from . import _native
+from ._errors import Empty, OutOfReach
+from ._values import State
+from ._waiting import SLICE, Deadline, shares_its_thread, slices
+
+if TYPE_CHECKING:
+    from ._queries import Queries
+
+NO_STATE_IN_TIME = "the keepers had not answered in time"
+# Replies ring no descriptor, so an event loop looks for them this often.
+POLL_SLICE = 0.001
+
+
+class Snapshot:
+    """Each worker's newest state in reach, in the order of arrival. It is not a consistent cut.
+
+    Read it once, with `for` or `async for`. Either raises TimedOut.
+    """
+
+    def __init__(
+        self,
+        queries: Queries,
+        workers: Iterable[int] | None,
+        incarnation: int,
+        timeout: float | None,
+    ) -> None:
+        self._queries = queries
+        self._deadline = Deadline(timeout)
+        self._reading = threading.Lock()
+        ids = None if workers is None else list(workers)
+        # To the native call, no ids means all of them.
+        self._stream = (
+            None if ids == [] else _native.open_snapshot(queries._handle, ids or (), incarnation)
+        )
+
+    def _next(self, wait: float) -> State | None:
+        """None if nothing came in that time. Raises Empty at the end."""
+        if self._stream is None:
+            raise Empty("each worker has had its turn")
+        with self._reading:
+            # The stream uses the handle, which this call keeps alive or finds closed.
+            return _native.next_state(self._queries._handle, self._stream, wait)
+
+    def _waits(self, longest: float) -> Iterator[float]:
+        return slices(self._deadline.left(), NO_STATE_IN_TIME, longest)
+
+    def __iter__(self) -> Iterator[State]:
+        polls = shares_its_thread()
+        waits = self._waits(POLL_SLICE if polls else SLICE)
+        wait = 0.0
+        try:
+            while True:
+                if (state := self._next(wait)) is not None:
+                    wait = 0.0
+                    yield state
+                elif polls:
+                    time.sleep(next(waits))
+                else:
+                    wait = next(waits)
+        except Empty:
+            return
+        finally:
+            self._stream = None
+
+    async def __aiter__(self) -> AsyncIterator[State]:
+        waits = self._waits(POLL_SLICE)
+        try:
+            while True:
+                if (state := self._next(0)) is None:
+                    await asyncio.sleep(next(waits))
+                else:
+                    yield state
+        except Empty:
+            return
+        finally:
+            self._stream = None
+
+
+def require_version(state: State) -> State:
+    """What `fetch` makes of its subject's entry."""
+    if state.stamp.known:
+        return state
+    if state.out_of_reach:
+        raise OutOfReach("the machines that keep that state are out of reach")
+    raise Empty("no published state is known")

@@ -1,0 +1,58 @@
+import asyncio
+
+import pytest
+from conftest import PATIENCE, eventually
+
+import hearsay
+
+
+def test_a_keeper_is_named_until_it_lets_go(fleet, w0, w1):
+    w0.send(w1.id, b"state")
+    message = w1.receive(PATIENCE)
+    with pytest.raises(hearsay.InvalidArgument):
+        w1.hold(w0.id, hearsay.Stamp(w0.incarnation, 1000))
+    w1.hold(w0.id, message.stamp)
+    with hearsay.Observer(fleet, "m0") as observer:
+        (keeper,) = eventually(lambda: w1.stats() and observer.freshest(w0.id).keepers)
+        assert (keeper.worker, keeper.stamp) == (w1.id, message.stamp)
+        w1.hold(w0.id, None)
+        eventually(lambda: w1.stats() and not w0.freshest(w0.id).keepers)
+
+
+def test_a_dead_workers_state_is_fetched(fleet, w0, w1):
+    stamp = w0.publish(b"\0precious")
+    w0.wait_for_copies(stamp, PATIENCE)
+    w0.abandon()
+    state = w1.fetch(w0.id, PATIENCE)
+    assert (state.worker, state.stamp, state.bytes) == (w0.id, stamp, b"\0precious")
+    assert w1.knows(w0.id) >= stamp
+    with hearsay.Observer(fleet, "m1") as observer:
+        states = {state.worker: state.bytes for state in observer.snapshot(PATIENCE)}
+        assert states == {0: b"\0precious", 1: b"", 2: b"", 3: b""}
+        assert list(observer.snapshot(PATIENCE, workers=[])) == []
+        with pytest.raises(hearsay.Empty):
+            observer.fetch(w0.id, PATIENCE, incarnation=stamp.incarnation + 1)
+
+
+def test_bad_state_calls_are_refused(w0):
+    with pytest.raises(hearsay.TooLarge, match="max_state_bytes"):
+        w0.publish(bytes(65537))
+    with pytest.raises(hearsay.UnknownWorker):
+        w0.fetch(9, PATIENCE)
+    with pytest.raises(hearsay.InvalidArgument):
+        w0.wait_for_copies(w0.tick(), PATIENCE)
+    snapshot = w0.snapshot(PATIENCE)
+    w0.abandon()
+    with pytest.raises(hearsay.Closed):
+        list(snapshot)
+
+
+def test_an_async_worker_publishes_and_fetches(fleet, w1):
+    async def run():
+        async with hearsay.AsyncWorker(fleet, "w0", timeout=PATIENCE) as worker:
+            await worker.wait_for_copies(worker.publish(b"mine"), PATIENCE)
+            w1.publish(b"yours")
+            assert (await worker.fetch(w1.id, PATIENCE)).bytes == b"yours"
+            return {state.bytes async for state in worker.snapshot(PATIENCE)}
+
+    assert asyncio.run(run()) == {b"mine", b"yours", b""}
