@@ -121,8 +121,65 @@ TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
     if (static_cast<Rule>(rule) == Rule::rows_keep_up) continue;
     if (static_cast<Rule>(rule) == Rule::old_state_is_listed) continue;
     if (static_cast<Rule>(rule) == Rule::new_state_is_not_listed) continue;
+    // `KeptState` has these.
+    if (Rule(rule) >= Rule::keeper_held && Rule(rule) <= Rule::copied_state_survives) continue;
     EXPECT_GT(findings.tallies[rule].checked, 0U) << kRuleNames[rule];
   }
+}
+
+// A's first life publishes twice, and the first version gets its copies. Its second publishes once,
+// and C holds an event of it. C fetches before and after that, and B asks for the keepers.
+class KeptState : public Checker {
+ protected:
+  KeptState() {
+    circumstances.sound = 3500 * kMillisecond;
+    append(a1, {Publishing{71}, Published{at(300), {10, 2}, 71}, Copied{at(400), {10, 2}},
+                Publishing{72}});
+    append(a2, {Publishing{73}, Published{at(7000), {11, 1}, 73}});
+    append(c, {Fetched{at(6000), at(6010), kA, {10, 2}, 71}, HoldCalled{at(5600), kA, {11, 1}},
+               Fetched{at(7100), at(7110), kA, {11, 1}, 73}});
+    append(b2, {KeeperNamed{kA, kC, 30, {11, 1}}, BestKept{at(8000), at(8000), kA, {11, 1}}});
+  }
+};
+
+TEST_F(KeptState, AnHonestRecordPassesAndExercisesItsRules) {
+  expect_violations({});
+  const Findings findings = judge(lives(), circumstances);
+  for (auto rule = std::size_t(Rule::keeper_held); Rule(rule) <= Rule::copied_state_survives;
+       ++rule)
+    EXPECT_GT(findings.tallies[rule].checked, 0U) << kRuleNames[rule];
+}
+
+TEST_F(KeptState, AKeeperOfWhatItNeverHeld) {
+  nth<KeeperNamed>(b2).stamp.event = 2;
+  expect_violations({Rule::keeper_held});
+}
+
+TEST_F(KeptState, AKeeperThatIsLeftOut) {
+  nth<BestKept>(b2).stamp = {};
+  expect_violations({Rule::keepers_keep_up});
+  c.emplace_back(HoldCalled{at(7900), kA, {}});
+  expect_violations({});
+}
+
+TEST_F(KeptState, AVersionWithAnothersBytes) {
+  nth<Fetched>(c).checksum = 72;
+  expect_violations({Rule::fetched_was_published});
+  // The publisher died in that call.
+  nth<Fetched>(c).stamp.event = 6;
+  expect_violations({});
+}
+
+TEST_F(KeptState, AVersionThatHadBeenReplaced) {
+  nth<Fetched>(c, 1) = {at(7100), at(7110), kA, {10, 2}, 71};
+  expect_violations({Rule::fetch_is_the_newest});
+}
+
+TEST_F(KeptState, AVersionThatIsLostAfterItsCopiesExisted) {
+  nth<Fetched>(c).stamp = {};
+  expect_violations({Rule::copied_state_survives});
+  erase_all<Copied>(a1);
+  expect_violations({});
 }
 
 TEST_F(Checker, AnEmptyRecordFails) {

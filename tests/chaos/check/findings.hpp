@@ -42,6 +42,11 @@
   X(silent_spares_the_living)  \
   X(old_state_is_listed)       \
   X(new_state_is_not_listed)   \
+  X(keeper_held)               \
+  X(keepers_keep_up)           \
+  X(fetched_was_published)     \
+  X(fetch_is_the_newest)       \
+  X(copied_state_survives)     \
   X(never_times_out_early)     \
   X(idle_channel_has_room)     \
   X(calm_means_delivered)      \

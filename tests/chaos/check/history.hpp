@@ -72,5 +72,6 @@ void check_freshness(const History& history, Findings& findings);
 void check_isolation(const History& history, Findings& findings);
 void check_knowledge(const History& history, Findings& findings);
 void check_liveness(const History& history, Findings& findings);
+void check_state(const History& history, Findings& findings);
 
 }  // namespace hearsay::chaos

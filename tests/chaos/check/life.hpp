@@ -39,6 +39,7 @@ struct LifeSummary {
   Micros last_delivered_sent_at;
   Word worker_peak_bytes;
   Word agent_peak_bytes;
+  Word checksum_being_published;
   ChannelSample sample;
 };
 
@@ -97,6 +98,13 @@ struct Life {
   std::vector<Held> held;
   std::vector<Offset> offsets;
   std::vector<InHand> in_hand;
+  // These six are in order of time alone.
+  std::vector<HoldCalled> holds;
+  std::vector<KeeperNamed> keepers;
+  std::vector<BestKept> best_kept;
+  std::vector<Published> published;
+  std::vector<Copied> copied;
+  std::vector<Fetched> fetched;
   Findings findings;  // Of the rules that one journal is enough for.
 
   // Its readings of one cell of its row, in order of time.

@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kLargestUsualPayload = 440;
 constexpr std::size_t kLargePayload = 200'000;
+constexpr std::size_t kLargestState = 64 << 10;
 constexpr Duration kChoreInterval = 25ms;
 constexpr Duration kTimeOverFailure = 100ms;
 constexpr unsigned kFlushOneIn = 20;
@@ -145,6 +146,27 @@ class Load {
     return confirm_ == Confirm::manual ? worker_.confirm_all() : Result<>();
   }
 
+  [[nodiscard]] bool is_watched(WorkerId id) const {
+    return std::ranges::binary_search(watched_, id);
+  }
+
+  Result<> keep_state(Deadline now, WorkerId subject) {
+    worker_.ask_keepers(subject);
+    worker_.advance_fetch(
+        observer_ != nullptr ? static_cast<Queries&>(*observer_) : worker_.worker(), watched_);
+    if (!is_watched(worker_.worker().id()) || !due(next_version_, options_.publish_ms * 1ms, now))
+      return {};
+    return unless_expected(worker_.publish(one_in(8) ? kLargestState : random_() % 8192));
+  }
+
+  Result<> handle(const Result<Message>& message) {
+    if (!message || !one_in(options_.hold_one_in) || !is_watched(message->sender) ||
+        message->sender == worker_.worker().id()) {
+      return unless_expected(message);
+    }
+    return unless_expected(worker_.hold(message->sender, one_in(8) ? Stamp{} : message->stamp));
+  }
+
   Result<> send_one() {
     if (one_in(options_.tick_one_in)) {
       const std::size_t ticks = 1 + random_() % std::max(1U, options_.most_ticks);
@@ -168,6 +190,7 @@ class Load {
       const WorkerId subject = watched_[random_() % watched_.size()];
       worker_.ask_about(subject);
       if (observer_ != nullptr) worker_.ask_observer(*observer_, subject);
+      if (auto kept = keep_state(now, subject); !kept) return kept;
     }
     Deadline wake = std::min(next_chores_, next_query_);
     if (now < quiet_until_) {
@@ -182,10 +205,10 @@ class Load {
       }
       wake = std::min(wake, next_send_);
     }
-    if (options_.nap_ms == 0) return unless_expected(worker_.receive(wake));
+    if (options_.nap_ms == 0) return handle(worker_.receive(wake));
     const Result<Message> message = worker_.receive();
     if (!message && wake > now) std::this_thread::sleep_for(options_.nap_ms * 1ms);
-    return unless_expected(message);
+    return handle(message);
   }
 
   // The two orderly ways to stop early: with the queue drained, and with it unread.
@@ -222,6 +245,7 @@ class Load {
   Deadline next_row_;
   Deadline next_silent_;
   Deadline next_query_;
+  Deadline next_version_;
   Deadline quiet_until_;
 };
 

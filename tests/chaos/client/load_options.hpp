@@ -23,6 +23,8 @@ namespace hearsay::chaos {
   X(unsigned, row_ms, 100, "--row-ms", "Time between readings of a worker's own row")           \
   X(unsigned, silent_ms, 300, "--silent-ms", "Time between calls of silent")                    \
   X(unsigned, query_ms, 20, "--query-ms", "Time between other queries")                         \
+  X(unsigned, publish_ms, 200, "--publish-ms", "Time between versions of a watched worker")     \
+  X(unsigned, hold_one_in, 100, "--hold-one-in", "Hold one in this many watched messages")      \
   X(double, until, 0, "--until", "When sending ends, in seconds since 1970; 0 is never")        \
   X(double, linger, 4, "--linger", "Seconds of receiving after that, before the workers close")
 

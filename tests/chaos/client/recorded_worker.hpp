@@ -44,6 +44,12 @@ class RecordedWorker {
   void ask_observer(Observer& observer, WorkerId subject);
   // Records the changes that a `Watch` has for `subjects`.
   void read_changes(std::span<const WorkerId> subjects);
+  Result<> hold(WorkerId subject, Stamp stamp);
+  void ask_keepers(WorkerId subject);
+  // Publishes noise. It first looks whether an earlier version has its copies.
+  Result<> publish(std::size_t bytes);
+  // Records the states that have come, or begins to fetch some of `subjects`. It never waits.
+  void advance_fetch(Queries& asker, std::span<const WorkerId> subjects);
   void refresh_members();
   void note(const Entry& entry) { journal_->write(entry); }
 
@@ -71,6 +77,9 @@ class RecordedWorker {
   std::unique_ptr<Journal> journal_;
   std::unique_ptr<Worker> worker_;
   std::unique_ptr<Watch> watch_;
+  std::unique_ptr<StateStream> fetch_;
+  Micros fetch_began_ = 0;
+  Stamp awaited_version_;
   Confirm confirm_;
   bool every_call_is_an_event_;
   std::mt19937_64 random_;

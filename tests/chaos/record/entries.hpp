@@ -173,6 +173,49 @@ struct Closed {
   Word error;
 };
 
+// The worker is about to call `hold`. An unknown stamp lets go.
+struct HoldCalled {
+  Micros time;
+  Word subject;
+  Stamp stamp;
+};
+// `freshest` named this keeper.
+struct KeeperNamed {
+  Word subject;
+  Word keeper;
+  Word incarnation;
+  Stamp stamp;
+};
+// The first keeper's stamp in a reliable answer of `freshest`.
+struct BestKept {
+  Micros asked;
+  Micros answered;
+  Word subject;
+  Stamp stamp;
+};
+struct Publishing {
+  Word checksum;
+};
+struct Published {
+  Micros time;
+  Stamp stamp;
+  Word checksum;
+};
+// `wait_for_copies` succeeded.
+struct Copied {
+  Micros time;
+  Stamp stamp;
+};
+// One entry of a snapshot.
+struct Fetched {
+  Micros asked;
+  Micros answered;
+  Word subject;
+  Stamp stamp;
+  Word checksum;
+  Stamp newer;
+};
+
 // A supervisor writes the last three.
 struct Resident {
   Role role;
@@ -200,6 +243,7 @@ struct Offset {
 using Entry =
     std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming, Told,
                  Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive, LoadEnded, Closed,
-                 Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused>;
+                 Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, HoldCalled,
+                 KeeperNamed, BestKept, Publishing, Published, Copied, Fetched>;
 
 }  // namespace hearsay::chaos

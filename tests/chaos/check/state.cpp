@@ -1,0 +1,148 @@
+// Keepers must have held what they are named for, and fetches must return what was published.
+#include <algorithm>
+
+#include "check/history.hpp"
+
+namespace hearsay::chaos {
+namespace {
+
+// For a claim to reach every machine, or a silent keeper's place to be filled.
+constexpr Micros kClaimSpreadTime = 2 * kSecond;
+constexpr std::size_t kMachinesWithCopies = 3;
+
+class StateCheck {
+ public:
+  StateCheck(const History& history, Findings& findings) : history_(history), findings_(findings) {
+    for_each_life([&](const Life& life) {
+      machines_.insert(life.summary.machine);
+      for (const HoldCalled& hold : life.holds) holds_[hold.subject][&life].push_back(hold);
+      if (life.summary.earlier_outcomes_lost != 0) boots_.push_back(&life);
+    });
+  }
+
+  void run() {
+    for_each_life([&](const Life& life) {
+      for (const KeeperNamed& named : life.keepers) check_keeper(life, named);
+      for (const BestKept& answer : life.best_kept) check_best(life, answer);
+      for (const Fetched& fetched : life.fetched) {
+        check_version(life, fetched);
+        for (const Life* subject : history_.lives_of(fetched.subject))
+          check_not_older(life, fetched, *subject);
+      }
+    });
+  }
+
+ private:
+  template <class Visit>
+  void for_each_life(Visit visit) const {
+    for (const auto& [worker, lives] : history_.workers()) {
+      for (const Life* life : lives) visit(*life);
+    }
+  }
+
+  [[nodiscard]] Span convert(Micros time, const Life& from, const Life& to) const {
+    return history_.clocks().convert(time, from.summary.machine, to.summary.machine);
+  }
+
+  void check_keeper(const Life& asker, const KeeperNamed& named) {
+    if (history_.lost(named.keeper, named.incarnation)) return;
+    const Life* keeper = history_.find(named.keeper, named.incarnation);
+    const bool held = keeper != nullptr && std::ranges::count(holds_[named.subject][keeper],
+                                                              named.stamp, &HoldCalled::stamp) != 0;
+    findings_.expect(held, Rule::keeper_held, "worker {} was told that {} ({}) keeps {} of {}",
+                     asker.summary.worker, named.keeper, named.incarnation, named.stamp,
+                     named.subject);
+  }
+
+  // The best keeper has at least what any active one has held throughout the last while.
+  void check_best(const Life& asker, const BestKept& answer) {
+    const Micros since = answer.asked - kClaimSpreadTime;
+    for (const auto& [keeper, holds] : holds_[answer.subject]) {
+      const Span span{convert(since, asker, *keeper).from,
+                      convert(answer.answered, asker, *keeper).to};
+      const auto later = std::ranges::upper_bound(holds, span.from, {}, &HoldCalled::time);
+      const auto covers = [&](const Span& one) {
+        return one.from <= span.from && one.to >= span.to;
+      };
+      if (later == holds.begin() || std::ranges::none_of(keeper->active, covers) ||
+          !history_.sound(since, asker.summary.worker, keeper->summary.worker)) {
+        continue;
+      }
+      Stamp least = later[-1].stamp;
+      for (auto next = later; next != holds.end() && next->time <= span.to; ++next)
+        least = std::min(least, next->stamp);
+      findings_.expect(answer.stamp >= least, Rule::keepers_keep_up,
+                       "worker {} was told at {} that the best kept of {} is {}, and {} kept {}",
+                       asker.summary.worker, answer.answered, answer.subject, answer.stamp,
+                       keeper->summary.worker, least);
+    }
+  }
+
+  void check_version(const Life& asker, const Fetched& fetched) {
+    if (!fetched.stamp.known() || history_.lost(fetched.subject, fetched.stamp.incarnation)) return;
+    bool is_whole = false;
+    if (const Life* subject = history_.find(fetched.subject, fetched.stamp.incarnation)) {
+      const auto version =
+          std::ranges::lower_bound(subject->published, fetched.stamp, {}, &Published::stamp);
+      // It may have been killed in the call.
+      is_whole = version == subject->published.end()
+                     ? fetched.checksum == subject->summary.checksum_being_published
+                     : version->stamp == fetched.stamp && version->checksum == fetched.checksum;
+    }
+    findings_.expect(is_whole && (!fetched.newer.known() || fetched.newer > fetched.stamp),
+                     Rule::fetched_was_published,
+                     "worker {} fetched {} of {}, with {} out of reach", asker.summary.worker,
+                     fetched.stamp, fetched.subject, fetched.newer);
+  }
+
+  // Machines that have come back without their memory since then, on that life's clock.
+  [[nodiscard]] std::size_t reboots_since(Micros time, const Life& life) const {
+    std::set<Word> rebooted;
+    for (const Life* first : boots_) {
+      if (first->active.front().to >= convert(time, life, *first).from &&
+          (first != history_.lives_of(first->summary.worker).front() ||
+           history_.lost(first->summary.worker))) {
+        rebooted.insert(first->summary.machine);
+      }
+    }
+    return rebooted.size();
+  }
+
+  void check_not_older(const Life& asker, const Fetched& fetched, const Life& subject) {
+    if (!history_.sound(fetched.asked, asker.summary.worker, fetched.subject)) return;
+    const Micros asked = convert(fetched.asked, asker, subject).from;
+    const auto next = std::ranges::lower_bound(subject.published, asked, {}, &Published::time);
+    if (next != subject.published.begin() &&
+        history_.sound(next[-1].time, asker.summary.worker, fetched.subject)) {
+      findings_.expect(fetched.stamp >= next[-1].stamp, Rule::fetch_is_the_newest,
+                       "worker {} fetched {} of {} from {}, after {} was published",
+                       asker.summary.worker, fetched.stamp, fetched.subject, fetched.asked,
+                       next[-1].stamp);
+    }
+    const auto after = std::ranges::lower_bound(subject.copied, asked, {}, &Copied::time);
+    if (after == subject.copied.begin() || !history_.circumstances().exempt_workers.empty()) return;
+    const Stamp copied = after[-1].stamp;
+    const auto version = std::ranges::lower_bound(subject.published, copied, {}, &Published::stamp);
+    if (version == subject.published.end() ||
+        reboots_since(version->time, subject) >= std::min(kMachinesWithCopies, machines_.size())) {
+      return;
+    }
+    findings_.expect(fetched.stamp >= copied, Rule::copied_state_survives,
+                     "worker {} fetched {} of {} from {}, though {} had its copies",
+                     asker.summary.worker, fetched.stamp, fetched.subject, fetched.asked, copied);
+  }
+
+  const History& history_;
+  Findings& findings_;
+  std::set<Word> machines_;
+  std::vector<const Life*> boots_;  // The first lives since their machines booted.
+  std::map<Word, std::map<const Life*, std::vector<HoldCalled>>> holds_;  // By subject.
+};
+
+}  // namespace
+
+void check_state(const History& history, Findings& findings) {
+  StateCheck(history, findings).run();
+}
+
+}  // namespace hearsay::chaos

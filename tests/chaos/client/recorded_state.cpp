@@ -1,0 +1,73 @@
+// What a recorded worker holds, publishes and fetches.
+#include <xxhash.h>
+
+#include "client/recorded_worker.hpp"
+
+namespace hearsay::chaos {
+namespace {
+
+// Snapshots of the watched workers are taken once in this many fetches.
+constexpr std::uint64_t kSnapshotOneIn = 16;
+
+Word checksum_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+}  // namespace
+
+Result<> RecordedWorker::hold(WorkerId subject, Stamp stamp) {
+  note(HoldCalled{wall_now(), subject, stamp});
+  return worker_->hold(subject, stamp);
+}
+
+void RecordedWorker::ask_keepers(WorkerId subject) {
+  const Micros asked = wall_now();
+  const Freshest answer = worker_->freshest(subject);
+  const Micros answered = wall_now();
+  const bool in_order = std::ranges::is_sorted(answer.keepers, std::greater(), &Holder::stamp);
+  note(Formed{Query::holder, subject, in_order ? 1U : 0U});
+  for (const Holder& keeper : answer.keepers) {
+    note(KeeperNamed{subject, keeper.worker, keeper.incarnation, keeper.stamp});
+    note_claim({answered, Query::unattributed, subject, keeper.stamp});
+  }
+  if (answer.coverage.reliable)
+    note(BestKept{asked, answered, subject,
+                  answer.keepers.empty() ? Stamp{} : answer.keepers[0].stamp});
+}
+
+Result<> RecordedWorker::publish(std::size_t bytes) {
+  if (awaited_version_.known() && worker_->wait_for_copies(awaited_version_, {}))
+    note(Copied{wall_now(), std::exchange(awaited_version_, {})});
+  payload_.clear();
+  while (payload_.size() < bytes) payload_.fixed(random_());
+  payload_.truncate(bytes);
+  note(Publishing{checksum_of(payload_.bytes())});
+  note(Calling{Call::tick});
+  const Result<Stamp> version = worker_->publish(payload_.bytes());
+  if (version) {
+    note(Published{wall_now(), *version, checksum_of(payload_.bytes())});
+    note_own_event(true);
+    if (!awaited_version_.known()) awaited_version_ = *version;
+  }
+  note(Returned{version ? 0 : static_cast<Word>(version.error().code)});
+  return version.map([](Stamp) {});
+}
+
+void RecordedWorker::advance_fetch(Queries& asker, std::span<const WorkerId> subjects) {
+  if (!fetch_) {
+    if (random_() % kSnapshotOneIn != 0)
+      subjects = subjects.subspan(random_() % subjects.size(), 1);
+    fetch_began_ = wall_now();
+    fetch_ = asker.snapshot(kNever, {.workers = subjects}).value_or(nullptr);
+  }
+  while (fetch_) {
+    const Result<std::optional<State>> next = fetch_->next({});
+    if (!next && next.error().code == Errc::timed_out) return;
+    if (!next || !*next) return fetch_.reset();
+    const State& state = **next;
+    note(Fetched{fetch_began_, wall_now(), state.worker, state.stamp, checksum_of(state.bytes),
+                 state.newer});
+    if (&asker == worker_.get())
+      note_claim({wall_now(), Query::unattributed, state.worker, state.stamp});
+  }
+}
+
+}  // namespace hearsay::chaos
