@@ -54,8 +54,8 @@ class ScriptedPeer : public testing::Test {
 
   // The two ends share a clock.
   void say(const Buffer& records) {
-    const Buffer frame =
-        record(3, host.now, Time{0}, Time{0}, Var{host.written[kLink].size()}, Var{0});
+    const Buffer frame = record(3, host.now, Time{0}, Time{0}, Var{host.written[kLink].size()},
+                                Var{0}, Time{0}, U8{0});
     host.node->on_bytes(kLink, fields(frame, records).bytes(), host.now);
     host.step();
   }

@@ -29,6 +29,34 @@ class Overload : public testing::Test {
   std::unique_ptr<Load> load;
 };
 
+TEST_F(Overload, ALinkThatManyShareIsKeptFullAndNothingFails) {
+  constexpr std::int64_t kRate = 2'500'000;
+  start(26, 26, {});
+  rig->network.divide([](const Station& station) { return station.index < 13; },
+                      Bottleneck(kRate, 50 * kMillisecond));
+  const auto flow = [](std::int64_t percent) {
+    return Load::Flow{{0, 13}, {13, 26}, 1000, kRate / 13'000 * percent / 100};
+  };
+  load->run({flow(20)}, 2 * kSecond);
+  EXPECT_EQ(load->run({flow(200)}, 4 * kSecond).failed, 0);
+  const Load::Result heavy = load->run({flow(200)}, 4 * kSecond);
+  expect_shared(heavy, flow(200), 3);
+  EXPECT_GT(heavy.received * 1000, 4 * kRate / 2);
+  EXPECT_EQ(load->run({flow(20)}, 30 * kSecond).failed, 0);
+  EXPECT_LT(load->run({flow(20)}, kSecond).wait_at(99), 50 * kMillisecond);
+}
+
+TEST_F(Overload, AgentsThatAreShortOfCpuFailNothing) {
+  start(20, 40, small_settings());
+  for (Computer& computer : rig->computers) computer.processor.thousandths = 4;
+  const Load::Flow flow{{0, 40}, {0, 40}, 200, 1000};
+  const Load::Result heavy = load->run({flow}, 8 * kSecond, 5 * kMillisecond);
+  EXPECT_GT(heavy.refused, 0);
+  expect_shared(heavy, flow, 3);
+  EXPECT_EQ(load->run({}, 8 * kSecond, 5 * kMillisecond).failed, 0);
+  EXPECT_EQ(load->total(&Metrics::outcomes_delivered), heavy.sent);
+}
+
 TEST_F(Overload, SendersOfTheLargestMessagesTakeTurns) {
   start(9, 9, {.max_message_bytes = 8 << 20, .worker_memory = 64 << 20});
   const Load::Flow flow{{1, 9}, {0, 1}, 8 << 20};
@@ -53,9 +81,12 @@ TEST_F(Overload, ManySendersToASmallQueueSendFewMessagesTwice) {
   settings.spill_quota = 0;
   start(8, 120, settings);
   const Load::Flow flow{{1, 120}, {0, 1}, 100};
-  const Load::Result result = load->run({flow}, kSecond);
-  expect_shared(result, flow, 3);
-  EXPECT_LT(load->total(&Metrics::messages_resent), result.received / 20);
+  // At first each sends a few KB without a grant.
+  load->run({flow}, kSecond / 2);
+  const std::uint64_t at_first = load->total(&Metrics::messages_resent);
+  EXPECT_LT(at_first, 120 * 32);
+  expect_shared(load->run({flow}, kSecond), flow, 3);
+  EXPECT_EQ(load->total(&Metrics::messages_resent), at_first);
 }
 
 TEST_F(Overload, RoomThatADeadMachineWasGrantedGoesToOthers) {

@@ -22,8 +22,8 @@ void phase(Load& load, std::string_view name, const std::vector<Load::Flow>& flo
   const auto [least, most] =
       std::ranges::minmax(std::span(result.received_from).subspan(first, end - first));
   fmt::print(
-      "{:6} sent {} received {} ({} to {} each) failed {}; ms: p50 {} p99 {} silence {}; "
-      "KB {} segments resent {} messages resent {} links opened {} relayed {} spilled {}\n",
+      "{:6} sent {} got {} ({}-{} each) failed {}; ms: p50 {} p99 {} silence {}; KB {}; "
+      "resent: segments {} messages {}; dials {} relayed {} spilled {}\n",
       name, result.sent, result.received, least, most, result.failed,
       result.wait_at(50) / kMillisecond, result.wait_at(99) / kMillisecond,
       result.longest_silence / kMillisecond, rise[0] / 1000, rise[1], rise[2], rise[3], rise[4],

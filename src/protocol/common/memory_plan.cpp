@@ -35,10 +35,12 @@ std::size_t least_matrix_bytes(std::size_t columns) {
 // `scale` is 1 for the smallest send buffer, and up to 5.
 Geometry geometry_for(const Settings& settings, std::size_t scale, std::size_t matrix_bytes) {
   const std::size_t largest = letter_bytes(settings.max_message_bytes);
+  // All of a worker's senders together get a ringful in each round trip.
+  const std::size_t least_ring = std::min<std::size_t>(settings.agent_memory / 4096, 256 * kKiB);
   const std::size_t blocks = send_blocks_for(settings.max_message_bytes);
   return {.send_blocks = static_cast<std::uint32_t>((blocks * scale + blocks / 4 + 127) / 64 * 64),
           // A letter never wraps, so twice the largest always has room for one.
-          .inbox_bytes = pages(2 * largest + 4096),
+          .inbox_bytes = pages(std::max(2 * largest + 4096, least_ring)),
           .overflow_bytes = pages(largest + largest / 2),
           .matrix_bytes = pages(matrix_bytes),
           .max_message_bytes = static_cast<std::uint32_t>(settings.max_message_bytes),
@@ -228,6 +230,7 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
                                               costs, columns);
   used.state = costs.state().geometry();
   plan.geometry = fixed != nullptr ? *fixed : used;
+  used.inbox_bytes = plan.geometry.inbox_bytes;
   used.send_blocks = std::min(used.send_blocks, plan.geometry.send_blocks);
   used.matrix_bytes = std::min(used.matrix_bytes, plan.geometry.matrix_bytes);
 

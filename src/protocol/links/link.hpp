@@ -5,6 +5,7 @@
 
 #include "knowledge/difference.hpp"
 #include "protocol/common/context.hpp"
+#include "protocol/links/link_window.hpp"
 #include "protocol/links/segment_queue.hpp"
 
 namespace hearsay {
@@ -55,9 +56,13 @@ class LinkHealth {
   // After a gap of this agent's own, the peer is not to blame.
   void forgive(Time now);
 
-  [[nodiscard]] Time silent_for(Time now) const { return now - progress_at_; }
+  // Of any silence, so much is put down to congestion.
+  void excuse(Time span) { excused_ = span; }
+
+  [[nodiscard]] Time silent_for(Time now) const { return now - progress_at_ - excused_; }
   [[nodiscard]] LinkState state(Time now, Time answer_within) const;
   [[nodiscard]] std::uint64_t sent() const { return sent_; }
+  [[nodiscard]] std::uint64_t unread() const { return sent_ - std::min(sent_, peer_read_); }
   // How long the peer usually takes to answer.
   [[nodiscard]] Time answer_time() const { return answer_time_; }
 
@@ -68,6 +73,7 @@ class LinkHealth {
   std::uint64_t last_awaited_ = 0;
   Time waiting_since_ = 0;
   Time progress_at_ = 0;
+  Time excused_ = 0;
   Time answer_time_ = 10 * kMillisecond;
 };
 
@@ -77,6 +83,7 @@ struct Link {
   Link(LinkId link_id, Context& context)
       : id(link_id),
         since(context.now),
+        window(context.tuning.network.links),
         row_writer(context.snapshots),
         row_reader(context.snapshots),
         report_writer(context.snapshots),
@@ -106,8 +113,10 @@ struct Link {
   std::uint64_t bytes_read = 0;
   LinkClock clock;
   LinkHealth health;
-  Time doubted_at = 0;  // When it was last down, or did badly soon after being down or new.
-  Time used_at = 0;     // When it last brought a segment, or was `direct`.
+  LinkWindow window;
+  bool peer_presses = false;  // Its window is filling, so it needs answers at once.
+  Time doubted_at = 0;        // When it was last down, or did badly soon after being down or new.
+  Time used_at = 0;           // When it last brought a segment, or was `direct`.
   Time peer_clock_shift = 0;
   Time peer_cycle = 0;  // Of its slots, or 0 if it has CPU to spare.
 

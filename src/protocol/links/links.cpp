@@ -67,6 +67,7 @@ void Links::on_closed(LinkId id) {
 }
 
 void Links::reap() {
+  turn_at_ = context_.now;
   if (!std::exchange(changed_, false)) return;
   std::vector<Link*> current;
   std::ranges::copy_if(by_machine_, std::back_inserter(current), [](Link* link) { return link; });
@@ -170,14 +171,23 @@ void Links::handle_frame(Link& link, Reader& in) {
   const Time shift = take_time(in);
   const std::uint64_t peer_read = in.varint();
   const Time cycle = in.below<Time>(1 << 20) * kMicrosecond;
+  const Time echo = take_time(in);
+  const bool presses = in.below(2) != 0;
   if (!in.ok()) return;
   ++context_.metrics.frames_received;
   link.clock.observe(sent_at, context_.now);
   link.clock.learn_peer_bound(peer_bound);
   link.peer_clock_shift = shift;
   link.peer_cycle = cycle;
+  link.peer_presses = presses;
+  link.window.note_frame(sent_at, turn_at_);
+  const std::uint64_t unread = link.health.unread();
   link.health.note_peer_read(peer_read, context_.now);
   link.small.note_read(peer_read);
+  if (link.health.unread() == unread) return;
+  if (echo != 0) link.window.note_echo(echo, link.clock.least_round_trip(), turn_at_, context_.now);
+  link.window.note_in_flight(link.health.unread());
+  if (link.queued() != 0 && link.window.room() != 0) link.send_by(context_.now);
 }
 
 void Links::handle(Link& link, Record type, Reader& in) {
@@ -244,7 +254,13 @@ void Links::on_reload() {
 
 void Links::tick() {
   const Time now = context_.now;
+  congested_ = std::ranges::any_of(
+      neighbours_, [&](const Link* link) { return link->window.is_congested(now); });
   for (const auto& [id, link] : links_) {
+    // A new link has had no time to show whether it shares the others' trouble.
+    const bool excused =
+        link->window.is_congested(now) || (congested_ && now - link->since < 2 * kSecond);
+    link->health.excuse(excused ? context_.tuning.network.links.congested_patience : 0);
     const Time age = now - std::max(link->since, context_.awake_since);
     if (link->stage != Link::Stage::open) {
       if (age > kStageTimeout) close(*link);
@@ -273,17 +289,23 @@ std::size_t Links::send_frame(Link& link) {
   if (link.congested) return 0;
   if (link.stage == Link::Stage::open && !link.errand) listener_.on_frame(link);
 
+  // Bulk gets a segment into every frame that has any, so that neither kind starves the other.
+  const std::size_t room = link.window.room();
+  const std::size_t small = whole_records(link.small.unsent(), std::min(room, kSmallPerFrame));
+  const std::size_t bulk = whole_records(
+      link.bulk.bytes(), room == 0 ? 0 : std::min(room - std::min(small, room - 1), kBulkPerFrame));
   put_record(preface_, Record::frame, [&] {
     preface_.fixed(context_.now);
     preface_.fixed(link.clock.bound());
     preface_.fixed(context_.clock_shift);
     preface_.varint(link.bytes_read);
     preface_.varint(context_.cpu.has_spare() ? 0 : context_.cpu.cycle() / kMicrosecond);
+    preface_.fixed(link.clock.is_known() ? link.window.echo(context_.now) : 0);
+    preface_.byte(link.window.presses(small + bulk) ? 1 : 0);
   });
-  const std::size_t small = whole_records(link.small.unsent(), kSmallPerFrame);
-  const std::size_t bulk = whole_records(link.bulk.bytes(), kBulkPerFrame);
   const std::size_t size = preface_.size() + link.control.size() + small + bulk;
   link.health.note_sent(size, small + bulk != 0, context_.now);
+  link.window.note_in_flight(link.health.unread());
   write(link, preface_, preface_.size());
   write(link, link.control, link.control.size());
   write(link, link.small.unsent().first(small));
@@ -293,7 +315,7 @@ std::size_t Links::send_frame(Link& link) {
 
   ++context_.metrics.frames_sent;
   link.sent_at = context_.now;
-  link.due = link.queued() == 0 ? kEndOfTime : context_.now;
+  link.due = link.queued() == 0 || link.window.room() == 0 ? kEndOfTime : context_.now;
   return size;
 }
 

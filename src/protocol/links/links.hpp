@@ -51,6 +51,8 @@ class Links {
   // The places in `neighbours` of those along this dimension.
   [[nodiscard]] std::uint64_t along(unsigned dimension) const { return along_[dimension]; }
   [[nodiscard]] std::uint64_t neighbours_version() const { return neighbours_version_; }
+  // Whether some link is. More connections would then only lose more packets.
+  [[nodiscard]] bool any_congested() const { return congested_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
 
  private:
@@ -75,6 +77,8 @@ class Links {
   std::uint64_t neighbours_version_ = 0;
   std::size_t neighbour_count_ = 0;
   bool changed_ = false;
+  bool congested_ = false;
+  Time turn_at_ = 0;  // What is read now came at some time since.
   Buffer preface_;
 };
 

@@ -110,10 +110,11 @@ Link* Relay::choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t 
   return pick(places, header.destination);
 }
 
-Link* Relay::exit_for(MachineId machine, bool bulk, MachineId avoid) const {
+Link* Relay::exit_for(MachineId machine, bool bulk, MachineId avoid, bool can_wait) const {
   SegmentHeader header{.destination = machine};
   Link* link = choose(header, 0, bit_of_link_to(avoid));
-  return link != nullptr && has_room(*link, bulk, kOwnLimit) ? link : nullptr;
+  return link != nullptr && has_room(*link, bulk, can_wait ? kOwnLimit : kRelayedLimit) ? link
+                                                                                        : nullptr;
 }
 
 void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
@@ -126,7 +127,7 @@ void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
   });
   queue.prefetch_end();
   if ((header.flags & SegmentHeader::kNeedsMachineRow) != 0) link.needs_machine_row = true;
-  link.send_by(context_.now);
+  if (link.window.room() != 0) link.send_by(context_.now);
 }
 
 bool Relay::pass_on(Link* onward, SegmentHeader header, Bytes rest) {
@@ -145,7 +146,8 @@ bool Relay::on_segment(Link& link, Reader& in) {
   if (std::max(header.source, header.destination) >= kMaxMachines) in.fail();
   if (!in.ok()) return false;
   // A neighbour hears back in good time, so that it can tell quickly when it does not.
-  link.send_by(context_.now + context_.tuning.network.routes.answer_within);
+  link.send_by(context_.now +
+               (link.peer_presses ? 0 : context_.tuning.network.routes.answer_within));
   link.used_at = context_.now;
   if (header.destination == context_.self) return header.source != context_.self;
   Link* onward = choose(header, link.bit, 0);

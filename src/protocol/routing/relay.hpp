@@ -35,8 +35,9 @@ class Relay {
       : context_(context), links_(links), routes_(routes), pacer_(pacer) {}
 
   // The first link to that machine, if it has room for a segment of this machine's own. It does not
-  // lead to `avoid` if another is as good.
-  [[nodiscard]] Link* exit_for(MachineId machine, bool bulk, MachineId avoid = kMaxMachines) const;
+  // lead to `avoid` if another is as good. Unless the segment `can_wait`, it may take as much room
+  // as a relayed one, so that those never keep a session from the link altogether.
+  [[nodiscard]] Link* exit_for(MachineId machine, bool bulk, MachineId avoid, bool can_wait) const;
   // Queues a segment whose body is `head` and then `data`.
   void send(Link& link, SegmentHeader header, Bytes head, Bytes data);
 

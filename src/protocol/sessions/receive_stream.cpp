@@ -15,7 +15,9 @@ void ReceiveStream::note_arrival(const Piece& piece, Time now, const SharedTimin
   wanted_ = std::max(wanted_, piece.wanted);
   const bool at_once = piece.urgency == Urgency::at_once;
   if (at_once && piece.offset + piece.data.size() <= received_) repeated_ = true;
-  ack_by(at_once ? now : now + timing.ack_delay(piece.urgency == Urgency::lazy));
+  // The sender waits only a little longer for a piece that it was told is missing.
+  const bool was_missed = reported_gap_ && piece.offset <= received_;
+  ack_by(at_once || was_missed ? now : now + timing.ack_delay(piece.urgency == Urgency::lazy));
 }
 
 bool ReceiveStream::add_range(Range range) {
@@ -65,6 +67,7 @@ Acknowledgement ReceiveStream::take_ack(Time now, std::size_t allowance, Buffer&
   if (arrived_at_ != kEndOfTime) ack.echo = {timestamp_, now - arrived_at_};
   arrived_at_ = ack_due_ = kEndOfTime;
   repeated_ = false;
+  reported_gap_ = !ranges_.empty();
   return ack;
 }
 

@@ -101,6 +101,7 @@ class ReceiveStream {
   std::uint32_t timestamp_ = 0;
   MachineId via_ = kMaxMachines;
   bool repeated_ = false;
+  bool reported_gap_ = false;
   Buffer held_;                // The stream from `start_` on, with gaps.
   std::vector<Range> ranges_;  // What it holds past `received_`, in order.
 };

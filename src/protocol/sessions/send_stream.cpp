@@ -164,7 +164,14 @@ void SendStream::on_ack(const Acknowledgement& ack, Time now, SharedTiming& timi
   if (ack.echo) note_echo(*ack.echo, now, timing);
   if (!advanced && !ack.echo) return;
   overdue_ = false;
-  timeout_at_ = out.empty() ? kEndOfTime : now + timeout(timing);
+  if (out.empty()) {
+    timeout_at_ = kEndOfTime;
+  } else if (ack.ranges.empty() || flight_.empty()) {
+    timeout_at_ = now + timeout(timing);
+  } else {
+    // What is still missing by then was not just late.
+    timeout_at_ = std::max(now, flight_.front().at + round_trip()) + reorder_time(timing);
+  }
 }
 
 bool SendStream::update(Time now, const SharedTiming& timing) {

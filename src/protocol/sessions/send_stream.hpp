@@ -35,6 +35,8 @@ class SendStream {
   [[nodiscard]] bool has_piece() const {
     return owes_probe_ || (in_flight_ < window_.bytes() && next_offset() < std::min(end(), limit_));
   }
+  // Whether the peer will hear from this stream even if the next piece is held back.
+  [[nodiscard]] bool can_wait() const { return in_flight_ != 0 && !owes_probe_; }
   // The first hop that the next piece should not take, or `kMaxMachines`.
   [[nodiscard]] MachineId way_to_avoid() const;
   // There must be one. It leaves through the neighbour `via`.

@@ -134,16 +134,13 @@ bool Sessions::transmit(Peer& peer, std::size_t lane_index) {
   Session& session = *peer.session;
   Lane& lane = session.lane(lane_index);
   while (lane.has_piece() || lane.in.next_due() <= now) {
-    // A probe takes the same queues as the data that it asks about.
-    bool bulk = lane_index == 1 && lane.has_piece();
-    bool has_piece = lane.has_piece();
+    const bool owes_ack = lane.in.next_due() <= now;
+    // An acknowledgement must not wait behind bulk. A probe must not pass what it asks about.
+    const bool has_piece = lane.has_piece() && !(lane_index == 1 && owes_ack);
+    const bool bulk = lane_index == 1 && has_piece;
     Link* link = relay_.exit_for(session.peer, bulk,
-                                 has_piece ? lane.way_to_avoid() : lane.in.way_to_avoid());
-    // An acknowledgement must not wait behind bulk.
-    if (bulk && lane.in.next_due() <= now) {
-      bulk = has_piece = false;
-      link = relay_.exit_for(session.peer, false, lane.in.way_to_avoid());
-    }
+                                 has_piece ? lane.way_to_avoid() : lane.in.way_to_avoid(),
+                                 !owes_ack && lane.can_wait());
     if (link == nullptr) return false;
     const Segment segment{
         .tag = peer.send_tag,

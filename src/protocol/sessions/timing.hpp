@@ -37,6 +37,10 @@ class RoundTrip {
   void note(Time sample) {
     // A segment that sat out a cut or a pause says little about the next.
     sample = std::min(sample, 2 * smoothed_ + 100 * kMillisecond);
+    if (smoothed_ == kUnsampled) {
+      smoothed_ = sample;
+      deviation_ = sample / 2;
+    }
     deviation_ += (std::abs(sample - smoothed_) - deviation_) / 4;
     smoothed_ += (sample - smoothed_) / 8;
   }
@@ -44,7 +48,9 @@ class RoundTrip {
   [[nodiscard]] Time deviation() const { return deviation_; }
 
  private:
-  Time smoothed_ = 30 * kMillisecond;
+  static constexpr Time kUnsampled = 30 * kMillisecond;
+
+  Time smoothed_ = kUnsampled;
   Time deviation_ = 10 * kMillisecond;
 };
 

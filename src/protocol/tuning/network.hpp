@@ -65,6 +65,21 @@ struct ShapeTuning {
   std::size_t largest_cube = 216;
 };
 
+// The bytes that a link may have sent and its peer not read.
+struct LinkTuning {
+  std::size_t first_window = 64 << 10;
+  std::size_t least_window = 2 << 10;
+  std::size_t most_window = 8 << 20;
+  // The window shrinks once frames wait longer than this in the kernel and the network.
+  // It is above a router's usual queue, so that the link still gets its share beside other TCP.
+  Time queueing_target = 100 * kMillisecond;
+  // A link whose frames keep waiting this long is congested, and counts as such for a while. TCP
+  // then loses packets and stalls, so it may be silent for this much longer before it is given up.
+  Time standing_queue = 10 * kMillisecond;
+  Time congestion_memory = 5 * kSecond;
+  Time congested_patience = 3 * kSecond;
+};
+
 struct RouteTuning {
   // Whether a segment takes whichever of its dimensions sends next, or the lowest.
   bool rotate = true;
@@ -85,6 +100,7 @@ struct NetworkTuning {
   CpuTuning cpu;
   PaceTuning pace;
   ShapeTuning shape;
+  LinkTuning links;
   RouteTuning routes;
 };
 

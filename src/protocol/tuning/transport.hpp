@@ -32,8 +32,8 @@ struct TransportTuning {
   // Probes of a machine that does not answer come at least this often.
   Time longest_backoff = 800 * kMillisecond;
 
-  // A channel may have one message and this much more in flight without a grant of room, or a
-  // 64th of an inbox's ring if that is less.
+  // A channel may have one message and this much more in flight without a grant of room, or an
+  // eighth of an inbox's ring if that is less.
   std::size_t ungranted_bytes = 32 << 10;
   // Granted room that is not used within this time and four round trips goes to others.
   Time room_lease = 100 * kMillisecond;

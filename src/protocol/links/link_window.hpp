@@ -1,0 +1,59 @@
+// Bounds what a link has under way. The queues of the kernel and the network cannot be reordered,
+// so they are kept short, and segments wait where signs of life can pass them.
+#pragma once
+
+#include "protocol/common/delay_window.hpp"
+#include "protocol/tuning/network.hpp"
+
+namespace hearsay {
+
+// It follows the round trip of frames, less the time that they may have spent waiting for either
+// agent. So a slow network shrinks it, and a slow or sleeping agent does not.
+class LinkWindow {
+ public:
+  explicit LinkWindow(const LinkTuning& tuning) : tuning_(tuning), window_(tuning.first_window) {}
+
+  // For segments, in the next frame.
+  [[nodiscard]] std::size_t room() const {
+    return window_.bytes() - std::min(window_.bytes(), in_flight_);
+  }
+  // Whether the peer must answer at once, if so many more bytes are sent.
+  [[nodiscard]] bool presses(std::size_t more) const {
+    return in_flight_ + more >= window_.bytes() / 2;
+  }
+  void note_in_flight(std::size_t bytes) {
+    in_flight_ = bytes;
+    window_.note_in_flight(bytes);
+  }
+
+  // The peer's frame of that time is read, having come at some instant since `looked_at`.
+  void note_frame(Time sent_at, Time looked_at) { echo_shift_ = sent_at - looked_at; }
+  // That time, plus as long as this agent may have had the frame.
+  [[nodiscard]] Time echo(Time now) const { return now + echo_shift_; }
+  // `path` is the least round trip that the link has ever had.
+  void note_echo(Time echo, Time path, Time looked_at, Time now) {
+    const Time round_trip = std::clamp(looked_at - echo, kMicrosecond, 60 * kSecond);
+    path = std::min(path, kSecond);
+    window_.on_sample(std::min(echo, now), round_trip, now,
+                      {tuning_.least_window, tuning_.first_window, tuning_.most_window,
+                       path * 3 / 2 + tuning_.queueing_target, 0});
+    // Frames that sat out a cut all come together, and must not pass for a standing queue.
+    if (now - sampled_at_ < 10 * kMillisecond) return;
+    sampled_at_ = now;
+    queueing_ += (std::min(round_trip - path * 3 / 2, 3 * tuning_.standing_queue) - queueing_) / 8;
+    if (queueing_ > tuning_.standing_queue) congested_until_ = now + tuning_.congestion_memory;
+  }
+  // Whether frames have lately kept waiting in the network.
+  [[nodiscard]] bool is_congested(Time now) const { return now < congested_until_; }
+
+ private:
+  const LinkTuning& tuning_;
+  DelayWindow window_;
+  std::size_t in_flight_ = 0;
+  Time echo_shift_ = 0;
+  Time queueing_ = 0;
+  Time sampled_at_ = 0;
+  Time congested_until_ = 0;
+};
+
+}  // namespace hearsay
