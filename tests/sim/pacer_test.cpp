@@ -24,6 +24,7 @@ class Pacing : public testing::Test {
         const double own = seconds_in(frames * frame_cost) / seconds_in(context->now - sampled_at);
         last = {
             .cores = cores, .busy = std::min(cores, others + own), .stolen = stolen, .own = own};
+        context->cpu.note_lateness(stall);
         context->cpu.note_sample(last, cap, context->now);
         sampled_at = context->now;
         frames = 0;
@@ -45,6 +46,7 @@ class Pacing : public testing::Test {
   CpuSample last;
   double cap = 0;
   double stolen = 0;
+  Time stall = 0;  // One for each sample.
   double waiting = 0;
   Time frames = 0;
   Time sampled_at = 0;
@@ -77,11 +79,15 @@ TEST_F(Pacing, SpareCoresBuyTheShortestSlotsUntilOthersWantThem) {
 TEST_F(Pacing, DearFramesStopShortOfTheLimit) {
   run(5 * kSecond, 40'000, 4, 0.5, 120 * kMicrosecond);
   EXPECT_EQ(slot(), 400 * kMicrosecond);
-  EXPECT_LT(last.busy, 0.62 * 4);
+  EXPECT_LT(last.busy, CpuTuning().busy_share * 4);
 }
 
-TEST_F(Pacing, StolenTimeLengthensSlots) {
-  stolen = 0.6;
+TEST_F(Pacing, StolenTimeLengthensSlotsOnceItComesInStalls) {
+  run(5 * kSecond, 40'000, 4, 0.5, 120 * kMicrosecond);
+  stolen = 0.8;
+  run(5 * kSecond, 40'000, 4, 0.5, 120 * kMicrosecond);
+  EXPECT_EQ(slot(), 400 * kMicrosecond);
+  stall = 30 * kMillisecond;
   run(5 * kSecond, 40'000, 4, 0.5, 120 * kMicrosecond);
   EXPECT_EQ(slot(), 800 * kMicrosecond);
 }

@@ -59,7 +59,6 @@ struct Context {
   Time clock_shift = 0;  // `now` plus this is the fleet's clock. Only speed depends on it.
   Identity identity;     // Its epoch is 0 until the witnesses have recorded one.
   Controller cpu{tuning.network.cpu};
-  Time slowdown = 1;  // The same as `cpu.stretch(Work::claims)`.
   Metrics metrics;
   std::optional<Error> failure;
 
@@ -74,11 +73,6 @@ struct Context {
   Row scratch_row{highs};
   Raised raised;
 
-  // 1 unless the machine is very short of CPU. Its neighbours then most likely are too, so waits
-  // for them are this much longer, and rows count this much more against their budgets.
-  [[nodiscard]] Time strain() const { return std::max<Time>(1, slowdown / 2); }
-  // How many times dearer work is that can be left undone.
-  [[nodiscard]] double scarcity() const { return static_cast<double>(slowdown * strain()); }
   [[nodiscard]] bool ready() const { return identity.epoch != 0; }
   // A peer's fleet file may be newer than this machine's, and what it knows must not be dropped.
   bool has_column(std::size_t worker) { return worker < columns || grow_columns(worker + 1); }

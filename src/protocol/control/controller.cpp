@@ -6,7 +6,6 @@ namespace hearsay {
 namespace {
 
 constexpr Time kMostPressure = 16;
-constexpr double kCheapestFrame = 5e-6;  // Seconds.
 constexpr double kFewestFrames = 50;
 
 Budget bucket_of(const CpuTuning::Bucket& bucket) { return {bucket.per_second, bucket.burst}; }
@@ -34,26 +33,26 @@ double Controller::affordable_frames() const {
 void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
   const Time elapsed = now - std::exchange(sampled_at_, now);
   const double rate = std::exchange(frames_, 0) / seconds_in(std::max(elapsed, kMillisecond));
-  const auto room_for = [&](double used, double limit) {
-    const double cost = std::min(used / std::max(rate, 1.0), seconds_in(tuning_.dearest_frame));
-    return std::max(rate + (limit - used) / std::max(cost, kCheapestFrame), kFewestFrames);
-  };
-
   cores_ = sample.cores;
-  if (sample.stolen > tuning_.stolen_share * cores_)
+  if (std::exchange(longest_stall_, 0) >= tuning_.throttling_stall &&
+      sample.stolen > tuning_.stolen_share * cores_) {
     throttled_until_ = now + tuning_.throttle_memory;
+  }
   const double share = now < throttled_until_ ? tuning_.throttled_busy_share : tuning_.busy_share;
-  const double limit = std::min(share * cores_, cores_ - 1);
-  const double used = sample.busy + sample.stolen;
+  const double limit = std::min(share * cores_, cores_ - 1) - share * sample.stolen;
+  const double cost =
+      std::max(sample.busy / std::max(rate, assured_frames()), seconds_in(tuning_.cheapest_frame));
+  const double room = std::max(rate + (limit - sample.busy) / cost, 0.0);
   // A sample is a few ticks of the kernel's clock, and so is noisy.
-  by_machine_ = (std::min(by_machine_, 4 * room_for(used, limit)) + room_for(used, limit)) / 2;
-  has_spare_ = by_machine_ > assured_frames();
-  by_cap_ = cap > 0 ? std::optional(room_for(sample.own, cap)) : std::nullopt;
-  if (by_cap_ && *by_cap_ < by_machine_) has_spare_ = sample.own < cap;
+  by_machine_ = (std::min(by_machine_, 2 * room) + room) / 2;
+  by_cap_ = std::nullopt;
+  if (cap > 0) by_cap_ = std::max(rate * cap / std::max(sample.own, cap / 64), kFewestFrames);
+  has_spare_ = by_machine_ > assured_frames() && (cap == 0 || sample.own < cap);
 }
 
 // One long stall says little, so each counts for only so much.
 void Controller::note_lateness(Time late) {
+  longest_stall_ = std::max(longest_stall_, late);
   if (late > 2 * kMillisecond) window_lateness_ += std::min(late, tuning_.lateness_window / 2);
 }
 

@@ -74,7 +74,8 @@ class Controller {
   Time cycle_ = 0;
 
   double cores_ = 1;
-  double frames_ = 0;  // Since the last sample.
+  double frames_ = 0;  // Since the last sample, as is the next.
+  Time longest_stall_ = 0;
   Time sampled_at_ = 0;
   Time throttled_until_ = 0;
   bool has_spare_ = false;

@@ -7,7 +7,7 @@ constexpr double kMostBurst = 32768;
 constexpr double kWakeUp = 0.5;  // In frames.
 // A frame this full could not have been saved by waiting.
 constexpr std::size_t kFullFrame = 48 << 10;
-constexpr Time kReviewAtOnce = 20 * kMillisecond;
+constexpr Time kReviewGap = 20 * kMillisecond;
 constexpr Time kCyclesPerTiming = 17;
 // A slower neighbour is still answered in good time.
 constexpr Time kLongestCourtesy = 10 * kMillisecond;
@@ -26,25 +26,31 @@ double Pacer::rate_at_once() const {
   return std::min(context_.cpu.affordable_frames(), tuning_.most_at_once);
 }
 
-double Pacer::per_second(std::uint64_t count) const {
-  return static_cast<double>(count) /
-         seconds_in(std::max(context_.now - window_.began, tuning_.shortest_slot));
+double Pacer::per_second(double count) const {
+  return count / seconds_in(std::max(context_.now - window_.began, tuning_.shortest_slot));
+}
+
+double Pacer::links_per_dimension() const {
+  return std::max(1.0, static_cast<double>(context_.topology.nominal_links()) / dimensions());
+}
+
+// If messages are for links at random, a link has something to send with the chance 1 - exp(-load).
+double Pacer::expected_frames(Time slot) const {
+  const double links = links_per_dimension() + static_cast<double>(direct_links_);
+  const double load = per_second(window_.departures) * seconds_in(slot) / links;
+  return (links * (1 - 1 / (1 + load + load * load / 2)) + kWakeUp) / seconds_in(slot);
 }
 
 Time Pacer::affordable_slot() const {
-  const double in_grid = static_cast<double>(context_.topology.nominal_links()) / dimensions();
-  const double links = std::max(1.0, in_grid + static_cast<double>(direct_links_));
-  const double demand = per_second(window_.departures);
+  // Real traffic is less even, and has other frames besides.
+  const double correction =
+      batching() ? std::clamp(per_second(window_.spent) / expected_frames(slot_), 0.25, 2.0) : 1;
+  const Controller& cpu = context_.cpu;
   Time slot = tuning_.shortest_slot;
-  for (; slot < tuning_.longest_slot; slot *= 2) {
-    const double seconds = seconds_in(slot);
-    // The chance that a link has something to send is about 1 - exp(-load).
-    const double load = demand * seconds / links;
-    const double frames = links * (1 - 1 / (1 + load + load * load / 2));
-    if (frames + kWakeUp <= context_.cpu.affordable_frames() * seconds ||
-        std::max(1.0, in_grid) <= context_.cpu.assured_frames() * seconds) {
-      break;
-    }
+  while (slot < tuning_.longest_slot &&
+         correction * expected_frames(slot) > cpu.affordable_frames() &&
+         links_per_dimension() > cpu.assured_frames() * seconds_in(slot)) {
+    slot *= 2;
   }
   return slot;
 }
@@ -61,6 +67,7 @@ bool Pacer::gains_by_slots() const {
 
 void Pacer::spend(double frames) {
   tokens_ -= frames;
+  window_.spent += frames;
   context_.cpu.note_frames(frames);
 }
 
@@ -87,13 +94,13 @@ void Pacer::review_at_once() {
     next_slot_ = now;
     reviews_ = 0;
   }
-  if (batching() || now - window_.began >= kReviewAtOnce) window_ = {.began = now};
+  if (batching() || now - window_.began >= kReviewGap) window_ = {.began = now};
 }
 
 void Pacer::review_slots() {
   const Time now = context_.now;
   // The first review comes early, for the sake of traffic that waits for its replies.
-  if (now - window_.began < (reviews_ == 0 ? 12 : 48) * slot_) return;
+  if (now - window_.began < (reviews_ == 0 ? 12 * slot_ : std::max(32 * slot_, kReviewGap))) return;
   if (gains_by_slots()) {
     slot_ = affordable_slot();
   } else {
@@ -126,7 +133,6 @@ void Pacer::open_slots() {
 void Pacer::begin_turn(std::size_t direct_links) {
   direct_links_ = direct_links;
   context_.cpu.review(context_.now);
-  context_.slowdown = context_.cpu.stretch(Work::claims);
   spend(kWakeUp);
   open_ = 0;
   if (batching() && context_.now < next_slot_) return;
@@ -158,8 +164,8 @@ bool Pacer::is_timing_links() const {
 
 // Grains are slots too, so the workers of several agents on one host share their timers.
 Time Pacer::deadline_grain() const {
-  const Time grain = std::max(slot_ / 4, std::min(slot_, tuning_.finest_grain));
-  return std::min(grain, tuning_.coarsest_grain);
+  return batching() ? std::min(std::max(slot_ / 4, tuning_.finest_grain), tuning_.coarsest_grain)
+                    : 0;
 }
 
 }  // namespace hearsay

@@ -23,7 +23,7 @@ class Pacer {
   void note_frame(std::size_t bytes);
   void note_received(std::size_t bytes);
   // Messages submitted and segments relayed: each would take a frame if it went at once.
-  void note_demand(std::uint64_t count) { window_.departures += count; }
+  void note_demand(std::uint64_t count) { window_.departures += static_cast<double>(count); }
   void note_arrival() { ++window_.arrivals; }
 
   [[nodiscard]] bool batching() const { return slot_ != 0; }
@@ -40,7 +40,9 @@ class Pacer {
   [[nodiscard]] bool is_timing_links() const;
   // How long a worker may be left asleep: little beside the wait for a slot.
   [[nodiscard]] Time patience() const {
-    return std::min(slot_ / 2, context_.cpu.period(Work::claims, kMillisecond));
+    if (!batching()) return 0;
+    return std::min(std::max(slot_ / 2, tuning_.least_patience),
+                    context_.cpu.period(Work::claims, kMillisecond));
   }
   // How far workers may put off their deadlines, so as to share timers.
   [[nodiscard]] Time deadline_grain() const;
@@ -49,8 +51,9 @@ class Pacer {
   // The traffic since the last review.
   struct Window {
     Time began = 0;
-    std::uint64_t departures = 0;
-    std::uint64_t arrivals = 0;
+    double departures = 0;
+    double arrivals = 0;
+    double spent = 0;  // Frames and wake-ups.
     std::uint64_t frames = 0;
     std::uint64_t sent_bytes = 0;
     std::uint64_t received_bytes = 0;
@@ -58,7 +61,10 @@ class Pacer {
 
   [[nodiscard]] unsigned dimensions() const { return context_.topology.dimensions(); }
   [[nodiscard]] double rate_at_once() const;
-  [[nodiscard]] double per_second(std::uint64_t count) const;
+  [[nodiscard]] double per_second(double count) const;
+  [[nodiscard]] double links_per_dimension() const;
+  // A second, with wake-ups.
+  [[nodiscard]] double expected_frames(Time slot) const;
   [[nodiscard]] Time affordable_slot() const;
   [[nodiscard]] bool gains_by_slots() const;
   void spend(double frames);
