@@ -187,7 +187,7 @@ void Endpoint::note_reading(const Letterhead& letter) {
     unconfirmed_.add(letter.sender, before.reader == incarnation() ? before.mark : Mark{},
                      letter.mark);
   }
-  contact.read.store({incarnation(), letter.mark, letter.event, letter.send_count});
+  contact.read.store({incarnation(), letter.mark, letter.event, letter.send_count, letter.ordinal});
   mailbox_.header->letters_taken.store(grant_.letters_start + ++stats_.received,
                                        std::memory_order_release);
   mailbox_.header->inbox_read.store(head_, std::memory_order_release);

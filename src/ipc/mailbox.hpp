@@ -14,6 +14,7 @@
 #include "base/time.hpp"
 #include "fleet/fleet.hpp"
 #include "ipc/desks.hpp"
+#include "ipc/drops.hpp"
 #include "ipc/failure_log.hpp"
 #include "ipc/latch.hpp"
 #include "ipc/refused_channels.hpp"
@@ -23,14 +24,6 @@
 namespace hearsay {
 
 inline constexpr std::uint64_t kMailboxMagic = 0x3358'4f42'5953'5248;  // "HRSYBOX3"
-
-// A place on a channel: the sender's incarnation and a message number. Marks only rise, across
-// the sender's incarnations too.
-struct Mark {
-  Incarnation incarnation = 0;
-  std::uint64_t number = 0;
-  friend constexpr auto operator<=>(const Mark&, const Mark&) = default;
-};
 
 // Names one queue of one incarnation of a receiver. Drawn from the same numbers as incarnations.
 // A message is bound to one when it leaves, and any other refuses it.
@@ -50,8 +43,9 @@ struct Envelope {
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
   Time sent_at = 0;
+  Time expires_at = kEndOfTime;
 };
-static_assert(sizeof(Envelope) == 48);
+static_assert(sizeof(Envelope) == 56);
 
 constexpr std::size_t send_blocks_for(std::size_t payload_bytes) {
   return (sizeof(Envelope) + payload_bytes + kSendBlockBytes - 1) / kSendBlockBytes;
@@ -96,8 +90,14 @@ struct Letterhead {
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
   Time arrived_at = 0;
+  std::uint32_t ordinal = 0;   // As in `Place`.
+  std::uint32_t lifetime = 0;  // One more than its milliseconds from `arrived_at`; 0 for ever.
+
+  [[nodiscard]] Time expires_at() const {
+    return lifetime == 0 ? kEndOfTime : arrived_at + (lifetime - 1) * kMillisecond;
+  }
 };
-static_assert(sizeof(Letterhead) == 56);
+static_assert(sizeof(Letterhead) == 64);
 
 constexpr std::size_t letter_bytes(std::size_t payload_bytes) {
   return (sizeof(Letterhead) + payload_bytes + 7) / 8 * 8;
@@ -106,6 +106,8 @@ constexpr std::size_t letter_bytes(std::size_t payload_bytes) {
 struct Accepted {
   Binding binding = 0;
   Mark mark;
+  std::uint64_t letters = 0;         // That the channel has ever queued here.
+  std::uint64_t letters_before = 0;  // Those of earlier bindings.
 };
 
 // Positions count bytes and never wrap. Letters pass through the overflow, and from there perhaps
@@ -132,6 +134,7 @@ struct Reading {
   Mark mark;
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
+  std::uint32_t ordinal = 0;
 };
 
 // What a worker keeps about one other worker.
@@ -143,6 +146,7 @@ struct Contact {
   Latch<Reading> read;                        // Worker; stored before `receive` returns.
   Latch<Mark> confirmed;                      // Worker.
   Latch<Reading> read_earlier;                // Worker: from the sender's previous incarnation.
+  ChannelDrops drops;
 };
 
 struct RowBlock {
@@ -213,6 +217,7 @@ struct MailboxHeader {
 
   StateHeader state;
   FailureLog failures;  // Worker.
+  Drops drops;
 };
 
 // The layout of a machine's mailboxes and matrix, fixed when its shared memory is first made. Of

@@ -4,7 +4,6 @@
 #include "protocol/links/greeting.hpp"
 #include "protocol/shared_memory.hpp"
 #include "protocol/status_board.hpp"
-#include "protocol/unheard_log.hpp"
 
 namespace hearsay {
 namespace {
@@ -30,7 +29,6 @@ class RunningNode final : public Node, NetworkUser {
                  options.seed, now, options.tuning),
         network_(context_, *this, std::move(floors)),
         exchange_(context_, network_),
-        unheard_log_(context_, exchange_.roster),
         pid_(options.pid),
         expected_at_(now) {
     context_.cpu.assume_cores(options.cores);
@@ -116,7 +114,6 @@ class RunningNode final : public Node, NetworkUser {
   Context context_;
   Network network_;
   Exchange exchange_;
-  UnheardLog unheard_log_;
   std::int32_t pid_;
   Time expected_at_;  // When the last wait was to end.
   Time next_tick_ = 0;
@@ -219,7 +216,6 @@ void RunningNode::tick() {
                                              std::memory_order_relaxed);
   if (context_.ready()) exchange_.tick(phase);
   exchange_.roster.tick(context_.ready() ? AgentState::running : AgentState::waiting, pid_);
-  if (context_.ready()) unheard_log_.tick();
   if (context_.now - status_at_ >= 9 * kTick + kTick / 2 || next_tick_ == 0 ||
       status_links_ != network_.links.neighbours_version()) {
     status_links_ = network_.links.neighbours_version();

@@ -78,7 +78,8 @@ class ScriptedPeer : public testing::Test {
     const Buffer claim = fields(Var{1}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()),
                                 Var{1}, Var{6}, Var{30});
     say(record(6, host.now, Var{1}, Var{kEpoch}, Var{kRun}, Var{1}, U8{2}, clock(),
-               Var{roll.size()}, roll, Var{signs.size()}, signs, Var{2 * claims_version}, claim));
+               Var{roll.size()}, roll, Var{signs.size()}, signs, Var{0}, Var{2 * claims_version},
+               claim));
   }
 
   [[nodiscard]] Var clock() const { return {static_cast<std::uint64_t>(host.now / kMillisecond)}; }
@@ -290,12 +291,12 @@ TEST_F(ScriptedPeer, ASpilledLetterIsAsDocumented) {
   for (std::uint64_t number = 1; host.spilled.empty() && number < 100; ++number) {
     say_in_session(run(number, 4, step(0, 1), step(0, number), Var{payload.size()}, payload));
   }
-  ASSERT_GE(host.spilled.size(), 56 + payload.size());
+  ASSERT_GE(host.spilled.size(), 64 + payload.size());
   const Bytes letter = host.spilled.bytes();
   const std::uint64_t seed = XXH3_64bits(payload.data(), payload.size()) ^ local();
   EXPECT_EQ(Reader(letter).fixed<std::uint32_t>(),
-            static_cast<std::uint32_t>(XXH3_64bits_withSeed(letter.data() + 4, 52, seed)));
-  EXPECT_EQ(as_text(letter.subspan(56, payload.size())), payload);
+            static_cast<std::uint32_t>(XXH3_64bits_withSeed(letter.data() + 4, 60, seed)));
+  EXPECT_EQ(as_text(letter.subspan(64, payload.size())), payload);
 }
 
 }  // namespace

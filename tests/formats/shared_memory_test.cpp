@@ -33,9 +33,11 @@ std::string describe_mailbox() {
             AT(releases), AT(stop_seen), AT(send_limit), AT(worker_waits_for), AT(futex),
             AT(sleeps_until), AT(agent_waits_for), AT(heard), AT(learnt), AT(state), AT(settled),
             AT(failures));
-  STRUCTURE(Envelope, AT(length), AT(receiver), AT(mark), AT(event), AT(send_count), AT(sent_at));
+  STRUCTURE(Envelope, AT(length), AT(receiver), AT(mark), AT(event), AT(send_count), AT(sent_at),
+            AT(expires_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
-            AT(news_count), AT(mark), AT(event), AT(send_count), AT(arrived_at));
+            AT(news_count), AT(mark), AT(event), AT(send_count), AT(arrived_at), AT(ordinal),
+            AT(lifetime));
   STRUCTURE(InboxState, AT(tail), AT(overflow_tail), AT(written), AT(refilled), AT(letters),
             AT(binding), AT(last), AT(last_sender), AT(damaged));
   STRUCTURE(FailureLog, AT(lost), AT(overflowed), AT(records_from), AT(collected_by), AT(used),
@@ -43,12 +45,12 @@ std::string describe_mailbox() {
   STRUCTURE(LoggedFailure, AT(holder), AT(outcome));
   STRUCTURE(Outcome, AT(first), AT(last), AT(fate));
   STRUCTURE(MessageId, AT(sender), AT(receiver), AT(incarnation), AT(number));
-  STRUCTURE(Accepted, AT(binding), AT(mark));
+  STRUCTURE(Accepted, AT(binding), AT(mark), AT(letters), AT(letters_before));
   STRUCTURE(SendState, AT(settled), AT(accepted), AT(left), AT(binding), AT(machine), AT(runs));
   STRUCTURE(OutcomeRun, AT(after), AT(fate));
   STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count));
   STRUCTURE(Contact, AT(send), AT(runs), AT(reported), AT(accepted), AT(read), AT(confirmed),
-            AT(read_earlier));
+            AT(read_earlier), AT(drops));
   STRUCTURE(RowBlock, AT(lows), AT(highs));
   STRUCTURE(ContactGroup, AT(row), AT(learnt), AT(contacts), AT(holds));
   return text;
@@ -91,6 +93,20 @@ std::string describe_state() {
   STRUCTURE(Desk, AT(ticket), AT(batch), AT(answered), AT(replies));
   STRUCTURE(Batch, AT(incarnation), AT(count), AT(subjects));
   STRUCTURE(Reply, AT(stamp), AT(newer), AT(offset), AT(length), AT(source), AT(copies), AT(kind));
+  return text;
+}
+
+std::string describe_health_and_drops() {
+  std::string text;
+  STRUCTURE(HealthRecord, AT(incarnation), AT(reported_at), AT(busy_until), AT(backlog),
+            AT(crashes));
+  STRUCTURE(BacklogRecord, AT(oldest_at), AT(growth), AT(counts), AT(feeders), AT(senders));
+  STRUCTURE(CrashRecord, AT(incarnation), AT(first_at), AT(last_at), AT(streak), AT(total));
+  STRUCTURE(IncidentEntry, AT(index), AT(times), AT(at), AT(subject), AT(kind));
+  STRUCTURE(Drops, AT(any), AT(may_expire), AT(purged), AT(void_letters), AT(purges), AT(log));
+  STRUCTURE(ChannelDrops, AT(voided), AT(skipped), AT(unlogged));
+  STRUCTURE(Place, AT(mark), AT(ordinal));
+  STRUCTURE(Gap, AT(after), AT(through), AT(sender));
   return text;
 }
 
@@ -164,7 +180,8 @@ std::string describe_metrics() {
 
 TEST(SharedMemoryFormat, TheLayoutIsUnchanged) {
   expect_golden("shared-memory.txt", "Each field's offset and size.\n" + describe_mailbox() +
-                                         describe_view() + describe_state() + describe_status() +
+                                         describe_view() + describe_state() +
+                                         describe_health_and_drops() + describe_status() +
                                          describe_files() + describe_values() + describe_metrics());
 }
 

@@ -110,6 +110,7 @@ void Gossip::write(bool with_lives, bool urgent) {
   if (with_lives) {
     put_clock(body_, context_.now);
     put_lives();
+    health_.put(body_);
   }
   if (!part_.empty()) body_.varint(part_.size());
   body_.append(part_.bytes());
@@ -190,6 +191,7 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
     clocks_.note(machine, edition.epoch, take_clock(in), written_at);
     roster_.note_heard(machine, written_at);
     read_lives(machine, written_at, in);
+    health_.read(machine, written_at, in);
   }
   Reader part((flags & kHasKeepers) != 0 ? in.take(in.varint()) : Bytes{});
   keepers_.take(machine, edition, written_at, part);
@@ -235,6 +237,7 @@ void Gossip::update() {
 // An idle fleet passes bulletins along one dimension in each of the ticks after they are written,
 // in the frames that its links must send anyway.
 void Gossip::tick(unsigned phase) {
+  health_.tick();
   const Time now = context_.now;
   const Time since = now - lives_written_at_;
   // A machine very short of CPU writes every other one, which still shows life well within a

@@ -7,6 +7,7 @@
 
 #include "protocol/answers/claim_stream.hpp"
 #include "protocol/answers/subscriptions.hpp"
+#include "protocol/health/health_reports.hpp"
 
 namespace hearsay {
 
@@ -78,6 +79,7 @@ class Gossip {
   ClaimStream& claims_;
   OriginClocks& clocks_;
   BulletinPart& keepers_;
+  HealthReports health_{context_, residents_, roster_};
   std::vector<Origin> origins_;
   std::uint64_t sequence_ = 0;
   Time lives_written_at_ = 0;

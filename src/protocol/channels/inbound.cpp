@@ -197,7 +197,8 @@ News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
 void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Session& session,
                     Reader& in) {
   const WorkerId sender = run.name.sender;
-  const Mark before = receiver.mailbox.contact(sender).accepted.load().mark;
+  const Accepted accepted = receiver.mailbox.contact(sender).accepted.load();
+  const Mark before = accepted.mark;
   if (!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) {
     receiver.correspondents[sender].turned_away = true;
     return;
@@ -231,6 +232,7 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
     context_.metrics.messages_repeated += repeated ? 1 : 0;
     if (repeated) continue;
     letter.length = static_cast<std::uint32_t>(payload.size());
+    letter.ordinal = static_cast<std::uint32_t>(accepted.letters + queued + 1);
     receiver.inbox.append(letter, payload);
     letter.verdict = News::Verdict::nothing_newer;
     letter.news_count = 0;
@@ -244,7 +246,7 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
     grants.request(sender, *run.request, session.round_trip(), context_.now);
   }
   if (queued == 0) return;
-  receiver.inbox.publish(sender, {letter.mark.incarnation, letter.mark.number - 1});
+  receiver.inbox.publish(sender, {letter.mark.incarnation, letter.mark.number - 1}, queued);
   receiver.wake_for(kMessages);
   status_delay.note_arrival(run.name);
   context_.metrics.messages_accepted += queued;

@@ -49,8 +49,25 @@ std::uint64_t Inbox::head() {
   return head_ = std::clamp(shown / 8 * 8, head_, state_.tail);
 }
 
-std::uint64_t Inbox::unread() const {
+std::uint64_t Inbox::letters_left() const {
   return state_.letters - std::min(state_.letters, mailbox_.header->letters_taken.load());
+}
+
+std::uint64_t Inbox::unread() const {
+  const std::uint64_t left = letters_left();
+  return left - std::min(left, mailbox_.header->drops.void_letters.load(std::memory_order_relaxed));
+}
+
+std::uint64_t Inbox::unread_from(WorkerId sender) const {
+  const Contact& contact = mailbox_.contact(sender);
+  const Accepted accepted = contact.accepted.load();
+  if (accepted.binding != state_.binding) return 0;
+  const Reading read = contact.read.load();
+  const Place passed = std::ranges::max(
+      {Place{read.mark, read.ordinal}, contact.drops.skipped.load(), contact.drops.voided.load()},
+      {}, &Place::mark);
+  return std::min<std::uint64_t>(static_cast<std::uint32_t>(accepted.letters - passed.ordinal),
+                                 accepted.letters - accepted.letters_before);
 }
 
 bool Inbox::ring_is_read() {
@@ -58,13 +75,29 @@ bool Inbox::ring_is_read() {
          mailbox_.header->inbox_claim.load() == (state_.tail | kLettersWithdrawn);
 }
 
-Time Inbox::oldest_age() {
-  if (unread() == 0 || ring_is_read()) return 0;
-  std::size_t offset = head_ % mailbox_.geometry.inbox_bytes;
-  Letterhead letter;
+std::uint64_t Inbox::claimed() {
+  return std::clamp(mailbox_.header->inbox_claim.load() / 8 * 8, head(), state_.tail);
+}
+
+// The worker can change the ring, so this stays inside it whatever it holds.
+std::uint64_t Inbox::look_in_ring(std::uint64_t position, Letterhead& letter) const {
+  const std::size_t capacity = mailbox_.geometry.inbox_bytes;
+  const std::size_t offset = position % capacity;
   std::memcpy(&letter, mailbox_.inbox + offset, sizeof letter);
-  if (letter.length == Letterhead::kWrap) std::memcpy(&letter, mailbox_.inbox, sizeof letter);
-  return context_.now - std::clamp<Time>(letter.arrived_at, 0, context_.now);
+  if (letter.length == Letterhead::kWrap) {
+    position += capacity - offset;
+    std::memcpy(&letter, mailbox_.inbox, sizeof letter);
+  }
+  letter.arrived_at = std::clamp<Time>(letter.arrived_at, 0, context_.now);
+  return position + letter_bytes(letter.length);
+}
+
+Time Inbox::oldest_age() {
+  const std::uint64_t position = claimed();
+  if (unread() == 0 || position == state_.tail) return 0;
+  Letterhead letter;
+  look_in_ring(position, letter);
+  return context_.now - letter.arrived_at;
 }
 
 bool Inbox::ring_has_room(std::size_t size) {
@@ -148,8 +181,10 @@ void Inbox::append(const Letterhead& letter, Bytes payload) {
   state_.overflow_tail += size;
 }
 
-void Inbox::publish(WorkerId sender, Mark last) {
-  state_.last = {state_.binding, last};
+void Inbox::publish(WorkerId sender, Mark last, std::uint64_t count) {
+  const Accepted before = mailbox_.contact(sender).accepted.live();
+  state_.last = {state_.binding, last, before.letters + count,
+                 before.binding == state_.binding ? before.letters_before : before.letters};
   state_.last_sender = sender;
   mailbox_.header->inbox.store(state_);
   mailbox_.contact(sender).accepted.store(state_.last);

@@ -17,7 +17,7 @@ class Inbox {
   // There must be room. Nobody sees the letter until `publish`.
   void append(const Letterhead& letter, Bytes payload);
   // Shows the letters, and records their acceptance, with one store.
-  void publish(WorkerId sender, Mark last);
+  void publish(WorkerId sender, Mark last, std::uint64_t count);
 
   // Moves letters to and from the disk. Returns whether any reached the worker's ring.
   bool advance();
@@ -35,7 +35,14 @@ class Inbox {
   [[nodiscard]] bool uses_disk() const { return writing_ != 0 || reading_ || checking_to_ != 0; }
 
   [[nodiscard]] const InboxState& state() const { return state_; }
+  // The letters that the worker has yet to reach, and how many of them are not void.
+  [[nodiscard]] std::uint64_t letters_left() const;
   [[nodiscard]] std::uint64_t unread() const;
+  [[nodiscard]] std::uint64_t unread_from(WorkerId sender) const;
+  // Where the worker's next letter starts.
+  [[nodiscard]] std::uint64_t claimed();
+  // Reads the head of the ring's letter at `position`, and returns where the next starts.
+  std::uint64_t look_in_ring(std::uint64_t position, Letterhead& letter) const;
   [[nodiscard]] std::uint64_t spilled_bytes() const {
     return state_.overflow_tail - state_.refilled;
   }

@@ -64,6 +64,8 @@ bool Resident::knows_of_clone(std::uint64_t floor) const {
 }
 
 void Resident::end(Phase phase) {
+  if (phase == Phase::crashed && grant_.phase == Phase::running)
+    grant_.crashes.add(grant_.incarnation, context_.now);
   grant_.phase = phase;
   save_grant();
   inbox.restart(grant_);
@@ -121,6 +123,9 @@ bool Resident::follow_life(bool look_for_death) {
     if (const bool closed = header.closed.load() == grant_.incarnation; closed || gone) {
       absorb([](WorkerId) {});
       end(closed ? Phase::closed : Phase::crashed);
+    } else if (look_for_death) {
+      // Its process was there just now.
+      alive_at_ = std::max(alive_at_, std::min(header.busy_until.load(), context_.now));
     }
   }
   if (grant_.phase == Phase::running) {
@@ -186,6 +191,12 @@ Life Resident::life() const {
           .restarts = grant_.restarts,
           .machine = context_.self,
           .phase = grant_.phase};
+}
+
+Time Resident::busy_until() const {
+  const Time until = mailbox.header->busy_until.load(std::memory_order_relaxed);
+  if (grant_.phase != Phase::running || until <= context_.now) return 0;
+  return std::min(until, context_.now + Worker::kLongestBusy.count());
 }
 
 void Resident::wake(Time patience) {

@@ -42,6 +42,8 @@ class Resident {
   [[nodiscard]] const Grant& grant() const { return grant_; }
   [[nodiscard]] Reception reception(Binding binding) const;
   [[nodiscard]] Life life() const;
+  // Until when the worker has said that it is busy, or 0 if it is not.
+  [[nodiscard]] Time busy_until() const;
   // One that was evicted before it ever started is another machine's to report.
   [[nodiscard]] bool is_reported_here() const { return grant_.hosted || grant_.incarnation != 0; }
 

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <hearsay/types.hpp>
+
+namespace hearsay {
+
+// A place on a channel: the sender's incarnation and a message number. Marks only rise, across
+// the sender's incarnations too.
+struct Mark {
+  Incarnation incarnation = 0;
+  std::uint64_t number = 0;
+  friend constexpr auto operator<=>(const Mark&, const Mark&) = default;
+};
+
+}  // namespace hearsay

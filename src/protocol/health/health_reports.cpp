@@ -1,0 +1,148 @@
+#include "protocol/health/health_reports.hpp"
+
+#include <cmath>
+
+namespace hearsay {
+namespace {
+
+constexpr unsigned kIsBusy = 1;
+constexpr unsigned kHasBacklog = 2;
+constexpr unsigned kHasCrashes = 4;
+
+constexpr std::uint64_t kCountEnd = std::uint64_t{1} << 32;
+
+// Reads the rest of a report, after its worker.
+HealthRecord take_report(Reader& in, Time written_at) {
+  HealthRecord report{.incarnation = in.fixed<Incarnation>(), .reported_at = written_at};
+  const unsigned parts = in.byte();
+  if ((parts & kIsBusy) != 0) report.busy_until = written_at + take_age(in);
+  if ((parts & kHasBacklog) != 0) {
+    BacklogRecord& backlog = report.backlog;
+    backlog.oldest_at = written_at - take_age(in);
+    backlog.growth = in.fixed<std::int32_t>();
+    backlog.senders = in.below<std::uint16_t>(kMaxWorkers + 1);
+    for (std::size_t rank = 0; rank < backlog.named(); ++rank) {
+      backlog.feeders[rank] = take_worker(in);
+      backlog.counts[rank] = in.below<std::uint32_t>(kCountEnd);
+    }
+  }
+  if ((parts & kHasCrashes) != 0) {
+    report.crashes = {.incarnation = in.step(report.incarnation),
+                      .first_at = written_at - take_age(in),
+                      .last_at = written_at - take_age(in),
+                      .streak = in.below<std::uint32_t>(kCountEnd),
+                      .total = in.below<std::uint32_t>(kCountEnd)};
+  }
+  return report;
+}
+
+}  // namespace
+
+void HealthReports::put_report(Buffer& out, WorkerId worker, const HealthRecord& report) const {
+  const Time now = context_.now;
+  const auto& [incarnation, reported_at, busy_until, backlog, crashes] = report;
+  out.varint(worker);
+  out.fixed(incarnation);
+  out.byte((busy_until != 0 ? kIsBusy : 0) | (backlog.senders != 0 ? kHasBacklog : 0) |
+           (crashes.total != 0 ? kHasCrashes : 0));
+  if (busy_until != 0) put_age(out, busy_until - now);
+  if (backlog.senders != 0) {
+    put_age(out, now - backlog.oldest_at);
+    out.fixed(backlog.growth);
+    out.varint(backlog.senders);
+    for (std::size_t rank = 0; rank < backlog.named(); ++rank) {
+      out.varint(backlog.feeders[rank]);
+      out.varint(backlog.counts[rank]);
+    }
+  }
+  if (crashes.total == 0) return;
+  out.step(incarnation, crashes.incarnation);
+  put_age(out, now - crashes.first_at);
+  put_age(out, now - crashes.last_at);
+  out.varint(crashes.streak);
+  out.varint(crashes.total);
+}
+
+BacklogRecord HealthReports::backlog_of(Resident& resident, const Local& local) const {
+  if (resident.grant().phase != Phase::running) return {};
+  const Time age = resident.inbox.oldest_age();
+  if (Duration(age) < Backlog::kLeastAge) return {};
+  BacklogRecord backlog{.oldest_at = context_.now - age};
+  const Sample last = local.samples.back();
+  const Sample first = *std::ranges::find_if(local.samples, &Sample::at);
+  if (last.at > first.at) {
+    const double change = static_cast<double>(last.unread) - static_cast<double>(first.unread);
+    backlog.growth = static_cast<std::int32_t>(std::lround(
+        std::clamp(change * kSecond / static_cast<double>(last.at - first.at), -2e9, 2e9)));
+  }
+  for (std::size_t index = 0; index < context_.columns; ++index) {
+    auto sender = static_cast<WorkerId>(index);
+    auto count =
+        static_cast<std::uint32_t>(std::min(resident.inbox.unread_from(sender), kCountEnd - 1));
+    if (count == 0) continue;
+    ++backlog.senders;
+    for (std::size_t rank = 0; rank < Backlog::kMostFeeders; ++rank) {
+      if (count <= backlog.counts[rank]) continue;
+      std::swap(count, backlog.counts[rank]);
+      std::swap(sender, backlog.feeders[rank]);
+    }
+  }
+  return backlog;
+}
+
+void HealthReports::put(Buffer& out) {
+  reports_.clear();
+  put_due(reports_);
+  out.varint(reports_.size());
+  out.append(reports_.bytes());
+}
+
+void HealthReports::put_due(Buffer& out) {
+  const Time now = context_.now;
+  const bool is_due = now - sampled_at_ >= kHealthReportEvery;
+  if (is_due) {
+    sampled_at_ = now;
+    std::erase_if(locals_, [&](const auto& one) { return residents_.find(one.first) == nullptr; });
+  }
+  for (const auto& resident : residents_) {
+    const Grant& grant = resident->grant();
+    if (!grant.hosted || (!is_due && grant.crashes.total == 0)) continue;
+    Local& local = locals_[resident->id];
+    const bool has_crashed =
+        std::exchange(local.crashes_told, grant.crashes.total) != grant.crashes.total;
+    if (!is_due && !has_crashed) continue;
+    std::shift_left(local.samples.begin(), local.samples.end(), 1);
+    local.samples.back() = {now, resident->life().unread};
+
+    const HealthRecord report{.incarnation = grant.incarnation,
+                              .reported_at = now,
+                              .busy_until = resident->busy_until(),
+                              .backlog = backlog_of(*resident, local),
+                              .crashes = grant.crashes};
+    const bool has_news = has_crashed || report.busy_until != 0 || report.backlog.senders != 0 ||
+                          grant.crashes.is_loop(now);
+    // One more report after the last with news ends it at once.
+    if (!std::exchange(local.had_news, has_news) && !has_news) continue;
+    put_report(out, resident->id, report);
+    take_in(resident->id, report);
+  }
+}
+
+void HealthReports::read(MachineId machine, Time written_at, Reader& bulletin) {
+  for (Reader in(bulletin.take(bulletin.varint())); !in.empty();) {
+    const WorkerId worker = take_worker(in);
+    const HealthRecord report = take_report(in, written_at);
+    if (!in.ok()) return;
+    // The machine that a worker has left may still report on it.
+    if (worker < context_.columns && context_.view.vitals(worker).machine.load() == machine)
+      take_in(worker, report);
+  }
+}
+
+void HealthReports::take_in(WorkerId worker, HealthRecord report) {
+  Seqlock<HealthRecord>& record = context_.view.health(worker);
+  record.edit([&](HealthRecord& stored) { stored = report; });
+  if (report.crashes.total != 0) incidents_.note_crashes(worker, report.crashes);
+}
+
+}  // namespace hearsay

@@ -1,0 +1,129 @@
+#include "protocol/health/incident_log.hpp"
+
+namespace hearsay {
+namespace {
+
+using Kind = Incident::Kind;
+
+class NameList {
+ public:
+  void add(const std::string& name) {
+    if (count_++ < kMostNamed) text_ += (text_.empty() ? "" : ", ") + name;
+  }
+  [[nodiscard]] bool empty() const { return count_ == 0; }
+  [[nodiscard]] std::string text() const {
+    if (count_ <= kMostNamed) return text_;
+    return text_ + " and " + std::to_string(count_ - kMostNamed) + " more";
+  }
+
+ private:
+  static constexpr std::size_t kMostNamed = 8;
+
+  std::string text_;
+  std::size_t count_ = 0;
+};
+
+}  // namespace
+
+IncidentLog::IncidentLog(const Context& context, const Roster& roster)
+    : context_(context),
+      roster_(roster),
+      ring_(context.view.header->incidents),
+      next_change_(context.view.header->changes_written.load()) {
+  for (std::size_t worker = 0; worker < context.view.column_count(); ++worker) {
+    Seqlock<HealthRecord>& record = context.view.health(worker);
+    if (record.torn()) record.edit([](HealthRecord& torn) { torn = {}; });
+    workers_.push_back({record.peek().crashes.incarnation, record.peek().crashes.total});
+  }
+  const std::uint64_t end = ring_.written.load();
+  for (auto index = end - std::min(end, ring_.entries.size()); index < end; ++index) {
+    const IncidentEntry entry = ring_.entries[index % ring_.entries.size()].load();
+    if (entry.kind >= Kind::machine_lost) {
+      entry_for(machines_, entry.subject) =
+          entry.kind == Kind::machine_lost ? Hearing::lost : Hearing::heard;
+    } else if (entry.subject < workers_.size()) {
+      workers_[entry.subject].stalled = entry.kind == Kind::stalled;
+    }
+  }
+}
+
+void IncidentLog::grow() {
+  if (workers_.size() < context_.columns) workers_.resize(context_.columns);
+}
+
+void IncidentLog::add(Kind kind, std::uint16_t subject, Time at, std::uint32_t times) {
+  const std::uint64_t index = ring_.written.load();
+  ring_.entries[index % ring_.entries.size()].store(
+      {static_cast<std::uint32_t>(index), times, at, subject, kind});
+  ring_.written.store(index + 1);
+}
+
+void IncidentLog::note_crashes(WorkerId worker, const CrashRecord& crashes) {
+  grow();
+  Told& told = workers_[worker];
+  // The total starts again when the worker's machine reboots.
+  const std::uint32_t missed = crashes.total - std::min(crashes.total, told.crashes);
+  told.crashes = crashes.total;
+  if (crashes.incarnation <= told.crashed) return;
+  told.crashed = crashes.incarnation;
+  add(Kind::crashed, worker, crashes.last_at, std::max(1U, std::min(missed, crashes.streak)));
+}
+
+void IncidentLog::follow(const ChangeEntry& change) {
+  Told& told = workers_[change.worker];
+  const bool was_stalled = std::exchange(told.stalled, change.cause == Cause::stalled);
+  if (change.kind == Change::Kind::restarted) add(Kind::restarted, change.worker, change.at);
+  if (change.kind == Change::Kind::came_back && was_stalled)
+    add(Kind::resumed, change.worker, change.at);
+  if (change.cause == Cause::closed) add(Kind::closed, change.worker, change.at);
+  if (change.cause == Cause::stalled) {
+    add(Kind::stalled, change.worker,
+        change.at - context_.fleet.settings.silence_threshold.count());
+  }
+  if (change.cause == Cause::crashed && change.incarnation > told.crashed) {
+    told = {change.incarnation, told.crashes + 1};
+    add(Kind::crashed, change.worker, change.at);
+  }
+}
+
+void IncidentLog::follow_machines() {
+  // The roster's moment stands still while this agent makes up for a pause of its own.
+  const Time overdue = roster_.as_of() - kHeardWithin;
+  NameList lost;
+  NameList found;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (machine.retired) continue;
+    const Time heard_at = roster_.heard_at(machine.id);
+    Hearing& hearing = entry_for(machines_, machine.id);
+    if (hearing == Hearing::heard && std::max(heard_at, context_.started_at) <= overdue) {
+      // A fleet that starts slowly has lost nothing.
+      hearing = heard_at == 0 && context_.identity.run == 1 ? Hearing::never_heard : Hearing::lost;
+      if (hearing == Hearing::lost)
+        add(Kind::machine_lost, machine.id, std::max(heard_at, context_.started_at));
+      lost.add(machine.name);
+    } else if (hearing != Hearing::heard && roster_.is_heard(machine.id)) {
+      if (hearing == Hearing::lost) add(Kind::machine_back, machine.id, context_.now);
+      hearing = Hearing::heard;
+      found.add(machine.name);
+    }
+  }
+  // No warning, since every agent says it, also whenever a fleet starts slowly.
+  if (!lost.empty()) context_.host.log(LogLevel::info, "does not hear " + lost.text());
+  if (!found.empty()) context_.host.log(LogLevel::info, "now hears " + found.text());
+}
+
+void IncidentLog::tick() {
+  grow();
+  const ViewHeader& header = *context_.view.header;
+  const std::uint64_t end = header.changes_written.load();
+  for (next_change_ = std::max(next_change_, end - std::min(end, kChangeRing)); next_change_ < end;
+       ++next_change_) {
+    follow(header.changes[next_change_ % kChangeRing].load());
+  }
+  // The log gets a few lines a second at most, however many machines change.
+  if (context_.now < next_look_) return;
+  next_look_ = context_.now + kHeardWithin / 2;
+  follow_machines();
+}
+
+}  // namespace hearsay

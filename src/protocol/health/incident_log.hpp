@@ -1,0 +1,42 @@
+// Keeps the view's ring of incidents, and logs the machines that are lost and found. Unlike the
+// changes that watches read, a lost machine is one entry, however many workers it has.
+#pragma once
+
+#include "protocol/answers/roster.hpp"
+
+namespace hearsay {
+
+class IncidentLog {
+ public:
+  // Carries on from what the view holds.
+  IncidentLog(const Context& context, const Roster& roster);
+
+  // A worker's own agent counts crashes that no other machine sees, such as those between two
+  // bulletins.
+  void note_crashes(WorkerId worker, const CrashRecord& crashes);
+  void tick();
+
+ private:
+  // What the ring has been told of a worker.
+  struct Told {
+    Incarnation crashed = 0;
+    std::uint32_t crashes = 0;
+    bool stalled = false;
+  };
+  enum class Hearing : std::uint8_t { heard, never_heard, lost };
+
+  void grow();
+  void add(Incident::Kind kind, std::uint16_t subject, Time at, std::uint32_t times = 1);
+  void follow(const ChangeEntry& change);
+  void follow_machines();
+
+  const Context& context_;
+  const Roster& roster_;
+  IncidentRing& ring_;
+  std::uint64_t next_change_;
+  std::vector<Told> workers_;
+  std::vector<Hearing> machines_;
+  Time next_look_ = 0;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,149 @@
+// Backlogs, crash loops, busy workers and the history, as another machine sees them.
+#include <gtest/gtest.h>
+
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+using Kind = Incident::Kind;
+using namespace std::chrono_literals;
+
+class HealthOfAFleet : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(2 * kSecond);
+  }
+
+  ViewReader asker() { return {*rig.computers[2].view(), nullptr}; }
+  Health health() { return asker().health(rig.computers[2].now()); }
+  Cause cause(WorkerId worker) { return asker().presence(worker, rig.computers[2].now()).cause; }
+
+  // Oldest first.
+  std::vector<Kind> history(bool of_machine, std::uint16_t subject) {
+    std::vector<Kind> kinds;
+    for (const Incident& incident : health().history) {
+      if (incident.is_about_machine() == of_machine && incident.subject == subject)
+        kinds.insert(kinds.begin(), incident.times, incident.kind);
+    }
+    return kinds;
+  }
+
+  // Faster than its agent looks for deaths.
+  void crash_and_restart(WorkerId worker) {
+    rig.workers[worker].reset();
+    auto next =
+        std::make_unique<WorkerProcess>(rig.computer_of(worker), worker, Confirm::automatic);
+    ASSERT_TRUE(rig.run_until([&] { return next->try_open(); }, kSecond, 50 * kMicrosecond));
+    rig.workers[worker] = std::move(next);
+  }
+
+  void restart_agent(Computer& computer) {
+    computer.kill_agent();
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(3 * kSecond);
+  }
+
+  Rig rig{make_fleet(3, 6)};
+};
+
+TEST_F(HealthOfAFleet, ABacklogHasItsAgeTrendAndFeeders) {
+  EXPECT_TRUE(health().backlogs.empty());
+  for (int round = 0; round < 500; ++round) {
+    for (const WorkerId sender : {1, 1, 1, 1, 3, 3, 3, 4, 4, 5})
+      ASSERT_TRUE(rig.send(sender, 0, {}));
+    rig.run_for(10 * kMillisecond);
+  }
+  ASSERT_EQ(health().backlogs.size(), 1U);
+  EXPECT_NEAR(health().backlogs[0].growth, 1000, 50);
+  EXPECT_GT(health().backlogs[0].oldest_unread, 3500ms);
+
+  int read = 0;
+  const auto read_up_to = [&](int count) {
+    return rig.run_until([&] { return (read += rig.receive(0) ? 1 : 0) == count; }, kSecond,
+                         20 * kMicrosecond);
+  };
+  ASSERT_TRUE(read_up_to(1000));
+  rig.run_for(1500 * kMillisecond);
+  const Backlog backlog = health().backlogs.at(0);
+  EXPECT_EQ(backlog.unread, 4000U);
+  EXPECT_EQ(backlog.senders, 4U);
+  std::vector<std::pair<int, int>> feeders;
+  for (const Feeder& feeder : backlog.feeders) feeders.emplace_back(feeder.sender, feeder.unread);
+  EXPECT_EQ(feeders, (decltype(feeders){{1, 1600}, {3, 1200}, {4, 800}}));
+  // The fourth sender's own agent knows its part. The last message read is not yet confirmed.
+  const auto fed = asker().status(rig.computers[2].now()).fed_backlogs;
+  ASSERT_EQ(fed.size(), 1U);
+  EXPECT_EQ(fed[0].sender, 5);
+  EXPECT_NEAR(fed[0].queued, 400, 1);
+
+  ASSERT_TRUE(read_up_to(5000));
+  EXPECT_TRUE(rig.run_until([&] { return health().backlogs.empty(); }, kSecond));
+}
+
+TEST_F(HealthOfAFleet, ASuccessorsBacklogHasNoneOfTheOldMessages) {
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(rig.send(1, 0, {}));
+  rig.run_for(kSecond);
+  crash_and_restart(0);
+  rig.run_for(kSecond);
+  EXPECT_TRUE(health().backlogs.empty());
+  ASSERT_TRUE(rig.send(1, 0, {}));
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(health().backlogs.at(0).feeders.at(0).unread, 1U);
+}
+
+TEST_F(HealthOfAFleet, EveryCrashOfALoopIsCountedThroughRestartsOfAgents) {
+  for (int crash = 1; crash <= 15; ++crash) {
+    crash_and_restart(0);
+    rig.run_for(crash % 4 * 100 * kMillisecond);
+    EXPECT_TRUE(crash > 2 || health().crash_loops.empty());
+    if (crash == 5) restart_agent(rig.computers[0]);
+    if (crash == 9) restart_agent(rig.computers[2]);
+  }
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(cause(0), Cause::none);
+  EXPECT_EQ(health().crash_loops.at(0).crashes, 15U);
+  EXPECT_EQ(std::ranges::count(history(false, 0), Kind::crashed), 15);
+
+  rig.run_for(CrashLoop::kWindow.count());
+  EXPECT_TRUE(health().crash_loops.empty());
+}
+
+TEST_F(HealthOfAFleet, ABusyWorkerIsAliveUntilItsTimeIsOverOrItCrashes) {
+  // The rig shows life only for the workers that it holds.
+  const auto stalls = std::move(rig.workers[0]);
+  auto crashes = std::move(rig.workers[1]);
+  ASSERT_TRUE(stalls->endpoint().busy_for(5s, rig.computers[0].now()));
+  ASSERT_TRUE(crashes->endpoint().busy_for(1h, rig.computers[1].now()));
+  EXPECT_FALSE(rig.run_until([&] { return cause(0) != Cause::none || cause(1) != Cause::none; },
+                             5 * kSecond));
+  EXPECT_EQ(health().busy.back().worker, 1);
+
+  crashes.reset();
+  EXPECT_TRUE(rig.run_until([&] { return cause(1) == Cause::crashed; }, 100 * kMillisecond));
+  EXPECT_TRUE(rig.run_until([&] { return cause(0) == Cause::stalled; }, 1100 * kMillisecond));
+  EXPECT_TRUE(health().busy.empty());
+}
+
+TEST_F(HealthOfAFleet, TheHistoryHasStallsAndCutsWithTheirTimes) {
+  auto paused = std::move(rig.workers[0]);
+  rig.run_for(3 * kSecond);
+  rig.workers[0] = std::move(paused);
+  rig.run_for(kSecond);
+  for (const int other : {0, 2}) rig.cut(rig.computers[1], rig.computers[other]);
+  rig.run_for(4 * kSecond);
+  restart_agent(rig.computers[2]);
+  for (const int other : {0, 2}) rig.mend(rig.computers[1], rig.computers[other]);
+  rig.run_for(5 * kSecond);
+
+  EXPECT_EQ(history(false, 0), (std::vector{Kind::stalled, Kind::resumed}));
+  EXPECT_EQ(history(true, 1), (std::vector{Kind::machine_lost, Kind::machine_back}));
+  const std::vector<Incident> all = health().history;
+  ASSERT_EQ(all.size(), 4U);
+  EXPECT_NEAR(seconds((all[3].age - all[2].age).count()), 3, 0.3);
+  EXPECT_NEAR(seconds((all[3].age - all[1].age).count()), 4, 0.3);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
