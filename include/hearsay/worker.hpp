@@ -70,6 +70,15 @@ struct WorkerOptions {
   Inherit inherit = Inherit::take;
 };
 
+struct SendOptions {
+  static constexpr Duration kLongestLife = std::chrono::days(30);
+
+  /// The message is never handed over after this, but ends as `not_delivered`. On another machine
+  /// it may expire early, by the way's delay, a few milliseconds and a thousandth of its life. A
+  /// time beyond `kLongestLife` from now is refused with `invalid_argument`.
+  Deadline expires = kNever;
+};
+
 struct Stats {
   std::uint64_t sent = 0;
   std::uint64_t received = 0;
@@ -108,9 +117,11 @@ class Worker : public Queries {
   /// Copies the payload and accepts the message, which will end in exactly one outcome. A refused
   /// message uses no id. `no_room` and `outcomes_unread` can be retried; `too_large` and
   /// `unknown_worker` cannot. A worker may send to itself.
-  [[nodiscard]] virtual Result<MessageId> try_send(WorkerId peer, Bytes payload) = 0;
+  [[nodiscard]] virtual Result<MessageId> try_send(WorkerId peer, Bytes payload,
+                                                   const SendOptions& options = {}) = 0;
   /// The same, but waits for room. Fails with `timed_out` instead of `no_room`.
-  [[nodiscard]] virtual Result<MessageId> send(WorkerId peer, Bytes payload, Deadline deadline) = 0;
+  [[nodiscard]] virtual Result<MessageId> send(WorkerId peer, Bytes payload, Deadline deadline,
+                                               const SendOptions& options = {}) = 0;
 
   /// The next message. By the time it is returned, `knows(q)` is at least what the sender's was,
   /// for every `q`. Fails with `empty`.

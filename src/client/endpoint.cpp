@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "client/skipping.hpp"
 
 namespace hearsay {
 
@@ -102,12 +103,14 @@ void Endpoint::count_refusal() {
   mailbox_.header->refusals.store(++stats_.refused, std::memory_order_relaxed);
 }
 
-Result<MessageId> Endpoint::try_send(WorkerId peer, Bytes payload, Time now) {
+Result<MessageId> Endpoint::try_send(WorkerId peer, Bytes payload, Time now, Time expires_at) {
   show_life(now);
   if (payload.size() > mailbox_.geometry.max_message_bytes) return fail(Errc::too_large);
   if (peer >= view_.column_count() || !view_.is_member(peer)) {
     return fail(Errc::unknown_worker);
   }
+  if (expires_at != kEndOfTime && Duration(expires_at - now) > SendOptions::kLongestLife)
+    return fail(Errc::invalid_argument, "a message can expire at most 30 days from now");
   const std::uint64_t number = ledger_.next_number(peer);
   if (number == 0) {
     mailbox_.header->refused.add(peer, now);
@@ -124,7 +127,8 @@ Result<MessageId> Endpoint::try_send(WorkerId peer, Bytes payload, Time now) {
                   .mark = {incarnation(), number},
                   .event = stamp_.event,
                   .send_count = ++stats_.sent,
-                  .sent_at = now},
+                  .sent_at = now,
+                  .expires_at = expires_at},
                  payload);
   ledger_.note_sent(peer);
   ring_reasons_ |= kRingForSends;
@@ -188,22 +192,41 @@ void Endpoint::note_reading(const Letterhead& letter) {
                      letter.mark);
   }
   contact.read.store({incarnation(), letter.mark, letter.event, letter.send_count, letter.ordinal});
-  mailbox_.header->letters_taken.store(grant_.letters_start + ++stats_.received,
+  ++stats_.received;
+  pass_letter();
+}
+
+void Endpoint::pass_letter() {
+  mailbox_.header->letters_taken.store(grant_.letters_start + ++letters_passed_,
                                        std::memory_order_release);
   mailbox_.header->inbox_read.store(head_, std::memory_order_release);
+}
+
+// Skips the letters that are dropped. Null if none is left, or after `kMostSkips` of them.
+const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
+  for (skipped_in_a_row_ = 0; skipped_in_a_row_ < kMostSkips; ++skipped_in_a_row_) {
+    const std::byte* const place = take_letter();
+    if (place == nullptr) break;
+    std::memcpy(&letter, place, sizeof letter);
+    if (!may_be_dropped(mailbox_, letter) || !skip_if_dropped(mailbox_, letter, now)) return place;
+    pass_letter();
+    mailbox_.header->inbox_head.store(head_, std::memory_order_release);
+    mailbox_.header->heard.mark(letter.sender);
+    ring_reasons_ |= kRingForRest;
+  }
+  return nullptr;
 }
 
 Result<Message> Endpoint::try_receive(Time now) {
   show_life(now);
   if (last_received_) finish_last_message();
   const std::optional<MessageId> previous = std::exchange(last_received_, std::nullopt);
-  const std::byte* const place = take_letter();
+  Letterhead letter;
+  const std::byte* const place = take_live_letter(letter, now);
   if (place == nullptr) {
     if (previous) mailbox_.header->heard.mark(previous->sender);
     return fail(Errc::empty);
   }
-  Letterhead letter;
-  std::memcpy(&letter, place, sizeof letter);
   note_event(now);
   note_reading(letter);
   if (previous && previous->sender != letter.sender) mailbox_.header->heard.mark(previous->sender);
@@ -247,7 +270,7 @@ void Endpoint::stop_receiving() {
 bool Endpoint::drained() const {
   // The agent queues nothing after it has seen the stop, so this order makes the count final.
   if (mailbox_.header->stop_seen.load() != incarnation()) return false;
-  return mailbox_.header->inbox.load().letters <= grant_.letters_start + stats_.received;
+  return mailbox_.header->inbox.load().letters <= grant_.letters_start + letters_passed_;
 }
 
 std::optional<Bytes> Endpoint::payload_in_hand() const {
@@ -302,7 +325,8 @@ bool Endpoint::take_ring() {
 
 Stats Endpoint::stats() {
   Stats stats = stats_;
-  const std::uint64_t taken = grant_.letters_start + stats_.received;
+  const std::uint64_t taken =
+      grant_.letters_start + letters_passed_ + mailbox_.header->drops.void_letters.load();
   stats.unread = std::max(mailbox_.header->inbox.load().letters, taken) - taken;
   stats.send_buffer_bytes = buffer_.bytes_in_use();
   stats.send_buffer_capacity = buffer_.capacity();

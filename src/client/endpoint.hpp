@@ -36,8 +36,10 @@ class Endpoint final : public Asker {
   // The agent has ended this incarnation, or the machine was superseded.
   [[nodiscard]] bool evicted() const;
 
-  Result<MessageId> try_send(WorkerId peer, Bytes payload, Time now);
+  Result<MessageId> try_send(WorkerId peer, Bytes payload, Time now, Time expires_at = kEndOfTime);
   Result<Message> try_receive(Time now);
+  // The last `try_receive` gave up after skipping many dropped letters. Call it again at once.
+  [[nodiscard]] bool was_interrupted() const { return skipped_in_a_row_ == kMostSkips; }
   Result<> confirm(const MessageId& id);
   Stamp tick(Time now);
   Result<> hold(WorkerId q, Stamp stamp, Time now);
@@ -73,6 +75,10 @@ class Endpoint final : public Asker {
   [[nodiscard]] Stats stats();
 
  private:
+  static constexpr unsigned kMostSkips = 64;
+
+  const std::byte* take_live_letter(Letterhead& letter, Time now);
+  void pass_letter();
   void note_event(Time now);
   void confirm_mark(WorkerId sender, Mark mark);
   void finish_last_message();
@@ -100,6 +106,8 @@ class Endpoint final : public Asker {
 
   std::uint64_t head_;  // Past the last message returned.
   std::uint64_t tail_;
+  std::uint64_t letters_passed_ = 0;  // Handed over or skipped.
+  unsigned skipped_in_a_row_ = 0;
   std::uint64_t claim_;  // What `inbox_claim` holds, unless the agent has moved it.
   std::optional<MessageId> last_received_;
   Bytes last_payload_;

@@ -67,6 +67,7 @@ void Ledger::update(WorkerId peer, bool report) {
   std::uint32_t index = state.runs - 1;
   while (state.runs - index < kOutcomeRuns && run(index).after > reported) --index;
   bool any = false;
+  channel.full = !report && state.runs - index == kOutcomeRuns;
   channel.unread_failures = 0;
   for (; index != state.runs; ++index) {
     const Mark last = index + 1 == state.runs ? state.settled : run(index + 1).after;
@@ -84,6 +85,7 @@ void Ledger::update(WorkerId peer, bool report) {
   if (state.settled.incarnation == incarnation_) channel.settled = state.settled.number;
   if (report || !any) {
     contact.reported.store(state.settled);
+    channel.full = false;
   } else if (!std::exchange(channel.listed, true)) {
     unreported_.push_back(peer);
   }
@@ -170,13 +172,19 @@ bool Ledger::reached(Target& target) {
   while (!ids.empty() && channels_[ids.back().receiver].settled >= ids.back().number) {
     ids.pop_back();
   }
-  return ids.empty();
+  return ids.empty() || channels_[ids.back().receiver].full;
 }
 
 Result<> Ledger::verdict(const Target& target) {
   const auto is_open = [&](const MessageId& id) {
     return channels_[id.receiver].settled < id.number;
   };
+  for (const MessageId& id : target.last_sent) {
+    if (!is_open(id) || !channels_[id.receiver].full) continue;
+    return fail(Errc::outcomes_unread,
+                "the channel to worker " + std::to_string(id.receiver) +
+                    " has too many unread failures; read the outcomes first");
+  }
   if (const auto open = std::ranges::find_if(target.last_sent, is_open);
       open != target.last_sent.end()) {
     MessageId first = *open;
@@ -208,7 +216,8 @@ Ledger::Target Ledger::target_for_first(std::uint64_t count) {
 bool Ledger::has_reached_target() { return !targets_.empty() && reached(targets_.begin()->second); }
 
 void Ledger::drop_reached_targets() {
-  while (has_reached_target()) flushed_count_ = targets_.extract(targets_.begin()).key();
+  while (has_reached_target() && targets_.begin()->second.last_sent.empty())
+    flushed_count_ = targets_.extract(targets_.begin()).key();
 }
 
 }  // namespace hearsay

@@ -35,9 +35,11 @@ class Ledger {
 
   // A flush takes a target, waits (kOutcomes) until it is reached, and returns the verdict.
   Target flush_target();
-  // Removes the channels that are settled, and says whether none is left.
+  // Removes the channels that are settled, and says whether none is left, or the next cannot be
+  // settled until its outcomes are read.
   bool reached(Target& target);
-  // `timed_out` if the target still has channels; else `undelivered`, once, if a message failed.
+  // `timed_out` or `outcomes_unread` if the target still has channels; else `undelivered`, once, if
+  // a message failed.
   Result<> verdict(const Target& target);
   // For a flush that is tried again and again: what is left of the first `count` messages. Each try
   // is followed by `drop_reached_targets`.
@@ -52,6 +54,7 @@ class Ledger {
     std::uint64_t settled = 0;  // Of this incarnation.
     std::uint8_t unread_failures = 0;
     bool listed = false;  // In `unreported_`.
+    bool full = false;    // The agent can record no other fate until the outcomes are read.
   };
 
   void collect();

@@ -40,8 +40,9 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   }
   [[nodiscard]] bool earlier_outcomes_lost() const override;
 
-  Result<MessageId> try_send(WorkerId peer, Bytes payload) override;
-  Result<MessageId> send(WorkerId peer, Bytes payload, Deadline deadline) override;
+  Result<MessageId> try_send(WorkerId peer, Bytes payload, const SendOptions& options) override;
+  Result<MessageId> send(WorkerId peer, Bytes payload, Deadline deadline,
+                         const SendOptions& options) override;
   Result<Message> try_receive() override;
   Result<Message> receive(Deadline deadline) override;
   Result<> confirm(const MessageId& id) override;
@@ -81,6 +82,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   std::invoke_result_t<Act, Call&> while_open(Act act);
   template <class Attempt>
   Result<> wait_for(Call& call, std::uint32_t reasons, Deadline deadline, Attempt attempt);
+  Result<Message> next_message(Call& call);
   Time start_spinning(Time now);
   template <class Act>
   Result<Message> receiving(Act act);
@@ -261,16 +263,20 @@ Result<MessageId> SeatedWorker::count_send(Call& call, Result<MessageId> result)
   return result;
 }
 
-Result<MessageId> SeatedWorker::try_send(WorkerId peer, Bytes payload) {
-  return while_open(
-      [&](Call& call) { return count_send(call, endpoint_.try_send(peer, payload, call.now)); });
+Result<MessageId> SeatedWorker::try_send(WorkerId peer, Bytes payload, const SendOptions& options) {
+  const Time expires_at = os::to_time(options.expires);
+  return while_open([&](Call& call) {
+    return count_send(call, endpoint_.try_send(peer, payload, call.now, expires_at));
+  });
 }
 
-Result<MessageId> SeatedWorker::send(WorkerId peer, Bytes payload, Deadline deadline) {
+Result<MessageId> SeatedWorker::send(WorkerId peer, Bytes payload, Deadline deadline,
+                                     const SendOptions& options) {
+  const Time expires_at = os::to_time(options.expires);
   return while_open([&](Call& call) {
     Result<MessageId> result;
     const auto waited = wait_for(call, kRoom, deadline, [&] {
-      result = endpoint_.try_send(peer, payload, call.now);
+      result = endpoint_.try_send(peer, payload, call.now, expires_at);
       return result || result.error().code != Errc::no_room;
     });
     if (!waited) result = fail(waited.error());
@@ -293,15 +299,23 @@ Result<Message> SeatedWorker::receiving(Act act) {
   return result;
 }
 
+// A long run of dropped letters must not leave the next one to be judged by an old time.
+Result<Message> SeatedWorker::next_message(Call& call) {
+  for (;; call.now = os::now()) {
+    Result<Message> message = endpoint_.try_receive(call.now);
+    if (message || !endpoint_.was_interrupted()) return message;
+  }
+}
+
 Result<Message> SeatedWorker::try_receive() {
-  return receiving([&](Call& call) { return endpoint_.try_receive(call.now); });
+  return receiving([&](Call& call) { return next_message(call); });
 }
 
 Result<Message> SeatedWorker::receive(Deadline deadline) {
   return receiving([&](Call& call) {
     Result<Message> result;
     const auto waited = wait_for(call, kMessages, deadline, [&] {
-      result = endpoint_.try_receive(call.now);
+      result = next_message(call);
       return result || result.error().code != Errc::empty || endpoint_.drained();
     });
     if (!waited) result = fail(waited.error());

@@ -30,8 +30,11 @@ Exchange::Exchange(Context& context, Network& network)
       nominations(context, residents, sessions),
       snapshot_timer(context, residents),
       departures(context, holders, piggyback, nominations, snapshot_timer),
-      outbound(context, residents, roster, sessions, network.extra_links, departures, nominations),
-      inbound(context, residents, holders, sessions),
+      fates(context, residents, sessions),
+      outbound(context, residents, roster, sessions, network.extra_links, departures, nominations,
+               fates),
+      inbound(context, residents, holders, sessions,
+              Expiry(context, network.routes, roster, clocks)),
       context_(context),
       network_(network) {}
 
@@ -144,6 +147,7 @@ void Exchange::serve() {
     reviewed_at_ = context_.now;
     outbound.review(false);
   }
+  outbound.record_fates();
   state.serve();
   sessions.serve();
   subscriptions.update();
@@ -153,7 +157,9 @@ void Exchange::serve() {
 }
 
 bool Exchange::is_refilling() const {
-  return std::ranges::any_of(residents, [](const auto& one) { return one->inbox.can_advance(); });
+  return std::ranges::any_of(residents, [](const auto& one) {
+    return one->inbox.can_advance() || one->sweeper.can_advance();
+  });
 }
 
 Time Exchange::next_due() const {
@@ -161,8 +167,8 @@ Time Exchange::next_due() const {
   const Time review = roster_version_ != roster.version()
                           ? reviewed_at_ + context_.cpu.period(Work::claims, kReviewGap)
                           : kEndOfTime;
-  return std::min(
-      {sessions.next_due(), holders.next_due(), reporter.next_due(), gossip.next_due(), review});
+  return std::min({sessions.next_due(), fates.next_due(), holders.next_due(), reporter.next_due(),
+                   gossip.next_due(), review});
 }
 
 bool Exchange::has_unread() const {
@@ -183,7 +189,7 @@ bool Exchange::listen(std::uint32_t reasons) {
 }
 
 bool Exchange::fill(Session& session) {
-  const bool statuses_left = inbound.fill(session);
+  const bool statuses_left = inbound.fill(session) || fates.fill(session);
   const bool state_left = state.fill(session);
   const bool messages_left = outbound.fill(session);
   return repairs.fill(session) || statuses_left || state_left || messages_left;
@@ -198,6 +204,10 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
       return outbound.on_statuses(session.peer, in);
     case Record::asks:
       return inbound.on_asks(session, in);
+    case Record::fate_asks:
+      return fates.on_asks(session, in);
+    case Record::fates:
+      return fates.on_fates(session.peer, in);
     case Record::nominations:
       return inbound.on_nominations(in);
     case Record::rows:

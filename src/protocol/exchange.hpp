@@ -47,6 +47,7 @@ class Exchange final : SessionUser {
   Nominations nominations;
   SnapshotTimer snapshot_timer;
   Departures departures;
+  Fates fates;
   Outbound outbound;
   Inbound inbound;
 

@@ -30,6 +30,7 @@ struct RunHeader {
   // Every earlier message is accepted or given up. Otherwise the one just before must be accepted.
   bool leads = false;
   bool resent = false;
+  bool expiring = false;                    // Each message also has the step of its time of expiry.
   std::optional<RoomRequest> request = {};  // Last, and of a fixed size, so it can be patched.
 
   void put(Buffer& out) const {
@@ -38,7 +39,7 @@ struct RunHeader {
     out.step(binding, first.incarnation);
     out.varint(first.number);
     out.byte(static_cast<unsigned>(knowledge) | (leads ? 4U : 0U) | (resent ? 8U : 0U) |
-             (request ? 16U : 0U));
+             (request ? 16U : 0U) | (expiring ? 32U : 0U));
     if (request) out.fixed(*request);
   }
   static RunHeader take(Reader& in) {
@@ -50,14 +51,25 @@ struct RunHeader {
     run.knowledge = static_cast<Knowledge>(bits & 3);
     run.leads = (bits & 4) != 0;
     run.resent = (bits & 8) != 0;
+    run.expiring = (bits & 32) != 0;
     if ((bits & 16) != 0) run.request = in.fixed<RoomRequest>();
     if (run.first.incarnation == 0 || run.name.sender >= kMaxWorkers) in.fail();
     return run;
   }
 };
 
+inline void put_mark(Buffer& out, Mark mark, Mark from) {
+  out.step(from.incarnation, mark.incarnation);
+  out.step(from.number, mark.number);
+}
+inline Mark take_mark(Reader& in, Mark from) {
+  return {in.step(from.incarnation), in.step(from.number)};
+}
+
 // The receiver's side of a channel. confirmed <= read <= accepted.
 struct ChannelStatus {
+  static constexpr unsigned kHasDropped = 16;
+
   ChannelName name;
   Binding binding = 0;
   Reception reception = Reception::forgotten;
@@ -66,36 +78,32 @@ struct ChannelStatus {
   Mark read;  // Only if the binding has ended.
   // If the channel needs grants: the bytes of letters after `accepted` that it may send.
   std::optional<std::uint32_t> room = {};
+  Mark dropped = {};  // Messages up to here may have expired or been purged: see `Fates`.
 
   void put(Buffer& out) const {
     out.fixed(name);
     out.fixed(binding);
-    out.byte(static_cast<unsigned>(reception) << 1 | (room ? 1U : 0U));
+    out.byte(static_cast<unsigned>(reception) << 1 | (room ? 1U : 0U) |
+             (dropped != Mark{} ? kHasDropped : 0U));
     if (room) out.varint(*room);
     put_mark(out, accepted, {binding, 0});
     put_mark(out, confirmed, accepted);
+    if (dropped != Mark{}) put_mark(out, dropped, accepted);
     if (reception == Reception::ended) put_mark(out, read, accepted);
   }
   static ChannelStatus take(Reader& in) {
     ChannelStatus status;
     status.name = in.fixed<ChannelName>();
     status.binding = in.fixed<Binding>();
-    const auto bits = in.below<unsigned>((static_cast<unsigned>(Reception::forgotten) + 1) << 1);
-    status.reception = static_cast<Reception>(bits >> 1);
+    const auto bits = in.below<unsigned>(2 * kHasDropped);
+    status.reception = static_cast<Reception>(bits % kHasDropped >> 1);
+    if (status.reception > Reception::forgotten) in.fail();
     if ((bits & 1) != 0) status.room = in.below<std::uint32_t>(std::uint64_t{1} << 32);
     status.accepted = take_mark(in, {status.binding, 0});
     status.confirmed = take_mark(in, status.accepted);
+    if ((bits & kHasDropped) != 0) status.dropped = take_mark(in, status.accepted);
     if (status.reception == Reception::ended) status.read = take_mark(in, status.accepted);
     return status;
-  }
-
- private:
-  static void put_mark(Buffer& out, Mark mark, Mark from) {
-    out.step(from.incarnation, mark.incarnation);
-    out.step(from.number, mark.number);
-  }
-  static Mark take_mark(Reader& in, Mark from) {
-    return {in.step(from.incarnation), in.step(from.number)};
   }
 };
 

@@ -1,5 +1,7 @@
 #include "protocol/channels/departures.hpp"
 
+#include "protocol/channels/expiry.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -75,6 +77,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
                       .knowledge = choose_knowledge(session, lane, sender, channel),
                       .leads = !channel.in_flight(),
                       .resent = message->envelope.mark <= channel.state.left,
+                      .expiring = message->envelope.expires_at != kEndOfTime,
                       .request = asks ? std::optional(RoomRequest{}) : std::nullopt};
   const bool exact = run.knowledge != Knowledge::machine_row;
   // A resent run may be overtaken or lost after its messages are known to be accepted.
@@ -90,6 +93,9 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
     for (const std::size_t limit = lane.out.size() + kRunBytes; lane.out.size() < limit;) {
       lane.out.step(last->event, message->envelope.event);
       lane.out.step(last->send_count, message->envelope.send_count);
+      if (run.expiring)
+        lane.out.step(expiry_on_the_wire(last->expires_at),
+                      expiry_on_the_wire(message->envelope.expires_at));
       lane.out.varint(message->envelope.length);
       outbox.copy_payload(*message, lane.out);
       last = &message->envelope;
@@ -98,6 +104,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
       channel.cursor = message->next;
       if (last->mark == channel.state.left || !may_leave(outbox, channel)) break;
       message = &outbox.message(channel.cursor);
+      if (!run.expiring && message->envelope.expires_at != kEndOfTime) break;
     }
     if (asks) lane.out.patch(header_end - sizeof(RoomRequest), request_of(outbox, channel));
   });

@@ -25,6 +25,9 @@ ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding b
   status.accepted = accepted.mark;
   if (accepted.binding < binding) return status;
   status.confirmed = std::min(contact.confirmed.load(), accepted.mark);
+  // After `confirmed`, so that it covers every gap below that.
+  if (receiver->mailbox.header->drops.any.load() != 0)
+    status.dropped = std::min(contact.drops.last(), accepted.mark);
   if (status.reception == Reception::ended)
     status.read = std::min(contact.read.load().mark, accepted.mark);
   return status;
@@ -199,7 +202,8 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
   const WorkerId sender = run.name.sender;
   const Accepted accepted = receiver.mailbox.contact(sender).accepted.load();
   const Mark before = accepted.mark;
-  if (!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) {
+  if ((!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) ||
+      (run.expiring && !expiry_.can_place(session.peer))) {
     receiver.correspondents[sender].turned_away = true;
     return;
   }
@@ -209,9 +213,11 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
   std::size_t refused = 0;
   Letterhead letter{.sender = sender, .mark = run.first, .arrived_at = context_.now};
   std::uint64_t queued = 0;
+  std::uint64_t expires = 0;
   for (bool merged = false; !in.empty(); ++letter.mark.number) {
     letter.event = in.step(letter.event);
     letter.send_count = in.step(letter.send_count);
+    if (run.expiring) letter.lifetime = expiry_.lifetime(session.peer, expires = in.step(expires));
     const Bytes payload =
         in.take(in.below(context_.plan.geometry.max_message_bytes + std::size_t{1}));
     if (!in.ok()) break;
@@ -233,6 +239,7 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
     if (repeated) continue;
     letter.length = static_cast<std::uint32_t>(payload.size());
     letter.ordinal = static_cast<std::uint32_t>(accepted.letters + queued + 1);
+    if (letter.lifetime != 0) receiver.sweeper.note_expiring(letter.expires_at());
     receiver.inbox.append(letter, payload);
     letter.verdict = News::Verdict::nothing_newer;
     letter.news_count = 0;
@@ -279,6 +286,9 @@ void Inbound::poll(Resident& resident) {
     holders_.note_reading(sender);
     owe_status(resident, sender);
   }
+  senders_.clear();
+  resident.is_reading() ? resident.sweeper.advance(senders_) : resident.sweeper.stop();
+  for (const WorkerId sender : senders_) owe_status(resident, sender);
   if (resident.inbox.advance()) resident.wake_for(kMessages);
   if (resident.grants.has_claims() || resident.inbox.spilled_bytes() != 0) grant_room(resident);
 }

@@ -3,6 +3,7 @@
 
 #include "protocol/answers/holders.hpp"
 #include "protocol/channels/channel_wire.hpp"
+#include "protocol/channels/expiry.hpp"
 #include "protocol/channels/status_delay.hpp"
 #include "protocol/sessions/sessions.hpp"
 
@@ -10,8 +11,13 @@ namespace hearsay {
 
 class Inbound {
  public:
-  Inbound(Context& context, const Residents& residents, Holders& holders, Sessions& sessions)
-      : context_(context), residents_(residents), holders_(holders), sessions_(sessions) {}
+  Inbound(Context& context, const Residents& residents, Holders& holders, Sessions& sessions,
+          const Expiry& expiry)
+      : context_(context),
+        residents_(residents),
+        holders_(holders),
+        sessions_(sessions),
+        expiry_(expiry) {}
 
   void on_run(Session& session, Lane& lane, Reader& in);
   void on_asks(Session& session, Reader& in);
@@ -56,6 +62,7 @@ class Inbound {
   const Residents& residents_;
   Holders& holders_;
   Sessions& sessions_;
+  Expiry expiry_;
   std::vector<std::vector<ChannelName>> owed_;  // For each machine.
   std::vector<Cell> cells_;
   RowName row_name_;

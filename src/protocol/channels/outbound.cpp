@@ -163,7 +163,9 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
 
   // Marks past `left` belong to a successor of this sender on another machine, and say nothing
   // about the messages here.
-  bool recorded = status.confirmed > state.left || settle(status.confirmed, Fate::delivered);
+  const bool has_gaps = status.dropped > state.settled;
+  bool recorded =
+      status.confirmed > state.left || has_gaps || settle(status.confirmed, Fate::delivered);
   if (status.reception == Reception::forgotten || status.accepted > state.left) {
     recorded = recorded && settle(state.left, Fate::unknown);
     channel.refused = status.reception >= Reception::stopping;
@@ -174,7 +176,9 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
       channel.refused = true;
       state.left = state.accepted;
     }
-    if (status.reception == Reception::ended) {
+    if (has_gaps) {
+      fates_.ask(status.name, state.machine);
+    } else if (status.reception == Reception::ended) {
       recorded = recorded && settle(std::min(status.read, state.accepted), Fate::unknown) &&
                  settle(state.accepted, Fate::not_delivered);
     }
@@ -201,6 +205,16 @@ void Outbound::on_statuses(MachineId machine, Reader& in) {
   }
 }
 
+void Outbound::record_fates() {
+  fates_.record([&](Resident& sender, WorkerId receiver, bool all) {
+    Channel& channel = sender.outbox.channel(receiver);
+    channel.record_full = !all;
+    if (!all) return;
+    if (channel.bound()) ask(sender, receiver);
+    schedule(sender, receiver);
+  });
+}
+
 void Outbound::on_reset(MachineId machine) {
   for (const auto& sender : residents_) {
     for (const WorkerId receiver : sender->outbox.listed()) {
@@ -212,6 +226,26 @@ void Outbound::on_reset(MachineId machine) {
       schedule(*sender, receiver);
     }
   }
+}
+
+// Fails the messages at the front that have expired without leaving. Returns false if the record of
+// outcomes is full.
+bool Outbound::fail_expired(Resident& sender, WorkerId receiver) {
+  Outbox& outbox = sender.outbox;
+  Channel& channel = outbox.channel(receiver);
+  if (channel.bound()) return true;
+  Mark last;
+  for (std::uint32_t index = channel.head;
+       index != kNoMessage && outbox.message(index).envelope.expires_at <= context_.now;
+       index = outbox.message(index).next) {
+    last = outbox.message(index).envelope.mark;
+  }
+  if (last == Mark{}) return true;
+  if (!outbox.settle(receiver, last, Fate::not_delivered)) return false;
+  outbox.commit(receiver);
+  channel.rewind();
+  channel.granted = false;
+  return true;
 }
 
 // Outcomes are given in order, so what waits behind accepted messages waits for theirs. Returns
@@ -243,6 +277,7 @@ bool Outbound::expire(Resident& sender, WorkerId receiver, Time since, bool unre
 void Outbound::review(Resident& sender, WorkerId receiver) {
   const Time now = context_.now;
   Channel& channel = sender.outbox.channel(receiver);
+  if (!fail_expired(sender, receiver)) channel.record_full = true;
   const MachineId machine = machine_of(channel, receiver);
   std::optional<Obstacle> found = obstacle(channel, receiver);
   const bool full = awaits_room(sender, channel);

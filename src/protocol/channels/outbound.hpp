@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/channels/departures.hpp"
+#include "protocol/channels/fates.hpp"
 #include "protocol/routing/extra_links.hpp"
 
 namespace hearsay {
@@ -10,14 +11,15 @@ namespace hearsay {
 class Outbound {
  public:
   Outbound(Context& context, const Residents& residents, const Roster& roster, Sessions& sessions,
-           ExtraLinks& extra_links, Departures& departures, Nominations& nominations)
+           ExtraLinks& extra_links, Departures& departures, Nominations& nominations, Fates& fates)
       : context_(context),
         residents_(residents),
         roster_(roster),
         sessions_(sessions),
         extra_links_(extra_links),
         departures_(departures),
-        nominations_(nominations) {}
+        nominations_(nominations),
+        fates_(fates) {}
 
   // Start loading what `poll` and `on_statuses` will need.
   void expect_submissions() const;
@@ -32,6 +34,8 @@ class Outbound {
   // Tries the waiting channels again, and times messages out. Call it each tick, as `periodic`, and
   // when the roster changes.
   void review(bool periodic);
+  // Call each turn.
+  void record_fates();
 
   template <class Visit>
   void for_each_stuck(Visit visit) const {
@@ -62,6 +66,7 @@ class Outbound {
   void ask(Resident& sender, WorkerId receiver);
   void apply(Resident& sender, const ChannelStatus& status);
   void review(Resident& sender, WorkerId receiver);
+  bool fail_expired(Resident& sender, WorkerId receiver);
   bool expire(Resident& sender, WorkerId receiver, Time since, bool unreachable);
 
   Context& context_;
@@ -71,6 +76,7 @@ class Outbound {
   ExtraLinks& extra_links_;
   Departures& departures_;
   Nominations& nominations_;
+  Fates& fates_;
   std::uint64_t reviews_ = 0;
   std::vector<Work> work_;  // For each machine.
 };

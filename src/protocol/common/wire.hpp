@@ -34,6 +34,8 @@ enum class Record : std::uint8_t {
   rows = 36,
   repair_asks = 37,
   repair = 38,
+  fate_asks = 40,
+  fates = 41,
   copy = 48,
   receipt = 49,
   state_questions = 50,

@@ -8,6 +8,8 @@ namespace {
 // So that draining a deep queue does not delay the machine's other workers.
 constexpr std::size_t kRefillPerTurn = 128 << 10;
 
+std::uint64_t hash_of(Bytes payload) { return XXH3_64bits(payload.data(), payload.size()); }
+
 }  // namespace
 
 Inbox::Inbox(Context& context, const Mailbox& mailbox, const Grant& grant)
@@ -58,46 +60,9 @@ std::uint64_t Inbox::unread() const {
   return left - std::min(left, mailbox_.header->drops.void_letters.load(std::memory_order_relaxed));
 }
 
-std::uint64_t Inbox::unread_from(WorkerId sender) const {
-  const Contact& contact = mailbox_.contact(sender);
-  const Accepted accepted = contact.accepted.load();
-  if (accepted.binding != state_.binding) return 0;
-  const Reading read = contact.read.load();
-  const Place passed = std::ranges::max(
-      {Place{read.mark, read.ordinal}, contact.drops.skipped.load(), contact.drops.voided.load()},
-      {}, &Place::mark);
-  return std::min<std::uint64_t>(static_cast<std::uint32_t>(accepted.letters - passed.ordinal),
-                                 accepted.letters - accepted.letters_before);
-}
-
 bool Inbox::ring_is_read() {
   return head() == state_.tail ||
          mailbox_.header->inbox_claim.load() == (state_.tail | kLettersWithdrawn);
-}
-
-std::uint64_t Inbox::claimed() {
-  return std::clamp(mailbox_.header->inbox_claim.load() / 8 * 8, head(), state_.tail);
-}
-
-// The worker can change the ring, so this stays inside it whatever it holds.
-std::uint64_t Inbox::look_in_ring(std::uint64_t position, Letterhead& letter) const {
-  const std::size_t capacity = mailbox_.geometry.inbox_bytes;
-  const std::size_t offset = position % capacity;
-  std::memcpy(&letter, mailbox_.inbox + offset, sizeof letter);
-  if (letter.length == Letterhead::kWrap) {
-    position += capacity - offset;
-    std::memcpy(&letter, mailbox_.inbox, sizeof letter);
-  }
-  letter.arrived_at = std::clamp<Time>(letter.arrived_at, 0, context_.now);
-  return position + letter_bytes(letter.length);
-}
-
-Time Inbox::oldest_age() {
-  const std::uint64_t position = claimed();
-  if (unread() == 0 || position == state_.tail) return 0;
-  Letterhead letter;
-  look_in_ring(position, letter);
-  return context_.now - letter.arrived_at;
 }
 
 bool Inbox::ring_has_room(std::size_t size) {
@@ -156,11 +121,10 @@ void Inbox::copy_in(std::uint64_t position, Bytes bytes) {
 }
 
 // The position and binding are in the sum, so stale or misplaced bytes fail it too.
-std::uint32_t Inbox::checksum(const Letterhead& letter, Bytes payload,
+std::uint32_t Inbox::checksum(const Letterhead& letter, std::uint64_t payload_hash,
                               std::uint64_t position) const {
   const Bytes head = std::as_bytes(std::span(&letter, 1)).subspan(sizeof letter.checksum);
-  const std::uint64_t seed =
-      XXH3_64bits(payload.data(), payload.size()) ^ position ^ state_.binding;
+  const std::uint64_t seed = payload_hash ^ position ^ state_.binding;
   return static_cast<std::uint32_t>(XXH3_64bits_withSeed(head.data(), head.size(), seed));
 }
 
@@ -175,7 +139,7 @@ void Inbox::append(const Letterhead& letter, Bytes payload) {
     return;
   }
   Letterhead summed = letter;
-  summed.checksum = checksum(letter, payload, state_.overflow_tail);
+  summed.checksum = checksum(letter, hash_of(payload), state_.overflow_tail);
   copy_in(state_.overflow_tail, std::as_bytes(std::span(&summed, 1)));
   copy_in(state_.overflow_tail + sizeof letter, payload);
   state_.overflow_tail += size;
@@ -235,7 +199,7 @@ void Inbox::withdraw_ring() {
 bool Inbox::refill_one() {
   Letterhead letter;
   if (!copy_out(state_.refilled, std::as_writable_bytes(std::span(&letter, 1)))) {
-    start_read();
+    start_read(state_.refilled, User::refill);
     return false;
   }
   const std::size_t size = letter_bytes(letter.length);
@@ -248,9 +212,9 @@ bool Inbox::refill_one() {
   std::byte* place = ring_place(size);
   const std::span payload(place + sizeof letter, letter.length);
   const bool present = copy_out(state_.refilled + sizeof letter, payload);
-  if (!present || letter.checksum != checksum(letter, payload, state_.refilled)) {
+  if (!present || letter.checksum != checksum(letter, hash_of(payload), state_.refilled)) {
     state_.tail = tail;
-    present ? note_damage() : start_read();
+    present ? note_damage() : start_read(state_.refilled, User::refill);
     return false;
   }
   std::memcpy(place, &letter, sizeof letter);
@@ -258,9 +222,11 @@ bool Inbox::refill_one() {
   return true;
 }
 
-void Inbox::start_read() {
+void Inbox::start_read(std::uint64_t position, User user) {
+  if (window_user_ != User::none && window_user_ != user) return;
   if (checking_to_ != 0 || std::exchange(reading_, true)) return;
-  window_start_ = state_.refilled;
+  window_user_ = user;
+  window_start_ = position;
   window_.reserve(mailbox_.geometry.overflow_bytes);
   window_.resize(
       std::min<std::uint64_t>(mailbox_.geometry.overflow_bytes, state_.written - window_start_));
@@ -271,7 +237,9 @@ void Inbox::start_read() {
 void Inbox::start_check() {
   if (reading_ || checking_to_ != 0 || context_.now < check_at_) return;
   check_at_ = context_.now + tuning_.spill_check_gap;
-  const std::uint64_t from = std::max(state_.refilled, window_start_ + window_.size());
+  const std::uint64_t from = window_start_ > state_.refilled
+                                 ? state_.refilled
+                                 : std::max(state_.refilled, window_start_ + window_.size());
   if (from >= state_.written) return;
   checking_to_ = state_.written;
   context_.host.spill_check(worker_, from, checking_to_ - from);
@@ -285,7 +253,7 @@ void Inbox::on_read(bool ok) {
   reading_ = false;
   if (ok) return;
   window_.clear();
-  if (window_start_ == state_.refilled) note_damage();
+  if (window_start_ >= state_.refilled && !damaged()) note_damage();
 }
 
 void Inbox::discard_read() {
@@ -321,6 +289,15 @@ void Inbox::on_written(bool ok) {
 }
 
 bool Inbox::advance() {
+  const bool has_discarded = std::exchange(has_discarded_, false);
+  if (has_discarded) mailbox_.header->inbox.store(state_);
+  const bool has_refilled = refill();
+  if (window_user_ == User::refill && !reading_ && !can_advance_) window_user_ = User::none;
+  // A worker that has stopped receiving waits to hear that nothing is left.
+  return has_refilled || has_discarded;
+}
+
+bool Inbox::refill() {
   can_advance_ = false;
   if (damaged()) {
     if (context_.now >= withdraw_at_) withdraw_ring();

@@ -32,7 +32,8 @@ class Inbox {
   [[nodiscard]] bool damaged() const { return state_.damaged != 0; }
   // Or withdrawn, because the worker took too long over a damaged queue.
   [[nodiscard]] bool ring_is_read();
-  [[nodiscard]] bool uses_disk() const { return writing_ != 0 || reading_ || checking_to_ != 0; }
+  [[nodiscard]] bool is_reading() const { return reading_ || checking_to_ != 0; }
+  [[nodiscard]] bool uses_disk() const { return writing_ != 0 || is_reading(); }
 
   [[nodiscard]] const InboxState& state() const { return state_; }
   // The letters that the worker has yet to reach, and how many of them are not void.
@@ -41,6 +42,14 @@ class Inbox {
   [[nodiscard]] std::uint64_t unread_from(WorkerId sender) const;
   // Where the worker's next letter starts.
   [[nodiscard]] std::uint64_t claimed();
+  // The last message from the sender that the worker has taken, or is taking this moment.
+  [[nodiscard]] Mark handed_over(WorkerId sender) const;
+  // Reads and checks the head of a spilled letter. False if it is damaged, or has yet to be read
+  // from the files: then try again in a later turn. Call `end_look` after the last.
+  bool look_in_spill(std::uint64_t position, Letterhead& letter);
+  void end_look();
+  // Forgets the oldest spilled letter, which must be void. `advance` publishes that.
+  void discard_first_spilled(const Letterhead& letter);
   // Reads the head of the ring's letter at `position`, and returns where the next starts.
   std::uint64_t look_in_ring(std::uint64_t position, Letterhead& letter) const;
   [[nodiscard]] std::uint64_t spilled_bytes() const {
@@ -55,12 +64,16 @@ class Inbox {
   std::byte* ring_place(std::size_t size);
   void copy_in(std::uint64_t position, Bytes bytes);
   bool copy_out(std::uint64_t position, std::span<std::byte> into) const;
-  [[nodiscard]] std::uint32_t checksum(const Letterhead& letter, Bytes payload,
+  [[nodiscard]] std::uint32_t checksum(const Letterhead& letter, std::uint64_t payload_hash,
                                        std::uint64_t position) const;
+  bool refill();
   bool refill_one();
   void discard_read();
   void start_write();
-  void start_read();
+  enum class User : std::uint8_t { none, refill, sweep };
+  void start_read(std::uint64_t position, User user);
+  [[nodiscard]] std::optional<std::uint64_t> hash_spilled(std::uint64_t position,
+                                                          std::size_t count) const;
   void start_check();
   void note_damage();
   void withdraw_ring();
@@ -85,6 +98,9 @@ class Inbox {
   bool reading_ = false;
   std::vector<std::byte> window_;
   std::uint64_t window_start_ = 0;
+  // Refilling and sweeping take turns at the window, each until it has used up what it read.
+  User window_user_ = User::none;
+  bool has_discarded_ = false;
 };
 
 }  // namespace hearsay

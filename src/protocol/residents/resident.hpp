@@ -5,6 +5,7 @@
 #include "protocol/residents/outbox.hpp"
 #include "protocol/residents/reception.hpp"
 #include "protocol/residents/room_grants.hpp"
+#include "protocol/residents/sweeper.hpp"
 #include "protocol/residents/worker_row.hpp"
 
 namespace hearsay {
@@ -41,6 +42,7 @@ class Resident {
 
   [[nodiscard]] const Grant& grant() const { return grant_; }
   [[nodiscard]] Reception reception(Binding binding) const;
+  [[nodiscard]] bool is_reading() const { return grant_.phase == Phase::running && !done_reading_; }
   [[nodiscard]] Life life() const;
   // Until when the worker has said that it is busy, or 0 if it is not.
   [[nodiscard]] Time busy_until() const;
@@ -56,6 +58,7 @@ class Resident {
   const Mailbox mailbox;
   WorkerRow row;
   Inbox inbox;
+  Sweeper sweeper;
   Outbox outbox;
   std::vector<Correspondent> correspondents;
   Trail trail;

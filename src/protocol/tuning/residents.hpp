@@ -13,6 +13,13 @@ struct ResidentTuning {
   Time damaged_queue_grace = kSecond;
   // A spill's files are cut back each time that this many more bytes have been read from them.
   std::uint64_t spill_discard_step = 32 << 20;
+  // The least time between two sweeps of a queue for expired letters.
+  Time sweep_gap = 100 * kMillisecond;
+  // A sweep that finds little to free is followed by a rest in proportion to what it read. This
+  // holds such reading to 20 MB a second.
+  Time sweep_rest_per_byte = 50;
+  // The bytes that a sweep looks at in one turn of the agent.
+  std::uint64_t sweep_step = 128 << 10;
 };
 
 }  // namespace hearsay

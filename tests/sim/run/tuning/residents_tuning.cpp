@@ -6,6 +6,9 @@ void vary(ResidentTuning& tuning, Random& random) {
   tuning.spill_check_gap = random.spread(kMillisecond, kSecond);
   tuning.damaged_queue_grace = random.spread(kMicrosecond, kSecond);
   tuning.spill_discard_step = random.spread(1, 64 << 10);
+  tuning.sweep_gap = random.spread(kMillisecond, 200 * kMillisecond);
+  tuning.sweep_rest_per_byte = random.spread(1, 200);
+  tuning.sweep_step = random.spread(1, 128 << 10);
 }
 
 }  // namespace hearsay::sim

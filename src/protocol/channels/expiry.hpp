@@ -1,0 +1,51 @@
+// How a message's time of expiry travels. It is sent as it stands on the sender's clock, and placed
+// on the receiver's by what bulletins say of the two. Every error makes it earlier.
+#pragma once
+
+#include "protocol/answers/origin_clocks.hpp"
+#include "protocol/answers/roster.hpp"
+#include "protocol/routing/routes.hpp"
+
+namespace hearsay {
+
+// In microseconds, and 0 for never.
+inline std::uint64_t expiry_on_the_wire(Time expires_at) {
+  if (expires_at == kEndOfTime) return 0;
+  return static_cast<std::uint64_t>(std::max<Time>(expires_at / kMicrosecond, 1));
+}
+
+class Expiry {
+ public:
+  Expiry(const Context& context, const Routes& routes, const Roster& roster,
+         const OriginClocks& clocks)
+      : context_(context), routes_(routes), roster_(roster), clocks_(clocks) {}
+
+  // False until a bulletin has come from this boot of the machine.
+  [[nodiscard]] bool can_place(MachineId machine) const { return !is_unknown(here(machine, 0)); }
+
+  // A `Letterhead::lifetime` for a letter that arrives now.
+  [[nodiscard]] std::uint32_t lifetime(MachineId machine, std::uint64_t on_the_wire) const {
+    if (on_the_wire == 0) return 0;
+    constexpr std::uint64_t kLatest = kEndOfTime / kMicrosecond / 4;
+    Time expires_at =
+        here(machine, static_cast<Time>(std::min(on_the_wire, kLatest)) * kMicrosecond);
+    // Linux lets a time server bend a clock's rate by 500 ppm, so two may differ by a thousandth.
+    if (machine != context_.self)
+      expires_at -= std::max<Time>(expires_at - roster_.heard_at(machine), 0) / 1000;
+    return static_cast<std::uint32_t>(
+        std::clamp<Time>((expires_at - context_.now) / kMillisecond, 0, 0xfffffffe) + 1);
+  }
+
+ private:
+  [[nodiscard]] Time here(MachineId machine, Time there) const {
+    if (machine == context_.self) return there;
+    return clocks_.here(machine, routes_.identity(machine).epoch, there);
+  }
+
+  const Context& context_;
+  const Routes& routes_;
+  const Roster& roster_;
+  const OriginClocks& clocks_;
+};
+
+}  // namespace hearsay

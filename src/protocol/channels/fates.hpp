@@ -1,0 +1,76 @@
+// Settles a channel on which messages were dropped.
+//
+// A status says that all up to its `confirmed` mark was delivered. That holds only past the last
+// dropped message, so a sender that is short of there asks for the fates of the messages between.
+// The receiver keeps nothing for the question, and a lost or repeated record changes no outcome.
+#pragma once
+
+#include <deque>
+
+#include "protocol/channels/channel_wire.hpp"
+#include "protocol/residents/residents.hpp"
+#include "protocol/sessions/sessions.hpp"
+
+namespace hearsay {
+
+// The messages since the run before, up to `last`, share a fate.
+struct FateRun {
+  Mark last;
+  Fate fate = Fate::unknown;
+};
+
+// The fates of the messages after `settled`, as far as they are final and a drop is among them.
+// The list ends before a message that was handed over and not confirmed, unless the queue has ended
+// or the worker is paused: then that one is `unknown`.
+std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settled, bool has_ended,
+                                 bool is_paused);
+
+class Fates {
+ public:
+  Fates(const Context& context, const Residents& residents, Sessions& sessions)
+      : context_(context), residents_(residents), sessions_(sessions) {}
+
+  // The receiving end.
+  void on_asks(Session& session, Reader& in);
+
+  // The sending end.
+  void ask(ChannelName name, MachineId machine);
+  // Returns whether questions were left for lack of room.
+  bool fill(Session& session);
+  void on_fates(MachineId machine, Reader& in);
+  // Records the fates that the senders' records of outcomes now have room for. Calls
+  // `on_recorded(sender, receiver, all)` for each channel that it tried.
+  template <class OnRecorded>
+  void record(OnRecorded on_recorded) {
+    std::erase_if(answers_, [&](Answer& answer) {
+      Resident* sender = residents_.find(answer.name.sender);
+      if (sender == nullptr) return true;
+      const bool all = record(*sender, answer);
+      on_recorded(*sender, answer.name.receiver, all);
+      return all;
+    });
+  }
+  // A sender does not ring when it reads its outcomes, so one that does is watched for a while.
+  [[nodiscard]] Time next_due() const {
+    const bool is_moving = !answers_.empty() && context_.now - recorded_at_ < kTick;
+    return is_moving ? context_.now + kMillisecond : kEndOfTime;
+  }
+
+ private:
+  struct Answer {
+    ChannelName name;
+    Binding binding = 0;
+    std::deque<FateRun> runs;
+  };
+
+  bool record(Resident& sender, Answer& answer);
+
+  const Context& context_;
+  const Residents& residents_;
+  Sessions& sessions_;
+  std::vector<std::vector<ChannelName>> asks_;  // For each machine.
+  std::vector<Answer> answers_;
+  Time recorded_at_ = 0;
+};
+
+}  // namespace hearsay

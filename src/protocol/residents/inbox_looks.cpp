@@ -1,0 +1,106 @@
+// The part of `Inbox` that looks at letters where they lie, for sweeps and reports.
+#include <xxhash.h>
+
+#include "protocol/residents/inbox.hpp"
+
+namespace hearsay {
+
+std::uint64_t Inbox::unread_from(WorkerId sender) const {
+  const Contact& contact = mailbox_.contact(sender);
+  const Accepted accepted = contact.accepted.load();
+  if (accepted.binding != state_.binding) return 0;
+  const Reading read = contact.read.load();
+  const Place passed = std::ranges::max(
+      {Place{read.mark, read.ordinal}, contact.drops.skipped.load(), contact.drops.voided.load()},
+      {}, &Place::mark);
+  return std::min<std::uint64_t>(static_cast<std::uint32_t>(accepted.letters - passed.ordinal),
+                                 accepted.letters - accepted.letters_before);
+}
+
+std::uint64_t Inbox::claimed() {
+  return std::clamp(mailbox_.header->inbox_claim.load() / 8 * 8, head(), state_.tail);
+}
+
+// The worker can change the ring, so this stays inside it whatever it holds.
+std::uint64_t Inbox::look_in_ring(std::uint64_t position, Letterhead& letter) const {
+  const std::size_t capacity = mailbox_.geometry.inbox_bytes;
+  const std::size_t offset = position % capacity;
+  std::memcpy(&letter, mailbox_.inbox + offset, sizeof letter);
+  if (letter.length == Letterhead::kWrap) {
+    position += capacity - offset;
+    std::memcpy(&letter, mailbox_.inbox, sizeof letter);
+  }
+  letter.arrived_at = std::clamp<Time>(letter.arrived_at, 0, context_.now);
+  return position + letter_bytes(letter.length);
+}
+
+Time Inbox::oldest_age() {
+  const std::uint64_t position = claimed();
+  if (unread() == 0 || position == state_.tail) return 0;
+  Letterhead letter;
+  look_in_ring(position, letter);
+  return context_.now - letter.arrived_at;
+}
+
+// The worker claims a letter, records it, and only then moves `inbox_read`. So at most the letter
+// between the two is unrecorded. Whatever it claims after this look sees all that was voided
+// before.
+Mark Inbox::handed_over(WorkerId sender) const {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  const std::uint64_t claim = mailbox_.header->inbox_claim.load();
+  const std::uint64_t recorded = mailbox_.header->inbox_read.load() / 8 * 8;
+  const Mark read = mailbox_.contact(sender).read.load().mark;
+  if (recorded >= claim || (claim & kLettersWithdrawn) != 0) return read;
+  Letterhead letter;
+  look_in_ring(std::max(recorded, head_), letter);
+  return letter.sender == sender ? std::max(read, letter.mark) : read;
+}
+
+// Nothing if some of the bytes are only in the files.
+std::optional<std::uint64_t> Inbox::hash_spilled(std::uint64_t position, std::size_t count) const {
+  std::array<std::byte, 4096> piece;
+  if (count <= piece.size()) {
+    if (!copy_out(position, std::span(piece).first(count))) return std::nullopt;
+    return XXH3_64bits(piece.data(), count);
+  }
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(),
+                                                                       XXH3_freeState);
+  if (XXH3_64bits_reset(state.get()) != XXH_OK) return std::nullopt;
+  for (std::size_t done = 0; done < count; done += piece.size()) {
+    const std::span part = std::span(piece).first(std::min(piece.size(), count - done));
+    if (!copy_out(position + done, part)) return std::nullopt;
+    XXH3_64bits_update(state.get(), part.data(), part.size());
+  }
+  return XXH3_64bits_digest(state.get());
+}
+
+bool Inbox::look_in_spill(std::uint64_t position, Letterhead& letter) {
+  if (copy_out(position, std::as_writable_bytes(std::span(&letter, 1)))) {
+    const bool fits = letter.length <= mailbox_.geometry.max_message_bytes &&
+                      letter_bytes(letter.length) <= state_.overflow_tail - position;
+    const auto hash = fits ? hash_spilled(position + sizeof letter, letter.length) : std::nullopt;
+    if (hash && letter.checksum == checksum(letter, *hash, position)) return true;
+    if (hash || !fits) {
+      note_damage();
+      return false;
+    }
+  }
+  if (window_user_ == User::sweep && !reading_) {
+    end_look();
+  } else {
+    start_read(position, User::sweep);
+  }
+  return false;
+}
+
+void Inbox::end_look() {
+  if (window_user_ == User::sweep) window_user_ = User::none;
+}
+
+void Inbox::discard_first_spilled(const Letterhead& letter) {
+  state_.refilled += letter_bytes(letter.length);
+  --state_.letters;
+  has_discarded_ = true;
+}
+
+}  // namespace hearsay

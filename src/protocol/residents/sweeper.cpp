@@ -1,0 +1,139 @@
+#include "protocol/residents/sweeper.hpp"
+
+namespace hearsay {
+
+Sweeper::Sweeper(const Context& context, const Mailbox& mailbox, Inbox& inbox)
+    : context_(context), mailbox_(mailbox), drops_(mailbox.header->drops), inbox_(inbox) {}
+
+void Sweeper::note_expiring(Time expires_at) {
+  due_at_ = std::min(due_at_, expires_at);
+  if (drops_.may_expire.load(std::memory_order_relaxed) == 0) drops_.may_expire.store(1);
+}
+
+void Sweeper::stop() {
+  sweep_.reset();
+  inbox_.end_look();
+  can_advance_ = false;
+  if (drops_.any.load(std::memory_order_relaxed) == 0) return;
+  drops_.void_letters.store(0);
+  drops_.purges.remove(drops_.purges.load());
+}
+
+void Sweeper::begin_if_due() {
+  Purges::Orders purges = drops_.purges.load();
+  // A letter may yet be queued with this turn's time.
+  std::ranges::replace_if(
+      purges, [&](Purges::Order order) { return Purges::time_of(order) > context_.now; }, 0);
+  const std::uint64_t claim = inbox_.claimed();
+  if (purges == Purges::Orders{}) {
+    if (drops_.may_expire.load(std::memory_order_relaxed) == 0 || context_.now < rests_until_)
+      return;
+    if (inbox_.letters_left() == 0) return drops_.may_expire.store(0);
+    // A worker that has read on may have uncovered letters that were behind one that stayed.
+    if (context_.now < due_at_ && claim == claim_seen_) return;
+  }
+  claim_seen_ = claim;
+  due_at_ = kEndOfTime;
+  sweep_ = {.purges = purges, .blocked = std::vector<std::uint64_t>(blocks_for(context_.columns))};
+}
+
+// Returns whether the letter is void.
+bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::vector<WorkerId>& voided) {
+  const WorkerId sender = letter.sender;
+  if (sender / kBlockCells >= sweep.blocked.size()) return false;
+  Latch<Place>& mark = mailbox_.contact(sender).drops.voided;
+  if (letter.mark <= mark.live().mark) return true;
+  std::uint64_t& blocked = sweep.blocked[sender / kBlockCells];
+  if ((blocked & bit_of(sender)) != 0) return false;
+
+  const bool is_purged = Purges::covers(sweep.purges, sender, letter.arrived_at);
+  if (!is_purged && letter.expires_at() > context_.now) {
+    blocked |= bit_of(sender);
+    if (sweep.open) --*sweep.open;
+    due_at_ = std::min(due_at_, letter.expires_at());
+    return false;
+  }
+  drops_.begin();
+  // Before the mark, so that a new agent knows that it has something to count.
+  drops_.void_letters.store(drops_.void_letters.load() + 1, std::memory_order_relaxed);
+  mark.store({letter.mark, letter.ordinal});
+  if (is_purged) drops_.purged.store(drops_.purged.load() + 1, std::memory_order_relaxed);
+  if (voided.empty() || voided.back() != sender) voided.push_back(sender);
+  return true;
+}
+
+// It lets a sweep end long before the end of a deep queue. A channel that gets its first letter
+// later in this sweep is left to the next.
+void Sweeper::count_open_channels(Sweep& sweep) const {
+  sweep.open = 0;
+  for (std::size_t sender = 0; sender < sweep.blocked.size() * kBlockCells; ++sender) {
+    std::uint64_t& blocked = sweep.blocked[sender / kBlockCells];
+    if (inbox_.unread_from(static_cast<WorkerId>(sender)) == 0) blocked |= bit_of(sender);
+    if ((blocked & bit_of(sender)) == 0) ++*sweep.open;
+  }
+}
+
+// Returns whether the sweep is over. Letters move from the spill to the ring between calls, so
+// each call looks at what is new in the ring first.
+bool Sweeper::sweep_some(Sweep& sweep, std::vector<WorkerId>& voided) {
+  const std::uint64_t limit = sweep.bytes + context_.tuning.residents.sweep_step;
+  Letterhead letter;
+  sweep.ring_at = std::max(sweep.ring_at, inbox_.claimed());
+  while (sweep.ring_at < inbox_.state().tail) {
+    if ((can_advance_ = sweep.bytes >= limit)) return false;
+    sweep.ring_at = inbox_.look_in_ring(sweep.ring_at, letter);
+    sweep.bytes += sizeof letter;
+    judge(sweep, letter, voided);
+  }
+  sweep.spill_at = std::max(sweep.spill_at, inbox_.state().refilled);
+  while (sweep.spill_at < inbox_.state().overflow_tail && !inbox_.damaged()) {
+    if (!sweep.open) count_open_channels(sweep);
+    if ((can_advance_ = sweep.bytes >= limit)) return false;
+    if (!inbox_.look_in_spill(sweep.spill_at, letter)) {
+      can_advance_ = !inbox_.is_reading();
+      return false;
+    }
+    const bool is_void = judge(sweep, letter, voided);
+    if (!is_void && sweep.open == 0) break;
+    if (is_void && sweep.spill_at == inbox_.state().refilled) {
+      inbox_.discard_first_spilled(letter);
+      sweep.freed += letter_bytes(letter.length);
+      drops_.void_letters.store(std::max<std::uint64_t>(drops_.void_letters.load(), 2) - 1);
+    }
+    sweep.spill_at += letter_bytes(letter.length);
+    sweep.bytes += letter_bytes(letter.length);
+  }
+  return true;
+}
+
+// The worker passes void letters without telling, so they are counted afresh.
+void Sweeper::count_void_letters() {
+  counted_at_ = context_.now;
+  // Read first, so that a message that is taken meanwhile cannot look void.
+  std::uint64_t live = 0;
+  for (std::size_t sender = 0; sender < context_.columns; ++sender)
+    live += inbox_.unread_from(static_cast<WorkerId>(sender));
+  const std::uint64_t left = inbox_.letters_left();
+  drops_.void_letters.store(left - std::min(left, live));
+}
+
+void Sweeper::advance(std::vector<WorkerId>& voided) {
+  can_advance_ = false;
+  if (drops_.any.load(std::memory_order_relaxed) == 0 &&
+      drops_.may_expire.load(std::memory_order_relaxed) == 0) {
+    return;
+  }
+  if (!sweep_) begin_if_due();
+  const bool is_over = sweep_ && sweep_some(*sweep_, voided);
+  if (drops_.void_letters.load() != 0 && (is_over || context_.now - counted_at_ >= kTick))
+    count_void_letters();
+  if (!is_over) return;
+  drops_.purges.remove(sweep_->purges);
+  const ResidentTuning& tuning = context_.tuning.residents;
+  rests_until_ = context_.now + tuning.sweep_gap +
+                 static_cast<Time>(sweep_->bytes - sweep_->freed) * tuning.sweep_rest_per_byte;
+  sweep_.reset();
+  inbox_.end_look();
+}
+
+}  // namespace hearsay
