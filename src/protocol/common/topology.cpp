@@ -1,6 +1,7 @@
 #include "protocol/common/topology.hpp"
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 namespace hearsay {
@@ -15,7 +16,8 @@ std::size_t power(std::size_t base, unsigned exponent) {
 // A place is a number whose digits in base `side` are the coordinates. The last has no limit, and
 // the places that share it are a layer.
 struct Layout {
-  std::map<MachineId, std::size_t> places;  // Of the machines that are not retired.
+  // Of the machines that are not retired, in order of id.
+  std::vector<std::pair<MachineId, std::size_t>> places;
   std::size_t side = 1;
 };
 
@@ -25,14 +27,18 @@ Layout lay_out_by_id(const std::vector<MachineId>& live, unsigned dimensions) {
   const bool sparse = dimensions == 1 || 4 * live.size() < 3 * (live.back() + std::size_t{1});
   Layout layout;
   for (std::size_t rank = 0; rank < live.size(); ++rank)
-    layout.places[live[rank]] = sparse ? rank : live[rank];
-  while (power(layout.side, dimensions) <= layout.places[live.back()]) ++layout.side;
+    layout.places.emplace_back(live[rank], sparse ? rank : live[rank]);
+  while (power(layout.side, dimensions) <= layout.places.back().second) ++layout.side;
   return layout;
 }
 
 // Gives each zone whole layers, so that it is a grid in itself, and its traffic need not leave it.
 // Zones that are much smaller than a layer would need too many links for that.
 void group_by_zone(const Fleet& fleet, unsigned dimensions, Layout& layout) {
+  const auto is_elsewhere = [&](const MachineEntry& machine) {
+    return machine.zone != fleet.machines.front().zone;
+  };
+  if (std::ranges::none_of(fleet.machines, is_elsewhere)) return;
   const bool keeps_holes = 4 * layout.places.size() >= 3 * fleet.machines.size();
   std::map<std::string_view, std::vector<MachineId>> zones;
   for (const MachineEntry& machine : fleet.machines) {
@@ -66,20 +72,24 @@ Topology::Topology(const Fleet& fleet, MachineId self, const ShapeTuning& tuning
   if (dimensions_ > 1) group_by_zone(fleet, dimensions_, layout);
 
   const unsigned last = dimensions_ - 1;
-  const auto coordinate = [&](std::size_t place, unsigned dimension) {
-    const std::size_t digits = place / power(layout.side, dimension);
-    return dimension == last ? digits : digits % layout.side;
+  const auto coordinates = [&](std::size_t place) {
+    std::array<std::size_t, kMaxDimensions> digits{};
+    for (unsigned dimension = 0; dimension < last; ++dimension, place /= layout.side)
+      digits[dimension] = place % layout.side;
+    digits[last] = place;
+    return digits;
   };
   // A retired machine has no place of its own, and takes the next one's.
-  const auto own = layout.places.lower_bound(self);
-  const std::size_t own_place = own != layout.places.end() ? own->second : 0;
+  const auto own = std::ranges::lower_bound(layout.places, std::pair(self, std::size_t{0}));
+  const auto here = coordinates(own != layout.places.end() ? own->second : 0);
   std::size_t last_layer = 0;
   for (const auto& [machine, place] : layout.places) {
-    last_layer = std::max(last_layer, coordinate(place, last));
+    const auto there = coordinates(place);
+    last_layer = std::max(last_layer, there[last]);
     unsigned differences = 0;
     unsigned along = 0;
     for (unsigned dimension = 0; dimension < dimensions_; ++dimension) {
-      if (coordinate(place, dimension) == coordinate(own_place, dimension)) continue;
+      if (there[dimension] == here[dimension]) continue;
       ++differences;
       along = dimension;
     }
