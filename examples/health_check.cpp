@@ -41,8 +41,10 @@ int main(int argc, char** argv) {
             << " workers are silent\n";
   for (const hearsay::Presence& presence : silent.workers) {
     const hearsay::Member& member = members[presence.worker];
-    std::cout << member.name << " on " << member.machine_name << ": " << name(presence.cause)
-              << " for " << presence.silent_for / 1ms << " ms\n";
+    std::cout << member.name << " on " << member.machine_name << ": " << name(presence.cause);
+    if (presence.silent_for != hearsay::kUnknownAge)
+      std::cout << " for " << presence.silent_for / 1ms << " ms";
+    std::cout << '\n';
   }
   return kCritical;
 }

@@ -113,6 +113,8 @@ What failed:
 
 ### Sparse traffic
 
+Catching up and frontiers, which this section chose, gave wrong answers and [were removed](right-or-not-reliable.md).
+
 A model of 4,000 workers that send at random gave the least that shipping rows could cost. It counts a cell in its
 subject's sends, and grants an ideal coder each column's distribution and no headers. A row need only lie between its
 owner's present row and the one of *w* seconds ago, so each cell is rounded towards its column's most useful value. But

@@ -19,6 +19,7 @@ struct Note {
     cell_answer,      // knows(`who`, `subject`) is `stamp`.
     reader_answer,    // The last reader of `subject` is now `who`, with a stamp as in `read`.
     flagged,          // `subject` entered the list of the silent.
+    accused,          // The same, of the lists that called themselves reliable.
     // With a plain `value`.
     call_time,        // Nanoseconds for one call of the `Call` in `subject`.
     streamed,         // Messages that reached the stream's sink during the windows.

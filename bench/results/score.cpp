@@ -29,6 +29,8 @@ class Judge {
     for (const Note& answer : by_kind_[Kind::freshest_answer]) judge_freshest(answer);
     for (const Note& answer : by_kind_[Kind::cell_answer]) judge_cell(answer);
     for (const Note& flag : by_kind_[Kind::flagged]) score_.false_flags += excused(flag) ? 0 : 1;
+    for (const Note& flag : by_kind_[Kind::accused])
+      score_.reliable_false_flags += excused(flag) ? 0 : 1;
     for (const Note& began : by_kind_[Kind::fault_began]) {
       const Fault* fault = roster_.fault_of(began.subject);
       if (fault == nullptr || machine_in_trouble(began.subject)) continue;

@@ -30,6 +30,7 @@ struct Score {
   double flag_delay_max_ms = 0;
   std::uint32_t missed_flags = 0;
   std::uint32_t false_flags = 0;
+  std::uint32_t reliable_false_flags = 0;  // In answers that called themselves reliable.
 
   std::map<Call, double> median_call_ns;
 };

@@ -1,5 +1,6 @@
 #include "bench/run/askers.hpp"
 
+#include <map>
 #include <set>
 #include <thread>
 
@@ -153,19 +154,23 @@ void play_coordinator(Stage& stage, Queries& queries) {
 void play_dashboard(Stage& stage, Queries& queries) {
   const std::chrono::milliseconds threshold(stage.plan.silence_ms);
   Board& board = stage.board;
-  std::set<WorkerId> listed;
+  std::map<Note::Kind, std::set<WorkerId>> lists;
+  const auto note_newcomers = [&](Note::Kind kind, const Silent& silent) {
+    const std::set<WorkerId> before = std::exchange(lists[kind], {});
+    for (const Presence& presence : silent.workers) {
+      lists[kind].insert(presence.worker);
+      if (before.contains(presence.worker)) continue;
+      board.write({.kind = kind, .subject = presence.worker, .time = board.now()});
+    }
+  };
   take_turns(stage, [&](std::uint64_t count) {
     Silent silent;
     const Note timed =
         time_calls(board, Call::silent, 1, [&] { silent = queries.silent(threshold); });
     if (count % (kTurnsInSecond / 10) == 0) board.write(timed);
 
-    const std::set<WorkerId> before = std::exchange(listed, {});
-    for (const Presence& presence : silent.workers) {
-      listed.insert(presence.worker);
-      if (before.contains(presence.worker)) continue;
-      board.write({.kind = Note::Kind::flagged, .subject = presence.worker, .time = board.now()});
-    }
+    note_newcomers(Note::Kind::flagged, silent);
+    if (silent.coverage.reliable) note_newcomers(Note::Kind::accused, silent);
   });
 }
 

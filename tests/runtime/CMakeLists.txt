@@ -13,6 +13,12 @@ target_link_libraries(runtime_test PRIVATE
   hearsay hearsay_test_support PkgConfig::cpp-httplib GTest::gmock GTest::gtest_main)
 gtest_discover_tests(runtime_test TEST_PREFIX runtime.)
 
+# After a suspend, the clock of ages is ahead of the clock of deadlines. A time namespace does that.
+add_test(NAME runtime.AfterASuspend COMMAND sh -c
+  "unshare -rT true || exit 77; exec unshare -rT --boottime 100000 \"$0\" \"$1\""
+  $<TARGET_FILE:runtime_test> --gtest_filter=Deadline*:Descriptor*:Quer*)
+set_tests_properties(runtime.AfterASuspend PROPERTIES SKIP_RETURN_CODE 77)
+
 if(NOT HEARSAY_SANITIZE)
   add_executable(runtime_allocation_test allocation_test.cpp)
   target_link_libraries(runtime_allocation_test PRIVATE

@@ -88,5 +88,38 @@ TEST_F(Answers, ARebootRevivesNoDeadWorker) {
   EXPECT_FALSE(until([&] { return !listed(); }, 2s));
 }
 
+TEST_F(Answers, AMachineThatRebootsStillListsThoseLongDead) {
+  start({.plan = {.machines = 5, .workers = 5}});
+  exchange(open(3), open(4), 1);
+  fleet().host(4).agent().end(SIGKILL, kForever);
+  drop(3);
+  drop(4);
+  wait(4s);
+  fleet().host(0).reboot(Disk::kept);
+  wait(100ms);
+  const auto observer = observe(0);
+  ASSERT_TRUE(until([&] { return observer->coverage().reliable; }));
+  EXPECT_GE(observer->presence(3).silent_for, 4s);
+  EXPECT_LT(observer->presence(3).silent_for, kUnknownAge);
+  EXPECT_GE(observer->presence(3).unheard_for, 4s);
+  EXPECT_EQ(observer->presence(4).silent_for, kUnknownAge);
+}
+
+TEST_F(Answers, AnAgentThatReturnsListsNoWorkerThatIsSending) {
+  start({.plan = {.machines = 4, .workers = 3}, .load = {.rate = 200}}, 3);
+  const auto observer = observe(3);
+  const auto all_are_heard = [&] {
+    const Silent silent = observer->silent(2s, Silence::state);
+    return silent.coverage.reliable && silent.workers.empty();
+  };
+  ASSERT_TRUE(until(all_are_heard));
+  fleet().host(3).agent().end(SIGKILL, 3s);
+  ASSERT_TRUE(until([&] { return !observer->coverage().reliable; }));
+  Silent first;
+  ASSERT_TRUE(
+      until([&] { return (first = observer->silent(2s, Silence::state)).coverage.reliable; }));
+  EXPECT_TRUE(first.workers.empty());
+}
+
 }  // namespace
 }  // namespace hearsay::chaos

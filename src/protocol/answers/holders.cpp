@@ -76,6 +76,7 @@ Time Holders::first_learnt(WorkerId subject, Stamp stamp) {
 }
 
 void Holders::note_gap(Time from) {
+  from = std::max(from, updated_at_);
   for (const auto& resident : residents_) {
     resident->absorb([&](WorkerId column) { touch(column); });
     for (std::size_t index = 0; index < notices_.size(); ++index) {
@@ -253,6 +254,7 @@ void Holders::review(std::size_t word) {
 }
 
 void Holders::update() {
+  updated_at_ = context_.now;
   place_offers();
   if (context_.now < next_due()) return;
   for (effort_ = 0; words_due_ != 0 && effort_ < kMostEffort; --words_due_) {

@@ -42,7 +42,8 @@ class Holders {
   // Another machine cannot name this worker.
   void note_objection(WorkerId worker) { doubts_.note_objection(worker); }
 
-  // The agent has not run since then, so what its workers know may have been learnt that long ago.
+  // The agent has not run for a while, or not since `from` if it is new. What its workers know may
+  // have been learnt that long ago.
   void note_gap(Time from);
   // Whether this machine's claims may come much later than its workers learn.
   [[nodiscard]] bool is_behind() const;
@@ -134,6 +135,7 @@ class Holders {
   std::size_t words_due_ = 0;
   std::size_t effort_ = 0;  // Of this turn's review, in likely cache misses.
   Time review_at_ = 0;
+  Time updated_at_ = kLongAgo;
   // When the present pass over all subjects began, and the one before.
   std::array<Time, 2> passes_began_{};
   std::uint64_t roster_version_ = 0;
