@@ -87,7 +87,7 @@ struct FreshestOptions {
 enum class Cause : std::uint8_t {
   none,             ///< It shows life.
   never_started,    ///< Its machine is heard, and has not seen it open since booting.
-  closed,           ///< It called `close`.
+  closed,           ///< It called `close`, or was moved or retired while open.
   crashed,          ///< It ended without `close`.
   stalled,          ///< Its process exists, but has not called the library.
   machine_unheard,  ///< Nothing is heard of this incarnation from its machine's agent.

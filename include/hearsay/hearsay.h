@@ -21,6 +21,8 @@ extern "C" {
 
 #define HEARSAY_MILLISECOND INT64_C(1000000)
 #define HEARSAY_SECOND INT64_C(1000000000)
+/* An age that is not known. It is longer than any other. */
+#define HEARSAY_UNKNOWN_AGE INT64_MAX
 #define HEARSAY_FOREVER INT64_C(-1)
 
 typedef struct hearsay_worker hearsay_worker;
@@ -210,6 +212,7 @@ typedef struct hearsay_coverage {
 typedef struct hearsay_claim {
   uint64_t incarnation;
   hearsay_stamp stamp;
+  int64_t age_ns;
 } hearsay_claim;
 
 typedef struct hearsay_holder {
@@ -279,6 +282,7 @@ typedef struct hearsay_known_by {
   const hearsay_worker_id* lagging;
   size_t lagging_count;
   hearsay_coverage coverage;
+  int64_t age_ns;
 } hearsay_known_by;
 
 typedef enum hearsay_change_kind {

@@ -158,6 +158,8 @@ class Claim(NamedTuple):
 
     incarnation: int
     stamp: Stamp
+    age: float = float("inf")
+    """The answer has all that the worker knew this long ago. An unknown age is infinite."""
 
 
 class Holder(NamedTuple):
@@ -212,6 +214,8 @@ class KnownBy(NamedTuple):
     most: Stamp
     lagging: list[int]
     coverage: Coverage
+    age: float = float("inf")
+    """The greatest `Claim.age` of the members' rows."""
 
 
 class Change(NamedTuple):

@@ -33,7 +33,11 @@ PyObject* value_class() {
 
 // These four mark how a field is converted, and put that off until its turn.
 auto seconds(std::int64_t nanoseconds) {
-  return [=] { return PyFloat_FromDouble(static_cast<double>(nanoseconds) / HEARSAY_SECOND); };
+  return [=] {
+    return PyFloat_FromDouble(nanoseconds == HEARSAY_UNKNOWN_AGE
+                                  ? Py_HUGE_VAL
+                                  : static_cast<double>(nanoseconds) / HEARSAY_SECOND);
+  };
 }
 
 auto text(const char* utf8) {
@@ -308,7 +312,7 @@ PyObject* to_python(const hearsay_coverage& coverage) {
 }
 
 PyObject* to_python(const hearsay_claim& claim) {
-  return record<"Claim">(claim.incarnation, claim.stamp);
+  return record<"Claim">(claim.incarnation, claim.stamp, seconds(claim.age_ns));
 }
 
 PyObject* to_python(const hearsay_freshest& freshest) { return FreshestMaker(1).make(freshest); }
@@ -337,7 +341,7 @@ PyObject* to_python(const hearsay_silent& silent) {
 
 PyObject* to_python(const hearsay_known_by& known) {
   return record<"KnownBy">(known.least, known.most, list(known.lagging, known.lagging_count),
-                           known.coverage);
+                           known.coverage, seconds(known.age_ns));
 }
 
 PyObject* to_python(const hearsay_change& change) {

@@ -47,7 +47,9 @@ inline hearsay_coverage to_c(const Coverage& coverage) {
           .reliable = coverage.reliable};
 }
 
-inline hearsay_claim to_c(const Claim& claim) { return {claim.incarnation, to_c(claim.stamp)}; }
+inline hearsay_claim to_c(const Claim& claim) {
+  return {claim.incarnation, to_c(claim.stamp), claim.age.count()};
+}
 
 inline hearsay_holder to_c(const Holder& holder) {
   return {.worker = holder.worker,

@@ -83,7 +83,8 @@ hearsay_code hearsay_query_known_by(hearsay_queries* queries, const hearsay_work
                                               .most = to_c(known.most),
                                               .lagging = memory.list(known.lagging, kToC),
                                               .lagging_count = known.lagging.size(),
-                                              .coverage = to_c(known.coverage)});
+                                              .coverage = to_c(known.coverage),
+                                              .age_ns = known.age.count()});
   });
 }
 

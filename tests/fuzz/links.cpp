@@ -82,7 +82,7 @@ void keep_busy(sim::Rig& rig, std::size_t round) {
     while (round % 2 == 0 && rig.receive(worker)) rig.endpoint(worker).ledger().outcomes();
     const ViewReader queries = rig.workers[worker]->queries();
     const Time now = rig.computer_of(worker).now();
-    static_cast<void>(queries.knows(round % kWorkers, kBrokenMachine));
+    static_cast<void>(queries.knows(round % kWorkers, kBrokenMachine, now));
     static_cast<void>(queries.freshest(kBrokenMachine, {}, now));
     static_cast<void>(queries.silent(Duration(kSecond), Silence::life, now));
   }

@@ -28,7 +28,9 @@ def test_an_observer_learns_who_holds_what(observer, w0, w1):
     [holder] = eventually(holders)
     assert (holder.worker, holder.incarnation, holder.stamp) == (1, w1.incarnation, stamp)
     assert 0 <= holder.age < PATIENCE
-    assert observer.knows(1, 0) == hearsay.Claim(w1.incarnation, stamp)
+    claim = observer.knows(1, 0)
+    assert claim == hearsay.Claim(w1.incarnation, stamp, claim.age)
+    assert 0 < claim.age < float("inf")
     assert observer.freshest(0, exclude={1}).holders == []
     assert [answer.subject for answer in observer.freshest_all()] == [0, 1, 2, 3]
     known = observer.known_by(iter([1, 3]), 0)

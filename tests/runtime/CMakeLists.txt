@@ -16,8 +16,8 @@ gtest_discover_tests(runtime_test TEST_PREFIX runtime.)
 # After a suspend, the clock of ages is ahead of the clock of deadlines. A time namespace does that.
 add_test(NAME runtime.AfterASuspend COMMAND sh -c
   "unshare -rT true || exit 77; exec unshare -rT --boottime 100000 \"$0\" \"$1\""
-  $<TARGET_FILE:runtime_test> --gtest_filter=Deadline*:Descriptor*:Quer*)
-set_tests_properties(runtime.AfterASuspend PROPERTIES SKIP_RETURN_CODE 77)
+  $<TARGET_FILE:runtime_test> --gtest_filter=Deadlines.*:Fd.*:Asking.*)
+set_tests_properties(runtime.AfterASuspend PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
 
 if(NOT HEARSAY_SANITIZE)
   add_executable(runtime_allocation_test allocation_test.cpp)

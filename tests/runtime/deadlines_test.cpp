@@ -38,10 +38,10 @@ TEST(Deadlines, InQuickSuccessionEndOnTheGrainAndNeverEarly) {
   view.header->deadline_grain.store(kGrain);
 
   const auto time_out = [&] {
-    const Time until = (os::now() + 100 * kMicrosecond) | 1;  // Odd, and so not on the grain.
-    EXPECT_EQ(code_of(worker->receive(Deadline(Duration(until)))), Errc::timed_out);
-    EXPECT_GE(os::now(), until);
-    return until;
+    const Deadline deadline = Clock::now() + std::chrono::microseconds(100);
+    EXPECT_EQ(code_of(worker->receive(deadline)), Errc::timed_out);
+    EXPECT_GE(Clock::now(), deadline);
+    return os::to_time(deadline);
   };
   EXPECT_TRUE(eventually([&] {
     time_out();
