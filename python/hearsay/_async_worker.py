@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from . import _native
 from ._errors import Closed, Empty
-from ._handlers import Handler, current_task
+from ._handlers import Handler, confirming, current_task
 from ._native import Message
 from ._queries import Path
 from ._readable import Readable
@@ -70,7 +70,8 @@ class AsyncWorker(BaseWorker):
         confirm: Confirm = Confirm.AUTOMATIC,
         timeout: float | None = 10,
     ) -> None:
-        self._options = (fleet, name, confirm, timeout)
+        self._options = (fleet, name, timeout)
+        self._confirming = confirming(confirm)
         self._readable = Readable(lambda interest: _native.worker_fd(self._handle, interest))
         self._calls = 0
 
@@ -98,19 +99,25 @@ class AsyncWorker(BaseWorker):
     # coroutine in a task of its own.
     def receive(self, timeout: float | None = None) -> Coroutine[Any, Any, Message]:
         """Waits for a message. Raises TimedOut, or Empty when drained after `stop_receiving`."""
-        return self._receive(self._begin_receive(), timeout)
+        handler = current_task()
+        _native.confirm_all(self._handle, self._confirming.hand(handler))
+        return self._receive(handler, timeout)
 
     async def _receive(self, handler: Handler, timeout: float | None) -> Message:
         if self._turn_is_over():
             await asyncio.sleep(0)
-        message = _native.receive_now(self._live)
+        # Whatever is in the hand by now came from another receive that the task has under way.
+        message = _native.receive_now(self._live, None)
         if message is None:
             self._confirming.idle(self._handle)
             waits = slices(timeout, NO_MESSAGE_IN_TIME)
             while message is None:
                 await self._readable.wait(Interest.MESSAGES, next(waits))
-                message = _native.receive_now(self._live)
-        self._confirming.received(handler, message)
+                message = _native.receive_now(self._live, None)
+        if (hand := self._confirming.hand(handler)) is not None:
+            hand.append(message)
+        if self._confirming.follows_messages:
+            self._confirming.received(self._handle, handler, message)
         return message
 
     async def __aiter__(self) -> AsyncIterator[Message]:

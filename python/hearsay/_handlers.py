@@ -86,17 +86,24 @@ def _in_signal_handler() -> bool:
     return frame is not None
 
 
+# The messages that a handler's next receive confirms, or None if it confirms none. The native
+# module fills and empties it, since a Python call for each message would halve the rate.
+Hand: TypeAlias = list[Message] | None
+
+
 class Individual:
     """`Confirm.INDIVIDUAL`, where it does not matter who has a message."""
 
-    def receiving(self, worker: object, handler: Handler) -> None:
-        """The handler asks for a message."""
+    follows_messages = False  # Whether `received` must be called.
+
+    def hand(self, handler: Handler) -> Hand:
+        return None
+
+    def received(self, worker: object, handler: Handler, message: Message) -> None:
+        """The handler got this message."""
 
     def idle(self, worker: object) -> None:
-        """It got none."""
-
-    def received(self, handler: Handler, message: Message) -> None:
-        """It got this one."""
+        """A handler got none."""
 
     def confirm(self, worker: object, handler: Handler, id: MessageId) -> None:
         _native.confirm(worker, *id)
@@ -113,38 +120,40 @@ class Automatic(Individual):
     """A message is confirmed when its handler comes back for another, or has returned."""
 
     def __init__(self) -> None:
-        self._in_hand: dict[
-            Handler, list[Message]
-        ] = {}  # A task may have several receives under way.
+        self._hands: dict[Handler, list[Message]] = {}
         self._receives = 0
 
-    def receiving(self, worker: object, handler: Handler) -> None:
-        for message in self._in_hand.pop(handler, ()):
-            _native.confirm_message(worker, message)
-        if self._in_hand:
-            self._receives += 1
-            if self._receives % RECEIVES_PER_SWEEP == 0:
-                self.idle(worker)
+    def hand(self, handler: Handler) -> Hand:
+        if (hand := self._hands.get(handler)) is None:
+            hand = self._hands[handler] = []
+            self.follows_messages = len(self._hands) > 1
+        return hand
+
+    def received(self, worker: object, handler: Handler, message: Message) -> None:
+        self._receives += 1
+        if self._receives % RECEIVES_PER_SWEEP == 0:
+            self.idle(worker)
 
     def idle(self, worker: object) -> None:
-        for handler in list(self._in_hand):
-            if not is_running(handler):
-                for message in self._in_hand.pop(handler, ()):
-                    if has_returned(handler):
-                        _native.confirm_message(worker, message)
-
-    def received(self, handler: Handler, message: Message) -> None:
-        self._in_hand.setdefault(handler, []).append(message)
+        for handler in list(self._hands) if self.follows_messages else ():
+            self._sweep(worker, handler)
 
     def closing(self, worker: object, handler: Handler) -> bool:
         # A signal may have come in the middle of the handling.
-        if handler in self._in_hand and not _in_signal_handler():
-            self.receiving(worker, handler)
-        self.idle(worker)
+        if self._hands.get(handler) and not _in_signal_handler():
+            _native.confirm_all(worker, self._hands[handler])
+        for other in list(self._hands):
+            self._sweep(worker, other)
         return super().closing(worker, handler)
 
+    def _sweep(self, worker: object, handler: Handler) -> None:
+        if not is_running(handler):
+            hand = self._hands.pop(handler, None)
+            if has_returned(handler):
+                _native.confirm_all(worker, hand)
+
     def _handlers(self) -> Iterable[Handler]:
-        return list(self._in_hand)
+        return [handler for handler, hand in list(self._hands.items()) if hand]
 
 
 @dataclass(slots=True)
@@ -159,11 +168,13 @@ class Run:
 class Manual(Individual):
     """`confirm` covers the channel's earlier messages, except those that another handler has."""
 
+    follows_messages = True
+
     def __init__(self) -> None:
         self._lock = threading.RLock()
         self._runs: dict[int, dict[Handler, deque[Run]]] = {}  # By sender.
 
-    def received(self, handler: Handler, message: Message) -> None:
+    def received(self, worker: object, handler: Handler, message: Message) -> None:
         sender, _, incarnation, number = message.id
         with self._lock:
             runs = self._runs.setdefault(sender, {}).setdefault(handler, deque())

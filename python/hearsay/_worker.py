@@ -5,13 +5,13 @@ from __future__ import annotations
 import os
 import threading
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import closing, contextmanager, suppress
 from typing import TYPE_CHECKING
 
 from . import _native
 from ._errors import Closed, Empty, Evicted, InvalidArgument, NoRoom, TimedOut, Undelivered
-from ._handlers import Handler, confirming, current_thread
+from ._handlers import Hand, Handler, Individual, confirming, current_thread
 from ._native import Message
 from ._queries import BlockingQueries, Path, Queries
 from ._snapshot import POLL_SLICE
@@ -51,12 +51,12 @@ class BaseWorker(Queries):
     id: int
     incarnation: int
 
+    _confirming: Individual
     _live: object = None  # The handle again, until closing begins.
     _failed_flushes: tuple[int, str] = (0, "")  # How many, and why the last one did.
     _current_handler = staticmethod(current_thread)
 
-    def _open(self, fleet: Path, name: str, confirm: Confirm, timeout: float | None) -> None:
-        self._confirming = confirming(confirm)
+    def _open(self, fleet: Path, name: str, timeout: float | None) -> None:
         names = os.fsencode(fleet), os.fsencode(name)
         self._handle = open_patiently(lambda: _native.open_worker(*names), timeout)
         self._live = self._handle
@@ -84,12 +84,12 @@ class BaseWorker(Queries):
 
     def try_receive(self) -> Message | None:
         """The next message, or None if there is none."""
-        handler = self._begin_receive()
-        message = _native.try_receive(self._live)
+        handler = self._current_handler()
+        message = self._take(_native.try_receive, self._confirming.hand(handler))
         if message is None:
             self._confirming.idle(self._handle)
-        else:
-            self._confirming.received(handler, message)
+        elif self._confirming.follows_messages:
+            self._confirming.received(self._handle, handler, message)
         return message
 
     def confirm(self, id: MessageId) -> None:
@@ -150,11 +150,12 @@ class BaseWorker(Queries):
         """Ends the incarnation as a crash would: it confirms nothing and waits for nothing."""
         self._live = self._handle = None
 
-    def _begin_receive(self) -> Handler:
-        handler = self._current_handler()
-        if self._handle is not None:
-            self._confirming.receiving(self._handle, handler)
-        return handler
+    def _take(
+        self, receive: Callable[[object, Hand], Message | None], hand: Hand
+    ) -> Message | None:
+        if self._live is None:  # A `close` that is under way may be waiting for this handler.
+            _native.confirm_all(self._handle, hand)
+        return receive(self._live, hand)
 
     def _flushing(self, timeout: float | None) -> Steps:
         """Only the call that raises a failure takes it, so one that is cancelled loses none."""
@@ -205,9 +206,11 @@ class Worker(BaseWorker, BlockingQueries):
         confirm: Confirm = Confirm.AUTOMATIC,
         timeout: float | None = 10,
     ) -> None:
-        self._open(fleet, name, confirm, timeout)
+        self._confirming = confirming(confirm)
+        self._open(fleet, name, timeout)
         self._interest: int = Interest.MESSAGES
         self._waiters = Waiters()
+        self._thread = threading.local()
 
     def send(self, peer: int, payload: ReadableBuffer, timeout: float | None = None) -> MessageId:
         """Like `try_send`, but waits for room. Raises TimedOut."""
@@ -221,16 +224,23 @@ class Worker(BaseWorker, BlockingQueries):
 
     def receive(self, timeout: float | None = None) -> Message:
         """Waits for a message. Raises TimedOut, or Empty when drained after `stop_receiving`."""
-        handler = self._begin_receive()
-        message = _native.receive_now(self._live)
+        try:
+            hand = self._thread.hand
+        except AttributeError:
+            hand = self._thread.hand = self._confirming.hand(current_thread())
+        message = None if self._live is None else _native.receive_now(self._live, hand)
         if message is None:
-            self._confirming.idle(self._handle)
-            waits = slices(timeout, NO_MESSAGE_IN_TIME)
-            while message is None:
-                # Waiting on the descriptor leaves a message queued if a signal handler raises.
-                self._poll(Interest.MESSAGES, next(waits))
-                message = _native.receive_now(self._live)
-        self._confirming.received(handler, message)
+            message = self._wait_for_message(hand, timeout)
+        if self._confirming.follows_messages:
+            self._confirming.received(self._handle, current_thread(), message)
+        return message
+
+    def _wait_for_message(self, hand: Hand, timeout: float | None) -> Message:
+        self._confirming.idle(self._handle)
+        waits = slices(timeout, NO_MESSAGE_IN_TIME)
+        while (message := self._take(_native.receive_now, hand)) is None:
+            # Waiting on the descriptor leaves a message queued if a signal handler raises.
+            self._poll(Interest.MESSAGES, next(waits))
         return message
 
     def _poll(self, interest: int, seconds: float) -> None:

@@ -48,7 +48,8 @@ bool read(PyObject* from, Time& to);
 bool read(PyObject* from, const char*& to);  // From bytes.
 bool read(PyObject* from, Payload& to);
 bool read(PyObject* from, hearsay_message_id& to);  // From a message.
-bool read(PyObject* from, hearsay_queries*& to);    // From a worker or an observer.
+inline bool read(PyObject* from, PyObject*& to) { return (to = from) != nullptr; }
+bool read(PyObject* from, hearsay_queries*& to);  // From a worker or an observer.
 
 template <class Handle>
 bool read(PyObject* from, Handle*& to) {

@@ -80,27 +80,50 @@ PyObject* send(hearsay_worker* worker, hearsay_worker_id peer, const Payload& pa
   return result_unless(HEARSAY_TIMED_OUT, code, id);
 }
 
-// The GIL is held until the payload is copied, so no other thread's receive can end its life.
-PyObject* try_receive(hearsay_worker* worker) {
-  hearsay_message message;
-  return result_unless(HEARSAY_EMPTY, hearsay_worker_try_receive(worker, &message), message);
+// Confirms the messages of a list, and empties it. `hand` may be None. It is not an error if the
+// worker has ended: the receive that follows says so.
+bool empty_hand(hearsay_worker* worker, PyObject* hand) {
+  const Py_ssize_t count = hand == Py_None ? 0 : PyList_Size(hand);
+  for (Py_ssize_t index = 0; index < count; ++index) {
+    hearsay_message_id id;
+    if (!read(PyList_GetItem(hand, index), id)) return false;
+    hearsay_worker_confirm(worker, id);
+  }
+  return count == 0 || (count > 0 && PyList_SetSlice(hand, 0, count, nullptr) == 0);
+}
+
+PyObject* confirm_all(PyObject* handle, PyObject* hand) {
+  hearsay_worker* worker = nullptr;
+  return handle == Py_None || (read(handle, worker) && empty_hand(worker, hand)) ? none() : nullptr;
+}
+
+// Puts the next message in the hand, in place of those that it confirms. The GIL is held until the
+// payload is copied, so no other thread's receive can end its life.
+template <class Receive>
+PyObject* take(hearsay_worker* worker, PyObject* hand, hearsay_code not_yet, Receive receive) {
+  if (!empty_hand(worker, hand)) return nullptr;
+  hearsay_message fields;
+  Owned message(result_unless(not_yet, receive(fields), fields));
+  const bool keeps = message && message.get() != Py_None && hand != Py_None;
+  return keeps && PyList_Append(hand, message.get()) != 0 ? nullptr : message.release();
+}
+
+PyObject* try_receive(hearsay_worker* worker, PyObject* hand) {
+  return take(worker, hand, HEARSAY_EMPTY, [&](hearsay_message& message) {
+    return hearsay_worker_try_receive(worker, &message);
+  });
 }
 
 // The same, but raises Empty once `stop_receiving` has been called and the queue is drained.
-PyObject* receive_now(hearsay_worker* worker) {
-  hearsay_message message;
-  return result_unless(HEARSAY_TIMED_OUT, hearsay_worker_receive(worker, 0, &message), message);
+PyObject* receive_now(hearsay_worker* worker, PyObject* hand) {
+  return take(worker, hand, HEARSAY_TIMED_OUT, [&](hearsay_message& message) {
+    return hearsay_worker_receive(worker, 0, &message);
+  });
 }
 
 PyObject* confirm(hearsay_worker* worker, hearsay_worker_id sender, hearsay_worker_id receiver,
                   std::uint64_t incarnation, std::uint64_t number) {
   return result(hearsay_worker_confirm(worker, {sender, receiver, incarnation, number}));
-}
-
-// It is not an error if the worker has ended: the receive that follows says so.
-PyObject* confirm_message(hearsay_worker* worker, hearsay_message_id id) {
-  hearsay_worker_confirm(worker, id);
-  return none();
 }
 
 PyObject* busy_for(hearsay_worker* worker, Time span) {
@@ -222,7 +245,7 @@ PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<try_receive>("try_receive"),
                            exported<receive_now>("receive_now"),
                            exported<confirm>("confirm"),
-                           exported<confirm_message>("confirm_message"),
+                           exported<confirm_all>("confirm_all"),
                            exported<kAsk<hearsay_worker_tick>>("tick"),
                            exported<kAsk<hearsay_worker_outcomes>>("outcomes"),
                            exported<kPlain<hearsay_worker_earlier_outcomes_lost>>("outcomes_lost"),
