@@ -31,6 +31,7 @@ struct Lifetime {
   const Endpoint* endpoint = nullptr;  // While its process has it open.
   PlainRow row;
   std::uint64_t letters = 0;  // Ever put in its mailbox.
+  std::pair<std::uint32_t, Mark> last_letter;
 
   // True times.
   Time granted_at = 0;

@@ -73,7 +73,12 @@ void Messages::notice_arrivals(const Computer& computer) {
         computer.fleet.settings.spill_quota) {
       violate("memory", "the queue of {} is over its quota", life->label());
     }
-    const std::uint64_t before = std::exchange(life->letters, state.letters);
+    // Letters that are dropped from the spill leave the count, so it may then hide some arrivals.
+    const bool drops = life->mailbox().header->drops.any.load() != 0;
+    std::uint64_t before = std::exchange(life->letters, state.letters);
+    const std::pair last(state.last_sender, state.last.mark);
+    if (std::exchange(life->last_letter, last) != last && drops)
+      before = std::min(before, state.letters - std::min<std::uint64_t>(state.letters, 2));
     const bool newest = lives_.of(life->worker).back() == life;
     if (state.letters > before && newest && life->granted_at != timeline_.now()) {
       arrivals.emplace_back(life, life->row, state.letters - before);
@@ -130,6 +135,7 @@ void Messages::received(Lifetime& reader, const Message& message) {
     violate("garbled", "{} is not as it was sent", label(id));
   }
   sent->reader = &reader;
+  check_not_dropped(*sent);
   Channel& way = channel(id);
   check_order(way, *sent);
   way.reads.push_back(sent);

@@ -20,6 +20,7 @@ struct SentMessage {
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
   Time sent_at = 0;
+  Time expires_at = kEndOfTime;
   bool on_idle_channel = false;
   std::shared_ptr<const PlainRow> row;  // What the sender knew of others when it sent.
 
@@ -39,6 +40,10 @@ class Messages {
 
   // The payload must stay valid for the whole run.
   void sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes payload);
+  // Follows `sent`.
+  void expires(const MessageId& id, Time lifetime);
+  // A purge was ordered of what arrived before that true time.
+  void purged(const Lifetime& reader, WorkerId sender, Time before);
   void refused(const Lifetime& sender, WorkerId peer, std::size_t bytes, Errc reason);
   // Refreshes the rows of the computer's workers, after a step of its agent.
   void notice_arrivals(const Computer& computer);
@@ -61,6 +66,9 @@ class Messages {
     std::map<Incarnation, std::deque<SentMessage>> sent;
     std::vector<SentMessage*> reads;  // In the order in which they were received.
     std::vector<SentMessage*> unconfirmed;
+    Time drops_from = kEndOfTime;
+    Time purged_before = 0;
+    std::map<const Lifetime*, Mark> purged_through;  // By reader.
 
     [[nodiscard]] bool idle() const {
       return std::ranges::all_of(
@@ -78,6 +86,8 @@ class Messages {
   SentMessage* find(const MessageId& id);
   void judge_last_arrival(const Lifetime& life, const PlainRow& before, bool alone);
   void check_order(const Channel& channel, const SentMessage& message) const;
+  void check_not_dropped(const SentMessage& message);
+  [[nodiscard]] bool was_dropped(const SentMessage& message, Fate fate);
   void check_wait(const SentMessage& message);
   void check_news(const SentMessage& sent, const News& news);
   void settle(const Lifetime& told, SentMessage& message, Fate fate);

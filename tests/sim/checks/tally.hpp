@@ -17,6 +17,7 @@
   X(exact_rows)            \
   X(inherited_failures)    \
   X(flushes)               \
+  X(dropped)               \
   X(claims)                \
   X(holders)               \
   X(readers)               \

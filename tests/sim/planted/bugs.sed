@@ -16,7 +16,7 @@ s/if \(wall_clock < kEraZero/& || PLANTED("no_clock_floor")/
 # in protocol/channels/inbound.cpp
 s/const bool repeated = /&!PLANTED("no_dedup") \&\& /
 s/receiver\.row\.merge\(\*row\);/if (!PLANTED("no_merge")) &/
-s/if \(!run\.leads/& \&\& !PLANTED("no_order_check")/
+s/\(!run\.leads/& \&\& !PLANTED("no_order_check")/
 s/binding != receiver->grant\(\)\.binding/(& \&\& !PLANTED("any_incarnation"))/
 s/receiver->reception\(binding\) == Reception::open/(& || PLANTED("any_incarnation"))/
 s/status\.confirmed = /&PLANTED("queued_is_delivered") ? status.accepted : /
@@ -35,9 +35,20 @@ s/if \(run == runs_\.end\(\) \|\| run->first/if (PLANTED("confirm_covers_earlier
 
 # in protocol/residents/inbox.cpp
 s/return head\(\) == state_\.tail/& || (PLANTED("no_withdrawal") \&\& damaged())/
-s/letter\.checksum != checksum\(letter, payload, state_\.refilled\)/(& \&\& !PLANTED("no_spill_checksum"))/
+s/letter\.checksum != checksum\(letter, hash_of\(payload\), state_\.refilled\)/(& \&\& !PLANTED("no_spill_checksum"))/
 s/state_\.refilled \+ context_\.fleet\.settings\.spill_quota/(PLANTED("no_quota") ? ~0UL : &)/
 s/state_\.overflow_tail - discarded_ > /!PLANTED("keep_read_bytes") \&\& &/
+
+# in protocol/residents/sweeper.cpp
+s/!is_purged && letter\.expires_at\(\) > context_\.now/& \&\& !PLANTED("void_everything")/
+
+# in protocol/residents/resident.cpp
+s/std::min\(header\.busy_until\.load\(\), context_\.now\)/(PLANTED("busy_ignored") ? 0 : &)/
+
+# in client/skipping.cpp
+s/>= letter\.expires_at\(\)/& + (PLANTED("expires_late") \&\& letter.lifetime != 0 ? kSecond : 0)/
+s/Purges::covers\(drops\.purges\.load\(\), letter\.sender, letter\.arrived_at\)/(& \&\& !PLANTED("purge_waits_for_agent"))/
+s/if \(gap\.through > gap\.after/& \&\& !PLANTED("gap_unlogged")/
 
 # in protocol/routing/relay.cpp
 s/const bool looping =/& PLANTED("no_relaying") ||/

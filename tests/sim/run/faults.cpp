@@ -201,6 +201,22 @@ void Faults::pause_worker() {
   program.pause(duration);
 }
 
+void Faults::busy_worker() {
+  Program& program = any_program();
+  program.be_busy(any_duration());
+  burden(program.worker());
+}
+
+// Most often of a worker that is behind, where there is something to purge.
+void Faults::purge() {
+  Program* program = &any_program();
+  for (Program& other : cluster_.programs) {
+    if (other.unread() > program->unread() && !random_.one_in(4)) program = &other;
+  }
+  program->purge(random_.one_in(2) ? Purges::kAnySender : any_program().worker(),
+                 random_.one_in(2) ? 0 : any_duration());
+}
+
 // A flood lasts as long as its sender is refused, so only the heal surely ends it.
 void Faults::burden(WorkerId worker) {
   Peace& queue = health_.queue(worker);

@@ -35,6 +35,7 @@ void Program::kill(Time downtime) {
 void Program::end(bool closed) {
   if (life_ != nullptr) judge_.lives.ended(*std::exchange(life_, nullptr), closed);
   process_.reset();
+  busy_until_ = 0;
   runs_from_ = timeline_.now() + std::exchange(downtime_, 0);
   alarm_.ring_by(runs_from_);
 }
@@ -75,6 +76,24 @@ void Program::pause(Time duration) {
   }
 }
 
+void Program::be_busy(Time duration) {
+  if (!working() || timeline_.now() < runs_from_) return;
+  timeline_.trace("{} is busy for {:.3f}", life_->label(), seconds(duration));
+  if (!endpoint().busy_for(Duration(duration), computer_.now())) violate("busy", "it was refused");
+  runs_from_ = busy_until_ = timeline_.now() + duration;
+  wake_within(0);
+}
+
+void Program::purge(WorkerId sender, Time age) {
+  if (life_ == nullptr) return;
+  // Orders are in whole milliseconds, and one for all that is queued must cover this one.
+  const Time ahead = age == 0 ? kMillisecond : -age;
+  if (process_->mailbox().header->drops.purge(Purges::order(sender, computer_.now() + ahead)))
+    judge_.messages.purged(*life_, sender, timeline_.now() + ahead + age / 5000);
+}
+
+std::uint64_t Program::unread() { return life_ != nullptr ? endpoint().stats().unread : 0; }
+
 void Program::flood(WorkerId peer, std::size_t count) {
   flood_peer_ = peer;
   flood_left_ = count;
@@ -90,6 +109,11 @@ void Program::heal() {
 }
 
 void Program::step() {
+  // To the judge, the time that it has announced is as good as calls.
+  if (life_ != nullptr && life_->called_at < busy_until_) {
+    life_->called_at = std::min(timeline_.now(), busy_until_);
+    wake_within(2 * kMillisecond);
+  }
   if (timeline_.now() < runs_from_) return alarm_.ring_by(runs_from_);
   wake_within(kLongestSleep);
   if (life_ == nullptr && !open()) return;
@@ -119,6 +143,7 @@ bool Program::open() {
     if (!random_.one_in(6)) {
       habits_.send_gap = random_.spread(orders_.send_gap / 2, orders_.send_gap * 8);
     }
+    if (random_.one_in(4)) habits_.expiry_rarity = random_.pick<std::uint64_t>({1, 2, 20});
     if (random_.one_in(3)) habits_.favourite = random_.pick(computer_.fleet.workers).id;
     process_.emplace(computer_, worker_, habits_.confirm,
                      [this] { wake_within(random_.spread(5 * kMicrosecond, 500 * kMicrosecond)); });
@@ -224,9 +249,13 @@ void Program::send_due() {
 
 bool Program::send(WorkerId peer, std::size_t bytes) {
   const Bytes payload = some_noise(random_, bytes);
-  const Result<MessageId> id = endpoint().try_send(peer, payload, computer_.now());
+  const bool expires = habits_.expiry_rarity != 0 && random_.one_in(habits_.expiry_rarity);
+  const Time lifetime = expires ? random_.spread(100 * kMicrosecond, 5 * kSecond) : 0;
+  const Result<MessageId> id = endpoint().try_send(
+      peer, payload, computer_.now(), expires ? computer_.now() + lifetime : kEndOfTime);
   if (id) {
     judge_.messages.sent(*life_, *id, peer, payload);
+    if (expires) judge_.messages.expires(*id, lifetime);
   } else {
     judge_.messages.refused(*life_, peer, bytes, id.error().code);
   }

@@ -29,6 +29,11 @@ class Program {
   void close(Time patience, Time downtime);
   void drain(Time downtime);
   void pause(Time duration);
+  // A pause that it announces.
+  void be_busy(Time duration);
+  // As an operator would, whatever the program is doing.
+  void purge(WorkerId sender, Time age);
+  [[nodiscard]] std::uint64_t unread();
   void stop_reading(Time duration) { reads_from_ = timeline_.now() + duration; }
   void ignore_outcomes(Time duration) { outcomes_from_ = timeline_.now() + duration; }
   void flood(WorkerId peer, std::size_t count);
@@ -50,6 +55,7 @@ class Program {
     std::uint64_t tick_rarity = 0;
     std::size_t batch = 0;  // The most messages read at a time.
     std::optional<WorkerId> favourite;
+    std::uint64_t expiry_rarity = 0;  // 0 if none of its messages expires.
   };
 
   void step();
@@ -90,6 +96,7 @@ class Program {
 
   // True times.
   Time runs_from_ = 0;
+  Time busy_until_ = 0;
   Time reads_from_ = 0;
   Time outcomes_from_ = 0;
   Time next_send_ = 0;

@@ -18,7 +18,9 @@ namespace hearsay::sim {
   X(close_worker, 3)      \
   X(drain_worker, 2)      \
   X(pause_worker, 3)      \
+  X(busy_worker, 2)       \
   X(stop_reading, 3)      \
+  X(purge, 3)             \
   X(ignore_outcomes, 1)   \
   X(flood, 2)             \
   X(tick_fast, 1)         \

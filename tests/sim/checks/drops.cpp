@@ -1,0 +1,61 @@
+// Messages that expire, and purges.
+#include "sim/checks/messages.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// What placing a time on another machine's clock may cost, while no link is slow.
+constexpr Time kMostEarly = 100 * kMillisecond;
+
+}  // namespace
+
+void Messages::expires(const MessageId& id, Time lifetime) {
+  timeline_.trace("{} expires in {:.6f}", label(id), seconds(lifetime));
+  // The lifetime is on the sender's clock.
+  find(id)->expires_at =
+      timeline_.now() + lifetime + lifetime * Clocks::kMostDriftPpm / 999'000 + 1;
+  channel(id).drops_from = std::min(channel(id).drops_from, timeline_.now());
+}
+
+void Messages::purged(const Lifetime& reader, WorkerId sender, Time before) {
+  timeline_.trace("{} is purged of w{} up to {:.6f}", reader.label(), sender, seconds(before));
+  for (auto& [ends, way] : channels_) {
+    if (ends.second != reader.worker || (sender != Purges::kAnySender && sender != ends.first))
+      continue;
+    way.drops_from = std::min(way.drops_from, timeline_.now());
+    way.purged_before = std::max(way.purged_before, before + kMillisecond);
+    if (before < timeline_.now()) continue;
+    const Accepted queued = reader.mailbox().contact(ends.first).accepted.load();
+    if (queued.binding >= reader.incarnation) way.purged_through[&reader] = queued.mark;
+  }
+}
+
+void Messages::check_not_dropped(const SentMessage& message) {
+  const Channel& way = channel(message.id);
+  if (timeline_.now() > message.expires_at) {
+    violate("dropped", "{} was received {:.6f} s after it expired", label(message.id),
+            seconds(timeline_.now() - message.expires_at));
+  }
+  const auto purged = way.purged_through.find(message.reader);
+  if (purged != way.purged_through.end() &&
+      Mark{message.id.incarnation, message.id.number} <= purged->second) {
+    violate("dropped", "{} was received after it was purged", label(message.id));
+  }
+}
+
+// Whether expiry or a purge explains the failure.
+bool Messages::was_dropped(const SentMessage& message, Fate fate) {
+  const Channel& way = channel(message.id);
+  if (fate == Fate::unknown) {
+    // It was in the hands of a reader that paused, and held back word of dropped ones.
+    return message.reader != nullptr && way.drops_from != kEndOfTime &&
+           message.reader->lively_since > message.sent_at;
+  }
+  const Time early = kMostEarly + (message.expires_at - message.sent_at) / 500;
+  const bool dropped =
+      timeline_.now() >= message.expires_at - early || message.sent_at < way.purged_before;
+  tally_.dropped += dropped ? 1 : 0;
+  return dropped;
+}
+
+}  // namespace hearsay::sim

@@ -1,0 +1,226 @@
+// Expiry and purges, between two machines whose clocks have nothing in common.
+#include <gtest/gtest.h>
+
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+constexpr WorkerId kReader = 0;
+constexpr WorkerId kSender = 1;
+constexpr WorkerId kOther = 3;
+
+class Dropping : public testing::Test {
+ protected:
+  static Fleet roomy_fleet() {
+    Fleet fleet = make_fleet(2, 4);
+    fleet.settings.spill_quota = 1 << 30;
+    return fleet;
+  }
+
+  void SetUp() override {
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(2 * kSecond);
+  }
+
+  // Waits for room, and takes the outcomes as it goes.
+  void send(WorkerId from, std::uint64_t count, Time lifetime = kEndOfTime) {
+    const auto send_all_that_fit = [&] {
+      take_outcomes();
+      const Time now = rig.computer_of(from).now();
+      const Time expires_at = lifetime == kEndOfTime ? kEndOfTime : now + lifetime;
+      while (count != 0 && rig.endpoint(from).try_send(kReader, as_bytes("x"), now, expires_at))
+        --count;
+      rig.workers[from]->ring_if_needed();
+      return count == 0;
+    };
+    ASSERT_TRUE(send_all_that_fit() ||
+                rig.run_until(send_all_that_fit, 600 * kSecond, 100 * kMicrosecond));
+  }
+
+  void take_outcomes() {
+    for (const WorkerId sender : {kSender, kOther}) {
+      for (const auto& [first, last, fate] : rig.endpoint(sender).ledger().outcomes())
+        fates[sender].insert(fates[sender].end(), last.number - first.number + 1, fate);
+    }
+  }
+  bool settles(WorkerId sender, std::size_t count, Time limit) {
+    return rig.run_until([&] { return take_outcomes(), fates[sender].size() >= count; }, limit);
+  }
+  std::size_t count(WorkerId sender, Fate fate) { return std::ranges::count(fates[sender], fate); }
+
+  std::vector<MessageId> read_all() {
+    std::vector<MessageId> ids;
+    for (int idle = 0; idle < 50; ++idle) {
+      for (Result<Message> message;
+           (message = rig.receive(kReader)) || rig.endpoint(kReader).was_interrupted(); idle = 0)
+        if (message) ids.push_back(message->id);
+      rig.run_for(kMillisecond);
+    }
+    return ids;
+  }
+
+  void purge(WorkerId sender, Time age = 0) {
+    rig.run_for(200 * kMillisecond);
+    ASSERT_TRUE(drops().purge(Purges::order(sender, rig.computers[0].now() - age)));
+  }
+  Drops& drops() { return reader_mailbox().header->drops; }
+  Mailbox reader_mailbox() {
+    return {rig.computers[0].mailbox_files.at(kReader)->base(),
+            rig.computers[0].view()->header->geometry};
+  }
+  QueueStatus queue() {
+    rig.run_for(300 * kMillisecond);
+    return ViewReader(*rig.computers[0].view(), nullptr).status(rig.computers[0].now()).queues[0];
+  }
+  void restart_agents() {
+    for (Computer& computer : rig.computers) {
+      computer.kill_agent();
+      ASSERT_TRUE(computer.start_agent());
+    }
+  }
+
+  Rig rig{roomy_fleet()};
+  std::map<WorkerId, std::vector<Fate>> fates;
+};
+
+TEST_F(Dropping, AMessageIsHandedOverUntilItExpiresAndNotAfter) {
+  send(kSender, 2, kSecond);
+  rig.run_until([] { return false; }, 980 * kMillisecond);
+  EXPECT_TRUE(rig.receive(kReader));
+  rig.computers[0].pause_agent(true);
+  rig.run_for(21 * kMillisecond);
+  EXPECT_FALSE(rig.receive(kReader));
+  rig.computers[0].pause_agent(false);
+  ASSERT_TRUE(settles(kSender, 2, kSecond));
+  EXPECT_EQ(fates[kSender], (std::vector{Fate::delivered, Fate::not_delivered}));
+}
+
+TEST_F(Dropping, AMessageThatNeverLeftFailsWhenItExpires) {
+  rig.workers[kReader].reset();
+  rig.run_for(kSecond);
+  send(kSender, 3, 200 * kMillisecond);
+  EXPECT_FALSE(settles(kSender, 1, 190 * kMillisecond));
+  ASSERT_TRUE(settles(kSender, 3, 100 * kMillisecond));
+  EXPECT_EQ(count(kSender, Fate::not_delivered), 3U);
+}
+
+TEST_F(Dropping, ASpilledQueueExpiresUnderAPausedReaderAndThroughRestarts) {
+  constexpr std::uint64_t kCount = 1'000'000;
+  auto paused = std::move(rig.workers[kReader]);
+  send(kSender, kCount, 600 * kSecond);
+  send(kSender, 1);
+  EXPECT_EQ(queue().unread, kCount + 1);
+  EXPECT_GT(rig.computers[0].disk.spill_bytes(kReader), 50U << 20);
+  restart_agents();
+  ASSERT_TRUE(settles(kSender, kCount / 2, 700 * kSecond));
+  restart_agents();
+  ASSERT_TRUE(settles(kSender, kCount, 700 * kSecond));
+  EXPECT_EQ(count(kSender, Fate::not_delivered), kCount);
+  EXPECT_EQ(queue().unread, 1U);
+  EXPECT_LT(queue().spilled_bytes, 100U);
+
+  rig.workers[kReader] = std::move(paused);
+  EXPECT_EQ(rig.endpoint(kReader).stats().unread, 1U);
+  const std::vector<MessageId> read = read_all();
+  ASSERT_EQ(read.size(), 1U);
+  EXPECT_EQ(read[0].number, kCount + 1);
+}
+
+TEST_F(Dropping, AReaderPausedInItsHandlerHoldsBackOutcomesOnlyForTheTimeout) {
+  send(kSender, 10, kSecond);
+  rig.run_for(100 * kMillisecond);
+  ASSERT_TRUE(rig.receive(kReader));
+  const auto paused = std::move(rig.workers[kReader]);
+  const Time timeout = rig.computers[0].fleet.settings.delivery_timeout.count();
+  EXPECT_FALSE(settles(kSender, 1, timeout - 100 * kMillisecond));
+  ASSERT_TRUE(settles(kSender, 10, 2 * kSecond));
+  EXPECT_EQ(fates[kSender][0], Fate::unknown);
+  EXPECT_EQ(count(kSender, Fate::not_delivered), 9U);
+}
+
+// The reader takes one message in five, so nearly every outcome differs from the one before.
+TEST_F(Dropping, AnOverloadedReadersOutcomesAreExact) {
+  std::vector<Fate> truth(25'000, Fate::not_delivered);
+  const auto read_one = [&] {
+    const Result<Message> message = rig.receive(kReader);
+    if (message) truth[message->id.number - 1] = Fate::delivered;
+    return message.has_value();
+  };
+  for (std::size_t sent = 0; sent < truth.size(); sent += 5) {
+    send(kSender, 5, 200 * kMillisecond);
+    rig.run_for(kMillisecond);
+    read_one();
+  }
+  while (read_one()) rig.run_for(kMillisecond);
+  ASSERT_TRUE(settles(kSender, truth.size(), 10 * kSecond));
+  EXPECT_TRUE(fates[kSender] == truth) << count(kSender, Fate::unknown) << " are unknown";
+  EXPECT_GT(count(kSender, Fate::not_delivered), truth.size() / 2);
+}
+
+TEST_F(Dropping, ASenderThatFallsFarBehindIsToldUnknownAndNothingFalse) {
+  constexpr std::size_t kPairs = 3 * GapLog::kCapacity;
+  for (std::size_t pair = 0; pair < kPairs; ++pair) {
+    send(kSender, 1);
+    send(kSender, 1, 0);
+  }
+  EXPECT_EQ(read_all().size(), kPairs);
+  // It reads no outcomes meanwhile, and a flush says so instead of waiting.
+  Ledger& ledger = rig.endpoint(kSender).ledger();
+  Ledger::Target target = ledger.flush_target();
+  ASSERT_TRUE(rig.run_until([&] { return ledger.reached(target); }, kSecond));
+  EXPECT_EQ(ledger.verdict(target).error().code, Errc::outcomes_unread);
+
+  ASSERT_TRUE(settles(kSender, 2 * kPairs, 20 * kSecond));
+  for (std::size_t index = 0; index < 2 * kPairs; ++index)
+    ASSERT_NE(fates[kSender][index], index % 2 == 0 ? Fate::not_delivered : Fate::delivered);
+  EXPECT_GT(count(kSender, Fate::unknown), 0U);
+  EXPECT_GE(count(kSender, Fate::not_delivered), GapLog::kCapacity - 1);
+}
+
+TEST_F(Dropping, APurgeBySenderSparesTheOthersInASpilledQueue) {
+  auto paused = std::move(rig.workers[kReader]);
+  for (int round = 0; round < 100; ++round) {
+    send(kSender, 1000);
+    send(kOther, 10);
+  }
+  purge(kSender);
+  restart_agents();
+  ASSERT_TRUE(settles(kSender, 100'000, 20 * kSecond));
+  EXPECT_EQ(count(kSender, Fate::not_delivered), 100'000U);
+  EXPECT_EQ(queue().unread, 1000U);
+  EXPECT_EQ(drops().purged.load(), 100'000U);
+  EXPECT_EQ(drops().purges.load(), Purges::Orders{});
+
+  send(kSender, 1);
+  rig.workers[kReader] = std::move(paused);
+  std::size_t read = 0;
+  const auto read_some = [&] {
+    while (rig.receive(kReader) ? ++read : rig.endpoint(kReader).was_interrupted()) {
+    }
+    return take_outcomes(), fates[kSender].size() == 100'001;
+  };
+  ASSERT_TRUE(rig.run_until(read_some, 20 * kSecond, 100 * kMicrosecond));
+  EXPECT_EQ(read, 1001U);
+  EXPECT_EQ(fates[kSender].back(), Fate::delivered);
+  EXPECT_TRUE(settles(kOther, 1000, kSecond));
+  EXPECT_EQ(count(kOther, Fate::delivered), 1000U);
+}
+
+TEST_F(Dropping, APurgeByAgeHoldsAtOnceEvenWithoutAnAgent) {
+  send(kSender, 5);
+  rig.run_for(3 * kSecond);
+  send(kSender, 2);
+  rig.run_for(100 * kMillisecond);
+  rig.computers[0].kill_agent();
+  purge(Purges::kAnySender, 2 * kSecond);
+  EXPECT_EQ(rig.receive(kReader).value().id.number, 6U);
+  restart_agents();
+  EXPECT_EQ(read_all().size(), 1U);
+  ASSERT_TRUE(settles(kSender, 7, 5 * kSecond));
+  EXPECT_EQ(count(kSender, Fate::not_delivered), 5U);
+  EXPECT_EQ(count(kSender, Fate::delivered), 2U);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
