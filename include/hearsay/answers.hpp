@@ -103,6 +103,13 @@ struct Presence {
   Duration unheard_for{};      ///< Since another worker last learnt a new event of it, likewise.
   std::uint32_t restarts = 0;  ///< Since its machine booted.
   std::uint64_t unread = 0;    ///< Messages in its queue, as last reported.
+  bool optional = false;       ///< The fleet file marks it so.
+
+  /// An optional worker that has closed, or of which no start is known. `silent` never lists it.
+  [[nodiscard]] bool is_excused() const {
+    return optional && (incarnation == 0 || cause == Cause::closed);
+  }
+  [[nodiscard]] bool is_silent() const { return cause != Cause::none && !is_excused(); }
 };
 
 enum class Silence : std::uint8_t {
@@ -134,6 +141,7 @@ struct Change {
     started,      ///< Its first incarnation that this machine has heard of.
     restarted,
     missed,  ///< The reader fell behind and changes were lost: ask `silent` for the present state.
+    closed,  ///< An optional worker has closed. Any other goes silent instead.
   };
   Kind kind = Kind::missed;
   WorkerId worker = 0;

@@ -266,6 +266,8 @@ typedef struct hearsay_presence {
   int64_t unheard_for_ns;
   uint32_t restarts;
   uint64_t unread;
+  bool optional;
+  bool is_silent; /* It has a cause, and is not an optional worker that is closed or unstarted. */
 } hearsay_presence;
 
 typedef enum hearsay_silence { HEARSAY_SILENCE_LIFE, HEARSAY_SILENCE_STATE } hearsay_silence;
@@ -290,7 +292,8 @@ typedef enum hearsay_change_kind {
   HEARSAY_CAME_BACK,
   HEARSAY_STARTED,
   HEARSAY_RESTARTED,
-  HEARSAY_MISSED
+  HEARSAY_MISSED,
+  HEARSAY_OPTIONAL_CLOSED
 } hearsay_change_kind;
 const char* hearsay_change_kind_name(hearsay_change_kind kind);
 

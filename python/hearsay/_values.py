@@ -58,6 +58,8 @@ class ChangeKind(StrEnum):
     STARTED = auto()
     RESTARTED = auto()
     MISSED = auto()
+    CLOSED = auto()
+    """An optional worker has closed. Any other goes silent instead."""
 
 
 class IncidentKind(StrEnum):
@@ -202,6 +204,9 @@ class Presence(NamedTuple):
     unheard_for: float
     restarts: int
     unread: int
+    optional: bool
+    is_silent: bool
+    """It has a cause, and is not an optional worker that has closed or not started."""
 
 
 class Silent(NamedTuple):

@@ -332,7 +332,8 @@ PyObject* to_python(const hearsay_presence& presence) {
   return record<"Presence">(presence.worker, presence.incarnation,
                             enumerator<"Cause">(hearsay_cause_name(presence.cause)),
                             seconds(presence.silent_for_ns), seconds(presence.unheard_for_ns),
-                            presence.restarts, presence.unread);
+                            presence.restarts, presence.unread, presence.optional,
+                            presence.is_silent);
 }
 
 PyObject* to_python(const hearsay_silent& silent) {

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "agent/sharing.hpp"
 #include "fleet/files.hpp"
 #include "os/clock.hpp"
 
@@ -20,6 +21,8 @@ Result<os::LockFile> lock_folder(const std::filesystem::path& lock, const Machin
 }  // namespace
 
 Result<Premises> Premises::take(const Fleet& fleet, const MachineEntry& machine) {
+  // Before any folder is made in the wrong user's name.
+  if (const auto sharing = Sharing::of(fleet.access); !sharing) return fail(sharing.error());
   const os::RunFolder run{fleet.run_dir_of(machine)};
   const std::filesystem::path state = fleet.state_dir_of(machine);
   auto state_lock = lock_folder(state / "state.lock", machine);

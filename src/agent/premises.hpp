@@ -15,7 +15,7 @@ struct Premises {
   os::LockFile state_lock;
   os::Bell bell;
 
-  // Makes the folders and locks them. Fails with `name_in_use` or `io`.
+  // Makes the folders and locks them. Fails with `bad_config`, `name_in_use` or `io`.
   static Result<Premises> take(const Fleet& fleet, const MachineEntry& machine);
 
   [[nodiscard]] std::filesystem::path spill_folder() const { return state / "spill"; }

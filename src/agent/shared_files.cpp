@@ -44,6 +44,9 @@ Result<SharedFiles::Resident> SharedFiles::open_resident(WorkerId worker) const 
   if (!lock) return fail(lock.error());
   auto bell = os::Bell::open(folder_.bell(worker));
   if (!bell) return fail(bell.error());
+  for (const std::filesystem::path& file : {folder_.mailbox(worker), folder_.bell(worker)}) {
+    if (const Result<> shared = sharing_.apply(folder_, file); !shared) return fail(shared.error());
+  }
   return Resident{std::move(*memory), std::move(*lock), std::move(*bell)};
 }
 
@@ -67,8 +70,17 @@ const os::Mapping& SharedFiles::mapping_of(std::span<std::byte> part) const {
   return *view_;
 }
 
-Result<> SharedFiles::publish_names(const Fleet& fleet) const {
-  return write_config(folder_.listing(), format_listing(fleet), Readers::owner);
+Result<> SharedFiles::publish_names(const Fleet& fleet) {
+  // Looking a name up may wait for a directory server, so it is not repeated.
+  if (fleet.access != access_) {
+    const Result<Sharing> sharing = Sharing::of(fleet.access);
+    if (!sharing) return fail(sharing.error());
+    sharing_ = *sharing;
+    access_ = fleet.access;
+  }
+  return write_config(folder_.listing(), format_listing(fleet), Readers::owner).and_then([&] {
+    return sharing_.apply(folder_);
+  });
 }
 
 std::shared_ptr<void> SharedFiles::remove_mailbox(WorkerId worker) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/sharing.hpp"
 #include "ipc/view.hpp"
 #include "os/bell.hpp"
 #include "os/folders.hpp"
@@ -23,7 +24,7 @@ class SharedFiles {
   Result<std::byte*> map_state(std::size_t bytes);
   // The mapping that a part of shared memory is in.
   [[nodiscard]] const os::Mapping& mapping_of(std::span<std::byte> part) const;
-  [[nodiscard]] Result<> publish_names(const Fleet& fleet) const;
+  [[nodiscard]] Result<> publish_names(const Fleet& fleet);
   // These return what keeps the memory mapped, since a spill may still be using it.
   [[nodiscard]] std::shared_ptr<void> remove_mailbox(WorkerId worker);
   [[nodiscard]] std::shared_ptr<void> remove_all();
@@ -47,6 +48,8 @@ class SharedFiles {
   Result<Resident> open_resident(WorkerId worker) const;
 
   os::RunFolder folder_;
+  Access access_;
+  Sharing sharing_;
   std::optional<os::Mapping> view_;
   std::optional<os::Mapping> state_;
   Residents residents_;

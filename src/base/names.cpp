@@ -57,7 +57,7 @@ std::string_view name(Cause cause) {
 }
 
 std::string_view name(Change::Kind kind) {
-  return pick(kind, {"went_silent", "came_back", "started", "restarted", "missed"});
+  return pick(kind, {"went_silent", "came_back", "started", "restarted", "missed", "closed"});
 }
 
 std::string_view name(Incident::Kind kind) {

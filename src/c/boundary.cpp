@@ -29,7 +29,7 @@ static_assert(same(kMessages, HEARSAY_MESSAGES) && same(kOutcomes, HEARSAY_OUTCO
               same(kRoom, HEARSAY_ROOM) && same(kFlush, HEARSAY_FLUSH));
 static_assert(same(Cause::machine_unheard, HEARSAY_CAUSE_MACHINE_UNHEARD));
 static_assert(same(Silence::state, HEARSAY_SILENCE_STATE));
-static_assert(same(Change::Kind::missed, HEARSAY_MISSED));
+static_assert(same(Change::Kind::closed, HEARSAY_OPTIONAL_CLOSED));
 static_assert(same(Incident::Kind::machine_back, HEARSAY_INCIDENT_MACHINE_BACK));
 static_assert(same(AgentState::running, HEARSAY_AGENT_RUNNING));
 static_assert(same(LinkState::suspect, HEARSAY_LINK_SUSPECT));

@@ -82,7 +82,9 @@ inline hearsay_presence to_c(const Presence& presence) {
           .silent_for_ns = presence.silent_for.count(),
           .unheard_for_ns = presence.unheard_for.count(),
           .restarts = presence.restarts,
-          .unread = presence.unread};
+          .unread = presence.unread,
+          .optional = presence.optional,
+          .is_silent = presence.is_silent()};
 }
 
 inline hearsay_change to_c(const Change& change) {

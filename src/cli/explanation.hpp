@@ -20,9 +20,8 @@ struct Explanation : http::Hearers {
   std::vector<Feeding> feeds;
 
   [[nodiscard]] bool healthy() const {
-    return presence.cause == Cause::none && stuck.empty() &&
-           (!queue || queue->stuck_channels == 0) && health.backlogs.empty() &&
-           health.crash_loops.empty();
+    return !presence.is_silent() && stuck.empty() && (!queue || queue->stuck_channels == 0) &&
+           health.backlogs.empty() && health.crash_loops.empty();
   }
 };
 

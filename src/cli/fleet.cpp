@@ -14,6 +14,8 @@
 namespace hearsay::cli {
 namespace {
 
+constexpr const char* kOptionalHelp = "They are not silent before they start, or after they close";
+
 struct Options {
   std::string fleet;
   std::vector<std::string> names;
@@ -21,6 +23,7 @@ struct Options {
   MachineEntry entry;
   std::string previous;
   bool with_workers = false;
+  bool optional = false;
   bool json = false;
 };
 
@@ -77,7 +80,7 @@ std::size_t workers_on(const Fleet& fleet, const MachineEntry& machine) {
 std::string add_workers(Fleet& fleet, const Options& options) {
   const MachineId home = active_machine(fleet, options.machine).id;
   for (const std::string& name : options.names)
-    append(fleet.workers, {.name = name, .machine = home});
+    append(fleet.workers, {.name = name, .machine = home, .optional = options.optional});
   return fmt::format("Added {} on {}.", fmt::join(options.names, ", "), options.machine);
 }
 
@@ -86,6 +89,15 @@ std::string retire_workers(Fleet& fleet, const Options& options) {
     editable(fleet.workers, active_worker(fleet, name)).retired = true;
   }
   return fmt::format("Retired {}.", fmt::join(options.names, ", "));
+}
+
+template <bool Optional>
+std::string mark_workers(Fleet& fleet, const Options& options) {
+  for (const std::string& name : options.names) {
+    editable(fleet.workers, active_worker(fleet, name)).optional = Optional;
+  }
+  return fmt::format("Marked {} as {}.", fmt::join(options.names, ", "),
+                     Optional ? "optional" : "required");
 }
 
 std::string move_workers(Fleet& fleet, const Options& options) {
@@ -176,18 +188,24 @@ Exit check(const Options& options) {
   for (const MachineEntry& machine : fleet.machines) {
     if (machine.retired) continue;
     std::vector<std::string> workers;
+    std::vector<std::string> optional;
+    std::vector<std::string> shown;
     for (const WorkerEntry& worker : fleet.workers) {
-      if (!worker.retired && worker.machine == machine.id) workers.push_back(worker.name);
+      if (worker.retired || worker.machine != machine.id) continue;
+      workers.push_back(worker.name);
+      if (worker.optional) optional.push_back(worker.name);
+      shown.push_back(worker.optional ? '[' + worker.name + ']' : worker.name);
     }
     table.add({machine.name, machine.address, machine.zone, machine.witness ? "yes" : "",
-               fmt::to_string(fmt::join(workers, " "))});
+               fmt::to_string(fmt::join(shown, " "))});
     machines.push_back({{"name", machine.name},
                         {"address", machine.address},
                         {"listen", machine.listen},
                         {"metrics", machine.metrics},
                         {"zone", machine.zone},
                         {"witness", machine.witness},
-                        {"workers", workers}});
+                        {"workers", workers},
+                        {"optional_workers", optional}});
   }
   if (options.json) {
     print_json({{"id", format_fleet_id(fleet.id)}, {"machines", machines}});
@@ -239,7 +257,9 @@ void add_fleet(CLI::App& app) {
   add_json_flag(command, options.json);
 
   CLI::App& add = add_verb(fleet, "add", "Add workers, a machine or a witness");
-  with_home(for_workers(add_command(add, "worker", "Add workers", edit<add_workers>)), "--on");
+  const auto added = for_workers(add_command(add, "worker", "Add workers", edit<add_workers>));
+  with_home(added, "--on");
+  added.app.add_flag("--optional", added.options.optional, kOptionalHelp);
   with_address(add_command(add, "machine", "Add a machine", edit<add_machine>));
   for_machine(add_command(add, "witness", "Make a machine a witness", edit<set_witness<true>>));
 
@@ -256,6 +276,11 @@ void add_fleet(CLI::App& app) {
                 add_command(move, "worker", "Move workers to another machine", edit<move_workers>)),
             "--to");
   with_address(add_command(move, "machine", "Give a machine a new address", edit<move_machine>));
+
+  CLI::App& mark = add_verb(fleet, "mark", "Mark workers as optional or required");
+  for_workers(add_command(mark, "optional", kOptionalHelp, edit<mark_workers<true>>));
+  for_workers(add_command(mark, "required", "They are silent whenever they do not run",
+                          edit<mark_workers<false>>));
 
   fleet.footer(
       "Examples:\n"

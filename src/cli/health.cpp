@@ -46,7 +46,7 @@ Exit show_health(const ViewOptions& options) {
   Silent silent;
   for (const Member& member : observer->members()) {
     const Presence presence = observer->presence(member.id);
-    if (presence.cause != Cause::none) silent.workers.push_back(presence);
+    if (presence.is_silent()) silent.workers.push_back(presence);
   }
   const auto list = [&](const auto& items, auto convert) {
     return array_of(items, [&](const auto& item) { return convert(names, item); });

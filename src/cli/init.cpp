@@ -108,6 +108,15 @@ void add_machine_options(CLI::App& command, Options& options) {
       ->excludes(file, hosts);
 }
 
+void add_access_options(CLI::App& command, Access& access) {
+  const auto add = [&](const char* flag, std::string& value, const char* help) {
+    return command.add_option(flag, value, help)->type_name("NAME")->group("Access");
+  };
+  auto* user = add("--agent-user", access.agent_user, "The user that agents run as");
+  add("--worker-group", access.worker_group, "Its members may run workers, and ask")->needs(user);
+  add("--observer-group", access.observer_group, "Its members may only ask")->needs(user);
+}
+
 void add_setting_options(CLI::App& command, Settings& settings) {
   for (const SettingField& field : setting_fields()) {
     std::string flag = "--" + std::string(field.name);
@@ -140,6 +149,7 @@ void add_init(CLI::App& app) {
   add_path("--key-file", options.plan.key_file, "The secret key (beside the fleet file)");
   add_path("--state-dir", options.plan.state_dir, "Records and spilled queues (beside it too)");
   add_path("--run-dir", options.plan.run_dir, "Shared memory (/dev/shm/hearsay-<fleet id>)");
+  add_access_options(command, options.plan.access);
   add_setting_options(command, options.plan.settings);
   command.footer(
       "A host list has one machine a line, and # comments:\n"

@@ -29,7 +29,8 @@ Json presence_json(const Names& names, const Presence& presence) {
                     {"silent_for_ms", milliseconds(presence.silent_for)},
                     {"unheard_for_ms", milliseconds(presence.unheard_for)},
                     {"restarts", presence.restarts},
-                    {"unread", presence.unread}});
+                    {"unread", presence.unread},
+                    {"optional", presence.optional}});
 }
 
 Json freshest_json(const Names& names, const Freshest& answer) {

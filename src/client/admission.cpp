@@ -23,6 +23,8 @@ Result<Applicant> identify(const WorkerOptions& options) {
   const Fleet& fleet = loaded->fleet;
   const WorkerEntry* entry = fleet.worker(options.name);
   if (entry == nullptr || entry->retired) return Directory::lacks(loaded->file, options.name);
+  if (const auto allowed = check_permission(fleet.access, Use::work); !allowed)
+    return fail(allowed.error());
   const Site site = Site::of(fleet, *fleet.machine(entry->machine));
   return Applicant{entry->id, entry->moves, "worker " + options.name, site,
                    std::make_unique<Directory>(*loaded, site.folder)};

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "os/clock.hpp"
 #include "os/lock.hpp"
 
 namespace hearsay {
@@ -34,7 +35,7 @@ Result<> check_contents(const Site& site, const os::Mapping& mapping) {
 }  // namespace
 
 Site Site::of(const Fleet& fleet, const MachineEntry& machine) {
-  return {{fleet.run_dir_of(machine)}, fleet.id, machine.name};
+  return {{fleet.run_dir_of(machine)}, fleet.id, machine.name, fleet.access};
 }
 
 tl::unexpected<Error> Site::no_agent(std::string_view state) const {
@@ -48,15 +49,30 @@ Result<MappedView> MappedView::open(const Site& site) {
                     "hearsay agent --machine {}",
                     site.folder.path.native(), site.machine_name));
   };
-  const auto explain = [&](const Error& error) { return errno == ENOENT ? absent() : fail(error); };
+  const Result<uid_t> owner = check_permission(site.access, Use::ask);
+  if (!owner) return fail(owner.error());
+  const bool is_guest = *owner != geteuid();
+  const auto explain = [&](const Error& error) {
+    if (errno == EACCES && is_guest)
+      return site.no_agent("has not opened its run folder to this user: " + error.detail);
+    return errno == ENOENT ? absent() : fail(error);
+  };
 
-  if (const auto own = os::check_own_folder(site.folder.path); !own) return explain(own.error());
+  if (const auto own = os::check_own_folder(site.folder.path, *owner); !own)
+    return explain(own.error());
   auto mapping = os::Mapping::open(site.folder.view(), os::Mapping::Access::read, kMappingReserve);
   if (!mapping) return explain(mapping.error());
-  const auto lock = os::LockFile::open(site.folder.agent_lock());
-  if (!lock) return explain(lock.error());
-  if (!lock->held_by_another()) return absent();
+  if (!is_guest) {
+    const auto lock = os::LockFile::open(site.folder.agent_lock());
+    if (!lock) return explain(lock.error());
+    if (!lock->held_by_another()) return absent();
+  }
   if (const auto valid = check_contents(site, *mapping); !valid) return fail(valid.error());
+  // Another user may not touch the agent's lock, and goes by its pulse.
+  if (is_guest &&
+      std::abs(os::now() - View(mapping->data()).header->pulse.load().beat) > kHeardWithin) {
+    return site.no_agent("is not responding");
+  }
   return MappedView(site, std::move(*mapping));
 }
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "client/permission.hpp"
 #include "ipc/view.hpp"
 #include "os/folders.hpp"
 #include "os/mapping.hpp"
@@ -14,6 +15,7 @@ struct Site {
   os::RunFolder folder;
   std::uint64_t fleet_id = 0;
   std::string machine_name;
+  Access access;
 
   static Site of(const Fleet& fleet, const MachineEntry& machine);
   // A `no_agent` error that reads "the agent of machine <name> <state>".

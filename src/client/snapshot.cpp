@@ -66,6 +66,8 @@ Result<> DeskSnapshot::follow_view() {
   if (visit_) subjects_ = visit_->fetcher.unanswered();
   visit_.reset();
 
+  if (const auto allowed = check_permission(view->site().access, Use::work); !allowed)
+    return fail(allowed.error());
   const os::RunFolder& folder = view->site().folder;
   const StateGeometry geometry = view->view().header->geometry.state;
   auto memory =

@@ -36,7 +36,8 @@ Presence ViewReader::presence_of(WorkerId q, Time as_of, Time threshold) const {
           .silent_for = age_of(life.alive_at, as_of),
           .unheard_for = age_of(view_.column(q).learnt_at.load(), as_of),
           .restarts = life.restarts,
-          .unread = life.unread};
+          .unread = life.unread,
+          .optional = view_.is_optional(q)};
 }
 
 Stamp ViewReader::knows(WorkerId q) const {
@@ -75,6 +76,7 @@ Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
         vitals.running.load() != 0 && as_of - vitals.alive_at.load() < threshold.count();
     if (!view_.is_member(q) || (kind == Silence::life && lively && threshold.count() > 0)) continue;
     const Presence entry = presence_of(static_cast<WorkerId>(q), as_of, life_threshold);
+    if (entry.is_excused()) continue;
     if ((kind == Silence::life ? entry.silent_for : entry.unheard_for) >= threshold) {
       answer.workers.push_back(entry);
     }

@@ -51,7 +51,8 @@ Result<Fleet> plan_fleet(const std::filesystem::path& file, const FleetPlan& pla
               .state_dir = path(plan.state_dir, file.stem().string() + ".state"),
               .run_dir = path(plan.run_dir, default_run_dir(*id)),
               .settings = plan.settings,
-              .machines = std::move(*hosts)};
+              .machines = std::move(*hosts),
+              .access = plan.access};
   for (MachineId index = 0; MachineEntry & machine : fleet.machines) {
     machine.id = index++;
     if (machine.name.empty()) machine.name = default_machine_name(machine.id);

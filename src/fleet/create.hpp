@@ -19,6 +19,7 @@ struct FleetPlan {
   std::vector<std::string> worker_names = {};
 
   Settings settings = {};
+  Access access = {};
   // Relative to the fleet file's folder. For fleet.toml the defaults are fleet.key, fleet.state
   // and a folder in /dev/shm.
   std::filesystem::path key_file = {};

@@ -31,6 +31,15 @@ struct Settings {
   friend bool operator==(const Settings&, const Settings&) = default;
 };
 
+// Who may use the run folders, by name or number. If all are empty, only the agent's own user may.
+struct Access {
+  std::string agent_user;  // Set whenever a group is.
+  std::string worker_group;
+  std::string observer_group;
+
+  friend bool operator==(const Access&, const Access&) = default;
+};
+
 struct MachineEntry {
   MachineId id = 0;
   std::string name;
@@ -50,6 +59,7 @@ struct WorkerEntry {
   MachineId machine = 0;
   std::uint32_t moves = 0;  // Rises whenever `machine` changes.
   bool retired = false;
+  bool optional = false;  // It is not silent before it starts, or after it closes.
 
   friend bool operator==(const WorkerEntry&, const WorkerEntry&) = default;
 };
@@ -63,6 +73,7 @@ struct Fleet {
   Settings settings;
   std::vector<MachineEntry> machines;  // In order of id.
   std::vector<WorkerEntry> workers;    // In order of id.
+  Access access = {};
 
   // Null if there is none. Retired entries are found too.
   [[nodiscard]] const MachineEntry* machine(MachineId machine_id) const;

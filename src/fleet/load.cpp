@@ -146,6 +146,25 @@ Settings read_settings(const Section& section) {
   return settings;
 }
 
+Access read_access(const Section& section) {
+  static constexpr auto kKeys =
+      std::to_array<std::string_view>({"agent_user", "worker_group", "observer_group"});
+  section.allow_only(kKeys);
+  const auto account = [&](std::string_view key) -> std::string {
+    if (!section.has(key)) return "";
+    if (section.at(key).is_integer()) return std::to_string(section.number<uid_t>(key, INT32_MAX));
+    const std::string_view name = section.text(key);
+    if (name.empty() || printable(name) != name)
+      section.refuse_key(key, "expected a name or a number");
+    return std::string(name);
+  };
+  Access access{account("agent_user"), account("worker_group"), account("observer_group")};
+  if (access.agent_user.empty() && access != Access{}) {
+    section.refuse("a group needs agent_user too, so that its members know whose agent to trust");
+  }
+  return access;
+}
+
 Address read_address(const Section& entry, std::string_view key) {
   auto address = parse_address(entry.text(key));
   entry.check(key, address);
@@ -198,7 +217,7 @@ std::vector<MachineEntry> read_machines(const Section& top) {
 std::vector<WorkerEntry> read_workers(const Section& top,
                                       const std::vector<MachineEntry>& machines) {
   static constexpr auto kKeys =
-      std::to_array<std::string_view>({"id", "machine", "moves", "retired"});
+      std::to_array<std::string_view>({"id", "machine", "moves", "optional", "retired"});
   std::unordered_map<std::string_view, const MachineEntry*> machine_named;
   for (const MachineEntry& machine : machines) machine_named[machine.name] = &machine;
 
@@ -215,6 +234,7 @@ std::vector<WorkerEntry> read_workers(const Section& top,
         .machine = home->id,
         .moves = entry.has("moves") ? entry.number<std::uint32_t>("moves", kMaxMoves) : 0,
         .retired = entry.flag("retired"),
+        .optional = entry.flag("optional"),
     });
     if (home->retired && !workers.back().retired) {
       entry.refuse_key("machine", quote(home_name) + " is retired; move or retire this worker");
@@ -230,8 +250,9 @@ Fleet read_fleet(const Section& top, const std::filesystem::path& folder) {
   if (top.number<std::int64_t>("format", 9999) != kFleetFormat) {
     top.refuse_key("format", "this version reads only format = " + std::to_string(kFleetFormat));
   }
-  static constexpr auto kKeys = std::to_array<std::string_view>(
-      {"format", "id", "key_file", "state_dir", "run_dir", "settings", "machines", "workers"});
+  static constexpr auto kKeys =
+      std::to_array<std::string_view>({"format", "id", "key_file", "state_dir", "run_dir",
+                                       "settings", "access", "machines", "workers"});
   top.allow_only(kKeys);
 
   const auto id = parse_number<std::uint64_t>(top.text("id"), 16);
@@ -254,6 +275,7 @@ Fleet read_fleet(const Section& top, const std::filesystem::path& folder) {
                    "run_dir and state_dir must be different folders");
   }
   if (top.has("settings")) fleet.settings = read_settings({top.at("settings"), "settings"});
+  if (top.has("access")) fleet.access = read_access({top.at("access"), "access"});
   fleet.machines = read_machines(top);
   fleet.workers = read_workers(top, fleet.machines);
   return fleet;

@@ -44,6 +44,7 @@ std::string format_entry(const Fleet& fleet, const WorkerEntry& worker) {
   std::string line = toml_key(worker.name) + " = { id = " + std::to_string(worker.id) +
                      ", machine = " + toml_string(home != nullptr ? home->name : "");
   if (worker.moves != 0) line += ", moves = " + std::to_string(worker.moves);
+  if (worker.optional) line += ", optional = true";
   if (worker.retired) line += ", retired = true";
   return line + " }";
 }
@@ -57,6 +58,16 @@ std::string format_settings(const Settings& settings) {
     text += std::string(field.name) + " = " + toml_string(value) + '\n';
   }
   return text;
+}
+
+std::string format_access(const Access& access) {
+  std::string text;
+  for (const auto& [key, name] : {std::pair{"agent_user", access.agent_user},
+                                  {"worker_group", access.worker_group},
+                                  {"observer_group", access.observer_group}}) {
+    if (!name.empty()) text += std::string(key) + " = " + toml_string(name) + '\n';
+  }
+  return text.empty() ? "" : "\n[access]\n" + text;
 }
 
 // Rewrites and adds the lines of one section. `lines[n - 1]` is line n, without its line feed.
@@ -100,7 +111,7 @@ std::string format_fleet(const Fleet& fleet, const std::filesystem::path& file) 
   text += "key_file = " + toml_path(fleet.key_file, folder) + '\n';
   text += "state_dir = " + toml_path(fleet.state_dir, folder) + '\n';
   text += "run_dir = " + toml_path(fleet.run_dir, folder) + '\n';
-  text += "\n[settings]\n" + format_settings(fleet.settings);
+  text += "\n[settings]\n" + format_settings(fleet.settings) + format_access(fleet.access);
   text += "\n[machines]\n";
   for (const MachineEntry& machine : fleet.machines) text += format_entry(fleet, machine) + '\n';
   text += "\n[workers]\n";

@@ -247,6 +247,7 @@ struct ViewHeader {
   std::atomic<std::uint64_t> fleet_digest;  // Changes when the agent takes up a new fleet file.
   // A bit for each worker that is in this machine's fleet file, and not retired.
   std::array<std::atomic<std::uint64_t>, blocks_for(kMaxWorkers)> members;
+  std::array<std::atomic<std::uint64_t>, blocks_for(kMaxWorkers)> optional;  // Likewise.
   // Workers may put a deadline off until the next multiple of this. 0 unless the machine is busy.
   std::atomic<Time> deadline_grain;
 
@@ -293,6 +294,10 @@ class View {
   }
   [[nodiscard]] bool is_member(std::size_t worker) const {
     return (header->members[worker / kBlockCells].load(std::memory_order_relaxed) &
+            bit_of(worker)) != 0;
+  }
+  [[nodiscard]] bool is_optional(std::size_t worker) const {
+    return (header->optional[worker / kBlockCells].load(std::memory_order_relaxed) &
             bit_of(worker)) != 0;
   }
   // The agent stores the vitals first, so they are at least as new as the rest.

@@ -12,18 +12,19 @@ namespace hearsay::os {
 namespace {
 
 // A link and what it points at must both pass.
-Result<> check_owner(const std::filesystem::path& folder, bool root_may_own) {
+Result<> check_owner(const std::filesystem::path& folder, uid_t owner, bool root_may_own) {
   for (const int flags : {AT_SYMLINK_NOFOLLOW, 0}) {
     struct stat status {};
     if (fstatat(AT_FDCWD, folder.c_str(), &status, flags) != 0) {
       return refused("open", folder.native());
     }
     const bool excused = status.st_uid == 0 && (root_may_own || S_ISLNK(status.st_mode));
-    if (status.st_uid != geteuid() && !excused) {
+    if (status.st_uid != owner && !excused) {
       errno = EPERM;
-      return fail(Errc::io, fmt::format("{} belongs to user {}, but this is user {}; an agent and "
-                                        "its clients must run as the same user",
-                                        folder.native(), status.st_uid, geteuid()));
+      return fail(Errc::io, fmt::format("{} belongs to user {}, not {}; an agent and its clients "
+                                        "must run as the same user, unless the fleet file's "
+                                        "[access] table says otherwise",
+                                        folder.native(), status.st_uid, owner));
     }
   }
   return {};
@@ -41,18 +42,18 @@ Result<> make_folders(const std::filesystem::path& folder) {
 
 }  // namespace
 
-Result<> check_own_folder(const std::filesystem::path& folder) {
-  return check_owner(folder.parent_path(), true).and_then([&] {
-    return check_owner(folder, false);
+Result<> check_own_folder(const std::filesystem::path& folder, uid_t owner) {
+  return check_owner(folder.parent_path(), owner, true).and_then([&] {
+    return check_owner(folder, owner, false);
   });
 }
 
 Result<> make_private_folder(const std::filesystem::path& folder) {
   const std::filesystem::path parent = folder.parent_path();
   return make_folders(parent)
-      .and_then([&] { return check_owner(parent, true); })
+      .and_then([&] { return check_owner(parent, geteuid(), true); })
       .and_then([&] { return make_folders(folder); })
-      .and_then([&] { return check_owner(folder, false); })
+      .and_then([&] { return check_owner(folder, geteuid(), false); })
       .and_then([&]() -> Result<> {
         if (chmod(folder.c_str(), 0700) != 0) return refused("protect", folder.native());
         return {};

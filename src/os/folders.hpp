@@ -1,15 +1,17 @@
 // A machine's private folders, and the names of the files that its processes share.
 #pragma once
 
+#include <unistd.h>
+
 #include <filesystem>
 #include <functional>
 #include <hearsay/types.hpp>
 
 namespace hearsay::os {
 
-// Fails with `io` unless the folder is this user's, in a folder of this user's or of root's.
+// Fails with `io` unless the folder is the owner's, in a folder of the owner's or of root's.
 // `errno` is then ENOENT if it is only missing.
-Result<> check_own_folder(const std::filesystem::path& folder);
+Result<> check_own_folder(const std::filesystem::path& folder, uid_t owner = geteuid());
 
 // Makes the folder and its parents so that they survive a power loss, checks it, and closes it to
 // other users.

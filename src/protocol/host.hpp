@@ -38,7 +38,7 @@ class Host {
   // written until it is allocated again. Allocating leaves what is there.
   virtual Result<> allocate(std::span<std::byte> part) = 0;
   virtual void release(std::span<std::byte> part) = 0;
-  // Replaces the names that running workers and observers see.
+  // Replaces the names that running workers and observers see, and sets which users may be those.
   virtual Result<> publish_names(const Fleet& fleet) = 0;
   // The desks and the store of published state.
   virtual Result<std::byte*> map_state(std::size_t bytes) = 0;

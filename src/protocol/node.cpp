@@ -129,6 +129,7 @@ Result<> RunningNode::follow_fleet() {
   Result<> done = exchange_.grow(std::max(columns_of(fleet), context_.view.column_count()));
   if (done) done = exchange_.follow_fleet();
   if (!done) return done;
+  context_.metrics.memory_bound_bytes = fleet.settings.agent_memory;
   view.event_resolution.store(resolution_of(fleet));
   view.silence_threshold.store(fleet.settings.silence_threshold.count());
   view.fleet_digest.store(digest_of(fleet));
@@ -142,7 +143,6 @@ Result<> RunningNode::start() {
   view.tenure.store(tenure);
   context_.identity = tenure.identity;
   context_.clock_shift = view.clock_shift.load();
-  context_.metrics.memory_bound_bytes = context_.fleet.settings.agent_memory;
   context_.grow_columns = [this](std::size_t columns) {
     return exchange_.grow(columns).has_value();
   };

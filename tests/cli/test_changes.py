@@ -118,3 +118,21 @@ def test_a_key_too_deep_for_the_parser_is_refused(shell, exchange):
     shell.agents["m0"].wait_for("too many dots")
     exchange()
     file.write_text(good)
+
+
+def test_optional_workers_are_not_silent_until_they_crash(shell):
+    shell.boot("--workers 1")
+    shell.run("fleet mark optional w0")
+    shell.run("fleet add worker spare --on m0 --optional")
+    assert "[w0] [spare]" in shell.run("fleet check")
+    eventually(lambda: shell.json("why spare", None).get("optional"))
+    shell.until("silent")
+    shell.run("receive --as w0 --timeout 1ms", None)
+    eventually(lambda: shell.cause("w0") == "closed")
+    shell.run("silent --for 1ms")
+    shell.run("health")
+
+    shell.listener("spare").kill()
+    assert "spare" in shell.until("silent", 1)
+    shell.run("fleet mark required w0")
+    eventually(lambda: "w0" in shell.run("silent", 1))

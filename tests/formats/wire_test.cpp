@@ -32,8 +32,8 @@ TEST(WireFormat, TheEncodersAreUnchanged) {
     RunHeader{kName, kBinding, {kSender, 1}, Knowledge::machine_row, false, true}.put(out);
   });
   show("the head of a run that asks for room", [&](Buffer& out) {
-    RunHeader{kName, kBinding, {kSender, 1}, Knowledge::unchanged, true, false, {{64, 4000}}}.put(
-        out);
+    RunHeader{kName, kBinding, {kSender, 1}, Knowledge::unchanged, true, false, false, {{64, 4000}}}
+        .put(out);
   });
   show("a status that grants room", [&](Buffer& out) {
     ChannelStatus{kName, kBinding, Reception::open, {kSender, 9}, {kSender, 6}, {}, 4000}.put(out);

@@ -31,7 +31,9 @@ void Roster::resume_changes() {
   for (std::uint64_t index = end - std::min(end, kChangeRing); index < end; ++index) {
     const ChangeEntry change = header.changes[index % kChangeRing].load();
     if (change.index != index || change.worker >= briefs_.size()) continue;
-    set_flag(change.worker, change.kind == Change::Kind::went_silent ? Flag::silent : Flag::alive);
+    const bool gone =
+        change.kind == Change::Kind::went_silent || change.kind == Change::Kind::closed;
+    set_flag(change.worker, gone ? Flag::silent : Flag::alive);
   }
 }
 
@@ -43,6 +45,8 @@ void Roster::follow_fleet() {
       life.machine = entry.machine;
       publish(entry.id, life);
     }
+    std::atomic<std::uint64_t>& optional = context_.view.header->optional[entry.id / kBlockCells];
+    entry.optional ? optional.fetch_or(bit_of(entry.id)) : optional.fetch_and(~bit_of(entry.id));
     std::atomic<std::uint64_t>& members = context_.view.header->members[entry.id / kBlockCells];
     entry.retired ? members.fetch_and(~bit_of(entry.id)) : members.fetch_or(bit_of(entry.id));
     briefs_[entry.id].retired = entry.retired;
@@ -71,7 +75,8 @@ void Roster::set_flag(WorkerId worker, Flag flag) {
 
 // A watch tells of a worker that was never seen only once it has had time to show itself.
 Time Roster::quiet_since(WorkerId worker) const {
-  return briefs_[worker].flag == Flag::never_seen ? listed_at_[worker] : alive_at(worker);
+  if (briefs_[worker].flag != Flag::never_seen) return alive_at(worker);
+  return context_.view.is_optional(worker) ? kEndOfTime : listed_at_[worker];
 }
 
 void Roster::publish_signs(WorkerId worker, const Life& life) const {
@@ -121,9 +126,10 @@ void Roster::judge(WorkerId worker, Time as_of) {
     set_flag(worker, Flag::alive);
     if (flag == Flag::silent) record(Change::Kind::came_back, worker, cause);
   } else if (flag == Flag::alive ||
-             (flag == Flag::never_seen && as_of - listed_at_[worker] >= threshold)) {
+             (flag == Flag::never_seen && as_of - threshold >= quiet_since(worker))) {
     set_flag(worker, Flag::silent);
-    record(Change::Kind::went_silent, worker, cause);
+    const bool excused = cause == Cause::closed && context_.view.is_optional(worker);
+    record(excused ? Change::Kind::closed : Change::Kind::went_silent, worker, cause);
   }
 }
 

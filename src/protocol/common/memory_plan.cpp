@@ -166,8 +166,8 @@ Geometry with_room_for_idle_channels(Geometry geometry, const Settings& settings
 std::size_t most_columns(const Settings& settings, const Costs& costs, std::size_t columns,
                          std::size_t limit) {
   std::size_t most = std::max<std::size_t>(blocks_for(columns), 1) * kBlockCells;
-  while (most < limit &&
-         costs.fits(least_geometry(settings, most + kBlockCells), most + kBlockCells)) {
+  // A peer's file passes the check if it has just one id in the next block.
+  while (most < limit && costs.fits(least_geometry(settings, most + 1), most + 1)) {
     most += kBlockCells;
   }
   return most;

@@ -61,7 +61,7 @@ void ExtraLinks::weigh() {
   std::ranges::sort(wanted_, {}, [&](MachineId machine) {
     return std::pair(sent_[machine].bytes, machine ^ context_.self);
   });
-  if (!affords_direct_ && !wanted_.empty()) wanted_ = {wanted_.back()};
+  if (!affords_direct_ && !wanted_.empty()) wanted_.erase(wanted_.begin(), wanted_.end() - 1);
   std::ranges::fill(sent_, Sent{});
   close_one_unused();
 }

@@ -1,0 +1,40 @@
+# Growing a running machine
+
+## The problem
+
+An agent chose the roomiest send buffers and matrix that fitted its bounds when it made its shared memory, and kept
+them until the next boot. `fleet check` assumed the smallest. So it passed files that running agents refused, and
+then could not restart with: 8 to 12 workers on one of 500 machines, 8 to 18 on one of 3, and 4,000 to 5,000 in all.
+A machine also ran out of grants once 1,024 workers had been on it, and each restart of its agent made a mailbox again
+for every worker that had left.
+
+## Options
+
+| Option | Finding |
+|---|---|
+| Have the check model the running geometry | It depends on the file that each machine booted with, which the check cannot know. And the growth would still be refused |
+| Sizes that depend on the settings alone | With the largest buffers about half as many workers fit a machine, so files of 0.1 would not open. With the smallest, one stuck channel blocks the largest message |
+| Smaller buffers for the newcomers only | The old ones have already taken the memory |
+| Count send buffers against the workers alone | That changes what the bound means, and does not help when the worker's bound is the one reached |
+| **A fixed layout, of which a varying part is allocated** | Chosen. Whether a fleet fits is then a function of its file |
+
+The matrix is the agent's own, and is emptied on growth anyway. A send buffer belongs to a worker that may be paused, so
+the agent cannot wait for an answer. The worker therefore publishes how far it has gone before it goes there, and a quiet
+or paused worker owes nothing. Only blocks that hold messages are owed, and the plan counts them: it lowers the limit
+further to pay for them, and only if that is not enough does a new worker wait.
+
+The same plan now follows a peer whose file is newer, so a machine accepts rows of as many ids as could ever fit it. Before,
+it kept half of its spare memory for that, and refused rows beyond.
+
+## Names
+
+A worker parsed the fleet file again whenever its agent had. With 32,700 ids that took it past its 64 MiB bound. Parsing the
+file in pieces would have meant half a TOML parser, for each of the layouts that TOML allows. The agent now leaves a plain
+listing in the run folder. That also cured a fault that nobody had reported: a worker whose copy of the file changed later than its agent's, as
+in another container, kept the old names for good.
+
+## What we got wrong
+
+Retiring workers raised the number of ids that could fit, and so the room that every table sets aside, while the retired workers'
+mailboxes were still there. The simulator counted 302 MB against a bound of 268. That room now never rises in a running agent,
+except as far as its own file needs.

@@ -1,0 +1,132 @@
+"""Agents, workers and askers as different users. Only root can start them."""
+
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+from conftest import BIN, Shell, eventually
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it needs other users")
+
+WORKERS, OBSERVERS = 61100, 61101
+# None of these needs an entry in /etc.
+USERS = {
+    "agent": (61000, []),
+    "worker": (61001, [WORKERS]),
+    "asker": (61002, [OBSERVERS]),
+    "stranger": (61003, []),
+}
+ACCESS = f"--agent-user 61000 --worker-group {WORKERS} --observer-group {OBSERVERS}"
+
+
+class Host:
+    def __init__(self, shell):
+        self.shell = shell
+        self.program = shell.folder / "hearsay"
+        # The build folder may be closed to other users.
+        shutil.copy(BIN / "hearsay", self.program)
+
+    def as_user(self, name):
+        user, groups = USERS[name]
+        return {"user": user, "group": user, "extra_groups": groups}
+
+    def run(self, name, line, code=0, stdin=b"", program=None):
+        plain = self.shell.options
+        self.shell.options = {**plain, **self.as_user(name)}
+        try:
+            return self.shell.run(line, code, stdin, program or self.program)
+        finally:
+            self.shell.options = plain
+
+    def start(self, name, line):
+        return self.shell.start(line, self.program, **self.as_user(name))
+
+    def start_agent(self):
+        self.agent = self.shell.agents["m0"] = self.start("agent", "agent")
+        self.agent.wait_for("listening on")
+
+    def boot(self, options=""):
+        self.run("agent", "init " + options)
+        self.start_agent()
+        eventually(lambda: '"reliable":true' in self.run("agent", "status --json", None))
+        self.run_folder = Path(self.shell.fleet()["run_dir"]) / "m0"
+
+    def exchange(self, receiver="w1"):
+        reader = self.start("worker", f"receive --as {receiver} --count 1")
+        self.run("worker", f"send --as w0 --to {receiver}", stdin=b"hello\n")
+        assert reader.finish() == 0 and "hello" in reader.text()
+
+    def may(self, name, right, file):
+        self.run(name, f"{right} {file}", None, program=shutil.which("test"))
+        return self.shell.last.returncode == 0
+
+
+@pytest.fixture
+def host():
+    folder = Path(tempfile.mkdtemp())
+    os.chown(folder, USERS["agent"][0], -1)
+    folder.chmod(0o755)
+    shell = Shell(folder)
+    yield Host(shell)
+    shell.clean_up()
+    shutil.rmtree(folder)
+
+
+def test_by_default_only_the_agents_user_gets_in(host):
+    host.boot()
+    assert "w0" in host.run("agent", "silent", 1)
+    assert "[access]" in host.run("worker", "silent", 7)
+    assert not host.may("worker", "-r", host.run_folder / "view")
+
+
+def test_one_group_runs_workers_and_another_only_asks(host):
+    host.boot(ACCESS)
+    host.exchange()
+    eventually(lambda: "closed" in host.run("asker", "why w1", None))
+    assert "closed" in host.shell.run("why w1", 1)
+    assert f"group {WORKERS}" in host.run("asker", "receive --as w1", 7)
+    assert f"group {OBSERVERS}" in host.run("stranger", "silent", 7)
+
+    for name in ("worker", "asker", "stranger"):
+        assert not host.may(name, "-r", "fleet.key")
+        assert not host.may(name, "-w", host.run_folder)
+        assert not host.may(name, "-w", host.run_folder / "view")
+        assert not host.may(name, "-r", host.run_folder / "agent.lock")
+    assert not host.may("asker", "-r", host.run_folder / "worker-0.mailbox")
+    assert not host.may("stranger", "-r", host.run_folder / "view")
+
+
+def test_access_outlasts_growth_and_restarts_and_can_be_taken_away(host):
+    host.boot(ACCESS)
+    host.run("agent", "fleet add worker later --on m0")
+    host.exchange("later")
+    host.agent.kill()
+    host.agent.wait()
+    host.start_agent()
+    host.exchange()
+
+    file = host.shell.folder / "fleet.toml"
+    file.write_text(file.read_text().replace(f'observer_group = "{OBSERVERS}"', ""))
+    host.agent.wait_for("took up the changed fleet file")
+    assert not host.may("asker", "-r", host.run_folder / "view")
+    host.exchange()
+
+
+def test_a_run_folder_of_another_user_is_not_trusted(host):
+    host.run("agent", "init " + ACCESS)
+    assert "agent_user is 61000" in host.shell.run("agent", 3)
+    run_dir = host.shell.fleet()["run_dir"]
+    shutil.rmtree(run_dir, ignore_errors=True)
+    host.run("stranger", f"-p {run_dir}/m0", program=shutil.which("mkdir"))
+    assert "belongs to user 61003" in host.run("worker", "receive --as w0", 7)
+    shutil.rmtree(run_dir)
+
+
+def test_a_key_that_root_owns_is_read_through_its_group(host):
+    host.run("agent", "init")
+    key = host.shell.folder / "fleet.key"
+    os.chown(key, 0, USERS["agent"][0])
+    key.chmod(0o440)
+    host.start_agent()

@@ -1,0 +1,107 @@
+// An optional worker is silent only if it has started and not closed.
+#include <gtest/gtest.h>
+
+#include "client/view_reader.hpp"
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+using Ids = std::vector<WorkerId>;
+using Kind = Change::Kind;
+
+class OptionalWorkers : public testing::Test {
+ protected:
+  // Worker 1 is on machine 1, and worker 3 on a machine that is not running.
+  void SetUp() override {
+    for (const MachineId machine : {0, 1, 2}) ASSERT_TRUE(rig.computers[machine].start_agent());
+    for (const WorkerId worker : {1, 3}) {
+      rig.workers[worker].reset();
+      rig.computer_of(worker).locks.erase(worker);
+    }
+    for (const WorkerId worker : {0, 2}) {
+      ASSERT_TRUE(rig.timeline.run_until([&] { return rig.workers[worker]->try_open(); },
+                                         20 * kSecond, kMillisecond));
+    }
+    rig.run_for(3 * kSecond);
+  }
+
+  static Fleet elastic_fleet() {
+    Fleet elastic = make_fleet(4, 4);
+    elastic.workers[1].optional = elastic.workers[3].optional = true;
+    return elastic;
+  }
+  void start() {
+    rig.workers[1] = std::make_unique<WorkerProcess>(rig.computers[1], 1, Confirm::automatic);
+    ASSERT_TRUE(
+        rig.timeline.run_until([&] { return rig.workers[1]->try_open(); }, kSecond, kMillisecond));
+    rig.run_for(kSecond);
+  }
+  void end() {
+    rig.workers[1].reset();
+    rig.computers[1].locks.erase(1);
+    rig.run_for(2 * kSecond);
+  }
+
+  ViewReader reader() { return {rig.computers[0].view().value(), nullptr}; }
+  std::vector<WorkerId> silent(Silence kind = Silence::life) {
+    std::vector<WorkerId> ids;
+    for (const Presence& one :
+         reader().silent(std::chrono::seconds(1), kind, rig.computers[0].now()).workers) {
+      if (one.optional) ids.push_back(one.worker);
+    }
+    return ids;
+  }
+  std::vector<Kind> changes() {
+    std::vector<Kind> kinds;
+    while (const auto change = reader().next_change(cursor, rig.computers[0].now())) {
+      if (change->worker % 2 == 1) kinds.push_back(change->kind);
+    }
+    return kinds;
+  }
+
+  Fleet fleet = elastic_fleet();
+  Rig rig{fleet};
+  std::uint64_t cursor = 0;
+};
+
+TEST_F(OptionalWorkers, AreNotSilentBeforeTheyStartOrAfterTheyClose) {
+  EXPECT_EQ(silent(), Ids{});
+  EXPECT_EQ(silent(Silence::state), Ids{});
+  start();
+  EXPECT_EQ(silent(Silence::state), Ids{1});
+  rig.endpoint(1).begin_close();
+  rig.endpoint(1).finish_close();
+  end();
+  EXPECT_EQ(silent(), Ids{});
+  EXPECT_EQ(silent(Silence::state), Ids{});
+  const Presence presence = reader().presence(1, rig.computers[0].now());
+  EXPECT_EQ(presence.cause, Cause::closed);
+  EXPECT_FALSE(presence.is_silent());
+  EXPECT_EQ(changes(), (std::vector{Kind::started, Kind::closed}));
+}
+
+TEST_F(OptionalWorkers, AreSilentOnceTheyCrash) {
+  start();
+  end();
+  EXPECT_EQ(silent(), Ids{1});
+  EXPECT_EQ(changes(), (std::vector{Kind::started, Kind::went_silent}));
+}
+
+TEST_F(OptionalWorkers, AreSilentWhileTheirMachineIsLostUnderThem) {
+  start();
+  rig.computers[1].kill_agent();
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(silent(), Ids{1});
+}
+
+TEST_F(OptionalWorkers, AreSilentOnceTheyAreRequiredAgain) {
+  fleet.workers[1].optional = false;
+  rig.computers[0].install(fleet);
+  rig.run_for(2 * kSecond);
+  EXPECT_TRUE(reader().presence(1, rig.computers[0].now()).is_silent());
+  EXPECT_EQ(changes(), (std::vector{Kind::went_silent}));
+}
+
+}  // namespace
+}  // namespace hearsay::sim
