@@ -5,7 +5,6 @@
 #include <variant>
 
 #include "base/error.hpp"
-#include "fleet/fleet.hpp"
 #include "fleet/text.hpp"
 #include "fleet/units.hpp"
 
@@ -63,11 +62,6 @@ Result<> assign_tuning(Number* field, std::string_view text) {
 
 Result<Tuning> parse_tuning(std::string_view list) {
   Tuning tuning;
-  // Rotation, a fourth dimension and the use of spare cores shorten waits. They are off in real
-  // agents until the known losses and wrong answers are mended.
-  tuning.network.routes.rotate = false;
-  tuning.network.shape.largest_cube = kMaxMachines;
-  tuning.network.cpu.busy_share = tuning.network.cpu.throttled_busy_share = 0;
   const auto fields = fields_of(tuning.network);
   while (!list.empty()) {
     const std::string_view item = list.substr(0, list.find(','));
