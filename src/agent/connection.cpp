@@ -43,26 +43,9 @@ Result<Bytes> Connection::read(Scratch& scratch) {
   return plain;
 }
 
-void Connection::seal(Bytes bytes) { broken_ = broken_ || !tls_->seal(bytes); }
-
-void Connection::seal_gathered() {
-  seal(gathered_);
-  gathered_.clear();
-}
-
-void Connection::write(Bytes bytes) {
-  if (gathered_.size() + bytes.size() < kTlsRecordBytes) {
-    gathered_.insert(gathered_.end(), bytes.begin(), bytes.end());
-    return;
-  }
-  seal_gathered();
-  seal(bytes);
-}
-
 bool Connection::flush() {
   ++recent_uses_;
-  seal_gathered();
-  return !broken_ && (blocked_ || send());
+  return tls_->finish() && (blocked_ || send());
 }
 
 bool Connection::on_writable() {
@@ -75,9 +58,8 @@ bool Connection::on_writable() {
 
 bool Connection::send() {
   recent_peak_ = std::max(recent_peak_, sealed_.size());
-  if (sent_ < sealed_.size()) {
-    const ssize_t count =
-        ::send(socket_.get(), &sealed_[sent_], sealed_.size() - sent_, MSG_NOSIGNAL);
+  if (sendable() != 0) {
+    const ssize_t count = ::send(socket_.get(), &sealed_[sent_], sendable(), MSG_NOSIGNAL);
     if (count < 0 && errno != EAGAIN) return false;
     sent_ += static_cast<std::size_t>(std::max<ssize_t>(count, 0));
   }
@@ -86,7 +68,7 @@ bool Connection::send() {
     sealed_.erase(sealed_.begin(), sealed_.begin() + static_cast<std::ptrdiff_t>(sent_));
     sent_ = 0;
   }
-  if (std::exchange(blocked_, !sealed_.empty()) != !sealed_.empty()) {
+  if (std::exchange(blocked_, sendable() != 0) != (sendable() != 0)) {
     poller_.change(socket_.get(), events_for(blocked_), token_);
   }
   return true;
@@ -95,8 +77,7 @@ bool Connection::send() {
 void Connection::trim() {
   const bool busy = std::exchange(recent_uses_, 0) >= kBusyUses;
   const std::size_t peak = std::exchange(recent_peak_, 0);
-  tls_->keep_buffers(busy);
-  if (!busy) gathered_.shrink_to_fit();
+  if (!busy) tls_->trim();
   // A busy link keeps room for the odd large message.
   const std::size_t worth_keeping = busy ? std::max<std::size_t>(4 * peak, 512 << 10) : 0;
   if (!blocked_ && sealed_.capacity() > worth_keeping) sealed_.shrink_to_fit();

@@ -28,11 +28,11 @@ class Connection {
   // One recv. Returns the plain bytes, which may be none. Fails with `closed` if the connection
   // ended, and with `io` if the peer broke TLS.
   Result<Bytes> read(Scratch& scratch);
-  void write(Bytes bytes);
+  void write(Bytes bytes) { tls_->write(bytes); }
   // False if the connection is broken.
   [[nodiscard]] bool flush();
   [[nodiscard]] bool on_writable();
-  [[nodiscard]] std::size_t unsent() const { return blocked_ ? sealed_.size() - sent_ : 0; }
+  [[nodiscard]] std::size_t unsent() const { return blocked_ ? sendable() : 0; }
 
   // Call about once a second. Buffers are kept while the connection is busy, and only then.
   void trim();
@@ -42,19 +42,16 @@ class Connection {
       : socket_(std::move(socket)), poller_(poller), token_(token), blocked_(blocked) {}
 
   void pad_handshake();
-  void seal(Bytes bytes);
-  void seal_gathered();
+  [[nodiscard]] std::size_t sendable() const { return sealed_.size() - tls_->unfinished() - sent_; }
   bool send();
 
   os::Descriptor socket_;
   const os::Poller& poller_;
   std::uint64_t token_;
-  std::vector<std::byte> gathered_;  // Less than a record.
   std::vector<std::byte> sealed_;
   std::size_t sent_ = 0;  // Of `sealed_`.
   std::unique_ptr<TlsStream> tls_;
-  bool blocked_;  // Waiting for the socket to become writable.
-  bool broken_ = false;
+  bool blocked_;                 // Waiting for the socket to become writable.
   std::size_t recent_uses_ = 0;  // These two are since the last `trim`.
   std::size_t recent_peak_ = 0;
 };

@@ -11,11 +11,8 @@
 namespace hearsay::agent {
 namespace {
 
-// A pre-shared key belongs to one hash, and both of these use SHA-256.
-constexpr const char* kCipherSuites = "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256";
+constexpr const char* kCipherSuites = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<unsigned char, 2> kAes128Gcm = {0x13, 0x01};
-// RFC 8446 (5.5) allows AES-GCM 2^24.5 records a key, and OpenSSL does not count them.
-constexpr std::size_t kRecordsPerKey = std::size_t{1} << 20;
 // From the range for private use. Its contents are ignored.
 constexpr unsigned kPaddingExtension = 0xff48;
 constexpr std::array<unsigned char, 9000> kPadding{};
@@ -58,6 +55,7 @@ Result<TlsContext> TlsContext::make(std::span<const Key> keys) {
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_keylog_callback(context, TlsStream::take_secret);
   SSL_CTX_set_psk_use_session_callback(context, TlsStream::offer_key);
   SSL_CTX_set_psk_find_session_callback(context, TlsStream::find_key);
   BIO_meth_set_read_ex(made.buffers_.get(), TlsStream::take_input);
@@ -101,53 +99,49 @@ std::unique_ptr<TlsStream> TlsStream::make(const TlsContext& context, Role role,
   return stream;
 }
 
-// Succeeds if the call only ran out of input.
-Result<> TlsStream::check(int result) const {
-  if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return {};
-  return tls_error();
-}
-
 Result<> TlsStream::shake_hands() {
-  const int result = SSL_do_handshake(ssl_.get());
-  if (result != 1) return check(result);
-  if (SSL_session_reused(ssl_.get()) != 1 || !key_) return fail(Errc::io, "TLS: no key was used");
-  established_ = true;
+  SSL* const ssl = ssl_.get();
+  if (const int result = SSL_do_handshake(ssl); result != 1) {
+    if (SSL_get_error(ssl, result) == SSL_ERROR_WANT_READ) return {};
+    return tls_error();
+  }
+  if (SSL_session_reused(ssl) != 1 || !key_) return fail(Errc::io, "TLS: no key was used");
+  if (!diallers_secret_ || !acceptors_secret_) return fail(Errc::io, "TLS: no traffic secrets");
+  // OpenSSL has used neither secret: it sends no tickets here, and does not read ahead.
+  const bool accepted = SSL_is_server(ssl) == 1;
+  writer_.emplace(accepted ? *acceptors_secret_ : *diallers_secret_, output_);
+  reader_.emplace(accepted ? *diallers_secret_ : *acceptors_secret_);
+  for (TrafficSecret* secret : {&*diallers_secret_, &*acceptors_secret_}) {
+    OPENSSL_cleanse(secret->data(), secret->size());
+  }
+  ssl_.reset();
   return {};
 }
 
 Result<Bytes> TlsStream::receive(Bytes input, std::span<std::byte> plain) {
-  input_ = input;
-  Result<> result = established_ ? Result<>() : shake_hands();
-  std::size_t filled = 0;
-  // OpenSSL does not read ahead, so once the input is used up it holds no whole record.
-  while (result && established_ && !input_.empty()) {
-    std::size_t count = 0;
-    const int read = SSL_read_ex(ssl_.get(), plain.data() + filled, plain.size() - filled, &count);
-    if (read != 1) result = check(read);
-    filled += count;
+  if (!established()) {
+    input_ = input;
+    const Result<> shaken = shake_hands();
+    input = std::exchange(input_, {});
+    if (!shaken) return fail(shaken.error());
   }
-  input_ = {};
-  if (!result) return fail(result.error());
-  return plain.first(filled);
+  return reader_ ? reader_->read(input, plain) : Bytes();
 }
 
-bool TlsStream::seal(Bytes plain) {
-  if (plain.empty()) return true;
-  records_ += plain.size() / kTlsRecordBytes + 1;
-  if (records_ >= kRecordsPerKey && SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
-    records_ = 0;
-  }
-  std::size_t written = 0;
-  if (SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) == 1) return true;
-  ERR_clear_error();
-  return false;
-}
-
-void TlsStream::keep_buffers(bool keep) {
-  if (keep) {
-    SSL_clear_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
-  } else {
-    SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
+// OpenSSL's one public way to give out a secret: a line with its label, the client's random
+// bytes and the secret, the last two in hexadecimal.
+void TlsStream::take_secret(const SSL* ssl, const char* line) {
+  auto& stream = *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(ssl)));
+  const std::string_view text = line;
+  const bool diallers = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (!diallers && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+  auto& secret = diallers ? stream.diallers_secret_ : stream.acceptors_secret_;
+  secret.emplace();
+  std::size_t length = 0;
+  const char* digits = line + text.rfind(' ') + 1;
+  if (OPENSSL_hexstr2buf_ex(secret->data(), secret->size(), &length, digits, '\0') != 1 ||
+      length != secret->size()) {
+    secret.reset();
   }
 }
 

@@ -1,4 +1,5 @@
 // TLS 1.3 with the fleet's key as an external pre-shared key, and X25519 for forward secrecy.
+// OpenSSL does the handshake, and then hands its secrets to the record layer of records.hpp.
 // It touches no socket: bytes go in and out through buffers.
 #pragma once
 
@@ -7,14 +8,13 @@
 #include <memory>
 #include <optional>
 
+#include "agent/records.hpp"
 #include "fleet/keys.hpp"
 
 namespace hearsay::agent {
 
 // Names a key on the wire without revealing it.
 using Fingerprint = std::array<std::uint8_t, 16>;
-
-inline constexpr std::size_t kTlsRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 
 template <auto Free>
 struct Freeing {
@@ -63,14 +63,18 @@ class TlsStream {
   // filled. That needs room for `input` and two records. After a failure the stream is useless,
   // but `output` may have an alert for the peer.
   Result<Bytes> receive(Bytes input, std::span<std::byte> plain);
-  // Once established.
-  [[nodiscard]] bool seal(Bytes plain);
+  // Once established. The last of what was written stays plain in `output` until `finish`, which
+  // is false if the stream is broken.
+  void write(Bytes plain) { writer_->write(plain); }
+  [[nodiscard]] bool finish() { return writer_->finish(); }
+  // The bytes at the end of `output` that must not be sent yet.
+  [[nodiscard]] std::size_t unfinished() const { return writer_ ? writer_->unfinished() : 0; }
 
-  [[nodiscard]] bool established() const { return established_; }
+  [[nodiscard]] bool established() const { return reader_.has_value(); }
   // The key that was offered or chosen, once there is one.
   [[nodiscard]] const std::optional<Fingerprint>& key() const { return key_; }
-  // Keeping OpenSSL's two record buffers costs 33 KiB, and saves allocating one on each use.
-  void keep_buffers(bool keep);
+  // Once established: frees what an idle stream does not need.
+  void trim() { reader_->trim(); }
 
  private:
   friend class TlsContext;
@@ -79,13 +83,13 @@ class TlsStream {
       : context_(context), output_(output) {}
 
   Result<> shake_hands();
-  [[nodiscard]] Result<> check(int result) const;
   SSL_SESSION* session_for(const TlsContext::NamedKey& key);
 
   static int offer_key(SSL* ssl, const EVP_MD* digest, const unsigned char** identity,
                        std::size_t* length, SSL_SESSION** session);
   static int find_key(SSL* ssl, const unsigned char* identity, std::size_t length,
                       SSL_SESSION** session);
+  static void take_secret(const SSL* ssl, const char* line);
   static int add_padding(SSL* ssl, unsigned type, unsigned message, const unsigned char** bytes,
                          std::size_t* length, X509*, std::size_t, int*, void*);
   static int take_input(BIO* bio, char* into, std::size_t room, std::size_t* taken);
@@ -93,12 +97,16 @@ class TlsStream {
 
   const TlsContext& context_;
   std::vector<std::byte>& output_;
-  Bytes input_;
-  std::unique_ptr<SSL, Freeing<SSL_free>> ssl_;
+  std::optional<RecordWriter> writer_;
+  std::optional<RecordReader> reader_;
   std::optional<Fingerprint> key_;
+
+  // Of the handshake.
+  std::unique_ptr<SSL, Freeing<SSL_free>> ssl_;
+  Bytes input_;
   std::size_t padding_ = 0;
-  std::size_t records_ = 0;  // Sealed with the present traffic key.
-  bool established_ = false;
+  std::optional<TrafficSecret> diallers_secret_;
+  std::optional<TrafficSecret> acceptors_secret_;
 };
 
 }  // namespace hearsay::agent

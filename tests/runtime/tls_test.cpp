@@ -2,6 +2,8 @@
 
 #include <openssl/x509.h>
 
+#include <cstring>
+
 #include "checks.hpp"
 
 namespace hearsay::test {
@@ -21,6 +23,10 @@ struct Side {
   Result<std::string> take(Bytes input) {
     std::vector<std::byte> plain(input.size() + 2 * agent::kTlsRecordBytes);
     return stream->receive(input, plain).map([](Bytes got) { return std::string(as_text(got)); });
+  }
+  bool seal(std::string_view text) {
+    stream->write(as_bytes(text));
+    return stream->finish();
   }
   Result<std::string> take_from(Side& other) { return take(std::exchange(other.output, {})); }
 
@@ -54,7 +60,7 @@ TEST(Tls, HidesTheBytesAndTakesThemInAnyPieces) {
   ASSERT_TRUE(pair.shake_hands());
   const std::string text = "a secret" + noise(100'000);
   for (const std::size_t piece : {1, 5, 16'389, 16'406, 200'000}) {
-    ASSERT_TRUE(pair.dialler.stream->seal(as_bytes(text)));
+    ASSERT_TRUE(pair.dialler.seal(text));
     const auto wire = std::exchange(pair.dialler.output, {});
     EXPECT_THAT(std::string(as_text(wire)), testing::Not(HasSubstr("a secret")));
     std::string got;
@@ -70,9 +76,104 @@ TEST(Tls, HidesTheBytesAndTakesThemInAnyPieces) {
 TEST(Tls, RefusesAChangedByte) {
   Pair pair({kOld}, {kOld});
   ASSERT_TRUE(pair.shake_hands());
-  ASSERT_TRUE(pair.dialler.stream->seal(as_bytes("hello")));
+  ASSERT_TRUE(pair.dialler.seal("hello"));
   pair.dialler.output.at(7) ^= std::byte{1};
   EXPECT_EQ(code_of(pair.acceptor.take_from(pair.dialler)), Errc::io);
+}
+
+TEST(Tls, RefusesARecordThatIsRepeatedEmptyOrTooLong) {
+  using namespace std::string_view_literals;
+  for (const auto header : {""sv, "\x17\3\3\0\0"sv, "\x17\3\3\0\1x"sv, "\x17\3\3\x40\x12"sv}) {
+    Pair pair({kOld}, {kOld});
+    ASSERT_TRUE(pair.shake_hands());
+    ASSERT_TRUE(pair.dialler.seal("hello"));
+    EXPECT_EQ(must(pair.acceptor.take(pair.dialler.output)), "hello");
+    const Bytes next = header.empty() ? Bytes(pair.dialler.output) : as_bytes(header);
+    EXPECT_EQ(code_of(pair.acceptor.take(next)), Errc::io);
+  }
+}
+
+TEST(Tls, HasTheSameCipherOnEveryProcessor) {
+  using agent::Cipher;
+  const auto fastest = Cipher::fastest({7});
+  const auto portable = Cipher::portable({7});
+  for (const std::size_t size : {1, 15, 16, 17, 255, 768, 769, 16'385}) {
+    const std::string text = noise(size + Cipher::kTagBytes);
+    std::vector<std::byte> one(as_bytes(text).begin(), as_bytes(text).end());
+    std::vector<std::byte> other = one;
+    ASSERT_TRUE(fastest->seal({1}, as_bytes("head"), one));
+    ASSERT_TRUE(portable->seal({1}, as_bytes("head"), other));
+    EXPECT_EQ(one, other);
+    for (Cipher* cipher : {fastest.get(), portable.get()}) {
+      EXPECT_FALSE(cipher->open({2}, as_bytes("head"), one, other.data()));
+      EXPECT_FALSE(cipher->open({1}, as_bytes("HEAD"), one, other.data()));
+      EXPECT_TRUE(cipher->open({1}, as_bytes("head"), one, other.data()));
+      EXPECT_TRUE(as_text(other).substr(0, size) == text.substr(0, size));
+    }
+  }
+}
+
+// An acceptor that is OpenSSL's throughout, its record layer included.
+class StockServer {
+ public:
+  StockServer() {
+    SSL_set_num_tickets(ssl(), 0);
+    SSL_set_block_padding(ssl(), 64);
+    SSL_set_psk_server_callback(ssl(), [](SSL*, const char*, unsigned char* key, unsigned) {
+      std::memcpy(key, kOld.data(), kOld.size());
+      return unsigned{kOld.size()};
+    });
+    SSL_set_bio(ssl(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_set_accept_state(ssl());
+  }
+
+  [[nodiscard]] SSL* ssl() const { return ssl_.get(); }
+  std::string take_from(Side& other) const {
+    BIO_write(SSL_get_rbio(ssl()), other.output.data(), int(other.output.size()));
+    other.output.clear();
+    return drain([&](char* into, int room) { return SSL_read(ssl(), into, room); });
+  }
+  [[nodiscard]] std::string output() const {
+    return drain([&](char* into, int room) { return BIO_read(SSL_get_wbio(ssl()), into, room); });
+  }
+
+ private:
+  template <class Read>
+  static std::string drain(Read read) {
+    std::string all;
+    std::array<char, 4096> piece{};
+    for (int count = 0; (count = read(piece.data(), piece.size())) > 0;)
+      all.append(piece.data(), count);
+    return all;
+  }
+
+  std::unique_ptr<SSL_CTX, Freeing<SSL_CTX_free>> context_{SSL_CTX_new(TLS_method())};
+  std::unique_ptr<SSL, Freeing<SSL_free>> ssl_{SSL_new(context_.get())};
+};
+
+TEST(Tls, TalksToOpensslsOwnRecordLayerAcrossKeyUpdates) {
+  Side dialler({kOld}, TlsStream::Role::dialler);
+  const StockServer server;
+  must(dialler.take({}));
+  server.take_from(dialler);
+  must(dialler.take(as_bytes(server.output())));
+  ASSERT_TRUE(dialler.stream->established());
+
+  const std::string text = noise(50'000) + std::string(3, '\0');
+  for (int generation = 0; generation < 2; ++generation) {
+    ASSERT_TRUE(dialler.seal(text));
+    EXPECT_TRUE(server.take_from(dialler) == text);
+    ASSERT_GT(SSL_write(server.ssl(), text.data(), int(text.size())), 0);
+    EXPECT_TRUE(must(dialler.take(as_bytes(server.output()))) == text);
+    if (generation == 1) break;
+
+    ASSERT_EQ(SSL_key_update(server.ssl(), SSL_KEY_UPDATE_NOT_REQUESTED), 1);
+    constexpr std::size_t kBatch = 1024;
+    for (std::size_t sent = 0; sent < agent::RecordWriter::kRecordsPerKey; sent += kBatch) {
+      for (std::size_t record = 0; record < kBatch; ++record) ASSERT_TRUE(dialler.seal("x"));
+      ASSERT_EQ(server.take_from(dialler).size(), kBatch);
+    }
+  }
 }
 
 TEST(Tls, RefusesAReplayedConnection) {
@@ -118,7 +219,7 @@ TEST(Tls, ChangesItsTrafficKeyBeforeItWearsOut) {
   std::vector<std::byte> plain(3 * agent::kTlsRecordBytes);
   std::size_t updates = 0;
   for (std::size_t record = 0; record < (1 << 20) + 10; ++record) {
-    ASSERT_TRUE(pair.dialler.stream->seal(as_bytes("x")));
+    ASSERT_TRUE(pair.dialler.seal("x"));
     updates += pair.dialler.output.size() > kRecord ? 1 : 0;
     ASSERT_EQ(as_text(must(pair.acceptor.stream->receive(pair.dialler.output, plain))), "x");
     pair.dialler.output.clear();
