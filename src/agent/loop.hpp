@@ -37,6 +37,7 @@ class Loop final : public LookoutEvents {
   const os::Poller everything_;
   const os::Poller without_links_;
   MachineEntry machine_;
+  bool cpu_is_capped_;
   Log log_;
   Resolver resolver_;
   SystemHost host_;
