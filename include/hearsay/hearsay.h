@@ -171,6 +171,10 @@ hearsay_code hearsay_worker_try_send(hearsay_worker* worker, hearsay_worker_id p
 hearsay_code hearsay_worker_send(hearsay_worker* worker, hearsay_worker_id peer,
                                  const void* payload, size_t size, int64_t timeout_ns,
                                  hearsay_message_id* id);
+/* `send`, of a message that expires `lifetime_ns` from now, or never if that is negative. */
+hearsay_code hearsay_worker_send_expiring(hearsay_worker* worker, hearsay_worker_id peer,
+                                          const void* payload, size_t size, int64_t timeout_ns,
+                                          int64_t lifetime_ns, hearsay_message_id* id);
 hearsay_code hearsay_worker_try_receive(hearsay_worker* worker, hearsay_message* message);
 hearsay_code hearsay_worker_receive(hearsay_worker* worker, int64_t timeout_ns,
                                     hearsay_message* message);

@@ -18,7 +18,7 @@ from ._queries import Path
 from ._readable import Readable
 from ._snapshot import POLL_SLICE, require_version
 from ._values import Confirm, Interest, MessageId, Stamp, State
-from ._waiting import ROOM_SLICE, slices
+from ._waiting import ROOM_SLICE, Deadline, slices
 from ._worker import NO_MESSAGE_IN_TIME, NO_ROOM_IN_TIME, UNCOPIED, BaseWorker, Steps
 
 if TYPE_CHECKING:
@@ -85,13 +85,19 @@ class AsyncWorker(BaseWorker):
         return self.__aenter__().__await__()
 
     async def send(
-        self, peer: int, payload: ReadableBuffer, timeout: float | None = None
+        self,
+        peer: int,
+        payload: ReadableBuffer,
+        timeout: float | None = None,
+        *,
+        expires: float | None = None,
     ) -> MessageId:
         """Like `try_send`, but waits for room. Raises TimedOut."""
+        life = None if expires is None else Deadline(expires)
         if self._turn_is_over():
             await asyncio.sleep(0)
         waits = slices(timeout, NO_ROOM_IN_TIME, ROOM_SLICE)
-        while (sent := _native.try_send(self._live, peer, payload)) is None:
+        while (sent := _native.send(self._live, peer, payload, 0, life and life.left())) is None:
             await self._readable.wait(Interest.ROOM, next(waits))
         return sent
 

@@ -75,9 +75,18 @@ class BaseWorker(Queries):
         """True if earlier incarnations may have run whose messages' outcomes were lost."""
         return _native.outcomes_lost(self._handle)
 
-    def try_send(self, peer: int, payload: ReadableBuffer) -> MessageId:
-        """Copies the payload and accepts the message, or raises the refusal, such as NoRoom."""
-        sent = _native.try_send(self._live, peer, payload)
+    def try_send(
+        self, peer: int, payload: ReadableBuffer, *, expires: float | None = None
+    ) -> MessageId:
+        """Copies the payload and accepts the message, or raises the refusal, such as NoRoom.
+
+        With `expires`, it is never handed over later than that many seconds from now.
+        """
+        sent = (
+            _native.try_send(self._live, peer, payload)
+            if expires is None
+            else _native.send(self._live, peer, payload, 0, expires)
+        )
         if sent is None:
             raise NoRoom("the channel has used its share of the send buffer")
         return sent
@@ -212,14 +221,26 @@ class Worker(BaseWorker, BlockingQueries):
         self._waiters = Waiters()
         self._thread = threading.local()
 
-    def send(self, peer: int, payload: ReadableBuffer, timeout: float | None = None) -> MessageId:
+    def send(
+        self,
+        peer: int,
+        payload: ReadableBuffer,
+        timeout: float | None = None,
+        *,
+        expires: float | None = None,
+    ) -> MessageId:
         """Like `try_send`, but waits for room. Raises TimedOut."""
-        sent = _native.try_send(self._live, peer, payload)
+        life = None if expires is None else Deadline(expires)
+        sent = (
+            _native.try_send(self._live, peer, payload)
+            if life is None
+            else _native.send(self._live, peer, payload, 0, life.left())
+        )
         if sent is None:
             waits = slices(timeout, NO_ROOM_IN_TIME, ROOM_SLICE if shares_its_thread() else SLICE)
             while sent is None:
                 wait = self._share_wait(Interest.ROOM, next(waits))
-                sent = _native.send(self._live, peer, payload, wait)
+                sent = _native.send(self._live, peer, payload, wait, life and life.left())
         return sent
 
     def receive(self, timeout: float | None = None) -> Message:

@@ -71,13 +71,14 @@ PyObject* try_send(hearsay_worker* worker, hearsay_worker_id peer, const Payload
   return result_unless(HEARSAY_NO_ROOM, code, id);
 }
 
-PyObject* send(hearsay_worker* worker, hearsay_worker_id peer, const Payload& payload,
-               Time timeout) {
+PyObject* send(hearsay_worker* worker, hearsay_worker_id peer, const Payload& payload, Time timeout,
+               Time lifetime) {
   hearsay_message_id id{};
-  const auto code = without_gil([&] {
-    return hearsay_worker_send(worker, peer, payload.view.buf, payload.view.len, timeout.ns, &id);
-  });
-  return result_unless(HEARSAY_TIMED_OUT, code, id);
+  const auto call = [&] {
+    return hearsay_worker_send_expiring(worker, peer, payload.view.buf, payload.view.len,
+                                        timeout.ns, lifetime.ns, &id);
+  };
+  return result_unless(HEARSAY_TIMED_OUT, timeout.ns == 0 ? call() : without_gil(call), id);
 }
 
 // Confirms the messages of a list, and empties it. `hand` may be None. It is not an error if the

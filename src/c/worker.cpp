@@ -61,6 +61,16 @@ hearsay_code hearsay_worker_send(hearsay_worker* worker, hearsay_worker_id peer,
   });
 }
 
+hearsay_code hearsay_worker_send_expiring(hearsay_worker* worker, hearsay_worker_id peer,
+                                          const void* payload, size_t size, int64_t timeout_ns,
+                                          int64_t lifetime_ns, hearsay_message_id* id) {
+  return guard([&] {
+    const SendOptions options{.expires = deadline(lifetime_ns)};
+    return store(object(worker)->send(peer, bytes(payload, size), deadline(timeout_ns), options),
+                 id);
+  });
+}
+
 hearsay_code hearsay_worker_try_receive(hearsay_worker* worker, hearsay_message* message) {
   return guard([&] { return store(object(worker)->try_receive(), message); });
 }

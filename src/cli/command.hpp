@@ -19,6 +19,7 @@ void add_receive(CLI::App& app);
 void add_queries(CLI::App& app);
 void add_state(CLI::App& app);
 void add_health(CLI::App& app);
+void add_purge(CLI::App& app);
 void add_why(CLI::App& app);
 void add_fleet(CLI::App& app);
 void add_key(CLI::App& app);

@@ -21,6 +21,7 @@ struct Options {
   std::optional<std::string> message;
   bool whole = false;
   std::optional<Duration> timeout = std::chrono::seconds(30);
+  std::optional<Duration> expires;
   bool json = false;
 };
 
@@ -49,7 +50,8 @@ class Sender {
     const Deadline deadline = deadline_after(options_.timeout);
     while (!stop_requested() && Clock::now() < deadline) {
       const auto flushed = worker_->flush(next_stop_check(deadline));
-      if (flushed || flushed.error().code != Errc::timed_out) break;
+      if (flushed || !flushed.error().retryable()) break;
+      collect_outcomes();
     }
     const auto closed = worker_->close(Clock::now());
     collect_outcomes();
@@ -68,9 +70,10 @@ class Sender {
   void send(std::string_view payload) {
     check_size(payload.size());
     const Deadline deadline = deadline_after(options_.timeout);
+    const SendOptions life{.expires = deadline_after(options_.expires)};
     for (;;) {
       if (stop_requested()) throw Failure(Exit::no, "interrupted");
-      const auto id = worker_->send(peer_, as_bytes(payload), next_stop_check(deadline));
+      const auto id = worker_->send(peer_, as_bytes(payload), next_stop_check(deadline), life);
       if (id) break;
       if (!id.error().retryable()) throw Failure(id.error());
       if (Clock::now() >= deadline) {
@@ -181,6 +184,8 @@ Exit run(const Options& options) {
   if (options.from == options.to) {
     throw Failure(Exit::usage, "--from and --to must differ, since this command receives nothing");
   }
+  if (options.expires > SendOptions::kLongestLife)
+    throw Failure(Exit::usage, "--expires can be 30 days at most");
   Sender sender(options, peer);
   catch_stop_signals();
   try {
@@ -208,6 +213,8 @@ void add_send(CLI::App& app) {
       ->excludes(message);
   add_duration_option(command, "--timeout", options.timeout,
                       "The longest wait for room, and then for the outcomes; by default 30s");
+  add_duration_option(command, "--expires", options.expires,
+                      "Never hand a message over later than this after it was sent");
   add_json_flag(command, options.json);
   command.footer(
       "Exits with 0 only if the receiver confirmed every message.\n\n"

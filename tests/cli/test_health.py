@@ -1,0 +1,96 @@
+"""`health`, `history`, `purge` and `send --expires`."""
+
+import json
+import re
+import signal
+import subprocess
+
+from conftest import eventually
+
+
+def start_sending(shell, sender, count, options=""):
+    line = f"send --from {sender} --to w1 --timeout 1h --json {options}"
+    process = shell.start(line, stdin=subprocess.PIPE)
+    process.stdin.write(b"a line of some length, so that the queue spills\n" * count)
+    process.stdin.close()
+    return process
+
+
+def pause_reader(shell):
+    reader = shell.listener("w1")
+    reader.send_signal(signal.SIGSTOP)
+    return reader
+
+
+def wait_for_unread(shell, count):
+    eventually(lambda: shell.json("why w1", None)["queue"]["unread"] == count)
+
+
+def test_a_backlog_shows_with_who_fills_it(shell):
+    shell.boot("--machines 2 --workers 6")
+    pause_reader(shell)
+    for sender, count in {"w0": 400, "w2": 300, "w3": 200, "w4": 100}.items():
+        start_sending(shell, sender, count)
+    eventually(lambda: "w0 (400), w2 (300), w3 (200) and 1 more" in shell.run("health", None))
+    assert "filled by w0 (400)" in shell.run("why w1 -m m0", 1)
+    assert "It feeds the backlog of w1: 300 of 1000" in shell.run("why w2 -m m1", None)
+    eventually(lambda: "It feeds the backlog of w1: 100 of" in shell.run("why w4 -m m0", None))
+
+
+def test_a_crash_loop_is_flagged_although_the_worker_is_up(shell):
+    shell.boot("--machines 2 --workers 2")
+    shell.listener("w0")
+    reader = shell.listener("w1")
+    shell.until("health")
+    for _ in range(3):
+        reader.kill()
+        eventually(lambda: shell.cause("w1") == "crashed")
+        reader = shell.listener("w1")
+    assert shell.json("health -m m0", 1)["crash_loops"][0]["crashes"] == 3
+    assert "in a crash loop: 3 crashes" in shell.run("why w1 -m m0", 1)
+    shell.agents["m1"].kill()
+    history = eventually(
+        lambda: "machine_lost" in (text := shell.run("history w1 -m m0", None)) and text
+    )
+    kinds = re.findall(
+        r"(?m)^\d{4}-\d\d-\d\dT[\d:.]+Z \w+ (crashed|restarted|machine_lost)", history
+    )
+    assert sorted(kinds) == 3 * ["crashed"] + ["machine_lost"] + 3 * ["restarted"]
+
+
+def test_messages_expire_while_their_reader_is_paused(shell):
+    shell.boot("--machines 2")
+    reader = pause_reader(shell)
+    sender = start_sending(shell, "w0", 100_000, "--expires 1s")
+    assert sender.finish() == 1
+    assert json.loads(sender.text())["not_delivered"] == 100_000
+    wait_for_unread(shell, 0)
+    reader.send_signal(signal.SIGCONT)
+    shell.run("send --from w0 --to w1 --expires 1h fresh")
+    assert reader.text() == "w0: fresh\n"
+    assert "30 days" in shell.run("send --from w0 --to w1 --expires 800h x", 2)
+
+
+def test_purge_drops_by_sender_and_by_age(shell):
+    shell.boot("--machines 2 --workers 3")
+    reader = pause_reader(shell)
+    stale, kept = start_sending(shell, "w0", 100_000), start_sending(shell, "w2", 10)
+    wait_for_unread(shell, 100_010)
+    assert "Purged 0 messages" in shell.run("purge w1 --older-than 1h")
+    assert shell.json("purge w1 --from w0")["purged"] == 100_000
+    assert stale.finish() == 1
+    assert json.loads(stale.text())["not_delivered"] == 100_000
+    wait_for_unread(shell, 10)
+    reader.send_signal(signal.SIGCONT)
+    assert kept.finish() == 0
+    assert [line[:3] for line in reader.text().splitlines()] == 10 * ["w2:"]
+
+
+def test_purge_names_what_is_wrong(shell):
+    shell.boot("")
+    assert "Purged 0" in shell.run("purge w1")
+    assert "no worker named" in shell.run("purge nobody", 2)
+    assert "no worker named" in shell.run("purge w1 --from nobody", 2)
+    shell.listener("w1")
+    shell.agents["m0"].send_signal(signal.SIGSTOP)
+    assert "the purge is in force" in shell.run("purge w1 --timeout 100ms", 5)
