@@ -66,6 +66,7 @@ const os::Mapping& SharedFiles::mapping_of(std::span<std::byte> part) const {
   for (const auto& [worker, resident] : residents_) {
     if (resident.memory.contains(part.data())) return resident.memory;
   }
+  if (state_ && state_->contains(part.data())) return *state_;
   HEARSAY_ASSERT(view_ && view_->contains(part.data()));
   return *view_;
 }

@@ -90,6 +90,11 @@ Result<Stamp> Endpoint::publish(Bytes state, Time now) {
     return fail(Errc::too_large,
                 "the state is over max_state_bytes, which is " + std::to_string(limit));
   }
+  if (!state_.can_publish()) {
+    return fail(Errc::bad_config,
+                "this machine's memory bounds leave no room for published state: its agent's log "
+                "says how far to raise them");
+  }
   state_.publish(tick(now), state);
   ring_reasons_ |= kRingForSends;
   return stamp_;

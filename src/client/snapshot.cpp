@@ -22,12 +22,14 @@ struct Visit {
   os::LockFile lock;  // A byte for each desk.
   Desks desks;
   Fetcher fetcher;
+  std::size_t open_desks = desks.header().open_desks.load();
   bool has_desk = false;
 
   // One of any kind, and then those that are there for snapshots.
   void take_desks() {
     const std::size_t count = desks.geometry.desks;
-    for (std::size_t index = 0; index < count && fetcher.wants_desk(); ++index) {
+    for (std::size_t index = 0; index < std::min(count, open_desks) && fetcher.wants_desk();
+         ++index) {
       const bool for_snapshots = index >= count - desks.geometry.snapshot_desks;
       if ((has_desk && !for_snapshots) || !lock.try_lock_byte(index)) continue;
       fetcher.add_desk(index);
@@ -62,7 +64,10 @@ class DeskSnapshot final : public StateStream {
 Result<> DeskSnapshot::follow_view() {
   const Result<MappedView> view = owner_.check_in();
   if (!view) return fail(view.error());
-  if (visit_ && visit_->view.view().header == view->view().header) return {};
+  if (visit_ && visit_->view.view().header == view->view().header &&
+      visit_->open_desks == visit_->desks.header().open_desks.load()) {
+    return {};
+  }
   if (visit_) subjects_ = visit_->fetcher.unanswered();
   visit_.reset();
 

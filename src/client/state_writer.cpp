@@ -1,5 +1,7 @@
 #include "client/state_writer.hpp"
 
+#include <xxhash.h>
+
 #include "base/bytes.hpp"
 
 namespace hearsay {
@@ -29,6 +31,7 @@ void StateWriter::publish(Stamp stamp, Bytes state) {
   std::atomic_thread_fence(std::memory_order_release);
   publication.stamp = stamp;
   publication.length = state.size();
+  publication.checksum = XXH3_64bits(state.data(), state.size());
   copy_bytes(state, mailbox_.published(index));
   publication.sequence.store(odd + 1, std::memory_order_release);
   header.changes.fetch_add(1);

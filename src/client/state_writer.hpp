@@ -12,6 +12,7 @@ class StateWriter {
 
   // An unknown stamp lets go.
   void hold(WorkerId q, Stamp stamp, Time now);
+  [[nodiscard]] bool can_publish() const { return mailbox_.header->state.has_buffers.load(); }
   // The state must fit.
   void publish(Stamp stamp, Bytes state);
   // This incarnation's last version.

@@ -24,6 +24,7 @@ struct Publication {
   std::atomic<std::uint64_t> sequence;  // A seqlock: odd while the buffer is being written.
   Stamp stamp;
   std::uint64_t length;
+  std::uint64_t checksum;  // XXH3 of the bytes, which the agent may have released meanwhile.
 };
 
 struct StateHeader {
@@ -34,6 +35,7 @@ struct StateHeader {
   // Agent: this version, or a later one of its incarnation, is on every machine that should have
   // it.
   alignas(64) Latch<Stamp> copied;
+  std::atomic<bool> has_buffers;  // Agent. False where the memory bounds have no room for them.
 };
 
 // That a worker or an agent keeps a subject's state as of a stamp.

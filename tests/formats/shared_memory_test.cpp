@@ -85,11 +85,11 @@ std::string describe_view() {
 std::string describe_state() {
   std::string text;
   STRUCTURE(StateGeometry, AT(max_state_bytes), AT(desks), AT(snapshot_desks));
-  STRUCTURE(StateHeader, AT(changes), AT(publications), AT(held), AT(copied));
-  STRUCTURE(Publication, AT(sequence), AT(stamp), AT(length));
+  STRUCTURE(StateHeader, AT(changes), AT(publications), AT(held), AT(copied), AT(has_buffers));
+  STRUCTURE(Publication, AT(sequence), AT(stamp), AT(length), AT(checksum));
   STRUCTURE(Hold, AT(keeper), AT(stamp), AT(send_count), AT(at));
   STRUCTURE(Keeping, AT(stamp), AT(incarnation), AT(detail));
-  STRUCTURE(DesksHeader, AT(futex), AT(posted));
+  STRUCTURE(DesksHeader, AT(futex), AT(posted), AT(open_desks));
   STRUCTURE(Desk, AT(ticket), AT(batch), AT(answered), AT(replies));
   STRUCTURE(Batch, AT(incarnation), AT(count), AT(subjects));
   STRUCTURE(Reply, AT(stamp), AT(newer), AT(offset), AT(length), AT(source), AT(copies), AT(kind));

@@ -244,7 +244,8 @@ class LeastMemory : public Published {
  protected:
   static Fleet fleet() {
     Fleet fleet = zoned_fleet();
-    for (Fleet less = fleet; plan_memory(less, 0, nullptr); less.settings.agent_memory -= 64 << 10)
+    for (Fleet less = fleet; plan_memory(less, 0, nullptr)->keeps_state;
+         less.settings.agent_memory -= 64 << 10)
       fleet = less;
     return fleet;
   }
@@ -264,6 +265,23 @@ TEST_F(LeastMemory, EarlierIncarnationsGiveWayToEveryWorkersNewestVersion) {
   cut_power(3);
   for (WorkerId q = 0; q < rig.workers.size(); ++q)
     EXPECT_EQ(as_text(fetch(1, q).bytes), text_of(3 + q, kLargest));
+}
+
+TEST_F(Published, AMachineThatLosesItsRoomHandsItsCopiesOnAndStillFetches) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  Fleet tight = rig.computers[0].fleet;
+  while (plan_memory(tight, 0, nullptr)->keeps_state) tight.settings.agent_memory -= 256 << 10;
+  rig.computers[0].install(tight);
+  EXPECT_TRUE(
+      rig.run_until([&] { return keeping().size() == 3 && !keeping().contains(0); }, 5 * kSecond));
+  EXPECT_EQ(rig.endpoint(0).publish({}, 0).error().code, Errc::bad_config);
+  EXPECT_EQ(fetch(0, 0).stamp, stamp);
+  for (WorkerId q = 1; q < kMachines; ++q) publish_and_wait(q, "elsewhere");
+
+  rig.computers[0].install(zoned_fleet());
+  rig.run_for(kSecond);
+  const Stamp later = publish_and_wait(0, "again");
+  EXPECT_EQ(fetch(3, 0).stamp, later);
 }
 
 }  // namespace

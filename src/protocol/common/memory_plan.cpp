@@ -43,39 +43,58 @@ Geometry geometry_for(const Settings& settings, std::size_t scale, std::size_t m
           .inbox_bytes = pages(std::max(2 * largest + 4096, least_ring)),
           .overflow_bytes = pages(largest + largest / 2),
           .matrix_bytes = pages(matrix_bytes),
-          .max_message_bytes = static_cast<std::uint32_t>(settings.max_message_bytes),
-          .state = {.max_state_bytes = static_cast<std::uint32_t>(settings.max_state_bytes)}};
+          .max_message_bytes = static_cast<std::uint32_t>(settings.max_message_bytes)};
 }
 
 Geometry least_geometry(const Settings& settings, std::size_t columns) {
   return geometry_for(settings, 1, least_matrix_bytes(columns));
 }
 
+// One stuck channel then leaves room for the largest message. This comes before published state,
+// and before a larger matrix.
+Geometry modest_geometry(const Settings& settings, std::size_t columns) {
+  Geometry geometry = least_geometry(settings, columns);
+  geometry.send_blocks =
+      std::max(geometry.send_blocks,
+               static_cast<std::uint32_t>(
+                   (ample_send_blocks(settings.max_message_bytes) * 4 / 3 + 63) / 64 * 64));
+  return geometry;
+}
+
+std::size_t workers_of(const Fleet& fleet, MachineId machine) {
+  return std::ranges::count_if(fleet.workers, [&](const WorkerEntry& entry) {
+    return entry.machine == machine && !entry.retired;
+  });
+}
+
 // What a machine needs at most, if its shared memory has a given geometry.
 class Costs {
  public:
-  Costs(const Fleet& fleet, MachineId machine, std::size_t residents)
+  Costs(const Fleet& fleet, MachineId machine, std::size_t residents,
+        const Geometry* fixed = nullptr)
       : settings_(fleet.settings),
         residents_(residents),
-        state_(fleet, residents),
+        state_(fleet, residents, fixed != nullptr ? &fixed->state : nullptr),
         machines_(fleet.machines.size()),
         links_(Topology(fleet, machine).neighbours().size()) {}
 
   // From now on, buffers must have room for rows of this many columns, however few there are yet.
   void allow_rows_of(std::size_t columns) { row_columns_ = columns; }
+  void keep_state(bool keeps) { state_.keeps_state = keeps; }
   void commit(const Commitments& commitments) {
     residents_ += commitments.departed;
     extents_ = commitments.send_extents;
+    state_.blocks_in_use = commitments.store_blocks;
   }
 
   [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
-    return kWorkerProcessBytes + state_.worker_bytes() + Mailbox::bytes(geometry, columns) -
+    return kWorkerProcessBytes + state_.worker_bytes() + mailbox(geometry, columns) -
            geometry.overflow_bytes + View::bytes(geometry, columns) + columns * kWorkerColumnBytes +
            std::size_t{geometry.send_blocks} * 12;
   }
   // With each of the four budgets at its least.
   [[nodiscard]] std::size_t agent(const Geometry& geometry, std::size_t columns) const {
-    const std::size_t resident = Mailbox::bytes(geometry, columns) + geometry.overflow_bytes +
+    const std::size_t resident = mailbox(geometry, columns) + geometry.overflow_bytes +
                                  columns * kResidentColumnBytes +
                                  geometry.send_blocks * kResidentBlockBytes;
     std::size_t blocks_owed = 0;
@@ -107,6 +126,11 @@ class Costs {
   [[nodiscard]] const StatePlan& state() const { return state_; }
 
  private:
+  [[nodiscard]] std::size_t mailbox(Geometry geometry, std::size_t columns) const {
+    geometry.state = {};
+    return Mailbox::bytes(geometry, columns) + state_.mailbox_bytes();
+  }
+
   const Settings& settings_;
   std::size_t residents_;
   StatePlan state_;
@@ -123,6 +147,8 @@ std::size_t with_headroom(std::size_t columns) { return columns + columns / 8 + 
 // The roomiest geometry that fits, with headroom if that can be had.
 Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size_t columns) {
   constexpr std::uint32_t kFewBlocks = 256;
+  const Geometry modest = modest_geometry(settings, columns);
+  const Geometry least = costs.fits(modest, columns) ? modest : least_geometry(settings, columns);
   const std::size_t least_matrix = least_matrix_bytes(columns);
   const std::size_t ample_matrix =
       std::clamp(columns * 3 * kKiB,
@@ -133,7 +159,7 @@ Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size
       const auto with_matrix = [&](std::size_t hundredths) {
         Geometry geometry = geometry_for(settings, std::min<std::size_t>(5, (step + 1) / 2),
                                          std::max(least_matrix, ample_matrix * hundredths / 100));
-        geometry.send_blocks = std::max(geometry.send_blocks, kFewBlocks);
+        geometry.send_blocks = std::max({geometry.send_blocks, least.send_blocks, kFewBlocks});
         return geometry;
       };
       if (!costs.fits(with_matrix(5 * step), planned)) continue;
@@ -143,7 +169,7 @@ Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size
       return with_matrix(hundredths);
     }
   }
-  return least_geometry(settings, columns);
+  return least;
 }
 
 // A send buffer keeps a block for each idle channel. Where those would take over a quarter of it,
@@ -212,19 +238,35 @@ Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers
   return {};
 }
 
+std::string explain_lack_of_state(const Fleet& fleet, MachineId machine) {
+  Costs costs(fleet, machine, workers_of(fleet, machine));
+  costs.keep_state(true);
+  const std::size_t columns = columns_of(fleet);
+  const Geometry geometry = modest_geometry(fleet.settings, columns);
+  // Some costs rise with the bounds themselves.
+  const auto enough = [](std::size_t bound, std::size_t least) {
+    return std::to_string(std::max(bound, least + least / 8) / kMiB + 1) + " MiB";
+  };
+  return "for published state, raise worker_memory to " +
+         enough(fleet.settings.worker_memory, costs.worker(geometry, columns)) +
+         " and agent_memory to " +
+         enough(fleet.settings.agent_memory, costs.agent(geometry, columns));
+}
+
 Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geometry* fixed,
                                const Commitments& commitments) {
-  const std::size_t workers = std::ranges::count_if(fleet.workers, [&](const WorkerEntry& entry) {
-    return entry.machine == machine && !entry.retired;
-  });
+  const std::size_t workers = workers_of(fleet, machine);
   if (const Result<> fits = check_memory(fleet, machine, workers); !fits) return fail(fits.error());
   const Settings& settings = fleet.settings;
   // The tables are rounded up to whole blocks, which the costs already allow for.
   const bool outgrown = blocks_for(commitments.columns) > blocks_for(columns_of(fleet));
   const std::size_t columns = outgrown ? commitments.columns : columns_of(fleet);
-  Costs costs(fleet, machine, workers);
+  Costs costs(fleet, machine, workers, fixed);
   MemoryPlan plan{.max_columns = most_columns(settings, costs, columns, commitments.max_columns)};
   costs.allow_rows_of(plan.max_columns);
+  costs.keep_state(true);
+  plan.keeps_state = costs.fits(modest_geometry(settings, columns), columns);
+  costs.keep_state(plan.keeps_state);
 
   Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,
                                               costs, columns);

@@ -16,6 +16,7 @@ struct Commitments {
   std::size_t max_columns = kMaxWorkers;  // Tables have room set aside for this many.
   std::size_t departed = 0;               // Mailboxes of workers that have been moved or retired.
   std::vector<std::uint32_t> send_extents = {};  // Of every mailbox: the blocks that are in use.
+  std::size_t store_blocks = 0;                  // Of published state.
 
   friend bool operator==(const Commitments&, const Commitments&) = default;
 };
@@ -28,6 +29,7 @@ struct MemoryPlan {
   // False while the commitments leave no room for all of the file's workers.
   bool has_room = true;
   std::size_t max_columns = 0;       // How far the fleet can grow within the bounds.
+  bool keeps_state = false;          // Whether the bounds have room for published state.
   std::size_t store_blocks = 0;      // Of published state,
   std::size_t own_store_blocks = 0;  // and those of them that only this machine's workers may use.
   // The agent's heap.
@@ -45,6 +47,9 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
 // Whether the machine fits the bounds with this many workers of its own. Fails with `bad_config`,
 // naming the least bound that would do.
 Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers);
+
+// The bounds that the machine would need in order to keep published state.
+std::string explain_lack_of_state(const Fleet& fleet, MachineId machine);
 
 // One more than the highest worker id.
 inline std::size_t columns_of(const Fleet& fleet) {

@@ -17,7 +17,7 @@ constexpr std::size_t kSpareDesks = 6;
 
 }  // namespace
 
-StatePlan::StatePlan(const Fleet& fleet, std::size_t residents)
+StatePlan::StatePlan(const Fleet& fleet, std::size_t residents, const StateGeometry* fixed)
     : geometry_{.max_state_bytes = static_cast<std::uint32_t>(fleet.settings.max_state_bytes)},
       residents_(residents),
       machines_(fleet.machines.size()),
@@ -27,7 +27,8 @@ StatePlan::StatePlan(const Fleet& fleet, std::size_t residents)
   const auto machines =
       std::max<std::size_t>(1, std::ranges::count(fleet.machines, false, &MachineEntry::retired));
   // Twice the mean, and once more for when a third of the machines are gone.
-  guests_ = std::min(workers - residents, 3 * ((workers + machines - 1) / machines));
+  guests_ =
+      std::min(workers - std::min(workers, residents), 3 * ((workers + machines - 1) / machines));
 
   // A snapshot's speed is its desks' room for each round trip.
   const std::size_t affordable = fleet.settings.worker_memory / 16 / geometry_.desk_bytes();
@@ -35,19 +36,30 @@ StatePlan::StatePlan(const Fleet& fleet, std::size_t residents)
   geometry_.snapshot_desks = static_cast<std::uint16_t>(for_snapshots);
   geometry_.desks = static_cast<std::uint16_t>(std::min<std::size_t>(residents, 64) + kSpareDesks +
                                                for_snapshots);
+  if (fixed != nullptr) geometry_ = *fixed;
 }
 
+std::size_t StatePlan::mailbox_bytes() const {
+  return keeps_state ? 2 * geometry_.area_bytes() : 4096;
+}
+
+// The one desk that every machine has is counted with the process itself.
 std::size_t StatePlan::worker_bytes() const {
-  return (geometry_.snapshot_desks + std::size_t{2}) * geometry_.desk_bytes();
+  return keeps_state ? (geometry_.snapshot_desks + std::size_t{1}) * geometry_.desk_bytes() : 0;
 }
 
 std::size_t StatePlan::agent_bytes(std::size_t columns) const {
-  return geometry_.desks_bytes() + geometry_.desks * kSearchesBytes + geometry_.max_state_bytes +
-         store_blocks() * (kStoreBlockBytes + kStoreBlockHeapBytes) + machines_ * kPeerBytes +
-         columns * (kCopyTableBytes + (residents_ + 1) * kOwnClaimBytes);
+  const std::size_t always =
+      std::max(store_blocks(), blocks_in_use) * (kStoreBlockBytes + kStoreBlockHeapBytes) +
+      columns * residents_ * kOwnClaimBytes;
+  if (!keeps_state) return always;
+  return always + geometry_.desks_bytes() + geometry_.desks * kSearchesBytes +
+         geometry_.max_state_bytes + machines_ * kPeerBytes +
+         columns * (kCopyTableBytes + kOwnClaimBytes);
 }
 
 std::size_t StatePlan::store_blocks() const {
+  if (!keeps_state) return 0;
   const std::size_t least =
       (residents_ + guests_ + 1) * store_blocks_for(geometry_.max_state_bytes);
   const std::size_t most =

@@ -1,4 +1,8 @@
 // The part of the memory bounds that holds, published state and fetches take.
+//
+// Published state is no part of the least that a machine needs. Where the bounds have no room for
+// it, the machine keeps no copies and its workers cannot publish, but they can still hold and
+// fetch.
 #pragma once
 
 #include "fleet/fleet.hpp"
@@ -16,18 +20,22 @@ constexpr std::size_t store_blocks_for(std::size_t state_bytes) {
 
 class StatePlan {
  public:
-  // For a machine with so many workers.
-  StatePlan(const Fleet& fleet, std::size_t residents);
+  // For a machine with so many workers. `fixed` is of shared memory that already exists, or null.
+  StatePlan(const Fleet& fleet, std::size_t residents, const StateGeometry* fixed = nullptr);
 
   [[nodiscard]] const StateGeometry& geometry() const { return geometry_; }
-  // Besides its mailbox and the view.
+  // A mailbox's buffers. Without them it still has the ends of their pages.
+  [[nodiscard]] std::size_t mailbox_bytes() const;
+  // These two are besides mailboxes and the view.
   [[nodiscard]] std::size_t worker_bytes() const;
   [[nodiscard]] std::size_t agent_bytes(std::size_t columns) const;
   // The store has room for the newest versions of the machine's workers and of its share of the
-  // others, and a part of `agent_memory` for earlier incarnations. It never gives memory back, so
-  // that part does not depend on what else the fleet needs.
+  // others, and a part of `agent_memory` for earlier incarnations.
   [[nodiscard]] std::size_t store_blocks() const;
   [[nodiscard]] std::size_t own_store_blocks() const;
+
+  bool keeps_state = false;
+  std::size_t blocks_in_use = 0;  // A store gives its memory back only once it is empty.
 
  private:
   StateGeometry geometry_;

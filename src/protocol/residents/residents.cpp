@@ -82,7 +82,9 @@ Result<> Residents::follow_fleet() {
 }
 
 Commitments Residents::commitments() const {
-  Commitments now{.columns = context_.columns, .max_columns = planned_for_.max_columns};
+  Commitments now{.columns = context_.columns,
+                  .max_columns = planned_for_.max_columns,
+                  .store_blocks = context_.view.header->store_blocks.load()};
   for (const auto& resident : all_) {
     now.departed += belongs(resident->id) ? 0 : 1;
     now.send_extents.push_back(send_limits_.extent(*resident, context_.plan.send_blocks));

@@ -15,9 +15,20 @@ Result<> Fetches::open() {
   const Result<std::byte*> memory = context_.host.map_state(geometry.desks_bytes());
   if (!memory) return tl::unexpected(memory.error());
   desks_ = {*memory, geometry};
-  counters_.resize(geometry.desks);
-  for (std::size_t index = 0; index < geometry.desks; ++index) desks_.header().posted.mark(index);
   return {};
+}
+
+void Fetches::follow_plan() {
+  const std::size_t count = context_.plan.keeps_state ? desks_.geometry.desks : 1;
+  if (count == counters_.size()) return;
+  const std::span further(reinterpret_cast<std::byte*>(&desks_.desk(1)),
+                          desks_.base + desks_.geometry.desks_bytes());
+  if (count > 1 && !context_.host.allocate(further)) return;
+  desks_.header().open_desks.store(static_cast<std::uint32_t>(count));
+  if (count == 1) context_.host.release(further);
+  std::erase_if(searches_, [&](const auto& entry) { return entry.second.desk >= count; });
+  counters_.resize(count);
+  for (std::size_t index = 0; index < count; ++index) desks_.header().posted.mark(index);
 }
 
 // A machine that this agent has only just begun to listen for may have no route yet.

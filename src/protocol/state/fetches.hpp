@@ -25,6 +25,8 @@ class Fetches {
         tables_(tables) {}
   // Takes over the desks, with the batches that the last agent left open.
   Result<> open();
+  // Opens or closes all desks but the first, as the memory plan says.
+  void follow_plan();
 
   // Call each turn: the first takes in new batches, and the second wakes their clients.
   void poll();

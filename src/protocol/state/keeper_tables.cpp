@@ -74,6 +74,10 @@ void KeeperTables::place_hold(const KeeperClaim& claim) {
 void KeeperTables::place(MachineId origin, const KeeperClaim& claim) {
   if (claim.keeper != KeeperClaim::kAgent) return place_hold(claim);
   std::vector<Keeping>& table = copies_[claim.subject];
+  if (!context_.plan.keeps_state) {
+    table = std::vector<Keeping>();
+    return;
+  }
   std::erase_if(table, [&](const Keeping& copy) { return copy.keeper == origin; });
   const auto machine_of = [](const Keeping& one) { return static_cast<MachineId>(one.keeper); };
   for (const Keeping& fresh : claim.kept.span()) {

@@ -1,5 +1,7 @@
 #include "protocol/state/publications.hpp"
 
+#include <xxhash.h>
+
 namespace hearsay {
 
 void Publications::take(Resident& resident, std::size_t index) {
@@ -7,15 +9,21 @@ void Publications::take(Resident& resident, std::size_t index) {
   const std::uint64_t sequence = publication.sequence.load(std::memory_order_acquire);
   const Stamp stamp = publication.stamp;
   const std::uint64_t length = publication.length;
+  const std::uint64_t checksum = publication.checksum;
   Stamp& taken = entry_for(seen_, resident.id).taken;
-  if (sequence % 2 != 0 || stamp <= taken || stamp.incarnation > resident.grant().incarnation ||
-      !stamp.known() || length > context_.plan.geometry.state.max_state_bytes) {
+  if (!context_.plan.keeps_state || sequence % 2 != 0 || stamp <= taken ||
+      stamp.incarnation > resident.grant().incarnation || !stamp.known() ||
+      length > context_.plan.geometry.state.max_state_bytes) {
     return;
   }
   const std::byte* bytes = resident.mailbox.published(index);
   scratch_.assign(bytes, bytes + length);
   std::atomic_thread_fence(std::memory_order_acquire);
   if (publication.sequence.load(std::memory_order_relaxed) != sequence) return;
+  if (XXH3_64bits(scratch_.data(), scratch_.size()) != checksum) {
+    taken = stamp;
+    return;
+  }
   if (store_.put(resident.id, stamp, scratch_) == Store::Verdict::full) return;
   taken = stamp;
   ++context_.metrics.states_published;
@@ -31,6 +39,21 @@ void Publications::take_versions(Resident& resident) {
   const std::size_t first = stamps[0].incarnation == stamps[1].incarnation ? newer : 1 - newer;
   take(resident, first);
   take(resident, 1 - first);
+}
+
+void Publications::follow_plan() {
+  const bool wanted = context_.plan.keeps_state;
+  for (const auto& resident : residents_) {
+    std::atomic<bool>& has_buffers = resident->mailbox.header->state.has_buffers;
+    const Mailbox& mailbox = resident->mailbox;
+    Seen& seen = entry_for(seen_, resident->id);
+    if (has_buffers.load(std::memory_order_relaxed) == wanted && seen.planned == mailbox.header)
+      continue;
+    const std::span buffers(mailbox.published(0), mailbox.published(2));
+    has_buffers.store(wanted && context_.host.allocate(buffers));
+    if (!wanted) context_.host.release(buffers);
+    seen.planned = mailbox.header;
+  }
 }
 
 void Publications::poll() {

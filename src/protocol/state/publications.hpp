@@ -16,6 +16,8 @@ class Publications {
         replication_(replication),
         claims_(claims) {}
 
+  // Gives each mailbox its buffers, or takes them away, as the memory plan says.
+  void follow_plan();
   // Call each turn, before a worker's successor can be granted: it reuses the buffers.
   void poll();
   // Whether `poll` has something new to see.
@@ -27,6 +29,7 @@ class Publications {
   struct Seen {
     std::optional<std::uint64_t> changes;  // Empty until this agent has looked at every hold.
     Stamp taken;
+    const MailboxHeader* planned = nullptr;
   };
 
   void take(Resident& resident, std::size_t index);

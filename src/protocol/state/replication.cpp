@@ -21,7 +21,7 @@ Stamp Replication::held_by(MachineId machine, Store::Key key) {
 }
 
 bool Replication::is_usable(MachineId machine, Store::Key key, Stamp stamp) {
-  if (machine == context_.self) return true;
+  if (machine == context_.self) return context_.plan.keeps_state;
   return placement_.is_present(machine) &&
          (context_.now >= entry_for(peers_, machine).full_until || held_by(machine, key) >= stamp);
 }

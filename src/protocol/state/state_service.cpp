@@ -13,10 +13,31 @@ StateService::StateService(Context& context, const Routes& routes, Residents& re
       fetches_(context, routes, sessions, store_, placement_, tables_),
       stream_(context, repairs, claims_, tables_) {}
 
+void StateService::grow() {
+  tables_.grow();
+  if (is_open_) follow_plan();
+}
+
 Result<> StateService::follow_fleet() {
   placement_.follow_fleet();
-  if (std::exchange(is_open_, true)) return {};
-  return store_.open(context_).and_then([&] { return fetches_.open(); });
+  if (!is_open_) {
+    Result<> opened = store_.open(context_).and_then([&] { return fetches_.open(); });
+    if (!opened) return opened;
+    is_open_ = true;
+  }
+  follow_plan();
+  return {};
+}
+
+void StateService::follow_plan() {
+  publications_.follow_plan();
+  fetches_.follow_plan();
+  store_.follow_plan();
+  const bool keeps_state = context_.plan.keeps_state;
+  if (std::exchange(kept_state_, keeps_state) && !keeps_state) {
+    context_.warn("this machine's workers cannot publish, and it keeps no copies: " +
+                  explain_lack_of_state(context_.fleet, context_.self));
+  }
 }
 
 void StateService::poll() {
@@ -29,6 +50,7 @@ void StateService::serve() {
 }
 
 void StateService::tick() {
+  follow_plan();
   publications_.tick();
   replication_.tick();
   claims_.tick();

@@ -12,7 +12,7 @@ class StateService {
   StateService(Context& context, const Routes& routes, Residents& residents, const Roster& roster,
                Sessions& sessions, Repairs& repairs);
 
-  void grow() { tables_.grow(); }
+  void grow();
   // The first call takes over the copies and desks that an earlier agent left.
   Result<> follow_fleet();
 
@@ -32,8 +32,11 @@ class StateService {
   void on_reset(MachineId machine);
 
  private:
+  void follow_plan();
+
   Context& context_;
   bool is_open_ = false;
+  bool kept_state_ = true;
   Store store_;
   Placement placement_;
   KeeperTables tables_;

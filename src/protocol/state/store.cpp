@@ -29,6 +29,11 @@ Store::Block& Store::block(std::uint32_t index) const {
   return reinterpret_cast<Block*>(base_ + context_->plan.geometry.state.desks_bytes())[index];
 }
 
+std::span<std::byte> Store::blocks(std::size_t first, std::size_t end) const {
+  return {reinterpret_cast<std::byte*>(&block(static_cast<std::uint32_t>(first))),
+          (end - first) * kStoreBlockBytes};
+}
+
 // Calls `visit(piece, offset in the version)`.
 template <class Visit>
 void Store::for_each_piece(const Version& version, Visit visit) const {
@@ -131,8 +136,11 @@ bool Store::evict_an_earlier_incarnation() {
 bool Store::grow(std::size_t wanted_free) {
   if (free_.size() >= wanted_free) return true;
   const std::size_t count = block_count_ + wanted_free - free_.size();
-  const Result<std::byte*> memory = context_->host.map_state(
-      context_->plan.geometry.state.desks_bytes() + count * kStoreBlockBytes);
+  const Result<> memory =
+      context_->host
+          .map_state(context_->plan.geometry.state.desks_bytes() + count * kStoreBlockBytes)
+          .and_then(
+              [&](std::byte*) { return context_->host.allocate(blocks(block_count_, count)); });
   if (!memory && !warned_) context_->warn("cannot keep published state: " + memory.error().detail);
   warned_ = !memory;
   if (!memory) return false;
@@ -171,10 +179,18 @@ void Store::erase(Key key) {
   changed_.push_back(key.first);
 }
 
+void Store::follow_plan() {
+  if (context_->plan.keeps_state || !versions_.empty() || block_count_ == 0) return;
+  context_->view.header->store_blocks.store(0);
+  context_->host.release(blocks(0, std::exchange(block_count_, 0)));
+  free_ = {};
+}
+
 Store::Verdict Store::put(WorkerId subject, Stamp stamp, Bytes bytes) {
   const Key key{subject, stamp.incarnation};
   if (const Version* old = find(subject, stamp.incarnation); old != nullptr && old->stamp >= stamp)
     return Verdict::kept;
+  if (!context_->plan.keeps_state) return Verdict::full;
   const auto later = static_cast<std::size_t>(std::ranges::count_if(
       versions_of(subject), [&](const auto& entry) { return entry.first > key; }));
   if (later >= kKeptIncarnations) return Verdict::obsolete;

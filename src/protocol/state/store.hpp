@@ -35,6 +35,8 @@ class Store {
   // this machine's own workers, and earlier incarnations give way to any newest one.
   Verdict put(WorkerId subject, Stamp stamp, Bytes bytes);
   void erase(Key key);
+  // Gives the memory back if the store is empty and the plan has no room for it.
+  void follow_plan();
 
   // The newest of all if `incarnation` is 0. Null if there is none.
   [[nodiscard]] const Version* find(WorkerId subject, Incarnation incarnation) const;
@@ -52,6 +54,7 @@ class Store {
   struct Label;
 
   [[nodiscard]] Block& block(std::uint32_t index) const;
+  [[nodiscard]] std::span<std::byte> blocks(std::size_t first, std::size_t end) const;
   template <class Visit>
   void for_each_piece(const Version& version, Visit visit) const;
   void recover(std::uint32_t first, std::vector<bool>& used);

@@ -10,6 +10,10 @@ namespace {
 // A lost claim must be repaired, and a silent keeper's place be filled, in this time.
 constexpr Time kKeepersDue = 2 * kSilence;
 
+bool has_room(const Computer& computer) {
+  return Desks{computer.state_file->base()}.header().open_desks.load() > 1;
+}
+
 }  // namespace
 
 void States::held(const Lifetime& keeper, WorkerId q, Stamp stamp) {
@@ -127,10 +131,10 @@ void States::begin_fetch(Computer& computer) {
     incarnation = random.pick(lives)->incarnation;
   // It takes the desks of a fetch that is under way as if that one's process had been killed.
   fetches_.erase(computer.index());
-  fetches_.emplace(
-      computer.index(),
-      Fetch{
-          {computer, subjects, incarnation, 0, 1 + random.below(2)}, incarnation, timeline_.now()});
+  fetches_.emplace(computer.index(), Fetch{{computer, subjects, incarnation, 0,
+                                            has_room(computer) ? 1 + random.below(2) : 1},
+                                           incarnation,
+                                           timeline_.now()});
 }
 
 void States::keep_fetching() {
@@ -161,15 +165,19 @@ std::size_t States::memories_lost_since(Time instant, const Fleet& fleet) const 
 }
 
 void States::require_survivors(const Fleet& fleet) {
-  const auto asker = std::ranges::find_if(site_.computers, [&](const Computer& computer) {
+  const auto is_member = [&](const Computer& computer) {
     return computer.serving() && !fleet.machine(computer.machine())->retired;
-  });
+  };
+  const auto asker = std::ranges::find_if(site_.computers, is_member);
   std::vector<WorkerId> subjects;
   for (const WorkerEntry& worker : fleet.workers) {
     if (!worker.retired) subjects.push_back(worker.id);
   }
-  const std::size_t wanted = std::min<std::size_t>(
-      kCopies, std::ranges::count(fleet.machines, false, &MachineEntry::retired));
+  // A machine with no room for copies does not count others' either.
+  const auto roomy = std::ranges::count_if(site_.computers, [&](const Computer& computer) {
+    return is_member(computer) && has_room(computer);
+  });
+  const std::size_t wanted = has_room(*asker) ? std::min<std::size_t>(kCopies, roomy) : 1;
   Fetch fetch{{*asker, subjects}, 0, timeline_.now()};
   const auto check = [&](const State& state) {
     check_fetched(*asker, fetch, state);

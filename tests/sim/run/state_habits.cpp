@@ -36,7 +36,7 @@ void StateHabits::on_message(const Message& message) {
 void StateHabits::work() {
   for (; !uncopied_.empty() && endpoint_.state().is_copied(uncopied_[0]); uncopied_.pop_front())
     judge_.states.copied(life_, uncopied_[0]);
-  if (!random_.one_in(publish_rarity_)) return;
+  if (!random_.one_in(publish_rarity_) || !endpoint_.state().can_publish()) return;
   const auto largest = static_cast<std::int64_t>(life_.geometry.state.max_state_bytes);
   const Bytes bytes =
       some_noise(random_, random_.one_in(10) ? largest : random_.spread(1, largest) - 1);

@@ -159,7 +159,7 @@ std::size_t AgentProcess::memory() const {
   std::size_t total = std::max<std::int64_t>(heap_, 0);
   for (const LinkId link : computer_.station.links) total += computer_.network.buffered(link);
   if (computer_.view_file) total += computer_.view_file->allocated();
-  if (computer_.state_file) total += computer_.state_file->size();
+  if (computer_.state_file) total += computer_.state_file->allocated();
   for (const auto& [worker, file] : computer_.mailbox_files) total += file->allocated();
   return total;
 }
@@ -200,6 +200,7 @@ Mapping& AgentProcess::mapping_of(std::span<std::byte> part) const {
   for (const auto& [worker, file] : computer_.mailbox_files) {
     if (file->contains(part)) return *file;
   }
+  if (computer_.state_file && computer_.state_file->contains(part)) return *computer_.state_file;
   if (!computer_.view_file->contains(part)) violate("host", "that memory is in no mapping");
   return *computer_.view_file;
 }
