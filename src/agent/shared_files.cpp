@@ -30,6 +30,11 @@ Result<std::byte*> map_once(std::optional<os::Mapping>& kept, const std::filesys
 }  // namespace
 
 Result<std::byte*> SharedFiles::map_view(std::size_t bytes) {
+  if (!rows_bell_) {
+    auto bell = os::Bell::open(folder_.rows_bell());
+    if (!bell) return fail(bell.error());
+    rows_bell_.emplace(std::move(*bell));
+  }
   return map_once(view_, folder_.view(), bytes);
 }
 
@@ -116,6 +121,10 @@ void SharedFiles::wake_futex(WorkerId worker) const {
 void SharedFiles::ring_bell(WorkerId worker) const {
   const auto found = residents_.find(worker);
   if (found != residents_.end()) found->second.bell.ring();
+}
+
+std::size_t SharedFiles::take_asked_rows(std::span<WorkerId> into) const {
+  return rows_bell_ ? rows_bell_->take(std::as_writable_bytes(into)) / sizeof(WorkerId) : 0;
 }
 
 void SharedFiles::wake_desks() const {

@@ -33,6 +33,7 @@ class SharedFiles {
   void wake_futex(WorkerId worker) const;
   void ring_bell(WorkerId worker) const;
   void wake_desks() const;
+  [[nodiscard]] std::size_t take_asked_rows(std::span<WorkerId> into) const;
   // Whether a worker is spinning for a reply.
   [[nodiscard]] bool any_spins(Time now) const;
 
@@ -52,6 +53,7 @@ class SharedFiles {
   Sharing sharing_;
   std::optional<os::Mapping> view_;
   std::optional<os::Mapping> state_;
+  std::optional<os::Bell> rows_bell_;
   Residents residents_;
 };
 

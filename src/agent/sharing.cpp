@@ -58,6 +58,7 @@ Result<> Sharing::apply(const os::RunFolder& folder, const std::filesystem::path
   // Whoever can read a file can lock it, and so keep the next agent from starting.
   if (file == folder.agent_lock()) return grant(file, {"rw-", "---", "---"});
   if (file == folder.view() || file == folder.listing()) return grant(file, {"rw-", "r--", "r--"});
+  if (file == folder.rows_bell()) return grant(file, {"rw-", "rw-", "rw-"});
   return grant(file, {"rw-", "rw-", "---"});
 }
 

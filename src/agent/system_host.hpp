@@ -29,6 +29,9 @@ class SystemHost final : public Host, public LinkEvents {
 
   Result<std::byte*> map_view(std::size_t bytes) override { return files_.map_view(bytes); }
   Result<std::byte*> map_state(std::size_t bytes) override { return files_.map_state(bytes); }
+  std::size_t take_asked_rows(std::span<WorkerId> into) override {
+    return files_.take_asked_rows(into);
+  }
   void wake_desks() override { files_.wake_desks(); }
   Result<std::byte*> map_mailbox(WorkerId worker, std::size_t bytes) override {
     return files_.map_mailbox(worker, bytes);

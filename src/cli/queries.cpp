@@ -1,6 +1,8 @@
 // `hearsay knows`, `freshest`, `silent` and `watch`.
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/explanation.hpp"
 #include "cli/json.hpp"
 #include "cli/stream.hpp"
@@ -15,9 +17,25 @@ struct KnowsOptions : ViewOptions {
   std::vector<std::string> group;
 };
 
+// Asking is what makes the agent fetch a row, so the first answer may be old.
+template <class Ask>
+auto ask_until_fresh(Ask ask) {
+  using namespace std::chrono_literals;
+  const Deadline deadline = Clock::now() + 300ms;
+  for (;; std::this_thread::sleep_for(10ms)) {
+    auto answer = ask();
+    if (answer.age <= 1s || Clock::now() >= deadline) return answer;
+  }
+}
+
+std::string describe_age(Duration age) {
+  return age == kUnknownAge ? "" : fmt::format(" (as of {} ago)", rough(age));
+}
+
 Exit show_known_by(const Names& names, Observer& observer, const KnowsOptions& options) {
   const std::string& subject = options.workers.front();
-  const KnownBy known = observer.known_by(names.ids_of(options.group), names.id_of(subject));
+  const KnownBy known = ask_until_fresh(
+      [&] { return observer.known_by(names.ids_of(options.group), names.id_of(subject)); });
   std::vector<std::string> lagging;
   lagging.reserve(known.lagging.size());
   for (const WorkerId id : known.lagging) lagging.push_back(names.worker(id));
@@ -26,9 +44,11 @@ Exit show_known_by(const Names& names, Observer& observer, const KnowsOptions& o
                 {"least", stamp_json(known.least)},
                 {"most", stamp_json(known.most)},
                 {"lagging", lagging},
+                {"age_ms", milliseconds(known.age)},
                 {"coverage", coverage_json(known.coverage)}});
   } else {
-    fmt::print("All of the group know of {}: {}\n", subject, describe(known.least));
+    fmt::print("All of the group know of {}: {}{}\n", subject, describe(known.least),
+               describe_age(known.age));
     if (!lagging.empty()) {
       fmt::print("The best knows {}. Behind it: {}\n", describe(known.most),
                  fmt::join(lagging, ", "));
@@ -47,18 +67,19 @@ Exit knows(const KnowsOptions& options) {
   const auto observer = observe(names, options.machine);
   if (!options.group.empty()) return show_known_by(names, *observer, options);
 
-  const Claim claim =
-      has_holder ? observer->knows(ids[0], ids[1]) : Claim{.stamp = observer->knows(ids[0])};
+  const Claim claim = has_holder ? ask_until_fresh([&] { return observer->knows(ids[0], ids[1]); })
+                                 : Claim{.stamp = observer->knows(ids[0])};
   const Coverage coverage = observer->coverage();
   if (options.json) {
     print_json({{"holder", has_holder ? Json(options.workers.front()) : Json()},
                 {"holder_incarnation", incarnation_json(claim.incarnation)},
                 {"subject", options.workers.back()},
                 {"stamp", stamp_json(claim.stamp)},
+                {"age_ms", milliseconds(claim.age)},
                 {"coverage", coverage_json(coverage)}});
   } else {
-    fmt::print("{} knows of {}: {}\n", has_holder ? options.workers.front() : "The fleet",
-               options.workers.back(), describe(claim.stamp));
+    fmt::print("{} knows of {}: {}{}\n", has_holder ? options.workers.front() : "The fleet",
+               options.workers.back(), describe(claim.stamp), describe_age(claim.age));
   }
   return verdict(claim.stamp.known(), coverage);
 }
@@ -139,7 +160,8 @@ Exit freshest(const FreshestQuery& options) {
       fmt::print("These are of an earlier incarnation: no holder of the current one is known.\n");
     }
   }
-  return verdict(all || !answers.front().holders.empty(), observer->coverage());
+  return verdict(all || !answers.front().holders.empty(),
+                 all ? observer->coverage() : answers.front().coverage);
 }
 
 struct SilentOptions : ViewOptions {

@@ -3,6 +3,7 @@
 
 #include "client/directory.hpp"
 #include "client/fetcher.hpp"
+#include "client/row_interest.hpp"
 #include "client/snapshot.hpp"
 #include "client/view_reader.hpp"
 #include "client/watch.hpp"
@@ -27,8 +28,10 @@ class Answering : public Interface {
   Claim knows(WorkerId p, WorkerId q) final {
     if (origin_.forked()) return {};
     prefetch(&group_of(p).rows[p % kBlockCells]);
-    return handle().glance(
-        [&](const ViewReader& reader, Time now) { return reader.knows(p, q, now); });
+    return handle().glance([&](const ViewReader& reader, Time now) {
+      interest_.note(p, now);
+      return reader.knows(p, q, now);
+    });
   }
   Freshest freshest(WorkerId q, const FreshestOptions& options) final {
     return ask(
@@ -46,7 +49,10 @@ class Answering : public Interface {
     return ask([&](const ViewReader& reader, Time now) { return reader.presence(q, now); });
   }
   KnownBy known_by(std::span<const WorkerId> group, WorkerId q) final {
-    return ask([&](const ViewReader& reader, Time now) { return reader.known_by(group, q, now); });
+    return ask([&](const ViewReader& reader, Time now) {
+      for (const WorkerId p : group) interest_.note(p, now);
+      return reader.known_by(group, q, now);
+    });
   }
   Coverage coverage() final {
     return ask([](const ViewReader& reader, Time now) { return reader.coverage(now); });
@@ -96,7 +102,10 @@ class Answering : public Interface {
 
  protected:
   Answering(MappedView view, std::unique_ptr<Directory> directory)
-      : view_(std::move(view)), groups_(view_.view().groups), directory_(std::move(directory)) {
+      : view_(std::move(view)),
+        groups_(view_.view().groups),
+        directory_(std::move(directory)),
+        interest_(view_.site().folder.rows_bell()) {
     directory_->follow(view_.view().header->fleet_digest.load());
   }
 
@@ -126,6 +135,7 @@ class Answering : public Interface {
 
   std::atomic<const ColumnGroup*> groups_;
   std::unique_ptr<Directory> directory_;
+  RowInterest interest_;  // Guarded by the handle's lock.
 };
 
 }  // namespace hearsay

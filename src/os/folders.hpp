@@ -29,6 +29,7 @@ struct RunFolder {
   [[nodiscard]] std::filesystem::path listing() const { return path / "names"; }
   [[nodiscard]] std::filesystem::path agent_lock() const { return path / "agent.lock"; }
   [[nodiscard]] std::filesystem::path agent_bell() const { return path / "agent.bell"; }
+  [[nodiscard]] std::filesystem::path rows_bell() const { return path / "rows.bell"; }
   // A worker locks this very file, so whatever is deleted, no two handles ever share one.
   [[nodiscard]] std::filesystem::path mailbox(WorkerId id) const {
     return file_of(id, kMailboxExtension);

@@ -119,6 +119,7 @@ TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
     if (static_cast<Rule>(rule) == Rule::failure_is_told_again) continue;
     // These need only workers to have been hurt for longer, as in `Freshness`.
     if (static_cast<Rule>(rule) == Rule::rows_keep_up) continue;
+    if (static_cast<Rule>(rule) == Rule::row_has_its_age) continue;
     if (static_cast<Rule>(rule) == Rule::old_state_is_listed) continue;
     if (static_cast<Rule>(rule) == Rule::new_state_is_not_listed) continue;
     // `KeptState` has these.
@@ -521,6 +522,13 @@ TEST_F(Freshness, ARowIsFiveSecondsStale) {
   expect_violations({});
   b2.emplace_back(Claimed{at(7100), Query::knows, kA, {10, 4}, kC, 30});
   expect_violations({Rule::rows_keep_up});
+}
+
+TEST_F(Freshness, ARowIsOlderThanItSays) {
+  b2.emplace_back(Claimed{at(6000), Query::knows, kA, {10, 4}, kC, 30, 0, 4 * kSecond, at(6000)});
+  expect_violations({});
+  b2.emplace_back(Claimed{at(6100), Query::knows, kA, {10, 4}, kC, 30, 0, 3 * kSecond, at(6100)});
+  expect_violations({Rule::row_has_its_age});
 }
 
 TEST_F(Freshness, ADeadWorkersStateIsNotListed) {

@@ -59,6 +59,7 @@ class Rows : public testing::Test {
     for (Time done = 0; done < duration; done += kStep) {
       step();
       if (done % kLookEvery != 0) continue;
+      rig.computers.back().asked_rows.insert(asked.begin(), asked.end());
       for (const WorkerId worker : watched)
         worst = std::max(worst, histories[worker].staleness(rig, worker, observer()));
     }
@@ -75,6 +76,7 @@ class Rows : public testing::Test {
   Rig rig{fleet};
   std::vector<Group> groups;
   std::optional<WorkerId> ticking;
+  std::vector<WorkerId> asked;  // Whose rows the observer keeps asking about.
 };
 
 // Without landmarks, a busy worker's row would wait for 2.5 s.
@@ -156,6 +158,18 @@ class RowsInLittleMemory : public Rows {
     return tight;
   }
 };
+
+TEST_F(RowsInLittleMemory, ThoseAskedAboutStayFreshUnderAnyTraffic) {
+  asked = {3, 11, 100, 250};
+  for (const std::size_t rate : {1, 4, 30}) {
+    groups = {{0, kWorkers, rate}};
+    stalest(3 * kSecond, {});
+    EXPECT_LT(stalest(3 * kSecond, asked), kSecond / 2) << rate;
+    for (const WorkerId worker : asked)
+      EXPECT_LT(observer().knows(worker, 0, rig.computers.back().now()).age.count(), kSecond / 2);
+  }
+  EXPECT_GT(rig.computers.back().agent()->metrics().rows_coarsened, 0U);
+}
 
 // Worker 1 never sends, so however short of room the rows are, the event can go no further.
 TEST_F(RowsInLittleMemory, AnEventSpreadsOnlyByMessages) {

@@ -12,8 +12,6 @@ class RowPulls final : Repairable {
   RowPulls(Context& context, const Roster& roster, Matrix& matrix, Repairs& repairs,
            RowReports& reports, Reporter& reporter);
 
-  // A worker or an observer of this machine has read this worker's row.
-  void note_interest(std::size_t worker);
   void tick();
 
  private:
@@ -24,6 +22,7 @@ class RowPulls final : Repairable {
 
   void put_repair(const Ask& ask, const Session& session, Lane& lane) override;
   void take_repair(const Repair& repair, Lane& lane, Reader& in) override;
+  void take_interests();
   void pull(WorkerId worker);
   void pull_those_asked_about();
   void pull_those_missed();

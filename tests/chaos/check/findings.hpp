@@ -17,6 +17,7 @@
   X(freshest_names_the_living) \
   X(answers_are_well_formed)   \
   X(presence_names_the_newest) \
+  X(row_has_its_age)           \
   X(rows_keep_up)              \
   X(knowledge_arrives)         \
   X(knowledge_never_falls)     \

@@ -21,7 +21,10 @@ class FreshnessCheck {
   void run() {
     for (const auto& [worker, lives] : history_.workers()) {
       for (const Life* life : lives) {
-        for (const Claimed& claim : life->claimed) check_row(*life, claim);
+        for (const Claimed& claim : life->claimed) {
+          check_age(*life, claim);
+          check_row(*life, claim);
+        }
         for (const Unheard& answer : life->unheard) check_state(*life, answer);
       }
     }
@@ -31,6 +34,18 @@ class FreshnessCheck {
   // When `time` on the clock of `from` was, on that of `to`.
   [[nodiscard]] Span convert(Micros time, const Life& from, const Life& to) const {
     return history_.clocks().convert(time, from.summary.machine, to.summary.machine);
+  }
+
+  // Whatever is being hurt.
+  void check_age(const Life& asker, const Claimed& claim) {
+    const Life* holder = history_.find(claim.holder, claim.holder_incarnation);
+    if (claim.age == 0 || holder == nullptr || claim.age >= claim.asked) return;
+    const Micros then = convert(claim.asked - claim.age, asker, *holder).from;
+    const Stamp knew = holder->reading_by(claim.subject, then);
+    findings_.expect(claim.stamp >= knew, Rule::row_has_its_age,
+                     "worker {} was told at {} that {} knew {} of {} as of {} us ago, who knew {}",
+                     asker.summary.worker, claim.answered, claim.holder, claim.stamp, claim.subject,
+                     claim.age, knew);
   }
 
   void check_row(const Life& asker, const Claimed& claim) {

@@ -9,6 +9,10 @@
 namespace hearsay::chaos {
 namespace {
 
+Micros age_in_micros(const Claim& claim) {
+  return claim.age == kUnknownAge ? 0 : claim.age / std::chrono::microseconds(1) + 1;
+}
+
 // `freshest_all` is asked once in this many times for every thousand workers.
 constexpr std::size_t kAskAllOneIn = 8;
 
@@ -68,8 +72,10 @@ void RecordedWorker::ask_about(WorkerId subject) {
   if (draw == 0) return ask_freshest(subject);
   if (draw == 1) return ask_known_by(subject);
   const WorkerId holder = any_member();
+  const Micros asked = wall_now();
   const Claim claim = worker_->knows(holder, subject);
-  note_claim({wall_now(), Query::knows, subject, claim.stamp, holder, claim.incarnation});
+  note_claim({wall_now(), Query::knows, subject, claim.stamp, holder, claim.incarnation, 0,
+              age_in_micros(claim), asked});
 }
 
 void RecordedWorker::ask_freshest(WorkerId subject) {
@@ -128,9 +134,11 @@ void RecordedWorker::ask_known_by(WorkerId subject) {
 void RecordedWorker::ask_observer(Observer& observer, WorkerId subject) {
   const WorkerId holder = any_member();
   const Stamp newest = observer.knows(subject);
+  const Micros asked = wall_now();
   const Claim claim = observer.knows(holder, subject);
   note(Claimed{wall_now(), Query::unattributed, subject, newest});
-  note(Claimed{wall_now(), Query::knows, subject, claim.stamp, holder, claim.incarnation});
+  note(Claimed{wall_now(), Query::knows, subject, claim.stamp, holder, claim.incarnation, 0,
+               age_in_micros(claim), asked});
 }
 
 void RecordedWorker::ask_silent(Queries& asker, std::span<const WorkerId> subjects) {

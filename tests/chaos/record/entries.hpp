@@ -109,6 +109,8 @@ struct Claimed {
   Word holder;
   Word holder_incarnation;  // 0 where the answer does not name one.
   Word send_count;
+  Micros age;    // Of the row behind `knows(p, q)`, rounded up. 0 where the answer gives none.
+  Micros asked;  // Only with an age.
 };
 // What a reliable answer of `silent` said about one worker.
 struct Judged {

@@ -56,6 +56,8 @@ void Answers::require_learnt(const Questioner& asker, WorkerId q, Stamp stamp) {
 }
 
 Claim Answers::knows(const Questioner& asker, WorkerId p, WorkerId q) {
+  // On the other computers, rows must come by reports and their repair alone.
+  if (asker.computer.index() % 2 == 0) asker.computer.asked_rows.insert(p);
   const Claim claim = asker.queries.knows(p, q, asker.computer.now());
   if (claim.stamp == Stamp{}) return claim;
   if (asker.life != nullptr && p == asker.life->worker) lives_.refresh(*asker.life);

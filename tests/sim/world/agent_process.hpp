@@ -49,6 +49,13 @@ class AgentProcess final : public Host {
   [[nodiscard]] bool is_open(WorkerId worker) override;
   void wake_futex(WorkerId worker) override;
   void ring_bell(WorkerId worker) override { wake_futex(worker); }
+  std::size_t take_asked_rows(std::span<WorkerId> into) override {
+    const Charge call = enter();
+    std::size_t count = 0;
+    for (auto& asked = computer_.asked_rows; count < into.size() && !asked.empty(); ++count)
+      into[count] = asked.extract(asked.begin()).value();
+    return count;
+  }
   void wake_desks() override { const Charge call = enter(); }
   void store(Bytes record) override;
   void spill_write(WorkerId worker, std::uint64_t offset, Bytes bytes) override;

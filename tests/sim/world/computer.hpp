@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "ipc/view.hpp"
 #include "protocol/node.hpp"
@@ -59,6 +60,7 @@ class Computer {
   std::uint64_t boot_id = 0;
   std::shared_ptr<Mapping> view_file;
   std::shared_ptr<Mapping> state_file;
+  mutable std::set<WorkerId> asked_rows;  // In the FIFO through which clients ask for rows.
   std::map<WorkerId, std::shared_ptr<Mapping>> mailbox_files;
   // The workers whose lock is held, each with the way to wake its holder.
   std::map<WorkerId, std::function<void()>> locks;
