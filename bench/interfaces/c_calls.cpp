@@ -63,6 +63,10 @@ void time_lists(Probe& probe, hearsay_queries* queries) {
     return ask<hearsay_members>([&](auto out) { return hearsay_query_members(queries, out); },
                                 [&](auto& members) { return members.count == scene.workers; });
   });
+  probe.time("health", [&] {
+    return ask<hearsay_health>([&](auto out) { return hearsay_query_health(queries, out); },
+                               [](auto& health) { return health.backlog_count == 0; });
+  });
   probe.time("status", [&] {
     return ask<hearsay_status>(
         [&](auto out) { return hearsay_query_status(queries, out); },
@@ -108,6 +112,42 @@ void time_queries(Probe& probe, hearsay_queries* queries) {
   });
 }
 
+void time_state(Probe& probe, hearsay_worker* worker) {
+  const Scene& scene = probe.scene;
+  hearsay_queries* queries = hearsay_worker_queries(worker);
+  hearsay_stamp version{};
+  const auto publish = [&] {
+    return hearsay_worker_publish(worker, probe.state().data(), probe.state().size(), &version) ==
+           HEARSAY_OK;
+  };
+  const auto is_whole = [&](const hearsay_state& state) {
+    return std::string_view(static_cast<const char*>(state.bytes), state.size) == probe.state();
+  };
+  probe.time("hold", [&] {
+    return hearsay_worker_hold(worker, scene.echo, hearsay_query_knows(queries, scene.echo)) ==
+           HEARSAY_OK;
+  });
+  probe.time("publish", publish);
+  probe.time("publish and wait for copies", [&] {
+    return publish() && hearsay_worker_wait_for_copies(worker, version, kTimeout) == HEARSAY_OK;
+  });
+  probe.time("fetch", [&] {
+    return ask<hearsay_state>(
+        [&](auto out) { return hearsay_query_fetch(queries, scene.echo, 0, kTimeout, out); },
+        is_whole);
+  });
+  probe.time("snapshot", [&] {
+    hearsay_snapshot* snapshot = nullptr;
+    if (hearsay_snapshot_open(queries, nullptr, 0, 0, &snapshot) != HEARSAY_OK) return false;
+    std::size_t whole = 0;
+    const auto next = [&](auto out) { return hearsay_snapshot_next(snapshot, kTimeout, out); };
+    for (std::size_t turn = 0; turn < scene.workers; ++turn)
+      whole += ask<hearsay_state>(next, is_whole) ? 1 : 0;
+    hearsay_snapshot_destroy(snapshot);
+    return whole == scene.workers - 1;
+  });
+}
+
 }  // namespace
 
 void time_c_calls(Probe& probe) {
@@ -138,6 +178,8 @@ void time_c_calls(Probe& probe) {
   probe.time("stats", [&] { return hearsay_worker_stats(worker).unread == 0; });
   time_queries(probe, hearsay_worker_queries(worker));
   time_lists(probe, hearsay_worker_queries(worker));
+  probe.time("busy_for", [&] { return hearsay_worker_busy_for(worker, 0) == HEARSAY_OK; });
+  time_state(probe, worker);
   hearsay_stamp last{};
   probe.time("tick", [&] {
     const Stamp before = to_stamp(last);

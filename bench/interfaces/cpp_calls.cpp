@@ -38,7 +38,28 @@ void time_queries(Probe& probe, Queries& queries) {
   probe.time("find", [&] { return queries.find(last_name) == scene.workers - 1; });
   probe.time("coverage", [&] { return queries.coverage().machines == scene.machines; });
   probe.time("status", [&] { return queries.status().machines.size() == scene.machines; });
+  probe.time("health", [&] { return queries.health().backlogs.empty(); });
   probe.time("watch", [&] { return !must(queries.watch())->try_next(); });
+}
+
+void time_state(Probe& probe, Worker& worker, Deadline deadline) {
+  const Scene& scene = probe.scene;
+  const Bytes state = as_bytes(probe.state());
+  probe.time("hold", [&] { return worker.hold(scene.echo, worker.knows(scene.echo)).has_value(); });
+  probe.time("publish", [&] { return must(worker.publish(state)).known(); });
+  probe.time("publish and wait for copies", [&] {
+    return worker.wait_for_copies(must(worker.publish(state)), deadline).has_value();
+  });
+  probe.time("fetch", [&] {
+    return as_text(must(worker.fetch(scene.echo, deadline)).bytes) == probe.state();
+  });
+  probe.time("snapshot", [&] {
+    std::size_t whole = 0;
+    const auto stream = must(worker.snapshot(deadline));
+    while (const auto next = must(stream->next()))
+      whole += as_text(next->bytes) == probe.state() ? 1 : 0;
+    return whole == scene.workers - 1;
+  });
 }
 
 }  // namespace
@@ -65,7 +86,9 @@ void time_cpp_calls(Probe& probe) {
     return outcomes.empty() || outcomes[0].fate == Fate::delivered;
   });
   probe.time("stats", [&] { return worker->stats().unread == 0; });
+  probe.time("busy_for", [&] { return worker->busy_for(0s).has_value(); });
   time_queries(probe, *worker);
+  time_state(probe, *worker, deadline);
   Stamp last;
   probe.time("tick", [&] {
     const Stamp before = std::exchange(last, must(worker->tick()));

@@ -65,6 +65,7 @@ class Program:
         )
         self.time("presence", f"why {ghost}", lambda out: "crashed" in json.dumps(out))
         self.time("status", "status", lambda out: out[0]["coverage"]["machines"] == scene.machines)
+        self.time("health", "health", lambda out: out[0]["backlogs"] == [])
         self.time("watch", f"watch {ghost} --timeout 0s", lambda out: out == [])
         self.time(
             "send and flush",

@@ -22,6 +22,9 @@ class Probe {
   Probe(Scene probed, Streams streams) : scene(std::move(probed)), streams_(std::move(streams)) {}
 
   WorkerId anyone() { return static_cast<WorkerId>(random_.below(scene.workers)); }
+  [[nodiscard]] std::string_view state() const {
+    return std::string_view(payload_).substr(0, Scene::kStateBytes);
+  }
   // Seconds, by feature.
   [[nodiscard]] const nlohmann::ordered_json& times() const { return times_; }
 

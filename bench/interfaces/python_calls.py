@@ -7,7 +7,7 @@ import statistics
 import time
 from collections.abc import Awaitable, Callable
 
-from stopwatch import STREAMS, WARM_UP_TRIPS, Scene, Stopwatch, Times, WrongAnswer
+from stopwatch import STATE_BYTES, STREAMS, WARM_UP_TRIPS, Scene, Stopwatch, Times, WrongAnswer
 
 import hearsay
 
@@ -39,7 +39,29 @@ def time_queries(watch: Stopwatch, scene: Scene, queries: hearsay.Worker) -> Non
     watch.time("find", lambda: queries.find(last_name) == scene.workers - 1)
     watch.time("coverage", lambda: queries.coverage().machines == scene.machines)
     watch.time("status", lambda: len(queries.status().machines) == scene.machines)
+    watch.time("health", lambda: not queries.health().backlogs)
     watch.time("watch", nothing_changes)
+
+
+def time_state(watch: Stopwatch, scene: Scene, worker: hearsay.Worker) -> None:
+    state = scene.payload(STATE_BYTES)
+
+    def hold() -> bool:
+        worker.hold(scene.echo, worker.knows(scene.echo))
+        return True
+
+    def publish_and_wait() -> bool:
+        worker.wait_for_copies(worker.publish(state), PATIENCE)
+        return True
+
+    def snapshot() -> bool:
+        return sum(one.bytes == state for one in worker.snapshot(PATIENCE)) == scene.workers - 1
+
+    watch.time("hold", hold)
+    watch.time("publish", lambda: worker.publish(state).event)
+    watch.time("publish and wait for copies", publish_and_wait)
+    watch.time("fetch", lambda: worker.fetch(scene.echo, PATIENCE).bytes == state)
+    watch.time("snapshot", snapshot)
 
 
 def time_messages(watch: Stopwatch, scene: Scene, worker: hearsay.Worker) -> None:
@@ -78,6 +100,7 @@ def time_python(scene: Scene) -> Times:
         watch.time("outcomes", lambda: not (new := worker.outcomes()) or new[0].fate == "delivered")
         watch.time("stats", lambda: worker.stats().unread == 0)
         time_queries(watch, scene, worker)
+        time_state(watch, scene, worker)
         watch.time("tick", lambda: worker.tick().event > 1)
     return watch.times
 
@@ -104,6 +127,13 @@ async def time_async_messages(scene: Scene, worker: hearsay.AsyncWorker) -> Time
     async def send_and_flush() -> object:
         return await worker.send(scene.sink, b"") and await flush()
 
+    async def publish_and_wait() -> bool:
+        await worker.wait_for_copies(worker.publish(payload), PATIENCE)
+        return True
+
+    async def fetch() -> bool:
+        return (await worker.fetch(scene.echo, PATIENCE)).bytes == payload
+
     async def median(feature: str, call: Callable[[], Awaitable[object]]) -> None:
         times[feature] = statistics.median([await time_each(feature, 10, call) for _ in range(15)])
 
@@ -121,6 +151,9 @@ async def time_async_messages(scene: Scene, worker: hearsay.AsyncWorker) -> Time
         await time_each("request", 1, receive)
         times[f"receive {size}"] = await time_each("receive", count, receive)
     await median("send and flush", send_and_flush)
+    payload = scene.payload(STATE_BYTES)
+    await median("publish and wait for copies", publish_and_wait)
+    await median("fetch", fetch)
     return times
 
 

@@ -39,8 +39,11 @@ class Cast {
   }
 
   [[nodiscard]] std::unique_ptr<Worker> open(std::size_t id) const {
-    return must(
-        Worker::open({scene_.fleet, fmt::format("w{}", id), Confirm::automatic, kPatience}));
+    auto worker =
+        must(Worker::open({scene_.fleet, fmt::format("w{}", id), Confirm::automatic, kPatience}));
+    if (id != 0 && id != scene_.ghost)
+      must(worker->publish(as_bytes(payload_).first(Scene::kStateBytes)));
+    return worker;
   }
 
  private:

@@ -26,6 +26,8 @@ struct Scene {
   [[nodiscard]] bool has_own_part(std::size_t id) const {
     return id == 0 || id == echo || id == sink || id == source || id == ghost;
   }
+  // Every worker but 0 and the ghost has published this much of `payload()`.
+  static constexpr std::size_t kStateBytes = 1000;
   // The file "payload" beside the fleet file.
   [[nodiscard]] std::string payload() const;
 };

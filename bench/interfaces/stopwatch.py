@@ -7,7 +7,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 # A payload's size, and how many of them make a stream.
-STREAMS = [(0, 300_000), (128, 300_000), (16_384, 10_000), (1_048_576, 200)]
+STREAMS = [(8, 300_000), (300, 300_000), (40_000, 10_000), (900_000, 500)]
+STATE_BYTES = 1000
 
 WARM_UP_TRIPS = 2000
 

@@ -91,7 +91,7 @@ def print_table(results: Results, features: list[str], interfaces: list[str]) ->
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build", type=Path, help="the build folder")
-    parser.add_argument("--workers", type=int, nargs="+", default=[8, 512, 4000])
+    parser.add_argument("--workers", type=int, nargs="+", default=[12, 600, 3000])
     parser.add_argument("--interfaces", nargs="+", choices=list(interfaces_in(Path())))
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument(
