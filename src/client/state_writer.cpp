@@ -1,7 +1,5 @@
 #include "client/state_writer.hpp"
 
-#include <xxhash.h>
-
 #include "base/bytes.hpp"
 
 namespace hearsay {
@@ -31,7 +29,7 @@ void StateWriter::publish(Stamp stamp, Bytes state) {
   std::atomic_thread_fence(std::memory_order_release);
   publication.stamp = stamp;
   publication.length = state.size();
-  publication.checksum = XXH3_64bits(state.data(), state.size());
+  publication.checksum = publication_checksum(state);
   copy_bytes(state, mailbox_.published(index));
   publication.sequence.store(odd + 1, std::memory_order_release);
   header.changes.fetch_add(1);

@@ -24,8 +24,24 @@ struct Publication {
   std::atomic<std::uint64_t> sequence;  // A seqlock: odd while the buffer is being written.
   Stamp stamp;
   std::uint64_t length;
-  std::uint64_t checksum;  // XXH3 of the bytes, which the agent may have released meanwhile.
+  std::uint64_t checksum;  // Of the bytes, which the agent may have released meanwhile.
 };
+
+// FNV-1a a word at a time, with the high half folded back. Clients link no hashing library.
+inline std::uint64_t publication_checksum(Bytes bytes) {
+  std::uint64_t sum = 0xcbf29ce484222325;
+  for (std::size_t at = 0; at < bytes.size(); at += sizeof sum) {
+    std::uint64_t word = 0;
+    if (bytes.size() - at >= sizeof word) {
+      std::memcpy(&word, &bytes[at], sizeof word);
+    } else {
+      std::memcpy(&word, &bytes[at], bytes.size() - at);
+    }
+    sum = (sum ^ word) * 0x100000001b3;
+    sum ^= sum >> 32;
+  }
+  return sum;
+}
 
 struct StateHeader {
   // Worker.

@@ -1,7 +1,5 @@
 #include "protocol/state/publications.hpp"
 
-#include <xxhash.h>
-
 namespace hearsay {
 
 void Publications::take(Resident& resident, std::size_t index) {
@@ -20,7 +18,7 @@ void Publications::take(Resident& resident, std::size_t index) {
   scratch_.assign(bytes, bytes + length);
   std::atomic_thread_fence(std::memory_order_acquire);
   if (publication.sequence.load(std::memory_order_relaxed) != sequence) return;
-  if (XXH3_64bits(scratch_.data(), scratch_.size()) != checksum) {
+  if (publication_checksum(scratch_) != checksum) {
     taken = stamp;
     return;
   }
