@@ -42,7 +42,8 @@ groups:
       # Across a cut, two agents may export one worker. Its own machine's word is the better.
       - alert: HearsayWorkerDown
         expr: >-
-          max by (job, worker, machine, cause) (hearsay_worker_up{cause!="machine_unheard"}) == 0
+          max by (job, worker, machine, cause) (
+            hearsay_worker_up{cause!~"machine_unheard|excused"}) == 0
           unless on (job, worker) hearsay_worker_up == 1
         for: 1m
         labels: {severity: critical}

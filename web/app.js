@@ -36,9 +36,10 @@ function drawBanner(quality, warning) {
 
 function drawTotals() {
   const { workers, silent, unheard, view } = model;
+  const expected = workers.length - model.excused.size;
   const show = (id, text, flagged) =>
     Object.assign(byId(id), { textContent: text, className: flagged ? "flagged" : "" });
-  show("total-alive", `${count(workers.length - silent.size)} / ${count(workers.length)}`);
+  show("total-alive", `${count(expected - silent.size)} / ${count(expected)}`);
   show("total-machines", `${count(view.machines_heard)} / ${count(view.machines)}`,
     view.machines_heard < view.machines);
   show("total-silent", count(silent.size), silent.size > 0);

@@ -57,6 +57,7 @@ export const STATES = {
   crashed: { label: "crashed", meaning: "It ended without closing." },
   machine_unheard: { label: "machine unheard", meaning: "Its machine is down or cut off." },
   closed: { label: "closed", meaning: "It closed by itself." },
+  excused: { label: "optional, not running", meaning: "It has closed or not started, and need not run." },
   never_started: { label: "never started", meaning: "It has not opened since its machine booted." },
 };
 

@@ -46,7 +46,7 @@ function setViewport(row, column, span) {
 
 function paint({ behind_ms: cells, history_ms, columns }) {
   const image = new ImageData(columns.length, cells.length);
-  const silent = columns.map((id) => model.silent.has(id));
+  const silent = columns.map((id) => model.silent.has(id) || model.excused.has(id));
   image.data.fill(255);
   cells.forEach((line, y) => line.forEach((behind, x) =>
     image.data.set(colourOf(behind, history_ms, silent[x]), 4 * (y * columns.length + x))));

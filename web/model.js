@@ -12,6 +12,7 @@ export const model = {
   view: null,
   silent: new Map(), // Every flagged worker, whatever the list's threshold.
   unheard: new Map(), // Only those that are not silent as well.
+  excused: new Set(),
   unheardIsReliable: true,
   unheardMachines: new Map(),
   backlogs: new Map(),
@@ -37,6 +38,7 @@ export async function refreshModel(thresholds) {
   // The fleet file may have changed between the two answers.
   const isMember = ({ id }) => model.byId.has(id);
   model.view = fleet.view;
+  model.excused = new Set(fleet.excused.filter((id) => isMember({ id })));
   model.silent = indexed([...fleet.silent, ...fleet.flagged].filter(isMember));
   model.unheard = indexed(fleet.unheard.filter((one) => isMember(one) && !model.silent.has(one.id)));
   model.unheardMachines = indexed(fleet.unheard_machines);
@@ -50,6 +52,7 @@ export async function refreshModel(thresholds) {
 // A key of STATES.
 export function stateOf(id) {
   if (model.silent.has(id)) return model.silent.get(id).cause;
+  if (model.excused.has(id)) return "excused";
   if (model.crashLoops.has(id)) return "crash_loop";
   if (model.backlogs.has(id)) return "backlog";
   return model.unheard.has(id) ? "unheard" : "none";

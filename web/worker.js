@@ -32,7 +32,8 @@ function fedBacklogs(id) {
     backlog.feeders.filter((feeder) => feeder.id === id).map(({ unread }) =>
       [linkTo(backlog.id), count(unread), duration(backlog.oldest_unread_ms)]));
   if (rows.length === 0) return [];
-  return [heading("Feeds backlogs", "as one of their top senders"), table(["Worker", "Its part", "Oldest"], rows)];
+  return [element("div", {}, heading("Feeds backlogs", "as one of their top senders"),
+    table(["Worker", "Its part", "Oldest"], rows))];
 }
 
 function ownHistory({ history }) {
@@ -48,6 +49,12 @@ function ranking(title, explanation, holders, column, figure) {
     heading(title, explanation),
     rows.length > 0 ? table(["Worker", "Machine", column, "Age"], rows) : note("None is known."),
   ];
+}
+
+// Unlike a holder, a keeper may well have the state of an earlier incarnation.
+function keepersOf({ freshest: { keepers }, presence }) {
+  const event = ({ stamp }) => (stamp.incarnation < presence.incarnation ? "earlier, " : "") + count(stamp.event);
+  return keepers.length > 0 ? ranking("Keepers", "say that they keep its state", keepers, "Event", event) : [];
 }
 
 function lostReader(reader) {
@@ -82,13 +89,14 @@ export async function refreshWorker() {
     return render(byId("worker"), element("h2", {}, "Worker"), note(hint));
   }
   const answer = await ask("worker", { name: worker.name });
-  const { cause } = answer.presence;
-  const state = cause !== "none" ? cause : stateOf(worker.id);
+  const { cause, excused } = answer.presence;
+  const state = excused ? "excused" : cause !== "none" ? cause : stateOf(worker.id);
   render(byId("worker"),
     element("h2", {}, worker.name, element("small", {}, `on ${worker.machine_name}`), badge(state)),
     note(STATES[state].meaning),
     facts(answer),
     ...fedBacklogs(worker.id),
+    ...keepersOf(answer),
     ...rankings(answer.freshest),
     ...previousIncarnation(answer.previous),
     ...ownHistory(answer));

@@ -84,6 +84,11 @@ void describe_knowledge(const Names& names, const Explanation& explanation,
     lines.emplace_back("No running worker is known to have heard of its current incarnation.");
     describe_hearers(names, explanation.previous, "an earlier incarnation", lines);
   }
+  if (const Ranking& keepers = explanation.current.keepers; !keepers.empty()) {
+    const bool is_earlier = keepers[0].stamp.incarnation < explanation.presence.incarnation;
+    lines.push_back(fmt::format("{} keeps its newest state: {}{}.", who(names, keepers[0]),
+                                describe(keepers[0].stamp), is_earlier ? ", an earlier one" : ""));
+  }
 }
 
 std::string describe_backlog(const Explanation& explanation) {
@@ -191,6 +196,7 @@ Explanation explain(Observer& observer, WorkerId worker, std::span<const Status>
 std::vector<std::string> sentences(const Names& names, const Explanation& explanation) {
   const Presence& presence = explanation.presence;
   std::vector<std::string> lines{describe_life(names, presence)};
+  if (presence.is_excused()) lines.emplace_back("It is optional, so it does not count as silent.");
   for (const Busy& busy : explanation.health.busy)
     lines.push_back(
         fmt::format("It has said that it is busy for another {}.", rough(busy.remaining)));

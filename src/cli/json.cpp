@@ -45,6 +45,7 @@ Json freshest_json(const Names& names, const Freshest& answer) {
   return object_of(
       {{"holders", array_of(answer.holders, holder_json)},
        {"readers", array_of(answer.readers, holder_json)},
+       {"keepers", array_of(answer.keepers, holder_json)},
        {"lost_reader",
         answer.lost_reader.incarnation != 0 ? holder_json(answer.lost_reader) : Json()}});
 }

@@ -53,7 +53,8 @@ Json presence_json(const Presence& presence) {
           {"silent_for_ms", in_ms(presence.silent_for)},
           {"unheard_for_ms", in_ms(presence.unheard_for)},
           {"restarts", presence.restarts},
-          {"unread", presence.unread}};
+          {"unread", presence.unread},
+          {"excused", presence.is_excused()}};
 }
 
 Json holder_json(const Holder& holder) {
@@ -67,6 +68,7 @@ Json holder_json(const Holder& holder) {
 Json freshest_json(const Freshest& freshest) {
   return {{"holders", array_of(freshest.holders, holder_json)},
           {"readers", array_of(freshest.readers, holder_json)},
+          {"keepers", array_of(freshest.keepers, holder_json)},
           {"lost_reader",
            freshest.lost_reader.incarnation != 0 ? holder_json(freshest.lost_reader) : Json()}};
 }
@@ -163,9 +165,11 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
   const auto members = members_by_machine(queries);
   // The thresholds only choose what to list. A worker's state does not depend on them.
   Json flagged = Json::array();
+  Json excused = Json::array();
   for (const Member& member : members) {
     const Presence presence = queries.presence(member.id);
-    if (presence.cause != Cause::none) flagged.push_back(presence_json(presence));
+    if (presence.is_silent()) flagged.push_back(presence_json(presence));
+    if (presence.is_excused()) excused.push_back(member.id);
   }
   const Silent unheard_state = queries.silent(unheard, Silence::state);
   const Health health = queries.health();
@@ -173,6 +177,7 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
       number(request, "history", kIncidentsByDefault, 0, Health::kMostIncidents);
   return {{"members_version", version_of(members)},
           {"flagged", std::move(flagged)},
+          {"excused", std::move(excused)},
           {"silent", array_of(queries.silent(silent, Silence::life).workers, presence_json)},
           {"unheard", array_of(unheard_state.workers, presence_json)},
           {"unheard_reliable", unheard_state.coverage.reliable},

@@ -8,7 +8,7 @@ namespace hearsay::http {
 
 struct Hearers {
   Presence presence;
-  Freshest current;   // Only about `presence.incarnation`.
+  Freshest current;   // Only about `presence.incarnation`, but for the keepers.
   Freshest previous;  // Only about an earlier one.
 };
 
@@ -26,7 +26,8 @@ Freshest only_about(Freshest answer, Wanted wanted) {
 // may restart between the calls. So the stamps decide where each answer belongs.
 inline Hearers hearers_of(Queries& queries, WorkerId worker) {
   const Freshest newest = queries.freshest(worker);
-  const Freshest earlier = queries.freshest(worker, {.previous_incarnation = true});
+  Freshest earlier = queries.freshest(worker, {.previous_incarnation = true});
+  earlier.keepers = {};
   const Presence presence = queries.presence(worker);
   return {presence,
           only_about(newest, [&](Incarnation one) { return one == presence.incarnation; }),

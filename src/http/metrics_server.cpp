@@ -152,7 +152,8 @@ void add_workers(Exposition& out, const std::vector<WorkerFigures>& workers) {
                 "Time since another worker learnt a new event of this one",
                 seconds(presence.unheard_for), labels);
     }
-    labels.push_back({"cause", std::string(name(presence.cause))});
+    labels.push_back(
+        {"cause", presence.is_excused() ? "excused" : std::string(name(presence.cause))});
     out.gauge("worker_up", "1 while a worker shows life", presence.cause == Cause::none, labels);
   }
 }

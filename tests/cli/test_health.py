@@ -94,3 +94,15 @@ def test_purge_names_what_is_wrong(shell):
     shell.listener("w1")
     shell.agents["m0"].send_signal(signal.SIGSTOP)
     assert "the purge is in force" in shell.run("purge w1 --timeout 100ms", 5)
+
+
+def test_an_optional_worker_comes_and_goes_without_an_incident(shell):
+    shell.run("init --workers 1")
+    shell.run("fleet mark optional w0")
+    shell.start_agents("m0")
+    shell.wait_until_all_heard()
+    for _ in range(2):
+        shell.listener("w0").terminate()
+        eventually(lambda: shell.cause("w0") == "closed")
+    assert "It is optional" in shell.run("why w0")
+    assert "No incident" in shell.run("history")

@@ -190,10 +190,12 @@ tests:
             exp_annotations: {summary: "a refused a changed fleet file or key file"}
 
   # w1 crashes. w2's machine is cut off from the fleet, but not from Prometheus. w3's is gone.
+  # w4 is optional.
   - interval: 1m
     input_series:
       - {series: 'hearsay_worker_up{instance="a",worker="w1",machine="a",cause="none"}', values: 1x19 stale}
       - {series: 'hearsay_worker_up{instance="a",worker="w1",machine="a",cause="crashed"}', values: _x20 0x20}
+      - {series: 'hearsay_worker_up{instance="a",worker="w4",machine="a",cause="excused"}', values: 0x40}
       - {series: 'hearsay_worker_up{instance="b",worker="w2",machine="b",cause="none"}', values: 1x40}
       - {series: 'hearsay_worker_up{instance="a",worker="w2",machine="b",cause="machine_unheard"}', values: _x20 0x20}
       - {series: 'hearsay_worker_up{instance="c",worker="w3",machine="c",cause="none"}', values: 1x19 stale}

@@ -1,6 +1,6 @@
 // The real dashboard over a fake fleet of 4,000 workers. It prints its address, then obeys lines of
-// standard input: "cut <first lost machine>", "retire <workers>", "crash <worker>" and "agent <0 or
-// 1>".
+// standard input: "cut <first lost machine>", "retire <workers>", "crash <worker>", "excuse
+// <worker>" and "agent <0 or 1>".
 #include <iostream>
 
 #include "fake_fleet.hpp"
@@ -17,6 +17,7 @@ int main() {
   while (std::cin >> order >> value) {
     if (order == "cut") fleet.cut(value);
     if (order == "crash") fleet.also_crashed = value;
+    if (order == "excuse") fleet.excused = value;
     if (order == "retire") fleet.retired = value;
     if (order == "agent") fleet.state = value != 0 ? AgentState::running : AgentState::stopped;
   }

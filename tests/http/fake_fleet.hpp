@@ -36,6 +36,7 @@ class FakeFleet final : public Queries {
   std::atomic<AgentState> state = AgentState::running;
   std::atomic<unsigned> retired = 0;  // The workers with the highest ids.
   std::atomic<unsigned> also_crashed = kCrashed;
+  std::atomic<unsigned> excused = 0xffff;
   const MachineId machines;
 
   Stamp knows(WorkerId q) override { return {kIncarnation, last_event(q)}; }
@@ -49,6 +50,7 @@ class FakeFleet final : public Queries {
   Freshest freshest(WorkerId q, const FreshestOptions& options) override {
     Freshest answer{q};
     if (options.previous_incarnation && q != kRestarted) return answer;
+    if (q == kCrashed) answer.keepers = {{{{4, kIncarnation, {kIncarnation - 1, 55}, kEvent}}}, 1};
     if (q == kBereaved) answer.lost_reader = {kCrashed, kIncarnation, knows(q), kEvent, 78};
     answer.holders = {{{{1, kIncarnation, knows(q), kEvent}, {2, kIncarnation, knows(q), kEvent}}},
                       2};
@@ -57,6 +59,8 @@ class FakeFleet final : public Queries {
   }
 
   Presence presence(WorkerId q) override {
+    if (q == excused)
+      return {.worker = q, .incarnation = kIncarnation, .cause = Cause::closed, .optional = true};
     const Cause cause = lost(q)             ? Cause::machine_unheard
                         : q == kCrashed     ? Cause::crashed
                         : q == also_crashed ? Cause::crashed

@@ -1,5 +1,6 @@
 """The page and the metrics over a real fleet of 3 machines, where worker i is on machine i % 3."""
 
+import re
 import signal
 import subprocess
 from urllib.error import URLError
@@ -10,8 +11,8 @@ import tomllib
 from live_fleet import LiveFleet
 
 
-def scrape(fleet, path):
-    address = tomllib.loads(fleet.file.read_text())["machines"]["m0"]["metrics"]
+def scrape(fleet, path, machine="m0"):
+    address = tomllib.loads(fleet.file.read_text())["machines"][machine]["metrics"]
     try:
         return build_opener(ProxyHandler({})).open(f"http://{address}{path}").read().decode()
     except URLError as error:
@@ -35,18 +36,21 @@ def fleet(page, tmp_path):
 def test_causes_and_last_readers(page, fleet):
     page.shows("#silent", "w11 m2 never started")
     page.one("#fleet a[href$='=w4']").click()
-    page.until(lambda: page.count("#worker table") == 2, "holders and readers of w4")
+    page.until(lambda: page.count("#worker > table") == 2, "holders and readers of w4")
     fleet.workers[4].kill()
     fleet.workers[5].send_signal(signal.SIGSTOP)
     page.shows("#silent", "w4 m1 crashed")
     page.shows("#silent", "w5 m2 stalled")
     page.shows("#worker h2", "crashed")
-    page.has("#worker table", 2)
+    page.has("#worker > table", 2)
 
     fleet.start_workers([4])
     page.shows("#worker h2", "alive")
     page.shows("#worker", "Restarts\n1")
     page.shows("#worker .previous", "Last readers")
+    page.shows("#history", "w4 crashed")
+    page.shows("#history", "w4 restarted")
+    page.shows("#backlogs", "w5")
 
 
 def test_a_lost_machine_and_its_return(page, fleet):
@@ -79,3 +83,17 @@ def test_metrics_show_a_backlog(page, fleet):
     page.until(lambda: unread() > 50, "w3's queue growing")
     check = ["promtool", "check", "metrics"]
     subprocess.run(check, input=scrape(fleet, "/metrics"), text=True, check=True)
+
+
+def test_metrics_have_each_worker_once_also_when_its_machine_is_gone(page, fleet):
+    def causes(*machines):
+        text = "".join(scrape(fleet, "/metrics", machine) for machine in machines)
+        found = re.findall(r'hearsay_worker_up{.*worker="w(\d+)".*cause="(\w+)"', text)
+        return [cause for _, cause in sorted(found, key=lambda pair: int(pair[0]))]
+
+    fleet.workers[0].kill()
+    expected = ["crashed"] + 10 * ["none"] + ["never_started"]
+    page.until(lambda: causes("m0", "m1", "m2") == expected, "each agent exporting its own")
+    fleet.agents[1].kill()
+    expected[1::3] = 4 * ["machine_unheard"]
+    page.until(lambda: causes("m0", "m2") == expected, "m2 standing in for m1")

@@ -257,3 +257,16 @@ def test_the_heat_map_works_by_touch(phone, server):
     assert "#" not in phone.current_url
     phone.touch("#matrix", [(0.3, 0.3)])
     phone.shows("#worker h2", "on host-")
+
+
+def test_an_optional_worker_that_is_not_running_is_neither_alive_nor_silent(page, server):
+    server.order("excuse 8")
+    page.shows("#total-alive", "3,998 / 3,999")
+    assert (page.one("#total-silent").text, page.count("#fleet .excused")) == ("1", 1)
+    page.get(server.url + "#worker=worker-8")
+    page.shows("#worker h2", "optional, not running")
+
+
+def test_shows_keepers_and_whose_state_they_have(page, server):
+    page.get(server.url + "#worker=worker-17")
+    page.shows("#worker", "worker-4 host-4 earlier, 55")

@@ -72,6 +72,9 @@ void IncidentLog::note_crashes(WorkerId worker, const CrashRecord& crashes) {
 void IncidentLog::follow(const ChangeEntry& change) {
   Told& told = workers_[change.worker];
   const bool was_stalled = std::exchange(told.stalled, change.cause == Cause::stalled);
+  // An optional worker is meant to come and go.
+  const bool was_excused = std::exchange(told.excused, change.kind == Change::Kind::closed);
+  if (was_excused || told.excused) return;
   if (change.kind == Change::Kind::restarted) add(Kind::restarted, change.worker, change.at);
   if (change.kind == Change::Kind::came_back && was_stalled)
     add(Kind::resumed, change.worker, change.at);

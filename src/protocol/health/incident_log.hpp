@@ -22,6 +22,7 @@ class IncidentLog {
     Incarnation crashed = 0;
     std::uint32_t crashes = 0;
     bool stalled = false;
+    bool excused = false;
   };
   enum class Hearing : std::uint8_t { heard, never_heard, lost };
 
