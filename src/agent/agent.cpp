@@ -7,7 +7,7 @@
 namespace hearsay {
 namespace {
 
-// What the system refuses through an exception, such as a thread or memory, is an error too.
+// Turns an exception, as when no thread or memory can be had, into an error.
 template <class Act>
 std::invoke_result_t<Act> without_exceptions(Act act) {
   try {

@@ -6,7 +6,7 @@ Result<> Listener::listen(const SocketAddresses& addresses) {
   if (addresses == addresses_ && !sockets_.empty()) return {};
   auto moved = replace(addresses);
   if (moved || moved.error().code != Errc::name_in_use || sockets_.empty()) return moved;
-  // The old sockets may be what is in the way, as from 127.0.0.1:7000 to 0.0.0.0:7000.
+  // The old sockets may hold the port, as in a move from 127.0.0.1:7000 to 0.0.0.0:7000.
   close();
   moved = replace(addresses);
   if (!moved) std::ignore = replace(addresses_);

@@ -40,7 +40,7 @@ void Lookout::serve() {
   cpu_meter_.sample(os::now());
   std::unique_lock lock(mutex_);
   while (!ended_.wait_for(lock, kLookEvery, [&] { return ending_; })) {
-    // No real file has this version, so even a missing one is news.
+    // No real file has this version, so the new path is read, and reported if it is missing.
     if (wanted_key_file_ != key_file_.path()) key_file_ = {wanted_key_file_, {.size = -1}};
     lock.unlock();
     look();

@@ -1,4 +1,4 @@
-// Watches the agent's surroundings from a thread of its own.
+// Polls the fleet file, the key file and the run folder for changes, on a thread of its own.
 #pragma once
 
 #include "agent/cpu_meter.hpp"
@@ -28,8 +28,8 @@ class WatchedFile {
 
   [[nodiscard]] const std::filesystem::path& path() const { return file_; }
 
-  // What `load` makes of the file, if that is news. A failure may have a passing cause, such as a
-  // lack of descriptors, so the file is then tried again now and then.
+  // The result of `load`, if the file has changed. A failure may be transient, such as a lack of
+  // descriptors, so every tenth poll tries again, and returns a result that differs.
   template <class Load>
   auto poll(Load load) -> std::optional<decltype(load(path()))> {
     const auto version = os::FileVersion::of(file_);

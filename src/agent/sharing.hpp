@@ -15,7 +15,7 @@ namespace hearsay::agent {
 
 class Sharing {
  public:
-  // Private.
+  // Shares with nobody.
   Sharing() = default;
   // Fails with `bad_config` if a name is unknown, or if this process is not the `agent_user`.
   static Result<Sharing> of(const Access& access);

@@ -67,15 +67,16 @@ class SystemHost final : public Host, public LinkEvents {
 
   const Premises& premises_;
   LoopQueue& loop_;
-  // Apart, so that neither strangers nor a peer's warnings crowd out what else the node has to say.
+  // Each has its own rate limit, so that a flood of refused connections or of one level's lines
+  // does not suppress the others.
   std::array<Log, 3> node_logs_;  // By level.
   Log io_log_;
   Connections connections_;
   SharedFiles files_;
   SpillFiles spills_;  // For `spill_thread_`.
   std::unique_ptr<Node> node_;
-  // Last, so that they finish while the memory that they use is there. A sync never queues behind
-  // a spill.
+  // Declared last, so that they are joined before the memory that they use is unmapped. There are
+  // two, so that syncing the incarnation record never waits behind a spill.
   TaskThread record_thread_{"hearsay-record"};
   TaskThread spill_thread_{"hearsay-spill"};
 };

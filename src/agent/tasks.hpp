@@ -13,8 +13,8 @@ namespace hearsay::agent {
 
 using Task = std::function<void()>;
 
-// Tasks for the event loop, from any thread. Those never run are dropped with it, so a task may
-// point at things that only live as long as the loop.
+// Tasks for the event loop, from any thread. Tasks still queued when the loop ends are never
+// run, so a task may refer to objects that the loop owns.
 class LoopQueue {
  public:
   static Result<std::shared_ptr<LoopQueue>> make();

@@ -12,7 +12,7 @@
 namespace hearsay {
 namespace {
 
-// Several times the largest fleet; it stops a wrong path from exhausting memory.
+// Several times the largest fleet's file. It stops a wrong path from exhausting memory.
 constexpr std::size_t kMaxConfigBytes = 16 << 20;
 
 tl::unexpected<Error> refused(Errc code, std::string_view verb, const std::filesystem::path& file) {

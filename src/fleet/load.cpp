@@ -136,7 +136,7 @@ Settings read_settings(const Section& section) {
   Settings settings;
   for (const SettingField& field : setting_fields()) {
     if (!section.has(field.name)) continue;
-    // A bare number gets the parser's advice about units.
+    // A bare number is passed on as text, so that the error explains the missing unit.
     const auto* number = section.at(field.name).as_integer();
     const std::string text =
         number != nullptr ? std::to_string(number->get()) : std::string(section.text(field.name));
@@ -269,7 +269,7 @@ Fleet read_fleet(const Section& top, const std::filesystem::path& folder) {
               .key_file = path("key_file", "fleet.key"),
               .state_dir = path("state_dir", "fleet.state"),
               .run_dir = path("run_dir", default_run_dir(*id))};
-  // Run folders are cleared out, which must never take the incarnation record along.
+  // Agents delete what is in their run folder, and that must never include the incarnation record.
   if (fleet.run_dir / "" == fleet.state_dir / "") {
     top.refuse_key(top.has("run_dir") ? "run_dir" : "state_dir",
                    "run_dir and state_dir must be different folders");

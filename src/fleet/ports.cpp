@@ -13,7 +13,8 @@ namespace {
 
 constexpr unsigned kLowestPort = 10000;
 
-// Tuned hosts give outgoing connections nearly every port. There no choice is safe from them.
+// Some hosts widen the ephemeral range to nearly every port. Any port may then clash with an
+// outgoing connection, so the usual range is assumed.
 unsigned ports_below_ephemeral_range() {
   constexpr unsigned kUsualStart = 32768;
   constexpr unsigned kUsefulCount = 2 * 4096;

@@ -34,7 +34,8 @@ std::size_t Bell::take(std::span<std::byte> into) const {
 }
 
 void Bell::silence() const {
-  // One read takes all that an honest ringer leaves, and a flood cannot keep the caller here.
+  // Only one read: it drains any normal number of rings, and a writer that floods the FIFO cannot
+  // hold the caller in a loop.
   std::array<char, 4096> rings;
   [[maybe_unused]] const ssize_t taken = ::read(fifo_.get(), rings.data(), rings.size());
 }

@@ -1,11 +1,11 @@
-// Makes a descriptor readable in another process.
+// A doorbell: wakes another process that polls its descriptor.
 #pragma once
 
 #include "os/descriptor.hpp"
 
 namespace hearsay::os {
 
-// A FIFO that every user opens for both reading and writing, as Linux allows. So either side may
+// A FIFO that each process opens for both reading and writing, as Linux allows. So either side may
 // come and go: nothing is attached again, nothing blocks, and there is no SIGPIPE.
 class Bell {
  public:

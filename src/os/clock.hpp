@@ -20,7 +20,8 @@ inline Time read_clock(clockid_t clock) {
 inline Time now() { return read_clock(CLOCK_BOOTTIME); }
 inline Time wall_clock() { return read_clock(CLOCK_REALTIME); }
 
-// How far `now` is ahead of CLOCK_MONOTONIC, which `Clock` and futexes use. It errs high.
+// How far `now` is ahead of CLOCK_MONOTONIC, which `Clock` and futexes use. It may be slightly too
+// high.
 inline Time time_suspended() {
   const Time monotonic = read_clock(CLOCK_MONOTONIC);
   return now() - monotonic;
@@ -40,7 +41,8 @@ inline bool has_passed(Deadline deadline, Time& until) {
   return false;
 }
 
-// Tells whether the time is worth reading again. Unlike `now`, it waits for no earlier instruction.
+// Tells whether the time is worth reading again. Unlike `now`, it does not stall the
+// processor's pipeline.
 class KernelTick {
  public:
   static constexpr Time kLongest = 10 * kMillisecond;

@@ -13,7 +13,7 @@ namespace hearsay::os {
 // An `io` error that reads "cannot <action> <subject>: <what errno says>".
 tl::unexpected<Error> refused(std::string_view action, std::string_view subject);
 
-// Remembers the process that made it, with no system call.
+// Tells, with no system call, whether the process has forked since this was made and is the child.
 class Origin {
  public:
   Origin();

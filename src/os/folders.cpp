@@ -11,7 +11,7 @@
 namespace hearsay::os {
 namespace {
 
-// A link and what it points at must both pass.
+// If the folder is a symbolic link, both the link and its target are checked.
 Result<> check_owner(const std::filesystem::path& folder, uid_t owner, bool root_may_own) {
   for (const int flags : {AT_SYMLINK_NOFOLLOW, 0}) {
     struct stat status {};

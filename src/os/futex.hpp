@@ -14,7 +14,7 @@ namespace hearsay::os {
 
 // Returns at once unless the word is still `seen`. It may also return for no reason.
 inline void futex_wait(const std::atomic<std::uint32_t>& word, std::uint32_t seen, Time until) {
-  // Rounded, so that waits which end together still share a timer.
+  // Rounded, so that threads with the same deadline get the same timeout, and so one interrupt.
   const timespec limit =
       to_timespec(std::max<Time>(until - time_suspended() / kMicrosecond * kMicrosecond, 0));
   syscall(SYS_futex, &word, FUTEX_WAIT_BITSET, seen, &limit, nullptr, FUTEX_BITSET_MATCH_ANY);

@@ -16,7 +16,8 @@ class Poller {
   [[nodiscard]] int fd() const { return epoll_.get(); }
   Result<> add(int fd, std::uint32_t events, std::uint64_t token) const;
   void change(int fd, std::uint32_t events, std::uint64_t token) const;
-  // Closing is not enough while a child that is about to exec holds a copy.
+  // Call it before closing `fd`: epoll keeps reporting a closed descriptor while a child that has
+  // yet to exec holds a duplicate.
   void remove(int fd) const;
   // Fills the start of `events`, and returns that part. A signal may end the wait early.
   Result<std::span<epoll_event>> wait(std::span<epoll_event> events, Time timeout) const;

@@ -15,7 +15,8 @@ class BlockedSignals {
   BlockedSignals() {
     sigset_t blocked;
     sigfillset(&blocked);
-    // A fault is always the thread's own, and blocking it would only bypass crash handlers.
+    // These go to the thread that caused them. Blocked, they would kill the process without running
+    // the program's crash handlers.
     for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&blocked, fault);
     pthread_sigmask(SIG_BLOCK, &blocked, &before_);
   }
@@ -45,7 +46,8 @@ bool thread_exists(std::int32_t id) { return tgkill(getpid(), id, 0) == 0 || err
 
 unsigned core_count() {
   cpu_set_t allowed;
-  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) return CPU_SETSIZE;  // Even more.
+  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0)
+    return CPU_SETSIZE;  // It has more than fit the set.
   return static_cast<unsigned>(CPU_COUNT(&allowed));
 }
 

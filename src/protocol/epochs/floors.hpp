@@ -1,5 +1,6 @@
-// The highest era that this machine remembers for each machine, itself included. This table is
-// all that an agent keeps on its disk.
+// A machine's floor is the highest era that it is known to have proposed, so its next must be
+// higher. This table has one for each machine, this one included, and is all that an agent keeps on
+// its disk.
 #pragma once
 
 #include "protocol/common/wire.hpp"
@@ -8,7 +9,7 @@ namespace hearsay {
 
 struct Floor {
   std::uint64_t era = 0;
-  std::uint64_t copy = 0;  // Who reserved it; 0 if two copies tried to.
+  std::uint64_t copy = 0;  // `Identity::copy` of the agent that proposed it; 0 if two copies did.
 };
 
 class Floors {

@@ -7,12 +7,13 @@ constexpr Time kEraLength = 10 * kMillisecond;
 constexpr Time kEraZero = Time{1'735'689'600} * kSecond;  // 2025-01-01.
 // A clock that is further behind the floor than this is wrong, and is not waited for.
 constexpr std::uint64_t kMostErasToWait = 100;
-constexpr Time kAskAgain = 200 * kMillisecond;
-// A copy that lost power is not heard for long. One heard for longer than this is alive.
-constexpr Time kRivalProven = 3 * kSecond;
-constexpr Time kLazyStoreGap = 2 * kSecond;
+constexpr Time kRetryInterval = 200 * kMillisecond;
+// Witnesses still hear this machine's last boot for a moment after it lost power. If they hear
+// another copy for longer than this, it is a running clone.
+constexpr Time kCloneProvenAfter = 3 * kSecond;
+constexpr Time kBackgroundStoreInterval = 2 * kSecond;
 
-// A clock so far ahead that it would use up the eras is no floor worth having.
+// 0 for a clock that is plainly wrong: one near the last era would leave none for later boots.
 std::uint64_t era_at(Time wall_clock) {
   if (wall_clock < kEraZero) return 0;
   const auto era = static_cast<std::uint64_t>((wall_clock - kEraZero) / kEraLength);
@@ -21,11 +22,11 @@ std::uint64_t era_at(Time wall_clock) {
 
 }  // namespace
 
-Reservation::Reservation(Context& context, Links& links, Floors floors, HearsRival hears_rival)
+Reservation::Reservation(Context& context, Links& links, Floors floors, HearsClone hears_clone)
     : context_(context),
       links_(links),
       floors_(std::move(floors)),
-      hears_rival_(std::move(hears_rival)) {}
+      hears_clone_(std::move(hears_clone)) {}
 
 bool Reservation::is_witness(MachineId machine) const {
   const MachineEntry* entry = context_.fleet.machine(machine);
@@ -34,45 +35,45 @@ bool Reservation::is_witness(MachineId machine) const {
 
 void Reservation::begin() {
   if (std::exchange(wanted_, true)) return;
-  if (step_ == Step::idle) start_errands();
+  if (step_ == Step::idle) start_gathering();
 }
 
 std::optional<SerialRange> Reservation::take_range() { return std::exchange(range_, std::nullopt); }
 
-void Reservation::start_errands() {
+void Reservation::start_gathering() {
   step_ = Step::gathering;
-  run_errands();
+  contact_peers();
 }
 
 // The list follows the fleet file, so a witness can be replaced while an agent waits for it.
-void Reservation::run_errands() {
+void Reservation::contact_peers() {
   for (const MachineEntry& machine : context_.fleet.machines) {
     const bool witness = is_witness(machine.id);
     const bool asked = step_ == Step::gathering && context_.topology.is_neighbour(machine.id);
     if (machine.id == context_.self || !(witness || asked)) continue;
-    auto errand = std::ranges::find(errands_, machine.id, &Errand::machine);
-    if (errand == errands_.end()) errand = errands_.insert(errand, {.machine = machine.id});
-    const bool done = errand->gathered && (!wanted_ || !witness || errand->recorded);
-    if (done || context_.now < errand->retry_at) continue;
+    auto peer = std::ranges::find(peers_, machine.id, &Peer::machine);
+    if (peer == peers_.end()) peer = peers_.insert(peer, {.machine = machine.id});
+    const bool done = peer->gathered && (!wanted_ || !witness || peer->recorded);
+    if (done || context_.now < peer->retry_at) continue;
 
-    Link* link = links_.find(errand->link);
+    Link* link = links_.find(peer->link);
     if (link == nullptr) {
-      errand->link = links_.dial(machine.id, true)->id;
+      peer->link = links_.dial(machine.id, true)->id;
     } else if (link->stage == Link::Stage::open && step_ == Step::asking) {
       put_record(link->control, Record::reserve, [&] { link->control.varint(proposal_); });
       links_.send_frame(*link);
-      errand->retry_at = context_.now + kAskAgain;
+      peer->retry_at = context_.now + kRetryInterval;
     }
   }
 }
 
-Reservation::Errand* Reservation::errand_of(const Link& link) {
-  const auto found = std::ranges::find(errands_, link.id, &Errand::link);
-  return found == errands_.end() ? nullptr : &*found;
+Reservation::Peer* Reservation::peer_on(const Link& link) {
+  const auto found = std::ranges::find(peers_, link.id, &Peer::link);
+  return found == peers_.end() ? nullptr : &*found;
 }
 
 void Reservation::remember(MachineId machine, const Identity& identity) {
-  // Its link state goes everywhere by itself, so this need not be spread.
+  // Every machine learns this identity from the same link state, so the floor is not passed on.
   floors_.raise(machine, {era_of(identity.epoch), identity.copy});
 }
 
@@ -89,18 +90,18 @@ void Reservation::put_owed(Link& link) {
 }
 
 void Reservation::on_close(const Link& link) {
-  if (Errand* errand = errand_of(link)) {
-    errand->gathered = true;
-    errand->retry_at = context_.now + context_.jitter(kAskAgain);
+  if (Peer* peer = peer_on(link)) {
+    peer->gathered = true;
+    peer->retry_at = context_.now + context_.jitter(kRetryInterval);
   }
 }
 
 void Reservation::on_record(Link& link, Record type, Reader& in) {
   if (type == Record::floors) {
     if (floors_.merge(in)) floors_rose_ = true;
-    if (Errand* errand = errand_of(link)) errand->gathered = true;
+    if (Peer* peer = peer_on(link)) peer->gathered = true;
   } else if (type == Record::reserve && link.errand) {
-    if (const std::uint64_t era = in.below(kEraLimit); in.ok()) witness(link, era);
+    if (const std::uint64_t era = in.below(kEraLimit); in.ok()) vote(link, era);
   } else if (type == Record::verdict && link.errand) {
     on_verdict(link, in);
   } else {
@@ -120,22 +121,22 @@ void Reservation::answer(Link& link, std::uint64_t era, Verdict verdict) {
   links_.send_frame(link);
 }
 
-// Any agent votes if asked, since the asker's fleet file may be the newer.
-void Reservation::witness(Link& link, std::uint64_t era) {
-  if (!caught_up_) {
-    if (step_ == Step::idle) start_errands();
+// Even an agent that is no witness votes, since the asker's newer fleet file may make it one.
+void Reservation::vote(Link& link, std::uint64_t era) {
+  if (!has_gathered_) {
+    if (step_ == Step::idle) start_gathering();
     return;
   }
   const std::uint64_t copy = link.identity.copy;
-  if (hears_rival_(link.peer, copy)) return answer(link, era, Verdict::in_use);
+  if (hears_clone_(link.peer, copy)) return answer(link, era, Verdict::in_use);
   if (floors_.raise(link.peer, {era, copy})) floors_rose_ = true;
   if (const Floor floor = floors_.of(link.peer); floor.era != era || floor.copy != copy) {
     return answer(link, era, Verdict::too_low);
   }
   if (stored_version_ == floors_.version()) return answer(link, era, Verdict::recorded);
-  const auto earlier = std::ranges::find(promises_, link.id, &Promise::link);
-  if (earlier == promises_.end()) {
-    promises_.push_back({link.id, era, floors_.version()});
+  const auto earlier = std::ranges::find(pending_votes_, link.id, &PendingVote::link);
+  if (earlier == pending_votes_.end()) {
+    pending_votes_.push_back({link.id, era, floors_.version()});
   } else if (earlier->era != era) {
     *earlier = {link.id, era, floors_.version()};
   }
@@ -146,17 +147,17 @@ void Reservation::on_verdict(Link& link, Reader& in) {
   const std::uint64_t era = in.varint();
   const auto verdict = static_cast<Verdict>(in.byte());
   const std::uint64_t floor = in.below(kEraLimit);
-  Errand* errand = errand_of(link);
-  if (!in.ok() || errand == nullptr || step_ != Step::asking || era != proposal_) return;
+  Peer* peer = peer_on(link);
+  if (!in.ok() || peer == nullptr || step_ != Step::asking || era != proposal_) return;
   if (verdict == Verdict::recorded) {
-    errand->recorded = true;
+    peer->recorded = true;
   } else if (verdict == Verdict::too_low) {
     floors_.raise(context_.self, {floor, 0});
     propose();
   } else if (!context_.ready()) {
-    if (context_.now - rival_last_heard_ > kSecond) rival_first_heard_ = context_.now;
-    rival_last_heard_ = context_.now;
-    if (context_.now - rival_first_heard_ < kRivalProven) return;
+    if (context_.now - clone_last_heard_ > kSecond) clone_first_heard_ = context_.now;
+    clone_last_heard_ = context_.now;
+    if (context_.now - clone_first_heard_ < kCloneProvenAfter) return;
     context_.failure = Error{Errc::superseded, "another copy of this machine is running: " +
                                                    context_.machine_name(link.peer) + " hears it"};
   }
@@ -178,9 +179,9 @@ void Reservation::propose() {
   }
   floors_.raise(context_.self, {proposal_, context_.identity.copy});
   proposal_version_ = floors_.version();
-  for (Errand& errand : errands_) {
-    errand.recorded = false;
-    errand.retry_at = 0;
+  for (Peer& peer : peers_) {
+    peer.recorded = false;
+    peer.retry_at = 0;
   }
   step_ = Step::storing;
   store();
@@ -198,29 +199,29 @@ void Reservation::store() {
 void Reservation::on_stored(const Result<>& result) {
   const std::uint64_t version = std::exchange(storing_version_, 0);
   if (!result) {
-    // Nothing that this write covered is vouched for. Whoever asks again gets a new file.
-    promises_.clear();
+    // After a failed sync the file cannot be trusted, so no vote is sent. A peer that asks again
+    // causes the whole record to be written anew.
+    pending_votes_.clear();
     if (step_ == Step::storing && !context_.ready()) context_.failure = result.error();
     context_.warn(result.error().message());
     return;
   }
   stored_version_ = version;
-  std::erase_if(promises_, [&](const Promise& promise) {
-    Link* link = links_.find(promise.link);
+  std::erase_if(pending_votes_, [&](const PendingVote& pending) {
+    Link* link = links_.find(pending.link);
     if (link == nullptr) return true;
-    if (promise.floors_version > version) return false;
-    answer(*link, promise.era, Verdict::recorded);
+    if (pending.floors_version > version) return false;
+    answer(*link, pending.era, Verdict::recorded);
     return true;
   });
-  if (!promises_.empty() || (step_ == Step::storing && version < proposal_version_)) store();
+  if (!pending_votes_.empty() || (step_ == Step::storing && version < proposal_version_)) store();
   advance();
 }
 
 std::vector<MachineId> Reservation::waiting_for() const {
   std::vector<MachineId> missing;
-  for (const Errand& errand : errands_) {
-    if (wanted_ && is_witness(errand.machine) && !errand.recorded)
-      missing.push_back(errand.machine);
+  for (const Peer& peer : peers_) {
+    if (wanted_ && is_witness(peer.machine) && !peer.recorded) missing.push_back(peer.machine);
   }
   return missing;
 }
@@ -234,8 +235,8 @@ SerialRange Reservation::won_range() const {
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (!is_witness(context_.self) || !is_witness(machine.id) || machine.id == context_.self)
       continue;
-    const auto errand = std::ranges::find(errands_, machine.id, &Errand::machine);
-    if (!share && errand != errands_.end() && errand->recorded) share = others;
+    const auto peer = std::ranges::find(peers_, machine.id, &Peer::machine);
+    if (!share && peer != peers_.end() && peer->recorded) share = others;
     ++others;
   }
   SerialRange range =
@@ -248,20 +249,20 @@ SerialRange Reservation::won_range() const {
 void Reservation::advance() {
   const auto finish = [&] {
     step_ = Step::idle;
-    for (const Errand& errand : std::exchange(errands_, {})) {
-      if (Link* link = links_.find(errand.link)) links_.close(*link);
+    for (const Peer& peer : std::exchange(peers_, {})) {
+      if (Link* link = links_.find(peer.link)) links_.close(*link);
     }
   };
-  if (step_ == Step::gathering && std::ranges::all_of(errands_, &Errand::gathered)) {
-    caught_up_ = true;
+  if (step_ == Step::gathering && std::ranges::all_of(peers_, &Peer::gathered)) {
+    has_gathered_ = true;
     wanted_ ? propose() : finish();
   }
   if (step_ == Step::storing && stored_version_ >= proposal_version_) {
     step_ = Step::asking;
-    run_errands();
+    contact_peers();
   }
   if (step_ != Step::asking) return;
-  // A memory that turned up late.
+  // A peer has since reported a higher era for this machine, or this era from another copy.
   if (const Floor own = floors_.of(context_.self);
       own.era > proposal_ || own.copy != context_.identity.copy)
     return propose();
@@ -269,10 +270,10 @@ void Reservation::advance() {
   std::size_t witnesses = 0;
   std::size_t votes = is_witness(context_.self) ? 1 : 0;
   for (const MachineEntry& machine : context_.fleet.machines) witnesses += is_witness(machine.id);
-  for (const Errand& errand : errands_) votes += errand.recorded && is_witness(errand.machine);
-  const bool rival_gone =
-      rival_last_heard_ == 0 || context_.now - rival_last_heard_ > 2 * kAskAgain;
-  if (2 * votes > witnesses && context_.now >= usable_at_ && rival_gone) {
+  for (const Peer& peer : peers_) votes += peer.recorded && is_witness(peer.machine);
+  const bool clone_gone =
+      clone_last_heard_ == 0 || context_.now - clone_last_heard_ > 2 * kRetryInterval;
+  if (2 * votes > witnesses && context_.now >= usable_at_ && clone_gone) {
     range_ = won_range();
     wanted_ = false;
     finish();
@@ -280,10 +281,11 @@ void Reservation::advance() {
 }
 
 void Reservation::tick() {
-  if (step_ == Step::idle && !caught_up_ && is_witness(context_.self)) start_errands();
-  if (step_ != Step::idle) run_errands();
+  if (step_ == Step::idle && !has_gathered_ && is_witness(context_.self)) start_gathering();
+  if (step_ != Step::idle) contact_peers();
   advance();
-  if (stored_version_ != floors_.version() && context_.now - stored_at_ > kLazyStoreGap) store();
+  if (stored_version_ != floors_.version() && context_.now - stored_at_ > kBackgroundStoreInterval)
+    store();
   if (floors_rose_ && context_.now - floors_spread_at_ > kSecond) {
     for (Link* link : links_.neighbours()) link->floors_owed = true;
     floors_rose_ = false;

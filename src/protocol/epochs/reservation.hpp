@@ -1,7 +1,13 @@
-// Reserves the era that this machine's incarnations are drawn from, and witnesses others'.
+// Reserves the era that this machine's incarnations are drawn from, and votes on other machines'
+// reservations. tests/model/incarnations.pml is the model of it.
 //
-// An era is above three floors: this machine's disk, its wall clock, and what the machines in
-// reach remember. It is used only once it is synced here and at a majority of the witnesses.
+// A reservation has three steps:
+//   gathering  Ask the neighbours and the witnesses for the highest era that they remember.
+//   storing    Propose an era above those, above the local record and above the wall clock, and
+//              sync it to the local disk.
+//   asking     Have a majority of the witnesses sync it too. One that remembers a higher era, or
+//   the
+//              same era from another copy of this machine, refuses, and a higher one is proposed.
 #pragma once
 
 #include "protocol/epochs/floors.hpp"
@@ -12,9 +18,9 @@ namespace hearsay {
 class Reservation {
  public:
   // Says whether a copy of the machine other than this one was heard a moment ago.
-  using HearsRival = std::function<bool(MachineId, std::uint64_t copy)>;
+  using HearsClone = std::function<bool(MachineId, std::uint64_t copy)>;
 
-  Reservation(Context& context, Links& links, Floors floors, HearsRival hears_rival);
+  Reservation(Context& context, Links& links, Floors floors, HearsClone hears_clone);
 
   // Starts to reserve a new era, unless that is under way.
   void begin();
@@ -29,6 +35,7 @@ class Reservation {
   void on_close(const Link& link);
   void on_record(Link& link, Record type, Reader& in);
   void on_stored(const Result<>& result);
+  // Appends the table of floors to the link's next frame, if that peer has yet to get it.
   void put_owed(Link& link);
   void tick();
 
@@ -36,8 +43,8 @@ class Reservation {
   enum class Step : std::uint8_t { idle, gathering, storing, asking };
   enum class Verdict : std::uint8_t { recorded, too_low, in_use };
 
-  // A machine that is asked for its floors or its vote.
-  struct Errand {
+  // A machine that is asked for its floors or its vote, over a short-lived link.
+  struct Peer {
     MachineId machine = 0;
     LinkId link = 0;
     Time retry_at = 0;
@@ -45,41 +52,41 @@ class Reservation {
     bool recorded = false;
   };
   // A vote that waits for this machine's disk.
-  struct Promise {
+  struct PendingVote {
     LinkId link = 0;
     std::uint64_t era = 0;
     std::uint64_t floors_version = 0;
   };
 
   [[nodiscard]] bool is_witness(MachineId machine) const;
-  Errand* errand_of(const Link& link);
-  void start_errands();
-  void run_errands();
+  Peer* peer_on(const Link& link);
+  void start_gathering();
+  void contact_peers();
   void advance();
   [[nodiscard]] SerialRange won_range() const;
   void propose();
   void store();
-  void witness(Link& link, std::uint64_t era);
+  void vote(Link& link, std::uint64_t era);
   void answer(Link& link, std::uint64_t era, Verdict verdict);
   void on_verdict(Link& link, Reader& in);
 
   Context& context_;
   Links& links_;
   Floors floors_;
-  HearsRival hears_rival_;
+  HearsClone hears_clone_;
 
   Step step_ = Step::idle;
-  bool wanted_ = false;
-  bool caught_up_ = false;  // It has gathered floors since it started, and so may witness.
-  std::vector<Errand> errands_;
+  bool wanted_ = false;        // Otherwise it is gathering only so that it may vote.
+  bool has_gathered_ = false;  // Until it has, its own disk may be an old one, so it does not vote.
+  std::vector<Peer> peers_;
   std::uint64_t proposal_ = 0;
-  std::uint64_t proposal_version_ = 0;
+  std::uint64_t proposal_version_ = 0;  // The first version of `floors_` that has the proposal.
   Time usable_at_ = 0;
   std::optional<SerialRange> range_;
-  Time rival_first_heard_ = 0;
-  Time rival_last_heard_ = 0;
+  Time clone_first_heard_ = 0;
+  Time clone_last_heard_ = 0;
 
-  std::vector<Promise> promises_;
+  std::vector<PendingVote> pending_votes_;
   std::uint64_t storing_version_ = 0;  // 0 while the disk is idle.
   std::uint64_t stored_version_ = 0;
   Time stored_at_ = 0;
