@@ -8,8 +8,8 @@ namespace hearsay::agent {
 namespace {
 
 constexpr std::uint64_t kListenerToken = Connections::kFirstToken;
-// A step of a handshake takes a few tenths of a millisecond, so a crowd must not get a whole turn.
-// A handshake has two steps, so accepting cannot outrun them.
+// A step of a handshake takes a few tenths of a millisecond, so only a few are done in each turn
+// of the loop. A handshake has two steps, so half as many connections are accepted.
 constexpr unsigned kStepsPerBatch = 8;
 constexpr unsigned kAcceptsPerBatch = kStepsPerBatch / 2;
 // A stranger is not evicted sooner. Otherwise a crowd of honest diallers could evict each other
@@ -139,7 +139,7 @@ void Connections::close(LinkId id) {
   lost_.erase(id);
 }
 
-// Nobody was told of a stranger, so nobody is told of its end.
+// A connection that never finished its handshake was not reported, so its end is not either.
 void Connections::lose(LinkId id) {
   erase(id);
   if (strangers_.erase(id) == 0) lost_.insert(id);
@@ -161,7 +161,7 @@ void Connections::handle(const epoll_event& event) {
   if (event.events != EPOLLOUT) read(id, link);
 }
 
-// Any report may close the link, so `link` is not used after one.
+// Any `LinkEvents` callback may close the link, so `link` is not used after one.
 void Connections::read(LinkId id, Link& link) {
   const auto plain = link.connection->read(*scratch_);
   if (!plain) {

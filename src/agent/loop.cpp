@@ -41,7 +41,7 @@ Result<NodeOptions> describe_host() {
 
 }  // namespace
 
-// What must be in hand before a loop can be made.
+// All that can fail to be made, so that the constructor cannot.
 struct Loop::Parts {
   LoadedFleet loaded;
   MachineEntry machine;
@@ -147,7 +147,7 @@ Result<std::span<epoll_event>> Loop::await_events(const Wait& wait) {
   const Time until = std::min({wait.until, host_.connections().next_tending(), move_listener_at_});
   Time now = os::now();
   if (!wait.for_links) {
-    // Whatever ends this wait is still readable in the next.
+    // Both sets are level-triggered, so the second wait reports what ended the first.
     if (now < until) {
       if (auto slept = without_links_.wait(events_, until - now); !slept) return slept;
     }
@@ -234,7 +234,7 @@ void Loop::on_key_file(const Result<std::vector<Key>>& keys) {
   log_.info(fmt::format("the key file changed; keys accepted: {}", keys->size()));
 }
 
-// New workers could not find this agent, so it makes way for one that they can.
+// New workers could not find this agent, so it stops, and its successor makes a new folder.
 void Loop::on_run_folder_removed() {
   failure_ = Error{Errc::io, premises_.run.path.string() + " was removed while the agent ran"};
 }

@@ -13,6 +13,7 @@ add_executable(hearsay-check check/main.cpp)
 target_link_libraries(hearsay-check PRIVATE chaos_check)
 
 add_library(chaos_driver STATIC driver/changes.cpp driver/clock_probe.cpp driver/faults.cpp
+  driver/mistakes.cpp
   driver/host.cpp driver/local_fleet.cpp driver/proxy.cpp)
 target_link_libraries(chaos_driver PUBLIC chaos_check hearsay_test_support PRIVATE hearsay_protocol)
 add_executable(hearsay-chaos driver/main.cpp driver/host_command.cpp driver/run_command.cpp)

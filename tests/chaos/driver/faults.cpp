@@ -26,6 +26,8 @@ Faults::Faults(LocalFleet& fleet, unsigned kinds, std::uint64_t seed, Duration m
   offer(kFleetChanges, 3, &Faults::change_fleet);
   offer(kKeyRotations, 1, &Faults::rotate_key);
   offer(kRollingRestarts, 3, &Faults::restart_next_agent);
+  offer(kMistakes, 1, &Faults::start_clone);
+  offer(kMistakes, 2, &Faults::ship_bad_file);
 }
 
 void Faults::log(const std::string& text) { log_ << wall_now() << ' ' << text << std::endl; }

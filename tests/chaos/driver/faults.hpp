@@ -15,10 +15,11 @@ enum FaultKind : std::uint8_t {
   kAgentFaults = 2,    // Kills, stops and pauses.
   kMachineFaults = 4,  // Pauses, and reboots with the disk kept, wiped or rolled back.
   kLinkFaults = 8,     // Cuts one way and both, refusals, resets, slow links and splits.
-  // These three must cost workers that are not part of the change nothing.
+  // These four must cost workers that are not part of the change nothing.
   kFleetChanges = 16,
   kKeyRotations = 32,
   kRollingRestarts = 64,
+  kMistakes = 128,  // Clones beside their originals, and fleet files that must be refused.
 };
 inline constexpr unsigned kHarmfulFaults =
     kWorkerFaults | kAgentFaults | kMachineFaults | kLinkFaults;
@@ -52,6 +53,8 @@ class Faults {
   void restart_next_agent();
   void change_fleet();
   void rotate_key();
+  void start_clone();
+  void ship_bad_file();
 
   void hurt(Service& service, const std::string& name);
   void hand_out_keys(std::vector<std::vector<Key>> steps);
@@ -82,6 +85,7 @@ class Faults {
   std::set<Word> changed_workers_;
   MachineId next_restart_ = 0;
   Deadline restart_done_;
+  std::optional<Process> clone_;
   bool rotating_ = false;
   Deadline grow_at_ = kNever;
   bool growing_ = false;

@@ -1,0 +1,48 @@
+// An operator's mistakes, which a running fleet must shrug off.
+#include "driver/faults.hpp"
+#include "fleet/files.hpp"
+#include "fleet/save.hpp"
+
+namespace hearsay::chaos {
+
+namespace fs = std::filesystem;
+
+// It has a copy of the machine's disk, and its own port and shared memory.
+void Faults::start_clone() {
+  if (clone_) return;
+  const MachineId machine = any_machine();
+  log(fmt::format("clone machine {}", machine));
+  Fleet copy = fleet_.fleet();
+  copy.machines[machine].listen = fleet_.reserve_address();
+  copy.run_dir /= "clone";
+  copy.state_dir = fleet_.folder() / "clone";
+  const MachineEntry& entry = copy.machines[machine];
+  fs::create_directories(copy.state_dir_of(entry));
+  fs::copy_file(fleet_.host(machine).state_folder() / "incarnations",
+                copy.state_dir_of(entry) / "incarnations");
+  const fs::path file = copy.state_dir / "fleet.toml";
+  test::must(save_fleet(copy, file));
+  clone_.emplace(
+      std::vector<std::string>{sibling_program("hearsay"), "agent", "-f", file, "-m", entry.name},
+      ProcessOptions{.log = fleet_.record() / "clones.log"});
+  planned_.emplace(Clock::now() + any_duration(), [this, copy] {
+    clone_.reset();
+    fs::remove_all(copy.run_dir);
+    fs::remove_all(copy.state_dir);
+  });
+}
+
+void Faults::ship_bad_file() {
+  const MachineId machine = any_machine();
+  const std::string good = format_fleet(fleet_.fleet(), fleet_.file_of(machine));
+  std::string deep_key;
+  for (int part = 0; part < 200'000; ++part) deep_key += "a.";
+  const std::array files{deep_key + "a = 1\n", good.substr(0, good.find("[workers]") + 3),
+                         good.substr(0, good.rfind('\n', good.size() - 2)), good + good};
+  const std::size_t kind = below(files.size());
+  log(fmt::format("give machine {} bad fleet file {}", machine, kind));
+  test::must(write_config(fleet_.file_of(machine), files.at(kind), Readers::anyone));
+  planned_.emplace(Clock::now() + any_duration(), [this, machine] { fleet_.publish(machine); });
+}
+
+}  // namespace hearsay::chaos
