@@ -47,7 +47,7 @@ struct Loop::Parts {
   MachineEntry machine;
   WatchedFile key_file;
   TlsContext tls;
-  Premises premises;
+  MachineFolders folders;
   os::Poller everything;
   os::Poller without_links;
 };
@@ -62,27 +62,27 @@ Result<std::unique_ptr<Loop>> Loop::start(const AgentOptions& options,
   const WatchedFile key_file(loaded->fleet.key_file, os::FileVersion::of(loaded->fleet.key_file));
   auto tls = load_keys(key_file.path()).and_then(TlsContext::make);
   if (!tls) return fail(tls.error());
-  auto premises = Premises::take(loaded->fleet, machine);
-  if (!premises) return fail(premises.error());
-  auto everything = make_poller(premises->bell, *queue);
+  auto folders = MachineFolders::take(loaded->fleet, machine);
+  if (!folders) return fail(folders.error());
+  auto everything = make_poller(folders->bell, *queue);
   if (!everything) return fail(everything.error());
-  auto without_links = make_poller(premises->bell, *queue);
+  auto without_links = make_poller(folders->bell, *queue);
   if (!without_links) return fail(without_links.error());
 
   Parts parts{std::move(*loaded),
               machine,
               key_file,
               std::move(*tls),
-              std::move(*premises),
+              std::move(*folders),
               std::move(*everything),
               std::move(*without_links)};
   std::unique_ptr<Loop> loop(new Loop(parts, options, queue));
-  if (const auto opened = loop->open_doors(parts); !opened) return fail(opened.error());
+  if (const auto opened = loop->listen_and_start(parts); !opened) return fail(opened.error());
   return loop;
 }
 
 Loop::Loop(Parts& parts, const AgentOptions& options, const std::shared_ptr<LoopQueue>& queue)
-    : premises_(std::move(parts.premises)),
+    : folders_(std::move(parts.folders)),
       queue_(queue),
       everything_(std::move(parts.everything)),
       without_links_(std::move(parts.without_links)),
@@ -90,17 +90,17 @@ Loop::Loop(Parts& parts, const AgentOptions& options, const std::shared_ptr<Loop
       cpu_is_capped_(parts.loaded.fleet.settings.agent_cpu.has_value()),
       log_(options.log, 20),
       resolver_(queue),
-      host_(premises_, everything_, *queue, resolver_, std::move(parts.tls), options.log),
+      host_(folders_, everything_, *queue, resolver_, std::move(parts.tls), options.log),
       metrics_port_(Site::of(parts.loaded.fleet, machine_), parts.loaded.file) {}
 
-Result<> Loop::open_doors(Parts& parts) {
+Result<> Loop::listen_and_start(Parts& parts) {
   const auto addresses = parse_address(machine_.listen).and_then(resolve);
   if (!addresses) return fail(addresses.error());
   auto listening = os::retry_until(os::now() + os::kDyingTime, Errc::name_in_use,
                                    [&] { return host_.connections().listen(*addresses); });
   if (!listening) return fail(Errc::io, listening.error().detail);
 
-  const auto record = premises_.read_record();
+  const auto record = folders_.read_record();
   if (!record) return fail(record.error());
   auto options = describe_host();
   if (!options) return fail(options.error());
@@ -109,8 +109,8 @@ Result<> Loop::open_doors(Parts& parts) {
   options->stored_record = as_bytes(*record);
   if (auto started = host_.start_node(std::move(*options)); !started) return started;
 
-  lookout_.emplace(WatchedFile(parts.loaded.file, parts.loaded.version), parts.key_file, premises_,
-                   *queue_, *this);
+  file_watcher_.emplace(WatchedFile(parts.loaded.file, parts.loaded.version), parts.key_file,
+                        folders_, *queue_, *this);
   // The first turn publishes a pulse, which every reader of the view waits for.
   host_.node().turn(os::now());
   auto serving = metrics_port_.serve_on(machine_.metrics);
@@ -132,7 +132,7 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
     const Time now = os::now();
     if (stopping.load() && node.withdraw(now)) break;
     if (now >= move_listener_at_) move_listener();
-    node.metrics().resident_bytes = lookout_->resident_bytes();
+    node.metrics().resident_bytes = file_watcher_->resident_bytes();
     const Wait wait = node.turn(now);
     if (node.failure()) break;
     if (const auto taken = take_input(wait); !taken) failure_ = taken.error();
@@ -166,7 +166,7 @@ Result<> Loop::take_input(const Wait& wait) {
   if (!ready) return fail(ready.error());
   for (const epoll_event& event : *ready) {
     if (event.data.u64 == kBellToken) {
-      premises_.bell.silence();
+      folders_.bell.silence();
     } else if (event.data.u64 == kQueueToken) {
       queue_->run();
     } else {
@@ -204,7 +204,7 @@ void Loop::on_fleet_file(Result<Fleet> fleet) {
   if (!reloaded) return refuse_file("fleet file", reloaded.error());
 
   cpu_is_capped_ = cpu_is_capped;
-  lookout_->follow_key_file(key_file);
+  file_watcher_->follow_key_file(key_file);
   const MachineEntry before = std::exchange(machine_, machine);
   if (machine.listen != before.listen) move_listener();
   if (machine.metrics == before.metrics) return;
@@ -236,7 +236,7 @@ void Loop::on_key_file(const Result<std::vector<Key>>& keys) {
 
 // New workers could not find this agent, so it stops, and its successor makes a new folder.
 void Loop::on_run_folder_removed() {
-  failure_ = Error{Errc::io, premises_.run.path.string() + " was removed while the agent ran"};
+  failure_ = Error{Errc::io, folders_.run.path.string() + " was removed while the agent ran"};
 }
 
 }  // namespace hearsay::agent

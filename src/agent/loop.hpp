@@ -1,13 +1,13 @@
 // The agent's event loop. It is made, run and destroyed on one thread.
 #pragma once
 
-#include "agent/lookout.hpp"
+#include "agent/file_watcher.hpp"
 #include "agent/metrics_port.hpp"
 #include "agent/system_host.hpp"
 
 namespace hearsay::agent {
 
-class Loop final : public LookoutEvents {
+class Loop final : public FileEvents {
  public:
   // Fails as `Agent::start` does.
   static Result<std::unique_ptr<Loop>> start(const AgentOptions& options,
@@ -21,7 +21,7 @@ class Loop final : public LookoutEvents {
   struct Parts;
 
   Loop(Parts& parts, const AgentOptions& options, const std::shared_ptr<LoopQueue>& queue);
-  Result<> open_doors(Parts& parts);
+  Result<> listen_and_start(Parts& parts);
   Result<std::span<epoll_event>> await_events(const Wait& wait);
   Result<> take_input(const Wait& wait);
   void move_listener();
@@ -32,7 +32,7 @@ class Loop final : public LookoutEvents {
   void on_cpu_sample(CpuSample sample) override;
   void refuse_file(std::string_view kind, const Error& error);
 
-  const Premises premises_;
+  const MachineFolders folders_;
   const std::shared_ptr<LoopQueue> queue_;
   const os::Poller everything_;
   const os::Poller without_links_;
@@ -43,7 +43,7 @@ class Loop final : public LookoutEvents {
   SystemHost host_;
   MetricsPort metrics_port_;  // Once the loop runs, for `metrics_thread_`.
   std::optional<TaskThread> metrics_thread_;
-  std::optional<Lookout> lookout_;
+  std::optional<FileWatcher> file_watcher_;
 
   std::array<epoll_event, 256> events_{};
   Time move_listener_at_ = kEndOfTime;

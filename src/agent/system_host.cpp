@@ -4,15 +4,15 @@
 
 namespace hearsay::agent {
 
-SystemHost::SystemHost(const Premises& premises, const os::Poller& poller, LoopQueue& loop,
+SystemHost::SystemHost(const MachineFolders& folders, const os::Poller& poller, LoopQueue& loop,
                        Resolver& resolver, TlsContext tls, const Log::Sink& sink)
-    : premises_(premises),
+    : folders_(folders),
       loop_(loop),
       node_logs_{Log(sink, 200), Log(sink, 10), Log(sink, 20)},
       io_log_(sink, 10),
       connections_(poller, std::move(tls), resolver, io_log_, *this),
-      files_(premises.run),
-      spills_(premises.spill_folder()) {}
+      files_(folders.run),
+      spills_(folders.spill_folder()) {}
 
 Result<> SystemHost::start_node(NodeOptions options) {
   auto node = Node::start(*this, std::move(options), os::now());
@@ -39,7 +39,7 @@ void SystemHost::remove_all() {
 void SystemHost::store(Bytes record) {
   record_thread_.post([this, copy = std::string(as_text(record))] {
     const Time start = os::now();
-    Result<> result = premises_.store_record(copy);
+    Result<> result = folders_.store_record(copy);
     loop_.post([this, result = std::move(result), spent = os::now() - start] {
       ++node_->metrics().syncs;
       node_->metrics().sync_microseconds += static_cast<std::uint64_t>(spent / kMicrosecond);

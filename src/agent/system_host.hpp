@@ -2,7 +2,7 @@
 #pragma once
 
 #include "agent/connections.hpp"
-#include "agent/premises.hpp"
+#include "agent/machine_folders.hpp"
 #include "agent/shared_files.hpp"
 #include "agent/spill_files.hpp"
 #include "protocol/node.hpp"
@@ -13,7 +13,7 @@ namespace hearsay::agent {
 // For the loop's thread.
 class SystemHost final : public Host, public LinkEvents {
  public:
-  SystemHost(const Premises& premises, const os::Poller& poller, LoopQueue& loop,
+  SystemHost(const MachineFolders& folders, const os::Poller& poller, LoopQueue& loop,
              Resolver& resolver, TlsContext tls, const Log::Sink& sink);
 
   Result<> start_node(NodeOptions options);
@@ -65,7 +65,7 @@ class SystemHost final : public Host, public LinkEvents {
   void on_refused() override { ++node_->metrics().peers_refused; }
   void report_spill(SpillReport report, WorkerId worker, Result<> result);
 
-  const Premises& premises_;
+  const MachineFolders& folders_;
   LoopQueue& loop_;
   // Each has its own rate limit, so that a flood of refused connections or of one level's lines
   // does not suppress the others.

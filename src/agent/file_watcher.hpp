@@ -2,7 +2,7 @@
 #pragma once
 
 #include "agent/cpu_meter.hpp"
-#include "agent/premises.hpp"
+#include "agent/machine_folders.hpp"
 #include "agent/tasks.hpp"
 #include "fleet/keys.hpp"
 #include "fleet/loaded_fleet.hpp"
@@ -10,9 +10,9 @@
 namespace hearsay::agent {
 
 // Called on the loop.
-class LookoutEvents {
+class FileEvents {
  public:
-  virtual ~LookoutEvents() = default;
+  virtual ~FileEvents() = default;
   virtual void on_fleet_file(Result<Fleet> fleet) = 0;
   virtual void on_key_file(const Result<std::vector<Key>>& keys) = 0;
   virtual void on_run_folder_removed() = 0;
@@ -48,11 +48,11 @@ class WatchedFile {
   unsigned polls_ = 0;
 };
 
-class Lookout {
+class FileWatcher {
  public:
-  Lookout(WatchedFile fleet_file, WatchedFile key_file, const Premises& premises, LoopQueue& loop,
-          LookoutEvents& events);
-  ~Lookout();
+  FileWatcher(WatchedFile fleet_file, WatchedFile key_file, const MachineFolders& folders,
+              LoopQueue& loop, FileEvents& events);
+  ~FileWatcher();
 
   // The fleet file in force names this key file.
   void follow_key_file(const std::filesystem::path& file);
@@ -66,9 +66,9 @@ class Lookout {
 
   WatchedFile fleet_file_;
   WatchedFile key_file_;
-  const Premises& premises_;
+  const MachineFolders& folders_;
   LoopQueue& loop_;
-  LookoutEvents& events_;
+  FileEvents& events_;
   std::atomic<std::uint64_t> resident_bytes_;
   CpuMeter cpu_meter_;
 

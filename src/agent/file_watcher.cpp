@@ -1,4 +1,4 @@
-#include "agent/lookout.hpp"
+#include "agent/file_watcher.hpp"
 
 #include "os/clock.hpp"
 #include "os/procfs.hpp"
@@ -11,18 +11,18 @@ constexpr std::chrono::milliseconds kLookEvery(200);
 
 }  // namespace
 
-Lookout::Lookout(WatchedFile fleet_file, WatchedFile key_file, const Premises& premises,
-                 LoopQueue& loop, LookoutEvents& events)
+FileWatcher::FileWatcher(WatchedFile fleet_file, WatchedFile key_file,
+                         const MachineFolders& folders, LoopQueue& loop, FileEvents& events)
     : fleet_file_(std::move(fleet_file)),
       key_file_(std::move(key_file)),
-      premises_(premises),
+      folders_(folders),
       loop_(loop),
       events_(events),
       resident_bytes_(os::resident_bytes()),
       wanted_key_file_(key_file_.path()),
-      thread_(os::start_thread("hearsay-lookout", [this] { serve(); })) {}
+      thread_(os::start_thread("hearsay-watcher", [this] { serve(); })) {}
 
-Lookout::~Lookout() {
+FileWatcher::~FileWatcher() {
   {
     const std::lock_guard lock(mutex_);
     ending_ = true;
@@ -31,12 +31,12 @@ Lookout::~Lookout() {
   thread_.join();
 }
 
-void Lookout::follow_key_file(const std::filesystem::path& file) {
+void FileWatcher::follow_key_file(const std::filesystem::path& file) {
   const std::lock_guard lock(mutex_);
   wanted_key_file_ = file;
 }
 
-void Lookout::serve() {
+void FileWatcher::serve() {
   cpu_meter_.sample(os::now());
   std::unique_lock lock(mutex_);
   while (!ended_.wait_for(lock, kLookEvery, [&] { return ending_; })) {
@@ -48,11 +48,11 @@ void Lookout::serve() {
   }
 }
 
-void Lookout::look() {
+void FileWatcher::look() {
   resident_bytes_.store(os::resident_bytes(), std::memory_order_relaxed);
   if (const auto sample = cpu_meter_.sample(os::now()))
     loop_.post([this, use = *sample] { events_.on_cpu_sample(use); });
-  if (premises_.run_lock.is_unlinked()) {
+  if (folders_.run_lock.is_unlinked()) {
     return loop_.post([this] { events_.on_run_folder_removed(); });
   }
   if (auto fleet = fleet_file_.poll(load_fleet)) {

@@ -1,4 +1,4 @@
-#include "agent/premises.hpp"
+#include "agent/machine_folders.hpp"
 
 #include <unistd.h>
 
@@ -20,7 +20,7 @@ Result<os::LockFile> lock_folder(const std::filesystem::path& lock, const Machin
 
 }  // namespace
 
-Result<Premises> Premises::take(const Fleet& fleet, const MachineEntry& machine) {
+Result<MachineFolders> MachineFolders::take(const Fleet& fleet, const MachineEntry& machine) {
   // Before any folder is made in the wrong user's name.
   if (const auto sharing = Sharing::of(fleet.access); !sharing) return fail(sharing.error());
   const os::RunFolder run{fleet.run_dir_of(machine)};
@@ -35,10 +35,10 @@ Result<Premises> Premises::take(const Fleet& fleet, const MachineEntry& machine)
   os::remove_entries(state, [](const std::filesystem::path& file) {
     return file.stem() == kRecordName && file.extension().native().size() == sizeof "XXXXXX";
   });
-  return Premises{run, state, std::move(*run_lock), std::move(*state_lock), std::move(*bell)};
+  return MachineFolders{run, state, std::move(*run_lock), std::move(*state_lock), std::move(*bell)};
 }
 
-Result<std::string> Premises::read_record() const {
+Result<std::string> MachineFolders::read_record() const {
   const auto file = state / kRecordName;
   if (access(file.c_str(), F_OK) != 0 && errno == ENOENT) return "";
   return read_config(file, Readers::anyone).map_error([](const Error& error) {
@@ -46,7 +46,7 @@ Result<std::string> Premises::read_record() const {
   });
 }
 
-Result<> Premises::store_record(std::string_view record) const {
+Result<> MachineFolders::store_record(std::string_view record) const {
   return write_config(state / kRecordName, record, Readers::owner);
 }
 

@@ -8,7 +8,7 @@
 
 namespace hearsay::agent {
 
-struct Premises {
+struct MachineFolders {
   os::RunFolder run;
   std::filesystem::path state;
   os::LockFile run_lock;
@@ -16,7 +16,7 @@ struct Premises {
   os::Bell bell;
 
   // Makes the folders and locks them. Fails with `bad_config`, `name_in_use` or `io`.
-  static Result<Premises> take(const Fleet& fleet, const MachineEntry& machine);
+  static Result<MachineFolders> take(const Fleet& fleet, const MachineEntry& machine);
 
   [[nodiscard]] std::filesystem::path spill_folder() const { return state / "spill"; }
 
