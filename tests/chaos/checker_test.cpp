@@ -122,6 +122,9 @@ TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
     if (static_cast<Rule>(rule) == Rule::row_has_its_age) continue;
     if (static_cast<Rule>(rule) == Rule::old_state_is_listed) continue;
     if (static_cast<Rule>(rule) == Rule::new_state_is_not_listed) continue;
+    // These need messages that expire or are purged.
+    if (static_cast<Rule>(rule) == Rule::expired_is_not_received) continue;
+    if (static_cast<Rule>(rule) == Rule::purged_is_not_received) continue;
     // `KeptState` has these.
     if (Rule(rule) >= Rule::keeper_held && Rule(rule) <= Rule::copied_state_survives) continue;
     EXPECT_GT(findings.tallies[rule].checked, 0U) << kRuleNames[rule];
@@ -568,6 +571,48 @@ TEST_F(Checker, AHealthyWorkerIsListed) {
 
 TEST_F(Checker, ALivingIncarnationIsCalledCrashed) {
   c.emplace_back(Judged{at(5500), at(5500), kB, kCrashed, 21});
+  expect_violations({Rule::silent_spares_the_living});
+}
+
+TEST_F(Checker, AMessageIsReceivedAfterItExpired) {
+  append(b1,
+         {TakenInTime{kA, {10, 1}, at(300), at(200)}, TakenInTime{kA, {10, 2}, at(300), at(299)}});
+  expect_violations({});
+  b1.emplace_back(TakenInTime{kA, {10, 3}, at(700), at(701)});
+  expect_violations({Rule::expired_is_not_received});
+}
+
+TEST_F(Checker, AMessageIsReceivedAfterItWasPurged) {
+  c.insert(c.end() - 2, {Sent{at(9500), kC, 1}, Purging{at(9600)}, Purged{at(9610), 0},
+                         Received{kC, {30, 1}, 2, 1}, Confirming{kC, {30, 1}},
+                         Told{kC, {30, 1}, {30, 1}, kDelivered}});
+  expect_violations({});
+  nth<Purged>(c).own_through = 1;
+  expect_violations({Rule::purged_is_not_received});
+}
+
+TEST_F(Checker, OnlyExpiryOrAPurgeExcusesAFailureInCalm) {
+  c.insert(c.end() - 2, {Sent{at(8500), kB, 1}, Told{kB, {30, 1}, {30, 1}, kNotDelivered}});
+  nth<Closed>(c).error = static_cast<Word>(Errc::undelivered);
+  expect_violations({Rule::calm_means_delivered});
+  nth<Sent>(c, 1).expiring = 1;
+  expect_violations({});
+  nth<Sent>(c, 1).expiring = 0;
+  append(b2, {Purging{at(8000)}, Purged{at(8100), 0}});
+  expect_violations({Rule::calm_means_delivered});
+  nth<Purged>(b2).time = at(8600);
+  expect_violations({});
+}
+
+TEST_F(Checker, ABusyWorkerIsListedOnlyAfterItsTime) {
+  std::erase_if(b2, [](const Entry& entry) {
+    const auto* alive = std::get_if<Alive>(&entry);
+    return alive != nullptr && alive->time > at(6000);
+  });
+  expect_violations({Rule::silent_lists_the_silent});
+  b2.insert(b2.end() - 2, BusyUntil{at(6000), at(9900)});
+  expect_violations({});
+  nth<Judged>(c, 1).cause = static_cast<Word>(Cause::stalled);
   expect_violations({Rule::silent_spares_the_living});
 }
 

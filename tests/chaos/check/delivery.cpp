@@ -194,7 +194,8 @@ class ChannelCheck {
       expect_none(confirmed_.first_missing(range), Rule::delivered_was_confirmed,
                   "was never confirmed");
     }
-    if (range.incarnation == life.summary.incarnation) {
+    if (range.incarnation == life.summary.incarnation &&
+        !may_be_purged(history_, life, receiver_, run)) {
       check_patience(life, run);
       if (fate == Fate::unknown && must_have_been_read(life, run)) {
         expect_none(read_.first_missing({range.incarnation, range.last - 1, range.last - 1}),

@@ -94,7 +94,7 @@ void Digester::on(const Sent& entry) {
                    channel.sent);
   channel.sent = entry.number;
   channel.refused_since = 0;
-  channel.awaited.push_back(entry.time);
+  channel.awaited.push_back(entry);
   ++summary_.sent;
 }
 
@@ -106,6 +106,11 @@ void Digester::on(const Received& entry) {
   findings_.expect(entry.news_adds_up != 0, Rule::answers_are_well_formed,
                    "{}->{}: the news of {} is malformed", entry.sender, summary_.worker,
                    entry.position);
+  if (own_purged_through_ != 0 && entry.sender == summary_.worker) {
+    findings_.expect(entry.position > Position{summary_.incarnation, own_purged_through_},
+                     Rule::purged_is_not_received, "worker {} received {} after purging it",
+                     summary_.worker, entry.position);
+  }
   std::vector<ReadRun>& runs = incoming_[entry.sender];
   const Position last =
       runs.empty() ? Position{} : Position{runs.back().incarnation, runs.back().last};
@@ -159,10 +164,14 @@ void Digester::on_own_outcome(const Told& entry) {
   if (!fits) return;
 
   const Word count = entry.last.number - entry.first.number + 1;
-  const Micros sent_at = channel.awaited[count - 1];
-  note_wait(channel, channel.awaited.front());
-  channel.awaited.erase(channel.awaited.begin(), channel.awaited.begin() + count);
   const auto fate = static_cast<Fate>(entry.fate);
+  Micros sent_at = 0;
+  for (Word index = count; index > 0 && sent_at == 0; --index) {
+    const Sent& sent = channel.awaited[index - 1];
+    if (fate != Fate::not_delivered || sent.expiring == 0) sent_at = sent.time;
+  }
+  note_wait(channel, channel.awaited.front().time);
+  channel.awaited.erase(channel.awaited.begin(), channel.awaited.begin() + count);
   if (fate == Fate::delivered) {
     summary_.delivered += count;
     summary_.last_delivered_sent_at = std::max(summary_.last_delivered_sent_at, sent_at);
@@ -176,7 +185,7 @@ void Digester::on_own_outcome(const Told& entry) {
     channel.told.push_back({entry});
   }
   channel.told.back().told.last = entry.last;
-  if (fate == Fate::delivered) return;
+  if (fate == Fate::delivered || sent_at == 0) return;
   channel.told.back().last_sent_at = sent_at;
   channel.told.back().told_by = 0;
   just_failed_.emplace_back(&channel, channel.told.size() - 1);
@@ -268,6 +277,7 @@ void Digester::on(const Alive& entry) {
   now_ = entry.time;
   for (const auto& [channel, run] : just_failed_) channel->told[run].told_by = now_;
   just_failed_.clear();
+  extend(life_.lively, now_, in_long_call_);
   extend(life_.active, now_, std::exchange(in_long_call_, false));
   if (entry.reading != 0) extend(life_.reading, now_, false);
 }
@@ -301,12 +311,33 @@ void Digester::on(const Broke& entry) {
                    name(entry.role), entry.id, entry.wait_status, entry.time);
 }
 
+void Digester::on(const TakenInTime& entry) {
+  TakenInTime& closest =
+      closest_calls_.try_emplace({entry.sender, entry.position.incarnation}, entry).first->second;
+  if (entry.asked + closest.expires > closest.asked + entry.expires) closest = entry;
+}
+
+// The worker makes no other call before that time, so the span grows no shorter.
+void Digester::on(const BusyUntil& entry) {
+  extend(life_.lively, entry.time, false);
+  extend(life_.lively, entry.until, true);
+}
+
+void Digester::on(const Purging& entry) {
+  life_.purges.push_back({entry.time, entry.time + kLongestPurged});
+}
+
+void Digester::on(const Purged& entry) {
+  if (!life_.purges.empty()) life_.purges.back().to = entry.time;
+  own_purged_through_ = std::max(own_purged_through_, entry.own_through);
+}
+
 void Digester::on(const Offset& entry) { life_.offsets.push_back(entry); }
 
 Life Digester::finish() && {
   for (auto& [peer, channel] : outgoing_) {
     if (!summary_.sample.has(summary_.worker, peer)) continue;
-    if (!channel.awaited.empty()) note_wait(channel, channel.awaited.front());
+    if (!channel.awaited.empty()) note_wait(channel, channel.awaited.front().time);
     for (const Span& span : channel.held) life_.held.push_back({peer, span});
     life_.sent.push_back({peer, channel.sent});
     life_.told.insert(life_.told.end(), channel.told.begin(), channel.told.end());
@@ -315,6 +346,7 @@ Life Digester::finish() && {
     if (!summary_.sample.has(sender, summary_.worker)) continue;
     life_.read.insert(life_.read.end(), runs.begin(), runs.end());
   }
+  for (const auto& [source, taken] : closest_calls_) life_.taken_in_time.push_back(taken);
   std::ranges::stable_sort(life_.knows, {}, &Knows::subject);
   std::ranges::stable_sort(life_.claimed, {}, &Claimed::subject);
   std::ranges::stable_sort(life_.judged, {}, &Judged::subject);

@@ -20,7 +20,7 @@ class Digester {
  private:
   struct Outgoing {
     Word sent = 0;
-    std::deque<Micros> awaited;  // When each message that has no outcome yet was sent.
+    std::deque<Sent> awaited;  // The messages that have no outcome yet.
     std::vector<ToldRun> told;
     Micros refused_since = 0;  // 0 if the last send was accepted.
     std::vector<Span> held;
@@ -52,6 +52,10 @@ class Digester {
   void on(const Resident& entry);
   void on(const Broke& entry);
   void on(const Offset& entry);
+  void on(const TakenInTime& entry);
+  void on(const BusyUntil& entry);
+  void on(const Purging& entry);
+  void on(const Purged& entry);
   void on(const HoldCalled& entry) { life_.holds.push_back(entry); }
   void on(const KeeperNamed& entry) { life_.keepers.push_back(entry); }
   void on(const BestKept& entry) { life_.best_kept.push_back(entry); }
@@ -73,6 +77,8 @@ class Digester {
   std::unordered_map<Word, Stamp> known_;
   Word reported_failures_ = 0;  // By a `flush` that failed for them.
   std::vector<std::pair<Outgoing*, std::size_t>> just_failed_;  // Runs, since the last `Alive`.
+  std::map<std::pair<Word, Word>, TakenInTime> closest_calls_;
+  Word own_purged_through_ = 0;
   bool in_long_call_ = false;
   bool closing_ = false;
   Micros now_ = 0;  // The last `Alive`.

@@ -37,6 +37,8 @@
   X(failure_is_told_again)     \
   X(flush_tells_the_truth)     \
   X(close_tells_the_truth)     \
+  X(expired_is_not_received)   \
+  X(purged_is_not_received)    \
   X(memory_bound)              \
   X(no_crash)                  \
   X(silent_lists_the_silent)   \

@@ -68,10 +68,14 @@ class History {
 
 // Each adds to `findings` the rules that compare one life with others.
 void check_delivery(const History& history, Findings& findings);
+void check_expiry(const History& history, Findings& findings);
 void check_freshness(const History& history, Findings& findings);
 void check_isolation(const History& history, Findings& findings);
 void check_knowledge(const History& history, Findings& findings);
 void check_liveness(const History& history, Findings& findings);
 void check_state(const History& history, Findings& findings);
+
+// Whether a purge of the receiver's queue may explain the failure of the run's last message.
+bool may_be_purged(const History& history, const Life& sender, Word receiver, const ToldRun& run);
 
 }  // namespace hearsay::chaos

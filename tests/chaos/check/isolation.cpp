@@ -37,8 +37,11 @@ void check_sender(const History& history, const Life& life, Findings& findings) 
                     "{}->{}: held up from {} to {}, though both ends were running", sender, peer,
                     span.from, span.to);
   }
-  for (const auto& [told, sent_at, told_by] : life.told) {
-    if (sent_at == 0 || !history.sound(sent_at, sender, told.peer)) continue;
+  for (const ToldRun& run : life.told) {
+    const auto& [told, sent_at, told_by] = run;
+    if (sent_at == 0 || !history.sound(sent_at, sender, told.peer) ||
+        may_be_purged(history, life, told.peer, run))
+      continue;
     findings.expect(!both_were_reading(history, life, told.peer, {sent_at, sent_at + kLongestHold}),
                     Rule::healthy_channels_move,
                     "{}->{}: {}, sent at {}, is {}, though both ends were running", sender,

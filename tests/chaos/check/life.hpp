@@ -51,7 +51,7 @@ struct SentRun {
 
 struct ToldRun {
   Told told;
-  Micros last_sent_at;  // Of a failure of this incarnation; otherwise 0.
+  Micros last_sent_at;  // Of a failure of this incarnation that expiry does not explain, or 0.
   Micros told_by;       // When the last had failed at the latest; 0 if the record does not say.
 };
 
@@ -70,6 +70,9 @@ struct ReadRun {
   Word confirmed;
   Word send_count;  // Of the last.
 };
+
+// The most that a purged message may have waited, and that a purge may outlive the worker by.
+inline constexpr Micros kLongestPurged = 10 * kSecond;
 
 struct Span {
   Micros from;
@@ -95,6 +98,9 @@ struct Life {
   std::vector<Unheard> unheard;
   std::vector<Span> active;   // It kept calling the library.
   std::vector<Span> reading;  // It also kept taking its messages.
+  std::vector<Span> lively;   // It was active, or had said that it was busy.
+  std::vector<Span> purges;
+  std::vector<TakenInTime> taken_in_time;  // From each incarnation of a sender, the closest call.
   std::vector<Held> held;
   std::vector<Offset> offsets;
   std::vector<InHand> in_hand;

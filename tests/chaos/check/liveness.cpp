@@ -18,7 +18,7 @@ bool may_have_shown_life(std::span<const Life* const> lives, Micros from, Micros
     // Nothing says how long it waited in the call in which it was killed.
     const bool open_ended = last == Call::open || last == Call::close;
     return (open_ended && life->summary.opening_at <= to) ||
-           std::ranges::any_of(life->active, [&](const Span& span) {
+           std::ranges::any_of(life->lively, [&](const Span& span) {
              return span.from <= to && span.to + kAliveResolution >= from;
            });
   });
@@ -30,7 +30,7 @@ bool showed_life_throughout(std::span<const Life* const> lives, Micros from, Mic
     return !life->knows.empty() && life->knows.front().asked <= from &&
            life->knows.back().asked >= to &&
            std::ranges::any_of(
-               life->active, [&](const Span& span) { return span.from <= from && span.to >= to; });
+               life->lively, [&](const Span& span) { return span.from <= from && span.to >= to; });
   });
 }
 

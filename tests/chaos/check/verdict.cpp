@@ -34,6 +34,7 @@ Findings judge(std::span<const Life> lives, const Circumstances& circumstances) 
                     "machine {} never learnt its clock's offset", life.summary.machine);
   }
   check_delivery(history, findings);
+  check_expiry(history, findings);
   check_freshness(history, findings);
   check_isolation(history, findings);
   check_knowledge(history, findings);

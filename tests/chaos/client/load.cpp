@@ -16,6 +16,7 @@ constexpr Duration kChoreInterval = 25ms;
 constexpr Duration kTimeOverFailure = 100ms;
 constexpr unsigned kFlushOneIn = 20;
 constexpr Duration kFlushPatience = 40ms;
+constexpr Duration kExpiryPhase = 500ms;
 constexpr Duration kMeanQuietSpell = 750ms;
 // Sends that a pause made later than this are skipped, so that waking is not a flood.
 constexpr Duration kLongestCatchUp = 200ms;
@@ -60,6 +61,7 @@ class Load {
         options_.until > 0 ? static_cast<Micros>(options_.until * kSecond) : ~Micros{};
     while (requests.end_load == 0 && wall_now() < until) {
       if (requests.leave != 0) return leave();
+      if (auto staled = let_messages_go_stale(Clock::now()); !staled) return staled;
       if (auto stepped = step(true); !stepped) return stepped;
     }
     const Micros ended = std::min(until, wall_now());
@@ -167,6 +169,25 @@ class Load {
     return unless_expected(worker_.hold(message->sender, one_in(8) ? Stamp{} : message->stamp));
   }
 
+  // Sends expire in long phases, so that a channel's outcomes do not change at every message.
+  Result<> let_messages_go_stale(Deadline now) {
+    if (due(next_phase_, kExpiryPhase, now)) {
+      const bool expiring = std::bernoulli_distribution(options_.expiring_share)(random_);
+      worker_.set_lifetime(expiring ? std::optional(exponential(0.1)) : std::nullopt);
+    }
+    if (options_.busy_ms == 0 || now < next_busy_) return {};
+    const bool is_first = next_busy_ == Deadline();
+    if (!is_first) {
+      const auto own = worker_.send(worker_.worker().id(), RecordedWorker::kSmallestPayload);
+      if (auto sent = unless_expected(own); !sent) return sent;
+      if (auto computed = worker_.compute(1300ms + random_() % 1000 * 1ms); !computed)
+        return computed;
+      if (one_in(options_.purge_one_in)) worker_.purge();
+    }
+    next_busy_ = Clock::now() + exponential(options_.busy_ms / 1000.0);
+    return {};
+  }
+
   Result<> send_one() {
     if (one_in(options_.tick_one_in)) {
       const std::size_t ticks = 1 + random_() % std::max(1U, options_.most_ticks);
@@ -246,6 +267,8 @@ class Load {
   Deadline next_silent_;
   Deadline next_query_;
   Deadline next_version_;
+  Deadline next_phase_;
+  Deadline next_busy_;
   Deadline quiet_until_;
 };
 

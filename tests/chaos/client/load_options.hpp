@@ -17,6 +17,9 @@ namespace hearsay::chaos {
   X(unsigned, tick_one_in, 1000, "--tick-one-in", "One send in this many follows a tick")       \
   X(unsigned, most_ticks, 1, "--most-ticks", "Ticks come in bursts of up to this many")         \
   X(double, quiet_share, 0.05, "--quiet-share", "Of its time a worker neither sends nor reads") \
+  X(double, expiring_share, 0, "--expiring-share", "Of its time a worker's messages expire")    \
+  X(unsigned, busy_ms, 0, "--busy-ms", "Mean time between announced spells without a call")     \
+  X(unsigned, purge_one_in, 0, "--purge-one-in", "One such spell in this many ends in a purge") \
   X(unsigned, nap_ms, 0, "--nap-ms", "Sleep this long when idle, and never wait in receive")    \
   X(unsigned, columns, 32, "--columns", "About how many workers everyone asks about")           \
   X(unsigned, observers, 0, "--observers", "One worker in this many also has an observer")      \

@@ -4,9 +4,15 @@
 
 #include <algorithm>
 #include <future>
+#include <thread>
+
+#include "spawn/process.hpp"
 
 namespace hearsay::chaos {
 namespace {
+
+// A probe about this subject has the message's time of expiry as its event.
+constexpr WorkerId kExpirySubject = 0xffff;
 
 Position position_of(const MessageId& id) { return {id.incarnation, id.number}; }
 
@@ -35,15 +41,16 @@ Result<std::unique_ptr<RecordedWorker>> RecordedWorker::open(const WorkerOptions
     return tl::unexpected(worker.error());
   }
   return std::unique_ptr<RecordedWorker>(
-      new RecordedWorker(std::move(journal), std::move(*worker), options.confirm));
+      new RecordedWorker(std::move(journal), std::move(*worker), options));
 }
 
 RecordedWorker::RecordedWorker(std::unique_ptr<Journal> journal, std::unique_ptr<Worker> worker,
-                               Confirm confirm)
+                               const WorkerOptions& options)
     : journal_(std::move(journal)),
       worker_(std::move(worker)),
-      confirm_(confirm),
+      confirm_(options.confirm),
       random_(worker_->incarnation() ^ worker_->id()),
+      options_(options),
       last_learnt_{worker_->id()} {
   const Status status = worker_->status();
   every_call_is_an_event_ =
@@ -93,18 +100,25 @@ void RecordedWorker::choose_probes(std::size_t count) {
 Result<MessageId> RecordedWorker::send(WorkerId peer, std::size_t bytes,
                                        std::optional<Deadline> deadline) {
   const MessageId expected{worker_->id(), peer, worker_->incarnation(), sent_to_[peer] + 1};
+  SendOptions options;
   choose_probes(probes_that_fit(bytes));
+  if (lifetime_) {
+    // The wall clock is read second, so that the recorded time is not the earlier.
+    options.expires = Clock::now() + *lifetime_;
+    probes_.back() = {kExpirySubject,
+                      {0, wall_now() + 1 + *lifetime_ / std::chrono::microseconds(1)}};
+  }
   make_payload(payload_, bytes, expected, send_count_ + 1, probes_, random_);
 
   const Micros started = wall_now();
   note(Calling{Call::send, peer});
-  auto id = deadline ? worker_->send(peer, payload_.bytes(), *deadline)
-                     : worker_->try_send(peer, payload_.bytes());
+  auto id = deadline ? worker_->send(peer, payload_.bytes(), *deadline, options)
+                     : worker_->try_send(peer, payload_.bytes(), options);
   note_if_timed_out(id, deadline);
   if (!id && id.error().code == Errc::no_room) note(Refused{peer, bytes});
   if (id) {
     note_own_event(every_call_is_an_event_);
-    note(Sent{started, peer, id->number});
+    note(Sent{started, peer, id->number, lifetime_ ? 1U : 0U});
     ++sent_to_[peer];
     ++send_count_;
   }
@@ -121,13 +135,14 @@ Result<Message> RecordedWorker::receive(std::optional<Deadline> deadline) {
     unconfirmed_.clear();
   }
   note(Calling{Call::receive});
+  const Micros asked = wall_now();
   auto message = deadline ? worker_->receive(*deadline) : worker_->try_receive();
   note_if_timed_out(message, deadline);
-  if (message) note_message(*message);
+  if (message) note_message(*message, asked);
   return returned(std::move(message));
 }
 
-void RecordedWorker::note_message(const Message& message) {
+void RecordedWorker::note_message(const Message& message, Micros asked) {
   probes_.assign({{message.sender, message.stamp}});
   const bool intact = read_payload(message.payload, message.id, message.send_count, probes_) &&
                       message.sender == message.id.sender && message.id.receiver == worker_->id() &&
@@ -138,6 +153,10 @@ void RecordedWorker::note_message(const Message& message) {
   if (confirm_ == Confirm::individual) each_unconfirmed_.push_back(message.id);
   note_own_event(every_call_is_an_event_);
 
+  if (probes_.back().subject == kExpirySubject) {
+    note(TakenInTime{message.sender, position_of(message.id), probes_.back().stamp.event, asked});
+    probes_.pop_back();
+  }
   std::optional<Carried> worst;
   for (const Probe& probe : probes_) {
     const std::optional<Stamp> known = knows_of_member(probe.subject);
@@ -190,6 +209,28 @@ Result<> RecordedWorker::confirm_all_but_one() {
   each_unconfirmed_.push_back(held);
   held_back_ = 1;
   return result;
+}
+
+Result<> RecordedWorker::compute(Duration span) {
+  const Micros began = wall_now();
+  if (auto said = worker_->busy_for(span); !said) return said;
+  note(BusyUntil{began, began + span / std::chrono::microseconds(1)});
+  std::this_thread::sleep_for(span);
+  return {};
+}
+
+void RecordedWorker::purge() {
+  // With an empty send buffer, all that it has sent itself is in its queue or has failed.
+  const Word queued = worker_->stats().send_buffer_bytes == 0 ? sent_to_[worker_->id()] : 0;
+  note(Purging{wall_now()});
+  Process program(std::vector<std::string>{sibling_program("hearsay"), "purge", "--fleet",
+                                           options_.fleet, options_.name, "--timeout", "1s"});
+  while (!program.poll()) {
+    std::ignore = worker_->stats();
+    note(Alive{wall_now()});
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  note(Purged{wall_now(), program.exit_code() == 0 ? queued : 0});
 }
 
 Result<Stamp> RecordedWorker::tick(std::size_t count) {

@@ -26,6 +26,12 @@ class RecordedWorker {
   Result<> confirm_all();
   // With `Confirm::individual`: the same in any order, but for one that came since the last time.
   Result<> confirm_all_but_one();
+  // Later sends expire after this long. With `std::nullopt` they never do.
+  void set_lifetime(std::optional<Duration> lifetime) { lifetime_ = lifetime; }
+  // Says that it is busy, and makes no call for that long.
+  Result<> compute(Duration span);
+  // Has the `hearsay` program purge this worker's queue.
+  void purge();
   Result<Stamp> tick(std::size_t count = 1);
   std::vector<Outcome> outcomes();
   Result<> flush(Deadline deadline);
@@ -58,11 +64,12 @@ class RecordedWorker {
   [[nodiscard]] Worker& worker() { return *worker_; }
 
  private:
-  RecordedWorker(std::unique_ptr<Journal> journal, std::unique_ptr<Worker> worker, Confirm confirm);
+  RecordedWorker(std::unique_ptr<Journal> journal, std::unique_ptr<Worker> worker,
+                 const WorkerOptions& options);
 
   WorkerId any_member();
   void choose_probes(std::size_t count);
-  void note_message(const Message& message);
+  void note_message(const Message& message, Micros asked);
   std::optional<Stamp> knows_of_member(WorkerId subject);
   void note_confirmations();
   void note_own_event(bool must_be_new);
@@ -92,6 +99,8 @@ class RecordedWorker {
   std::vector<MessageId> each_unconfirmed_;  // With `Confirm::individual`.
   std::size_t held_back_ = 0;                // The first so many of those.
   Stamp own_;
+  std::optional<Duration> lifetime_;
+  WorkerOptions options_;
   Probe last_learnt_;  // From a query. The next message must carry it.
   std::vector<Probe> probes_;
   Buffer payload_;

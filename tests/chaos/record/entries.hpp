@@ -62,6 +62,7 @@ struct Sent {
   Micros time;
   Word peer;
   Word number;
+  Word expiring = 0;
 };
 struct Received {
   Word sender;
@@ -241,11 +242,32 @@ struct Offset {
   std::int64_t most;
 };
 
+// A message that expires was received, by a call that began at `asked`.
+struct TakenInTime {
+  Word sender;
+  Position position;
+  Micros expires;  // On the sender's clock.
+  Micros asked;
+};
+// `busy_for` has succeeded.
+struct BusyUntil {
+  Micros time;
+  Micros until;
+};
+// The worker runs `hearsay purge` on its own queue.
+struct Purging {
+  Micros time;
+};
+struct Purged {
+  Micros time;
+  Word own_through;  // It succeeded, and its messages to itself up to this one were queued. Or 0.
+};
+
 // New kinds go last, so that the journals of an earlier release can still be read.
-using Entry =
-    std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming, Told,
-                 Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive, LoadEnded, Closed,
-                 Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, HoldCalled,
-                 KeeperNamed, BestKept, Publishing, Published, Copied, Fetched>;
+using Entry = std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming,
+                           Told, Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive,
+                           LoadEnded, Closed, Resident, Broke, Offset, Unheard, Dated, TimedOut,
+                           Refused, HoldCalled, KeeperNamed, BestKept, Publishing, Published,
+                           Copied, Fetched, TakenInTime, BusyUntil, Purging, Purged>;
 
 }  // namespace hearsay::chaos
