@@ -117,6 +117,10 @@ void add_load_options(CLI::App& app, Arguments& args) {
                "Ask only in every second window, fail no workers, and compare the waits");
   number("--query-rate", plan.query_rate, 1, 1e7, "The coordinator's questions a second");
   number("--silence-ms", plan.silence_ms, 400, 1500, "The dashboard's threshold for silence");
+  number("--publish", plan.publish, 0, 8 << 20,
+         "Bytes of state that each worker publishes a second, while an observer fetches");
+  app.add_flag("--alternate-publish", plan.alternate_publish,
+               "Do that only in every second window, and compare the waits");
 
   add_shape_options(app, plan);
 

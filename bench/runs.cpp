@@ -53,8 +53,10 @@ Address leader_address(const Fleet& fleet, const FleetPart& part) {
 std::unique_ptr<System> make_peer(const Plan& plan, const std::vector<Address>& hosts,
                                   const RunOptions& options) {
   if (!options.peer) return nullptr;
-  if (plan.queries || !plan.outages.empty() || plan.test == Workload::backlog || plan.threads > 1) {
-    throw BadUsage("--queries, --outage, --threads and --test backlog are for Hearsay alone");
+  if (plan.queries || plan.publish != 0 || !plan.outages.empty() ||
+      plan.test == Workload::backlog || plan.threads > 1) {
+    throw BadUsage(
+        "--queries, --publish, --outage, --threads and --test backlog are for Hearsay alone");
   }
   return options.peer(plan, hosts);
 }

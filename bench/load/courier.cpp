@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "bench/load/footprint.hpp"
+#include "bench/load/published.hpp"
 
 namespace hearsay::bench {
 namespace {
@@ -171,9 +172,21 @@ void Courier::chores() {
   for (const Outcome& outcome : endpoint_.outcomes()) settle(outcome);
   diary_.record_row();
   if (++chores_done_ % kChoresInSecond == 0) publish();
+  if (chores_done_ % kChoresInSecond == kChoresInSecond / 2) publish_state();
   slot_.sent = sent_;
   slot_.received = received_;
   slot_.settled = done_sending_ && (!stage_.tracks || settled_ == sent_);
+}
+
+void Courier::publish_state() {
+  const Plan& plan = stage_.plan;
+  if (plan.publish == 0 || done_sending_) return;
+  const auto window = plan.window_of(static_cast<std::uint32_t>(std::max<RunTime>(now_, 0s) / 1s));
+  if (window && !plan.asks_in(*window)) return;
+  state_.resize(plan.publish);
+  fill_state(state_, self_, static_cast<std::uint64_t>(now_.count()));
+  endpoint_.publish(state_);
+  knowledge_.count_event();
 }
 
 // Flushing also takes the board's records out of the resident size.

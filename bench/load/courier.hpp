@@ -68,6 +68,7 @@ class Courier {
   void settle(const Outcome& outcome);
   void chores();
   void publish();
+  void publish_state();
 
   Stage& stage_;
   Endpoint& endpoint_;
@@ -80,6 +81,7 @@ class Courier {
   std::vector<Channel> channels_;
   std::array<std::uint32_t, kMostThreads + 1> last_of_thread_{};  // Of the one sender that has any.
   std::vector<std::byte> buffer_;
+  std::vector<std::byte> state_;
   RunTime now_;
   RunTime next_chores_;
   std::uint64_t chores_done_;

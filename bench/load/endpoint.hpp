@@ -27,6 +27,7 @@ class Endpoint {
   virtual Stamp knows(WorkerId /*q*/) { return {}; }
   virtual Claim knows(WorkerId /*p*/, WorkerId /*q*/) { return {}; }
   virtual void tick() {}
+  virtual void publish(Bytes /*state*/) {}
   virtual std::vector<Outcome> outcomes() { return {}; }
   virtual std::uint64_t unread() { return 0; }
   virtual void close() {}

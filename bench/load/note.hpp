@@ -25,6 +25,10 @@ struct Note {
     streamed,         // Messages that reached the stream's sink during the windows.
     backlog_full,     // Unread messages, as the draining began.
     backlog_drained,  // Messages read since.
+    fetch_time,       // Nanoseconds, of the state of `subject`.
+    fetch_failed,
+    snapshot_time,    // Nanoseconds.
+    snapshot_states,  // How many workers' states it had.
   };
 
   Kind kind = Kind::stamp_sent;

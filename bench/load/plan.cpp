@@ -109,6 +109,10 @@ void validate(const Plan& plan) {
   validate_outages(plan);
   validate_shapes(plan);
   validate_stream(plan);
+  require(plan.publish == 0 || (plan.publish >= 8 && plan.open_loop() && plan.warmup >= 2),
+          "--publish needs at least 8 bytes, a --warmup of 2, and --test load or backlog");
+  require(!plan.alternate_publish || (plan.publish != 0 && plan.windows >= 2 && !plan.queries),
+          "--alternate-publish needs --publish and at least 2 --windows, and no --queries");
   if (plan.alternate_queries) {
     require(plan.queries && plan.windows >= 2,
             "--alternate-queries needs --queries and at least 2 --windows");

@@ -96,6 +96,9 @@ struct Plan {
   std::uint32_t query_rate = 10'000;
   std::uint32_t silence_ms = 1000;
 
+  std::uint32_t publish = 0;       // Bytes of state that each worker publishes once a second.
+  bool alternate_publish = false;  // Only in the warm-up and every second window.
+
   [[nodiscard]] std::size_t workers() const { return machine_of.size(); }
   [[nodiscard]] bool open_loop() const {
     return test == Workload::load || test == Workload::backlog;
@@ -108,7 +111,7 @@ struct Plan {
     return std::ranges::count(failing, machine) > 0;
   }
   [[nodiscard]] bool asks_in(std::uint32_t window) const {
-    return !alternate_queries || window % 2 == 1;
+    return !(alternate_queries || alternate_publish) || window % 2 == 1;
   }
   // Nothing during the warm-up.
   [[nodiscard]] std::optional<std::uint32_t> window_of(std::uint32_t second) const {

@@ -87,6 +87,8 @@ void visit_plain_fields(SomePlan& plan, Visit visit) {
   visit("outages", plan.outages);
   visit("queries", plan.queries);
   visit("alternate_queries", plan.alternate_queries);
+  visit("publish", plan.publish);
+  visit("alternate_publish", plan.alternate_publish);
   visit("query_rate", plan.query_rate);
   visit("silence_ms", plan.silence_ms);
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/results/fetching.hpp"
 #include "bench/results/outages.hpp"
 #include "bench/results/score.hpp"
 #include "bench/results/stretch.hpp"
@@ -236,6 +237,8 @@ Summary summarise(const Report& report, bool per_host) {
   const Score score = plan.queries ? score_answers(report) : Score{};
   if (plan.queries) add_score(out, score, plan);
   if (plan.alternate_queries) out["query_effect"] = query_effect(report);
+  if (plan.publish != 0) add_fetching(out, report);
+  if (plan.alternate_publish) out["publish_effect"] = query_effect(report);
   add_hosts(out, report);
   add_violations(out, report, score.overstated);
 

@@ -4,6 +4,8 @@
 #include <set>
 #include <thread>
 
+#include "bench/load/failure.hpp"
+#include "bench/load/published.hpp"
 #include "bench/load/random.hpp"
 
 namespace hearsay::bench {
@@ -149,6 +151,44 @@ class Coordinator {
 void play_coordinator(Stage& stage, Queries& queries) {
   Coordinator coordinator(stage, queries);
   take_turns(stage, [&](std::uint64_t count) { coordinator.turn(count); });
+}
+
+void play_collector(Stage& stage, Queries& queries) {
+  constexpr Duration kPatience = 10s;
+  constexpr Duration kSnapshotGap = 4s;
+  Board& board = stage.board;
+  Random random(stage.plan.seed, kAskerStream + 2);
+  const auto is_whole = [&](const State& state) {
+    if (state.stamp.known() && !is_state_of(state.bytes, state.worker, stage.plan.publish))
+      board.violation(Violation::payload, "a fetched state is not what was published");
+    return state.stamp.known();
+  };
+  const auto note_time = [&](Note::Kind kind, WorkerId subject, RunTime began) {
+    board.write({.kind = kind,
+                 .subject = subject,
+                 .time = began,
+                 .value = static_cast<std::uint64_t>((board.now() - began).count())});
+  };
+  RunTime next_snapshot = std::chrono::seconds(stage.plan.warmup) + 1s;
+  take_turns(stage, [&](std::uint64_t) {
+    const RunTime began = board.now();
+    if (began < next_snapshot) {
+      const bool of_backlog = stage.plan.test == Workload::backlog;
+      const auto subject = of_backlog ? stage.roster.sink
+                                      : static_cast<WorkerId>(random.below(stage.plan.workers()));
+      const Result<State> state = queries.fetch(subject, Clock::now() + kPatience);
+      return note_time(
+          state && is_whole(*state) ? Note::Kind::fetch_time : Note::Kind::fetch_failed, subject,
+          began);
+    }
+    next_snapshot = began + kSnapshotGap;
+    const auto snapshot = must(queries.snapshot(Clock::now() + kPatience));
+    std::uint64_t states = 0;
+    while (const auto state = snapshot->next().value_or(std::nullopt))
+      states += is_whole(*state) ? 1 : 0;
+    note_time(Note::Kind::snapshot_time, 0, began);
+    board.write({.kind = Note::Kind::snapshot_states, .time = began, .value = states});
+  });
 }
 
 void play_dashboard(Stage& stage, Queries& queries) {

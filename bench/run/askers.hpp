@@ -14,4 +14,7 @@ void play_coordinator(Stage& stage, Queries& queries);
 // Keeps asking `silent`.
 void play_dashboard(Stage& stage, Queries& queries);
 
+// Fetches one worker's published state after another, and takes a snapshot every few seconds.
+void play_collector(Stage& stage, Queries& queries);
+
 }  // namespace hearsay::bench

@@ -38,6 +38,8 @@ double measure_generator(Plan plan, std::span<const MachineId> machines, std::ui
   plan.seconds = seconds;
   plan.windows = 1;
   plan.queries = false;
+  plan.publish = 0;
+  plan.alternate_publish = false;
   plan.outages.clear();
   plan.chains.clear();
   NoSystem system;

@@ -31,6 +31,7 @@ class HearsayEndpoint : public Endpoint {
   Stamp knows(WorkerId q) override { return worker_->knows(q); }
   Claim knows(WorkerId p, WorkerId q) override { return worker_->knows(p, q); }
   void tick() override { must(worker_->tick()); }
+  void publish(Bytes state) override { must(worker_->publish(state)); }
   std::vector<Outcome> outcomes() override { return worker_->outcomes(); }
   std::uint64_t unread() override { return worker_->stats().unread; }
   // What a failed close has to say is in the outcomes.
@@ -75,6 +76,10 @@ void HearsaySystem::fit(Plan& plan) const {
     throw BadUsage(fmt::format("a payload of {} bytes is over the fleet's max_message_bytes, {}",
                                plan.payload.value_or(kLargePayload),
                                fleet_.settings.max_message_bytes));
+  }
+  if (plan.publish > fleet_.settings.max_state_bytes) {
+    throw BadUsage(fmt::format("--publish is over the fleet's max_state_bytes, {}",
+                               fleet_.settings.max_state_bytes));
   }
   validate(plan);
 }

@@ -66,6 +66,10 @@ class Host {
     system_.start(children_, record_.machines);
     for (const auto& [worker, pid] : workers_) spawn_worker(worker);
     const MachineId asking = stage_.roster.asking_machine;
+    if (plan_.publish != 0 && hosts(asking)) {
+      children_.spawn(Role::asker, "collector",
+                      [&] { play_collector(stage_, *system_.observe(asking)); });
+    }
     if (plan_.queries && hosts(asking)) {
       children_.spawn(Role::asker, "coordinator",
                       [&] { play_coordinator(stage_, *system_.observe(asking)); });
