@@ -31,7 +31,11 @@ TEST_F(Processes, KillsAtRandomInstantsHurtNobodyElseAndLeakNothing) {
   expect_calm({kVictim});
   const auto observer = observe(0);
   Host& host = fleet().host(0);
-  const std::uint64_t space_before = allocated_bytes(host.run_folder());
+  const auto state_bytes = [&] { return std::filesystem::file_size(host.run_folder() / "state"); };
+  const auto other_bytes = [&] { return allocated_bytes(host.run_folder()) - state_bytes(); };
+  const std::uint64_t space_before = other_bytes();
+  // It grows to hold seven workers' versions, four of the victim's, and one being written.
+  const std::uint64_t most_state_bytes = state_bytes() + std::uint64_t{12} * 17 * 4096;
   const std::uint64_t descriptors_before = host.agent().usage().descriptors;
 
   std::mt19937 random(1);
@@ -41,12 +45,13 @@ TEST_F(Processes, KillsAtRandomInstantsHurtNobodyElseAndLeakNothing) {
   }
   EXPECT_TRUE(until(
       [&] {
-        return allocated_bytes(host.run_folder()) <= space_before &&
+        return other_bytes() <= space_before && state_bytes() <= most_state_bytes &&
                allocated_bytes(host.state_folder()) <= kMiB &&
                host.agent().usage().descriptors <= descriptors_before;
       },
       20s))
-      << allocated_bytes(host.run_folder()) << " bytes, from " << space_before;
+      << other_bytes() << " bytes, from " << space_before << ", and " << state_bytes()
+      << " of state";
 }
 
 // iceoryx 653

@@ -48,6 +48,8 @@ Result<> RecordedWorker::publish(std::size_t bytes) {
     if (!awaited_version_.known()) awaited_version_ = *version;
   }
   note(Returned{version ? 0 : static_cast<Word>(version.error().code)});
+  // The smallest memory bounds have no room for published state.
+  if (!version && version.error().code == Errc::bad_config) return {};
   return version.map([](Stamp) {});
 }
 
