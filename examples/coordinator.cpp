@@ -2,8 +2,8 @@
 //
 //   example_coordinator fleet.toml w0
 //
-// Knowing a stamp never means holding a payload, so it asks the dead worker's last reader, not the
-// best holder. If that one does not answer or has nothing, it asks the runner-up.
+// It fetches what the worker published. If that is nothing, it asks the worker's first keeper, and
+// the runner-up if that one does not answer.
 #include <poll.h>
 
 #include <hearsay/worker.hpp>
@@ -20,13 +20,13 @@ using hearsay::Clock;
 using hearsay::Incarnation;
 using hearsay::WorkerId;
 
-// A crash is flagged at once, but the readers of the last messages take up to this long to say so.
-constexpr auto kReadersKnownAfter = 1s;
+// A crash is flagged at once, but the last states take up to this long to be held and claimed.
+constexpr auto kKeepersKnownAfter = 500ms;
 constexpr auto kAnswerTimeout = 500ms;
 constexpr auto kGiveUpAfter = 10s;
 
 struct Recovery {
-  Clock::time_point next_attempt = Clock::now() + kReadersKnownAfter;
+  Clock::time_point next_attempt = Clock::now() + kKeepersKnownAfter;
   Clock::time_point give_up = Clock::now() + kGiveUpAfter;
   std::vector<WorkerId> asked;
 };
@@ -58,12 +58,12 @@ class Coordinator {
     seen.gone = gone;
   }
 
-  void take_answer(WorkerId reader, const example::Note& note) {
+  void take_answer(WorkerId keeper, const example::Note& note) {
     const auto found = recoveries_.find({note.subject, note.incarnation});
     if (found == recoveries_.end()) return;
     if (note.kind == "have") {
       std::cout << "recovered " << name_of(note.subject) << " at state " << note.state << " from "
-                << name_of(reader) << std::endl;
+                << name_of(keeper) << std::endl;
       recoveries_.erase(found);
     } else if (note.kind == "none") {
       found->second.next_attempt = Clock::now();
@@ -80,7 +80,12 @@ class Coordinator {
         entry = recoveries_.erase(entry);
         continue;
       }
-      if (Clock::now() >= recovery.next_attempt) ask_next_reader(life, recovery);
+      const bool is_due = Clock::now() >= recovery.next_attempt;
+      if (is_due && fetch(life)) {
+        entry = recoveries_.erase(entry);
+        continue;
+      }
+      if (is_due) ask_next_keeper(life, recovery);
       ++entry;
     }
   }
@@ -91,18 +96,29 @@ class Coordinator {
     bool gone = false;
   };
 
-  void ask_next_reader(const Life& life, Recovery& recovery) {
+  // Naming the incarnation keeps a successor's first state from passing for the dead one's last.
+  bool fetch(const Life& life) {
     const auto [subject, incarnation] = life;
-    const bool restarted = worker_.presence(subject).incarnation != incarnation;
-    const hearsay::Freshest freshest =
-        worker_.freshest(subject, {.exclude = recovery.asked, .previous_incarnation = restarted});
-    if (freshest.readers.empty()) return;
+    const auto state =
+        worker_.fetch(subject, Clock::now() + kAnswerTimeout, {.incarnation = incarnation});
+    if (!state) return false;
+    std::cout << "recovered " << name_of(subject) << " at state " << hearsay::as_text(state->bytes)
+              << " from its agents"
+              << (state->newer.known() ? ", but a newer one is out of reach" : "") << std::endl;
+    return true;
+  }
 
-    const WorkerId reader = freshest.readers[0].worker;
+  void ask_next_keeper(const Life& life, Recovery& recovery) {
+    const auto [subject, incarnation] = life;
+    const hearsay::Ranking keepers =
+        worker_.freshest(subject, {.exclude = recovery.asked, .incarnation = incarnation}).keepers;
+    if (keepers.empty()) return;
+
+    const WorkerId keeper = keepers[0].worker;
     const std::string question = example::encode({"ask", subject, incarnation});
-    recovery.asked.push_back(reader);
-    if (!worker_.try_send(reader, hearsay::as_bytes(question))) return;
-    std::cout << "asking " << name_of(reader) << " about " << name_of(subject) << std::endl;
+    recovery.asked.push_back(keeper);
+    if (!worker_.try_send(keeper, hearsay::as_bytes(question))) return;
+    std::cout << "asking " << name_of(keeper) << " about " << name_of(subject) << std::endl;
     recovery.next_attempt = Clock::now() + kAnswerTimeout;
   }
 

@@ -9,7 +9,7 @@ namespace example {
 
 struct Note {
   // "state": this is my own state now.
-  // "ask":   what is the last state that you read from this incarnation of the subject?
+  // "ask":   what state do you keep of this incarnation of the subject?
   // "have", "none": the answers.
   std::string kind;
   hearsay::WorkerId subject = 0;

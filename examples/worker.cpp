@@ -2,8 +2,12 @@
 //
 //   example_worker fleet.toml w1 w2 w3
 //
-// runs as w1. It finishes a job every 50 ms, and sends its new state to w2 and w3 in turn. It keeps
-// the last state that it read from each peer, and hands that to a coordinator on request.
+// runs as w1. It finishes a job every 50 ms, and sends its new state to w2 and w3 in turn. It holds
+// the last state of each peer, and hands that to a coordinator on request.
+//
+//   example_worker fleet.toml w1 --publish
+//
+// leaves the keeping to the agents instead.
 #include <sys/epoll.h>
 #include <sys/signalfd.h>
 #include <sys/timerfd.h>
@@ -24,10 +28,11 @@ using example::Note;
 
 class Replica {
  public:
-  Replica(hearsay::Worker& worker, std::vector<hearsay::WorkerId> peers)
-      : worker_(worker), peers_(std::move(peers)) {}
+  Replica(hearsay::Worker& worker, std::vector<hearsay::WorkerId> peers, bool publishes)
+      : worker_(worker), peers_(std::move(peers)), publishes_(publishes) {}
 
   void finish_job() {
+    if (publishes_) return publish(std::to_string(++jobs_));
     if (peers_.empty()) return;
     const hearsay::WorkerId peer = peers_[jobs_ % peers_.size()];
     ++jobs_;
@@ -54,18 +59,32 @@ class Replica {
   }
 
  private:
+  struct Kept {
+    hearsay::Stamp stamp;
+    std::uint64_t state = 0;
+    hearsay::Deadline wanted_until;  // Unless a coordinator has taken it by then.
+  };
+
+  void publish(const std::string& state) {
+    const auto version = worker_.publish(hearsay::as_bytes(state));
+    if (version) std::cout << "published state " << state << std::endl;
+    if (!version) std::cerr << "refused: " << version.error().message() << '\n';
+  }
+
   void handle(const hearsay::Message& message, const Note& note) {
     if (note.kind == "state") {
-      // A supervisor may restart a peer before anyone asks about its old life, so keep both.
-      auto& lives = states_[message.sender];
-      lives[message.stamp.incarnation] = note.state;
-      if (lives.size() > 2) lives.erase(lives.begin());
+      Kept& kept = kept_[message.sender];
+      // A supervisor may restart a peer before anyone asks about its old life.
+      const bool is_new_life = message.stamp.incarnation != kept.stamp.incarnation;
+      if (is_new_life && hearsay::Clock::now() < kept.wanted_until) return;
+      kept = {message.stamp, note.state, hearsay::Clock::now() + 10s};
+      const auto held = worker_.hold(message.sender, message.stamp);
+      if (!held) std::cerr << "refused: " << held.error().message() << '\n';
     } else if (note.kind == "ask") {
-      const auto& lives = states_[note.subject];
-      const auto found = lives.find(note.incarnation);
-      send(message.sender, found == lives.end()
-                               ? Note{"none", note.subject, note.incarnation}
-                               : Note{"have", note.subject, note.incarnation, found->second});
+      Kept& kept = kept_[note.subject];
+      const bool has_it = kept.stamp.incarnation == note.incarnation;
+      if (has_it) kept.wanted_until = {};
+      send(message.sender, {has_it ? "have" : "none", note.subject, note.incarnation, kept.state});
     }
   }
 
@@ -78,8 +97,9 @@ class Replica {
 
   hearsay::Worker& worker_;
   std::vector<hearsay::WorkerId> peers_;
+  bool publishes_;
   std::uint64_t jobs_ = 0;
-  std::map<hearsay::WorkerId, std::map<hearsay::Incarnation, std::uint64_t>> states_;
+  std::map<hearsay::WorkerId, Kept> kept_;
 };
 
 int checked(int result) {
@@ -131,21 +151,22 @@ int report(const hearsay::Error& error) {
 
 int main(int argc, char** argv) {
   if (argc < 3) {
-    std::cerr << "usage: " << argv[0] << " FLEET_FILE NAME [PEER...]\n";
+    std::cerr << "usage: " << argv[0] << " FLEET_FILE NAME [PEER... | --publish]\n";
     return 2;
   }
   const auto opened = hearsay::Worker::open({.fleet = argv[1], .name = argv[2]});
   if (!opened) return report(opened.error());
   hearsay::Worker& worker = **opened;
 
+  const bool publishes = argc == 4 && argv[3] == std::string_view("--publish");
   std::vector<hearsay::WorkerId> peers;
-  for (int index = 3; index < argc; ++index) {
+  for (int index = 3; index < argc && !publishes; ++index) {
     const auto peer = worker.find(argv[index]);
     if (!peer) return report(peer.error());
     peers.push_back(*peer);
   }
 
-  Replica replica(worker, peers);
+  Replica replica(worker, peers, publishes);
   const auto ended =
       run_loop(worker, replica).and_then([&] { return worker.close(hearsay::Clock::now() + 2s); });
   return ended ? 0 : report(ended.error());

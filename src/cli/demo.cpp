@@ -32,8 +32,14 @@ Result<MessageId> forward(Worker& worker, Bytes route) {
 
 Exit run_stage(const StageOptions& options) {
   const auto worker = must(Worker::open({.fleet = options.fleet, .name = options.name}));
+  std::uint64_t handled = 0;
   return stream({}, [&](Deadline deadline) {
     const auto message = unless_timed_out(worker->receive(deadline));
+    if (message) {
+      const std::string state =
+          fmt::format("{} has handled {}", options.name, counted(++handled, "message"));
+      must(worker->publish(as_bytes(state)));
+    }
     // With --keep the user may stop any stage, so a refusal or a failure is no reason to exit.
     if (message && !message->payload.empty()) std::ignore = forward(*worker, message->payload);
     std::ignore = worker->outcomes();
@@ -103,7 +109,7 @@ class Demo {
   }
 
   void show_restart() {
-    const Incarnation old = observer_->presence(kEnrich).incarnation;
+    const Incarnation old = killed_ = observer_->presence(kEnrich).incarnation;
     fmt::print("4. enrich starts again, as a new incarnation, and tells audit.\n");
     start_stage(kEnrich);
     wait_for("the restart", [&] { return observer_->presence(kEnrich).incarnation > old; });
@@ -116,9 +122,19 @@ class Demo {
     fmt::print("   The new incarnation is higher, so old news can never pass for new.\n\n");
   }
 
+  void show_fetch() {
+    fmt::print("5. Each worker publishes its state, and agents keep it on three machines.\n");
+    const State state =
+        must(observer_->fetch(kEnrich, Clock::now() + 30s, {.incarnation = killed_}));
+    fmt::print(
+        "   This is what the enrich that was killed left behind, as of its event {}:\n\n"
+        "   $ hearsay fetch enrich --incarnation {}\n   {}\n\n",
+        state.stamp.event, killed_, as_text(state.bytes));
+  }
+
   void keep_running() {
     fmt::print("The fleet runs until Ctrl-C. In another terminal, try:\n");
-    for (const char* command : {"dashboard", "status", "watch", "freshest"}) {
+    for (const char* command : {"dashboard", "status", "watch", "freshest", "snapshot"}) {
       fmt::print("  {} {} -f {}\n", program_invocation_name, command, names_.file().string());
     }
     fmt::print("  kill -STOP {0}    # stalls store; undo with kill -CONT {0}\n",
@@ -180,6 +196,7 @@ class Demo {
   std::unique_ptr<Observer> observer_;
   std::unique_ptr<Worker> source_;
   std::array<std::optional<Process>, kStageCount> stages_;
+  Incarnation killed_ = 0;
 };
 
 struct Options {
@@ -193,6 +210,7 @@ Exit run(const Options& options) {
   demo.show_spreading();
   demo.show_crash();
   demo.show_restart();
+  demo.show_fetch();
   if (options.keep) {
     demo.keep_running();
   } else {
@@ -208,7 +226,7 @@ Exit run(const Options& options) {
 
 void add_demo(CLI::App& app) {
   auto demo =
-      add_command(app, "demo", "Watch knowledge spread and a worker die, on this host", run);
+      add_command(app, "demo", "Watch knowledge spread, a worker die and its state survive", run);
   demo.app.add_flag("--keep", demo.options.keep, "Keep the fleet running afterwards, until Ctrl-C");
 
   auto stage = add_command(app, "demo-stage", "One worker of the demo", run_stage);

@@ -66,6 +66,10 @@ void describe_hearers(const Names& names, const Freshest& answer, std::string_vi
                                 who(names, answer.readers[0]), subject,
                                 answer.readers[0].send_count));
   }
+  if (!answer.keepers.empty()) {
+    lines.push_back(fmt::format("{} keeps its state as of {}.", who(names, answer.keepers[0]),
+                                describe(answer.keepers[0].stamp)));
+  }
   if (!answer.holders.empty()) {
     lines.push_back(fmt::format("{} holds the newest knowledge of {}: {}.",
                                 who(names, answer.holders[0]), subject,

@@ -46,6 +46,7 @@ Json freshest_json(const Names& names, const Freshest& answer) {
       {{"holders", array_of(answer.holders, holder_json)},
        {"readers", array_of(answer.readers, holder_json)},
        {"keepers", array_of(answer.keepers, holder_json)},
+       {"keepers", array_of(answer.keepers, holder_json)},
        {"lost_reader",
         answer.lost_reader.incarnation != 0 ? holder_json(answer.lost_reader) : Json()}});
 }

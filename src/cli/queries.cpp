@@ -102,6 +102,8 @@ void print_ranking(const Names& names, const Ranking& ranking, const std::string
 }
 
 void print_freshest(const Names& names, const Freshest& answer) {
+  print_ranking(names, answer.keepers, "KEEPER");
+  if (!answer.keepers.empty()) fmt::print("\n");
   print_ranking(names, answer.holders, "HOLDER");
   if (answer.holders.empty())
     fmt::print("No holder of {} is known.\n", names.worker(answer.subject));
@@ -119,7 +121,7 @@ void print_winners(const Names& names, Observer& observer, const std::vector<Fre
   const auto winner = [&](const Ranking& ranking) {
     return ranking.empty() ? "-" : names.worker(ranking[0].worker);
   };
-  Table table({"WORKER", "HOLDER", "LAST READER", "NEWEST KNOWN"});
+  Table table({"WORKER", "HOLDER", "LAST READER", "KEEPER", "NEWEST KNOWN"});
   for (const Freshest& answer : answers) {
     const Stamp newest = answer.holders.empty() ? Stamp{} : answer.holders[0].stamp;
     const bool is_earlier =
@@ -128,7 +130,7 @@ void print_winners(const Names& names, Observer& observer, const std::vector<Fre
                                  ? " (lost: " + names.worker(answer.lost_reader.worker) + ")"
                                  : "";
     table.add({names.worker(answer.subject), winner(answer.holders), winner(answer.readers) + lost,
-               describe(newest) + (is_earlier ? " (an earlier one)" : "")});
+               winner(answer.keepers), describe(newest) + (is_earlier ? " (an earlier one)" : "")});
   }
   table.print();
 }

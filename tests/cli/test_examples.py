@@ -11,10 +11,10 @@ class Scene:
     """w1 sends its state to w2 and w3 in turn, and the coordinator is w0."""
 
     def __init__(self, shell):
-        # A stopped reader must stay in the answers, or the coordinator would never ask it.
+        # A stopped keeper must stay in the answers, or the coordinator would never ask it.
         shell.boot("--machines 4 --workers 4 --silence-threshold 10min")
         self.shell = shell
-        self.readers = {name: self.worker(name) for name in ["w2", "w3"]}
+        self.keepers = {name: self.worker(name) for name in ["w2", "w3"]}
         self.coordinator = shell.start("fleet.toml w0", "example_coordinator")
         self.coordinator.wait_for("watching 4 workers")
         self.subject = self.worker("w1 w2 w3")
@@ -28,8 +28,8 @@ class Scene:
         """Returns the last state that it sent, and to whom."""
         self.subject.kill()
         self.subject.wait()
-        state, reader = re.findall(r"sent state (\d+) to worker (\d)", self.subject.text())[-1]
-        return int(state), "w" + reader
+        state, keeper = re.findall(r"sent state (\d+) to worker (\d)", self.subject.text())[-1]
+        return int(state), "w" + keeper
 
     def recovered(self):
         self.coordinator.wait_for("recovered w1")
@@ -37,36 +37,50 @@ class Scene:
         return int(found[1]), found[2]
 
 
-def other(reader):
-    return "w2" if reader == "w3" else "w3"
+def other(keeper):
+    return "w2" if keeper == "w3" else "w3"
 
 
 @pytest.mark.parametrize("restart", [False, True])
-def test_the_coordinator_recovers_the_last_state_from_the_last_reader(shell, restart):
+def test_the_coordinator_recovers_the_last_state_from_the_first_keeper(shell, restart):
     scene = Scene(shell)
-    state, reader = scene.kill_subject()
+    state, keeper = scene.kill_subject()
     if restart:
         scene.worker("w1 w2 w3")
     # The kill may fall between a send and the line that reports it.
-    assert scene.recovered() in [(state, reader), (state + 1, other(reader))]
+    assert scene.recovered() in [(state, keeper), (state + 1, other(keeper))]
 
 
-def test_the_coordinator_falls_back_when_the_last_reader_does_not_answer(shell):
-    def last_reader():
-        """Nothing until the readers of the last two states are known, which may take a second."""
-        readers = shell.json("freshest w1", None)["readers"]
-        counts = [reader["send_count"] for reader in readers]
-        return counts in ([state, state - 1], [state + 1, state]) and readers[0]
+def test_the_coordinator_falls_back_when_the_first_keeper_does_not_answer(shell):
+    def first_keeper():
+        """Nothing until the keepers of the last two states are known, which may take a second."""
+        keepers = shell.json("freshest w1", None)["keepers"]
+        counts = [keeper["send_count"] for keeper in keepers]
+        return counts in ([state, state - 1], [state + 1, state]) and keepers[0]
 
     scene = Scene(shell)
     scene.coordinator.send_signal(signal.SIGSTOP)
     state, _ = scene.kill_subject()
-    last = eventually(last_reader)
-    scene.readers[last["worker"]].send_signal(signal.SIGSTOP)
+    last = eventually(first_keeper)
+    scene.keepers[last["worker"]].send_signal(signal.SIGSTOP)
     scene.coordinator.send_signal(signal.SIGCONT)
     assert scene.recovered() == (last["send_count"] - 1, other(last["worker"]))
     asked = re.findall(r"asking (\w+)", scene.coordinator.text())
     assert asked[:2] == [last["worker"], other(last["worker"])]
+
+
+def test_the_coordinator_fetches_the_published_state_of_the_life_that_died(shell):
+    shell.boot("--machines 3 --workers 2")
+    coordinator = shell.start("fleet.toml w0", "example_coordinator")
+    subject = shell.start("fleet.toml w1 --publish", "example_worker")
+    subject.wait_for("published state 30\n")
+    coordinator.wait_for("watching 2 workers")
+    subject.kill()
+    subject.wait()
+    shell.start("fleet.toml w1 --publish", "example_worker")
+    last = int(subject.text().split()[-1])
+    # On a busy host it may also have been taken for dead earlier, while it was only slow.
+    eventually(lambda: re.search(f"w1 at state ({last}|{last + 1}) from its", coordinator.text()))
 
 
 def test_the_health_check_tells_healthy_from_silent_from_unknown(shell):

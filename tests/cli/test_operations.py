@@ -111,6 +111,7 @@ def test_the_demo_tells_its_story_and_ends(shell):
     assert re.search(r"store on m0 +\d+ +\d+ +\d+ +\d+ +\.\n", story)
     assert "enrich on m2 crashed" in story
     assert "store on m0 heard from it last" in story
+    assert re.search(r"hearsay fetch enrich .*\n +enrich has handled 1 message\n", story)
     assert "dashboard" in story
     assert list(shell.folder.iterdir()) == []
 

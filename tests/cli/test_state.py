@@ -1,0 +1,59 @@
+"""`publish`, `fetch` and `snapshot`."""
+
+import json
+import shutil
+from pathlib import Path
+
+from conftest import eventually
+
+
+def lose(shell, machine):
+    shell.agents[machine].kill()
+    shell.agents[machine].wait()
+    shutil.rmtree(Path(shell.fleet()["run_dir"]) / machine)
+
+
+def test_a_state_is_fetched_byte_for_byte_after_two_machines_are_lost(shell):
+    shell.boot("--machines 3")
+    state = bytes(range(256)) * 256
+    shell.run("publish --as w0", stdin=state)
+    lose(shell, "m0")
+    lose(shell, "m1")
+    shell.run("fetch w0 -m m2")
+    assert shell.last.stdout == state
+
+
+def test_an_earlier_incarnation_is_fetched_by_name(shell):
+    shell.boot("--machines 2")
+    first = shell.json("publish --as w0 precious")["stamp"]
+    shell.run("publish --as w0 ''")
+    assert shell.run("fetch w0 -m m1") == ""
+    assert shell.run(f"fetch w0 -m m1 --incarnation {first['incarnation']}") == "precious"
+
+
+def test_bad_input_is_refused_and_nothing_published_is_a_no(shell):
+    shell.boot("--machines 2")
+    assert "max_state_bytes" in shell.run("publish --as w0", 2, bytes(65537))
+    assert "w9" in shell.run("fetch w9", 2)
+    assert "no published state" in shell.run("fetch w0", 1)
+
+
+def test_a_publisher_is_told_when_its_copies_cannot_be_made(shell):
+    shell.boot("--machines 3")
+    lose(shell, "m2")
+    assert "copies" in shell.run("publish --as w0 lonely --timeout 2s", 5)
+    assert shell.run("fetch w0 -m m1") == "lonely"
+
+
+def test_a_snapshot_lists_and_saves_every_state(shell):
+    shell.boot("--machines 3 --workers 3")
+    for name in ["w0", "w2"]:
+        shell.run(f"publish --as {name} 'state of {name}'")
+    shell.run("snapshot --out saved --json")
+    lines = {line["worker"]: line for line in map(json.loads, shell.last.stdout.splitlines())}
+    assert bytes.fromhex(lines["w2"]["hex"]) == b"state of w2"
+    assert lines["w1"]["stamp"] is None
+    saved = {file.name: file.read_text() for file in (shell.folder / "saved").iterdir()}
+    assert saved == {"w0": "state of w0", "w2": "state of w2"}
+    assert "not empty" in shell.run("snapshot --out saved", 2)
+    eventually(lambda: shell.run("snapshot").splitlines()[1].split()[-2:] == ["m0", "3"])
