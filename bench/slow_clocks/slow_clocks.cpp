@@ -157,4 +157,9 @@ int sched_getaffinity(pid_t, std::size_t size, cpu_set_t* cores) {
   return 0;
 }
 
+// The host's idle time is not that of any one machine, so agents must not take it for their own.
+[[gnu::constructor]] static void leave_no_cpu_spare() {
+  setenv("HEARSAY_TUNING", "busy_share=0,throttled_busy_share=0", 0);
+}
+
 }  // extern "C"

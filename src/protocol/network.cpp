@@ -115,9 +115,12 @@ void Network::on_frame(Link& link) {
 }
 
 void Network::update() {
+  const std::uint64_t version = links.neighbours_version();
   links.reap();
   pacer.begin_turn(std::popcount(routes.grades().direct));
-  if (!context_.ready()) return;
+  // Between slots nothing is sent, so routes can wait unless their links have changed places.
+  if (!context_.ready() || (pacer.is_between_slots() && links.neighbours_version() == version))
+    return;
   if (routes.update()) user_.on_ways_changed();
   relay.update();
 }
@@ -146,6 +149,7 @@ void Network::tick() {
 
 Time Network::flush() {
   Time next = kEndOfTime;
+  if (pacer.is_between_slots()) return next;
   for (Link* link : links.neighbours()) {
     if (link->due == kEndOfTime) continue;
     if (pacer.send_time(*link) <= context_.now) {

@@ -106,5 +106,37 @@ TEST_F(Pacing, TheGrainOfDeadlinesFollowsTheSlot) {
   EXPECT_EQ(pacer.deadline_grain(), 800 * kMicrosecond);
 }
 
+class PingPong : public testing::TestWithParam<std::tuple<unsigned, unsigned>> {};
+
+// A request that waits for its reply gains nothing by slots, whatever either machine can afford.
+TEST_P(PingPong, SettlesOnSendingAtOnce) {
+  Rig rig{make_fleet(2, 2)};
+  std::tie(rig.computers[0].cores, rig.computers[1].cores) = GetParam();
+  for (Computer& from : rig.computers) {
+    from.busy_cores = from.cores;
+    for (const Computer& to : rig.computers)
+      rig.network.path(from.station, to.station).delay = 5 * kMicrosecond;
+  }
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(kSecond);
+  ASSERT_TRUE(rig.send(0, 1, {}));
+  int looks = 0;
+  int in_slots = 0;
+  const auto answer = [&] {
+    for (const WorkerId worker : {0, 1}) {
+      if (rig.receive(worker)) std::ignore = rig.send(worker, 1 - worker, {});
+      in_slots += rig.computers[worker].agent()->metrics().frame_cycle_microseconds != 0 ? 1 : 0;
+    }
+    return ++looks < 0;
+  };
+  rig.run_until(answer, 2 * kSecond, 10 * kMicrosecond);
+  looks = in_slots = 0;
+  rig.run_until(answer, 2 * kSecond, 10 * kMicrosecond);
+  EXPECT_LT(in_slots, looks / 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Cores, PingPong,
+                         testing::Combine(testing::Values(1, 2, 8), testing::Values(1, 2, 8)));
+
 }  // namespace
 }  // namespace hearsay::sim

@@ -28,8 +28,8 @@ double Controller::affordable_frames() const {
 }
 
 // What a frame costs cannot be measured alone, since much of it is in the kernel or the hypervisor.
-// Putting all of the busy time down to frames overstates it, so each step towards a limit falls
-// short, and the steps converge, also when many agents share the machine.
+// It is taken as a share of the whole machine's busy time, so that agents which share a machine
+// each take only their part of a step.
 void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
   const Time elapsed = now - std::exchange(sampled_at_, now);
   const double rate = std::exchange(frames_, 0) / seconds_in(std::max(elapsed, kMillisecond));
@@ -40,8 +40,8 @@ void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
   }
   const double share = now < throttled_until_ ? tuning_.throttled_busy_share : tuning_.busy_share;
   const double limit = std::min(share * cores_, cores_ - 1) - share * sample.stolen;
-  const double cost =
-      std::max(sample.busy / std::max(rate, assured_frames()), seconds_in(tuning_.cheapest_frame));
+  const double cost = std::max(tuning_.frame_share * sample.busy / std::max(rate, assured_frames()),
+                               seconds_in(tuning_.cheapest_frame));
   const double room = std::max(rate + (limit - sample.busy) / cost, 0.0);
   // A sample is a few ticks of the kernel's clock, and so is noisy.
   by_machine_ = (std::min(by_machine_, 2 * room) + room) / 2;

@@ -37,7 +37,7 @@ double Pacer::links_per_dimension() const {
 // If messages are for links at random, a link has something to send with the chance 1 - exp(-load).
 double Pacer::expected_frames(Time slot) const {
   const double links = links_per_dimension() + static_cast<double>(direct_links_);
-  const double load = per_second(window_.departures) * seconds_in(slot) / links;
+  const double load = per_second(window_.departures.total) * seconds_in(slot) / links;
   return (links * (1 - 1 / (1 + load + load * load / 2)) + kWakeUp) / seconds_in(slot);
 }
 
@@ -58,10 +58,9 @@ Time Pacer::affordable_slot() const {
 bool Pacer::gains_by_slots() const {
   if (std::max(window_.sent_bytes, window_.received_bytes) > (window_.frames + 1) * kFullFrame)
     return false;
-  const double departures = per_second(window_.departures);
-  const double arrivals = per_second(window_.arrivals);
-  // Traffic that waits for its replies never has a message for every slot, however short.
-  if (std::max(departures, arrivals) * seconds_in(slot_) < 0.8) return false;
+  const double departures = per_second(window_.departures.total);
+  const double arrivals = per_second(window_.arrivals.total);
+  if (!window_.departures.shares_turns(0.1) && !window_.arrivals.shares_turns(0.25)) return false;
   return departures + kWakeUp * (departures + arrivals) > rate_at_once() / 2;
 }
 
@@ -87,14 +86,17 @@ void Pacer::review_at_once() {
   const Time now = context_.now;
   tokens_ += rate_at_once() * seconds_in(now - std::exchange(refilled_at_, now));
   if (tokens_ < burst_ - tuning_.burst / 2) pressed_at_ = now;
-  if (now - pressed_at_ > kSecond) burst_ = tuning_.burst;
+  const bool reviews = now - window_.began >= kReviewGap;
+  // A long burst was granted to traffic that waits for its replies, and is not for any other.
+  if (now - pressed_at_ > kSecond || (reviews && window_.departures.shares_turns(0.25)))
+    burst_ = tuning_.burst;
   tokens_ = std::min(tokens_, burst_);
   if (tokens_ <= 0) {
     slot_ = affordable_slot();
     next_slot_ = now;
     reviews_ = 0;
   }
-  if (batching() || now - window_.began >= kReviewGap) window_ = {.began = now};
+  if (batching() || reviews) window_ = {.began = now};
 }
 
 void Pacer::review_slots() {
@@ -136,6 +138,8 @@ void Pacer::begin_turn(std::size_t direct_links) {
   spend(kWakeUp);
   open_ = 0;
   if (batching() && context_.now < next_slot_) return;
+  window_.departures.end_turn();
+  window_.arrivals.end_turn();
   batching() ? review_slots() : review_at_once();
   context_.cpu.set_cycle(slot_ * dimensions());
   context_.metrics.frame_cycle_microseconds = context_.cpu.cycle() / kMicrosecond;
@@ -145,7 +149,7 @@ void Pacer::begin_turn(std::size_t direct_links) {
 }
 
 void Pacer::end_turn() {
-  if (batching() && open_ != 0) leading_ = (leading_ + 1) % dimensions();
+  if (batching()) leading_ = (leading_ + 1) % dimensions();
 }
 
 Time Pacer::send_time(const Link& link) const {

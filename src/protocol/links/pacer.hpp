@@ -23,8 +23,8 @@ class Pacer {
   void note_frame(std::size_t bytes);
   void note_received(std::size_t bytes);
   // Messages submitted and segments relayed: each would take a frame if it went at once.
-  void note_demand(std::uint64_t count) { window_.departures += static_cast<double>(count); }
-  void note_arrival() { ++window_.arrivals; }
+  void note_demand(std::uint64_t count) { window_.departures.add(static_cast<double>(count)); }
+  void note_arrival() { window_.arrivals.add(1); }
 
   [[nodiscard]] bool batching() const { return slot_ != 0; }
   // Such a turn sends nothing, and only hands over what has arrived.
@@ -48,11 +48,24 @@ class Pacer {
   [[nodiscard]] Time deadline_grain() const;
 
  private:
+  struct Tally {
+    void add(double count) {
+      total += count;
+      in_turn += count;
+    }
+    void end_turn() { shared += std::max(std::exchange(in_turn, 0) - 1, 0.0); }
+    // Traffic that waits for its replies comes one at a time, however long the turns are apart.
+    [[nodiscard]] bool shares_turns(double least) const { return shared > least * total; }
+
+    double total = 0;
+    double shared = 0;  // Those that were not the first of their turn.
+    double in_turn = 0;
+  };
   // The traffic since the last review.
   struct Window {
     Time began = 0;
-    double departures = 0;
-    double arrivals = 0;
+    Tally departures;
+    Tally arrivals;
     double spent = 0;  // Frames and wake-ups.
     std::uint64_t frames = 0;
     std::uint64_t sent_bytes = 0;

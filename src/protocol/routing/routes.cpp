@@ -5,7 +5,7 @@
 namespace hearsay {
 namespace {
 
-constexpr Time kGradeGap = 2 * kMillisecond;
+constexpr Time kGradeGap = 4 * kMillisecond;
 // In a storm of changes, these let many share one search or one link state.
 constexpr Time kSearchGap = 10 * kMillisecond;
 constexpr Time kAdvertiseGap = 50 * kMillisecond;

@@ -27,13 +27,15 @@ struct CpuTuning {
   double frames_per_core = 1500;
   double most_assured_frames = 5000;
   // It sends more while the machine is less busy than this, and has a whole core idle.
-  double busy_share = 0.66;
+  double busy_share = 0.75;
   // A host that takes this share of a machine's time, and stalls the agent for this long at once,
   // is throttling it. The lower limit then holds for a while, since each new try costs a stall.
   double stolen_share = 0.02;
   Time throttling_stall = 20 * kMillisecond;
   double throttled_busy_share = 0.5;
   Time throttle_memory = 60 * kSecond;
+  // The part of the busy time that is assumed to grow with the number of frames.
+  double frame_share = 0.6;
   // The least CPU time that one more frame is assumed to cost, at both ends together. It bounds
   // what an idle machine spends on a new load before it has measured that.
   Time cheapest_frame = 150 * kMicrosecond;
@@ -55,7 +57,7 @@ struct PaceTuning {
   Time latest_read = 2 * kMillisecond;
   // How far workers may put off their own deadlines, so as to share timers, while slots are short
   // and long.
-  Time finest_grain = 100 * kMicrosecond;
+  Time finest_grain = 200 * kMicrosecond;
   Time coarsest_grain = 800 * kMicrosecond;
   // A worker whose own timer ends its sleep within half a slot, or this time, is not woken sooner.
   Time least_patience = 50 * kMicrosecond;
