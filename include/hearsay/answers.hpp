@@ -73,6 +73,8 @@ struct Freshest {
   /// Who read a later message than any of `readers`, but has since gone silent or restarted. Its
   /// `incarnation` is 0 if no such reader is known.
   Holder lost_reader;
+  /// The next incarnation of the subject before this answer's that can be asked about, or 0.
+  Incarnation earlier = 0;
 };
 
 struct FreshestOptions {
@@ -80,7 +82,9 @@ struct FreshestOptions {
   /// Ask about the newest incarnation before the subject's current one, which `presence` names.
   /// A restart can come between two calls, so check the incarnation of the answer's stamps.
   bool previous_incarnation = false;
-  /// Ask about exactly this incarnation of the subject.
+  /// Ask about exactly this incarnation of the subject. Holders and readers are kept for the two
+  /// newest that anyone has learnt of, and for the one before them or, through a crash loop, before
+  /// that.
   Incarnation incarnation = 0;
 };
 

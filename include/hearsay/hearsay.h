@@ -239,6 +239,7 @@ typedef struct hearsay_freshest {
   hearsay_ranking keepers;
   hearsay_coverage coverage;
   hearsay_holder lost_reader; /* Its incarnation is 0 if there is none. */
+  uint64_t earlier;
 } hearsay_freshest;
 
 typedef struct hearsay_freshest_all {
@@ -250,6 +251,7 @@ typedef struct hearsay_freshest_options {
   const hearsay_worker_id* exclude;
   size_t exclude_count;
   bool previous_incarnation;
+  uint64_t incarnation; /* Unless 0, ask about exactly this one. */
 } hearsay_freshest_options;
 
 typedef enum hearsay_cause {

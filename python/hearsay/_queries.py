@@ -108,10 +108,15 @@ class Queries(Handle):
         return _native.knows_that(self._handle, first, second)
 
     def freshest(
-        self, q: int, *, exclude: Iterable[int] = (), previous_incarnation: bool = False
+        self,
+        q: int,
+        *,
+        exclude: Iterable[int] = (),
+        previous_incarnation: bool = False,
+        incarnation: int = 0,
     ) -> Freshest:
         """Who holds the newest knowledge of q, and who read its last message."""
-        return _native.freshest(self._handle, q, exclude, previous_incarnation)
+        return _native.freshest(self._handle, q, exclude, previous_incarnation, incarnation)
 
     def freshest_all(
         self, *, exclude: Iterable[int] = (), previous_incarnation: bool = False

@@ -182,6 +182,8 @@ class Freshest(NamedTuple):
     lost_reader: Holder | None = None
     """Who read a later message than any of `readers`, but has since gone silent or restarted."""
     keepers: list[Holder] = []
+    earlier: int = 0
+    """The next incarnation of the subject before this answer's that can be asked about, or 0."""
 
 
 class State(NamedTuple):

@@ -151,15 +151,16 @@ PyObject* open_observer(const char* fleet, const char* machine) {
 }
 
 PyObject* freshest(hearsay_queries* queries, hearsay_worker_id q, const WorkerIds& exclude,
-                   bool previous_incarnation) {
-  const hearsay_freshest_options options{exclude.data(), exclude.size(), previous_incarnation};
+                   bool previous_incarnation, std::uint64_t incarnation) {
+  const hearsay_freshest_options options{exclude.data(), exclude.size(), previous_incarnation,
+                                         incarnation};
   hearsay_freshest answer{};
   return result(hearsay_query_freshest(queries, q, &options, &answer), answer);
 }
 
 PyObject* freshest_all(hearsay_queries* queries, const WorkerIds& exclude,
                        bool previous_incarnation) {
-  const hearsay_freshest_options options{exclude.data(), exclude.size(), previous_incarnation};
+  const hearsay_freshest_options options{exclude.data(), exclude.size(), previous_incarnation, 0};
   const hearsay_freshest_all* answer = nullptr;
   return result(hearsay_query_freshest_all(queries, &options, &answer), answer);
 }

@@ -221,12 +221,14 @@ class FreshestMaker {
           return record<"Holder">(one.worker, one.incarnation, one.stamp, seconds(one.age_ns),
                                   one.send_count);
         });
-    if (!coverage_) coverage_.reset(to_python(freshest.coverage));
+    // The answers of one call differ in nothing else of their coverage.
+    Owned& coverage = coverages_[freshest.coverage.reliable ? 1 : 0];
+    if (!coverage) coverage.reset(to_python(freshest.coverage));
     return record<"Freshest">(
         ids_.get(freshest.subject, freshest.subject, freshest.subject), ranking(freshest.holders),
-        ranking(freshest.readers), [&] { return Py_XNewRef(coverage_.get()); },
+        ranking(freshest.readers), [&] { return Py_XNewRef(coverage.get()); },
         [&] { return freshest.lost_reader.incarnation != 0 ? part(freshest.lost_reader) : none(); },
-        keepers);
+        keepers, freshest.earlier);
   }
 
  private:
@@ -249,7 +251,7 @@ class FreshestMaker {
     return holders_.get(one.worker, {subject, one.worker}, whole)();
   }
 
-  Owned coverage_;
+  std::array<Owned, 2> coverages_;
   Shared<hearsay_worker_id> ids_;
   Shared<std::uint64_t> incarnations_;
   Shared<std::int64_t> ages_;

@@ -72,7 +72,8 @@ inline hearsay_freshest to_c(const Freshest& freshest) {
           .readers = to_c(freshest.readers),
           .keepers = to_c(freshest.keepers),
           .coverage = to_c(freshest.coverage),
-          .lost_reader = to_c(freshest.lost_reader)};
+          .lost_reader = to_c(freshest.lost_reader),
+          .earlier = freshest.earlier};
 }
 
 inline hearsay_presence to_c(const Presence& presence) {

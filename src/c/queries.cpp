@@ -9,7 +9,9 @@ namespace {
 
 FreshestOptions from_c(const hearsay_freshest_options* options) {
   if (options == nullptr) return {};
-  return {{options->exclude, options->exclude_count}, options->previous_incarnation};
+  return {{options->exclude, options->exclude_count},
+          options->previous_incarnation,
+          options->incarnation};
 }
 
 }  // namespace

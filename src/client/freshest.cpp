@@ -102,16 +102,21 @@ class Judge {
     if (q >= columns_) return;
     name_keepers(out);
     Field field;
-    if (!options_.previous_incarnation) {
-      gather(out, field, [](Incarnation) { return 0; });
-      // If a successor comes between the two, the same generation is found empty twice.
-      if (field.size() == 0 && field.incarnation() != 0)
-        gather(out, field, [](Incarnation) { return 1; });
-    } else {
+    if (options_.incarnation != 0) {
+      gather(out, field, [&](const Standings& all) {
+        return std::ranges::find(all, options_.incarnation, &Generation::incarnation) - all.begin();
+      });
+    } else if (options_.previous_incarnation) {
       const Incarnation reported = view_.column(q).life.load().incarnation;
-      gather(out, field, [&](Incarnation held) {
+      gather(out, field, [&](const Standings& all) {
+        const Incarnation held = all[0].incarnation;
         return held < current_incarnation(reported, held, asker_, q) ? 0 : 1;
       });
+    } else {
+      gather(out, field, [](const Standings&) { return 0; });
+      // If a successor comes between the two, the same generation is found empty twice.
+      if (field.size() == 0 && out.earlier != 0)
+        gather(out, field, [](const Standings&) { return 1; });
     }
     if (asker_ != nullptr) asker_->learn(q, out.lost_reader.stamp);
     if (field.size() == 0) return;
@@ -147,7 +152,7 @@ class Judge {
            view_.is_member(p) && !is_excluded(p);
   }
 
-  // `choose` is given the newer generation's incarnation, and returns the index of the one wanted.
+  // `choose` returns the index of the generation wanted, or one past the last.
   template <class Choose>
   void gather(Freshest& out, Field& field, Choose choose) const {
     const WorkerId subject = out.subject;
@@ -155,7 +160,10 @@ class Judge {
     Holding best;
     bool is_thinned = false;
     const bool whole = view_.column(subject).standings.read([&](const Standings& all) {
-      const Generation& generation = all[choose(all[0].incarnation)];
+      static constexpr Generation kNone;
+      const auto index = static_cast<std::size_t>(choose(all));
+      const Generation& generation = index < all.size() ? all[index] : kNone;
+      out.earlier = index + 1 < all.size() ? all[index + 1].incarnation : 0;
       field.start(generation.incarnation);
       last_reader = generation.last_reader;
       best = generation.holders[0];

@@ -82,9 +82,11 @@ struct Generation {
   Holdings holders{};
   Holdings readers{};
   Holding last_reader;  // Gone or not.
+  Time first_learnt_at = 0;
 };
 
-using Standings = std::array<Generation, 2>;  // The newer first.
+// The two newest that anyone has learnt of, and then an earlier one that outlasts a crash loop.
+using Standings = std::array<Generation, 3>;
 
 // One block of a row in the arena. Unknown cells are masked, not zeroed, so that rows which differ
 // only in whom they have heard of share their highs.
@@ -126,7 +128,7 @@ struct LifeRecord {
 };
 
 struct alignas(64) Column {
-  // All that a claim about the newer generation touches.
+  // All that a claim about the newest generation touches.
   static constexpr std::size_t kNewestBytes = 16 + sizeof(Generation);
 
   std::atomic<Time> learnt_at;  // When another worker last learnt a new event of this one.

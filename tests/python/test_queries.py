@@ -37,6 +37,26 @@ def test_an_observer_learns_who_holds_what(observer, w0, w1):
     assert (known.least.known, known.most, known.lagging) == (False, stamp, [3])
 
 
+def test_freshest_answers_about_a_named_incarnation(observer, open_worker):
+    reader = open_worker("w1")
+    incarnations = []
+    for _ in range(3):
+        subject = open_worker("w0")
+        incarnations.append(subject.incarnation)
+        subject.send(reader.id, b"")
+        reader.receive(PATIENCE)
+
+        def is_named():
+            reader.try_receive()
+            return observer.freshest(0, incarnation=incarnations[-1]).readers
+
+        eventually(is_named)
+        subject.close()
+    first = observer.freshest(0, incarnation=incarnations[0])
+    assert (first.readers[0].stamp.incarnation, first.earlier) == (incarnations[0], 0)
+    assert observer.freshest(0).earlier == incarnations[1]
+
+
 def test_freshest_all_keeps_each_subjects_holders_apart(observer, open_worker):
     workers = [open_worker(f"w{index}") for index in range(4)]
     readings = {worker.id: [] for worker in workers}

@@ -297,6 +297,26 @@ class LastReader : public FiveMachines {
   void hold_bulletins() { path(0, kAsking).held = true; }
 };
 
+TEST_F(LastReader, ACrashLoopDoesNotHideTheIncarnationBeforeIt) {
+  rig.require_delivery(kSubject, 1);
+  rig.run_for(2 * kSecond);
+  std::vector<Incarnation> lost;
+  for (int count = 0; count < 6; ++count) {
+    lost.push_back(crash());
+    restart();
+    rig.require_delivery(kSubject, 2);
+    rig.run_for(300 * kMillisecond);
+  }
+  const ViewReader queries(*rig.computers[kAsking].view(), nullptr);
+  const Freshest first = queries.freshest(kSubject, {.incarnation = lost.front()}, now());
+  ASSERT_FALSE(first.readers.empty());
+  EXPECT_EQ(first.readers[0].worker, 1);
+  EXPECT_EQ(first.readers[0].stamp.incarnation, lost.front());
+  EXPECT_EQ(queries.freshest(kSubject, {}, now()).earlier, lost.back());
+  EXPECT_EQ(queries.freshest(kSubject, {.incarnation = lost.back()}, now()).earlier, lost.front());
+  EXPECT_TRUE(queries.freshest(kSubject, {.incarnation = lost[2]}, now()).holders.empty());
+}
+
 TEST_F(LastReader, StaysNamedWhenAClaimAboutTheSuccessorOvertakesItsBulletin) {
   pass_on(kSubject, {1, 2});
   const Incarnation lost = crash();

@@ -10,6 +10,18 @@ constexpr Generation kEmpty;
 constexpr int kWide = 4;
 // What some twenty slow hops can add to an age.
 constexpr Time kLargestCorrection = 250 * kMillisecond;
+// An incarnation that lasted this long has had time to take over from those before it.
+constexpr Time kSettledLife = 60 * kSecond;
+
+// Frees a place before the last, for a generation that is new here. Of the two that compete for the
+// last place, the later loses if it was too brief to make the earlier one needless.
+void make_place(Standings& all, std::size_t place) {
+  const Time later_life = all[0].first_learnt_at - all[1].first_learnt_at;
+  const Time earlier_life = all[1].first_learnt_at - all[2].first_learnt_at;
+  if (all[2].incarnation == 0 || later_life >= std::min(earlier_life, kSettledLife))
+    all[2] = all[1];
+  if (place == 0) all[1] = all[0];
+}
 
 }  // namespace
 
@@ -157,10 +169,15 @@ Tables::Placing Tables::plan(const HolderClaim& claim, bool settles_ties) const 
   Placing placing;
   const Holding& fresh = claim.holding;
   const Standings& standings = of(claim.subject);
-  placing.generation = claim.subject_incarnation >= standings[0].incarnation ? 0 : 1;
+  while (placing.generation < standings.size() &&
+         claim.subject_incarnation < standings[placing.generation].incarnation) {
+    ++placing.generation;
+  }
+  if (placing.generation == standings.size()) return placing;
   const Generation& stored = standings[placing.generation];
-  if (claim.subject_incarnation < stored.incarnation) return placing;
   placing.is_new = claim.subject_incarnation != stored.incarnation;
+  // One that has already lost the last place must not come back to take it.
+  if (placing.is_new && &stored == &standings.back() && stored.incarnation != 0) return placing;
   const Generation& old = placing.is_new ? kEmpty : stored;
 
   Lineup& holders = placing.holders.emplace(*this, claim.subject, old.holders);
@@ -231,9 +248,11 @@ void Tables::place(const HolderClaim& claim) {
       placing.is_new || claim.holding.event > of(claim.subject)[placing.generation].best_event;
   if (placing.rank == Rank::none && !is_new_event) return;
   column.standings.edit([&](Standings& all) {
-    if (placing.is_new && is_newest) all[1] = all[0];
+    if (placing.is_new && placing.generation < 2) make_place(all, placing.generation);
     Generation& generation = all[placing.generation];
-    if (placing.is_new) generation = {.incarnation = claim.subject_incarnation};
+    if (placing.is_new)
+      generation = {.incarnation = claim.subject_incarnation,
+                    .first_learnt_at = claim.holding.since()};
     generation.holders = placing.holders->holdings();
     if (placing.readers) generation.readers = placing.readers->holdings();
     if (claim.holding.send_count > generation.last_reader.send_count)
@@ -248,7 +267,7 @@ void Tables::place(const HolderClaim& claim) {
   std::array<Time, 2>& improved_at = progress_[claim.subject].improved_at;
   if (placing.is_new && is_newest) improved_at[1] = improved_at[0];
   // A later reader of the same event does not count, or each would make the last one wait again.
-  if (is_new_event) improved_at[placing.generation] = context_.now;
+  if (is_new_event) improved_at[is_newest ? 0 : 1] = context_.now;
   if (is_newest) note_spread(claim.subject, placing.holders->spread() == kWide);
 }
 

@@ -22,8 +22,9 @@ class Tables {
  public:
   // When a subject's tables last changed.
   struct Progress {
-    std::array<Time, 2> improved_at{};  // For each generation: when its best event rose.
-    Time narrow_since = 0;              // While the newer one lacks an outsider.
+    std::array<Time, 2>
+        improved_at{};      // When the best event rose: of the newest generation, and of any other.
+    Time narrow_since = 0;  // While the newer one lacks an outsider.
     // `inspect` may no longer see why the tables need a review: a claim has removed the lost
     // holder, or a doubt has ended that kept a better holder out.
     bool was_shaken = false;

@@ -32,7 +32,11 @@ void Answers::ask_anything(const Questioner& asker) {
       break;
     default:
       lives_.require_reached(q, asker.queries.knows(q), "knows(q)");
-      freshest(asker, q, {std::span(group).first(random.below(3)), random.one_in(3)});
+      const auto& lives = lives_.of(q);
+      const bool by_name = !lives.empty() && random.one_in(3);
+      freshest(asker, q,
+               {std::span(group).first(random.below(3)), random.one_in(3),
+                by_name ? random.pick(lives)->incarnation : 0});
   }
   if (asker.life != nullptr) lives_.refresh(*asker.life);
 }
@@ -89,6 +93,8 @@ const Lifetime& Answers::check_holder(const Questioner& asker, WorkerId q, const
       std::ranges::count(options.exclude, holder.worker) != 0) {
     violate("freshest", "w{} should have been left out for w{}", holder.worker, q);
   }
+  if (options.incarnation != 0 && holder.stamp.incarnation != options.incarnation)
+    violate("freshest", "asked about w{}/{:x}, it names {}", q, options.incarnation, holder.stamp);
   const auto read = life.read.find(lives_.find(q, holder.stamp.incarnation));
   if (holder.send_count > (read == life.read.end() ? 0 : read->second)) {
     violate("overstated", "{} never read w{}'s send {}", life.label(), q, holder.send_count);

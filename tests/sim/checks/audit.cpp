@@ -56,20 +56,26 @@ Complaint Audit::for_each_observer(Visit visit) {
 }
 
 Complaint Audit::stale_freshest() {
-  return for_each_observer(
-      [&](const Questioner& observer, const Notes& seen, WorkerId q) -> Complaint {
-        const auto& lives = lives_.ranked(q);
-        if (lives.empty()) return std::nullopt;
-        if (Complaint complaint = stale_holder(observer, seen, q)) return complaint;
-        if (Complaint complaint = wrongly_unheard(observer, q)) return complaint;
-        if (lives.back()->ended_at <= started_at_) {
-          return stale_reader(observer, seen, *lives.back(), false);
-        }
-        if (lives.size() > 1 && health_.in_view(*lives.back(), observer.computer, started_at_)) {
-          return stale_reader(observer, seen, *lives[lives.size() - 2], true);
-        }
-        return std::nullopt;
-      });
+  return for_each_observer([&](const Questioner& observer, const Notes& seen,
+                               WorkerId q) -> Complaint {
+    const auto& lives = lives_.ranked(q);
+    if (lives.empty()) return std::nullopt;
+    if (Complaint complaint = stale_holder(observer, seen, q)) return complaint;
+    if (Complaint complaint = wrongly_unheard(observer, q)) return complaint;
+    // With no more than three, none has had to give way.
+    if (lives.size() == 3 && lives[0]->ended_at <= started_at_) {
+      if (Complaint complaint =
+              stale_reader(observer, seen, *lives[0], {.incarnation = lives[0]->incarnation}))
+        return complaint;
+    }
+    if (lives.back()->ended_at <= started_at_) {
+      return stale_reader(observer, seen, *lives.back(), {});
+    }
+    if (lives.size() > 1 && health_.in_view(*lives.back(), observer.computer, started_at_)) {
+      return stale_reader(observer, seen, *lives[lives.size() - 2], {.previous_incarnation = true});
+    }
+    return std::nullopt;
+  });
 }
 
 Complaint Audit::stale_holder(const Questioner& observer, const Notes& seen, WorkerId q) {
@@ -138,7 +144,7 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
 }
 
 Complaint Audit::stale_reader(const Questioner& observer, const Notes& seen,
-                              const Lifetime& subject, bool previous) {
+                              const Lifetime& subject, const FreshestOptions& options) {
   const Lifetime* reader = nullptr;
   std::uint64_t best = 0;
   for (const Note* note : seen) {
@@ -147,8 +153,7 @@ Complaint Audit::stale_reader(const Questioner& observer, const Notes& seen,
     if (read->second > best) std::tie(reader, best) = std::pair(note->life, read->second);
   }
   if (reader == nullptr) return std::nullopt;
-  const Freshest answer =
-      answers_.freshest(observer, subject.worker, {.previous_incarnation = previous});
+  const Freshest answer = answers_.freshest(observer, subject.worker, options);
   ++tally_.last_readers;
   if (!answer.readers.empty() && answer.readers[0].send_count >= best &&
       answer.readers[0].stamp.incarnation == subject.incarnation) {

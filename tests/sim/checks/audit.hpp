@@ -36,7 +36,7 @@ class Audit {
   Complaint lacks_runner_up(const Notes& seen, const Freshest& answer);
   Complaint wrongly_unheard(const Questioner& observer, WorkerId q);
   Complaint stale_reader(const Questioner& observer, const Notes& seen, const Lifetime& subject,
-                         bool previous);
+                         const FreshestOptions& options);
 
   Site& site_;
   Tally& tally_;
