@@ -28,10 +28,20 @@ it kept half of its spare memory for that, and refused rows beyond.
 
 ## Names
 
-A worker parsed the fleet file again whenever its agent had. With 32,700 ids that took it past its 64 MiB bound. Parsing the
-file in pieces would have meant half a TOML parser, for each of the layouts that TOML allows. The agent now leaves a plain
+A worker parsed the fleet file again whenever its agent had. With 32,700 ids that took it past its 64 MiB bound. The agent now leaves a plain
 listing in the run folder. That also cured a fault that nobody had reported: a worker whose copy of the file changed later than its agent's, as
 in another container, kept the old names for good.
+
+Opening still parses the file, as the agent does at each change, and toml++ keeps about 850 bytes for each worker. We first thought
+that parsing in pieces needed half a TOML parser. But the scan that refuses deep keys already knew where statements end, and workers written
+one a line or one a table are documents by themselves. Any other layout is parsed whole, as before.
+
+| Peak memory for reading the file, beyond the program's 7.4 MiB | Whole | In batches of 8 KiB |
+|---|---|---|
+| 4,000 workers on 500 machines | 3.8 MiB | 1.5 MiB |
+| 32,700 | 26.7 MiB | 7.1 MiB |
+
+Of 2,500 files with random mistakes and layouts, this reader and that of 0.1.2 accepted the same 430, with the same workers.
 
 ## What we got wrong
 

@@ -13,7 +13,8 @@ enum class LogLevel : std::uint8_t { info, warning, error };
 struct AgentOptions {
   std::filesystem::path fleet;
   std::string machine;
-  /// Called on the agent's thread with one line of text. By default lines go to standard error.
+  /// Called on the agent's thread with one line of text, so it must not block. By default lines go
+  /// to standard error from another thread, and are dropped while that is blocked.
   std::function<void(LogLevel, std::string_view)> log = {};
 };
 

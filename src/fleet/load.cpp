@@ -2,6 +2,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <numeric>
 #include <unordered_map>
 
 #include "base/error.hpp"
@@ -11,7 +12,7 @@
 #include "fleet/settings.hpp"
 #include "fleet/text.hpp"
 #include "fleet/toml.hpp"
-#include "fleet/toml_limits.hpp"
+#include "fleet/toml_pieces.hpp"
 
 namespace hearsay {
 namespace {
@@ -32,6 +33,9 @@ class Section {
 
   [[nodiscard]] const toml::table& table() const { return *node_.as_table(); }
   [[nodiscard]] std::string_view name() const { return name_; }
+  [[nodiscard]] std::size_t line_of(std::string_view key) const {
+    return at(key).source().begin.line;
+  }
   [[nodiscard]] bool has(std::string_view key) const { return table().contains(key); }
 
   [[noreturn]] void refuse(const std::string& cause) const { refuse(node_, cause); }
@@ -96,36 +100,63 @@ class Section {
   std::string_view name_;
 };
 
-// Finds values that two entries share, and blames the entry that is further down the file.
-template <class Value>
-class Unique {
- public:
-  explicit Unique(std::string_view key) : key_(key) {}
-
-  void add(const Value& value, const Section& entry) {
-    const auto [found, is_new] = owners_.try_emplace(value, entry);
-    if (is_new) return;
-    const auto line = [&](const Section& section) { return section.at(key_).source().begin.line; };
-    const auto [first, second] = std::ranges::minmax(found->second, entry, {}, line);
-    second.refuse_key(key_, "already taken by " + quote(first.name()) + " on line " +
-                                std::to_string(line(first)));
-  }
-
- private:
-  std::string_view key_;
-  std::unordered_map<Value, Section> owners_;
-};
+// Refuses a value that two entries share, and blames the one that is further down the file.
+// `lines` has the line of each entry's value, or 0 if that entry is exempt.
+template <class Entry, class Value>
+void require_unique(const std::vector<Entry>& entries, const std::vector<std::size_t>& lines,
+                    std::string_view kind, std::string_view key, Value Entry::*value) {
+  std::vector<std::size_t> order(entries.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::erase_if(order, [&](std::size_t index) { return lines[index] == 0; });
+  std::ranges::sort(
+      order, {}, [&](std::size_t index) { return std::tie(entries[index].*value, lines[index]); });
+  const auto first = std::ranges::adjacent_find(
+      order, [&](std::size_t a, std::size_t b) { return entries[a].*value == entries[b].*value; });
+  if (first == order.end()) return;
+  throw Mistake{lines[first[1]], std::string(kind) + ' ' + quote(entries[first[1]].name) + ": " +
+                                     std::string(key) + ": already taken by " +
+                                     quote(entries[*first].name) + " on line " +
+                                     std::to_string(lines[*first])};
+}
 
 template <class Read>
-void for_each_entry(const Section& top, std::string_view key, std::string_view kind, Read read) {
-  if (!top.has(key)) return;
-  const Section entries(top.at(key), key);
+void for_each_entry(const Section& entries, std::string_view kind, Read read) {
   for (const auto& [name, node] : entries.table()) {
     if (const auto valid = check_name(name.str()); !valid) {
       throw Mistake{node.source().begin.line, valid.error().detail};
     }
     read(Section(node, kind, name.str()));
   }
+}
+
+// Calls `read` on the document. Lines in what either of them throws count from the file's start.
+template <class Read>
+void parse_piece(std::string_view text, std::size_t lines_before, Read read) {
+  try {
+    const toml::table document = toml::parse(text);
+    read(Section(document, ""));
+  } catch (const toml::parse_error& error) {
+    throw Mistake{lines_before + error.source().begin.line, printable(error.description())};
+  } catch (Mistake& mistake) {
+    mistake.line += lines_before;
+    throw;
+  }
+}
+
+// An unclosed quote or brace misplaces the cuts after it, so the first such mistake comes before
+// any that follows from it.
+std::optional<Mistake> first_mistake_of_syntax(const TomlPieces& pieces) {
+  std::optional<Mistake> first;
+  const auto try_piece = [&](std::string_view text, std::size_t lines_before) {
+    try {
+      parse_piece(text, lines_before, [](const Section&) {});
+    } catch (const Mistake& mistake) {
+      if (!first || mistake.line < first->line) first = mistake;
+    }
+  };
+  try_piece(pieces.rest, 0);
+  for (const WorkerBatch& batch : pieces.batches) try_piece(batch.text, batch.lines_before);
+  return first;
 }
 
 Settings read_settings(const Section& section) {
@@ -199,13 +230,17 @@ MachineEntry read_machine(const Section& entry) {
 
 std::vector<MachineEntry> read_machines(const Section& top) {
   std::vector<MachineEntry> machines;
-  Unique<MachineId> ids("id");
-  Unique<std::string> addresses("address");
-  for_each_entry(top, "machines", "machine", [&](const Section& entry) {
-    const MachineEntry& machine = machines.emplace_back(read_machine(entry));
-    ids.add(machine.id, entry);
-    if (!machine.retired) addresses.add(machine.address, entry);
-  });
+  std::vector<std::size_t> id_lines;
+  std::vector<std::size_t> address_lines;
+  if (top.has("machines")) {
+    for_each_entry({top.at("machines"), "machines"}, "machine", [&](const Section& entry) {
+      const MachineEntry& machine = machines.emplace_back(read_machine(entry));
+      id_lines.push_back(entry.line_of("id"));
+      address_lines.push_back(machine.retired ? 0 : entry.line_of("address"));
+    });
+  }
+  require_unique(machines, id_lines, "machine", "id", &MachineEntry::id);
+  require_unique(machines, address_lines, "machine", "address", &MachineEntry::address);
   if (std::ranges::all_of(machines, &MachineEntry::retired)) {
     top.refuse("[machines] must list at least one machine that is not retired");
   }
@@ -214,38 +249,41 @@ std::vector<MachineEntry> read_machines(const Section& top) {
   return machines;
 }
 
-std::vector<WorkerEntry> read_workers(const Section& top,
-                                      const std::vector<MachineEntry>& machines) {
+using MachinesByName = std::unordered_map<std::string_view, const MachineEntry*>;
+
+WorkerEntry read_worker(const Section& entry, const MachinesByName& machines) {
   static constexpr auto kKeys =
       std::to_array<std::string_view>({"id", "machine", "moves", "optional", "retired"});
-  std::unordered_map<std::string_view, const MachineEntry*> machine_named;
-  for (const MachineEntry& machine : machines) machine_named[machine.name] = &machine;
-
-  std::vector<WorkerEntry> workers;
-  Unique<WorkerId> ids("id");
-  for_each_entry(top, "workers", "worker", [&](const Section& entry) {
-    entry.allow_only(kKeys);
-    const std::string_view home_name = entry.text("machine");
-    const MachineEntry* home = machine_named[home_name];
-    if (home == nullptr) entry.refuse_key("machine", quote(home_name) + " is not in [machines]");
-    workers.push_back({
-        .id = entry.number<WorkerId>("id", kMaxWorkers - 1),
-        .name = std::string(entry.name()),
-        .machine = home->id,
-        .moves = entry.has("moves") ? entry.number<std::uint32_t>("moves", kMaxMoves) : 0,
-        .retired = entry.flag("retired"),
-        .optional = entry.flag("optional"),
-    });
-    if (home->retired && !workers.back().retired) {
-      entry.refuse_key("machine", quote(home_name) + " is retired; move or retire this worker");
-    }
-    ids.add(workers.back().id, entry);
-  });
-  std::ranges::sort(workers, {}, &WorkerEntry::id);
-  return workers;
+  entry.allow_only(kKeys);
+  const std::string_view home_name = entry.text("machine");
+  const auto home = machines.find(home_name);
+  if (home == machines.end())
+    entry.refuse_key("machine", quote(home_name) + " is not in [machines]");
+  WorkerEntry worker{
+      .id = entry.number<WorkerId>("id", kMaxWorkers - 1),
+      .name = std::string(entry.name()),
+      .machine = home->second->id,
+      .moves = entry.has("moves") ? entry.number<std::uint32_t>("moves", kMaxMoves) : 0,
+      .retired = entry.flag("retired"),
+      .optional = entry.flag("optional"),
+  };
+  if (home->second->retired && !worker.retired) {
+    entry.refuse_key("machine", quote(home_name) + " is retired; move or retire this worker");
+  }
+  return worker;
 }
 
-Fleet read_fleet(const Section& top, const std::filesystem::path& folder) {
+// Appends the workers of one piece, and the lines of their ids.
+void read_workers(const Section& entries, std::size_t lines_before, Fleet& fleet,
+                  const MachinesByName& machines, std::vector<std::size_t>& lines) {
+  for_each_entry(entries, "worker", [&](const Section& entry) {
+    fleet.workers.push_back(read_worker(entry, machines));
+    lines.push_back(lines_before + entry.line_of("id"));
+  });
+}
+
+// All but the workers.
+Fleet read_head(const Section& top, const std::filesystem::path& folder) {
   // First, since another format may have other keys.
   if (top.number<std::int64_t>("format", 9999) != kFleetFormat) {
     top.refuse_key("format", "this version reads only format = " + std::to_string(kFleetFormat));
@@ -277,20 +315,39 @@ Fleet read_fleet(const Section& top, const std::filesystem::path& folder) {
   if (top.has("settings")) fleet.settings = read_settings({top.at("settings"), "settings"});
   if (top.has("access")) fleet.access = read_access({top.at("access"), "access"});
   fleet.machines = read_machines(top);
-  fleet.workers = read_workers(top, fleet.machines);
+  return fleet;
+}
+
+Fleet read_fleet(const TomlPieces& pieces, const std::filesystem::path& folder) {
+  Fleet fleet;
+  MachinesByName machines;
+  std::vector<std::size_t> lines;
+  parse_piece(pieces.rest, 0, [&](const Section& top) {
+    fleet = read_head(top, folder);
+    for (const MachineEntry& machine : fleet.machines) machines[machine.name] = &machine;
+    if (top.has("workers")) read_workers({top.at("workers"), "workers"}, 0, fleet, machines, lines);
+  });
+  for (const WorkerBatch& batch : pieces.batches) {
+    parse_piece(batch.text, batch.lines_before, [&](const Section& top) {
+      read_workers(batch.has_headers ? Section(top.at("workers"), "workers") : top,
+                   batch.lines_before, fleet, machines, lines);
+    });
+  }
+  require_unique(fleet.workers, lines, "worker", "name", &WorkerEntry::name);
+  require_unique(fleet.workers, lines, "worker", "id", &WorkerEntry::id);
+  std::ranges::sort(fleet.workers, {}, &WorkerEntry::id);
   return fleet;
 }
 
 }  // namespace
 
 Result<Fleet> parse_fleet(std::string_view text, const std::filesystem::path& file) {
-  if (const Result<> small = check_toml_limits(text, file); !small) return fail(small.error());
+  const Result<TomlPieces> pieces = cut_into_pieces(text, file);
+  if (!pieces) return fail(pieces.error());
   try {
-    const toml::table document = toml::parse(text);
-    return read_fleet({document, ""}, folder_of(file));
-  } catch (const toml::parse_error& error) {
-    return fail(mistake_at(file, error.source().begin.line, printable(error.description())));
-  } catch (const Mistake& mistake) {
+    return read_fleet(*pieces, folder_of(file));
+  } catch (const Mistake& found) {
+    const Mistake mistake = first_mistake_of_syntax(*pieces).value_or(found);
     return fail(mistake_at(file, mistake.line, mistake.cause));
   }
 }

@@ -101,6 +101,7 @@ def test_one_group_runs_workers_and_another_only_asks(host):
 def test_access_outlasts_growth_and_restarts_and_can_be_taken_away(host):
     host.boot(ACCESS)
     host.run("agent", "fleet add worker later --on m0")
+    host.agent.wait_for("took up the changed fleet file")
     host.exchange("later")
     host.agent.kill()
     host.agent.wait()

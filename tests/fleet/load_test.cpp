@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <random>
 
@@ -61,6 +63,52 @@ TEST(LoadFleet, RefusesWhatWouldExhaustTheParsersStackOrMemory) {
     EXPECT_EQ(error.find("unknown key"), std::string::npos) << error;
   }
 }
+
+// Enough of them for many batches.
+class ManyWorkers : public testing::TestWithParam<std::string_view> {
+ protected:
+  static constexpr int kCount = 2000;
+
+  static std::string entry(int name, int id) {
+    return fmt::format(fmt::runtime(GetParam()), fmt::format("\"w.{}\"", name), id);
+  }
+  // The machines come last, so that a misplaced cut would lose them.
+  static std::string file_with(std::string_view last_entry) {
+    std::string text = "format = 1\nid = '1'\n[workers] # [machines]\n";
+    for (int id = 0; id < kCount; ++id) text += entry(id, id);
+    return text.append(last_entry) + "[machines]\nm = { id = 0, address = 'a:1' }\n";
+  }
+  static std::string place_of_last_entry() {
+    return fmt::format("fleet.toml:{}: ", 4 + kCount * std::ranges::count(GetParam(), '\n'));
+  }
+};
+
+TEST_P(ManyWorkers, AreAllReadInEachLayout) {
+  const Fleet fleet = must(parse_fleet(file_with(""), kSampleFile));
+  ASSERT_EQ(fleet.workers.size(), kCount);
+  for (const WorkerEntry& worker : fleet.workers) {
+    EXPECT_EQ(worker.name, fmt::format("w.{}", worker.id));
+  }
+}
+
+TEST_P(ManyWorkers, MayNotShareANameOrAnIdHoweverFarApart) {
+  EXPECT_TRUE(fails_with(parse_fleet(file_with(entry(kCount, 0)), kSampleFile),
+                         "id: already taken by \"w.0\""));
+  EXPECT_FALSE(parse_fleet(file_with(entry(0, kCount)), kSampleFile));
+}
+
+TEST_P(ManyWorkers, HaveTheirMistakesPlaced) {
+  for (const char* line : {"x = { id = 2000\n", "x = 'm\n", "x = 1\n", "x = \"\n", "x = }\n"}) {
+    EXPECT_TRUE(fails_with(parse_fleet(file_with(line), kSampleFile), place_of_last_entry()));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, ManyWorkers,
+                         testing::Values("{0} = {{ id = {1}, machine = 'm' }} # }}'\n",
+                                         "  {0}={{id={1},machine=\"\"\"\r\nm\"\"\"}}\r\n\r\n",
+                                         "[workers.{0}]\nid = {1}\n\nmachine = 'm'\n",
+                                         "[ workers . {0} ]\nid = {1}\nmachine = 'm'\n",
+                                         "{0}.id = {1}\n{0}.machine = 'm'\n"));
 
 TEST(LoadFleet, CountsNoDotsInCommentsOrText) {
   const std::string dots = repeated("../", 100);
