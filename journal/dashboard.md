@@ -10,6 +10,17 @@ age, and colours a cell by how long ago a newer stamp was first seen.
 That alone hides half of a partition. Nobody can be behind on a worker of which nothing new is heard,
 so its column looks perfect. Up-to-date cells of a silent worker therefore have their own colour.
 
+The thinned record at first gave the age of the next moment, which made a cell look fresher than it was by up to a quarter. It now
+gives that of the moment before, so times err long, like every other age.
+
+## False all-clears
+
+The page took a worker's state from the Silent list, so a filter of one minute made a crashed worker alive. Hiding the long filters would have
+left the cause. States now come from a list of their own, made by the fleet's threshold, and filters change only their tables. For the same
+reason the tab's title is worked out from the age of the last answer, and not left as that answer set it.
+
+Long names were first cut at a fixed place, which gave many machines the same label. They now keep the parts in which they differ.
+
 ## Smoothness at 4,000 workers
 
 Frame times over 600 frames of continuous zooming, with 1,201 workers flagged. Headless Chromium 156

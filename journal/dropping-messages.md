@@ -1,0 +1,71 @@
+# Dropping messages: expiry and purge
+
+## The problem
+
+A reader that comes back from a long stall must read its whole backlog before anything fresh. The only
+way out was to restart it. A message that is dropped instead must never be handed over afterwards, and its sender must be told
+`not_delivered` truly, even if the reader is paused, the agent is dead, or the queue holds millions on disk.
+
+Two things stood in the way. A worker reads its ring without its agent, so the agent cannot simply remove a letter. And a status
+said "all up to here is delivered" with one mark, which cannot describe holes.
+
+## Who drops
+
+| Option | Why not, or why |
+|---|---|
+| Only the worker, as it reads | A paused reader's senders hear nothing, and its disk is never freed |
+| Only the agent | With the agent dead or slow, `receive` would hand over an expired message |
+| Both, settling each letter by a compare-and-swap on it | A spilled letter has no word in shared memory, and every receive would pay a locked instruction |
+| **Both, by a mark for each channel** | The worker claims a letter and then looks at the mark; the agent stores the mark and then looks at the claim. One of them sees the other |
+
+These were compared on paper, and only the last was built. A mark drops only the front of a channel. That is enough for outcomes, which
+come in order anyway, and the worker skips an expired letter further back when it reaches it. A queue that has never had a
+drop costs `receive` one load of a flag.
+
+A purge is an order in the mailbox (a sender and a time), and not a request to the agent. So it holds from the moment that it is written, with
+or without an agent. The agent's sweep reads the spill through the window that refills the ring, and so needs no memory of its own.
+
+## How the sender hears
+
+| Option | Why not, or why |
+|---|---|
+| A ring of dropped ranges for each channel | Its size is paid for every pair of workers, and a full ring would stop the reader for a sender that is cut off |
+| Checkpoints kept by the sender | Only the receiver knows which side of its expiry a message was read on |
+| **One log of 1,024 gaps for each mailbox, and the sender asks** | A status carries only the last dropped mark. The receiver keeps nothing for a question, so a lost record or a restart changes no outcome |
+
+The log overwrites its oldest entries. A sender that is out of reach while more than 1,023 gaps pass is told `unknown` for the older
+part, which is true. A run of any length is one gap, so only a reader that hovers at the edge of expiry makes many.
+
+Outcomes come in order, so one message in the hand of a paused reader would hold back the `not_delivered` of all behind it. After
+`delivery_timeout` that one is called `unknown`.
+
+## Clocks
+
+Sending the time left would ignore time spent in relays and resends, and hand messages over late. So the expiry travels as it stands on the
+sender's clock. Bulletins already give a bound on the offset that errs to one side, for ages. A further thousandth of the time since the last
+bulletin is taken off for drift. A message can so expire early by about a trip, and never late.
+
+## What it costs
+
+| | Before | After |
+|---|---|---|
+| A letterhead | 56 bytes | 64 |
+| An envelope | 48 bytes | 56 |
+| A contact, for each pair of workers | | 216 bytes more |
+
+## Evidence
+
+| Check | Result |
+|---|---|
+| Simulator: 1,000,000 spilled messages, a paused reader, two restarts of agents | All `not_delivered` |
+| Simulator: 25,000 messages to a reader that is too slow | Every outcome is exact |
+| 300 ordinary seeds, and 400 aimed at drops and busy workers | No failure |
+| Planted: expiring late, a purge that waits for the agent, an unlogged gap, voiding everything | Each is caught within 5 seeds |
+| Real processes, the `stale` variant: 25 s, 63 faults, 583,349 messages | Neither rule on drops was broken |
+
+## Wrong guesses
+
+- That 216 bytes a contact would not matter. At 8,000 ids a worker's 32 MiB had less than 0.3 MiB to spare, and the test of the largest
+  fleet failed.
+- That a sender which reads its outcomes only at the end would be fine. Drops alternate with deliveries, so its record of 8 runs fills, and
+  `flush` waited for its whole deadline. It now fails with `outcomes_unread`.
