@@ -100,6 +100,7 @@ Server::~Server() {
 
 void Server::serve() const {
   std::vector<pollfd> waits;
+  waits.reserve(listeners_.size());
   for (const os::Descriptor& listener : listeners_) waits.push_back({listener.get(), POLLIN});
   for (;;) {
     poll(waits.data(), waits.size(), -1);

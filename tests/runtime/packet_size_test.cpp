@@ -9,9 +9,18 @@ namespace hearsay::test {
 namespace {
 
 // While this lives, packets of over 1,400 bytes vanish on the connections that end at these
-// machines' ports. A socket filter needs no privileges, and accepted sockets inherit it.
+// machines' ports. Accepted sockets inherit the filter.
 class SmallPacketsOnly {
  public:
+  // Some kernels let only a privileged process filter a TCP socket.
+  static bool is_allowed() {
+    const os::Descriptor probe([] { return socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0); });
+    sock_filter accept_all = BPF_STMT(BPF_RET | BPF_K, UINT32_MAX);
+    const sock_fprog filter{1, &accept_all};
+    return setsockopt(probe.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) == 0 ||
+           errno != EPERM;
+  }
+
   SmallPacketsOnly(const Fleet& fleet, std::initializer_list<MachineId> machines) {
     for (const MachineId machine : machines) {
       ports_.insert(must(parse_address(fleet.machine(machine)->address)).port);
@@ -41,6 +50,7 @@ class SmallPacketsOnly {
 };
 
 TEST(LargePacketsDropped, FailMessagesAreLoggedAndMend) {
+  if (!SmallPacketsOnly::is_allowed()) GTEST_SKIP() << "it needs privileges here";
   RunningFleet fleet({.machines = 2, .workers = 2, .settings = {.delivery_timeout = 2s}});
   const auto sender = fleet.open(0);
   const auto receiver = fleet.open(1);
@@ -58,6 +68,7 @@ TEST(LargePacketsDropped, FailMessagesAreLoggedAndMend) {
 }
 
 TEST(LargePacketsDropped, LeaveTheWayThroughAThirdMachine) {
+  if (!SmallPacketsOnly::is_allowed()) GTEST_SKIP() << "it needs privileges here";
   RunningFleet fleet({.machines = 3, .workers = 2, .settings = kPatient});
   const auto sender = fleet.open(0);
   const auto receiver = fleet.open(1);
