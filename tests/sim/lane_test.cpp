@@ -62,6 +62,7 @@ class Lanes : public testing::Test {
     }
     for (; !there.empty() && there.begin()->first <= now; there.erase(there.begin())) {
       Reader in(there.begin()->second.bytes());
+      if (marks) receiver.note_queue();
       arrive(Segment::take(in).piece);
     }
     if (receiver.next_due() > now) return;
@@ -105,6 +106,7 @@ class Lanes : public testing::Test {
   SendStream sender{false, tuning};
   ReceiveStream receiver;
   Reassembly reassembly{plan, [this](MachineId, std::size_t) -> auto& { return receiver; }};
+  bool marks = false;  // Whether relays say that segments met a queue.
   Fate fate = on_time;
   Fate ack_fate = on_time;
   std::multimap<Time, Buffer> there;
@@ -190,6 +192,22 @@ TEST_F(Lanes, ACutThatLosesAnAcknowledgementIsNotTakenForARoundTrip) {
   ack_fate = on_time;
   finish();
   EXPECT_LE(sender.round_trip(), usual);
+}
+
+TEST_F(Lanes, TheWindowShrinksForAQueueAndNotForASlowHost) {
+  fate = [](std::size_t) { return std::vector{400 * kMillisecond}; };
+  const auto window_after_a_while = [&] {
+    for (int round = 0; round < 10; ++round) {
+      queue(4, 1000);
+      finish();
+    }
+    return sender.window();
+  };
+  EXPECT_GE(window_after_a_while(), tuning.small_window);
+  marks = true;
+  EXPECT_LE(window_after_a_while(), tuning.small_window / 8);
+  marks = false;
+  EXPECT_GE(window_after_a_while(), tuning.small_window);
 }
 
 TEST_F(Lanes, RecordsOfAnySizeComeWholeAndInOrderOverAnyPath) {

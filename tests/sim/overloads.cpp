@@ -1,11 +1,13 @@
 // Prints how the transport fares under overload in the simulator, phase by phase.
-// Usage: overloads link|thin|bulk|far|cpu|fan-in|large|calm
 #include <map>
+#include <ranges>
 
 #include "sim/world/load.hpp"
 
 namespace hearsay::sim {
 namespace {
+
+Tuning tuning;
 
 void phase(Load& load, std::string_view name, const std::vector<Load::Flow>& flows, Time duration,
            Time stride = kMillisecond) {
@@ -42,7 +44,10 @@ std::unique_ptr<Rig> start(std::size_t machines, std::size_t workers, const Sett
   Fleet fleet = make_fleet(machines, workers);
   fleet.settings = settings;
   auto rig = std::make_unique<Rig>(fleet);
-  for (Computer& computer : rig->computers) computer.cores = 2;
+  for (Computer& computer : rig->computers) {
+    computer.cores = 2;
+    computer.tuning = tuning;
+  }
   if (!rig->boot()) throw std::runtime_error("the fleet did not start");
   rig->run_for(2 * kSecond);
   return rig;
@@ -110,9 +115,19 @@ int main(int argc, char** argv) {
       {"fan-in", fan_in},
       {"large", large_messages},
       {"calm", calm}};
-  if (argc != 2 || !cases.contains(argv[1])) {
-    fmt::print(stderr, "Usage: overloads link|thin|bulk|far|cpu|fan-in|large|calm\n");
+  // Each leaves one mechanism out, to show what it gains.
+  const std::map<std::string_view, std::function<void()>> variants{
+      {"no-lane-window", [] { tuning.transport.queueing_target = 60 * hearsay::kSecond; }},
+      {"no-link-window", [] { tuning.network.links.least_window = 8 << 20; }},
+      {"no-patience", [] {
+         tuning.network.links.congested_patience = tuning.network.links.congested_lateness = 0;
+       }}};
+  if (argc < 2 || argc > 3 || !cases.contains(argv[1]) ||
+      (argc == 3 && !variants.contains(argv[2]))) {
+    fmt::print(stderr, "Usage: overloads {} [{}]\n", fmt::join(std::views::keys(cases), "|"),
+               fmt::join(std::views::keys(variants), "|"));
     return 2;
   }
+  if (argc == 3) variants.at(argv[2])();
   cases.at(argv[1])();
 }

@@ -31,15 +31,15 @@ class DelayWindow {
     peak_ = std::max(peak_, static_cast<std::uint32_t>(bytes));
   }
 
-  // What was sent at `sent_at` took `round_trip` to be answered, which must be above 0.
-  void on_sample(Time sent_at, Time round_trip, Time now, const Bounds& bounds) {
+  // What was sent at `sent_at` took `round_trip` to be answered, which must be above 0. The delay
+  // counts only if it `met_queue`.
+  void on_sample(Time sent_at, Time round_trip, bool met_queue, Time now, const Bounds& bounds) {
     base_ = std::min(base_ == 0 ? bounds.longest_base : base_, round_trip);
     if (sent_at < changed_at_) return;
     const bool used = peak_ >= bytes_ / 2;
-    // The path may have grown longer. A flow that fills it would take its own queue for that, but
-    // a delay that outlasts the least window is not of this flow's making.
-    const Time unexplained = std::min(round_trip, bounds.longest_base) - base_;
-    base_ += bytes_ <= 2 * bounds.least ? unexplained / 8 : used ? 0 : unexplained / 64;
+    // The path may have grown longer.
+    if (!met_queue) base_ += (std::min(round_trip, bounds.longest_base) - base_) / 16;
+    if (!met_queue) round_trip = std::max(std::min(round_trip, base_), kMicrosecond);
     const Time target = base_ + base_ / 2 + bounds.queueing;
     const auto scaled = [&](std::size_t bytes) {
       return static_cast<std::size_t>(static_cast<Time>(bytes) * std::min(target, 3 * round_trip) /

@@ -40,8 +40,8 @@ LinkState LinkHealth::state(Time now, Time answer_within) const {
   // Each end sends at least every 100 ms, so progress is at most about 200 ms apart.
   const Time slack = 2 * answer_time_;
   if (silent_for(now) > 400 * kMillisecond + slack) return LinkState::down;
-  const bool late = waiting_since_ != 0 &&
-                    now - waiting_since_ > answer_within + 2 * kMillisecond + slack + excused_;
+  const bool late = waiting_since_ != 0 && now - waiting_since_ > answer_within + 2 * kMillisecond +
+                                                                      slack + excused_lateness_;
   return late || silent_for(now) > 260 * kMillisecond + slack ? LinkState::suspect : LinkState::up;
 }
 

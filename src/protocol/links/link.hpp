@@ -56,13 +56,17 @@ class LinkHealth {
   // After a gap of this agent's own, the peer is not to blame.
   void forgive(Time now);
 
-  // Of any silence, so much is put down to congestion.
-  void excuse(Time span) { excused_ = span; }
+  // So much of the wait for an answer, and of any silence, is put down to congestion.
+  void excuse(Time lateness, Time silence) {
+    excused_lateness_ = lateness;
+    excused_ = silence;
+  }
 
   [[nodiscard]] Time silent_for(Time now) const { return now - progress_at_ - excused_; }
   [[nodiscard]] LinkState state(Time now, Time answer_within) const;
   [[nodiscard]] std::uint64_t sent() const { return sent_; }
   [[nodiscard]] std::uint64_t unread() const { return sent_ - std::min(sent_, peer_read_); }
+  [[nodiscard]] bool awaits_answer() const { return waiting_since_ != 0; }
   // How long the peer usually takes to answer.
   [[nodiscard]] Time answer_time() const { return answer_time_; }
 
@@ -74,6 +78,7 @@ class LinkHealth {
   Time waiting_since_ = 0;
   Time progress_at_ = 0;
   Time excused_ = 0;
+  Time excused_lateness_ = 0;
   Time answer_time_ = 10 * kMillisecond;
 };
 

@@ -13,16 +13,18 @@ class LinkWindow {
  public:
   explicit LinkWindow(const LinkTuning& tuning) : tuning_(tuning), window_(tuning.first_window) {}
 
-  // For segments, in the next frame.
+  // For segments, in the next frame. The records that go ahead of them cannot take all of it.
   [[nodiscard]] std::size_t room() const {
-    return window_.bytes() - std::min(window_.bytes(), in_flight_);
+    const std::size_t taken = has_segments_ ? in_flight_ : 0;
+    return window_.bytes() - std::min(window_.bytes(), taken);
   }
   // Whether the peer must answer at once, if so many more bytes are sent.
   [[nodiscard]] bool presses(std::size_t more) const {
     return in_flight_ + more >= window_.bytes() / 2;
   }
-  void note_in_flight(std::size_t bytes) {
+  void note_in_flight(std::size_t bytes, bool has_segments) {
     in_flight_ = bytes;
+    has_segments_ = has_segments;
     window_.note_in_flight(bytes);
   }
 
@@ -34,24 +36,36 @@ class LinkWindow {
   void note_echo(Time echo, Time path, Time looked_at, Time now) {
     const Time round_trip = std::clamp(looked_at - echo, kMicrosecond, 60 * kSecond);
     path = std::min(path, kSecond);
-    window_.on_sample(std::min(echo, now), round_trip, now,
+    window_.on_sample(std::min(echo, now), round_trip, true, now,
                       {tuning_.least_window, tuning_.first_window, tuning_.most_window,
                        path * 3 / 2 + tuning_.queueing_target, 0});
-    // Frames that sat out a cut all come together, and must not pass for a standing queue.
-    if (now - sampled_at_ < 10 * kMillisecond) return;
-    sampled_at_ = now;
-    queueing_ += (std::min(round_trip - path * 3 / 2, 3 * tuning_.standing_queue) - queueing_) / 8;
-    if (queueing_ > tuning_.standing_queue) congested_until_ = now + tuning_.congestion_memory;
+    // As in CoDel, a queue stands only if hardly a frame has passed it quickly for some time.
+    // Stalls of a busy host do not, and neither do frames that sat out a cut and then come
+    // together.
+    if (round_trip < path * 3 / 2 + tuning_.standing_queue) {
+      slow_samples_ = std::max<Time>(slow_samples_ - 1, 0);
+    } else if (now - sampled_at_ >= tuning_.standing_time / kSlowSamples) {
+      sampled_at_ = now;
+      slow_samples_ = std::min(slow_samples_ + 1, kSlowSamples);
+      if (slow_samples_ == kSlowSamples) congested_until_ = now + tuning_.congestion_memory;
+    }
+  }
+  // Whether a segment that finds so many bytes queued for the link should slow its source.
+  [[nodiscard]] bool is_backed_up(std::size_t queued, Time now) const {
+    return is_congested(now) || queued > window_.bytes();
   }
   // Whether frames have lately kept waiting in the network.
   [[nodiscard]] bool is_congested(Time now) const { return now < congested_until_; }
 
  private:
+  static constexpr Time kSlowSamples = 5;
+
   const LinkTuning& tuning_;
   DelayWindow window_;
   std::size_t in_flight_ = 0;
+  bool has_segments_ = false;
   Time echo_shift_ = 0;
-  Time queueing_ = 0;
+  Time slow_samples_ = 0;  // Less the quick ones since.
   Time sampled_at_ = 0;
   Time congested_until_ = 0;
 };

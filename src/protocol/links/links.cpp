@@ -180,13 +180,18 @@ void Links::handle_frame(Link& link, Reader& in) {
   link.peer_clock_shift = shift;
   link.peer_cycle = cycle;
   link.peer_presses = presses;
-  link.window.note_frame(sent_at, turn_at_);
+  // An agent that sends at once also reads at once, unless it was stalled.
+  const bool listened = context_.cpu.cycle() == 0 && context_.now - turn_at_ < kTick + kTick / 4;
+  const Time looked_at = listened ? context_.now : turn_at_;
+  link.window.note_frame(sent_at, looked_at);
   const std::uint64_t unread = link.health.unread();
   link.health.note_peer_read(peer_read, context_.now);
   link.small.note_read(peer_read);
   if (link.health.unread() == unread) return;
-  if (echo != 0) link.window.note_echo(echo, link.clock.least_round_trip(), turn_at_, context_.now);
-  link.window.note_in_flight(link.health.unread());
+  // A starved agent loses its core between reading the clock and writing a frame.
+  if (echo != 0 && !context_.cpu.sheds(Work::claims))
+    link.window.note_echo(echo, link.clock.least_round_trip(), looked_at, context_.now);
+  link.window.note_in_flight(link.health.unread(), link.health.awaits_answer());
   if (link.queued() != 0 && link.window.room() != 0) link.send_by(context_.now);
 }
 
@@ -260,7 +265,9 @@ void Links::tick() {
     // A new link has had no time to show whether it shares the others' trouble.
     const bool excused =
         link->window.is_congested(now) || (congested_ && now - link->since < 2 * kSecond);
-    link->health.excuse(excused ? context_.tuning.network.links.congested_patience : 0);
+    const LinkTuning& tuning = context_.tuning.network.links;
+    link->health.excuse(excused ? tuning.congested_lateness : 0,
+                        excused ? tuning.congested_patience : 0);
     const Time age = now - std::max(link->since, context_.awake_since);
     if (link->stage != Link::Stage::open) {
       if (age > kStageTimeout) close(*link);
@@ -305,7 +312,7 @@ std::size_t Links::send_frame(Link& link) {
   });
   const std::size_t size = preface_.size() + link.control.size() + small + bulk;
   link.health.note_sent(size, small + bulk != 0, context_.now);
-  link.window.note_in_flight(link.health.unread());
+  link.window.note_in_flight(link.health.unread(), link.health.awaits_answer());
   write(link, preface_, preface_.size());
   write(link, link.control, link.control.size());
   write(link, link.small.unsent().first(small));

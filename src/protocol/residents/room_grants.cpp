@@ -36,6 +36,7 @@ void RoomGrants::use(WorkerId sender, std::size_t bytes, Time now) {
   if (found == claims_.end()) return;
   Claim& claim = found->second;
   set_granted(claim, left_of(claim.granted, bytes));
+  claim.used = static_cast<std::uint32_t>(std::min<std::size_t>(claim.used + bytes, 1 << 30));
   claim.active_at = now;
   claim.refusals = 0;
 }
@@ -105,7 +106,8 @@ void RoomGrants::serve(const QueueLevel& level, Time now, std::vector<WorkerId>&
   for (; !waiting_.empty(); waiting_.pop_front()) {
     Claim& claim = claims_[waiting_.front()];
     const std::size_t next = claim.request.next;
-    const std::size_t share = level.ring / claims_.size();
+    // A new claim's share grows gradually, since others that began with it may not be heard yet.
+    const std::size_t share = std::min(level.ring / claims_.size(), level.ring / 32 + claim.used);
     // Room to spare is granted ahead of need, so that a steady stream never waits for it.
     const bool ample = waiting_.size() == 1 && level.queued < level.ring / 2;
     const std::size_t target = std::max({next, std::min<std::size_t>(claim.request.all, share),

@@ -58,6 +58,7 @@ class RoomGrants {
   struct Claim {
     RoomRequest request;
     std::uint32_t granted = 0;
+    std::uint32_t used = 0;  // In all. It saturates.
     std::uint8_t refusals = 0;
     bool waits = false;
     Time round_trip = 0;

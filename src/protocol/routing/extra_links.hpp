@@ -13,6 +13,10 @@ class ExtraLinks {
       : context_(context), links_(links), routes_(routes), dialler_(dialler) {}
 
   void tick();
+  // Some way is congested, and more connections across it would only lose more packets.
+  void note_congestion() {
+    hold_down_until_ = context_.now + context_.tuning.network.links.congestion_memory;
+  }
   // Messages are waiting for this machine, and no route leads there.
   void note_missed(MachineId machine) { missed_ = machine; }
   // This machine's own session has sent a segment there, with these bytes.

@@ -120,6 +120,8 @@ Link* Relay::exit_for(MachineId machine, bool bulk, MachineId avoid, bool can_wa
 void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
   Buffer& queue = is_bulk(header) ? link.bulk : link.small.tail();
   ++header.hops;
+  if (link.window.is_backed_up(link.queued(), context_.now))
+    header.flags |= SegmentHeader::kMetQueue;
   queued_bytes_ += put_record(queue, Record::segment, [&] {
     queue.fixed(header);
     queue.append(head);

@@ -13,6 +13,8 @@ struct SegmentHeader {
   static constexpr std::uint8_t kBulk = 1;
   // It holds messages with no difference of their own, so each hop sends its machine row first.
   static constexpr std::uint8_t kNeedsMachineRow = 2;
+  // It has waited for a link that had more than it could carry.
+  static constexpr std::uint8_t kMetQueue = 4;
   // Three bits count what it has used of its allowance for detours and copies.
   static constexpr unsigned kDetourShift = 4;
   static constexpr unsigned kMostDetours = 7;

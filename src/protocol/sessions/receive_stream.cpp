@@ -64,7 +64,8 @@ Acknowledgement ReceiveStream::take_ack(Time now, std::size_t allowance, Buffer&
     last = range.end;
   }
   Acknowledgement ack{received_, granted_, allowance, std::nullopt, scratch.bytes()};
-  if (arrived_at_ != kEndOfTime) ack.echo = {timestamp_, now - arrived_at_};
+  if (arrived_at_ != kEndOfTime)
+    ack.echo = {timestamp_, now - arrived_at_, std::exchange(met_queue_, false)};
   arrived_at_ = ack_due_ = kEndOfTime;
   repeated_ = false;
   reported_gap_ = !ranges_.empty();

@@ -40,6 +40,7 @@ class ReceiveStream {
 
   // Call for each piece, before `accept`.
   void note_arrival(const Piece& piece, Time now, const SharedTiming& timing);
+  void note_queue() { met_queue_ = true; }
   // Every segment acknowledges. The ranges are written to `scratch`.
   Acknowledgement take_ack(Time now, std::size_t allowance, Buffer& scratch);
   void ack_by(Time time) { ack_due_ = std::min(ack_due_, time); }
@@ -100,6 +101,7 @@ class ReceiveStream {
   Time arrived_at_ = kEndOfTime;  // Of the last piece, until it has been echoed.
   std::uint32_t timestamp_ = 0;
   MachineId via_ = kMaxMachines;
+  bool met_queue_ = false;
   bool repeated_ = false;
   bool reported_gap_ = false;
   Buffer held_;                // The stream from `start_` on, with gaps.

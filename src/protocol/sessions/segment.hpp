@@ -24,6 +24,7 @@ struct Acknowledgement {
   struct Echo {
     std::uint32_t timestamp = 0;  // Of the piece that came last.
     Time held = 0;                // Since it came.
+    bool met_queue = false;       // Some piece since the last echo did.
   };
 
   std::uint64_t received = 0;  // Every byte before this one has come.
@@ -48,7 +49,8 @@ struct Segment {
     out.fixed(tag);
     out.varint(generation);
     out.byte(lane | static_cast<unsigned>(piece.urgency) << 1 | (ack.echo ? kEchoes : 0) |
-             (reassembles ? kReassembles : 0) | (piece.wanted != 0 ? kWants : 0));
+             (ack.echo && ack.echo->met_queue ? kMetQueue : 0) | (reassembles ? kReassembles : 0) |
+             (piece.wanted != 0 ? kWants : 0));
     out.varint(ack.received);
     out.varint(ack.allowance / kAllowanceUnit);
     if (ack.echo) {
@@ -74,7 +76,8 @@ struct Segment {
     ack.received = ack.granted = in.below(kOffsetLimit);
     ack.allowance = in.below(kLengthLimit / kAllowanceUnit) * kAllowanceUnit;
     if ((flags & kEchoes) != 0)
-      ack.echo = {in.fixed<std::uint32_t>(), in.below<Time>(kOffsetLimit / kHeldUnit) * kHeldUnit};
+      ack.echo = {in.fixed<std::uint32_t>(), in.below<Time>(kOffsetLimit / kHeldUnit) * kHeldUnit,
+                  (flags & kMetQueue) != 0};
     if ((flags & kReassembles) != 0) {
       ack.granted += in.below(kLengthLimit);
       ack.ranges = in.take(in.varint());
@@ -98,6 +101,7 @@ struct Segment {
   static constexpr unsigned kEchoes = 8;
   static constexpr unsigned kReassembles = 16;
   static constexpr unsigned kWants = 32;
+  static constexpr unsigned kMetQueue = 64;
   static constexpr Time kHeldUnit = 16 * kMicrosecond;
 };
 

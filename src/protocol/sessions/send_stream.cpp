@@ -146,10 +146,11 @@ void SendStream::note_echo(const Acknowledgement::Echo& echo, Time now, SharedTi
   for (Sent& sent : flight_) {
     if (sent.state != Sent::State::flying || sent.at >= lost_before) continue;
     mark(sent, Sent::State::lost);
-    window_.on_loss(sent.at, now, bounds(timing.tuning));
+    if (echo.met_queue) window_.on_loss(sent.at, now, bounds(timing.tuning));
   }
   round_trip_.note(sample);
-  window_.on_sample(sent_at, sample, now, bounds(timing.tuning));
+  // Stalled hosts and dead relays also delay and lose segments, and sending less would not help.
+  window_.on_sample(sent_at, sample, echo.met_queue, now, bounds(timing.tuning));
   timing.note_queueing(sample - window_.base());
   timeouts_ = 0;
 }

@@ -278,10 +278,15 @@ void Sessions::on_segment(Reader in) {
   peers_[machine].unanswered_since = 0;
   const std::size_t before = lane.out.size();
   lane.on_ack(segment.ack, context_.now, timing_);
+  if (segment.ack.echo && segment.ack.echo->met_queue &&
+      lane.round_trip() > timing_.tuning.queueing_target) {
+    extra_links_.note_congestion();
+  }
   if (session.user_waits_for_room && before != lane.out.size()) wake(machine, context_.now);
   count(lane);
 
   session.hops = header.hops;
+  if ((header.flags & SegmentHeader::kMetQueue) != 0) lane.in.note_queue();
   if (segment.piece.urgency == Urgency::no_piece || receive(session, segment.lane, segment.piece))
     set_timer(session);
 }
@@ -317,6 +322,16 @@ void Sessions::keep_references_in_bound() {
   // so for a while each may have a row each way on top of it.
   unfreed_ = held + shared();
   unfreed_until_ = context_.now + kSecond;
+}
+
+void Sessions::excuse_silence(bool congested) {
+  if (congested || context_.cpu.sheds(Work::claims) ||
+      timing_.queueing() > 2 * timing_.tuning.queueing_target) {
+    excused_at_.resize(routes_.machine_limit());
+    for (std::size_t machine = 0; machine < excused_at_.size(); ++machine) {
+      if (routes_.hops(static_cast<MachineId>(machine)) != 0) excused_at_[machine] = context_.now;
+    }
+  }
 }
 
 void Sessions::tick() {

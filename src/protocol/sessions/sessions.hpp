@@ -49,11 +49,20 @@ class Sessions {
   // A link has come up somewhere, so sessions that get no answer try again soon.
   void on_ways_found();
   void tick();
+  // Call each tick. `congested` is whether any of this machine's links is.
+  void excuse_silence(bool congested);
 
   [[nodiscard]] const SharedTiming& timing() const { return timing_; }
+  // The last time that the machine's silence could be put down to overload: there was some, and a
+  // way of working links led there.
+  [[nodiscard]] Time excused_at(MachineId machine) const {
+    return machine < excused_at_.size() ? excused_at_[machine] : 0;
+  }
   // Since when bytes have been sent to the machine with nothing coming back, or 0.
   [[nodiscard]] Time unanswered_since(MachineId machine) const {
-    return machine < peers_.size() ? peers_[machine].unanswered_since : 0;
+    return machine < peers_.size() && peers_[machine].unanswered_since != 0
+               ? std::max(peers_[machine].unanswered_since, excused_at(machine))
+               : 0;
   }
 
  private:
@@ -90,6 +99,7 @@ class Sessions {
   Reassembly reassembly_;
   std::vector<Peer> peers_;
   std::vector<Due> due_;
+  std::vector<Time> excused_at_;
   std::vector<MachineId> serving_;
   Time next_due_ = kEndOfTime;
   std::size_t stream_bytes_ = 0;

@@ -14,9 +14,12 @@ class SharedTiming {
  public:
   explicit SharedTiming(const TransportTuning& values) : tuning(values) {}
 
-  // The mean time by which recent round trips exceeded their paths' own.
+  // By how much two in three of the recent round trips exceeded their paths' own, at most. Unlike a
+  // mean, it is not moved by the few that met a dead machine.
   [[nodiscard]] Time queueing() const { return queueing_; }
-  void note_queueing(Time sample) { queueing_ += (std::min(sample, 3 * kSecond) - queueing_) / 32; }
+  void note_queueing(Time sample) {
+    queueing_ += sample > queueing_ ? queueing_ / 12 + 100 * kMicrosecond : -queueing_ / 24;
+  }
   // Call each tick, so that an old delay is forgotten when there are no new samples.
   void fade() { queueing_ -= queueing_ / 32; }
 

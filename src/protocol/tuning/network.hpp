@@ -79,9 +79,12 @@ struct LinkTuning {
   // The window shrinks once frames wait longer than this in the kernel and the network.
   // It is above a router's usual queue, so that the link still gets its share beside other TCP.
   Time queueing_target = 100 * kMillisecond;
-  // A link whose frames keep waiting this long is congested, and counts as such for a while. TCP
-  // then loses packets and stalls, so it may be silent for this much longer before it is given up.
+  // A link whose frames all wait `standing_queue` for `standing_time` is congested, and counts as
+  // such for a while. TCP then loses packets and stalls, so the link may be silent for longer
+  // before segments go round it, and for much longer before it is given up.
   Time standing_queue = 10 * kMillisecond;
+  Time standing_time = 150 * kMillisecond;
+  Time congested_lateness = 300 * kMillisecond;
   Time congestion_memory = 5 * kSecond;
   Time congested_patience = 3 * kSecond;
 };
