@@ -2,6 +2,7 @@
 #pragma once
 
 #include <hearsay/observer.hpp>
+#include <optional>
 
 namespace hearsay {
 
@@ -122,6 +123,12 @@ class Worker : public Queries {
   /// The same, but waits for room. Fails with `timed_out` instead of `no_room`.
   [[nodiscard]] virtual Result<MessageId> send(WorkerId peer, Bytes payload, Deadline deadline,
                                                const SendOptions& options = {}) = 0;
+  /// Sends one payload to each of `peers`, and keeps it once. Gives an id or a refusal for each, in
+  /// their order. By default it does not wait, like `try_send`. With a deadline it waits for the
+  /// channels that have no room, like `send`, and the others do not wait for them.
+  [[nodiscard]] virtual std::vector<Result<MessageId>> send_to_all(
+      std::span<const WorkerId> peers, Bytes payload, std::optional<Deadline> deadline = {},
+      const SendOptions& options = {}) = 0;
 
   /// The next message. By the time it is returned, `knows(q)` is at least what the sender's was,
   /// for every `q`. Fails with `empty`.

@@ -59,9 +59,14 @@ def current_task() -> Handler:
         return current_thread()
 
 
+def _is_thread(handler: Handler) -> bool:
+    """gevent replaces `threading.Thread`, and the main thread is of the old class."""
+    return hasattr(handler, "is_alive")
+
+
 def is_running(handler: Handler) -> bool:
-    if isinstance(handler, threading.Thread):
-        return handler.is_alive()
+    if _is_thread(handler):
+        return bool(handler.is_alive())
     return not (handler.done() if isinstance(handler, asyncio.Task) else handler.ready())
 
 
@@ -69,7 +74,7 @@ def has_returned(handler: Handler) -> bool:
     """Whether it has ended, and not by an exception or by being cancelled."""
     if is_running(handler):
         return False
-    if isinstance(handler, threading.Thread):
+    if _is_thread(handler):
         return handler not in _failed_threads
     if isinstance(handler, asyncio.Task):
         # Only a task that raised keeps a stack. Asking for the exception would keep it unlogged.

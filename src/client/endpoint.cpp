@@ -6,6 +6,17 @@
 #include "client/skipping.hpp"
 
 namespace hearsay {
+namespace {
+
+// The last incarnation may have died in the middle of writing a register.
+const Mailbox& taken_over(const Mailbox& mailbox, std::size_t columns) {
+  mailbox.header->worker_redo.finish(
+      {reinterpret_cast<std::byte*>(mailbox.contacts),
+       reinterpret_cast<std::byte*>(mailbox.groups + blocks_for(columns))});
+  return mailbox;
+}
+
+}  // namespace
 
 std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now) {
   mailbox.header->life.store(now);
@@ -15,13 +26,13 @@ std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now) {
 }
 
 Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Grant>& grant, Confirm confirm, Time now,
-                   Heir heir)
+                   Heir heir, SpareMemory spare)
     : view_(view),
-      mailbox_(mailbox),
+      mailbox_(taken_over(mailbox, view.column_count())),
       live_grant_(&grant),
       grant_(grant.load()),
       confirm_(confirm),
-      buffer_(mailbox, view.column_count()),
+      buffer_(mailbox, view.column_count(), std::move(spare)),
       ledger_(mailbox, buffer_, grant_, heir, view.column_count()),
       stamp_{grant_.incarnation, 0},
       head_(grant_.inbox_start),
@@ -33,6 +44,21 @@ Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Grant>& grant, Confir
   mailbox_.header->inbox_claim.store(head_);
   mailbox_.header->inbox_read.store(head_);
   tick(now);
+}
+
+void Endpoint::heed_agent(Time now) {
+  buffer_.tend(now);
+  if (const std::uint64_t digest = view_.header->fleet_digest.load(); fleet_digest_ != digest) {
+    fleet_digest_ = digest;
+    std::size_t members = 0;
+    for (const auto& word : view_.header->members) members += std::popcount(word.load());
+    channels_ = std::min(view_.column_count(), contacts_for(members));
+  }
+  MailboxHeader& header = *mailbox_.header;
+  const std::uint32_t version = header.contacts_version.load();
+  if (version == header.contacts_seen.load(std::memory_order_relaxed)) return;
+  ledger_.set_aside_retired(view_);
+  header.contacts_seen.store(version);
 }
 
 bool Endpoint::evicted() const {
@@ -110,6 +136,35 @@ void Endpoint::count_refusal() {
 
 Result<MessageId> Endpoint::try_send(WorkerId peer, Bytes payload, Time now, Time expires_at) {
   show_life(now);
+  return accept(peer, payload, now, expires_at, 0);
+}
+
+bool Endpoint::try_send_to_all(std::span<const WorkerId> peers, Bytes payload, Time now,
+                               Time expires_at, std::span<Result<MessageId>> results) {
+  show_life(now);
+  const auto waits = [](const Result<MessageId>& result) {
+    return !result && result.error().code == Errc::no_room;
+  };
+  // Each message has a first block of its own, so only what is larger can be shared.
+  const bool shares = peers.size() > 1 && send_blocks_for(payload.size()) > 1;
+  std::uint16_t copy = shares ? 1 : 0;
+  std::optional<std::uint64_t> refused_at;
+  for (std::size_t index = 0; index < peers.size(); ++index) {
+    if (!waits(results[index])) continue;
+    results[index] = accept(peers[index], payload, now, expires_at, copy);
+    if (!refused_at && waits(results[index])) refused_at = refused_at_;
+    if (results[index] && shares && ++copy == 0) {
+      buffer_.end_copies();
+      copy = 1;
+    }
+  }
+  buffer_.end_copies();
+  refused_at_ = refused_at;
+  return !refused_at;
+}
+
+Result<MessageId> Endpoint::accept(WorkerId peer, Bytes payload, Time now, Time expires_at,
+                                   std::uint16_t copy) {
   if (payload.size() > mailbox_.geometry.max_message_bytes) return fail(Errc::too_large);
   if (peer >= view_.column_count() || !view_.is_member(peer)) {
     return fail(Errc::unknown_worker);
@@ -121,7 +176,8 @@ Result<MessageId> Endpoint::try_send(WorkerId peer, Bytes payload, Time now, Tim
     mailbox_.header->refused.add(peer, now);
     return fail(Errc::outcomes_unread);
   }
-  if (!buffer_.make_room(peer, payload.size(), view_.column_count())) {
+  if (!(copy > 1 ? buffer_.make_room_for_copy(peer, payload.size(), channels_)
+                 : buffer_.make_room(peer, payload.size(), channels_))) {
     refused_at_ = buffer_.releases_seen();
     return fail(Errc::no_room);
   }
@@ -129,6 +185,7 @@ Result<MessageId> Endpoint::try_send(WorkerId peer, Bytes payload, Time now, Tim
   note_event(now);
   buffer_.submit({.length = static_cast<std::uint32_t>(payload.size()),
                   .receiver = peer,
+                  .copy = copy,
                   .mark = {incarnation(), number},
                   .event = stamp_.event,
                   .send_count = ++stats_.sent,
@@ -148,7 +205,7 @@ bool Endpoint::has_message() {
 }
 
 void Endpoint::confirm_mark(WorkerId sender, Mark mark) {
-  Latch<Mark>& confirmed = mailbox_.contact(sender).confirmed;
+  const auto confirmed = mailbox_.contact(sender).confirmed;
   if (mark > confirmed.live()) confirmed.store(mark);
 }
 
@@ -187,8 +244,8 @@ const std::byte* Endpoint::take_letter() {
 }
 
 void Endpoint::note_reading(const Letterhead& letter) {
-  Contact& contact = mailbox_.contact(letter.sender);
-  const Reading& before = contact.read.live();
+  const Contact contact = mailbox_.contact(letter.sender);
+  const Reading before = contact.read.live();
   if (before.reader != 0 && before.mark.incarnation != letter.mark.incarnation) {
     contact.read_earlier.store(before);
   }
@@ -250,7 +307,7 @@ Result<Message> Endpoint::try_receive(Time now) {
 Result<> Endpoint::confirm(const MessageId& message) {
   const Mark mark{message.incarnation, message.number};
   if (message.receiver == id() && message.sender < view_.column_count()) {
-    const Reading& read = mailbox_.contact(message.sender).read.live();
+    const Reading read = mailbox_.contact(message.sender).read.live();
     if (read.reader == incarnation() && mark <= read.mark && mark.number != 0) {
       if (confirm_ == Confirm::individual) {
         unconfirmed_.remove(message.sender, mark);
@@ -336,10 +393,11 @@ Stats Endpoint::stats() {
   stats.send_buffer_bytes = buffer_.bytes_in_use();
   stats.send_buffer_capacity = buffer_.capacity();
   Geometry used = mailbox_.geometry;
-  used.send_blocks = stats.send_buffer_capacity / kSendBlockBytes;
+  used.send_blocks = buffer_.allocated_blocks();
   used.matrix_bytes = view_.header->matrix_limit.load();
   stats.shared_memory_bytes =
-      Mailbox::bytes(used, view_.column_count()) + View::bytes(used, view_.column_count());
+      Mailbox::memory(used, view_.column_count(), mailbox_.header->contacts_used.load()) +
+      View::bytes(used, view_.column_count());
   return stats;
 }
 

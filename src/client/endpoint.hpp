@@ -18,7 +18,7 @@ class Endpoint final : public Asker {
   // Then construct the endpoint.
   static std::uint64_t request(const Mailbox& mailbox, Time now);
   Endpoint(View view, Mailbox mailbox, const Latch<Grant>& grant, Confirm confirm, Time now,
-           Heir heir = {});
+           Heir heir = {}, SpareMemory spare = {});
 
   [[nodiscard]] WorkerId id() const override { return grant_.worker; }
   [[nodiscard]] Incarnation incarnation() const override { return grant_.incarnation; }
@@ -31,12 +31,15 @@ class Endpoint final : public Asker {
     if (now - life_ < kMillisecond) return;
     life_ = now;
     mailbox_.header->life.store(now, std::memory_order_relaxed);
-    buffer_.heed_limit();
+    heed_agent(now);
   }
   // The agent has ended this incarnation, or the machine was superseded.
   [[nodiscard]] bool evicted() const;
 
   Result<MessageId> try_send(WorkerId peer, Bytes payload, Time now, Time expires_at = kEndOfTime);
+  // Tries each peer whose result is `no_room`, and says whether none is left.
+  bool try_send_to_all(std::span<const WorkerId> peers, Bytes payload, Time now, Time expires_at,
+                       std::span<Result<MessageId>> results);
   Result<Message> try_receive(Time now);
   // The last `try_receive` gave up after skipping many dropped letters. Call it again at once.
   [[nodiscard]] bool was_interrupted() const { return skipped_in_a_row_ == kMostSkips; }
@@ -78,6 +81,9 @@ class Endpoint final : public Asker {
   static constexpr unsigned kMostSkips = 64;
 
   const std::byte* take_live_letter(Letterhead& letter, Time now);
+  void heed_agent(Time now);
+  Result<MessageId> accept(WorkerId peer, Bytes payload, Time now, Time expires_at,
+                           std::uint16_t copy);
   void pass_letter();
   void note_event(Time now);
   void confirm_mark(WorkerId sender, Mark mark);
@@ -100,6 +106,8 @@ class Endpoint final : public Asker {
   Time interval_ends_ = 0;
   Time life_ = 0;
   Stats stats_;
+  std::optional<std::uint64_t> fleet_digest_;
+  std::size_t channels_ = view_.column_count();  // That there may be, as of that digest.
   std::uint32_t ring_reasons_ = 0;
   // The agent's count of releases when a send last found no room.
   std::optional<std::uint64_t> refused_at_;

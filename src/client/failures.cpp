@@ -22,9 +22,8 @@ Failures::Failures(const Mailbox& mailbox, const Grant& grant, Heir heir, std::s
   for (LoggedFailure& place : std::span(log_.failures).first(used)) {
     const MessageId& last = place.outcome.last;
     // One that its channel has yet to pass was logged just before a crash, and is still there.
-    const bool left =
-        is_left(place.holder.load()) && last.receiver < columns &&
-        Mark{last.incarnation, last.number} <= mailbox.contact(last.receiver).reported.load();
+    const bool left = is_left(place.holder.load()) && last.receiver < columns &&
+                      Mark{last.incarnation, last.number} <= mailbox.reported(last.receiver).load();
     place.holder.store(left ? incarnation_ : 0);
     if (!left) continue;
     kept_.push_back({place.outcome, heir.inherit == Inherit::take ? &place.holder : nullptr});

@@ -25,15 +25,18 @@ Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant&
       self_(grant.worker),
       incarnation_(grant.incarnation),
       first_recorded_(grant.first_binding),
-      channels_(columns),
       failures_(mailbox, grant, heir, columns) {
+  channels_.reserve(columns);
   unreported_.reserve(columns);
   // Nothing was ever sent from a new mailbox, and looking would only make its pages resident.
   if (mailbox.header->submitted.load() == 0) return;
   for (std::size_t index = 0; index < columns; ++index) {
     const auto peer = static_cast<WorkerId>(index);
     const SendState state = mailbox.contact(peer).send.load();
-    channels_[peer].inherited = std::max({inherited.newest(peer), state.left, state.accepted});
+    const Mark newest = std::max({inherited.newest(peer), state.left, state.accepted});
+    if (newest == Mark{}) continue;
+    channels_.resize(index + 1);
+    channels_[peer].inherited = newest;
     update(peer, false);
   }
 }
@@ -58,33 +61,37 @@ void Ledger::split(WorkerId peer, Mark after, Mark last, Fate fate, Visit visit)
 void Ledger::update(WorkerId peer, bool report) {
   if (peer >= channels_.size()) channels_.resize(peer + std::size_t{1});
   Channel& channel = channels_[peer];
-  Contact& contact = mailbox_.contact(peer);
+  const Contact contact = mailbox_.contact(peer);
   const SendState state = contact.send.load();
-  const Mark reported = contact.reported.load();
+  const Mark reported = mailbox_.reported(peer).live();
   if (state.settled <= reported) return;
 
-  const auto run = [&](std::uint32_t index) { return contact.runs[index % kOutcomeRuns]; };
-  std::uint32_t index = state.runs - 1;
-  while (state.runs - index < kOutcomeRuns && run(index).after > reported) --index;
+  // Runs are counted back from the newest. Before the first failure there is one, not recorded.
+  const auto place = [&](unsigned back) { return (state.runs - 1U - back) % kOutcomeRuns; };
+  const auto after = [&](unsigned back) {
+    return state.runs == 0 ? Mark{} : contact.runs.after[place(back)];
+  };
+  unsigned count = 1;
+  while (count < kOutcomeRuns && after(count - 1) > reported) ++count;
   bool any = false;
-  channel.full = !report && state.runs - index == kOutcomeRuns;
+  channel.full = !report && count == kOutcomeRuns;
   channel.unread_failures = 0;
-  for (; index != state.runs; ++index) {
-    const Mark last = index + 1 == state.runs ? state.settled : run(index + 1).after;
-    split(peer, std::max(reported, run(index).after), last, run(index).fate,
-          [&](const Outcome& outcome) {
-            any = true;
-            if (report) this->report(outcome);
-            if (outcome.fate == Fate::delivered) return;
-            if (!report) ++channel.unread_failures;
-            const bool fresh = last.incarnation == incarnation_ && last.number > channel.settled;
-            if (!fresh || outcome.last.incarnation != incarnation_) return;
-            if (failures_seen_++ == failures_flushed_) failure_ = outcome;
-          });
+  for (unsigned back = count; back-- > 0;) {
+    const Mark last = back == 0 ? state.settled : after(back - 1);
+    const Fate fate = state.runs == 0 ? Fate::delivered : contact.runs.fates[place(back)];
+    split(peer, std::max(reported, after(back)), last, fate, [&](const Outcome& outcome) {
+      any = true;
+      if (report) this->report(outcome);
+      if (outcome.fate == Fate::delivered) return;
+      if (!report) ++channel.unread_failures;
+      const bool fresh = last.incarnation == incarnation_ && last.number > channel.settled;
+      if (!fresh || outcome.last.incarnation != incarnation_) return;
+      if (failures_seen_++ == failures_flushed_) failure_ = outcome;
+    });
   }
   if (state.settled.incarnation == incarnation_) channel.settled = state.settled.number;
   if (report || !any) {
-    contact.reported.store(state.settled);
+    mailbox_.reported(peer).store(state.settled);
     channel.full = false;
   } else if (!std::exchange(channel.listed, true)) {
     unreported_.push_back(peer);
@@ -111,7 +118,7 @@ void Ledger::note_sent(WorkerId peer) {
 bool Ledger::has_outcomes() {
   collect();
   // Asking for one more call lets an event loop show that it has acted on a failure.
-  return !unreported_.empty() || failures_.any_untaken() || gave_failure_;
+  return !unreported_.empty() || !delivered_.empty() || failures_.any_untaken() || gave_failure_;
 }
 
 void Ledger::report(const Outcome& outcome) {
@@ -128,6 +135,16 @@ void Ledger::report_listed() {
   mailbox_.header->refused.clear();
 }
 
+void Ledger::set_aside_retired(const View& view) {
+  collect();
+  std::erase_if(unreported_, [&](WorkerId peer) {
+    if (view.is_member(peer)) return false;
+    update(peer, true);
+    channels_[peer].listed = false;
+    return true;
+  });
+}
+
 std::vector<Outcome> Ledger::outcomes(Caller caller) {
   failures_.came_back(caller);
   closed_ ? failures_.note_collected() : report_listed();
@@ -142,7 +159,7 @@ std::vector<Outcome> Ledger::outcomes(Caller caller) {
 void Ledger::close() {
   report_listed();
   for (const MessageId& id : flush_target().last_sent) {
-    Latch<Mark>& reported = mailbox_.contact(id.receiver).reported;
+    const auto reported = mailbox_.reported(id.receiver);
     update(id.receiver, true);
     const Mark last{incarnation_, id.number};
     split(id.receiver, reported.load(), last, Fate::unknown,

@@ -29,6 +29,8 @@ class Ledger {
   [[nodiscard]] bool has_outcomes();
   std::vector<Outcome> outcomes(Caller caller = 1);
   [[nodiscard]] Failures& failures() { return failures_; }
+  // Moves the outcomes for retired workers out of their contacts, which the agent wants back.
+  void set_aside_retired(const View& view);
   // Takes whatever has no outcome yet as `unknown`, and keeps all that is unreported for
   // `outcomes`, which from now on leaves the channels to the successor.
   void close();

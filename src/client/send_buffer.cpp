@@ -19,17 +19,20 @@ std::size_t blocks_to_keep(const Geometry& geometry, std::size_t total) {
 
 }  // namespace
 
-SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns)
+SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory spare)
     : mailbox_(mailbox),
-      queues_(columns),
+      spare_(std::move(spare)),
       submitted_(mailbox.header->submitted.load()),
-      releases_seen_(mailbox.header->releases.load()) {
+      releases_seen_(mailbox.header->releases.load()),
+      ring_(mailbox.send_ring()),
+      next_submission_(submitted_ % ring_) {
   const std::uint32_t total = mailbox.geometry.send_blocks;
+  queues_.reserve(columns);
   busy_.reserve(columns);
   held_.reserve(total);
   free_.reserve(total);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> inherited;
-  for (std::uint32_t block = 0; block < total; ++block) {
+  for (std::uint32_t block = 0, end = mailbox.send_extent(); block < end; ++block) {
     const std::uint64_t ticket = mailbox.tickets[block].load();
     if (ticket > submitted_) {
       mailbox.tickets[block].store(0);
@@ -40,41 +43,67 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns)
   std::ranges::sort(inherited);
 
   std::vector<bool> used(total);
-  for (const auto& [ticket, first] : inherited) {
-    Envelope envelope;
-    std::memcpy(&envelope, mailbox.block(first), sizeof envelope);
-    // A predecessor may have scribbled here. Count only blocks that are really this message's.
-    std::size_t blocks = 0;
-    for (std::uint32_t block = first;
-         blocks < send_blocks_for(envelope.length) && block < total && !used[block];
-         block = mailbox.chain[block]) {
-      used[block] = true;
-      ++blocks;
-    }
-    if (blocks != 0) hold(envelope.receiver, first, blocks);
-  }
+  std::map<std::uint32_t, std::size_t> shared;
+  for (const auto& [ticket, first] : inherited) inherit(first, used, shared);
   refit();
+}
+
+// A predecessor may have scribbled here. So this counts only blocks that are really this message's,
+// or that it shares with a copy of the same size.
+void SendBuffer::inherit(std::uint32_t first, std::vector<bool>& used,
+                         std::map<std::uint32_t, std::size_t>& shared) {
+  if (used[first]) return;
+  Envelope envelope;
+  std::memcpy(&envelope, mailbox_.block(first), sizeof envelope);
+  const std::size_t wanted = send_blocks_for(envelope.length);
+  const std::uint32_t rest = mailbox_.chain[first];
+  const bool shares = envelope.copy != 0 && wanted > 1;
+  used[first] = true;
+  if (const auto known = shared.find(rest);
+      shares && known != shared.end() && known->second == wanted) {
+    ++held_[rest].next;
+    return hold(envelope.receiver, first, wanted, true);
+  }
+  std::size_t blocks = 1;
+  for (std::uint32_t block = rest; blocks < wanted && block < used.size() && !used[block];
+       block = mailbox_.chain[block]) {
+    used[block] = true;
+    ++blocks;
+  }
+  if (shares && blocks > 1) {
+    shared.emplace(rest, blocks);
+    held(rest).next = 1;
+  }
+  hold(envelope.receiver, first, blocks, shares && blocks > 1);
 }
 
 // Takes up the agent's limit, and lowers the extent to what the messages under way need.
 void SendBuffer::refit() {
   const std::uint32_t total = mailbox_.geometry.send_blocks;
-  limit_ = std::min(mailbox_.header->send_limit.load(), total);
+  limit_ = wanted_limit();
+  with_spare_ = std::min(with_spare_, limit_);
   most_kept_ = blocks_to_keep(mailbox_.geometry, limit_);
   std::vector<bool> used(total);
   extent_ = 0;
   stragglers_ = 0;
+  const auto note_used = [&](std::uint32_t block, std::size_t count) {
+    for (; count != 0 && block < total; --count, block = mailbox_.chain[block]) {
+      stragglers_ += block >= limit_ && !used[block] ? 1 : 0;
+      used[block] = true;
+      extent_ = std::max(extent_, block + 1);
+    }
+  };
+  note_used(shared_.next, shared_.blocks);
   for (const WorkerId receiver : busy_) {
     for (std::uint32_t first = queues_[receiver].head; first != kNone; first = held_[first].next) {
-      for (std::uint32_t block = first, count = 0; count < held_[first].blocks && block < total;
-           ++count, block = mailbox_.chain[block]) {
-        used[block] = true;
-        extent_ = std::max(extent_, block + 1);
-        stragglers_ += block >= limit_ ? 1 : 0;
-      }
+      note_used(first, held_[first].blocks);
     }
   }
   mailbox_.header->send_extent.store(extent_);
+  if (const std::uint32_t kept = std::max({extent_, limit_, reserved()});
+      kept < total && spare_.release) {
+    std::ranges::for_each(mailbox_.send_memory(kept, total), spare_.release);
+  }
   free_.clear();
   for (std::uint32_t block = std::min(extent_, limit_); block-- > 0;) {
     if (!used[block]) free_.push_back(block);
@@ -100,7 +129,8 @@ bool SendBuffer::extend(std::size_t blocks) {
 // A channel may hold about as much as it leaves free, so each stuck channel takes at most half of
 // what the ones before it left. The last sixteenth is for small messages on idle channels. Beyond
 // all that, one block stays free for each idle channel, which it gave back when it became idle.
-bool SendBuffer::admits(WorkerId receiver, std::size_t blocks, std::size_t columns) const {
+bool SendBuffer::admits(WorkerId receiver, std::size_t blocks, std::size_t columns,
+                        std::size_t counted_free) const {
   constexpr std::size_t kSmallBlocks = 16;
   const std::size_t held = receiver < queues_.size() ? queues_[receiver].blocks : 0;
   // Once the fleet has grown, fewer blocks may be free than should be kept.
@@ -110,14 +140,19 @@ bool SendBuffer::admits(WorkerId receiver, std::size_t blocks, std::size_t colum
   std::size_t reserve = kept - std::min(kept, busy);
   if (held != 0 || blocks > kSmallBlocks)
     reserve += (limit_ - std::min<std::size_t>(limit_, kept)) / 16;
-  return held + blocks + reserve <= free_blocks();
+  return held + blocks + reserve <= free_blocks() + counted_free &&
+         (counted_free == 0 || reserve < free_blocks());
 }
 
-void SendBuffer::hold(WorkerId receiver, std::uint32_t first, std::size_t blocks) {
+SendBuffer::Held& SendBuffer::held(std::uint32_t block) {
+  if (block >= held_.size()) held_.resize(block + std::size_t{1});
+  return held_[block];
+}
+
+void SendBuffer::hold(WorkerId receiver, std::uint32_t first, std::size_t blocks, bool shares) {
   if (receiver >= queues_.size()) queues_.resize(receiver + std::size_t{1});
   Queue& queue = queues_[receiver];
-  if (first >= held_.size()) held_.resize(first + std::size_t{1});
-  held_[first] = {kNone, static_cast<std::uint32_t>(blocks)};
+  held(first) = {kNone, static_cast<std::uint32_t>(blocks), shares};
   if (queue.head == kNone) {
     queue.head = first;
     busy_.push_back(receiver);
@@ -128,31 +163,16 @@ void SendBuffer::hold(WorkerId receiver, std::uint32_t first, std::size_t blocks
   queue.blocks += blocks;
 }
 
-void SendBuffer::reclaim() {
-  if (std::min(mailbox_.header->send_limit.load(), mailbox_.geometry.send_blocks) != limit_)
-    refit();
-  const std::uint64_t releases = mailbox_.header->releases.load(std::memory_order_acquire);
-  if (releases == releases_seen_) return;
-  releases_seen_ = releases;
-  const std::size_t free_before = free_.size();
-  std::erase_if(busy_, [&](WorkerId receiver) {
-    Queue& queue = queues_[receiver];
-    while (queue.head != kNone &&
-           mailbox_.tickets[queue.head].load(std::memory_order_acquire) == 0) {
-      const Held message = held_[queue.head];
-      std::uint32_t block = queue.head;
-      free_.push_back(block);
-      for (std::uint32_t count = 1; count < message.blocks; ++count) {
-        block = mailbox_.chain[block];
-        free_.push_back(block);
-      }
-      // So that they are taken in the same order again, and adjacent ones stay one piece.
-      std::reverse(free_.end() - message.blocks, free_.end());
-      queue.blocks -= message.blocks;
-      queue.head = message.next;
-    }
-    return queue.head == kNone;
-  });
+void SendBuffer::free_chain(std::uint32_t first, std::size_t blocks) {
+  free_.push_back(first);
+  if (blocks == 1) return;
+  for (std::size_t count = 1; count < blocks; ++count)
+    free_.push_back(first = mailbox_.chain[first]);
+  // So that they are taken in the same order again, and adjacent ones stay one piece.
+  std::reverse(free_.end() - static_cast<std::ptrdiff_t>(blocks), free_.end());
+}
+
+void SendBuffer::drop_stragglers(std::size_t free_before) {
   if (stragglers_ == 0) return;
   const auto gone =
       std::remove_if(free_.begin() + static_cast<std::ptrdiff_t>(free_before), free_.end(),
@@ -162,34 +182,103 @@ void SendBuffer::reclaim() {
   if (stragglers_ == 0) refit();
 }
 
+void SendBuffer::reclaim() {
+  if (wanted_limit() != limit_) refit();
+  const std::uint64_t releases = mailbox_.header->releases.load(std::memory_order_acquire);
+  if (releases == releases_seen_) return;
+  releases_seen_ = releases;
+  const std::size_t free_before = free_.size();
+  std::erase_if(busy_, [&](WorkerId receiver) {
+    Queue& queue = queues_[receiver];
+    while (queue.head != kNone &&
+           mailbox_.tickets[queue.head].load(std::memory_order_acquire) == 0) {
+      const Held message = held_[queue.head];
+      const bool others_remain =
+          message.shares != 0 && --held_[mailbox_.chain[queue.head]].next != 0;
+      free_chain(queue.head, others_remain ? 1 : message.blocks);
+      queue.blocks -= message.blocks;
+      queue.head = message.next;
+    }
+    return queue.head == kNone;
+  });
+  drop_stragglers(free_before);
+}
+
+void SendBuffer::tend(Time now) {
+  if (std::exchange(submitted_seen_, submitted_) != submitted_) sent_at_ = now;
+  const bool is_idle = std::max(with_spare_, extent_) > reserved() && now - sent_at_ >= kSecond;
+  if (is_idle) with_spare_ = 0;
+  if (is_idle || extent_ > agents_limit()) reclaim();
+}
+
+// Doubles the buffer, as far as the agent's limit and the system allow.
+bool SendBuffer::take_spare() {
+  const std::uint32_t wanted = std::min(agents_limit(), 2 * limit_);
+  if (wanted <= limit_ || !spare_.allocate ||
+      !std::ranges::all_of(mailbox_.send_memory(limit_, wanted), spare_.allocate)) {
+    return false;
+  }
+  with_spare_ = wanted;
+  if (stragglers_ != 0) {
+    refit();
+  } else {
+    limit_ = wanted;
+    most_kept_ = blocks_to_keep(mailbox_.geometry, limit_);
+  }
+  return true;
+}
+
+// Of the message's blocks, `shared` are there already.
+bool SendBuffer::find_room(WorkerId receiver, std::size_t blocks, std::size_t shared,
+                           std::size_t columns) {
+  reclaim();
+  do {
+    while (admits(receiver, blocks, columns, shared)) {
+      if (blocks - shared <= free_.size() || extend(blocks - shared)) return true;
+    }
+  } while (take_spare());
+  return false;
+}
+
 bool SendBuffer::make_room(WorkerId receiver, std::size_t payload_bytes, std::size_t columns) {
   const std::size_t blocks = send_blocks_for(payload_bytes);
-  if (submitted_ % 128 != 0 && blocks <= free_.size() && admits(receiver, blocks, columns)) {
-    return true;
-  }
-  reclaim();
-  while (admits(receiver, blocks, columns)) {
-    if (blocks <= free_.size() || extend(blocks)) return true;
-  }
-  return false;
+  return (submitted_ % 128 != 0 && blocks <= free_.size() &&
+          admits(receiver, blocks, columns, 0)) ||
+         find_room(receiver, blocks, 0, columns);
+}
+
+bool SendBuffer::make_room_for_copy(WorkerId receiver, std::size_t payload_bytes,
+                                    std::size_t columns) {
+  return find_room(receiver, send_blocks_for(payload_bytes), shared_.blocks, columns);
 }
 
 void SendBuffer::submit(const Envelope& envelope, Bytes payload) {
   const std::size_t blocks = send_blocks_for(payload.size());
   const std::uint32_t first = free_.back();
   free_.pop_back();
-  for (std::uint32_t last = first, count = 1; count < blocks; ++count) {
-    last = mailbox_.chain[last] = free_.back();
-    free_.pop_back();
+  if (envelope.copy > 1) {
+    mailbox_.chain[first] = shared_.next;
+    payload = payload.first(kSendBlockBytes - sizeof envelope);
+  } else {
+    for (std::uint32_t last = first, count = 1; count < blocks; ++count) {
+      last = mailbox_.chain[last] = free_.back();
+      free_.pop_back();
+    }
   }
+  if (envelope.copy == 1) {
+    shared_ = {mailbox_.chain[first], static_cast<std::uint32_t>(blocks - 1)};
+    held(shared_.next).next = 1;
+  }
+  if (envelope.copy != 0) ++held_[shared_.next].next;
   std::memcpy(mailbox_.block(first), &envelope, sizeof envelope);
   mailbox_.for_each_piece(first, payload.size(), [&](std::byte* piece, std::size_t count) {
     copy_bytes(payload.first(count), piece);
     payload = payload.subspan(count);
   });
-  hold(envelope.receiver, first, blocks);
+  hold(envelope.receiver, first, blocks, envelope.copy != 0);
 
-  mailbox_.submissions[submitted_ % mailbox_.geometry.send_blocks] = first;
+  mailbox_.submissions[next_submission_] = first;
+  if (++next_submission_ == ring_) next_submission_ = 0;
   mailbox_.tickets[first].store(++submitted_, std::memory_order_relaxed);
   // The message exists from this store on, whoever dies.
   mailbox_.header->submitted.store(submitted_, std::memory_order_release);
@@ -198,6 +287,14 @@ void SendBuffer::submit(const Envelope& envelope, Bytes payload) {
     prefetch_to_write(mailbox_.block(later),
                       std::min(sizeof envelope + envelope.length, kSendBlockBytes));
   }
+}
+
+void SendBuffer::end_copies() {
+  const Held shared = std::exchange(shared_, {});
+  if (shared.blocks == 0 || --held_[shared.next].next != 0) return;
+  const std::size_t free_before = free_.size();
+  free_chain(shared.next, shared.blocks);
+  drop_stragglers(free_before);
 }
 
 Mark SendBuffer::newest(WorkerId receiver) const {

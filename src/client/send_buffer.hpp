@@ -1,26 +1,38 @@
 // The worker's side of the send blocks: allocating, filling and taking them back.
 #pragma once
 
+#include <functional>
+#include <map>
 #include <vector>
 
 #include "ipc/mailbox.hpp"
 
 namespace hearsay {
 
+// The system's side of the send blocks that the agent has not reserved. They take memory only from
+// a burst that needs them until the buffer is next idle. Without these calls they are not used.
+struct SpareMemory {
+  std::function<bool(std::span<std::byte>)> allocate;
+  std::function<void(std::span<std::byte>)> release;
+};
+
 class SendBuffer {
  public:
   // Takes over the messages that earlier incarnations left with the agent.
-  SendBuffer(const Mailbox& mailbox, std::size_t columns);
+  SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory spare = {});
 
   // False if the channel has used its share. `columns` counts the channels that there may be.
   bool make_room(WorkerId receiver, std::size_t payload_bytes, std::size_t columns);
-  // Hands the message to the agent. There must be room.
+  // The same for a copy of the last message, whose blocks count against this channel's share too.
+  bool make_room_for_copy(WorkerId receiver, std::size_t payload_bytes, std::size_t columns);
+  // Hands the message to the agent. There must be room. An `envelope.copy` over 1 makes it a copy.
   void submit(const Envelope& envelope, Bytes payload);
-  // Gives blocks back if the agent has lowered the limit. For a worker that may not be sending.
-  void heed_limit() {
-    if (extent_ > mailbox_.header->send_limit.load(std::memory_order_relaxed)) reclaim();
-  }
-  [[nodiscard]] std::size_t capacity() const { return limit_ * kSendBlockBytes; }
+  // Call after the last copy. Until then the shared blocks stay, even if no message needs them.
+  void end_copies();
+  // Gives blocks back if the agent has lowered the limit, or spare ones if nothing is being sent.
+  void tend(Time now);
+  [[nodiscard]] std::size_t capacity() const { return agents_limit() * kSendBlockBytes; }
+  [[nodiscard]] std::size_t allocated_blocks() const { return limit_; }
   // The agent's count of releases, as of the last look for freed blocks.
   [[nodiscard]] std::uint64_t releases_seen() const { return releases_seen_; }
   std::size_t bytes_in_use();
@@ -36,13 +48,30 @@ class SendBuffer {
     std::uint32_t tail = kNone;
     std::uint32_t blocks = 0;
   };
+  // For a message's first block. For the first of the blocks that copies share, `next` counts them.
   struct Held {
     std::uint32_t next = kNone;
-    std::uint32_t blocks = 0;
+    std::uint32_t blocks : 31 = 0;
+    std::uint32_t shares : 1 = 0;
   };
 
-  [[nodiscard]] bool admits(WorkerId receiver, std::size_t blocks, std::size_t columns) const;
-  void hold(WorkerId receiver, std::uint32_t first, std::size_t blocks);
+  [[nodiscard]] std::uint32_t agents_limit() const {
+    return std::min(mailbox_.header->send_limit.load(), ring_);
+  }
+  [[nodiscard]] std::uint32_t reserved() const { return mailbox_.header->send_reserved.load(); }
+  [[nodiscard]] std::uint32_t wanted_limit() const {
+    return std::min(agents_limit(), std::max(reserved(), with_spare_));
+  }
+  void inherit(std::uint32_t first, std::vector<bool>& used,
+               std::map<std::uint32_t, std::size_t>& shared);
+  [[nodiscard]] bool admits(WorkerId receiver, std::size_t blocks, std::size_t columns,
+                            std::size_t counted_free) const;
+  bool find_room(WorkerId receiver, std::size_t blocks, std::size_t shared, std::size_t columns);
+  bool take_spare();
+  Held& held(std::uint32_t block);
+  void hold(WorkerId receiver, std::uint32_t first, std::size_t blocks, bool shares);
+  void free_chain(std::uint32_t first, std::size_t blocks);
+  void drop_stragglers(std::size_t free_before);
   void reclaim();
   void refit();
   bool extend(std::size_t blocks);
@@ -51,16 +80,23 @@ class SendBuffer {
   }
 
   Mailbox mailbox_;
+  SpareMemory spare_;
   std::vector<std::uint32_t> free_;  // A stack, so that a light load keeps to a few warm blocks.
   std::vector<Held> held_;
   std::vector<Queue> queues_;
-  std::vector<WorkerId> busy_;  // The channels that hold blocks.
-  std::uint32_t limit_ = 0;     // The agent's, as last seen.
-  std::uint32_t extent_ = 0;    // The blocks from here on are neither held nor in `free_`.
-  std::size_t stragglers_ = 0;  // Blocks past the limit that still hold messages.
-  std::size_t most_kept_ = 0;   // For idle channels. The rest has room for the largest message.
+  std::vector<WorkerId> busy_;    // The channels that hold blocks.
+  std::uint32_t limit_ = 0;       // Of the blocks that may be used and are allocated.
+  std::uint32_t with_spare_ = 0;  // The blocks allocated, if that is more than were reserved.
+  std::uint32_t extent_ = 0;      // The blocks from here on are neither held nor in `free_`.
+  std::size_t stragglers_ = 0;    // Blocks past the limit that still hold messages.
+  std::size_t most_kept_ = 0;     // For idle channels. The rest has room for the largest message.
   std::uint64_t submitted_;
   std::uint64_t releases_seen_;
+  std::uint32_t ring_;
+  std::uint32_t next_submission_;  // `submitted_`, as a place in the ring.
+  Held shared_;                    // The blocks that the next copy would share.
+  std::uint64_t submitted_seen_ = 0;
+  Time sent_at_ = 0;  // When that count was last seen to have risen.
 };
 
 }  // namespace hearsay

@@ -8,8 +8,9 @@ void log_gap(const Mailbox& mailbox, const Gap& gap) {
   const std::uint64_t index = log.written.load(std::memory_order_relaxed);
   // The place after this one is given up too, so that the agent never reads an entry that is being
   // written, even if this process dies in the middle of it.
-  if (const Gap& next = log.gaps[(index + 1) % GapLog::kCapacity]; next.through != Mark{}) {
-    Latch<Mark>& unlogged = mailbox.contact(next.sender).drops.unlogged;
+  if (const Gap& next = log.gaps[(index + 1) % GapLog::kCapacity];
+      next.through != Mark{} && mailbox.slot(next.sender) != 0) {
+    const auto unlogged = mailbox.contact(next.sender).drops.unlogged;
     if (next.through > unlogged.live()) unlogged.store(next.through);
   }
   std::atomic_thread_fence(std::memory_order_release);
@@ -21,7 +22,7 @@ void log_gap(const Mailbox& mailbox, const Gap& gap) {
 
 bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, Time now) {
   Drops& drops = mailbox.header->drops;
-  Contact& contact = mailbox.contact(letter.sender);
+  const Contact contact = mailbox.contact(letter.sender);
   // The agent voids a channel and then looks at the claim, and the claim was moved before this. It
   // ends a purge only after voiding all that the purge covers.
   std::atomic_thread_fence(std::memory_order_seq_cst);

@@ -30,7 +30,9 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
       : Answering(std::move(admission.view), std::move(admission.directory)),
         seat_(std::move(admission.seat)),
         endpoint_(view_.view(), seat_.mailbox, *seat_.grant, options.confirm, os::now(),
-                  {options.inherit, this_process()}) {}
+                  {options.inherit, this_process()},
+                  {[this](auto part) { return seat_.memory.allocate(part).has_value(); },
+                   [this](auto part) { seat_.memory.release(part); }}) {}
   ~SeatedWorker() override;
 
   [[nodiscard]] WorkerId id() const override { return endpoint_.id(); }
@@ -43,6 +45,9 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Result<MessageId> try_send(WorkerId peer, Bytes payload, const SendOptions& options) override;
   Result<MessageId> send(WorkerId peer, Bytes payload, Deadline deadline,
                          const SendOptions& options) override;
+  std::vector<Result<MessageId>> send_to_all(std::span<const WorkerId> peers, Bytes payload,
+                                             std::optional<Deadline> deadline,
+                                             const SendOptions& options) override;
   Result<Message> try_receive() override;
   Result<Message> receive(Deadline deadline) override;
   Result<> confirm(const MessageId& id) override;
@@ -282,6 +287,33 @@ Result<MessageId> SeatedWorker::send(WorkerId peer, Bytes payload, Deadline dead
     if (!waited) result = fail(waited.error());
     return count_send(call, std::move(result));
   });
+}
+
+std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerId> peers,
+                                                         Bytes payload,
+                                                         std::optional<Deadline> deadline,
+                                                         const SendOptions& options) {
+  std::vector<Result<MessageId>> results(peers.size(), fail(Errc::no_room));
+  const auto refuse_rest = [&](const Error& error) {
+    for (Result<MessageId>& result : results) {
+      if (!result && result.error().code == Errc::no_room) result = fail(error);
+    }
+  };
+  const Result<> called = while_open([&](Call& call) -> Result<> {
+    const Time expires_at = os::to_time(options.expires);
+    const auto attempt = [&] {
+      return endpoint_.try_send_to_all(peers, payload, call.now, expires_at, results);
+    };
+    if (!deadline) {
+      attempt();
+    } else if (const Result<> waited = wait_for(call, kRoom, *deadline, attempt); !waited) {
+      refuse_rest(waited.error());
+    }
+    for (Result<MessageId>& result : results) result = count_send(call, std::move(result));
+    return {};
+  });
+  if (!called) refuse_rest(called.error());
+  return results;
 }
 
 template <class Act>

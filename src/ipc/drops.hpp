@@ -19,14 +19,6 @@ struct Place {
   std::uint32_t ordinal = 0;
 };
 
-struct ChannelDrops {
-  Latch<Place> voided;   // Agent: no letter up to here may be handed over any more.
-  Latch<Place> skipped;  // Worker: the last letter that it skipped.
-  Latch<Mark> unlogged;  // Worker: the gaps up to here may have left the log.
-
-  [[nodiscard]] Mark last() const { return std::max(voided.load().mark, skipped.load().mark); }
-};
-
 // The messages after `after`, up to `through`, were never handed over.
 struct Gap {
   Mark after;

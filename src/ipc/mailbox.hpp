@@ -1,11 +1,12 @@
 // The memory that one worker shares with its agent. It outlives both: a new incarnation or a new
 // agent takes it over as it stands, so it holds everything that gives a message its outcome.
 //
-//   | header | tickets | submissions | chain | send blocks | inbox | overflow | states | groups ...
-//   |
+//   | header | tickets | submissions | chain | send blocks | inbox | overflow | states |
+//   | contacts | groups, one for each 64 worker ids ... |
 //
 // Each field has one writer, named beside it. The agent trusts none of it for its own safety.
-// The file grows at the end when the fleet does.
+// The file grows at the end when the fleet does. Only the send blocks and contacts that may be used
+// are allocated.
 #pragma once
 
 #include <hearsay/worker.hpp>
@@ -13,6 +14,7 @@
 #include "base/prefetch.hpp"
 #include "base/time.hpp"
 #include "fleet/fleet.hpp"
+#include "ipc/contact.hpp"
 #include "ipc/desks.hpp"
 #include "ipc/drops.hpp"
 #include "ipc/failure_log.hpp"
@@ -25,10 +27,6 @@ namespace hearsay {
 
 inline constexpr std::uint64_t kMailboxMagic = 0x3358'4f42'5953'5248;  // "HRSYBOX3"
 
-// Names one queue of one incarnation of a receiver. Drawn from the same numbers as incarnations.
-// A message is bound to one when it leaves, and any other refuses it.
-using Binding = std::uint64_t;
-
 // ---- Sending. The worker fills a chain of blocks, and the agent reads them until the receiver
 // has the message. Blocks are freed in any order, so a stuck channel holds up no other.
 
@@ -38,7 +36,8 @@ inline constexpr std::size_t kSendBlockBytes = 256;
 struct Envelope {
   std::uint32_t length = 0;
   WorkerId receiver = 0;
-  std::uint16_t unused = 0;
+  // 0, or its place from 1 among consecutive messages that share all but their first blocks.
+  std::uint16_t copy = 0;
   Mark mark;
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
@@ -55,24 +54,6 @@ constexpr std::size_t send_blocks_for(std::size_t payload_bytes) {
 constexpr std::size_t ample_send_blocks(std::size_t max_message_bytes) {
   return send_blocks_for(max_message_bytes) * 9 / 4 + 128;
 }
-
-// settled <= left and accepted <= left.
-struct SendState {
-  Mark settled;   // Every message up to here has its outcome.
-  Mark accepted;  // The receiver has queued, or the sender has given up, all up to here.
-  Mark left;      // Nothing after this can be in any queue.
-  Binding binding = 0;
-  MachineId machine = 0;  // Where `binding` lives.
-  std::uint16_t unused = 0;
-  std::uint32_t runs = 0;  // How many `OutcomeRun`s the channel has ever had.
-};
-
-// The messages after `after` share a fate, up to the next run or else `SendState::settled`.
-struct OutcomeRun {
-  Mark after;
-  Fate fate = Fate::unknown;
-};
-inline constexpr std::uint32_t kOutcomeRuns = 8;
 
 // ---- Receiving.
 
@@ -103,13 +84,6 @@ constexpr std::size_t letter_bytes(std::size_t payload_bytes) {
   return (sizeof(Letterhead) + payload_bytes + 7) / 8 * 8;
 }
 
-struct Accepted {
-  Binding binding = 0;
-  Mark mark;
-  std::uint64_t letters = 0;         // That the channel has ever queued here.
-  std::uint64_t letters_before = 0;  // Those of earlier bindings.
-};
-
 // Positions count bytes and never wrap. Letters pass through the overflow, and from there perhaps
 // through a file, only while the inbox is full or earlier ones are still on that path.
 struct InboxState {
@@ -128,38 +102,6 @@ struct InboxState {
 
 // In `MailboxHeader::inbox_claim`: the letters before that position must not be handed over.
 inline constexpr std::uint64_t kLettersWithdrawn = 1;
-
-struct Reading {
-  Incarnation reader = 0;
-  Mark mark;
-  std::uint64_t event = 0;
-  std::uint64_t send_count = 0;
-  std::uint32_t ordinal = 0;
-};
-
-// What a worker keeps about one other worker.
-struct Contact {
-  Latch<SendState> send;                      // Agent.
-  std::array<OutcomeRun, kOutcomeRuns> runs;  // Agent; a ring, published by `send`.
-  Latch<Mark> reported;                       // Worker: outcomes up to here were read or logged.
-  Latch<Accepted> accepted;                   // Agent.
-  Latch<Reading> read;                        // Worker; stored before `receive` returns.
-  Latch<Mark> confirmed;                      // Worker.
-  Latch<Reading> read_earlier;                // Worker: from the sender's previous incarnation.
-  ChannelDrops drops;
-};
-
-struct RowBlock {
-  Lows lows;
-  Highs highs;
-};
-
-struct ContactGroup {
-  Latch<RowBlock> row;  // Agent. Lows rise in place; a change of highs switches copies.
-  std::array<Latch<Stamp>, kBlockCells> learnt;  // Worker: from its queries.
-  std::array<Contact, kBlockCells> contacts;
-  std::array<Latch<Hold>, kBlockCells> holds;  // Worker.
-};
 
 // Reasons to wake a worker. The first three are the public `Interest` bits.
 inline constexpr std::uint32_t kWakeCopies = 64;    // `StateHeader::copied` rose.
@@ -182,7 +124,8 @@ struct MailboxHeader {
   std::atomic<Incarnation> stopping;
   std::atomic<Incarnation> done_reading;
   std::atomic<std::uint64_t> refusals;
-  std::atomic<std::uint32_t> send_extent;  // It uses no send block from here on.
+  std::atomic<std::uint32_t> send_extent;    // It uses no send block from here on.
+  std::atomic<std::uint32_t> contacts_seen;  // It has looked up no contact before this version.
   std::atomic<Time> busy_until;  // Until then it is alive for as long as it holds its lock.
   alignas(64) std::atomic<Time> life;
   std::atomic<Time> spins_until;  // The worker spins for replies, and asks the agent to as well.
@@ -199,7 +142,14 @@ struct MailboxHeader {
   alignas(64) Latch<InboxState> inbox;
   alignas(64) std::atomic<std::uint64_t> releases;  // Rises after tickets are cleared.
   std::atomic<Incarnation> stop_seen;
-  std::atomic<std::uint32_t> send_limit;  // The worker takes no send block from here on.
+  std::atomic<std::uint32_t> send_limit;     // The worker takes no send block from here on.
+  std::atomic<std::uint32_t> send_reserved;  // From here on, it must allocate them itself.
+  // The send blocks that the plan allowed when this mailbox was made. Its ring of submissions has
+  // as many places, so its limit is never higher.
+  std::atomic<std::uint32_t> send_ring;
+  std::atomic<std::uint32_t> contacts_used;  // No slot from here on has been used.
+  // Raised to ask the worker to let go of its contacts with retired workers.
+  std::atomic<std::uint32_t> contacts_version;
 
   // A sleeper sets its reasons, then looks for work once more; the other side publishes work,
   // then takes the reasons. Both use sequentially consistent operations, so no wake-up is lost.
@@ -208,6 +158,9 @@ struct MailboxHeader {
   // Worker, before it sets its reasons: by then every thread that waits will look again by itself.
   std::atomic<Time> sleeps_until;
   alignas(64) std::atomic<std::uint32_t> agent_waits_for;
+
+  Redo agent_redo;
+  Redo worker_redo;
 
   DirtySet heard;    // Worker: `read` or `confirmed` changed.
   DirtySet learnt;   // Worker.
@@ -251,36 +204,42 @@ class Mailbox {
         inbox(blocks + std::size_t{geometry.send_blocks} * kSendBlockBytes),
         overflow(inbox + geometry.inbox_bytes),
         states(overflow + geometry.overflow_bytes),
-        groups(reinterpret_cast<ContactGroup*>(states + 2 * geometry.state.area_bytes())) {}
+        contacts(reinterpret_cast<ContactRecord*>(base + contacts_offset(geometry))),
+        groups(reinterpret_cast<IdGroup*>(contacts + kContactSlots)) {}
 
   // The file's size for a fleet of this many worker ids.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t columns) {
-    return sizeof(MailboxHeader) + std::size_t{geometry.send_blocks} * (16 + kSendBlockBytes) +
-           geometry.inbox_bytes + geometry.overflow_bytes + 2 * geometry.state.area_bytes() +
-           blocks_for(columns) * sizeof(ContactGroup);
+    return memory(geometry, columns, kContactSlots);
+  }
+  // What is allocated of it, with so many contacts.
+  static constexpr std::size_t memory(const Geometry& geometry, std::size_t columns,
+                                      std::size_t contact_count) {
+    return contacts_offset(geometry) + contact_count * sizeof(ContactRecord) +
+           blocks_for(columns) * sizeof(IdGroup);
   }
 
-  [[nodiscard]] Contact& contact(std::size_t worker) const {
-    return groups[worker / kBlockCells].contacts[worker % kBlockCells];
+  [[nodiscard]] ContactSlot slot(std::size_t worker) const {
+    if (own_slots != nullptr) return (*own_slots)[worker];
+    const ContactSlot shown =
+        groups[worker / kBlockCells].slots[worker % kBlockCells].load(std::memory_order_acquire);
+    return shown < kContactSlots ? shown : 0;
   }
-  [[nodiscard]] Latch<Stamp>& learnt(std::size_t worker) const {
-    return groups[worker / kBlockCells].learnt[worker % kBlockCells];
+  // Empty if there is none.
+  [[nodiscard]] Contact contact(std::size_t worker) const {
+    return {contacts[slot(worker)], header->agent_redo, header->worker_redo};
   }
-  [[nodiscard]] Latch<Hold>& hold(std::size_t subject) const {
-    return groups[subject / kBlockCells].holds[subject % kBlockCells];
+  [[nodiscard]] Register<Stamp>::Ref learnt(std::size_t worker) const {
+    return {groups[worker / kBlockCells].learnt[worker % kBlockCells], header->worker_redo};
+  }
+  [[nodiscard]] Register<Mark>::Ref reported(std::size_t receiver) const {
+    return {groups[receiver / kBlockCells].reported[receiver % kBlockCells], header->worker_redo};
+  }
+  [[nodiscard]] Register<Hold>::Ref hold(std::size_t subject) const {
+    return {groups[subject / kBlockCells].holds[subject % kBlockCells], header->worker_redo};
   }
   // The buffer of one of `StateHeader::publications`.
   [[nodiscard]] std::byte* published(std::size_t index) const {
     return states + index * geometry.state.area_bytes();
-  }
-  // Reads each page of what is kept about these workers. The system clears a page when it is first
-  // used, and thousands of those faults would otherwise come with a large fleet's first messages.
-  void touch_groups(std::size_t first, std::size_t end) const {
-    const auto* bytes = reinterpret_cast<const volatile std::byte*>(groups);
-    for (std::size_t at = blocks_for(first) * sizeof(ContactGroup);
-         at < blocks_for(end) * sizeof(ContactGroup); at += 4096) {
-      [[maybe_unused]] const std::byte first_byte = bytes[at];
-    }
   }
   // What the worker knows of another.
   [[nodiscard]] Stamp knows(std::size_t worker) const {
@@ -288,6 +247,20 @@ class Mailbox {
   }
   [[nodiscard]] std::byte* block(std::uint32_t index) const {
     return blocks + std::size_t{index} * kSendBlockBytes;
+  }
+  // These send blocks, with their tickets and links.
+  [[nodiscard]] std::array<std::span<std::byte>, 3> send_memory(std::uint32_t first,
+                                                                std::uint32_t end) const {
+    return {std::as_writable_bytes(std::span(tickets + first, tickets + end)),
+            std::as_writable_bytes(std::span(chain + first, chain + end)),
+            std::span(block(first), block(end))};
+  }
+  [[nodiscard]] std::uint32_t send_ring() const {
+    return std::clamp<std::uint32_t>(header->send_ring.load(), 1, geometry.send_blocks);
+  }
+  // No block from here on holds a message.
+  [[nodiscard]] std::uint32_t send_extent() const {
+    return std::min(header->send_extent.load(), geometry.send_blocks);
   }
   [[nodiscard]] Stamp row_cell(std::size_t column) const {
     const std::size_t cell = column % kBlockCells;
@@ -321,13 +294,24 @@ class Mailbox {
   // For a message's first block: its place in the submission ring, plus one. The worker sets it,
   // and the agent clears it to give the blocks back. A ticket above `submitted` was never sent.
   std::atomic<std::uint64_t>* tickets;
-  std::uint32_t* submissions;  // Worker: a ring of first blocks. It has a place for every block.
+  std::uint32_t* submissions;  // Worker: a ring of first blocks.
   std::uint32_t* chain;        // Worker: the next block of the same message.
   std::byte* blocks;           // Worker.
   std::byte* inbox;            // Agent.
   std::byte* overflow;         // Agent, and the worker never reads it.
   std::byte* states;           // Worker.
-  ContactGroup* groups;
+  ContactRecord* contacts;
+  IdGroup* groups;
+  // The agent's own copy of the groups' slots, which it must not trust.
+  const std::vector<ContactSlot>* own_slots = nullptr;
+
+ private:
+  static constexpr std::size_t contacts_offset(const Geometry& geometry) {
+    const std::size_t bytes =
+        sizeof(MailboxHeader) + std::size_t{geometry.send_blocks} * (16 + kSendBlockBytes) +
+        geometry.inbox_bytes + geometry.overflow_bytes + 2 * geometry.state.area_bytes();
+    return (bytes + 63) / 64 * 64;
+  }
 };
 
 }  // namespace hearsay

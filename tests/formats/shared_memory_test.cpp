@@ -28,13 +28,14 @@ std::string describe_mailbox() {
   STRUCTURE(Geometry, AT(send_blocks), AT(inbox_bytes), AT(overflow_bytes), AT(matrix_bytes),
             AT(max_message_bytes), AT(state));
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
-            AT(refusals), AT(send_extent), AT(life), AT(spins_until), AT(submitted), AT(stamp),
-            AT(inbox_head), AT(letters_taken), AT(inbox_claim), AT(inbox_read), AT(inbox),
-            AT(releases), AT(stop_seen), AT(send_limit), AT(worker_waits_for), AT(futex),
-            AT(sleeps_until), AT(agent_waits_for), AT(heard), AT(learnt), AT(state), AT(settled),
-            AT(failures));
-  STRUCTURE(Envelope, AT(length), AT(receiver), AT(mark), AT(event), AT(send_count), AT(sent_at),
-            AT(expires_at));
+            AT(refusals), AT(send_extent), AT(contacts_seen), AT(send_reserved), AT(send_ring),
+            AT(contacts_used), AT(contacts_version), AT(agent_redo), AT(worker_redo), AT(life),
+            AT(spins_until), AT(submitted), AT(stamp), AT(inbox_head), AT(letters_taken),
+            AT(inbox_claim), AT(inbox_read), AT(inbox), AT(releases), AT(stop_seen), AT(send_limit),
+            AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for), AT(heard),
+            AT(learnt), AT(state), AT(settled), AT(failures));
+  STRUCTURE(Envelope, AT(length), AT(receiver), AT(copy), AT(mark), AT(event), AT(send_count),
+            AT(sent_at), AT(expires_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
             AT(news_count), AT(mark), AT(event), AT(send_count), AT(arrived_at), AT(ordinal),
             AT(lifetime));
@@ -47,12 +48,13 @@ std::string describe_mailbox() {
   STRUCTURE(MessageId, AT(sender), AT(receiver), AT(incarnation), AT(number));
   STRUCTURE(Accepted, AT(binding), AT(mark), AT(letters), AT(letters_before));
   STRUCTURE(SendState, AT(settled), AT(accepted), AT(left), AT(binding), AT(machine), AT(runs));
-  STRUCTURE(OutcomeRun, AT(after), AT(fate));
+  STRUCTURE(OutcomeRuns, AT(after), AT(fates));
+  STRUCTURE(Redo, AT(target), AT(size), AT(value));
   STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count));
-  STRUCTURE(Contact, AT(send), AT(runs), AT(reported), AT(accepted), AT(read), AT(confirmed),
-            AT(read_earlier), AT(drops));
+  STRUCTURE(ContactRecord, AT(send), AT(accepted), AT(confirmed), AT(read), AT(read_earlier),
+            AT(voided), AT(skipped), AT(unlogged), AT(runs));
   STRUCTURE(RowBlock, AT(lows), AT(highs));
-  STRUCTURE(ContactGroup, AT(row), AT(learnt), AT(contacts), AT(holds));
+  STRUCTURE(IdGroup, AT(row), AT(slots), AT(learnt), AT(reported), AT(holds));
   return text;
 }
 
@@ -104,7 +106,6 @@ std::string describe_health_and_drops() {
   STRUCTURE(CrashRecord, AT(incarnation), AT(first_at), AT(last_at), AT(streak), AT(total));
   STRUCTURE(IncidentEntry, AT(index), AT(times), AT(at), AT(subject), AT(kind));
   STRUCTURE(Drops, AT(any), AT(may_expire), AT(purged), AT(void_letters), AT(purges), AT(log));
-  STRUCTURE(ChannelDrops, AT(voided), AT(skipped), AT(unlogged));
   STRUCTURE(Place, AT(mark), AT(ordinal));
   STRUCTURE(Gap, AT(after), AT(through), AT(sender));
   return text;
@@ -139,10 +140,10 @@ std::string describe_files() {
       "\nWith 64 send blocks, an inbox of 8192, an overflow of 4096, an arena of 12288 and 128 "
       "ids\n"
       "  mailbox: tickets {}, submissions {}, chain {}, blocks {}, inbox {}, overflow {}, "
-      "groups {}, end {}\n  view: arena {}, groups {}, end {}\n",
+      "contacts {}, groups {}, end {}\n  view: arena {}, groups {}, end {}\n",
       at(box.tickets), at(box.submissions), at(box.chain), at(box.blocks), at(box.inbox),
-      at(box.overflow), at(box.groups), mailbox_memory.size(), in(view_memory, view.arena),
-      in(view_memory, view.groups), view_memory.size());
+      at(box.overflow), at(box.contacts), at(box.groups), mailbox_memory.size(),
+      in(view_memory, view.arena), in(view_memory, view.groups), view_memory.size());
 }
 
 template <class T>

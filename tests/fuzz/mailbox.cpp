@@ -37,9 +37,9 @@ std::span<std::byte> part_of(const Mailbox& box, unsigned choice) {
     case 8:
       return {box.inbox, std::size_t{box.geometry.inbox_bytes} + box.geometry.overflow_bytes};
     case 9:
-      return bytes_of(&box.groups->row);
+      return bytes_of(box.groups);
     default:
-      return bytes_of(&box.contact(choice / 12 % 4));
+      return bytes_of(&box.contacts[choice / 12 % 4]);
   }
 }
 

@@ -84,6 +84,26 @@ TEST_P(StuckChannels, LeaveThatRoomWhenTheFleetGrows) {
   EXPECT_TRUE(send(kWorkers + 200, 200));
 }
 
+// A channel may take half of the buffer.
+TEST_P(StuckChannels, TakeSpareMemoryInABurstAndGiveItBack) {
+  Fleet fleet = make_fleet(1, 2);
+  fleet.settings = {.max_message_bytes = GetParam()};
+  Rig rig(fleet);
+  ASSERT_TRUE(rig.boot());
+  const Mapping& file = *rig.computer_of(0).mailbox_files[0];
+  const std::size_t at_rest = file.allocated();
+  constexpr std::uint64_t kCount = (7 << 20) / 960;
+  for (std::uint64_t count = 0; count < kCount; ++count)
+    ASSERT_TRUE(rig.send(0, 1, Bytes(largest).first(960))) << count;
+  EXPECT_GT(file.allocated(), at_rest);
+  std::uint64_t received = 0;
+  const auto drained = [&] {
+    while (rig.receive(1)) ++received;
+    return received == kCount && file.allocated() == at_rest;
+  };
+  EXPECT_TRUE(rig.run_until(drained, 5 * kSecond));
+}
+
 INSTANTIATE_TEST_SUITE_P(LargestMessages, StuckChannels,
                          testing::Values(1 << 10, 12 << 10, 64 << 10, 1 << 20));
 

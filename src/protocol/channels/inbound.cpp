@@ -16,7 +16,7 @@ bool is_sane(RoomRequest request, const Geometry& geometry) {
 // does only once it has no message open under this one.
 ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding binding) const {
   ChannelStatus status{.name = name, .binding = binding};
-  if (receiver == nullptr) return status;
+  if (receiver == nullptr || receiver->contacts.is_forgotten(name.sender)) return status;
   const Contact& contact = receiver->mailbox.contact(name.sender);
   const Accepted accepted = contact.accepted.load();
   if (accepted.binding > binding) return status;
@@ -34,11 +34,11 @@ ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding b
 }
 
 void Inbound::expect(ChannelName name) const {
-  const Resident* receiver = residents_.find(name.receiver);
+  Resident* receiver = residents_.find(name.receiver);
   if (receiver == nullptr || name.sender >= context_.columns) return;
-  prefetch(&receiver->correspondents[name.sender]);
-  prefetch(&receiver->mailbox.contact(name.sender).accepted);
-  prefetch(&receiver->mailbox.contact(name.sender).confirmed);
+  prefetch(&receiver->correspondent(name.sender));
+  prefetch_line(reinterpret_cast<const std::byte*>(
+      &receiver->mailbox.contacts[receiver->contacts.slot(name.sender)].accepted));
 }
 
 void Inbound::expect_run(Reader in) const { expect(in.fixed<ChannelName>()); }
@@ -49,7 +49,7 @@ void Inbound::expect_fill(MachineId machine) const {
 }
 
 void Inbound::owe_status(Resident& receiver, WorkerId sender) {
-  Correspondent& other = receiver.correspondents[sender];
+  Correspondent& other = receiver.correspondent(sender);
   if (other.binding == 0 || std::exchange(other.owed, true)) return;
   entry_for(owed_, other.machine).push_back({sender, receiver.id});
   sessions_.wake(other.machine,
@@ -63,7 +63,7 @@ bool Inbound::fill(Session& session) {
     put_list(out, Record::statuses, owed, [&](ChannelName name) {
       Resident* receiver = residents_.find(name.receiver);
       if (receiver == nullptr) return;
-      Correspondent& other = receiver->correspondents[name.sender];
+      Correspondent& other = receiver->correspondent(name.sender);
       if (other.machine != session.peer || !std::exchange(other.owed, false)) return;
       ChannelStatus status = status_of(receiver, name, other.binding);
       if (status.reception == Reception::open) {
@@ -83,8 +83,8 @@ bool Inbound::fill(Session& session) {
 void Inbound::on_reset(MachineId machine) {
   for (const ChannelName name : std::exchange(entry_for(owed_, machine), {})) {
     Resident* receiver = residents_.find(name.receiver);
-    if (receiver != nullptr && receiver->correspondents[name.sender].machine == machine) {
-      receiver->correspondents[name.sender].owed = false;
+    if (receiver != nullptr && receiver->correspondent(name.sender).machine == machine) {
+      receiver->correspondent(name.sender).owed = false;
     }
   }
 }
@@ -92,7 +92,8 @@ void Inbound::on_reset(MachineId machine) {
 // Owes the session a status for the channel, and returns the receiver if the binding is open.
 Resident* Inbound::address(Session& session, ChannelName name, Binding binding) {
   Resident* receiver = residents_.find(name.receiver);
-  if (receiver == nullptr || binding == 0 || binding != receiver->grant().binding) {
+  if (receiver == nullptr || binding == 0 || binding != receiver->grant().binding ||
+      !receiver->meet(name.sender)) {
     // Nothing is kept for it. If there is no room for the answer, the sender asks again.
     if (Lane& lane = session.small(); session.has_room(lane)) {
       put_record(lane.out, Record::statuses,
@@ -101,7 +102,7 @@ Resident* Inbound::address(Session& session, ChannelName name, Binding binding) 
     }
     return nullptr;
   }
-  Correspondent& other = receiver->correspondents[name.sender];
+  Correspondent& other = receiver->correspondent(name.sender);
   if (std::exchange(other.machine, session.peer) != session.peer) {
     other.owed = false;
     // After a move two machines speak for the sender, and the other may have had this one's call
@@ -146,7 +147,7 @@ void Inbound::grant_room(Resident& receiver) {
   receiver.grants.serve(receiver.inbox.level(), context_.now, senders_);
   for (const WorkerId sender : senders_) {
     owe_status(receiver, sender);
-    sessions_.wake(receiver.correspondents[sender].machine, context_.now);
+    sessions_.wake(receiver.correspondent(sender).machine, context_.now);
   }
 }
 
@@ -204,7 +205,7 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
   const Mark before = accepted.mark;
   if ((!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) ||
       (run.expiring && !expiry_.can_place(session.peer))) {
-    receiver.correspondents[sender].turned_away = true;
+    receiver.correspondent(sender).turned_away = true;
     return;
   }
   RoomGrants& grants = receiver.grants;
@@ -224,7 +225,7 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
     const bool repeated = letter.mark <= before;
     if (!repeated && !has_room(receiver, kept, payload.size())) {
       ++context_.metrics.messages_turned_away;
-      receiver.correspondents[sender].turned_away = true;
+      receiver.correspondent(sender).turned_away = true;
       refused = letter_bytes(payload.size());
       break;
     }
@@ -279,7 +280,7 @@ void Inbound::poll(Resident& resident) {
   resident.mailbox.header->heard.drain([&](std::size_t sender) {
     if (sender >= context_.columns) return;
     senders_.push_back(static_cast<WorkerId>(sender));
-    prefetch(&resident.correspondents[sender]);
+    prefetch(&resident.correspondent(sender));
   });
   for (const WorkerId sender : senders_) {
     heard_ = true;
@@ -295,9 +296,9 @@ void Inbound::poll(Resident& resident) {
 
 void Inbound::tell_all(Resident& resident) {
   resident.grants.clear();
-  for (std::size_t sender = 0; sender < context_.columns; ++sender) {
-    if (!resident.correspondents[sender].satisfied)
-      owe_status(resident, static_cast<WorkerId>(sender));
+  for (const WorkerId sender : resident.contacts.owners()) {
+    if (sender != Contacts::kNobody && !resident.correspondent(sender).satisfied)
+      owe_status(resident, sender);
   }
 }
 

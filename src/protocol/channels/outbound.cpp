@@ -73,7 +73,6 @@ void Outbound::expect_statuses(Reader in) const {
     const Resident* sender = residents_.find(name.sender);
     if (sender == nullptr || name.receiver >= context_.columns) continue;
     sender->outbox.expect_channel(name.receiver);
-    prefetch(sender->mailbox.contact(name.receiver).runs.data());
   }
 }
 
@@ -201,7 +200,8 @@ void Outbound::on_statuses(MachineId machine, Reader& in) {
     Resident* sender = residents_.find(status.name.sender);
     if (!in.ok() || sender == nullptr || status.name.receiver >= context_.columns) continue;
     const SendState& state = sender->outbox.channel(status.name.receiver).state;
-    if (state.binding == status.binding && state.machine == machine) apply(*sender, status);
+    if (state.binding != 0 && state.binding == status.binding && state.machine == machine)
+      apply(*sender, status);
   }
 }
 

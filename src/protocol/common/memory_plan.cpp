@@ -14,15 +14,24 @@ namespace {
 constexpr std::size_t kKiB = 1 << 10;
 constexpr std::size_t kMiB = 1 << 20;
 
-// Code, libraries, stacks and the parsed fleet file.
-constexpr std::size_t kWorkerProcessBytes = 9 * kMiB;
+// Code, libraries and stacks, and in the agent the parsed fleet file.
+constexpr std::size_t kWorkerProcessBytes = 6 * kMiB;
+// A worker parses that file as it opens, before it maps anything.
+constexpr std::size_t kParsedEntryBytes = 256;
 constexpr std::size_t kAgentProcessBytes = 24 * kMiB;
 constexpr std::size_t kBytesPerLink = 512 * kKiB;
 // Heap for each worker id: in a worker, in the agent, and in the agent for each of its workers.
-constexpr std::size_t kWorkerColumnBytes = 128;
+constexpr std::size_t kWorkerColumnBytes = 112;
 constexpr std::size_t kAgentColumnBytes = 512;
-constexpr std::size_t kResidentColumnBytes = 176;
-constexpr std::size_t kResidentBlockBytes = 64;
+constexpr std::size_t kResidentColumnBytes = 16;
+// The agent's heap for each of a worker's contacts and send blocks, and the worker's for a block.
+constexpr std::size_t kResidentContactBytes = 160;
+constexpr std::size_t kResidentBlockBytes = 80;
+constexpr std::size_t kWorkerBlockBytes = 12;
+// A block, with its ticket, its place in the ring and its link.
+constexpr std::size_t kSharedBlockBytes = kSendBlockBytes + 16;
+// The rest of a mailbox must fit in `kMappingReserve` beside it.
+constexpr std::size_t kMostSpareBytes = 128 * kMiB;
 
 std::uint32_t pages(std::size_t bytes) {
   return static_cast<std::uint32_t>((bytes + 4095) / 4096 * 4096);
@@ -75,6 +84,8 @@ class Costs {
       : settings_(fleet.settings),
         residents_(residents),
         state_(fleet, residents, fixed != nullptr ? &fixed->state : nullptr),
+        entries_(fleet.workers.size() + fleet.machines.size()),
+        retired_(retired_workers(fleet)),
         machines_(fleet.machines.size()),
         links_(Topology(fleet, machine).neighbours().size()) {}
 
@@ -84,26 +95,29 @@ class Costs {
   void commit(const Commitments& commitments) {
     residents_ += commitments.departed;
     extents_ = commitments.send_extents;
+    contacts_ = commitments.contacts;
     state_.blocks_in_use = commitments.store_blocks;
   }
 
   [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
-    return kWorkerProcessBytes + state_.worker_bytes() + mailbox(geometry, columns) -
-           geometry.overflow_bytes + View::bytes(geometry, columns) + columns * kWorkerColumnBytes +
-           std::size_t{geometry.send_blocks} * 12;
+    const std::size_t running = state_.worker_bytes() + mailbox(geometry, columns) -
+                                geometry.overflow_bytes + View::bytes(geometry, columns) +
+                                columns * kWorkerColumnBytes +
+                                std::size_t{geometry.send_blocks} * kWorkerBlockBytes;
+    return kWorkerProcessBytes + std::max(running, entries_ * kParsedEntryBytes);
   }
   // With each of the four budgets at its least.
   [[nodiscard]] std::size_t agent(const Geometry& geometry, std::size_t columns) const {
-    const std::size_t resident = mailbox(geometry, columns) + geometry.overflow_bytes +
-                                 columns * kResidentColumnBytes +
-                                 geometry.send_blocks * kResidentBlockBytes;
+    const std::size_t resident =
+        mailbox(geometry, columns) + geometry.overflow_bytes + columns * kResidentColumnBytes +
+        contacts(columns) * kResidentContactBytes + geometry.send_blocks * kResidentBlockBytes;
     std::size_t blocks_owed = 0;
     for (const std::uint32_t extent : extents_) {
       blocks_owed += extent - std::min(extent, geometry.send_blocks);
     }
     return kAgentProcessBytes + state_.agent_bytes(columns) + links_ * kBytesPerLink +
            View::bytes(geometry, columns) + columns * kAgentColumnBytes + residents_ * resident +
-           blocks_owed * (kSendBlockBytes + 16 + kResidentBlockBytes) + least_references(columns) +
+           blocks_owed * (kSharedBlockBytes + kResidentBlockBytes) + least_references(columns) +
            6 * least_buffer(columns);
   }
   // One row each way for each machine and link. Dropping sessions frees none of the highs that
@@ -123,17 +137,36 @@ class Costs {
     return worker(geometry, columns) <= settings_.worker_memory &&
            agent(geometry, columns) <= settings_.agent_memory;
   }
+  [[nodiscard]] std::size_t contacts(std::size_t columns) const {
+    return std::max(contacts_, planned_contacts(retired_, columns));
+  }
+  // All that a worker has to spare, if the agent can give that to each with half of its own.
+  [[nodiscard]] std::uint32_t spare_blocks(const Geometry& geometry, std::size_t columns) const {
+    const auto left = [](std::size_t bound, std::size_t cost) {
+      return bound - std::min(bound, cost);
+    };
+    const std::size_t blocks = std::min(
+        {left(settings_.worker_memory, worker(geometry, columns)) /
+             (kSharedBlockBytes + kWorkerBlockBytes),
+         left(settings_.agent_memory, agent(geometry, columns)) / 2 /
+             std::max<std::size_t>(residents_, 1) / (kSharedBlockBytes + kResidentBlockBytes),
+         left(kMostSpareBytes / kSendBlockBytes, geometry.send_blocks)});
+    return static_cast<std::uint32_t>(blocks / 64 * 64);
+  }
   [[nodiscard]] const StatePlan& state() const { return state_; }
 
  private:
   [[nodiscard]] std::size_t mailbox(Geometry geometry, std::size_t columns) const {
     geometry.state = {};
-    return Mailbox::bytes(geometry, columns) + state_.mailbox_bytes();
+    return Mailbox::memory(geometry, columns, contacts(columns)) + state_.mailbox_bytes();
   }
 
   const Settings& settings_;
   std::size_t residents_;
   StatePlan state_;
+  std::size_t entries_;
+  std::size_t retired_;
+  std::size_t contacts_ = 0;
   std::size_t machines_;
   std::size_t links_;
   std::size_t row_columns_ = 0;
@@ -178,9 +211,9 @@ Geometry with_room_for_idle_channels(Geometry geometry, const Settings& settings
                                      const Costs& costs, std::size_t columns) {
   const std::size_t planned =
       costs.fits(geometry, with_headroom(columns)) ? with_headroom(columns) : columns;
-  const std::size_t wanted =
-      planned + std::max<std::size_t>(geometry.send_blocks / 4 * 3,
-                                      ample_send_blocks(settings.max_message_bytes));
+  const std::size_t wanted = costs.contacts(planned) +
+                             std::max<std::size_t>(geometry.send_blocks / 4 * 3,
+                                                   ample_send_blocks(settings.max_message_bytes));
   for (Geometry larger = geometry; geometry.send_blocks < wanted; geometry = larger) {
     larger.send_blocks += 64;
     if (!costs.fits(larger, planned)) break;
@@ -270,11 +303,16 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
 
   Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,
                                               costs, columns);
+  plan.contacts = costs.contacts(columns);
   used.state = costs.state().geometry();
   plan.geometry = fixed != nullptr ? *fixed : used;
   used.inbox_bytes = plan.geometry.inbox_bytes;
-  used.send_blocks = std::min(used.send_blocks, plan.geometry.send_blocks);
   used.matrix_bytes = std::min(used.matrix_bytes, plan.geometry.matrix_bytes);
+  const std::uint32_t reserved = used.send_blocks;
+  // New memory leaves headroom, so that ordinary growth takes no blocks away.
+  used.send_blocks += costs.spare_blocks(used, fixed != nullptr ? columns : with_headroom(columns));
+  if (fixed == nullptr) plan.geometry.send_blocks = used.send_blocks;
+  used.send_blocks = std::min(used.send_blocks, plan.geometry.send_blocks);
 
   const std::size_t without_commitments = costs.agent(used, columns);
   costs.commit(commitments);
@@ -286,6 +324,7 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   while (!has_room() && used.send_blocks > least_blocks) used.send_blocks -= 64;
   plan.has_room = has_room();
   plan.send_blocks = used.send_blocks;
+  plan.reserved_send_blocks = std::min(reserved, used.send_blocks);
   plan.matrix_bytes = used.matrix_bytes;
   share_out_heap(plan, settings, costs, used, columns);
   return plan;

@@ -15,6 +15,7 @@ struct Commitments {
   std::size_t columns = 0;  // Tables never shrink, and grow with other machines' files too.
   std::size_t max_columns = kMaxWorkers;  // Tables have room set aside for this many.
   std::size_t departed = 0;               // Mailboxes of workers that have been moved or retired.
+  std::size_t contacts = 0;  // The most in any mailbox, if that is more than the file calls for.
   std::vector<std::uint32_t> send_extents = {};  // Of every mailbox: the blocks that are in use.
   std::size_t store_blocks = 0;                  // Of published state.
 
@@ -25,7 +26,9 @@ struct MemoryPlan {
   Geometry geometry;
   // How much of that may be used.
   std::uint32_t send_blocks = 0;
-  std::uint32_t matrix_bytes = 0;  // Of the commitments, only the columns affect it.
+  std::uint32_t reserved_send_blocks = 0;  // Those of them that are allocated before they are used.
+  std::size_t contacts = 0;                // For each mailbox, the empty one included.
+  std::uint32_t matrix_bytes = 0;          // Of the commitments, only the columns affect it.
   // False while the commitments leave no room for all of the file's workers.
   bool has_room = true;
   std::size_t max_columns = 0;       // How far the fleet can grow within the bounds.
@@ -50,6 +53,16 @@ Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers
 
 // The bounds that the machine would need in order to keep published state.
 std::string explain_lack_of_state(const Fleet& fleet, MachineId machine);
+
+inline std::size_t retired_workers(const Fleet& fleet) {
+  return std::ranges::count(fleet.workers, true, &WorkerEntry::retired);
+}
+
+// An id that the file does not have may be in another machine's.
+inline std::size_t planned_contacts(std::size_t retired, std::size_t columns) {
+  columns = std::max<std::size_t>(blocks_for(columns), 1) * kBlockCells;
+  return std::min(columns, contacts_for(columns - std::min(columns, retired))) + 1;
+}
 
 // One more than the highest worker id.
 inline std::size_t columns_of(const Fleet& fleet) {

@@ -29,7 +29,8 @@ Inbox::Inbox(Context& context, const Mailbox& mailbox, const Grant& grant)
     state_ = {.tail = head_, .binding = grant.binding, .last = {}};
     state_.damaged = 1;
   }
-  if (state_.last.binding != 0 && state_.last_sender < context.columns) {
+  if (state_.last.binding != 0 && state_.last_sender < context.columns &&
+      mailbox.slot(state_.last_sender) != 0) {
     mailbox_.contact(state_.last_sender).accepted.store(state_.last);
   }
   if (state_.binding != grant.binding) restart(grant);

@@ -2,50 +2,79 @@
 
 namespace hearsay {
 
-Outbox::Outbox(Context& context, const Mailbox& mailbox, bool fresh)
+Outbox::Outbox(Context& context, Contacts& contacts, bool fresh)
     : context_(context),
-      mailbox_(mailbox),
-      taken_(mailbox.header->submitted.load()),
-      releases_(mailbox.header->releases.load()) {
-  messages_.reserve(mailbox.geometry.send_blocks);
-  grow();
+      contacts_(contacts),
+      mailbox_(contacts.mailbox()),
+      ring_(mailbox_.send_ring()),
+      taken_(mailbox_.header->submitted.load()),
+      releases_(mailbox_.header->releases.load()) {
+  const Mailbox& mailbox = mailbox_;
+  cover_slots(channels_, contacts);
   if (fresh) return;
 
-  for (std::size_t receiver = 0; receiver < channels_.size(); ++receiver) {
-    Channel& channel = channels_[receiver];
+  for (const WorkerId receiver : contacts.owners()) {
+    if (receiver == Contacts::kNobody) continue;
+    Channel& channel = this->channel(receiver);
     channel.state = mailbox.contact(receiver).send.load();
     if (channel.state.machine >= kMaxMachines) channel.state.machine = 0;
     channel.listed = channel.bound();
-    if (channel.listed) listed_.push_back(static_cast<WorkerId>(receiver));
+    if (channel.listed) listed_.push_back(receiver);
     // The last agent may have died before it said so.
-    if (channel.state.runs != 0) mailbox.header->settled.mark(receiver);
+    if (channel.state.settled != Mark{}) mailbox.header->settled.mark(receiver);
   }
   std::vector<std::pair<std::uint64_t, std::uint32_t>> submitted;
-  for (std::uint32_t block = 0; block < mailbox.geometry.send_blocks; ++block) {
+  for (std::uint32_t block = 0, end = mailbox.send_extent(); block < end; ++block) {
     const std::uint64_t ticket = mailbox.tickets[block].load();
     if (ticket != 0 && ticket <= taken_) submitted.emplace_back(ticket, block);
   }
   std::ranges::sort(submitted);
-  for (const auto& [ticket, block] : submitted) enqueue(block);
+  for (const auto& [ticket, block] : submitted) {
+    enqueue(block);
+    // No agent has taken this message, or it would have a contact. So neither has one the later.
+    if (retry_at_ != 0) {
+      taken_ = ticket - 1;
+      break;
+    }
+  }
   mailbox_.header->releases.store(++releases_);
   wake_reasons_ = kWakeAll;
 }
 
-void Outbox::grow() {
-  // The fleet can grow in the middle of a record, so this must not move the channels.
-  channels_.reserve(context_.plan.max_columns);
-  channels_.resize(context_.columns);
+// A worker sends only to members, and those are in the plan. So this may go beyond the plan only
+// while retired workers' contacts wait to be taken back.
+bool Outbox::has_channel(WorkerId receiver) {
+  if (contacts_.slot(receiver) == 0 && !contacts_.add(receiver)) return false;
+  if (contacts_.slot(receiver) >= channels_.size()) cover_slots(channels_, contacts_);
+  return true;
+}
+
+bool Outbox::release_channel(WorkerId receiver) {
+  Channel& channel = this->channel(receiver);
+  if (channel.listed || channel.state.settled > mailbox_.reported(receiver).load()) return false;
+  channel = {};
+  return true;
+}
+
+// The blocks that a message adds to those held, or frees, as `change` is 1 or -1.
+std::size_t Outbox::own_blocks(const Envelope& envelope, int change) {
+  const std::size_t blocks = send_blocks_for(envelope.length);
+  if (envelope.copy == 0) return blocks;
+  const Mark payload{envelope.mark.incarnation, envelope.send_count - envelope.copy};
+  const int sharers = sharers_[payload] += change;
+  if (sharers == 0) sharers_.erase(payload);
+  return sharers == (change > 0 ? 1 : 0) ? blocks : 1;
 }
 
 std::uint64_t Outbox::untaken() const {
   const std::uint64_t count = mailbox_.header->submitted.load(std::memory_order_acquire) - taken_;
-  return count <= mailbox_.geometry.send_blocks ? count : 0;
+  return count <= ring_ && context_.now >= retry_at_ ? count : 0;
 }
 
 WorkerId Outbox::take() {
-  const std::uint32_t block = mailbox_.submissions[taken_++ % mailbox_.geometry.send_blocks];
-  if (const std::uint32_t later =
-          mailbox_.submissions[(taken_ + kMostExpected - 1) % mailbox_.geometry.send_blocks];
+  if (context_.now < retry_at_) return kNoReceiver;
+  const std::uint32_t block = mailbox_.submissions[taken_++ % ring_];
+  if (const std::uint32_t later = mailbox_.submissions[(taken_ + kMostExpected - 1) % ring_];
       later < mailbox_.geometry.send_blocks) {
     prefetch_to_read(mailbox_.block(later), kSendBlockBytes);
   }
@@ -62,7 +91,9 @@ void Outbox::expect_envelopes() const {
 }
 
 void Outbox::release(std::uint32_t block) {
-  mailbox_.tickets[block].store(0, std::memory_order_release);
+  // A block that never held a message may have no memory.
+  if (mailbox_.tickets[block].load(std::memory_order_relaxed) != 0)
+    mailbox_.tickets[block].store(0, std::memory_order_release);
 }
 
 WorkerId Outbox::enqueue(std::uint32_t block) {
@@ -72,13 +103,19 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   // It may have been sent since this turn began, and must still get its whole timeout.
   envelope.sent_at = std::clamp<Time>(
       envelope.sent_at, 0, context_.now + context_.fleet.settings.delivery_timeout.count());
-  const std::size_t blocks = send_blocks_for(envelope.length);
-  const bool sane = envelope.receiver < channels_.size() && envelope.mark.incarnation != 0 &&
-                    envelope.mark.number >> 62 == 0 &&
-                    envelope.length <= mailbox_.geometry.max_message_bytes &&
-                    blocks_held_ + blocks <= mailbox_.geometry.send_blocks;
+  bool sane = envelope.receiver < context_.columns && envelope.mark.incarnation != 0 &&
+              envelope.mark.number >> 62 == 0 &&
+              envelope.length <= mailbox_.geometry.max_message_bytes &&
+              (free_ != kNoMessage || messages_.size() < mailbox_.geometry.send_blocks);
+  if (sane && !has_channel(envelope.receiver)) {
+    --taken_;
+    retry_at_ = context_.now + kSecond;
+    return kNoReceiver;
+  }
+  sane = sane && this->channel(envelope.receiver).bytes <
+                     2 * mailbox_.geometry.send_blocks * kSendBlockBytes;
   if (!sane) ++context_.metrics.malformed_input;
-  Channel* channel = sane ? &channels_[envelope.receiver] : nullptr;
+  Channel* channel = sane ? &this->channel(envelope.receiver) : nullptr;
   // A message is also stale if the last agent died between its acceptance and its release.
   if (!sane ||
       envelope.mark <= (channel->head == kNoMessage ? channel->state.accepted
@@ -93,6 +130,14 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   std::uint32_t index = free_;
   if (index == kNoMessage) {
     index = messages_.size();
+    // Doubling alone could pass the plan.
+    if (index == messages_.capacity()) {
+      messages_.reserve(
+          index +
+          std::max<std::size_t>(
+              64, std::min<std::size_t>(index, context_.plan.send_blocks -
+                                                   std::min(index, context_.plan.send_blocks))));
+    }
     messages_.push_back(message);
   } else {
     free_ = std::exchange(messages_[index], message).next;
@@ -102,7 +147,7 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   if (channel->cursor == kNoMessage) channel->cursor = index;
   ++channel->count;
   channel->bytes += message.letter();
-  blocks_held_ += blocks;
+  blocks_held_ += own_blocks(envelope, 1);
   if (!std::exchange(channel->listed, true)) {
     listed_.push_back(envelope.receiver);
     channel->quiet_since = context_.now;
@@ -120,19 +165,34 @@ void Outbox::copy_payload(const Waiting& message, Buffer& out) const {
   out.commit(message.envelope.length);
 }
 
+// False if the ring is full.
+bool Outbox::begin_run(WorkerId receiver, Fate fate) {
+  SendState& state = channel(receiver).state;
+  OutcomeRuns& runs = mailbox_.contact(receiver).runs;
+  const auto add = [&](Mark after, Fate its_fate) {
+    runs.after[state.runs % kOutcomeRuns] = after;
+    runs.fates[state.runs % kOutcomeRuns] = its_fate;
+    if (++state.runs == 0) state.runs = kOutcomeRuns;
+  };
+  if (state.runs == 0 && state.settled != Mark{}) add({}, Fate::delivered);
+  // The oldest run ends where the next begins, and its place is free once that was reported.
+  // An end past `settled` was written, over a free place, by an agent that died before it could
+  // publish it.
+  const Mark end = runs.after[(state.runs + 1) % kOutcomeRuns];
+  if (state.runs >= kOutcomeRuns && end > mailbox_.reported(receiver).load() &&
+      end <= state.settled)
+    return false;
+  add(state.settled, fate);
+  return true;
+}
+
 bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
-  SendState& state = channels_[receiver].state;
+  SendState& state = channel(receiver).state;
   if (last <= state.settled) return true;
-  Contact& contact = mailbox_.contact(receiver);
-  if (state.runs == 0 || contact.runs[(state.runs - 1) % kOutcomeRuns].fate != fate) {
-    // The oldest run ends where the next begins, and its place is free once that was reported.
-    // An end past `settled` was written, over a free place, by an agent that died before it could
-    // publish it.
-    const Mark end = contact.runs[(state.runs + 1) % kOutcomeRuns].after;
-    if (state.runs >= kOutcomeRuns && end > contact.reported.load() && end <= state.settled)
-      return false;
-    contact.runs[state.runs++ % kOutcomeRuns] = {state.settled, fate};
-  }
+  const Fate before = state.runs == 0
+                          ? Fate::delivered
+                          : mailbox_.contact(receiver).runs.fates[(state.runs - 1) % kOutcomeRuns];
+  if (fate != before && !begin_run(receiver, fate)) return false;
   Metrics& metrics = context_.metrics;
   (fate == Fate::delivered       ? metrics.outcomes_delivered
    : fate == Fate::not_delivered ? metrics.outcomes_not_delivered
@@ -146,7 +206,7 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
 }
 
 void Outbox::commit(WorkerId receiver) {
-  Channel& channel = channels_[receiver];
+  Channel& channel = this->channel(receiver);
   mailbox_.contact(receiver).send.store(channel.state);
   if (std::exchange(settled_some_, false)) {
     mailbox_.header->settled.mark(receiver);
@@ -167,7 +227,7 @@ void Outbox::commit(WorkerId receiver) {
     channel.head = std::exchange(message.next, free_);
     free_ = index;
     --channel.count;
-    blocks_held_ -= send_blocks_for(message.envelope.length);
+    blocks_held_ -= own_blocks(message.envelope, -1);
     release(message.block);
   }
   if (channel.count == before) return;

@@ -2,7 +2,9 @@
 // record of their outcomes. All of it can be rebuilt from the mailbox.
 #pragma once
 
-#include "protocol/common/context.hpp"
+#include <map>
+
+#include "protocol/residents/contacts.hpp"
 
 namespace hearsay {
 
@@ -68,19 +70,21 @@ static_assert(sizeof(Channel) == 2 * kCacheLine);
 
 class Outbox {
  public:
-  Outbox(Context& context, const Mailbox& mailbox, bool fresh);
-  void grow();
+  Outbox(Context& context, Contacts& contacts, bool fresh);
 
   // How many messages the worker has submitted that are not yet taken.
   [[nodiscard]] std::uint64_t untaken() const;
-  // Queues the next of them, and returns its receiver, or `kNoReceiver` if it made no sense.
+  // Queues the next of them, and returns its receiver, or `kNoReceiver` if it made no sense or
+  // must wait for memory.
   WorkerId take();
 
   // Start loading the first few of those messages, and all that a channel's next change touches.
   void expect_envelopes() const;
   void expect_channel(WorkerId receiver) const {
-    prefetch(&channels_[receiver]);
-    prefetch(&mailbox_.contact(receiver).send);
+    const ContactSlot slot = contacts_.slot(receiver);
+    if (slot >= channels_.size()) return;
+    prefetch(&channels_[slot]);
+    prefetch_line(reinterpret_cast<const std::byte*>(&mailbox_.contacts[slot].send));
   }
   // Visits the receivers that those messages name, unchecked.
   template <class Visit>
@@ -95,7 +99,13 @@ class Outbox {
     });
   }
 
-  [[nodiscard]] Channel& channel(WorkerId receiver) { return channels_[receiver]; }
+  // An empty one, which must stay so, if nothing was ever sent to that worker.
+  [[nodiscard]] Channel& channel(WorkerId receiver) {
+    const ContactSlot slot = contacts_.slot(receiver);
+    return channels_[slot < channels_.size() ? slot : 0];
+  }
+  // Forgets the channel, unless it is open or the worker has yet to read of its outcomes.
+  bool release_channel(WorkerId receiver);
   [[nodiscard]] const Waiting& message(std::uint32_t index) const { return messages_[index]; }
   void copy_payload(const Waiting& message, Buffer& out) const;
   // Every open channel, and perhaps some that no longer are.
@@ -117,21 +127,29 @@ class Outbox {
     const std::uint32_t blocks = mailbox_.geometry.send_blocks;
     const std::uint64_t end = taken_ + std::min<std::uint64_t>(untaken(), kMostExpected);
     for (std::uint64_t place = taken_; place < end; ++place) {
-      visit(mailbox_.submissions[place % blocks] % blocks);
+      visit(mailbox_.submissions[place % ring_] % blocks);
     }
   }
   WorkerId enqueue(std::uint32_t block);
   void release(std::uint32_t block);
+  bool has_channel(WorkerId receiver);
+  bool begin_run(WorkerId receiver, Fate fate);
+  std::size_t own_blocks(const Envelope& envelope, int change);
 
   Context& context_;
+  Contacts& contacts_;
   Mailbox mailbox_;
-  std::vector<Channel> channels_;
+  std::vector<Channel> channels_;  // By slot.
+  // For each payload that is shared, by its sender's count of sends before it: the messages left.
+  std::map<Mark, int> sharers_;
   std::vector<WorkerId> listed_;
   std::vector<Waiting> messages_;
   std::uint32_t free_ = kNoMessage;
+  std::uint32_t ring_;
   std::uint64_t taken_;
   std::uint64_t releases_;
   std::uint64_t blocks_held_ = 0;
+  Time retry_at_ = 0;  // After the system had no memory for a contact.
   std::uint32_t wake_reasons_ = 0;
   bool settled_some_ = false;
 };

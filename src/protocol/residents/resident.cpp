@@ -4,11 +4,12 @@ namespace hearsay {
 
 Resident::Resident(Context& context, const Mailbox& memory, Latch<Grant>& latch, bool fresh)
     : id(latch.live().worker),
-      mailbox(memory),
-      row(context, memory, fresh),
-      inbox(context, memory, latch.live()),
-      sweeper(context, memory, inbox),
-      outbox(context, memory, fresh),
+      contacts(context, memory),
+      mailbox(contacts.mailbox()),
+      row(context, mailbox, fresh),
+      inbox(context, mailbox, latch.live()),
+      sweeper(context, mailbox, inbox),
+      outbox(context, contacts, fresh),
       context_(context),
       latch_(latch),
       grant_(latch.live()),
@@ -24,11 +25,41 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Grant>& latch,
 }
 
 void Resident::grow() {
+  contacts.grow();
   row.grow();
-  outbox.grow();
-  mailbox.touch_groups(correspondents.size(), context_.columns);
-  correspondents.reserve(context_.plan.max_columns);
-  correspondents.resize(context_.columns);
+}
+
+bool Resident::add_contact(WorkerId sender) {
+  if (contacts.slot(sender) == 0) {
+    if (contacts.is_forgotten(sender)) return false;
+    if (contacts.is_full() || !contacts.add(sender)) {
+      lacked_contacts_ = true;
+      return false;
+    }
+  }
+  cover_slots(correspondents_, contacts);
+  // This sender's messages may have come while there was no place for it.
+  correspondent(sender).turned_away = lacked_contacts_;
+  return true;
+}
+
+bool Resident::release_contact(WorkerId worker) {
+  const Contact contact = mailbox.contact(worker);
+  const Accepted accepted = contact.accepted.load();
+  const Mark confirmed = contact.confirmed.load();
+  const bool all_handled = accepted.binding < grant_.incarnation || confirmed >= accepted.mark ||
+                           (inbox.letters_left() == 0 && confirmed >= contact.read.load().mark);
+  if (!all_handled || correspondent(worker).owed || grants.room_of(worker) ||
+      !outbox.release_channel(worker)) {
+    return false;
+  }
+  correspondent(worker) = {};
+  return true;
+}
+
+void Resident::take_back_contacts() {
+  contacts.take_back(grant_.phase == Phase::running,
+                     [this](WorkerId worker) { return release_contact(worker); });
 }
 
 bool Resident::absorb_learnt(std::size_t column) {

@@ -1,6 +1,7 @@
 // A worker of this machine as its agent sees it, through all of its incarnations.
 #pragma once
 
+#include "protocol/residents/contacts.hpp"
 #include "protocol/residents/inbox.hpp"
 #include "protocol/residents/outbox.hpp"
 #include "protocol/residents/reception.hpp"
@@ -49,22 +50,37 @@ class Resident {
   // One that was evicted before it ever started is another machine's to report.
   [[nodiscard]] bool is_reported_here() const { return grant_.hosted || grant_.incarnation != 0; }
 
+  // Makes a contact for a sender if there is none, and says whether there now is.
+  bool meet(WorkerId sender) {
+    const ContactSlot slot = contacts.slot(sender);
+    return (slot != 0 && slot < correspondents_.size()) || add_contact(sender);
+  }
+  // An empty one if there is no contact.
+  [[nodiscard]] Correspondent& correspondent(WorkerId sender) {
+    const ContactSlot slot = contacts.slot(sender);
+    return slot < correspondents_.size() ? correspondents_[slot] : correspondents_[0];
+  }
+  // Call each tick.
+  void take_back_contacts();
+
   void wake_for(std::uint32_t reasons) { wake_reasons_ |= reasons; }
   // Wakes the worker if it waits for anything that has happened, unless its own timer will within
   // `patience`.
   void wake(Time patience = 0);
 
   const WorkerId id;
+  Contacts contacts;
   const Mailbox mailbox;
   WorkerRow row;
   Inbox inbox;
   Sweeper sweeper;
   Outbox outbox;
-  std::vector<Correspondent> correspondents;
   Trail trail;
   Time evicted_at = 0;
 
  private:
+  bool add_contact(WorkerId sender);
+  bool release_contact(WorkerId worker);
   bool absorb_learnt(std::size_t column);
   [[nodiscard]] std::optional<std::uint64_t> draw_number() const;
   void end(Phase phase);
@@ -74,6 +90,8 @@ class Resident {
   Context& context_;
   Latch<Grant>& latch_;
   Grant grant_;
+  std::vector<Correspondent> correspondents_{1};  // By slot.
+  bool lacked_contacts_ = false;
   Stamp absorbed_;
   bool stopping_ = false;
   bool done_reading_ = false;

@@ -20,15 +20,35 @@ Latch<Grant>* Residents::grant_for(WorkerId worker) const {
   return place;
 }
 
+// All but the send blocks and the contacts, which follow the plan.
+Result<> Residents::allocate(const Mailbox& mailbox, bool fresh) const {
+  const auto allocate = [&](void* start, void* end) {
+    return context_.host.allocate({static_cast<std::byte*>(start), static_cast<std::byte*>(end)});
+  };
+  Result<> made = allocate(mailbox.groups, mailbox.groups + blocks_for(context_.columns));
+  if (made && fresh)
+    made = allocate(mailbox.submissions, mailbox.submissions + context_.plan.send_blocks);
+  if (fresh) mailbox.header->send_ring.store(context_.plan.send_blocks);
+  if (made && fresh) made = allocate(mailbox.inbox, mailbox.contacts + 1);
+  return made;
+}
+
+Result<> Residents::fit_to_plan(Resident& resident) {
+  const MemoryPlan& plan = context_.plan;
+  return resident.contacts.reserve(plan.contacts).and_then([&] {
+    return send_limits_.apply(resident, plan.send_blocks, plan.reserved_send_blocks);
+  });
+}
+
 Result<> Residents::admit(WorkerId worker) {
   const Geometry& geometry = context_.plan.geometry;
-  const Result<std::byte*> memory =
-      context_.host.map_mailbox(worker, Mailbox::bytes(geometry, context_.columns));
+  const Result<std::byte*> memory = context_.host.map_mailbox(worker, sizeof(MailboxHeader));
   if (!memory) return fail(memory.error());
   const Mailbox mailbox(*memory, geometry);
+  const bool fresh = mailbox.header->magic.load() != kMailboxMagic;
+  if (Result<> made = allocate(mailbox, fresh); !made) return made;
   Latch<Grant>* latch = grant_for(worker);
 
-  const bool fresh = mailbox.header->magic.load() != kMailboxMagic;
   if (fresh) {
     // Only the numbers that were drawn outlive a mailbox.
     const Grant old = latch->live();
@@ -85,8 +105,11 @@ Commitments Residents::commitments() const {
   Commitments now{.columns = context_.columns,
                   .max_columns = planned_for_.max_columns,
                   .store_blocks = context_.view.header->store_blocks.load()};
+  const std::size_t in_plan = planned_contacts(retired_workers(context_.fleet), context_.columns);
   for (const auto& resident : all_) {
     now.departed += belongs(resident->id) ? 0 : 1;
+    if (resident->contacts.reserved() > in_plan)
+      now.contacts = std::max(now.contacts, resident->contacts.reserved());
     now.send_extents.push_back(send_limits_.extent(*resident, context_.plan.send_blocks));
   }
   return now;
@@ -101,16 +124,15 @@ void Residents::replan(const Commitments& commitments) {
 }
 
 Result<> Residents::share_memory() {
-  const std::uint32_t limit = context_.plan.send_blocks;
   for (const auto& resident : all_) {
-    if (Result<> applied = send_limits_.apply(*resident, limit); !applied) return applied;
+    if (Result<> applied = fit_to_plan(*resident); !applied) return applied;
   }
   // A worker may have extended its buffer just before it saw the limit.
   if (waiting_.empty() || !context_.plan.has_room || commitments() != planned_for_) return {};
   for (; !waiting_.empty() && all_.size() < kMaxResidents; waiting_.pop_back()) {
     const WorkerId worker = waiting_.back();
     Result<> admitted = find(worker) != nullptr ? Result<>() : admit(worker);
-    if (admitted) admitted = send_limits_.apply(*find(worker), limit);
+    if (admitted) admitted = fit_to_plan(*find(worker));
     if (!admitted) return admitted;
     find(worker)->host(context_.fleet.worker(worker)->moves);
   }
@@ -160,10 +182,14 @@ void Residents::sweep() {
     forget(*resident);
     return true;
   });
+  for (const auto& resident : all_) resident->take_back_contacts();
   if (context_.now < retry_at_) return;
   // Once all is settled, extents can only move below the limit, where they cost nothing more.
   const auto over_limit = [&](std::uint32_t extent) { return extent > context_.plan.send_blocks; };
-  const bool settled = waiting_.empty() && planned_for_.departed == 0 &&
+  const bool has_more_contacts = std::ranges::any_of(all_, [&](const auto& resident) {
+    return resident->contacts.reserved() > std::max(planned_for_.contacts, context_.plan.contacts);
+  });
+  const bool settled = waiting_.empty() && planned_for_.departed == 0 && !has_more_contacts &&
                        std::ranges::none_of(planned_for_.send_extents, over_limit);
   if (!settled && commitments() != planned_for_) replan(commitments());
   if (const Result<> shared = share_memory(); !shared) {

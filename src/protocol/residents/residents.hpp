@@ -29,6 +29,8 @@ class Residents {
  private:
   [[nodiscard]] bool belongs(WorkerId worker) const;
   [[nodiscard]] Latch<Grant>* grant_for(WorkerId worker) const;
+  Result<> allocate(const Mailbox& mailbox, bool fresh) const;
+  Result<> fit_to_plan(Resident& resident);
   Result<> admit(WorkerId worker);
   void forget(const Resident& resident);
   [[nodiscard]] Commitments commitments() const;

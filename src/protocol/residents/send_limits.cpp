@@ -3,9 +3,7 @@
 namespace hearsay {
 
 std::uint32_t SendLimits::extent(Resident& resident, std::uint32_t limit) const {
-  const Mailbox& mailbox = resident.mailbox;
-  const std::uint32_t extent =
-      std::min(mailbox.header->send_extent.load(), mailbox.geometry.send_blocks);
+  const std::uint32_t extent = resident.mailbox.send_extent();
   // A worker that has gone cannot lower its extent. The next one reads the limit after its grant.
   const bool abandoned = extent > limit && resident.grant().phase != Phase::running &&
                          !host_.is_open(resident.id) && resident.outbox.untaken() == 0 &&
@@ -13,21 +11,26 @@ std::uint32_t SendLimits::extent(Resident& resident, std::uint32_t limit) const 
   return abandoned ? 0 : extent;
 }
 
-Result<> SendLimits::apply(Resident& resident, std::uint32_t limit) {
+Result<> SendLimits::apply(Resident& resident, std::uint32_t limit, std::uint32_t reserved) {
   const Mailbox& mailbox = resident.mailbox;
-  const auto blocks = [&](std::uint32_t first, std::uint32_t end) {
-    return std::span(mailbox.block(first), mailbox.block(end));
-  };
-  std::uint32_t& allocated = allocated_[resident.id];
-  const bool rises = limit > allocated;
+  limit = std::min(limit, mailbox.send_ring());
+  reserved = std::min(reserved, limit);
+  Blocks& allocated = allocated_[resident.id];
+  const bool rises = reserved > allocated.reserved;
   if (rises) {
-    if (Result<> made = host_.allocate(blocks(0, limit)); !made) return made;
+    for (const std::span<std::byte> part : mailbox.send_memory(0, reserved)) {
+      if (Result<> made = host_.allocate(part); !made) return made;
+    }
   }
+  allocated.reserved = reserved;
+  if (mailbox.header->send_reserved.load() != reserved)
+    mailbox.header->send_reserved.store(reserved);
   if (mailbox.header->send_limit.load() != limit) mailbox.header->send_limit.store(limit);
   const std::uint32_t needed = std::max(limit, extent(resident, limit));
-  if (rises || needed < allocated) {
-    host_.release(blocks(needed, mailbox.geometry.send_blocks));
-    allocated = needed;
+  if (std::exchange(allocated.kept, needed) > needed || rises) {
+    for (const std::span<std::byte> part :
+         mailbox.send_memory(needed, mailbox.geometry.send_blocks))
+      host_.release(part);
   }
   return {};
 }

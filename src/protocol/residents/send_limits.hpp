@@ -18,12 +18,17 @@ class SendLimits {
   [[nodiscard]] std::uint32_t extent(Resident& resident, std::uint32_t limit) const;
   // Puts the limit in force, and releases the memory past it that is no longer in use. It fails if
   // there is no memory for a higher limit, and the old one then stays.
-  Result<> apply(Resident& resident, std::uint32_t limit);
+  // Only the first `reserved` blocks are allocated here. The worker allocates the rest on demand.
+  Result<> apply(Resident& resident, std::uint32_t limit, std::uint32_t reserved);
   void forget(WorkerId worker) { allocated_.erase(worker); }
 
  private:
   Host& host_;
-  std::map<WorkerId, std::uint32_t> allocated_;  // In blocks, if this agent has set it.
+  struct Blocks {
+    std::uint32_t reserved = 0;
+    std::uint32_t kept = 0;  // None from here on is allocated.
+  };
+  std::map<WorkerId, Blocks> allocated_;
 };
 
 }  // namespace hearsay

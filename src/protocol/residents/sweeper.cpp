@@ -40,8 +40,8 @@ void Sweeper::begin_if_due() {
 // Returns whether the letter is void.
 bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::vector<WorkerId>& voided) {
   const WorkerId sender = letter.sender;
-  if (sender / kBlockCells >= sweep.blocked.size()) return false;
-  Latch<Place>& mark = mailbox_.contact(sender).drops.voided;
+  if (sender / kBlockCells >= sweep.blocked.size() || mailbox_.slot(sender) == 0) return false;
+  const auto mark = mailbox_.contact(sender).drops.voided;
   if (letter.mark <= mark.live().mark) return true;
   std::uint64_t& blocked = sweep.blocked[sender / kBlockCells];
   if ((blocked & bit_of(sender)) != 0) return false;

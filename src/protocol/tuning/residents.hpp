@@ -6,6 +6,13 @@
 namespace hearsay {
 
 struct ResidentTuning {
+  // With fewer places for contacts left than this, those of retired workers are taken back.
+  std::size_t spare_contacts = 32;
+  // On, this exercises that in small fleets. It is off since a retired worker's last messages can
+  // then be refused (journal/mailbox-memory.md).
+  bool always_take_back_contacts = false;
+  // And they are then looked for this often.
+  Time contacts_look_gap = 100 * kMillisecond;
   // How often to look whether a spilled queue's files are still there.
   Time spill_check_gap = kSecond;
   // Once letters are lost, the reader has this long for those ahead of them. The rest are then

@@ -21,7 +21,8 @@ SentMessage* Messages::find(const MessageId& id) {
   return &found->second[id.number - 1];
 }
 
-void Messages::sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes payload) {
+void Messages::sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes payload,
+                    std::uint64_t events_ago) {
   timeline_.trace("send {}, {} bytes", label(id), payload.size());
   Channel& way = channels_[{sender.worker, peer}];
   const bool idle = way.idle();
@@ -37,7 +38,7 @@ void Messages::sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes 
   list.push_back({.id = id,
                   .sender = &sender,
                   .payload = payload,
-                  .event = sender.stamp().event,
+                  .event = sender.stamp().event - events_ago,
                   .send_count = ++state.send_count,
                   .sent_at = timeline_.now(),
                   .on_idle_channel = idle,

@@ -39,7 +39,8 @@ class Messages {
       : timeline_(timeline), tally_(tally), lives_(lives), health_(health) {}
 
   // The payload must stay valid for the whole run.
-  void sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes payload);
+  void sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes payload,
+            std::uint64_t events_ago = 0);
   // Follows `sent`.
   void expires(const MessageId& id, Time lifetime);
   // A purge was ordered of what arrived before that true time.

@@ -242,6 +242,8 @@ void Program::send_due() {
       const bool loyal = habits_.favourite && !random_.one_in(4);
       send(loyal ? *habits_.favourite : random_.pick(computer_.fleet.workers).id, any_size());
     }
+    if (random_.one_in(20))
+      send_to_several(random_.one_in(2) ? any_size() : random_.between(0, largest));
     next_send_ = timeline_.now() + random_.between(0, 2 * habits_.send_gap);
   }
   alarm_.ring_by(next_send_);
@@ -260,6 +262,25 @@ bool Program::send(WorkerId peer, std::size_t bytes) {
     judge_.messages.refused(*life_, peer, bytes, id.error().code);
   }
   return id.has_value();
+}
+
+void Program::send_to_several(std::size_t bytes) {
+  const Bytes payload = some_noise(random_, bytes);
+  std::vector<WorkerId> peers(random_.between(2, 4));
+  for (WorkerId& peer : peers) peer = random_.pick(computer_.fleet.workers).id;
+  std::vector<Result<MessageId>> ids(peers.size(), tl::unexpected(Error{Errc::no_room}));
+  const std::uint64_t before = endpoint().knows(worker_).event;
+  endpoint().try_send_to_all(peers, payload, computer_.now(), kEndOfTime, ids);
+  // Either each is an event, or all share the last.
+  std::uint64_t events_left = endpoint().knows(worker_).event - before;
+  for (std::size_t index = 0; index < peers.size(); ++index) {
+    if (const Result<MessageId>& id = ids[index]) {
+      events_left -= events_left != 0 ? 1 : 0;
+      judge_.messages.sent(*life_, *id, peers[index], payload, events_left);
+    } else {
+      judge_.messages.refused(*life_, peers[index], bytes, id.error().code);
+    }
+  }
 }
 
 void Program::try_to_finish_closing() {

@@ -66,6 +66,7 @@ class Program {
   void confirm_some();
   void send_due();
   bool send(WorkerId peer, std::size_t bytes);
+  void send_to_several(std::size_t bytes);
   void try_to_finish_closing();
   void end(bool closed);
   void wake_within(Time delay) { alarm_.ring_by(timeline_.now() + delay); }

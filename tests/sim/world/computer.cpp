@@ -17,7 +17,8 @@ void require_within_bounds(const Computer& computer) {
             used, settings.agent_memory);
   }
   for (const auto& [worker, file] : computer.mailbox_files) {
-    if (computer.view_file && file->size() + computer.view_file->size() > settings.worker_memory) {
+    if (computer.view_file &&
+        file->allocated() + computer.view_file->allocated() > settings.worker_memory) {
       violate("memory", "w{} maps more than its bound", worker);
     }
   }

@@ -24,9 +24,7 @@ std::size_t Mapping::page_bytes() { return getpagesize(); }
 void Mapping::grow(std::size_t bytes) {
   if (bytes <= size_) return;
   if (bytes > kMappingReserve) throw std::bad_alloc();
-  const std::size_t old_size = std::exchange(size_, bytes);
-  released_.resize((bytes + page_bytes() - 1) / page_bytes());
-  allocate({base_ + old_size, bytes - old_size});
+  allocate({base_ + size_, bytes - size_});
 }
 
 void Mapping::mark(std::size_t first_page, std::size_t end_page, bool released) {
@@ -44,6 +42,13 @@ void Mapping::mark(std::size_t first_page, std::size_t end_page, bool released) 
 
 void Mapping::allocate(std::span<std::byte> part) {
   const std::size_t start = part.data() - base_;
+  if (start + part.size() > size_) {
+    size_ = start + part.size();
+    const std::size_t pages = (size_ + page_bytes() - 1) / page_bytes();
+    const std::size_t first_new = released_.size();
+    released_.resize(pages);
+    mark(first_new, pages, true);
+  }
   mark(start / page_bytes(), (start + part.size() + page_bytes() - 1) / page_bytes(), false);
 }
 

@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "ipc/view.hpp"
+
 namespace hearsay::sim {
 
 // A zeroed file that grows in place. Touching it past its end is a fault, as with a real one.
@@ -22,9 +24,10 @@ class Mapping {
   [[nodiscard]] std::size_t size() const { return size_; }
 
   [[nodiscard]] bool contains(std::span<std::byte> part) const {
-    return part.data() >= base_ && part.data() + part.size() <= base_ + size_;
+    return part.data() >= base_ && part.data() + part.size() <= base_ + kMappingReserve;
   }
-  // The whole pages of a released part are zeroed, and writing to them is a fault.
+  // The whole pages of a released part are zeroed, and writing to them is a fault. Allocating past
+  // the end leaves a hole.
   void allocate(std::span<std::byte> part);
   void release(std::span<std::byte> part);
   [[nodiscard]] std::size_t allocated() const { return size_ - released_pages_ * page_bytes(); }

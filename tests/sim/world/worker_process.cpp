@@ -27,7 +27,12 @@ bool WorkerProcess::try_open() {
     return false;
   }
   endpoint_.emplace(view(), mailbox(), *grant, confirm_, computer_.now(),
-                    Heir{inherit, grant->load().incarnation * 0x9e3779b97f4a7c15});
+                    Heir{inherit, grant->load().incarnation * 0x9e3779b97f4a7c15},
+                    SpareMemory{[this](auto part) {
+                                  mailbox_->allocate(part);
+                                  return true;
+                                },
+                                [this](auto part) { mailbox_->release(part); }});
   return true;
 }
 

@@ -1,0 +1,126 @@
+// What a mailbox holds about each other worker: a contact for one that it has exchanged messages
+// with, and a few notes for every worker id.
+#pragma once
+
+#include <hearsay/worker.hpp>
+
+#include "fleet/fleet.hpp"
+#include "ipc/drops.hpp"
+#include "ipc/register.hpp"
+#include "ipc/state.hpp"
+
+namespace hearsay {
+
+// Names one queue of one incarnation of a receiver. Drawn from the same numbers as incarnations.
+// A message is bound to one when it leaves, and any other refuses it.
+using Binding = std::uint64_t;
+
+inline constexpr std::uint16_t kOutcomeRuns = 8;
+
+// settled <= left and accepted <= left.
+struct SendState {
+  Mark settled;   // Every message up to here has its outcome.
+  Mark accepted;  // The receiver has queued, or the sender has given up, all up to here.
+  Mark left;      // Nothing after this can be in any queue.
+  Binding binding = 0;
+  MachineId machine = 0;  // Where `binding` lives.
+  // How many runs of outcomes the channel has had, going on at `kOutcomeRuns` when it wraps. With
+  // none, all that is settled was delivered.
+  std::uint16_t runs = 0;
+};
+
+// A ring, published by `SendState::runs`. The messages after a mark share a fate, up to the next
+// mark or else `SendState::settled`.
+struct OutcomeRuns {
+  std::array<Mark, kOutcomeRuns> after;
+  std::array<Fate, kOutcomeRuns> fates;
+};
+
+struct Accepted {
+  Binding binding = 0;
+  Mark mark;
+  std::uint64_t letters = 0;         // That the channel has ever queued here.
+  std::uint64_t letters_before = 0;  // Those of earlier bindings.
+};
+
+struct Reading {
+  Incarnation reader = 0;
+  Mark mark;
+  std::uint64_t event = 0;
+  std::uint64_t send_count = 0;
+  std::uint32_t ordinal = 0;
+};
+
+using SendRegister = Register<SendState, offsetof(SendState, runs) + sizeof(SendState::runs)>;
+using ReadingRegister = Register<Reading, offsetof(Reading, ordinal) + sizeof(Reading::ordinal)>;
+using PlaceRegister = Register<Place, offsetof(Place, ordinal) + sizeof(Place::ordinal)>;
+
+// Both channels with one other worker. While nothing fails or is dropped, the agent touches one
+// cache line of it to send a message, and one to queue a message and report its confirmation.
+struct alignas(64) ContactRecord {
+  SendRegister send;             // Agent.
+  Register<Accepted> accepted;   // Agent.
+  Register<Mark> confirmed;      // Worker.
+  ReadingRegister read;          // Worker; stored before `receive` returns.
+  ReadingRegister read_earlier;  // Worker: from the sender's previous incarnation.
+  PlaceRegister voided;          // Agent: no letter up to here may be handed over any more.
+  PlaceRegister skipped;         // Worker: the last letter that it skipped.
+  Register<Mark> unlogged;       // Worker: the gaps up to here may have left the log.
+  OutcomeRuns runs;              // Agent.
+};
+static_assert(offsetof(ContactRecord, accepted) == 64 && offsetof(ContactRecord, read) == 128);
+
+// The agent gives a worker id a place among the contacts at their first message. Place 0 stands for
+// none, and stays empty.
+using ContactSlot = std::uint16_t;
+inline constexpr std::size_t kContactSlots = kMaxWorkers + 1;
+// For so many workers that are not retired, and some that have just been.
+constexpr std::size_t contacts_for(std::size_t members) { return members + members / 16 + 64; }
+// The worker is retired, and its place was taken back. Nothing can be said of its channels.
+inline constexpr ContactSlot kContactForgotten = 0xffff;
+
+// A contact's registers, each with its writer's `Redo`.
+struct Contact {
+  struct Drops {
+    PlaceRegister::Ref voided;
+    PlaceRegister::Ref skipped;
+    Register<Mark>::Ref unlogged;
+
+    [[nodiscard]] Mark last() const { return std::max(voided.load().mark, skipped.load().mark); }
+  };
+
+  Contact(ContactRecord& record, Redo& agent, Redo& worker)
+      : send(record.send, agent),
+        runs(record.runs),
+        accepted(record.accepted, agent),
+        confirmed(record.confirmed, worker),
+        read(record.read, worker),
+        read_earlier(record.read_earlier, worker),
+        drops{{record.voided, agent}, {record.skipped, worker}, {record.unlogged, worker}} {}
+
+  SendRegister::Ref send;
+  OutcomeRuns& runs;
+  Register<Accepted>::Ref accepted;
+  Register<Mark>::Ref confirmed;
+  ReadingRegister::Ref read;
+  ReadingRegister::Ref read_earlier;
+  Drops drops;
+};
+
+struct RowBlock {
+  Lows lows;
+  Highs highs;
+};
+
+// About 64 worker ids. The worker writes its notes without waiting for the agent, so they cannot be
+// part of a contact.
+struct IdGroup {
+  Latch<RowBlock> row;  // Agent. Lows rise in place; a change of highs switches copies.
+  std::array<std::atomic<ContactSlot>, kBlockCells> slots;  // Agent.
+  std::array<Register<Stamp>, kBlockCells> learnt;          // Worker: from its queries.
+  std::array<Register<Mark>, kBlockCells>
+      reported;  // Worker: outcomes up to here were read or logged.
+  std::array<Register<Hold>, kBlockCells> holds;  // Worker.
+};
+
+}  // namespace hearsay
