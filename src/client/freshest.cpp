@@ -136,7 +136,7 @@ class Judge {
            std::ranges::find(options_.exclude, p) != options_.exclude.end();
   }
   void name_keepers(Freshest& out) const {
-    rank_keepers(
+    out.coverage.reliable &= rank_keepers(
         view_, out.subject, options_.incarnation, now_,
         [&](std::size_t p, Incarnation incarnation) { return can_be_asked(p, incarnation); },
         out.keepers);

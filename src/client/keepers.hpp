@@ -6,23 +6,25 @@
 namespace hearsay {
 
 // `may_name(worker, incarnation)` leaves out those that are silent, restarted or excluded. An
-// `incarnation` of 0 takes the state of any.
+// `incarnation` of 0 takes the state of any. Returns false if a better keeper may be missing.
 template <class MayName>
-void rank_keepers(View view, WorkerId subject, Incarnation incarnation, Time now, MayName may_name,
+bool rank_keepers(View view, WorkerId subject, Incarnation incarnation, Time now, MayName may_name,
                   Ranking& out) {
-  KeeperTable table;
+  std::array<Keeping, KeeperTable::kCapacity> table;
+  Stamp left_out;
   std::size_t count = 0;
   const bool whole = view.keepers(subject).read([&](const KeeperTable& all) {
     count = 0;
-    for (std::size_t place = 0; place < all.size() && all[place].stamp.known(); ++place) {
-      const Keeping held = all[place];
+    left_out = now < all.crowded_until ? all.left_out : Stamp{};
+    for (const Keeping held : all.ranked) {
+      if (!held.stamp.known()) break;
       if ((incarnation == 0 || held.stamp.incarnation == incarnation) &&
           may_name(held.keeper, held.incarnation)) {
         table[count++] = held;
       }
     }
   });
-  if (!whole) return;
+  if (!whole) return false;
   if (count > Ranking::kCapacity) {
     const std::size_t outsider =
         find_outsider(std::span(table).first(count), view.vitals(subject).machine.load(),
@@ -38,6 +40,9 @@ void rank_keepers(View view, WorkerId subject, Incarnation incarnation, Time now
                                 .age = Duration(std::max<Time>(0, now - since)),
                                 .send_count = held.detail};
   }
+  if (incarnation > left_out.incarnation) return true;
+  return (count != 0 ? table[0].stamp : Stamp{}) >= left_out ||
+         (count != 0 && incarnation != 0 && incarnation < left_out.incarnation);
 }
 
 }  // namespace hearsay

@@ -70,8 +70,16 @@ struct Keeping {
 };
 static_assert(sizeof(Keeping) == 40);
 
-// The workers that keep one subject's state, best first.
-using KeeperTable = std::array<Keeping, 6>;
+// The workers that keep one subject's state.
+struct KeeperTable {
+  static constexpr std::size_t kCapacity = 6;
+
+  // The best claim that found no place. Until `crowded_until`, an answer below it may lack a keeper
+  // who has yet to claim the place of those that were lost.
+  Stamp left_out;
+  Time crowded_until = 0;
+  std::array<Keeping, kCapacity> ranked;  // Best first.
+};
 
 // The place of the best keeper that would outlive both the subject's machine and the winner's, or
 // the size of `ranked`.

@@ -98,10 +98,20 @@ TEST_F(Keepers, TheStateOfAnEarlierIncarnationIsFoundAfterQuickRestarts) {
 
 TEST_F(Keepers, OneThatATableLeftOutReturnsWhenTheBetterOnesDie) {
   for (WorkerId keeper = 1; keeper < 12; ++keeper) hand_over(0, keeper);
-  rig.run_for(kSecond);
+  // The best holder outlives them, so only the keepers can make the answer unreliable.
+  rig.endpoint(0).tick(rig.computer_of(0).now());
+  rig.require_delivery(0, 12);
+  rig.run_for(3 * kSecond);
   for (WorkerId keeper = 3; keeper < 12; ++keeper) rig.workers[keeper].reset();
-  rig.run_for(500 * kMillisecond);
-  EXPECT_EQ(keepers(4, 0), (Ids{2, 1}));
+  const auto is_refilled = [&] {
+    const Freshest answer = freshest(4, 0);
+    EXPECT_TRUE(!answer.coverage.reliable ||
+                (!answer.keepers.empty() && answer.keepers[0].worker >= 2));
+    return keepers(4, 0) == Ids{2, 1};
+  };
+  EXPECT_TRUE(rig.run_until(is_refilled, 500 * kMillisecond));
+  rig.run_for(2 * kSecond);
+  EXPECT_TRUE(freshest(4, 0).coverage.reliable);
 }
 
 TEST_F(Keepers, ARunnerUpIsOffTheMachinesOfTheSubjectAndTheWinner) {

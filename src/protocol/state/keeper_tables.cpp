@@ -3,15 +3,19 @@
 namespace hearsay {
 namespace {
 
-// Adds to a table that is in order, and says whether that left a keeper out. The first to go is one
-// that cannot be asked now. The best for each incarnation and the best outsider go last.
+// For the keepers that a table left out to see that there is room, and to be heard.
+constexpr Time kRefillTime = 3 * kSecond / 2;
+
+// Adds to a table that is in order, and returns the stamp of any keeper that this leaves out. The
+// first to go is one that cannot be asked now. The best for each incarnation and the best outsider
+// go last.
 template <class IsLive, class MachineOf>
-bool insert_keeping(std::vector<Keeping>& table, std::size_t capacity, const Keeping& fresh,
-                    MachineId home, IsLive is_live, MachineOf machine_of) {
+Stamp insert_keeping(std::vector<Keeping>& table, std::size_t capacity, const Keeping& fresh,
+                     MachineId home, IsLive is_live, MachineOf machine_of) {
   table.reserve(table.size() + 1);
   table.insert(std::ranges::find_if(table, [&](const Keeping& one) { return fresh.beats(one); }),
                fresh);
-  if (table.size() <= capacity) return false;
+  if (table.size() <= capacity) return {};
   const std::size_t outsider = find_outsider(table, home, machine_of);
   const auto worth = [&](std::size_t place) {
     if (!is_live(table[place])) return 0;
@@ -23,8 +27,9 @@ bool insert_keeping(std::vector<Keeping>& table, std::size_t capacity, const Kee
   for (std::size_t place = 1; place < table.size(); ++place) {
     if (worth(place) <= worth(loser)) loser = place;
   }
+  const Stamp left_out = table[loser].stamp;
   table.erase(table.begin() + static_cast<std::ptrdiff_t>(loser));
-  return true;
+  return left_out;
 }
 
 }  // namespace
@@ -33,10 +38,11 @@ void KeeperTables::grow() {
   for (std::size_t subject = copies_.size(); subject < context_.columns; ++subject) {
     Seqlock<KeeperTable>& table = context_.view.keepers(subject);
     if (table.torn()) table.edit([](KeeperTable& all) { all = {}; });
+    is_crowded_.push_back(table.peek().left_out.known());
+    if (is_crowded_.back()) crowded_.push_back(static_cast<WorkerId>(subject));
   }
   copies_.reserve(context_.plan.max_columns);
   copies_.resize(context_.columns);
-  is_crowded_.resize(context_.columns);
 }
 
 // A claim can overtake the news of its keeper's start, so one from a later incarnation stands.
@@ -49,25 +55,29 @@ bool KeeperTables::has_ended(const Keeping& held) const {
 void KeeperTables::place_hold(const KeeperClaim& claim) {
   Seqlock<KeeperTable>& table = context_.view.keepers(claim.subject);
   scratch_.clear();
-  for (const Keeping& held : table.peek()) {
+  for (const Keeping& held : table.peek().ranked) {
     if (!held.stamp.known() || has_ended(held)) continue;
     if (held.keeper != claim.keeper) scratch_.push_back(held);
     // The worker has moved, and this is its old machine's word.
     if (held.keeper == claim.keeper && held.incarnation > claim.incarnation) return;
   }
+  Stamp left_out;
   for (const Keeping& fresh : claim.kept.span()) {
     if (has_ended(fresh)) continue;
-    const bool left_out = insert_keeping(
-        scratch_, std::tuple_size_v<KeeperTable>, fresh, placement_.home_of(claim.subject),
+    left_out = insert_keeping(
+        scratch_, KeeperTable::kCapacity, fresh, placement_.home_of(claim.subject),
         [&](const Keeping& one) { return roster_.is_alive(one.keeper, one.incarnation); },
         [&](const Keeping& one) { return roster_.machine_of(one.keeper); });
-    if (left_out && !is_crowded_[claim.subject]) {
+    if (left_out.known() && !is_crowded_[claim.subject]) {
       is_crowded_[claim.subject] = true;
       crowded_.push_back(claim.subject);
     }
   }
   table.edit([&](KeeperTable& all) {
-    std::fill(std::ranges::copy(scratch_, all.begin()).out, all.end(), Keeping{});
+    std::fill(std::ranges::copy(scratch_, all.ranked.begin()).out, all.ranked.end(), Keeping{});
+    if (!left_out.known()) return;
+    all.left_out = std::max(left_out, context_.now < all.crowded_until ? all.left_out : Stamp{});
+    all.crowded_until = context_.now + kRefillTime;
   });
 }
 
@@ -89,6 +99,18 @@ void KeeperTables::place(MachineId origin, const KeeperClaim& claim) {
   has_copies_[origin] = true;
 }
 
+// The wait for a refill begins only once the table is worse than what it left out.
+void KeeperTables::review_crowded() {
+  for (const WorkerId subject : crowded_) {
+    Seqlock<KeeperTable>& table = context_.view.keepers(subject);
+    const auto is_good_enough = [&](const Keeping& one) {
+      return one.stamp >= table.peek().left_out && roster_.is_alive(one.keeper, one.incarnation);
+    };
+    if (std::ranges::any_of(table.peek().ranked, is_good_enough))
+      table.edit([&](KeeperTable& all) { all.crowded_until = context_.now + kRefillTime; });
+  }
+}
+
 void KeeperTables::forget_copies(MachineId origin) {
   if (origin >= has_copies_.size() || !has_copies_[origin]) return;
   has_copies_[origin] = false;
@@ -104,9 +126,11 @@ Stamp KeeperTables::copy_on(MachineId machine, Store::Key key) const {
 }
 
 bool KeeperTables::lists(const KeeperClaim& claim) const {
-  return std::ranges::any_of(context_.view.keepers(claim.subject).peek(), [&](const Keeping& one) {
-    return one.stamp.known() && one.keeper == claim.keeper && one.incarnation == claim.incarnation;
-  });
+  return std::ranges::any_of(context_.view.keepers(claim.subject).peek().ranked,
+                             [&](const Keeping& one) {
+                               return one.stamp.known() && one.keeper == claim.keeper &&
+                                      one.incarnation == claim.incarnation;
+                             });
 }
 
 }  // namespace hearsay

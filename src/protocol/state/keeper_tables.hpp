@@ -27,6 +27,8 @@ class KeeperTables {
   void place(MachineId origin, const KeeperClaim& claim);
   // Another agent runs that machine now, and will claim its copies afresh.
   void forget_copies(MachineId origin);
+  // Call ten times a second or so.
+  void review_crowded();
 
   [[nodiscard]] std::span<const Keeping> copies(WorkerId subject) const { return copies_[subject]; }
   // What the machine claims of this incarnation of the subject.

@@ -136,6 +136,7 @@ void OwnClaims::review_crowded(Key key) {
 void OwnClaims::tick() {
   if (context_.now < review_at_) return;
   review_at_ = context_.now + context_.tuning.state.crowded_review_gap;
+  tables_.review_crowded();
   for (const auto& [keeper, subjects] : standings_) {
     if (keeper == KeeperClaim::kAgent) continue;
     for (const WorkerId subject : tables_.crowded()) {

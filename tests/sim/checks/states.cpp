@@ -66,7 +66,8 @@ void States::check_keeper(const Questioner& asker, WorkerId q, const Holder& kee
 }
 
 void States::ask_keepers(const Questioner& asker, WorkerId q) {
-  const Ranking keepers = asker.queries.freshest(q, {}, asker.computer.now()).keepers;
+  const Freshest answer = asker.queries.freshest(q, {}, asker.computer.now());
+  const Ranking& keepers = answer.keepers;
   if (asker.life != nullptr) lives_.refresh(*asker.life);
   for (const Holder& keeper : keepers) check_keeper(asker, q, keeper);
   if (!std::ranges::is_sorted(keepers, std::greater{}, &Holder::stamp))
@@ -79,16 +80,9 @@ void States::ask_keepers(const Questioner& asker, WorkerId q) {
     const Lifetime& life = *lives_.find(name.first, name.second);
     if (!health_.in_view(life, asker.computer, due)) continue;
     ++tally_.fresh_keepers;
-    // A table of newer keepers that have all just gone takes a moment to fill again.
-    const auto was_newer = [&](const auto& entry) {
-      return std::ranges::any_of(entry.second, [&](const Held& held) {
-        return held.stamp >= history.back().stamp && held.until > due;
-      });
-    };
-    if ((!keepers.empty() && keepers[0].stamp >= history.back().stamp) ||
-        std::cmp_greater(std::ranges::count_if(holds_[q], was_newer), KeeperTable{}.size())) {
-      continue;
-    }
+    if (!keepers.empty() && keepers[0].stamp >= history.back().stamp) continue;
+    // A table whose keepers have all just gone takes a moment to fill again, and says so.
+    if (!answer.coverage.reliable && holds_[q].size() > KeeperTable::kCapacity) continue;
     violate("stale keeper", "c{} does not know that {} has kept w{} at {} since {:.3f}",
             asker.computer.index(), life.label(), q, history.back().stamp,
             seconds(history.back().since));
