@@ -84,6 +84,12 @@ hearsay_expect_caught(leak memory)
 hearsay_expect_caught(no_relaying "needless failure" --machines 3 --faults cut_pair)
 hearsay_expect_caught(news_revives "missed flag")
 hearsay_expect_caught(no_last_reader "stale freshest")
+hearsay_expect_caught(no_keeper_repair "stale keeper" --machines 3 --faults kill_agent)
+hearsay_expect_caught(never_lets_go "stale keeper")
+hearsay_expect_caught(first_version_only "stale state")
+hearsay_expect_caught(copied_at_once "lost state" --machines 4 --faults isolate power_loss)
+hearsay_expect_caught(no_new_copies copies --machines 4 --faults power_loss)
+hearsay_expect_caught(replies_overlap "garbled state")
 
 # The textbook comparison and the fuzz targets must be able to fail too.
 function(hearsay_expect_test_fails name bug filter complaint)

@@ -74,3 +74,19 @@ s/void Sessions::tick\(\) \{/&\nif (PLANTED("leak")) looped_.prepare(looped_.cap
 
 # in protocol/node.cpp
 s/exchange_\.roster\.end_earlier_boots/if (!PLANTED("boot_unnoticed")) &/
+
+# in protocol/state/keeper_stream.cpp
+s/if \(origin\.version < origin\.head\)/if (origin.version < origin.head \&\& !PLANTED("no_keeper_repair"))/
+
+# in protocol/state/own_claims.cpp
+s/if \(keeper == subject\) return;/if (keeper == subject || (PLANTED("never_lets_go") \&\& read({keeper, subject}).kept.count == 0)) return;/
+
+# in protocol/state/publications.cpp
+s/stamp <= taken \|\|/stamp <= taken || (PLANTED("first_version_only") \&\& taken.known()) ||/
+
+# in protocol/state/replication.cpp
+s/tell_publisher\(key\.first, copied\);/tell_publisher(key.first, PLANTED("copied_at_once") ? stamp : copied);/
+s/if \(held < stamp && may_send\)/if (held < stamp \&\& (PLANTED("no_new_copies") ? is_published_here : may_send))/
+
+# in protocol/state/fetches.cpp
+s/std::exchange\(used, used \+ length\)/std::exchange(used, PLANTED("replies_overlap") ? used : used + length)/
