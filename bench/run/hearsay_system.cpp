@@ -23,6 +23,11 @@ class HearsayEndpoint : public Endpoint {
                                          : worker_->send(peer, payload, deadline));
   }
 
+  bool send_to_all(std::span<const WorkerId> peers, Bytes payload, Deadline deadline) override {
+    return std::ranges::all_of(worker_->send_to_all(peers, payload, deadline),
+                               [&](const Result<MessageId>& id) { return succeeded(id); });
+  }
+
   std::optional<Message> receive(Deadline deadline) override {
     const auto message = worker_->receive(deadline);
     return succeeded(message) ? std::optional(*message) : std::nullopt;

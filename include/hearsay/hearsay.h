@@ -175,6 +175,18 @@ hearsay_code hearsay_worker_send(hearsay_worker* worker, hearsay_worker_id peer,
 hearsay_code hearsay_worker_send_expiring(hearsay_worker* worker, hearsay_worker_id peer,
                                           const void* payload, size_t size, int64_t timeout_ns,
                                           int64_t lifetime_ns, hearsay_message_id* id);
+
+typedef struct hearsay_sent {
+  hearsay_code code;
+  hearsay_message_id id; /* If the code is HEARSAY_OK. */
+} hearsay_sent;
+/* Writes one result for each peer whatever it returns, and returns the first refusal's code. With a
+ * timeout of 0, a full channel gives HEARSAY_NO_ROOM. `lifetime_ns` is as above. */
+hearsay_code hearsay_worker_send_to_all(hearsay_worker* worker, const hearsay_worker_id* peers,
+                                        size_t count, const void* payload, size_t size,
+                                        int64_t timeout_ns, int64_t lifetime_ns,
+                                        hearsay_sent* results);
+
 hearsay_code hearsay_worker_try_receive(hearsay_worker* worker, hearsay_message* message);
 hearsay_code hearsay_worker_receive(hearsay_worker* worker, int64_t timeout_ns,
                                     hearsay_message* message);

@@ -5,20 +5,20 @@ from __future__ import annotations
 import asyncio
 import threading
 import weakref
-from collections.abc import AsyncIterator, Callable, Coroutine, Generator
+from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterable
 from concurrent.futures import Future
 from contextlib import closing, suppress
 from typing import TYPE_CHECKING, Any
 
 from . import _native
-from ._errors import Closed, Empty
+from ._errors import Closed, Empty, Error
 from ._handlers import Handler, confirming, current_task
 from ._native import Message
 from ._queries import Path
 from ._readable import Readable
 from ._snapshot import POLL_SLICE, require_version
 from ._values import Confirm, Interest, MessageId, Stamp, State
-from ._waiting import ROOM_SLICE, Deadline, slices
+from ._waiting import ROOM_SLICE, Deadline, left_of, slices
 from ._worker import NO_MESSAGE_IN_TIME, NO_ROOM_IN_TIME, UNCOPIED, BaseWorker, Steps
 
 if TYPE_CHECKING:
@@ -97,9 +97,24 @@ class AsyncWorker(BaseWorker):
         if self._turn_is_over():
             await asyncio.sleep(0)
         waits = slices(timeout, NO_ROOM_IN_TIME, ROOM_SLICE)
-        while (sent := _native.send(self._live, peer, payload, 0, life and life.left())) is None:
+        while (sent := _native.send(self._live, peer, payload, 0, left_of(life))) is None:
             await self._readable.wait(Interest.ROOM, next(waits))
         return sent
+
+    async def send_to_all(
+        self,
+        peers: Iterable[int],
+        payload: ReadableBuffer,
+        timeout: float | None = 0,
+        *,
+        expires: float | None = None,
+    ) -> list[MessageId | Error]:
+        """As in `Worker`. If it is cancelled, the channels that had room have their messages."""
+        if self._turn_is_over():
+            await asyncio.sleep(0)
+        results: list[MessageId | Error] = []
+        await self._run(self._sending_to_all(list(peers), payload, timeout, expires, results))
+        return results
 
     # `receive` and `close` note their caller at once, since `wait_for` and `shield` run the
     # coroutine in a task of its own.

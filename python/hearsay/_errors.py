@@ -127,4 +127,4 @@ _BY_CODE = {kind.code: kind for kind in Error.__subclasses__() + Retryable.__sub
 
 def from_code(code: str, message: str) -> Error:
     """Called by the native module."""
-    return _BY_CODE[code](message)
+    return _BY_CODE[code](message or _BY_CODE[code].__doc__)

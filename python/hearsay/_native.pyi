@@ -33,6 +33,14 @@ def try_send(worker: _Handle, peer: int, payload: ReadableBuffer, /) -> v.Messag
 def send(
     worker: _Handle, peer: int, payload: ReadableBuffer, timeout: float, expires: float | None, /
 ) -> v.MessageId | None: ...
+def send_to_all(
+    worker: _Handle,
+    peers: Iterable[int],
+    payload: ReadableBuffer,
+    timeout: float,
+    expires: float | None,
+    /,
+) -> tuple[list[v.MessageId | str], str]: ...
 def try_receive(worker: _Handle, hand: list[Message] | None, /) -> Message | None: ...
 def receive_now(worker: _Handle, hand: list[Message] | None, /) -> Message | None: ...
 def confirm(

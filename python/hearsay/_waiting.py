@@ -32,6 +32,10 @@ class Deadline:
         return self._end - time.monotonic()
 
 
+def left_of(deadline: Deadline | None) -> float | None:
+    return None if deadline is None else deadline.left()
+
+
 def slices(timeout: float | None, failure: str, longest: float = SLICE) -> Iterator[float]:
     """Cuts a timeout into at least one short wait, and then raises TimedOut."""
     deadline = Deadline(timeout)

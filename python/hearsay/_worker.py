@@ -5,12 +5,22 @@ from __future__ import annotations
 import os
 import threading
 import time
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from typing import TYPE_CHECKING
 
 from . import _native
-from ._errors import Closed, Empty, Evicted, InvalidArgument, NoRoom, TimedOut, Undelivered
+from ._errors import (
+    Closed,
+    Empty,
+    Error,
+    Evicted,
+    InvalidArgument,
+    NoRoom,
+    TimedOut,
+    Undelivered,
+    from_code,
+)
 from ._handlers import Hand, Handler, Individual, confirming, current_thread
 from ._native import Message
 from ._queries import BlockingQueries, Path, Queries
@@ -21,6 +31,7 @@ from ._waiting import (
     SLICE,
     Deadline,
     Waiters,
+    left_of,
     open_patiently,
     shares_its_thread,
     slices,
@@ -166,6 +177,35 @@ class BaseWorker(Queries):
             _native.confirm_all(self._handle, hand)
         return receive(self._live, hand)
 
+    def _sending_to_all(
+        self,
+        peers: list[int],
+        payload: ReadableBuffer,
+        timeout: float | None,
+        expires: float | None,
+        results: list[MessageId | Error],
+    ) -> Steps:
+        deadline, life = Deadline(timeout), None if expires is None else Deadline(expires)
+        found: dict[int, MessageId | Error] = {}
+        left, wait = list(range(len(peers))), 0.0
+        while left:
+            if self._live is None and found:  # Those that were sent must still be told of.
+                found.update((index, Closed("it has been closed")) for index in left)
+                break
+            waiting = [peers[index] for index in left]
+            ids, why = _native.send_to_all(self._live, waiting, payload, wait, left_of(life))
+            for index, id in zip(left, ids):
+                found[index] = from_code(id, why) if isinstance(id, str) else id
+                why = "" if isinstance(id, str) else why
+            left = [index for index in left if isinstance(found[index], (NoRoom, TimedOut))]
+            if left and deadline.left() <= 0:
+                if timeout:
+                    found.update((index, TimedOut(NO_ROOM_IN_TIME)) for index in left)
+                break
+            if left:
+                wait = yield Interest.ROOM, max(0.0, min(ROOM_SLICE, deadline.left()))
+        results.extend(found[index] for index in range(len(peers)))
+
     def _flushing(self, timeout: float | None) -> Steps:
         """Only the call that raises a failure takes it, so one that is cancelled loses none."""
         waits = slices(timeout, UNFLUSHED)
@@ -240,8 +280,24 @@ class Worker(BaseWorker, BlockingQueries):
             waits = slices(timeout, NO_ROOM_IN_TIME, ROOM_SLICE if shares_its_thread() else SLICE)
             while sent is None:
                 wait = self._share_wait(Interest.ROOM, next(waits))
-                sent = _native.send(self._live, peer, payload, wait, life and life.left())
+                sent = _native.send(self._live, peer, payload, wait, left_of(life))
         return sent
+
+    def send_to_all(
+        self,
+        peers: Iterable[int],
+        payload: ReadableBuffer,
+        timeout: float | None = 0,
+        *,
+        expires: float | None = None,
+    ) -> list[MessageId | Error]:
+        """Sends one payload, kept once, and returns an id or the refusal for each peer.
+
+        It waits up to `timeout` for the channels that have no room, and by default not at all.
+        """
+        results: list[MessageId | Error] = []
+        self._run(self._sending_to_all(list(peers), payload, timeout, expires, results))
+        return results
 
     def receive(self, timeout: float | None = None) -> Message:
         """Waits for a message. Raises TimedOut, or Empty when drained after `stop_receiving`."""

@@ -81,6 +81,26 @@ PyObject* send(hearsay_worker* worker, hearsay_worker_id peer, const Payload& pa
   return result_unless(HEARSAY_TIMED_OUT, timeout.ns == 0 ? call() : without_gil(call), id);
 }
 
+// Gives an id or the name of a code for each peer, and the first refusal's message.
+PyObject* send_to_all(hearsay_worker* worker, const WorkerIds& peers, const Payload& payload,
+                      Time timeout, Time lifetime) {
+  std::vector<hearsay_sent> sent(peers.size());
+  const auto call = [&] {
+    return hearsay_worker_send_to_all(worker, peers.data(), peers.size(), payload.view.buf,
+                                      payload.view.len, timeout.ns, lifetime.ns, sent.data());
+  };
+  const hearsay_code code = timeout.ns == 0 ? call() : without_gil(call);
+  const Owned why(PyUnicode_FromString(code == HEARSAY_OK ? "" : hearsay_last_error()));
+  const Owned results(why ? PyList_New(0) : nullptr);
+  if (!results) return nullptr;
+  for (const hearsay_sent& one : sent) {
+    const Owned item(one.code == HEARSAY_OK ? to_python(one.id)
+                                            : PyUnicode_FromString(hearsay_code_name(one.code)));
+    if (!item || PyList_Append(results.get(), item.get()) != 0) return nullptr;
+  }
+  return PyTuple_Pack(2, results.get(), why.get());
+}
+
 // Confirms the messages of a list, and empties it. `hand` may be None. It is not an error if the
 // worker has ended: the receive that follows says so.
 bool empty_hand(hearsay_worker* worker, PyObject* hand) {
@@ -244,6 +264,7 @@ PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<kPlain<hearsay_worker_max_message_bytes>>("max_message_bytes"),
                            exported<try_send>("try_send"),
                            exported<send>("send"),
+                           exported<send_to_all>("send_to_all"),
                            exported<try_receive>("try_receive"),
                            exported<receive_now>("receive_now"),
                            exported<confirm>("confirm"),

@@ -71,6 +71,24 @@ hearsay_code hearsay_worker_send_expiring(hearsay_worker* worker, hearsay_worker
   });
 }
 
+hearsay_code hearsay_worker_send_to_all(hearsay_worker* worker, const hearsay_worker_id* peers,
+                                        size_t count, const void* payload, size_t size,
+                                        int64_t timeout_ns, int64_t lifetime_ns,
+                                        hearsay_sent* results) {
+  std::fill_n(results, count, hearsay_sent{.code = HEARSAY_IO});  // If memory runs out.
+  return guard([&] {
+    const auto until = timeout_ns == 0 ? std::nullopt : std::optional(deadline(timeout_ns));
+    Result<> first;
+    for (auto& id : object(worker)->send_to_all({peers, count}, bytes(payload, size), until,
+                                                {.expires = deadline(lifetime_ns)})) {
+      *results++ = id ? hearsay_sent{HEARSAY_OK, to_c(*id)}
+                      : hearsay_sent{static_cast<hearsay_code>(id.error().code)};
+      if (first && !id) first = fail(std::move(id.error()));
+    }
+    return first;
+  });
+}
+
 hearsay_code hearsay_worker_try_receive(hearsay_worker* worker, hearsay_message* message) {
   return guard([&] { return store(object(worker)->try_receive(), message); });
 }

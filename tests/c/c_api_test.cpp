@@ -88,6 +88,22 @@ TEST_F(CApi, SingleMessagesAreConfirmedAndAnEventLoopCanClose) {
   ASSERT_OK(hearsay_worker_close(w0, 0));
 }
 
+TEST_F(CApi, OnePayloadGoesToSeveralWithAResultForEach) {
+  const std::array<hearsay_worker_id, 3> peers{1, 99, 2};
+  const std::string payload(5000, 'x');
+  std::array<hearsay_sent, 3> results{};
+  EXPECT_EQ(hearsay_worker_send_to_all(w0, peers.data(), peers.size(), payload.data(),
+                                       payload.size(), 0, HEARSAY_FOREVER, results.data()),
+            HEARSAY_UNKNOWN_WORKER);
+  EXPECT_EQ(results[1].code, HEARSAY_UNKNOWN_WORKER);
+  for (const auto& [worker, result] : {std::pair(w1, results[0]), std::pair(w2, results[2])}) {
+    ASSERT_OK(result.code);
+    ASSERT_OK(hearsay_worker_receive(worker, kPatience, &message));
+    EXPECT_EQ(message.id.receiver, result.id.receiver);
+    EXPECT_EQ(std::string_view(static_cast<const char*>(message.payload), message.size), payload);
+  }
+}
+
 TEST_F(CApi, AMessageArrivesWithItsIdAndKnowledge) {
   hearsay_stamp before{};
   ASSERT_OK(hearsay_worker_tick(w0, &before));

@@ -137,6 +137,19 @@ async def test_a_receive_that_runs_in_a_task_of_its_own_is_still_confirmed(fleet
 
 
 @in_event_loop
+async def test_sending_to_all_waits_for_room(fleet):
+    async def take(worker):
+        return [len((await worker.receive()).payload) for _ in range(40)]
+
+    a, b, c = [await AsyncWorker(fleet, name) for name in ("w0", "w1", "w2")]
+    readers = asyncio.gather(take(b), take(c))
+    for number in range(1, 41):
+        ids = await a.send_to_all([b.id, c.id], bytes(1 << 20), None)
+        assert [id.number for id in ids] == [number] * 2
+    assert await readers == [[1 << 20] * 40] * 2
+
+
+@in_event_loop
 async def test_watching(fleet):
     async with AsyncWorker(fleet, "w0") as worker:
         with worker.watch() as watch:

@@ -98,6 +98,24 @@ def test_a_full_channel_refuses_or_waits(w0, open_worker):
         assert waiting.result().number == last.number + 1
 
 
+def test_one_payload_goes_to_all_that_have_room(w0, w1, open_worker):
+    payload, absent = os.urandom(100_000), w0.find("w3")
+    while isinstance(w0.send_to_all([absent], payload)[0], hearsay.MessageId):
+        pass
+    sent, unknown, full = w0.send_to_all(iter([w1.id, 99, absent]), payload)
+    assert (type(unknown), type(full)) == (hearsay.UnknownWorker, hearsay.NoRoom)
+    assert "worker" in str(unknown) and "send buffer" in str(full)
+    message = w1.receive(PATIENCE)
+    assert (message.id, message.payload) == (sent, payload)
+    assert isinstance(w0.send_to_all([absent], payload, timeout=0.03)[0], hearsay.TimedOut)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(w0.send_to_all, [absent, w1.id], payload, None)
+        second = w1.receive(PATIENCE)
+        open_worker("w3")
+        assert [id.receiver for id in waiting.result()] == [absent, w1.id]
+    assert second.id.number == 2 and w1.try_receive() is None
+
+
 def test_threads_share_a_worker(w0, w1):
     def send_all(thread):
         for count in range(2000):
