@@ -20,6 +20,7 @@ std::map<std::string_view, TuningField> fields_of(NetworkTuning& tuning) {
           {"stolen_share", &tuning.cpu.stolen_share},
           {"throttling_stall", &tuning.cpu.throttling_stall},
           {"throttled_busy_share", &tuning.cpu.throttled_busy_share},
+          {"handicap_share", &tuning.cpu.handicap_share},
           {"frame_share", &tuning.cpu.frame_share},
           {"cheapest_frame", &tuning.cpu.cheapest_frame},
           {"shortest_slot", &tuning.pace.shortest_slot},

@@ -189,7 +189,7 @@ void RunningNode::advance(Time now) {
   context_.cpu.note_lateness(late);
   if (late < kStall) return;
   ++context_.metrics.stalls;
-  for (Link* link : network_.links.neighbours()) link->health.forgive(now);
+  for (Link* link : network_.links.neighbours()) link->health.forgive(late, now);
   if (late < kGap) return;
   context_.awake_since = now;
   exchange_.roster.note_gap(before, late < kSecond ? 300 * kMillisecond : 1500 * kMillisecond);

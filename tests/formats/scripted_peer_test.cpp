@@ -72,7 +72,8 @@ class ScriptedPeer : public testing::Test {
   // Worker 1 runs, has restarted 3 times, has 4 unread, and read message 6 of worker 0 at event 1.
   void join(std::uint64_t claims_version = 2) {
     greet(0);
-    say(record(4, Var{1}, Var{kEpoch}, Var{kRun}, kCopy, Var{1}, Var{1}, Var{0}, std::uint8_t{1}));
+    say(record(4, Var{1}, Var{kEpoch}, Var{kRun}, kCopy, Var{1}, Var{1}, Var{0}, std::uint8_t{1},
+               std::uint8_t{0}));
     const Buffer roll = fields(Var{1}, U8{1}, step(kEpoch, kRemote), Var{0}, Var{3});
     const Buffer signs = fields(Var{1}, Var{20}, Var{4});
     const Buffer claim = fields(Var{1}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()),

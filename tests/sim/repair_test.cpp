@@ -16,7 +16,7 @@ class Repair : public testing::Test {
   void SetUp() override {
     for (Computer& computer : rig.computers) computer.busy_cores = computer.cores = 2;
     ASSERT_TRUE(rig.boot());
-    rig.run_for(2 * kSecond);
+    rig.run_for(RouteTuning().warm_up);
     std::ignore = longest_wait(500 * kMillisecond);
   }
 
@@ -31,6 +31,12 @@ class Repair : public testing::Test {
       for (std::size_t far = kHealthy; far < kMachines; ++far)
         (rig.*change)(rig.computers[near], rig.computers[far]);
     }
+  }
+
+  // As a busy host does to a virtual machine: it runs for half of every 60 ms.
+  void steal_from(Computer& computer) {
+    computer.pause_agent(!computer.station.paused);
+    rig.timeline.after(30 * kMillisecond, [this, &computer] { steal_from(computer); });
   }
 
   Rig rig{make_fleet(kMachines, kMachines)};
@@ -60,32 +66,59 @@ TEST_F(Repair, ALinkThatDiesInSilenceIsSteppedRound) {
   EXPECT_LT(longest_wait(kSecond), 150 * kMillisecond);
 }
 
+TEST_F(Repair, AMachineThatKeepsStallingStopsRelaying) {
+  steal_from(rig.computers[31]);
+  std::ignore = longest_wait(1500 * kMillisecond);
+  const auto relayed = [&](std::size_t index) {
+    return rig.computers[index].agent()->metrics().segments_relayed;
+  };
+  const std::pair before{relayed(31), relayed(32)};
+  std::ignore = longest_wait(500 * kMillisecond);
+  EXPECT_LT(relayed(31) - before.first, (relayed(32) - before.second) / 10);
+}
+
+TEST_F(Repair, AMachineThatKeepsStallingStillNoticesDeadLinks) {
+  steal_from(rig.computers[31]);
+  change_cuts(&Rig::cut);
+  std::ignore = longest_wait(1500 * kMillisecond);
+  const Load::Result result = load.run({{{31, 32}, {0, kHealthy}, 200, 1000}}, 500 * kMillisecond);
+  EXPECT_LT(result.wait_at(100), 150 * kMillisecond);
+  rig.run_for(6 * kSecond);
+  for (const LinkId link : rig.computers[31].station.links) {
+    const Station* peer = rig.network.peer_station(link);
+    EXPECT_TRUE(peer == nullptr || peer->machine < kHealthy);
+  }
+}
+
 // Workers talk only within their own half.
-Time longest_wait_in_two_sites(const Fleet& fleet, Time between_sites) {
+Time longest_wait_in_two_sites(const Fleet& fleet, Time far_round_trip) {
   Rig rig(fleet);
-  for (const Computer& from : rig.computers) {
+  for (Computer& from : rig.computers) {
+    from.busy_cores = from.cores = 2;
+    from.tuning.network.routes.far_round_trip = far_round_trip;
     for (const Computer& to : rig.computers) {
       if ((from.index() < 13) != (to.index() < 13))
-        rig.network.path(from.station, to.station).delay = between_sites;
+        rig.network.path(from.station, to.station).delay = 25 * kMillisecond;
     }
   }
   EXPECT_TRUE(rig.boot());
-  rig.run_for(3 * kSecond);
+  rig.run_for(4 * kSecond);
   return Load(rig)
       .run({{{0, 13}, {0, 13}, 200, 100}, {{13, 26}, {13, 26}, 200, 100}}, kSecond)
       .wait_at(100);
 }
 
 TEST(TwoSites, TrafficKeepsOffLinksThatAreMeasuredToBeFar) {
-  EXPECT_LT(longest_wait_in_two_sites(make_fleet(26, 26), 25 * kMillisecond), 25 * kMillisecond);
+  EXPECT_LT(longest_wait_in_two_sites(make_fleet(26, 26), RouteTuning().far_round_trip),
+            25 * kMillisecond);
 }
 
-// The sites are too near for their delay to count.
+// Delay is made not to count, and so only shows which way the traffic went.
 TEST(TwoSites, TrafficStaysInItsZone) {
   Fleet fleet = make_fleet(26, 26);
-  EXPECT_GT(longest_wait_in_two_sites(fleet, 3 * kMillisecond), 6 * kMillisecond);
+  EXPECT_GT(longest_wait_in_two_sites(fleet, kSecond), 50 * kMillisecond);
   for (MachineEntry& machine : fleet.machines) machine.zone = machine.id < 13 ? "east" : "west";
-  EXPECT_LT(longest_wait_in_two_sites(fleet, 3 * kMillisecond), 6 * kMillisecond);
+  EXPECT_LT(longest_wait_in_two_sites(fleet, kSecond), 25 * kMillisecond);
 }
 
 TEST(Zones, EachIsJoinedByItsOwnLinksHoweverIdsAreDealt) {

@@ -1,5 +1,6 @@
 // Prints the waits between healthy workers of a grid in the simulator, calm and through faults.
-// Usage: routing_waits MACHINES CORES RATE [fixed-order] [no-copies]
+// Usage: routing_waits MACHINES CORES RATE [fixed-order] [no-copies] [stolen] [no-handicap]
+// [early-copies]
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
@@ -25,7 +26,12 @@ class Trial {
         flows_.push_back({{from, from + 1}, {to, to + 1}, 200, rate / std::ssize(healthy_)});
     }
     if (!rig_.boot()) throw std::runtime_error("the fleet did not start");
-    rig_.run_for(2 * kSecond);
+    rig_.run_for(4 * kSecond);
+  }
+
+  // As a busy host does to a virtual machine: four of them run for half of the time.
+  void steal_from_some() {
+    for (std::size_t index = 0; index < 4; ++index) steal_from(rig_.computers[healthy_[index * 7]]);
   }
 
   void run() {
@@ -44,6 +50,12 @@ class Trial {
   }
 
  private:
+  void steal_from(Computer& computer) {
+    computer.pause_agent(!computer.station.paused);
+    rig_.timeline.after(rig_.timeline.random.between(5 * kMillisecond, 50 * kMillisecond),
+                        [this, &computer] { steal_from(computer); });
+  }
+
   void change_cuts(void (Rig::*change)(const Computer&, const Computer&)) {
     for (const WorkerId near : healthy_) {
       for (const WorkerId far : faulty_) (rig_.*change)(rig_.computers[near], rig_.computers[far]);
@@ -67,9 +79,10 @@ class Trial {
     const auto after = totals();
     const auto ms = [&](std::size_t percent) { return 1e3 * seconds_in(result.wait_at(percent)); };
     fmt::print(
-        "{:8} ms: p50 {:.1f} p99 {:.1f} most {:.1f}; frames a machine {} rerouted {} resent {} "
+        "{:8} ms: p50 {:.1f} p90 {:.1f} p99 {:.1f} most {:.1f}; frames a machine {} rerouted {} "
+        "resent {} "
         "dropped {} refused {} failed {}\n",
-        name, ms(50), ms(99), ms(100), (after[0] - before[0]) / healthy_.size(),
+        name, ms(50), ms(90), ms(99), ms(100), (after[0] - before[0]) / healthy_.size(),
         after[1] - before[1], after[2] - before[2], after[3] - before[3], result.refused,
         result.failed);
   }
@@ -87,11 +100,18 @@ class Trial {
 int main(int argc, char** argv) {
   const std::vector<std::string> words(argv + 1, argv + argc);
   if (words.size() < 3) {
-    fmt::print(stderr, "Usage: routing_waits MACHINES CORES RATE [fixed-order] [no-copies]\n");
+    fmt::print(stderr,
+               "Usage: routing_waits MACHINES CORES RATE [fixed-order] [no-copies] [stolen] "
+               "[no-handicap] [early-copies]\n");
     return 2;
   }
   hearsay::Tuning tuning;
   tuning.network.routes.rotate = std::ranges::count(words, "fixed-order") == 0;
   if (std::ranges::count(words, "no-copies") != 0) tuning.network.routes.kept_bytes = 0;
-  hearsay::sim::Trial(std::stoi(words[0]), std::stoi(words[1]), std::stoi(words[2]), tuning).run();
+  if (std::ranges::count(words, "no-handicap") != 0) tuning.network.cpu.handicap_share = 2;
+  if (std::ranges::count(words, "early-copies") != 0)
+    tuning.network.routes.answer_within = 2 * hearsay::kMillisecond;
+  hearsay::sim::Trial trial(std::stoi(words[0]), std::stoi(words[1]), std::stoi(words[2]), tuning);
+  if (std::ranges::count(words, "stolen") != 0) trial.steal_from_some();
+  trial.run();
 }

@@ -18,7 +18,9 @@ Controller::Controller(const CpuTuning& tuning)
                bucket_of(tuning.life)} {}
 
 double Controller::assured_frames() const {
-  const double usual = std::min(tuning_.frames_per_core * cores_, tuning_.most_assured_frames);
+  // Only a machine that others route round may save frames: a slow relay delays everybody.
+  const double cores = handicap_ > 1 ? std::max(cores_ - stolen_, cores_ / 2) : cores_;
+  const double usual = std::min(tuning_.frames_per_core * cores, tuning_.most_assured_frames);
   return std::min(usual / static_cast<double>(stretch(Work::claims)), by_cap_.value_or(usual));
 }
 
@@ -34,6 +36,7 @@ void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
   const Time elapsed = now - std::exchange(sampled_at_, now);
   const double rate = std::exchange(frames_, 0) / seconds_in(std::max(elapsed, kMillisecond));
   cores_ = sample.cores;
+  stolen_ += (sample.stolen - stolen_) / 5;
   if (std::exchange(longest_stall_, 0) >= tuning_.throttling_stall &&
       sample.stolen > tuning_.stolen_share * cores_) {
     throttled_until_ = now + tuning_.throttle_memory;
@@ -62,12 +65,23 @@ void Controller::shed(Time pressure) {
   stretch_ = {pressure * half, pressure, half, pressure >= 8 ? 2 : 1};
 }
 
+void Controller::review_handicap(double late_share, Time now) {
+  late_share_ += (late_share - late_share_) / 4;
+  const double lost = std::max(late_share_, stolen_ / cores_);
+  unsigned level = 0;
+  while (level < kMostHandicap && lost >= tuning_.handicap_share * (1U << level)) ++level;
+  if (level < handicap_ && now < handicapped_until_) return;
+  handicap_ = level;
+  handicapped_until_ = now + tuning_.handicap_memory;
+}
+
 // Only a machine that is late most of the time sheds work: a slow relay delays everybody.
 void Controller::review(Time now) {
   const Time elapsed = now - window_began_;
   if (elapsed < tuning_.lateness_window) return;
   const Time lateness = std::exchange(window_lateness_, 0);
   window_began_ = now;
+  review_handicap(std::min(1.0, seconds_in(lateness) / seconds_in(elapsed)), now);
   streak_ = lateness * 2 > elapsed   ? std::max(streak_, 0) + 1
             : lateness * 3 < elapsed ? std::min(streak_, 0) - 1
                                      : 0;

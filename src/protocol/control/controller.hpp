@@ -19,6 +19,8 @@ enum class Work : std::uint8_t {
   life,      // Signs of life.
 };
 
+inline constexpr unsigned kMostHandicap = 3;
+
 class Controller {
  public:
   explicit Controller(const CpuTuning& tuning);
@@ -48,6 +50,9 @@ class Controller {
   [[nodiscard]] double assured_frames() const;
   [[nodiscard]] bool has_spare() const { return has_spare_ && !sheds(Work::claims); }
 
+  // From 0 to `kMostHandicap`: how badly the agent is kept from running, and so would relay.
+  [[nodiscard]] unsigned handicap() const { return handicap_; }
+
   // The time between two frames of a busy link, or 0 while frames are sent at once.
   [[nodiscard]] Time cycle() const { return cycle_; }
   void set_cycle(Time cycle) { cycle_ = cycle; }
@@ -67,6 +72,7 @@ class Controller {
  private:
   Budget& bucket(Work work) { return buckets_[static_cast<std::size_t>(work)]; }
   void shed(Time pressure);
+  void review_handicap(double late_share, Time now);
 
   CpuTuning tuning_;
   std::array<Budget, 4> buckets_;
@@ -74,6 +80,7 @@ class Controller {
   Time cycle_ = 0;
 
   double cores_ = 1;
+  double stolen_ = 0;  // In cores, over about a second.
   double frames_ = 0;  // Since the last sample, as is the next.
   Time longest_stall_ = 0;
   Time sampled_at_ = 0;
@@ -81,6 +88,10 @@ class Controller {
   bool has_spare_ = false;
   double by_machine_ = 0;         // The frames a second that the machine has room for,
   std::optional<double> by_cap_;  // and those that the agent's cap has.
+
+  double late_share_ = 0;  // Over about a second.
+  unsigned handicap_ = 0;
+  Time handicapped_until_ = 0;
 
   Time window_began_ = 0;
   Time window_lateness_ = 0;

@@ -31,9 +31,12 @@ void LinkHealth::note_peer_read(std::uint64_t total, Time now) {
   first_awaited_ = total;
 }
 
-void LinkHealth::forgive(Time now) {
-  progress_at_ = std::max(progress_at_, now - 100 * kMillisecond);
-  if (waiting_since_ != 0) waiting_since_ = now;
+// Only the stall itself is forgiven, or a machine that keeps stalling would never see a link die.
+// After a long one, the peer also gets time to answer the next heartbeat.
+void LinkHealth::forgive(Time stall, Time now) {
+  progress_at_ = std::min(progress_at_ + stall, now);
+  if (stall >= 200 * kMillisecond) progress_at_ = std::max(progress_at_, now - 100 * kMillisecond);
+  if (waiting_since_ != 0) waiting_since_ = std::min(waiting_since_ + stall, now);
 }
 
 LinkState LinkHealth::state(Time now, Time answer_within) const {

@@ -54,7 +54,7 @@ class LinkHealth {
   void note_sent(std::size_t bytes, bool awaits_answer, Time now);
   void note_peer_read(std::uint64_t total, Time now);
   // After a gap of this agent's own, the peer is not to blame.
-  void forgive(Time now);
+  void forgive(Time stall, Time now);
 
   // So much of the wait for an answer, and of any silence, is put down to congestion.
   void excuse(Time lateness, Time silence) {

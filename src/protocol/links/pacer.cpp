@@ -154,9 +154,9 @@ void Pacer::end_turn() {
 
 Time Pacer::send_time(const Link& link) const {
   if ((open_ >> link.dimension & 1) == 0) return kEndOfTime;
-  // Frames cost their reader too, so a neighbour with much longer slots is sent fewer.
-  if (link.peer_cycle <= 2 * context_.cpu.cycle()) return link.due;
-  return std::max(link.due, link.sent_at + std::min(link.peer_cycle / 2, kLongestCourtesy));
+  // Frames cost their reader too, so a neighbour with longer slots is sent fewer.
+  if (link.peer_cycle <= context_.cpu.cycle()) return link.due;
+  return std::max(link.due, link.sent_at + std::min(link.peer_cycle * 3 / 4, kLongestCourtesy));
 }
 
 Time Pacer::next_turn() const { return context_.now < read_at_ ? read_at_ : next_slot_; }
@@ -168,7 +168,7 @@ bool Pacer::is_timing_links() const {
 
 // Grains are slots too, so the workers of several agents on one host share their timers.
 Time Pacer::deadline_grain() const {
-  return batching() ? std::min(std::max(slot_ / 4, tuning_.finest_grain), tuning_.coarsest_grain)
+  return batching() ? std::min(std::max(slot_ / 2, tuning_.finest_grain), tuning_.coarsest_grain)
                     : 0;
 }
 

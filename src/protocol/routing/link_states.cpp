@@ -44,10 +44,12 @@ std::optional<MachineId> LinkStates::on_link_state(Link& link, Reader& in) {
     edge = {take_machine(in), in.byte()};
     if (edge.cost == 0) in.fail();
   }
+  const auto handicap = in.below<std::uint8_t>(kWithdrawn + 1);
   if (!in.ok()) return std::nullopt;
+  std::ranges::sort(edges, {}, &Edge::to);
 
   const bool restarted = identity != state.identity;
-  state = {identity, sequence, std::move(edges)};
+  state = {identity, sequence, std::move(edges), handicap};
   changed_ = true;
   spread(origin, &link);
   return restarted ? std::optional(origin) : std::nullopt;
@@ -74,19 +76,22 @@ void LinkStates::put_owed(Link& link) {
         link.control.varint(edge.to);
         link.control.byte(edge.cost);
       }
+      link.control.byte(state.handicap);
     });
   }
   link.states_owed.reset();
 }
 
-void LinkStates::advertise(std::uint64_t usable) {
+void LinkStates::advertise(std::uint64_t usable, unsigned handicap) {
   std::vector<Edge> edges;
   for_each_bit(usable, [&](std::size_t place) {
     edges.push_back({links_.neighbours()[place]->peer, links_.neighbours()[place]->cost});
   });
+  std::ranges::sort(edges, {}, &Edge::to);
   State& own = entry_for(states_, context_.self);
-  if (own.identity == context_.identity && own.edges == edges) return;
-  own = {context_.identity, own.sequence + 1, std::move(edges)};
+  if (own.identity == context_.identity && own.edges == edges && own.handicap == handicap) return;
+  own = {context_.identity, own.sequence + 1, std::move(edges),
+         static_cast<std::uint8_t>(handicap)};
   spread(context_.self, nullptr);
 }
 

@@ -7,6 +7,9 @@ namespace hearsay {
 
 class LinkStates {
  public:
+  // The handicap of an agent that is about to stop, and relays nothing.
+  static constexpr unsigned kWithdrawn = kMostHandicap + 1;
+
   struct Edge {
     MachineId to = 0;
     std::uint8_t cost = 1;
@@ -23,7 +26,7 @@ class LinkStates {
   void recall(MachineId machine, std::uint64_t epoch);
   // Tells the fleet which of this machine's links work, as places in `Links::neighbours`, if that
   // is news.
-  void advertise(std::uint64_t usable);
+  void advertise(std::uint64_t usable, unsigned handicap);
   // Owes each new neighbour every state.
   void brief_new_links();
   void put_owed(Link& link);
@@ -36,6 +39,13 @@ class LinkStates {
   [[nodiscard]] std::span<const Edge> edges_of(MachineId machine) const {
     return machine < states_.size() ? states_[machine].edges : std::span<const Edge>{};
   }
+  [[nodiscard]] unsigned handicap(MachineId machine) const {
+    return machine < states_.size() ? states_[machine].handicap : 0;
+  }
+  // Whether the machine itself says that it has a link to the other.
+  [[nodiscard]] bool lists(MachineId machine, MachineId other) const {
+    return std::ranges::binary_search(edges_of(machine), other, {}, &Edge::to);
+  }
   // One more than the highest machine id that has a state.
   [[nodiscard]] std::size_t size() const { return states_.size(); }
 
@@ -43,7 +53,8 @@ class LinkStates {
   struct State {
     Identity identity;
     std::uint64_t sequence = 0;
-    std::vector<Edge> edges;
+    std::vector<Edge> edges;  // In order of id.
+    std::uint8_t handicap = 0;
   };
 
   void spread(MachineId origin, const Link* from);

@@ -81,9 +81,9 @@ bool Routes::update() {
     searched_at_ = now;
     ++version_;
   }
-  if (own_links_changed_ &&
+  if ((own_links_changed_ || own_handicap() != states_.handicap(context_.self)) &&
       now - advertised_at_ >= context_.cpu.period(Work::claims, kAdvertiseGap)) {
-    states_.advertise(withdrawn_ ? 0 : offered_);
+    states_.advertise(offered_, own_handicap());
     own_links_changed_ = false;
     advertised_at_ = now;
   }
@@ -92,12 +92,33 @@ bool Routes::update() {
 
 void Routes::withdraw() {
   withdrawn_ = true;
-  states_.advertise(0);
+  states_.advertise(offered_, own_handicap());
 }
 
-// Dijkstra's algorithm, keeping the first hops of every path that ties.
+unsigned Routes::own_handicap() const {
+  if (withdrawn_) return LinkStates::kWithdrawn;
+  const bool warming = context_.now - context_.started_at < context_.tuning.network.routes.warm_up;
+  return warming ? kMostHandicap : context_.cpu.handicap();
+}
+
+unsigned Routes::usual_handicap() const {
+  std::array<std::size_t, LinkStates::kWithdrawn + 1> counts{};
+  std::size_t all = 0;
+  for (std::size_t machine = 0; machine < states_.size(); ++machine) {
+    if (states_.edges_of(machine).empty()) continue;
+    ++counts[states_.handicap(machine)];
+    ++all;
+  }
+  unsigned median = 0;
+  for (std::size_t seen = counts[0]; 2 * seen < all;) seen += counts[++median];
+  return median;
+}
+
+// Dijkstra's algorithm, keeping the first hops of every path that ties. A link counts only if both
+// ends list it, or one machine that is slow to notice would lead ways through all that are dead.
 void Routes::search(std::uint64_t usable, std::vector<Path>& paths) const {
   paths.assign(states_.size(), {});
+  const unsigned usual = usual_handicap();
   // Each entry is a cost above a machine's id.
   std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> frontier;
   const auto reach = [&](MachineId machine, const Path& way) {
@@ -119,10 +140,15 @@ void Routes::search(std::uint64_t usable, std::vector<Path>& paths) const {
     const Path path = paths[from];
     const bool outdated = frontier.top() >> 16 != path.cost;
     frontier.pop();
-    if (outdated || path.hops == 255) continue;
+    const unsigned handicap = states_.handicap(from);
+    if (outdated || path.hops == 255 || handicap == LinkStates::kWithdrawn) continue;
     const auto hops = static_cast<std::uint8_t>(path.hops + 1);
+    const std::uint32_t through = path.cost + handicap - std::min(handicap, usual);
     for (const LinkStates::Edge edge : states_.edges_of(from)) {
-      if (edge.to != context_.self) reach(edge.to, {path.first_hops, path.cost + edge.cost, hops});
+      const std::uint32_t cost = through + edge.cost;
+      if (edge.to == context_.self || edge.to >= paths.size()) continue;
+      if (paths[edge.to].hops != 0 && paths[edge.to].cost < cost) continue;
+      if (states_.lists(edge.to, from)) reach(edge.to, {path.first_hops, cost, hops});
     }
   }
 }

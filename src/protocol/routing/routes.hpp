@@ -58,6 +58,9 @@ class Routes {
     return path.own_link != kNoPlace && (grades_.direct & bit_of(path.own_link)) != 0;
   }
   void regrade();
+  [[nodiscard]] unsigned own_handicap() const;
+  // That of the median machine, so that a fleet in which all are handicapped shuns none.
+  [[nodiscard]] unsigned usual_handicap() const;
   // Others may route through the grid's own links, and through an extra one that is the only way to
   // its machine. Leaves the paths over those links in `paths_`.
   void choose_offers();

@@ -34,6 +34,10 @@ struct CpuTuning {
   Time throttling_stall = 20 * kMillisecond;
   double throttled_busy_share = 0.5;
   Time throttle_memory = 60 * kSecond;
+  // A machine's handicap is 1 if this share of its time is stolen or late, and one more for each
+  // doubling. It falls only after `handicap_memory`, since the whole fleet is told of each change.
+  double handicap_share = 0.12;
+  Time handicap_memory = 10 * kSecond;
   // The part of the busy time that is assumed to grow with the number of frames.
   double frame_share = 0.6;
   // The least CPU time that one more frame is assumed to cost, at both ends together. It bounds
@@ -96,6 +100,8 @@ struct RouteTuning {
   Time answer_within = 20 * kMillisecond;
   // How much of what a link has sent it keeps until the peer has read it, to send another way.
   std::size_t kept_bytes = 256 << 10;
+  // An agent that has just started has a backlog to work off, and relays only as a last resort.
+  Time warm_up = 3 * kSecond;
   // A link with this round trip costs as much as four near ones, and so on by factors of four.
   Time far_round_trip = 8 * kMillisecond;
   // A machine with CPU to spare dials those to which it sends this many segments a second.
