@@ -46,5 +46,19 @@ TEST_F(Shedding, AnAgentThatHardlyRunsIsAtItsSlowestWithinASecondAndRecovers) {
   EXPECT_FALSE(cpu.sheds(Work::rows));
 }
 
+TEST_F(Shedding, AMachineThatLosesHalfOfItsTimeToItsHostIsHandicappedAndShedsNothing) {
+  for (int sample = 0; sample < 25; ++sample) {
+    cpu.note_sample({.cores = 2, .busy = 1, .stolen = 1}, 0, now);
+    run(200 * kMillisecond, 27 * kMillisecond);
+  }
+  EXPECT_FALSE(cpu.sheds(Work::rows));
+  EXPECT_EQ(cpu.handicap(), kMostHandicap);
+  for (int sample = 0; sample < 60; ++sample) {
+    cpu.note_sample({.cores = 2, .busy = 1}, 0, now);
+    run(200 * kMillisecond, 0);
+  }
+  EXPECT_EQ(cpu.handicap(), 0);
+}
+
 }  // namespace
 }  // namespace hearsay::sim

@@ -52,8 +52,9 @@ class Trial {
  private:
   void steal_from(Computer& computer) {
     computer.pause_agent(!computer.station.paused);
-    rig_.timeline.after(rig_.timeline.random.between(5 * kMillisecond, 50 * kMillisecond),
-                        [this, &computer] { steal_from(computer); });
+    const Time span = rig_.timeline.random.between(5 * kMillisecond, 50 * kMillisecond);
+    if (computer.station.paused) computer.processor.withheld += span * computer.cores;
+    rig_.timeline.after(span, [this, &computer] { steal_from(computer); });
   }
 
   void change_cuts(void (Rig::*change)(const Computer&, const Computer&)) {

@@ -6,6 +6,7 @@ namespace hearsay {
 namespace {
 
 constexpr Time kMostPressure = 16;
+constexpr double kMostExcused = 0.3;
 constexpr double kFewestFrames = 50;
 
 Budget bucket_of(const CpuTuning::Bucket& bucket) { return {bucket.per_second, bucket.burst}; }
@@ -81,12 +82,13 @@ void Controller::review(Time now) {
   if (elapsed < tuning_.lateness_window) return;
   const Time lateness = std::exchange(window_lateness_, 0);
   window_began_ = now;
-  review_handicap(std::min(1.0, seconds_in(lateness) / seconds_in(elapsed)), now);
-  streak_ = lateness * 2 > elapsed   ? std::max(streak_, 0) + 1
-            : lateness * 3 < elapsed ? std::min(streak_, 0) - 1
-                                     : 0;
+  const double late_share = std::min(1.0, seconds_in(lateness) / seconds_in(elapsed));
+  review_handicap(late_share, now);
+  // Shedding gives little back of what the host takes. But a quota takes time in the same way.
+  const double late = late_share - std::min(stolen_ / cores_, kMostExcused);
+  streak_ = late > 0.5 ? std::max(streak_, 0) + 1 : late < 0.33 ? std::min(streak_, 0) - 1 : 0;
   // While it hardly runs, its backlog grows with every window that it waits to be sure.
-  const bool starved = lateness * 4 > elapsed * 3;
+  const bool starved = late > 0.75;
   if (starved) streak_ = 2;
   const Time pressure = stretch(Work::claims);
   if (streak_ >= 2) shed(std::min(pressure * (starved && pressure > 1 ? 4 : 2), kMostPressure));
