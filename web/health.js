@@ -16,6 +16,9 @@ const INCIDENTS = {
 export const trend = (growth) =>
   (growth === 0 ? "steady" : `${growth > 0 ? "▲" : "▼"} ${count(Math.abs(growth))}/s`);
 
+export const streakOf = (loop) =>
+  `${plural(loop.crashes, "crash", "crashes")} in ${duration(loop.first_age_ms - loop.last_age_ms)}`;
+
 export function feedersOf({ feeders, senders }) {
   const named = feeders.map(({ id, unread }) =>
     element("div", {}, linkTo(id), element("small", {}, ` (${count(unread)})`)));
@@ -39,8 +42,7 @@ export function drawHealth() {
 
   byId("loops").hidden = model.crashLoops.size === 0;
   drawList("loops", ["In a crash loop", "Crashes", "Last"], [...model.crashLoops.values()], (loop) =>
-    [linkTo(loop.id), `${plural(loop.crashes, "crash", "crashes")} in ${duration(loop.first_age_ms)}`,
-      `${duration(loop.last_age_ms)} ago`]);
+    [linkTo(loop.id), streakOf(loop), `${duration(loop.last_age_ms)} ago`]);
 
   drawList("history", ["Who", "What", "When"], model.history, (incident) =>
     [incident.machine_name !== undefined ? `machine ${incident.machine_name}` : linkTo(incident.id),

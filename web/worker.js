@@ -1,8 +1,8 @@
 // The selected worker: its life, who knows most about it, and who read its last messages.
 import {
-  STATES, ask, badge, byId, count, duration, element, note, plural, render, selectedName, table,
+  STATES, ask, badge, byId, count, duration, element, note, render, selectedName, table,
 } from "./common.js";
-import { feedersOf, incidentCells, trend } from "./health.js";
+import { feedersOf, incidentCells, streakOf, trend } from "./health.js";
 import { linkTo, model, selectedWorker, stateOf } from "./model.js";
 
 const ago = (ms) => (ms === null ? "not known" : `${duration(ms)} ago`);
@@ -18,7 +18,7 @@ function facts({ presence, newest, busy_for_ms }) {
       : "none known"],
     ["Incarnation", presence.incarnation ?? "none known"],
     ["Restarts", count(presence.restarts)],
-    ...(loop ? [["Crash loop", `${plural(loop.crashes, "crash", "crashes")} in ${duration(loop.first_age_ms)}`]] : []),
+    ...(loop ? [["Crash loop", streakOf(loop)]] : []),
     ["Unread messages", count(presence.unread)],
     ...(backlog ? [["Oldest unread", duration(backlog.oldest_unread_ms)], ["Trend", trend(backlog.growth)],
       ["Filled by", feedersOf(backlog)]] : []),

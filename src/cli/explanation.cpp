@@ -206,7 +206,8 @@ std::vector<std::string> sentences(const Names& names, const Explanation& explan
         fmt::format("It has said that it is busy for another {}.", rough(busy.remaining)));
   for (const CrashLoop& loop : explanation.health.crash_loops) {
     lines.push_back(fmt::format("It is in a crash loop: {} crashes in {}, the last at {}.",
-                                loop.crashes, rough(loop.first_age), utc_time(loop.last_age)));
+                                loop.crashes, rough(loop.first_age - loop.last_age),
+                                utc_time(loop.last_age)));
   }
   if (presence.restarts != 0) {
     lines.push_back(fmt::format("It has restarted {} since its machine booted.",

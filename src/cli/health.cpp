@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "cli/command.hpp"
 #include "cli/table.hpp"
 #include "http/hearers.hpp"
@@ -10,12 +12,31 @@
 namespace hearsay::cli {
 namespace {
 
-void print_health(const Names& names, Health health, const Silent& silent) {
-  Table flagged({"SILENT", "MACHINE", "CAUSE", "FOR"});
+// An unheard machine takes one row, after the others, so that a cut does not bury a crash.
+Table silent_table(const Names& names, const Silent& silent) {
+  Table table({"SILENT", "MACHINE", "CAUSE", "FOR"});
+  const auto add = [&](const std::string& who, const Presence& presence) {
+    table.add({who, names.home_of(presence.worker), std::string(name(presence.cause)),
+               rough(presence.silent_for)});
+  };
+  std::map<std::string, std::vector<Presence>> unheard;
   for (const Presence& presence : silent.workers) {
-    flagged.add({names.worker(presence.worker), names.home_of(presence.worker),
-                 std::string(name(presence.cause)), rough(presence.silent_for)});
+    if (presence.cause == Cause::machine_unheard) {
+      unheard[names.home_of(presence.worker)].push_back(presence);
+    } else {
+      add(names.worker(presence.worker), presence);
+    }
   }
+  for (const auto& [machine, workers] : unheard) {
+    const Presence& latest = *std::ranges::min_element(workers, {}, &Presence::silent_for);
+    add(workers.size() == 1 ? names.worker(latest.worker) : counted(workers.size(), "worker"),
+        latest);
+  }
+  return table;
+}
+
+void print_health(const Names& names, Health health, const Silent& silent) {
+  Table flagged = silent_table(names, silent);
   Table loops({"CRASH LOOP", "MACHINE", "CRASHES", "FIRST", "LAST"});
   for (const CrashLoop& loop : health.crash_loops) {
     loops.add({names.worker(loop.worker), names.home_of(loop.worker), std::to_string(loop.crashes),

@@ -58,6 +58,17 @@ def test_a_crash_loop_is_flagged_although_the_worker_is_up(shell):
     assert sorted(kinds) == 3 * ["crashed"] + ["machine_lost"] + 3 * ["restarted"]
 
 
+def test_a_lost_machine_is_one_row_after_the_crashes(shell):
+    shell.boot("--machines 3 --workers 6")
+    listeners = [shell.listener(f"w{number}") for number in range(6)]
+    shell.until("health -m m0")
+    listeners[5].kill()
+    shell.agents["m1"].kill()
+    rows = r"FOR\nw5 +m2 +crashed .*\n2 workers +m1 +machine_unheard "
+    eventually(lambda: re.search(rows, shell.run("health -m m0", None)))
+    assert len(shell.json("health -m m0", None)["silent"]) == 3
+
+
 def test_messages_expire_while_their_reader_is_paused(shell):
     shell.boot("--machines 2")
     reader = pause_reader(shell)

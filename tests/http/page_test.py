@@ -177,7 +177,7 @@ def test_shows_earlier_and_lost_readers_as_such(page, server):
 def test_lists_backlogs_crash_loops_and_history(page, server):
     page.shows("#backlogs", "worker-1 (3,000)")
     page.shows("#backlogs", "4,000 1 min ▲ 120/s")
-    page.shows("#loops", "worker-43 15 crashes in 24 s")
+    page.shows("#loops", "worker-43 15 crashes in 23 s")
     assert (page.count("#fleet .backlog"), page.count("#fleet .crash_loop")) == (2, 1)
     assert re.search(
         r"machine host-7 lost or cut off [\d -]*\d\d:\d\d:\d\d", page.one("#history").text
