@@ -48,7 +48,8 @@ Json freshest_json(const Names& names, const Freshest& answer) {
        {"keepers", array_of(answer.keepers, holder_json)},
        {"keepers", array_of(answer.keepers, holder_json)},
        {"lost_reader",
-        answer.lost_reader.incarnation != 0 ? holder_json(answer.lost_reader) : Json()}});
+        answer.lost_reader.incarnation != 0 ? holder_json(answer.lost_reader) : Json()},
+       {"earlier", incarnation_json(answer.earlier)}});
 }
 
 Json queue_json(const Names& names, const QueueStatus& queue) {

@@ -88,6 +88,7 @@ struct FreshestQuery : ViewOptions {
   std::optional<std::string> worker;
   std::vector<std::string> exclude;
   bool previous = false;
+  std::size_t incarnation = 0;
 };
 
 void print_ranking(const Names& names, const Ranking& ranking, const std::string& title) {
@@ -138,7 +139,9 @@ void print_winners(const Names& names, Observer& observer, const std::vector<Fre
 Exit freshest(const FreshestQuery& options) {
   const Names names(options.fleet);
   const std::vector<WorkerId> exclude = names.ids_of(options.exclude);
-  const FreshestOptions filter{.exclude = exclude, .previous_incarnation = options.previous};
+  const FreshestOptions filter{.exclude = exclude,
+                               .previous_incarnation = options.previous,
+                               .incarnation = options.incarnation};
   const auto observer = observe(names, options.machine);
   const bool all = !options.worker;
   const std::vector<Freshest> answers =
@@ -157,10 +160,12 @@ Exit freshest(const FreshestQuery& options) {
   } else {
     const Freshest& answer = answers.front();
     print_freshest(names, answer);
-    if (!options.previous && !answer.holders.empty() &&
+    if (!options.previous && options.incarnation == 0 && !answer.holders.empty() &&
         answer.holders[0].stamp.incarnation < observer->presence(answer.subject).incarnation) {
       fmt::print("These are of an earlier incarnation: no holder of the current one is known.\n");
     }
+    if (answer.earlier != 0)
+      fmt::print("For the one before, add --incarnation {}\n", answer.earlier);
   }
   return verdict(all || !answers.front().holders.empty(),
                  all ? observer->coverage() : answers.front().coverage);
@@ -265,6 +270,10 @@ void add_freshest(CLI::App& app) {
   add_text_option(command, "worker", options.worker, "By default, the winners for every worker");
   add_list_option(command, "--exclude", options.exclude, "Leave these holders out");
   command.add_flag("--previous", options.previous, "Ask about its previous incarnation");
+  add_count_option(command, "--incarnation", options.incarnation,
+                   "Ask about exactly this incarnation of it")
+      ->excludes("--previous")
+      ->needs("worker");
   add_view_options(command, options);
   command.footer(
       "A holder knows the worker's newest event, perhaps at second hand. The last reader read its\n"

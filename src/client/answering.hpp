@@ -22,7 +22,7 @@ class Answering : public Interface {
     if (origin_.forked()) return {};
     // A worker answers this from its own row.
     if (std::is_same_v<Interface, Observer>)
-      prefetch_line(reinterpret_cast<const std::byte*>(&group_of(q).columns[q % kBlockCells]));
+      prefetch_line(reinterpret_cast<const std::byte*>(&group_of(q).leads[q % kBlockCells]));
     return handle().glance([&](const ViewReader& reader, Time) { return reader.knows(q); });
   }
   Claim knows(WorkerId p, WorkerId q) final {

@@ -27,8 +27,8 @@ constexpr auto kReading = [](const Candidate& one) { return one.send_count; };
 // The candidates for one incarnation of a subject, each worker once.
 class Field {
  public:
-  // A table's holders and readers, and as many from the matrix.
-  static constexpr std::size_t kCapacity = 3 * Ranking::kCapacity;
+  // A table's holders and readers, its lead's winners, and holders from the matrix.
+  static constexpr std::size_t kCapacity = 4 * Ranking::kCapacity;
   using Order = std::array<const Candidate*, kCapacity>;
 
   void start(Incarnation subject_incarnation) {
@@ -127,6 +127,7 @@ class Judge {
   // Starts to fetch what `answer` will need.
   void expect(std::size_t q) const {
     if (q >= columns_) return;
+    prefetch(&view_.lead(q));
     prefetch_to_read(reinterpret_cast<const std::byte*>(&view_.column(q)), Column::kNewestBytes);
   }
 
@@ -152,6 +153,12 @@ class Judge {
            view_.is_member(p) && !is_excluded(p);
   }
 
+  void enter(const Holding& held, Field& field) const {
+    if (!may_name(held.worker, held.incarnation)) return;
+    field.add({held.incarnation, held.event, held.send_count, held.since(),
+               static_cast<WorkerId>(held.worker)});
+  }
+
   // `choose` returns the index of the generation wanted, or one past the last.
   template <class Choose>
   void gather(Freshest& out, Field& field, Choose choose) const {
@@ -159,6 +166,8 @@ class Judge {
     Holding last_reader;
     Holding best;
     bool is_thinned = false;
+    // First, since the agent empties it only once the standings have its winners.
+    const Lead lead = view_.lead(subject).copy();
     const bool whole = view_.column(subject).standings.read([&](const Standings& all) {
       static constexpr Generation kNone;
       const auto index = static_cast<std::size_t>(choose(all));
@@ -167,13 +176,8 @@ class Judge {
       field.start(generation.incarnation);
       last_reader = generation.last_reader;
       best = generation.holders[0];
-      for (const Holdings* holdings : {&generation.holders, &generation.readers}) {
-        for (const Holding held : *holdings) {
-          if (!may_name(held.worker, held.incarnation)) continue;
-          field.add({held.incarnation, held.event, held.send_count, held.since(),
-                     static_cast<WorkerId>(held.worker)});
-        }
-      }
+      for (const Holding held : generation.holders) enter(held, field);
+      for (const Holding held : generation.readers) enter(held, field);
       // A full table that the caller's exclusions have thinned may hide other holders.
       is_thinned = options_.exclude.size() >= 2 && generation.holders.back().incarnation != 0 &&
                    std::ranges::count_if(generation.holders, [&](const Holding& held) {
@@ -181,6 +185,12 @@ class Judge {
                    }) >= 2;
     });
     if (!whole) return field.start(0);
+    for (const Holding& held : lead.winners) {
+      if (held.incarnation == 0 || lead.best.incarnation != field.incarnation()) break;
+      enter(held, field);
+      if (held.event > best.event) best = held;
+      if (held.send_count > last_reader.send_count) last_reader = held;
+    }
     if (is_thinned) search_matrix(subject, field);
     if (is_lost(best) && !field.has_event(best.event) && awaits_heir(best))
       out.coverage.reliable = false;

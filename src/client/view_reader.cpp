@@ -8,21 +8,21 @@ namespace {
 
 constexpr Time kAgentOverdue = 250 * kMillisecond;
 
-// The newest event that any worker is known to hold.
-Stamp best_held(const Column& column) {
-  Stamp best;
-  const bool whole = column.standings.read([&](const Standings& all) {
-    best = {all[0].incarnation, all[0].best_event};
+// The newest event that any worker is known to hold, and when one first did.
+std::pair<Stamp, Time> best_held(const View& view, WorkerId q) {
+  std::pair<Stamp, Time> best;
+  const bool whole = view.lead(q).read([&](const Lead& lead) {
+    best = {lead.best, lead.learnt_at};
   });
-  return whole ? best : Stamp{};
+  return whole && best.first.known() ? best : std::pair(Stamp{}, kLongAgo);
 }
 
 }  // namespace
 
 Presence ViewReader::presence_of(WorkerId q, Time as_of, Time threshold) const {
   Life life = view_.life(q);
-  const Incarnation held = best_held(view_.column(q)).incarnation;
-  const Incarnation current = current_incarnation(life.incarnation, held, asker_, q);
+  const auto [held, learnt_at] = best_held(view_, q);
+  const Incarnation current = current_incarnation(life.incarnation, held.incarnation, asker_, q);
   if (life.incarnation != 0 && current != life.incarnation) {
     // No machine has spoken for this one, and how its predecessor ended says nothing about it.
     life = {.incarnation = current,
@@ -34,7 +34,7 @@ Presence ViewReader::presence_of(WorkerId q, Time as_of, Time threshold) const {
           .incarnation = current,
           .cause = life.cause(as_of, threshold),
           .silent_for = age_of(life.alive_at, as_of),
-          .unheard_for = age_of(view_.column(q).learnt_at.load(), as_of),
+          .unheard_for = age_of(learnt_at, as_of),
           .restarts = life.restarts,
           .unread = life.unread,
           .optional = view_.is_optional(q)};
@@ -42,7 +42,7 @@ Presence ViewReader::presence_of(WorkerId q, Time as_of, Time threshold) const {
 
 Stamp ViewReader::knows(WorkerId q) const {
   if (asker_ != nullptr) return asker_->knows(q);
-  return q < view_.column_count() ? best_held(view_.column(q)) : Stamp{};
+  return q < view_.column_count() ? best_held(view_, q).first : Stamp{};
 }
 
 Claim ViewReader::knows(WorkerId p, WorkerId q, Time now) const {

@@ -88,6 +88,17 @@ struct Generation {
 // The two newest that anyone has learnt of, and then an earlier one that outlasts a crash loop.
 using Standings = std::array<Generation, 3>;
 
+// A subject's newest event that is known to have been learnt, and its latest winners. Every machine
+// reads a claim for each event of a busy subject, and most need touch no more than this.
+struct Lead {
+  Stamp best;
+  Time learnt_at = kLongAgo;  // When a worker first learnt it.
+  // Of `best.incarnation`, the newest first. They count as part of its generation, into which the
+  // agent moves them before it changes or consults that.
+  std::array<Holding, 3> winners{};
+};
+static_assert(sizeof(Seqlock<Lead>) == 128);
+
 // One block of a row in the arena. Unknown cells are masked, not zeroed, so that rows which differ
 // only in whom they have heard of share their highs.
 struct MatrixBlock {
@@ -127,18 +138,17 @@ struct LifeRecord {
   Time last_end_at = kLongAgo;  // When this machine last heard that an incarnation had ended.
 };
 
-struct alignas(64) Column {
-  // All that a claim about the newest generation touches.
-  static constexpr std::size_t kNewestBytes = 16 + sizeof(Generation);
+struct Column {
+  static constexpr std::size_t kNewestBytes = 8 + sizeof(Generation);
 
-  std::atomic<Time> learnt_at;  // When another worker last learnt a new event of this one.
   Seqlock<Standings> standings;
   Latch<LifeRecord> life;
 };
 
 // Like parts lie together, so that a pass over one touches few lines and pages.
 struct ColumnGroup {
-  std::array<Vitals, kBlockCells> vitals;
+  alignas(64) std::array<Vitals, kBlockCells> vitals;
+  std::array<Seqlock<Lead>, kBlockCells> leads;
   std::array<Latch<RowEntry>, kBlockCells> rows;
   std::array<Column, kBlockCells> columns;
   std::array<Seqlock<KeeperTable>, kBlockCells> keepers;
@@ -284,6 +294,9 @@ class View {
   }
   [[nodiscard]] Latch<RowEntry>& row(std::size_t worker) const {
     return groups[worker / kBlockCells].rows[worker % kBlockCells];
+  }
+  [[nodiscard]] Seqlock<Lead>& lead(std::size_t subject) const {
+    return groups[subject / kBlockCells].leads[subject % kBlockCells];
   }
   [[nodiscard]] Column& column(std::size_t worker) const {
     return groups[worker / kBlockCells].columns[worker % kBlockCells];

@@ -25,6 +25,9 @@ def test_knows_and_freshest_follow_a_message(shell):
     answer = shell.json("freshest w0 -m m2")
     assert (answer["holders"][0]["worker"], answer["holders"][0]["stamp"]) == ("w1", stamp)
     assert (answer["readers"][0]["worker"], answer["readers"][0]["send_count"]) == ("w1", 1)
+    named = shell.json(f"freshest w0 --incarnation {stamp['incarnation']} -m m2")
+    assert (named["readers"][0]["worker"], named["earlier"]) == ("w1", None)
+    assert "No holder of w0" in shell.run("freshest w0 --incarnation 1 -m m2", 1)
     assert shell.run("freshest -m m2").splitlines()[1].split()[:3] == ["w0", "w1", "w1"]
     assert shell.json("freshest w0 -m m2 --exclude w1", 1)["holders"] == []
     assert "w1 on m1 heard from it last" in shell.run("why w0 -m m2", 1)

@@ -73,14 +73,16 @@ std::string describe_view() {
   STRUCTURE(Grant, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(inbox_start),
             AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
-  STRUCTURE(ColumnGroup, AT(vitals), AT(rows), AT(columns), AT(keepers));
+  STRUCTURE(ColumnGroup, AT(vitals), AT(leads), AT(rows), AT(columns), AT(keepers));
   STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine));
-  STRUCTURE(Column, AT(learnt_at), AT(standings), AT(life));
+  STRUCTURE(Lead, AT(best), AT(learnt_at), AT(winners));
+  STRUCTURE(Column, AT(standings), AT(life));
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(machine_epoch), AT(restarts), AT(machine),
             AT(phase), AT(last_end_at));
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks), AT(as_of));
   STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(highs_offset));
-  STRUCTURE(Generation, AT(incarnation), AT(best_event), AT(holders), AT(readers));
+  STRUCTURE(Generation, AT(incarnation), AT(best_event), AT(holders), AT(readers),
+            AT(first_learnt_at));
   return text;
 }
 

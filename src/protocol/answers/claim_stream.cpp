@@ -30,7 +30,7 @@ void ClaimStream::take_claims(MachineId machine, std::uint64_t epoch, Time writt
   origin.worst_offset = std::min(origin.worst_offset, clocks_.here(machine, epoch, 0));
   const std::uint64_t base = epoch;
   while (!in.empty()) {
-    HolderClaim claim;
+    HolderClaim claim{.origin = machine};
     claim.holding.worker = take_worker(in);
     claim.holding.incarnation = in.step(base);
     claim.subject = take_worker(in);
@@ -43,9 +43,6 @@ void ClaimStream::take_claims(MachineId machine, std::uint64_t epoch, Time writt
     if (claim.subject_incarnation == 0) {
       holders_.note_objection(claim.holding.worker);
     } else if (context_.has_column(claim.subject)) {
-      origin.has_unknown_holder |=
-          claim.holding.worker != claim.subject &&
-          !roster_.is_alive(claim.holding.worker, claim.holding.incarnation);
       holders_.offer(claim);
     }
   }
@@ -115,7 +112,6 @@ void ClaimStream::take_repair(const Repair& repair, Lane& /*lane*/, Reader& in) 
 void ClaimStream::forget(Origin& origin) {
   origin.versions.forget();
   origin.next_page = 0;
-  origin.has_unknown_holder = false;
   origin.worst_offset = kEndOfTime;
 }
 
@@ -134,7 +130,7 @@ void ClaimStream::tick() {
   // Tables drop a holder that is not alive, and it will not claim again what its own table has.
   for (const Roster::Revival& revival : roster_.take_revivals()) {
     Origin& origin = entry_for(origins_, revival.machine);
-    if (revival.was_silent || origin.has_unknown_holder) forget(origin);
+    if (holders_.take_unknown_holder(revival.machine) || revival.was_silent) forget(origin);
   }
   bool are_late = holders_.is_behind();
   const std::size_t first = next_to_ask_;

@@ -30,8 +30,6 @@ class ClaimStream final : Repairable {
     // All that its workers had learnt by then has been claimed, and has come.
     Time complete_at = kLongAgo;
     Time prompt_at = kLongAgo;  // The same, once nothing is lacking.
-    // A claim was of no use, since its holder was not known to run.
-    bool has_unknown_holder = false;
     // The least offset of its clock by which the claims here were timed.
     Time worst_offset = kEndOfTime;
     Time retimed_at = 0;

@@ -43,13 +43,20 @@ void Holders::nominate(WorkerId subject) {
 
 void Holders::offer(const HolderClaim& claim) {
   if (offers_.size() == kOffersAtOnce) place_offers();
-  tables_.expect(claim);
+  tables_.expect_lead(claim);
   offers_.push_back(claim);
 }
 
 void Holders::place_offers() {
+  std::erase_if(offers_, [&](const HolderClaim& claim) { return tables_.place_in_lead(claim); });
+  for (const HolderClaim& claim : offers_) tables_.expect_standings(claim.subject);
   for (const HolderClaim& claim : offers_) tables_.expect_rivals(claim.subject);
-  for (const HolderClaim& claim : offers_) tables_.place(claim);
+  for (const HolderClaim& claim : offers_) {
+    const Holding& held = claim.holding;
+    if (held.worker != claim.subject && !roster_.is_alive(held.worker, held.incarnation))
+      has_unknown_holder_[claim.origin] = true;
+    tables_.place(claim);
+  }
   offers_.clear();
 }
 
@@ -68,7 +75,7 @@ Time Holders::runner_up_hold_off() const {
 // A tie gives the first claim's time, since a machine that missed it must not take this for news.
 Time Holders::first_learnt(WorkerId subject, Stamp stamp) {
   const Stamp best = tables_.best(subject);
-  if (stamp == best) return context_.view.column(subject).learnt_at.load();
+  if (stamp == best) return tables_.learnt_at(subject);
   if (stamp < best) return tables_.first_reported(subject, stamp);
   Notice& notice = notices_[subject];
   if (stamp > notice.stamp) notice = {stamp, context_.now};
@@ -133,6 +140,10 @@ void Holders::pay_to_volunteer() {
 
 void Holders::claim(const HolderClaim& claim, Rank rank) {
   tables_.place(claim);
+  announce(claim, rank);
+}
+
+void Holders::announce(const HolderClaim& claim, Rank rank) {
   outgoing_.push_back(claim);
   has_news_ |= rank == Rank::top;
 }
@@ -159,6 +170,17 @@ void Holders::answer_nominations() {
   place_offers();
   for (const WorkerId subject : nominated_) {
     gather(subject, true, tables_.best(subject));
+    if (candidates_.empty() || !has_room()) continue;
+    const HolderClaim& first = candidates_.front();
+    const auto is_beaten = [&](const HolderClaim& other) {
+      return other.subject_incarnation == first.subject_incarnation &&
+             other.holding.send_count <= first.holding.send_count;
+    };
+    if (std::ranges::all_of(candidates_, is_beaten) && tables_.place_in_lead(first)) {
+      announce(first, Rank::top);
+      continue;
+    }
+    tables_.settle(subject);
     for (const HolderClaim& candidate : candidates_) {
       if (!has_room() || tables_.rank(candidate) != Rank::top) continue;
       claim(candidate, Rank::top);
@@ -204,6 +226,7 @@ bool Holders::consider(WorkerId subject) {
   std::uint64_t& earlier = earlier_[subject / 64];
   const bool for_earlier = (earlier & bit_of(subject)) != 0;
   if (is_busy && progress.narrow_since == 0 && !for_earlier) return true;
+  tables_.settle(subject);
   earlier &= ~bit_of(subject);
   if (for_earlier && have_all_read_current(subject)) straggling_[subject / 64] &= ~bit_of(subject);
   std::uint64_t& read = read_[subject / 64];
@@ -274,7 +297,8 @@ bool Holders::is_behind() const {
          context_.now - passes_began_[1] > kLongestPromptPasses;
 }
 
-void Holders::list_standing(WorkerId subject, std::vector<HolderClaim>& claims) const {
+void Holders::list_standing(WorkerId subject, std::vector<HolderClaim>& claims) {
+  tables_.settle(subject);
   for (const Generation& generation : tables_.of(subject)) {
     if (generation.incarnation == 0) return;
     for (const Holdings* holdings : {&generation.readers, &generation.holders}) {
@@ -298,7 +322,7 @@ void Holders::list_own_ages(std::vector<HolderClaim>& claims) const {
     const Stamp best = tables_.best(resident->id);
     if (!best.known()) continue;
     Holding holding{best.incarnation, best.event, 0, resident->id};
-    holding.set_since(context_.view.column(resident->id).learnt_at.load());
+    holding.set_since(tables_.learnt_at(resident->id));
     claims.push_back({resident->id, best.incarnation, holding});
   }
 }

@@ -5,6 +5,7 @@
 // of each new event, and the others speak up only once the table has stood still without them.
 #pragma once
 
+#include <bitset>
 #include <deque>
 
 #include "protocol/answers/tables.hpp"
@@ -39,6 +40,12 @@ class Holders {
   void nominate(WorkerId subject);
   // Another machine's claim. It is in its table after the next `update`.
   void offer(const HolderClaim& claim);
+  // Whether, since the last call, a claim of that machine's named a holder not known to run.
+  bool take_unknown_holder(MachineId origin) {
+    const bool had_one = has_unknown_holder_[origin];
+    has_unknown_holder_[origin] = false;
+    return had_one;
+  }
   // Another machine cannot name this worker.
   void note_objection(WorkerId worker) { doubts_.note_objection(worker); }
 
@@ -49,7 +56,7 @@ class Holders {
   [[nodiscard]] bool is_behind() const;
   // These append to `claims`: this machine's that are in the subject's tables, and for each of its
   // workers one that says only when another last learnt a new event of it.
-  void list_standing(WorkerId subject, std::vector<HolderClaim>& claims) const;
+  void list_standing(WorkerId subject, std::vector<HolderClaim>& claims);
   void list_own_ages(std::vector<HolderClaim>& claims) const;
 
   void tick();
@@ -86,6 +93,7 @@ class Holders {
   void gather(WorkerId subject, bool with_readings, Stamp bar);
   bool is_my_turn(WorkerId subject);
   [[nodiscard]] bool is_ripe(const HolderClaim& claim, Rank rank) const;
+  void announce(const HolderClaim& claim, Rank rank);
   void claim(const HolderClaim& claim, Rank rank);
   [[nodiscard]] bool have_all_read_current(WorkerId subject) const;
   bool consider(WorkerId subject);
@@ -126,6 +134,7 @@ class Holders {
   std::vector<HolderClaim> offers_;
   std::vector<HolderClaim> candidates_;
   std::vector<HolderClaim> outgoing_;
+  std::bitset<kMaxMachines> has_unknown_holder_;
   bool has_news_ = false;
   // Machines see the loss of a holder at different times. One that had not yet seen it may have
   // found no place for a claim, so after a loss this machine's claims are made once more.

@@ -33,7 +33,7 @@ void Repairs::ask(MachineId origin, const Ask& ask) {
   };
   if (room(ask.topic) == 0 || std::ranges::any_of(open, is_it)) return;
   open.push_back({origin, ask, context_.now});
-  entry_for(peers_, origin).has_unsent = true;
+  is_owed_[origin] = true;
   sessions_.wake(origin, context_.now);
 }
 
@@ -46,19 +46,21 @@ void Repairs::tick() {
 
 // An ask is often what finds out that the other end has dropped an idle session.
 void Repairs::on_reset(MachineId machine) {
-  Peer& peer = entry_for(peers_, machine) = {};
+  entry_for(to_answer_, machine).clear();
+  is_owed_[machine] = false;
   for (std::vector<Open>& open : open_) {
     for (Open& one : open) {
       if (one.origin != machine) continue;
       one.is_sent = false;
-      peer.has_unsent = true;
+      is_owed_[machine] = true;
     }
   }
-  if (peer.has_unsent) sessions_.wake(machine, context_.now);
+  if (is_owed_[machine]) sessions_.wake(machine, context_.now);
 }
 
 void Repairs::on_asks(Session& session, Reader& in) {
-  std::vector<Ask>& asks = entry_for(peers_, session.peer).to_answer;
+  std::vector<Ask>& asks = entry_for(to_answer_, session.peer);
+  is_owed_[session.peer] = true;
   while (!in.empty()) {
     const Ask ask = take_ask(in);
     std::erase_if(asks, [&](const Ask& old) { return is_same_part(old, ask); });
@@ -69,10 +71,16 @@ void Repairs::on_asks(Session& session, Reader& in) {
 }
 
 void Repairs::put_asks(MachineId origin, Buffer& out) {
+  const auto is_unsent = [&](const Open& one) { return one.origin == origin && !one.is_sent; };
+  if (std::ranges::none_of(open_,
+                           [&](const auto& open) { return std::ranges::any_of(open, is_unsent); }))
+    return;
   const std::size_t size = put_record(out, Record::repair_asks, [&] {
     for (std::vector<Open>& open : open_) {
       for (Open& one : open) {
-        if (one.origin == origin && !std::exchange(one.is_sent, true)) put_ask(out, one.ask);
+        if (!is_unsent(one)) continue;
+        one.is_sent = true;
+        put_ask(out, one.ask);
       }
     }
   });
@@ -80,14 +88,14 @@ void Repairs::put_asks(MachineId origin, Buffer& out) {
 }
 
 bool Repairs::fill(Session& session) {
-  Peer& peer = entry_for(peers_, session.peer);
-  if (!peer.has_unsent && peer.to_answer.empty()) return false;
+  if (!is_owed_[session.peer]) return false;
   Lane& lane = session.small();
   if (!session.has_room(lane)) return true;
-  if (std::exchange(peer.has_unsent, false)) put_asks(session.peer, lane.out);
-  for (; !peer.to_answer.empty(); peer.to_answer.erase(peer.to_answer.begin())) {
+  put_asks(session.peer, lane.out);
+  std::vector<Ask>& asks = entry_for(to_answer_, session.peer);
+  for (; !asks.empty(); asks.erase(asks.begin())) {
     if (!session.has_room(lane)) return true;
-    const Ask ask = peer.to_answer.front();
+    const Ask ask = asks.front();
     const std::size_t size = put_record(lane.out, Record::repair, [&] {
       put_ask(lane.out, ask);
       Edition::of(context_.identity, 0).put(lane.out);
@@ -98,6 +106,7 @@ bool Repairs::fill(Session& session) {
         ask.topic == Topic::row ? &Metrics::other_row_bytes : &Metrics::bulletin_bytes,
         size * session.hops);
   }
+  is_owed_[session.peer] = false;
   return false;
 }
 

@@ -6,6 +6,8 @@
 // ever raises what is known.
 #pragma once
 
+#include <bitset>
+
 #include "protocol/answers/edition.hpp"
 #include "protocol/answers/origin_clocks.hpp"
 #include "protocol/sessions/sessions.hpp"
@@ -64,10 +66,6 @@ class Repairs {
     Time since = 0;
     bool is_sent = false;
   };
-  struct Peer {
-    bool has_unsent = false;
-    std::vector<Ask> to_answer;
-  };
 
   static std::size_t index_of(Topic topic) { return static_cast<std::size_t>(topic); }
   void put_asks(MachineId origin, Buffer& out);
@@ -77,7 +75,9 @@ class Repairs {
   const OriginClocks& clocks_;
   std::array<Repairable*, kTopics> owners_{};
   std::array<std::vector<Open>, kTopics> open_;
-  std::vector<Peer> peers_;
+  std::vector<std::vector<Ask>> to_answer_;  // For each machine.
+  // The machines with something to send. Every session is filled, so the usual no must be cheap.
+  std::bitset<kMaxMachines> is_owed_;
 };
 
 }  // namespace hearsay

@@ -98,8 +98,8 @@ std::optional<RowOwner> Reporter::note_pull(WorkerId worker) {
 Row Reporter::shareable_row(const RowOwner& owner) const {
   Row row = residents_.find(owner.worker)->row.row();
   if (uses_landmarks() && owner.own_event != 0) {
-    const Generation& held = context_.view.column(owner.worker).standings.peek()[0];
-    row.set(owner.worker, std::min(row.get(owner.worker), {held.incarnation, held.best_event}));
+    row.set(owner.worker,
+            std::min(row.get(owner.worker), context_.view.lead(owner.worker).peek().best));
   }
   return row;
 }

@@ -15,7 +15,6 @@ void Roster::grow() {
     const auto worker = static_cast<WorkerId>(lives_.size());
     lives_.emplace_back();
     briefs_.emplace_back();
-    if (worker >= published) context_.view.column(worker).learnt_at.store(kLongAgo);
     const Life life = worker < published ? context_.view.life(worker) : Life{.alive_at = kLongAgo};
     publish(worker, life);
     const bool alive = life.shows_life(as_of(), context_.fleet.settings.silence_threshold.count());
@@ -233,10 +232,12 @@ bool Roster::is_news_late(const Routes& routes) const {
   const AnswerTuning& tuning = context_.tuning.answers;
   std::size_t late = 0;
   for (const MachineId machine : machines_) {
-    if (context_.now - heard_at(machine) > tuning.late_news && routes.hops(machine) != 0)
-      return true;
-    late += machine < late_at_.size() && late_at_[machine] != 0 &&
-            context_.now - late_at_[machine] < tuning.late_news_hold_down;
+    const bool is_overdue = context_.now - heard_at(machine) > tuning.late_news;
+    if (is_overdue && routes.hops(machine) != 0) return true;
+    const bool came_late = machine < late_at_.size() && late_at_[machine] != 0 &&
+                           context_.now - late_at_[machine] < tuning.late_news_hold_down;
+    // Machines that die together are overdue together, and soon all count as unheard.
+    late += came_late || (is_overdue && is_heard(machine)) ? 1 : 0;
   }
   return late > 1 + machines_.size() / 64;
 }

@@ -146,6 +146,11 @@ void Tables::grow() {
   for (std::size_t subject = progress_.size(); subject < context_.columns; ++subject) {
     Seqlock<Standings>& standings = context_.view.column(subject).standings;
     if (standings.torn()) standings.edit([](Standings& all) { all = {}; });
+    // The last agent may have died in an edit, or between the two.
+    const Stamp best{standings.peek()[0].incarnation, standings.peek()[0].best_event};
+    if (Seqlock<Lead>& lead = context_.view.lead(subject);
+        lead.torn() || lead.peek().best < best || lead.peek().best.incarnation != best.incarnation)
+      lead.edit([&](Lead& live) { live = {.best = best}; });
   }
   progress_.resize(context_.columns);
 }
@@ -156,11 +161,15 @@ void Tables::expect_rivals(WorkerId subject) const {
   for (const Holding& held : newest.readers) roster_.expect(held.worker);
 }
 
-void Tables::expect(const HolderClaim& claim) const {
-  const WorkerId subject = claim.subject;
-  roster_.expect(subject);
+void Tables::expect_lead(const HolderClaim& claim) const {
   roster_.expect(claim.holding.worker);
-  prefetch(&progress_[subject]);
+  prefetch(&progress_[claim.subject]);
+  prefetch_to_write(reinterpret_cast<const std::byte*>(&context_.view.lead(claim.subject)),
+                    sizeof(Seqlock<Lead>));
+}
+
+void Tables::expect_standings(WorkerId subject) const {
+  roster_.expect(subject);
   prefetch_to_write(reinterpret_cast<const std::byte*>(&context_.view.column(subject)),
                     Column::kNewestBytes);
 }
@@ -212,6 +221,11 @@ Stamp Tables::bar(WorkerId subject) const {
 }
 
 Time Tables::first_reported(WorkerId subject, Stamp stamp) const {
+  if (const Lead& lead = lead_of(subject); lead.best.incarnation == stamp.incarnation) {
+    for (const Holding& held : lead.winners) {
+      if (held.incarnation != 0 && held.event == stamp.event) return held.since();
+    }
+  }
   for (const Generation& generation : of(subject)) {
     if (generation.incarnation != stamp.incarnation) continue;
     for (const Holding& held : generation.holders) {
@@ -222,6 +236,7 @@ Time Tables::first_reported(WorkerId subject, Stamp stamp) const {
 }
 
 void Tables::note_spread(WorkerId subject, bool wide) {
+  progress_[subject].is_wide = wide;
   Time& since = progress_[subject].narrow_since;
   since = wide ? 0 : since != 0 ? since : context_.now;
 }
@@ -230,16 +245,64 @@ void Tables::note_spread(WorkerId subject, bool wide) {
 // holder that missed the first claim gives its own time, so of distant ones the earliest is.
 void Tables::correct_age(const HolderClaim& claim) {
   if (Stamp{claim.subject_incarnation, claim.holding.event} != best(claim.subject)) return;
-  std::atomic<Time>& learnt_at = context_.view.column(claim.subject).learnt_at;
-  const Time known = learnt_at.load(std::memory_order_relaxed);
+  const Time known = learnt_at(claim.subject);
   const Time since = claim.holding.since();
   const Time latest = std::min(known + kLargestCorrection, progress_[claim.subject].improved_at[0]);
   if ((known < since && since <= latest) || since < known - kLargestCorrection)
-    learnt_at.store(since, std::memory_order_relaxed);
+    context_.view.lead(claim.subject).edit([&](Lead& lead) { lead.learnt_at = since; });
+}
+
+bool Tables::place_in_lead(const HolderClaim& claim) {
+  Progress& progress = progress_[claim.subject];
+  const Lead& lead = lead_of(claim.subject);
+  const Holding& fresh = claim.holding;
+  if (!progress.is_wide || claim.subject_incarnation != lead.best.incarnation ||
+      fresh.event <= lead.best.event || fresh.worker == claim.subject ||
+      !roster_.is_alive(fresh.worker, fresh.incarnation) || doubts_.covers(fresh.worker)) {
+    return false;
+  }
+  std::size_t loser = 0;
+  while (loser + 1 < lead.winners.size() && lead.winners[loser].worker != fresh.worker) ++loser;
+  // It may be the last reader.
+  if (lead.winners[loser].send_count > fresh.send_count) return false;
+  context_.view.lead(claim.subject).edit([&](Lead& live) {
+    for (; loser > 0; --loser) live.winners[loser] = live.winners[loser - 1];
+    live.winners[0] = fresh;
+    live.best.event = fresh.event;
+    live.learnt_at = fresh.since();
+  });
+  progress.improved_at[0] = context_.now;
+  progress.has_winners = true;
+  return true;
+}
+
+void Tables::settle(WorkerId subject) {
+  if (!std::exchange(progress_[subject].has_winners, false)) return;
+  const Lead& lead = lead_of(subject);
+  if (lead.winners[0].incarnation == 0) return;
+  for (std::size_t index = lead.winners.size(); index-- > 0;) {
+    const Holding& winner = lead.winners[index];
+    if (winner.incarnation == 0) continue;
+    progress_[subject].was_shaken |= !roster_.is_alive(winner.worker, winner.incarnation);
+    enter({subject, lead.best.incarnation, winner});
+  }
+  context_.view.lead(subject).edit([](Lead& live) { live.winners = {}; });
 }
 
 void Tables::place(const HolderClaim& claim) {
+  settle(claim.subject);
   correct_age(claim);
+  enter(claim);
+  const Stamp stamp{claim.subject_incarnation, claim.holding.event};
+  if (stamp <= best(claim.subject)) return;
+  progress_[claim.subject].improved_at[0] = context_.now;
+  context_.view.lead(claim.subject).edit([&](Lead& lead) {
+    lead = {stamp, claim.holding.since()};
+  });
+}
+
+// Changes the standings alone.
+void Tables::enter(const HolderClaim& claim) {
   const Placing placing = plan(claim, true);
   if (!placing.holders) return;
   const bool is_newest = placing.generation == 0;
@@ -257,21 +320,19 @@ void Tables::place(const HolderClaim& claim) {
     if (placing.readers) generation.readers = placing.readers->holdings();
     if (claim.holding.send_count > generation.last_reader.send_count)
       generation.last_reader = claim.holding;
-    if (claim.holding.event <= generation.best_event) return;
-    generation.best_event = claim.holding.event;
-    if (!is_newest) return;
-    column.learnt_at.store(claim.holding.since(), std::memory_order_relaxed);
+    generation.best_event = std::max(generation.best_event, claim.holding.event);
   });
   progress_[claim.subject].was_shaken |=
       placing.holders->is_shaken() || (placing.readers && placing.readers->is_shaken());
   std::array<Time, 2>& improved_at = progress_[claim.subject].improved_at;
   if (placing.is_new && is_newest) improved_at[1] = improved_at[0];
   // A later reader of the same event does not count, or each would make the last one wait again.
-  if (is_new_event) improved_at[is_newest ? 0 : 1] = context_.now;
+  if (is_new_event && !is_newest) improved_at[1] = context_.now;
   if (is_newest) note_spread(claim.subject, placing.holders->spread() == kWide);
 }
 
 bool Tables::inspect(WorkerId subject) {
+  settle(subject);
   bool& was_shaken = progress_[subject].was_shaken;
   bool is_shaken = std::exchange(was_shaken, false);
   for (const Generation& generation : of(subject)) {

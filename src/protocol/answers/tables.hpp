@@ -13,6 +13,7 @@ struct HolderClaim {
   WorkerId subject = 0;
   Incarnation subject_incarnation = 0;
   Holding holding;
+  MachineId origin = 0;  // Of one that another machine has made.
 };
 
 // What a claim adds to its table. An outsider is a runner-up on a machine that the table needs.
@@ -22,20 +23,29 @@ class Tables {
  public:
   // When a subject's tables last changed.
   struct Progress {
-    std::array<Time, 2>
-        improved_at{};      // When the best event rose: of the newest generation, and of any other.
+    // When the best event rose: of the newest generation, and of any other.
+    std::array<Time, 2> improved_at{};
     Time narrow_since = 0;  // While the newer one lacks an outsider.
     // `inspect` may no longer see why the tables need a review: a claim has removed the lost
     // holder, or a doubt has ended that kept a better holder out.
     bool was_shaken = false;
+    bool is_wide = false;     // The newest generation is known to need no outsider.
+    bool has_winners = true;  // The lead may have some.
   };
 
   Tables(Context& context, const Roster& roster, const Doubts& doubts)
       : context_(context), roster_(roster), doubts_(doubts) {}
   void grow();
 
-  // These start to fetch what `place` will need. The second reads what the first fetches.
-  void expect(const HolderClaim& claim) const;
+  // Places a claim if it only gives a wide table a new winner, and says whether it did.
+  bool place_in_lead(const HolderClaim& claim);
+  // Moves the lead's winners into the standings. `rank`, `widens`, `bar` and `of` see only those.
+  void settle(WorkerId subject);
+
+  // These start to fetch what `place_in_lead` and then `place` will need. The third reads what the
+  // second fetches.
+  void expect_lead(const HolderClaim& claim) const;
+  void expect_standings(WorkerId subject) const;
   void expect_rivals(WorkerId subject) const;
   [[nodiscard]] Rank rank(const HolderClaim& claim) const;
   // Whether the claim's holder is on a machine that the newer generation needs.
@@ -52,9 +62,8 @@ class Tables {
   [[nodiscard]] const Standings& of(WorkerId subject) const {
     return context_.view.column(subject).standings.peek();
   }
-  [[nodiscard]] Stamp best(WorkerId subject) const {
-    return {of(subject)[0].incarnation, of(subject)[0].best_event};
-  }
+  [[nodiscard]] Stamp best(WorkerId subject) const { return lead_of(subject).best; }
+  [[nodiscard]] Time learnt_at(WorkerId subject) const { return lead_of(subject).learnt_at; }
   // By a claim that is still in the tables, or `kLongAgo`.
   [[nodiscard]] Time first_reported(WorkerId subject, Stamp stamp) const;
   [[nodiscard]] const Progress& progress(WorkerId subject) const { return progress_[subject]; }
@@ -64,6 +73,10 @@ class Tables {
   struct Placing;
 
   [[nodiscard]] Placing plan(const HolderClaim& claim, bool settles_ties) const;
+  [[nodiscard]] const Lead& lead_of(WorkerId subject) const {
+    return context_.view.lead(subject).peek();
+  }
+  void enter(const HolderClaim& claim);
   void correct_age(const HolderClaim& claim);
   void note_spread(WorkerId subject, bool wide);
 
