@@ -58,15 +58,15 @@ using PlaceRegister = Register<Place, offsetof(Place, ordinal) + sizeof(Place::o
 // Both channels with one other worker. While nothing fails or is dropped, the agent touches one
 // cache line of it to send a message, and one to queue a message and report its confirmation.
 struct alignas(64) ContactRecord {
-  SendRegister send;             // Agent.
-  Register<Accepted> accepted;   // Agent.
-  Register<Mark> confirmed;      // Worker.
-  ReadingRegister read;          // Worker; stored before `receive` returns.
-  ReadingRegister read_earlier;  // Worker: from the sender's previous incarnation.
-  PlaceRegister voided;          // Agent: no letter up to here may be handed over any more.
-  PlaceRegister skipped;         // Worker: the last letter that it skipped.
-  Register<Mark> unlogged;       // Worker: the gaps up to here may have left the log.
-  OutcomeRuns runs;              // Agent.
+  SendRegister send;                            // Agent.
+  Register<Accepted> accepted;                  // Agent.
+  Register<Mark> confirmed;                     // Worker.
+  ReadingRegister read;                         // Worker; stored before `receive` returns.
+  std::array<ReadingRegister, 2> read_earlier;  // Worker: from the sender's previous incarnations.
+  PlaceRegister voided;     // Agent: no letter up to here may be handed over any more.
+  PlaceRegister skipped;    // Worker: the last letter that it skipped.
+  Register<Mark> unlogged;  // Worker: the gaps up to here may have left the log.
+  OutcomeRuns runs;         // Agent.
 };
 static_assert(offsetof(ContactRecord, accepted) == 64 && offsetof(ContactRecord, read) == 128);
 
@@ -89,13 +89,24 @@ struct Contact {
     [[nodiscard]] Mark last() const { return std::max(voided.load().mark, skipped.load().mark); }
   };
 
+  // A reader with a backlog can pass two restarts of its sender before its agent has looked.
+  struct EarlierReadings {
+    ReadingRegister::Ref last;
+    ReadingRegister::Ref before_last;
+
+    void store(const Reading& reading) const {
+      if (last.live().mark.incarnation != reading.mark.incarnation) before_last.store(last.live());
+      last.store(reading);
+    }
+  };
+
   Contact(ContactRecord& record, Redo& agent, Redo& worker)
       : send(record.send, agent),
         runs(record.runs),
         accepted(record.accepted, agent),
         confirmed(record.confirmed, worker),
         read(record.read, worker),
-        read_earlier(record.read_earlier, worker),
+        read_earlier{{record.read_earlier[0], worker}, {record.read_earlier[1], worker}},
         drops{{record.voided, agent}, {record.skipped, worker}, {record.unlogged, worker}} {}
 
   SendRegister::Ref send;
@@ -103,7 +114,7 @@ struct Contact {
   Register<Accepted>::Ref accepted;
   Register<Mark>::Ref confirmed;
   ReadingRegister::Ref read;
-  ReadingRegister::Ref read_earlier;
+  EarlierReadings read_earlier;
   Drops drops;
 };
 

@@ -112,7 +112,8 @@ void Holders::gather(WorkerId subject, bool with_readings, Stamp bar) {
     };
     const Contact& contact = resident->mailbox.contact(subject);
     std::uint64_t send_count = 0;
-    for (const auto* latch : {&contact.read_earlier, &contact.read}) {
+    for (const auto* latch :
+         {&contact.read_earlier.before_last, &contact.read_earlier.last, &contact.read}) {
       if (!with_readings) break;
       const Reading read = latch->load();
       const Stamp stamp{read.mark.incarnation, read.event};
