@@ -5,7 +5,7 @@ add_library(mock_resolver MODULE mock_resolver.cpp)
 target_link_libraries(mock_resolver PRIVATE ${CMAKE_DL_LIBS})
 
 add_executable(scenarios scenario.cpp answers_test.cpp incarnations_test.cpp links_test.cpp
-  memory_test.cpp processes_test.cpp queues_test.cpp storage_test.cpp)
+  memory_test.cpp overload_test.cpp processes_test.cpp queues_test.cpp storage_test.cpp)
 target_link_libraries(scenarios PRIVATE chaos_driver chaos_client hearsay GTest::gtest_main)
 target_compile_definitions(scenarios PRIVATE FAKETIME_LIBRARY="${FAKETIME_LIBRARY}"
   MOCK_RESOLVER="$<TARGET_FILE:mock_resolver>")

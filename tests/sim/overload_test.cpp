@@ -51,9 +51,10 @@ TEST_F(Overload, AgentsThatAreShortOfCpuFailNothing) {
   for (Computer& computer : rig->computers) computer.processor.thousandths = 4;
   const Load::Flow flow{{0, 40}, {0, 40}, 200, 1000};
   const Load::Result heavy = load->run({flow}, 8 * kSecond, 5 * kMillisecond);
-  EXPECT_GT(heavy.refused, 0);
+  EXPECT_LT(heavy.received, heavy.sent / 2);
   expect_shared(heavy, flow, 3);
-  EXPECT_EQ(load->run({}, 8 * kSecond, 5 * kMillisecond).failed, 0);
+  for (int round = 0; round < 20 && load->total(&Metrics::outcomes_delivered) < heavy.sent; ++round)
+    EXPECT_EQ(load->run({}, 4 * kSecond, 5 * kMillisecond).failed, 0);
   EXPECT_EQ(load->total(&Metrics::outcomes_delivered), heavy.sent);
 }
 

@@ -138,8 +138,10 @@ void Inbound::on_nominations(Reader& in) {
 }
 
 bool Inbound::has_room(Resident& receiver, std::size_t kept, std::size_t payload_bytes) {
-  return receiver.inbox.has_room(payload_bytes) &&
-         (kept == 0 || receiver.inbox.level().room >= kept + letter_bytes(payload_bytes));
+  if (!receiver.inbox.has_room(payload_bytes)) return false;
+  if (kept == 0) return true;
+  const QueueLevel level = receiver.inbox.level();
+  return level.room + level.freed >= kept + letter_bytes(payload_bytes);
 }
 
 void Inbound::grant_room(Resident& receiver) {
@@ -290,8 +292,8 @@ void Inbound::poll(Resident& resident) {
   senders_.clear();
   resident.is_reading() ? resident.sweeper.advance(senders_) : resident.sweeper.stop();
   for (const WorkerId sender : senders_) owe_status(resident, sender);
-  if (resident.inbox.advance()) resident.wake_for(kMessages);
   if (resident.grants.has_claims() || resident.inbox.spilled_bytes() != 0) grant_room(resident);
+  if (resident.inbox.advance(resident.grants.keeps_up(context_.now))) resident.wake_for(kMessages);
 }
 
 void Inbound::tell_all(Resident& resident) {

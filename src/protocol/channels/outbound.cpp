@@ -299,9 +299,9 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   if (found && *found != Obstacle::receiver_full) {
     // A message sent to a receiver that had long been gone waits its full time all the same.
     const Time since = !unreachable ? channel.stuck_since
-                       : mute
-                           ? unanswered
-                           : std::max(roster_.heard_at(machine) + kRanUnheard, context_.started_at);
+                       : mute       ? unanswered
+                                    : std::max({roster_.heard_at(machine) + kRanUnheard,
+                                                context_.started_at, sessions_.excused_at(machine)});
     if (!expire(sender, receiver, since, unreachable)) channel.record_full = true;
   }
   if (channel.record_full) {

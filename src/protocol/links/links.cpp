@@ -188,9 +188,12 @@ void Links::handle_frame(Link& link, Reader& in) {
   link.health.note_peer_read(peer_read, context_.now);
   link.small.note_read(peer_read);
   if (link.health.unread() == unread) return;
-  // A starved agent loses its core between reading the clock and writing a frame.
-  if (echo != 0 && !context_.cpu.sheds(Work::claims))
-    link.window.note_echo(echo, link.clock.least_round_trip(), looked_at, context_.now);
+  // A starved agent loses its core between reading the clock and writing a frame, so it cannot
+  // time the network.
+  if (echo != 0) {
+    link.window.note_echo(context_.cpu.sheds(Work::claims) ? looked_at : echo,
+                          link.clock.least_round_trip(), looked_at, context_.now);
+  }
   link.window.note_in_flight(link.health.unread(), link.health.awaits_answer());
   if (link.queued() != 0 && link.window.room() != 0) link.send_by(context_.now);
 }

@@ -104,8 +104,11 @@ QueueLevel Inbox::level() {
   QueueLevel level{.read = head_, .queued = in_ring + spilled_bytes(), .ring = ring};
   if (damaged()) return level;
   level.room = level.largest = overflow_room();
-  if (spilled_bytes() != 0 || in_ring >= ring) return level;
-  const std::size_t free = ring - in_ring;
+  const std::size_t free = ring - std::min<std::uint64_t>(in_ring, ring);
+  if (spilled_bytes() != 0) {
+    level.freed = free;
+    return level;
+  }
   const std::size_t to_end = std::min(free, ring - state_.tail % ring);
   level.room += free;
   level.largest = std::max({level.largest, to_end, free - to_end});
@@ -289,16 +292,16 @@ void Inbox::on_written(bool ok) {
   mailbox_.header->inbox.store(state_);
 }
 
-bool Inbox::advance() {
+bool Inbox::advance(bool keeps_up) {
   const bool has_discarded = std::exchange(has_discarded_, false);
   if (has_discarded) mailbox_.header->inbox.store(state_);
-  const bool has_refilled = refill();
+  const bool has_refilled = refill(keeps_up);
   if (window_user_ == User::refill && !reading_ && !can_advance_) window_user_ = User::none;
   // A worker that has stopped receiving waits to hear that nothing is left.
   return has_refilled || has_discarded;
 }
 
-bool Inbox::refill() {
+bool Inbox::refill(bool keeps_up) {
   can_advance_ = false;
   if (damaged()) {
     if (context_.now >= withdraw_at_) withdraw_ring();
@@ -319,7 +322,7 @@ bool Inbox::refill() {
   if (state_.refilled != before) mailbox_.header->inbox.store(state_);
   if (state_.refilled - discarded_ >= tuning_.spill_discard_step) discard_read();
   start_check();
-  start_write();
+  if (!keeps_up || has_files_) start_write();
   return state_.refilled != before;
 }
 

@@ -19,8 +19,9 @@ class Inbox {
   // Shows the letters, and records their acceptance, with one store.
   void publish(WorkerId sender, Mark last, std::uint64_t count);
 
-  // Moves letters to and from the disk. Returns whether any reached the worker's ring.
-  bool advance();
+  // Moves letters to and from the disk. Returns whether any reached the worker's ring. While
+  // the worker `keeps_up`, nothing is written, since it will soon have read it.
+  bool advance(bool keeps_up);
   // Whether `advance` has more to do at once.
   [[nodiscard]] bool can_advance() const { return can_advance_; }
   void on_written(bool ok);
@@ -66,7 +67,7 @@ class Inbox {
   bool copy_out(std::uint64_t position, std::span<std::byte> into) const;
   [[nodiscard]] std::uint32_t checksum(const Letterhead& letter, std::uint64_t payload_hash,
                                        std::uint64_t position) const;
-  bool refill();
+  bool refill(bool keeps_up);
   bool refill_one();
   void discard_read();
   void start_write();

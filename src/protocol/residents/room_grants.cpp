@@ -84,15 +84,12 @@ void RoomGrants::follow_reader(const QueueLevel& level, Time now) {
   // A worker that is fast again works off its backlog, while senders get half of what it reads.
   const std::uint64_t beyond_ring = left_of(level.queued, level.ring / 2);
   const std::uint64_t progress = level.read - std::exchange(read_, level.read);
-  backlog_ = now - kept_up_at_ > tuning_.reader_patience
-                 ? beyond_ring
-                 : std::min(left_of(backlog_, progress / 2), level.queued);
+  backlog_ = !keeps_up(now) ? beyond_ring : std::min(left_of(backlog_, progress / 2), level.queued);
 }
 
 // How much more may be granted before messages would only wait in the queue.
 std::size_t RoomGrants::headroom(const QueueLevel& level, const Claim& claim, Time now) const {
-  if (now - kept_up_at_ <= tuning_.reader_patience)
-    return left_of(level.ring / 8 * 7 + backlog_, level.queued + reserved_);
+  if (keeps_up(now)) return left_of(level.ring / 8 * 7 + backlog_, level.queued + reserved_);
   // Sent any faster, they would fill the lanes and both agents' turns ahead of other messages.
   const auto in_a_round_trip = static_cast<std::size_t>(tuning_.backlog_bytes_per_second / 1000 *
                                                         claim.round_trip / kMillisecond);

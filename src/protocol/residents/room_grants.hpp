@@ -18,6 +18,7 @@ struct QueueLevel {
   std::size_t room = 0;      // What it can take now,
   std::size_t largest = 0;   // and in one letter.
   std::size_t ring = 0;
+  std::size_t freed = 0;  // More room, as soon as spilled letters have moved to the ring.
 };
 
 // What a sender has waiting, behind all that it has sent.
@@ -37,6 +38,10 @@ class RoomGrants {
 
   [[nodiscard]] bool has_claims() const { return !claims_.empty(); }
   [[nodiscard]] bool has_waiters() const { return !waiting_.empty(); }
+  // Whether the worker does, as of the last `serve`.
+  [[nodiscard]] bool keeps_up(Time now) const {
+    return now - kept_up_at_ <= tuning_.reader_patience;
+  }
   // What the sender may still send. Nothing if it has no claim.
   [[nodiscard]] std::optional<std::uint32_t> room_of(WorkerId sender) const;
   // The room that this sender must leave to others.

@@ -16,9 +16,11 @@ void require_within_bounds(const Computer& computer) {
     violate("memory", "the agent on c{} holds {} bytes, over its bound of {}", computer.index(),
             used, settings.agent_memory);
   }
+  const std::optional<View> view = computer.view();
   for (const auto& [worker, file] : computer.mailbox_files) {
-    if (computer.view_file &&
-        file->allocated() + computer.view_file->allocated() > settings.worker_memory) {
+    // Only the agent touches the overflow ring, and `used` counts it.
+    if (view && file->allocated() + computer.view_file->allocated() >
+                    settings.worker_memory + view->header->geometry.overflow_bytes) {
       violate("memory", "w{} maps more than its bound", worker);
     }
   }
