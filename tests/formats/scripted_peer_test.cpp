@@ -70,7 +70,7 @@ class ScriptedPeer : public testing::Test {
   }
 
   // Worker 1 runs, has restarted 3 times, has 4 unread, and read message 6 of worker 0 at event 1.
-  void join(std::uint64_t claims_version = 2) {
+  void join(std::uint64_t claims_version = 2, const Buffer& health = {}) {
     greet(0);
     say(record(4, Var{1}, Var{kEpoch}, Var{kRun}, kCopy, Var{1}, Var{1}, Var{0}, std::uint8_t{1},
                std::uint8_t{0}));
@@ -79,8 +79,8 @@ class ScriptedPeer : public testing::Test {
     const Buffer claim = fields(Var{1}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()),
                                 Var{1}, Var{6}, Var{30});
     say(record(6, host.now, Var{1}, Var{kEpoch}, Var{kRun}, Var{1}, U8{2}, clock(),
-               Var{roll.size()}, roll, Var{signs.size()}, signs, Var{0}, Var{2 * claims_version},
-               claim));
+               Var{roll.size()}, roll, Var{signs.size()}, signs, Var{health.size()}, health,
+               Var{2 * claims_version}, claim));
   }
 
   [[nodiscard]] Var clock() const { return {static_cast<std::uint64_t>(host.now / kMillisecond)}; }
@@ -206,6 +206,34 @@ TEST_F(ScriptedPeer, AStatusGivesOutcomes) {
   std::vector<Fate> fates;
   for (const Outcome& outcome : host.worker->ledger().outcomes()) fates.push_back(outcome.fate);
   EXPECT_EQ(fates, (std::vector{Fate::delivered, Fate::unknown, Fate::not_delivered}));
+}
+
+TEST_F(ScriptedPeer, AnExpiredMessageIsSkippedAndItsFateIsTold) {
+  join();
+  const auto past = static_cast<std::uint64_t>(host.now / kMicrosecond - 1);
+  say_in_session(run(1, 4 | 32, step(0, 1), step(0, 1), step(0, past), Var{0}, step(1, 1),
+                     step(1, 2), step(past, 0), Var{0}));
+  const Message message = host.worker->try_receive(host.now).value();
+  EXPECT_EQ(message.id.number, 2U);
+  ASSERT_TRUE(host.worker->confirm(message.id));
+  EXPECT_TRUE(heard(record(33, U16{1}, U16{0}, local(), U8{16}, step(local(), kRemote), step(0, 2),
+                           Var{0}, Var{0}, Var{0}, step(2, 1))));
+
+  say_in_session(record(40, U16{1}, U16{0}, local(), kRemote, std::uint64_t{0}));
+  EXPECT_TRUE(heard(
+      record(41, U16{1}, U16{0}, local(), kRemote, std::uint64_t{2}, Var{0}, step(2, 1), U8{1})));
+}
+
+TEST_F(ScriptedPeer, BulletinsGiveHealth) {
+  const Buffer backlog = fields(Var{3000}, std::int32_t{-7}, Var{1}, Var{0}, Var{4});
+  const Buffer crashes = fields(step(kRemote, kRemote - 1), Var{900}, Var{500}, Var{3}, Var{3});
+  join(2, fields(Var{1}, kRemote, U8{1 | 2 | 4}, Var{60'000}, backlog, crashes));
+  const Health health = queries().health(host.now);
+  EXPECT_NEAR(health.busy.at(0).remaining.count(), 60 * kSecond, kSecond / 10);
+  EXPECT_NEAR(health.backlogs.at(0).oldest_unread.count(), 3 * kSecond, kSecond / 10);
+  EXPECT_EQ(health.backlogs[0].growth, -7);
+  EXPECT_EQ(health.backlogs[0].feeders.at(0).unread, 4U);
+  EXPECT_EQ(health.crash_loops.at(0).crashes, 3U);
 }
 
 TEST_F(ScriptedPeer, AsksNominationsAndRowsAreUnderstood) {

@@ -70,6 +70,7 @@ TEST_F(HealthOfAFleet, ABacklogHasItsAgeTrendAndFeeders) {
   EXPECT_EQ(backlog.unread, 4000U);
   EXPECT_EQ(backlog.senders, 4U);
   std::vector<std::pair<int, int>> feeders;
+  feeders.reserve(backlog.feeders.size());
   for (const Feeder& feeder : backlog.feeders) feeders.emplace_back(feeder.sender, feeder.unread);
   EXPECT_EQ(feeders, (decltype(feeders){{1, 1600}, {3, 1200}, {4, 800}}));
   // The fourth sender's own agent knows its part. The last message read is not yet confirmed.

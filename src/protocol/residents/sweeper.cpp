@@ -80,7 +80,8 @@ bool Sweeper::sweep_some(Sweep& sweep, std::vector<WorkerId>& voided) {
   Letterhead letter;
   sweep.ring_at = std::max(sweep.ring_at, inbox_.claimed());
   while (sweep.ring_at < inbox_.state().tail) {
-    if ((can_advance_ = sweep.bytes >= limit)) return false;
+    can_advance_ = sweep.bytes >= limit;
+    if (can_advance_) return false;
     sweep.ring_at = inbox_.look_in_ring(sweep.ring_at, letter);
     sweep.bytes += sizeof letter;
     judge(sweep, letter, voided);
@@ -88,7 +89,8 @@ bool Sweeper::sweep_some(Sweep& sweep, std::vector<WorkerId>& voided) {
   sweep.spill_at = std::max(sweep.spill_at, inbox_.state().refilled);
   while (sweep.spill_at < inbox_.state().overflow_tail && !inbox_.damaged()) {
     if (!sweep.open) count_open_channels(sweep);
-    if ((can_advance_ = sweep.bytes >= limit)) return false;
+    can_advance_ = sweep.bytes >= limit;
+    if (can_advance_) return false;
     if (!inbox_.look_in_spill(sweep.spill_at, letter)) {
       can_advance_ = !inbox_.is_reading();
       return false;
