@@ -261,6 +261,37 @@ TEST_F(CApi, AnObserversAnswersOutliveIt) {
   hearsay_free(status);
 }
 
+TEST_F(CApi, AnExpiredMessageIsNotDelivered) {
+  ASSERT_OK(hearsay_worker_send_expiring(w0, 2, "old", 3, kPatience, HEARSAY_SECOND / 20, &sent));
+  EXPECT_EQ(hearsay_worker_flush(w0, kPatience), HEARSAY_UNDELIVERED);
+  ASSERT_OK(hearsay_worker_send_expiring(w0, 2, "new", 3, kPatience, HEARSAY_FOREVER, nullptr));
+  const hearsay_outcomes* outcomes = nullptr;
+  ASSERT_OK(hearsay_worker_outcomes(w0, &outcomes));
+  ASSERT_EQ(outcomes->count, 1U);
+  EXPECT_EQ(outcomes->items[0].fate, HEARSAY_NOT_DELIVERED);
+  EXPECT_EQ(outcomes->items[0].last.number, sent.number);
+  hearsay_free(outcomes);
+  ASSERT_OK(hearsay_worker_receive(w2, kPatience, &message));
+  EXPECT_EQ(std::string_view(static_cast<const char*>(message.payload), message.size), "new");
+}
+
+TEST_F(CApi, HealthHasABusyWorkerAndItsBacklog) {
+  ASSERT_OK(hearsay_worker_busy_for(w1, 2 * kPatience));
+  ASSERT_OK(hearsay_worker_send(w0, 1, "x", 1, kPatience, nullptr));
+  const hearsay_health* health = nullptr;
+  ASSERT_TRUE(eventually([&] {
+    hearsay_free(std::exchange(health, nullptr));
+    return hearsay_query_health(hearsay_worker_queries(w0), &health) == HEARSAY_OK &&
+           health->busy_count == 1 && health->backlog_count == 1;
+  }));
+  EXPECT_EQ(health->busy[0].worker, 1);
+  EXPECT_GT(health->busy[0].remaining_ns, kPatience / 2);
+  ASSERT_EQ(health->backlogs[0].feeder_count, 1U);
+  EXPECT_EQ(health->backlogs[0].feeders[0].sender, 0);
+  EXPECT_EQ(health->backlogs[0].feeders[0].unread, 1U);
+  hearsay_free(health);
+}
+
 TEST_F(CApi, AnAgentLogsAndStopsWhenAsked) {
   EXPECT_EQ(hearsay_agent_wait(agents[0], 0), HEARSAY_TIMED_OUT);
   hearsay_agent_stop(agents[0]);
