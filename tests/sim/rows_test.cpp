@@ -19,7 +19,6 @@ constexpr Time kLookEvery = 100 * kMillisecond;
 
 class Rows : public testing::Test {
  protected:
-  explicit Rows(Fleet the_fleet = make_fleet(kMachines, kWorkers)) : fleet(std::move(the_fleet)) {}
   void SetUp() override { ASSERT_TRUE(rig.boot()); }
 
   // Each of these workers sends this many messages a second, to any of them.
@@ -72,8 +71,7 @@ class Rows : public testing::Test {
     std::size_t rate;
   };
 
-  Fleet fleet;
-  Rig rig{fleet};
+  Rig rig{make_fleet(kMachines, kWorkers)};
   std::vector<Group> groups;
   std::optional<WorkerId> ticking;
   std::vector<WorkerId> asked;  // Whose rows the observer keeps asking about.
@@ -149,13 +147,9 @@ TEST(RowsOnCrowdedMachines, KeepTheirRoomWhenSendBuffersMustShrink) {
 
 class RowsInLittleMemory : public Rows {
  protected:
-  RowsInLittleMemory() : Rows(tightest_fleet()) {}
-
-  static Fleet tightest_fleet() {
-    Fleet tight = make_fleet(kMachines, kWorkers);
-    tight.settings.worker_memory = 8 << 20;
-    while (!plan_memory(tight, 0, nullptr)) tight.settings.worker_memory += 4096;
-    return tight;
+  // Room for some sixty rows.
+  RowsInLittleMemory() {
+    for (Computer& computer : rig.computers) computer.tuning.answers.most_arena_bytes = 12 << 10;
   }
 };
 

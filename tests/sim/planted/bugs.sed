@@ -66,6 +66,16 @@ s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
 # in protocol/answers/reporter.cpp
 s/if \(resident->grant\(\)\.incarnation == 0\) continue;/&\nif (PLANTED("agent_teaches")) resident->row.merge((*residents_.begin())->row.row());/
 
+# in protocol/answers/roster.cpp
+s/Life\{\.alive_at = kLongAgo/Life{.alive_at = PLANTED("age_from_own_start") ? context_.now : kLongAgo/
+
+# in protocol/answers/claim_stream.cpp
+s/return roster_\.heard_at\(machine\) -/return !PLANTED("late_claims_unnoticed") \&\& roster_.heard_at(machine) -/
+s/if \(!origin\.versions\.lacks_any\(\) \|\|/& PLANTED("no_repair") ||/
+
+# in protocol/answers/matrix.cpp
+s/entry\.owner\.version < owner\.version/(& \&\& !PLANTED("any_version_will_do"))/
+
 # in protocol/answers/landmarks.cpp
 s/!present\.covers\(\*landmark\.row\)/(& \&\& !PLANTED("any_landmark_will_do"))/
 
