@@ -137,11 +137,12 @@ class Judge {
            std::ranges::find(options_.exclude, p) != options_.exclude.end();
   }
   void name_keepers(Freshest& out) const {
+    Stamp proven;
     out.coverage.reliable &= rank_keepers(
         view_, out.subject, options_.incarnation, now_,
         [&](std::size_t p, Incarnation incarnation) { return can_be_asked(p, incarnation); },
-        out.keepers);
-    if (asker_ != nullptr && !out.keepers.empty()) asker_->learn(out.subject, out.keepers[0].stamp);
+        out.keepers, proven);
+    if (asker_ != nullptr) asker_->learn(out.subject, proven);
   }
   [[nodiscard]] bool may_name(std::size_t p, Incarnation incarnation) const {
     return p != asker_id_ && can_be_asked(p, incarnation);

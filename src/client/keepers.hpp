@@ -9,7 +9,7 @@ namespace hearsay {
 // `incarnation` of 0 takes the state of any. Returns false if a better keeper may be missing.
 template <class MayName>
 bool rank_keepers(View view, WorkerId subject, Incarnation incarnation, Time now, MayName may_name,
-                  Ranking& out) {
+                  Ranking& out, Stamp& best_proven) {
   std::array<Keeping, KeeperTable::kCapacity> table;
   Stamp left_out;
   std::size_t count = 0;
@@ -34,6 +34,7 @@ bool rank_keepers(View view, WorkerId subject, Incarnation incarnation, Time now
   }
   for (const Keeping& held : std::span(table).first(std::min(count, Ranking::kCapacity))) {
     const auto since = static_cast<Time>(std::uint64_t{held.since_ms} * kMillisecond);
+    if (held.is_proven != 0) best_proven = std::max(best_proven, held.stamp);
     out.entries[out.count++] = {.worker = static_cast<WorkerId>(held.keeper),
                                 .incarnation = held.incarnation,
                                 .stamp = held.stamp,

@@ -9,7 +9,10 @@ void StateWriter::hold(WorkerId q, Stamp stamp, Time now) {
   const Reading& read = mailbox_.contact(q).read.live();
   const bool came_with_last_read =
       read.reader == incarnation_ && Stamp{read.mark.incarnation, read.event} == stamp;
-  mailbox_.hold(q).store({incarnation_, stamp, came_with_last_read ? read.send_count : 0, now});
+  const bool is_proven = stamp.incarnation == mailbox_.knows(q).incarnation ||
+                         (stamp.incarnation == read.mark.incarnation && stamp.event <= read.event);
+  const std::uint64_t send_count = came_with_last_read ? read.send_count : 0;
+  mailbox_.hold(q).store({incarnation_, stamp, is_proven ? send_count : Hold::kUnproven, now});
   StateHeader& header = mailbox_.header->state;
   header.held.mark(q);
   header.changes.fetch_add(1);

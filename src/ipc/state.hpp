@@ -12,9 +12,12 @@ namespace hearsay {
 
 // A worker's last call of `hold` for one subject. An unknown stamp means that it has let go.
 struct Hold {
+  static constexpr std::uint64_t kUnproven = ~std::uint64_t{0};  // As `send_count`: see `Keeping`.
+
   Incarnation keeper = 0;
   Stamp stamp;
-  std::uint64_t send_count = 0;  // Of the message that brought the state; 0 if not known.
+  // Of the message that brought the state; 0 if not known.
+  std::uint64_t send_count = 0;
   Time at = 0;
 };
 
@@ -60,7 +63,10 @@ struct Keeping {
   Incarnation incarnation = 0;    // The keeper's, if it is a worker.
   std::uint64_t detail = 0;       // A worker's `Hold::send_count`, or the size of an agent's copy.
   std::uint64_t keeper : 16 = 0;  // A worker's id, or an agent's machine.
-  std::uint64_t since_ms : 48 = 0;
+  std::uint64_t since_ms : 47 = 0;
+  // The subject is known to have reached the stamp. Any event of an incarnation before the one that
+  // the keeper knows is below what it knows, so such a stamp may be only the program's word.
+  std::uint64_t is_proven : 1 = 0;
 
   // A total order, so that tables which have heard the same claims keep the same ones.
   [[nodiscard]] bool beats(const Keeping& other) const {

@@ -77,6 +77,18 @@ TEST_F(Keepers, CannotClaimWhatTheyDoNotKnow) {
   EXPECT_EQ(freshest(4, 0).keepers[0].stamp, stamp);
 }
 
+TEST_F(Keepers, AnEventThatOnlyAKeeperVouchesForIsNeverLearnt) {
+  const Stamp real = hand_over(0, 1);
+  restart(0);
+  rig.require_delivery(0, 1);
+  ASSERT_TRUE(hold(1, 0, {real.incarnation, real.event + 1000}));
+  rig.run_for(kSecond);
+  const Freshest answer = rig.workers[2]->queries().freshest(0, {.incarnation = real.incarnation},
+                                                             rig.computer_of(2).now());
+  ASSERT_EQ(answer.keepers.size(), 1);
+  EXPECT_NE(rig.endpoint(2).knows(0), answer.keepers[0].stamp);
+}
+
 TEST_F(Keepers, AClaimEndsWithItsIncarnationOrWhenItLetsGo) {
   for (const WorkerId keeper : {1, 2, 3}) hand_over(0, keeper);
   ASSERT_TRUE(hold(3, 0, {}));

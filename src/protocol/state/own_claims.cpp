@@ -36,8 +36,11 @@ KeeperClaim OwnClaims::read(Key key) const {
   } else if (const Resident* resident = residents_.find(key.keeper)) {
     claim.incarnation = resident->grant().incarnation;
     const Hold hold = resident->mailbox.hold(key.subject).load();
-    if (hold.keeper == claim.incarnation && hold.stamp.known())
-      add(hold.stamp, hold.send_count, key.keeper, hold.at);
+    if (hold.keeper == claim.incarnation && hold.stamp.known()) {
+      const bool is_proven = hold.send_count != Hold::kUnproven;
+      add(hold.stamp, is_proven ? hold.send_count : 0, key.keeper, hold.at);
+      claim.kept.items[0].is_proven = is_proven ? 1 : 0;
+    }
   }
   return claim;
 }
@@ -58,7 +61,7 @@ void OwnClaims::put(Key key, Buffer& out) const {
   const std::uint64_t base = context_.identity.epoch;
   out.varint(key.subject);
   const bool is_worker = key.keeper != KeeperClaim::kAgent;
-  out.byte(claim.kept.count << 1 | (is_worker ? 1U : 0U));
+  out.byte(claim.kept.count << 2 | claim.kept.items[0].is_proven << 1 | (is_worker ? 1U : 0U));
   if (is_worker) {
     out.varint(key.keeper);
     out.step(base, claim.incarnation);
@@ -75,17 +78,18 @@ KeeperClaim OwnClaims::take(Reader& in, MachineId origin, std::uint64_t epoch, T
   KeeperClaim claim{.subject = take_worker(in)};
   const unsigned bits = in.byte();
   const bool is_worker = (bits & 1) != 0;
-  if (bits >> 1 > (is_worker ? 1 : kKeptIncarnations)) in.fail();
+  if (bits >> 2 > (is_worker ? 1 : kKeptIncarnations)) in.fail();
   if (is_worker) {
     claim.keeper = take_worker(in);
     claim.incarnation = in.step(epoch);
   }
-  for (unsigned left = bits >> 1; left != 0 && in.ok(); --left) {
+  for (unsigned left = bits >> 2; left != 0 && in.ok(); --left) {
     Keeping kept{.stamp = {in.step(epoch), in.varint()},
                  .incarnation = claim.incarnation,
                  .detail = in.varint(),
                  .keeper = is_worker ? claim.keeper : origin};
     kept.since_ms = std::max<Time>(written_at - take_age(in), 0) / kMillisecond;
+    kept.is_proven = bits >> 1 & 1;
     if (!kept.stamp.known()) in.fail();
     claim.kept.push(kept);
   }

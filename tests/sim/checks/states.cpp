@@ -21,7 +21,8 @@ void States::held(const Lifetime& keeper, WorkerId q, Stamp stamp) {
     violate("overstated", "{} holds w{} at {}, which it does not know", keeper.label(), q, stamp);
   std::vector<Held>& history = holds_[q][{keeper.worker, keeper.incarnation}];
   if (!history.empty()) history.back().until = timeline_.now();
-  history.push_back({stamp, timeline_.now()});
+  history.push_back(
+      {stamp, timeline_.now(), stamp.incarnation == keeper.endpoint->knows(q).incarnation});
 }
 
 void States::published(const Lifetime& life, Stamp stamp, Bytes bytes) {
@@ -52,7 +53,11 @@ void States::check_keeper(const Questioner& asker, WorkerId q, const Holder& kee
     violate("overstated", "w{}/{:x} never held w{} at {}", keeper.worker, keeper.incarnation, q,
             keeper.stamp);
   }
-  if (asker.life != nullptr && asker.life->worker != q && asker.queries.knows(q) < keeper.stamp)
+  // A stamp of an earlier incarnation may be only the keeper's word, which nobody must learn.
+  const bool is_proven = std::ranges::all_of(
+      history, [&](const Held& one) { return one.stamp != keeper.stamp || one.of_newest_known; });
+  if (is_proven && asker.life != nullptr && asker.life->worker != q &&
+      asker.queries.knows(q) < keeper.stamp)
     violate("knowledge", "{} was shown w{} at {}", asker.life->label(), q, keeper.stamp);
   const Lifetime& life = *lives_.find(keeper.worker, keeper.incarnation);
   const Time until = std::min(held->until, life.ended_at);

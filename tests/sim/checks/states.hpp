@@ -29,6 +29,7 @@ class States {
   struct Held {
     Stamp stamp;
     Time since = 0;
+    bool of_newest_known = false;  // Of the subject's incarnations.
     Time until = kEndOfTime;
   };
   struct Version {
