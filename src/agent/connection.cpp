@@ -15,8 +15,8 @@ template <class Kind, class... Arguments>
 std::unique_ptr<Kind> start_pump(int& spare_threads, const char* name, std::uint64_t token,
                                  Arguments&... arguments) {
   auto pump = std::make_unique<Kind>(arguments...);
-  if (!pump->start(name, token)) return nullptr;
-  --spare_threads;
+  if (!pump->start(name, spare_threads, token)) return nullptr;
+  spare_threads -= pump->threads();
   return pump;
 }
 
@@ -70,9 +70,18 @@ Result<Bytes> Connection::read(Scratch& scratch) {
   return plain;
 }
 
+void Connection::write(Bytes bytes) {
+  bytes_out_ += bytes.size();
+  if (send_pump_) {
+    sealed_.insert(sealed_.end(), bytes.begin(), bytes.end());
+  } else {
+    tls_->write(bytes);
+  }
+}
+
 bool Connection::flush() {
   ++recent_uses_;
-  return tls_->finish() && ((blocked_ && !send_pump_) || send());
+  return send_pump_ ? send() : tls_->finish() && (blocked_ || send());
 }
 
 bool Connection::on_writable() {
@@ -86,7 +95,6 @@ bool Connection::on_writable() {
 bool Connection::send() {
   recent_peak_ = std::max(recent_peak_, sealed_.size());
   if (!send_pump_) return send_without_pump();
-  if (!tls_->finish()) return false;
   blocked_ = !send_pump_->offer(sealed_);
   return true;
 }
@@ -126,16 +134,19 @@ bool Connection::review_pumps(int& spare_threads) {
     return spare_threads >= 0 && bytes >= kHeavyBytes / 4;
   };
   if (const std::size_t bytes = std::exchange(bytes_out_, 0); send_pump_) {
-    if (!keeps_one(bytes) && !blocked_ && send_pump_->idle()) send_pump_.reset();
+    if (!keeps_one(bytes) && sealed_.empty() && send_pump_->idle()) send_pump_.reset();
   } else if (gets_one(bytes)) {
+    if (!tls_->finish()) return false;
     drop_sent();
-    send_pump_ = start_pump<SendPump>(spare_threads, "hearsay-send", token_, socket_, poller_);
+    send_pump_ = start_pump<SendPump>(spare_threads, "hearsay-send", token_, socket_, poller_,
+                                      tls_->writer());
+    if (send_pump_) send_pump_->begin_with(sealed_);
   }
   if (const std::size_t bytes = std::exchange(bytes_in_, 0); receive_pump_) {
     if (!keeps_one(bytes)) receive_pump_->finish();
   } else if (gets_one(bytes)) {
-    receive_pump_ =
-        start_pump<ReceivePump>(spare_threads, "hearsay-receive", token_, socket_, poller_, *tls_);
+    receive_pump_ = start_pump<ReceivePump>(spare_threads, "hearsay-receive", token_, socket_,
+                                            poller_, tls_->reader());
   }
   update_events();
   return !send_pump_ || send();

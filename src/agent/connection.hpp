@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/pumps.hpp"
+#include "agent/tls.hpp"
 
 namespace hearsay::agent {
 
@@ -27,10 +28,7 @@ class Connection {
   // One recv. Returns the plain bytes, which may be none. Fails with `closed` if the connection
   // ended, and with `io` if the peer broke TLS.
   Result<Bytes> read(Scratch& scratch);
-  void write(Bytes bytes) {
-    bytes_out_ += bytes.size();
-    tls_->write(bytes);
-  }
+  void write(Bytes bytes);
   // False if the connection is broken.
   [[nodiscard]] bool flush();
   [[nodiscard]] bool on_writable();
@@ -39,10 +37,13 @@ class Connection {
   // Call about once a second. Buffers are kept while the connection is busy, and only then.
   void trim();
   // Call about five times a second, once established. A direction that carries much gets a pump
-  // if `spare_threads` is above 0, and lowers it. It loses the pump when it no longer carries much,
-  // or if `spare_threads` is below 0. False if the connection is broken.
+  // if `spare_threads` is above 0, and takes its threads from that. It loses the pump when it no
+  // longer carries much, or if `spare_threads` is below 0. False if the connection is broken.
   [[nodiscard]] bool review_pumps(int& spare_threads);
-  [[nodiscard]] int pumps() const { return (send_pump_ ? 1 : 0) + (receive_pump_ ? 1 : 0); }
+  [[nodiscard]] int threads() const {
+    return (send_pump_ ? send_pump_->threads() : 0) +
+           (receive_pump_ ? receive_pump_->threads() : 0);
+  }
 
  private:
   Connection(os::Descriptor socket, const os::Poller& poller, std::uint64_t token, bool blocked);
@@ -59,8 +60,8 @@ class Connection {
   os::Descriptor socket_;
   const os::Poller& poller_;
   std::uint64_t token_;
-  std::vector<std::byte> sealed_;
-  std::size_t sent_ = 0;  // Of `sealed_`.
+  std::vector<std::byte> sealed_;  // But plain while there is a send pump.
+  std::size_t sent_ = 0;           // Of `sealed_`.
   std::unique_ptr<TlsStream> tls_;
   std::unique_ptr<SendPump> send_pump_;
   std::unique_ptr<ReceivePump> receive_pump_;

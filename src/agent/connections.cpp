@@ -237,16 +237,16 @@ void Connections::sweep(Time now) {
 }
 
 void Connections::review_pumps(double spare_cores) {
-  // Each has about 1.5 MiB of buffers, and one loop cannot keep more of them busy.
-  constexpr int kMostPumps = 4;
-  // The gap between the two thresholds is more than a pump uses, so that none comes and goes.
+  // Each has about 1 MiB of buffers, and one loop cannot keep more of them busy.
+  constexpr int kMostThreads = 6;
+  // A thread needs a core and a half to start, so that it does not use up what lets it stay.
   constexpr double kLeastToKeep = 0.25;
   constexpr double kLeftFree = 0.5;
-  int unused = kMostPumps;
+  int unused = kMostThreads;
   std::vector<LinkId> open;
   for (const auto& [id, link] : links_) {
     if (link.stage != Stage::open) continue;
-    unused -= link.connection->pumps();
+    unused -= link.connection->threads();
     open.push_back(id);
   }
   int spare =

@@ -9,132 +9,154 @@
 namespace hearsay::agent {
 namespace {
 
-int make_event() { return eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK); }
+// With two, the loop is the slower part.
+constexpr int kThreadsInPump = 2;
 
-void clear_event(const os::Descriptor& event) {
-  eventfd_t count = 0;
-  eventfd_read(event.get(), &count);
-}
+int make_event() { return eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK); }
 
 }  // namespace
 
 Pump::Pump(const os::Descriptor& socket, const os::Poller& poller)
-    : socket_(socket), poller_(poller), news_(make_event), nudges_(make_event) {}
+    : socket_(socket), poller_(poller), news_(make_event), end_(make_event) {}
 
-bool Pump::start(const char* name, std::uint64_t token) {
-  if (!news_ || !nudges_ || !poller_.add(news_.get(), EPOLLIN, token)) return false;
+bool Pump::start(const char* name, int most_threads, std::uint64_t token) {
+  if (!news_ || !end_ || !poller_.add(news_.get(), EPOLLIN, token)) return false;
   try {
-    thread_ = os::start_thread(name, [this] { run(); });
+    while (threads() < std::min(most_threads, kThreadsInPump)) {
+      threads_.push_back(os::start_thread(name, [this] { run(); }));
+    }
   } catch (const std::system_error&) {
-    return false;
+    return threads() != 0;
   }
   return true;
 }
 
 void Pump::join() {
-  ending_ = true;
-  nudge();
-  if (thread_.joinable()) thread_.join();
+  {
+    const std::lock_guard lock(mutex_);
+    ending_ = true;
+  }
+  changed_.notify_all();
+  eventfd_write(end_.get(), 1);
+  for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
 }
 
-void Pump::nudge() const { eventfd_write(nudges_.get(), 1); }
-void Pump::post_news() const { eventfd_write(news_.get(), 1); }
-void Pump::clear_news() const { clear_event(news_); }
-
-void Pump::wait(short events) const {
-  std::array<pollfd, 2> entries{{{nudges_.get(), POLLIN}, {socket_.get(), events}}};
-  poll(entries.data(), events == 0 ? 1 : 2, -1);
-  if (entries[0].revents != 0) clear_event(nudges_);
+bool Pump::await_socket(short events) const {
+  std::array<pollfd, 2> entries{{{end_.get(), POLLIN}, {socket_.get(), events}}};
+  poll(entries.data(), entries.size(), -1);
+  return entries[0].revents == 0;
 }
 
-bool SendPump::offer(std::vector<std::byte>& bytes) {
-  std::unique_lock lock(mutex_);
-  if (std::exchange(has_news_, false)) clear_news();
-  if (bytes.empty()) return true;
-  refused_ = !next_.empty();
-  if (refused_) return false;
-  std::swap(next_, bytes);
-  const bool was_idle = std::exchange(idle_, false);
-  lock.unlock();
-  if (was_idle) nudge();
+void Pump::set_news(bool has_news) {
+  if (std::exchange(has_news_, has_news) == has_news) return;
+  eventfd_t count = 0;
+  has_news ? eventfd_write(news_.get(), 1) : eventfd_read(news_.get(), &count);
+}
+
+void SendPump::begin_with(std::vector<std::byte>& sealed) {
+  const std::lock_guard lock(mutex_);
+  std::swap(next_, sealed);
+  next_is_sealed_ = !next_.empty();
+  changed_.notify_all();
+}
+
+bool SendPump::offer(std::vector<std::byte>& plain) {
+  {
+    const std::lock_guard lock(mutex_);
+    set_news(false);
+    if (plain.empty()) return true;
+    refused_ = !next_.empty();
+    if (refused_) return false;
+    std::swap(next_, plain);
+  }
+  changed_.notify_all();
   return true;
 }
 
 bool SendPump::idle() {
   const std::lock_guard lock(mutex_);
-  return idle_;
+  return next_.empty() && sent_ == begun_;
 }
 
-bool SendPump::take_next(std::vector<std::byte>& bytes) {
-  bytes.clear();
-  const std::lock_guard lock(mutex_);
-  std::swap(bytes, next_);
-  if (std::exchange(refused_, false)) {
-    has_news_ = true;
-    post_news();
+bool SendPump::send_all(Bytes bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (count < 0 && (errno != EAGAIN || !await_socket(POLLOUT))) return false;
+    bytes = bytes.subspan(static_cast<std::size_t>(std::max<ssize_t>(count, 0)));
   }
-  idle_ = bytes.empty();
-  return !idle_;
+  return true;
 }
 
 void SendPump::run() {
-  std::vector<std::byte> bytes;
-  Bytes rest;
-  while (!ending_) {
-    if (rest.empty()) {
-      if (!take_next(bytes)) wait(0);
-      rest = bytes;
-    } else if (const ssize_t count = send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
-               count >= 0) {
-      rest = rest.subspan(static_cast<std::size_t>(count));
-    } else if (errno == EAGAIN) {
-      wait(POLLOUT);
-    } else {
+  std::vector<std::byte> plain;
+  std::vector<std::byte> sealed;
+  RecordWriter writer(sealed);
+  for (std::unique_lock lock(mutex_); await(lock, [&] { return !next_.empty(); });) {
+    std::swap(next_, std::exchange(next_is_sealed_, false) ? sealed : plain);
+    writer.take_over(writer_, plain.size());
+    const std::uint64_t number = begun_++;
+    if (std::exchange(refused_, false)) set_news(true);
+    lock.unlock();
+    writer.write(plain);
+    const bool encrypted = writer.finish();
+
+    lock.lock();
+    if (!await(lock, [&] { return sent_ == number; })) return;
+    lock.unlock();
+    if (!encrypted || !send_all(sealed)) {
       shutdown(socket_.get(), SHUT_RDWR);
       return;
     }
+    plain.clear();
+    sealed.clear();
+    lock.lock();
+    if (++sent_ != begun_) changed_.notify_all();
   }
 }
 
 Result<Bytes> ReceivePump::take() {
   std::unique_lock lock(mutex_);
-  if (taken_ == filled_) return Bytes();
-  const bool was_full = filled_ - taken_ == slots_.size() - 1;
-  const Slot& slot = slots_[taken_++ % slots_.size()];
-  if (taken_ == filled_ && !ending_) clear_news();
+  if (!slot(taken_).plain) return Bytes();
+  const bool was_full = begun_ - taken_ == slots_.size() - 1;
+  Result<Bytes> plain = *std::exchange(slot(taken_++).plain, std::nullopt);
+  set_news(ending_ || slot(taken_).plain);
   lock.unlock();
-  if (was_full) nudge();
-  return slot.plain;
+  if (was_full) changed_.notify_all();
+  return plain;
 }
 
 void ReceivePump::finish() {
   join();
-  post_news();
-}
-
-ReceivePump::Slot* ReceivePump::free_slot() {
   const std::lock_guard lock(mutex_);
-  return filled_ - taken_ < slots_.size() - 1 ? &slots_[filled_ % slots_.size()] : nullptr;
+  set_news(true);
 }
 
+// Whatever a thread has read, it puts in a slot before it ends.
 void ReceivePump::run() {
-  for (bool open = true; open && !ending_;) {
-    Slot* const slot = free_slot();
-    if (slot == nullptr) {
-      wait(0);
-      continue;
+  std::vector<std::byte> sealed(kReadBytes);
+  RecordReader reader;
+  for (;;) {
+    std::unique_lock turn(turn_);
+    std::unique_lock lock(mutex_);
+    if (closed_ || !await(lock, [&] { return begun_ - taken_ < slots_.size() - 1; })) return;
+    lock.unlock();
+    ssize_t count = 0;
+    while ((count = recv(socket_.get(), sealed.data(), sealed.size(), 0)) < 0 && errno == EAGAIN) {
+      if (!await_socket(POLLIN)) return;
     }
-    const ssize_t count = recv(socket_.get(), sealed_.data(), sealed_.size(), 0);
-    if (count < 0 && errno == EAGAIN) {
-      wait(POLLIN);
-      continue;
-    }
-    slot->plain = count <= 0 ? fail(Errc::closed)
-                             : tls_.receive(Bytes(sealed_).first(static_cast<std::size_t>(count)),
-                                            slot->memory);
-    open = slot->plain.has_value();
-    const std::lock_guard lock(mutex_);
-    if (filled_++ == taken_) post_news();
+    closed_ = count <= 0;
+    const Bytes input = Bytes(sealed).first(closed_ ? 0 : static_cast<std::size_t>(count));
+    reader.take_over(reader_, input);
+    lock.lock();
+    Slot& mine = slot(begun_++);
+    lock.unlock();
+    turn.unlock();
+
+    Result<Bytes> plain = input.empty() ? fail(Errc::closed) : reader.read(input, mine.memory);
+    lock.lock();
+    mine.plain = std::move(plain);
+    set_news(slot(taken_).plain.has_value());
   }
 }
 

@@ -136,7 +136,7 @@ class HeavyLink : public testing::Test {
           return std::ifstream(task.path() / "comm") >> its_name && its_name == name;
         });
   }
-  static bool has_pumps(std::size_t each_way) {
+  static bool has_threads(std::size_t each_way) {
     return eventually([&] {
       return threads_named("hearsay-send") == each_way &&
              threads_named("hearsay-receive") == each_way;
@@ -175,14 +175,14 @@ class HeavyLink : public testing::Test {
 
 TEST_F(HeavyLink, HasPumpsOnlyWhileItIsHeavyAndCoresAreSpare) {
   exchange(4, 8);
-  EXPECT_TRUE(has_pumps(0));
+  EXPECT_TRUE(has_threads(0));
   exchange(48, 1);
-  EXPECT_TRUE(has_pumps(0));
+  EXPECT_TRUE(has_threads(0));
   for (const double spare_cores : {0.1, 8.0}) {
     exchange(48, 8);
-    ASSERT_TRUE(has_pumps(2));
+    ASSERT_TRUE(has_threads(4));
     exchange(24, 0.5);
-    ASSERT_TRUE(has_pumps(2));
+    ASSERT_TRUE(has_threads(4));
     exchange(spare_cores < 1 ? 48 : 4, spare_cores);
     // A send pump goes only once it has nothing left to send.
     EXPECT_TRUE(eventually([&] {
@@ -196,12 +196,12 @@ TEST_F(HeavyLink, HasPumpsOnlyWhileItIsHeavyAndCoresAreSpare) {
 
 TEST_F(HeavyLink, ReportsItsEnd) {
   exchange(48, 8);
-  ASSERT_TRUE(has_pumps(2));
+  ASSERT_TRUE(has_threads(4));
   a_.connections.write(ids_.first, as_bytes(noise_));
   a_.connections.flush(ids_.first);
   b_.connections.close(ids_.second);
   EXPECT_TRUE(run_until({&a_}, [&] { return a_.closed.contains(ids_.first); }));
-  EXPECT_TRUE(has_pumps(0));
+  EXPECT_TRUE(has_threads(0));
 }
 
 TEST(Connections, ReportADialThatFindsNobody) {
