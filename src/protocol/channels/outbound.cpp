@@ -284,8 +284,8 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   if (!found && full) found = Obstacle::receiver_full;
   // A machine can be heard and still not answer, if the way there is broken.
   const Time unanswered = sessions_.unanswered_since(machine);
-  const bool mute =
-      roster_.is_reachable(machine) && unanswered != 0 && now - unanswered > roster_.patience();
+  const Time heard = roster_.is_reachable(machine) ? now : roster_.heard_at(machine);
+  const bool mute = unanswered != 0 && heard - unanswered > roster_.patience();
   if (mute && (channel.bound() || !found)) found = Obstacle::receiver_unreachable;
 
   const bool unreachable = found == Obstacle::receiver_unreachable;
