@@ -76,7 +76,7 @@ class Lanes : public testing::Test {
     const Time start = now;
     while (visited < queued && now < start + 60 * kSecond) step();
     const Time taken = now - start;
-    while (!sender.out.empty() && now < start + 60 * kSecond) step();
+    while (sender.kept() != 0 && now < start + 60 * kSecond) step();
     EXPECT_EQ(visited, queued);
     EXPECT_EQ(sender.next_due(), kEndOfTime);
     return taken;

@@ -13,7 +13,10 @@ constexpr Time kSilenceTimeout = 3 * kSecond;
 constexpr Time kErrandLifetime = 3 * kSecond;
 // What the system holds cannot be reordered, so little is given to it at a time.
 constexpr std::size_t kMaxUnsent = 64 << 10;
-constexpr std::size_t kBulkPerFrame = 96 << 10;
+// A frame of bulk is an eighth of the link's window, within these bounds. Only a fast link has a
+// large window, and its cost is mostly that of its frames.
+constexpr std::size_t kLeastBulkFrame = 96 << 10;
+constexpr std::size_t kMostBulkFrame = 224 << 10;
 constexpr std::size_t kSmallPerFrame = 256 << 10;
 
 // The length of the whole records at the front of `queue` that first reach `limit`.
@@ -302,8 +305,9 @@ std::size_t Links::send_frame(Link& link) {
   // Bulk gets a segment into every frame that has any, so that neither kind starves the other.
   const std::size_t room = link.window.room();
   const std::size_t small = whole_records(link.small.unsent(), std::min(room, kSmallPerFrame));
+  const std::size_t bulk_frame = std::clamp(room / 8, kLeastBulkFrame, kMostBulkFrame);
   const std::size_t bulk = whole_records(
-      link.bulk.bytes(), room == 0 ? 0 : std::min(room - std::min(small, room - 1), kBulkPerFrame));
+      link.bulk.bytes(), room == 0 ? 0 : std::min(room - std::min(small, room - 1), bulk_frame));
   put_record(preface_, Record::frame, [&] {
     preface_.fixed(context_.now);
     preface_.fixed(link.clock.bound());

@@ -13,7 +13,7 @@ class Lane : public SendStream {
   Lane(bool bulk, const TransportTuning& tuning, Snapshots& snapshots)
       : SendStream(bulk, tuning), writer(snapshots), reader(snapshots) {}
 
-  std::size_t counted = 0;  // The bytes of `out` that the memory budget knows of.
+  std::size_t counted = 0;  // The kept bytes that the memory budget knows of.
   ReceiveStream in;
   DifferenceWriter writer;
   DifferenceReader reader;

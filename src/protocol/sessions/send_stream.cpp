@@ -5,6 +5,7 @@
 namespace hearsay {
 namespace {
 
+constexpr std::size_t kPiecesInChunk = 4;
 // Past so many entries, neighbours share one.
 constexpr std::size_t kManyEntries = 256;
 // With this much in flight, acknowledgements cost little beside the data, and free its memory.
@@ -87,9 +88,12 @@ Piece SendStream::take_piece(MachineId via, Time now, const SharedTiming& timing
   Piece piece{.timestamp = static_cast<std::uint32_t>(stamped_at_ / kMicrosecond),
               .offset = next_offset()};
   if (has_piece()) {
+    const std::size_t skipped = piece.offset - acked_;
+    const Bytes rest = skipped < earlier_.size() ? earlier_.from(skipped)
+                                                 : out.bytes().subspan(skipped - earlier_.size());
     // A piece holds up its links for as long as it takes, so a small window has small pieces.
     std::size_t length = std::min(
-        {std::min(end(), limit_) - piece.offset, window_.bytes() / 2, timing.tuning.largest_piece});
+        {rest.size(), limit_ - piece.offset, window_.bytes() / 2, timing.tuning.largest_piece});
     if (lost_ != 0) {
       length = resend(length, via);
     } else {
@@ -97,19 +101,19 @@ Piece SendStream::take_piece(MachineId via, Time now, const SharedTiming& timing
     }
     in_flight_ += length;
     window_.note_in_flight(in_flight_);
-    piece.data = out.bytes().subspan(piece.offset - acked_, length);
+    piece.data = rest.first(length);
   }
   if (end() > limit_) piece.wanted = asked_for_ = end();
   const bool presses = in_flight_ >= std::min(window_.bytes() / 2, kAckAtOnce);
   piece.urgency = probes || presses || piece.wanted != 0 || is_resend(piece) ? Urgency::at_once
                   : expedited_until_ > acked_                                ? Urgency::soon
                                                                              : Urgency::lazy;
-  if (!out.empty()) timeout_at_ = std::min(timeout_at_, now + timeout(timing));
+  if (kept() != 0) timeout_at_ = std::min(timeout_at_, now + timeout(timing));
   return piece;
 }
 
 void SendStream::drop_before(std::uint64_t offset) {
-  out.drop_front(offset - std::exchange(acked_, offset));
+  out.drop_front(earlier_.drop_front(offset - std::exchange(acked_, offset)));
   // The usual case, which need not bring the entries into the cache.
   if (offset == sent_) {
     in_flight_ = lost_ = 0;
@@ -165,7 +169,7 @@ void SendStream::on_ack(const Acknowledgement& ack, Time now, SharedTiming& timi
   if (ack.echo) note_echo(*ack.echo, now, timing);
   if (!advanced && !ack.echo) return;
   overdue_ = false;
-  if (out.empty()) {
+  if (kept() == 0) {
     timeout_at_ = kEndOfTime;
   } else if (ack.ranges.empty() || flight_.empty()) {
     timeout_at_ = now + timeout(timing);
@@ -176,6 +180,9 @@ void SendStream::on_ack(const Acknowledgement& ack, Time now, SharedTiming& timi
 }
 
 bool SendStream::update(Time now, const SharedTiming& timing) {
+  // The memory budget allows a buffer twice what it holds.
+  if (out.size() >= std::max(kPiecesInChunk * timing.tuning.largest_piece, out.capacity() / 2))
+    earlier_.push(out);
   // The receiver must hear that room is wanted, and again whenever it has granted all of that.
   if (next_offset() >= limit_ && end() > limit_ && asked_for_ <= limit_) owes_probe_ = true;
   if (now < timeout_at_) return false;
@@ -201,6 +208,7 @@ void SendStream::end_backoff(Time now, const SharedTiming& timing) {
 
 void SendStream::trim(std::size_t keep) {
   out.trim(keep);
+  earlier_.trim();
   if (flight_.empty() && flight_.capacity() * sizeof(Sent) > keep / 16) flight_.shrink_to_fit();
 }
 

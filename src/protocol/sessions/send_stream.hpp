@@ -9,6 +9,7 @@
 
 #include "fleet/fleet.hpp"
 #include "protocol/common/delay_window.hpp"
+#include "protocol/sessions/chunk_queue.hpp"
 #include "protocol/sessions/segment.hpp"
 #include "protocol/sessions/timing.hpp"
 
@@ -22,8 +23,10 @@ class SendStream {
   SendStream(bool bulk, const TransportTuning& tuning)
       : window_(bulk ? tuning.bulk_window : tuning.small_window), bulk_(bulk) {}
 
-  // Records are appended here, and stay until they are acknowledged.
+  // Records are appended here. The stream keeps them, here or elsewhere, until they are
+  // acknowledged.
   Buffer out;
+  [[nodiscard]] std::size_t kept() const { return earlier_.size() + out.size(); }
   // Somebody waits for the records appended so far, so their loss must be found soon.
   void expedite() { expedited_until_ = end(); }
   // They rely on the machine row.
@@ -78,7 +81,7 @@ class SendStream {
     State state = State::flying;
   };
 
-  [[nodiscard]] std::uint64_t end() const { return acked_ + out.size(); }
+  [[nodiscard]] std::uint64_t end() const { return acked_ + kept(); }
   [[nodiscard]] std::size_t first_lost() const;
   [[nodiscard]] std::uint64_t next_offset() const {
     return lost_ == 0 ? sent_ : flight_[first_lost()].offset;
@@ -93,6 +96,7 @@ class SendStream {
   void note_ranges(const Acknowledgement& ack);
   void note_echo(const Acknowledgement::Echo& echo, Time now, SharedTiming& timing);
 
+  ChunkQueue earlier_;  // What is kept from before `out`.
   std::uint64_t acked_ = 0;
   std::uint64_t sent_ = 0;
   std::uint64_t granted_ = 0;

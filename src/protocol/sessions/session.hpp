@@ -26,7 +26,7 @@ class alignas(kCacheLine) Session {
   [[nodiscard]] bool has_room(const Lane& lane) const {
     // However much is held for dead machines, small messages and statuses still move.
     const std::size_t memory = &lane == lanes_.data() ? std::max<std::size_t>(room, 4096) : room;
-    return lane.out.size() < std::min(memory, 2 * lane.window());
+    return lane.kept() < std::min(memory, 2 * lane.window());
   }
 
   [[nodiscard]] Time round_trip() const { return hops == 0 ? 0 : lanes_[0].round_trip(); }
@@ -37,7 +37,7 @@ class alignas(kCacheLine) Session {
   std::span<Lane> active_lanes() { return all_lanes().first(bulk_active_ ? 2 : 1); }
   void rest_bulk() {
     const Lane& lane = lanes_[1];
-    bulk_active_ = bulk_active_ && (!lane.out.empty() || lane.in.next_due() != kEndOfTime);
+    bulk_active_ = bulk_active_ && (lane.kept() != 0 || lane.in.next_due() != kEndOfTime);
   }
   // Starts loading all but the bulk lane.
   static void expect(const Session* session) {

@@ -85,7 +85,7 @@ void Sessions::on_ways_found() {
 }
 
 void Sessions::count(Lane& lane) {
-  stream_bytes_ += lane.out.size() - std::exchange(lane.counted, lane.out.size());
+  stream_bytes_ += lane.kept() - std::exchange(lane.counted, lane.kept());
 }
 
 void Sessions::set_timer(Session& session, Time earliest) {
@@ -276,13 +276,13 @@ void Sessions::on_segment(Reader in) {
     return set_timer(session);
   }
   peers_[machine].unanswered_since = 0;
-  const std::size_t before = lane.out.size();
+  const std::size_t before = lane.kept();
   lane.on_ack(segment.ack, context_.now, timing_);
   if (segment.ack.echo && segment.ack.echo->met_queue &&
       lane.round_trip() > timing_.tuning.queueing_target) {
     extra_links_.note_congestion();
   }
-  if (session.user_waits_for_room && before != lane.out.size()) wake(machine, context_.now);
+  if (session.user_waits_for_room && before != lane.kept()) wake(machine, context_.now);
   count(lane);
 
   session.hops = header.hops;
