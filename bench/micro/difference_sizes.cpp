@@ -111,7 +111,7 @@ void print_table(Traffic traffic, const std::vector<double>& resolutions_ms = {1
 
 int main() {
   using hearsay::micro::print_table;
-  print_table({}, {100, 50, 20, 10, 0});
+  print_table({}, {100, 90, 80, 70, 50, 20, 10, 0});
   print_table({.quiet_share = 0.1}, {100, 50, 20, 10, 0});
   print_table({.quiet_share = 0.7});
   print_table({.session_rate = 125, .session_senders = 1});

@@ -80,8 +80,8 @@ class SkewedHosts : public testing::Test {
     ASSERT_GT(own.size(), 2U);
     const Knows reading = own[own.size() / 2];
     const Micros time = reading.asked - 50 * kMillisecond + kSkews[2].offset - kSkews[1].offset;
-    lives[history.lives_of(2).back() - lives.data()].knows.push_back(
-        {time, time, 1, {reading.stamp.incarnation, reading.stamp.event + 1}});
+    lives[history.lives_of(2).back() - lives.data()].claimed.push_back(
+        {time, Query::unattributed, 1, {reading.stamp.incarnation, reading.stamp.event + 1}});
   }
 
   test::TempFleet fleet_{{.machines = kSkews.size(), .workers = kSkews.size()}};
