@@ -3,6 +3,8 @@
 While one queue fills to 10 million messages and drains, the other messages' p99 should stay within
 20%. It rose by 95 to 142% while filling, and by 5 to 81% while draining.
 
+The budget chosen here has since given way to [grants of room](granted-room.md) at the same pace.
+
 ## The cause
 
 The disk was the first suspect, and was innocent: its work is on another thread. The sender's loop is

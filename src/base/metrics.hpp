@@ -26,7 +26,7 @@
   X(bytes_sent, true, "Bytes written to links, before encryption")                                 \
   X(segments_relayed, true, "Segments passed on for other machines")                               \
   X(segments_dropped, true, "Segments dropped for want of a route or of room")                     \
-  X(segments_resent, true, "Times that a session went back to its last acknowledged byte")         \
+  X(segments_resent, true, "Segments that a session took for lost, and sent again")                \
   X(resyncs, true, "Sessions started again from absolute values")                                  \
   X(links_opened, true, "Links that completed their greeting")                                     \
   X(links_suspected, true, "Times that a link missed its turns")                                   \

@@ -86,8 +86,22 @@ TEST_F(Overload, ManySendersToASmallQueueSendFewMessagesTwice) {
   load->run({flow}, kSecond / 2);
   const std::uint64_t at_first = load->total(&Metrics::messages_resent);
   EXPECT_LT(at_first, 120 * 32);
-  expect_shared(load->run({flow}, kSecond), flow, 3);
-  EXPECT_EQ(load->total(&Metrics::messages_resent), at_first);
+  const Load::Result result = load->run({flow}, kSecond);
+  expect_shared(result, flow, 3);
+  EXPECT_LT(load->total(&Metrics::messages_resent) - at_first, result.received / 20);
+}
+
+TEST_F(Overload, ChannelsThatOnceNeededGrantsAreAsQuickAsBefore) {
+  start(4, 64, small_settings());
+  for (Computer& computer : rig->computers)
+    rig->network.path(rig->computers[0].station, computer.station).delay = 20 * kMillisecond;
+  const Load::Flow calm{{1, 64}, {0, 1}, 200, 100};
+  const Time before = load->run({calm}, kSecond).wait_at(99);
+  rig->computers[0].pause_agent(true);
+  load->run({calm}, kSecond / 2);
+  rig->computers[0].pause_agent(false);
+  load->run({calm}, 2 * kSecond);
+  EXPECT_LE(load->run({calm}, kSecond).wait_at(99), before + 2 * kMillisecond);
 }
 
 TEST_F(Overload, RoomThatADeadMachineWasGrantedGoesToOthers) {

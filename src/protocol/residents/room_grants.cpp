@@ -16,12 +16,16 @@ std::uint64_t left_of(std::uint64_t whole, std::uint64_t used) {
 
 std::optional<std::uint32_t> RoomGrants::room_of(WorkerId sender) const {
   const auto found = claims_.find(sender);
-  return found == claims_.end() ? std::nullopt : std::optional(found->second.granted);
+  if (found == claims_.end()) return std::nullopt;
+  const Claim& claim = found->second;
+  return std::max(claim.granted,
+                  is_short_ && claim.request.next <= at_own_risk_ ? at_own_risk_ : 0);
 }
 
 // What the first in the queue needs is kept too, or small letters could starve a large one.
 std::size_t RoomGrants::kept_from(WorkerId sender) const {
-  if (room_of(sender).value_or(0) != 0) return 0;
+  if (const auto own = claims_.find(sender); own != claims_.end() && own->second.granted != 0)
+    return 0;
   const bool others_wait = !waiting_.empty() && waiting_.front() != sender;
   return reserved_ + (others_wait ? claims_.at(waiting_.front()).request.next : 0);
 }
@@ -56,14 +60,13 @@ void RoomGrants::refuse(WorkerId sender, std::size_t letter, Time round_trip, Ti
   request(sender, {bytes, bytes}, round_trip, now);
   Claim& claim = claims_[sender];
   set_granted(claim, 0);
+  at_own_risk_ /= 2;
   claim.refusals = static_cast<std::uint8_t>(std::min(claim.refusals + 1, 6));
 }
 
 // A sender that is gone must not keep its room. If it was only slow, its letters may be turned
 // away, and its next lease is then longer.
 void RoomGrants::end_leases(Time now) {
-  if (now - leases_checked_at_ < kLeaseCheckGap) return;
-  leases_checked_at_ = now;
   for (auto entry = claims_.begin(); entry != claims_.end();) {
     Claim& claim = entry->second;
     const Time lease = (tuning_.room_lease + 4 * claim.round_trip)
@@ -99,16 +102,25 @@ std::size_t RoomGrants::headroom(const QueueLevel& level, const Claim& claim, Ti
 
 void RoomGrants::serve(const QueueLevel& level, Time now, std::vector<WorkerId>& granted) {
   follow_reader(level, now);
-  end_leases(now);
+  is_short_ = level.queued < level.ring / 4;
+  if (now - leases_checked_at_ >= kLeaseCheckGap) {
+    leases_checked_at_ = now;
+    end_leases(now);
+    const std::uint32_t most = ungranted_bytes(tuning_, level.ring);
+    at_own_risk_ = std::min(at_own_risk_ + most / 128, most);
+  }
   for (; !waiting_.empty(); waiting_.pop_front()) {
     Claim& claim = claims_[waiting_.front()];
     const std::size_t next = claim.request.next;
     // A new claim's share grows gradually, since others that began with it may not be heard yet.
-    const std::size_t share = std::min(level.ring / claims_.size(), level.ring / 32 + claim.used);
+    const auto share = [&](std::size_t sharers) {
+      return std::min(level.ring / sharers, level.ring / 32 + claim.used);
+    };
     // Room to spare is granted ahead of need, so that a steady stream never waits for it.
     const bool ample = waiting_.size() == 1 && level.queued < level.ring / 2;
-    const std::size_t target = std::max({next, std::min<std::size_t>(claim.request.all, share),
-                                         ample ? share / 2 : std::size_t{0}});
+    const std::size_t target =
+        std::max({next, std::min<std::size_t>(claim.request.all, share(waiting_.size())),
+                  ample ? share(claims_.size()) / 2 : std::size_t{0}});
     if (const std::size_t lacking = left_of(target, claim.granted); lacking != 0) {
       const std::size_t room = left_of(level.room, reserved_);
       const std::size_t free = std::min(headroom(level, claim, now), room);

@@ -1,6 +1,7 @@
 // Shares the room in one worker's queue, in turn among the senders that ask for it.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <hearsay/types.hpp>
 #include <optional>
@@ -26,6 +27,11 @@ struct RoomRequest {
   std::uint32_t next = 0;  // The first of those letters.
   std::uint32_t all = 0;
 };
+
+// What a channel without a claim may have in flight behind its first message.
+inline std::uint32_t ungranted_bytes(const TransportTuning& tuning, std::size_t ring) {
+  return static_cast<std::uint32_t>(std::min(tuning.ungranted_bytes, ring / 8));
+}
 
 // A channel with little in flight needs no grant, and uses room that nobody was promised. Any other
 // has a claim here, and sends only what was granted.
@@ -79,6 +85,11 @@ class RoomGrants {
   std::unordered_map<WorkerId, Claim> claims_;
   std::deque<WorkerId> waiting_;
   std::size_t reserved_ = 0;  // The sum of the grants.
+  // Room is reserved for a round trip and needed for an instant, so grants alone could be too slow
+  // for a load that needed none. While the queue is short, any claim allows this much. It grows
+  // slowly, and halves with each refusal.
+  std::uint32_t at_own_risk_ = 1 << 30;
+  bool is_short_ = false;
   Time leases_checked_at_ = 0;
 
   // When the worker last had emptied its ring or read a ringful, and its place then.
