@@ -7,3 +7,5 @@ target_link_libraries(slot_model PRIVATE hearsay_os PkgConfig::liburing)
 
 add_executable(api_speed EXCLUDE_FROM_ALL api_speed.cpp)
 target_link_libraries(api_speed PRIVATE hearsay hearsay_test_support)
+add_executable(stream_speed EXCLUDE_FROM_ALL stream_speed.cpp)
+target_link_libraries(stream_speed PRIVATE hearsay hearsay_test_support)

@@ -22,6 +22,9 @@ class Conversation {
 
   void on_send(WorkerId peer) { sent_to_ = peer; }
 
+  // Whether `on_receive` needs the exact time for a message from this sender.
+  [[nodiscard]] bool would_time(WorkerId sender) const { return lively() || sent_to_ == sender; }
+
   void on_receive(WorkerId sender, Time now) {
     const bool reply = std::exchange(sent_to_, std::nullopt) == sender;
     const Time gap = now - std::exchange(received_at_, now);

@@ -61,13 +61,6 @@ void Endpoint::heed_agent(Time now) {
   header.contacts_seen.store(version);
 }
 
-bool Endpoint::evicted() const {
-  return view_.header->superseded.load(std::memory_order_relaxed) != 0 ||
-         live_grant_->read([&](const Grant& grant) {
-           return grant.incarnation != grant_.incarnation || grant.phase != Phase::running;
-         });
-}
-
 Stamp Endpoint::knows(WorkerId q) const {
   if (q == id()) return stamp_;
   if (q >= view_.column_count()) return {};
@@ -134,25 +127,17 @@ void Endpoint::count_refusal() {
   mailbox_.header->refusals.store(++stats_.refused, std::memory_order_relaxed);
 }
 
-Result<MessageId> Endpoint::try_send(WorkerId peer, Bytes payload, Time now, Time expires_at) {
-  show_life(now);
-  return accept(peer, payload, now, expires_at, 0);
-}
-
 bool Endpoint::try_send_to_all(std::span<const WorkerId> peers, Bytes payload, Time now,
                                Time expires_at, std::span<Result<MessageId>> results) {
   show_life(now);
-  const auto waits = [](const Result<MessageId>& result) {
-    return !result && result.error().code == Errc::no_room;
-  };
   // Each message has a first block of its own, so only what is larger can be shared.
   const bool shares = peers.size() > 1 && send_blocks_for(payload.size()) > 1;
   std::uint16_t copy = shares ? 1 : 0;
   std::optional<std::uint64_t> refused_at;
   for (std::size_t index = 0; index < peers.size(); ++index) {
-    if (!waits(results[index])) continue;
-    results[index] = accept(peers[index], payload, now, expires_at, copy);
-    if (!refused_at && waits(results[index])) refused_at = refused_at_;
+    if (!lacks_room(results[index])) continue;
+    results[index] = accept(peers[index], payload, now, expires_at, copy, Spare::take);
+    if (!refused_at && lacks_room(results[index])) refused_at = refused_at_;
     if (results[index] && shares && ++copy == 0) {
       buffer_.end_copies();
       copy = 1;
@@ -163,13 +148,14 @@ bool Endpoint::try_send_to_all(std::span<const WorkerId> peers, Bytes payload, T
   return !refused_at;
 }
 
-Result<MessageId> Endpoint::accept(WorkerId peer, Bytes payload, Time now, Time expires_at,
-                                   std::uint16_t copy) {
+[[gnu::flatten]] Result<MessageId> Endpoint::accept(WorkerId peer, Bytes payload, Time now,
+                                                    Time expires_at, std::uint16_t copy,
+                                                    Spare spare) {
   if (payload.size() > mailbox_.geometry.max_message_bytes) return fail(Errc::too_large);
   if (peer >= view_.column_count() || !view_.is_member(peer)) {
     return fail(Errc::unknown_worker);
   }
-  if (expires_at != kEndOfTime && Duration(expires_at - now) > SendOptions::kLongestLife)
+  if (expires_at != kEndOfTime && Duration(expires_at - exact(now)) > SendOptions::kLongestLife)
     return fail(Errc::invalid_argument, "a message can expire at most 30 days from now");
   const std::uint64_t number = ledger_.next_number(peer);
   if (number == 0) {
@@ -177,21 +163,21 @@ Result<MessageId> Endpoint::accept(WorkerId peer, Bytes payload, Time now, Time 
     return fail(Errc::outcomes_unread);
   }
   if (!(copy > 1 ? buffer_.make_room_for_copy(peer, payload.size(), channels_)
-                 : buffer_.make_room(peer, payload.size(), channels_))) {
+                 : buffer_.make_room(peer, payload.size(), channels_, spare))) {
     refused_at_ = buffer_.releases_seen();
     return fail(Errc::no_room);
   }
   refused_at_.reset();
   note_event(now);
-  buffer_.submit({.length = static_cast<std::uint32_t>(payload.size()),
-                  .receiver = peer,
-                  .copy = copy,
-                  .mark = {incarnation(), number},
-                  .event = stamp_.event,
-                  .send_count = ++stats_.sent,
-                  .sent_at = now,
-                  .expires_at = expires_at},
-                 payload);
+  buffer_.next_envelope() = {.length = static_cast<std::uint32_t>(payload.size()),
+                             .receiver = peer,
+                             .copy = copy,
+                             .mark = {incarnation(), number},
+                             .event = stamp_.event,
+                             .send_count = ++stats_.sent,
+                             .sent_at = now + lag_,
+                             .expires_at = expires_at};
+  buffer_.submit(payload);
   ledger_.note_sent(peer);
   ring_reasons_ |= kRingForSends;
   return MessageId{id(), peer, incarnation(), number};
@@ -209,13 +195,28 @@ void Endpoint::confirm_mark(WorkerId sender, Mark mark) {
   if (mark > confirmed.live()) confirmed.store(mark);
 }
 
-// Ends the last payload's life. The caller marks its channel as heard.
-void Endpoint::finish_last_message() {
+void Endpoint::note_heard(WorkerId sender) {
+  if (heard_ && *heard_ != sender) mailbox_.header->heard.mark(*heard_);
+  heard_ = sender;
+}
+
+void Endpoint::finish_message() {
+  if (!last_received_) return;
   if (confirm_ == Confirm::automatic) {
     confirm_mark(last_received_->sender, {last_received_->incarnation, last_received_->number});
   }
   mailbox_.header->inbox_head.store(head_, std::memory_order_release);
+  note_heard(last_received_->sender);
+  last_received_.reset();
   ring_reasons_ |= kRingForRest;
+}
+
+// The agent's core wrote them last. What lies past the tail is left with it.
+void Endpoint::prefetch_letters() {
+  const std::uint64_t end = std::min(head_ + 2 * kMostPrefetchBytes, tail_);
+  const std::uint64_t lap = head_ - head_offset_;
+  for (prefetched_ = std::max(prefetched_, head_); prefetched_ < end; prefetched_ += kCacheLine)
+    prefetch_line(mailbox_.inbox + (prefetched_ - lap));
 }
 
 // The one place where a letter is handed over. Null if there is none.
@@ -227,16 +228,19 @@ const std::byte* Endpoint::take_letter() {
     return length;
   };
   while (has_message()) {
-    std::size_t offset = head_ % capacity;
+    std::size_t offset = head_offset_;
     std::uint64_t end = head_;
     // The agent publishes a wrap together with the letter after it.
     if (length_at(offset) == Letterhead::kWrap) end += capacity - std::exchange(offset, 0);
-    end += letter_bytes(length_at(offset));
+    const std::size_t size = letter_bytes(length_at(offset));
+    end += size;
     if (mailbox_.header->inbox_claim.compare_exchange_strong(claim_, end)) {
       head_ = claim_ = end;
+      head_offset_ = offset + size < capacity ? offset + size : 0;
       return mailbox_.inbox + offset;
     }
     head_ = claim_ & ~kLettersWithdrawn;
+    head_offset_ = head_ % capacity;
     mailbox_.header->inbox_head.store(head_, std::memory_order_release);
     ring_reasons_ |= kRingForRest;
   }
@@ -264,13 +268,13 @@ void Endpoint::pass_letter() {
   mailbox_.header->inbox_read.store(head_, std::memory_order_release);
 }
 
-// Skips the letters that are dropped. Null if none is left, or after `kMostSkips` of them.
+// Skips the letters that are dropped. Null if none is left.
 const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
-  for (skipped_in_a_row_ = 0; skipped_in_a_row_ < kMostSkips; ++skipped_in_a_row_) {
-    const std::byte* const place = take_letter();
-    if (place == nullptr) break;
+  while (const std::byte* const place = take_letter()) {
     std::memcpy(&letter, place, sizeof letter);
-    if (!may_be_dropped(mailbox_, letter) || !skip_if_dropped(mailbox_, letter, now)) return place;
+    if (!may_be_dropped(mailbox_, letter)) return place;
+    show_life(now = exact(now));
+    if (!skip_if_dropped(mailbox_, letter, now)) return place;
     pass_letter();
     mailbox_.header->inbox_head.store(head_, std::memory_order_release);
     mailbox_.header->heard.mark(letter.sender);
@@ -279,24 +283,20 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
   return nullptr;
 }
 
-Result<Message> Endpoint::try_receive(Time now) {
+[[gnu::flatten]] Result<Message> Endpoint::try_receive(Time now) {
   show_life(now);
-  if (last_received_) finish_last_message();
-  const std::optional<MessageId> previous = std::exchange(last_received_, std::nullopt);
+  finish_message();
   Letterhead letter;
   const std::byte* const place = take_live_letter(letter, now);
-  if (place == nullptr) {
-    if (previous) mailbox_.header->heard.mark(previous->sender);
-    return fail(Errc::empty);
-  }
+  if (place == nullptr) return fail(Errc::empty);
+  prefetch_letters();
   note_event(now);
   note_reading(letter);
-  if (previous && previous->sender != letter.sender) mailbox_.header->heard.mark(previous->sender);
-  mailbox_.header->heard.mark(letter.sender);
+  note_heard(letter.sender);
 
   last_received_ = MessageId{letter.sender, id(), letter.mark.incarnation, letter.mark.number};
   last_payload_ = {place + sizeof letter, letter.length};
-  return Message{.id = *last_received_,
+  return Message{.id = {letter.sender, id(), letter.mark.incarnation, letter.mark.number},
                  .sender = letter.sender,
                  .stamp = {letter.mark.incarnation, letter.event},
                  .send_count = letter.send_count,
@@ -316,7 +316,7 @@ Result<> Endpoint::confirm(const MessageId& message) {
       } else {
         confirm_mark(message.sender, mark);
       }
-      mailbox_.header->heard.mark(message.sender);
+      note_heard(message.sender);
       ring_reasons_ |= kRingForRest;
       return {};
     }
@@ -337,12 +337,6 @@ bool Endpoint::drained() const {
 
 std::optional<Bytes> Endpoint::payload_in_hand() const {
   return last_received_ ? std::optional(last_payload_) : std::nullopt;
-}
-
-void Endpoint::finish_message() {
-  if (!last_received_) return;
-  finish_last_message();
-  mailbox_.header->heard.mark(std::exchange(last_received_, std::nullopt)->sender);
 }
 
 void Endpoint::begin_close() {
@@ -379,10 +373,11 @@ unsigned Endpoint::ready(unsigned interest) {
 
 bool Endpoint::take_ring() {
   const std::uint32_t reasons = std::exchange(ring_reasons_, 0);
-  if (reasons == 0) return false;
+  if (reasons == 0 && !heard_) return false;
   std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (heard_) mailbox_.header->heard.mark_after_fence(*std::exchange(heard_, std::nullopt));
   std::atomic<std::uint32_t>& wanted = mailbox_.header->agent_waits_for;
-  return (wanted.load(std::memory_order_relaxed) & reasons) != 0 && wanted.exchange(0) != 0;
+  return (wanted.load() & reasons) != 0 && wanted.exchange(0) != 0;
 }
 
 Stats Endpoint::stats() {

@@ -10,6 +10,10 @@
 
 namespace hearsay {
 
+inline bool lacks_room(const Result<MessageId>& result) {
+  return !result && result.error().code == Errc::no_room;
+}
+
 // The calls mean what they do in `Worker`.
 class Endpoint final : public Asker {
  public:
@@ -25,6 +29,18 @@ class Endpoint final : public Asker {
   [[nodiscard]] Stamp knows(WorkerId q) const override;
   void learn(WorkerId q, Stamp stamp) override;
 
+  // From now on the `now` of a send or receive may be up to `lag` old, and this reads `clock` where
+  // that matters.
+  void use_clock(Time (*clock)(), Time lag) {
+    clock_ = clock;
+    lag_ = lag;
+  }
+  // Whether a send or receive needs the exact time to tell whether it starts a new event.
+  [[nodiscard]] bool is_near_new_event(Time now) const {
+    return interval_ends_ != 0 && now + lag_ / 2 >= interval_ends_;
+  }
+  [[nodiscard]] bool has_deep_send_buffer() const { return buffer_.allocated_blocks() >= 8192; }
+
   // Every call that takes `now` does this too.
   void show_life(Time now) {
     // The agent reads this line, so leave it alone most of the time.
@@ -34,15 +50,22 @@ class Endpoint final : public Asker {
     heed_agent(now);
   }
   // The agent has ended this incarnation, or the machine was superseded.
-  [[nodiscard]] bool evicted() const;
+  [[nodiscard]] bool evicted() const {
+    return view_.header->superseded.load(std::memory_order_relaxed) != 0 ||
+           live_grant_->read([&](const Grant& grant) {
+             return grant.incarnation != grant_.incarnation || grant.phase != Phase::running;
+           });
+  }
 
-  Result<MessageId> try_send(WorkerId peer, Bytes payload, Time now, Time expires_at = kEndOfTime);
+  Result<MessageId> try_send(WorkerId peer, Bytes payload, Time now, Time expires_at = kEndOfTime,
+                             Spare spare = Spare::take) {
+    show_life(now);
+    return accept(peer, payload, now, expires_at, 0, spare);
+  }
   // Tries each peer whose result is `no_room`, and says whether none is left.
   bool try_send_to_all(std::span<const WorkerId> peers, Bytes payload, Time now, Time expires_at,
                        std::span<Result<MessageId>> results);
   Result<Message> try_receive(Time now);
-  // The last `try_receive` gave up after skipping many dropped letters. Call it again at once.
-  [[nodiscard]] bool was_interrupted() const { return skipped_in_a_row_ == kMostSkips; }
   Result<> confirm(const MessageId& id);
   Stamp tick(Time now);
   Result<> hold(WorkerId q, Stamp stamp, Time now);
@@ -78,16 +101,16 @@ class Endpoint final : public Asker {
   [[nodiscard]] Stats stats();
 
  private:
-  static constexpr unsigned kMostSkips = 64;
-
+  [[nodiscard]] Time exact(Time now) const { return clock_ != nullptr ? clock_() : now; }
+  void note_heard(WorkerId sender);
   const std::byte* take_live_letter(Letterhead& letter, Time now);
   void heed_agent(Time now);
   Result<MessageId> accept(WorkerId peer, Bytes payload, Time now, Time expires_at,
-                           std::uint16_t copy);
+                           std::uint16_t copy, Spare spare);
   void pass_letter();
   void note_event(Time now);
   void confirm_mark(WorkerId sender, Mark mark);
-  void finish_last_message();
+  void prefetch_letters();
   bool has_message();
   const std::byte* take_letter();
   void note_reading(const Letterhead& letter);
@@ -105,6 +128,8 @@ class Endpoint final : public Asker {
   Stamp stamp_;
   Time interval_ends_ = 0;
   Time life_ = 0;
+  Time (*clock_)() = nullptr;
+  Time lag_ = 0;
   Stats stats_;
   std::optional<std::uint64_t> fleet_digest_;
   std::size_t channels_ = view_.column_count();  // That there may be, as of that digest.
@@ -113,10 +138,12 @@ class Endpoint final : public Asker {
   std::optional<std::uint64_t> refused_at_;
 
   std::uint64_t head_;  // Past the last message returned.
+  std::size_t head_offset_ = head_ % mailbox_.geometry.inbox_bytes;
+  std::uint64_t prefetched_ = 0;
   std::uint64_t tail_;
   std::uint64_t letters_passed_ = 0;  // Handed over or skipped.
-  unsigned skipped_in_a_row_ = 0;
-  std::uint64_t claim_;  // What `inbox_claim` holds, unless the agent has moved it.
+  std::optional<WorkerId> heard_;     // Marked by `take_ring`, whose fence it shares.
+  std::uint64_t claim_;               // What `inbox_claim` holds, unless the agent has moved it.
   std::optional<MessageId> last_received_;
   Bytes last_payload_;
   Unconfirmed unconfirmed_;

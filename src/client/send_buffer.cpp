@@ -30,7 +30,6 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory 
   queues_.reserve(columns);
   busy_.reserve(columns);
   held_.reserve(total);
-  free_.reserve(total);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> inherited;
   for (std::uint32_t block = 0, end = mailbox.send_extent(); block < end; ++block) {
     const std::uint64_t ticket = mailbox.tickets[block].load();
@@ -78,7 +77,7 @@ void SendBuffer::inherit(std::uint32_t first, std::vector<bool>& used,
 }
 
 // Takes up the agent's limit, and lowers the extent to what the messages under way need.
-void SendBuffer::refit() {
+[[gnu::noinline]] void SendBuffer::refit() {
   const std::uint32_t total = mailbox_.geometry.send_blocks;
   limit_ = wanted_limit();
   with_spare_ = std::min(with_spare_, limit_);
@@ -106,7 +105,7 @@ void SendBuffer::refit() {
   }
   free_.clear();
   for (std::uint32_t block = std::min(extent_, limit_); block-- > 0;) {
-    if (!used[block]) free_.push_back(block);
+    if (!used[block]) free_.add(block);
   }
 }
 
@@ -121,7 +120,7 @@ bool SendBuffer::extend(std::size_t blocks) {
     refit();
     return false;
   }
-  for (std::uint32_t block = wanted; block-- > extent_;) free_.push_back(block);
+  for (std::uint32_t block = wanted; block-- > extent_;) free_.add(block);
   extent_ = wanted;
   return true;
 }
@@ -164,44 +163,39 @@ void SendBuffer::hold(WorkerId receiver, std::uint32_t first, std::size_t blocks
 }
 
 void SendBuffer::free_chain(std::uint32_t first, std::size_t blocks) {
-  free_.push_back(first);
-  if (blocks == 1) return;
-  for (std::size_t count = 1; count < blocks; ++count)
-    free_.push_back(first = mailbox_.chain[first]);
-  // So that they are taken in the same order again, and adjacent ones stay one piece.
-  std::reverse(free_.end() - static_cast<std::ptrdiff_t>(blocks), free_.end());
+  for (std::uint32_t block = first;; block = mailbox_.chain[block]) {
+    if (block < limit_) {
+      free_.add(block);
+    } else {
+      freed_stragglers_ = --stragglers_ == 0;
+    }
+    if (--blocks == 0) return;
+  }
 }
 
-void SendBuffer::drop_stragglers(std::size_t free_before) {
-  if (stragglers_ == 0) return;
-  const auto gone =
-      std::remove_if(free_.begin() + static_cast<std::ptrdiff_t>(free_before), free_.end(),
-                     [&](std::uint32_t block) { return block >= limit_; });
-  stragglers_ -= std::min<std::size_t>(stragglers_, free_.end() - gone);
-  free_.erase(gone, free_.end());
-  if (stragglers_ == 0) refit();
+void SendBuffer::end_freeing() {
+  if (std::exchange(freed_stragglers_, false)) refit();
 }
 
-void SendBuffer::reclaim() {
+[[gnu::flatten]] void SendBuffer::reclaim() {
   if (wanted_limit() != limit_) refit();
   const std::uint64_t releases = mailbox_.header->releases.load(std::memory_order_acquire);
   if (releases == releases_seen_) return;
   releases_seen_ = releases;
-  const std::size_t free_before = free_.size();
   std::erase_if(busy_, [&](WorkerId receiver) {
     Queue& queue = queues_[receiver];
     while (queue.head != kNone &&
            mailbox_.tickets[queue.head].load(std::memory_order_acquire) == 0) {
       const Held message = held_[queue.head];
-      const bool others_remain =
-          message.shares != 0 && --held_[mailbox_.chain[queue.head]].next != 0;
+      prefetch(mailbox_.tickets + queue.head + 32);
+      const bool others_remain = message.shares && --held_[mailbox_.chain[queue.head]].next != 0;
       free_chain(queue.head, others_remain ? 1 : message.blocks);
       queue.blocks -= message.blocks;
       queue.head = message.next;
     }
     return queue.head == kNone;
   });
-  drop_stragglers(free_before);
+  end_freeing();
 }
 
 void SendBuffer::tend(Time now) {
@@ -229,40 +223,40 @@ bool SendBuffer::take_spare() {
 }
 
 // Of the message's blocks, `shared` are there already.
-bool SendBuffer::find_room(WorkerId receiver, std::size_t blocks, std::size_t shared,
-                           std::size_t columns) {
+[[gnu::noinline]] bool SendBuffer::find_room(WorkerId receiver, std::size_t blocks,
+                                             std::size_t shared, std::size_t columns, Spare spare) {
   reclaim();
   do {
     while (admits(receiver, blocks, columns, shared)) {
       if (blocks - shared <= free_.size() || extend(blocks - shared)) return true;
     }
-  } while (take_spare());
+  } while (spare == Spare::take && take_spare());
   return false;
 }
 
-bool SendBuffer::make_room(WorkerId receiver, std::size_t payload_bytes, std::size_t columns) {
+[[gnu::flatten]] bool SendBuffer::make_room(WorkerId receiver, std::size_t payload_bytes,
+                                            std::size_t columns, Spare spare) {
   const std::size_t blocks = send_blocks_for(payload_bytes);
   return (submitted_ % 128 != 0 && blocks <= free_.size() &&
           admits(receiver, blocks, columns, 0)) ||
-         find_room(receiver, blocks, 0, columns);
+         find_room(receiver, blocks, 0, columns, spare);
 }
 
 bool SendBuffer::make_room_for_copy(WorkerId receiver, std::size_t payload_bytes,
                                     std::size_t columns) {
-  return find_room(receiver, send_blocks_for(payload_bytes), shared_.blocks, columns);
+  return find_room(receiver, send_blocks_for(payload_bytes), shared_.blocks, columns, Spare::take);
 }
 
-void SendBuffer::submit(const Envelope& envelope, Bytes payload) {
+[[gnu::flatten]] void SendBuffer::submit(Bytes payload) {
   const std::size_t blocks = send_blocks_for(payload.size());
-  const std::uint32_t first = free_.back();
-  free_.pop_back();
+  const Envelope& envelope = next_envelope();
+  const std::uint32_t first = free_.take();
   if (envelope.copy > 1) {
     mailbox_.chain[first] = shared_.next;
     payload = payload.first(kSendBlockBytes - sizeof envelope);
   } else {
     for (std::uint32_t last = first, count = 1; count < blocks; ++count) {
-      last = mailbox_.chain[last] = free_.back();
-      free_.pop_back();
+      last = mailbox_.chain[last] = free_.take();
     }
   }
   if (envelope.copy == 1) {
@@ -270,7 +264,6 @@ void SendBuffer::submit(const Envelope& envelope, Bytes payload) {
     held(shared_.next).next = 1;
   }
   if (envelope.copy != 0) ++held_[shared_.next].next;
-  std::memcpy(mailbox_.block(first), &envelope, sizeof envelope);
   mailbox_.for_each_piece(first, payload.size(), [&](std::byte* piece, std::size_t count) {
     copy_bytes(payload.first(count), piece);
     payload = payload.subspan(count);
@@ -282,19 +275,23 @@ void SendBuffer::submit(const Envelope& envelope, Bytes payload) {
   mailbox_.tickets[first].store(++submitted_, std::memory_order_relaxed);
   // The message exists from this store on, whoever dies.
   mailbox_.header->submitted.store(submitted_, std::memory_order_release);
-  if (free_.size() >= 4) {
-    const std::uint32_t later = free_[free_.size() - 4];
-    prefetch_to_write(mailbox_.block(later),
-                      std::min(sizeof envelope + envelope.length, kSendBlockBytes));
+  // Each call ends in a fence, which waits for every line that it has written. The agent's core
+  // read these last.
+  constexpr std::uint32_t kAhead = 12;
+  if (const std::uint32_t later = first + kAhead; blocks <= 2 && free_.contains(later)) {
+    prefetch_to_write(mailbox_.block(later), sizeof envelope + envelope.length);
+    prefetch_to_write(reinterpret_cast<const std::byte*>(&mailbox_.tickets[later]) + kCacheLine, 1);
   }
+  prefetch_to_write(
+      reinterpret_cast<const std::byte*>(mailbox_.submissions + next_submission_) + 2 * kCacheLine,
+      1);
 }
 
 void SendBuffer::end_copies() {
   const Held shared = std::exchange(shared_, {});
   if (shared.blocks == 0 || --held_[shared.next].next != 0) return;
-  const std::size_t free_before = free_.size();
   free_chain(shared.next, shared.blocks);
-  drop_stragglers(free_before);
+  end_freeing();
 }
 
 Mark SendBuffer::newest(WorkerId receiver) const {

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "client/free_blocks.hpp"
 #include "ipc/mailbox.hpp"
 
 namespace hearsay {
@@ -16,17 +17,21 @@ struct SpareMemory {
   std::function<void(std::span<std::byte>)> release;
 };
 
+enum class Spare : std::uint8_t { take, leave };
+
 class SendBuffer {
  public:
   // Takes over the messages that earlier incarnations left with the agent.
   SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory spare = {});
 
   // False if the channel has used its share. `columns` counts the channels that there may be.
-  bool make_room(WorkerId receiver, std::size_t payload_bytes, std::size_t columns);
+  bool make_room(WorkerId receiver, std::size_t payload_bytes, std::size_t columns, Spare spare);
   // The same for a copy of the last message, whose blocks count against this channel's share too.
   bool make_room_for_copy(WorkerId receiver, std::size_t payload_bytes, std::size_t columns);
-  // Hands the message to the agent. There must be room. An `envelope.copy` over 1 makes it a copy.
-  void submit(const Envelope& envelope, Bytes payload);
+  // There must be room for these two. Fill in the envelope where it will lie, and then hand the
+  // message to the agent. An `envelope.copy` over 1 makes it a copy.
+  Envelope& next_envelope() { return *reinterpret_cast<Envelope*>(mailbox_.block(free_.lowest())); }
+  void submit(Bytes payload);
   // Call after the last copy. Until then the shared blocks stay, even if no message needs them.
   void end_copies();
   // Gives blocks back if the agent has lowered the limit, or spare ones if nothing is being sent.
@@ -51,8 +56,8 @@ class SendBuffer {
   // For a message's first block. For the first of the blocks that copies share, `next` counts them.
   struct Held {
     std::uint32_t next = kNone;
-    std::uint32_t blocks : 31 = 0;
-    std::uint32_t shares : 1 = 0;
+    std::uint32_t blocks = 0;
+    bool shares = false;
   };
 
   [[nodiscard]] std::uint32_t agents_limit() const {
@@ -66,12 +71,13 @@ class SendBuffer {
                std::map<std::uint32_t, std::size_t>& shared);
   [[nodiscard]] bool admits(WorkerId receiver, std::size_t blocks, std::size_t columns,
                             std::size_t counted_free) const;
-  bool find_room(WorkerId receiver, std::size_t blocks, std::size_t shared, std::size_t columns);
+  bool find_room(WorkerId receiver, std::size_t blocks, std::size_t shared, std::size_t columns,
+                 Spare spare);
   bool take_spare();
   Held& held(std::uint32_t block);
   void hold(WorkerId receiver, std::uint32_t first, std::size_t blocks, bool shares);
   void free_chain(std::uint32_t first, std::size_t blocks);
-  void drop_stragglers(std::size_t free_before);
+  void end_freeing();
   void reclaim();
   void refit();
   bool extend(std::size_t blocks);
@@ -81,7 +87,7 @@ class SendBuffer {
 
   Mailbox mailbox_;
   SpareMemory spare_;
-  std::vector<std::uint32_t> free_;  // A stack, so that a light load keeps to a few warm blocks.
+  FreeBlocks free_{mailbox_.geometry.send_blocks};
   std::vector<Held> held_;
   std::vector<Queue> queues_;
   std::vector<WorkerId> busy_;    // The channels that hold blocks.
@@ -89,7 +95,8 @@ class SendBuffer {
   std::uint32_t with_spare_ = 0;  // The blocks allocated, if that is more than were reserved.
   std::uint32_t extent_ = 0;      // The blocks from here on are neither held nor in `free_`.
   std::size_t stragglers_ = 0;    // Blocks past the limit that still hold messages.
-  std::size_t most_kept_ = 0;     // For idle channels. The rest has room for the largest message.
+  bool freed_stragglers_ = false;
+  std::size_t most_kept_ = 0;  // For idle channels. The rest has room for the largest message.
   std::uint64_t submitted_;
   std::uint64_t releases_seen_;
   std::uint32_t ring_;

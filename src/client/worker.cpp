@@ -6,6 +6,7 @@
 
 #include "client/admission.hpp"
 #include "client/answering.hpp"
+#include "client/call_lock.hpp"
 #include "client/conversation.hpp"
 #include "client/deadline_rounding.hpp"
 #include "os/clock.hpp"
@@ -18,6 +19,14 @@ namespace {
 // How long `close` waits for another thread to finish with its message. That thread may itself be
 // waiting for `close` to return.
 constexpr Time kHandlerGrace = kSecond;
+
+// In a fast stream, a thread that runs out of room or of messages sleeps for a moment instead of
+// being woken after each of the agent's turns. The queues hold over ten times as much.
+constexpr Time kSenderNap = 150 * kMicrosecond;
+constexpr unsigned kSenderNaps = 10;
+constexpr std::size_t kLargestNappingPayload = 1024;
+constexpr Time kReceiverNap = 20 * kMicrosecond;
+constexpr std::uint64_t kStreamMessages = 256;
 
 std::uint64_t this_process() {
   static const std::uint64_t drawn = std::uint64_t{std::random_device()()} << 32;
@@ -32,7 +41,9 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
         endpoint_(view_.view(), seat_.mailbox, *seat_.grant, options.confirm, os::now(),
                   {options.inherit, this_process()},
                   {[this](auto part) { return seat_.memory.allocate(part).has_value(); },
-                   [this](auto part) { seat_.memory.release(part); }}) {}
+                   [this](auto part) { seat_.memory.release(part); }}) {
+    endpoint_.use_clock(os::now, os::KernelTick::kLongest);
+  }
   ~SeatedWorker() override;
 
   [[nodiscard]] WorkerId id() const override { return endpoint_.id(); }
@@ -87,15 +98,17 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   std::invoke_result_t<Act, Call&> while_open(Act act);
   template <class Attempt>
   Result<> wait_for(Call& call, std::uint32_t reasons, Deadline deadline, Attempt attempt);
-  Result<Message> next_message(Call& call);
   Time start_spinning(Time now);
-  template <class Act>
-  Result<Message> receiving(Act act);
   Result<> flush(Call& call, Ledger::Target target, Deadline deadline);
   [[nodiscard]] bool another_thread_has_message() const;
   void enter_stage(Stage stage);
   void stop_reading();
-  Result<MessageId> count_send(Call& call, Result<MessageId> result);
+  void count_send(Call& call, const Result<MessageId>& result);
+  void await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,
+                  Deadline deadline, Time expires_at);
+  void await_message(Call& call, Result<Message>& result, Deadline deadline);
+  Result<Message> next_message(const Deadline* deadline);
+  Result<Message> refuse_receive(Errc obstacle);
   template <class Question>
   auto consult(Question question);
   template <class Question>
@@ -104,14 +117,15 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Result<MappedView> check_in();
   [[nodiscard]] MailboxHeader& header() const { return *seat_.mailbox.header; }
 
-  mutable std::mutex mutex_;
+  mutable CallLock mutex_;
   Seat seat_;
   mutable Endpoint endpoint_;  // Asking about lost outcomes takes that word.
   Conversation conversation_;
   DeadlineRounding rounding_;
   Stage stage_ = Stage::open;
   bool close_called_ = false;
-  Caller receiver_ = 0;  // The thread that was given the last message.
+  Caller receiver_ = 0;                  // The thread that was given the last message.
+  std::uint64_t received_in_a_row_ = 0;  // Since a receive last had to wait.
   Time called_at_ = 0;
   os::KernelTick kernel_tick_;
   bool evicted_ = false;
@@ -123,17 +137,40 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
 // Holds the lock, and does what every call owes: a sign of life before, and wake-ups after.
 class SeatedWorker::Call {
  public:
+  // Reading the exact time would cost a third of a send, and keep its cache misses from
+  // overlapping. The time of an earlier call in the same tick of the kernel is enough for most.
+  struct RoughTime {};
+
   explicit Call(SeatedWorker& worker) : worker_(worker) { enter(); }
+  Call(SeatedWorker& worker, RoughTime) : worker_(worker) {
+    worker_.mutex_.lock();
+    now = worker_.called_at_;
+    if (worker_.kernel_tick_.has_passed() || worker_.seat_.readiness.in_use() ||
+        worker_.endpoint_.is_near_new_event(now)) {
+      read_clock();
+    }
+  }
   Call(const Call&) = delete;
-  ~Call() { leave(); }
+  [[gnu::always_inline]] ~Call() { leave(); }
 
   void enter() {
     worker_.mutex_.lock();
+    read_clock();
+  }
+
+  // Sleeps without asking to be woken, which spares the agent a system call.
+  void nap(Time span) {
+    leave();
+    os::sleep_until(now + span);
+    enter();
+  }
+
+  void read_clock() {
     now = worker_.called_at_ = os::now();
     if (worker_.stage_ != Stage::closed) worker_.endpoint_.show_life(now);
   }
 
-  void leave() {
+  [[gnu::always_inline]] void leave() {
     bool ring = false;
     if (worker_.stage_ != Stage::closed) {
       Readiness& readiness = worker_.seat_.readiness;
@@ -142,13 +179,14 @@ class SeatedWorker::Call {
       }
       ring = worker_.endpoint_.take_ring();
     }
+    if (made_progress) worker_.mutex_.note_message();
     worker_.mutex_.unlock();
     // The agent may take this core when it wakes, so the lock goes first.
     if (ring) worker_.seat_.agent_bell.ring();
   }
 
   // Why the call cannot go on, if the worker has left `stage` or was evicted.
-  [[nodiscard]] std::optional<Errc> obstacle(Stage stage) const {
+  [[nodiscard, gnu::always_inline]] std::optional<Errc> obstacle(Stage stage) const {
     if (worker_.stage_ != stage) return Errc::closed;
     worker_.evicted_ =
         worker_.evicted_ || worker_.endpoint_.evicted() || worker_.view_.removed(now);
@@ -198,6 +236,7 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
                                 Attempt attempt) {
   if (attempt()) return {};
   const Stage stage = stage_;
+  call.read_clock();
   Time until = os::to_time(deadline);
   const Time spin_until = reasons == kMessages ? start_spinning(call.now) : 0;
   std::optional<Errc> obstacle;
@@ -261,32 +300,61 @@ std::function<void()> SeatedWorker::life_sign() {
   };
 }
 
-Result<MessageId> SeatedWorker::count_send(Call& call, Result<MessageId> result) {
+void SeatedWorker::count_send(Call& call, const Result<MessageId>& result) {
   call.made_progress = result.has_value();
   if (result) conversation_.on_send(result->receiver);
   if (!result && result.error().retryable() && stage_ == Stage::open) endpoint_.count_refusal();
-  return result;
 }
 
+// These four build their result where the caller wants it. Moving one costs as much as the send.
 Result<MessageId> SeatedWorker::try_send(WorkerId peer, Bytes payload, const SendOptions& options) {
-  const Time expires_at = os::to_time(options.expires);
-  return while_open([&](Call& call) {
-    return count_send(call, endpoint_.try_send(peer, payload, call.now, expires_at));
-  });
+  if (origin_.forked()) return fail(Errc::forked);
+  Call call(*this, Call::RoughTime{});
+  if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
+  return [&] {
+    Result<MessageId> result =
+        endpoint_.try_send(peer, payload, call.now, os::to_time(options.expires));
+    count_send(call, result);
+    return result;
+  }();
 }
 
 Result<MessageId> SeatedWorker::send(WorkerId peer, Bytes payload, Deadline deadline,
                                      const SendOptions& options) {
-  const Time expires_at = os::to_time(options.expires);
-  return while_open([&](Call& call) {
-    Result<MessageId> result;
-    const auto waited = wait_for(call, kRoom, deadline, [&] {
-      result = endpoint_.try_send(peer, payload, call.now, expires_at);
-      return result || result.error().code != Errc::no_room;
-    });
-    if (!waited) result = fail(waited.error());
-    return count_send(call, std::move(result));
-  });
+  if (origin_.forked()) return fail(Errc::forked);
+  Call call(*this, Call::RoughTime{});
+  if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
+  return [&] {
+    const Time expires_at = os::to_time(options.expires);
+    Result<MessageId> result =
+        endpoint_.try_send(peer, payload, call.now, expires_at, Spare::leave);
+    if (lacks_room(result)) await_room(call, result, peer, payload, deadline, expires_at);
+    count_send(call, result);
+    return result;
+  }();
+}
+
+// A stream that keeps moving gains nothing from spare memory, and would only wait longer in it.
+void SeatedWorker::await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,
+                              Deadline deadline, Time expires_at) {
+  const auto attempt = [&](Spare spare) {
+    result = endpoint_.try_send(peer, payload, call.now, expires_at, spare);
+    return !lacks_room(result);
+  };
+  if (payload.size() <= kLargestNappingPayload && endpoint_.has_deep_send_buffer()) {
+    const Time until = os::to_time(deadline);
+    call.read_clock();
+    for (unsigned naps = 0; naps < kSenderNaps && call.now + 4 * kSenderNap < until; ++naps) {
+      call.nap(kSenderNap);
+      if (const auto obstacle = call.obstacle(Stage::open)) {
+        result = fail(*obstacle);
+        return;
+      }
+      if (attempt(Spare::leave)) return;
+    }
+  }
+  const Result<> waited = wait_for(call, kRoom, deadline, [&] { return attempt(Spare::take); });
+  if (!waited) result = fail(waited.error());
 }
 
 std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerId> peers,
@@ -296,7 +364,7 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
   std::vector<Result<MessageId>> results(peers.size(), fail(Errc::no_room));
   const auto refuse_rest = [&](const Error& error) {
     for (Result<MessageId>& result : results) {
-      if (!result && result.error().code == Errc::no_room) result = fail(error);
+      if (lacks_room(result)) result = fail(error);
     }
   };
   const Result<> called = while_open([&](Call& call) -> Result<> {
@@ -309,56 +377,61 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
     } else if (const Result<> waited = wait_for(call, kRoom, *deadline, attempt); !waited) {
       refuse_rest(waited.error());
     }
-    for (Result<MessageId>& result : results) result = count_send(call, std::move(result));
+    for (const Result<MessageId>& result : results) count_send(call, result);
     return {};
   });
   if (!called) refuse_rest(called.error());
   return results;
 }
 
-template <class Act>
-Result<Message> SeatedWorker::receiving(Act act) {
+Result<Message> SeatedWorker::refuse_receive(Errc obstacle) {
+  const bool closing = stage_ == Stage::finishing || stage_ == Stage::flushing;
+  if (closing && receiver_ == os::thread_id()) endpoint_.finish_message();
+  return fail(obstacle);
+}
+
+void SeatedWorker::await_message(Call& call, Result<Message>& result, Deadline deadline) {
+  const auto attempt = [&] {
+    result = endpoint_.try_receive(call.now);
+    return result || endpoint_.drained();
+  };
+  if (std::exchange(received_in_a_row_, 0) >= kStreamMessages && !endpoint_.drained()) {
+    call.read_clock();
+    if (call.now + 8 * kReceiverNap < os::to_time(deadline)) call.nap(kReceiverNap);
+    if (const auto obstacle = call.obstacle(Stage::open)) {
+      result = fail(*obstacle);
+      return;
+    }
+  }
+  if (const Result<> waited = wait_for(call, kMessages, deadline, attempt); !waited)
+    result = fail(waited.error());
+}
+
+Result<Message> SeatedWorker::next_message(const Deadline* deadline) {
   if (origin_.forked()) return fail(Errc::forked);
-  Call call(*this);
-  if (const auto obstacle = call.obstacle(Stage::open)) {
-    const bool closing = stage_ == Stage::finishing || stage_ == Stage::flushing;
-    if (closing && receiver_ == os::thread_id()) endpoint_.finish_message();
-    return fail(*obstacle);
-  }
-  Result<Message> result = act(call);
-  call.made_progress = result.has_value();
-  if (result) receiver_ = os::thread_id();
-  return result;
-}
-
-// A long run of dropped letters must not leave the next one to be judged by an old time.
-Result<Message> SeatedWorker::next_message(Call& call) {
-  for (;; call.now = os::now()) {
-    Result<Message> message = endpoint_.try_receive(call.now);
-    if (message || !endpoint_.was_interrupted()) return message;
-  }
-}
-
-Result<Message> SeatedWorker::try_receive() {
-  return receiving([&](Call& call) { return next_message(call); });
-}
-
-Result<Message> SeatedWorker::receive(Deadline deadline) {
-  return receiving([&](Call& call) {
-    Result<Message> result;
-    const auto waited = wait_for(call, kMessages, deadline, [&] {
-      result = next_message(call);
-      return result || result.error().code != Errc::empty || endpoint_.drained();
-    });
-    if (!waited) result = fail(waited.error());
-    if (result) conversation_.on_receive(result->sender, call.now);
+  Call call(*this, Call::RoughTime{});
+  if (const auto obstacle = call.obstacle(Stage::open)) return refuse_receive(*obstacle);
+  return [&] {
+    Result<Message> result = endpoint_.try_receive(call.now);
+    if (!result && deadline != nullptr) await_message(call, result, *deadline);
+    if (!result) return result;
+    call.made_progress = true;
+    receiver_ = os::thread_id();
+    if (deadline == nullptr) return result;
+    ++received_in_a_row_;
+    if (conversation_.would_time(result->sender)) call.read_clock();
+    conversation_.on_receive(result->sender, call.now);
     return result;
-  });
+  }();
 }
+
+Result<Message> SeatedWorker::try_receive() { return next_message(nullptr); }
+
+Result<Message> SeatedWorker::receive(Deadline deadline) { return next_message(&deadline); }
 
 Result<> SeatedWorker::confirm(const MessageId& id) {
   if (origin_.forked()) return fail(Errc::forked);
-  Call call(*this);
+  Call call(*this, Call::RoughTime{});
   if (const auto obstacle = call.obstacle(std::min(stage_, Stage::finishing)))
     return fail(*obstacle);
   call.made_progress = true;

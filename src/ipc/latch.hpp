@@ -9,6 +9,7 @@
 #include <cstring>
 #include <thread>
 
+#include "ipc/register.hpp"
 #include "knowledge/row.hpp"
 
 namespace hearsay {
@@ -24,7 +25,7 @@ class Latch {
     const std::uint64_t next = version_.load(std::memory_order_relaxed) + 1;
     // Pairs with the fence in `read`: whoever sees these bytes sees that their copy was retired.
     std::atomic_thread_fence(std::memory_order_release);
-    std::memcpy(&copies_[next & 1], &value, sizeof value);
+    copy_words<sizeof value>(&value, &copies_[next & 1]);
     version_.store(next, std::memory_order_release);
   }
 
@@ -105,6 +106,14 @@ class DirtySet {
     // A reader that has yet to clear this bit will find the word as it now is.
     const std::uint64_t bit = std::uint64_t{1} << (id / 64 % 64);
     if ((summary_[id / 4096].load() & bit) == 0) summary_[id / 4096].fetch_or(bit);
+  }
+
+  // Cheaper where the id is often marked already. A sequentially consistent fence must come between
+  // the change and this, so that a reader which has yet to clear the mark will see the change.
+  void mark_after_fence(std::size_t id) {
+    if ((words_[id / 64].load() >> (id % 64) & 1) == 0 ||
+        (summary_[id / 4096].load() >> (id / 64 % 64) & 1) == 0)
+      mark(id);
   }
 
   [[nodiscard]] bool any() const {

@@ -9,6 +9,23 @@
 
 namespace hearsay {
 
+// A value that was just put together is still in the processor's queue of stores. A load as wide as
+// one of those takes its bytes from there, but a wider one waits for all of them to reach the
+// cache.
+template <std::size_t Size>
+void copy_words(const void* from, void* to) {
+  if constexpr (Size > 64 || Size % 4 != 0) {
+    std::memcpy(to, from, Size);
+  } else if constexpr (Size != 0) {
+    std::conditional_t<Size == 4, std::uint32_t, std::uint64_t> word = 0;
+    std::memcpy(&word, from, sizeof word);
+    asm("" : "+r"(word));  // Keeps the compiler from joining the loads.
+    std::memcpy(to, &word, sizeof word);
+    copy_words<Size - sizeof word>(static_cast<const std::byte*>(from) + sizeof word,
+                                   static_cast<std::byte*>(to) + sizeof word);
+  }
+}
+
 // A writer's last write to any of its registers.
 struct alignas(64) Redo {
   std::atomic<std::uint32_t> target;  // How far the register's version lies past this.
@@ -52,10 +69,10 @@ class Register {
           reinterpret_cast<std::byte*>(&version) - reinterpret_cast<std::byte*>(&redo_),
           std::memory_order_relaxed);
       redo_.size.store(Size, std::memory_order_relaxed);
-      std::memcpy(redo_.value.data(), &value, Size);
+      copy_words<Size>(&value, redo_.value.data());
       version.store(odd, std::memory_order_release);
       std::atomic_thread_fence(std::memory_order_release);
-      std::memcpy(target_.bytes_.data(), &value, Size);
+      copy_words<Size>(&value, target_.bytes_.data());
       version.store(odd + 1, std::memory_order_release);
     }
 
@@ -76,7 +93,7 @@ class Register {
    private:
     static T copy_of(const std::byte* bytes) {
       T value;
-      std::memcpy(static_cast<void*>(&value), bytes, Size);
+      copy_words<Size>(bytes, &value);
       return value;
     }
 

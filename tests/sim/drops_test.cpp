@@ -52,8 +52,7 @@ class Dropping : public testing::Test {
   std::vector<MessageId> read_all() {
     std::vector<MessageId> ids;
     for (int idle = 0; idle < 50; ++idle) {
-      for (Result<Message> message;
-           (message = rig.receive(kReader)) || rig.endpoint(kReader).was_interrupted(); idle = 0)
+      for (Result<Message> message; (message = rig.receive(kReader)); idle = 0)
         if (message) ids.push_back(message->id);
       rig.run_for(kMillisecond);
     }
@@ -196,7 +195,8 @@ TEST_F(Dropping, APurgeBySenderSparesTheOthersInASpilledQueue) {
   rig.workers[kReader] = std::move(paused);
   std::size_t read = 0;
   const auto read_some = [&] {
-    while (rig.receive(kReader) ? ++read : rig.endpoint(kReader).was_interrupted()) {
+    while (rig.receive(kReader)) {
+      ++read;
     }
     return take_outcomes(), fates[kSender].size() == 100'001;
   };

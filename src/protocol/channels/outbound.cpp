@@ -78,9 +78,11 @@ void Outbound::expect_statuses(Reader in) const {
 
 std::uint64_t Outbound::poll(Resident& sender) {
   const std::uint64_t count = sender.outbox.untaken();
-  for (std::uint64_t taken = 0; taken < count; ++taken) {
-    if (const WorkerId receiver = sender.outbox.take(); receiver != kNoReceiver)
-      schedule(sender, receiver);
+  WorkerId last = kNoReceiver;
+  for (std::uint64_t taken = 0; taken <= count; ++taken) {
+    const WorkerId receiver = taken < count ? sender.outbox.take() : kNoReceiver;
+    if (last != receiver && last != kNoReceiver) schedule(sender, last);
+    last = receiver;
   }
   return count;
 }

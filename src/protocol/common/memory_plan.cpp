@@ -26,7 +26,7 @@ constexpr std::size_t kAgentColumnBytes = 512;
 constexpr std::size_t kResidentColumnBytes = 16;
 // The agent's heap for each of a worker's contacts and send blocks, and the worker's for a block.
 constexpr std::size_t kResidentContactBytes = 160;
-constexpr std::size_t kResidentBlockBytes = 80;
+constexpr std::size_t kResidentBlockBytes = 72;
 constexpr std::size_t kWorkerBlockBytes = 12;
 // A block, with its ticket, its place in the ring and its link.
 constexpr std::size_t kSharedBlockBytes = kSendBlockBytes + 16;

@@ -10,6 +10,18 @@ constexpr std::size_t kRefillPerTurn = 128 << 10;
 
 std::uint64_t hash_of(Bytes payload) { return XXH3_64bits(payload.data(), payload.size()); }
 
+// Its fields were stored one by one just now, and a wider load would wait for those stores.
+void put_letterhead(const Letterhead& letter, std::byte* place) {
+  const auto put = [&](const auto&... fields) {
+    const auto offset = [&](const void* field) {
+      return static_cast<const std::byte*>(field) - reinterpret_cast<const std::byte*>(&letter);
+    };
+    (copy_words<sizeof fields>(&fields, place + offset(&fields)), ...);
+  };
+  put(letter.length, letter.sender, letter.verdict, letter.exact, letter.news_count, letter.mark,
+      letter.event, letter.send_count, letter.arrived_at, letter.ordinal, letter.lifetime);
+}
+
 }  // namespace
 
 Inbox::Inbox(Context& context, const Mailbox& mailbox, const Grant& grant)
@@ -132,14 +144,14 @@ std::uint32_t Inbox::checksum(const Letterhead& letter, std::uint64_t payload_ha
   return static_cast<std::uint32_t>(XXH3_64bits_withSeed(head.data(), head.size(), seed));
 }
 
-void Inbox::append(const Letterhead& letter, Bytes payload) {
+[[gnu::flatten]] void Inbox::append(const Letterhead& letter, Bytes payload) {
   const std::size_t size = letter_bytes(payload.size());
   ++state_.letters;
   if (spilled_bytes() == 0 && ring_has_room(size)) {
     std::byte* place = ring_place(size);
     prefetch_to_write(place + 2048, size);
     copy_bytes(payload, place + sizeof letter);
-    std::memcpy(place, &letter, sizeof letter);
+    put_letterhead(letter, place);
     return;
   }
   Letterhead summed = letter;

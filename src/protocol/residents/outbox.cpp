@@ -1,6 +1,11 @@
 #include "protocol/residents/outbox.hpp"
 
 namespace hearsay {
+namespace {
+
+constexpr std::uint32_t kEnvelopesAhead = 24;
+
+}  // namespace
 
 Outbox::Outbox(Context& context, Contacts& contacts, bool fresh)
     : context_(context),
@@ -11,6 +16,7 @@ Outbox::Outbox(Context& context, Contacts& contacts, bool fresh)
       releases_(mailbox_.header->releases.load()) {
   const Mailbox& mailbox = mailbox_;
   cover_slots(channels_, contacts);
+  next_place_ = taken_ % ring_;
   if (fresh) return;
 
   for (const WorkerId receiver : contacts.owners()) {
@@ -37,13 +43,14 @@ Outbox::Outbox(Context& context, Contacts& contacts, bool fresh)
       break;
     }
   }
+  next_place_ = taken_ % ring_;
   mailbox_.header->releases.store(++releases_);
   wake_reasons_ = kWakeAll;
 }
 
 // A worker sends only to members, and those are in the plan. So this may go beyond the plan only
 // while retired workers' contacts wait to be taken back.
-bool Outbox::has_channel(WorkerId receiver) {
+[[gnu::noinline]] bool Outbox::add_channel(WorkerId receiver) {
   if (contacts_.slot(receiver) == 0 && !contacts_.add(receiver)) return false;
   if (contacts_.slot(receiver) >= channels_.size()) cover_slots(channels_, contacts_);
   return true;
@@ -57,9 +64,8 @@ bool Outbox::release_channel(WorkerId receiver) {
 }
 
 // The blocks that a message adds to those held, or frees, as `change` is 1 or -1.
-std::size_t Outbox::own_blocks(const Envelope& envelope, int change) {
+[[gnu::noinline]] std::size_t Outbox::own_blocks_of_copy(const Envelope& envelope, int change) {
   const std::size_t blocks = send_blocks_for(envelope.length);
-  if (envelope.copy == 0) return blocks;
   const Mark payload{envelope.mark.incarnation, envelope.send_count - envelope.copy};
   const int sharers = sharers_[payload] += change;
   if (sharers == 0) sharers_.erase(payload);
@@ -71,16 +77,25 @@ std::uint64_t Outbox::untaken() const {
   return count <= ring_ && context_.now >= retry_at_ ? count : 0;
 }
 
-WorkerId Outbox::take() {
+[[gnu::flatten]] WorkerId Outbox::take() {
   if (context_.now < retry_at_) return kNoReceiver;
-  const std::uint32_t block = mailbox_.submissions[taken_++ % ring_];
-  if (const std::uint32_t later = mailbox_.submissions[(taken_ + kMostExpected - 1) % ring_];
-      later < mailbox_.geometry.send_blocks) {
-    prefetch_to_read(mailbox_.block(later), kSendBlockBytes);
+  const std::uint32_t place = next_place_;
+  const std::uint32_t block = mailbox_.submissions[place];
+  // Only the envelope, since a deep queue's payloads would leave the cache again before their turn.
+  if (const std::uint32_t ahead = place + kEnvelopesAhead; ahead < ring_) {
+    prefetch_line(mailbox_.block(mailbox_.submissions[ahead]));
+    prefetch(&mailbox_.submissions[ahead] + kCacheLine);
   }
-  if (block < mailbox_.geometry.send_blocks) return enqueue(block);
-  ++context_.metrics.malformed_input;
-  return kNoReceiver;
+  WorkerId receiver = kNoReceiver;
+  if (block < mailbox_.geometry.send_blocks) {
+    receiver = enqueue(block);
+  } else {
+    ++context_.metrics.malformed_input;
+  }
+  if (context_.now < retry_at_) return kNoReceiver;
+  ++taken_;
+  next_place_ = place + 1 < ring_ ? place + 1 : 0;
+  return receiver;
 }
 
 void Outbox::expect_envelopes() const {
@@ -90,14 +105,30 @@ void Outbox::expect_envelopes() const {
   });
 }
 
-void Outbox::release(std::uint32_t block) {
-  // A block that never held a message may have no memory.
-  if (mailbox_.tickets[block].load(std::memory_order_relaxed) != 0)
-    mailbox_.tickets[block].store(0, std::memory_order_release);
+// Doubling alone could pass the plan.
+[[gnu::noinline]] void Outbox::cover_block(std::uint32_t block) {
+  const std::size_t size = (block / 64 + std::size_t{1}) * 64;
+  if (size > messages_.capacity())
+    messages_.reserve(
+        std::max<std::size_t>(size, std::min<std::size_t>(2 * size, context_.plan.send_blocks)));
+  messages_.resize(size);
+}
+
+void Outbox::trim() {
+  const std::size_t limit = context_.plan.send_blocks;
+  if (messages_.capacity() <= limit) return;
+  while (messages_.size() > limit && !messages_.back().queued) messages_.pop_back();
+  if (messages_.size() <= limit) messages_.shrink_to_fit();
 }
 
 WorkerId Outbox::enqueue(std::uint32_t block) {
-  Waiting message{.envelope = {}, .block = block};
+  if (block >= messages_.size()) cover_block(block);
+  prefetch(messages_.data() + block + kMostExpected);
+  Waiting& message = messages_[block];
+  if (message.queued) {
+    ++context_.metrics.malformed_input;
+    return kNoReceiver;
+  }
   std::memcpy(&message.envelope, mailbox_.block(block), sizeof(Envelope));
   Envelope& envelope = message.envelope;
   // It may have been sent since this turn began, and must still get its whole timeout.
@@ -105,10 +136,8 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
       envelope.sent_at, 0, context_.now + context_.fleet.settings.delivery_timeout.count());
   bool sane = envelope.receiver < context_.columns && envelope.mark.incarnation != 0 &&
               envelope.mark.number >> 62 == 0 &&
-              envelope.length <= mailbox_.geometry.max_message_bytes &&
-              (free_ != kNoMessage || messages_.size() < mailbox_.geometry.send_blocks);
-  if (sane && !has_channel(envelope.receiver)) {
-    --taken_;
+              envelope.length <= mailbox_.geometry.max_message_bytes;
+  if (sane && !has_channel(envelope.receiver) && !add_channel(envelope.receiver)) {
     retry_at_ = context_.now + kSecond;
     return kNoReceiver;
   }
@@ -120,28 +149,17 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   if (!sane ||
       envelope.mark <= (channel->head == kNoMessage ? channel->state.accepted
                                                     : messages_[channel->tail].envelope.mark)) {
-    release(block);
+    // A block that never held a message may have no memory.
+    if (mailbox_.tickets[block].load() != 0) mailbox_.tickets[block].store(0);
     return kNoReceiver;
   }
 
   message.follows =
       channel->head != kNoMessage && messages_[channel->tail].envelope.mark ==
                                          Mark{envelope.mark.incarnation, envelope.mark.number - 1};
-  std::uint32_t index = free_;
-  if (index == kNoMessage) {
-    index = messages_.size();
-    // Doubling alone could pass the plan.
-    if (index == messages_.capacity()) {
-      messages_.reserve(
-          index +
-          std::max<std::size_t>(
-              64, std::min<std::size_t>(index, context_.plan.send_blocks -
-                                                   std::min(index, context_.plan.send_blocks))));
-    }
-    messages_.push_back(message);
-  } else {
-    free_ = std::exchange(messages_[index], message).next;
-  }
+  const std::uint32_t index = block;
+  message.next = kNoMessage;
+  message.queued = true;
   (channel->head == kNoMessage ? channel->head : messages_[channel->tail].next) = index;
   channel->tail = index;
   if (channel->cursor == kNoMessage) channel->cursor = index;
@@ -153,16 +171,6 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
     channel->quiet_since = context_.now;
   }
   return envelope.receiver;
-}
-
-void Outbox::copy_payload(const Waiting& message, Buffer& out) const {
-  std::byte* place = out.prepare(message.envelope.length);
-  mailbox_.for_each_piece(message.block, message.envelope.length,
-                          [&](const std::byte* piece, std::size_t count) {
-                            copy_bytes({piece, count}, place);
-                            place += count;
-                          });
-  out.commit(message.envelope.length);
 }
 
 // False if the ring is full.
@@ -224,11 +232,12 @@ void Outbox::commit(WorkerId receiver) {
       channel.flight_bytes -= message.letter();
     }
     channel.bytes -= message.letter();
-    channel.head = std::exchange(message.next, free_);
-    free_ = index;
+    channel.head = message.next;
+    message.queued = false;
+    prefetch(&message + kMostExpected);
     --channel.count;
     blocks_held_ -= own_blocks(message.envelope, -1);
-    release(message.block);
+    mailbox_.tickets[index].store(0, std::memory_order_release);
   }
   if (channel.count == before) return;
   mailbox_.header->releases.store(++releases_, std::memory_order_release);

@@ -14,10 +14,10 @@ inline constexpr MachineId kNoMachine = 0xffff;
 inline constexpr WorkerId kNoReceiver = 0xffff;
 
 // The envelope is copied once, and checked, since the worker can change the original.
-struct Waiting {
+struct alignas(kCacheLine) Waiting {
   Envelope envelope;
-  std::uint32_t block = 0;
   std::uint32_t next = kNoMessage;
+  bool queued = false;
   bool follows = false;  // Its number is the next after that of the message before it.
 
   [[nodiscard]] std::uint32_t letter() const {
@@ -104,10 +104,29 @@ class Outbox {
     const ContactSlot slot = contacts_.slot(receiver);
     return channels_[slot < channels_.size() ? slot : 0];
   }
+  // Gives back the memory that a lower limit on send blocks has left unused.
+  void trim();
   // Forgets the channel, unless it is open or the worker has yet to read of its outcomes.
   bool release_channel(WorkerId receiver);
   [[nodiscard]] const Waiting& message(std::uint32_t index) const { return messages_[index]; }
-  void copy_payload(const Waiting& message, Buffer& out) const;
+  void copy_payload(const Waiting& message, Buffer& out) const {
+    std::byte* place = out.prepare(message.envelope.length);
+    mailbox_.for_each_piece(block_of(message), message.envelope.length,
+                            [&](const std::byte* piece, std::size_t count) {
+                              copy_bytes({piece, count}, place);
+                              place += count;
+                            });
+    out.commit(message.envelope.length);
+  }
+  // Starts loading that message's first block, and returns the next message.
+  [[nodiscard]] std::uint32_t expect_payload(std::uint32_t index) const {
+    if (index == kNoMessage) return index;
+    const Waiting& message = messages_[index];
+    prefetch_to_read(mailbox_.block(index),
+                     std::min(sizeof(Envelope) + message.envelope.length, kSendBlockBytes));
+    prefetch(&message + kMostExpected);
+    return message.next;
+  }
   // Every open channel, and perhaps some that no longer are.
   std::vector<WorkerId>& listed() { return listed_; }
 
@@ -131,10 +150,20 @@ class Outbox {
     }
   }
   WorkerId enqueue(std::uint32_t block);
-  void release(std::uint32_t block);
-  bool has_channel(WorkerId receiver);
+  [[nodiscard]] bool has_channel(WorkerId receiver) const {
+    return contacts_.slot(receiver) - std::size_t{1} < channels_.size() - 1;
+  }
+  [[nodiscard]] std::uint32_t block_of(const Waiting& message) const {
+    return static_cast<std::uint32_t>(&message - messages_.data());
+  }
+  void cover_block(std::uint32_t block);
+  bool add_channel(WorkerId receiver);
   bool begin_run(WorkerId receiver, Fate fate);
-  std::size_t own_blocks(const Envelope& envelope, int change);
+  std::size_t own_blocks(const Envelope& envelope, int change) {
+    return envelope.copy == 0 ? send_blocks_for(envelope.length)
+                              : own_blocks_of_copy(envelope, change);
+  }
+  std::size_t own_blocks_of_copy(const Envelope& envelope, int change);
 
   Context& context_;
   Contacts& contacts_;
@@ -143,10 +172,10 @@ class Outbox {
   // For each payload that is shared, by its sender's count of sends before it: the messages left.
   std::map<Mark, int> sharers_;
   std::vector<WorkerId> listed_;
-  std::vector<Waiting> messages_;
-  std::uint32_t free_ = kNoMessage;
+  std::vector<Waiting> messages_;  // By first block, so they lie in the same order as those.
   std::uint32_t ring_;
   std::uint64_t taken_;
+  std::uint32_t next_place_ = 0;  // `taken_`, as a place in the ring.
   std::uint64_t releases_;
   std::uint64_t blocks_held_ = 0;
   Time retry_at_ = 0;  // After the system had no memory for a contact.

@@ -35,6 +35,7 @@ Result<> Residents::allocate(const Mailbox& mailbox, bool fresh) const {
 
 Result<> Residents::fit_to_plan(Resident& resident) {
   const MemoryPlan& plan = context_.plan;
+  resident.outbox.trim();
   return resident.contacts.reserve(plan.contacts).and_then([&] {
     return send_limits_.apply(resident, plan.send_blocks, plan.reserved_send_blocks);
   });
