@@ -1,13 +1,6 @@
 #include "protocol/answers/doubts.hpp"
 
 namespace hearsay {
-namespace {
-
-// A bulletin can be lost, and an agent that restarts forgets what it heard.
-constexpr Time kObjectionGap = kSecond;
-constexpr Time kDisputeLasts = 10 * kSecond;
-
-}  // namespace
 
 void Doubts::grow() {
   for (auto* set : {&doubted_, &disputed_}) set->resize(blocks_for(context_.columns));
@@ -17,7 +10,8 @@ void Doubts::grow() {
 
 void Doubts::note_objection(WorkerId worker) {
   disputed_[worker / 64] |= bit_of(worker);
-  disputes_[worker] = {context_.now + kDisputeLasts, context_.now + kObjectionGap};
+  disputes_[worker] = {context_.now + context_.tuning.answers.objection_lasts,
+                       context_.now + context_.tuning.answers.objection_gap};
 }
 
 void Doubts::set(WorkerId worker, bool doubted) {
@@ -50,7 +44,7 @@ void Doubts::review() {
     if (!context_.view.is_member(worker)) {
       // Once it is added here, this lasts until the machines that lack it have objected.
       disputed |= bit_of(worker);
-      disputes_[worker].until = now + kDisputeLasts;
+      disputes_[worker].until = now + context_.tuning.answers.objection_lasts;
       if (lives && now >= disputes_[worker].next_objection) objections_.push_back(worker);
     } else if ((disputed & bit_of(worker)) != 0 && now >= disputes_[worker].until) {
       disputed &= ~bit_of(worker);

@@ -5,7 +5,6 @@
 namespace hearsay {
 namespace {
 
-constexpr Time kHurriedGap = 5 * kMillisecond;
 // Signs of life go out late in an event interval, when its claims are over.
 constexpr unsigned kLivesPhase = 3;
 constexpr Time kAnnouncementShifts = 8;
@@ -205,7 +204,10 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
 }
 
 Time Gossip::hurry_due() const {
-  return hurried_ ? lives_written_at_ + context_.cpu.period(Work::claims, kHurriedGap) : kEndOfTime;
+  return hurried_
+             ? lives_written_at_ +
+                   context_.cpu.period(Work::claims, context_.tuning.answers.hurried_bulletin_gap)
+             : kEndOfTime;
 }
 
 // Every worker's new event is claimed at the start of an interval. Machines take turns, so that

@@ -6,8 +6,6 @@ namespace {
 constexpr std::uint64_t kAll = ~std::uint64_t{0};
 // Enough for the first one's table to have been fetched.
 constexpr std::size_t kOffersAtOnce = 16;
-// A review stops for a while after about 50 microseconds.
-constexpr std::size_t kMostEffort = 512;
 // Claims are behind if nominations wait longer than the first, or two passes over all subjects take
 // longer than the second. A pass usually takes four ticks.
 constexpr Time kLongestPromptGap = 4 * kTick;
@@ -281,7 +279,8 @@ void Holders::update() {
   updated_at_ = context_.now;
   place_offers();
   if (context_.now < next_due()) return;
-  for (effort_ = 0; words_due_ != 0 && effort_ < kMostEffort; --words_due_) {
+  for (effort_ = 0; words_due_ != 0 && effort_ < context_.tuning.answers.review_effort;
+       --words_due_) {
     if (!may_volunteer()) {
       words_due_ = 0;
       return;

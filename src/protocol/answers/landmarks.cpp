@@ -6,9 +6,6 @@ namespace {
 // More are kept than are used, since they reach each machine in a slightly different order.
 constexpr std::size_t kUsed = 24;
 constexpr std::size_t kKept = 32;
-// Groups of workers that do not talk to each other need a source each.
-constexpr std::size_t kMostSources = 3;
-constexpr Time kSpreadTime = 5 * kTick;
 constexpr Time kSourceLapse = 24 * kTick;
 
 // A few workers, each once.
@@ -40,7 +37,8 @@ const Landmark* Landmarks::find(std::uint64_t name) const {
 }
 
 bool Landmarks::has_spread(const Landmark& landmark) const {
-  return context_.now - landmark.seen_at >= context_.cpu.period(Work::messages, kSpreadTime);
+  return context_.now - landmark.seen_at >=
+         context_.cpu.period(Work::messages, context_.tuning.answers.landmark_spread_time);
 }
 
 const Landmark* Landmarks::between(const Row& earlier, const Row& present,
@@ -65,7 +63,7 @@ bool Landmarks::has_room_for(WorkerId source) const {
     if (context_.now - landmark.seen_at > context_.cpu.period(Work::messages, kSourceLapse)) break;
     if (landmark.source < source) lower.add(landmark.source);
   }
-  return lower.size() < kMostSources;
+  return lower.size() < context_.tuning.answers.most_landmark_sources;
 }
 
 }  // namespace hearsay

@@ -12,8 +12,6 @@ constexpr Time kReportSpread = 300 * kMillisecond;
 constexpr double kLongestDebt = 30;  // In seconds.
 // About this many machines begin to offer landmarks in one cut.
 constexpr std::size_t kNewSources = 8;
-// A row is written once for each link, so a turn takes only so many cells.
-constexpr std::size_t kCellsPerTurn = 4096;
 constexpr std::size_t kMostChangedHighs = 8;
 
 // Returns in how many blocks they differed.
@@ -180,7 +178,8 @@ void Reporter::cut() {
 void Reporter::update() {
   if (context_.now < next_due()) return;
   send_at_ = context_.now + context_.cpu.period(Work::claims, kMillisecond);
-  for (std::size_t cells = 0; !due_.empty() && cells < kCellsPerTurn; cells += context_.columns) {
+  for (std::size_t cells = 0; !due_.empty() && cells < context_.tuning.answers.row_cells_per_turn;
+       cells += context_.columns) {
     RowAllowance& allowance = reports_.allowance();
     // A machine may have more than its share while others leave theirs unused.
     const bool within_share = share_.allows(context_.now);

@@ -9,7 +9,6 @@ constexpr std::size_t kCellsForAByte = 8;
 constexpr std::size_t kAbsoluteWeight = 4;
 // No row holds the others up for longer than this.
 constexpr double kLongestDebtSeconds = 2;
-constexpr double kMostLandmarkCost = 300 << 10;
 
 // What is overspent is forgotten, or a burst would hold everything up long after it.
 bool spend(Budget& budget, double amount, Time now) {
@@ -39,7 +38,9 @@ bool RowAllowance::spend_on_row(std::size_t bytes) {
 }
 
 bool RowAllowance::spend_on_landmark(std::size_t bytes) {
-  return spend(landmarks_, std::min(cost(bytes), kMostLandmarkCost), context_.now);
+  return spend(landmarks_,
+               std::min(cost(bytes), kLongestDebtSeconds * tuning().landmark_bytes_per_second),
+               context_.now);
 }
 
 }  // namespace hearsay

@@ -28,11 +28,13 @@ class RowAllowance {
   [[nodiscard]] bool are_rare() { return rare_.allows(context_.now); }
 
  private:
+  [[nodiscard]] const AnswerTuning& tuning() const { return context_.tuning.answers; }
+
   Context& context_;
   // Origins hear late how much the others send. Relays stop what goes past this.
   Budget relayed_{1.25 * bytes_per_second(), bytes_per_second()};
-  Budget landmarks_{150 << 10, 300 << 10};
-  Budget rare_{100, 50};
+  Budget landmarks_{tuning().landmark_bytes_per_second, 2 * tuning().landmark_bytes_per_second};
+  Budget rare_{tuning().rare_rows_per_second, tuning().rare_rows_per_second / 2};
 };
 
 }  // namespace hearsay

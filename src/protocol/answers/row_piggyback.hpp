@@ -29,7 +29,8 @@ class RowPiggyback {
   // Of the matrix, for each machine and lane.
   std::vector<std::array<std::uint64_t, 2>> sent_versions_;
   std::map<WorkerId, std::uint64_t> stored_versions_;  // Of residents' rows.
-  Budget budget_{128 << 10, 512 << 10};
+  Budget budget_{context_.tuning.answers.piggyback_bytes_per_second,
+                 4 * context_.tuning.answers.piggyback_bytes_per_second};
   std::vector<RowOwner> owners_;
   Row loaded_{context_.highs};
 };

@@ -1,23 +1,17 @@
 #include "protocol/answers/subscriptions.hpp"
 
 namespace hearsay {
-namespace {
-
-constexpr Time kOverdue = 225 * kMillisecond;
-// Time enough for a dead link to be noticed, and for the fleet to hear of it.
-constexpr Time kMending = kSecond;
-
-}  // namespace
 
 bool Subscriptions::is_overdue(const Origin& origin) const {
   const Time received_at = std::max(origin.received_at, context_.awake_since);
-  return context_.now - received_at > kOverdue + context_.cpu.period(Work::claims, kTick);
+  return context_.now - received_at >
+         context_.tuning.answers.bulletin_overdue + context_.cpu.period(Work::claims, kTick);
 }
 
 void Subscriptions::note_bulletin(MachineId machine, const Link& from) {
   Origin& origin = entry_for(origins_, machine);
   if (is_overdue(origin) && origin.received_at != 0 && !context_.cpu.sheds(Work::claims)) {
-    origin.mending_until = context_.now + kMending;
+    origin.mending_until = context_.now + context_.tuning.answers.mending_time;
     origin.found_through = from.peer;
   }
   origin.received_at = context_.now;

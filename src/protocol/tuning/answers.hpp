@@ -17,8 +17,22 @@ struct AnswerTuning {
   // How far a machine's claims may be behind its signs of life.
   Time late_claims = 250 * kMillisecond;
 
+  // ---- Bulletins.
+
+  // The least time between two that tell of a worker's start or end.
+  Time hurried_bulletin_gap = 5 * kMillisecond;
+  // After this long and a tick without one, all neighbours are asked for a machine's bulletins.
+  Time bulletin_overdue = 225 * kMillisecond;
+  // Time enough for a dead link to be noticed, and for the fleet to hear of it.
+  Time mending_time = kSecond;
+
   // ---- Claims.
 
+  // In likely cache misses, after which a review of subjects pauses: about 50 microseconds.
+  std::size_t review_effort = 512;
+  // An objection is repeated, since an agent that restarts forgets it.
+  Time objection_gap = kSecond;
+  Time objection_lasts = 10 * kSecond;
   std::size_t claims_per_bulletin = 96;
   // Long enough for every machine to have seen the loss of a holder that one has seen.
   Time restate_after = 400 * kMillisecond;
@@ -42,6 +56,17 @@ struct AnswerTuning {
   Time row_patience = 2500 * kMillisecond;
   Time row_patience_while_filling = 3 * kSecond;
   Time row_patience_while_rare = 500 * kMillisecond;
+  double rare_rows_per_second = 100;
+  // A row is written once for each link, so a turn takes only so many cells.
+  std::size_t row_cells_per_turn = 4096;
+  // For the rows that go ahead of messages in a small fleet.
+  double piggyback_bytes_per_second = 128 << 10;
+  // For the whole fleet's landmarks, apart from other rows so that those cannot crowd them out.
+  double landmark_bytes_per_second = 150 << 10;
+  // Groups of workers that do not talk to each other need a source each.
+  std::size_t most_landmark_sources = 3;
+  // A landmark is named only once it has had this long to reach every machine.
+  Time landmark_spread_time = 125 * kMillisecond;
   // How often a machine lists the versions of its workers' rows.
   Time inventory_gap = 750 * kMillisecond;
   // A row counts as asked about for this long after the last question.

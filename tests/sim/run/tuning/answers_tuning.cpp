@@ -7,6 +7,9 @@ void vary(AnswerTuning& tuning, Random& random) {
   if (random.one_in(2)) tuning.most_columns_unshared = 0;
   // Rows do not fit.
   if (random.one_in(2)) tuning.most_arena_bytes = (3 << 10) + 4096 * random.below(8);
+  // Landmarks are named before all have them, and reviews pause.
+  if (random.one_in(3)) tuning.landmark_spread_time = 0;
+  if (random.one_in(3)) tuning.review_effort = 16;
   // Repairs come in pages, and wait their turn.
   if (random.one_in(2)) tuning.claim_page_bytes = 256;
   if (random.one_in(2)) tuning.most_open_asks = 8;
