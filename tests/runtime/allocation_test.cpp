@@ -35,7 +35,7 @@ TEST(Allocation, NoneWhileSendingReceivingRefusingOrAsking) {
     all_well &= code_of(b->receive(Clock::now())) == Errc::timed_out;
     all_well &= b->tick() && b->knows(0).known();
     std::ignore = b->knows(0, 1);
-    std::ignore = a->try_send(2, bytes);
+    std::ignore = a->try_send(2, round % 10 == 0 ? as_bytes(payload) : bytes);
   }
   EXPECT_EQ(allocations, before);
   EXPECT_TRUE(all_well);
