@@ -177,6 +177,20 @@ TEST_F(Dropping, ASenderThatFallsFarBehindIsToldUnknownAndNothingFalse) {
   EXPECT_GE(count(kSender, Fate::not_delivered), GapLog::kCapacity - 1);
 }
 
+TEST_F(Dropping, ARetiredSendersUnreadOutcomesDoNotKeepItsMailbox) {
+  for (int pair = 0; pair < 20; ++pair) {
+    send(kSender, 1);
+    send(kSender, 1, 0);
+  }
+  EXPECT_EQ(read_all().size(), 20U);
+  rig.workers[kSender].reset();
+  Fleet fleet = roomy_fleet();
+  fleet.workers[kSender].retired = true;
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  EXPECT_TRUE(rig.run_until([&] { return !rig.computers[1].mailbox_files.contains(kSender); },
+                            30 * kSecond));
+}
+
 TEST_F(Dropping, APurgeBySenderSparesTheOthersInASpilledQueue) {
   auto paused = std::move(rig.workers[kReader]);
   for (int round = 0; round < 100; ++round) {

@@ -169,6 +169,12 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
       status.confirmed > state.left || has_gaps || settle(status.confirmed, Fate::delivered);
   if (status.reception == Reception::forgotten || status.accepted > state.left) {
     recorded = recorded && settle(state.left, Fate::unknown);
+    // Those that have yet to leave would be refused too, a round trip at a time.
+    if (const Mark last =
+            channel.head != kNoMessage ? outbox.message(channel.tail).envelope.mark : Mark{};
+        last < status.accepted) {
+      recorded = recorded && settle(last, Fate::not_delivered);
+    }
     channel.refused = status.reception >= Reception::stopping;
   } else {
     state.accepted = std::max(state.accepted, status.accepted);

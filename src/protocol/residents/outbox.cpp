@@ -200,7 +200,11 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
   const Fate before = state.runs == 0
                           ? Fate::delivered
                           : mailbox_.contact(receiver).runs.fates[(state.runs - 1) % kOutcomeRuns];
-  if (fate != before && !begin_run(receiver, fate)) return false;
+  if (fate != before && !begin_run(receiver, fate)) {
+    if (!is_abandoned_) return false;
+    // Waiting would hold the channel for ever. The newest run takes these in, and stays true.
+    mailbox_.contact(receiver).runs.fates[(state.runs - 1) % kOutcomeRuns] = Fate::unknown;
+  }
   Metrics& metrics = context_.metrics;
   (fate == Fate::delivered       ? metrics.outcomes_delivered
    : fate == Fate::not_delivered ? metrics.outcomes_not_delivered

@@ -136,6 +136,8 @@ class Outbox {
   // Publishes the channel's state, then frees the blocks of the messages that it is done with.
   // Call it before anything that depends on the new state leaves.
   void commit(WorkerId receiver);
+  // Whether the worker has left this machine, so that nobody may ever read its outcomes.
+  void set_abandoned(bool is_abandoned) { is_abandoned_ = is_abandoned; }
   // The reasons to wake the worker that have come up since the last call.
   std::uint32_t take_wake_reasons() { return std::exchange(wake_reasons_, 0); }
   [[nodiscard]] std::uint64_t bytes() const { return blocks_held_ * kSendBlockBytes; }
@@ -181,6 +183,7 @@ class Outbox {
   Time retry_at_ = 0;  // After the system had no memory for a contact.
   std::uint32_t wake_reasons_ = 0;
   bool settled_some_ = false;
+  bool is_abandoned_ = false;
 };
 
 }  // namespace hearsay

@@ -15,6 +15,7 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Grant>& latch,
       grant_(latch.live()),
       request_seen_(grant_.request) {
   grow();
+  outbox.set_abandoned(!grant_.hosted);
   if (fresh) return;
   for (std::size_t column = 0; column < context.columns; ++column) absorb_learnt(column);
   // The last agent may have told senders that these hold for good.
@@ -69,6 +70,7 @@ bool Resident::absorb_learnt(std::size_t column) {
 
 void Resident::save_grant() {
   latch_.store(grant_);
+  outbox.set_abandoned(!grant_.hosted);
   wake_for(kWakeAll);
 }
 
