@@ -43,6 +43,17 @@ one a line or one a table are documents by themselves. Any other layout is parse
 
 Of 2,500 files with random mistakes and layouts, this reader and that of 0.1.2 accepted the same 430, with the same workers.
 
+## Files of 0.1 at the edge of their bounds
+
+Keepers, health reports and a third incarnation took the view from 730 to over 1,500 bytes an id. A file of 32,700 ids that 0.1.2 ran in 64 MiB
+then needed 81 in each worker, and was refused. But a worker only reads the view, so it need not keep it all resident. Where it does not fit, the
+worker now counts the 64 KiB windows that it touches, and unmaps them all on reaching a limit. Shrinking the tables instead would have taken
+answers away from every fleet, and dropping pages after each call would not bound a call that asks about all workers.
+
+The agent's side was mended by counting 19 MiB for the process instead of 24, and a slightly smaller least send buffer. One gap
+stays. Each mailbox has a larger header and a larger least ring, so a single machine of 100 to 1,000 workers can need more `agent_memory` than it did: under 1% more with
+1 MiB messages, up to 10% with 64 KiB, and up to 27% with 1 KiB.
+
 ## What we got wrong
 
 Retiring workers raised the number of ids that could fit, and so the room that every table sets aside, while the retired workers'

@@ -392,7 +392,7 @@ Stats Endpoint::stats() {
   used.matrix_bytes = view_.header->matrix_limit.load();
   stats.shared_memory_bytes =
       Mailbox::memory(used, view_.column_count(), mailbox_.header->contacts_used.load()) +
-      View::bytes(used, view_.column_count());
+      View::worker_bytes(used, view_.column_count(), view_.header->groups_limit.load());
   return stats;
 }
 

@@ -31,6 +31,16 @@ class MappedView {
 
   [[nodiscard]] const Site& site() const { return site_; }
   [[nodiscard]] View view() const { return view_; }
+  // The same for a worker, which keeps within the agent's `groups_limit` by means of `budget`.
+  [[nodiscard]] View view_within(PageBudget& budget) const {
+    const std::uint32_t limit = view_.header->groups_limit.load(std::memory_order_relaxed);
+    if (limit == 0) return view_;
+    budget.set_limit(limit);
+    View limited = view_;
+    limited.budget = &budget;
+    return limited;
+  }
+  void unmap_pages() const { mapping_->unmap_pages(); }
 
   // Whether the file was unlinked, so that no agent will write it again. It asks the kernel only
   // now and then, and only while the pulse is stale.

@@ -120,6 +120,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   mutable CallLock mutex_;
   Seat seat_;
   mutable Endpoint endpoint_;  // Asking about lost outcomes takes that word.
+  PageBudget page_budget_{[this] { view_.unmap_pages(); }};
   Conversation conversation_;
   DeadlineRounding rounding_;
   Stage stage_ = Stage::open;
@@ -276,8 +277,9 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
 template <class Question>
 auto SeatedWorker::consult(Question question) {
   const Call call(*this);
-  return question(ViewReader(view_.view(), stage_ == Stage::closed ? nullptr : &endpoint_),
-                  call.now);
+  return question(
+      ViewReader(view_.view_within(page_budget_), stage_ == Stage::closed ? nullptr : &endpoint_),
+      call.now);
 }
 
 // Reading the exact time would keep one question's cache misses from overlapping the next one's.
@@ -287,7 +289,8 @@ template <class Question>
 auto SeatedWorker::glance(Question question) {
   if (const std::lock_guard lock(mutex_);
       stage_ != Stage::closed && !seat_.readiness.in_use() && !kernel_tick_.has_passed())
-    return question(ViewReader(view_.view(), &endpoint_), called_at_ + os::KernelTick::kLongest);
+    return question(ViewReader(view_.view_within(page_budget_), &endpoint_),
+                    called_at_ + os::KernelTick::kLongest);
   return consult(question);
 }
 

@@ -7,6 +7,7 @@
 #include "base/metrics.hpp"
 #include "ipc/health_records.hpp"
 #include "ipc/mailbox.hpp"
+#include "ipc/page_budget.hpp"
 
 namespace hearsay {
 
@@ -252,7 +253,8 @@ struct ViewHeader {
   // Read on every call, and seldom written.
   alignas(64) std::atomic<std::uint32_t> columns;  // Rises after the files have grown.
   std::atomic<std::uint32_t> matrix_limit;         // The bytes of the arena that are allocated.
-  std::atomic<std::uint32_t> superseded;           // Another copy of the machine has won.
+  std::atomic<std::uint32_t> groups_limit;  // The bytes of them that a worker may map; 0 for all.
+  std::atomic<std::uint32_t> superseded;    // Another copy of the machine has won.
   std::atomic<Time> event_resolution;
   std::atomic<Time> clock_shift;  // Added to this machine's clock, it gives the fleet's.
   std::atomic<Time> silence_threshold;
@@ -285,27 +287,35 @@ class View {
            blocks_for(column_count) * sizeof(ColumnGroup);
   }
 
+  // The most of it that is resident in a worker, with that `ViewHeader::groups_limit`.
+  static constexpr std::size_t worker_bytes(const Geometry& geometry, std::size_t column_count,
+                                            std::size_t groups_limit) {
+    // References that were taken before its pages were unmapped bring a few back uncounted.
+    const std::size_t limited = bytes(geometry, 0) + groups_limit + 4 * PageBudget::kWindowBytes;
+    return std::min(bytes(geometry, column_count), groups_limit == 0 ? SIZE_MAX : limited);
+  }
+
   [[nodiscard]] std::size_t column_count() const {
     return header->columns.load(std::memory_order_acquire);
   }
 
   [[nodiscard]] Vitals& vitals(std::size_t worker) const {
-    return groups[worker / kBlockCells].vitals[worker % kBlockCells];
+    return visit(groups[worker / kBlockCells].vitals[worker % kBlockCells]);
   }
   [[nodiscard]] Latch<RowEntry>& row(std::size_t worker) const {
-    return groups[worker / kBlockCells].rows[worker % kBlockCells];
+    return visit(groups[worker / kBlockCells].rows[worker % kBlockCells]);
   }
   [[nodiscard]] Seqlock<Lead>& lead(std::size_t subject) const {
-    return groups[subject / kBlockCells].leads[subject % kBlockCells];
+    return visit(groups[subject / kBlockCells].leads[subject % kBlockCells]);
   }
   [[nodiscard]] Column& column(std::size_t worker) const {
-    return groups[worker / kBlockCells].columns[worker % kBlockCells];
+    return visit(groups[worker / kBlockCells].columns[worker % kBlockCells]);
   }
   [[nodiscard]] Seqlock<HealthRecord>& health(std::size_t worker) const {
-    return groups[worker / kBlockCells].health[worker % kBlockCells];
+    return visit(groups[worker / kBlockCells].health[worker % kBlockCells]);
   }
   [[nodiscard]] Seqlock<KeeperTable>& keepers(std::size_t subject) const {
-    return groups[subject / kBlockCells].keepers[subject % kBlockCells];
+    return visit(groups[subject / kBlockCells].keepers[subject % kBlockCells]);
   }
   [[nodiscard]] bool is_member(std::size_t worker) const {
     return (header->members[worker / kBlockCells].load(std::memory_order_relaxed) &
@@ -364,6 +374,15 @@ class View {
   ViewHeader* header;
   std::byte* arena;
   ColumnGroup* groups;
+  PageBudget* budget = nullptr;  // Of a worker whose bound has no room for all of the groups.
+
+ private:
+  template <class T>
+  [[nodiscard]] T& visit(T& part) const {
+    if (budget != nullptr) [[unlikely]]
+      budget->touch(part);
+    return part;
+  }
 };
 
 // Both files grow in place, so each is mapped once with this much address space.

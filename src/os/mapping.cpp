@@ -72,6 +72,8 @@ void Mapping::release(std::span<std::byte> part) const {
             std::ssize(part));
 }
 
+void Mapping::unmap_pages() const { madvise(data_, reserve_, MADV_DONTNEED); }
+
 Result<> Mapping::detach(Bytes part) {
   if (part.empty()) return {};
   const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));

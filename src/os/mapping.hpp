@@ -32,6 +32,8 @@ class Mapping {
   // Releasing a part punches a hole in the file, which frees it in every process that maps it.
   [[nodiscard]] Result<> allocate(std::span<std::byte> part) const;
   void release(std::span<std::byte> part) const;
+  // Takes all its pages out of this process's resident memory. The file keeps their contents.
+  void unmap_pages() const;
   // Puts a private copy in place of the pages that hold `part`, so that it stays as it is whatever
   // is written to the file. Other threads may be reading it meanwhile.
   Result<> detach(Bytes part);

@@ -140,7 +140,36 @@ class Bounds : public Scenario {
 
 TEST_F(Bounds, TheDefaultsHoldForWholeProcesses) { press({.spill_quota = 16 * kMiB}, 0); }
 
-// Parsing this file takes over 20 MiB.
+std::uint64_t own_peak_bytes() {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word;) {
+    if (std::uint64_t kib = 0; word == "VmHWM:" && status >> kib) return kib * 1024;
+  }
+  throw std::runtime_error("the kernel gives no peak");
+}
+
+// The view of this fleet takes over 40 MiB.
+TEST(Asking, AboutMoreWorkersThanFitItsBoundKeepsAWorkerWithinIt) {
+  constexpr WorkerId kIds = 30'000;
+  test::TempFleet files({.workers = 1, .settings = {.agent_memory = 1024 * kMiB}});
+  files.edit([&](Fleet& fleet) {
+    for (WorkerId id = 1; id < kIds; ++id) {
+      fleet.workers.push_back({.id = id, .name = fmt::format("w{}", id), .retired = true});
+    }
+  });
+  const Process agent({sibling_program("hearsay"), "agent", "--quiet", "--fleet", files.file()});
+  Process worker([&]() -> int {
+    const std::uint64_t before = os::resident_bytes();
+    const auto handle = must(Worker::open({.fleet = files.file(), .name = "w0", .timeout = 60s}));
+    for (WorkerId step = 1; step < kIds; ++step) {
+      const auto id = static_cast<WorkerId>(step * 7919U % kIds);
+      if (handle->presence(id).incarnation != 0 || !handle->freshest(id).holders.empty()) return 2;
+    }
+    return own_peak_bytes() - before <= Settings().worker_memory ? 0 : 1;
+  });
+  EXPECT_EQ(worker.wait(), 0);
+}
+
 TEST(Reloading, ALargeFleetFileCostsAWorkerLittleMemory) {
   test::TempFleet files({.settings = {.worker_memory = 256 * kMiB, .agent_memory = 1024 * kMiB}});
   const auto add_workers = [&](std::size_t count, bool retired) {
@@ -165,12 +194,7 @@ TEST(Reloading, ALargeFleetFileCostsAWorkerLittleMemory) {
          std::this_thread::sleep_for(10ms)) {
       if (Clock::now() > end) return 2;
     }
-    std::ifstream status("/proc/self/status");
-    std::uint64_t peak_kib = 0;
-    for (std::string word; status >> word && word != "VmHWM:";) {
-    }
-    status >> peak_kib;
-    return peak_kib != 0 && peak_kib * 1024 < before + 2 * kMiB ? 0 : 1;
+    return own_peak_bytes() < before + 2 * kMiB ? 0 : 1;
   });
   while (!*opened && !worker.poll()) std::this_thread::sleep_for(10ms);
   add_workers(1, false);

@@ -18,7 +18,7 @@ constexpr std::size_t kMiB = 1 << 20;
 constexpr std::size_t kWorkerProcessBytes = 6 * kMiB;
 // A worker parses that file as it opens, before it maps anything.
 constexpr std::size_t kParsedEntryBytes = 256;
-constexpr std::size_t kAgentProcessBytes = 24 * kMiB;
+constexpr std::size_t kAgentProcessBytes = 19 * kMiB;
 constexpr std::size_t kBytesPerLink = 512 * kKiB;
 // Heap for each worker id: in a worker, in the agent, and in the agent for each of its workers.
 constexpr std::size_t kWorkerColumnBytes = 112;
@@ -30,6 +30,8 @@ constexpr std::size_t kResidentBlockBytes = 72;
 constexpr std::size_t kWorkerBlockBytes = 12;
 // A block, with its ticket, its place in the ring and its link.
 constexpr std::size_t kSharedBlockBytes = kSendBlockBytes + 16;
+// A worker's queries touch at least this much of the view before it unmaps what it has seen.
+constexpr std::size_t kLeastGroupsLimit = kMiB;
 // The rest of a mailbox must fit in `kMappingReserve` beside it.
 constexpr std::size_t kMostSpareBytes = 128 * kMiB;
 
@@ -47,7 +49,8 @@ Geometry geometry_for(const Settings& settings, std::size_t scale, std::size_t m
   // All of a worker's senders together get a ringful in each round trip.
   const std::size_t least_ring = std::min<std::size_t>(settings.agent_memory / 4096, 256 * kKiB);
   const std::size_t blocks = send_blocks_for(settings.max_message_bytes);
-  return {.send_blocks = static_cast<std::uint32_t>((blocks * scale + blocks / 4 + 127) / 64 * 64),
+  const std::size_t margin = scale == 1 ? blocks * 3 / 16 : blocks / 4;
+  return {.send_blocks = static_cast<std::uint32_t>((blocks * scale + margin + 127) / 64 * 64),
           // A letter never wraps, so twice the largest always has room for one.
           .inbox_bytes = pages(std::max(2 * largest + 4096, least_ring)),
           .overflow_bytes = pages(largest + largest / 2),
@@ -91,6 +94,7 @@ class Costs {
 
   // From now on, buffers must have room for rows of this many columns, however few there are yet.
   void allow_rows_of(std::size_t columns) { row_columns_ = columns; }
+  void limit_groups(std::size_t bytes) { groups_limit_ = bytes; }
   void keep_state(bool keeps) { state_.keeps_state = keeps; }
   void commit(const Commitments& commitments) {
     residents_ += commitments.departed;
@@ -100,10 +104,10 @@ class Costs {
   }
 
   [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
-    const std::size_t running = state_.worker_bytes() + mailbox(geometry, columns) -
-                                geometry.overflow_bytes + View::bytes(geometry, columns) +
-                                columns * kWorkerColumnBytes +
-                                std::size_t{geometry.send_blocks} * kWorkerBlockBytes;
+    const std::size_t running =
+        state_.worker_bytes() + mailbox(geometry, columns) - geometry.overflow_bytes +
+        View::worker_bytes(geometry, columns, groups_limit_) + columns * kWorkerColumnBytes +
+        std::size_t{geometry.send_blocks} * kWorkerBlockBytes;
     return kWorkerProcessBytes + std::max(running, entries_ * kParsedEntryBytes);
   }
   // With each of the four budgets at its least.
@@ -170,6 +174,7 @@ class Costs {
   std::size_t machines_;
   std::size_t links_;
   std::size_t row_columns_ = 0;
+  std::size_t groups_limit_ = kLeastGroupsLimit;
   std::span<const std::uint32_t> extents_;
 };
 
@@ -232,6 +237,21 @@ std::size_t most_columns(const Settings& settings, const Costs& costs, std::size
   return most;
 }
 
+// Unmapping the view as it goes slows a worker's queries, so that is the last resort. Leaves the
+// limit in force in `costs`.
+std::uint32_t choose_groups_limit(const Settings& settings, Costs& costs, std::size_t columns) {
+  const Geometry least = least_geometry(settings, columns);
+  costs.limit_groups(0);
+  if (costs.worker(least, columns) <= settings.worker_memory) return 0;
+  // It gets what is left beside a send buffer in which a stuck channel holds up no other.
+  costs.limit_groups(kLeastGroupsLimit);
+  const std::size_t taken = costs.worker(modest_geometry(settings, columns), columns);
+  const std::size_t limit = kLeastGroupsLimit + settings.worker_memory -
+                            std::min<std::size_t>(settings.worker_memory, taken);
+  costs.limit_groups(limit);
+  return static_cast<std::uint32_t>(limit);
+}
+
 void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& costs,
                     const Geometry& used, std::size_t columns) {
   const std::size_t extra =
@@ -274,6 +294,7 @@ Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers
 std::string explain_lack_of_state(const Fleet& fleet, MachineId machine) {
   Costs costs(fleet, machine, workers_of(fleet, machine));
   costs.keep_state(true);
+  costs.limit_groups(0);
   const std::size_t columns = columns_of(fleet);
   const Geometry geometry = modest_geometry(fleet.settings, columns);
   // Some costs rise with the bounds themselves.
@@ -297,6 +318,7 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   Costs costs(fleet, machine, workers, fixed);
   MemoryPlan plan{.max_columns = most_columns(settings, costs, columns, commitments.max_columns)};
   costs.allow_rows_of(plan.max_columns);
+  plan.groups_limit = choose_groups_limit(settings, costs, columns);
   costs.keep_state(true);
   plan.keeps_state = costs.fits(modest_geometry(settings, columns), columns);
   costs.keep_state(plan.keeps_state);

@@ -122,6 +122,7 @@ void Residents::replan(const Commitments& commitments) {
   context_.plan =
       plan_memory(context_.fleet, context_.self, &context_.plan.geometry, commitments).value();
   planned_for_.max_columns = context_.plan.max_columns;
+  context_.view.header->groups_limit.store(context_.plan.groups_limit);
 }
 
 Result<> Residents::share_memory() {

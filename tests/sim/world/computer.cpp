@@ -17,9 +17,14 @@ void require_within_bounds(const Computer& computer) {
             used, settings.agent_memory);
   }
   const std::optional<View> view = computer.view();
+  // A real worker unmaps the pages of the view that are past `groups_limit`.
+  const std::size_t unmapped =
+      !view ? 0
+            : View::bytes({}, view->column_count()) -
+                  View::worker_bytes({}, view->column_count(), view->header->groups_limit.load());
   for (const auto& [worker, file] : computer.mailbox_files) {
     // Only the agent touches the overflow ring, and `used` counts it.
-    if (view && file->allocated() + computer.view_file->allocated() >
+    if (view && file->allocated() + computer.view_file->allocated() - unmapped >
                     settings.worker_memory + view->header->geometry.overflow_bytes) {
       violate("memory", "w{} maps more than its bound", worker);
     }
