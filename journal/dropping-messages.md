@@ -69,3 +69,7 @@ bulletin is taken off for drift. A message can so expire early by about a trip, 
   fleet failed.
 - That a sender which reads its outcomes only at the end would be fine. Drops alternate with deliveries, so its record of 8 runs fills, and
   `flush` waited for its whole deadline. It now fails with `outcomes_unread`.
+- That somebody always reads that record in the end. A worker that was moved or retired has no successor on its machine, so its
+  channel and mailbox stayed for ever. 1,500 fresh seeds that mixed floods, drops and moves left a send buffer unemptied 6 times. For such a worker the
+  newest run now becomes `unknown` and takes in the rest. One of the six was only slow: messages that a successor had overtaken failed
+  one a round trip, and now fail together. The same range of seeds then passed.

@@ -1,6 +1,7 @@
 // Expiry and purges, between two machines whose clocks have nothing in common.
 #include <gtest/gtest.h>
 
+#include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
 namespace hearsay::sim {
@@ -189,6 +190,28 @@ TEST_F(Dropping, ARetiredSendersUnreadOutcomesDoNotKeepItsMailbox) {
   for (Computer& computer : rig.computers) computer.install(fleet);
   EXPECT_TRUE(rig.run_until([&] { return !rig.computers[1].mailbox_files.contains(kSender); },
                             30 * kSecond));
+}
+
+TEST_F(Dropping, AMovedSendersOvertakenMessagesFailWithoutLeaving) {
+  rig.computers[1].pause_agent(true);
+  send(kSender, 2000);
+  rig.workers[kSender].reset();
+  Fleet fleet = roomy_fleet();
+  fleet.workers[kSender].machine = 0;
+  ++fleet.workers[kSender].moves;
+  rig.computers[0].install(fleet);
+  WorkerProcess moved(rig.computers[0], kSender, Confirm::automatic);
+  ASSERT_TRUE(rig.run_until([&] { return moved.try_open(); }, kSecond));
+  ASSERT_TRUE(moved.endpoint().try_send(kReader, {}, rig.computers[0].now()));
+  moved.ring_if_needed();
+  EXPECT_EQ(read_all().size(), 1U);
+
+  rig.computers[1].pause_agent(false);
+  EXPECT_EQ(read_all().size(), 0U);
+  rig.run_for(kSecond);
+  const Metrics& metrics = rig.computers[1].agent()->metrics();
+  EXPECT_EQ(metrics.outcomes_unknown + metrics.outcomes_not_delivered, 2000U);
+  EXPECT_GT(metrics.outcomes_not_delivered, 1000U);
 }
 
 TEST_F(Dropping, APurgeBySenderSparesTheOthersInASpilledQueue) {
