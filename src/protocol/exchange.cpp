@@ -79,6 +79,7 @@ void Exchange::follow_gap() {
 std::uint64_t Exchange::poll(bool look_for_deaths) {
   follow_gap();
   std::uint64_t submitted = 0;
+  outbound.apply_statuses();
   outbound.expect_submissions();
   state.poll();
   for (const auto& resident : residents) {
@@ -189,7 +190,11 @@ bool Exchange::listen(std::uint32_t reasons) {
   });
 }
 
-bool Exchange::fill(Session& session) {
+bool Exchange::fill(Session& session, bool only_channels) {
+  if (only_channels) {
+    const bool statuses_left = inbound.fill(session);
+    return outbound.fill(session) || statuses_left;
+  }
   const bool statuses_left = inbound.fill(session) || fates.fill(session);
   const bool state_left = state.fill(session);
   const bool messages_left = outbound.fill(session);
@@ -208,6 +213,7 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
     case Record::fate_asks:
       return fates.on_asks(session, in);
     case Record::fates:
+      outbound.apply_statuses();
       return fates.on_fates(session.peer, in);
     case Record::nominations:
       return inbound.on_nominations(in);
@@ -224,7 +230,6 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
 
 void Exchange::expect_record(Record type, Reader in) const {
   if (type == Record::run) inbound.expect_run(in);
-  if (type == Record::statuses) outbound.expect_statuses(in);
 }
 
 void Exchange::on_reset(MachineId machine) {

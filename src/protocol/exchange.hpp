@@ -52,10 +52,13 @@ class Exchange final : SessionUser {
   Inbound inbound;
 
  private:
-  bool fill(Session& session) override;
+  bool fill(Session& session, bool only_channels) override;
   void on_record(Session& session, Lane& lane, Record type, Reader& in) override;
   void on_reset(MachineId machine) override;
-  void expect_fill(MachineId machine) const override { inbound.expect_fill(machine); }
+  void expect_fill(MachineId machine) const override {
+    inbound.expect_fill(machine);
+    outbound.expect_fill(machine);
+  }
   void expect_record(Record type, Reader in) const override;
   void follow_gap();
   void report_life(Resident& resident);

@@ -2,6 +2,8 @@
 // lost with its session, or repeated after one, changes no outcome.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "protocol/residents/reception.hpp"
 #include "protocol/residents/room_grants.hpp"
 
@@ -12,6 +14,10 @@ struct ChannelName {
   WorkerId receiver = 0;
   friend constexpr bool operator==(const ChannelName&, const ChannelName&) = default;
 };
+
+// One machine's list is nearly always this short, and is then found with one cache miss, not two.
+template <std::size_t Few>
+using ChannelList = boost::container::small_vector<ChannelName, Few>;
 
 enum class Knowledge : std::uint8_t {
   unchanged,    // The sender's row is as at the channel's last send.
@@ -111,8 +117,8 @@ struct ChannelStatus {
 inline constexpr std::size_t kEntriesPerRecord = 512;
 
 // Writes one record from the back of `list`, by `put(entry)`, and removes those entries.
-template <class Entry, class Put>
-void put_list(Buffer& out, Record type, std::vector<Entry>& list, Put put) {
+template <class List, class Put>
+void put_list(Buffer& out, Record type, List& list, Put put) {
   const std::size_t keep = list.size() - std::min(list.size(), kEntriesPerRecord);
   put_record(out, type, [&] {
     for (std::size_t index = keep; index < list.size(); ++index) put(list[index]);

@@ -14,8 +14,7 @@ bool is_large(const Waiting& message) { return message.envelope.length > kLarges
 
 // The receiver's ring is most likely as large as this machine's.
 std::size_t Departures::ungranted_bytes() const {
-  return std::min<std::size_t>(context_.tuning.transport.ungranted_bytes,
-                               context_.plan.geometry.inbox_bytes / 8);
+  return hearsay::ungranted_bytes(context_.tuning.transport, context_.plan.geometry.inbox_bytes);
 }
 
 bool Departures::has_room(const Outbox& outbox, const Channel& channel) const {

@@ -15,6 +15,7 @@ void Nominations::nominate(WorkerId sender, Trail& trail) {
   trail.nominated_stamp = trail.stamp;
   trail.nominated_at = context_.now;
   std::vector<WorkerId>& list = entry_for(owed_, trail.machine);
+  if (list.empty()) ++lists_in_use_;
   if (std::ranges::find(list, sender) == list.end()) list.push_back(sender);
 }
 
@@ -34,10 +35,12 @@ void Nominations::note_sent(Resident& sender, MachineId machine, const Envelope&
 }
 
 void Nominations::fill(Session& session) {
+  if (lists_in_use_ == 0) return;
   std::vector<WorkerId>& list = entry_for(owed_, session.peer);
   if (list.empty() || !session.has_room(session.small())) return;
   Buffer& out = session.small().out;
   put_list(out, Record::nominations, list, [&](WorkerId subject) { out.varint(subject); });
+  if (list.empty()) --lists_in_use_;
 }
 
 void Nominations::tick() {

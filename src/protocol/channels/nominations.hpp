@@ -25,6 +25,7 @@ class Nominations {
   const Residents& residents_;
   Sessions& sessions_;
   std::vector<std::vector<WorkerId>> owed_;  // For each machine.
+  std::size_t lists_in_use_ = 0;
 };
 
 }  // namespace hearsay

@@ -7,6 +7,7 @@ namespace {
 constexpr Time kCatchUp = kSecond;
 // A machine may have run for this long after its last bulletin.
 constexpr Time kRanUnheard = 9 * kTick;
+constexpr std::size_t kMostNoted = 64;
 
 }  // namespace
 
@@ -47,10 +48,14 @@ void Outbound::schedule(Resident& sender, WorkerId receiver) {
     channel.requested = true;
     ask(sender, receiver);
   }
-  if (channel.scheduled_for == machine || !can_send(sender, channel, receiver)) return;
+  if (channel.scheduled_for == machine) return;
+  if (!can_send(sender, channel, receiver)) {
+    any_held_ = true;
+    return;
+  }
   channel.scheduled_for = machine;
   entry_for(work_, machine).ready.push_back({sender.id, receiver});
-  sessions_.wake(machine, context_.now);
+  sessions_.wake_for_channels(machine, context_.now);
 }
 
 void Outbound::expect(const Resident& sender, WorkerId receiver) const {
@@ -67,13 +72,12 @@ void Outbound::expect_submissions() const {
   }
 }
 
-void Outbound::expect_statuses(Reader in) const {
-  for (std::size_t count = 0; count < kMostExpected && !in.empty(); ++count) {
-    const ChannelName name = ChannelStatus::take(in).name;
-    const Resident* sender = residents_.find(name.sender);
-    if (sender == nullptr || name.receiver >= context_.columns) continue;
-    sender->outbox.expect_channel(name.receiver);
-  }
+// The channel must be in the cache.
+void Outbound::expect_release(Resident& sender, WorkerId receiver) {
+  const std::uint32_t block = sender.outbox.channel(receiver).head;
+  if (block == kNoMessage) return;
+  prefetch(&sender.outbox.message(block));
+  prefetch_to_write(reinterpret_cast<const std::byte*>(&sender.mailbox.tickets[block]), 1);
 }
 
 std::uint64_t Outbound::poll(Resident& sender) {
@@ -96,6 +100,7 @@ bool Outbound::send_some(Session& session, ChannelName name, bool& wrote) {
   if (!can_send(*sender, channel, name.receiver) ||
       machine_of(channel, name.receiver) != session.peer) {
     channel.scheduled_for = kNoMachine;
+    any_held_ = true;
     return false;
   }
   if (const LifeRecord& life = roster_.life(name.receiver); life.binding != channel.state.binding) {
@@ -108,6 +113,7 @@ bool Outbound::send_some(Session& session, ChannelName name, bool& wrote) {
   channel.stuck_since = 0;
   if (can_send(*sender, channel, name.receiver)) return true;
   channel.scheduled_for = kNoMachine;
+  any_held_ = any_held_ || channel.cursor != kNoMessage;
   return false;
 }
 
@@ -124,7 +130,8 @@ bool Outbound::fill(Session& session) {
       wrote |= sent;
     }
     work.ready.resize(kept);
-    std::ranges::rotate(work.ready, work.ready.begin() + static_cast<std::ptrdiff_t>(served));
+    std::rotate(work.ready.begin(), work.ready.begin() + static_cast<std::ptrdiff_t>(served),
+                work.ready.end());
   }
   nominations_.fill(session);
 
@@ -203,14 +210,35 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
 }
 
 void Outbound::on_statuses(MachineId machine, Reader& in) {
+  bool awaited = machine == context_.self;
   while (!in.empty()) {
     const ChannelStatus status = ChannelStatus::take(in);
+    if (!in.ok() || status.name.receiver >= context_.columns) continue;
+    awaited = awaited || status.room || status.reception != Reception::open;
+    noted_.push_back({machine, status});
+    if (noted_.size() == kMostNoted) apply_statuses();
+  }
+  if (awaited) apply_statuses();
+}
+
+// A status follows a chain of cache misses. Those of a turn's statuses are made to overlap.
+void Outbound::apply_statuses() {
+  const auto for_each_channel = [&](auto visit) {
+    for (const Noted& noted : noted_) {
+      if (Resident* sender = residents_.find(noted.status.name.sender))
+        visit(*sender, noted.status.name.receiver);
+    }
+  };
+  for_each_channel([](Resident& sender, WorkerId to) { sender.outbox.expect_channel(to); });
+  for_each_channel(expect_release);
+  for (const auto& [machine, status] : noted_) {
     Resident* sender = residents_.find(status.name.sender);
-    if (!in.ok() || sender == nullptr || status.name.receiver >= context_.columns) continue;
+    if (sender == nullptr) continue;
     const SendState& state = sender->outbox.channel(status.name.receiver).state;
     if (state.binding != 0 && state.binding == status.binding && state.machine == machine)
       apply(*sender, status);
   }
+  noted_.clear();
 }
 
 void Outbound::record_fates() {
@@ -224,6 +252,7 @@ void Outbound::record_fates() {
 }
 
 void Outbound::on_reset(MachineId machine) {
+  apply_statuses();
   for (const auto& sender : residents_) {
     for (const WorkerId receiver : sender->outbox.listed()) {
       Channel& channel = sender->outbox.channel(receiver);
@@ -332,17 +361,24 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
 
 void Outbound::review(bool periodic) {
   if (periodic) ++reviews_;
+  // Most channels only wait for a status, and each look at one is a cache miss.
+  const bool all = std::exchange(any_held_, false);
+  if (!all && !periodic) return;
   for (const auto& sender : residents_) {
     std::vector<WorkerId>& listed = sender->outbox.listed();
     const bool many = listed.size() > context_.tuning.transport.many_channels;
     std::erase_if(listed, [&](WorkerId receiver) {
       const bool its_turn = periodic && (receiver + reviews_) % 4 == 0;
       // When a zone is down, thousands wait for it. The roster says so without a cache miss each.
-      if (many && !its_turn && !roster_.can_be_sent_to(receiver)) return false;
+      if (!its_turn && (!all || (many && !roster_.can_be_sent_to(receiver)))) {
+        any_held_ = any_held_ || all;
+        return false;
+      }
       Channel& channel = sender->outbox.channel(receiver);
       if (channel.open()) {
         // One that only waits to hear from its receiver is in no hurry.
         if (channel.cursor != kNoMessage || its_turn) review(*sender, receiver);
+        any_held_ = any_held_ || channel.cursor != kNoMessage;
         return false;
       }
       channel.listed = channel.record_full = channel.granted = channel.refused = false;

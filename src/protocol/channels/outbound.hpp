@@ -21,15 +21,20 @@ class Outbound {
         nominations_(nominations),
         fates_(fates) {}
 
-  // Start loading what `poll` and `on_statuses` will need.
+  // Start loading what `poll` and `fill` will need.
   void expect_submissions() const;
-  void expect_statuses(Reader in) const;
+  void expect_fill(MachineId machine) const {
+    if (machine < work_.size()) prefetch(&work_[machine]);
+  }
 
   // Takes what the worker has submitted, and returns how many messages that was.
   std::uint64_t poll(Resident& sender);
   // Returns whether anything was left for lack of room.
   bool fill(Session& session);
+  // Those that no sender is waiting for are only noted, until `apply_statuses`.
   void on_statuses(MachineId machine, Reader& in);
+  // Call each turn, and before any record that must not overtake them.
+  void apply_statuses();
   void on_reset(MachineId machine);
   // Tries the waiting channels again, and times messages out. Call it each tick, as `periodic`, and
   // when the roster changes.
@@ -50,11 +55,17 @@ class Outbound {
   }
 
  private:
-  struct Work {
-    std::vector<ChannelName> ready;
+  struct alignas(kCacheLine) Work {
+    ChannelList<4> ready;
     std::vector<ChannelName> asks;
   };
 
+  struct Noted {
+    MachineId machine = 0;
+    ChannelStatus status;
+  };
+
+  static void expect_release(Resident& sender, WorkerId receiver);
   void expect(const Resident& sender, WorkerId receiver) const;
   [[nodiscard]] MachineId machine_of(const Channel& channel, WorkerId receiver) const;
   [[nodiscard]] std::optional<Obstacle> obstacle(const Channel& channel, WorkerId receiver) const;
@@ -78,6 +89,9 @@ class Outbound {
   Nominations& nominations_;
   Fates& fates_;
   std::uint64_t reviews_ = 0;
+  bool any_held_ =
+      true;  // Some channel has had a message that could not leave, since the last review.
+  std::vector<Noted> noted_;
   std::vector<Work> work_;  // For each machine.
 };
 

@@ -67,6 +67,11 @@ class SendStream {
 
   [[nodiscard]] std::size_t window() const { return window_.bytes(); }
   [[nodiscard]] Time round_trip() const { return round_trip_.smoothed(); }
+  // Starts loading the places of the next record and the next entry in flight.
+  void expect_sending() const {
+    out.prefetch_end();
+    prefetch_to_write(reinterpret_cast<const std::byte*>(flight_.data() + flight_.size()), 1);
+  }
   // Gives back the memory of an idle stream.
   void trim(std::size_t keep);
 

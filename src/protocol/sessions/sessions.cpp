@@ -113,7 +113,7 @@ bool Sessions::deliver(Session& session, Lane& lane, Record type, Bytes body) {
 void Sessions::serve_self() {
   Session& session = open(context_.self);
   session.room = kLoopbackBytes;
-  if (user_.fill(session)) wake(context_.self, context_.now);
+  if (user_.fill(session, false)) wake(context_.self, context_.now);
   for (Lane& lane : session.active_lanes()) {
     if (lane.out.empty()) continue;
     std::swap(lane.out, looped_);
@@ -181,7 +181,7 @@ void Sessions::serve_peer(MachineId machine) {
   const std::size_t left =
       context_.plan.stream_bytes - std::min(context_.plan.stream_bytes, stream_bytes_);
   session.room = std::min(timing_.tuning.lane_bytes, left / 4 + held / 4);
-  session.user_waits_for_room = user_.fill(session);
+  session.user_waits_for_room = user_.fill(session, std::exchange(peer.only_channels, true));
   if (session.user_waits_for_room) wake(machine, now + kTick);
   for (Lane& lane : session.active_lanes()) {
     count(lane);
@@ -213,7 +213,7 @@ void Sessions::serve() {
   std::ranges::rotate(serving_,
                       serving_.begin() + static_cast<std::ptrdiff_t>(++turns_ % serving_.size()));
   for (const MachineId machine : serving_) {
-    if (Session* session = peers_[machine].session.get()) session->small().out.prefetch_end();
+    if (Session* session = peers_[machine].session.get()) session->small().expect_sending();
     user_.expect_fill(machine);
   }
   for (const MachineId machine : serving_) {

@@ -14,7 +14,8 @@ class SessionUser {
  public:
   virtual ~SessionUser() = default;
   // Appends the records that wait for this machine. Returns whether any were left for lack of room.
-  virtual bool fill(Session& session) = 0;
+  // With `only_channels`, nothing else has asked, and its state can stay out of the cache.
+  virtual bool fill(Session& session, bool only_channels) = 0;
   // A user that finds the record malformed fails the reader, which starts the session again.
   virtual void on_record(Session& session, Lane& lane, Record type, Reader& in) = 0;
   virtual void on_reset(MachineId machine) = 0;
@@ -30,6 +31,11 @@ class Sessions {
 
   // Asks for `fill` to be called by this time, or as soon after as there is a route.
   void wake(MachineId machine, Time time) {
+    entry_for(peers_, machine).only_channels = false;
+    wake_for_channels(machine, time);
+  }
+  // The same, for messages and statuses alone.
+  void wake_for_channels(MachineId machine, Time time) {
     Time& due = entry_for(due_, machine).fill;
     due = std::min(due, time);
     next_due_ = std::min(next_due_, time);
@@ -72,6 +78,7 @@ class Sessions {
     std::uint64_t send_tag = 0;    // Hashes of the two identities.
     std::uint64_t receive_tag = 0;
     Time unanswered_since = 0;
+    bool only_channels = false;  // Nothing else has asked for `fill` since the last.
   };
   struct Due {
     Time fill = kEndOfTime;
