@@ -168,6 +168,14 @@ void time_c_calls(Probe& probe) {
                    expected;
       },
       [&] { return hearsay_worker_flush(worker, kTimeout) == HEARSAY_OK; });
+  probe.time_copies(
+      [&](const auto& peers, std::string_view payload) {
+        std::array<hearsay_sent, 3> sent{};
+        return hearsay_worker_send_to_all(worker, peers.data(), sent.size(), payload.data(),
+                                          payload.size(), kTimeout, HEARSAY_FOREVER,
+                                          sent.data()) == HEARSAY_OK;
+      },
+      [&] { return hearsay_worker_flush(worker, kTimeout) == HEARSAY_OK; });
   probe.time("empty try_receive",
              [&] { return hearsay_worker_try_receive(worker, &message) == HEARSAY_EMPTY; });
   probe.time("outcomes", [&] {

@@ -80,6 +80,12 @@ void time_cpp_calls(Probe& probe) {
         return message && as_text(message->payload) == expected;
       },
       [&] { return worker->flush(deadline).has_value(); });
+  probe.time_copies(
+      [&](const auto& peers, std::string_view payload) {
+        return std::ranges::all_of(worker->send_to_all(peers, as_bytes(payload), deadline),
+                                   &Result<MessageId>::has_value);
+      },
+      [&] { return worker->flush(deadline).has_value(); });
   probe.time("empty try_receive", [&] { return !worker->try_receive(); });
   probe.time("outcomes", [&] {
     const std::vector<Outcome> outcomes = worker->outcomes();

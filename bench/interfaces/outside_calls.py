@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import tomllib
-from stopwatch import STREAMS, Scene, Stopwatch, Times, WrongAnswer
+from stopwatch import STATE_BYTES, STREAMS, Scene, Stopwatch, Times, WrongAnswer
 
 
 class Program:
@@ -66,6 +66,13 @@ class Program:
         self.time("presence", f"why {ghost}", lambda out: "crashed" in json.dumps(out))
         self.time("status", "status", lambda out: out[0]["coverage"]["machines"] == scene.machines)
         self.time("health", "health", lambda out: out[0]["backlogs"] == [])
+        state = scene.payload(STATE_BYTES).hex()
+        self.time("fetch", f"fetch w{scene.echo}", lambda out: state in out[0].values())
+        self.time(
+            "snapshot",
+            "snapshot",
+            lambda out: sum(state in one.values() for one in out) >= scene.workers - 2,
+        )
         self.time("watch", f"watch {ghost} --timeout 0s", lambda out: out == [])
         self.time(
             "send and flush",

@@ -66,6 +66,19 @@ class Probe {
     time("send and flush", [&] { return send(scene.sink, {}) && flush(); });
   }
 
+  // `send(peers, payload)` sends to all. The time is for each payload, with its three copies.
+  template <class Send, class Flush>
+  void time_copies(Send send, Flush flush) {
+    const std::array peers{scene.sink, scene.sink, scene.sink};
+    for (const auto& stream : streams_) {
+      const std::size_t count = stream.second / peers.size();
+      const std::string_view payload = std::string_view(payload_).substr(0, stream.first);
+      const std::string name = fmt::format("send_to_all {}", payload.size());
+      const double sending = run(name, count, [&] { return send(peers, payload); });
+      times_[name] = (sending + run("flush", 1, flush)) / static_cast<double>(count);
+    }
+  }
+
   const Scene scene;
   const Stamp ghost_stamp{scene.incarnation, scene.event};
 

@@ -72,6 +72,10 @@ def time_messages(watch: Stopwatch, scene: Scene, worker: hearsay.Worker) -> Non
     def receive() -> bool:
         return worker.receive(PATIENCE).payload == payload
 
+    def send_copies() -> bool:
+        sent = worker.send_to_all([scene.sink] * 3, payload, PATIENCE)
+        return not any(isinstance(one, hearsay.Error) for one in sent)
+
     payload = b""
     watch.run("warm-up", WARM_UP_TRIPS, lambda: worker.send(scene.echo, payload) and receive())
     for size, _ in STREAMS:
@@ -81,6 +85,8 @@ def time_messages(watch: Stopwatch, scene: Scene, worker: hearsay.Worker) -> Non
         payload = scene.payload(size)
         sending = watch.run("send", count, lambda: worker.send(scene.sink, payload))
         watch.times[f"send {size}"] = (sending + watch.run("flush", 1, flush)) / count
+        sending = watch.run("send_to_all", count // 3, send_copies) + watch.run("flush", 1, flush)
+        watch.times[f"send_to_all {size}"] = sending / (count // 3)
         worker.send(scene.source, f"{count + 1} {size}".encode())
         watch.run("request", 1, receive)
         watch.times[f"receive {size}"] = watch.run("receive", count, receive) / count
