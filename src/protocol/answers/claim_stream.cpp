@@ -85,8 +85,9 @@ void ClaimStream::put_repair(const Ask& ask, const Session& /*session*/, Lane& l
       standing_.size() + context_.tuning.answers.claim_page_bytes / kClaimBytes;
   std::size_t subject = ask.key;
   for (; subject < claimed_in_.size() && standing_.size() <= most; ++subject) {
-    if (claimed_in_[subject] > ask.held)
-      holders_.list_standing(static_cast<WorkerId>(subject), standing_);
+    if (claimed_in_[subject] > ask.held &&
+        !holders_.list_standing(static_cast<WorkerId>(subject), standing_))
+      claimed_in_[subject] = 0;
   }
   lane.out.varint(version_);
   lane.out.varint(subject < claimed_in_.size() ? subject : 0);
@@ -141,6 +142,9 @@ void ClaimStream::tick() {
     retime_if_better(machine, origin);
     are_late |= is_late(machine);
     if (!origin.versions.lacks_any() || repairs_.room(Topic::claims) == 0) continue;
+    // A starved fleet misses bulletins all the time, and its answers are not reliable anyway.
+    if (context_.now - origin.asked_at < context_.cpu.period(Work::rows, kTick) - kTick) continue;
+    origin.asked_at = context_.now;
     repairs_.ask(machine, {Topic::claims, origin.next_page, origin.versions.whole()});
     next_to_ask_ = machine + std::size_t{1};
   }

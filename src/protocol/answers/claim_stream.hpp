@@ -33,6 +33,7 @@ class ClaimStream final : Repairable {
     // The least offset of its clock by which the claims here were timed.
     Time worst_offset = kEndOfTime;
     Time retimed_at = 0;
+    Time asked_at = 0;
     // A repair in several pages: the next one's first subject, and the version of the first.
     WorkerId next_page = 0;
     Edition paging_to;
@@ -54,7 +55,9 @@ class ClaimStream final : Repairable {
   std::vector<Origin> origins_;
   std::size_t next_to_ask_ = 0;
   std::uint64_t version_ = 1;
-  std::vector<std::uint64_t> claimed_in_;  // The version of the last claim about each subject.
+  // The version of the last claim about each subject, or 0 once none is found to stand. Tables are
+  // cold, and most name no worker of this machine.
+  std::vector<std::uint64_t> claimed_in_;
   std::vector<HolderClaim> standing_;
 };
 

@@ -297,24 +297,27 @@ bool Holders::is_behind() const {
          context_.now - passes_began_[1] > kLongestPromptPasses;
 }
 
-void Holders::list_standing(WorkerId subject, std::vector<HolderClaim>& claims) {
+bool Holders::list_standing(WorkerId subject, std::vector<HolderClaim>& claims) {
   tables_.settle(subject);
+  bool names_any = false;
   for (const Generation& generation : tables_.of(subject)) {
-    if (generation.incarnation == 0) return;
+    if (generation.incarnation == 0) break;
     for (const Holdings* holdings : {&generation.readers, &generation.holders}) {
       for (const Holding& held : *holdings) {
+        if (held.incarnation == 0 || roster_.machine_of(held.worker) != context_.self) continue;
+        names_any = true;
         const auto same = [&](const Holding& other) {
           return other.worker == held.worker && other.event == held.event &&
                  other.incarnation == held.incarnation;
         };
-        if (roster_.machine_of(held.worker) == context_.self &&
-            roster_.is_alive(held.worker, held.incarnation) &&
+        if (roster_.is_alive(held.worker, held.incarnation) &&
             (holdings == &generation.readers || std::ranges::none_of(generation.readers, same))) {
           claims.push_back({subject, generation.incarnation, held});
         }
       }
     }
   }
+  return names_any;
 }
 
 void Holders::list_own_ages(std::vector<HolderClaim>& claims) const {

@@ -54,9 +54,11 @@ class Holders {
   void note_gap(Time from);
   // Whether this machine's claims may come much later than its workers learn.
   [[nodiscard]] bool is_behind() const;
-  // These append to `claims`: this machine's that are in the subject's tables, and for each of its
-  // workers one that says only when another last learnt a new event of it.
-  void list_standing(WorkerId subject, std::vector<HolderClaim>& claims);
+  // Appends this machine's claims that are in the subject's tables. Returns whether those name any
+  // of its workers, living or not.
+  bool list_standing(WorkerId subject, std::vector<HolderClaim>& claims);
+  // Appends one for each of its workers, which says only when another last learnt a new event of
+  // it.
   void list_own_ages(std::vector<HolderClaim>& claims) const;
 
   void tick();
