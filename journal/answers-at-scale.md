@@ -43,6 +43,28 @@ eight different offsets in a tick, so an interval's claims do not arrive togethe
 | No runner-up for a busy subject with two receivers | The one that was never nominated had always read later. So it ranked as a winner, and winners wait for quiet | While the table needs its machine, it ranks as an outsider |
 | The last reader came late | After a power loss, each volunteer's later reading restarted all the others' wait | Only a new event does. On 500 simulated machines, the worst of 8 workers went from 675 to 270 ms |
 
+### A new winner in two cache lines
+
+At 4,000 workers each machine places 40,000 claims a second. On 125 real machines a claim took about 1 µs, which would be 2.6 µs a message
+at full size. The floor is one line written for each claim.
+
+| Option | Finding |
+|---|---|
+| Overwrite the winner, and leave the runners-up | Not built. It changes what an answer means: they would never be recent |
+| **A lead:** the last three winners lie in 128 bytes beside the tables, and readers rank both together | Chosen. The agent moves them into the tables only when it must decide something there |
+
+With `row_ages` under `perf`, 4,000 workers on 100 machines at 40 messages a second, these are samples in the later part of one run each.
+The channels' code, which did not change, shows the noise.
+
+| | Reading and placing claims | The channels | Ratio |
+|---|---|---|---|
+| Before | 1,530 | 1,010 | 1.51 |
+| With leads | 947 | 880 | 1.08 |
+
+A first, shorter run showed no gain, since tables are narrow while a fleet starts, and since asking whether the holder is alive missed the cache
+before anything had been fetched ahead. That check is now made only for claims that the lead refuses. A machine's own nominations went into the
+lead after this measurement. What is left is mostly the miss on the lead itself.
+
 ### Around a restart
 
 On hundreds of machines, two of four runs gave a wrong last reader until 0.2 s after a restart, and nine tries on 20 agents
@@ -208,3 +230,18 @@ mailbox, and was left alone.
 | Guess the highs from another row, to fetch them early | `knows(p, q)` 578 ns against 731, but only by reading the view before the lock, when it may be unmapped |
 | A dense array of best stamps | Not built. It would save page walks for an observer, and change the shared memory |
 | Rank without branches | Little by itself. `freshest_all` gained when it also stopped copying each table, and fetched the lives and its own output ahead |
+
+## A finer `event_resolution`
+
+The bound is 150 bytes of knowledge a message and hop. On 500 real machines, 0.1.2 took 122 at 100 ms, and 323 at 50 ms with only 90% of messages exact.
+`difference_sizes` models what lies between, as the mean bytes of a difference:
+
+| Clocks agree within | 100 ms | 90 | 80 | 70 | 50 |
+|---|---|---|---|---|---|
+| 1 ms | 53 | 64 | 131 | 90 | 109 |
+| 20 ms | 97 | 122 | 306 | 230 | 205 |
+
+We did not find out why 80 ms is worse than 70. At 90 ms differences grow by a fifth or a quarter and claims by a ninth, which would leave almost no
+margin for a gain that nobody would notice. The limit is bytes, which saving CPU does not change, so the default stays at 100 ms.
+
+The fleet's clock used to wrap each minute, so machines on the two sides of the wrap disagreed on intervals that do not divide one. It no longer wraps.

@@ -27,3 +27,18 @@ One repeat is left. Machines see a holder's loss at different times, so a claim 
 full. After a loss, each machine therefore states its claims on that subject once more.
 
 Signs of life and link states need no repair, since each is sent whole.
+
+## What it costs
+
+288 workers on 36 agents of one loaded host, at 20 messages a second with queries and the benchmark's faults, for 6 s. One run each.
+
+| | Bulletins and their repair, MB | `freshest` behind, p99 ms | Last reader after, ms | Agent's CPU a message, µs |
+|---|---|---|---|---|
+| 0.1.2 | 26.7 | 17 | 160 | 638 |
+| Versions | 27.2 | 20 | 169 | 632 |
+
+So the repeats that went pay for the clock and the version that each bulletin gained, and no more.
+
+The wrong guess was that asks would be rare. 500 starved agents on one host miss bulletins and flag workers all the time, and each
+return asked for everything. Every subject counted as claimed in version 1, so each answer read 4,000 cold tables: 14% of the agents'
+CPU. A subject in whose tables the machine has nothing is now skipped until its next claim, and a starved machine asks less often.

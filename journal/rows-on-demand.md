@@ -1,0 +1,38 @@
+# Rows that someone asks about
+
+Under sparse traffic, 4,000 workers' rows fit neither 1 MB a second nor the arena ([the model](answers-at-scale.md#sparse-traffic)). With
+[catch-up gone](right-or-not-reliable.md) they lag. But a coordinator asks about a few replicas, not about everybody.
+
+## Getting the row
+
+| Option | Finding |
+|---|---|
+| Tell the origin, which reports that row to all first | Not built. Every machine would pay for one machine's question, and a full arena would still drop it |
+| Subscribe, and have the origin push each change | Not built. It needs state at the origin that must outlive resets, and silence would not show that nothing changed |
+| **Pull it when it grows old** | Chosen. It is the same ask that [repairs](one-repair.md) a lost report, and "unchanged" dates the row too |
+
+A pulled row is pinned, so others give way to it in the arena. One that is pulled 64 times a second is reported to all instead. The age at
+which a row is pulled rises from 200 to 600 ms with the number asked about, so that a page which shows them all does not pull those that
+landmarks keep fresh.
+
+With `row_ages`, 2,000 workers on 40 machines at 1 message a second, and 40 rows watched for 8 s. One run each.
+
+| | Stalest row, s | KB a second a machine |
+|---|---|---|
+| Nobody asks | 7.0, and rising | 445 |
+| Asked about | 0.3 | 446 |
+
+## Telling the agent
+
+The view is read-only, and an observer has no mailbox.
+
+| Option | Finding |
+|---|---|
+| A bitmap in a file that clients map | No system calls. But a user who may only observe could cut the file short, and so kill the agent with SIGBUS |
+| **A FIFO of worker ids** | Chosen. A handle names each row once in 3 s, so most calls only test a bit |
+
+## The age
+
+A row's age is that of the last moment at which it is known to have had everything. An inventory or an "unchanged" moves that moment on
+without the row. A row that is stored lower than it was reported keeps its old age, or has none. The simulator and the history checker both
+compare each answer with what the worker knew that long ago.
