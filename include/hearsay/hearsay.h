@@ -98,10 +98,19 @@ typedef enum hearsay_verdict {
   HEARSAY_CANNOT_TELL
 } hearsay_verdict;
 
+typedef struct hearsay_news_entry {
+  hearsay_worker_id worker;
+  hearsay_stamp before;
+  hearsay_stamp after;
+} hearsay_news_entry;
+
 typedef struct hearsay_news {
   hearsay_verdict verdict;
   uint32_t count;
   bool exact;
+  const hearsay_news_entry* entries; /* Valid as long as the payload. */
+  size_t entry_count;
+  bool entries_cut;
 } hearsay_news;
 
 typedef struct hearsay_message {
@@ -154,6 +163,12 @@ enum { HEARSAY_MESSAGES = 1, HEARSAY_OUTCOMES = 2, HEARSAY_ROOM = 4, HEARSAY_FLU
 /* `fleet` is the fleet file's path. `timeout_ns` is how long to wait for the agent. */
 hearsay_code hearsay_worker_open(const char* fleet, const char* name, hearsay_confirm confirm,
                                  int64_t timeout_ns, hearsay_worker** worker);
+/* The same, for a worker that wants these third parties named in its news. With `news_about` null,
+ * it wants all. */
+hearsay_code hearsay_worker_open_with_news(const char* fleet, const char* name,
+                                           hearsay_confirm confirm, int64_t timeout_ns,
+                                           const char* const* news_about, size_t count,
+                                           hearsay_worker** worker);
 /* Flushes and ends the incarnation. The handle must still be destroyed. */
 hearsay_code hearsay_worker_close(hearsay_worker* worker, int64_t timeout_ns);
 /* Without a close, this ends the incarnation as a crash would, and confirms nothing. */

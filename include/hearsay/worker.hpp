@@ -9,9 +9,23 @@ namespace hearsay {
 /// Did the sender know anything newer than the receiver about third parties?
 struct News {
   enum class Verdict : std::uint8_t { nothing_newer, newer, cannot_tell };
+  /// A third party, and the receiver's stamp for it just before and after the message arrived.
+  struct Entry {
+    WorkerId worker = 0;
+    Stamp before;
+    Stamp after;
+    friend constexpr bool operator==(const Entry&, const Entry&) = default;
+  };
   Verdict verdict = Verdict::cannot_tell;
   std::uint32_t count = 0;  ///< About how many workers, where the verdict is `newer`.
   bool exact = false;       ///< The message carried the sender's own row, no more and no less.
+  /// Those of `WorkerOptions::news_about` that the sender knew more of, in order of id. Where the
+  /// verdict is `cannot_tell`, what the message taught, which the sender need not have known.
+  /// Valid as long as the payload.
+  std::span<const Entry> entries = {};
+  /// Some are left out. At 11 to 24 bytes each, they have what the payload leaves of
+  /// `max_message_bytes`, and up to a tenth more.
+  bool entries_cut = false;
 };
 
 struct Message {
@@ -69,6 +83,9 @@ struct WorkerOptions {
   Confirm confirm = Confirm::automatic;
   Duration timeout = std::chrono::seconds(10);  ///< How long `open` waits for the agent.
   Inherit inherit = Inherit::take;
+  /// The names of the third parties that `News::entries` lists; or all, later members included.
+  std::vector<std::string> news_about = {};
+  bool news_about_all = false;
 };
 
 struct SendOptions {

@@ -19,7 +19,7 @@ from ._readable import Readable
 from ._snapshot import POLL_SLICE, require_version
 from ._values import Confirm, Interest, MessageId, Stamp, State
 from ._waiting import ROOM_SLICE, Deadline, left_of, slices
-from ._worker import NO_MESSAGE_IN_TIME, NO_ROOM_IN_TIME, UNCOPIED, BaseWorker, Steps
+from ._worker import NO_MESSAGE_IN_TIME, NO_ROOM_IN_TIME, UNCOPIED, BaseWorker, NewsAbout, Steps
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -69,8 +69,9 @@ class AsyncWorker(BaseWorker):
         *,
         confirm: Confirm = Confirm.AUTOMATIC,
         timeout: float | None = 10,
+        news_about: NewsAbout = (),
     ) -> None:
-        self._options = (fleet, name, timeout)
+        self._options = (fleet, name, timeout, news_about)
         self._confirming = confirming(confirm)
         self._readable = Readable(lambda interest: _native.worker_fd(self._handle, interest))
         self._calls = 0

@@ -113,12 +113,22 @@ class MessageId(NamedTuple):
     number: int
 
 
+class NewsEntry(NamedTuple):
+    """A third party, and the receiver's stamp for it just before and after a message arrived."""
+
+    worker: int
+    before: Stamp
+    after: Stamp
+
+
 class News(NamedTuple):
     """Whether a sender knew anything newer about third parties, and about how many."""
 
     verdict: Verdict
     count: int  # type: ignore[assignment]  # It hides tuple.count.
     exact: bool
+    entries: tuple[NewsEntry, ...] = ()  # Of those in the worker's `news_about`.
+    entries_cut: bool = False
 
 
 class Outcome(NamedTuple):

@@ -55,6 +55,18 @@ HANDLER_GRACE = 1.0
 # seconds to wait, and is sent the seconds that it may spend in a native wait instead.
 Steps = Generator[tuple[int, float], float, None]
 
+# The names of the third parties that `message.news.entries` lists, or True for all.
+NewsAbout = Iterable[str] | bool
+
+
+def packed(news_about: NewsAbout) -> bytes:
+    if isinstance(news_about, (str, bytes)):
+        raise TypeError("news_about takes a list of names, or True for all")
+    names = [] if isinstance(news_about, bool) else [os.fsencode(name) for name in news_about]
+    if any(0 in name for name in names):
+        raise InvalidArgument("a name in news_about has a zero byte")
+    return b"".join(name + b"\0" for name in names)
+
 
 class BaseWorker(Queries):
     """The calls that never wait, which Worker and AsyncWorker share."""
@@ -67,8 +79,8 @@ class BaseWorker(Queries):
     _failed_flushes: tuple[int, str] = (0, "")  # How many, and why the last one did.
     _current_handler = staticmethod(current_thread)
 
-    def _open(self, fleet: Path, name: str, timeout: float | None) -> None:
-        names = os.fsencode(fleet), os.fsencode(name)
+    def _open(self, fleet: Path, name: str, timeout: float | None, news_about: NewsAbout) -> None:
+        names = os.fsencode(fleet), os.fsencode(name), packed(news_about), news_about is True
         self._handle = open_patiently(lambda: _native.open_worker(*names), timeout)
         self._live = self._handle
         self._busy: list[Deadline] = []
@@ -254,9 +266,10 @@ class Worker(BaseWorker, BlockingQueries):
         *,
         confirm: Confirm = Confirm.AUTOMATIC,
         timeout: float | None = 10,
+        news_about: NewsAbout = (),
     ) -> None:
         self._confirming = confirming(confirm)
-        self._open(fleet, name, timeout)
+        self._open(fleet, name, timeout, news_about)
         self._interest: int = Interest.MESSAGES
         self._waiters = Waiters()
         self._thread = threading.local()

@@ -10,6 +10,7 @@ struct Message {
   PyObject header;
   hearsay_message fields;  // Its payload pointer is stale.
   PyObject* payload;
+  PyObject* entries;  // The bytes that its news points at, if it has any.
 };
 
 PyTypeObject* message_class = nullptr;
@@ -18,6 +19,7 @@ Message& message_of(PyObject* self) { return *reinterpret_cast<Message*>(self); 
 
 void destroy(PyObject* self) {
   Py_XDECREF(message_of(self).payload);
+  Py_XDECREF(message_of(self).entries);
   PyObject_Free(self);
   Py_DECREF(reinterpret_cast<PyObject*>(message_class));
 }
@@ -45,6 +47,14 @@ PyObject* to_python(const hearsay_message& message) {
   if (!self) return nullptr;
   Message& made = message_of(self.get());
   made.fields = message;
+  if (const hearsay_news& news = message.news; news.entry_count != 0) {
+    made.entries =
+        PyBytes_FromStringAndSize(reinterpret_cast<const char*>(news.entries),
+                                  static_cast<Py_ssize_t>(news.entry_count * sizeof *news.entries));
+    if (made.entries == nullptr) return nullptr;
+    made.fields.news.entries =
+        reinterpret_cast<const hearsay_news_entry*>(PyBytes_AsString(made.entries));
+  }
   made.payload = PyBytes_FromStringAndSize(static_cast<const char*>(message.payload),
                                            static_cast<Py_ssize_t>(message.size));
   return made.payload == nullptr ? nullptr : self.release();

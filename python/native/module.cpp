@@ -2,6 +2,8 @@
 //
 // A call that may wait releases the GIL, and handles no signals: the package keeps such calls
 // short. Calls that cannot wait keep the GIL, which costs less than passing it on.
+#include <cstring>
+
 #include "arguments.hpp"
 #include "values.hpp"
 
@@ -58,10 +60,18 @@ PyObject* finished(hearsay_code code) {
   return code == HEARSAY_TIMED_OUT ? to_python(false) : result(code, true);
 }
 
-PyObject* open_worker(const char* fleet, const char* name) {
+PyObject* open_worker(const char* fleet, const char* name, const Payload& news_about, bool all) {
+  // Each name ends in a zero byte.
+  std::vector<const char*> names;
+  const auto* const first = static_cast<const char*>(news_about.view.buf);
+  for (const char* next = first; next < first + news_about.view.len; next += std::strlen(next) + 1)
+    names.push_back(next);
+  names.push_back(nullptr);
   hearsay_worker* worker = nullptr;
-  const auto code = without_gil(
-      [&] { return hearsay_worker_open(fleet, name, HEARSAY_CONFIRM_INDIVIDUAL, 0, &worker); });
+  const auto code = without_gil([&] {
+    return hearsay_worker_open_with_news(fleet, name, HEARSAY_CONFIRM_INDIVIDUAL, 0,
+                                         all ? nullptr : names.data(), names.size() - 1, &worker);
+  });
   return capsule<hearsay_worker_destroy>(code, worker);
 }
 

@@ -104,6 +104,10 @@ PyObject* part(const hearsay_outcome& outcome) {
                            enumerator<"Fate">(hearsay_fate_name(outcome.fate)));
 }
 
+PyObject* part(const hearsay_news_entry& entry) {
+  return record<"NewsEntry">(entry.worker, entry.before, entry.after);
+}
+
 PyObject* part(const hearsay_member& member) {
   return record<"Member">(member.id, text(member.name), member.machine, text(member.machine_name));
 }
@@ -293,7 +297,12 @@ PyObject* to_python(const hearsay_message_id& id) {
 PyObject* to_python(const hearsay_news& news) {
   constexpr std::array kVerdicts{"nothing_newer", "newer", "cannot_tell"};
   const char* verdict = kVerdicts[std::min(news.verdict, HEARSAY_CANNOT_TELL)];
-  return record<"News">(enumerator<"Verdict">(verdict), news.count, news.exact);
+  const auto entries = [&] {
+    const Owned listed(list(news.entries, news.entry_count)());
+    return listed ? PyList_AsTuple(listed.get()) : nullptr;
+  };
+  return record<"News">(enumerator<"Verdict">(verdict), news.count, news.exact, entries,
+                        news.entries_cut);
 }
 
 PyObject* to_python(const hearsay_outcomes& outcomes) {

@@ -16,12 +16,17 @@ inline hearsay_message_id to_c(const MessageId& id) {
 }
 
 inline hearsay_message to_c(const Message& message) {
+  static_assert(sizeof(hearsay_news_entry) == sizeof(News::Entry) &&
+                offsetof(hearsay_news_entry, before) == offsetof(News::Entry, before) &&
+                offsetof(hearsay_news_entry, after) == offsetof(News::Entry, after));
   return {.id = to_c(message.id),
           .sender = message.sender,
           .stamp = to_c(message.stamp),
           .send_count = message.send_count,
           .news = {static_cast<hearsay_verdict>(message.news.verdict), message.news.count,
-                   message.news.exact},
+                   message.news.exact,
+                   reinterpret_cast<const hearsay_news_entry*>(message.news.entries.data()),
+                   message.news.entries.size(), message.news.entries_cut},
           .payload = message.payload.data(),
           .size = message.payload.size()};
 }

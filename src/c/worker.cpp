@@ -13,19 +13,32 @@ Bytes bytes(const void* payload, size_t size) {
 
 }  // namespace
 
-hearsay_code hearsay_worker_open(const char* fleet, const char* name, hearsay_confirm confirm,
-                                 int64_t timeout_ns, hearsay_worker** worker) {
+hearsay_code hearsay_worker_open_with_news(const char* fleet, const char* name,
+                                           hearsay_confirm confirm, int64_t timeout_ns,
+                                           const char* const* news_about, size_t count,
+                                           hearsay_worker** worker) {
   return guard([&]() -> Result<> {
     if (fleet == nullptr) return fail(Errc::invalid_argument, "the fleet file's path is null");
     if (name == nullptr) return fail(Errc::invalid_argument, "the worker's name is null");
     if (static_cast<unsigned>(confirm) > HEARSAY_CONFIRM_INDIVIDUAL)
       return fail(Errc::invalid_argument, "confirm is not a hearsay_confirm");
+    const std::span names(news_about, news_about == nullptr ? 0 : count);
+    if (std::ranges::count(names, nullptr) != 0)
+      return fail(Errc::invalid_argument, "a name in news_about is null");
     return hand_over(Worker::open({.fleet = fleet,
                                    .name = name,
                                    .confirm = static_cast<Confirm>(confirm),
-                                   .timeout = timeout(timeout_ns)}),
+                                   .timeout = timeout(timeout_ns),
+                                   .news_about = {names.begin(), names.end()},
+                                   .news_about_all = news_about == nullptr}),
                      worker);
   });
+}
+
+hearsay_code hearsay_worker_open(const char* fleet, const char* name, hearsay_confirm confirm,
+                                 int64_t timeout_ns, hearsay_worker** worker) {
+  const char* const nobody = nullptr;
+  return hearsay_worker_open_with_news(fleet, name, confirm, timeout_ns, &nobody, 0, worker);
 }
 
 hearsay_code hearsay_worker_close(hearsay_worker* worker, int64_t timeout_ns) {

@@ -16,6 +16,8 @@ struct Options {
   std::string fleet;
   std::string name;
   StreamLimits limits;
+  std::vector<std::string> news_about;
+  bool news = false;
   bool raw = false;
   bool json = false;
 };
@@ -34,6 +36,11 @@ bool is_utf8(std::string_view text) {
 
 Json message_json(const Names& names, const Message& message) {
   constexpr std::array kVerdicts{"nothing_newer", "newer", "cannot_tell"};
+  const auto entry_json = [&](const News::Entry& entry) {
+    return object_of({{"worker", names.worker(entry.worker)},
+                      {"before", stamp_json(entry.before)},
+                      {"after", stamp_json(entry.after)}});
+  };
   const bool is_text = is_utf8(as_text(message.payload));
   return object_of(
       {{"from", names.worker(message.sender)},
@@ -43,7 +50,8 @@ Json message_json(const Names& names, const Message& message) {
        {"news",
         object_of({{"verdict", kVerdicts.at(static_cast<std::size_t>(message.news.verdict))},
                    {"count", message.news.count},
-                   {"exact", message.news.exact}})},
+                   {"exact", message.news.exact},
+                   {"entries", array_of(message.news.entries, entry_json)}})},
        {is_text ? "payload" : "payload_hex",
         is_text ? Json(as_text(message.payload)) : Json(to_hex(message.payload))}});
 }
@@ -57,6 +65,9 @@ void print_message(const Names& names, const Message& message, const Options& op
   } else {
     fmt::print("{}: {}\n", names.worker(message.sender),
                is_utf8(text) ? one_line(text) : printable(text));
+    for (const auto& [worker, before, after] : message.news.entries)
+      fmt::print("  news of {}: {}, after {}\n", names.worker(worker), describe(after),
+                 describe(before));
   }
 }
 
@@ -89,9 +100,12 @@ class Unwritten {
 
 Exit run(const Options& options) {
   Names names(options.fleet);
-  const auto worker =
-      open_worker({.fleet = options.fleet, .name = options.name, .confirm = Confirm::manual},
-                  options.limits.timeout);
+  const auto worker = open_worker({.fleet = options.fleet,
+                                   .name = options.name,
+                                   .confirm = Confirm::manual,
+                                   .news_about = options.news_about,
+                                   .news_about_all = options.news},
+                                  options.limits.timeout);
   own_outcomes(*worker);
   Unwritten unwritten(*worker);
   const Exit code = stream(options.limits, [&](Deadline deadline) {
@@ -102,6 +116,7 @@ Exit run(const Options& options) {
     }
     if (!message) return false;
     names.learn(message->sender);
+    for (const News::Entry& entry : message->news.entries) names.learn(entry.worker);
     print_message(names, *message, options);
     unwritten.add(*message);
     return true;
@@ -118,6 +133,8 @@ void add_receive(CLI::App& app) {
   command.add_option("--as", options.name, "The worker to open, which lives on this host")
       ->type_name("NAME")
       ->required();
+  command.add_flag("--news", options.news, "Name the third parties that each sender knew more of");
+  add_list_option(command, "--news-about", options.news_about, "The same, for these alone");
   add_limit_options(command, options.limits);
   add_json_flag(command, options.json);
   command.add_flag("--raw", options.raw, "Write the payloads alone, byte for byte")

@@ -15,6 +15,7 @@ struct Applicant {
   std::string title;
   Site site;
   std::unique_ptr<Directory> directory;
+  NewsSubjects news_subjects;
 };
 
 Result<Applicant> identify(const WorkerOptions& options) {
@@ -25,9 +26,20 @@ Result<Applicant> identify(const WorkerOptions& options) {
   if (entry == nullptr || entry->retired) return Directory::lacks(loaded->file, options.name);
   if (const auto allowed = check_permission(fleet.access, Use::work); !allowed)
     return fail(allowed.error());
+  NewsSubjects subjects{};
+  if (options.news_about_all) subjects.fill(~std::uint64_t{0});
+  for (const std::string& name : options.news_about) {
+    const WorkerEntry* subject = fleet.worker(name);
+    if (subject == nullptr) return Directory::lacks(loaded->file, name);
+    subjects[subject->id / kBlockCells] |= bit_of(subject->id);
+  }
   const Site site = Site::of(fleet, *fleet.machine(entry->machine));
-  return Applicant{entry->id, entry->moves, "worker " + options.name, site,
-                   std::make_unique<Directory>(*loaded, site.folder)};
+  return Applicant{entry->id,
+                   entry->moves,
+                   "worker " + options.name,
+                   site,
+                   std::make_unique<Directory>(*loaded, site.folder),
+                   subjects};
 }
 
 // Why the agent cannot start this worker now, if there is a reason.
@@ -96,7 +108,7 @@ Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
 Result<> await_grant(MappedView& view, const Seat& seat, const Applicant& applicant,
                      Time deadline) {
   MailboxHeader& header = *seat.mailbox.header;
-  const std::uint64_t request = Endpoint::request(seat.mailbox, os::now());
+  const std::uint64_t request = Endpoint::request(seat.mailbox, os::now(), applicant.news_subjects);
   seat.agent_bell.ring();
   for (;;) {
     const std::uint32_t seen = header.futex.load();

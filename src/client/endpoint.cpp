@@ -18,7 +18,10 @@ const Mailbox& taken_over(const Mailbox& mailbox, std::size_t columns) {
 
 }  // namespace
 
-std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now) {
+std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now,
+                                const NewsSubjects& news_subjects) {
+  mailbox.header->news_subjects = news_subjects;
+  mailbox.header->wants_names.store(news_subjects != NewsSubjects{});
   mailbox.header->life.store(now);
   mailbox.header->busy_until.store(0);
   mailbox.header->refused.clear();
@@ -296,11 +299,17 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
 
   last_received_ = MessageId{letter.sender, id(), letter.mark.incarnation, letter.mark.number};
   last_payload_ = {place + sizeof letter, letter.length};
+  News news{letter.verdict, letter.news_count, letter.exact != 0};
+  if (letter.has_entries != 0) {
+    last_payload_ =
+        take_news_entries(last_payload_, letter.mark.incarnation, news_entries_, news.entries_cut);
+    news.entries = news_entries_;
+  }
   return Message{.id = {letter.sender, id(), letter.mark.incarnation, letter.mark.number},
                  .sender = letter.sender,
                  .stamp = {letter.mark.incarnation, letter.event},
                  .send_count = letter.send_count,
-                 .news = {letter.verdict, letter.news_count, letter.exact != 0},
+                 .news = news,
                  .payload = last_payload_};
 }
 
@@ -357,7 +366,7 @@ bool Endpoint::blocks_inbox() const {
   const Geometry& geometry = mailbox_.geometry;
   return last_received_ &&
          !geometry.inbox_has_room(mailbox_.header->inbox_head.load(std::memory_order_relaxed),
-                                  head_, letter_bytes(geometry.max_message_bytes));
+                                  head_, letter_bytes(geometry.largest_body()));
 }
 
 unsigned Endpoint::ready(unsigned interest) {

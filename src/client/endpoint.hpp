@@ -20,7 +20,8 @@ class Endpoint final : public Asker {
   // Opening takes three steps. With the worker's lock held and a `Grant` that is `hosted`, call
   // `request` and ring the agent's bell. Wait (kWakeControl) until the grant names that request.
   // Then construct the endpoint.
-  static std::uint64_t request(const Mailbox& mailbox, Time now);
+  static std::uint64_t request(const Mailbox& mailbox, Time now,
+                               const NewsSubjects& news_subjects = {});
   Endpoint(View view, Mailbox mailbox, const Latch<Grant>& grant, Confirm confirm, Time now,
            Heir heir = {}, SpareMemory spare = {});
 
@@ -146,6 +147,7 @@ class Endpoint final : public Asker {
   std::uint64_t claim_;               // What `inbox_claim` holds, unless the agent has moved it.
   std::optional<MessageId> last_received_;
   Bytes last_payload_;
+  std::vector<News::Entry> news_entries_;
   Unconfirmed unconfirmed_;
 };
 

@@ -19,6 +19,7 @@
 #include "ipc/drops.hpp"
 #include "ipc/failure_log.hpp"
 #include "ipc/latch.hpp"
+#include "ipc/news_entries.hpp"
 #include "ipc/refused_channels.hpp"
 #include "ipc/state.hpp"
 #include "knowledge/row.hpp"
@@ -66,7 +67,8 @@ struct Letterhead {
   WorkerId sender = 0;
   News::Verdict verdict = News::Verdict::cannot_tell;
   std::uint8_t exact = 0;
-  std::uint32_t news_count = 0;
+  std::uint16_t news_count = 0;
+  std::uint16_t has_entries = 0;  // They follow the payload, and count in `length`.
   Mark mark;
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
@@ -131,6 +133,7 @@ struct MailboxHeader {
   std::atomic<Time> spins_until;  // The worker spins for replies, and asks the agent to as well.
   alignas(64) std::atomic<std::uint64_t> submitted;  // The tail of the submission ring.
   Latch<Stamp> stamp;
+  std::atomic<bool> wants_names;                      // Whether any bit of `news_subjects` is set.
   alignas(64) std::atomic<std::uint64_t> inbox_head;  // The inbox is free up to here.
   std::atomic<std::uint64_t> letters_taken;
   // Both, by compare-and-swap. The worker moves it past a letter to take that letter, and then
@@ -169,7 +172,8 @@ struct MailboxHeader {
   RefusedChannels refused;  // Worker.
 
   StateHeader state;
-  FailureLog failures;  // Worker.
+  NewsSubjects news_subjects;  // Worker, before it raises `request`.
+  FailureLog failures;         // Worker.
   Drops drops;
 };
 
@@ -182,6 +186,16 @@ struct Geometry {
   std::uint32_t matrix_bytes = 0;
   std::uint32_t max_message_bytes = 0;
   StateGeometry state = {};
+
+  // The most that a letter may have of payload and entries together.
+  [[nodiscard]] std::size_t largest_body() const {
+    return std::min(inbox_bytes / 2, overflow_bytes * 3 / 4) / 8 * 8 - sizeof(Letterhead);
+  }
+  // What the agent reads of a spilled queue at a time.
+  [[nodiscard]] std::size_t read_window_bytes() const {
+    return std::min<std::size_t>(overflow_bytes,
+                                 std::max<std::size_t>(letter_bytes(largest_body()), 256 << 10));
+  }
 
   // A letter that would cross the inbox's end starts at its beginning instead.
   [[nodiscard]] bool inbox_has_room(std::uint64_t head, std::uint64_t tail,

@@ -115,7 +115,9 @@ class Run:
 
     def open(self, q):
         manual = hearsay.Confirm.MANUAL
-        return hearsay.Worker(self.fleet, f"w{q}", confirm=manual, timeout=PATIENCE)
+        return hearsay.Worker(
+            self.fleet, f"w{q}", confirm=manual, timeout=PATIENCE, news_about=True
+        )
 
     def show_life(self):
         while True:
@@ -204,6 +206,10 @@ class Run:
         if news.exact or news.verdict is not Verdict.CANNOT_TELL:
             verdict = Verdict.NEWER if newer else Verdict.NOTHING_NEWER
             expect("news_is_right", (news.verdict, news.count), (verdict, newer), about)
+        if news.exact:
+            rises = [(q, before[q], sent[q]) for q in range(len(sent)) if sent[q] > before[q]]
+            named = [rise for rise in rises if rise[0] not in (s, r)]
+            expect("news_is_right", list(news.entries), named, about)
         self.rows[r] = after
 
     def recover(self):

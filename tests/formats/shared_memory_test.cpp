@@ -30,15 +30,16 @@ std::string describe_mailbox() {
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
             AT(refusals), AT(send_extent), AT(contacts_seen), AT(send_reserved), AT(send_ring),
             AT(contacts_used), AT(contacts_version), AT(agent_redo), AT(worker_redo), AT(life),
-            AT(spins_until), AT(submitted), AT(stamp), AT(inbox_head), AT(letters_taken),
-            AT(inbox_claim), AT(inbox_read), AT(inbox), AT(releases), AT(stop_seen), AT(send_limit),
-            AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for), AT(heard),
-            AT(learnt), AT(state), AT(settled), AT(failures));
+            AT(spins_until), AT(submitted), AT(stamp), AT(wants_names), AT(news_subjects),
+            AT(inbox_head), AT(letters_taken), AT(inbox_claim), AT(inbox_read), AT(inbox),
+            AT(releases), AT(stop_seen), AT(send_limit), AT(worker_waits_for), AT(futex),
+            AT(sleeps_until), AT(agent_waits_for), AT(heard), AT(learnt), AT(state), AT(settled),
+            AT(failures));
   STRUCTURE(Envelope, AT(length), AT(receiver), AT(copy), AT(mark), AT(event), AT(send_count),
             AT(sent_at), AT(expires_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
-            AT(news_count), AT(mark), AT(event), AT(send_count), AT(arrived_at), AT(ordinal),
-            AT(lifetime));
+            AT(news_count), AT(has_entries), AT(mark), AT(event), AT(send_count), AT(arrived_at),
+            AT(ordinal), AT(lifetime));
   STRUCTURE(InboxState, AT(tail), AT(overflow_tail), AT(written), AT(refilled), AT(letters),
             AT(binding), AT(last), AT(last_sender), AT(damaged));
   STRUCTURE(FailureLog, AT(lost), AT(overflowed), AT(records_from), AT(collected_by), AT(used),

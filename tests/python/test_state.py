@@ -56,3 +56,26 @@ def test_an_async_worker_publishes_and_fetches(fleet, w1):
             return {state.bytes async for state in worker.snapshot(PATIENCE)}
 
     assert asyncio.run(run()) == {b"mine", b"yours", b""}
+
+
+@pytest.mark.parametrize(
+    "about, named", [(True, True), (["w2"], True), (["w3"], False), ((), False)]
+)
+def test_news_names_the_third_parties_asked_about(open_worker, w0, about, named):
+    w1, w2 = open_worker("w1", news_about=about), open_worker("w2")
+    messages, stamps = [], [hearsay.Stamp()]
+    for _ in range(2):
+        w2.send(w0.id, b"")
+        stamps.append(w0.receive(PATIENCE).stamp)
+        w0.send(w1.id, b"payload")
+        messages.append(w1.receive(PATIENCE))
+    for message, before, after in zip(messages, stamps, stamps[1:]):
+        assert message.payload == b"payload"
+        assert message.news.entries == (((w2.id, before, after),) if named else ())
+
+
+def test_news_about_takes_only_names_in_the_fleet(open_worker):
+    with pytest.raises(hearsay.UnknownWorker, match="w9"):
+        open_worker("w1", news_about=["w9"])
+    with pytest.raises(TypeError, match="list of names"):
+        open_worker("w1", news_about="w2")

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -12,6 +13,9 @@ class TextbookClock {
  public:
   // `matrix[p][q]` is the newest event of q that p is known to know of.
   using Matrix = std::vector<std::vector<std::uint64_t>>;
+
+  // A process, and the newest event known of it before and after.
+  using Rise = std::array<std::uint64_t, 3>;
 
   TextbookClock(std::size_t self, std::size_t processes)
       : self_(self), matrix_(processes, std::vector<std::uint64_t>(processes)) {}
@@ -24,11 +28,12 @@ class TextbookClock {
     matrix_[self_][q] = std::max(matrix_[self_][q], event);
   }
 
-  // Returns about how many third parties the sender knew something newer.
-  unsigned merge(std::size_t sender, const Matrix& carried) {
-    unsigned news = 0;
+  // Returns the third parties about which the sender knew something newer.
+  std::vector<Rise> merge(std::size_t sender, const Matrix& carried) {
+    std::vector<Rise> news;
     for (std::size_t q = 0; q < matrix_.size(); ++q) {
-      if (q != sender && q != self_ && carried[sender][q] > knows(q)) ++news;
+      if (q != sender && q != self_ && carried[sender][q] > knows(q))
+        news.push_back({q, knows(q), carried[sender][q]});
       learn(q, carried[sender][q]);
       for (std::size_t p = 0; p < matrix_.size(); ++p) {
         matrix_[p][q] = std::max(matrix_[p][q], carried[p][q]);

@@ -20,10 +20,17 @@ Fleet textbook_fleet(std::size_t machines, std::size_t workers) {
   return fleet;
 }
 
+// A third of the workers want all third parties named, a third the even ones, and the rest none.
+std::uint64_t subjects_of(std::size_t worker) {
+  return std::array<std::uint64_t, 3>{~std::uint64_t{0}, 0x5555, 0}[worker % 3];
+}
+
 class Pair {
  public:
   Pair(std::size_t machines, std::size_t workers)
       : rig_(textbook_fleet(machines, workers)), queues_(workers) {
+    for (std::size_t id = 0; id < workers; ++id)
+      rig_.workers[id]->news_subjects[0] = subjects_of(id);
     RC_ASSERT(rig_.boot());
     rig_.run_for(kSecond);
     for (std::size_t id = 0; id < workers; ++id) clocks_.emplace_back(id, workers).event();
@@ -65,9 +72,18 @@ class Pair {
     RC_ASSERT(message->sender == expected.sender);
     RC_ASSERT(message->stamp.event == expected.event);
     RC_ASSERT(message->news.exact);
-    RC_ASSERT(message->news.count == expected.news);
+    RC_ASSERT(message->news.count == expected.news.size());
     RC_ASSERT(message->news.verdict ==
-              (expected.news == 0 ? News::Verdict::nothing_newer : News::Verdict::newer));
+              (expected.news.empty() ? News::Verdict::nothing_newer : News::Verdict::newer));
+    std::vector<TextbookClock::Rise> wanted = expected.news;
+    std::erase_if(wanted, [&](const auto& rise) { return (subjects_of(p) >> rise[0] & 1) == 0; });
+    std::vector<TextbookClock::Rise> named;
+    for (const auto& [q, before, after] : message->news.entries) {
+      RC_ASSERT(after.incarnation == rig_.endpoint(q).incarnation());
+      RC_ASSERT(before.incarnation == (before.event == 0 ? 0 : after.incarnation));
+      named.push_back({q, before.event, after.event});
+    }
+    RC_ASSERT(named == wanted);
     queues_[p].pop_front();
   }
 
@@ -108,7 +124,7 @@ class Pair {
     WorkerId receiver = 0;
     std::uint64_t event = 0;
     TextbookClock::Matrix matrix;
-    unsigned news = 0;
+    std::vector<TextbookClock::Rise> news = {};
   };
 
   Ends ends_of(WorkerId p, WorkerId q) {

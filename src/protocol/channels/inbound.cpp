@@ -146,7 +146,15 @@ bool Inbound::has_room(Resident& receiver, std::size_t kept, std::size_t payload
 
 void Inbound::grant_room(Resident& receiver) {
   senders_.clear();
-  receiver.grants.serve(receiver.inbox.level(), context_.now, senders_);
+  QueueLevel level = receiver.inbox.level();
+  // Senders know only their payloads' sizes, so room is kept back for the entries.
+  if (receiver.mailbox.header->wants_names.load(std::memory_order_relaxed) &&
+      level.queued > level.ring / 2) {
+    for (std::size_t* room : {&level.room, &level.largest})
+      *room -= std::min<std::size_t>(
+          *room, context_.plan.geometry.largest_body() - context_.plan.geometry.max_message_bytes);
+  }
+  receiver.grants.serve(level, context_.now, senders_);
   for (const WorkerId sender : senders_) {
     owe_status(receiver, sender);
     sessions_.wake(receiver.correspondent(sender).machine, context_.now);
@@ -174,7 +182,6 @@ bool Inbound::read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const
 }
 
 News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
-  receiver.absorb([&](WorkerId column) { holders_.touch(column); });
   const auto is_party = [&](std::size_t column) {
     return column == run.name.sender || column == receiver.id;
   };
@@ -210,6 +217,8 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
     receiver.correspondent(sender).turned_away = true;
     return;
   }
+  receiver.absorb([&](WorkerId column) { holders_.touch(column); });
+  named_.list(receiver, sender, row, cells_);
   RoomGrants& grants = receiver.grants;
   const std::size_t kept = grants.has_claims() ? grants.kept_from(sender) : 0;
   std::size_t used = 0;
@@ -221,10 +230,13 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
     letter.event = in.step(letter.event);
     letter.send_count = in.step(letter.send_count);
     if (run.expiring) letter.lifetime = expiry_.lifetime(session.peer, expires = in.step(expires));
-    const Bytes payload =
-        in.take(in.below(context_.plan.geometry.max_message_bytes + std::size_t{1}));
+    const Geometry& geometry = context_.plan.geometry;
+    Bytes payload = in.take(in.below(geometry.max_message_bytes + std::size_t{1}));
     if (!in.ok()) break;
     const bool repeated = letter.mark <= before;
+    const std::size_t granted = letter_bytes(payload.size());
+    letter.has_entries = queued == 0 && !named_.empty() ? 1 : 0;
+    if (letter.has_entries != 0) payload = named_.attach(payload, run.first.incarnation, geometry);
     if (!repeated && !has_room(receiver, kept, payload.size())) {
       ++context_.metrics.messages_turned_away;
       receiver.correspondent(sender).turned_away = true;
@@ -235,7 +247,7 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
     if (!std::exchange(merged, true)) {
       const News news = merge(receiver, run, row);
       letter.verdict = news.verdict;
-      letter.news_count = news.count;
+      letter.news_count = static_cast<std::uint16_t>(news.count);
       letter.exact = news.exact ? 1 : 0;
     }
     context_.metrics.messages_repeated += repeated ? 1 : 0;
@@ -246,7 +258,7 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
     receiver.inbox.append(letter, payload);
     letter.verdict = News::Verdict::nothing_newer;
     letter.news_count = 0;
-    used += letter_bytes(payload.size());
+    used += granted;
     ++queued;
   }
   if (queued != 0 && grants.has_claims()) grants.use(sender, used, context_.now);

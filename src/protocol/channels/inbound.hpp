@@ -4,6 +4,7 @@
 #include "protocol/answers/holders.hpp"
 #include "protocol/channels/channel_wire.hpp"
 #include "protocol/channels/expiry.hpp"
+#include "protocol/channels/named_news.hpp"
 #include "protocol/channels/status_delay.hpp"
 #include "protocol/sessions/sessions.hpp"
 
@@ -65,6 +66,7 @@ class Inbound {
   Expiry expiry_;
   std::vector<std::vector<ChannelName>> owed_;  // For each machine.
   std::vector<Cell> cells_;
+  NamedNews named_;
   RowName row_name_;
   std::vector<WorkerId> senders_;
   bool heard_ = false;

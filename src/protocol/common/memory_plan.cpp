@@ -44,8 +44,12 @@ std::size_t least_matrix_bytes(std::size_t columns) {
 }
 
 // `scale` is 1 for the smallest send buffer, and up to 5.
-Geometry geometry_for(const Settings& settings, std::size_t scale, std::size_t matrix_bytes) {
-  const std::size_t largest = letter_bytes(settings.max_message_bytes);
+Geometry geometry_for(const Settings& settings, std::size_t columns, std::size_t scale,
+                      std::size_t matrix_bytes) {
+  // Even a letter with the largest payload has room to name third parties.
+  const std::size_t news_bytes =
+      std::min<std::size_t>(columns * kNewsEntryBytes, settings.max_message_bytes / 10);
+  const std::size_t largest = letter_bytes(settings.max_message_bytes + news_bytes);
   // All of a worker's senders together get a ringful in each round trip.
   const std::size_t least_ring = std::min<std::size_t>(settings.agent_memory / 4096, 256 * kKiB);
   const std::size_t blocks = send_blocks_for(settings.max_message_bytes);
@@ -59,7 +63,7 @@ Geometry geometry_for(const Settings& settings, std::size_t scale, std::size_t m
 }
 
 Geometry least_geometry(const Settings& settings, std::size_t columns) {
-  return geometry_for(settings, 1, least_matrix_bytes(columns));
+  return geometry_for(settings, columns, 1, least_matrix_bytes(columns));
 }
 
 // One stuck channel then leaves room for the largest message. This comes before published state,
@@ -113,7 +117,7 @@ class Costs {
   // With each of the four budgets at its least.
   [[nodiscard]] std::size_t agent(const Geometry& geometry, std::size_t columns) const {
     const std::size_t resident =
-        mailbox(geometry, columns) + geometry.overflow_bytes + columns * kResidentColumnBytes +
+        mailbox(geometry, columns) + geometry.read_window_bytes() + columns * kResidentColumnBytes +
         contacts(columns) * kResidentContactBytes + geometry.send_blocks * kResidentBlockBytes;
     std::size_t blocks_owed = 0;
     for (const std::uint32_t extent : extents_) {
@@ -195,8 +199,9 @@ Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size
   for (const std::size_t planned : {with_headroom(columns), columns}) {
     for (std::size_t step = 20; step > 0; --step) {
       const auto with_matrix = [&](std::size_t hundredths) {
-        Geometry geometry = geometry_for(settings, std::min<std::size_t>(5, (step + 1) / 2),
-                                         std::max(least_matrix, ample_matrix * hundredths / 100));
+        Geometry geometry =
+            geometry_for(settings, columns, std::min<std::size_t>(5, (step + 1) / 2),
+                         std::max(least_matrix, ample_matrix * hundredths / 100));
         geometry.send_blocks = std::max({geometry.send_blocks, least.send_blocks, kFewBlocks});
         return geometry;
       };
@@ -329,6 +334,7 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   used.state = costs.state().geometry();
   plan.geometry = fixed != nullptr ? *fixed : used;
   used.inbox_bytes = plan.geometry.inbox_bytes;
+  used.overflow_bytes = plan.geometry.overflow_bytes;
   used.matrix_bytes = std::min(used.matrix_bytes, plan.geometry.matrix_bytes);
   const std::uint32_t reserved = used.send_blocks;
   // New memory leaves headroom, so that ordinary growth takes no blocks away.

@@ -18,8 +18,9 @@ void put_letterhead(const Letterhead& letter, std::byte* place) {
     };
     (copy_words<sizeof fields>(&fields, place + offset(&fields)), ...);
   };
-  put(letter.length, letter.sender, letter.verdict, letter.exact, letter.news_count, letter.mark,
-      letter.event, letter.send_count, letter.arrived_at, letter.ordinal, letter.lifetime);
+  put(letter.length, letter.sender, letter.verdict, letter.exact, letter.news_count,
+      letter.has_entries, letter.mark, letter.event, letter.send_count, letter.arrived_at,
+      letter.ordinal, letter.lifetime);
 }
 
 }  // namespace
@@ -219,7 +220,7 @@ bool Inbox::refill_one() {
     return false;
   }
   const std::size_t size = letter_bytes(letter.length);
-  if (letter.length > mailbox_.geometry.max_message_bytes || size > spilled_bytes()) {
+  if (letter.length > mailbox_.geometry.largest_body() || size > spilled_bytes()) {
     note_damage();
     return false;
   }
@@ -243,9 +244,9 @@ void Inbox::start_read(std::uint64_t position, User user) {
   if (checking_to_ != 0 || std::exchange(reading_, true)) return;
   window_user_ = user;
   window_start_ = position;
-  window_.reserve(mailbox_.geometry.overflow_bytes);
-  window_.resize(
-      std::min<std::uint64_t>(mailbox_.geometry.overflow_bytes, state_.written - window_start_));
+  window_.reserve(mailbox_.geometry.read_window_bytes());
+  window_.resize(std::min<std::uint64_t>(mailbox_.geometry.read_window_bytes(),
+                                         state_.written - window_start_));
   context_.host.spill_read(worker_, window_start_, window_);
 }
 

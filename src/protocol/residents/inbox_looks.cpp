@@ -76,7 +76,7 @@ std::optional<std::uint64_t> Inbox::hash_spilled(std::uint64_t position, std::si
 
 bool Inbox::look_in_spill(std::uint64_t position, Letterhead& letter) {
   if (copy_out(position, std::as_writable_bytes(std::span(&letter, 1)))) {
-    const bool fits = letter.length <= mailbox_.geometry.max_message_bytes &&
+    const bool fits = letter.length <= mailbox_.geometry.largest_body() &&
                       letter_bytes(letter.length) <= state_.overflow_tail - position;
     const auto hash = fits ? hash_spilled(position + sizeof letter, letter.length) : std::nullopt;
     if (hash && letter.checksum == checksum(letter, *hash, position)) return true;

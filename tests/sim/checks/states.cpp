@@ -42,6 +42,30 @@ void States::copied(const Lifetime& life, Stamp stamp) {
       std::min<std::size_t>(kCopies, may_be_fewer ? 1 : machines);
 }
 
+void States::check_entries(const Lifetime& reader, const Message& message,
+                           const NewsSubjects& wanted) {
+  const News& news = message.news;
+  const bool wants_all = wanted.front() == ~std::uint64_t{0};
+  if (news.entries_cut ||
+      (news.verdict != News::Verdict::cannot_tell &&
+       (wants_all ? news.entries.size() != news.count : news.entries.size() > news.count))) {
+    violate("named news", "{} has {} entries for news of {}", reader.label(), news.entries.size(),
+            news.count);
+  }
+  for (const auto& [q, before, after] : news.entries) {
+    lives_.require_reached(q, before, "news");
+    lives_.require_reached(q, after, "news");
+    const Stamp earlier = std::exchange(named_[{&reader, q}], after);
+    if ((wanted[q / kBlockCells] & bit_of(q)) == 0 || q == message.sender || q == reader.worker ||
+        before < earlier || after <= before || after > reader.endpoint->knows(q) ||
+        (news.exact && after > lives_.best_row(message.sender)[q])) {
+      violate("named news", "{} is told by w{} that w{} rose from {} to {}", reader.label(),
+              message.sender, q, before, after);
+    }
+    ++tally_.entries;
+  }
+}
+
 void States::notice(const Computer& computer) {
   if (computer.state_file) memories_[computer.state_file] = timeline_.now();
 }

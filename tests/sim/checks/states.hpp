@@ -15,6 +15,7 @@ class States {
   void held(const Lifetime& keeper, WorkerId q, Stamp stamp);
   void published(const Lifetime& life, Stamp stamp, Bytes bytes);
   void copied(const Lifetime& life, Stamp stamp);
+  void check_entries(const Lifetime& reader, const Message& message, const NewsSubjects& wanted);
 
   // After each step of the computer's agent.
   void notice(const Computer& computer);
@@ -58,6 +59,8 @@ class States {
   std::map<WorkerId, std::map<Stamp, Version>> versions_;
   std::map<std::size_t, Fetch> fetches_;               // By computer.
   std::map<std::shared_ptr<Mapping>, Time> memories_;  // When each was last in use.
+  std::map<std::pair<const Lifetime*, WorkerId>, Stamp>
+      named_;  // The last rise that each was told of.
   bool stopped_ = false;
 };
 

@@ -28,6 +28,7 @@
   X(fetched)               \
   X(out_of_reach)          \
   X(survivors)             \
+  X(entries)               \
   X(flagged)               \
   X(not_flagged)           \
   X(causes)                \

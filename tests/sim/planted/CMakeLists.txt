@@ -94,6 +94,8 @@ hearsay_expect_caught(first_version_only "stale state")
 hearsay_expect_caught(copied_at_once "lost state" --machines 4 --faults isolate power_loss)
 hearsay_expect_caught(no_new_copies copies --machines 4 --faults power_loss)
 hearsay_expect_caught(replies_overlap "garbled state")
+hearsay_expect_caught(entries_of_sender "named news")
+hearsay_expect_caught(entries_from_nothing "named news")
 
 # The textbook comparison and the fuzz targets must be able to fail too.
 function(hearsay_expect_test_fails name bug filter complaint)
@@ -104,4 +106,5 @@ endfunction()
 
 hearsay_expect_test_fails(textbook_rows no_merge Textbook.AFew* Falsifiable)
 hearsay_expect_test_fails(textbook_news news_of_sender Textbook.AFew* "news.count == ")
+hearsay_expect_test_fails(textbook_entries entries_from_nothing Textbook.AFew* "named == wanted")
 hearsay_expect_test_fails(fuzzed_spill no_spill_checksum *SeededInputs/4 "is wrong or out of order")

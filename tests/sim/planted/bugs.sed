@@ -100,3 +100,7 @@ s/if \(held < stamp && may_send\)/if (held < stamp \&\& (PLANTED("no_new_copies"
 
 # in protocol/state/fetches.cpp
 s/std::exchange\(used, used \+ length\)/std::exchange(used, PLANTED("replies_overlap") ? used : used + length)/
+
+# in protocol/channels/named_news.cpp
+s/worker != sender &&/(worker != sender || PLANTED("entries_of_sender")) \&\&/
+s/entries_\.push_back\(\{worker, before, after\}\)/entries_.push_back({worker, PLANTED("entries_from_nothing") ? Stamp{} : before, after})/

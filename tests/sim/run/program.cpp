@@ -150,6 +150,8 @@ bool Program::open() {
     // Only a successor, since healing replaces it.
     if (!healed_ && !judge_.lives.of(worker_).empty() && random_.one_in(8))
       process_->inherit = Inherit::leave;
+    process_->news_subjects.fill(
+        random_.pick<std::uint64_t>({0, random_.next(), ~std::uint64_t{0}}));
   }
   if (!process_->try_open()) return false;
   life_ = &judge_.lives.opened(endpoint());
@@ -202,6 +204,7 @@ void Program::read_messages() {
     const Result<Message> message = endpoint().try_receive(computer_.now());
     if (!message) break;
     judge_.messages.received(*life_, *message);
+    judge_.states.check_entries(*life_, *message, process_->news_subjects);
     if (orders_.sending) state_habits_->on_message(*message);
     unconfirmed_.push_back(message->id);
     if (orders_.sending && random_.one_in(habits_.reply_rarity)) send_one(message->sender);

@@ -26,6 +26,8 @@ class WorkerProcess {
 
   Inherit inherit = Inherit::take;  // Until it is open.
 
+  NewsSubjects news_subjects{};  // Set it before opening.
+
  private:
   [[nodiscard]] View view() const { return View(view_->base()); }
 
