@@ -194,6 +194,17 @@ TEST_F(Lanes, ACutThatLosesAnAcknowledgementIsNotTakenForARoundTrip) {
   EXPECT_LE(sender.round_trip(), usual);
 }
 
+TEST_F(Lanes, OnlyALastingDelayLengthensEveryLanesWaits) {
+  const auto sample_every_lane = [&] {
+    for (int lane = 0; lane < 500; ++lane) timing.note_queueing(60 * kSecond);
+    timing.tick();
+  };
+  sample_every_lane();
+  EXPECT_EQ(timing.ack_delay(false), tuning.ack_delay);
+  for (int tick = 0; tick < 10; ++tick) sample_every_lane();
+  EXPECT_GT(timing.ack_delay(false), kSecond);
+}
+
 TEST_F(Lanes, TheWindowShrinksForAQueueAndNotForASlowHost) {
   fate = [](std::size_t) { return std::vector{400 * kMillisecond}; };
   const auto window_after_a_while = [&] {

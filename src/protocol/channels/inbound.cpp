@@ -1,7 +1,5 @@
 #include "protocol/channels/inbound.hpp"
 
-#include <ranges>
-
 namespace hearsay {
 namespace {
 
@@ -33,31 +31,34 @@ ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding b
   return status;
 }
 
-void Inbound::expect(ChannelName name) const {
+void Inbound::expect(ChannelName name, bool to_write) const {
   Resident* receiver = residents_.find(name.receiver);
   if (receiver == nullptr || name.sender >= context_.columns) return;
   prefetch(&receiver->correspondent(name.sender));
-  prefetch_line(reinterpret_cast<const std::byte*>(
-      &receiver->mailbox.contacts[receiver->contacts.slot(name.sender)].accepted));
+  const auto* line = reinterpret_cast<const std::byte*>(
+      &receiver->mailbox.contacts[receiver->contacts.slot(name.sender)].accepted);
+  to_write ? prefetch_to_write(line, 1) : prefetch_line(line);
 }
 
-void Inbound::expect_run(Reader in) const { expect(in.fixed<ChannelName>()); }
+void Inbound::expect_run(Reader in) const { expect(in.fixed<ChannelName>(), true); }
 
 void Inbound::expect_fill(MachineId machine) const {
   if (machine >= owed_.size()) return;
-  for (const ChannelName name : owed_[machine] | std::views::take(kMostExpected)) expect(name);
+  for (const ChannelName name :
+       std::span(owed_[machine].data(), std::min(owed_[machine].size(), kMostExpected)))
+    expect(name, false);
 }
 
 void Inbound::owe_status(Resident& receiver, WorkerId sender) {
   Correspondent& other = receiver.correspondent(sender);
   if (other.binding == 0 || std::exchange(other.owed, true)) return;
   entry_for(owed_, other.machine).push_back({sender, receiver.id});
-  sessions_.wake(other.machine,
-                 context_.now + (other.machine == context_.self ? 0 : status_delay.get()));
+  sessions_.wake_for_channels(
+      other.machine, context_.now + (other.machine == context_.self ? 0 : status_delay.get()));
 }
 
 bool Inbound::fill(Session& session) {
-  std::vector<ChannelName>& owed = entry_for(owed_, session.peer);
+  auto& owed = entry_for(owed_, session.peer);
   Buffer& out = session.small().out;
   while (!owed.empty() && session.has_room(session.small())) {
     put_list(out, Record::statuses, owed, [&](ChannelName name) {

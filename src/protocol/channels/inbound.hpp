@@ -46,7 +46,7 @@ class Inbound {
   StatusDelay status_delay;
 
  private:
-  void expect(ChannelName name) const;
+  void expect(ChannelName name, bool to_write) const;
   bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const Row*& row);
   News merge(Resident& receiver, const RunHeader& run, const Row* row);
   void queue(Resident& receiver, const RunHeader& run, const Row* row, Session& session,
@@ -64,7 +64,7 @@ class Inbound {
   Holders& holders_;
   Sessions& sessions_;
   Expiry expiry_;
-  std::vector<std::vector<ChannelName>> owed_;  // For each machine.
+  std::vector<ChannelList<10>> owed_;  // For each machine.
   std::vector<Cell> cells_;
   NamedNews named_;
   RowName row_name_;

@@ -60,7 +60,8 @@ std::size_t SendStream::resend(std::size_t most, MachineId via) {
     const auto taken = std::min<std::uint32_t>(last->length, most - again.length);
     again.length += taken;
     last->offset += taken;
-    if ((last->length -= taken) != 0) break;
+    last->length -= taken;
+    if (last->length != 0) break;
   }
   flight_.insert(flight_.erase(first, last), again);
   lost_ -= again.length;

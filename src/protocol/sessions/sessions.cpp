@@ -335,7 +335,7 @@ void Sessions::excuse_silence(bool congested) {
 }
 
 void Sessions::tick() {
-  timing_.fade();
+  timing_.tick();
   keep_references_in_bound();
   if (context_.now / kTick % 32 == 0) reassembly_.trim();
   // Each session is looked at five times a second.

@@ -19,9 +19,14 @@ class SharedTiming {
   [[nodiscard]] Time queueing() const { return queueing_; }
   void note_queueing(Time sample) {
     queueing_ += sample > queueing_ ? queueing_ / 12 + 100 * kMicrosecond : -queueing_ / 24;
+    queueing_ = std::min(queueing_, ceiling_);
   }
-  // Call each tick, so that an old delay is forgotten when there are no new samples.
-  void fade() { queueing_ -= queueing_ / 32; }
+  // Call each tick. An old delay fades when there are no new samples. A new one must last some
+  // ticks to be believed, since after a pause or a cut every lane has one very long sample at once.
+  void tick() {
+    queueing_ -= queueing_ / 32;
+    ceiling_ = std::min(2 * queueing_ + kStep, 3 * kSecond);
+  }
 
   // Beside a long round trip a longer wait costs little, and saves segments when they are dear.
   [[nodiscard]] Time ack_delay(bool lazy) const {
@@ -31,7 +36,10 @@ class SharedTiming {
   const TransportTuning& tuning;
 
  private:
+  static constexpr Time kStep = 10 * kMillisecond;
+
   Time queueing_ = 0;
+  Time ceiling_ = kStep;
 };
 
 // The smoothed round trip and its mean deviation, as in RFC 9002.

@@ -42,7 +42,7 @@ void Load::receive(WorkerId worker, Result& result) {
 // One asker at a time, so that the cost does not grow with the square of the fleet.
 void Load::listen(Result& result) const {
   const auto asker = static_cast<WorkerId>(rig_.timeline.random.below(rig_.workers.size()));
-  for (WorkerId other = 0; other < rig_.workers.size(); ++other) {
+  for (std::size_t other = 0; other < rig_.workers.size(); ++other) {
     const Presence seen =
         rig_.workers[asker]->queries().presence(other, rig_.computer_of(asker).now());
     result.longest_silence = std::max(result.longest_silence, seen.silent_for.count());
@@ -53,7 +53,7 @@ Load::Result Load::run(const std::vector<Flow>& flows, Time duration, Time strid
   Result result{.received_from = std::vector<std::uint64_t>(rig_.workers.size())};
   const auto step = [&] {
     for (const Flow& flow : flows) send(flow, stride, result);
-    for (WorkerId worker = 0; worker < rig_.workers.size(); ++worker) receive(worker, result);
+    for (std::size_t worker = 0; worker < rig_.workers.size(); ++worker) receive(worker, result);
     listen(result);
     return false;
   };
