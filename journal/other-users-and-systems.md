@@ -36,8 +36,8 @@ but a user's Debian has no client for it. So the package is downloaded and unpac
 
 ## Building elsewhere
 
-`make test-systems` bootstraps a temporary Debian for each system. With four jobs on a busy 32-core machine, the other release took 157 s and
-aarch64 about 200 s, side by side. It compiles unoptimised, so warnings that need the optimiser are not seen there.
+`make test-systems` bootstraps a temporary Debian for each system. With five jobs for each, on a busy 32-core machine, the two took
+173 s side by side, and 13 minutes of CPU. It compiles unoptimised, so warnings that need the optimiser are not seen there.
 
 We expected to run an exchange on aarch64 under QEMU. Its user mode lacks `epoll_pwait2`, in both 7.2 and 10, so only commands that
 need no agent are run.
