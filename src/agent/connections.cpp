@@ -236,26 +236,6 @@ void Connections::sweep(Time now) {
   for (const LinkId id : late) try_next_address(id, links_.at(id));
 }
 
-void Connections::review_pumps(double spare_cores) {
-  // Each has about 1 MiB of buffers, and one loop cannot keep more of them busy.
-  constexpr int kMostThreads = 6;
-  // A thread needs a core and a half to start, so that it does not use up what lets it stay.
-  constexpr double kLeastToKeep = 0.25;
-  constexpr double kLeftFree = 0.5;
-  int unused = kMostThreads;
-  std::vector<LinkId> open;
-  for (const auto& [id, link] : links_) {
-    if (link.stage != Stage::open) continue;
-    unused -= link.connection->threads();
-    open.push_back(id);
-  }
-  int spare =
-      spare_cores < kLeastToKeep ? -1 : std::min(unused, static_cast<int>(spare_cores - kLeftFree));
-  for (const LinkId id : open) {
-    if (!links_.at(id).connection->review_pumps(spare)) lose(id);
-  }
-}
-
 void Connections::tend(Time now) {
   handshake_steps_ = 0;
   if (now >= paused_until_) {

@@ -44,10 +44,6 @@ class Connections {
   [[nodiscard]] std::size_t unsent(LinkId id) const;
   void close(LinkId id);
 
-  // Call about five times a second, with the cores that the agent may take beyond its loop's. Heavy
-  // links get threads of their own while there are some.
-  void review_pumps(double spare_cores);
-
   // Does a bounded amount of work for an event of the poller.
   void handle(const epoll_event& event);
   // Call after each batch of events, and by `next_tending` at the latest.

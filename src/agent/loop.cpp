@@ -87,7 +87,6 @@ Loop::Loop(Parts& parts, const AgentOptions& options, const std::shared_ptr<Loop
       everything_(std::move(parts.everything)),
       without_links_(std::move(parts.without_links)),
       machine_(parts.machine),
-      cpu_is_capped_(parts.loaded.fleet.settings.agent_cpu.has_value()),
       log_(options.log, 20),
       resolver_(queue),
       host_(folders_, everything_, *queue, resolver_, std::move(parts.tls), options.log),
@@ -185,7 +184,6 @@ void Loop::on_cpu_sample(CpuSample sample) {
   sample.own = seconds_in(cpu_time - std::exchange(cpu_time_, cpu_time)) /
                seconds_in(now - std::exchange(sampled_at_, now));
   host_.node().on_cpu_sample(sample, now);
-  host_.connections().review_pumps(cpu_is_capped_ ? 0 : sample.cores - sample.busy - sample.stolen);
 }
 
 void Loop::refuse_file(std::string_view kind, const Error& error) {
@@ -199,11 +197,9 @@ void Loop::on_fleet_file(Result<Fleet> fleet) {
   const MachineEntry* entry = fleet->machine(machine_.id);
   const MachineEntry machine = entry != nullptr ? *entry : machine_;
   const std::filesystem::path key_file = fleet->key_file;
-  const bool cpu_is_capped = fleet->settings.agent_cpu.has_value();
   const auto reloaded = host_.node().reload(std::move(*fleet), os::now());
   if (!reloaded) return refuse_file("fleet file", reloaded.error());
 
-  cpu_is_capped_ = cpu_is_capped;
   file_watcher_->follow_key_file(key_file);
   const MachineEntry before = std::exchange(machine_, machine);
   if (machine.listen != before.listen) move_listener();

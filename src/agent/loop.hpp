@@ -37,7 +37,6 @@ class Loop final : public FileEvents {
   const os::Poller everything_;
   const os::Poller without_links_;
   MachineEntry machine_;
-  bool cpu_is_capped_;
   Log log_;
   Resolver resolver_;
   SystemHost host_;

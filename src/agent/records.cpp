@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "base/assert.hpp"
 #include "base/error.hpp"
 
 namespace hearsay::agent {
@@ -63,16 +62,6 @@ void TrafficKey::update() {
   if (usable && expand_label(secret_, "traffic upd", secret_)) derive();
 }
 
-void TrafficKey::follow(const TrafficKey& leader) {
-  if (!leader.cipher_) {
-    cipher_.reset();
-  } else if (!cipher_ || secret_ != leader.secret_) {
-    secret_ = leader.secret_;
-    derive();
-  }
-  sequence_ = leader.sequence_;
-}
-
 Cipher::Nonce TrafficKey::next_nonce() {
   Cipher::Nonce nonce = iv_;
   const std::uint64_t number = sequence_++;
@@ -125,21 +114,12 @@ void RecordWriter::write(Bytes plain) {
 
 bool RecordWriter::finish() {
   if (unfinished_ != 0) seal(kDataType);
-  if (key_.records() >= TrafficKey::kDataRecords) {
+  if (key_.records() >= kRecordsPerKey) {
     append(kKeyUpdate);
     seal(kHandshakeType);
     key_.update();
   }
   return !broken_;
-}
-
-void RecordWriter::take_over(RecordWriter& leader, std::size_t bytes) {
-  HEARSAY_ASSERT(unfinished_ == 0 && leader.unfinished_ == 0);
-  key_.follow(leader.key_);
-  for (std::size_t done = 0; done < bytes; done += kTlsRecordBytes) {
-    leader.key_.pass_over_record();
-    if (leader.key_.records() >= TrafficKey::kDataRecords) leader.key_.update();
-  }
 }
 
 // Returns how many bytes of data the record had.
@@ -157,8 +137,8 @@ Result<std::size_t> RecordReader::open(Bytes record, std::byte* plain) {
   return 0;
 }
 
-template <class Visit>
-Result<> RecordReader::for_each_record(Bytes input, Visit visit) {
+Result<Bytes> RecordReader::read(Bytes input, std::span<std::byte> plain) {
+  std::size_t filled = 0;
   while (!input.empty()) {
     const std::size_t size = announced_size(partial_.empty() ? input : partial_);
     if (size > kRecordHeader + kTlsRecordBytes + kRecordTrailer) {
@@ -171,30 +151,12 @@ Result<> RecordReader::for_each_record(Bytes input, Visit visit) {
       if (partial_.size() < announced_size(partial_)) continue;
       record = partial_;
     }
-    if (auto visited = visit(record); !visited) return visited;
+    const auto count = open(record, &plain[filled]);
+    if (!count) return fail(count.error());
+    filled += *count;
     partial_.clear();
   }
-  return {};
-}
-
-Result<Bytes> RecordReader::read(Bytes input, std::span<std::byte> plain) {
-  std::size_t filled = 0;
-  const auto add = [&](Bytes record) {
-    return open(record, &plain[filled]).map([&](std::size_t count) { filled += count; });
-  };
-  return for_each_record(input, add).map([&] { return Bytes(plain.first(filled)); });
-}
-
-// The leader cannot see a KeyUpdate, but knows where an agent puts it. If the peer put one
-// elsewhere, the records after it are refused. `read` reports all that is wrong with the input.
-void RecordReader::take_over(RecordReader& leader, Bytes input) {
-  key_.follow(leader.key_);
-  partial_ = leader.partial_;
-  std::ignore = leader.for_each_record(input, [&](Bytes) {
-    leader.key_.pass_over_record();
-    if (leader.key_.records() > TrafficKey::kDataRecords) leader.key_.update();
-    return Result<>();
-  });
+  return plain.first(filled);
 }
 
 }  // namespace hearsay::agent

@@ -17,10 +17,6 @@ using TrafficSecret = std::array<unsigned char, 32>;
 // What protects one direction's records. If a key could not be made, every call fails.
 class TrafficKey {
  public:
-  // RFC 8446 (5.5) allows AES-GCM 2^24.5 records a key. A KeyUpdate follows exactly so many.
-  static constexpr std::uint64_t kDataRecords = 1 << 20;
-
-  TrafficKey() = default;
   explicit TrafficKey(const TrafficSecret& secret);
   TrafficKey(const TrafficKey&) = delete;
   ~TrafficKey();
@@ -32,11 +28,6 @@ class TrafficKey {
   void update();
   [[nodiscard]] std::uint64_t records() const { return sequence_; }
 
-  // Several threads share a stream by each having a key that follows the stream's own, which
-  // passes over the records that they are given.
-  void follow(const TrafficKey& leader);
-  void pass_over_record() { ++sequence_; }
-
  private:
   void derive();
   Cipher::Nonce next_nonce();
@@ -44,23 +35,21 @@ class TrafficKey {
   std::unique_ptr<Cipher> cipher_;
   std::uint64_t sequence_ = 0;
   Cipher::Nonce iv_{};
-  TrafficSecret secret_{};
+  TrafficSecret secret_;
 };
 
 // Builds records at the end of `output`, and encrypts them there.
 class RecordWriter {
  public:
-  // Of no use until `take_over`.
-  explicit RecordWriter(std::vector<std::byte>& output) : output_(output) {}
+  // RFC 8446 (5.5) allows AES-GCM 2^24.5 records a key.
+  static constexpr std::uint64_t kRecordsPerKey = 1 << 20;
+
   RecordWriter(const TrafficSecret& secret, std::vector<std::byte>& output)
       : key_(secret), output_(output) {}
 
   void write(Bytes plain);
   // Ends the last record. False if anything since the start could not be encrypted.
   [[nodiscard]] bool finish();
-  // This writer is to write the leader's next `bytes` and then finish, and the leader moves past
-  // them. Neither may have an unfinished record.
-  void take_over(RecordWriter& leader, std::size_t bytes);
   // So many bytes at the end of `output` are still plain, and must not be sent.
   [[nodiscard]] std::size_t unfinished() const { return unfinished_; }
 
@@ -76,21 +65,15 @@ class RecordWriter {
 
 class RecordReader {
  public:
-  // Of no use until `take_over`.
-  RecordReader() = default;
   explicit RecordReader(const TrafficSecret& secret) : key_(secret) {}
 
   // Takes all of `input`, and returns the part of `plain` that it filled. That needs room for
   // `input` and two records. Fails with `io`, after which the stream is useless.
   Result<Bytes> read(Bytes input, std::span<std::byte> plain);
-  // This reader is to read the leader's next `input`, and the leader moves past it.
-  void take_over(RecordReader& leader, Bytes input);
   // Frees the room for a record that arrives in pieces.
   void trim() { partial_.shrink_to_fit(); }
 
  private:
-  template <class Visit>
-  Result<> for_each_record(Bytes input, Visit visit);
   Result<std::size_t> open(Bytes record, std::byte* plain);
 
   TrafficKey key_;

@@ -70,10 +70,6 @@ class TlsStream {
   // The bytes at the end of `output` that must not be sent yet.
   [[nodiscard]] std::size_t unfinished() const { return writer_ ? writer_->unfinished() : 0; }
 
-  // Once established, for those who take a direction over.
-  [[nodiscard]] RecordWriter& writer() { return *writer_; }
-  [[nodiscard]] RecordReader& reader() { return *reader_; }
-
   [[nodiscard]] bool established() const { return reader_.has_value(); }
   // The key that was offered or chosen, once there is one.
   [[nodiscard]] const std::optional<Fingerprint>& key() const { return key_; }

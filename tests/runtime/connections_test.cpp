@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 
-#include <fstream>
 #include <future>
 
 #include "checks.hpp"
@@ -124,84 +123,6 @@ TEST(Connections, HoldWhatASlowReaderHasNotTakenInOrder) {
   EXPECT_TRUE(b.received[ends.second] == sent);
   EXPECT_EQ(a.connections.unsent(ends.first), 0U);
   EXPECT_EQ(a.turn(), 0U);
-}
-
-// Two stations that send each other megabytes, and check them.
-class HeavyLink : public testing::Test {
- protected:
-  static std::size_t threads_named(std::string_view name) {
-    return std::ranges::count_if(
-        std::filesystem::directory_iterator("/proc/self/task"), [&](const auto& task) {
-          std::string its_name;
-          return std::ifstream(task.path() / "comm") >> its_name && its_name == name;
-        });
-  }
-  static bool has_threads(std::size_t each_way) {
-    return eventually([&] {
-      return threads_named("hearsay-send") == each_way &&
-             threads_named("hearsay-receive") == each_way;
-    });
-  }
-
-  // Both ends review their pumps while bytes are under way.
-  void exchange(std::size_t megabytes, double spare_cores) {
-    for (std::size_t round = 0; round < megabytes / 4; ++round) {
-      const std::string_view text = std::string_view(noise_).substr(round * 7919);
-      for (std::size_t at = 0; at < text.size(); at += 150'001) {
-        for (const auto& [station, link] : ends_) {
-          station->connections.write(link, as_bytes(text.substr(at, 150'001)));
-          station->connections.flush(link);
-        }
-      }
-      a_.turn();
-      b_.turn();
-      if (round + 1 == megabytes / 4) {
-        for (const auto& [station, link] : ends_) station->connections.review_pumps(spare_cores);
-      }
-      for (const auto& [station, link] : ends_) {
-        std::string& got = station->received[link];
-        ASSERT_TRUE(run_until({&a_, &b_}, [&] { return got.size() >= text.size(); }));
-        ASSERT_TRUE(std::exchange(got, {}) == text);
-      }
-    }
-  }
-
-  const std::string noise_ = noise(4 << 20);
-  Station a_;
-  Station b_;
-  const std::pair<LinkId, LinkId> ids_ = connect(a_, b_);
-  const std::map<Station*, LinkId> ends_{{&a_, ids_.first}, {&b_, ids_.second}};
-};
-
-TEST_F(HeavyLink, HasPumpsOnlyWhileItIsHeavyAndCoresAreSpare) {
-  exchange(4, 8);
-  EXPECT_TRUE(has_threads(0));
-  exchange(48, 1);
-  EXPECT_TRUE(has_threads(0));
-  for (const double spare_cores : {0.1, 8.0}) {
-    exchange(48, 8);
-    ASSERT_TRUE(has_threads(4));
-    exchange(24, 0.5);
-    ASSERT_TRUE(has_threads(4));
-    exchange(spare_cores < 1 ? 48 : 4, spare_cores);
-    // A send pump goes only once it has nothing left to send.
-    EXPECT_TRUE(eventually([&] {
-      for (const auto& [station, link] : ends_) station->connections.review_pumps(spare_cores);
-      return threads_named("hearsay-send") + threads_named("hearsay-receive") == 0;
-    }));
-    exchange(8, 0);
-  }
-  EXPECT_TRUE(run_until({&a_}, [&] { return a_.turn() + b_.turn() == 0; }));
-}
-
-TEST_F(HeavyLink, ReportsItsEnd) {
-  exchange(48, 8);
-  ASSERT_TRUE(has_threads(4));
-  a_.connections.write(ids_.first, as_bytes(noise_));
-  a_.connections.flush(ids_.first);
-  b_.connections.close(ids_.second);
-  EXPECT_TRUE(run_until({&a_}, [&] { return a_.closed.contains(ids_.first); }));
-  EXPECT_TRUE(has_threads(0));
 }
 
 TEST(Connections, ReportADialThatFindsNobody) {

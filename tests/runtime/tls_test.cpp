@@ -169,44 +169,11 @@ TEST(Tls, TalksToOpensslsOwnRecordLayerAcrossKeyUpdates) {
 
     ASSERT_EQ(SSL_key_update(server.ssl(), SSL_KEY_UPDATE_NOT_REQUESTED), 1);
     constexpr std::size_t kBatch = 1024;
-    for (std::size_t sent = 0; sent < agent::TrafficKey::kDataRecords; sent += kBatch) {
+    for (std::size_t sent = 0; sent < agent::RecordWriter::kRecordsPerKey; sent += kBatch) {
       for (std::size_t record = 0; record < kBatch; ++record) ASSERT_TRUE(dialler.seal("x"));
       ASSERT_EQ(server.take_from(dialler).size(), kBatch);
     }
   }
-}
-
-TEST(Tls, LetsOthersTakeOverPartsOfAStreamAcrossAKeyUpdate) {
-  Pair pair({kOld}, {kOld});
-  ASSERT_TRUE(pair.shake_hands());
-  std::vector<std::byte> plain(200'000);
-  for (std::size_t record = 0; record < agent::TrafficKey::kDataRecords - 9; ++record) {
-    ASSERT_TRUE(pair.dialler.seal("x"));
-    must(pair.acceptor.stream->receive(pair.dialler.output, plain));
-    pair.dialler.output.clear();
-  }
-  std::string sent;
-  std::vector<std::byte>& wire = pair.dialler.output;
-  std::array writers{agent::RecordWriter(wire), agent::RecordWriter(wire)};
-  for (std::size_t turn = 0;
-       const std::size_t size : {1, 16'384, 16'385, 32'768, 90'000, 5, 40'000}) {
-    agent::RecordWriter& writer = writers[++turn % 2];
-    sent += noise(size);
-    writer.take_over(pair.dialler.stream->writer(), size);
-    writer.write(as_bytes(sent).last(size));
-    ASSERT_TRUE(writer.finish());
-  }
-  ASSERT_TRUE(pair.dialler.seal("end"));
-
-  std::string got;
-  std::array<agent::RecordReader, 2> readers;
-  Bytes rest = wire;
-  for (std::size_t turn = 0; rest.size() > 7001; rest = rest.subspan(7001)) {
-    agent::RecordReader& reader = readers[++turn % 2];
-    reader.take_over(pair.acceptor.stream->reader(), rest.first(7001));
-    got += as_text(must(reader.read(rest.first(7001), plain)));
-  }
-  EXPECT_TRUE(got + must(pair.acceptor.take(rest)) == sent + "end");
 }
 
 TEST(Tls, RefusesAReplayedConnection) {
