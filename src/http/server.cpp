@@ -36,6 +36,9 @@ class Connection {
     return {request_.data(), filled};
   }
 
+  // The time that this server took to make the reply is not the client's.
+  void restart_clock() { deadline_ = Clock::now() + kConnectionTime; }
+
   void write(std::string_view text) const {
     while (!text.empty() && wait_for(POLLOUT)) {
       const ssize_t sent = send(socket_.get(), text.data(), text.size(), MSG_NOSIGNAL);
@@ -78,6 +81,7 @@ void answer(os::Descriptor socket, const Server::Handler& handler) {
   if (text.empty()) return;
   const std::optional<RequestHead> head = parse_head(text);
   const Reply reply = reply_to(head, handler);
+  connection.restart_clock();
   connection.write(format_head(reply));
   if (!head || head->method != "HEAD") connection.write(reply.body);
 }

@@ -22,7 +22,8 @@ class Server {
   // or `io`.
   [[nodiscard]] static Result<std::unique_ptr<Server>> start(std::string_view address,
                                                              unsigned threads, Handler handler);
-  // Waits for the requests under way, which have two seconds each.
+  // Waits for the requests under way, each of which has two seconds to arrive and two for its
+  // reply to leave.
   ~Server();
 
   [[nodiscard]] const Address& address() const { return address_; }

@@ -40,6 +40,18 @@ TEST(Request, IsTakenApartAndUnescaped) {
   }
 }
 
+TEST(Server, SendsAReplyThatTookLongerToMakeThanAClientMayTake) {
+  const auto server = Server::start("127.0.0.1:0", 1, [](const Request&) {
+                        std::this_thread::sleep_for(std::chrono::milliseconds(2200));
+                        return Reply{200, "late"};
+                      }).value();
+  httplib::Client client = client_of(*server);
+  client.set_read_timeout(60);
+  const auto reply = client.Get("/");
+  ASSERT_TRUE(reply);
+  EXPECT_EQ(reply->body, "late");
+}
+
 TEST(Server, IsReadOnly) {
   const auto server = serve("127.0.0.1:0").value();
   EXPECT_EQ(client_of(*server).Post("/")->status, 405);
