@@ -325,7 +325,7 @@ Result<> Endpoint::confirm(const MessageId& message) {
       } else {
         confirm_mark(message.sender, mark);
       }
-      note_heard(message.sender);
+      mailbox_.header->heard.mark(message.sender);
       ring_reasons_ |= kRingForRest;
       return {};
     }
