@@ -61,6 +61,7 @@ bulletin is taken off for drift. A message can so expire early by about a trip, 
 | Simulator: 25,000 messages to a reader that is too slow | Every outcome is exact |
 | 300 ordinary seeds, and 400 aimed at drops and busy workers | No failure |
 | Planted: expiring late, a purge that waits for the agent, an unlogged gap, voiding everything | Each is caught within 5 seeds |
+| Real processes on a loaded host: purging 3,000,000 short messages, 205 MB on disk, under a paused reader | 0.18 to 0.21 s in three runs, until the sender had every outcome. The disk was freed |
 | Real processes, the `stale` variant: 25 s, 63 faults, 583,349 messages | Neither rule on drops was broken |
 
 ## Wrong guesses

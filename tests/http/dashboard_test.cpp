@@ -16,8 +16,12 @@ using testing::HasSubstr;
 
 class DashboardTest : public testing::Test {
  protected:
+  // The client's own 5 s may be too few for a whole matrix under a sanitizer on a busy host.
+  DashboardTest() { client.set_read_timeout(60s); }
+
   json get(const std::string& path, int status = 200) {
     const auto reply = client.Get(path);
+    if (!reply) throw std::runtime_error("no reply to " + path);
     EXPECT_EQ(reply->status, status) << path;
     return json::parse(reply->body);
   }
