@@ -229,8 +229,8 @@ TEST_F(ScriptedPeer, BulletinsGiveHealth) {
   const Buffer crashes = fields(step(kRemote, kRemote - 1), Var{900}, Var{500}, Var{3}, Var{3});
   join(2, fields(Var{1}, kRemote, U8{1 | 2 | 4}, Var{60'000}, backlog, crashes));
   const Health health = queries().health(host.now);
-  EXPECT_NEAR(health.busy.at(0).remaining.count(), 60 * kSecond, kSecond / 10);
-  EXPECT_NEAR(health.backlogs.at(0).oldest_unread.count(), 3 * kSecond, kSecond / 10);
+  EXPECT_NEAR(health.busy.at(0).remaining.count(), 60 * kSecond, 100 * kMillisecond);
+  EXPECT_NEAR(health.backlogs.at(0).oldest_unread.count(), 3 * kSecond, 100 * kMillisecond);
   EXPECT_EQ(health.backlogs[0].growth, -7);
   EXPECT_EQ(health.backlogs[0].feeders.at(0).unread, 4U);
   EXPECT_EQ(health.crash_loops.at(0).crashes, 3U);
