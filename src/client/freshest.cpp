@@ -100,7 +100,6 @@ class Judge {
   void answer(Freshest& out) const {
     const WorkerId q = out.subject;
     if (q >= columns_) return;
-    name_keepers(out);
     Field field;
     if (options_.incarnation != 0) {
       gather(out, field, [&](const Standings& all) {
@@ -118,6 +117,9 @@ class Judge {
       if (field.size() == 0 && out.earlier != 0)
         gather(out, field, [](const Standings&) { return 1; });
     }
+    const bool is_of_previous = options_.previous_incarnation && options_.incarnation == 0;
+    if (!is_of_previous || field.incarnation() != 0)
+      name_keepers(out, is_of_previous ? field.incarnation() : options_.incarnation);
     if (asker_ != nullptr) asker_->learn(q, out.lost_reader.stamp);
     if (field.size() == 0) return;
     rank(field, out);
@@ -136,10 +138,10 @@ class Judge {
     return !options_.exclude.empty() &&
            std::ranges::find(options_.exclude, p) != options_.exclude.end();
   }
-  void name_keepers(Freshest& out) const {
+  void name_keepers(Freshest& out, Incarnation of) const {
     Stamp proven;
     out.coverage.reliable &= rank_keepers(
-        view_, out.subject, options_.incarnation, now_,
+        view_, out.subject, of, now_,
         [&](std::size_t p, Incarnation incarnation) { return can_be_asked(p, incarnation); },
         out.keepers, proven);
     if (asker_ != nullptr) asker_->learn(out.subject, proven);

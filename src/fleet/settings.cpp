@@ -76,7 +76,7 @@ constexpr auto kFields = std::to_array<SettingField>({
      get<&Settings::max_message_bytes>},
     {"max_state_bytes", "The largest state that a worker may publish", false,
      [](Settings& settings, std::string_view text) {
-       return assign(settings.max_state_bytes, parse_size(text), 1, 8 * kMiB);
+       return assign(settings.max_state_bytes, parse_size(text), 1, kMiB);
      },
      get<&Settings::max_state_bytes>},
     {"worker_memory", "The library's memory bound in each worker, shared mappings included", true,

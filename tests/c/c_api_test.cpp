@@ -70,6 +70,35 @@ class CApi : public testing::Test {
   hearsay_message message{};
 };
 
+TEST_F(CApi, StateIsHeldPublishedAndFetched) {
+  hearsay_queries* queries = hearsay_worker_queries(w1);
+  const hearsay_state* state = nullptr;
+  EXPECT_EQ(hearsay_query_fetch(queries, 0, 0, kPatience, &state), HEARSAY_EMPTY);
+  hearsay_stamp version{};
+  ASSERT_OK(hearsay_worker_publish(w0, "a\0b", 3, &version));
+  ASSERT_OK(hearsay_worker_wait_for_copies(w0, version, kPatience));
+  ASSERT_OK(hearsay_query_fetch(queries, 0, 0, kPatience, &state));
+  EXPECT_EQ(std::string_view(static_cast<const char*>(state->bytes), state->size),
+            std::string_view("a\0b", 3));
+  EXPECT_EQ(hearsay_stamp_compare(state->stamp, version), 0);
+  hearsay_free(state);
+
+  ASSERT_OK(hearsay_worker_hold(w1, 0, version));
+  hearsay_freshest answer{};
+  EXPECT_TRUE(eventually_with_life([&] {
+    hearsay_query_freshest(hearsay_worker_queries(w2), 0, nullptr, &answer);
+    return answer.keepers.count == 1 && answer.keepers.items[0].worker == 1;
+  }));
+
+  hearsay_snapshot* snapshot = nullptr;
+  ASSERT_OK(hearsay_snapshot_open(queries, nullptr, 0, 0, &snapshot));
+  std::size_t entries = 0;
+  for (; hearsay_snapshot_next(snapshot, kPatience, &state) == HEARSAY_OK; ++entries)
+    hearsay_free(state);
+  hearsay_snapshot_destroy(snapshot);
+  EXPECT_EQ(entries, 4);
+}
+
 TEST_F(CApi, SingleMessagesAreConfirmedAndAnEventLoopCanClose) {
   hearsay_worker_destroy(std::exchange(w1, nullptr));
   ASSERT_OK(open("w1", HEARSAY_CONFIRM_INDIVIDUAL, &w1));

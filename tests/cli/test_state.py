@@ -57,3 +57,24 @@ def test_a_snapshot_lists_and_saves_every_state(shell):
     assert saved == {"w0": "state of w0", "w2": "state of w2"}
     assert "not empty" in shell.run("snapshot --out saved", 2)
     eventually(lambda: shell.run("snapshot").splitlines()[1].split()[-2:] == ["m0", "3"])
+
+
+def test_the_largest_state_that_can_be_configured_is_kept(shell):
+    shell.boot("--machines 2 --max-state-bytes 1MiB")
+    state = bytes(range(256)) * 4096
+    shell.run("publish --as w0", stdin=state)
+    lose(shell, "m0")
+    shell.run("fetch w0 -m m1")
+    assert shell.last.stdout == state
+
+
+def test_receive_names_third_parties_when_asked(shell):
+    shell.boot("--machines 2 --workers 3")
+    middle = shell.listener("w0", "--count 1")
+    shell.run("send --from w2 --to w0 first")
+    assert middle.finish() == 0
+    last = shell.listener("w1", "--count 1 --news-about w2 --json")
+    shell.run("send --from w0 --to w1 second")
+    assert last.finish() == 0
+    (entry,) = json.loads(last.text())["news"]["entries"]
+    assert (entry["worker"], entry["before"], entry["after"]["event"]) == ("w2", None, 2)

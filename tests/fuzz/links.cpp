@@ -2,6 +2,7 @@
 // input edits the records of one of them on their way out.
 #include "fuzz/targets.hpp"
 #include "protocol/common/wire.hpp"
+#include "sim/world/fetch_process.hpp"
 
 namespace hearsay::fuzz {
 namespace {
@@ -72,7 +73,7 @@ class Editor {
   unsigned skip_ = 0;
 };
 
-// Small and bulk messages, and the queries that read what peers have said.
+// Small and bulk messages, kept state, and the queries that read what peers have said.
 void keep_busy(sim::Rig& rig, std::size_t round) {
   static const std::vector<std::byte> payload(10 << 10);
   for (WorkerId worker = 0; worker < kWorkers; ++worker) {
@@ -84,6 +85,10 @@ void keep_busy(sim::Rig& rig, std::size_t round) {
     const Time now = rig.computer_of(worker).now();
     static_cast<void>(queries.knows(round % kWorkers, kBrokenMachine, now));
     static_cast<void>(queries.freshest(kBrokenMachine, {}, now));
+    Endpoint& endpoint = rig.endpoint(worker);
+    const auto subject = static_cast<WorkerId>((worker + round) % kWorkers);
+    static_cast<void>(endpoint.hold(subject, endpoint.knows(subject), now));
+    if (round % 4 == worker % 4) static_cast<void>(endpoint.publish({payload.data(), bytes}, now));
     static_cast<void>(queries.silent(Duration(kSecond), Silence::life, now));
   }
 }
@@ -113,6 +118,9 @@ void links(Bytes input) {
     if (round == 12 && (options & 32) != 0)
       rig.workers[kBrokenMachine]->endpoint().stop_receiving();
     keep_busy(rig, round);
+    static_cast<void>(
+        sim::FetchProcess(rig.computers[round % 3], std::array{WorkerId(round / 3 % kWorkers)})
+            .poll());
     rig.run_for(15 * kMillisecond);
   }
 }

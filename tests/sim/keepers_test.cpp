@@ -106,6 +106,7 @@ TEST_F(Keepers, TheStateOfAnEarlierIncarnationIsFoundAfterQuickRestarts) {
   rig.run_for(kDeadDue);
   EXPECT_EQ(keepers(4, 0).front(), 11);
   EXPECT_EQ(keepers(4, 0, {.incarnation = precious.incarnation}), Ids{1});
+  EXPECT_EQ(keepers(4, 0, {.previous_incarnation = true}), Ids{1});
 }
 
 TEST_F(Keepers, OneThatATableLeftOutReturnsWhenTheBetterOnesDie) {
