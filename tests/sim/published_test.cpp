@@ -254,7 +254,7 @@ class LeastMemory : public Published {
 
 TEST_F(LeastMemory, EarlierIncarnationsGiveWayToEveryWorkersNewestVersion) {
   for (std::size_t life = 0; life < 4; ++life) {
-    for (WorkerId q = 0; q < rig.workers.size(); ++q) {
+    for (WorkerId q = 0; q < static_cast<WorkerId>(rig.workers.size()); ++q) {
       rig.workers[q].reset();
       rig.workers[q] = std::make_unique<WorkerProcess>(rig.computer_of(q), q, Confirm::automatic);
       ASSERT_TRUE(rig.boot());
@@ -263,7 +263,7 @@ TEST_F(LeastMemory, EarlierIncarnationsGiveWayToEveryWorkersNewestVersion) {
   }
   cut_power(0);
   cut_power(3);
-  for (WorkerId q = 0; q < rig.workers.size(); ++q)
+  for (WorkerId q = 0; q < static_cast<WorkerId>(rig.workers.size()); ++q)
     EXPECT_EQ(as_text(fetch(1, q).bytes), text_of(3 + q, kLargest));
 }
 
@@ -282,6 +282,18 @@ TEST_F(Published, AMachineThatLosesItsRoomHandsItsCopiesOnAndStillFetches) {
   rig.run_for(kSecond);
   const Stamp later = publish_and_wait(0, "again");
   EXPECT_EQ(fetch(3, 0).stamp, later);
+}
+
+TEST_F(Published, AVersionThatAPausedAgentHasNotTakenOutlivesTheLossOfRoom) {
+  publish_and_wait(0, "old");
+  Fleet tight = rig.computers[0].fleet;
+  while (plan_memory(tight, 0, nullptr)->keeps_state) tight.settings.agent_memory -= 256 << 10;
+  rig.computers[0].pause_agent(true);
+  const Stamp stamp = publish(0, "new");
+  rig.computers[0].install(tight);
+  rig.computers[0].pause_agent(false);
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(fetch(3, 0).stamp, stamp);
 }
 
 }  // namespace
