@@ -57,6 +57,15 @@ In the simulator, with 4,000 workers on 500 otherwise idle machines, links of 0.
 | A snapshot through 1, 8 and 31 desks | 936, 157 and 204 ms |
 | Bulletins that a machine sends, while idle and while every worker publishes once a second | 552 and 688 KB/s |
 
+With real processes: `hearsay bench --publish 4096`, 32 workers on 4 agents, on one host of 32 cores that other work kept full. One run of each.
+
+| | |
+|---|---|
+| Messages' p99 without and with publishing, 16 alternating windows of 2 s at 1,000 a second from each worker | 5.85 and 6.02 ms. Single windows ran from 4.4 to 7.7 ms, so 3% is within the noise |
+| In that run, a message and a fetch: median and p99 | 1.20 and 5.94 ms; 1.69 and 4.72 ms |
+| The same pair while the subject gathers and drains 2 million unread, at a quieter moment | 0.40 and 1.67 ms; 0.64 and 1.67 ms |
+| A snapshot of the 32, in the first run: median and worst | 2.3 and 3.7 ms |
+
 ## What was wrong at first
 
 - **Memory was charged to everyone.** Buffers, desks and the store raised the least `agent_memory` from 245 to 261 MiB for 90 workers on 3 machines,
@@ -66,6 +75,8 @@ In the simulator, with 4,000 workers on 500 otherwise idle machines, links of 0.
 - **"Never above what the keeper knows" is not "reached".** Any event of an earlier incarnation is below a stamp of a later one. The simulator's
   programs claim such events on purpose, and one seed in a thousand saw an asker take one into its row. Refusing them would refuse honest keepers who got
   the state second-hand, so such a claim is shown but never learnt.
+- **Losing the room lost a version.** An agent that woke to both a new version and a fleet file with no spare memory released the buffer first.
+  One seed in 1,200 found it. It now takes what is there before it changes its plan. A version published in the instant between the two is still lost, and never reported as copied.
 
 ## Names in the news
 

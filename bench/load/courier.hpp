@@ -44,6 +44,8 @@ class Courier {
     if (now_ >= next_chores_) chores();
   }
 
+  // Needed only by a worker that neither sends nor receives: the others do it once a second.
+  void publish_state();
   // Says that this worker will send no more.
   void done_sending();
   // Closes the endpoint, after which every message must have had its outcome.
@@ -68,7 +70,6 @@ class Courier {
   void settle(const Outcome& outcome);
   void chores();
   void publish();
-  void publish_state();
 
   Stage& stage_;
   Endpoint& endpoint_;

@@ -185,6 +185,7 @@ class Player {
 
   void drain_backlog() {
     constexpr Duration kStuckAfter = 5s;  // At the quota, or on a full disk.
+    courier_.publish_state();
     std::uint64_t peak = 0;
     RunTime last_growth = warmup_end() + kBacklogBaseline;
     while (peak < stage_.plan.backlog && courier_.read_clock() < last_growth + kStuckAfter) {
