@@ -1,0 +1,123 @@
+// A worker's outcomes, flushing and closing.
+#include "client/seated_worker.hpp"
+
+namespace hearsay {
+namespace {
+
+// How long `close` waits for another thread to finish with its message. That thread may itself be
+// waiting for `close` to return.
+constexpr Time kHandlerGrace = kSecond;
+
+}  // namespace
+
+SeatedWorker::~SeatedWorker() {
+  if (origin_.forked()) return;
+  {
+    const std::lock_guard lock(tether_->mutex);
+    tether_->worker = nullptr;
+  }
+  // An exception may have come between taking a failure and acting on it.
+  if (stage_ == Stage::closed && std::uncaught_exceptions() == 0) {
+    endpoint_.ledger().failures().forget_taken();
+  }
+  if (stage_ == Stage::closed) return;
+  seat_.lock.release();
+  seat_.agent_bell.ring();
+}
+
+std::vector<Outcome> SeatedWorker::outcomes() {
+  if (origin_.forked()) return {};
+  const Call call(*this);
+  return endpoint_.ledger().outcomes(os::thread_id());
+}
+
+bool SeatedWorker::earlier_outcomes_lost() const {
+  if (origin_.forked()) return true;
+  const std::lock_guard lock(mutex_);
+  return endpoint_.ledger().failures().take_lost(os::thread_id());
+}
+
+void SeatedWorker::stop_receiving() {
+  std::ignore = while_open([&](Call&) -> Result<> {
+    endpoint_.stop_receiving();
+    return {};
+  });
+}
+
+Result<> SeatedWorker::flush(Call& call, Ledger::Target target, Deadline deadline) {
+  Ledger& ledger = endpoint_.ledger();
+  auto waited = wait_for(call, kOutcomes, deadline, [&] { return ledger.reached(target); });
+  if (!waited && waited.error().code != Errc::timed_out) return waited;
+  ledger.drop_reached_targets();
+  return ledger.verdict(target);
+}
+
+Result<> SeatedWorker::flush(Deadline deadline) {
+  return while_open(
+      [&](Call& call) { return flush(call, endpoint_.ledger().flush_target(), deadline); });
+}
+
+Result<> SeatedWorker::flush_first(std::uint64_t count, Deadline deadline) {
+  if (origin_.forked()) return fail(Errc::forked);
+  Call call(*this);
+  if (close_called_) return fail(Errc::closed);
+  if (const auto obstacle = call.obstacle(stage_)) return fail(*obstacle);
+  return flush(call, endpoint_.ledger().target_for_first(count), deadline);
+}
+
+bool SeatedWorker::another_thread_has_message() const {
+  return endpoint_.payload_in_hand() && receiver_ != os::thread_id() &&
+         os::thread_exists(receiver_);
+}
+
+// Every wait belongs to one stage, and fails when that ends.
+void SeatedWorker::enter_stage(Stage stage) {
+  stage_ = stage;
+  if (waiters_ == 0) return;
+  header().futex.fetch_add(1);
+  os::futex_wake_all(header().futex);
+}
+
+void SeatedWorker::stop_reading() {
+  if (!another_thread_has_message()) endpoint_.finish_message();
+  endpoint_.begin_close();
+  enter_stage(Stage::flushing);
+}
+
+void SeatedWorker::begin_close() {
+  if (origin_.forked()) return;
+  const Call call(*this);
+  if (stage_ == Stage::open) stop_reading();
+}
+
+Result<> SeatedWorker::close(Deadline deadline) {
+  if (origin_.forked()) return fail(Errc::forked);
+  Call call(*this);
+  if (std::exchange(close_called_, true)) return fail(Errc::closed);
+  const auto obstacle = call.obstacle(stage_);
+  seat_.readiness.end(call.now);
+  Ledger& ledger = endpoint_.ledger();
+  ledger.failures().closing(os::thread_id());
+  if (stage_ == Stage::open) {
+    enter_stage(Stage::finishing);
+    // Nothing announces the end of a thread, so this polls.
+    for (const Time until = std::min(os::to_time(deadline), call.now + kHandlerGrace);
+         call.now < until && another_thread_has_message(); call.enter()) {
+      call.leave();
+      os::sleep_until(std::min(until, call.now + kMillisecond));
+    }
+    stop_reading();
+  }
+  Result<> result = obstacle ? fail(*obstacle) : flush(call, ledger.flush_target(), deadline);
+
+  final_stats_ = endpoint_.stats();
+  endpoint_.finish_close();
+  enter_stage(Stage::closed);
+  seat_.agent_bell.ring();
+  // A successor's letters would overwrite a payload that is still in use. If it cannot be set
+  // apart, there must be no successor until the handle is destroyed.
+  if (seat_.memory.detach(endpoint_.payload_in_hand().value_or(Bytes()))) seat_.lock.release();
+  return result;
+}
+
+}  // namespace hearsay

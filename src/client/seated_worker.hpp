@@ -1,0 +1,248 @@
+// `Worker`: an `Endpoint`, with a lock, waiting and wake-ups around it.
+#pragma once
+
+#include <sched.h>
+
+#include "client/admission.hpp"
+#include "client/answering.hpp"
+#include "client/call_lock.hpp"
+#include "client/conversation.hpp"
+#include "client/deadline_rounding.hpp"
+#include "os/clock.hpp"
+#include "os/futex.hpp"
+#include "os/threads.hpp"
+
+namespace hearsay {
+
+class SeatedWorker final : public Answering<Worker, SeatedWorker> {
+ public:
+  SeatedWorker(Admission admission, const WorkerOptions& options);
+  ~SeatedWorker() override;
+
+  [[nodiscard]] WorkerId id() const override { return endpoint_.id(); }
+  [[nodiscard]] Incarnation incarnation() const override { return endpoint_.incarnation(); }
+  [[nodiscard]] std::size_t max_message_bytes() const override {
+    return seat_.mailbox.geometry.max_message_bytes;
+  }
+  [[nodiscard]] bool earlier_outcomes_lost() const override;
+
+  Result<MessageId> try_send(WorkerId peer, Bytes payload, const SendOptions& options) override;
+  Result<MessageId> send(WorkerId peer, Bytes payload, Deadline deadline,
+                         const SendOptions& options) override;
+  std::vector<Result<MessageId>> send_to_all(std::span<const WorkerId> peers, Bytes payload,
+                                             std::optional<Deadline> deadline,
+                                             const SendOptions& options) override;
+  Result<Message> try_receive() override;
+  Result<Message> receive(Deadline deadline) override;
+  Result<> confirm(const MessageId& id) override;
+  Result<Stamp> tick() override;
+  Result<> hold(WorkerId q, Stamp stamp) override;
+  Result<Stamp> publish(Bytes state) override;
+  Result<> wait_for_copies(Stamp version, Deadline deadline) override;
+  Result<> busy_for(Duration span) override;
+  std::vector<Outcome> outcomes() override;
+  void stop_receiving() override;
+  Result<> flush(Deadline deadline) override;
+  Result<> flush_first(std::uint64_t count, Deadline deadline) override;
+  void begin_close() override;
+  Result<> close(Deadline deadline) override;
+  int fd(unsigned interest) override;
+  Stats stats() override;
+
+ private:
+  friend Answering;
+
+  enum class Stage : std::uint8_t {
+    open,
+    finishing,  // Another thread is still handling a message, and may confirm it.
+    flushing,
+    closed  // The mailbox may be a successor's. Only its log of failures is still used.
+  };
+
+  // Lets watches show life for a worker that they may outlive.
+  struct Tether {
+    std::mutex mutex;
+    SeatedWorker* worker = nullptr;
+  };
+
+  class Call;
+
+  template <class Act>
+  std::invoke_result_t<Act, Call&> while_open(Act act);
+  template <class Attempt>
+  Result<> wait_for(Call& call, std::uint32_t reasons, Deadline deadline, Attempt attempt);
+  Time start_spinning(Time now);
+  Result<> flush(Call& call, Ledger::Target target, Deadline deadline);
+  [[nodiscard]] bool another_thread_has_message() const;
+  void enter_stage(Stage stage);
+  void stop_reading();
+  void count_send(Call& call, const Result<MessageId>& result);
+  void await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,
+                  Deadline deadline, Time expires_at);
+  void await_message(Call& call, Result<Message>& result, Deadline deadline);
+  Result<Message> next_message(const Deadline* deadline);
+  Result<Message> refuse_receive(Errc obstacle);
+  template <class Question>
+  auto consult(Question question);
+  template <class Question>
+  auto glance(Question question);
+  std::function<void()> life_sign();
+  Result<MappedView> check_in();
+  [[nodiscard]] MailboxHeader& header() const { return *seat_.mailbox.header; }
+
+  mutable CallLock mutex_;
+  Seat seat_;
+  mutable Endpoint endpoint_;  // Asking about lost outcomes takes that word.
+  PageBudget page_budget_{[this] { view_.unmap_pages(); }};
+  Conversation conversation_;
+  DeadlineRounding rounding_;
+  Stage stage_ = Stage::open;
+  bool close_called_ = false;
+  Caller receiver_ = 0;                  // The thread that was given the last message.
+  std::uint64_t received_in_a_row_ = 0;  // Since a receive last had to wait.
+  Time called_at_ = 0;
+  os::KernelTick kernel_tick_;
+  bool evicted_ = false;
+  unsigned waiters_ = 0;
+  Stats final_stats_;
+  const std::shared_ptr<Tether> tether_ = std::make_shared<Tether>();
+};
+
+// Holds the lock, and does what every call owes: a sign of life before, and wake-ups after.
+class SeatedWorker::Call {
+ public:
+  // Reading the exact time would cost a third of a send, and keep its cache misses from
+  // overlapping. The time of an earlier call in the same tick of the kernel is enough for most.
+  struct RoughTime {};
+
+  explicit Call(SeatedWorker& worker) : worker_(worker) { enter(); }
+  Call(SeatedWorker& worker, RoughTime) : worker_(worker) {
+    worker_.mutex_.lock();
+    now = worker_.called_at_;
+    if (worker_.kernel_tick_.has_passed() || worker_.seat_.readiness.in_use() ||
+        worker_.endpoint_.is_near_new_event(now)) {
+      read_clock();
+    }
+  }
+  Call(const Call&) = delete;
+  [[gnu::always_inline]] ~Call() { leave(); }
+
+  void enter() {
+    worker_.mutex_.lock();
+    read_clock();
+  }
+
+  // Sleeps without asking to be woken, which spares the agent a system call.
+  void nap(Time span) {
+    leave();
+    os::sleep_until(now + span);
+    enter();
+  }
+
+  void read_clock() {
+    now = worker_.called_at_ = os::now();
+    if (worker_.stage_ != Stage::closed) worker_.endpoint_.show_life(now);
+  }
+
+  [[gnu::always_inline]] void leave() {
+    bool ring = false;
+    if (worker_.stage_ != Stage::closed) {
+      Readiness& readiness = worker_.seat_.readiness;
+      if (readiness.in_use() && !worker_.close_called_ && !worker_.evicted_) {
+        readiness.update(worker_.endpoint_, worker_.header(), now, made_progress);
+      }
+      ring = worker_.endpoint_.take_ring();
+    }
+    if (made_progress) worker_.mutex_.note_message();
+    worker_.mutex_.unlock();
+    // The agent may take this core when it wakes, so the lock goes first.
+    if (ring) worker_.seat_.agent_bell.ring();
+  }
+
+  // Why the call cannot go on, if the worker has left `stage` or was evicted.
+  [[nodiscard, gnu::always_inline]] std::optional<Errc> obstacle(Stage stage) const {
+    if (worker_.stage_ != stage) return Errc::closed;
+    worker_.evicted_ =
+        worker_.evicted_ || worker_.endpoint_.evicted() || worker_.view_.removed(now);
+    return worker_.evicted_ ? std::optional(Errc::evicted) : std::nullopt;
+  }
+
+  Time now = 0;
+  bool made_progress = false;
+
+ private:
+  SeatedWorker& worker_;
+};
+
+template <class Act>
+std::invoke_result_t<Act, SeatedWorker::Call&> SeatedWorker::while_open(Act act) {
+  if (origin_.forked()) return fail(Errc::forked);
+  Call call(*this);
+  if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
+  return act(call);
+}
+
+// Repeats `attempt` until it returns true, and sleeps in between until one of `reasons` holds.
+template <class Attempt>
+Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline deadline,
+                                Attempt attempt) {
+  if (attempt()) return {};
+  const Stage stage = stage_;
+  call.read_clock();
+  Time until = os::to_time(deadline);
+  const Time spin_until = reasons == kMessages ? start_spinning(call.now) : 0;
+  std::optional<Errc> obstacle;
+  ++waiters_;
+  do {
+    if (call.now >= until && os::has_passed(deadline, until)) {
+      obstacle = Errc::timed_out;
+      break;
+    }
+    if (call.now < spin_until) {
+      call.leave();
+      sched_yield();  // The agent may need this very core.
+    } else {
+      const std::uint32_t seen = header().futex.load();
+      const Time grain = view_.view().header->deadline_grain.load(std::memory_order_relaxed);
+      const Time wake_at = rounding_.wake_at(std::min(until, call.now + kLifeEvery), grain);
+      header().sleeps_until.store(waiters_ == 1 ? wake_at : kEndOfTime, std::memory_order_relaxed);
+      header().worker_waits_for.fetch_or(reasons | kWakeControl);
+      std::atomic_thread_fence(std::memory_order_seq_cst);
+      if (attempt()) break;
+      call.leave();
+      os::futex_wait(header().futex, seen, wake_at);
+    }
+    call.enter();
+    if (call.now >= until) rounding_.on_timeout(call.now);
+    obstacle = call.obstacle(stage);
+  } while (!obstacle && !attempt());
+  // Reasons left standing would cost the agent a system call that wakes nobody.
+  if (--waiters_ == 0 && stage_ != Stage::closed &&
+      (header().worker_waits_for.load(std::memory_order_relaxed) & kWakeAll) != 0) {
+    header().worker_waits_for.fetch_and(~kWakeAll);
+  }
+  if (obstacle) return fail(*obstacle);
+  return {};
+}
+
+template <class Question>
+auto SeatedWorker::consult(Question question) {
+  const Call call(*this);
+  return question(
+      ViewReader(view_.view_within(page_budget_), stage_ == Stage::closed ? nullptr : &endpoint_),
+      call.now);
+}
+
+// Reading the exact time would keep one question's cache misses from overlapping the next one's.
+// So what every call owes is done only by the first since the kernel's last tick, unless
+// the program polls `fd`, which every call must bring up to date.
+template <class Question>
+auto SeatedWorker::glance(Question question) {
+  if (const std::lock_guard lock(mutex_);
+      stage_ != Stage::closed && !seat_.readiness.in_use() && !kernel_tick_.has_passed())
+    return question(ViewReader(view_.view_within(page_budget_), &endpoint_),
+                    called_at_ + os::KernelTick::kLongest);
+  return consult(question);
+}
+
+}  // namespace hearsay
