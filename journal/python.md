@@ -47,3 +47,7 @@ The library confirms single messages, and the package notes which thread, greenl
 rejected without a trial. The life of the `Message` object fails both ways: `receive().payload` drops it before the handling,
 and a list of messages keeps it after. Asking only `current_task()` inside the coroutine names the wrong task under
 `wait_for`, so `receive` is a plain function that notes its caller and returns the coroutine.
+
+This has a price. Run side by side with 0.1.2 twice, on a host with a load average of 45, the plain worker moved 1.20 and 1.03 million messages a second
+against 1.26 and 1.12, and the asyncio one 0.40 and 0.56 against 0.68 and 0.51. Run one after the other, they had 1.59 against 2.23 and 0.57 against 0.85.
+With the noting done in Python, and not in the native module, the plain worker had 0.68.
