@@ -21,7 +21,7 @@ The repeats had hidden three things that were not losses:
 |---|---|
 | Tables broke ties by order of arrival, so machines kept different holders, and lost different ones | A tie is still no reason to claim, but among claims that were made it goes to the lower id |
 | A table drops a holder that goes silent, and its machine sees no need to claim again | A worker that comes back makes others ask its machine for everything |
-| An age that came over a long route was corrected by a repeat over a short one | A machine asks again once it can place the origin's clock 20 ms more exactly |
+| An age that came over a long route was corrected by a repeat over a short one | A machine asks again once it can place the origin's clock 10 ms more exactly |
 
 One repeat is left. Machines see a holder's loss at different times, so a claim to replace it can reach a table that still seems
 full. After a loss, each machine therefore states its claims on that subject once more.

@@ -51,4 +51,5 @@ stays unreliable for 3 s.
 | A claim that waited for budget, or for a new agent, was dated when it was made | It is dated when the stamp was first noticed, or when the gap began |
 
 Dating by the gap first used the moment as of which silence is judged. After two pauses in a row that is the start of the first, and
-one seed in 2,450 had an age 1.9 s too long.
+one seed in 2,450 had an age 1.9 s too long. A guess can still be too early, and the earlier time stands, so an agent that has just woken
+now hears the others before it volunteers.

@@ -77,8 +77,8 @@ Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
     if (!view_.is_member(q) || (kind == Silence::life && lively && threshold.count() > 0)) continue;
     const Presence entry = presence_of(static_cast<WorkerId>(q), as_of, life_threshold);
     if (entry.is_excused()) continue;
-    // Only one that never started has been silent for ever.
-    if (threshold == kUnknownAge && entry.cause != Cause::never_started) continue;
+    // Only one that never started has been silent for decades.
+    if (threshold.count() >= -kLongAgo && entry.cause != Cause::never_started) continue;
     if ((kind == Silence::life ? entry.silent_for : entry.unheard_for) >= threshold) {
       answer.workers.push_back(entry);
     }

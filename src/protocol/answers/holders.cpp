@@ -194,6 +194,8 @@ bool Holders::is_ripe(const HolderClaim& claim, Rank rank) const {
   const bool is_newest = claim.subject_incarnation >= tables_.of(claim.subject)[0].incarnation;
   Time since = progress.improved_at[is_newest ? 0 : 1];
   if (rank == Rank::outsider && is_newest) since = std::min(since, progress.narrow_since);
+  // After a gap this machine can only guess when its workers learnt, so it hears the others first.
+  since = std::max(since, context_.awake_since);
   return context_.now - since >= (rank == Rank::runner_up ? runner_up_hold_off() : hold_off());
 }
 

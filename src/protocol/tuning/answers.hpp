@@ -37,7 +37,7 @@ struct AnswerTuning {
   // Long enough for every machine to have seen the loss of a holder that one has seen.
   Time restate_after = 400 * kMillisecond;
   // Claims are asked for again once a machine's times could be placed this much more exactly.
-  Time age_error = 20 * kMillisecond;
+  Time age_error = 10 * kMillisecond;
 
   // ---- Repair.
 

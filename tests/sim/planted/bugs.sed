@@ -55,7 +55,7 @@ s/const bool looping =/& PLANTED("no_relaying") ||/
 s/link\.needs_machine_row = true/link.needs_machine_row = !PLANTED("no_machine_row")/
 
 # in protocol/answers/gossip.cpp
-s/life\.alive_at = /&PLANTED("news_revives") ? life.machine_heard_at + 0 * take_age(in) : /
+s/life\.alive_at = life\.machine_heard_at - take_age\(in\);/&\nif (PLANTED("news_revives") \&\& life.machine_heard_at - life.alive_at > 3 * kSecond \/ 2) life.alive_at = life.machine_heard_at;/
 
 # in protocol/answers/holders.cpp
 s/send_count = read\.send_count;/if (!PLANTED("no_last_reader")) &/
