@@ -53,3 +53,6 @@ stays unreliable for 3 s.
 Dating by the gap first used the moment as of which silence is judged. After two pauses in a row that is the start of the first, and
 one seed in 2,450 had an age 1.9 s too long. A guess can still be too early, and the earlier time stands, so an agent that has just woken
 now hears the others before it volunteers.
+
+That was only half of it: 2 of 1,270 seeds with paused agents still had ages 0.3 s too long. Just after a pause, a link knows the two clocks' difference only
+roughly, and the repairs that come then are dated far too early. Each claim's time now counts as a range, as wide as the time that it took to come.

@@ -30,7 +30,7 @@ void ClaimStream::take_claims(MachineId machine, std::uint64_t epoch, Time writt
   origin.worst_offset = std::min(origin.worst_offset, clocks_.here(machine, epoch, 0));
   const std::uint64_t base = epoch;
   while (!in.empty()) {
-    HolderClaim claim{.origin = machine};
+    HolderClaim claim{.origin = machine, .transit = context_.now - written_at};
     claim.holding.worker = take_worker(in);
     claim.holding.incarnation = in.step(base);
     claim.subject = take_worker(in);

@@ -6,10 +6,11 @@ namespace {
 constexpr std::uint64_t kAll = ~std::uint64_t{0};
 // Enough for the first one's table to have been fetched.
 constexpr std::size_t kOffersAtOnce = 16;
+constexpr Time kPass = 4 * kTick;  // What a review of all subjects usually takes.
 // Claims are behind if nominations wait longer than the first, or two passes over all subjects take
-// longer than the second. A pass usually takes four ticks.
+// longer than the second.
 constexpr Time kLongestPromptGap = 4 * kTick;
-constexpr Time kLongestPromptPasses = 24 * kTick;
+constexpr Time kLongestPromptPasses = 6 * kPass;
 constexpr Time kReviewPause = kMillisecond;
 
 }  // namespace
@@ -87,8 +88,9 @@ void Holders::note_gap(Time from) {
     for (std::size_t index = 0; index < notices_.size(); ++index) {
       const auto subject = static_cast<WorkerId>(index);
       const Stamp known = resident->row.row().get(subject);
-      if (subject != resident->id && known > notices_[subject].stamp)
-        notices_[subject] = {known, from};
+      if (subject == resident->id || known <= tables_.best(subject)) continue;
+      if (known > notices_[subject].stamp) notices_[subject] = {known, from};
+      behind_until_ = context_.now + hold_off() + kPass;
     }
   }
 }
@@ -295,7 +297,7 @@ void Holders::update() {
 }
 
 bool Holders::is_behind() const {
-  return announcement_gap(context_) > kLongestPromptGap ||
+  return context_.now < behind_until_ || announcement_gap(context_) > kLongestPromptGap ||
          context_.now - passes_began_[1] > kLongestPromptPasses;
 }
 

@@ -147,6 +147,7 @@ class Holders {
   std::size_t effort_ = 0;  // Of this turn's review, in likely cache misses.
   Time review_at_ = 0;
   Time updated_at_ = kLongAgo;
+  Time behind_until_ = 0;  // What was learnt in a gap has yet to be claimed.
   // When the present pass over all subjects began, and the one before.
   std::array<Time, 2> passes_began_{};
   std::uint64_t roster_version_ = 0;

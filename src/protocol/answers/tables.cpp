@@ -247,9 +247,13 @@ void Tables::correct_age(const HolderClaim& claim) {
   if (Stamp{claim.subject_incarnation, claim.holding.event} != best(claim.subject)) return;
   const Time known = learnt_at(claim.subject);
   const Time since = claim.holding.since();
-  const Time latest = std::min(known + kLargestCorrection, progress_[claim.subject].improved_at[0]);
-  if ((known < since && since <= latest) || since < known - kLargestCorrection)
-    context_.view.lead(claim.subject).edit([&](Lead& lead) { lead.learnt_at = since; });
+  Progress& progress = progress_[claim.subject];
+  const Time latest =
+      std::min(known + progress.transit + kLargestCorrection, progress.improved_at[0]);
+  const bool is_closer = known < since && since <= latest;
+  if (!is_closer && since + claim.transit + kLargestCorrection >= known) return;
+  progress.transit = claim.transit;
+  context_.view.lead(claim.subject).edit([&](Lead& lead) { lead.learnt_at = since; });
 }
 
 bool Tables::place_in_lead(const HolderClaim& claim) {
@@ -272,6 +276,7 @@ bool Tables::place_in_lead(const HolderClaim& claim) {
     live.learnt_at = fresh.since();
   });
   progress.improved_at[0] = context_.now;
+  progress.transit = claim.transit;
   progress.has_winners = true;
   return true;
 }
@@ -296,6 +301,7 @@ void Tables::place(const HolderClaim& claim) {
   const Stamp stamp{claim.subject_incarnation, claim.holding.event};
   if (stamp <= best(claim.subject)) return;
   progress_[claim.subject].improved_at[0] = context_.now;
+  progress_[claim.subject].transit = claim.transit;
   context_.view.lead(claim.subject).edit([&](Lead& lead) {
     lead = {stamp, claim.holding.since()};
   });

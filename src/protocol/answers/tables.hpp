@@ -13,7 +13,9 @@ struct HolderClaim {
   WorkerId subject = 0;
   Incarnation subject_incarnation = 0;
   Holding holding;
-  MachineId origin = 0;  // Of one that another machine has made.
+  // Of one that another machine has made. Its time is too early by at most what it took to come.
+  MachineId origin = 0;
+  Time transit = 0;
 };
 
 // What a claim adds to its table. An outsider is a runner-up on a machine that the table needs.
@@ -25,6 +27,7 @@ class Tables {
   struct Progress {
     // When the best event rose: of the newest generation, and of any other.
     std::array<Time, 2> improved_at{};
+    Time transit = 0;       // Of the claim that dated the best event.
     Time narrow_since = 0;  // While the newer one lacks an outsider.
     // `inspect` may no longer see why the tables need a review: a claim has removed the lost
     // holder, or a doubt has ended that kept a better holder out.
