@@ -25,6 +25,8 @@ void Messages::purged(const Lifetime& reader, WorkerId sender, Time before) {
     way.drops_from = std::min(way.drops_from, timeline_.now());
     way.purged_before = std::max(way.purged_before, before + kMillisecond);
     if (before < timeline_.now()) continue;
+    // The reader's machine may not have heard of a sender that was just added.
+    if (reader.mailbox_file->size() < Mailbox::bytes(reader.geometry, ends.first + 1U)) continue;
     const Accepted queued = reader.mailbox().contact(ends.first).accepted.load();
     if (queued.binding >= reader.incarnation) way.purged_through[&reader] = queued.mark;
   }
