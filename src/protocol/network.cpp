@@ -9,6 +9,15 @@ constexpr Time kQuietRelay = 30 * kMillisecond;
 // A machine may be the only way between two others, and its workers may never stop sending.
 constexpr Time kLongestWithdrawal = 250 * kMillisecond;
 
+Time median_round_trip(const Links& links) {
+  std::array<Time, kMaxNeighbours> times{};
+  const std::size_t count = std::min(links.neighbours().size(), times.size());
+  for (std::size_t place = 0; place < count; ++place)
+    times[place] = links.neighbours()[place]->clock.least_round_trip();
+  std::nth_element(times.begin(), times.begin() + count / 2, times.begin() + count);
+  return times[count / 2];
+}
+
 }  // namespace
 
 Network::Network(Context& context, NetworkUser& user, Floors floors)
@@ -144,15 +153,22 @@ void Network::tick() {
   if (!context_.ready()) return;
   dialler.tick();
   extra_links.tick();
+  context_.cpu.note_round_trip(median_round_trip(links));
   follow_fleet_clock(context_, links, routes);
 }
 
 Time Network::flush() {
   Time next = kEndOfTime;
   if (pacer.is_between_slots()) return next;
+  // A word to every neighbour takes long enough to show in the next message's wait. So while frames
+  // go at once, only a few without segments go in a turn, and the workers are polled in between.
+  std::size_t background =
+      pacer.batching() ? kMaxNeighbours : context_.tuning.network.pace.background_frames;
   for (Link* link : links.neighbours()) {
     if (link->due == kEndOfTime) continue;
-    if (pacer.send_time(*link) <= context_.now) {
+    const bool has_segments = link->queued() != link->control.size();
+    if (pacer.send_time(*link) <= context_.now && (has_segments || background != 0)) {
+      if (!has_segments && !link->congested) --background;
       if (const std::size_t size = links.send_frame(*link)) pacer.note_frame(size);
     }
     if (!link->congested) next = std::min(next, pacer.send_time(*link));

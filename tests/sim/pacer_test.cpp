@@ -92,6 +92,21 @@ TEST_F(Pacing, StolenTimeLengthensSlotsOnceItComesInStalls) {
   EXPECT_EQ(slot(), 800 * kMicrosecond);
 }
 
+TEST_F(Pacing, SpareCoresAreNotSpentOnSlotsFarShorterThanTheNetworksDelay) {
+  context->cpu.note_round_trip(1200 * kMicrosecond);
+  run(2 * kSecond, 40'000, 16, 1, 20 * kMicrosecond);
+  EXPECT_EQ(slot(), 800 * kMicrosecond);
+}
+
+TEST_F(Pacing, AThrottledMachineThatIsStillTooBusyHalvesItsFramesUntilItIsNot) {
+  stolen = 0.05;
+  stall = 30 * kMillisecond;
+  run(3 * kSecond, 40'000, 1, 0.5, 80 * kMicrosecond);
+  EXPECT_EQ(slot(), 6400 * kMicrosecond);
+  run(12 * kSecond, 40'000, 1, 0.3, 80 * kMicrosecond);
+  EXPECT_EQ(slot(), 3200 * kMicrosecond);
+}
+
 TEST_F(Pacing, ACapHoldsHoweverIdleTheMachine) {
   cap = 0.02;
   run(5 * kSecond, 40'000, 16, 0, 20 * kMicrosecond);

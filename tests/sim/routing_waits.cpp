@@ -1,6 +1,5 @@
 // Prints the waits between healthy workers of a grid in the simulator, calm and through faults.
-// Usage: routing_waits MACHINES CORES RATE [fixed-order] [no-copies] [stolen] [no-handicap]
-// [early-copies]
+// Usage: routing_waits MACHINES CORES RATE [VARIANT...], with the variants that `main` names.
 #include "sim/world/agent_process.hpp"
 #include "sim/world/load.hpp"
 
@@ -34,6 +33,12 @@ class Trial {
     for (std::size_t index = 0; index < 4; ++index) steal_from(rig_.computers[healthy_[index * 7]]);
   }
 
+  // The healthy also send to the others, and each agent has only this share of a core.
+  void add_crossing_load(std::int64_t rate, std::int64_t thousandths) {
+    for (Computer& computer : rig_.computers) computer.processor.thousandths = thousandths;
+    send_crossing(rate);
+  }
+
   void run() {
     phase("warm");
     phase("calm");
@@ -47,9 +52,26 @@ class Trial {
     phase("thawed");
     for (const WorkerId index : faulty_) rig_.computers[index].ask_agent_to_stop();
     phase("stopped");
+    phase("stopped");
+    for (const WorkerId index : faulty_) std::ignore = rig_.computers[index].start_agent();
+    for (int count = 0; count < 4; ++count) phase("back");
   }
 
  private:
+  // They bear a time in the future, so that their waits can be left out.
+  void send_crossing(std::int64_t rate) {
+    const std::array<Time, 25> payload{kEndOfTime / 2};
+    const auto send = [&](WorkerId from, WorkerId to) {
+      std::ignore = rig_.send(from, to, std::as_bytes(std::span(payload)));
+    };
+    for (const WorkerId from : healthy_) {
+      const WorkerId to = rig_.timeline.random.pick(faulty_);
+      send(from, to);
+      send(to, from);
+    }
+    rig_.timeline.after(kSecond / rate, [this, rate] { send_crossing(rate); });
+  }
+
   void steal_from(Computer& computer) {
     computer.pause_agent(!computer.station.paused);
     const Time span = rig_.timeline.random.between(5 * kMillisecond, 50 * kMillisecond);
@@ -76,16 +98,19 @@ class Trial {
       return sums;
     };
     const auto before = totals();
-    const Load::Result result = load_.run(flows_, kSecond, 250 * kMicrosecond);
+    Load::Result result = load_.run(flows_, kSecond, 250 * kMicrosecond);
     const auto after = totals();
+    const std::size_t all = result.waits.size();
+    std::erase_if(result.waits, [](Time wait) { return wait < 0; });
     const auto ms = [&](std::size_t percent) { return 1e3 * seconds_in(result.wait_at(percent)); };
     fmt::print(
-        "{:8} ms: p50 {:.1f} p90 {:.1f} p99 {:.1f} most {:.1f}; frames a machine {} rerouted {} "
+        "{:8} {:6} crossed; ms: p50 {:.1f} p90 {:.1f} p99 {:.1f} most {:.1f}; frames a machine {} "
+        "rerouted {} "
         "resent {} "
         "dropped {} refused {} failed {}\n",
-        name, ms(50), ms(90), ms(99), ms(100), (after[0] - before[0]) / healthy_.size(),
-        after[1] - before[1], after[2] - before[2], after[3] - before[3], result.refused,
-        result.failed);
+        name, all - result.waits.size(), ms(50), ms(90), ms(99), ms(100),
+        (after[0] - before[0]) / healthy_.size(), after[1] - before[1], after[2] - before[2],
+        after[3] - before[3], result.refused, result.failed);
   }
 
   Rig rig_;
@@ -101,9 +126,7 @@ class Trial {
 int main(int argc, char** argv) {
   const std::vector<std::string> words(argv + 1, argv + argc);
   if (words.size() < 3) {
-    fmt::print(stderr,
-               "Usage: routing_waits MACHINES CORES RATE [fixed-order] [no-copies] [stolen] "
-               "[no-handicap] [early-copies]\n");
+    fmt::print(stderr, "Usage: routing_waits MACHINES CORES RATE [VARIANT...]\n");
     return 2;
   }
   hearsay::Tuning tuning;
@@ -112,7 +135,12 @@ int main(int argc, char** argv) {
   if (std::ranges::count(words, "no-handicap") != 0) tuning.network.cpu.handicap_share = 2;
   if (std::ranges::count(words, "early-copies") != 0)
     tuning.network.routes.answer_within = 2 * hearsay::kMillisecond;
+  // In proportion to the load, as the default is to the reference load.
+  tuning.transport.catch_up_bytes_per_second *= std::stod(words[2]) / 16'000;
+  if (std::ranges::count(words, "unpaced") != 0) tuning.transport.catch_up_bytes_per_second = 1e12;
   hearsay::sim::Trial trial(std::stoi(words[0]), std::stoi(words[1]), std::stoi(words[2]), tuning);
   if (std::ranges::count(words, "stolen") != 0) trial.steal_from_some();
+  if (std::ranges::count(words, "crossing") != 0)
+    trial.add_crossing_load(std::stoi(words[2]) / 2, 250);
   trial.run();
 }

@@ -91,7 +91,8 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
     put_knowledge(session, lane, sender, run.knowledge);
     std::uint32_t ahead = message->next;
     for (std::size_t step = 0; step < kMostExpected; ++step) ahead = outbox.expect_payload(ahead);
-    for (const std::size_t limit = lane.out.size() + kRunBytes; lane.out.size() < limit;) {
+    const std::size_t limit = lane.out.size() + std::clamp(session.room, kRunBytes / 4, kRunBytes);
+    while (lane.out.size() < limit) {
       ahead = outbox.expect_payload(ahead);
       lane.out.step(last->event, message->envelope.event);
       lane.out.step(last->send_count, message->envelope.send_count);

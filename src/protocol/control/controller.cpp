@@ -19,15 +19,19 @@ Controller::Controller(const CpuTuning& tuning)
                bucket_of(tuning.life)} {}
 
 double Controller::assured_frames() const {
-  // Only a machine that others route round may save frames: a slow relay delays everybody.
-  const double cores = handicap_ > 1 ? std::max(cores_ - stolen_, cores_ / 2) : cores_;
+  // A slow relay delays everybody, so frames are saved only where stalls would delay them more.
+  const double cores = overloaded_     ? cores_ / 2
+                       : handicap_ > 1 ? std::max(cores_ - stolen_, cores_ / 2)
+                                       : cores_;
   const double usual = std::min(tuning_.frames_per_core * cores, tuning_.most_assured_frames);
   return std::min(usual / static_cast<double>(stretch(Work::claims)), by_cap_.value_or(usual));
 }
 
 double Controller::affordable_frames() const {
   if (sheds(Work::claims)) return assured_frames();
-  return std::max(assured_frames(), std::min(by_machine_, by_cap_.value_or(by_machine_)));
+  const double useful =
+      tuning_.frames_per_round_trip / seconds_in(std::max(round_trip_, kMicrosecond));
+  return std::max(assured_frames(), std::min({by_machine_, by_cap_.value_or(useful), useful}));
 }
 
 // What a frame costs cannot be measured alone, since much of it is in the kernel or the hypervisor.
@@ -42,6 +46,11 @@ void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
       sample.stolen > tuning_.stolen_share * cores_) {
     throttled_until_ = now + tuning_.throttle_memory;
   }
+  // Halving the frames saves about a seventh of the busy time.
+  const double overload = tuning_.overloaded_share * cores_ * (overloaded_ ? 0.85 : 1);
+  if (now < throttled_until_ && sample.busy > overload)
+    overloaded_until_ = now + tuning_.handicap_memory;
+  overloaded_ = now < overloaded_until_;
   const double share = now < throttled_until_ ? tuning_.throttled_busy_share : tuning_.busy_share;
   const double limit = std::min(share * cores_, cores_ - 1) - share * sample.stolen;
   const double cost = std::max(tuning_.frame_share * sample.busy / std::max(rate, assured_frames()),

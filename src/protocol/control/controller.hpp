@@ -63,6 +63,8 @@ class Controller {
   void assume_cores(double cores) { cores_ = cores; }
   // `cap` is the most cores that the agent should use, or 0 for no limit.
   void note_sample(const CpuSample& sample, double cap, Time now);
+  // The least round trip of a typical link.
+  void note_round_trip(Time round_trip) { round_trip_ = round_trip; }
   void note_frames(double frames) { frames_ += frames; }
   // A turn began this long after it was due.
   void note_lateness(Time late);
@@ -85,6 +87,9 @@ class Controller {
   Time longest_stall_ = 0;
   Time sampled_at_ = 0;
   Time throttled_until_ = 0;
+  Time overloaded_until_ = 0;
+  bool overloaded_ = false;
+  Time round_trip_ = 0;
   bool has_spare_ = false;
   double by_machine_ = 0;         // The frames a second that the machine has room for,
   std::optional<double> by_cap_;  // and those that the agent's cap has.

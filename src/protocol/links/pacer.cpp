@@ -44,7 +44,7 @@ double Pacer::expected_frames(Time slot) const {
 Time Pacer::affordable_slot() const {
   // Real traffic is less even, and has other frames besides.
   const double correction =
-      batching() ? std::clamp(per_second(window_.spent) / expected_frames(slot_), 0.25, 2.0) : 1;
+      batching() ? std::clamp(per_second(window_.spent) / expected_frames(slot_), 0.5, 2.0) : 1;
   const Controller& cpu = context_.cpu;
   Time slot = tuning_.shortest_slot;
   while (slot < tuning_.longest_slot &&

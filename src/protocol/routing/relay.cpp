@@ -6,8 +6,6 @@ namespace {
 // This machine's own sessions can wait for room, so they leave most of it to relayed segments.
 constexpr std::size_t kOwnLimit = 256 << 10;
 constexpr std::size_t kRelayedLimit = 2 << 20;
-// A last link that is late has more often lost its machine than its wire, and then no way helps.
-constexpr unsigned kLastHopDetours = 3;
 
 bool is_bulk(SegmentHeader header) { return (header.flags & SegmentHeader::kBulk) != 0; }
 
@@ -45,7 +43,7 @@ void Relay::send_recalled(Buffer& records, bool are_copies) {
     Reader in(rest.first(record_size(rest)).subspan(kRecordHeaderBytes));
     auto header = in.fixed<SegmentHeader>();
     --header.hops;
-    if (are_copies && header.detours_left() == 0) continue;
+    if (are_copies && !affords(header, 1)) continue;
     if (are_copies) header.use_detours(1);
     Link* onward = choose(header, 0, 0);
     if (are_copies && (onward == nullptr || onward->state != LinkState::up)) continue;
@@ -60,6 +58,11 @@ bool Relay::has_room(const Link& link, bool bulk, std::size_t limit) const {
   const std::size_t held = bulk ? link.bulk.size() : link.small.size();
   return link.stage == Link::Stage::open && held < limit &&
          held + queued_bytes_ < context_.plan.link_bytes;
+}
+
+bool Relay::affords(SegmentHeader header, unsigned detours) const {
+  return header.detours() + detours <=
+         std::min(context_.tuning.network.routes.detours, SegmentHeader::kMostDetours);
 }
 
 std::uint64_t Relay::bit_of_link_to(MachineId machine) const {
@@ -96,8 +99,8 @@ Link* Relay::choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t 
   if (ways.places == 0) return nullptr;
   // A machine that is lately back is a poor relay, but the best way to itself.
   const std::uint64_t unfit = (ways.is_last_hop ? grades.late : grades.suspect) | came_by;
-  const unsigned price = ways.is_last_hop ? kLastHopDetours : 1;
-  if ((ways.places & ~unfit) == 0 && header.detours_left() >= price &&
+  const unsigned price = ways.is_last_hop ? context_.tuning.network.routes.last_hop_detour : 1;
+  if ((ways.places & ~unfit) == 0 && affords(header, price) &&
       !context_.cpu.sheds(Work::messages)) {
     if (Link* beside = side_step(ways.places, came_by)) {
       header.use_detours(price);

@@ -19,9 +19,7 @@ struct SegmentHeader {
   static constexpr unsigned kDetourShift = 4;
   static constexpr unsigned kMostDetours = 7;
 
-  [[nodiscard]] unsigned detours_left() const {
-    return kMostDetours - (flags >> kDetourShift & kMostDetours);
-  }
+  [[nodiscard]] unsigned detours() const { return flags >> kDetourShift & kMostDetours; }
   void use_detours(unsigned count) { flags += count << kDetourShift; }
 
   MachineId source = 0;
@@ -56,6 +54,7 @@ class Relay {
 
  private:
   [[nodiscard]] bool has_room(const Link& link, bool bulk, std::size_t limit) const;
+  [[nodiscard]] bool affords(SegmentHeader header, unsigned detours) const;
   [[nodiscard]] std::uint64_t bit_of_link_to(MachineId machine) const;
   [[nodiscard]] Link* pick(std::uint64_t places, MachineId destination) const;
   // A link to a machine beside those at the end of the `blocked` links, or null.

@@ -5,6 +5,8 @@
 namespace hearsay {
 namespace {
 
+// Sessions that are catching up take turns of about this many bytes.
+constexpr std::size_t kCatchUpTurn = 4 << 10;
 constexpr std::size_t kLoopbackBytes = 128 << 10;
 constexpr std::size_t kIdleBufferBytes = 8 << 10;
 // How soon a session looks again for room on its link, at first and at last.
@@ -57,6 +59,7 @@ void Sessions::reset(MachineId machine, std::uint64_t generation) {
 
 void Sessions::on_restart(MachineId machine) {
   reset(machine, 0);
+  catch_up_.note_interrupted(machine, context_.now);
   peers_[machine].send_tag = tag_of(context_.identity, routes_.identity(machine));
   peers_[machine].receive_tag = tag_of(routes_.identity(machine), context_.identity);
 }
@@ -164,6 +167,20 @@ bool Sessions::transmit(Peer& peer, std::size_t lane_index) {
   return true;
 }
 
+// Returns whether anything was left waiting.
+bool Sessions::fill(Peer& peer) {
+  Session& session = *peer.session;
+  const auto take = [&] { return user_.fill(session, std::exchange(peer.only_channels, true)); };
+  if (!catch_up_.paces(session.peer, context_.now)) return take();
+  if (!catch_up_.admits(session.peer, context_.now)) return true;
+  const auto kept = [&] { return session.all_lanes()[0].kept() + session.all_lanes()[1].kept(); };
+  const std::size_t before = kept();
+  session.room = std::min(session.room, before + kCatchUpTurn);
+  const bool more_wait = take();
+  catch_up_.note_filled(session.peer, kept() - before, more_wait, context_.now);
+  return more_wait;
+}
+
 void Sessions::serve_peer(MachineId machine) {
   const Time now = context_.now;
   const unsigned hops = routes_.hops(machine);
@@ -181,7 +198,7 @@ void Sessions::serve_peer(MachineId machine) {
   const std::size_t left =
       context_.plan.stream_bytes - std::min(context_.plan.stream_bytes, stream_bytes_);
   session.room = std::min(timing_.tuning.lane_bytes, left / 4 + held / 4);
-  session.user_waits_for_room = user_.fill(session, std::exchange(peer.only_channels, true));
+  session.user_waits_for_room = fill(peer);
   if (session.user_waits_for_room) wake(machine, now + kTick);
   for (Lane& lane : session.active_lanes()) {
     count(lane);
@@ -336,6 +353,13 @@ void Sessions::excuse_silence(bool congested) {
 
 void Sessions::tick() {
   timing_.tick();
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    if (machine != context_.self && routes_.hops(machine) == 0)
+      catch_up_.note_interrupted(machine, context_.now);
+  }
+  catch_up_.tick(context_.now,
+                 context_.cpu.affordable_frames() > 2 * context_.cpu.assured_frames());
   keep_references_in_bound();
   if (context_.now / kTick % 32 == 0) reassembly_.trim();
   // Each session is looked at five times a second.

@@ -5,6 +5,7 @@
 
 #include "protocol/routing/extra_links.hpp"
 #include "protocol/routing/relay.hpp"
+#include "protocol/sessions/catch_up.hpp"
 #include "protocol/sessions/reassembly.hpp"
 #include "protocol/sessions/session.hpp"
 
@@ -91,6 +92,7 @@ class Sessions {
   void set_timer(Session& session, Time earliest = 0);
   bool deliver(Session& session, Lane& lane, Record type, Bytes body);
   void serve_self();
+  bool fill(Peer& peer);
   void serve_peer(MachineId machine);
   bool transmit(Peer& peer, std::size_t lane_index);
   bool receive(Session& session, std::size_t lane_index, const Piece& piece);
@@ -104,6 +106,7 @@ class Sessions {
   SessionUser& user_;
   SharedTiming timing_;
   Reassembly reassembly_;
+  CatchUp catch_up_{context_.tuning.transport};
   std::vector<Peer> peers_;
   std::vector<Due> due_;
   std::vector<Time> excused_at_;

@@ -36,8 +36,13 @@ struct CpuTuning {
   Time throttle_memory = 60 * kSecond;
   // A machine's handicap is 1 if this share of its time is stolen or late, and one more for each
   // doubling. It falls only after `handicap_memory`, since the whole fleet is told of each change.
-  double handicap_share = 0.12;
+  double handicap_share = 0.08;
   Time handicap_memory = 10 * kSecond;
+  // A throttled machine that is still busier than this gets half of its assured frames.
+  double overloaded_share = 0.55;
+  // Frames beyond this many in a link's round trip take little off a wait. Where round trips are
+  // long, packets also tend to be dear, and to queue in a tunnel or a hypervisor.
+  double frames_per_round_trip = 6;
   // The part of the busy time that is assumed to grow with the number of frames.
   double frame_share = 0.6;
   // The least CPU time that one more frame is assumed to cost, at both ends together. It bounds
@@ -54,6 +59,8 @@ struct PaceTuning {
   double most_at_once = 16'000;
   // The frames that may go at once beyond the steady rate.
   double burst = 96;
+  // How many frames with no segment may go in one turn, while frames go at once. At least 1.
+  std::size_t background_frames = 2;
   // In slots at least this long, links are also read this share of a slot after sending, or after
   // `latest_read` if that is sooner.
   Time read_between_from = 400 * kMicrosecond;
@@ -100,6 +107,10 @@ struct RouteTuning {
   Time answer_within = 20 * kMillisecond;
   // How much of what a link has sent it keeps until the peer has read it, to send another way.
   std::size_t kept_bytes = 256 << 10;
+  // What a segment may spend, up to 7, on copies and on steps round late links, which cost 1 each.
+  // A late last link has more often lost its machine than its wire, and then no way helps.
+  unsigned detours = 7;
+  unsigned last_hop_detour = 7;
   // An agent that has just started has a backlog to work off, and relays only as a last resort.
   Time warm_up = 3 * kSecond;
   // A link with this round trip costs as much as four near ones, and so on by factors of four.

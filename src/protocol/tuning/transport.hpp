@@ -18,6 +18,10 @@ struct TransportTuning {
   std::size_t bulk_window = 256 << 10;
   // However long the delay, a lane may have this much in flight.
   std::size_t least_window = 2 << 10;
+  // Sessions that resume after an interruption share this rate until they have caught up, and twice
+  // as much after each of these times. A machine sends about 6 MB a second at the reference load.
+  double catch_up_bytes_per_second = 3.5e6;
+  Time catch_up_doubling = kSecond;
   // Windows shrink once segments wait longer than this in queues.
   Time queueing_target = 40 * kMillisecond;
   // A round trip longer than this is taken for a queue, however steady it is.

@@ -14,6 +14,7 @@ void vary(NetworkTuning& tuning, Random& random) {
   tuning.routes.kept_bytes = random.pick({2 << 10, 256 << 10});
   tuning.routes.far_round_trip = random.pick({1, 8}) * kMillisecond;
   tuning.routes.direct_segments = random.pick({4, 20, 1'000'000});
+  tuning.routes.last_hop_detour = random.pick({1, 7});
   tuning.routes.heavy_bytes = random.pick({16 << 10, 4 << 20});
 }
 
