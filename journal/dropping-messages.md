@@ -42,8 +42,8 @@ Outcomes come in order, so one message in the hand of a paused reader would hold
 ## Clocks
 
 Sending the time left would ignore time spent in relays and resends, and hand messages over late. So the expiry travels as it stands on the
-sender's clock. Bulletins already give a bound on the offset that errs to one side, for ages. A further thousandth of the time since the last
-bulletin is taken off for drift. A message can so expire early by about a trip, and never late.
+sender's clock. Bulletins already give a bound on the offset that errs to one side, for ages. A thousandth of the time from the last
+bulletin to the expiry is taken off for drift. A message can so expire early, by that and about a trip, and never late.
 
 ## What it costs
 
