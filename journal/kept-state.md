@@ -66,6 +66,16 @@ With real processes: `hearsay bench --publish 4096`, 32 workers on 4 agents, on 
 | The same pair while the subject gathers and drains 2 million unread, at a quieter moment | 0.40 and 1.67 ms; 0.64 and 1.67 ms |
 | A snapshot of the 32, in the first run: median and worst | 2.3 and 3.7 ms |
 
+On a host that ran nothing else, with 96 workers on 12 agents at 2,000 a second each, in 10 alternating windows of 2 s. The first run lost 38 s of CPU to other tenants, the second 11 s and the third 1 s.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Messages' p99 without and with publishing, ms | 1.77, 2.01 | 1.20, 1.06 | 0.80, 0.79 |
+| Median of a message and of a fetch, ms | 0.48, 0.80 | 0.45, 0.75 | 0.43, 0.69 |
+| Median snapshot of the 96, ms | 2.5 | 2.5 | 2.3 |
+
+A snapshot of 4,000 has been timed only in the simulator.
+
 ## What was wrong at first
 
 - **Memory was charged to everyone.** Buffers, desks and the store raised the least `agent_memory` from 245 to 261 MiB for 90 workers on 3 machines,
