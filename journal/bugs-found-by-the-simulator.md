@@ -186,6 +186,7 @@ left 34 of the 52.
 **Storms of dead links still fail the checks on time**, in 6 of 8,000 of those seeds (`HEARSAY_PLANT=scarce`, `--machines 12 --faults black_hole`).
 Five held up a message for 2.1 to 2.8 s. In the one such trace that was read, over 30 links died in 2 s, and each try met one that was not yet
 known to be dead. The sixth is the last row above: its age is now corrected, but only by a repeat that comes after the audit's second. [Repair by version](one-repair.md) replaced the repeats.
+With that and the sessions that resend by another route, none of 3,463 such seeds failed, on four commits in turn. At the old rate, two or three would have.
 Resending up to 8 KiB instead of probing did not help: 7 of 8,000 failed, one with a message that timed out after 2 s.
 
 ### Fuzzing

@@ -19,6 +19,9 @@ With 32 agents sharing a fifth of a core, and 64 workers that all send, `silent(
 | 0.1.2, one run | 28 | 22, listing up to 13 workers |
 | Now, two runs | 0 | 0 |
 
+The benchmark with 1,000 workers at 50 messages a second, and 125 agents on two cores of a loaded host, gave 1,937 false flags with 0.1.2. It now gave 950,
+none of them in an answer that called itself reliable. That is one run each: a second of each did not end in its 45 s.
+
 `reliable` looked only at the asker's own agent and at how many machines were heard. But signs of life are the last thing that a
 starved agent sheds, so all were heard while their claims were seconds late.
 
