@@ -119,7 +119,6 @@ class RunningNode final : public Node, NetworkUser {
   Time next_tick_ = 0;
   Time status_at_ = 0;
   std::uint64_t status_links_ = 0;
-  std::uint64_t accepted_seen_ = 0;
   Time look_again_at_ = 0;
 };
 
@@ -235,8 +234,7 @@ Wait RunningNode::plan_wait(Time frames_due) {
   if (const Pacer& pacer = network_.pacer; pacer.batching())
     return {exchange_.is_refilling() ? now : pacer.next_turn(), pacer.is_timing_links()};
   Time until = std::min({next_tick_, frames_due, exchange_.next_due()});
-  if (std::exchange(accepted_seen_, context_.metrics.messages_accepted) !=
-          context_.metrics.messages_accepted ||
+  if (exchange_.inbound.take_queued() ||
       (now >= look_again_at_ && exchange_.inbound.take_heard() && exchange_.has_unread())) {
     if (now >= look_again_at_) look_again_at_ = now + kLookAgain;
   }

@@ -38,11 +38,11 @@ void ClaimStream::take_claims(MachineId machine, std::uint64_t epoch, Time writt
     claim.holding.event = in.varint();
     claim.holding.send_count = in.varint();
     claim.holding.set_since(written_at - take_age(in));
-    if (!in.ok() || claim.holding.incarnation == 0 || !context_.has_column(claim.holding.worker))
+    if (!in.ok() || claim.holding.incarnation == 0 || !context_.grow_to_hold(claim.holding.worker))
       continue;
     if (claim.subject_incarnation == 0) {
       holders_.note_objection(claim.holding.worker);
-    } else if (context_.has_column(claim.subject)) {
+    } else if (context_.grow_to_hold(claim.subject)) {
       holders_.offer(claim);
     }
   }

@@ -132,7 +132,7 @@ bool Gossip::read_roll(const Life& heading, Reader roll, Reader signs) {
       life.restarts = roll.below<std::uint32_t>(kCountLimit);
     }
     if (!roll.ok() || !signs.ok()) return false;
-    if (!context_.has_column(worker)) {
+    if (!context_.grow_to_hold(worker)) {
       taken = false;
       continue;
     }

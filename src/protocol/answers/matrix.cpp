@@ -231,7 +231,7 @@ void Matrix::store(std::span<const RowOwner> owners, const Row* row) {
       arena_.load(slot, merged_);
     else
       merged_ = *row;
-    merged_.merge(*row, context_.raised);
+    merged_.merge(*row, raised_);
     arena_.stage(merged_) ? place({&owner, 1}) : note_coarsened(1);
   }
 }

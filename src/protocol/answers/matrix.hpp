@@ -73,6 +73,7 @@ class Matrix {
   std::vector<RowOwner> takers_;
   std::vector<RowOwner> crossed_;
   Row merged_{context_.highs};
+  Raised raised_;
 };
 
 }  // namespace hearsay

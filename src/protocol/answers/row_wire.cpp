@@ -30,14 +30,14 @@ void take_owners(Context& context, Reader& in, const Edition& origin, Time writt
       owner.version = row_version(origin.run, changes);
       owner.as_of = written_at - take_age(in);
     }
-    if (owner.incarnation == 0 || !context.has_column(owner.worker)) in.fail();
+    if (owner.incarnation == 0 || !context.grow_to_hold(owner.worker)) in.fail();
   }
 }
 
 const Row* take_row(Context& context, DifferenceReader& reader, Reader& in) {
   const Row* row =
       in.ok() ? reader.read_row(in, context.max_blocks(), context.scratch_row) : nullptr;
-  if (row == nullptr || !context.has_columns_of(*row)) in.fail();
+  if (row == nullptr || !context.grow_to_hold(*row)) in.fail();
   return row;
 }
 

@@ -50,7 +50,7 @@ void Departures::put_knowledge(Session& session, Lane& lane, Resident& sender, K
     snapshot_timer_.cut_if_due();
     sender.row.write(lane.writer, lane.out);
   }
-  if (form == Knowledge::machine_row) context_.machine_row.merge(sender.row.row(), context_.raised);
+  if (form == Knowledge::machine_row) context_.machine_row.merge(sender.row.row());
   if (session.hops != 0) valve_.spend(lane.out.size() - before);
   const std::size_t size = (lane.out.size() - before) * std::max(session.hops, 1U);
   context_.count_knowledge(&Metrics::difference_bytes, size);

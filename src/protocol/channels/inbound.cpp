@@ -121,7 +121,7 @@ void Inbound::on_asks(Session& session, Reader& in) {
     const auto binding = in.fixed<Binding>();
     const RoomRequest request{in.below<std::uint32_t>(~0U), in.below<std::uint32_t>(~0U)};
     if (!in.ok() || name.sender >= kMaxWorkers || !is_sane(request, context_.plan.geometry) ||
-        !context_.has_column(name.sender)) {
+        !context_.grow_to_hold(name.sender)) {
       return in.fail();
     }
     Resident* receiver = address(session, name, binding);
@@ -171,15 +171,15 @@ bool Inbound::read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const
     const std::size_t shown = few.rest().size();
     if (!lane.reader.read_cells(few, context_.max_blocks(), cells_)) return false;
     in.take(shown - few.rest().size());
-    return std::ranges::all_of(cells_,
-                               [&](const Cell& cell) { return context_.has_column(cell.column); });
+    return std::ranges::all_of(
+        cells_, [&](const Cell& cell) { return context_.grow_to_hold(cell.column); });
   }
   if (run.knowledge == Knowledge::machine_row) row = &context_.machine_row.row;
   if (run.knowledge != Knowledge::row) return true;
   const Resident* receiver = residents_.find(run.name.receiver);
   row_name_ = receiver != nullptr ? receiver->row.merged : RowName{};
   row = lane.reader.read_row(in, context_.max_blocks(), context_.scratch_row, row_name_);
-  return row != nullptr && context_.has_columns_of(*row);
+  return row != nullptr && context_.grow_to_hold(*row);
 }
 
 News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
@@ -188,8 +188,7 @@ News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
   };
   std::size_t count = 0;
   if (row != nullptr) {
-    const Raised& raised = context_.raised;
-    receiver.row.merge(*row);
+    const Raised& raised = receiver.row.merge(*row);
     if (run.knowledge == Knowledge::row && row_name_.snapshot != 0) receiver.row.merged = row_name_;
     holders_.touch(raised);
     count = raised.count - raised.has(run.name.sender) -
@@ -273,6 +272,7 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
   receiver.wake_for(kMessages);
   status_delay.note_arrival(run.name);
   context_.metrics.messages_accepted += queued;
+  queued_ |= queued != 0;
   context_.metrics.messages_exact += letter.exact * queued;
   context_.metrics.message_hops += std::max(session.hops, 1U) * queued;
 }
@@ -281,7 +281,7 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
   const RunHeader run = RunHeader::take(in);
   const Row* row = nullptr;
   if (!in.ok() || !is_sane(run.request.value_or(RoomRequest{}), context_.plan.geometry) ||
-      !context_.has_column(run.name.sender) || !read_knowledge(run, lane, in, row)) {
+      !context_.grow_to_hold(run.name.sender) || !read_knowledge(run, lane, in, row)) {
     return in.fail();
   }
   if (Resident* receiver = address(session, run.name, run.binding)) {

@@ -42,6 +42,8 @@ class Inbound {
   }
   // Whether any worker has read or confirmed since the last call.
   bool take_heard() { return std::exchange(heard_, false); }
+  // Whether any message has been queued since the last call.
+  bool take_queued() { return std::exchange(queued_, false); }
 
   StatusDelay status_delay;
 
@@ -70,6 +72,7 @@ class Inbound {
   RowName row_name_;
   std::vector<WorkerId> senders_;
   bool heard_ = false;
+  bool queued_ = false;
 };
 
 }  // namespace hearsay

@@ -21,7 +21,8 @@ void SnapshotTimer::cut_if_due() {
   if (context_.now < next_cut_) return;
   next_cut_ += period;
   Row known(context_.highs);
-  for (const auto& resident : residents_) known.merge(resident->row.row(), context_.raised);
+  Raised raised;
+  for (const auto& resident : residents_) known.merge(resident->row.row(), raised);
   cutter_.cut(std::move(known));
 }
 

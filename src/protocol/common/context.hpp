@@ -1,66 +1,40 @@
-// What every part of a node shares.
+// What the parts that deal with workers share: a machine's context, its memory and its rows.
 #pragma once
 
 #include <functional>
-#include <random>
 
-#include "base/assert.hpp"
 #include "knowledge/snapshots.hpp"
-#include "protocol/common/budget.hpp"
+#include "protocol/common/machine_context.hpp"
 #include "protocol/common/memory_plan.hpp"
-#include "protocol/common/topology.hpp"
-#include "protocol/common/wire.hpp"
-#include "protocol/control/controller.hpp"
-#include "protocol/host.hpp"
-#include "protocol/tuning/tuning.hpp"
 
 namespace hearsay {
 
-// Housekeeping runs this often, on the fleet's clock, so that machines do it together.
-inline constexpr Time kTick = 25 * kMillisecond;
-
 // The maximum of the rows that have passed through this agent without a difference of their own.
-struct MachineRow {
+class MachineRow {
+ public:
+  explicit MachineRow(HighsPool& highs) : row(highs) {}
+
+  void merge(const Row& other) {
+    row.merge(other, raised_);
+    if (raised_.count != 0) ++version;
+  }
+
   Row row;
   std::uint64_t version = 1;
 
-  void merge(const Row& other, Raised& raised) {
-    row.merge(other, raised);
-    if (raised.count != 0) ++version;
-  }
+ private:
+  Raised raised_;
 };
 
-struct Context {
+struct Context : MachineContext {
   Context(Host& the_host, Fleet the_fleet, MachineId machine, const MemoryPlan& the_plan,
           View the_view, std::uint64_t seed, Time start, const Tuning& the_tuning = {})
-      : host(the_host),
-        tuning(the_tuning),
-        fleet(std::move(the_fleet)),
-        self(machine),
-        topology(fleet, machine, tuning.network.shape),
+      : MachineContext(the_host, std::move(the_fleet), machine, seed, start, the_tuning),
         plan(the_plan),
-        view(the_view),
-        random(seed),
-        now(start),
-        started_at(start),
-        awake_since(start) {}
+        view(the_view) {}
 
-  Host& host;
-  Tuning tuning;
-  Fleet fleet;
-  MachineId self;
-  Topology topology;
   MemoryPlan plan;
   View view;
-  std::mt19937_64 random;
-  Time now;
-  Time started_at;
-  Time awake_since;      // The end of the last gap in which this agent heard nothing.
-  Time clock_shift = 0;  // `now` plus this is the fleet's clock. Only speed depends on it.
-  Identity identity;     // Its epoch is 0 until the witnesses have recorded one.
-  Controller cpu{tuning.network.cpu};
-  Metrics metrics;
-  std::optional<Error> failure;
 
   // Tables indexed by worker id have this many entries: a whole number of blocks.
   std::size_t columns = 0;
@@ -69,46 +43,16 @@ struct Context {
 
   HighsPool highs;
   Snapshots snapshots{highs};
-  MachineRow machine_row{Row(highs)};
+  MachineRow machine_row{highs};
   Row scratch_row{highs};
-  Raised raised;
 
-  [[nodiscard]] bool ready() const { return identity.epoch != 0; }
-  // A peer's fleet file may be newer than this machine's, and what it knows must not be dropped.
-  bool has_column(std::size_t worker) { return worker < columns || grow_columns(worker + 1); }
-  bool has_columns_of(const Row& row) {
-    return row.blocks() == 0 || has_column(row.blocks() * kBlockCells - 1);
+  // Makes room for a worker that a peer names, since its fleet file may be newer than this
+  // machine's. That can move every table, so hold no reference into one across the call.
+  bool grow_to_hold(std::size_t worker) { return worker < columns || grow_columns(worker + 1); }
+  bool grow_to_hold(const Row& row) {
+    return row.blocks() == 0 || grow_to_hold(row.blocks() * kBlockCells - 1);
   }
   [[nodiscard]] std::size_t max_blocks() const { return plan.max_columns / kBlockCells; }
-
-  [[nodiscard]] Time fleet_time() const { return now + clock_shift; }
-  // When, on this machine's clock, the fleet's next reaches a multiple of `period`. One within
-  // `margin` is passed over.
-  [[nodiscard]] Time next_aligned(Time period, Time margin = 0) const {
-    return next_multiple(fleet_time() + margin, period) - clock_shift;
-  }
-
-  // Adds to one of the metrics that `knowledge_bytes` is the sum of.
-  void count_knowledge(std::uint64_t Metrics::*kind, std::size_t bytes) {
-    metrics.*kind += bytes;
-    metrics.knowledge_bytes += bytes;
-  }
-
-  // Between half of `span` and all of it.
-  Time jitter(Time span) { return span / 2 + static_cast<Time>(random() % (span / 2 + 1)); }
-
-  [[nodiscard]] std::string machine_name(MachineId machine) const {
-    const MachineEntry* entry = fleet.machine(machine);
-    return entry != nullptr ? entry->name : "machine " + std::to_string(machine);
-  }
-  void warn(std::string_view line) const { host.log(LogLevel::warning, line); }
 };
-
-// The entry for a machine, in a table that grows as machines are heard of.
-template <class T>
-T& entry_for(std::vector<T>& table, MachineId machine) {
-  if (machine >= table.size()) table.resize(machine + std::size_t{1});
-  return table[machine];
-}
 
 }  // namespace hearsay

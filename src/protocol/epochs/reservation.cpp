@@ -22,7 +22,8 @@ std::uint64_t era_at(Time wall_clock) {
 
 }  // namespace
 
-Reservation::Reservation(Context& context, Links& links, Floors floors, HearsClone hears_clone)
+Reservation::Reservation(MachineContext& context, Links& links, Floors floors,
+                         HearsClone hears_clone)
     : context_(context),
       links_(links),
       floors_(std::move(floors)),

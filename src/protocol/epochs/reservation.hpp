@@ -20,7 +20,7 @@ class Reservation {
   // Says whether a copy of the machine other than this one was heard a moment ago.
   using HearsClone = std::function<bool(MachineId, std::uint64_t copy)>;
 
-  Reservation(Context& context, Links& links, Floors floors, HearsClone hears_clone);
+  Reservation(MachineContext& context, Links& links, Floors floors, HearsClone hears_clone);
 
   // Starts to reserve a new era, unless that is under way.
   void begin();
@@ -70,7 +70,7 @@ class Reservation {
   void answer(Link& link, std::uint64_t era, Verdict verdict);
   void on_verdict(Link& link, Reader& in);
 
-  Context& context_;
+  MachineContext& context_;
   Links& links_;
   Floors floors_;
   HearsClone hears_clone_;

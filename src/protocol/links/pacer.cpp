@@ -16,7 +16,7 @@ double frames_worth(std::size_t bytes) { return static_cast<double>(bytes) / (16
 
 }  // namespace
 
-Pacer::Pacer(Context& context)
+Pacer::Pacer(MachineContext& context)
     : context_(context),
       tuning_(context.tuning.network.pace),
       burst_(tuning_.burst),

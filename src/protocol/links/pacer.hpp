@@ -13,7 +13,7 @@ namespace hearsay {
 
 class Pacer {
  public:
-  explicit Pacer(Context& context);
+  explicit Pacer(MachineContext& context);
 
   // Call at the start of each turn. `direct_links` are those outside the grid that are in use.
   void begin_turn(std::size_t direct_links);
@@ -85,7 +85,7 @@ class Pacer {
   void review_slots();
   void open_slots();
 
-  Context& context_;
+  MachineContext& context_;
   const PaceTuning& tuning_;
   Window window_;
   std::size_t direct_links_ = 0;

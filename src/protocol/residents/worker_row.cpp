@@ -43,20 +43,20 @@ bool WorkerRow::raise(WorkerId column, Stamp stamp) {
   return true;
 }
 
-void WorkerRow::merge(const Row& other) {
-  Raised& raised = context_.raised;
-  row_.merge(other, raised);
-  if (raised.count == 0) return;
-  const bool logged = raised.count <= kLogLength;
-  if (!logged) version_ += raised.count;
-  for (std::size_t block = 0; block < raised.masks.size(); ++block) {
-    if (raised.masks[block] == 0) continue;
+const Raised& WorkerRow::merge(const Row& other) {
+  row_.merge(other, raised_);
+  if (raised_.count == 0) return raised_;
+  const bool logged = raised_.count <= kLogLength;
+  if (!logged) version_ += raised_.count;
+  for (std::size_t block = 0; block < raised_.masks.size(); ++block) {
+    if (raised_.masks[block] == 0) continue;
     publish(block);
     if (!logged) continue;
-    for_each_bit(raised.masks[block], [&](std::size_t cell) {
+    for_each_bit(raised_.masks[block], [&](std::size_t cell) {
       log_[version_++ % kLogLength] = static_cast<WorkerId>(block * kBlockCells + cell);
     });
   }
+  return raised_;
 }
 
 bool WorkerRow::changes_since(std::uint64_t version, std::vector<WorkerId>& columns) const {

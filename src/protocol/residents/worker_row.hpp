@@ -12,9 +12,10 @@ class WorkerRow {
   WorkerRow(Context& context, const Mailbox& mailbox, bool fresh);
 
   void grow();
-  // The worker can read the result before either returns. `merge` fills `context.raised`.
+  // The worker can read the result before either returns.
   bool raise(WorkerId column, Stamp stamp);
-  void merge(const Row& other);
+  // Returns the cells that rose, which stay valid until the next call.
+  const Raised& merge(const Row& other);
   // A row that was merged lately, and that need not be again. It starts with no name.
   RowName merged;
 
@@ -42,6 +43,7 @@ class WorkerRow {
   Context& context_;
   Mailbox mailbox_;
   Row row_;
+  Raised raised_;
   std::vector<Published> published_;
   std::uint64_t version_ = kLogLength + 1;
   std::array<WorkerId, kLogLength> log_{};

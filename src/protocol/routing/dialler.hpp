@@ -7,7 +7,7 @@ namespace hearsay {
 
 class Dialler {
  public:
-  Dialler(Context& context, Links& links, const Routes& routes)
+  Dialler(MachineContext& context, Links& links, const Routes& routes)
       : context_(context), links_(links), routes_(routes) {}
 
   void tick();
@@ -35,7 +35,7 @@ class Dialler {
 
   void hasten(MachineId machine);
 
-  Context& context_;
+  MachineContext& context_;
   Links& links_;
   const Routes& routes_;
   std::vector<Attempt> attempts_;

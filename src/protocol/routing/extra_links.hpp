@@ -9,7 +9,7 @@ namespace hearsay {
 
 class ExtraLinks {
  public:
-  ExtraLinks(Context& context, Links& links, const Routes& routes, Dialler& dialler)
+  ExtraLinks(MachineContext& context, Links& links, const Routes& routes, Dialler& dialler)
       : context_(context), links_(links), routes_(routes), dialler_(dialler) {}
 
   void tick();
@@ -45,7 +45,7 @@ class ExtraLinks {
   void close_one_unused();
   void reach_out();
 
-  Context& context_;
+  MachineContext& context_;
   Links& links_;
   const Routes& routes_;
   Dialler& dialler_;

@@ -12,7 +12,7 @@ constexpr unsigned kCostStep = 4;
 constexpr unsigned kHighestCost = 64;
 
 // Costs are coarse, so that links which are much alike tie, and share the traffic.
-unsigned cost_of(const Context& context, const Link& link) {
+unsigned cost_of(const MachineContext& context, const Link& link) {
   unsigned by_delay = 1;
   if (context.now - link.since >= kTimedAfter) {
     for (Time far = context.tuning.network.routes.far_round_trip;
@@ -32,7 +32,7 @@ Time sluggishness(const Link& link) {
 
 }  // namespace
 
-LinkGrades grade_links(Context& context, const Links& links) {
+LinkGrades grade_links(MachineContext& context, const Links& links) {
   const std::vector<Link*>& neighbours = links.neighbours();
   if (neighbours.empty()) return {};
   LinkGrades grades;

@@ -18,6 +18,6 @@ struct LinkGrades {
 };
 
 // Also brings each link's `state` and `cost` up to date.
-LinkGrades grade_links(Context& context, const Links& links);
+LinkGrades grade_links(MachineContext& context, const Links& links);
 
 }  // namespace hearsay

@@ -17,7 +17,7 @@ class LinkStates {
     friend bool operator==(Edge, Edge) = default;
   };
 
-  LinkStates(Context& context, const Links& links) : context_(context), links_(links) {}
+  LinkStates(MachineContext& context, const Links& links) : context_(context), links_(links) {}
 
   // Returns the machine whose identity changed, if any.
   std::optional<MachineId> on_link_state(Link& link, Reader& in);
@@ -59,7 +59,7 @@ class LinkStates {
 
   void spread(MachineId origin, const Link* from);
 
-  Context& context_;
+  MachineContext& context_;
   const Links& links_;
   std::vector<State> states_;
   bool changed_ = false;

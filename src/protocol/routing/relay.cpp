@@ -175,8 +175,8 @@ void Relay::put_machine_row(Link& link) {
 
 void Relay::on_machine_row(Link& link, Reader& in) {
   const Row* row = link.row_reader.read_row(in, context_.max_blocks(), context_.scratch_row);
-  if (row == nullptr || !context_.has_columns_of(*row)) return in.fail();
-  context_.machine_row.merge(*row, context_.raised);
+  if (row == nullptr || !context_.grow_to_hold(*row)) return in.fail();
+  context_.machine_row.merge(*row);
 }
 
 }  // namespace hearsay

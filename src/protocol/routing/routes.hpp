@@ -15,7 +15,7 @@ class Routes {
     bool is_last_hop = false;
   };
 
-  Routes(Context& context, const Links& links, LinkStates& states)
+  Routes(MachineContext& context, const Links& links, LinkStates& states)
       : context_(context), links_(links), states_(states) {}
 
   // Grades the links, advertises them, and brings the routes up to date. Call it after each
@@ -68,7 +68,7 @@ class Routes {
   void find_paths();
   void search(std::uint64_t usable, std::vector<Path>& paths) const;
 
-  Context& context_;
+  MachineContext& context_;
   const Links& links_;
   LinkStates& states_;
   LinkGrades grades_;

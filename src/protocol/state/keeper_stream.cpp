@@ -74,8 +74,8 @@ void KeeperStream::apply(MachineId machine, Time written_at, Reader& piece) {
   if (from != origin.version) return;
   while (!piece.empty()) {
     const KeeperClaim claim = OwnClaims::take(piece, machine, origin.agent.epoch, written_at);
-    if (piece.ok() && context_.has_column(claim.subject) &&
-        (claim.keeper == KeeperClaim::kAgent || context_.has_column(claim.keeper))) {
+    if (piece.ok() && context_.grow_to_hold(claim.subject) &&
+        (claim.keeper == KeeperClaim::kAgent || context_.grow_to_hold(claim.keeper))) {
       tables_.place(machine, claim);
     }
   }

@@ -120,7 +120,7 @@ bool Replication::fill(Session& session) {
 void Replication::on_copy(Session& session, Reader& in) {
   const WorkerId subject = take_worker(in);
   const auto [stamp, bytes] = WholeVersion::take(in, context_.plan.geometry.state);
-  if (!in.ok() || !stamp.known() || !context_.has_column(subject)) return in.fail();
+  if (!in.ok() || !stamp.known() || !context_.grow_to_hold(subject)) return in.fail();
   const bool full = store_.put(subject, stamp, bytes) == Store::Verdict::full;
   context_.metrics.copies_refused += full ? 1 : 0;
   // If there is no room for the receipt, the claim does its work.

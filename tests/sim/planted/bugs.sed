@@ -15,7 +15,7 @@ s/if \(wall_clock < kEraZero/& || PLANTED("no_clock_floor")/
 
 # in protocol/channels/inbound.cpp
 s/const bool repeated = /&!PLANTED("no_dedup") \&\& /
-s/receiver\.row\.merge\(\*row\);/if (!PLANTED("no_merge")) &/
+s/receiver\.row\.merge\(\*row\)/receiver.row.merge(PLANTED("no_merge") ? receiver.row.row() : *row)/
 s/\(!run\.leads/& \&\& !PLANTED("no_order_check")/
 s/binding != receiver->grant\(\)\.binding/(& \&\& !PLANTED("any_incarnation"))/
 s/receiver->reception\(binding\) == Reception::open/(& || PLANTED("any_incarnation"))/

@@ -1,0 +1,81 @@
+// Which machine a node is, what time it is, and how it reaches the world. The parts that only
+// connect machines take this alone, so they can touch neither shared memory nor any worker's row.
+#pragma once
+
+#include <random>
+
+#include "base/assert.hpp"
+#include "base/metrics.hpp"
+#include "protocol/common/budget.hpp"
+#include "protocol/common/topology.hpp"
+#include "protocol/common/wire.hpp"
+#include "protocol/control/controller.hpp"
+#include "protocol/host.hpp"
+#include "protocol/tuning/tuning.hpp"
+
+namespace hearsay {
+
+// Housekeeping runs this often, on the fleet's clock, so that machines do it together.
+inline constexpr Time kTick = 25 * kMillisecond;
+
+struct MachineContext {
+  MachineContext(Host& the_host, Fleet the_fleet, MachineId machine, std::uint64_t seed, Time start,
+                 const Tuning& the_tuning)
+      : host(the_host),
+        tuning(the_tuning),
+        fleet(std::move(the_fleet)),
+        self(machine),
+        topology(fleet, machine, tuning.network.shape),
+        random(seed),
+        now(start),
+        started_at(start),
+        awake_since(start) {}
+
+  Host& host;
+  Tuning tuning;
+  Fleet fleet;
+  MachineId self;
+  Topology topology;
+  std::mt19937_64 random;
+  Time now;
+  Time started_at;
+  Time awake_since;      // The end of the last gap in which this agent heard nothing.
+  Time clock_shift = 0;  // `now` plus this is the fleet's clock. Only speed depends on it.
+  Identity identity;     // Its epoch is 0 until the witnesses have recorded one.
+  Controller cpu{tuning.network.cpu};
+  Metrics metrics;  // Only for reporting: no decision reads them.
+  std::optional<Error> failure;
+
+  [[nodiscard]] bool ready() const { return identity.epoch != 0; }
+
+  [[nodiscard]] Time fleet_time() const { return now + clock_shift; }
+  // When, on this machine's clock, the fleet's next reaches a multiple of `period`. One within
+  // `margin` is passed over.
+  [[nodiscard]] Time next_aligned(Time period, Time margin = 0) const {
+    return next_multiple(fleet_time() + margin, period) - clock_shift;
+  }
+
+  // Adds to one of the metrics that `knowledge_bytes` is the sum of.
+  void count_knowledge(std::uint64_t Metrics::*kind, std::size_t bytes) {
+    metrics.*kind += bytes;
+    metrics.knowledge_bytes += bytes;
+  }
+
+  // Between half of `span` and all of it.
+  Time jitter(Time span) { return span / 2 + static_cast<Time>(random() % (span / 2 + 1)); }
+
+  [[nodiscard]] std::string machine_name(MachineId machine) const {
+    const MachineEntry* entry = fleet.machine(machine);
+    return entry != nullptr ? entry->name : "machine " + std::to_string(machine);
+  }
+  void warn(std::string_view line) const { host.log(LogLevel::warning, line); }
+};
+
+// The entry for a machine, in a table that grows as machines are heard of.
+template <class T>
+T& entry_for(std::vector<T>& table, MachineId machine) {
+  if (machine >= table.size()) table.resize(machine + std::size_t{1});
+  return table[machine];
+}
+
+}  // namespace hearsay
