@@ -7,7 +7,8 @@ In 0.1.2 a full queue turned messages away, and then invited all their senders b
 | Eight senders of 8 MiB messages, simulated: the least and most that one delivered in a second | 0, 119 | 25, 26 |
 | The same with real agents, in 20 s | | 257, 260 |
 | 239 senders into a queue of 12 KB, simulated: resends for each message | 3.0 to 3.4 | 0, and 0.003 with the risk described below |
-| The same with real agents and a queue of 132 KB | 7 | 0.0002 |
+| 31 senders flat out into one reader, on a quiet host: million a second (ZeroMQ: 2.8 to 3.1) | 0.93 on another host, spilling | 6.4 to 7.5, with no spill or resend |
+| 239 senders with real agents and a queue of 132 KB | 7 | 0.0002 |
 
 ## Not everything can be granted
 
@@ -39,4 +40,7 @@ of what it reads until its backlog is gone. Grants to a slow one are sized to 20
 ## The price
 
 Room is reserved for a round trip, and needed for an instant. So a tiny ring limits the rate: with `max_message_bytes` at 4 KiB, 239 real senders got 32,000 a second through
-its 12 KB. In the simulator that was 45,000, where 0.1.2 got 190,000 by resending and spilling. A ring is now at least a 4,096th of `agent_memory`.
+its 12 KB. In the simulator that was 45,000, where 0.1.2 got 190,000 by resending and spilling. A ring is now at least a 4,096th of `agent_memory`. With that, and
+sending at their own risk, the real senders get all their 200,000 a second, for 0.002 resends each.
+
+A backlog fills at 310,000 to 350,000 messages a second on one host, where the budget gave 720,000 to 770,000. Twice the least grant gave 2.4 million, which is no pace at all, so it stays.

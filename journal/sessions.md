@@ -71,7 +71,7 @@ The real link now fails nothing, with BBR or CUBIC, and carries 1.9 to 2.0 MB of
 ### What is left
 
 At 5 Mbit/s, bulletins, rows and headers take about half of the link, and each connection has less than a packet in flight. The real run failed 3,674 of 24,180
-messages. It failed 142 once a session's silence was excused while a route leads there. In the simulator, these did not cure it:
+messages. It failed 142 once a session's silence was excused while a route leads there, and none once a late bulletin was too. Its goodput stays poor: the longest wait was 82 s. In the simulator, these did not cure it:
 
 | At 4.8 Mbit/s | Received a second, of 600 |
 |---|---|
@@ -86,3 +86,9 @@ What would help is to send fewer bulletins and rows across such a link.
 
 Both showed only on starved agents. Bulletins counted against the window, so at its least they could keep segments out altogether. And we
 skipped samples on an agent that was shedding work, so its windows could never grow.
+
+## 4,000 workers on 500 agents of one host
+
+At 50 messages a second each, on 32 cores, three runs of two million messages. With delay-based windows and those two faults, 100,068, 3,037 and 1,372 failed. All but 15 had in fact arrived,
+and were `unknown` because their machines had seemed mute for 5 s. With marks, the mended link window, and no timeout while a route leads to an overloaded machine, none failed. Routes and bulletins
+changed in between too, so the runs do not say which step did most.

@@ -7,6 +7,8 @@ namespace hearsay {
 namespace {
 
 constexpr Time kLeaseCheckGap = 10 * kMillisecond;
+// In all. A small ring at the end of a long path needs several ringfuls under way.
+constexpr std::size_t kMostAtRisk = 256 << 10;
 
 std::uint64_t left_of(std::uint64_t whole, std::uint64_t used) {
   return whole - std::min(whole, used);
@@ -72,7 +74,10 @@ void RoomGrants::end_leases(Time now) {
     const Time lease = (tuning_.room_lease + 4 * claim.round_trip)
                        << std::max(claim.refusals - 1, 0);
     const bool ended = now - claim.active_at > lease;
-    if (ended) set_granted(claim, 0);
+    if (ended && claim.granted != 0) {
+      set_granted(claim, 0);
+      claim.request = {};
+    }
     entry = ended && !claim.waits ? claims_.erase(entry) : std::next(entry);
   }
 }
@@ -100,46 +105,57 @@ std::size_t RoomGrants::headroom(const QueueLevel& level, const Claim& claim, Ti
                  reserved_);
 }
 
+// Returns whether it granted anything.
+bool RoomGrants::top_up(Claim& claim, std::size_t target, const QueueLevel& level, Time now) {
+  const std::size_t lacking = left_of(target, claim.granted);
+  const std::size_t next = claim.request.next;
+  const std::size_t room = left_of(level.room, reserved_);
+  const std::size_t free = std::min(headroom(level, claim, now), room);
+  // Waiting until a fair part is free keeps grants from growing ever smaller.
+  const bool worthwhile =
+      free >= std::min(lacking, level.ring / 32) || (reserved_ == 0 && free >= next);
+  if (lacking == 0 || free == 0 || !worthwhile || next > std::min(room, level.largest))
+    return false;
+  // Letters of one channel tend to be of one size, and only whole ones can be sent.
+  const std::size_t unit = std::max<std::size_t>(next, 1);
+  const std::size_t whole = (claim.granted + std::min(lacking, free) + unit - 1) / unit * unit;
+  set_granted(claim, std::min(whole, claim.granted + room));
+  claim.active_at = now;
+  return true;
+}
+
 void RoomGrants::serve(const QueueLevel& level, Time now, std::vector<WorkerId>& granted) {
   follow_reader(level, now);
   is_short_ = level.queued < level.ring / 4;
   if (now - leases_checked_at_ >= kLeaseCheckGap) {
     leases_checked_at_ = now;
     end_leases(now);
-    const std::uint32_t most = ungranted_bytes(tuning_, level.ring);
-    at_own_risk_ = std::min(at_own_risk_ + most / 128, most);
+    const std::size_t sharers = std::max<std::size_t>(claims_.size(), 1);
+    const std::size_t most =
+        std::max<std::size_t>(ungranted_bytes(tuning_, level.ring), kMostAtRisk / sharers);
+    at_own_risk_ =
+        static_cast<std::uint32_t>(std::min(at_own_risk_ + level.ring / 32 / sharers + 1, most));
   }
-  for (; !waiting_.empty(); waiting_.pop_front()) {
-    Claim& claim = claims_[waiting_.front()];
-    const std::size_t next = claim.request.next;
+  for (std::size_t turns = waiting_.size(); turns > 0; --turns) {
+    const WorkerId sender = waiting_.front();
+    Claim& claim = claims_[sender];
     // A new claim's share grows gradually, since others that began with it may not be heard yet.
     const auto share = [&](std::size_t sharers) {
       return std::min(level.ring / sharers, level.ring / 32 + claim.used);
     };
+    const std::size_t due = std::max<std::size_t>(
+        claim.request.next, std::min<std::size_t>(claim.request.all, share(waiting_.size())));
     // Room to spare is granted ahead of need, so that a steady stream never waits for it.
     const bool ample = waiting_.size() == 1 && level.queued < level.ring / 2;
-    const std::size_t target =
-        std::max({next, std::min<std::size_t>(claim.request.all, share(waiting_.size())),
-                  ample ? share(claims_.size()) / 2 : std::size_t{0}});
-    if (const std::size_t lacking = left_of(target, claim.granted); lacking != 0) {
-      const std::size_t room = left_of(level.room, reserved_);
-      const std::size_t free = std::min(headroom(level, claim, now), room);
-      // Waiting until a fair part is free keeps grants from growing ever smaller.
-      const bool fits =
-          next <= std::min(room, level.largest) &&
-          (free >= std::min(lacking, level.ring / 32) || (reserved_ == 0 && free >= next));
-      if (!fits && claim.granted == 0 && next != 0) return;
-      if (fits) {
-        // Letters of one channel tend to be of one size, and only whole ones can be sent.
-        const std::size_t unit = std::max<std::size_t>(next, 1);
-        const std::size_t whole =
-            (claim.granted + std::min(lacking, free) + unit - 1) / unit * unit;
-        set_granted(claim, std::min(whole, claim.granted + room));
-        claim.active_at = now;
-        granted.push_back(waiting_.front());
-      }
+    if (top_up(claim, std::max(due, ample ? share(claims_.size()) / 2 : 0), level, now)) {
+      granted.push_back(sender);
+    } else if (claim.granted == 0 && claim.request.next != 0) {
+      return;
     }
-    claim.waits = false;
+    waiting_.pop_front();
+    // A request comes with letters that the worker has yet to read. The rest follows when it has.
+    claim.waits = claim.granted < due && waiting_.empty();
+    if (claim.waits) waiting_.push_back(sender);
   }
 }
 

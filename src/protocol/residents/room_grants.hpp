@@ -77,6 +77,7 @@ class RoomGrants {
   };
 
   void set_granted(Claim& claim, std::size_t bytes);
+  bool top_up(Claim& claim, std::size_t target, const QueueLevel& level, Time now);
   void end_leases(Time now);
   [[nodiscard]] std::size_t headroom(const QueueLevel& level, const Claim& claim, Time now) const;
   void follow_reader(const QueueLevel& level, Time now);
@@ -88,7 +89,7 @@ class RoomGrants {
   // Room is reserved for a round trip and needed for an instant, so grants alone could be too slow
   // for a load that needed none. While the queue is short, any claim allows this much. It grows
   // slowly, and halves with each refusal.
-  std::uint32_t at_own_risk_ = 1 << 30;
+  std::uint32_t at_own_risk_ = 0;
   bool is_short_ = false;
   Time leases_checked_at_ = 0;
 

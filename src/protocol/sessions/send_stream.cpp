@@ -16,8 +16,8 @@ constexpr std::size_t kAlwaysResent = 1500;
 }  // namespace
 
 DelayWindow::Bounds SendStream::bounds(const TransportTuning& tuning) const {
-  return {tuning.least_window, bulk_ ? tuning.bulk_window : tuning.small_window, tuning.lane_bytes,
-          tuning.queueing_target, tuning.longest_path};
+  return {tuning.least_window, bulk_ ? tuning.bulk_window : tuning.small_window,
+          tuning.largest_window, tuning.queueing_target, tuning.longest_path};
 }
 
 Time SendStream::reorder_time(const SharedTiming& timing) const {

@@ -10,8 +10,9 @@ namespace hearsay {
 struct TransportTuning {
   // The most bytes of a stream in one segment.
   std::size_t largest_piece = 32 << 10;
-  // The most unacknowledged bytes that a lane keeps, and so its largest congestion window.
+  // A lane takes no further record while it has this many unacknowledged bytes.
   std::size_t lane_bytes = 2 << 20;
+  std::size_t largest_window = 2 << 20;
   // The congestion window that each lane starts with, and regains after a delay. The
   // bulk lane's lets a message of a few hundred KB cross in one round trip.
   std::size_t small_window = 64 << 10;
