@@ -3,7 +3,8 @@
 All runs are the reference load on two-core virtual machines whose traffic is tunnelled, one run each
 unless it says otherwise. Their processors differ by up to a factor of two, and the same setting moved
 by 5 to 10 ms of p99 between runs. Waits are in ms. The sections are in the order of the work, and later
-ones overturn some of the earlier.
+ones overturn some of the earlier. [Spending CPU](spending-cpu.md) and [Repairing routes](repairing-routes.md) have
+since replaced the fixed order, the frame rates, second chances and detours.
 
 ## Frames cost, so bound them
 

@@ -34,14 +34,38 @@ third is asked to stop, the p99 is 11.8 and the longest wait 14.8: only the hole
 
 So the only second copies are of what is late. A bare prototype that sent everything twice had gained nothing clear.
 
-A late last link has more often lost its machine than its wire. Stepping round it therefore costs three of the seven
-steps, so that traffic for a dead machine does not wander for long. A starved agent neither copies nor steps aside, since its
+A late last link has more often lost its machine than its wire. Stepping round it first cost three of the seven
+steps. On machines short of CPU (`routing_waits 66 2 9000 crossing`), traffic for dead machines then wandered, and a split had a p99 of 266. On a slightly later build, a cost of six gave 193,
+and all seven, which it now costs, 146. A starved agent neither copies nor steps aside, since its
 links are late for its own reasons. Bulk segments that have left are not kept: a stream would pay for a copy of everything.
+
+## What real machines added
+
+When a third of 125 machines lost power, healthy pairs had a p99 of 2.8 s and 278 of their messages failed. The simulator had shown 25 ms, because none of its
+machines stalled. With four of them paused for half of the time, its waits grew to 6 s too. Among the causes:
+
+- **Each stall of 20 ms wiped out a link's silence**, so a machine that kept stalling never saw its links die. Now only the stall's own length is forgiven.
+- **That one machine's stale links kept every dead machine in everybody's graph.** A link now counts only if both of its ends list it.
+
+With those, and with [sessions](sessions.md) no longer taking stalls for congestion, the real run had a worst second of 68 ms, and nothing failed.
+
+## Coming back
+
+The return then cost more than the loss: 244 ms after a power loss, and 333 after a restart. Every machine sends seconds of backlog at once. In the run that is short of CPU, above:
+
+| | Worst second after a heal | After a restart | Backlog gone after |
+|---|---|---|---|
+| Unpaced | 151 | 101 | 2 to 3 s |
+| One token bucket for them all, doubling each second | 142 | 144 | 3 to 4 s |
+| Unpaced, on an earlier build that had less CPU to spare | 360 to 400 | 150 to 170 | |
+| Paced, on that build | 101 | 130 | |
+
+So the simulator shows a gain only where the return saturates the machines, as it seems to do on real ones. The first tries paced nothing, because a session
+seemed to have caught up before its receivers were heard of. We have not found what causes the first second after a restart.
 
 ## Stopping
 
-A link state with no neighbours already means "do not route through me", while the others' states still lead to the machine.
-So a graceful stop needed no new record. An agent that has relayed nothing lately stops at once.
+A graceful stop is the highest [handicap](spending-cpu.md#handicaps) in a link state: no way passes through the machine, and all still lead to it. An agent that has relayed nothing lately stops at once.
 
 ## Delay and zones
 

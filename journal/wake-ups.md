@@ -96,6 +96,8 @@ The p99 in ms on 32 cores that ran nothing else, one run each, with every deadli
 Rounding does the most for the least lateness, presumably because one interrupt then serves all of a core's workers.
 It is confined to where it pays: an agent that sends in slots, and a deadline within 2 ms of the last timeout.
 
+The grain now follows the length of a slot, which [one controller](spending-cpu.md) sets. Before that:
+
 **One grain was not enough.** In later runs 0.2 ms gave p99s of 12.5 and 22 at 22,000 a second, and 0.4 ms broke down
 in 3 runs of 16 at 19,000 and 32,000 (25 to 52), where the worst of 8 at 0.8 ms was 19. A host with room should not pay that, so the agent's own
 lateness chooses. With two grains the highest rates were 26,908, 45,255, 22,627, 32,000 and 13,455, and with three they are

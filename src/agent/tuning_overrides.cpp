@@ -13,8 +13,10 @@ namespace {
 
 using TuningField = std::variant<Time*, double*, std::size_t*, bool*>;
 
-std::map<std::string_view, TuningField> fields_of(NetworkTuning& tuning) {
-  return {{"frames_per_core", &tuning.cpu.frames_per_core},
+std::map<std::string_view, TuningField> fields_of(Tuning& all) {
+  NetworkTuning& tuning = all.network;
+  return {{"catch_up_bytes_per_second", &all.transport.catch_up_bytes_per_second},
+          {"frames_per_core", &tuning.cpu.frames_per_core},
           {"most_assured_frames", &tuning.cpu.most_assured_frames},
           {"busy_share", &tuning.cpu.busy_share},
           {"stolen_share", &tuning.cpu.stolen_share},
@@ -67,7 +69,7 @@ Result<> assign_tuning(Number* field, std::string_view text) {
 
 Result<Tuning> parse_tuning(std::string_view list) {
   Tuning tuning;
-  const auto fields = fields_of(tuning.network);
+  const auto fields = fields_of(tuning);
   while (!list.empty()) {
     const std::string_view item = list.substr(0, list.find(','));
     list.remove_prefix(std::min(item.size() + 1, list.size()));

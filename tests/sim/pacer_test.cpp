@@ -30,7 +30,9 @@ class Pacing : public testing::Test {
         frames = 0;
       }
       pacer.begin_turn(0);
-      for (int taken = 0; !pacer.is_between_slots() && waiting >= 1; ++taken, --waiting) {
+      const int ready = pacer.is_between_slots() ? 0 : static_cast<int>(waiting);
+      waiting -= ready;
+      for (int taken = 0; taken < ready; ++taken) {
         pacer.note_demand(1);
         if (taken >= 4) continue;
         pacer.note_frame(300);
