@@ -61,7 +61,8 @@ The return then cost more than the loss: 244 ms after a power loss, and 333 afte
 | Paced, on that build | 101 | 130 | |
 
 So the simulator shows a gain only where the return saturates the machines, as it seems to do on real ones. The first tries paced nothing, because a session
-seemed to have caught up before its receivers were heard of. We have not found what causes the first second after a restart.
+seemed to have caught up before its receivers were heard of. After a restart, nearly all of the late messages were for just three receivers.
+We have not found why.
 
 ## Stopping
 

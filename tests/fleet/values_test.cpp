@@ -9,6 +9,7 @@
 #include "fleet/address.hpp"
 #include "fleet/files.hpp"
 #include "fleet/keys.hpp"
+#include "fleet/settings.hpp"
 #include "fleet/units.hpp"
 #include "sample.hpp"
 
@@ -117,6 +118,17 @@ TEST_F(KeyFile, NamesMistakesWithoutShowingKeys) {
   EXPECT_EQ(load(key + 'a' + key).error().detail,
             file.string() + ":2: a key must be 64 hexadecimal digits");
   EXPECT_TRUE(fails_with(load(replaced(key, "a", "g")), "key:1: a key must be"));
+}
+
+TEST(AgentCpu, IsAWholePercentageOfOneCore) {
+  const SettingField& field =
+      *std::ranges::find(setting_fields(), "agent_cpu", &SettingField::name);
+  Settings settings;
+  EXPECT_EQ(field.get(settings), "");
+  ASSERT_TRUE(field.set(settings, "20 %"));
+  for (const char* text : {"", "%", "20", "0%", "101%", "-5%", "0.5%"})
+    EXPECT_TRUE(fails_with(field.set(settings, text), "1% to 100%")) << text;
+  EXPECT_EQ(field.get(settings), "20%");
 }
 
 }  // namespace
