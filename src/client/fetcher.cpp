@@ -33,27 +33,30 @@ std::optional<State> Fetcher::read(Held& held) {
   for (std::uint64_t rest = held.open; rest != 0; rest &= rest - 1) {
     const auto place = static_cast<std::size_t>(std::countr_zero(rest));
     if (desk.answered[place].load(std::memory_order_acquire) != held.ticket) continue;
-    held.open &= ~(std::uint64_t{1} << place);
     const Reply reply = desk.replies[place];
-    const WorkerId subject = held.batch.subjects[place];
     const Bytes area = desks_.area(held.index);
-    if (reply.kind == Reply::Kind::no_room ||
-        std::size_t{reply.offset} + reply.length > area.size()) {
-      waiting_.push_front(subject);
-      // Replies can crowd each other out. One that is alone always fits.
-      if (held.open == 0 && held.answers == 0) batch_limit_ = (batch_limit_ + 1) / 2;
-      continue;
+    const bool fits = reply.kind != Reply::Kind::no_room &&
+                      std::size_t{reply.offset} + reply.length <= area.size();
+    const Bytes bytes = fits ? area.subspan(reply.offset, reply.length) : Bytes{};
+    State state{.worker = held.batch.subjects[place],
+                .stamp = reply.stamp,
+                .bytes = {bytes.begin(), bytes.end()},
+                .source = reply.source,
+                .copies = reply.copies,
+                .newer = reply.newer,
+                .out_of_reach = reply.kind == Reply::Kind::out_of_reach};
+    // The desk's memory may have been released under the copy.
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (is_void()) break;
+    held.open &= ~(std::uint64_t{1} << place);
+    if (fits) {
+      ++held.answers;
+      --left_;
+      return state;
     }
-    ++held.answers;
-    --left_;
-    const Bytes bytes = area.subspan(reply.offset, reply.length);
-    return State{.worker = subject,
-                 .stamp = reply.stamp,
-                 .bytes = {bytes.begin(), bytes.end()},
-                 .source = reply.source,
-                 .copies = reply.copies,
-                 .newer = reply.newer,
-                 .out_of_reach = reply.kind == Reply::Kind::out_of_reach};
+    waiting_.push_front(state.worker);
+    // Replies can crowd each other out. One that is alone always fits.
+    if (held.open == 0 && held.answers == 0) batch_limit_ = (batch_limit_ + 1) / 2;
   }
   return std::nullopt;
 }

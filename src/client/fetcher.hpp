@@ -14,7 +14,8 @@ class Fetcher {
       : desks_(desks),
         waiting_(subjects.begin(), subjects.end()),
         incarnation_(incarnation),
-        left_(subjects.size()) {}
+        left_(subjects.size()),
+        closings_(desks.header().closings.load()) {}
 
   // The caller must hold the desk's lock until this is gone.
   void add_desk(std::size_t index) { held_.push_back({.index = index}); }
@@ -26,6 +27,8 @@ class Fetcher {
   // Whether the calls since the last time need the agent's bell rung.
   [[nodiscard]] bool take_ring() { return std::exchange(ring_, false); }
   [[nodiscard]] std::size_t left() const { return left_; }
+  // The agent has taken desks away, so nothing more comes: begin again with `unanswered`.
+  [[nodiscard]] bool is_void() const { return desks_.header().closings.load() != closings_; }
   // The subjects that have not had their turn.
   [[nodiscard]] std::vector<WorkerId> unanswered() const;
 
@@ -45,6 +48,7 @@ class Fetcher {
   std::deque<WorkerId> waiting_;
   Incarnation incarnation_;
   std::size_t left_;
+  std::uint32_t closings_;
   std::vector<Held> held_;
   std::size_t batch_limit_ = kBatchSubjects;
   bool ring_ = false;

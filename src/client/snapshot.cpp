@@ -64,7 +64,7 @@ class DeskSnapshot final : public StateStream {
 Result<> DeskSnapshot::follow_view() {
   const Result<MappedView> view = owner_.check_in();
   if (!view) return fail(view.error());
-  if (visit_ && visit_->view.view().header == view->view().header &&
+  if (visit_ && visit_->view.view().header == view->view().header && !visit_->fetcher.is_void() &&
       visit_->open_desks == visit_->desks.header().open_desks.load()) {
     return {};
   }

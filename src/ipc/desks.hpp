@@ -50,6 +50,7 @@ struct DesksHeader {
   alignas(64) std::atomic<std::uint32_t> futex;  // Raised by the agent after it has replied.
   DirtySet posted;                               // Clients: desks with a new batch.
   std::atomic<std::uint32_t> open_desks;  // Agent. The memory of any others has been released.
+  std::atomic<std::uint32_t> closings;  // Agent. Raised before that, for a client that is reading.
 };
 
 // Fixed when a machine's shared memory is first made.

@@ -296,5 +296,18 @@ TEST_F(Published, AVersionThatAPausedAgentHasNotTakenOutlivesTheLossOfRoom) {
   EXPECT_EQ(fetch(3, 0).stamp, stamp);
 }
 
+TEST_F(Published, AReplyOnADeskThatIsTakenAwayIsFetchedAgainWhole) {
+  const std::string text = text_of(1, rig.computers[0].fleet.settings.max_state_bytes);
+  publish_and_wait(1, text);
+  FetchProcess process(rig.computers[0], std::array{WorkerId{1}}, 0, 1);
+  ASSERT_FALSE(process.poll());
+  rig.run_for(100 * kMillisecond);
+  Fleet tight = rig.computers[0].fleet;
+  while (plan_memory(tight, 0, nullptr)->keeps_state) tight.settings.agent_memory -= 256 << 10;
+  rig.computers[0].install(tight);
+  rig.run_for(100 * kMillisecond);
+  EXPECT_TRUE(as_text(drain(process).at(0).bytes) == text);
+}
+
 }  // namespace
 }  // namespace hearsay::sim

@@ -25,7 +25,10 @@ void Fetches::follow_plan() {
                           desks_.base + desks_.geometry.desks_bytes());
   if (count > 1 && !context_.host.allocate(further)) return;
   desks_.header().open_desks.store(static_cast<std::uint32_t>(count));
-  if (count == 1) context_.host.release(further);
+  if (count == 1) {
+    desks_.header().closings.fetch_add(1);
+    context_.host.release(further);
+  }
   std::erase_if(searches_, [&](const auto& entry) { return entry.second.desk >= count; });
   counters_.resize(count);
   for (std::size_t index = 0; index < count; ++index) desks_.header().posted.mark(index);

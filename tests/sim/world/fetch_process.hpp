@@ -13,12 +13,18 @@ class FetchProcess {
                std::size_t first_desk = 0, std::size_t desk_count = 1)
       : computer_(computer),
         file_(computer.state_file),
-        fetcher_({file_->base(), computer.view()->header->geometry.state}, subjects, incarnation) {
+        desks_{file_->base(), computer.view()->header->geometry.state},
+        incarnation_(incarnation),
+        fetcher_(desks_, subjects, incarnation) {
     for (std::size_t index = 0; index < desk_count; ++index) fetcher_.add_desk(first_desk + index);
   }
 
   std::optional<State> poll() {
     std::optional<State> state = fetcher_.poll();
+    if (fetcher_.is_void()) {
+      fetcher_ = Fetcher(desks_, fetcher_.unanswered(), incarnation_);
+      fetcher_.add_desk(0);
+    }
     if (fetcher_.take_ring() && !is_stranded()) computer_.wake_agent();
     return state;
   }
@@ -29,6 +35,8 @@ class FetchProcess {
  private:
   Computer& computer_;
   std::shared_ptr<Mapping> file_;
+  Desks desks_;
+  Incarnation incarnation_;
   Fetcher fetcher_;
 };
 
