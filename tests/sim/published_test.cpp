@@ -296,7 +296,18 @@ TEST_F(Published, AVersionThatAPausedAgentHasNotTakenOutlivesTheLossOfRoom) {
   EXPECT_EQ(fetch(3, 0).stamp, stamp);
 }
 
-TEST_F(Published, AReplyOnADeskThatIsTakenAwayIsFetchedAgainWhole) {
+// The second desk's reply then lies on a page that stays, and its bytes on pages that are released.
+class DeskAcrossPages : public Published {
+ protected:
+  static Fleet fleet() {
+    Fleet fleet = zoned_fleet();
+    fleet.settings.max_state_bytes = kLargest - 2048;
+    return fleet;
+  }
+  DeskAcrossPages() : Published(fleet()) {}
+};
+
+TEST_F(DeskAcrossPages, AReplyOnADeskThatIsTakenAwayIsFetchedAgainWhole) {
   const std::string text = text_of(1, rig.computers[0].fleet.settings.max_state_bytes);
   publish_and_wait(1, text);
   FetchProcess process(rig.computers[0], std::array{WorkerId{1}}, 0, 1);
