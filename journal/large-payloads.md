@@ -17,6 +17,9 @@ Nanoseconds to encrypt one record in cache, with AES-128-GCM, on B:
 | 4,000 | 1,156 | 963 | 237 | 39 |
 | 16,384 | 4,099 | 3,655 | 876 | 191 |
 
+On A, the same four sizes take OpenSSL 320, 644, 1,182 and 4,205 ns, and ipsec-mb 86, 388, 977 and 3,966. Version 1.3 uses the vector
+instructions only with AVX-512, so there it gains on small records alone. I had measured on B, and expected its gain everywhere.
+
 OpenSSL 3.0 has no code for the vector AES instructions. At 4 GB a second, its cipher alone is as slow as all of ZeroMQ.
 The kernel's TLS was not an option, since these kernels are built without it.
 
@@ -25,9 +28,12 @@ So OpenSSL now does only the handshake, and `agent/records.cpp` makes the record
 They are unchanged on the wire: a test exchanges them with OpenSSL's own layer, across key updates. An open link also no longer
 keeps an `SSL` object, or its 33 KiB of buffers. In a stream of 200 KB on B, cipher and TLS fell from 37% of all CPU to 11%.
 
+On 125 real two-core machines under a mixed load, cryptography was then 1.6 of the agent's 16.4 points of CPU, or about 1.7 µs a message. The 2.9 µs of 0.1.2 were
+measured with slowed clocks on one host, so the two do not compare closely. The floor of 0.8 is not reached.
+
 ## The roofline
 
-Microseconds for each message of 200 KB, from a profile on A, with one thread in each agent. ZeroMQ took 62 µs a message in the same run.
+Microseconds for each message of 200 KB, from a profile on A, with one thread in each agent, before the chunks described below. Hearsay took 254 µs a message in that run, and ZeroMQ 62.
 
 | Thread | Cipher | Its own copies | The kernel's copy | Wake-ups, TCP and logic | In all |
 |---|---|---|---|---|---|
@@ -56,19 +62,19 @@ GB a second on A, and CPU a message in all processes, two runs each:
 
 I expected twice the rate, and was wrong for two reasons. Moving 200 KB between two of these cores takes about 30 µs at each end, so with
 pumps the sending loop's copies rose to 68 µs, and the receiver's decryption to 78. And each handoff is a wake-up, which in a virtual machine costs about as much
-again. With two more stages, the same windows also hold each byte for longer. The best row gains a third, for more than half as much CPU again and 3 MiB more for each worker, and is still half
+again. With two more stages, the same windows also hold each byte for longer. The best row gains a third, for half as much CPU again and 3 MiB more for each worker, and is still half
 of ZeroMQ's rate. On B, where a copy between cores takes 6 µs, three runs in turn showed no gain either. The pumps were removed in 17c8fc2.
 
 ## What was kept
 
 - **Chunks.** A lane kept its unacknowledged bytes in one buffer, which slid up to 2 MiB down for each 1 MiB appended. It now sets
   full buffers aside. By itself, with pumps: 1.23 and 1.32 against 1.10 and 1.29 at 200 KB, and 0.74 and 0.64 against 0.63 and 0.62 at 1 MiB. That is less than the count of copies promised.
-- **Larger frames** on a link with a large window. They halve the frames of a stream. Their gain in rate was within the noise.
+- **Larger frames** on a link with a large window. They about halve the frames of a stream. Their gain in rate was within the noise.
 
 ## What is left
 
 - The inbox's ring holds two messages of 1 MiB, and the reader keeps one of them. So such a stream nearly stops and waits. A ring of 5 MiB gained
-  a quarter to a half in every run with pumps. It was not taken, since every busy worker goes round its whole ring, and so keeps all of it resident.
+  from a quarter to twice the rate in runs with pumps. It was not taken, since every busy worker goes round its whole ring, and so keeps all of it resident.
 - A payload is copied three times in the sender's agent and twice in the receiver's. Encrypting straight from the mailbox would need
   lanes and links to hold references, which must outlive a message that is given up.
 - Stores that bypass the cache might make copies between cores cheaper on A. On B they did not.

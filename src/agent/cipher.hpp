@@ -13,8 +13,9 @@ class Cipher {
   using Nonce = std::array<unsigned char, 12>;
   static constexpr std::size_t kTagBytes = 16;
 
-  // Intel's ipsec-mb where the build and the processor allow, and otherwise `portable`. It is five
-  // times as fast as OpenSSL 3.0 at every size: see journal/large-payloads.md. Null without memory.
+  // Intel's ipsec-mb where the build and the processor allow, and otherwise `portable`. With
+  // AVX-512 it is five times as fast as OpenSSL 3.0, and without, on small records alone: see
+  // journal/large-payloads.md. Null without memory.
   static std::unique_ptr<Cipher> fastest(const Key& key);
   // OpenSSL's.
   static std::unique_ptr<Cipher> portable(const Key& key);
