@@ -76,20 +76,15 @@ void SendBuffer::inherit(std::uint32_t first, std::vector<bool>& used,
   hold(envelope.receiver, first, blocks, shares && blocks > 1);
 }
 
-// Takes up the agent's limit, and lowers the extent to what the messages under way need.
-[[gnu::noinline]] void SendBuffer::refit() {
+// By block, up to the last that a message needs.
+std::vector<bool> SendBuffer::used_blocks() const {
   const std::uint32_t total = mailbox_.geometry.send_blocks;
-  limit_ = wanted_limit();
-  with_spare_ = std::min(with_spare_, limit_);
-  most_kept_ = blocks_to_keep(mailbox_.geometry, limit_);
   std::vector<bool> used(total);
-  extent_ = 0;
-  stragglers_ = 0;
+  std::uint32_t end = 0;
   const auto note_used = [&](std::uint32_t block, std::size_t count) {
     for (; count != 0 && block < total; --count, block = mailbox_.chain[block]) {
-      stragglers_ += block >= limit_ && !used[block] ? 1 : 0;
       used[block] = true;
-      extent_ = std::max(extent_, block + 1);
+      end = std::max(end, block + 1);
     }
   };
   note_used(shared_.next, shared_.blocks);
@@ -98,6 +93,20 @@ void SendBuffer::inherit(std::uint32_t first, std::vector<bool>& used,
       note_used(first, held_[first].blocks);
     }
   }
+  used.resize(end);
+  return used;
+}
+
+// Takes up the agent's limit, and lowers the extent to what the messages under way need.
+[[gnu::noinline]] void SendBuffer::refit() {
+  const std::uint32_t total = mailbox_.geometry.send_blocks;
+  limit_ = wanted_limit();
+  with_spare_ = std::min(with_spare_, limit_);
+  most_kept_ = blocks_to_keep(mailbox_.geometry, limit_);
+  const std::vector<bool> used = used_blocks();
+  extent_ = static_cast<std::uint32_t>(used.size());
+  stragglers_ = static_cast<std::size_t>(
+      std::count(used.begin() + std::min(limit_, extent_), used.end(), true));
   mailbox_.header->send_extent.store(extent_);
   if (const std::uint32_t kept = std::max({extent_, limit_, reserved()});
       kept < total && spare_.release) {
@@ -222,6 +231,19 @@ bool SendBuffer::take_spare() {
   return true;
 }
 
+// When the limit has fallen below what stuck channels hold, the blocks between theirs are still
+// allocated, and are all that is left for an idle channel.
+bool SendBuffer::borrow_past_limit() {
+  if (extent_ <= limit_ + stragglers_) return false;
+  std::vector<bool> used = used_blocks();
+  used.resize(extent_);
+  const auto unused = std::find(used.begin() + limit_, used.end(), false);
+  if (unused == used.end()) return false;
+  free_.add(static_cast<std::uint32_t>(unused - used.begin()));
+  ++stragglers_;
+  return true;
+}
+
 // Of the message's blocks, `shared` are there already.
 [[gnu::noinline]] bool SendBuffer::find_room(WorkerId receiver, std::size_t blocks,
                                              std::size_t shared, std::size_t columns, Spare spare) {
@@ -231,7 +253,8 @@ bool SendBuffer::take_spare() {
       if (blocks - shared <= free_.size() || extend(blocks - shared)) return true;
     }
   } while (spare == Spare::take && take_spare());
-  return false;
+  const bool is_idle = receiver >= queues_.size() || queues_[receiver].blocks == 0;
+  return is_idle && blocks == 1 && borrow_past_limit();
 }
 
 [[gnu::flatten]] bool SendBuffer::make_room(WorkerId receiver, std::size_t payload_bytes,

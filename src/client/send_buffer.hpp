@@ -74,6 +74,8 @@ class SendBuffer {
   bool find_room(WorkerId receiver, std::size_t blocks, std::size_t shared, std::size_t columns,
                  Spare spare);
   bool take_spare();
+  bool borrow_past_limit();
+  [[nodiscard]] std::vector<bool> used_blocks() const;
   Held& held(std::uint32_t block);
   void hold(WorkerId receiver, std::uint32_t first, std::size_t blocks, bool shares);
   void free_chain(std::uint32_t first, std::size_t blocks);

@@ -84,6 +84,21 @@ TEST_P(StuckChannels, LeaveThatRoomWhenTheFleetGrows) {
   EXPECT_TRUE(send(kWorkers + 200, 200));
 }
 
+// The test plays the agent, which takes one message and then lowers the limit.
+TEST_P(StuckChannels, LeaveTheGapsPastALoweredLimitToAnIdleOne) {
+  ASSERT_NO_FATAL_FAILURE(start(16));
+  for (const WorkerId peer : {1, 1, 1, 1, 2, 1}) ASSERT_TRUE(send(peer, 8));
+  const Mailbox& mailbox = sender->mailbox();
+  ASSERT_EQ(mailbox.tickets[4].exchange(0), 5U);
+  mailbox.header->releases.fetch_add(1);
+  mailbox.header->send_limit.store(4);
+  EXPECT_GT(sender->endpoint().stats().send_buffer_capacity, 0U);
+  EXPECT_FALSE(send(1, 8));
+  EXPECT_TRUE(send(3, 8));
+  EXPECT_EQ(mailbox.tickets[4].load(), 7U);
+  EXPECT_EQ(mailbox.send_extent(), 6U);
+}
+
 // A channel may take half of the buffer.
 TEST_P(StuckChannels, TakeSpareMemoryInABurstAndGiveItBack) {
   Fleet fleet = make_fleet(1, 2);
