@@ -296,6 +296,18 @@ TEST_F(Published, AVersionThatAPausedAgentHasNotTakenOutlivesTheLossOfRoom) {
   EXPECT_EQ(fetch(3, 0).stamp, stamp);
 }
 
+TEST_F(Published, MachinesThatLoseTheirRoomInTurnDoNotAllDropTheirCopies) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  Fleet tight = rig.computers[0].fleet;
+  while (plan_memory(tight, 0, nullptr)->keeps_state) tight.settings.agent_memory -= 256 << 10;
+  rig.computers[0].install(tight);
+  ASSERT_TRUE(rig.run_until([&] { return keeping().size() == 4; }, 5 * kSecond));
+  for (Computer& computer : rig.computers) computer.install(tight);
+  rig.run_for(20 * kSecond);
+  EXPECT_GE(keeping().size(), 3U);
+  EXPECT_EQ(fetch(3, 0).stamp, stamp);
+}
+
 // The second desk's reply then lies on a page that stays, and its bytes on pages that are released.
 class DeskAcrossPages : public Published {
  protected:

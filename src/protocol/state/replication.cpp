@@ -121,7 +121,8 @@ void Replication::on_copy(Session& session, Reader& in) {
   const WorkerId subject = take_worker(in);
   const auto [stamp, bytes] = WholeVersion::take(in, context_.plan.geometry.state);
   if (!in.ok() || !stamp.known() || !context_.grow_to_hold(subject)) return in.fail();
-  const bool full = store_.put(subject, stamp, bytes) == Store::Verdict::full;
+  const bool full =
+      !context_.plan.keeps_state || store_.put(subject, stamp, bytes) == Store::Verdict::full;
   context_.metrics.copies_refused += full ? 1 : 0;
   // If there is no room for the receipt, the claim does its work.
   if (Lane& lane = session.small(); session.has_room(lane)) {

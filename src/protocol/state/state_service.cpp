@@ -34,7 +34,10 @@ void StateService::follow_plan() {
   fetches_.follow_plan();
   store_.follow_plan();
   const bool keeps_state = context_.plan.keeps_state;
-  if (std::exchange(kept_state_, keeps_state) && !keeps_state) {
+  if (std::exchange(kept_state_, keeps_state) == keeps_state) return;
+  for (const auto& [key, version] : store_.versions())
+    claims_.touch(KeeperClaim::kAgent, key.first);
+  if (!keeps_state) {
     context_.warn("this machine's workers cannot publish, and it keeps no copies: " +
                   explain_lack_of_state(context_.fleet, context_.self));
   }
