@@ -86,7 +86,7 @@ A snapshot of 4,000 has been timed only in the simulator.
   programs claim such events on purpose, and one seed in a thousand saw an asker take one into its row. Refusing them would refuse honest keepers who got
   the state second-hand, so such a claim is shown but never learnt.
 - **Losing the room lost a version.** An agent that woke to both a new version and a fleet file with no spare memory released the buffer first.
-  One seed in 1,200 found it. It now takes what is there before it changes its plan. A version published in the instant between the two is still lost, and never reported as copied.
+  One seed in 1,200 found it. An agent that started with no room did the same. Now the buffers are emptied into the store before they go. A version published in the instant between the two is still lost, and never reported as copied.
 - **A desk could be released under its reader.** When a machine lost its room between a client's look at the open desks and its copy, the client
   returned zeros as a version. One seed in 2,000 found it. The client now checks a count of closings after the copy, and asks again.
 - **Machines without room counted on each other.** When a fleet outgrew its bounds, each of four holders saw three others and dropped its copy.

@@ -165,8 +165,6 @@ Result<> RunningNode::reload(Fleet fleet, Time now) {
   Result<MemoryPlan> plan = plan_memory(fleet, context_.self, &context_.plan.geometry);
   if (!plan) return fail(plan.error());
   plan->max_columns = std::max(plan->max_columns, context_.columns);
-  // The new plan may take away the buffers that hold what workers have just published.
-  if (context_.ready()) exchange_.state.poll();
   std::swap(context_.fleet, fleet);
   std::swap(context_.plan, *plan);
   if (Result<> followed = follow_fleet(); !followed) {

@@ -9,7 +9,7 @@ void Publications::take(Resident& resident, std::size_t index) {
   const std::uint64_t length = publication.length;
   const std::uint64_t checksum = publication.checksum;
   Stamp& taken = entry_for(seen_, resident.id).taken;
-  if (!context_.plan.keeps_state || sequence % 2 != 0 || stamp <= taken ||
+  if (!resident.mailbox.header->state.has_buffers.load() || sequence % 2 != 0 || stamp <= taken ||
       stamp.incarnation > resident.grant().incarnation || !stamp.known() ||
       length > context_.plan.geometry.state.max_state_bytes) {
     return;
@@ -25,7 +25,7 @@ void Publications::take(Resident& resident, std::size_t index) {
   if (store_.put(resident.id, stamp, scratch_) == Store::Verdict::full) return;
   taken = stamp;
   ++context_.metrics.states_published;
-  replication_.review({resident.id, stamp.incarnation});
+  if (context_.plan.keeps_state) replication_.review({resident.id, stamp.incarnation});
 }
 
 // Both may be new, and of two incarnations. Of one incarnation's, the older matters only if the
@@ -48,6 +48,7 @@ void Publications::follow_plan() {
     if (has_buffers.load(std::memory_order_relaxed) == wanted && seen.planned == mailbox.header)
       continue;
     const std::span buffers(mailbox.published(0), mailbox.published(2));
+    if (!wanted) take_versions(*resident);
     has_buffers.store(wanted && context_.host.allocate(buffers));
     if (!wanted) context_.host.release(buffers);
     seen.planned = mailbox.header;

@@ -190,7 +190,6 @@ Store::Verdict Store::put(WorkerId subject, Stamp stamp, Bytes bytes) {
   const Key key{subject, stamp.incarnation};
   if (const Version* old = find(subject, stamp.incarnation); old != nullptr && old->stamp >= stamp)
     return Verdict::kept;
-  if (!context_->plan.keeps_state) return Verdict::full;
   const auto later = static_cast<std::size_t>(std::ranges::count_if(
       versions_of(subject), [&](const auto& entry) { return entry.first > key; }));
   if (later >= kKeptIncarnations) return Verdict::obsolete;
@@ -200,7 +199,8 @@ Store::Verdict Store::put(WorkerId subject, Stamp stamp, Bytes bytes) {
     // A newest version can always have the room of the one that it succeeds.
     const Version* old = find(subject, later == 0 ? 0 : stamp.incarnation);
     const std::size_t freed = old != nullptr ? old->blocks.size() : 0;
-    return count <= freed || fits(subject, count - freed);
+    // Without room, what comes is the last from buffers that are being released, and is handed on.
+    return count <= freed || !context_->plan.keeps_state || fits(subject, count - freed);
   };
   while (!has_room()) {
     if (later != 0) return Verdict::obsolete;
