@@ -55,8 +55,17 @@ cores while its processes used 3.9. The rule is `frames + (limit - busy) / cost 
 | ZeroMQ, beside the last | 0.29 | 0.55 | |
 
 In the last run the CPU a message was 63 and 36 µs, against ZeroMQ's 96 and 59. The agent's profile there is a quarter futex wake-ups,
-a fifth `send` and a sixth sleeping, so little is left to save in its own code. Nearly idle, the p50 is 1.1 to 1.3 times ZeroMQ's,
-and the p99 1.5 to 2 times.
+a fifth `send` and a sixth sleeping, so little is left to save in its own code. Medians of three runs in turn with ZeroMQ, on a host of their own:
+
+| p50, p99, CPU µs | Hearsay | ZeroMQ |
+|---|---|---|
+| 32 workers on 8 cores, 100 a second each | 0.21, 0.49, 178 | 0.20, 0.35, 135 |
+| 2,000 | 0.42, 1.00, 65 | 0.33, 0.84, 101 |
+| 128 workers on 32 cores, 100 | 0.32, 0.93, 277 | 0.22, 0.41, 138 |
+| 2,000 | 0.51, 1.64, 75 | 0.47, 1.45, 102 |
+
+Nearly idle, an agent of 16 sends almost four frames for each message, and we guessed that messages waited behind its broadcasts. Sending only two such frames a turn
+(`7885d02`) gave p99s of 0.49 and 0.93 against 0.49 and 0.82 without, and was removed.
 
 Stolen time alone was a bad sign of throttling: a busy host took 12 of 32 cores in short bites, and the agents went to their longest slots
 (a p50 of 4.6 against ZeroMQ's 0.65). It now counts only together with a stall of 20 ms.

@@ -31,7 +31,6 @@ std::map<std::string_view, TuningField> fields_of(Tuning& all) {
           {"longest_slot", &tuning.pace.longest_slot},
           {"most_at_once", &tuning.pace.most_at_once},
           {"read_between_from", &tuning.pace.read_between_from},
-          {"background_frames", &tuning.pace.background_frames},
           {"read_after", &tuning.pace.read_after},
           {"latest_read", &tuning.pace.latest_read},
           {"finest_grain", &tuning.pace.finest_grain},

@@ -160,15 +160,9 @@ void Network::tick() {
 Time Network::flush() {
   Time next = kEndOfTime;
   if (pacer.is_between_slots()) return next;
-  // A word to every neighbour takes long enough to show in the next message's wait. So while frames
-  // go at once, only a few without segments go in a turn, and the workers are polled in between.
-  std::size_t background =
-      pacer.batching() ? kMaxNeighbours : context_.tuning.network.pace.background_frames;
   for (Link* link : links.neighbours()) {
     if (link->due == kEndOfTime) continue;
-    const bool has_segments = link->queued() != link->control.size();
-    if (pacer.send_time(*link) <= context_.now && (has_segments || background != 0)) {
-      if (!has_segments && !link->congested) --background;
+    if (pacer.send_time(*link) <= context_.now) {
       if (const std::size_t size = links.send_frame(*link)) pacer.note_frame(size);
     }
     if (!link->congested) next = std::min(next, pacer.send_time(*link));

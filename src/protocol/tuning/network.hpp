@@ -59,8 +59,6 @@ struct PaceTuning {
   double most_at_once = 16'000;
   // The frames that may go at once beyond the steady rate.
   double burst = 96;
-  // How many frames with no segment may go in one turn, while frames go at once. At least 1.
-  std::size_t background_frames = 2;
   // In slots at least this long, links are also read this share of a slot after sending, or after
   // `latest_read` if that is sooner.
   Time read_between_from = 400 * kMicrosecond;
