@@ -50,9 +50,26 @@ then needed 81 in each worker, and was refused. But a worker only reads the view
 worker now counts the 64 KiB windows that it touches, and unmaps them all on reaching a limit. Shrinking the tables instead would have taken
 answers away from every fleet, and dropping pages after each call would not bound a call that asks about all workers.
 
-The agent's side was mended by counting 19 MiB for the process instead of 24, and a slightly smaller least send buffer. One gap
-stays. Each mailbox has a larger header and a larger least ring, so a single machine of 100 to 1,000 workers can need more `agent_memory` than it did: under 1% more with
-1 MiB messages, up to 10% with 64 KiB, and up to 27% with 1 KiB.
+The agent's side was mended by counting 19 MiB for the process instead of 24, and a slightly smaller least send buffer.
+
+## Compact mailboxes
+
+That left machines with 100 to 1,000 workers, which needed up to 10% more `agent_memory` with 64 KiB messages, and 27% more with 1 KiB. Each
+mailbox had gained a ring of at least a 4,096th of `agent_memory`, room for named news, and 74 KB of logs of failures and gaps.
+
+| Option | Finding |
+|---|---|
+| Give back those parts on growth, as with send blocks | A ring's positions are taken modulo its size, and a paused worker may hold any of them |
+| The small sizes for everyone | Small messages lose [their rate](granted-room.md), and senders are told `unknown` sooner, also where memory is ample |
+| **Compact mailboxes, only where full ones do not fit** | Chosen. Every file that fitted before gets the same plan as before |
+
+The price is that growth now depends on the file before as well. `fleet check --after` keeps a machine that has full mailboxes to files in which
+full ones fit, and refuses a lower `agent_memory` that would mean smaller rings. By induction, no earlier file can have made anything larger than the
+present one would. The second rule also closes a hole: the plan had counted the smaller ring while the larger was in use.
+
+We compared with the least bounds that 0.1.2 named for 510 fleets, of 60 to 1,024 workers a machine and 1 KiB to 4 MiB a message. Dropping the
+three additions left 14 short by 1 or 2 MiB, where a slightly larger letter or block tipped a size into another page. A compact
+mailbox therefore also has no slack in its inbox and overflow, and then all 510 fit.
 
 ## What we got wrong
 

@@ -190,8 +190,8 @@ class Worker : public Queries {
   [[nodiscard]] virtual std::vector<Outcome> outcomes() = 0;
   /// Whether any message of earlier incarnations that has no outcome must be taken as `unknown`.
   /// It becomes true when this machine boots, when the worker moves here, or when over 512 failed
-  /// ranges were not acted on. It stays so for each successor, until one has asked, and has then
-  /// closed or called `outcomes` twice.
+  /// ranges (16 in a compact mailbox) were not acted on. It stays so for each successor, until one
+  /// has asked, and has then closed or called `outcomes` twice.
   [[nodiscard]] virtual bool earlier_outcomes_lost() const = 0;
 
   /// Takes no more messages into the queue, so that the rest can be drained. Their senders hold

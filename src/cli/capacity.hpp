@@ -19,9 +19,22 @@ inline Result<> check_capacity(const Fleet& fleet) {
     if (!machine.retired) fullest_first.emplace(workers_on[machine.id], &machine);
   }
   for (const auto& [workers, machine] : fullest_first) {
-    if (const Result<> fits = check_memory(fleet, machine->id, workers); !fits) {
+    if (const Result<> fits = check_memory(fleet, machine->id, workers, Mailboxes::compact);
+        !fits) {
       return fail(Errc::bad_config, "with " + counted(workers, "worker") + " on " + machine->name +
                                         ", " + fits.error().detail);
+    }
+  }
+  return {};
+}
+
+// The same for the machines that already run `before`, whose mailboxes cannot shrink.
+inline Result<> check_capacity_after(const Fleet& before, const Fleet& fleet) {
+  for (const MachineEntry& machine : fleet.machines) {
+    const MachineEntry* running = before.machine(machine.id);
+    if (machine.retired || running == nullptr) continue;
+    if (const Result<> fits = check_memory_after(before, fleet, machine.id); !fits) {
+      return fail(Errc::bad_config, "while " + machine.name + " runs, " + fits.error().detail);
     }
   }
   return {};

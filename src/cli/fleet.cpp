@@ -42,7 +42,10 @@ Exit edit(const Options& options) {
   }
   must(check_successor(current, *checked));
   // A fleet that is already too full may take several edits to mend.
-  if (check_capacity(current)) must(check_capacity(*checked));
+  if (check_capacity(current)) {
+    must(check_capacity(*checked));
+    must(check_capacity_after(current, *checked));
+  }
 
   const auto patched = patch_fleet(text, *checked, options.fleet);
   if (!patched) {
@@ -181,7 +184,9 @@ Exit check(const Options& options) {
     const std::string text = must(read_config(options.previous, Readers::anyone));
     const auto as_if =
         folder_of(options.fleet) / std::filesystem::path(options.previous).filename();
-    must(check_successor(must(parse_fleet(text, as_if)), fleet));
+    const Fleet before = must(parse_fleet(text, as_if));
+    must(check_successor(before, fleet));
+    must(check_capacity_after(before, fleet));
   }
   Table table({"MACHINE", "ADDRESS", "ZONE", "WITNESS", "WORKERS"});
   Json machines = Json::array();

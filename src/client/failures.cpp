@@ -5,7 +5,10 @@
 namespace hearsay {
 
 Failures::Failures(const Mailbox& mailbox, const Grant& grant, Heir heir, std::size_t columns)
-    : log_(mailbox.header->failures), incarnation_(grant.incarnation), heir_(heir) {
+    : log_(mailbox.header->failures),
+      places_(mailbox.failures),
+      incarnation_(grant.incarnation),
+      heir_(heir) {
   const std::uint64_t collected_by = log_.collected_by.load();
   const auto is_left = [&](Incarnation holder) {
     return holder != 0 && (holder ^ heir.process) != collected_by;
@@ -18,8 +21,8 @@ Failures::Failures(const Mailbox& mailbox, const Grant& grant, Heir heir, std::s
   log_.overflowed.store(0);
   log_.records_from.store(grant.first_binding);
 
-  const std::size_t used = std::min<std::uint64_t>(log_.used.load(), FailureLog::kCapacity);
-  for (LoggedFailure& place : std::span(log_.failures).first(used)) {
+  const std::size_t used = std::min<std::uint64_t>(log_.used.load(), places_.size());
+  for (LoggedFailure& place : places_.first(used)) {
     const MessageId& last = place.outcome.last;
     // One that its channel has yet to pass was logged just before a crash, and is still there.
     const bool left = is_left(place.holder.load()) && last.receiver < columns &&
@@ -32,11 +35,11 @@ Failures::Failures(const Mailbox& mailbox, const Grant& grant, Heir heir, std::s
 }
 
 std::atomic<Incarnation>* Failures::find_place(const Outcome& failure) {
-  while (first_free_ < FailureLog::kCapacity && log_.failures[first_free_].holder.load() != 0) {
+  while (first_free_ < places_.size() && places_[first_free_].holder.load() != 0) {
     ++first_free_;
   }
-  if (first_free_ == FailureLog::kCapacity) return nullptr;
-  LoggedFailure& place = log_.failures[first_free_++];
+  if (first_free_ == places_.size()) return nullptr;
+  LoggedFailure& place = places_[first_free_++];
   if (log_.used.load() < first_free_) log_.used.store(first_free_);
   place.outcome = failure;
   place.holder.store(incarnation_);

@@ -53,6 +53,7 @@ class Failures {
   void forget(Done done);
 
   FailureLog& log_;
+  std::span<LoggedFailure> places_;
   Incarnation incarnation_;
   Heir heir_;
   std::vector<Kept> kept_;

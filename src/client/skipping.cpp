@@ -8,13 +8,13 @@ void log_gap(const Mailbox& mailbox, const Gap& gap) {
   const std::uint64_t index = log.written.load(std::memory_order_relaxed);
   // The place after this one is given up too, so that the agent never reads an entry that is being
   // written, even if this process dies in the middle of it.
-  if (const Gap& next = log.gaps[(index + 1) % GapLog::kCapacity];
+  if (const Gap& next = mailbox.gaps[(index + 1) % mailbox.gaps.size()];
       next.through != Mark{} && mailbox.slot(next.sender) != 0) {
     const auto unlogged = mailbox.contact(next.sender).drops.unlogged;
     if (next.through > unlogged.live()) unlogged.store(next.through);
   }
   std::atomic_thread_fence(std::memory_order_release);
-  log.gaps[index % GapLog::kCapacity] = gap;
+  mailbox.gaps[index % mailbox.gaps.size()] = gap;
   log.written.store(index + 1, std::memory_order_release);
 }
 

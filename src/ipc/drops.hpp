@@ -27,12 +27,12 @@ struct Gap {
 };
 
 // Written by the worker, before it hands over the message that follows a gap. The oldest entries
-// are overwritten, so that a sender which is out of reach holds nobody up.
+// are overwritten, so that a sender which is out of reach holds nobody up. They are
+// `Mailbox::gaps`.
 struct GapLog {
-  static constexpr std::size_t kCapacity = 1024;
+  static constexpr std::uint16_t kCapacity = 1024;  // Fewer in a compact mailbox.
 
   std::atomic<std::uint64_t> written;
-  std::array<Gap, kCapacity> gaps;
 };
 
 // An order to drop the letters of one sender, or of all, that arrived before a time. Any process

@@ -2,7 +2,6 @@
 // of the sender has yet taken and lived on. The agent never reads it.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <hearsay/worker.hpp>
 
@@ -16,8 +15,9 @@ struct LoggedFailure {
   Outcome outcome;
 };
 
+// Its places are `Mailbox::failures`.
 struct FailureLog {
-  static constexpr std::size_t kCapacity = 512;
+  static constexpr std::uint16_t kCapacity = 512;  // Fewer in a compact mailbox.
 
   // Some earlier messages have no record: `Worker::earlier_outcomes_lost`.
   std::atomic<Incarnation> lost;
@@ -28,7 +28,6 @@ struct FailureLog {
   // Names the process and incarnation that last took its outcomes after closing.
   std::atomic<std::uint64_t> collected_by;
   std::atomic<std::uint64_t> used;  // No place from here on has ever been used.
-  std::array<LoggedFailure, kCapacity> failures;
 };
 
 }  // namespace hearsay

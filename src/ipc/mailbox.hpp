@@ -1,8 +1,8 @@
 // The memory that one worker shares with its agent. It outlives both: a new incarnation or a new
 // agent takes it over as it stands, so it holds everything that gives a message its outcome.
 //
-//   | header | tickets | submissions | chain | send blocks | inbox | overflow | states |
-//   | contacts | groups, one for each 64 worker ids ... |
+//   | header | failures | gaps | tickets | submissions | chain | send blocks | inbox | overflow |
+//   | states | contacts | groups, one for each 64 worker ids ... |
 //
 // Each field has one writer, named beside it. The agent trusts none of it for its own safety.
 // The file grows at the end when the fleet does. Only the send blocks and contacts that may be used
@@ -186,7 +186,12 @@ struct Geometry {
   std::uint32_t matrix_bytes = 0;
   std::uint32_t max_message_bytes = 0;
   StateGeometry state = {};
+  std::uint16_t failure_places = FailureLog::kCapacity;  // These two are multiples of 8.
+  std::uint16_t gap_places = GapLog::kCapacity;
 
+  [[nodiscard]] constexpr std::size_t log_bytes() const {
+    return failure_places * sizeof(LoggedFailure) + gap_places * sizeof(Gap);
+  }
   // The most that a letter may have of payload and entries together.
   [[nodiscard]] std::size_t largest_body() const {
     return std::min(inbox_bytes / 2, overflow_bytes * 3 / 4) / 8 * 8 - sizeof(Letterhead);
@@ -211,7 +216,9 @@ class Mailbox {
   Mailbox(std::byte* base, const Geometry& geometry)
       : geometry(geometry),
         header(reinterpret_cast<MailboxHeader*>(base)),
-        tickets(reinterpret_cast<std::atomic<std::uint64_t>*>(header + 1)),
+        failures(reinterpret_cast<LoggedFailure*>(header + 1), geometry.failure_places),
+        gaps(reinterpret_cast<Gap*>(failures.data() + failures.size()), geometry.gap_places),
+        tickets(reinterpret_cast<std::atomic<std::uint64_t>*>(gaps.data() + gaps.size())),
         submissions(reinterpret_cast<std::uint32_t*>(tickets + geometry.send_blocks)),
         chain(submissions + geometry.send_blocks),
         blocks(reinterpret_cast<std::byte*>(chain + geometry.send_blocks)),
@@ -305,6 +312,8 @@ class Mailbox {
 
   Geometry geometry;
   MailboxHeader* header;
+  std::span<LoggedFailure> failures;  // Worker.
+  std::span<Gap> gaps;                // Worker.
   // For a message's first block: its place in the submission ring, plus one. The worker sets it,
   // and the agent clears it to give the blocks back. A ticket above `submitted` was never sent.
   std::atomic<std::uint64_t>* tickets;
@@ -321,9 +330,10 @@ class Mailbox {
 
  private:
   static constexpr std::size_t contacts_offset(const Geometry& geometry) {
-    const std::size_t bytes =
-        sizeof(MailboxHeader) + std::size_t{geometry.send_blocks} * (16 + kSendBlockBytes) +
-        geometry.inbox_bytes + geometry.overflow_bytes + 2 * geometry.state.area_bytes();
+    const std::size_t bytes = sizeof(MailboxHeader) + geometry.log_bytes() +
+                              std::size_t{geometry.send_blocks} * (16 + kSendBlockBytes) +
+                              geometry.inbox_bytes + geometry.overflow_bytes +
+                              2 * geometry.state.area_bytes();
     return (bytes + 63) / 64 * 64;
   }
 };

@@ -26,7 +26,7 @@ std::string describe_mailbox() {
   STRUCTURE(Stamp, AT(incarnation), AT(event));
   STRUCTURE(Mark, AT(incarnation), AT(number));
   STRUCTURE(Geometry, AT(send_blocks), AT(inbox_bytes), AT(overflow_bytes), AT(matrix_bytes),
-            AT(max_message_bytes), AT(state));
+            AT(max_message_bytes), AT(state), AT(failure_places), AT(gap_places));
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
             AT(refusals), AT(send_extent), AT(contacts_seen), AT(send_reserved), AT(send_ring),
             AT(contacts_used), AT(contacts_version), AT(agent_redo), AT(worker_redo), AT(life),
@@ -42,8 +42,7 @@ std::string describe_mailbox() {
             AT(ordinal), AT(lifetime));
   STRUCTURE(InboxState, AT(tail), AT(overflow_tail), AT(written), AT(refilled), AT(letters),
             AT(binding), AT(last), AT(last_sender), AT(damaged));
-  STRUCTURE(FailureLog, AT(lost), AT(overflowed), AT(records_from), AT(collected_by), AT(used),
-            AT(failures));
+  STRUCTURE(FailureLog, AT(lost), AT(overflowed), AT(records_from), AT(collected_by), AT(used));
   STRUCTURE(LoggedFailure, AT(holder), AT(outcome));
   STRUCTURE(Outcome, AT(first), AT(last), AT(fate));
   STRUCTURE(MessageId, AT(sender), AT(receiver), AT(incarnation), AT(number));

@@ -25,7 +25,7 @@ std::span<std::byte> part_of(const Mailbox& box, unsigned choice) {
     case 2:
       return bytes_of(box.header).first(dirty_sets - bytes_of(box.header).data());
     case 3:
-      return bytes_of(box.header);
+      return {bytes_of(box.header).data(), sizeof(MailboxHeader) + box.geometry.log_bytes()};
     case 4:
       return bytes_of(box.tickets, in_use);
     case 5:

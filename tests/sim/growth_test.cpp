@@ -1,6 +1,8 @@
 // Whatever fleet file passes the memory check, a running agent takes, and restarts with.
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "protocol/common/memory_plan.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
@@ -18,7 +20,7 @@ class Growth : public testing::Test {
   void SetUp() override { ASSERT_TRUE(rig.boot()); }
 
   [[nodiscard]] bool fits() const {
-    return plan_memory(fleet, 0, nullptr).has_value() && plan_memory(fleet, 1, nullptr).has_value();
+    return check_memory_after(host.fleet, fleet, 0) && check_memory_after(host.fleet, fleet, 1);
   }
   // Adds workers to the machine until one more would not fit.
   void fill(MachineId machine) {
@@ -144,6 +146,56 @@ TEST_F(Growth, AMoveThatWasNotCountedIsRefusedAfterARestartToo) {
   ++fleet.workers[1].moves;
   host.install(fleet);
   EXPECT_TRUE(host.start_agent());
+}
+
+TEST(CompactMailboxes, CarryTheLargestMessageWithinTheBoundAndLetTheMachineGrow) {
+  Fleet fleet = make_fleet(2, 200);
+  fleet.settings = {.max_message_bytes = 1 << 10, .agent_memory = 64 << 20};
+  while (mailboxes_for(fleet, 0, 100) == Mailboxes::full) fleet.settings.agent_memory -= 1 << 20;
+  Rig rig(fleet);
+  ASSERT_TRUE(rig.boot());
+  Computer& host = rig.computers[0];
+  EXPECT_LT(host.view()->header->geometry.gap_places, GapLog::kCapacity);
+
+  while (check_memory_after(host.fleet, fleet, 0))
+    fleet.workers.push_back(make_worker(fleet.workers.size(), 0));
+  fleet.workers.pop_back();
+  ASSERT_GT(fleet.workers.size(), 200U);
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  rig.run_for(kSecond);
+  EXPECT_TRUE(host.mailbox_files.contains(fleet.workers.back().id));
+
+  const std::string largest(fleet.settings.max_message_bytes, 'x');
+  ASSERT_TRUE(rig.send(1, 0, as_bytes(largest)));
+  Result<Message> message;
+  ASSERT_TRUE(rig.run_until([&] { return (message = rig.receive(0)).has_value(); }, kSecond));
+  EXPECT_EQ(as_text(message->payload), largest);
+  EXPECT_LE(host.agent()->memory(), fleet.settings.agent_memory);
+}
+
+// Whatever the first file made, each file that passes the check after the last one must fit it.
+TEST(Successors, ThatPassTheCheckFitTheMailboxesThatExist) {
+  std::mt19937 random(1);
+  std::size_t passed = 0;
+  std::size_t refused = 0;
+  for (int round = 0; round < 300; ++round) {
+    const auto bound = [&] { return std::uint64_t{24 + random() % 300} << 20; };
+    Fleet fleet = make_fleet(1, 1 + random() % 300);
+    fleet.settings = {.max_message_bytes = 1U << (10 + random() % 8), .agent_memory = bound()};
+    const Result<MemoryPlan> first = plan_memory(fleet, 0, nullptr);
+    for (int step = 0; first && step < 20; ++step) {
+      Fleet next = make_fleet(1, fleet.workers.size() + random() % 40);
+      next.settings = fleet.settings;
+      if (random() % 2 == 0) next.settings.agent_memory = bound();
+      const bool passes = check_memory_after(fleet, next, 0).has_value();
+      ++(passes ? passed : refused);
+      if (!passes) continue;
+      fleet = next;
+      ASSERT_TRUE(plan_memory(fleet, 0, &first->geometry)) << round << ", " << step;
+    }
+  }
+  EXPECT_GT(passed, 500U);
+  EXPECT_GT(refused, 500U);
 }
 
 TEST(Turnover, AMachineOutlastsItsTableOfGrantsAndRepeatsNoNumber) {

@@ -1,5 +1,4 @@
-// Fleet files that version 0.1.2 accepted must still fit their memory bounds. A machine with a
-// hundred workers or more is the exception: each mailbox has grown, as the changelog says.
+// Fleet files that version 0.1.2 accepted must still fit their memory bounds.
 #include <gtest/gtest.h>
 
 #include "protocol/common/memory_plan.hpp"
@@ -23,14 +22,28 @@ TEST(OldFleets, FitTheLeastBoundsThatTheLastReleaseTook) {
            {1000, 8000, 1, 22, 175},   {1000, 8000, 64, 23, 179},   {1000, 8000, 1024, 26, 240},
            {4096, 11000, 1, 27, 369},  {4096, 11000, 64, 27, 371},  {4096, 11000, 1024, 30, 401},
            {4096, 32700, 1, 60, 1127}, {4096, 32700, 64, 60, 1131}, {4096, 32700, 1024, 64, 1192},
+           {1, 100, 1, 10, 46},        {1, 100, 64, 11, 88},        {1, 100, 1024, 14, 722},
+           {1, 200, 1, 11, 89},        {1, 200, 64, 11, 173},       {1, 200, 1024, 14, 1429},
+           {1, 300, 1, 11, 141},       {1, 300, 64, 11, 266},       {1, 300, 1024, 14, 2145},
+           {1, 1000, 1, 12, 1092},     {1, 1000, 64, 12, 1507},     {1, 1000, 1024, 15, 7744},
+           {3, 300, 1, 11, 66},        {3, 300, 64, 11, 109},       {3, 300, 1024, 14, 742},
+           {3, 900, 1, 12, 328},       {3, 900, 64, 12, 454},       {3, 900, 1024, 15, 2333},
+           {3, 3000, 1, 15, 3032},     {3, 3000, 64, 15, 3448},     {3, 3000, 1024, 18, 9685},
+           {10, 1000, 1, 12, 140},     {10, 1000, 64, 12, 183},     {10, 1000, 1024, 15, 816},
+           {30, 3000, 1, 15, 340},     {30, 3000, 64, 15, 382},     {30, 3000, 1024, 18, 1016},
+           {32, 32000, 1, 59, 31358},  {32, 32000, 64, 59, 31774},  {32, 32000, 1024, 63, 38011},
+           {1, 385, 8, 11, 233},       {1, 385, 100, 11, 461},      {1, 449, 15, 11, 317},
+           {1, 513, 31, 11, 441},      {2, 385, 8, 11, 131},        {2, 385, 100, 11, 246},
+           {2, 513, 31, 11, 236},
        }) {
     Fleet fleet = make_fleet(old.machines, old.workers);
     fleet.settings = {.max_message_bytes = old.max_message_kib << 10,
                       .worker_memory = old.worker_mib << 20,
                       .agent_memory = old.agent_mib << 20};
     const Result<MemoryPlan> plan = plan_memory(fleet, 0, nullptr);
-    EXPECT_TRUE(plan) << old.workers << " on " << old.machines << ", " << old.max_message_kib
+    ASSERT_TRUE(plan) << old.workers << " on " << old.machines << ", " << old.max_message_kib
                       << " KiB: " << plan.error().detail;
+    EXPECT_GT(plan->geometry.largest_body(), fleet.settings.max_message_bytes);
   }
 }
 

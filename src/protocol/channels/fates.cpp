@@ -10,11 +10,12 @@ constexpr std::size_t kMostAsks = 256;
 
 // The sender's gaps that end in (`settled`, `read`], oldest first. The worker may be overwriting
 // the oldest entries, so read the channel's `unlogged` mark afterwards.
-std::vector<Gap> logged_gaps(const GapLog& log, WorkerId sender, Mark settled, Mark read) {
+std::vector<Gap> logged_gaps(const Mailbox& mailbox, WorkerId sender, Mark settled, Mark read) {
+  const GapLog& log = mailbox.header->drops.log;
   std::vector<std::pair<std::uint64_t, Gap>> found;
   const std::uint64_t end = log.written.load(std::memory_order_acquire);
-  for (std::uint64_t back = std::min(end, GapLog::kCapacity - 1); back != 0; --back) {
-    const Gap gap = log.gaps[(end - back) % GapLog::kCapacity];
+  for (std::uint64_t back = std::min(end, mailbox.gaps.size() - 1); back != 0; --back) {
+    const Gap gap = mailbox.gaps[(end - back) % mailbox.gaps.size()];
     if (gap.sender == sender && gap.through > settled && gap.through <= read)
       found.emplace_back(end - back, gap);
   }
@@ -22,7 +23,7 @@ std::vector<Gap> logged_gaps(const GapLog& log, WorkerId sender, Mark settled, M
   const std::uint64_t later_end = log.written.load();
   std::vector<Gap> gaps;
   for (const auto& [index, gap] : found) {
-    if (later_end - index < GapLog::kCapacity) gaps.push_back(gap);
+    if (later_end - index < mailbox.gaps.size()) gaps.push_back(gap);
   }
   return gaps;
 }
@@ -39,7 +40,7 @@ std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settl
   const Mark confirmed = contact.confirmed.load();
   const Reading reading = contact.read.load();
   const Mark read = has_ended ? reading.mark : receiver.inbox.handed_over(sender);
-  std::vector<Gap> gaps = logged_gaps(receiver.mailbox.header->drops.log, sender, settled, read);
+  std::vector<Gap> gaps = logged_gaps(receiver.mailbox, sender, settled, read);
   if (dropped > read) gaps.push_back({read, dropped, sender});
 
   std::vector<FateRun> runs;

@@ -34,6 +34,23 @@ constexpr std::size_t kSharedBlockBytes = kSendBlockBytes + 16;
 constexpr std::size_t kLeastGroupsLimit = kMiB;
 // The rest of a mailbox must fit in `kMappingReserve` beside it.
 constexpr std::size_t kMostSpareBytes = 128 * kMiB;
+// Of each of a compact mailbox's two logs.
+constexpr std::uint16_t kCompactLogPlaces = 16;
+
+// What a mailbox cannot give back, however the fleet grows.
+struct Sizing {
+  // `fixed` is of shared memory that already exists, or null.
+  Sizing(const Settings& settings, Mailboxes kind, const Geometry* fixed = nullptr)
+      : max_message_bytes(settings.max_message_bytes), compact(kind == Mailboxes::compact) {
+    // All of a worker's senders together get a ringful in each round trip.
+    if (!compact) least_ring = std::min<std::size_t>(settings.agent_memory / 4096, 256 * kKiB);
+    if (fixed != nullptr) least_ring = fixed->inbox_bytes;
+  }
+
+  std::size_t max_message_bytes;
+  bool compact;
+  std::size_t least_ring = 8 * kKiB;
+};
 
 std::uint32_t pages(std::size_t bytes) {
   return static_cast<std::uint32_t>((bytes + 4095) / 4096 * 4096);
@@ -44,36 +61,39 @@ std::size_t least_matrix_bytes(std::size_t columns) {
 }
 
 // `scale` is 1 for the smallest send buffer, and up to 5.
-Geometry geometry_for(const Settings& settings, std::size_t columns, std::size_t scale,
+Geometry geometry_for(const Sizing& sizing, std::size_t columns, std::size_t scale,
                       std::size_t matrix_bytes) {
-  // Even a letter with the largest payload has room to name third parties.
+  // Even a letter with the largest payload has room to name third parties, or in a compact
+  // mailbox to say that they were left out.
   const std::size_t news_bytes =
-      std::min<std::size_t>(columns * kNewsEntryBytes, settings.max_message_bytes / 10);
-  const std::size_t largest = letter_bytes(settings.max_message_bytes + news_bytes);
-  // All of a worker's senders together get a ringful in each round trip.
-  const std::size_t least_ring = std::min<std::size_t>(settings.agent_memory / 4096, 256 * kKiB);
-  const std::size_t blocks = send_blocks_for(settings.max_message_bytes);
+      sizing.compact ? sizeof(std::uint32_t)
+                     : std::min(columns * kNewsEntryBytes, sizing.max_message_bytes / 10);
+  const std::size_t largest = letter_bytes(sizing.max_message_bytes + news_bytes);
+  const std::size_t blocks = send_blocks_for(sizing.max_message_bytes);
   const std::size_t margin = scale == 1 ? blocks * 3 / 16 : blocks / 4;
-  return {.send_blocks = static_cast<std::uint32_t>((blocks * scale + margin + 127) / 64 * 64),
-          // A letter never wraps, so twice the largest always has room for one.
-          .inbox_bytes = pages(std::max(2 * largest + 4096, least_ring)),
-          .overflow_bytes = pages(largest + largest / 2),
-          .matrix_bytes = pages(matrix_bytes),
-          .max_message_bytes = static_cast<std::uint32_t>(settings.max_message_bytes)};
+  return {
+      .send_blocks = static_cast<std::uint32_t>((blocks * scale + margin + 127) / 64 * 64),
+      // A letter never wraps, so twice the largest always has room for one.
+      .inbox_bytes = pages(std::max(2 * largest + (sizing.compact ? 0 : 4096), sizing.least_ring)),
+      .overflow_bytes = pages(largest + (sizing.compact ? largest / 3 + 8 : largest / 2)),
+      .matrix_bytes = pages(matrix_bytes),
+      .max_message_bytes = static_cast<std::uint32_t>(sizing.max_message_bytes),
+      .failure_places = sizing.compact ? kCompactLogPlaces : FailureLog::kCapacity,
+      .gap_places = sizing.compact ? kCompactLogPlaces : GapLog::kCapacity};
 }
 
-Geometry least_geometry(const Settings& settings, std::size_t columns) {
-  return geometry_for(settings, columns, 1, least_matrix_bytes(columns));
+Geometry least_geometry(const Sizing& sizing, std::size_t columns) {
+  return geometry_for(sizing, columns, 1, least_matrix_bytes(columns));
 }
 
 // One stuck channel then leaves room for the largest message. This comes before published state,
 // and before a larger matrix.
-Geometry modest_geometry(const Settings& settings, std::size_t columns) {
-  Geometry geometry = least_geometry(settings, columns);
+Geometry modest_geometry(const Sizing& sizing, std::size_t columns) {
+  Geometry geometry = least_geometry(sizing, columns);
   geometry.send_blocks =
       std::max(geometry.send_blocks,
                static_cast<std::uint32_t>(
-                   (ample_send_blocks(settings.max_message_bytes) * 4 / 3 + 63) / 64 * 64));
+                   (ample_send_blocks(sizing.max_message_bytes) * 4 / 3 + 63) / 64 * 64));
   return geometry;
 }
 
@@ -86,9 +106,10 @@ std::size_t workers_of(const Fleet& fleet, MachineId machine) {
 // What a machine needs at most, if its shared memory has a given geometry.
 class Costs {
  public:
-  Costs(const Fleet& fleet, MachineId machine, std::size_t residents,
+  Costs(const Fleet& fleet, MachineId machine, std::size_t residents, Mailboxes kind,
         const Geometry* fixed = nullptr)
       : settings_(fleet.settings),
+        sizing_(fleet.settings, kind, fixed),
         residents_(residents),
         state_(fleet, residents, fixed != nullptr ? &fixed->state : nullptr),
         entries_(fleet.workers.size() + fleet.machines.size()),
@@ -162,6 +183,7 @@ class Costs {
     return static_cast<std::uint32_t>(blocks / 64 * 64);
   }
   [[nodiscard]] const StatePlan& state() const { return state_; }
+  [[nodiscard]] const Sizing& sizing() const { return sizing_; }
 
  private:
   [[nodiscard]] std::size_t mailbox(Geometry geometry, std::size_t columns) const {
@@ -170,6 +192,7 @@ class Costs {
   }
 
   const Settings& settings_;
+  Sizing sizing_;
   std::size_t residents_;
   StatePlan state_;
   std::size_t entries_;
@@ -189,8 +212,9 @@ std::size_t with_headroom(std::size_t columns) { return columns + columns / 8 + 
 // The roomiest geometry that fits, with headroom if that can be had.
 Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size_t columns) {
   constexpr std::uint32_t kFewBlocks = 256;
-  const Geometry modest = modest_geometry(settings, columns);
-  const Geometry least = costs.fits(modest, columns) ? modest : least_geometry(settings, columns);
+  const Geometry modest = modest_geometry(costs.sizing(), columns);
+  const Geometry least =
+      costs.fits(modest, columns) ? modest : least_geometry(costs.sizing(), columns);
   const std::size_t least_matrix = least_matrix_bytes(columns);
   const std::size_t ample_matrix =
       std::clamp(columns * 3 * kKiB,
@@ -200,7 +224,7 @@ Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size
     for (std::size_t step = 20; step > 0; --step) {
       const auto with_matrix = [&](std::size_t hundredths) {
         Geometry geometry =
-            geometry_for(settings, columns, std::min<std::size_t>(5, (step + 1) / 2),
+            geometry_for(costs.sizing(), columns, std::min<std::size_t>(5, (step + 1) / 2),
                          std::max(least_matrix, ample_matrix * hundredths / 100));
         geometry.send_blocks = std::max({geometry.send_blocks, least.send_blocks, kFewBlocks});
         return geometry;
@@ -232,11 +256,10 @@ Geometry with_room_for_idle_channels(Geometry geometry, const Settings& settings
 }
 
 // A whole number of blocks, which holds `columns` at least.
-std::size_t most_columns(const Settings& settings, const Costs& costs, std::size_t columns,
-                         std::size_t limit) {
+std::size_t most_columns(const Costs& costs, std::size_t columns, std::size_t limit) {
   std::size_t most = std::max<std::size_t>(blocks_for(columns), 1) * kBlockCells;
   // A peer's file passes the check if it has just one id in the next block.
-  while (most < limit && costs.fits(least_geometry(settings, most + 1), most + 1)) {
+  while (most < limit && costs.fits(least_geometry(costs.sizing(), most + 1), most + 1)) {
     most += kBlockCells;
   }
   return most;
@@ -245,12 +268,12 @@ std::size_t most_columns(const Settings& settings, const Costs& costs, std::size
 // Unmapping the view as it goes slows a worker's queries, so that is the last resort. Leaves the
 // limit in force in `costs`.
 std::uint32_t choose_groups_limit(const Settings& settings, Costs& costs, std::size_t columns) {
-  const Geometry least = least_geometry(settings, columns);
+  const Geometry least = least_geometry(costs.sizing(), columns);
   costs.limit_groups(0);
   if (costs.worker(least, columns) <= settings.worker_memory) return 0;
   // It gets what is left beside a send buffer in which a stuck channel holds up no other.
   costs.limit_groups(kLeastGroupsLimit);
-  const std::size_t taken = costs.worker(modest_geometry(settings, columns), columns);
+  const std::size_t taken = costs.worker(modest_geometry(costs.sizing(), columns), columns);
   const std::size_t limit = kLeastGroupsLimit + settings.worker_memory -
                             std::min<std::size_t>(settings.worker_memory, taken);
   costs.limit_groups(limit);
@@ -276,32 +299,61 @@ tl::unexpected<Error> too_small(std::string_view setting, std::size_t bound, std
                                     std::to_string((least + kMiB - 1) / kMiB) + " MiB");
 }
 
+Mailboxes kind_of(const Geometry& geometry) {
+  return geometry.gap_places == kCompactLogPlaces ? Mailboxes::compact : Mailboxes::full;
+}
+
 }  // namespace
 
-Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers) {
+Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers, Mailboxes kind,
+                      const Geometry* fixed) {
   if (workers > kMaxResidents) {
     return fail(Errc::bad_config,
                 "a machine may have at most " + std::to_string(kMaxResidents) + " workers");
   }
   const Settings& settings = fleet.settings;
-  const Costs costs(fleet, machine, workers);
+  const Costs costs(fleet, machine, workers, kind, fixed);
   const std::size_t columns = columns_of(fleet);
-  const Geometry geometry = least_geometry(settings, columns);
+  const Geometry geometry = least_geometry(costs.sizing(), columns);
   if (const std::size_t least = costs.worker(geometry, columns); least > settings.worker_memory) {
     return too_small("worker_memory", settings.worker_memory, least);
   }
-  if (const std::size_t least = costs.agent(geometry, columns); least > settings.agent_memory) {
-    return too_small("agent_memory", settings.agent_memory, least);
+  // A higher bound may bring larger rings, which it must cover too.
+  Settings enough = settings;
+  for (std::size_t least = costs.agent(geometry, columns); least > enough.agent_memory;) {
+    enough.agent_memory = (least + kMiB - 1) / kMiB * kMiB;
+    least = costs.agent(least_geometry({enough, kind, fixed}, columns), columns);
   }
-  return {};
+  if (enough.agent_memory == settings.agent_memory) return {};
+  return too_small("agent_memory", settings.agent_memory, enough.agent_memory);
+}
+
+Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers) {
+  return check_memory(fleet, machine, workers, Mailboxes::full) ? Mailboxes::full
+                                                                : Mailboxes::compact;
+}
+
+// A machine may have made its mailboxes under any earlier file. These two rules keep what a file
+// would make at least as large as that, so that the file alone shows what the machine needs.
+Result<> check_memory_after(const Fleet& before, const Fleet& fleet, MachineId machine) {
+  const std::size_t workers = workers_of(fleet, machine);
+  const Mailboxes kind = mailboxes_for(before, machine, workers_of(before, machine));
+  if (Result<> fits = check_memory(fleet, machine, workers, kind); !fits) return fits;
+  const auto ring = [&](const Fleet& file) {
+    return least_geometry({file.settings, kind}, columns_of(fleet)).inbox_bytes;
+  };
+  if (ring(fleet) >= ring(before)) return {};
+  return fail(Errc::bad_config,
+              "its inboxes were sized for the higher agent_memory: to lower that, stop the "
+              "machine's workers and remove its run folder");
 }
 
 std::string explain_lack_of_state(const Fleet& fleet, MachineId machine) {
-  Costs costs(fleet, machine, workers_of(fleet, machine));
+  Costs costs(fleet, machine, workers_of(fleet, machine), Mailboxes::full);
   costs.keep_state(true);
   costs.limit_groups(0);
   const std::size_t columns = columns_of(fleet);
-  const Geometry geometry = modest_geometry(fleet.settings, columns);
+  const Geometry geometry = modest_geometry(costs.sizing(), columns);
   // Some costs rise with the bounds themselves.
   const auto enough = [](std::size_t bound, std::size_t least) {
     return std::to_string(std::max(bound, least + least / 8) / kMiB + 1) + " MiB";
@@ -315,17 +367,20 @@ std::string explain_lack_of_state(const Fleet& fleet, MachineId machine) {
 Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geometry* fixed,
                                const Commitments& commitments) {
   const std::size_t workers = workers_of(fleet, machine);
-  if (const Result<> fits = check_memory(fleet, machine, workers); !fits) return fail(fits.error());
+  const Mailboxes kind =
+      fixed != nullptr ? kind_of(*fixed) : mailboxes_for(fleet, machine, workers);
+  if (const Result<> fits = check_memory(fleet, machine, workers, kind, fixed); !fits)
+    return fail(fits.error());
   const Settings& settings = fleet.settings;
   // The tables are rounded up to whole blocks, which the costs already allow for.
   const bool outgrown = blocks_for(commitments.columns) > blocks_for(columns_of(fleet));
   const std::size_t columns = outgrown ? commitments.columns : columns_of(fleet);
-  Costs costs(fleet, machine, workers, fixed);
-  MemoryPlan plan{.max_columns = most_columns(settings, costs, columns, commitments.max_columns)};
+  Costs costs(fleet, machine, workers, kind, fixed);
+  MemoryPlan plan{.max_columns = most_columns(costs, columns, commitments.max_columns)};
   costs.allow_rows_of(plan.max_columns);
   plan.groups_limit = choose_groups_limit(settings, costs, columns);
   costs.keep_state(true);
-  plan.keeps_state = costs.fits(modest_geometry(settings, columns), columns);
+  plan.keeps_state = costs.fits(modest_geometry(costs.sizing(), columns), columns);
   costs.keep_state(plan.keeps_state);
 
   Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,
@@ -348,7 +403,7 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
     return costs.agent(used, columns) <=
            std::max<std::size_t>(settings.agent_memory, without_commitments);
   };
-  const std::uint32_t least_blocks = least_geometry(settings, columns).send_blocks;
+  const std::uint32_t least_blocks = least_geometry(costs.sizing(), columns).send_blocks;
   while (!has_room() && used.send_blocks > least_blocks) used.send_blocks -= 64;
   plan.has_room = has_room();
   plan.send_blocks = used.send_blocks;

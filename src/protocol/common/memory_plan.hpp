@@ -1,14 +1,18 @@
 // Divides the two memory bounds among the buffers, so that the bounds hold by construction.
 //
-// Whether a fleet fits depends on its file alone, never on what a machine ran before. The layout of
-// shared memory is fixed when it is made, but the send buffers and the matrix use only as much of
-// it as the plan in force allows, and give the rest back when the fleet grows.
+// Whether a running machine takes a file depends on that file and the one before it alone. The
+// layout of shared memory is fixed when it is made, but the send buffers and the matrix use only as
+// much of it as the plan in force allows, and give the rest back when the fleet grows.
 #pragma once
 
 #include "fleet/fleet.hpp"
 #include "ipc/view.hpp"
 
 namespace hearsay {
+
+// A machine makes compact mailboxes if its bounds have no room for full ones. They have the least
+// inbox that holds the largest message, and short logs of failures and gaps.
+enum class Mailboxes : std::uint8_t { full, compact };
 
 // Memory that a running machine cannot give back yet.
 struct Commitments {
@@ -50,7 +54,14 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
 
 // Whether the machine fits the bounds with this many workers of its own. Fails with `bad_config`,
 // naming the least bound that would do.
-Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers);
+Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers, Mailboxes kind,
+                      const Geometry* fixed = nullptr);
+
+// The kind that the machine would make afresh.
+Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers);
+
+// Whether a machine that runs `before` is sure to have room for `fleet`.
+Result<> check_memory_after(const Fleet& before, const Fleet& fleet, MachineId machine);
 
 // The bounds that the machine would need in order to keep published state.
 std::string explain_lack_of_state(const Fleet& fleet, MachineId machine);

@@ -29,6 +29,7 @@ Result<> Residents::allocate(const Mailbox& mailbox, bool fresh) const {
   if (made && fresh)
     made = allocate(mailbox.submissions, mailbox.submissions + context_.plan.send_blocks);
   if (fresh) mailbox.header->send_ring.store(context_.plan.send_blocks);
+  if (made && fresh) made = allocate(mailbox.failures.data(), mailbox.tickets);
   if (made && fresh) made = allocate(mailbox.inbox, mailbox.contacts + 1);
   return made;
 }

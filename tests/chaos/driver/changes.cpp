@@ -17,14 +17,15 @@ constexpr Duration kLongestStagger = 2s;
 
 bool is_mesh(const Fleet& fleet) { return Topology(fleet, 0).dimensions() == 1; }
 
-// As `hearsay fleet check` would judge it, with some more ids to spare.
-bool has_room_on(Fleet fleet, MachineId machine) {
+// As `hearsay fleet check --after` would judge it, with some more ids to spare.
+bool has_room_on(const Fleet& before, MachineId machine) {
+  Fleet fleet = before;
   fleet.workers.push_back(
       {.id = static_cast<WorkerId>(fleet.workers.size() + 128), .machine = machine});
   for (int spare = 0; spare < 4; ++spare) {
     fleet.machines.push_back({.id = static_cast<MachineId>(fleet.machines.size())});
   }
-  return plan_memory(fleet, machine, nullptr).has_value();
+  return check_memory_after(before, fleet, machine).has_value();
 }
 
 }  // namespace

@@ -92,7 +92,7 @@ std::vector<Fleet> fullest_fleets(const Scenario& scenario) {
   return fleets;
 }
 
-// To the least that `hearsay fleet check` passes for every file that the scenario could publish.
+// To the least that `fleet check --after` passes for every file that the scenario could publish.
 void tighten_memory(Scenario& scenario, bool with_state) {
   constexpr std::uint64_t kStep = 64 << 10;
   Fleet& fleet = scenario.fleet;
@@ -104,7 +104,8 @@ void tighten_memory(Scenario& scenario, bool with_state) {
       return false;
     return std::ranges::all_of(file.machines, [&](const MachineEntry& machine) {
       return check_memory(file, machine.id,
-                          std::ranges::count(file.workers, machine.id, &WorkerEntry::machine))
+                          std::ranges::count(file.workers, machine.id, &WorkerEntry::machine),
+                          Mailboxes::full)
           .has_value();
     });
   };
