@@ -38,7 +38,7 @@ These were weighed on paper; only the last was built.
 
 ## The baseline
 
-The tag `baseline` (`fd60d2e`) is this design over a full mesh, with every frame sent at once.
+The baseline, commit `fd60d2e`, is this design over a full mesh, with every frame sent at once.
 
 | Where | Load | p50 | p99 | CPU a message | Refused, failed, violated |
 |---|---|---|---|---|---|
