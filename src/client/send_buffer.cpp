@@ -7,10 +7,11 @@
 namespace hearsay {
 namespace {
 
+constexpr std::size_t kSmallFleet = 96;
+
 // All that an ample buffer can spare. A smaller one still serves a small fleet, as long as the
 // largest message fits beside those blocks and the last sixteenth.
 std::size_t blocks_to_keep(const Geometry& geometry, std::size_t total) {
-  constexpr std::size_t kSmallFleet = 96;
   const auto beyond = [&](std::size_t needed) { return total - std::min(total, needed); };
   const std::size_t largest = send_blocks_for(geometry.max_message_bytes);
   return std::max({beyond(ample_send_blocks(geometry.max_message_bytes)), total / 16,
@@ -22,6 +23,8 @@ std::size_t blocks_to_keep(const Geometry& geometry, std::size_t total) {
 SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory spare)
     : mailbox_(mailbox),
       spare_(std::move(spare)),
+      claimed_(mailbox.send_extent()),
+      columns_(columns),
       submitted_(mailbox.header->submitted.load()),
       releases_seen_(mailbox.header->releases.load()),
       ring_(mailbox.send_ring()),
@@ -31,7 +34,7 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory 
   busy_.reserve(columns);
   held_.reserve(total);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> inherited;
-  for (std::uint32_t block = 0, end = mailbox.send_extent(); block < end; ++block) {
+  for (std::uint32_t block = 0; block < claimed_; ++block) {
     const std::uint64_t ticket = mailbox.tickets[block].load();
     if (ticket > submitted_) {
       mailbox.tickets[block].store(0);
@@ -76,15 +79,37 @@ void SendBuffer::inherit(std::uint32_t first, std::vector<bool>& used,
   hold(envelope.receiver, first, blocks, shares && blocks > 1);
 }
 
-// By block, up to the last that a message needs.
-std::vector<bool> SendBuffer::used_blocks() const {
+std::size_t SendBuffer::idle_blocks() const {
+  return std::min(std::max(columns_, kSmallFleet), most_kept_);
+}
+
+// The blocks for idle channels are claimed too, so that a lower limit cannot take them away.
+std::uint32_t SendBuffer::claim_for(std::uint32_t extent) const {
+  const std::size_t with_idle = extent == 0 ? 0 : extent + idle_blocks();
+  return std::max(extent, static_cast<std::uint32_t>(std::min<std::size_t>(limit_, with_idle)));
+}
+
+// Stuck messages may fill all that is below a lower limit. It then applies only as far as it leaves
+// each idle channel its block, and falls further as they end.
+void SendBuffer::spare_idle_channels(const std::vector<bool>& used) {
+  const std::size_t needed = idle_blocks() - std::min(idle_blocks(), busy_.size());
+  auto free = static_cast<std::size_t>(std::count(used.begin(), used.begin() + limit_, false));
+  for (; free < needed && limit_ < claimed_; ++limit_) free += used[limit_] ? 0 : 1;
+  if (limit_ > target_) extent_ = std::max(extent_, limit_);
+}
+
+// Takes up the agent's limit, and lowers the extent to what the messages under way need.
+[[gnu::noinline]] void SendBuffer::refit() {
   const std::uint32_t total = mailbox_.geometry.send_blocks;
+  limit_ = target_ = wanted_limit();
+  with_spare_ = std::min(with_spare_, limit_);
+  most_kept_ = blocks_to_keep(mailbox_.geometry, limit_);
   std::vector<bool> used(total);
-  std::uint32_t end = 0;
+  extent_ = 0;
   const auto note_used = [&](std::uint32_t block, std::size_t count) {
     for (; count != 0 && block < total; --count, block = mailbox_.chain[block]) {
       used[block] = true;
-      end = std::max(end, block + 1);
+      extent_ = std::max(extent_, block + 1);
     }
   };
   note_used(shared_.next, shared_.blocks);
@@ -93,21 +118,11 @@ std::vector<bool> SendBuffer::used_blocks() const {
       note_used(first, held_[first].blocks);
     }
   }
-  used.resize(end);
-  return used;
-}
-
-// Takes up the agent's limit, and lowers the extent to what the messages under way need.
-[[gnu::noinline]] void SendBuffer::refit() {
-  const std::uint32_t total = mailbox_.geometry.send_blocks;
-  limit_ = wanted_limit();
-  with_spare_ = std::min(with_spare_, limit_);
-  most_kept_ = blocks_to_keep(mailbox_.geometry, limit_);
-  const std::vector<bool> used = used_blocks();
-  extent_ = static_cast<std::uint32_t>(used.size());
-  stragglers_ = static_cast<std::size_t>(
-      std::count(used.begin() + std::min(limit_, extent_), used.end(), true));
-  mailbox_.header->send_extent.store(extent_);
+  spare_idle_channels(used);
+  stragglers_ = static_cast<std::size_t>(std::count(used.begin() + limit_, used.end(), true));
+  // Only `extend` may raise the claim, since it checks the agent's limit afterwards.
+  claimed_ = std::min(claimed_, claim_for(extent_));
+  mailbox_.header->send_extent.store(claimed_);
   if (const std::uint32_t kept = std::max({extent_, limit_, reserved()});
       kept < total && spare_.release) {
     std::ranges::for_each(mailbox_.send_memory(kept, total), spare_.release);
@@ -124,11 +139,13 @@ bool SendBuffer::extend(std::size_t blocks) {
   constexpr std::size_t kStep = 64;
   const auto wanted = static_cast<std::uint32_t>(
       std::min<std::size_t>(limit_, extent_ + std::max(kStep, blocks - free_.size())));
-  mailbox_.header->send_extent.store(wanted);
-  if (mailbox_.header->send_limit.load() < wanted) {
+  const std::uint32_t claim = claim_for(wanted);
+  mailbox_.header->send_extent.store(claim);
+  if (mailbox_.header->send_limit.load() < claim) {
     refit();
     return false;
   }
+  claimed_ = claim;
   for (std::uint32_t block = wanted; block-- > extent_;) free_.add(block);
   extent_ = wanted;
   return true;
@@ -175,19 +192,20 @@ void SendBuffer::free_chain(std::uint32_t first, std::size_t blocks) {
   for (std::uint32_t block = first;; block = mailbox_.chain[block]) {
     if (block < limit_) {
       free_.add(block);
+      can_shrink_ |= limit_ > target_;
     } else {
-      freed_stragglers_ = --stragglers_ == 0;
+      can_shrink_ |= --stragglers_ == 0;
     }
     if (--blocks == 0) return;
   }
 }
 
 void SendBuffer::end_freeing() {
-  if (std::exchange(freed_stragglers_, false)) refit();
+  if (std::exchange(can_shrink_, false)) refit();
 }
 
 [[gnu::flatten]] void SendBuffer::reclaim() {
-  if (wanted_limit() != limit_) refit();
+  if (wanted_limit() != target_) refit();
   const std::uint64_t releases = mailbox_.header->releases.load(std::memory_order_acquire);
   if (releases == releases_seen_) return;
   releases_seen_ = releases;
@@ -225,36 +243,23 @@ bool SendBuffer::take_spare() {
   if (stragglers_ != 0) {
     refit();
   } else {
-    limit_ = wanted;
+    limit_ = target_ = wanted;
     most_kept_ = blocks_to_keep(mailbox_.geometry, limit_);
   }
-  return true;
-}
-
-// When the limit has fallen below what stuck channels hold, the blocks between theirs are still
-// allocated, and are all that is left for an idle channel.
-bool SendBuffer::borrow_past_limit() {
-  if (extent_ <= limit_ + stragglers_) return false;
-  std::vector<bool> used = used_blocks();
-  used.resize(extent_);
-  const auto unused = std::find(used.begin() + limit_, used.end(), false);
-  if (unused == used.end()) return false;
-  free_.add(static_cast<std::uint32_t>(unused - used.begin()));
-  ++stragglers_;
   return true;
 }
 
 // Of the message's blocks, `shared` are there already.
 [[gnu::noinline]] bool SendBuffer::find_room(WorkerId receiver, std::size_t blocks,
                                              std::size_t shared, std::size_t columns, Spare spare) {
+  columns_ = columns;
   reclaim();
   do {
     while (admits(receiver, blocks, columns, shared)) {
       if (blocks - shared <= free_.size() || extend(blocks - shared)) return true;
     }
   } while (spare == Spare::take && take_spare());
-  const bool is_idle = receiver >= queues_.size() || queues_[receiver].blocks == 0;
-  return is_idle && blocks == 1 && borrow_past_limit();
+  return false;
 }
 
 [[gnu::flatten]] bool SendBuffer::make_room(WorkerId receiver, std::size_t payload_bytes,

@@ -74,13 +74,14 @@ class SendBuffer {
   bool find_room(WorkerId receiver, std::size_t blocks, std::size_t shared, std::size_t columns,
                  Spare spare);
   bool take_spare();
-  bool borrow_past_limit();
-  [[nodiscard]] std::vector<bool> used_blocks() const;
   Held& held(std::uint32_t block);
   void hold(WorkerId receiver, std::uint32_t first, std::size_t blocks, bool shares);
   void free_chain(std::uint32_t first, std::size_t blocks);
   void end_freeing();
   void reclaim();
+  [[nodiscard]] std::size_t idle_blocks() const;
+  [[nodiscard]] std::uint32_t claim_for(std::uint32_t extent) const;
+  void spare_idle_channels(const std::vector<bool>& used);
   void refit();
   bool extend(std::size_t blocks);
   [[nodiscard]] std::size_t free_blocks() const {
@@ -92,12 +93,15 @@ class SendBuffer {
   FreeBlocks free_{mailbox_.geometry.send_blocks};
   std::vector<Held> held_;
   std::vector<Queue> queues_;
-  std::vector<WorkerId> busy_;    // The channels that hold blocks.
-  std::uint32_t limit_ = 0;       // Of the blocks that may be used and are allocated.
+  std::vector<WorkerId> busy_;  // The channels that hold blocks.
+  std::uint32_t limit_ = 0;     // Of the blocks that may be used and are allocated.
+  std::uint32_t target_ = 0;    // The same, once stuck messages no longer keep it higher.
+  std::uint32_t claimed_;       // The agent releases no block below this.
+  std::size_t columns_;
   std::uint32_t with_spare_ = 0;  // The blocks allocated, if that is more than were reserved.
   std::uint32_t extent_ = 0;      // The blocks from here on are neither held nor in `free_`.
   std::size_t stragglers_ = 0;    // Blocks past the limit that still hold messages.
-  bool freed_stragglers_ = false;
+  bool can_shrink_ = false;
   std::size_t most_kept_ = 0;  // For idle channels. The rest has room for the largest message.
   std::uint64_t submitted_;
   std::uint64_t releases_seen_;

@@ -84,19 +84,31 @@ TEST_P(StuckChannels, LeaveThatRoomWhenTheFleetGrows) {
   EXPECT_TRUE(send(kWorkers + 200, 200));
 }
 
-// The test plays the agent, which takes one message and then lowers the limit.
-TEST_P(StuckChannels, LeaveTheGapsPastALoweredLimitToAnIdleOne) {
-  ASSERT_NO_FATAL_FAILURE(start(16));
-  for (const WorkerId peer : {1, 1, 1, 1, 2, 1}) ASSERT_TRUE(send(peer, 8));
+// The test plays the agent, which lowers the limit below what stuck channels hold without a gap.
+TEST_P(StuckChannels, LeaveThatRoomPastALoweredLimitUntilTheyEnd) {
+  constexpr WorkerId kStuck = 3;
+  constexpr WorkerId kWorkers = 64;
+  ASSERT_NO_FATAL_FAILURE(start(kWorkers));
+  for (WorkerId peer = 1; peer <= kStuck; ++peer) {
+    while (send(peer, 1000)) {
+    }
+  }
   const Mailbox& mailbox = sender->mailbox();
-  ASSERT_EQ(mailbox.tickets[4].exchange(0), 5U);
+  const std::uint32_t claimed = mailbox.send_extent();
+  const auto held = [&] { return sender->endpoint().stats().send_buffer_bytes / kSendBlockBytes; };
+  const auto limit = static_cast<std::uint32_t>(held() - 100);
+  mailbox.header->send_limit.store(limit);
+  ASSERT_GT(held(), limit);
+  for (WorkerId peer = kStuck + 1; peer < kWorkers; ++peer) {
+    ASSERT_TRUE(send(peer, 200)) << "with " << peer - 1 << " stuck";
+    ASSERT_FALSE(send(peer, 8));
+  }
+  EXPECT_LE(mailbox.send_extent(), claimed);
+
+  for (auto& ticket : std::span(mailbox.tickets, mailbox.send_extent())) ticket.store(0);
   mailbox.header->releases.fetch_add(1);
-  mailbox.header->send_limit.store(4);
-  EXPECT_GT(sender->endpoint().stats().send_buffer_capacity, 0U);
-  EXPECT_FALSE(send(1, 8));
-  EXPECT_TRUE(send(3, 8));
-  EXPECT_EQ(mailbox.tickets[4].load(), 7U);
-  EXPECT_EQ(mailbox.send_extent(), 6U);
+  EXPECT_EQ(held(), 0U);
+  EXPECT_LE(mailbox.send_extent(), limit);
 }
 
 // A channel may take half of the buffer.
