@@ -1,5 +1,7 @@
 #include "sim/run/cluster.hpp"
 
+#include "protocol/common/memory_plan.hpp"
+
 namespace hearsay::sim {
 
 Cluster::Cluster(std::uint64_t seed, Scenario plan, bool tracing)
@@ -109,14 +111,34 @@ Complaint Cluster::leftover() const {
   return std::nullopt;
 }
 
-Complaint Cluster::laggard() const {
+// Whether the worker has no mailbox, because those that are there leave no memory for one.
+bool Cluster::lacks_memory(const Program& program) {
+  const Computer& computer = program.computer();
+  if (computer.mailbox_files.contains(program.worker())) return false;
+  const View view = *computer.view();
+  const Geometry& geometry = view.header->geometry;
+  Commitments held{.columns = view.column_count(),
+                   .store_blocks = view.header->store_blocks.load()};
+  for (const auto& [worker, file] : computer.mailbox_files) {
+    const WorkerEntry* entry = computer.fleet.worker(worker);
+    const bool belongs =
+        entry != nullptr && !entry->retired && entry->machine == computer.machine();
+    held.departed += belongs ? 0 : 1;
+    held.send_extents.push_back(Mailbox(file->base(), geometry).send_extent());
+  }
+  const auto plan = plan_memory(computer.fleet, computer.machine(), &geometry, held);
+  return plan && !plan->has_room;
+}
+
+Complaint Cluster::laggard(Excuse excuse) const {
   for (const Computer& computer : site.computers) {
     if (!scrapped(computer) && !computer.serving()) {
       return fmt::format("the agent on c{} is not running", computer.index());
     }
   }
   for (const Program& program : programs) {
-    if (program.belongs() && !program.working()) {
+    if (program.belongs() && !program.working() &&
+        !(excuse == Excuse::memory && lacks_memory(program))) {
       return fmt::format("w{} is not open on c{}", program.worker(), program.computer().index());
     }
   }

@@ -28,8 +28,9 @@ class Cluster {
 
   // Something has happened to the machine after which its agent may stop with this error.
   void excuse(MachineId machine, Errc code) { excuses_.emplace(machine, code); }
+  enum class Excuse : std::uint8_t { none, memory };
   // Describes an agent or a program that should be running and is not.
-  [[nodiscard]] Complaint laggard() const;
+  [[nodiscard]] Complaint laggard(Excuse excuse) const;
 
   // Describes a mailbox that still holds a message, even one that no sender is left to ask about.
   [[nodiscard]] Complaint leftover() const;
@@ -42,6 +43,7 @@ class Cluster {
   Fleet fleet;  // The newest file.
 
  private:
+  static bool lacks_memory(const Program& program);
   void on_exit(Computer& computer, const std::optional<Error>& failure);
 
   std::set<std::size_t> scrapped_;

@@ -18,7 +18,8 @@ void demand(Timeline& timeline, std::string_view check, Time limit,
 void run(Cluster& cluster, Faults& faults) {
   Timeline& timeline = cluster.site.timeline;
   Judge& judge = cluster.judge;
-  const auto laggard = [&] { return cluster.laggard(); };
+  const auto laggard = [&] { return cluster.laggard(Cluster::Excuse::none); };
+  const Time timeout = cluster.fleet.settings.delivery_timeout.count();
   judge.keep_asking();
   judge.states.keep_fetching();
   // Most runs start clean, so that the promises about time bind from their first fault on.
@@ -32,9 +33,15 @@ void run(Cluster& cluster, Faults& faults) {
   faults.heal();
 
   // A superseded copy of a machine learns of it only now, and then starts afresh.
-  demand(timeline, "no progress", kRecovery, laggard);
+  const auto recover = [&] {
+    demand(timeline, "no progress", kRecovery,
+           [&] { return cluster.laggard(Cluster::Excuse::memory); });
+    // On a full machine, a new worker waits until the mailbox of one that has left is removed.
+    demand(timeline, "no progress", 2 * timeout + kSecond, laggard);
+  };
+  recover();
   timeline.run_for(kRecovery);
-  demand(timeline, "no progress", kRecovery, laggard);
+  recover();
   for (Program& program : cluster.programs) {
     if (!program.working()) continue;
     const auto& peers = program.computer().fleet.workers;
@@ -45,7 +52,6 @@ void run(Cluster& cluster, Faults& faults) {
   timeline.trace("QUIET");
   cluster.orders.sending = cluster.orders.asking = false;
   judge.states.stop_fetching();
-  const Time timeout = cluster.fleet.settings.delivery_timeout.count();
   demand(timeline, "no outcome", timeout + kSecond,
          [&] { return judge.messages.unsettled(cluster.fleet); });
   demand(timeline, "no outcome", timeout + kSecond, [&] { return cluster.leftover(); });
