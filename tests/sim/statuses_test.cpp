@@ -47,5 +47,24 @@ TEST_F(Statuses, WaitForCompanyOnAMachineThatHearsFromMany) {
   EXPECT_GT(wait_for_outcome(), 10 * kMillisecond);
 }
 
+// Each restart resets the session, after which the sender tries again and is refused again.
+TEST(Refusals, TimeOutThoughTheReceiversAgentKeepsRestarting) {
+  Rig rig{make_fleet(2, 2)};
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(kSecond);
+  rig.endpoint(1).stop_receiving();
+  rig.run_for(kSecond);
+  ASSERT_TRUE(rig.send(0, 1, {}));
+  for (int restart = 0; restart < 3; ++restart) {
+    EXPECT_TRUE(rig.endpoint(0).ledger().outcomes().empty());
+    rig.computers[1].kill_agent();
+    ASSERT_TRUE(rig.computers[1].start_agent());
+    rig.run_for(2 * kSecond);
+  }
+  const std::vector<Outcome> outcomes = rig.endpoint(0).ledger().outcomes();
+  ASSERT_EQ(outcomes.size(), 1U);
+  EXPECT_EQ(outcomes[0].fate, Fate::not_delivered);
+}
+
 }  // namespace
 }  // namespace hearsay::sim

@@ -9,6 +9,12 @@ constexpr Time kCatchUp = kSecond;
 constexpr Time kRanUnheard = 9 * kTick;
 constexpr std::size_t kMostNoted = 64;
 
+// A refused channel tries again after each reset of its session. Its timeout runs on until that try
+// succeeds, or frequent resets would put the timeout off for as long as they lasted.
+void note_no_obstacle(Channel& channel) {
+  if (channel.obstacle != Obstacle::receiver_stopping) channel.stuck_since = 0;
+}
+
 }  // namespace
 
 MachineId Outbound::machine_of(const Channel& channel, WorkerId receiver) const {
@@ -105,12 +111,13 @@ bool Outbound::send_some(Session& session, ChannelName name, bool& wrote) {
   }
   if (const LifeRecord& life = roster_.life(name.receiver); life.binding != channel.state.binding) {
     channel.state.binding = life.binding;
+    channel.stuck_since = 0;
     channel.start_afresh();
   }
   channel.state.machine = session.peer;
   if (!departures_.send_run(session, *sender, name.receiver)) return true;
   wrote = true;
-  channel.stuck_since = 0;
+  note_no_obstacle(channel);
   if (can_send(*sender, channel, name.receiver)) return true;
   channel.scheduled_for = kNoMachine;
   any_held_ = any_held_ || channel.cursor != kNoMessage;
@@ -200,6 +207,7 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
   outbox.commit(receiver);
 
   if (status.reception != Reception::open) channel.rewind();
+  if (!channel.refused && channel.obstacle == Obstacle::receiver_stopping) channel.stuck_since = 0;
   channel.granted = status.room.has_value();
   channel.room = status.room.value_or(0);
   // A grant that is too small was for a message that has since been given up.
@@ -327,7 +335,7 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
 
   const bool unreachable = found == Obstacle::receiver_unreachable;
   if (!found) {
-    channel.stuck_since = 0;
+    note_no_obstacle(channel);
   } else if (channel.stuck_since == 0 ||
              (channel.obstacle == Obstacle::receiver_full && *found != channel.obstacle)) {
     channel.stuck_since = now;

@@ -4,3 +4,6 @@
 # Now and then, references are evicted.
 # in protocol/sessions/sessions.cpp
 s/context_\.plan\.reference_bytes/(PLANTED("scarce") \&\& context_.random() % 100 == 0 ? 0 : &)/
+
+# Lanes fill.
+s/std::min\(timing_\.tuning\.lane_bytes/std::min(PLANTED("scarce") ? 6000 : timing_.tuning.lane_bytes/
