@@ -23,7 +23,7 @@ std::map<std::string_view, TuningField> fields_of(Tuning& all) {
           {"throttling_stall", &tuning.cpu.throttling_stall},
           {"throttled_busy_share", &tuning.cpu.throttled_busy_share},
           {"handicap_share", &tuning.cpu.handicap_share},
-          {"overloaded_share", &tuning.cpu.overloaded_share},
+          {"least_idle_cores", &tuning.cpu.least_idle_cores},
           {"frames_per_round_trip", &tuning.cpu.frames_per_round_trip},
           {"frame_share", &tuning.cpu.frame_share},
           {"cheapest_frame", &tuning.cpu.cheapest_frame},

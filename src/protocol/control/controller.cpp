@@ -47,7 +47,7 @@ void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
     throttled_until_ = now + tuning_.throttle_memory;
   }
   // Halving the frames saves about a seventh of the busy time.
-  const double overload = tuning_.overloaded_share * cores_ * (overloaded_ ? 0.85 : 1);
+  const double overload = (cores_ - tuning_.least_idle_cores) * (overloaded_ ? 0.85 : 1);
   if (now < throttled_until_ && sample.busy > overload)
     overloaded_until_ = now + tuning_.handicap_memory;
   overloaded_ = now < overloaded_until_;

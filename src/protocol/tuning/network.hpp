@@ -38,8 +38,8 @@ struct CpuTuning {
   // doubling. It falls only after `handicap_memory`, since the whole fleet is told of each change.
   double handicap_share = 0.08;
   Time handicap_memory = 10 * kSecond;
-  // A throttled machine that is still busier than this gets half of its assured frames.
-  double overloaded_share = 0.55;
+  // A throttled machine that leaves fewer cores idle than this gets half of its assured frames.
+  double least_idle_cores = 0.45;
   // Frames beyond this many in a link's round trip take little off a wait. Where round trips are
   // long, packets also tend to be dear, and to queue in a tunnel or a hypervisor.
   double frames_per_round_trip = 6;
