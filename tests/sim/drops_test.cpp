@@ -139,6 +139,34 @@ TEST_F(Dropping, AReaderPausedInItsHandlerHoldsBackOutcomesOnlyForTheTimeout) {
   EXPECT_EQ(count(kSender, Fate::not_delivered), 9U);
 }
 
+// Its agent looks for signs of life only at ticks, so each round wakes it at another phase.
+TEST_F(Dropping, AReaderThatHasJustWokenIsNotTakenForPaused) {
+  const Time timeout = rig.computers[0].fleet.settings.delivery_timeout.count();
+  const auto send_to_itself = [&](Time lifetime) {
+    const Time now = rig.computers[0].now();
+    ASSERT_TRUE(rig.endpoint(kReader).try_send(kReader, as_bytes("x"), now, now + lifetime));
+    rig.workers[kReader]->ring_if_needed();
+    rig.run_for(kMillisecond);
+  };
+  rig.workers[kReader].reset();
+  rig.workers[kReader] =
+      std::make_unique<WorkerProcess>(rig.computers[0], kReader, Confirm::manual);
+  ASSERT_TRUE(rig.boot());
+  for (int round = 0; round < 5; ++round) {
+    auto paused = std::move(rig.workers[kReader]);
+    rig.run_for(timeout + kSecond + 3 * kMillisecond);
+    rig.workers[kReader] = std::move(paused);
+    for (const Time lifetime : {kSecond, 2 * kMillisecond, kSecond}) send_to_itself(lifetime);
+    const std::vector<MessageId> read = read_all();
+    ASSERT_EQ(read.size(), 2U);
+    for (const MessageId& id : read) ASSERT_TRUE(rig.endpoint(kReader).confirm(id));
+    rig.run_for(kSecond);
+    const auto outcomes = rig.endpoint(kReader).ledger().outcomes();
+    ASSERT_EQ(outcomes.size(), 3U);
+    for (const auto& [first, last, fate] : outcomes) EXPECT_NE(fate, Fate::unknown);
+  }
+}
+
 // The reader takes one message in five, so nearly every outcome differs from the one before.
 TEST_F(Dropping, AnOverloadedReadersOutcomesAreExact) {
   std::vector<Fate> truth(25'000, Fate::not_delivered);

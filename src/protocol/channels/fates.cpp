@@ -79,8 +79,11 @@ void Fates::on_asks(Session& session, Reader& in) {
     if (accepted.binding != binding || reception == Reception::forgotten || !session.has_room(lane))
       continue;
     // A worker that is paused in its handler would hold back the outcomes of all behind that one.
-    const bool is_paused = Duration(context_.now - receiver->life().alive_at) >
-                           context_.fleet.settings.delivery_timeout;
+    // It may have woken since the agent last looked.
+    const Time alive_at =
+        std::max<Time>(receiver->life().alive_at, receiver->mailbox.header->life.load());
+    const bool is_paused =
+        Duration(context_.now - alive_at) > context_.fleet.settings.delivery_timeout;
     const std::vector<FateRun> runs =
         fates_after(*receiver, name.sender, settled, reception == Reception::ended, is_paused);
     if (runs.empty()) continue;
