@@ -308,6 +308,19 @@ TEST_F(Published, MachinesThatLoseTheirRoomInTurnDoNotAllDropTheirCopies) {
   EXPECT_EQ(fetch(3, 0).stamp, stamp);
 }
 
+TEST_F(Published, AMachineWithoutRoomFindsCopiesThatHaveLeftTheirPlaces) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  Fleet tight = rig.computers[0].fleet;
+  while (plan_memory(tight, 0, nullptr)->keeps_state) tight.settings.agent_memory -= 256 << 10;
+  const std::set<std::size_t> first = keeping();
+  for (const std::size_t machine : first) rig.computers[machine].install(tight);
+  rig.run_for(20 * kSecond);
+  for (const std::size_t machine : first) {
+    EXPECT_FALSE(keeping().contains(machine));
+    EXPECT_EQ(fetch(machine, 0).stamp, stamp);
+  }
+}
+
 // The second desk's reply then lies on a page that stays, and its bytes on pages that are released.
 class DeskAcrossPages : public Published {
  protected:

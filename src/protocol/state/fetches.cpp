@@ -7,6 +7,8 @@ namespace {
 
 // Questions from all machines that wait for room in their sessions. Later ones are asked again.
 constexpr std::size_t kMostOwed = 8192;
+// The machines that a search with no claims to go by asks at a time.
+constexpr std::size_t kSweepWidth = 16;
 
 }  // namespace
 
@@ -134,6 +136,32 @@ void Fetches::ask(Searches::value_type& entry, MachineId machine, Stamp above) {
     store_.read(*version, place);
 }
 
+// A machine with no room for state has no table of copies, and the ring does not say where they are
+// once machines have lost their room. So it asks them all. Returns whether it asked anyone.
+bool Fetches::sweep(Searches::value_type& entry) {
+  Search& search = entry.second;
+  const auto& machines = context_.fleet.machines;
+  const Placement::Machines ring = placement_.of(search.subject, [](MachineId) { return true; });
+  for (; search.swept < machines.size(); search.swept += kSweepWidth) {
+    bool asked = false;
+    for (const MachineEntry& machine : std::span(machines).subspan(
+             search.swept, std::min(kSweepWidth, machines.size() - search.swept))) {
+      if (machine.retired || !can_ask(machine.id) || search.reply.kind == Reply::Kind::no_room ||
+          std::ranges::count(search.inquiries, machine.id, &Inquiry::machine) != 0) {
+        continue;
+      }
+      ask(entry, machine.id, search.reply.stamp);
+      asked = true;
+    }
+    if (asked) return true;
+    std::erase_if(search.inquiries, [&](const Inquiry& inquiry) {
+      return inquiry.machine != placement_.home_of(search.subject) &&
+             std::ranges::count(ring.span(), inquiry.machine) == 0;
+    });
+  }
+  return false;
+}
+
 // Returns whether it asked anyone. Call it only when no answer is awaited.
 bool Fetches::ask_further(Searches::value_type& entry) {
   const Search& search = entry.second;
@@ -149,6 +177,11 @@ bool Fetches::ask_further(Searches::value_type& entry) {
     return true;
   }
   const Keeping* best = best_claim(search, true);
+  if (!context_.plan.keeps_state) {
+    const bool is_newest = found.known() && search.reply.source == home &&
+                           found.incarnation == placement_.incarnation_of(search.subject);
+    return !is_newest && sweep(entry);
+  }
   if (found.known() && search.reply.source == home && (best == nullptr || best->stamp <= found))
     return false;
 

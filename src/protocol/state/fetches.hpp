@@ -65,6 +65,7 @@ class Fetches {
     Incarnation incarnation = 0;
     Reply reply;
     std::vector<Inquiry> inquiries;
+    std::size_t swept = 0;  // The machines of the fleet file that `sweep` has done with.
   };
   struct Counter {
     std::uint64_t ticket = 0;
@@ -76,6 +77,7 @@ class Fetches {
   [[nodiscard]] bool can_ask(MachineId machine) const;
   [[nodiscard]] const Keeping* best_claim(const Search& search, bool in_reach) const;
   void ask(Searches::value_type& entry, MachineId machine, Stamp above);
+  bool sweep(Searches::value_type& entry);
   bool ask_further(Searches::value_type& entry);
   std::byte* make_room(Search& search, MachineId source, Stamp stamp, std::size_t length);
   void advance(Searches::iterator entry);

@@ -24,6 +24,9 @@ class Placement {
   [[nodiscard]] Machines of(WorkerId subject, const std::function<bool(MachineId)>& usable) const;
   [[nodiscard]] std::size_t wanted() const { return std::min(kCopies, ring_.size()); }
   [[nodiscard]] MachineId home_of(WorkerId subject) const { return roster_.machine_of(subject); }
+  [[nodiscard]] Incarnation incarnation_of(WorkerId subject) const {
+    return roster_.life(subject).incarnation;
+  }
   // Whether the machine is heard, or this agent has not listened for long enough to say.
   [[nodiscard]] bool is_present(MachineId machine) const {
     return context_.now - std::max(roster_.heard_at(machine), context_.awake_since) <

@@ -27,6 +27,9 @@ class Replication {
   // Acts on what is now known of this version, if the store has it.
   void review(Store::Key key);
   void tick();
+  // Call when this machine loses its room. It then drops a copy only on later receipts, so machines
+  // that lose their room in turn cannot count on one another.
+  void forget_receipts() { progress_.clear(); }
 
   // As in `SessionUser`.
   bool fill(Session& session);

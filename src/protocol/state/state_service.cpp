@@ -38,6 +38,7 @@ void StateService::follow_plan() {
   for (const auto& [key, version] : store_.versions())
     claims_.touch(KeeperClaim::kAgent, key.first);
   if (!keeps_state) {
+    replication_.forget_receipts();
     context_.warn("this machine's workers cannot publish, and it keeps no copies: " +
                   explain_lack_of_state(context_.fleet, context_.self));
   }
