@@ -6,6 +6,9 @@ namespace {
 // This machine's own sessions can wait for room, so they leave most of it to relayed segments.
 constexpr std::size_t kOwnLimit = 256 << 10;
 constexpr std::size_t kRelayedLimit = 2 << 20;
+// The hops that a segment may make besides its way. A step aside can lead back to the same machine,
+// so there is none after these, or the segment would be dropped as looping though it has a way.
+constexpr std::size_t kSpareHops = 12;
 
 bool is_bulk(SegmentHeader header) { return (header.flags & SegmentHeader::kBulk) != 0; }
 
@@ -100,7 +103,7 @@ Link* Relay::choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t 
   // A machine that is lately back is a poor relay, but the best way to itself.
   const std::uint64_t unfit = (ways.is_last_hop ? grades.late : grades.suspect) | came_by;
   const unsigned price = ways.is_last_hop ? context_.tuning.network.routes.last_hop_detour : 1;
-  if ((ways.places & ~unfit) == 0 && affords(header, price) &&
+  if ((ways.places & ~unfit) == 0 && affords(header, price) && header.hops < kSpareHops &&
       !context_.cpu.sheds(Work::messages)) {
     if (Link* beside = side_step(ways.places, came_by)) {
       header.use_detours(price);
@@ -137,7 +140,8 @@ void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
 
 bool Relay::pass_on(Link* onward, SegmentHeader header, Bytes rest) {
   // While link states spread, a route can loop.
-  const bool looping = header.hops > std::min<std::size_t>(routes_.machine_limit(), 64) + 12;
+  const bool looping =
+      header.hops > std::min<std::size_t>(routes_.machine_limit(), 64) + kSpareHops;
   if (looping || onward == nullptr || !has_room(*onward, is_bulk(header), kRelayedLimit)) {
     ++context_.metrics.segments_dropped;
     return false;
