@@ -49,7 +49,9 @@ void Messages::settle(const Lifetime& told, SentMessage& message, Fate fate) {
 }
 
 void Messages::reported(const Lifetime& life, const std::vector<Outcome>& outcomes) {
+  std::map<WorkerId, std::size_t> runs;
   for (const auto& [first, last, fate] : outcomes) {
+    if (++runs[first.receiver] == kOutcomeRuns) full_record_read_at_ = timeline_.now();
     timeline_.trace("{} is told: {} to {} {}", life.label(), label(first), label(last), name(fate));
     const bool own = last.incarnation == life.incarnation;
     const bool sound = own ? first.incarnation == life.incarnation && find(first) != nullptr &&

@@ -52,8 +52,12 @@ void run(Cluster& cluster, Faults& faults) {
   timeline.trace("QUIET");
   cluster.orders.sending = cluster.orders.asking = false;
   judge.states.stop_fetching();
-  demand(timeline, "no outcome", timeout + kSecond,
-         [&] { return judge.messages.unsettled(cluster.fleet); });
+  const auto unsettled = [&] { return judge.messages.unsettled(cluster.fleet); };
+  timeline.run_until([&] { return !unsettled(); }, timeout + kSecond, kStride);
+  // Outcomes can come no faster than their sender empties its record.
+  while (unsettled() && timeline.now() - judge.messages.full_record_read_at() <= 2 * kStride)
+    timeline.run_for(kStride);
+  demand(timeline, "no outcome", 0, unsettled);
   demand(timeline, "no outcome", timeout + kSecond, [&] { return cluster.leftover(); });
   Audit audit = judge.start_audit();
   timeline.run_for(kFreshestDue);
