@@ -321,6 +321,20 @@ TEST_F(Published, AMachineWithoutRoomFindsCopiesThatHaveLeftTheirPlaces) {
   }
 }
 
+TEST_F(Published, AMachineThatHasRoomAgainLearnsWhereTheCopiesAre) {
+  Computer& asker = rig.computers[3];
+  const Fleet roomy = asker.fleet;
+  Fleet tight = roomy;
+  while (plan_memory(tight, 3, nullptr)->keeps_state) tight.settings.agent_memory -= 256 << 10;
+  asker.install(tight);
+  rig.run_for(kSecond);
+  publish_and_wait(0, "precious");
+  rig.run_for(kSecond);
+  asker.install(roomy);
+  rig.run_for(10 * kSecond);
+  EXPECT_EQ(fetch(3, 0).copies, 3U);
+}
+
 // The second desk's reply then lies on a page that stays, and its bytes on pages that are released.
 class DeskAcrossPages : public Published {
  protected:

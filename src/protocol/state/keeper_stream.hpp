@@ -18,6 +18,10 @@ class KeeperStream final : public BulletinPart, Repairable {
   [[nodiscard]] Time urgent_at() const override;
   void put(bool with_lives, Buffer& out) override;
   void take(MachineId machine, const Edition& edition, Time written_at, Reader& in) override;
+  // Takes every log again from its start, for tables that were given up. Bulletins prompt the asks.
+  void rewind() {
+    for (Origin& origin : origins_) origin.version = 0;
+  }
 
  private:
   struct Origin {

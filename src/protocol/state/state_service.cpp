@@ -37,7 +37,9 @@ void StateService::follow_plan() {
   if (std::exchange(kept_state_, keeps_state) == keeps_state) return;
   for (const auto& [key, version] : store_.versions())
     claims_.touch(KeeperClaim::kAgent, key.first);
-  if (!keeps_state) {
+  if (keeps_state) {
+    stream_.rewind();
+  } else {
     replication_.forget_receipts();
     context_.warn("this machine's workers cannot publish, and it keeps no copies: " +
                   explain_lack_of_state(context_.fleet, context_.self));
