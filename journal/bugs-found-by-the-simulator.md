@@ -189,6 +189,24 @@ known to be dead. The sixth is the last row above: its age is now corrected, but
 With that and the sessions that resend by another route, none of 3,463 such seeds failed, on four commits in turn. At the old rate, two or three would have.
 Resending up to 8 KiB instead of probing did not help: 7 of 8,000 failed, one with a message that timed out after 2 s.
 
+### Seeds from 2,000,001, with published state, expiry and the new transport
+
+Each failure was replayed on its own commit with only the fix added, since seeds draw other runs on any later one.
+
+| Found by | What went wrong | Fix |
+|---|---|---|
+| `needless refusal`, seed 509 | The fleet grew, and a send buffer's limit fell to 960 blocks while stuck messages held every one of those | A worker claims its idle channels' blocks with those in use, and follows a lower limit only as far as they stay. Borrowing gaps past the limit (cfb8703) passed the seed, but not a buffer with no gaps |
+| `needless failure`, 2401373 | A reader woke from a long pause. Until the next tick its agent took it for paused, and reported what it was about to confirm as `unknown` | The agent reads the worker's own sign of life |
+| `lost state`, 2401467 and 2401587 | The copies existed. But a machine with no room for state has no table of them, and asked only the ring, or stopped at an earlier incarnation's version | It asks every machine, 16 at a time. It also drops its own copies only on receipts given after it lost its room |
+| `copies`, 2007835 | A machine that regained its room never heard the earlier claims again | It takes every log again from its start |
+| `held up`, 2010133 | With no network fault, every segment from one machine to another was lost for 2 s. Each step round a suspect link led back to it in 3 hops, so the limit of 18 hops came before the 7 detours ran out | No step aside after 12 hops, which leaves enough for any way |
+| `no progress`, 2001804 | The check was wrong: on a full machine a new worker waits twice `delivery_timeout` for a departed one's mailbox, as documented | Only a worker whose mailbox does not fit gets that long |
+| `no outcome`, 2401168 | The check was wrong: expiry made outcomes alternate, and a sender that looks ten times a second is told of 80 runs a second | The deadline moves while full records are being read |
+
+**Not fixed: `outcome`, seed 2800603 on 766b1c7.** A machine and its clone ran at once, and the original then reserved numbers above the clone's.
+A failure that a successor inherited ran from an incarnation below the clone's to one above it, and so covered a message that the clone had delivered.
+A mailbox does not list the incarnations that used it. Forgetting its records at every new range would lose outcomes in ordinary running.
+
 ### Fuzzing
 
 Each fuzz target ran for 3,601 s on one core of a heavily loaded machine, under ASan and UBSan, and

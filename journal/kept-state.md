@@ -90,7 +90,7 @@ A snapshot of 4,000 has been timed only in the simulator.
 - **A desk could be released under its reader.** When a machine lost its room between a client's look at the open desks and its copy, the client
   returned zeros as a version. One seed in 2,000 found it. The client now checks a count of closings after the copy, and asks again.
 - **Machines without room counted on each other.** When a fleet outgrew its bounds, each of four holders saw three others and dropped its copy.
-  Two seeds in 1,450 with only changes of fleet and deaths found it. A machine without room now claims no copies, and a fetch finds them by the ring.
+  Two seeds in 1,450 with only changes of fleet and deaths found it. A machine without room now claims no copies, and its own fetches ask every machine.
 
 ## Names in the news
 
