@@ -7,7 +7,7 @@ namespace {
 
 // Short cuts keep their sessions, and so cost no absolute rows.
 constexpr Time kAbandonAfter = 3 * kSecond;
-constexpr Time kReviewGap = 5 * kMillisecond;
+constexpr Time kChannelReviewGap = 5 * kMillisecond;
 
 }  // namespace
 
@@ -144,7 +144,7 @@ void Exchange::tick(unsigned phase) {
 void Exchange::serve() {
   // A receiver that has just started should not wait for the next tick.
   if (roster_version_ != roster.version() &&
-      context_.now - reviewed_at_ >= context_.cpu.period(Work::claims, kReviewGap)) {
+      context_.now - reviewed_at_ >= context_.cpu.period(Work::claims, kChannelReviewGap)) {
     roster_version_ = roster.version();
     reviewed_at_ = context_.now;
     outbound.review(false);
@@ -167,7 +167,7 @@ bool Exchange::is_refilling() const {
 Time Exchange::next_due() const {
   if (is_refilling()) return context_.now;
   const Time review = roster_version_ != roster.version()
-                          ? reviewed_at_ + context_.cpu.period(Work::claims, kReviewGap)
+                          ? reviewed_at_ + context_.cpu.period(Work::claims, kChannelReviewGap)
                           : kEndOfTime;
   return std::min({sessions.next_due(), fates.next_due(), holders.next_due(), reporter.next_due(),
                    gossip.next_due(), review});
