@@ -113,6 +113,14 @@ TEST_F(Published, EveryMachineFetchesTheVersionJustPublished) {
   EXPECT_EQ(require_version(fetch(2, 1)).error().code, Errc::empty);
 }
 
+TEST_F(Published, AFetchWaitsForLinksThatAreOnlyBeingDialledAgain) {
+  const std::size_t asker = 1;
+  const Stamp stamp = publish(0, "state");
+  const auto links = rig.computers[asker].station.links;
+  for (const LinkId link : links) rig.network.reset(link);
+  EXPECT_EQ(fetch(asker, 0).stamp, stamp);
+}
+
 TEST_F(Published, TheCopiesAreInThreeZonesAndSurviveTheLossOfTwo) {
   const Stamp stamp = publish_and_wait(0, "precious");
   const std::set<std::size_t> machines = keeping();

@@ -43,6 +43,12 @@ bool Fetches::can_ask(MachineId machine) const {
           (routes_.hops(machine) != 0 || context_.now - context_.awake_since < kHeardWithin));
 }
 
+bool Fetches::awaits_route(const Search& search) const {
+  const MachineId home = placement_.home_of(search.subject);
+  return placement_.is_present(home) && !can_ask(home) &&
+         context_.now - search.began_at < tuning_.route_patience;
+}
+
 const Keeping* Fetches::best_claim(const Search& search, bool in_reach) const {
   for (const Keeping& copy : tables_.copies(search.subject)) {
     if ((search.incarnation == 0 || copy.stamp.incarnation == search.incarnation) &&
@@ -76,6 +82,7 @@ void Fetches::take_batch(std::size_t index) {
   for (std::size_t place = 0; place < count; ++place) {
     if (is_answered(place)) continue;
     Search search{index, place, ticket, batch.subjects[place], batch.incarnation, {}, {}};
+    search.began_at = context_.now;
     if (search.subject >= context_.columns) {
       finish(search);
       continue;
@@ -211,7 +218,9 @@ void Fetches::advance(Searches::iterator entry) {
   while (search.reply.kind != Reply::Kind::no_room &&
          desks_.desk(search.desk).ticket.load() == search.ticket) {
     if (std::ranges::any_of(search.inquiries, is_awaited)) return;
-    if (!ask_further(*entry)) break;
+    if (ask_further(*entry)) continue;
+    if (awaits_route(search)) return;
+    break;
   }
   finish(search);
   searches_.erase(entry);

@@ -66,6 +66,7 @@ class Fetches {
     Reply reply;
     std::vector<Inquiry> inquiries;
     std::size_t swept = 0;  // The machines of the fleet file that `sweep` has done with.
+    Time began_at = 0;
   };
   struct Counter {
     std::uint64_t ticket = 0;
@@ -75,6 +76,7 @@ class Fetches {
 
   void take_batch(std::size_t index);
   [[nodiscard]] bool can_ask(MachineId machine) const;
+  [[nodiscard]] bool awaits_route(const Search& search) const;
   [[nodiscard]] const Keeping* best_claim(const Search& search, bool in_reach) const;
   void ask(Searches::value_type& entry, MachineId machine, Stamp above);
   bool sweep(Searches::value_type& entry);

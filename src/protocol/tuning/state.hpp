@@ -24,6 +24,9 @@ struct StateTuning {
   // After this, a copy or a question with no answer is sent again. Sessions report their losses, so
   // this covers only what an overloaded agent has dropped.
   Time resend_after = 2 * kSecond;
+  // How long a fetch waits for a route to the publisher's machine, if that was heard a moment ago.
+  // Links that are only being dialled again, as after a key is dropped, are back well within this.
+  Time route_patience = 200 * kMillisecond;
   // Larger versions are fetched on the lane for large messages.
   std::size_t largest_small_reply = 8 << 10;
 };
