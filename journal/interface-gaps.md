@@ -57,6 +57,34 @@ receiver, so a queue forms and the stream's p99 was often longer (4 to 122 ms, a
 Eight times ZeroMQ's rate would be 75 ns a message in each of four threads. Each worker spends about that on its lock, its clock and the
 fence before it decides whether to ring. Only a call that takes a batch would avoid those.
 
+## Round trips with two speeds
+
+A round trip of 8 bytes took 350 to 440 µs at 3,000 workers, and 310 to 360 from blocking Python at 12, where 0.1.2 had
+shown 38 and 74. We suspected the pacer's slots, and were wrong: the two agents logged no review of slots during 8,000 trips
+from Python, and forbidding slots gained nothing. Nor did Python stop spinning, for it sleeps on the descriptor in both versions, once a trip.
+Only its agent and its peer spin.
+
+One fault was in both versions. Each worker counted its own way to its next trial of spinning, so two with different pasts
+seldom tried together, and a trial alone tends to fail. Trials now begin by the messages' numbers, which both see.
+
+These are µs on an idle host of 32 cores, with one fleet for each line of figures. Python's are medians of batches of 800 trips.
+The trials together were a prototype, which began them at a multiple of the count instead of on passing one.
+
+| | Python at 12: batches over 200 | Python at 3,000 | C++ at 3,000, three runs |
+|---|---|---|---|
+| 0.1.2 | Not run | 55 to 428 | 74, 194, 100 |
+| 0.1.2 again | Not run | 79 to 479 | 422, 69, 350 |
+| Trials apart | 8 of 24 | 389 to 428 | Not run |
+| Trials apart, no slots | Not run | 423 to 455 | 402, 381, 375 |
+| Trials together | 1 of 24 | 362 to 401 | Not run |
+| Trials together again | Not run | 385 to 416 | 269, 179, 370 |
+| Trials together, no slots | Not run | 419 to 489 | 476, 443, 477 |
+| Spinning without trials | 0 of 24 | 130 to 452 | Not run |
+
+So trials together seem to help at 12 workers, and **do not mend 3,000**. There 0.1.2 has both speeds too, but reaches the
+faster one more often, and why is not known.
+Our guess is that one slow trip outlasts the spin of 200 µs, after which all sleep and the next is as slow. A longer spin was not tried.
+
 ## The load generator
 
 A worker under the reference load was suspected of wasting CPU in the generator and the checker. A profile of 16 workers on four

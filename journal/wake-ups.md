@@ -36,7 +36,8 @@ waits all the time, and would burn a core.
 
 What spinning helps is two workers that answer each other at once. So a worker counts replies from
 the peer that it last sent to. Sixteen in a row earn a trial, which goes on while exchanges take
-under 200 µs; each failed trial doubles the run needed, up to 8,192. A spinning worker says so in
+under 200 µs; each failed trial doubles the exchanges between trials, up to 8,192, and
+[both workers try at once](interface-gaps.md#round-trips-with-two-speeds). A spinning worker says so in
 its mailbox, and only then does its agent poll instead of sleeping. Both yield the core each time.
 
 `bench/system/api_speed.cpp`, two agents with TLS, the median of three alternating runs at a load

@@ -51,7 +51,7 @@ std::function<void()> SeatedWorker::life_sign() {
 
 void SeatedWorker::count_send(Call& call, const Result<MessageId>& result) {
   call.made_progress = result.has_value();
-  if (result) conversation_.on_send(result->receiver);
+  if (result) conversation_.on_send(*result);
   if (!result && result.error().retryable() && stage_ == Stage::open) endpoint_.count_refusal();
 }
 
@@ -169,7 +169,7 @@ Result<Message> SeatedWorker::next_message(const Deadline* deadline) {
     if (deadline == nullptr) return result;
     ++received_in_a_row_;
     if (conversation_.would_time(result->sender)) call.read_clock();
-    conversation_.on_receive(result->sender, call.now);
+    conversation_.on_receive(result->id, call.now);
     return result;
   }();
 }
