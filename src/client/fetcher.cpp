@@ -64,6 +64,8 @@ std::optional<State> Fetcher::read(Held& held) {
 std::optional<State> Fetcher::poll() {
   std::optional<State> state;
   for (auto held = held_.begin(); !state && held != held_.end(); ++held) state = read(*held);
+  // A desk that was taken away may have no memory behind it.
+  if (is_void()) return state;
   for (Held& held : held_) {
     if (held.open == 0 && !waiting_.empty()) post(held);
   }
