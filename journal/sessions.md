@@ -82,6 +82,33 @@ messages. It failed 142 once a session's silence was excused while a route leads
 
 What would help is to send fewer bulletins and rows across such a link.
 
+## A path that is slow whatever is sent
+
+The grid's chaos run broke `healthy_channels_move` (seed 111232) when its proxy was short of CPU. Such a path adds 10 to 200 ms whatever we send. A link compared that with the
+least round trip that it had ever seen, so its window and the lanes' fell to 2 KB and stayed there. We suspected that copies of state block the small lane, but they take the bulk lane. Only replies of up to 8 KB do not.
+
+`tests/sim/jitter_test.cpp` has two such paths, each with 25 machines. The table gives the 90th percentile of the wait in ms, and what the simulated 20 Mbit/s link carries under overload, one run each.
+The rows marked * leave out the first 3 s.
+
+| | Each path jitters | One proxy stalls | Full link: received a second | Its longest silence, ms |
+|---|---|---|---|---|
+| As it was | 4,430 | 3,860 | 1,398 | 2,172 |
+| No window shrinks for delay * | 245 | 270 | 1,306 | 2,473 |
+| An unused window never shrinks * | 3,795 | 2,735 | 1,485 | 2,020 |
+| That, and only after three slow rounds * | 645 | 270 | 1,399 | 3,125 |
+| A link's least window is 16 KB, and idle lanes regrow * | 455 | 705 | 1,450 | 3,246 |
+| A link's target lies above its round trip when nearly empty | 300 | 515 | 1,422 | 1,699 |
+| **That, and an unused window keeps an eighth of its usual size** | 275 | 320 | 1,426 | 2,439 |
+
+We kept the last. A larger least window, or slower shrinking, makes bulletins wait longer on a link that really is full. Learning the unloaded round trip does not, since it is measured only where our own queue is short.
+With "nearly empty" at 8 KB, the 99th percentile was 710 to 1,050 ms. At 16 KB it was 565 to 650, against about 500 with no windows (both with unused windows kept whole). The real 20 Mbit/s link still fails nothing.
+
+**This did not cure the real run.** On four cores shared with six busy loops, on a busy host, it broke the rule in three runs of seven, and the code before it in two of six. Those runs differ too much to rank the two.
+What seems to matter there is the small lane, which still falls to 8 KB. With every unused window kept at its usual size, four runs of five passed, with 90th percentiles of 20 to 105 ms. The fifth met stalls of 350 ms, which broke every variant beside it.
+Keeping only the links' and the bulk lanes' windows whole passed one of three. We left the whole-window variant out: `Lanes.TheWindowShrinksForAQueueAndNotForASlowHost` requires a marked, lightly used lane to shrink,
+and at 4.8 Mbit/s it failed 57 simulated messages, against none. It did pass on the real 20 Mbit/s link. The root is that a relay marks segments for any standing delay of 10 ms, and delay alone cannot
+tell a shared queue from a slow proxy. The kernel's count of retransmissions might, and has not been tried.
+
 ## Two faults of the link's window
 
 Both showed only on starved agents. Bulletins counted against the window, so at its least they could keep segments out altogether. And we

@@ -50,7 +50,12 @@ class DelayWindow {
                            ? std::max<std::size_t>(scaled(std::min(bytes_, 2 * peak_)), bytes_ / 4)
                            : (bytes_ + scaled(bytes_)) / 2;
     next += bounds.least / 4;
-    if (!used) next = std::min(next, std::max<std::size_t>(bounds.usual, bytes_));
+    // A flow that leaves its window unused has not shown that it needs more, nor that the delay is
+    // of its making, so it keeps room for a burst. On a full path it soon uses all of that.
+    if (!used) {
+      next = std::clamp(next, std::min<std::size_t>(bounds.usual / 8, bytes_),
+                        std::max<std::size_t>(bounds.usual, bytes_));
+    }
     change(next, now, bounds);
   }
 

@@ -36,9 +36,10 @@ class LinkWindow {
   void note_echo(Time echo, Time path, Time looked_at, Time now) {
     const Time round_trip = std::clamp(looked_at - echo, kMicrosecond, 60 * kSecond);
     path = std::min(path, kSecond);
+    note_unloaded(round_trip);
     window_.on_sample(std::min(echo, now), round_trip, true, now,
                       {tuning_.least_window, tuning_.first_window, tuning_.most_window,
-                       path * 3 / 2 + tuning_.queueing_target, 0});
+                       std::max(path, unloaded_) * 3 / 2 + tuning_.queueing_target, 0});
     // As in CoDel, a queue stands only if hardly a frame has passed it quickly for some time.
     // Stalls of a busy host do not, and neither do frames that sat out a cut and then come
     // together.
@@ -60,10 +61,21 @@ class LinkWindow {
  private:
   static constexpr Time kSlowSamples = 5;
 
+  // Sending less cannot shorten the round trip of a link that is nearly empty, so the window's
+  // target lies above that. A far quicker frame shows that the delay has gone, whatever the load.
+  // The estimate leans to the slow samples, since each one above the target shrinks the window.
+  void note_unloaded(Time round_trip) {
+    const bool nearly_empty = std::min(in_flight_, window_.bytes()) <= tuning_.unloaded_bytes;
+    if (!nearly_empty && round_trip >= unloaded_ / 2) return;
+    const Time error = std::min(round_trip, tuning_.longest_unloaded) - unloaded_;
+    unloaded_ += error / (error > 0 ? 4 : 16);
+  }
+
   const LinkTuning& tuning_;
   DelayWindow window_;
   std::size_t in_flight_ = 0;
   bool has_segments_ = false;
+  Time unloaded_ = 0;  // The recent round trip with little in flight.
   Time echo_shift_ = 0;
   Time slow_samples_ = 0;  // Less the quick ones since.
   Time sampled_at_ = 0;

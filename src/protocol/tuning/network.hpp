@@ -88,6 +88,10 @@ struct LinkTuning {
   // The window shrinks once frames wait longer than this in the kernel and the network.
   // It is above a router's usual queue, so that the link still gets its share beside other TCP.
   Time queueing_target = 100 * kMillisecond;
+  // What frames wait with no more than so many bytes in flight is not put down to the link's own
+  // queue, up to this round trip.
+  std::size_t unloaded_bytes = 16 << 10;
+  Time longest_unloaded = 300 * kMillisecond;
   // A link whose frames all wait `standing_queue` for `standing_time` is congested, and counts as
   // such for a while. TCP then loses packets and stalls, so the link may be silent for longer
   // before segments go round it, and for much longer before it is given up.

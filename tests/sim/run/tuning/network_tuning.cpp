@@ -10,6 +10,7 @@ void vary(NetworkTuning& tuning, Random& random) {
   tuning.cpu.frames_per_core = random.pick({300, 1500});
   tuning.pace.most_at_once = random.pick({1000, 16'000});
   tuning.links.first_window = random.pick({4 << 10, 64 << 10});
+  tuning.links.unloaded_bytes = random.pick({2 << 10, 16 << 10});
   tuning.routes.answer_within = random.pick({2, 20}) * kMillisecond;
   tuning.routes.kept_bytes = random.pick({2 << 10, 256 << 10});
   tuning.routes.far_round_trip = random.pick({1, 8}) * kMillisecond;
