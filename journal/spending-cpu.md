@@ -86,6 +86,7 @@ trip, about 1.1 ms there, and it now sends at most six frames in one beyond its 
 
 On 125 one-core machines with 8 workers, 0.1.2 had a p99 of 127, slots of 3.2 ms had 194, and slots of 6.4 ms had 93. With 4 workers the two
 slots tied (48 and 47, against 56), and the shorter had the better p50. So a throttled machine halves its frames only above 55% busy.
+On two cores [that was a mistake](real-machines.md#wrong-guesses), and the rule now counts what is left idle.
 
 ## A fourth dimension
 
