@@ -1,5 +1,7 @@
 import contextlib
 import os
+import re
+import socket
 import subprocess
 import tempfile
 import time
@@ -11,6 +13,17 @@ import hearsay
 PATIENCE = 60
 
 
+@contextlib.contextmanager
+def ports_kept(file):
+    """Keeps other tests' `init` off the fleet's ports. Its own agents can still listen."""
+    with contextlib.ExitStack() as sockets:
+        for port in re.findall(r"127\.0\.0\.1:(\d+)", file.read_text()):
+            holder = sockets.enter_context(socket.socket())
+            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            holder.bind(("127.0.0.1", int(port)))
+        yield
+
+
 @pytest.fixture
 def fleet_file(tmp_path):
     """w0 and w2 are on machine m0, and w1 and w3 on m1. No agent is running."""
@@ -18,7 +31,8 @@ def fleet_file(tmp_path):
     with tempfile.TemporaryDirectory(prefix="hearsay-test-", dir="/dev/shm") as run_folder:
         options = ["-f", file, "--machines", "2", "--workers", "4", "--run-dir", run_folder]
         subprocess.run([os.environ["HEARSAY_PROGRAM"], "init", *options], check=True)
-        yield file
+        with ports_kept(file):
+            yield file
 
 
 @pytest.fixture
