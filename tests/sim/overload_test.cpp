@@ -53,7 +53,7 @@ TEST_F(Overload, AgentsThatAreShortOfCpuFailNothing) {
   const Load::Result heavy = load->run({flow}, 8 * kSecond, 5 * kMillisecond);
   EXPECT_LT(heavy.received, heavy.sent / 2);
   expect_shared(heavy, flow, 3);
-  for (int round = 0; round < 20 && load->total(&Metrics::outcomes_delivered) < heavy.sent; ++round)
+  for (int round = 0; round < 10 && load->total(&Metrics::outcomes_delivered) < heavy.sent; ++round)
     EXPECT_EQ(load->run({}, 4 * kSecond, 5 * kMillisecond).failed, 0);
   EXPECT_EQ(load->total(&Metrics::outcomes_delivered), heavy.sent);
 }
@@ -88,7 +88,7 @@ TEST_F(Overload, ManySendersToASmallQueueSendFewMessagesTwice) {
   EXPECT_LT(at_first, 120 * 32);
   const Load::Result result = load->run({flow}, kSecond);
   expect_shared(result, flow, 3);
-  EXPECT_LT(load->total(&Metrics::messages_resent) - at_first, result.received / 20);
+  EXPECT_LT(load->total(&Metrics::messages_resent) - at_first, result.received / 100);
 }
 
 TEST_F(Overload, ChannelsThatOnceNeededGrantsAreAsQuickAsBefore) {
