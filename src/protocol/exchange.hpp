@@ -1,11 +1,11 @@
 // Everything between workers: their channels, and what is known of their lives and rows.
 #pragma once
 
-#include "protocol/answers/gossip.hpp"
-#include "protocol/answers/row_pulls.hpp"
 #include "protocol/channels/inbound.hpp"
 #include "protocol/channels/outbound.hpp"
+#include "protocol/gossip/gossip.hpp"
 #include "protocol/network.hpp"
+#include "protocol/rows/row_pulls.hpp"
 #include "protocol/state/state_service.hpp"
 
 namespace hearsay {

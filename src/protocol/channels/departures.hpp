@@ -1,12 +1,12 @@
 // Writes messages into a session, with what their sender knows at that moment.
 #pragma once
 
-#include "protocol/answers/holders.hpp"
-#include "protocol/answers/row_piggyback.hpp"
 #include "protocol/channels/channel_wire.hpp"
 #include "protocol/channels/nominations.hpp"
 #include "protocol/channels/snapshot_timer.hpp"
 #include "protocol/channels/valve.hpp"
+#include "protocol/holders/holders.hpp"
+#include "protocol/rows/row_piggyback.hpp"
 
 namespace hearsay {
 

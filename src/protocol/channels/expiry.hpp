@@ -2,8 +2,8 @@
 // on the receiver's by what bulletins say of the two. Every error makes it earlier.
 #pragma once
 
-#include "protocol/answers/origin_clocks.hpp"
-#include "protocol/answers/roster.hpp"
+#include "protocol/liveness/origin_clocks.hpp"
+#include "protocol/liveness/roster.hpp"
 #include "protocol/routing/routes.hpp"
 
 namespace hearsay {

@@ -1,11 +1,11 @@
 // The receiving end of every channel: merges knowledge, queues payloads, and tells senders.
 #pragma once
 
-#include "protocol/answers/holders.hpp"
 #include "protocol/channels/channel_wire.hpp"
 #include "protocol/channels/expiry.hpp"
 #include "protocol/channels/named_news.hpp"
 #include "protocol/channels/status_delay.hpp"
+#include "protocol/holders/holders.hpp"
 #include "protocol/sessions/sessions.hpp"
 
 namespace hearsay {

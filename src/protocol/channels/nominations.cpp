@@ -1,7 +1,7 @@
 #include "protocol/channels/nominations.hpp"
 
-#include "protocol/answers/holders.hpp"
 #include "protocol/channels/channel_wire.hpp"
+#include "protocol/holders/holders.hpp"
 
 namespace hearsay {
 namespace {

@@ -2,7 +2,7 @@
 // changes that watches read, a lost machine is one entry, however many workers it has.
 #pragma once
 
-#include "protocol/answers/roster.hpp"
+#include "protocol/liveness/roster.hpp"
 
 namespace hearsay {
 

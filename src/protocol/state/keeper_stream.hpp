@@ -5,8 +5,8 @@
 // that is not asks the origin for a repair.
 #pragma once
 
-#include "protocol/answers/gossip.hpp"
-#include "protocol/answers/repairs.hpp"
+#include "protocol/gossip/gossip.hpp"
+#include "protocol/gossip/repairs.hpp"
 #include "protocol/state/own_claims.hpp"
 
 namespace hearsay {

@@ -7,7 +7,7 @@
 
 #include <functional>
 
-#include "protocol/answers/roster.hpp"
+#include "protocol/liveness/roster.hpp"
 
 namespace hearsay {
 

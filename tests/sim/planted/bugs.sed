@@ -54,29 +54,29 @@ s/if \(gap\.through > gap\.after/& \&\& !PLANTED("gap_unlogged")/
 s/const bool looping =/& PLANTED("no_relaying") ||/
 s/link\.needs_machine_row = true/link.needs_machine_row = !PLANTED("no_machine_row")/
 
-# in protocol/answers/gossip.cpp
+# in protocol/gossip/gossip.cpp
 s/life\.alive_at = life\.machine_heard_at - take_age\(in\);/&\nif (PLANTED("news_revives") \&\& life.machine_heard_at - life.alive_at > 3 * kSecond \/ 2) life.alive_at = life.machine_heard_at;/
 
-# in protocol/answers/holders.cpp
+# in protocol/holders/holders.cpp
 s/send_count = read\.send_count;/if (!PLANTED("no_last_reader")) &/
 
-# in protocol/answers/row_arena.cpp
+# in protocol/rows/row_arena.cpp
 s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
 
-# in protocol/answers/reporter.cpp
+# in protocol/rows/reporter.cpp
 s/if \(resident->grant\(\)\.incarnation == 0\) continue;/&\nif (PLANTED("agent_teaches")) resident->row.merge((*residents_.begin())->row.row());/
 
-# in protocol/answers/roster.cpp
+# in protocol/liveness/roster.cpp
 s/Life\{\.alive_at = kLongAgo/Life{.alive_at = PLANTED("age_from_own_start") ? context_.now : kLongAgo/
 
-# in protocol/answers/claim_stream.cpp
+# in protocol/holders/claim_stream.cpp
 s/return roster_\.heard_at\(machine\) -/return !PLANTED("late_claims_unnoticed") \&\& roster_.heard_at(machine) -/
 s/if \(!origin\.versions\.lacks_any\(\) \|\|/& PLANTED("no_repair") ||/
 
-# in protocol/answers/matrix.cpp
+# in protocol/rows/matrix.cpp
 s/entry\.owner\.version < owner\.version/(& \&\& !PLANTED("any_version_will_do"))/
 
-# in protocol/answers/landmarks.cpp
+# in protocol/rows/landmarks.cpp
 s/!present\.covers\(\*landmark\.row\)/(& \&\& !PLANTED("any_landmark_will_do"))/
 
 # in protocol/sessions/sessions.cpp

@@ -1,0 +1,83 @@
+// The one way to make up for a broadcast that was lost.
+//
+// All that a machine broadcasts is state with a version, and it says now and then which version it
+// has reached. A machine that lacks one asks the origin, in their session, for what has changed
+// since the version that it holds. Answers and broadcasts may cross, since taking in either only
+// ever raises what is known.
+#pragma once
+
+#include <bitset>
+
+#include "protocol/gossip/edition.hpp"
+#include "protocol/liveness/origin_clocks.hpp"
+#include "protocol/sessions/sessions.hpp"
+
+namespace hearsay {
+
+enum class Topic : std::uint8_t { claims, row, keepers };
+inline constexpr std::size_t kTopics = 3;
+
+struct Ask {
+  Topic topic = Topic::claims;
+  WorkerId key = 0;        // Which part of the topic.
+  std::uint64_t held = 0;  // The version that the asker has.
+};
+
+// The head of an answer.
+struct Repair {
+  MachineId origin = 0;
+  Ask ask;
+  Edition edition;      // Of the agent that answered, with no sequence.
+  Time written_at = 0;  // On this machine's clock.
+};
+
+// The two ends of one topic.
+class Repairable {
+ public:
+  virtual ~Repairable() = default;
+  // Appends the body of an answer to `lane.out`.
+  virtual void put_repair(const Ask& ask, const Session& session, Lane& lane) = 0;
+  virtual void take_repair(const Repair& repair, Lane& lane, Reader& in) = 0;
+};
+
+class Repairs {
+ public:
+  Repairs(Context& context, Sessions& sessions, const OriginClocks& clocks)
+      : context_(context), sessions_(sessions), clocks_(clocks) {}
+  void serve(Topic topic, Repairable& owner) { owners_[index_of(topic)] = &owner; }
+
+  // How many more asks the topic may have open.
+  [[nodiscard]] std::size_t room(Topic topic) const;
+  // Does nothing if the same part is already asked for. An ask can be lost, so call this for as
+  // long as a version is lacking.
+  void ask(MachineId origin, const Ask& ask);
+  void tick();
+
+  void on_asks(Session& session, Reader& in);
+  void on_repair(Session& session, Lane& lane, Reader& in);
+  // Returns whether anything was left for lack of room.
+  bool fill(Session& session);
+  void on_reset(MachineId machine);
+
+ private:
+  struct Open {
+    MachineId origin = 0;
+    Ask ask;
+    Time since = 0;
+    bool is_sent = false;
+  };
+
+  static std::size_t index_of(Topic topic) { return static_cast<std::size_t>(topic); }
+  void put_asks(MachineId origin, Buffer& out);
+
+  Context& context_;
+  Sessions& sessions_;
+  const OriginClocks& clocks_;
+  std::array<Repairable*, kTopics> owners_{};
+  std::array<std::vector<Open>, kTopics> open_;
+  std::vector<std::vector<Ask>> to_answer_;  // For each machine.
+  // The machines with something to send. Every session is filled, so the usual no must be cheap.
+  std::bitset<kMaxMachines> is_owed_;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,376 @@
+#include "protocol/holders/holders.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr std::uint64_t kAll = ~std::uint64_t{0};
+// Enough for the first one's table to have been fetched.
+constexpr std::size_t kOffersAtOnce = 16;
+constexpr Time kPass = 4 * kTick;  // What a review of all subjects usually takes.
+// Claims are behind if nominations wait longer than the first, or two passes over all subjects take
+// longer than the second.
+constexpr Time kLongestPromptGap = 4 * kTick;
+constexpr Time kLongestPromptPasses = 6 * kPass;
+constexpr Time kReviewPause = kMillisecond;
+
+}  // namespace
+
+void Holders::grow() {
+  doubts_.grow();
+  tables_.grow();
+  hesitations_.reserve(context_.plan.max_columns);
+  hesitations_.resize(context_.columns);
+  notices_.reserve(context_.plan.max_columns);
+  notices_.resize(context_.columns);
+  restarts_seen_.reserve(context_.plan.max_columns);
+  restarts_seen_.resize(context_.columns);
+  for (auto* set : {&straggling_, &earlier_, &to_restate_})
+    set->resize(blocks_for(context_.columns));
+  for (auto* set : {&touched_, &read_, &uninspected_})
+    set->resize(blocks_for(context_.columns), kAll);
+}
+
+void Holders::touch(const Raised& raised) {
+  if (raised.count == 0) return;
+  for (std::size_t block = 0; block < raised.masks.size(); ++block)
+    touched_[block] |= raised.masks[block];
+}
+
+void Holders::nominate(WorkerId subject) {
+  if (std::ranges::find(nominated_, subject) == nominated_.end()) nominated_.push_back(subject);
+}
+
+void Holders::offer(const HolderClaim& claim) {
+  if (offers_.size() == kOffersAtOnce) place_offers();
+  tables_.expect_lead(claim);
+  offers_.push_back(claim);
+}
+
+void Holders::place_offers() {
+  std::erase_if(offers_, [&](const HolderClaim& claim) { return tables_.place_in_lead(claim); });
+  for (const HolderClaim& claim : offers_) tables_.expect_standings(claim.subject);
+  for (const HolderClaim& claim : offers_) tables_.expect_rivals(claim.subject);
+  for (const HolderClaim& claim : offers_) {
+    const Holding& held = claim.holding;
+    if (held.worker != claim.subject && !roster_.is_alive(held.worker, held.incarnation))
+      has_unknown_holder_[claim.origin] = true;
+    tables_.place(claim);
+  }
+  offers_.clear();
+}
+
+// Longer than the gap between a busy subject's nominations, and their way here.
+Time Holders::hold_off() const {
+  const Time gap = announcement_gap(context_);
+  return std::max(context_.view.header->event_resolution.load(std::memory_order_relaxed), gap) +
+         2 * gap;
+}
+
+// Every machine pays for a better runner-up, which the subject's next event makes useless.
+Time Holders::runner_up_hold_off() const {
+  return hold_off() + static_cast<Time>(context_.fleet.machines.size()) * kMillisecond;
+}
+
+// A tie gives the first claim's time, since a machine that missed it must not take this for news.
+Time Holders::first_learnt(WorkerId subject, Stamp stamp) {
+  const Stamp best = tables_.best(subject);
+  if (stamp == best) return tables_.learnt_at(subject);
+  if (stamp < best) return tables_.first_reported(subject, stamp);
+  Notice& notice = notices_[subject];
+  if (stamp > notice.stamp) notice = {stamp, context_.now};
+  return notice.at;
+}
+
+void Holders::note_gap(Time from) {
+  from = std::max(from, updated_at_);
+  for (const auto& resident : residents_) {
+    resident->absorb([&](WorkerId column) { touch(column); });
+    for (std::size_t index = 0; index < notices_.size(); ++index) {
+      const auto subject = static_cast<WorkerId>(index);
+      const Stamp known = resident->row.row().get(subject);
+      if (subject == resident->id || known <= tables_.best(subject)) continue;
+      if (known > notices_[subject].stamp) notices_[subject] = {known, from};
+      behind_until_ = context_.now + hold_off() + kPass;
+    }
+  }
+}
+
+// All that this machine's workers could claim about the subject, the strongest first. A worker that
+// has read nothing is left out if it knows the bar's incarnation, and no more than the bar.
+void Holders::gather(WorkerId subject, bool with_readings, Stamp bar) {
+  candidates_.clear();
+  for (const auto& resident : residents_) {
+    effort_ += with_readings ? 3 : 1;
+    const Incarnation incarnation = resident->grant().incarnation;
+    const Stamp known = resident->row.row().get(subject);
+    if (!known.known() || resident->id == subject || !roster_.is_alive(resident->id, incarnation))
+      continue;
+    const auto add = [&](Stamp stamp, std::uint64_t send_count) {
+      Holding holding{incarnation, stamp.event, send_count, resident->id};
+      holding.set_since(first_learnt(subject, stamp));
+      candidates_.push_back({subject, stamp.incarnation, holding});
+    };
+    const Contact& contact = resident->mailbox.contact(subject);
+    std::uint64_t send_count = 0;
+    for (const auto* latch :
+         {&contact.read_earlier.before_last, &contact.read_earlier.last, &contact.read}) {
+      if (!with_readings) break;
+      const Reading read = latch->load();
+      const Stamp stamp{read.mark.incarnation, read.event};
+      if (read.reader != incarnation || !stamp.known() || stamp > known) continue;
+      if (stamp.incarnation == known.incarnation) {
+        send_count = read.send_count;
+      } else {
+        add(stamp, read.send_count);
+      }
+    }
+    if (send_count != 0 || known.incarnation != bar.incarnation || known > bar)
+      add(known, send_count);
+  }
+  std::ranges::sort(candidates_, std::greater{}, [](const HolderClaim& claim) {
+    return std::tuple(claim.subject_incarnation, claim.holding.event, claim.holding.send_count,
+                      WorkerId(claim.holding.worker));
+  });
+}
+
+// A claim that nobody asked for is counted once for each machine that must read it. Without a
+// bound, late nominations would set off a flood that makes them later still.
+void Holders::pay_to_volunteer() {
+  context_.cpu.spend(Work::claims, static_cast<double>(context_.fleet.machines.size()));
+}
+
+void Holders::claim(const HolderClaim& claim, Rank rank) {
+  tables_.place(claim);
+  announce(claim, rank);
+}
+
+void Holders::announce(const HolderClaim& claim, Rank rank) {
+  outgoing_.push_back(claim);
+  has_news_ |= rank == Rank::top;
+}
+
+void Holders::restate_later(WorkerId subject) {
+  if ((to_restate_[subject / 64] & bit_of(subject)) != 0) return;
+  to_restate_[subject / 64] |= bit_of(subject);
+  const Time delay = context_.cpu.period(Work::claims, context_.tuning.answers.restate_after);
+  restatements_.emplace_back(context_.now + delay, subject);
+}
+
+void Holders::restate_those_due() {
+  while (!restatements_.empty() && restatements_.front().first <= context_.now && may_volunteer()) {
+    const WorkerId subject = restatements_.front().second;
+    restatements_.pop_front();
+    to_restate_[subject / 64] &= ~bit_of(subject);
+    const std::size_t before = outgoing_.size();
+    list_standing(subject, outgoing_);
+    for (std::size_t index = before; index < outgoing_.size(); ++index) pay_to_volunteer();
+  }
+}
+
+void Holders::answer_nominations() {
+  place_offers();
+  for (const WorkerId subject : nominated_) {
+    gather(subject, true, tables_.best(subject));
+    if (candidates_.empty() || !has_room()) continue;
+    const HolderClaim& first = candidates_.front();
+    const auto is_beaten = [&](const HolderClaim& other) {
+      return other.subject_incarnation == first.subject_incarnation &&
+             other.holding.send_count <= first.holding.send_count;
+    };
+    if (std::ranges::all_of(candidates_, is_beaten) && tables_.place_in_lead(first)) {
+      announce(first, Rank::top);
+      continue;
+    }
+    tables_.settle(subject);
+    for (const HolderClaim& candidate : candidates_) {
+      if (!has_room() || tables_.rank(candidate) != Rank::top) continue;
+      claim(candidate, Rank::top);
+    }
+  }
+  nominated_.clear();
+}
+
+// Whether the table has gone long enough without this claim.
+bool Holders::is_ripe(const HolderClaim& claim, Rank rank) const {
+  const Tables::Progress& progress = tables_.progress(claim.subject);
+  const bool is_newest = claim.subject_incarnation >= tables_.of(claim.subject)[0].incarnation;
+  Time since = progress.improved_at[is_newest ? 0 : 1];
+  if (rank == Rank::outsider && is_newest) since = std::min(since, progress.narrow_since);
+  // After a gap this machine can only guess when its workers learnt, so it hears the others first.
+  since = std::max(since, context_.awake_since);
+  return context_.now - since >= (rank == Rank::runner_up ? runner_up_hold_off() : hold_off());
+}
+
+// Many machines may have a runner-up. About eight speak at first, and twice as many each time.
+bool Holders::is_my_turn(WorkerId subject) {
+  const Tables::Progress& progress = tables_.progress(subject);
+  const Time since = progress.narrow_since != 0 ? progress.narrow_since : progress.improved_at[0];
+  Hesitation& hesitation = hesitations_[subject];
+  if (std::exchange(hesitation.since, since) != since) hesitation.count = 0;
+  if (context_.random() % context_.fleet.machines.size() < (8U << hesitation.count)) return true;
+  ++hesitation.count;
+  return false;
+}
+
+// A channel keeps its order across incarnations, so none of them will then read an earlier one.
+bool Holders::have_all_read_current(WorkerId subject) const {
+  return std::ranges::all_of(residents_, [&](const auto& resident) {
+    return resident->id == subject ||
+           !roster_.is_alive(resident->id, resident->grant().incarnation) ||
+           resident->mailbox.contact(subject).read.load().mark.incarnation >=
+               roster_.life(subject).incarnation;
+  });
+}
+
+// Returns whether anything is left that may have to be claimed later.
+bool Holders::consider(WorkerId subject) {
+  const Tables::Progress& progress = tables_.progress(subject);
+  const bool is_busy = context_.now - progress.improved_at[0] < hold_off();
+  std::uint64_t& earlier = earlier_[subject / 64];
+  const bool for_earlier = (earlier & bit_of(subject)) != 0;
+  if (is_busy && progress.narrow_since == 0 && !for_earlier) return true;
+  tables_.settle(subject);
+  earlier &= ~bit_of(subject);
+  if (for_earlier && have_all_read_current(subject)) straggling_[subject / 64] &= ~bit_of(subject);
+  std::uint64_t& read = read_[subject / 64];
+  const bool winners_only =
+      progress.narrow_since == 0 && context_.now - progress.improved_at[0] < runner_up_hold_off();
+  gather(subject, (read & bit_of(subject)) != 0,
+         winners_only ? tables_.best(subject) : tables_.bar(subject));
+  bool left = false;
+  std::optional<bool> my_turn;
+  for (const HolderClaim& candidate : candidates_) {
+    Rank rank = tables_.rank(candidate);
+    if (rank == Rank::none) continue;
+    // A receiver that is never nominated may always be ahead of a busy subject's table.
+    if (rank == Rank::top && is_busy && progress.narrow_since != 0 && tables_.widens(candidate))
+      rank = Rank::outsider;
+    const bool ripe = is_ripe(candidate, rank);
+    if (ripe && rank != Rank::top && !my_turn) my_turn = is_my_turn(subject);
+    if (!ripe || (rank != Rank::top && !my_turn.value_or(false)) || !may_volunteer()) {
+      left = true;
+      if (for_earlier && candidate.subject_incarnation < roster_.life(subject).incarnation)
+        earlier |= bit_of(subject);
+      continue;
+    }
+    claim(candidate, rank);
+    pay_to_volunteer();
+  }
+  if (!left) read &= ~bit_of(subject);
+  return left || winners_only;
+}
+
+void Holders::inspect(WorkerId subject) {
+  effort_ += 2;
+  const std::uint32_t restarts = roster_.life(subject).restarts;
+  const bool restarted = std::exchange(restarts_seen_[subject], restarts) != restarts;
+  const bool is_shaken = tables_.inspect(subject);
+  if (restarts != 0 && (restarted || is_shaken)) straggling_[subject / 64] |= bit_of(subject);
+  if (restarted || is_shaken) note_reading(subject);
+  if (is_shaken) restate_later(subject);
+}
+
+void Holders::review(std::size_t word) {
+  for_each_bit(std::exchange(uninspected_[word], 0),
+               [&](std::size_t bit) { inspect(static_cast<WorkerId>(word * 64 + bit)); });
+  for_each_bit(std::exchange(touched_[word], 0), [&](std::size_t bit) {
+    const auto subject = static_cast<WorkerId>(word * 64 + bit);
+    if (consider(subject)) touch(subject);
+  });
+}
+
+void Holders::update() {
+  updated_at_ = context_.now;
+  place_offers();
+  if (context_.now < next_due()) return;
+  for (effort_ = 0; words_due_ != 0 && effort_ < context_.tuning.answers.review_effort;
+       --words_due_) {
+    if (!may_volunteer()) {
+      words_due_ = 0;
+      return;
+    }
+    next_word_ = (next_word_ + 1) % touched_.size();
+    if (next_word_ == 0) passes_began_ = {context_.now, passes_began_[0]};
+    review(next_word_);
+  }
+  review_at_ = context_.now + kReviewPause;
+}
+
+bool Holders::is_behind() const {
+  return context_.now < behind_until_ || announcement_gap(context_) > kLongestPromptGap ||
+         context_.now - passes_began_[1] > kLongestPromptPasses;
+}
+
+bool Holders::list_standing(WorkerId subject, std::vector<HolderClaim>& claims) {
+  tables_.settle(subject);
+  bool names_any = false;
+  for (const Generation& generation : tables_.of(subject)) {
+    if (generation.incarnation == 0) break;
+    for (const Holdings* holdings : {&generation.readers, &generation.holders}) {
+      for (const Holding& held : *holdings) {
+        if (held.incarnation == 0 || roster_.machine_of(held.worker) != context_.self) continue;
+        names_any = true;
+        const auto same = [&](const Holding& other) {
+          return other.worker == held.worker && other.event == held.event &&
+                 other.incarnation == held.incarnation;
+        };
+        if (roster_.is_alive(held.worker, held.incarnation) &&
+            (holdings == &generation.readers || std::ranges::none_of(generation.readers, same))) {
+          claims.push_back({subject, generation.incarnation, held});
+        }
+      }
+    }
+  }
+  return names_any;
+}
+
+void Holders::list_own_ages(std::vector<HolderClaim>& claims) const {
+  for (const auto& resident : residents_) {
+    const Stamp best = tables_.best(resident->id);
+    if (!best.known()) continue;
+    Holding holding{best.incarnation, best.event, 0, resident->id};
+    holding.set_since(tables_.learnt_at(resident->id));
+    claims.push_back({resident->id, best.incarnation, holding});
+  }
+}
+
+void Holders::review_doubts() {
+  doubts_.review();
+  for (const WorkerId worker : doubts_.objections()) {
+    if (!may_volunteer() || !context_.cpu.has_plenty(Work::claims, context_.now)) return;
+    const Time now_ms = context_.now / kMillisecond;
+    outgoing_.push_back({worker, 0, {roster_.life(worker).incarnation, 0, 0, worker, now_ms}});
+    pay_to_volunteer();
+    doubts_.note_objection(worker);
+  }
+}
+
+// A holder that is lost or in doubt leaves a place in any table, and one of this machine's that
+// starts or comes back may deserve one.
+void Holders::follow_roster() {
+  const std::uint64_t version = roster_.version() + doubts_.version();
+  if (roster_version_ == version ||
+      context_.now - all_touched_at_ < context_.cpu.period(Work::claims, 100 * kMillisecond)) {
+    return;
+  }
+  roster_version_ = version;
+  all_touched_at_ = context_.now;
+  std::ranges::fill(uninspected_, kAll);
+  const std::uint64_t revivals = roster_.revivals_here() + doubts_.cleared_here();
+  if (std::exchange(revivals_, revivals) == revivals) return;
+  std::ranges::fill(touched_, kAll);
+  std::ranges::fill(read_, kAll);
+  std::ranges::fill(restarts_seen_, 0);
+}
+
+void Holders::tick() {
+  if (touched_.empty() || ++ticks_ % context_.cpu.stretch(Work::claims) != 0) return;
+  if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) review_doubts();
+  follow_roster();
+  const std::size_t words =
+      std::max(std::min<std::size_t>(touched_.size(), 8), (touched_.size() + 3) / 4);
+  words_due_ = std::min(words_due_ + words, touched_.size());
+  restate_those_due();
+}
+
+}  // namespace hearsay

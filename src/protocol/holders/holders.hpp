@@ -1,0 +1,159 @@
+// Decides which claims this machine makes, so that the tables are alike on every machine.
+//
+// Only a worker's own agent vouches for it, by a claim in its bulletin. If all claimed whatever
+// they learnt, the claims would outnumber the messages. So a sender's agent nominates one receiver
+// of each new event, and the others speak up only once the table has stood still without them.
+#pragma once
+
+#include <bitset>
+#include <deque>
+
+#include "protocol/holders/tables.hpp"
+#include "protocol/residents/residents.hpp"
+
+namespace hearsay {
+
+// The least time between one worker's nominations.
+inline Time announcement_gap(const Context& context) {
+  return context.cpu.period(Work::claims, context.fleet.machines.size() <= 64 ? kTick : 2 * kTick);
+}
+
+class Holders {
+ public:
+  Holders(Context& context, const Roster& roster, const Residents& residents)
+      : context_(context),
+        roster_(roster),
+        residents_(residents),
+        doubts_(context, roster),
+        tables_(context, roster, doubts_) {}
+  void grow();
+
+  // What this machine's workers know of these subjects has changed.
+  void touch(std::size_t subject) { touched_[subject / 64] |= bit_of(subject); }
+  void touch(const Raised& raised);
+  // One of them has read from this subject.
+  void note_reading(std::size_t subject) {
+    touch(subject);
+    read_[subject / 64] |= bit_of(subject);
+    earlier_[subject / 64] |= straggling_[subject / 64] & bit_of(subject);
+  }
+  void nominate(WorkerId subject);
+  // Another machine's claim. It is in its table after the next `update`.
+  void offer(const HolderClaim& claim);
+  // Whether, since the last call, a claim of that machine's named a holder not known to run.
+  bool take_unknown_holder(MachineId origin) {
+    const bool had_one = has_unknown_holder_[origin];
+    has_unknown_holder_[origin] = false;
+    return had_one;
+  }
+  // Another machine cannot name this worker.
+  void note_objection(WorkerId worker) { doubts_.note_objection(worker); }
+
+  // The agent has not run for a while, or not since `from` if it is new. What its workers know may
+  // have been learnt that long ago.
+  void note_gap(Time from);
+  // Whether this machine's claims may come much later than its workers learn.
+  [[nodiscard]] bool is_behind() const;
+  // Appends this machine's claims that are in the subject's tables. Returns whether those name any
+  // of its workers, living or not.
+  bool list_standing(WorkerId subject, std::vector<HolderClaim>& claims);
+  // Appends one for each of its workers, which says only when another last learnt a new event of
+  // it.
+  void list_own_ages(std::vector<HolderClaim>& claims) const;
+
+  void tick();
+  // Call each turn.
+  void update();
+  [[nodiscard]] Time next_due() const { return words_due_ != 0 ? review_at_ : kEndOfTime; }
+
+  [[nodiscard]] bool awaits_announcement() const { return has_news_ || !nominated_.empty(); }
+  void answer_nominations();
+  // The claims for the next bulletin. One about no incarnation is an objection to its holder.
+  [[nodiscard]] std::span<const HolderClaim> outgoing() const { return outgoing_; }
+  // Whether any of them is a new winner, which should not wait.
+  [[nodiscard]] bool has_news() const { return has_news_; }
+  void note_announced() {
+    outgoing_.clear();
+    has_news_ = false;
+  }
+
+ private:
+  // How often this machine has left a table's next change to others.
+  struct Hesitation {
+    Time since = 0;
+    std::uint8_t count = 0;
+  };
+
+  // When this machine first saw that a worker of its own knew a stamp above the table's.
+  struct Notice {
+    Stamp stamp;
+    Time at = 0;
+  };
+
+  Time first_learnt(WorkerId subject, Stamp stamp);
+  void place_offers();
+  void gather(WorkerId subject, bool with_readings, Stamp bar);
+  bool is_my_turn(WorkerId subject);
+  [[nodiscard]] bool is_ripe(const HolderClaim& claim, Rank rank) const;
+  void announce(const HolderClaim& claim, Rank rank);
+  void claim(const HolderClaim& claim, Rank rank);
+  [[nodiscard]] bool have_all_read_current(WorkerId subject) const;
+  bool consider(WorkerId subject);
+  void inspect(WorkerId subject);
+  void review(std::size_t word);
+  void review_doubts();
+  void follow_roster();
+  void restate_later(WorkerId subject);
+  void restate_those_due();
+  [[nodiscard]] Time hold_off() const;
+  [[nodiscard]] Time runner_up_hold_off() const;
+  [[nodiscard]] bool has_room() const {
+    return outgoing_.size() < context_.tuning.answers.claims_per_bulletin;
+  }
+  [[nodiscard]] bool may_volunteer() {
+    return has_room() && context_.cpu.allows(Work::claims, context_.now);
+  }
+  void pay_to_volunteer();
+
+  Context& context_;
+  const Roster& roster_;
+  const Residents& residents_;
+  Doubts doubts_;
+  Tables tables_;
+  // Sets of subjects to review: all, those whose readings count, and those to inspect first.
+  std::vector<std::uint64_t> touched_;
+  std::vector<std::uint64_t> read_;
+  std::vector<std::uint64_t> uninspected_;
+  std::vector<std::uint64_t> to_restate_;  // Those in `restatements_`.
+  // Restarted subjects: those whose earlier incarnation's messages may yet be read here, and those
+  // to review for that incarnation's sake, however busy the current one is.
+  std::vector<std::uint64_t> straggling_;
+  std::vector<std::uint64_t> earlier_;
+  std::vector<std::uint32_t> restarts_seen_;
+  std::vector<Hesitation> hesitations_;
+  std::vector<Notice> notices_;
+  std::vector<WorkerId> nominated_;
+  std::vector<HolderClaim> offers_;
+  std::vector<HolderClaim> candidates_;
+  std::vector<HolderClaim> outgoing_;
+  std::bitset<kMaxMachines> has_unknown_holder_;
+  bool has_news_ = false;
+  // Machines see the loss of a holder at different times. One that had not yet seen it may have
+  // found no place for a claim, so after a loss this machine's claims are made once more.
+  std::deque<std::pair<Time, WorkerId>> restatements_;
+
+  std::size_t next_word_ = 0;
+  std::size_t words_due_ = 0;
+  std::size_t effort_ = 0;  // Of this turn's review, in likely cache misses.
+  Time review_at_ = 0;
+  Time updated_at_ = kLongAgo;
+  Time behind_until_ = 0;  // What was learnt in a gap has yet to be claimed.
+  // When the present pass over all subjects began, and the one before.
+  std::array<Time, 2> passes_began_{};
+  std::uint64_t roster_version_ = 0;
+  std::uint64_t revivals_ = 0;
+  Time all_touched_at_ = 0;
+  Time ticks_ = 0;
+};
+
+}  // namespace hearsay

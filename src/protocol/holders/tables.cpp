@@ -1,0 +1,355 @@
+#include "protocol/holders/tables.hpp"
+
+#include "base/prefetch.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr Generation kEmpty;
+// Two machines, counted both with the holders in doubt and without.
+constexpr int kWide = 4;
+// What some twenty slow hops can add to an age.
+constexpr Time kLargestCorrection = 250 * kMillisecond;
+// An incarnation that lasted this long has had time to take over from those before it.
+constexpr Time kSettledLife = 60 * kSecond;
+
+// Frees a place before the last, for a generation that is new here. Of the two that compete for the
+// last place, the later loses if it was too brief to make the earlier one needless.
+void make_place(Standings& all, std::size_t place) {
+  const Time later_life = all[0].first_learnt_at - all[1].first_learnt_at;
+  const Time earlier_life = all[1].first_learnt_at - all[2].first_learnt_at;
+  if (all[2].incarnation == 0 || later_life >= std::min(earlier_life, kSettledLife))
+    all[2] = all[1];
+  if (place == 0) all[1] = all[0];
+}
+
+}  // namespace
+
+// One list's living entries, with perhaps a claim among them. It points into both.
+class Tables::Lineup {
+ public:
+  Lineup(const Tables& tables, WorkerId subject, const Holdings& holdings)
+      : tables_(tables), home_(tables.roster_.machine_of(subject)) {
+    for (const Holding& held : holdings) {
+      if (held.incarnation == 0) break;
+      if (tables.roster_.is_alive(held.worker, held.incarnation)) {
+        entries_[count_++] = enter(held);
+      } else {
+        has_lost_ = true;
+      }
+    }
+  }
+
+  [[nodiscard]] bool has_lost() const { return has_lost_; }
+  [[nodiscard]] bool has_doubted() const { return has_doubted_; }
+  [[nodiscard]] bool is_shaken() const { return has_lost_ || has_doubted_; }
+
+  // How well the entries are spread over machines, up to `kWide`.
+  [[nodiscard]] int spread(std::size_t skipped = kNobody) const {
+    const int all = machines(skipped, true);
+    return all + (has_doubted_ ? machines(skipped, false) : all);
+  }
+
+  // A tie is no reason to make a claim, or a table would never settle. But among claims that were
+  // made it goes to the lower id, so that every machine keeps the same ones in whatever order.
+  Rank insert(const Holding& fresh, std::uint64_t Holding::*key, bool settles_ties) {
+    const auto beats = [&](const Holding& other) {
+      return fresh.*key > other.*key ||
+             (settles_ties && fresh.*key == other.*key && fresh.worker < other.worker);
+    };
+    for (std::size_t index = 0; index < count_; ++index) {
+      if (entries_[index].holding->worker != fresh.worker) continue;
+      if (entries_[index].holding->*key >= fresh.*key) return Rank::none;
+      remove(index);
+      break;
+    }
+    std::size_t place = count_++;
+    for (; place > 0 && beats(*entries_[place - 1].holding); --place)
+      entries_[place] = entries_[place - 1];
+    entries_[place] = enter(fresh);
+
+    if (count_ > Ranking::kCapacity) {
+      // At most three of the last four are needed, so the first never loses.
+      const int whole = spread();
+      const std::size_t heir = first_beyond_doubt();
+      std::size_t loser = count_ - 1;
+      while (loser == heir || spread(loser) < whole) --loser;
+      remove(loser);
+      if (loser == place) return Rank::none;
+    }
+    return place == 0 ? Rank::top : Rank::runner_up;
+  }
+
+  [[nodiscard]] Holdings holdings() const {
+    Holdings result{};
+    for (std::size_t index = 0; index < count_; ++index) result[index] = *entries_[index].holding;
+    return result;
+  }
+
+ private:
+  static constexpr std::size_t kNobody = Ranking::kCapacity + 1;
+
+  struct Entry {
+    const Holding* holding;
+    MachineId machine;
+    bool doubted;
+  };
+
+  Entry enter(const Holding& holding) {
+    const bool doubted = tables_.doubts_.covers(holding.worker);
+    has_doubted_ |= doubted;
+    return {&holding, tables_.roster_.machine_of(holding.worker), doubted};
+  }
+
+  // How many besides the subject's the entries are on, up to two.
+  [[nodiscard]] int machines(std::size_t skipped, bool with_doubted) const {
+    MachineId first = home_;
+    for (std::size_t index = 0; index < count_; ++index) {
+      const Entry& entry = entries_[index];
+      if (index == skipped || entry.machine == home_ || entry.machine == first) continue;
+      if (entry.doubted && !with_doubted) continue;
+      if (first != home_) return 2;
+      first = entry.machine;
+    }
+    return first != home_ ? 1 : 0;
+  }
+
+  [[nodiscard]] std::size_t first_beyond_doubt() const {
+    std::size_t index = 0;
+    while (index < count_ && entries_[index].doubted) ++index;
+    return index;
+  }
+
+  void remove(std::size_t index) {
+    for (--count_; index < count_; ++index) entries_[index] = entries_[index + 1];
+  }
+
+  const Tables& tables_;
+  MachineId home_;
+  bool has_lost_ = false;
+  bool has_doubted_ = false;
+  std::size_t count_ = 0;
+  std::array<Entry, Ranking::kCapacity + 1> entries_;
+};
+
+struct Tables::Placing {
+  Rank rank = Rank::none;
+  std::size_t generation = 0;
+  bool is_new = false;  // The claim is the first about its incarnation of the subject.
+  bool widens = false;
+  std::optional<Lineup> holders;
+  std::optional<Lineup> readers;  // Empty if the claim is of no reading.
+};
+
+void Tables::grow() {
+  progress_.reserve(context_.plan.max_columns);
+  for (std::size_t subject = progress_.size(); subject < context_.columns; ++subject) {
+    Seqlock<Standings>& standings = context_.view.column(subject).standings;
+    if (standings.torn()) standings.edit([](Standings& all) { all = {}; });
+    // The last agent may have died in an edit, or between the two.
+    const Stamp best{standings.peek()[0].incarnation, standings.peek()[0].best_event};
+    if (Seqlock<Lead>& lead = context_.view.lead(subject);
+        lead.torn() || lead.peek().best < best || lead.peek().best.incarnation != best.incarnation)
+      lead.edit([&](Lead& live) { live = {.best = best}; });
+  }
+  progress_.resize(context_.columns);
+}
+
+void Tables::expect_rivals(WorkerId subject) const {
+  const Generation& newest = of(subject)[0];
+  for (const Holding& held : newest.holders) roster_.expect(held.worker);
+  for (const Holding& held : newest.readers) roster_.expect(held.worker);
+}
+
+void Tables::expect_lead(const HolderClaim& claim) const {
+  roster_.expect(claim.holding.worker);
+  prefetch(&progress_[claim.subject]);
+  prefetch_to_write(reinterpret_cast<const std::byte*>(&context_.view.lead(claim.subject)),
+                    sizeof(Seqlock<Lead>));
+}
+
+void Tables::expect_standings(WorkerId subject) const {
+  roster_.expect(subject);
+  prefetch_to_write(reinterpret_cast<const std::byte*>(&context_.view.column(subject)),
+                    Column::kNewestBytes);
+}
+
+Tables::Placing Tables::plan(const HolderClaim& claim, bool settles_ties) const {
+  Placing placing;
+  const Holding& fresh = claim.holding;
+  const Standings& standings = of(claim.subject);
+  while (placing.generation < standings.size() &&
+         claim.subject_incarnation < standings[placing.generation].incarnation) {
+    ++placing.generation;
+  }
+  if (placing.generation == standings.size()) return placing;
+  const Generation& stored = standings[placing.generation];
+  placing.is_new = claim.subject_incarnation != stored.incarnation;
+  // One that has already lost the last place must not come back to take it.
+  if (placing.is_new && &stored == &standings.back() && stored.incarnation != 0) return placing;
+  const Generation& old = placing.is_new ? kEmpty : stored;
+
+  Lineup& holders = placing.holders.emplace(*this, claim.subject, old.holders);
+  if (fresh.worker == claim.subject || !roster_.is_alive(fresh.worker, fresh.incarnation))
+    return placing;
+  const int spread = holders.spread();
+  placing.rank = holders.insert(fresh, &Holding::event, settles_ties);
+  placing.widens = holders.spread() > spread;
+  // When a winner is lost, every machine that ties could take its place. Few need to.
+  if (placing.rank != Rank::none && fresh.event <= old.best_event)
+    placing.rank = placing.widens ? Rank::outsider : Rank::runner_up;
+  if (fresh.send_count != 0) {
+    Lineup& readers = placing.readers.emplace(*this, claim.subject, old.readers);
+    placing.rank =
+        std::max(placing.rank, readers.insert(fresh, &Holding::send_count, settles_ties));
+  }
+  return placing;
+}
+
+Rank Tables::rank(const HolderClaim& claim) const { return plan(claim, false).rank; }
+
+bool Tables::widens(const HolderClaim& claim) const {
+  const Placing placing = plan(claim, false);
+  return placing.widens && placing.generation == 0 && !placing.is_new;
+}
+
+Stamp Tables::bar(WorkerId subject) const {
+  const Generation& newest = of(subject)[0];
+  const Lineup holders(*this, subject, newest.holders);
+  if (holders.has_lost() || holders.spread() != kWide) return {};
+  return {newest.incarnation, newest.holders.back().event};
+}
+
+Time Tables::first_reported(WorkerId subject, Stamp stamp) const {
+  if (const Lead& lead = lead_of(subject); lead.best.incarnation == stamp.incarnation) {
+    for (const Holding& held : lead.winners) {
+      if (held.incarnation != 0 && held.event == stamp.event) return held.since();
+    }
+  }
+  for (const Generation& generation : of(subject)) {
+    if (generation.incarnation != stamp.incarnation) continue;
+    for (const Holding& held : generation.holders) {
+      if (held.incarnation != 0 && held.event == stamp.event) return held.since();
+    }
+  }
+  return kLongAgo;
+}
+
+void Tables::note_spread(WorkerId subject, bool wide) {
+  progress_[subject].is_wide = wide;
+  Time& since = progress_[subject].narrow_since;
+  since = wide ? 0 : since != 0 ? since : context_.now;
+}
+
+// Each hop makes a claim's time a little too early, so of close ones the latest is the best. A
+// holder that missed the first claim gives its own time, so of distant ones the earliest is.
+void Tables::correct_age(const HolderClaim& claim) {
+  if (Stamp{claim.subject_incarnation, claim.holding.event} != best(claim.subject)) return;
+  const Time known = learnt_at(claim.subject);
+  const Time since = claim.holding.since();
+  Progress& progress = progress_[claim.subject];
+  const Time latest =
+      std::min(known + progress.transit + kLargestCorrection, progress.improved_at[0]);
+  const bool is_closer = known < since && since <= latest;
+  if (!is_closer && since + claim.transit + kLargestCorrection >= known) return;
+  progress.transit = claim.transit;
+  context_.view.lead(claim.subject).edit([&](Lead& lead) { lead.learnt_at = since; });
+}
+
+bool Tables::place_in_lead(const HolderClaim& claim) {
+  Progress& progress = progress_[claim.subject];
+  const Lead& lead = lead_of(claim.subject);
+  const Holding& fresh = claim.holding;
+  if (!progress.is_wide || claim.subject_incarnation != lead.best.incarnation ||
+      fresh.event <= lead.best.event || fresh.worker == claim.subject ||
+      !roster_.is_alive(fresh.worker, fresh.incarnation) || doubts_.covers(fresh.worker)) {
+    return false;
+  }
+  std::size_t loser = 0;
+  while (loser + 1 < lead.winners.size() && lead.winners[loser].worker != fresh.worker) ++loser;
+  // It may be the last reader.
+  if (lead.winners[loser].send_count > fresh.send_count) return false;
+  context_.view.lead(claim.subject).edit([&](Lead& live) {
+    for (; loser > 0; --loser) live.winners[loser] = live.winners[loser - 1];
+    live.winners[0] = fresh;
+    live.best.event = fresh.event;
+    live.learnt_at = fresh.since();
+  });
+  progress.improved_at[0] = context_.now;
+  progress.transit = claim.transit;
+  progress.has_winners = true;
+  return true;
+}
+
+void Tables::settle(WorkerId subject) {
+  if (!std::exchange(progress_[subject].has_winners, false)) return;
+  const Lead& lead = lead_of(subject);
+  if (lead.winners[0].incarnation == 0) return;
+  for (std::size_t index = lead.winners.size(); index-- > 0;) {
+    const Holding& winner = lead.winners[index];
+    if (winner.incarnation == 0) continue;
+    progress_[subject].was_shaken |= !roster_.is_alive(winner.worker, winner.incarnation);
+    enter({subject, lead.best.incarnation, winner});
+  }
+  context_.view.lead(subject).edit([](Lead& live) { live.winners = {}; });
+}
+
+void Tables::place(const HolderClaim& claim) {
+  settle(claim.subject);
+  correct_age(claim);
+  enter(claim);
+  const Stamp stamp{claim.subject_incarnation, claim.holding.event};
+  if (stamp <= best(claim.subject)) return;
+  progress_[claim.subject].improved_at[0] = context_.now;
+  progress_[claim.subject].transit = claim.transit;
+  context_.view.lead(claim.subject).edit([&](Lead& lead) {
+    lead = {stamp, claim.holding.since()};
+  });
+}
+
+// Changes the standings alone.
+void Tables::enter(const HolderClaim& claim) {
+  const Placing placing = plan(claim, true);
+  if (!placing.holders) return;
+  const bool is_newest = placing.generation == 0;
+  Column& column = context_.view.column(claim.subject);
+  const bool is_new_event =
+      placing.is_new || claim.holding.event > of(claim.subject)[placing.generation].best_event;
+  if (placing.rank == Rank::none && !is_new_event) return;
+  column.standings.edit([&](Standings& all) {
+    if (placing.is_new && placing.generation < 2) make_place(all, placing.generation);
+    Generation& generation = all[placing.generation];
+    if (placing.is_new)
+      generation = {.incarnation = claim.subject_incarnation,
+                    .first_learnt_at = claim.holding.since()};
+    generation.holders = placing.holders->holdings();
+    if (placing.readers) generation.readers = placing.readers->holdings();
+    if (claim.holding.send_count > generation.last_reader.send_count)
+      generation.last_reader = claim.holding;
+    generation.best_event = std::max(generation.best_event, claim.holding.event);
+  });
+  progress_[claim.subject].was_shaken |=
+      placing.holders->is_shaken() || (placing.readers && placing.readers->is_shaken());
+  std::array<Time, 2>& improved_at = progress_[claim.subject].improved_at;
+  if (placing.is_new && is_newest) improved_at[1] = improved_at[0];
+  // A later reader of the same event does not count, or each would make the last one wait again.
+  if (is_new_event && !is_newest) improved_at[1] = context_.now;
+  if (is_newest) note_spread(claim.subject, placing.holders->spread() == kWide);
+}
+
+bool Tables::inspect(WorkerId subject) {
+  settle(subject);
+  bool& was_shaken = progress_[subject].was_shaken;
+  bool is_shaken = std::exchange(was_shaken, false);
+  for (const Generation& generation : of(subject)) {
+    if (generation.incarnation == 0) break;
+    const Lineup holders(*this, subject, generation.holders);
+    if (&generation == of(subject).data()) note_spread(subject, holders.spread() == kWide);
+    const Lineup readers(*this, subject, generation.readers);
+    is_shaken |= holders.is_shaken() || readers.is_shaken();
+    was_shaken |= holders.has_doubted() || readers.has_doubted();
+  }
+  return is_shaken;
+}
+
+}  // namespace hearsay

@@ -1,0 +1,92 @@
+// The best few holders and readers of each worker's events, as the view shows them.
+//
+// A table keeps holders on two machines besides its subject's, once it has heard of them. Whoever
+// then wins, a runner-up would outlive both its machine and the subject's. It keeps the best holder
+// and the last reader, and it does all that again with the holders in doubt left out.
+#pragma once
+
+#include "protocol/liveness/doubts.hpp"
+
+namespace hearsay {
+
+struct HolderClaim {
+  WorkerId subject = 0;
+  Incarnation subject_incarnation = 0;
+  Holding holding;
+  // Of one that another machine has made. Its time is too early by at most what it took to come.
+  MachineId origin = 0;
+  Time transit = 0;
+};
+
+// What a claim adds to its table. An outsider is a runner-up on a machine that the table needs.
+enum class Rank : std::uint8_t { none, runner_up, outsider, top };
+
+class Tables {
+ public:
+  // When a subject's tables last changed.
+  struct Progress {
+    // When the best event rose: of the newest generation, and of any other.
+    std::array<Time, 2> improved_at{};
+    Time transit = 0;       // Of the claim that dated the best event.
+    Time narrow_since = 0;  // While the newer one lacks an outsider.
+    // `inspect` may no longer see why the tables need a review: a claim has removed the lost
+    // holder, or a doubt has ended that kept a better holder out.
+    bool was_shaken = false;
+    bool is_wide = false;     // The newest generation is known to need no outsider.
+    bool has_winners = true;  // The lead may have some.
+  };
+
+  Tables(Context& context, const Roster& roster, const Doubts& doubts)
+      : context_(context), roster_(roster), doubts_(doubts) {}
+  void grow();
+
+  // Places a claim if it only gives a wide table a new winner, and says whether it did.
+  bool place_in_lead(const HolderClaim& claim);
+  // Moves the lead's winners into the standings. `rank`, `widens`, `bar` and `of` see only those.
+  void settle(WorkerId subject);
+
+  // These start to fetch what `place_in_lead` and then `place` will need. The third reads what the
+  // second fetches.
+  void expect_lead(const HolderClaim& claim) const;
+  void expect_standings(WorkerId subject) const;
+  void expect_rivals(WorkerId subject) const;
+  [[nodiscard]] Rank rank(const HolderClaim& claim) const;
+  // Whether the claim's holder is on a machine that the newer generation needs.
+  [[nodiscard]] bool widens(const HolderClaim& claim) const;
+  // A claim of no reading, about the same incarnation as this stamp, has no rank unless it is
+  // higher.
+  [[nodiscard]] Stamp bar(WorkerId subject) const;
+  // A claim whose holder is its subject, or is lost, still says that the event has been learnt.
+  void place(const HolderClaim& claim);
+  // Call after lives or doubts have changed. Returns whether the tables name a worker that is lost
+  // or in doubt, or lately did.
+  bool inspect(WorkerId subject);
+
+  [[nodiscard]] const Standings& of(WorkerId subject) const {
+    return context_.view.column(subject).standings.peek();
+  }
+  [[nodiscard]] Stamp best(WorkerId subject) const { return lead_of(subject).best; }
+  [[nodiscard]] Time learnt_at(WorkerId subject) const { return lead_of(subject).learnt_at; }
+  // By a claim that is still in the tables, or `kLongAgo`.
+  [[nodiscard]] Time first_reported(WorkerId subject, Stamp stamp) const;
+  [[nodiscard]] const Progress& progress(WorkerId subject) const { return progress_[subject]; }
+
+ private:
+  class Lineup;
+  struct Placing;
+
+  [[nodiscard]] Placing plan(const HolderClaim& claim, bool settles_ties) const;
+  [[nodiscard]] const Lead& lead_of(WorkerId subject) const {
+    return context_.view.lead(subject).peek();
+  }
+  void enter(const HolderClaim& claim);
+  void correct_age(const HolderClaim& claim);
+  void note_spread(WorkerId subject, bool wide);
+
+  Context& context_;
+  const Roster& roster_;
+  const Doubts& doubts_;
+  std::vector<Progress> progress_;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,52 @@
+// Which holders a table must not rely on, since some machine cannot name them, or soon will not.
+//
+// A holder is in doubt while its signs of life are overdue, and while any machine's fleet file
+// leaves it out. Only that machine can know the second, so it says so: an objection.
+#pragma once
+
+#include "protocol/liveness/roster.hpp"
+
+namespace hearsay {
+
+class Doubts {
+ public:
+  Doubts(Context& context, const Roster& roster) : context_(context), roster_(roster) {}
+  void grow();
+
+  // Judges every worker afresh. Call a few times a second.
+  void review();
+  // This machine's, or another's.
+  void note_objection(WorkerId worker);
+  // The running workers that this machine should object to now, the longest unmentioned first.
+  [[nodiscard]] std::span<const WorkerId> objections() const { return objections_; }
+
+  [[nodiscard]] bool covers(std::size_t worker) const {
+    return (doubted_[worker / 64] & bit_of(worker)) != 0;
+  }
+  // Rises when a living worker comes into doubt or out of it.
+  [[nodiscard]] std::uint64_t version() const { return version_; }
+  // Rises when one of this machine's comes out of it.
+  [[nodiscard]] std::uint64_t cleared_here() const { return cleared_here_; }
+
+ private:
+  // Doubts that come from fleet files.
+  struct Dispute {
+    Time until = 0;
+    Time next_objection = 0;
+  };
+
+  void set(WorkerId worker, bool doubted);
+  bool is_my_turn();
+
+  Context& context_;
+  const Roster& roster_;
+  std::vector<std::uint64_t> doubted_;
+  std::vector<std::uint64_t> disputed_;  // So that a review reads only those disputes.
+  std::vector<Dispute> disputes_;
+  std::vector<WorkerId> objections_;
+  unsigned hesitations_ = 0;
+  std::uint64_t version_ = 0;
+  std::uint64_t cleared_here_ = 0;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,46 @@
+#include "protocol/rows/row_allowance.hpp"
+
+namespace hearsay {
+namespace {
+
+// A row takes CPU however few its bytes.
+constexpr std::size_t kCellsForAByte = 8;
+// Absolute values have incarnations, which take several times longer for each byte.
+constexpr std::size_t kAbsoluteWeight = 4;
+// No row holds the others up for longer than this.
+constexpr double kLongestDebtSeconds = 2;
+
+// What is overspent is forgotten, or a burst would hold everything up long after it.
+bool spend(Budget& budget, double amount, Time now) {
+  if (!budget.allows(now)) return false;
+  budget.spend(amount);
+  return true;
+}
+
+}  // namespace
+
+// Rows yield to messages: a machine that is starved of CPU handles a hundredth as many.
+double RowAllowance::cost(std::size_t bytes) const {
+  const std::size_t columns = context_.columns;
+  const std::size_t absolute = absolute_bytes(bytes, columns);
+  return static_cast<double>(std::max(bytes, columns / kCellsForAByte) +
+                             (kAbsoluteWeight - 1) * absolute) *
+         static_cast<double>(context_.cpu.stretch(Work::rows));
+}
+
+bool RowAllowance::spend_on_row(std::size_t bytes) {
+  const double amount = std::min(cost(bytes), kLongestDebtSeconds * bytes_per_second());
+  spend(rare_, static_cast<double>(context_.cpu.stretch(Work::claims)), context_.now);
+  // The controller applies the stretch itself.
+  if (allows_row())
+    context_.cpu.spend(Work::rows, amount / static_cast<double>(context_.cpu.stretch(Work::rows)));
+  return spend(relayed_, amount, context_.now);
+}
+
+bool RowAllowance::spend_on_landmark(std::size_t bytes) {
+  return spend(landmarks_,
+               std::min(cost(bytes), kLongestDebtSeconds * tuning().landmark_bytes_per_second),
+               context_.now);
+}
+
+}  // namespace hearsay

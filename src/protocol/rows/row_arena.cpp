@@ -1,0 +1,139 @@
+#include "protocol/rows/row_arena.hpp"
+
+#include <xxhash.h>
+
+namespace hearsay {
+
+void RowArena::reset(std::size_t most_rows) {
+  blocks_ = blocks_for(context_.columns);
+  std::size_t arena = context_.plan.matrix_bytes;
+  if (const std::size_t cap = context_.tuning.answers.most_arena_bytes; cap != 0)
+    arena = std::min(arena, blocks_ * cap);
+  const std::size_t row_bytes = blocks_ * sizeof(MatrixBlock);
+  const std::size_t least_highs = std::min(arena, std::max(arena / 8, 2 * blocks_ * sizeof(Highs)));
+  slots_.reset(std::min(most_rows, (arena - least_highs) / row_bytes));
+  const std::span highs(reinterpret_cast<Highs*>(context_.view.arena),
+                        (arena - slots_.size() * row_bytes) / sizeof(Highs));
+  highs_.reset(highs, blocks_);
+  rows_ = reinterpret_cast<MatrixBlock*>(context_.view.arena + highs.size_bytes());
+  contents_.assign(slots_.size(), {});
+  by_age_.clear();
+  by_key_.clear();
+  staged_.resize(blocks_);
+}
+
+bool RowArena::stage(const Row& row) {
+  for (std::size_t index = 0; index < blocks_; ++index) {
+    const bool present = index < row.blocks();
+    if (!highs_.attach(staged_[index], index, present ? row.highs(index) : context_.highs.zero()))
+      return false;
+    staged_[index].lows = present ? row.lows(index).cells : Lows{}.cells;
+  }
+  return true;
+}
+
+Slot RowArena::settle_staged(std::size_t spare) {
+  const Bytes bytes = std::as_bytes(staged());
+  const std::uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
+  if (const auto found = by_key_.find(hash);
+      found != by_key_.end() &&
+      std::memcmp(blocks_of(found->second).data(), bytes.data(), bytes.size()) == 0) {
+    return found->second;
+  }
+  if (slots_.unused() <= spare) return kNoSlot;
+  const Slot slot = slots_.take();
+  std::ranges::copy(staged_, blocks_of(slot).begin());
+  for (const MatrixBlock& block : staged_) highs_.hold(block);
+  contents_[slot] = {.hash = hash};
+  by_key_.emplace(hash, slot);
+  by_age_.push_back(slot);
+  return slot;
+}
+
+void RowArena::drop(Slot slot) {
+  if (slot == kNoSlot || !slots_.drop(slot)) return;
+  for (std::size_t index = 0; index < blocks_; ++index) highs_.drop(blocks_of(slot)[index], index);
+  erase_key(contents_[slot].hash, slot);
+  erase_key(contents_[slot].name, slot);
+  std::erase(by_age_, slot);
+}
+
+void RowArena::erase_key(std::uint64_t key, Slot slot) {
+  if (const auto found = by_key_.find(key); found != by_key_.end() && found->second == slot)
+    by_key_.erase(found);
+}
+
+void RowArena::load(Slot slot, Row& row) const {
+  row.resize(blocks_);
+  for (std::size_t index = 0; index < blocks_; ++index) {
+    const MatrixBlock& block = blocks_of(slot)[index];
+    Highs highs = highs_.of(block);
+    for_each_bit(~block.known, [&](std::size_t cell) { highs.cells[cell] = {}; });
+    if (highs.cells != row.highs(index)->cells) row.set_highs(index, highs);
+    row.lows(index).cells = block.lows;
+  }
+}
+
+void RowArena::name(Slot slot, std::uint64_t name) {
+  erase_key(std::exchange(contents_[slot].name, name), slot);
+  by_key_[name] = slot;
+}
+
+Slot RowArena::find(std::uint64_t name) const {
+  const auto found = by_key_.find(name);
+  return found != by_key_.end() && contents_[found->second].name == name ? found->second : kNoSlot;
+}
+
+Stamp RowArena::cell_of(const MatrixBlock& block, std::size_t cell) const {
+  if ((block.known >> cell & 1) == 0) return {};
+  const Stamp& high = highs_.of(block).cells[cell];
+  return {high.incarnation, high.event | block.lows[cell]};
+}
+
+bool RowArena::covers(StoredRow high, StoredRow low) const {
+  for (std::size_t index = 0; index < blocks_; ++index) {
+    const MatrixBlock& upper = high[index];
+    const MatrixBlock& lower = low[index];
+    if ((lower.known & ~upper.known) != 0) return false;
+    std::uint16_t shortfall = 0;
+    if (upper.highs_offset == lower.highs_offset) {
+      for (std::size_t cell = 0; cell < kBlockCells; ++cell) {
+        shortfall |= std::max(upper.lows[cell], lower.lows[cell]) ^ upper.lows[cell];
+      }
+    } else {
+      for_each_bit(lower.known, [&](std::size_t cell) {
+        shortfall |= cell_of(upper, cell) < cell_of(lower, cell);
+      });
+    }
+    if (shortfall != 0) return false;
+  }
+  return true;
+}
+
+bool RowArena::landmark_covers(Slot landmark, Slot low) {
+  if (contents_[low].covered_by == contents_[landmark].name) return true;
+  if (!covers(blocks_of(landmark), blocks_of(low))) return false;
+  contents_[low].covered_by = contents_[landmark].name;
+  return true;
+}
+
+// In a busy fleet, another worker's row of a moment ago is nearly as good. This looks back from a
+// place in `by_age_`, in ever longer steps.
+Slot RowArena::find_lower(StoredRow row, std::size_t before) const {
+  for (std::size_t back = 1; back <= before; back += 1 + back / 4) {
+    const Slot slot = by_age_[before - back];
+    if (covers(row, blocks_of(slot))) return slot;
+  }
+  return kNoSlot;
+}
+
+RowArena::Victim RowArena::choose_victim() {
+  std::size_t place = context_.random() % by_age_.size();
+  for (int tries = 0; tries < 8; ++tries) {
+    const std::size_t other = context_.random() % by_age_.size();
+    if (slots_.users(by_age_[other]) < slots_.users(by_age_[place])) place = other;
+  }
+  return {by_age_[place], find_lower(blocks_of(by_age_[place]), place)};
+}
+
+}  // namespace hearsay

@@ -1,0 +1,126 @@
+#include "protocol/rows/row_pulls.hpp"
+
+namespace hearsay {
+namespace {
+
+// Each further row that is asked about lets all of them grow this much older.
+constexpr Time kPullAgeForEachRow = 6 * kMillisecond;
+
+Budget pull_budget(const AnswerTuning& tuning) {
+  return {tuning.pull_bytes_per_second, tuning.pull_bytes_per_second / 2};
+}
+
+}  // namespace
+
+RowPulls::RowPulls(Context& context, const Roster& roster, Matrix& matrix, Repairs& repairs,
+                   RowReports& reports, Reporter& reporter)
+    : context_(context),
+      roster_(roster),
+      matrix_(matrix),
+      repairs_(repairs),
+      reports_(reports),
+      reporter_(reporter),
+      pulling_(pull_budget(context.tuning.answers)),
+      answering_(pull_budget(context.tuning.answers)) {
+  repairs.serve(Topic::row, *this);
+}
+
+void RowPulls::take_interests() {
+  std::array<WorkerId, 1024> asked;
+  for (const WorkerId worker : std::span(asked).first(context_.host.take_asked_rows(asked))) {
+    if (worker >= context_.columns) continue;
+    interests_[worker].until = context_.now + context_.tuning.answers.interest_lasts;
+    matrix_.pin(worker, true);
+  }
+}
+
+// The body is empty if there is nothing to say, and has no row if the asker holds this version.
+void RowPulls::put_repair(const Ask& ask, const Session& /*session*/, Lane& lane) {
+  const std::optional<RowOwner> owner = reporter_.note_pull(ask.key);
+  if (!owner || (owner->version != ask.held && !answering_.allows(context_.now))) return;
+  const std::size_t before = lane.out.size();
+  put_owners(context_, lane.out, {&*owner, 1});
+  if (owner->version == ask.held) return;
+  lane.writer.write_row(reporter_.shareable_row(*owner), lane.out);
+  answering_.spend(reports_.allowance().cost(lane.out.size() - before));
+}
+
+void RowPulls::take_repair(const Repair& repair, Lane& lane, Reader& in) {
+  const std::size_t size = in.rest().size();
+  if (size == 0) return;
+  take_owners(context_, in, repair.edition, repair.written_at, owners_);
+  const Row* row = in.empty() ? nullptr : take_row(context_, lane.reader, in);
+  if (!in.ok()) return;
+  if (row == nullptr) {
+    for (const RowOwner& owner : owners_) matrix_.renew(owner);
+    return;
+  }
+  // What is overspent is forgotten, or a burst would hold up the next pulls long after it.
+  if (pulling_.allows(context_.now)) pulling_.spend(reports_.allowance().cost(size));
+  matrix_.store(owners_, row);
+}
+
+void RowPulls::pull(WorkerId worker) {
+  const MachineId machine = roster_.machine_of(worker);
+  const RowOwner held = matrix_.owner(worker);
+  if (machine != context_.self) {
+    // A version says nothing about another incarnation's row.
+    const bool is_current = held.incarnation == roster_.life(worker).incarnation;
+    return repairs_.ask(machine, {Topic::row, worker, is_current ? held.version : 0});
+  }
+  const std::optional<RowOwner> owner = reporter_.note_pull(worker);
+  if (!owner || matrix_.renew(*owner)) return;
+  const Row row = reporter_.shareable_row(*owner);
+  pulling_.spend(reports_.allowance().cost(0));
+  matrix_.store({&*owner, 1}, &row);
+}
+
+void RowPulls::pull_those_asked_about() {
+  const AnswerTuning& tuning = context_.tuning.answers;
+  const Time age = std::clamp(std::ssize(interests_) * kPullAgeForEachRow, tuning.least_pull_age,
+                              tuning.most_pull_age);
+  due_.clear();
+  for (auto entry = interests_.begin(); entry != interests_.end();) {
+    const auto [worker, interest] = *entry;
+    if (interest.until <= context_.now) {
+      matrix_.pin(worker, false);
+      entry = interests_.erase(entry);
+      continue;
+    }
+    ++entry;
+    const Time as_of = matrix_.owner(worker).as_of;
+    if (context_.now - as_of >= age && context_.now - interest.pulled_at >= age / 2 &&
+        roster_.life(worker).incarnation != 0 && !roster_.is_retired(worker) &&
+        roster_.is_heard(roster_.machine_of(worker))) {
+      // By the last try too, or rows that never fit would take every turn.
+      due_.emplace_back(std::max(as_of, interest.pulled_at), worker);
+    }
+  }
+  const auto turns = std::span(due_).first(std::min(due_.size(), repairs_.room(Topic::row)));
+  std::ranges::partial_sort(due_, due_.begin() + std::ssize(turns));
+  for (const auto& [since, worker] : turns) {
+    if (!pulling_.allows(context_.now)) return;
+    interests_[worker].pulled_at = context_.now;
+    pull(worker);
+  }
+}
+
+// These may each need a new session's absolute values, so only a few are under way at once.
+void RowPulls::pull_those_missed() {
+  const std::size_t spared = context_.tuning.answers.most_open_asks * 3 / 4;
+  while (repairs_.room(Topic::row) > spared && !matrix_.is_full() &&
+         pulling_.allows(context_.now) && pulling_.is_ample() &&
+         reports_.allowance().has_plenty()) {
+    const std::optional<WorkerId> worker = reports_.take_missed();
+    if (!worker) return;
+    if (roster_.is_heard(roster_.machine_of(*worker))) pull(*worker);
+  }
+}
+
+void RowPulls::tick() {
+  take_interests();
+  pull_those_asked_about();
+  pull_those_missed();
+}
+
+}  // namespace hearsay

@@ -1,0 +1,43 @@
+// Asks other machines for single rows: for those that someone on this machine is asking about,
+// whenever they grow old, and with what is left for those whose reports were lost.
+#pragma once
+
+#include "protocol/gossip/repairs.hpp"
+#include "protocol/rows/reporter.hpp"
+
+namespace hearsay {
+
+class RowPulls final : Repairable {
+ public:
+  RowPulls(Context& context, const Roster& roster, Matrix& matrix, Repairs& repairs,
+           RowReports& reports, Reporter& reporter);
+
+  void tick();
+
+ private:
+  struct Interest {
+    Time until = 0;
+    Time pulled_at = 0;
+  };
+
+  void put_repair(const Ask& ask, const Session& session, Lane& lane) override;
+  void take_repair(const Repair& repair, Lane& lane, Reader& in) override;
+  void take_interests();
+  void pull(WorkerId worker);
+  void pull_those_asked_about();
+  void pull_those_missed();
+
+  Context& context_;
+  const Roster& roster_;
+  Matrix& matrix_;
+  Repairs& repairs_;
+  RowReports& reports_;
+  Reporter& reporter_;
+  std::map<WorkerId, Interest> interests_;
+  std::vector<std::pair<Time, WorkerId>> due_;
+  std::vector<RowOwner> owners_;
+  Budget pulling_;
+  Budget answering_;
+};
+
+}  // namespace hearsay

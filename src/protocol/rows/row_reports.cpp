@@ -1,0 +1,124 @@
+#include "protocol/rows/row_reports.hpp"
+
+#include <xxhash.h>
+
+namespace hearsay {
+namespace {
+
+using Form = RowReport::Form;
+
+bool has_row(Form form) { return form == Form::row || form == Form::landmark; }
+
+}  // namespace
+
+void RowReports::start_head(Form form, std::span<const RowOwner> owners) {
+  head_.clear();
+  head_.varint(context_.self);
+  Edition::of(context_.identity, ++sequence_).put(head_);
+  put_clock(head_, context_.now);
+  head_.byte(static_cast<unsigned>(form));
+  put_owners(context_, head_, owners);
+}
+
+// Each link has its own reference row, so the row may be written anew for each. Returns the least
+// size.
+std::size_t RowReports::pass_on(MachineId origin, Bytes head, const Row* row, const Link* from) {
+  std::size_t least = 0;
+  ++rows_passed_;
+  subscriptions_.for_each_subscriber(origin, from, [&](Link& link) {
+    const std::size_t size = put_record(link.control, Record::row_report, [&] {
+      link.control.append(head);
+      if (row != nullptr) link.report_writer.write_row(*row, rows_passed_, coded_, link.control);
+    });
+    context_.count_knowledge(&Metrics::other_row_bytes, size);
+    least = least == 0 ? size : std::min(least, size);
+  });
+  return least;
+}
+
+bool RowReports::spend(Form form, std::size_t bytes) {
+  return form == Form::landmark ? allowance_.spend_on_landmark(bytes)
+                                : allowance_.spend_on_row(bytes);
+}
+
+void RowReports::store(Form form, std::span<const RowOwner> owners, std::uint64_t landmark,
+                       const Row* row) {
+  if (form >= Form::landmark) return matrix_.store_landmark(owners, landmark, *row);
+  matrix_.store(owners, row);
+}
+
+double RowReports::publish(RowReport report) {
+  start_head(report.form, report.owners);
+  if (report.form == Form::landmark) {
+    const std::array unique{context_.identity.epoch, context_.identity.run, context_.identity.copy,
+                            std::uint64_t{context_.self}, sequence_};
+    report.landmark = XXH3_64bits(unique.data(), sizeof unique) | 1;
+    landmarks_.add(report.landmark, report.owners.front().worker, report.row);
+  }
+  if (report.landmark != 0) head_.fixed(report.landmark);
+  const Row* row = has_row(report.form) ? report.row.get() : nullptr;
+  const std::size_t size = pass_on(context_.self, head_.bytes(), row, nullptr);
+  if (row != nullptr) spend(report.form, size);
+  store(report.form, report.owners, report.landmark, report.row.get());
+  return allowance_.cost(size);
+}
+
+void RowReports::publish_inventory(std::span<const RowOwner> owners) {
+  start_head(Form::inventory, owners);
+  pass_on(context_.self, head_.bytes(), nullptr, nullptr);
+  take_versions(owners);
+}
+
+void RowReports::take_versions(std::span<const RowOwner> owners) {
+  for (const RowOwner& owner : owners) {
+    if (!matrix_.renew(owner) && matrix_.is_wanted(owner))
+      missed_[owner.worker] = {owner.incarnation, owner.version};
+  }
+}
+
+std::optional<WorkerId> RowReports::take_missed() {
+  while (!missed_.empty()) {
+    const auto next = missed_.upper_bound(last_missed_);
+    const auto [worker, wanted] = *(next != missed_.end() ? next : missed_.begin());
+    missed_.erase(last_missed_ = worker);
+    const RowOwner& held = matrix_.owner(worker);
+    if (Version{held.incarnation, held.version} < wanted) return worker;
+  }
+  return std::nullopt;
+}
+
+void RowReports::take_report(Form form, std::uint64_t landmark, const Row* row) {
+  if (form == Form::inventory || owners_.empty()) return take_versions(owners_);
+  if (form == Form::landmark)
+    landmarks_.add(landmark, owners_.front().worker, std::make_shared<const Row>(*row));
+  if (form == Form::passed_landmark) {
+    const Landmark* known = landmarks_.find(landmark);
+    if (known == nullptr) return take_versions(owners_);
+    row = known->row.get();
+  }
+  store(form, owners_, landmark, row);
+}
+
+void RowReports::on_report(Link& link, Reader& in) {
+  const Bytes whole = in.rest();
+  const MachineId machine = take_machine(in);
+  const Edition edition = Edition::take(in);
+  const Time written_at =
+      std::min(clocks_.here(machine, edition.epoch, take_clock(in)), context_.now);
+  const auto form = static_cast<Form>(in.below(static_cast<unsigned>(Form::passed_landmark) + 1));
+  take_owners(context_, in, edition, written_at, owners_);
+  const auto landmark = form >= Form::landmark ? in.fixed<std::uint64_t>() : 0;
+  // 0 stands for no name.
+  if (form >= Form::landmark && landmark == 0) in.fail();
+  const Bytes head = whole.first(whole.size() - in.rest().size());
+  // Every row is read, new or not, since the next is a difference from it.
+  const Row* row = has_row(form) ? take_row(context_, link.report_reader, in) : nullptr;
+  if (!in.ok() || machine == context_.self || edition <= entry_for(newest_, machine)) return;
+  newest_[machine] = edition;
+
+  const bool may_pass = row == nullptr || spend(form, whole.size());
+  take_report(form, landmark, row);
+  if (may_pass) pass_on(machine, head, row, &link);
+}
+
+}  // namespace hearsay

@@ -1,0 +1,44 @@
+#include "protocol/rows/row_wire.hpp"
+
+namespace hearsay {
+
+RowOwner owner_of(const Resident& resident) {
+  const Incarnation incarnation = resident.grant().incarnation;
+  const Stamp own = resident.row.row().get(resident.id);
+  return {resident.id, incarnation, own.incarnation == incarnation ? own.event : 0};
+}
+
+void put_owners(const Context& context, Buffer& out, std::span<const RowOwner> owners) {
+  out.varint(owners.size());
+  Incarnation previous = context.identity.epoch;
+  for (const RowOwner& owner : owners) {
+    out.varint(owner.worker);
+    out.step(std::exchange(previous, owner.incarnation), owner.incarnation);
+    out.varint(owner.own_event);
+    out.varint(owner.version != 0 ? owner.version - row_version(context.identity.run, 0) : 0);
+    if (owner.version != 0) put_age(out, context.now - owner.as_of);
+  }
+}
+
+void take_owners(Context& context, Reader& in, const Edition& origin, Time written_at,
+                 std::vector<RowOwner>& owners) {
+  owners.resize(in.below(kMaxResidents + 1));
+  Incarnation previous = origin.epoch;
+  for (RowOwner& owner : owners) {
+    owner = {take_worker(in), previous = in.step(previous), in.varint()};
+    if (const std::uint64_t changes = in.varint(); changes != 0) {
+      owner.version = row_version(origin.run, changes);
+      owner.as_of = written_at - take_age(in);
+    }
+    if (owner.incarnation == 0 || !context.grow_to_hold(owner.worker)) in.fail();
+  }
+}
+
+const Row* take_row(Context& context, DifferenceReader& reader, Reader& in) {
+  const Row* row =
+      in.ok() ? reader.read_row(in, context.max_blocks(), context.scratch_row) : nullptr;
+  if (row == nullptr || !context.grow_to_hold(*row)) in.fail();
+  return row;
+}
+
+}  // namespace hearsay
