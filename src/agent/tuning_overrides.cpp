@@ -35,7 +35,7 @@ std::map<std::string_view, TuningField> fields_of(Tuning& all) {
           {"latest_read", &tuning.pace.latest_read},
           {"finest_grain", &tuning.pace.finest_grain},
           {"coarsest_grain", &tuning.pace.coarsest_grain},
-          {"least_patience", &tuning.pace.least_patience},
+          {"least_wake_slack", &tuning.pace.least_wake_slack},
           {"largest_mesh", &tuning.shape.largest_mesh},
           {"largest_square", &tuning.shape.largest_square},
           {"largest_cube", &tuning.shape.largest_cube},

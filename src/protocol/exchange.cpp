@@ -136,7 +136,7 @@ void Exchange::tick(unsigned phase) {
   pulls.tick();
   roster.review_news(network_.routes);
   gossip.tick(phase);
-  if (++ticks_ % context_.cpu.stretch(Work::messages) != 0) return;
+  if (++ticks_ % context_.policy.messages.factor != 0) return;
   reviewed_at_ = now;
   outbound.review(true);
 }
@@ -144,7 +144,7 @@ void Exchange::tick(unsigned phase) {
 void Exchange::serve() {
   // A receiver that has just started should not wait for the next tick.
   if (roster_version_ != roster.version() &&
-      context_.now - reviewed_at_ >= context_.cpu.period(Work::claims, kChannelReviewGap)) {
+      context_.now - reviewed_at_ >= context_.policy.claims.period(kChannelReviewGap)) {
     roster_version_ = roster.version();
     reviewed_at_ = context_.now;
     outbound.review(false);
@@ -167,7 +167,7 @@ bool Exchange::is_refilling() const {
 Time Exchange::next_due() const {
   if (is_refilling()) return context_.now;
   const Time review = roster_version_ != roster.version()
-                          ? reviewed_at_ + context_.cpu.period(Work::claims, kChannelReviewGap)
+                          ? reviewed_at_ + context_.policy.claims.period(kChannelReviewGap)
                           : kEndOfTime;
   return std::min({sessions.next_due(), fates.next_due(), holders.next_due(), reporter.next_due(),
                    gossip.next_due(), review});

@@ -21,7 +21,8 @@ Time median_round_trip(const Links& links) {
 }  // namespace
 
 Network::Network(Context& context, NetworkUser& user, Floors floors)
-    : pacer(context),
+    : controller(context.tuning.network.cpu),
+      pacer(context, controller),
       links(context, *this),
       link_states(context, links),
       routes(context, links, link_states),
@@ -143,17 +144,18 @@ bool Network::withdraw() {
   const bool sending = std::ranges::any_of(links.neighbours(), [](const Link* link) {
     return link->state == LinkState::up && link->queued() != 0;
   });
-  const bool relaying = context_.now - relay.relayed_at() < kQuietRelay + 2 * context_.cpu.cycle();
+  const bool relaying = context_.now - relay.relayed_at() < kQuietRelay + 2 * context_.policy.cycle;
   return (!sending && !relaying) || context_.now - withdrawn_at_ > kLongestWithdrawal;
 }
 
 void Network::tick() {
+  controller.publish(context_.policy, context_.now);
   links.tick();
   reservation.tick();
   if (!context_.ready()) return;
   dialler.tick();
   extra_links.tick();
-  context_.cpu.note_round_trip(median_round_trip(links));
+  controller.note_round_trip(median_round_trip(links));
   follow_fleet_clock(context_, links, routes);
 }
 

@@ -45,6 +45,7 @@ class Network final : LinkListener {
   // Hands over the segments for this machine that were held so that relayed ones could leave first.
   void release_arrivals();
 
+  Controller controller;
   Pacer pacer;
   Links links;
   LinkStates link_states;

@@ -31,7 +31,8 @@ class RunningNode final : public Node, NetworkUser {
         exchange_(context_, network_),
         pid_(options.pid),
         expected_at_(now) {
-    context_.cpu.assume_cores(options.cores);
+    network_.controller.assume_cores(options.cores);
+    network_.controller.publish(context_.policy, now);
   }
 
   Result<> start();
@@ -65,7 +66,8 @@ class RunningNode final : public Node, NetworkUser {
   }
   void on_cpu_sample(const CpuSample& sample, Time now) override {
     advance(now);
-    context_.cpu.note_sample(sample, context_.fleet.settings.agent_cpu.value_or(0) / 100.0, now);
+    network_.controller.note_sample(sample, context_.fleet.settings.agent_cpu.value_or(0) / 100.0,
+                                    now);
   }
   bool withdraw(Time now) override {
     advance(now);
@@ -185,7 +187,7 @@ Result<> RunningNode::reload(Fleet fleet, Time now) {
 void RunningNode::advance(Time now) {
   const Time before = std::exchange(context_.now, now);
   const Time late = now - std::max(before, expected_at_);
-  context_.cpu.note_lateness(late);
+  network_.controller.note_lateness(late);
   if (late < kStall) return;
   ++context_.metrics.stalls;
   for (Link* link : network_.links.neighbours()) link->health.forgive(late, now);
@@ -257,8 +259,8 @@ Wait RunningNode::turn(Time now) {
   // Frames first: the next machines' slots do not wait, and a woken worker may take this core.
   const Time frames_due = network_.flush();
   network_.release_arrivals();
-  const Time patience = network_.pacer.patience();
-  for (const auto& resident : exchange_.residents) resident->wake(patience);
+  const Time slack = network_.pacer.wake_slack();
+  for (const auto& resident : exchange_.residents) resident->wake(slack);
   exchange_.state.wake_clients();
   const Wait wait = plan_wait(frames_due);
   expected_at_ = wait.until;

@@ -24,11 +24,12 @@ class Pacing : public testing::Test {
         const double own = seconds_in(frames * frame_cost) / seconds_in(context->now - sampled_at);
         last = {
             .cores = cores, .busy = std::min(cores, others + own), .stolen = stolen, .own = own};
-        context->cpu.note_lateness(stall);
-        context->cpu.note_sample(last, cap, context->now);
+        controller.note_lateness(stall);
+        controller.note_sample(last, cap, context->now);
         sampled_at = context->now;
         frames = 0;
       }
+      controller.publish(context->policy, context->now);
       pacer.begin_turn(0);
       const int ready = pacer.is_between_slots() ? 0 : static_cast<int>(waiting);
       waiting -= ready;
@@ -41,10 +42,11 @@ class Pacing : public testing::Test {
       pacer.end_turn();
     }
   }
-  [[nodiscard]] Time slot() { return context->cpu.cycle() / 3; }
+  [[nodiscard]] Time slot() { return context->policy.cycle / 3; }
 
   LoneContext context;
-  Pacer pacer{*context};
+  Controller controller{{}};
+  Pacer pacer{*context, controller};
   CpuSample last;
   double cap = 0;
   double stolen = 0;
@@ -72,10 +74,10 @@ TEST_F(Pacing, ABusyMachineKeepsTheFramesThatItsCoresAssure) {
 TEST_F(Pacing, SpareCoresBuyTheShortestSlotsUntilOthersWantThem) {
   run(2 * kSecond, 40'000, 16, 1, 20 * kMicrosecond);
   EXPECT_EQ(slot(), 100 * kMicrosecond);
-  EXPECT_TRUE(context->cpu.has_spare());
+  EXPECT_TRUE(context->policy.has_spare_cpu);
   run(2 * kSecond, 40'000, 16, 15, 20 * kMicrosecond);
   EXPECT_EQ(slot(), 800 * kMicrosecond);
-  EXPECT_FALSE(context->cpu.has_spare());
+  EXPECT_FALSE(context->policy.has_spare_cpu);
 }
 
 TEST_F(Pacing, DearFramesStopShortOfTheLimit) {
@@ -95,7 +97,7 @@ TEST_F(Pacing, StolenTimeLengthensSlotsOnceItComesInStalls) {
 }
 
 TEST_F(Pacing, SpareCoresAreNotSpentOnSlotsFarShorterThanTheNetworksDelay) {
-  context->cpu.note_round_trip(1200 * kMicrosecond);
+  controller.note_round_trip(1200 * kMicrosecond);
   run(2 * kSecond, 40'000, 16, 1, 20 * kMicrosecond);
   EXPECT_EQ(slot(), 800 * kMicrosecond);
 }

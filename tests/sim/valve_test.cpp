@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/control/controller.hpp"
 #include "sim/world/lone_context.hpp"
 
 namespace hearsay::sim {
@@ -89,9 +90,10 @@ TEST_F(Valves, NewLanesAreToldSoonAfterAStorm) {
 }
 
 TEST_F(Valves, AStarvedMachineTellsFewLanesAtATime) {
-  for (; context->cpu.stretch(Work::claims) < 16; context->now += kSecond / 4) {
-    for (int stall = 0; stall < 2; ++stall) context->cpu.note_lateness(kSecond);
-    context->cpu.review(context->now);
+  Controller controller({});
+  for (; context->policy.claims.factor < 16; context->now += kSecond / 4) {
+    for (int stall = 0; stall < 2; ++stall) controller.note_lateness(kSecond);
+    controller.publish(context->policy, context->now);
   }
   const int sent = count_first_rows(make_row());
   EXPECT_GT(sent, 0);

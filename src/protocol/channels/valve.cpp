@@ -12,8 +12,7 @@ constexpr std::size_t kBytesInACell = 3;
 // The debt is bounded, since rows agree again as soon as the machine row has gone round.
 void Valve::spend_cells(std::size_t cells) {
   if (cells == 0 || !cells_.allows(context_.now)) return;
-  cells_.spend(
-      std::min(static_cast<double>(cells * context_.cpu.stretch(Work::rows)), 4 * kMostCells));
+  cells_.spend(std::min(static_cast<double>(cells * context_.policy.rows.factor), 4 * kMostCells));
 }
 
 bool Valve::admits(const Row& row, const DifferenceWriter& writer) {
@@ -22,7 +21,7 @@ bool Valve::admits(const Row& row, const DifferenceWriter& writer) {
   const std::uint64_t made = context_.highs.made();
   spend_cells((made - std::exchange(highs_made_, made)) * kBlockCells);
 
-  if (now >= inexact_until_ && !context_.cpu.allows(Work::messages, now))
+  if (now >= inexact_until_ && !context_.budgets.messages.allows(now))
     inexact_until_ = now + context_.tuning.transport.inexact_time;
   if (now < inexact_until_) return false;
   if (writer.blocks_with_other_highs(row) <= kFreeBlocks) return true;
@@ -32,15 +31,15 @@ bool Valve::admits(const Row& row, const DifferenceWriter& writer) {
 
 void Valve::spend(std::size_t bytes) {
   if (std::exchange(lists_cells_, false)) return spend_cells(bytes / kBytesInACell);
-  context_.cpu.spend(Work::messages,
-                     static_cast<double>(bytes - absolute_bytes(bytes, context_.columns)));
+  context_.budgets.messages.spend(
+      static_cast<double>(bytes - absolute_bytes(bytes, context_.columns)));
 }
 
 void Valve::note_exact(std::uint64_t messages) {
   // Spending is dearer on a machine that is short of CPU, and this refund must not be.
-  context_.cpu.spend(Work::messages, -context_.tuning.transport.exact_bytes_per_message *
-                                         static_cast<double>(messages) /
-                                         static_cast<double>(context_.cpu.stretch(Work::messages)));
+  context_.budgets.messages.spend(-context_.tuning.transport.exact_bytes_per_message *
+                                  static_cast<double>(messages) /
+                                  static_cast<double>(context_.policy.messages.factor));
 }
 
 }  // namespace hearsay

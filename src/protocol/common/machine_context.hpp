@@ -9,7 +9,8 @@
 #include "protocol/common/budget.hpp"
 #include "protocol/common/topology.hpp"
 #include "protocol/common/wire.hpp"
-#include "protocol/control/controller.hpp"
+#include "protocol/control/cpu_sample.hpp"
+#include "protocol/control/policy.hpp"
 #include "protocol/host.hpp"
 #include "protocol/tuning/tuning.hpp"
 
@@ -42,7 +43,8 @@ struct MachineContext {
   Time awake_since;      // The end of the last gap in which this agent heard nothing.
   Time clock_shift = 0;  // `now` plus this is the fleet's clock. Only speed depends on it.
   Identity identity;     // Its epoch is 0 until the witnesses have recorded one.
-  Controller cpu{tuning.network.cpu};
+  Policy policy;
+  WorkBudgets budgets{tuning.network.cpu, policy};
   Metrics metrics;  // Only for reporting: no decision reads them.
   std::optional<Error> failure;
 

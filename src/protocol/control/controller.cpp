@@ -5,18 +5,28 @@
 namespace hearsay {
 namespace {
 
-constexpr Time kMostPressure = 16;
+constexpr Time kMostSlowdown = 16;
 constexpr double kMostExcused = 0.3;
 constexpr double kFewestFrames = 50;
 
-Budget bucket_of(const CpuTuning::Bucket& bucket) { return {bucket.per_second, bucket.burst}; }
-
 }  // namespace
 
-Controller::Controller(const CpuTuning& tuning)
-    : tuning_(tuning),
-      buckets_{bucket_of(tuning.rows), bucket_of(tuning.claims), bucket_of(tuning.messages),
-               bucket_of(tuning.life)} {}
+void Controller::publish(Policy& policy, Time now) {
+  review(now);
+  const Time half = std::max<Time>(1, slowdown_ / 2);
+  policy = {.rows = {slowdown_ * half},
+            .claims = {slowdown_},
+            .messages = {half},
+            // At most halved, which still shows life well within a second.
+            .life = {slowdown_ >= 8 ? 2 : 1},
+            .starved = slowdown_ != 1,
+            .pressure = std::min(1.0, (busy_ + stolen_) / cores_),
+            .handicap = handicap_,
+            .affordable_frames = affordable_frames(),
+            .assured_frames = assured_frames(),
+            .has_spare_cpu = has_spare_ && slowdown_ == 1,
+            .cycle = policy.cycle};
+}
 
 double Controller::assured_frames() const {
   // A slow relay delays everybody, so frames are saved only where stalls would delay them more.
@@ -24,11 +34,11 @@ double Controller::assured_frames() const {
                        : handicap_ > 1 ? std::max(cores_ - stolen_, cores_ / 2)
                                        : cores_;
   const double usual = std::min(tuning_.frames_per_core * cores, tuning_.most_assured_frames);
-  return std::min(usual / static_cast<double>(stretch(Work::claims)), by_cap_.value_or(usual));
+  return std::min(usual / static_cast<double>(slowdown_), by_cap_.value_or(usual));
 }
 
 double Controller::affordable_frames() const {
-  if (sheds(Work::claims)) return assured_frames();
+  if (slowdown_ != 1) return assured_frames();
   const double useful =
       tuning_.frames_per_round_trip / seconds_in(std::max(round_trip_, kMicrosecond));
   return std::max(assured_frames(), std::min({by_machine_, by_cap_.value_or(useful), useful}));
@@ -41,6 +51,7 @@ void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
   const Time elapsed = now - std::exchange(sampled_at_, now);
   const double rate = std::exchange(frames_, 0) / seconds_in(std::max(elapsed, kMillisecond));
   cores_ = sample.cores;
+  busy_ += (sample.busy - busy_) / 5;
   stolen_ += (sample.stolen - stolen_) / 5;
   if (std::exchange(longest_stall_, 0) >= tuning_.throttling_stall &&
       sample.stolen > tuning_.stolen_share * cores_) {
@@ -69,12 +80,6 @@ void Controller::note_lateness(Time late) {
   if (late > 2 * kMillisecond) window_lateness_ += std::min(late, tuning_.lateness_window / 2);
 }
 
-// Signs of life are at most halved, which still shows life well within a second.
-void Controller::shed(Time pressure) {
-  const Time half = std::max<Time>(1, pressure / 2);
-  stretch_ = {pressure * half, pressure, half, pressure >= 8 ? 2 : 1};
-}
-
 void Controller::review_handicap(double late_share, Time now) {
   late_share_ += (late_share - late_share_) / 4;
   const double lost = std::max(late_share_, stolen_ / cores_);
@@ -99,9 +104,9 @@ void Controller::review(Time now) {
   // While it hardly runs, its backlog grows with every window that it waits to be sure.
   const bool starved = late > 0.75;
   if (starved) streak_ = 2;
-  const Time pressure = stretch(Work::claims);
-  if (streak_ >= 2) shed(std::min(pressure * (starved && pressure > 1 ? 4 : 2), kMostPressure));
-  if (streak_ <= -2) shed(std::max<Time>(pressure / 2, 1));
+  if (streak_ >= 2)
+    slowdown_ = std::min(slowdown_ * (starved && slowdown_ > 1 ? 4 : 2), kMostSlowdown);
+  if (streak_ <= -2) slowdown_ = std::max<Time>(slowdown_ / 2, 1);
   if (streak_ >= 2 || streak_ <= -2) streak_ = 0;
 }
 

@@ -53,12 +53,12 @@ void Gossip::on_subscription(Link& link, Reader& in) {
     if (machine >= origins_.size()) return;
     const Origin& origin = origins_[machine];
     if (origin.kept.empty() || context_.now - origin.kept_written_at > kKeptFor ||
-        !Subscriptions::has_room(link) || !context_.cpu.allows(Work::life, context_.now)) {
+        !Subscriptions::has_room(link) || !context_.budgets.life.allows(context_.now)) {
       return;
     }
     const std::size_t size = put_bulletin(link, origin.kept_written_at, origin.kept);
     // Under load, routes change often and miss nothing.
-    context_.cpu.spend(Work::life, static_cast<double>(size * context_.cpu.stretch(Work::claims)));
+    context_.budgets.life.spend(static_cast<double>(size * context_.policy.claims.factor));
     link.send_by(context_.now);
   });
 }
@@ -204,16 +204,15 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
 }
 
 Time Gossip::hurry_due() const {
-  return hurried_
-             ? lives_written_at_ +
-                   context_.cpu.period(Work::claims, context_.tuning.answers.hurried_bulletin_gap)
-             : kEndOfTime;
+  return hurried_ ? lives_written_at_ +
+                        context_.policy.claims.period(context_.tuning.answers.hurried_bulletin_gap)
+                  : kEndOfTime;
 }
 
 // Every worker's new event is claimed at the start of an interval. Machines take turns, so that
 // the claims do not all arrive at once.
 Time Gossip::next_announcement() const {
-  const Time period = context_.cpu.period(Work::claims, kTick);
+  const Time period = context_.policy.claims.period(kTick);
   const Time shift =
       context_.clock_shift + context_.self % kAnnouncementShifts * period / kAnnouncementShifts;
   return next_multiple(context_.now + shift, period) - shift;
@@ -244,7 +243,7 @@ void Gossip::tick(unsigned phase) {
   const Time since = now - lives_written_at_;
   // A machine very short of CPU writes every other one, which still shows life well within a
   // second.
-  const Time period = context_.cpu.period(Work::life, 4 * kTick);
+  const Time period = context_.policy.life.period(4 * kTick);
   if ((phase == kLivesPhase && since > period - 4 * kTick) || since > period + kTick)
     write(true, holders_.has_news() || hurried_);
   for (Link* link : links_.neighbours()) {

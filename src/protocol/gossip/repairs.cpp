@@ -20,7 +20,7 @@ Ask take_ask(Reader& in) {
 }  // namespace
 
 std::size_t Repairs::room(Topic topic) const {
-  const auto stretch = static_cast<std::size_t>(context_.cpu.stretch(Work::claims));
+  const auto stretch = static_cast<std::size_t>(context_.policy.claims.factor);
   const std::size_t most =
       std::max<std::size_t>(context_.tuning.answers.most_open_asks / stretch, 1);
   return most - std::min(most, open_[index_of(topic)].size());
@@ -39,7 +39,7 @@ void Repairs::ask(MachineId origin, const Ask& ask) {
 
 void Repairs::tick() {
   const Time expired =
-      context_.now - context_.cpu.period(Work::messages, context_.tuning.answers.ask_timeout);
+      context_.now - context_.policy.messages.period(context_.tuning.answers.ask_timeout);
   for (std::vector<Open>& open : open_)
     std::erase_if(open, [&](const Open& one) { return one.since < expired; });
 }

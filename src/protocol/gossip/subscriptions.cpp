@@ -5,12 +5,12 @@ namespace hearsay {
 bool Subscriptions::is_overdue(const Origin& origin) const {
   const Time received_at = std::max(origin.received_at, context_.awake_since);
   return context_.now - received_at >
-         context_.tuning.answers.bulletin_overdue + context_.cpu.period(Work::claims, kTick);
+         context_.tuning.answers.bulletin_overdue + context_.policy.claims.period(kTick);
 }
 
 void Subscriptions::note_bulletin(MachineId machine, const Link& from) {
   Origin& origin = entry_for(origins_, machine);
-  if (is_overdue(origin) && origin.received_at != 0 && !context_.cpu.sheds(Work::claims)) {
+  if (is_overdue(origin) && origin.received_at != 0 && !context_.policy.starved) {
     origin.mending_until = context_.now + context_.tuning.answers.mending_time;
     origin.found_through = from.peer;
   }
@@ -61,7 +61,7 @@ std::uint64_t Subscriptions::sources_of(MachineId machine) {
   // The way here is cut or stuck, and routes may take several rounds to find out. If all who miss
   // the machine ask everybody, it is heard over any way that works. A machine short of CPU misses
   // many for its own reasons, and can afford only one more source.
-  if (!context_.cpu.sheds(Work::claims)) return all;
+  if (!context_.policy.starved) return all;
   return bit_of(*place) | bit_of((machine + context_.now / (8 * kTick)) % count);
 }
 
@@ -89,7 +89,7 @@ void Subscriptions::subscribe() {
 
 void Subscriptions::update() {
   if (routes_version_ != routes_.version() &&
-      context_.now - subscribed_at_ >= context_.cpu.period(Work::claims, 10 * kMillisecond))
+      context_.now - subscribed_at_ >= context_.policy.claims.period(10 * kMillisecond))
     subscribe();
 }
 

@@ -120,7 +120,7 @@ void ClaimStream::forget(Origin& origin) {
 void ClaimStream::retime_if_better(MachineId machine, Origin& origin) {
   const Time offset = clocks_.here(machine, origin.epoch, 0);
   if (offset - context_.tuning.answers.age_error < origin.worst_offset ||
-      context_.now - origin.retimed_at < kRetimingGap || context_.cpu.sheds(Work::claims)) {
+      context_.now - origin.retimed_at < kRetimingGap || context_.policy.starved) {
     return;
   }
   origin.retimed_at = context_.now;
@@ -143,7 +143,7 @@ void ClaimStream::tick() {
     are_late |= is_late(machine);
     if (!origin.versions.lacks_any() || repairs_.room(Topic::claims) == 0) continue;
     // A starved fleet misses bulletins all the time, and its answers are not reliable anyway.
-    if (context_.now - origin.asked_at < context_.cpu.period(Work::rows, kTick) - kTick) continue;
+    if (context_.now - origin.asked_at < context_.policy.rows.period(kTick) - kTick) continue;
     origin.asked_at = context_.now;
     repairs_.ask(machine, {Topic::claims, origin.next_page, origin.versions.whole()});
     next_to_ask_ = machine + std::size_t{1};

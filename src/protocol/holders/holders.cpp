@@ -136,7 +136,7 @@ void Holders::gather(WorkerId subject, bool with_readings, Stamp bar) {
 // A claim that nobody asked for is counted once for each machine that must read it. Without a
 // bound, late nominations would set off a flood that makes them later still.
 void Holders::pay_to_volunteer() {
-  context_.cpu.spend(Work::claims, static_cast<double>(context_.fleet.machines.size()));
+  context_.budgets.claims.spend(static_cast<double>(context_.fleet.machines.size()));
 }
 
 void Holders::claim(const HolderClaim& claim, Rank rank) {
@@ -152,7 +152,7 @@ void Holders::announce(const HolderClaim& claim, Rank rank) {
 void Holders::restate_later(WorkerId subject) {
   if ((to_restate_[subject / 64] & bit_of(subject)) != 0) return;
   to_restate_[subject / 64] |= bit_of(subject);
-  const Time delay = context_.cpu.period(Work::claims, context_.tuning.answers.restate_after);
+  const Time delay = context_.policy.claims.period(context_.tuning.answers.restate_after);
   restatements_.emplace_back(context_.now + delay, subject);
 }
 
@@ -337,7 +337,7 @@ void Holders::list_own_ages(std::vector<HolderClaim>& claims) const {
 void Holders::review_doubts() {
   doubts_.review();
   for (const WorkerId worker : doubts_.objections()) {
-    if (!may_volunteer() || !context_.cpu.has_plenty(Work::claims, context_.now)) return;
+    if (!may_volunteer() || !context_.budgets.claims.has_plenty(context_.now)) return;
     const Time now_ms = context_.now / kMillisecond;
     outgoing_.push_back({worker, 0, {roster_.life(worker).incarnation, 0, 0, worker, now_ms}});
     pay_to_volunteer();
@@ -350,7 +350,7 @@ void Holders::review_doubts() {
 void Holders::follow_roster() {
   const std::uint64_t version = roster_.version() + doubts_.version();
   if (roster_version_ == version ||
-      context_.now - all_touched_at_ < context_.cpu.period(Work::claims, 100 * kMillisecond)) {
+      context_.now - all_touched_at_ < context_.policy.claims.period(100 * kMillisecond)) {
     return;
   }
   roster_version_ = version;
@@ -364,7 +364,7 @@ void Holders::follow_roster() {
 }
 
 void Holders::tick() {
-  if (touched_.empty() || ++ticks_ % context_.cpu.stretch(Work::claims) != 0) return;
+  if (touched_.empty() || ++ticks_ % context_.policy.claims.factor != 0) return;
   if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) review_doubts();
   follow_roster();
   const std::size_t words =

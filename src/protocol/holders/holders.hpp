@@ -15,7 +15,7 @@ namespace hearsay {
 
 // The least time between one worker's nominations.
 inline Time announcement_gap(const Context& context) {
-  return context.cpu.period(Work::claims, context.fleet.machines.size() <= 64 ? kTick : 2 * kTick);
+  return context.policy.claims.period(context.fleet.machines.size() <= 64 ? kTick : 2 * kTick);
 }
 
 class Holders {
@@ -111,7 +111,7 @@ class Holders {
     return outgoing_.size() < context_.tuning.answers.claims_per_bulletin;
   }
   [[nodiscard]] bool may_volunteer() {
-    return has_room() && context_.cpu.allows(Work::claims, context_.now);
+    return has_room() && context_.budgets.claims.allows(context_.now);
   }
   void pay_to_volunteer();
 

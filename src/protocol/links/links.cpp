@@ -184,7 +184,7 @@ void Links::handle_frame(Link& link, Reader& in) {
   link.peer_cycle = cycle;
   link.peer_presses = presses;
   // An agent that sends at once also reads at once, unless it was stalled.
-  const bool listened = context_.cpu.cycle() == 0 && context_.now - turn_at_ < kTick + kTick / 4;
+  const bool listened = context_.policy.cycle == 0 && context_.now - turn_at_ < kTick + kTick / 4;
   const Time looked_at = listened ? context_.now : turn_at_;
   link.window.note_frame(sent_at, looked_at);
   const std::uint64_t unread = link.health.unread();
@@ -194,8 +194,8 @@ void Links::handle_frame(Link& link, Reader& in) {
   // A starved agent loses its core between reading the clock and writing a frame, so it cannot
   // time the network.
   if (echo != 0) {
-    link.window.note_echo(context_.cpu.sheds(Work::claims) ? looked_at : echo,
-                          link.clock.least_round_trip(), looked_at, context_.now);
+    link.window.note_echo(context_.policy.starved ? looked_at : echo, link.clock.least_round_trip(),
+                          looked_at, context_.now);
   }
   link.window.note_in_flight(link.health.unread(), link.health.awaits_answer());
   if (link.queued() != 0 && link.window.room() != 0) link.send_by(context_.now);
@@ -313,7 +313,7 @@ std::size_t Links::send_frame(Link& link) {
     preface_.fixed(link.clock.bound());
     preface_.fixed(context_.clock_shift);
     preface_.varint(link.bytes_read);
-    preface_.varint(context_.cpu.has_spare() ? 0 : context_.cpu.cycle() / kMicrosecond);
+    preface_.varint(context_.policy.has_spare_cpu ? 0 : context_.policy.cycle / kMicrosecond);
     preface_.fixed(link.clock.is_known() ? link.window.echo(context_.now) : 0);
     preface_.byte(link.window.presses(small + bulk) ? 1 : 0);
   });

@@ -16,14 +16,15 @@ double frames_worth(std::size_t bytes) { return static_cast<double>(bytes) / (16
 
 }  // namespace
 
-Pacer::Pacer(MachineContext& context)
+Pacer::Pacer(MachineContext& context, Controller& controller)
     : context_(context),
+      controller_(controller),
       tuning_(context.tuning.network.pace),
       burst_(tuning_.burst),
       tokens_(tuning_.burst) {}
 
 double Pacer::rate_at_once() const {
-  return std::min(context_.cpu.affordable_frames(), tuning_.most_at_once);
+  return std::min(context_.policy.affordable_frames, tuning_.most_at_once);
 }
 
 double Pacer::per_second(double count) const {
@@ -45,11 +46,11 @@ Time Pacer::affordable_slot() const {
   // Real traffic is less even, and has other frames besides.
   const double correction =
       batching() ? std::clamp(per_second(window_.spent) / expected_frames(slot_), 0.5, 2.0) : 1;
-  const Controller& cpu = context_.cpu;
+  const Policy& policy = context_.policy;
   Time slot = tuning_.shortest_slot;
   while (slot < tuning_.longest_slot &&
-         correction * expected_frames(slot) > cpu.affordable_frames() &&
-         links_per_dimension() > cpu.assured_frames() * seconds_in(slot)) {
+         correction * expected_frames(slot) > policy.affordable_frames &&
+         links_per_dimension() > policy.assured_frames * seconds_in(slot)) {
     slot *= 2;
   }
   return slot;
@@ -67,7 +68,7 @@ bool Pacer::gains_by_slots() const {
 void Pacer::spend(double frames) {
   tokens_ -= frames;
   window_.spent += frames;
-  context_.cpu.note_frames(frames);
+  controller_.note_frames(frames);
 }
 
 void Pacer::note_frame(std::size_t bytes) {
@@ -107,7 +108,7 @@ void Pacer::review_slots() {
     slot_ = affordable_slot();
   } else {
     // If demand collapses as soon as frames wait, it was waiting for them: let it run for longer.
-    const bool collapsed = reviews_ <= 1 && !context_.cpu.sheds(Work::claims);
+    const bool collapsed = reviews_ <= 1 && !context_.policy.starved;
     tokens_ = burst_ = collapsed ? std::min(burst_ * 8, kMostBurst) : tuning_.burst;
     refilled_at_ = pressed_at_ = now;
     slot_ = 0;
@@ -126,23 +127,21 @@ void Pacer::open_slots() {
   for (Time slot = first; slot <= current; ++slot) open_ |= 1U << (slot % dimensions());
   leading_ = current % dimensions();
   next_slot_ = (current + 1) * slot_ - context_.clock_shift;
-  const bool reads_between =
-      slot_ >= tuning_.read_between_from && !context_.cpu.sheds(Work::claims);
+  const bool reads_between = slot_ >= tuning_.read_between_from && !context_.policy.starved;
   const auto after = static_cast<Time>(static_cast<double>(slot_) * tuning_.read_after);
   read_at_ = reads_between ? next_slot_ - slot_ + std::min(after, tuning_.latest_read) : 0;
 }
 
 void Pacer::begin_turn(std::size_t direct_links) {
   direct_links_ = direct_links;
-  context_.cpu.review(context_.now);
   spend(kWakeUp);
   open_ = 0;
   if (batching() && context_.now < next_slot_) return;
   window_.departures.end_turn();
   window_.arrivals.end_turn();
   batching() ? review_slots() : review_at_once();
-  context_.cpu.set_cycle(slot_ * dimensions());
-  context_.metrics.frame_cycle_microseconds = context_.cpu.cycle() / kMicrosecond;
+  context_.policy.cycle = slot_ * dimensions();
+  context_.metrics.frame_cycle_microseconds = context_.policy.cycle / kMicrosecond;
   if (batching()) return open_slots();
   open_ = ~0U;
   leading_ = 0;
@@ -155,15 +154,15 @@ void Pacer::end_turn() {
 Time Pacer::send_time(const Link& link) const {
   if ((open_ >> link.dimension & 1) == 0) return kEndOfTime;
   // Frames cost their reader too, so a neighbour with longer slots is sent fewer.
-  if (link.peer_cycle <= context_.cpu.cycle()) return link.due;
+  if (link.peer_cycle <= context_.policy.cycle) return link.due;
   return std::max(link.due, link.sent_at + std::min(link.peer_cycle * 3 / 4, kLongestCourtesy));
 }
 
 Time Pacer::next_turn() const { return context_.now < read_at_ ? read_at_ : next_slot_; }
 
 bool Pacer::is_timing_links() const {
-  const Time cycle = context_.fleet_time() / context_.cpu.cycle();
-  return (cycle + context_.self) % kCyclesPerTiming == 0 && !context_.cpu.sheds(Work::claims);
+  const Time cycle = context_.fleet_time() / context_.policy.cycle;
+  return (cycle + context_.self) % kCyclesPerTiming == 0 && !context_.policy.starved;
 }
 
 // Grains are slots too, so the workers of several agents on one host share their timers.

@@ -7,13 +7,14 @@
 // anybody.
 #pragma once
 
+#include "protocol/control/controller.hpp"
 #include "protocol/links/link.hpp"
 
 namespace hearsay {
 
 class Pacer {
  public:
-  explicit Pacer(MachineContext& context);
+  Pacer(MachineContext& context, Controller& controller);
 
   // Call at the start of each turn. `direct_links` are those outside the grid that are in use.
   void begin_turn(std::size_t direct_links);
@@ -39,10 +40,10 @@ class Pacer {
   // So in one cycle of many, frames are read as they come, and show how far apart the clocks are.
   [[nodiscard]] bool is_timing_links() const;
   // How long a worker may be left asleep: little beside the wait for a slot.
-  [[nodiscard]] Time patience() const {
+  [[nodiscard]] Time wake_slack() const {
     if (!batching()) return 0;
-    return std::min(std::max(slot_ / 2, tuning_.least_patience),
-                    context_.cpu.period(Work::claims, kMillisecond));
+    return std::min(std::max(slot_ / 2, tuning_.least_wake_slack),
+                    context_.policy.claims.period(kMillisecond));
   }
   // How far workers may put off their deadlines, so as to share timers.
   [[nodiscard]] Time deadline_grain() const;
@@ -86,6 +87,7 @@ class Pacer {
   void open_slots();
 
   MachineContext& context_;
+  Controller& controller_;
   const PaceTuning& tuning_;
   Window window_;
   std::size_t direct_links_ = 0;

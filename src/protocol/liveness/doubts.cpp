@@ -33,9 +33,8 @@ void Doubts::review() {
   const Time now = context_.now;
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   // A machine that is short of CPU hears everybody late.
-  const Time overdue =
-      roster_.as_of() -
-      context_.cpu.period(Work::claims, std::max(kDoubtNotice, threshold - kDoubtNotice));
+  const Time overdue = roster_.as_of() - context_.policy.claims.period(
+                                             std::max(kDoubtNotice, threshold - kDoubtNotice));
   objections_.clear();
   for (std::size_t index = 0; index < context_.columns; ++index) {
     const auto worker = static_cast<WorkerId>(index);

@@ -72,7 +72,7 @@ class Roster {
     return lives_[worker].phase == Phase::running && is_reachable(lives_[worker].machine);
   }
   [[nodiscard]] Time patience() const {
-    return kHeardWithin + (context_.cpu.stretch(Work::messages) - 1) * kSecond / 4;
+    return kHeardWithin + (context_.policy.messages.factor - 1) * kSecond / 4;
   }
   // The moment as of which silence is judged.
   [[nodiscard]] Time as_of() const { return listened_until_ != 0 ? listened_until_ : context_.now; }

@@ -14,7 +14,7 @@ void Dialler::try_dial(MachineId machine) {
   // A connection can die without a word, so a silent one gets a rival well before it is closed.
   const Link* current = links_.neighbour(machine);
   if (current != nullptr &&
-      current->health.silent_for(context_.now) < context_.cpu.period(Work::messages, kRivalAfter))
+      current->health.silent_for(context_.now) < context_.policy.messages.period(kRivalAfter))
     return;
   if (attempt.link != 0 && (current == nullptr || attempt.link != current->id)) return;
   if (context_.now < attempt.next_at) return;
@@ -29,7 +29,7 @@ void Dialler::hasten(MachineId machine) {
   const Link* current = links_.neighbour(machine);
   if (current != nullptr && current->state == LinkState::up && current->clock.is_known())
     attempt.round_trip = current->clock.round_trip();
-  if (!attempt.round_trip || context_.cpu.sheds(Work::claims)) return;
+  if (!attempt.round_trip || context_.policy.starved) return;
   if (routes_.hops(machine) != 0) attempt.hasty_until = context_.now + kSecond;
   if (attempt.link == 0 || context_.now >= attempt.hasty_until) return;
   Link* dial = links_.find(attempt.link);

@@ -27,8 +27,8 @@ void ExtraLinks::tick() {
 // Over direct links, nearly every segment takes a frame of its own.
 void ExtraLinks::review_spare(double segments_per_second) {
   const double needed = segments_per_second * (affords_direct_ ? 0.75 : 1);
-  const bool affords = !links_.any_congested() && context_.cpu.has_spare() &&
-                       context_.cpu.affordable_frames() >= needed;
+  const bool affords = !links_.any_congested() && context_.policy.has_spare_cpu &&
+                       context_.policy.affordable_frames >= needed;
   if (affords_direct_ && !affords) hold_down_until_ = context_.now + kExtraLinkLife / 2;
   affords_direct_ = affords && context_.now >= hold_down_until_;
 }

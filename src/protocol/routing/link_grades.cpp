@@ -21,7 +21,7 @@ unsigned cost_of(const MachineContext& context, const Link& link) {
     }
   }
   // On a starved machine every link seems far.
-  if (context.cpu.sheds(Work::claims)) by_delay = std::min<unsigned>(by_delay, link.cost);
+  if (context.policy.starved) by_delay = std::min<unsigned>(by_delay, link.cost);
   return std::max(by_delay, link.leaves_zone ? kCostStep : 1);
 }
 

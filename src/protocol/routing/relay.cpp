@@ -34,7 +34,7 @@ void Relay::update() {
 
 // On a starved machine links are late for its own reasons, and copies would add to its load.
 void Relay::recall(Link& link) {
-  if (!context_.cpu.sheds(Work::messages)) unread_.append(link.small.unread());
+  if (!context_.policy.messages.is_shed()) unread_.append(link.small.unread());
   unsent_.append(link.small.unsent());
   unsent_.append(link.bulk.bytes());
   link.small.clear();
@@ -104,7 +104,7 @@ Link* Relay::choose(SegmentHeader& header, std::uint64_t came_by, std::uint64_t 
   const std::uint64_t unfit = (ways.is_last_hop ? grades.late : grades.suspect) | came_by;
   const unsigned price = ways.is_last_hop ? context_.tuning.network.routes.last_hop_detour : 1;
   if ((ways.places & ~unfit) == 0 && affords(header, price) && header.hops < kSpareHops &&
-      !context_.cpu.sheds(Work::messages)) {
+      !context_.policy.messages.is_shed()) {
     if (Link* beside = side_step(ways.places, came_by)) {
       header.use_detours(price);
       return beside;

@@ -74,7 +74,7 @@ bool Routes::update() {
   if (reordered || told || now - graded_at_ >= kGradeGap) regrade();
   const bool searches =
       reordered ||
-      (graph_changed_ && now - searched_at_ >= context_.cpu.period(Work::claims, kSearchGap));
+      (graph_changed_ && now - searched_at_ >= context_.policy.claims.period(kSearchGap));
   if (searches) {
     find_paths();
     graph_changed_ = false;
@@ -82,7 +82,7 @@ bool Routes::update() {
     ++version_;
   }
   if ((own_links_changed_ || own_handicap() != states_.handicap(context_.self)) &&
-      now - advertised_at_ >= context_.cpu.period(Work::claims, kAdvertiseGap)) {
+      now - advertised_at_ >= context_.policy.claims.period(kAdvertiseGap)) {
     states_.advertise(offered_, own_handicap());
     own_links_changed_ = false;
     advertised_at_ = now;
@@ -98,7 +98,7 @@ void Routes::withdraw() {
 unsigned Routes::own_handicap() const {
   if (withdrawn_) return LinkStates::kWithdrawn;
   const bool warming = context_.now - context_.started_at < context_.tuning.network.routes.warm_up;
-  return warming ? kMostHandicap : context_.cpu.handicap();
+  return warming ? kMostHandicap : context_.policy.handicap;
 }
 
 unsigned Routes::usual_handicap() const {

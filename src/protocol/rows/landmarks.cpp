@@ -38,7 +38,7 @@ const Landmark* Landmarks::find(std::uint64_t name) const {
 
 bool Landmarks::has_spread(const Landmark& landmark) const {
   return context_.now - landmark.seen_at >=
-         context_.cpu.period(Work::messages, context_.tuning.answers.landmark_spread_time);
+         context_.policy.messages.period(context_.tuning.answers.landmark_spread_time);
 }
 
 const Landmark* Landmarks::between(const Row& earlier, const Row& present,
@@ -60,7 +60,7 @@ const Landmark* Landmarks::between(const Row& earlier, const Row& present,
 bool Landmarks::has_room_for(WorkerId source) const {
   Sources lower;
   for (const Landmark& landmark : all_) {
-    if (context_.now - landmark.seen_at > context_.cpu.period(Work::messages, kSourceLapse)) break;
+    if (context_.now - landmark.seen_at > context_.policy.messages.period(kSourceLapse)) break;
     if (landmark.source < source) lower.add(landmark.source);
   }
   return lower.size() < context_.tuning.answers.most_landmark_sources;

@@ -157,9 +157,9 @@ void Reporter::cut() {
     }
     if (uses_landmarks() && pass_landmark(*resident, progress)) continue;
     // Rows are dearest while they fill, and every machine's are due at once.
-    if (context_.cpu.sheds(Work::rows) && context_.now - filled_at_ < stretched(kSecond) &&
+    if (context_.policy.rows.is_shed() && context_.now - filled_at_ < stretched(kSecond) &&
         context_.now - progress.reported_at <
-            context_.cpu.period(Work::claims, tuning_.row_patience_while_filling)) {
+            context_.policy.claims.period(tuning_.row_patience_while_filling)) {
       continue;
     }
     if (should_offer(*resident, progress)) {
@@ -177,7 +177,7 @@ void Reporter::cut() {
 
 void Reporter::update() {
   if (context_.now < next_due()) return;
-  send_at_ = context_.now + context_.cpu.period(Work::claims, kMillisecond);
+  send_at_ = context_.now + context_.policy.claims.period(kMillisecond);
   for (std::size_t cells = 0; !due_.empty() && cells < context_.tuning.answers.row_cells_per_turn;
        cells += context_.columns) {
     RowAllowance& allowance = reports_.allowance();

@@ -75,9 +75,7 @@ class Reporter {
                          Sample::Moment covered) const;
   double report_whole(const Resident& resident, Progress& progress, RowReport::Form form);
   [[nodiscard]] RowOwner dated(const Resident& resident, std::uint64_t changes, Time as_of) const;
-  [[nodiscard]] Time stretched(Time usual) const {
-    return context_.cpu.period(Work::messages, usual);
-  }
+  [[nodiscard]] Time stretched(Time usual) const { return context_.policy.messages.period(usual); }
   void join(RowReport::Form form, const Landmark* landmark, const RowOwner& owner);
   void take_inventory();
   void cut();

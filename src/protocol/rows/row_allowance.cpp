@@ -25,15 +25,15 @@ double RowAllowance::cost(std::size_t bytes) const {
   const std::size_t absolute = absolute_bytes(bytes, columns);
   return static_cast<double>(std::max(bytes, columns / kCellsForAByte) +
                              (kAbsoluteWeight - 1) * absolute) *
-         static_cast<double>(context_.cpu.stretch(Work::rows));
+         static_cast<double>(context_.policy.rows.factor);
 }
 
 bool RowAllowance::spend_on_row(std::size_t bytes) {
   const double amount = std::min(cost(bytes), kLongestDebtSeconds * bytes_per_second());
-  spend(rare_, static_cast<double>(context_.cpu.stretch(Work::claims)), context_.now);
+  spend(rare_, static_cast<double>(context_.policy.claims.factor), context_.now);
   // The controller applies the stretch itself.
   if (allows_row())
-    context_.cpu.spend(Work::rows, amount / static_cast<double>(context_.cpu.stretch(Work::rows)));
+    context_.budgets.rows.spend(amount / static_cast<double>(context_.policy.rows.factor));
   return spend(relayed_, amount, context_.now);
 }
 

@@ -21,9 +21,9 @@ class RowAllowance {
   bool spend_on_row(std::size_t bytes);
   bool spend_on_landmark(std::size_t bytes);
 
-  [[nodiscard]] bool allows_row() { return context_.cpu.allows(Work::rows, context_.now); }
+  [[nodiscard]] bool allows_row() { return context_.budgets.rows.allows(context_.now); }
   [[nodiscard]] bool allows_landmark() { return landmarks_.allows(context_.now); }
-  [[nodiscard]] bool has_plenty() { return context_.cpu.has_plenty(Work::rows, context_.now); }
+  [[nodiscard]] bool has_plenty() { return context_.budgets.rows.has_plenty(context_.now); }
   // Whether rows are so few that their CPU time does not matter.
   [[nodiscard]] bool are_rare() { return rare_.allows(context_.now); }
 

@@ -47,7 +47,7 @@ void RowPiggyback::put_changed_rows(Session& session, Lane& lane) {
     if (owner.incarnation == 0) continue;
     const std::size_t size = put_row(lane, owner);
     context_.count_knowledge(&Metrics::other_row_bytes, size * session.hops);
-    const Time stretch = context_.cpu.stretch(Work::messages);
+    const Time stretch = context_.policy.messages.factor;
     budget_.spend(steady_cost(std::max(size, kLeastRowCost), context_.columns, stretch) *
                   session.hops);
   }

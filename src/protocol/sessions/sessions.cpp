@@ -342,7 +342,7 @@ void Sessions::keep_references_in_bound() {
 }
 
 void Sessions::excuse_silence(bool congested) {
-  if (congested || context_.cpu.sheds(Work::claims) ||
+  if (congested || context_.policy.starved ||
       timing_.queueing() > 2 * timing_.tuning.queueing_target) {
     excused_at_.resize(routes_.machine_limit());
     for (std::size_t machine = 0; machine < excused_at_.size(); ++machine) {
@@ -359,7 +359,7 @@ void Sessions::tick() {
       catch_up_.note_interrupted(machine, context_.now);
   }
   catch_up_.tick(context_.now,
-                 context_.cpu.affordable_frames() > 2 * context_.cpu.assured_frames());
+                 context_.policy.affordable_frames > 2 * context_.policy.assured_frames);
   keep_references_in_bound();
   if (context_.now / kTick % 32 == 0) reassembly_.trim();
   // Each session is looked at five times a second.

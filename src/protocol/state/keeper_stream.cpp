@@ -22,7 +22,7 @@ KeeperStream::KeeperStream(Context& context, Repairs& repairs, OwnClaims& claims
 
 Time KeeperStream::urgent_at() const {
   if (!claims_.has_urgent_news()) return kEndOfTime;
-  const Time soonest = offered_at_ + context_.cpu.period(Work::claims, tuning_.hold_gap);
+  const Time soonest = offered_at_ + context_.policy.claims.period(tuning_.hold_gap);
   return budget_.is_ample() ? soonest : std::max(soonest, share_earned_at_);
 }
 

@@ -69,7 +69,7 @@ struct PaceTuning {
   Time finest_grain = 200 * kMicrosecond;
   Time coarsest_grain = 800 * kMicrosecond;
   // A worker whose own timer ends its sleep within half a slot, or this time, is not woken sooner.
-  Time least_patience = 50 * kMicrosecond;
+  Time least_wake_slack = 50 * kMicrosecond;
 };
 
 // The most machines for each number of dimensions. One more costs a hop, and saves links, whose
