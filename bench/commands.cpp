@@ -27,7 +27,10 @@ struct Arguments {
   std::uint64_t messages = 10'000'000;
   std::vector<std::string> failing;
   std::vector<std::string> outages;
+  bool whole_job = false;
+  std::optional<std::uint32_t> zones;
   std::string event_resolution;
+  std::string agent_memory;
   std::string state_dir;
 
   std::filesystem::path new_fleet;
@@ -93,6 +96,8 @@ void add_load_options(CLI::App& app, Arguments& args) {
     return add_number(app, name, value, low, high, help);
   };
   app.option_defaults()->group("The load");
+  app.add_flag("--whole-job", args.whole_job,
+               "--queries and --publish 4096, and --zones 3 for a new fleet");
   add_choice(app, "--test", plan.test, kTestNames, "What to run");
   number("--rate", plan.rate, 0, 1e7, "Messages a second from each worker");
   add_choice(app, "--pattern", plan.pattern, kPatternNames, "How receivers are drawn");
@@ -108,6 +113,10 @@ void add_load_options(CLI::App& app, Arguments& args) {
   number("--quiet-share", plan.quiet_share, 0, 1, "The share of workers that are quiet");
   number("--quiet-rate", plan.quiet_rate, 0, 1e7, "Messages a second from, and to, each of those");
   app.add_flag("--tick", plan.tick, "Call tick before every send");
+  number("--tick-rate", plan.tick_rate, 0, 1e6, "Calls of tick a second by each worker");
+  number("--peak", plan.peak, 0.01, 100, "Multiply the rate by this,");
+  number("--peak-from", plan.peak_from, 0, 86'400,
+         "from this second since the start of the warm-up");
   number("--send-slack-us", plan.send_slack_us, 0, 1e6,
          "How late a worker's timer may fire, so that sends bunch. Lateness counts as waiting");
   number("--messages", args.messages, 1, 1e12, "The size of the backlog, for --test backlog");
@@ -180,6 +189,11 @@ void add_fleet_options(CLI::App& app, Arguments& args) {
   app.add_option("--event-resolution", args.event_resolution,
                  "Such as 0 or 20ms; by default chosen from the fleet's size")
       ->excludes(fleet);
+  app.add_option("--zones", args.zones, "Deal the machines in turn to so many zones")
+      ->check(between(0, kMaxMachines))
+      ->excludes(fleet);
+  app.add_option("--agent-memory", args.agent_memory, "Such as 1GiB, for many workers a machine")
+      ->excludes(fleet);
   app.add_option("--state-dir", args.state_dir, "Where agents keep their records and spill queues")
       ->type_name("FOLDER")
       ->excludes(fleet);
@@ -236,7 +250,10 @@ Plan complete_plan(const Arguments& args) {
   constexpr std::uint32_t kBacklogPayload = 256;
   constexpr std::uint32_t kOneToOnePayload = 128;
   constexpr std::uint32_t kLongestBacklogSeconds = 3600;
+  constexpr std::uint32_t kWholeJobState = 4096;
   Plan plan = args.plan;
+  plan.queries |= args.whole_job;
+  if (args.whole_job && plan.publish == 0) plan.publish = kWholeJobState;
   plan.failing = parse_machine_ranges(args.failing);
   for (const std::string& outage : args.outages) plan.outages.push_back(parse_outage(outage));
   if (plan.test == Workload::backlog) {
@@ -251,7 +268,9 @@ Plan complete_plan(const Arguments& args) {
 
 FleetPlan plan_fleet(const Arguments& args) {
   constexpr std::uint32_t kWorkersOnMachine = 8;
+  constexpr std::uint32_t kWholeJobZones = 3;
   FleetPlan fleet;
+  fleet.zones = args.zones.value_or(args.whole_job ? kWholeJobZones : 0);
   const Plan& plan = args.plan;
   const std::uint32_t ends = plan.senders + plan.receivers;
   fleet.machines = args.machines.value_or(
@@ -263,6 +282,11 @@ FleetPlan plan_fleet(const Arguments& args) {
     const auto resolution = parse_duration(args.event_resolution);
     if (!resolution) throw BadUsage("--event-resolution: " + resolution.error().message());
     fleet.settings.event_resolution = *resolution;
+  }
+  if (!args.agent_memory.empty()) {
+    const auto bytes = parse_size(args.agent_memory);
+    if (!bytes) throw BadUsage("--agent-memory: " + bytes.error().message());
+    fleet.settings.agent_memory = *bytes;
   }
   if (!args.hosts.empty()) {
     fleet.hosts = machines_on_hosts(args.hosts, static_cast<std::uint32_t>(fleet.machines),

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kChoreInterval = 100ms;
 constexpr std::uint64_t kChoresInSecond = 10;
+constexpr std::uint64_t kCopiesTimedOneIn = 8;  // Of the workers.
 
 // Odd, so that no count of messages short of 2^64 adds up to nothing.
 std::uint64_t book_value(const MessageId& id) {
@@ -40,11 +41,13 @@ Courier::Courier(Stage& stage, Endpoint& endpoint, WorkerId self)
       next_chores_(now_ + Duration(scramble(self) >> 1) % kChoreInterval),
       chores_done_(self) {}
 
+void Courier::tick() {
+  endpoint_.tick();
+  knowledge_.count_event();
+}
+
 Bytes Courier::compose(const Send& send, bool timed) {
-  if (stage_.plan.tick) {
-    endpoint_.tick();
-    knowledge_.count_event();
-  }
+  if (stage_.plan.tick) tick();
   Header header{.intended_ns = send.intended.count(),
                 .timed = timed,
                 .wants_reply = send.wants_reply,
@@ -185,8 +188,20 @@ void Courier::publish_state() {
   if (window && !plan.asks_in(*window)) return;
   state_.resize(plan.publish);
   fill_state(state_, self_, static_cast<std::uint64_t>(now_.count()));
-  endpoint_.publish(state_);
+  const Stamp version = endpoint_.publish(state_);
   knowledge_.count_event();
+  if (window && !uncopied_ && !stage_.faulted(self_) && scramble(self_) % kCopiesTimedOneIn == 0)
+    uncopied_ = {version, now_};
+}
+
+// The worker has sends to make meanwhile, so it looks between them instead of waiting.
+void Courier::look_for_copies() {
+  if (!endpoint_.has_copies(uncopied_->version)) return;
+  stage_.board.write({.kind = Note::Kind::copies_time,
+                      .who = self_,
+                      .time = uncopied_->published,
+                      .value = static_cast<std::uint64_t>((now_ - uncopied_->published).count())});
+  uncopied_.reset();
 }
 
 // Flushing also takes the board's records out of the resident size.
@@ -201,6 +216,8 @@ void Courier::done_sending() {
 }
 
 void Courier::close() {
+  if (uncopied_) look_for_copies();
+  if (uncopied_) stage_.board.write({.kind = Note::Kind::copies_missing, .who = self_});
   endpoint_.close();
   chores();
   publish();

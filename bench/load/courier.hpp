@@ -42,7 +42,9 @@ class Courier {
   // Reads outcomes and publishes counts, if it is time to.
   void do_chores() {
     if (now_ >= next_chores_) chores();
+    if (uncopied_) look_for_copies();
   }
+  void tick();
 
   // Needed only by a worker that neither sends nor receives: the others do it once a second.
   void publish_state();
@@ -62,6 +64,12 @@ class Courier {
     std::uint64_t received = 0;   // That message's number.
   };
 
+  // A published version whose copies are being timed.
+  struct Uncopied {
+    Stamp version;
+    RunTime published{};
+  };
+
   Bytes compose(const Send& send, bool timed);
   void count_sent(WorkerId peer, RunTime intended);
   Arrival take(const Message& message);
@@ -69,6 +77,7 @@ class Courier {
   void check_thread_order(const Header& header, const MessageId& id);
   void settle(const Outcome& outcome);
   void chores();
+  void look_for_copies();
   void publish();
 
   Stage& stage_;
@@ -83,6 +92,7 @@ class Courier {
   std::array<std::uint32_t, kMostThreads + 1> last_of_thread_{};  // Of the one sender that has any.
   std::vector<std::byte> buffer_;
   std::vector<std::byte> state_;
+  std::optional<Uncopied> uncopied_;
   RunTime now_;
   RunTime next_chores_;
   std::uint64_t chores_done_;

@@ -27,7 +27,8 @@ class Endpoint {
   virtual Stamp knows(WorkerId /*q*/) { return {}; }
   virtual Claim knows(WorkerId /*p*/, WorkerId /*q*/) { return {}; }
   virtual void tick() {}
-  virtual void publish(Bytes /*state*/) {}
+  virtual Stamp publish(Bytes /*state*/) { return {}; }
+  virtual bool has_copies(Stamp /*version*/) { return true; }
   virtual std::vector<Outcome> outcomes() { return {}; }
   virtual std::uint64_t unread() { return 0; }
   virtual void close() {}

@@ -29,6 +29,10 @@ struct Note {
     fetch_failed,
     snapshot_time,    // Nanoseconds.
     snapshot_states,  // How many workers' states it had.
+    copies_time,      // Nanoseconds from a `publish` by `who` until `wait_for_copies` succeeded.
+    copies_missing,   // It had not by the end of the run.
+    polls,            // The dashboard's calls of `silent`,
+    usable_polls,     // and those that were reliable.
   };
 
   Kind kind = Kind::stamp_sent;

@@ -49,6 +49,8 @@ void validate_shapes(const Plan& plan) {
               (plan.fan_in == 0 && plan.clock_share == 0 && plan.chains.empty()),
           "--fan-in, --clock-share and --chains go only with --test load");
   require(plan.collectors == 0 || plan.fan_in > 0, "--collectors needs --fan-in");
+  require(plan.test == Workload::load || (plan.tick_rate == 0 && plan.peak == 1),
+          "--tick-rate and --peak go only with --test load");
   require(plan.clock_ms > 0, "--clock-ms must be at least 1");
   if (plan.chains.empty()) return;
   require(std::ranges::min(plan.chains) >= 2, "--chains: a chain has at least 2 hops");

@@ -73,6 +73,9 @@ struct Plan {
   double quiet_share = 0;
   double quiet_rate = 0;  // Messages a second from, and to, each quiet worker.
   bool tick = false;
+  double tick_rate = 0;  // Calls of `tick` a second by each worker, whatever it sends.
+  double peak = 1;       // The rate is multiplied by this,
+  double peak_from = 0;  // from so many seconds after the start of the warm-up.
   std::uint32_t send_slack_us = 50;
 
   double fan_in = 0;             // The share of messages that go to a collector.

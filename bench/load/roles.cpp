@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 // Messages handled in a row before the other direction, or the clock, gets a turn.
 constexpr int kBatch = 64;
+constexpr std::uint64_t kTickStream = 1U << 23;
 
 class Player {
  public:
@@ -25,7 +26,9 @@ class Player {
         self_(self),
         courier_(stage, endpoint, self),
         traffic_(stage.plan, stage.roster, self, from),
-        chains_(stage, self) {}
+        chains_(stage, self),
+        tick_random_(stage.plan.seed, kTickStream + self),
+        next_tick_(from + poisson_gap(tick_random_, stage.plan.tick_rate)) {}
 
   void play() {
     const bool source = self_ == stage_.roster.source;
@@ -89,6 +92,8 @@ class Player {
 
   // One turn of the open loop: sends what is due, then receives until the next send or `until`.
   void take_turn(RunTime until) {
+    for (; next_tick_ <= courier_.now(); courier_.tick())
+      next_tick_ += poisson_gap(tick_random_, stage_.plan.tick_rate);
     for (int sends = 0; sends < kBatch && send_is_due(); ++sends) courier_.offer(take_send());
     const RunTime next = std::min(next_time(), until);
     // A worker that has fallen behind must still keep up with its queue, which may fill 15 times
@@ -212,6 +217,8 @@ class Player {
   Courier courier_;
   Traffic traffic_;
   Chains chains_;
+  Random tick_random_;
+  RunTime next_tick_;
 };
 
 }  // namespace

@@ -87,8 +87,13 @@ std::uint32_t Traffic::draw_size() {
   return kLeastPayload + random_.below(kMostPayload - kLeastPayload + 1);
 }
 
+double Traffic::rate_at(RunTime time) const {
+  return time < std::chrono::duration<double>(plan_.peak_from) ? rate_ : rate_ * plan_.peak;
+}
+
 void Traffic::draw_gap() {
-  next_poisson_ += poisson_gap(random_, rate_ * (1 - plan_.clock_share) / plan_.burst);
+  next_poisson_ +=
+      poisson_gap(random_, rate_at(next_poisson_) * (1 - plan_.clock_share) / plan_.burst);
   left_in_burst_ = plan_.burst;
 }
 
@@ -96,7 +101,7 @@ void Traffic::draw_gap() {
 void Traffic::advance_clock() {
   if (owed_on_clock_ >= 1) return;
   constexpr double kMostBeats = 1e8;  // Past any run's end.
-  const double per_beat = rate_ * plan_.clock_share * plan_.clock_ms / 1000;
+  const double per_beat = rate_at(next_on_clock_) * plan_.clock_share * plan_.clock_ms / 1000;
   const double beats = std::min(std::ceil((1 - owed_on_clock_) / per_beat), kMostBeats);
   owed_on_clock_ += beats * per_beat;
   next_on_clock_ += static_cast<std::int64_t>(beats) * std::chrono::milliseconds(plan_.clock_ms);

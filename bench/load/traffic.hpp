@@ -33,6 +33,7 @@ class Traffic {
   WorkerId draw_peer();
   WorkerId draw_receiver();
   std::uint32_t draw_size();
+  [[nodiscard]] double rate_at(RunTime time) const;
   void draw_gap();
   void advance_clock();
 

@@ -72,6 +72,9 @@ void visit_plain_fields(SomePlan& plan, Visit visit) {
   visit("quiet_share", plan.quiet_share);
   visit("quiet_rate", plan.quiet_rate);
   visit("tick", plan.tick);
+  visit("tick_rate", plan.tick_rate);
+  visit("peak", plan.peak);
+  visit("peak_from", plan.peak_from);
   visit("send_slack_us", plan.send_slack_us);
   visit("fan_in", plan.fan_in);
   visit("collectors", plan.collectors);

@@ -80,6 +80,16 @@ void add_last_readers(Summary& out, const LastReaders& readers) {
   out["kills"] = readers.asked;
 }
 
+void add_polls(Summary& out, const Report& report) {
+  double polls = 0;
+  double usable = 0;
+  for (const Note& note : report.notes) {
+    if (note.kind == Note::Kind::polls) polls += static_cast<double>(note.value);
+    if (note.kind == Note::Kind::usable_polls) usable += static_cast<double>(note.value);
+  }
+  if (polls > 0) out["usable_polls_share"] = usable / polls;
+}
+
 void add_score(Summary& out, const Score& score, const Plan& plan) {
   add_freshness(out, score.busy);
   if (plan.quiet_share > 0) add_freshness(out["quiet"], score.quiet);
@@ -236,6 +246,7 @@ Summary summarise(const Report& report, bool per_host) {
   if (!plan.failing.empty()) add_outages(out, report);
   const Score score = plan.queries ? score_answers(report) : Score{};
   if (plan.queries) add_score(out, score, plan);
+  if (plan.queries) add_polls(out, report);
   if (plan.alternate_queries) out["query_effect"] = query_effect(report);
   if (plan.publish != 0) add_fetching(out, report);
   if (plan.alternate_publish) out["publish_effect"] = query_effect(report);

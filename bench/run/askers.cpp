@@ -203,6 +203,8 @@ void play_dashboard(Stage& stage, Queries& queries) {
       board.write({.kind = kind, .subject = presence.worker, .time = board.now()});
     }
   };
+  Note polls{.kind = Note::Kind::polls};
+  Note usable{.kind = Note::Kind::usable_polls};
   take_turns(stage, [&](std::uint64_t count) {
     Silent silent;
     const Note timed =
@@ -211,7 +213,10 @@ void play_dashboard(Stage& stage, Queries& queries) {
 
     note_newcomers(Note::Kind::flagged, silent);
     if (silent.coverage.reliable) note_newcomers(Note::Kind::accused, silent);
+    ++polls.value;
+    usable.value += silent.coverage.reliable ? 1 : 0;
   });
+  board.write(std::array{polls, usable});
 }
 
 }  // namespace hearsay::bench

@@ -36,7 +36,10 @@ class HearsayEndpoint : public Endpoint {
   Stamp knows(WorkerId q) override { return worker_->knows(q); }
   Claim knows(WorkerId p, WorkerId q) override { return worker_->knows(p, q); }
   void tick() override { must(worker_->tick()); }
-  void publish(Bytes state) override { must(worker_->publish(state)); }
+  Stamp publish(Bytes state) override { return must(worker_->publish(state)); }
+  bool has_copies(Stamp version) override {
+    return succeeded(worker_->wait_for_copies(version, kAtOnce));
+  }
   std::vector<Outcome> outcomes() override { return worker_->outcomes(); }
   std::uint64_t unread() override { return worker_->stats().unread; }
   // What a failed close has to say is in the outcomes.

@@ -56,6 +56,7 @@ Result<Fleet> plan_fleet(const std::filesystem::path& file, const FleetPlan& pla
   for (MachineId index = 0; MachineEntry & machine : fleet.machines) {
     machine.id = index++;
     if (machine.name.empty()) machine.name = default_machine_name(machine.id);
+    if (plan.zones != 0) machine.zone = 'z' + std::to_string(machine.id % plan.zones);
   }
   if (std::ranges::none_of(fleet.machines, &MachineEntry::witness)) {
     choose_witnesses(fleet.machines);

@@ -13,6 +13,8 @@ struct FleetPlan {
   // and witnesses are chosen unless some are marked.
   std::vector<MachineEntry> hosts = {};
 
+  std::size_t zones = 0;  // Deal the machines in turn to so many zones, named z0, z1, ...
+
   // This many workers named w0, w1, ..., unless `worker_names` lists them. They are dealt out
   // like cards: worker i lives on machine i % machines.
   std::size_t workers = 0;

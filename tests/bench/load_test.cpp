@@ -42,6 +42,14 @@ TEST(Roster, KeepsVictimsWatchedWorkersAndFailingMachinesApart) {
   EXPECT_EQ(roster.asking_machine, 14);
 }
 
+TEST(Traffic, RisesToItsPeak) {
+  const auto sends = sends_of(sample_plan(128, 16, {.peak = 1.4, .peak_from = 50}), 5, 100s);
+  const auto calm =
+      std::ranges::count_if(sends, [](const Send& send) { return send.intended < 50s; });
+  EXPECT_NEAR(static_cast<double>(calm), 100'000, 1500);
+  EXPECT_NEAR(static_cast<double>(std::ssize(sends) - calm), 140'000, 1500);
+}
+
 TEST(Traffic, IsPoissonWithTheReferenceSizes) {
   const auto sends = sends_of(sample_plan(128, 16), 5, 200s);
   const auto count = static_cast<double>(sends.size());
