@@ -17,8 +17,9 @@ Exchange::Exchange(Context& context, Network& network)
       holders(context, roster, residents),
       matrix(context, roster),
       sessions(context, network.routes, network.relay, network.extra_links, *this),
+      requests(context, sessions),
       subscriptions(context, network.links, network.routes),
-      repairs(context, sessions, clocks),
+      repairs(context, requests, clocks),
       claims(context, roster, holders, repairs, clocks),
       reports(context, matrix, subscriptions, clocks),
       piggyback(context, residents, matrix),
@@ -131,7 +132,7 @@ void Exchange::tick(unsigned phase) {
   state.tick();
   subscriptions.tick(phase);
   reporter.tick();
-  repairs.tick();
+  requests.tick();
   claims.tick();
   pulls.tick();
   roster.review_news(network_.routes);
@@ -198,7 +199,7 @@ bool Exchange::fill(Session& session, bool only_channels) {
   const bool statuses_left = inbound.fill(session) || fates.fill(session);
   const bool state_left = state.fill(session);
   const bool messages_left = outbound.fill(session);
-  return repairs.fill(session) || statuses_left || state_left || messages_left;
+  return requests.fill(session) || statuses_left || state_left || messages_left;
 }
 
 void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) {
@@ -236,7 +237,7 @@ void Exchange::on_reset(MachineId machine) {
   inbound.on_reset(machine);
   state.on_reset(machine);
   outbound.on_reset(machine);
-  repairs.on_reset(machine);
+  requests.on_reset(machine);
   piggyback.on_reset(machine);
 }
 

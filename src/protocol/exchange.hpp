@@ -34,6 +34,7 @@ class Exchange final : SessionUser {
   Holders holders;
   Matrix matrix;
   Sessions sessions;
+  Requests requests;
   Subscriptions subscriptions;
   OriginClocks clocks;
   Repairs repairs;

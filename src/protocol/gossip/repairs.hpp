@@ -6,11 +6,9 @@
 // ever raises what is known.
 #pragma once
 
-#include <bitset>
-
 #include "protocol/gossip/edition.hpp"
 #include "protocol/liveness/origin_clocks.hpp"
-#include "protocol/sessions/sessions.hpp"
+#include "protocol/sessions/requests.hpp"
 
 namespace hearsay {
 
@@ -40,44 +38,31 @@ class Repairable {
   virtual void take_repair(const Repair& repair, Lane& lane, Reader& in) = 0;
 };
 
-class Repairs {
+class Repairs final : Requester {
  public:
-  Repairs(Context& context, Sessions& sessions, const OriginClocks& clocks)
-      : context_(context), sessions_(sessions), clocks_(clocks) {}
+  Repairs(Context& context, Requests& requests, const OriginClocks& clocks);
   void serve(Topic topic, Repairable& owner) { owners_[index_of(topic)] = &owner; }
 
   // How many more asks the topic may have open.
   [[nodiscard]] std::size_t room(Topic topic) const;
-  // Does nothing if the same part is already asked for. An ask can be lost, so call this for as
+  // Does nothing if the same part is already asked for. An ask can time out, so call this for as
   // long as a version is lacking.
   void ask(MachineId origin, const Ask& ask);
-  void tick();
 
   void on_asks(Session& session, Reader& in);
   void on_repair(Session& session, Lane& lane, Reader& in);
-  // Returns whether anything was left for lack of room.
-  bool fill(Session& session);
-  void on_reset(MachineId machine);
 
  private:
-  struct Open {
-    MachineId origin = 0;
-    Ask ask;
-    Time since = 0;
-    bool is_sent = false;
-  };
-
   static std::size_t index_of(Topic topic) { return static_cast<std::size_t>(topic); }
-  void put_asks(MachineId origin, Buffer& out);
+  [[nodiscard]] Time deadline() const;
+  Written write(const Request& request, Session& session) override;
 
   Context& context_;
-  Sessions& sessions_;
+  Requests& requests_;
   const OriginClocks& clocks_;
   std::array<Repairable*, kTopics> owners_{};
-  std::array<std::vector<Open>, kTopics> open_;
-  std::vector<std::vector<Ask>> to_answer_;  // For each machine.
-  // The machines with something to send. Every session is filled, so the usual no must be cheap.
-  std::bitset<kMaxMachines> is_owed_;
+  std::array<Requests::Kind, kTopics> asks_{};
+  Requests::Kind answers_ = 0;
 };
 
 }  // namespace hearsay
