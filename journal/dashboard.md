@@ -37,11 +37,17 @@ without a GPU, on a shared 32-core machine, against `fake_dashboard`:
 ## Serving from inside an agent
 
 cpp-httplib 0.11 has no limit on queued connections or on a header line's length, its constructor
-ignores SIGPIPE for the whole process, and its sockets survive a fork. So `src/http/server.cpp` accepts connections itself.
-At first it lent cpp-httplib a bounded stream, but that took a protected method, whose signature differs in Debian 13.
-No public call of that library parses a request from memory. Boost.Beast's parser is made for that and is header-only, so
-it replaced it, and the workarounds for ranges, compression and SIGPIPE went too.
+ignores SIGPIPE for the whole process, and its sockets survive a fork. The first replacement had two threads that each took one
+connection for up to 2 s, with Boost.Beast's parser. So two idle connections held `/ready` for 2 s, past a probe's timeout, and a scrape of
+1 MB over 2 Mbit/s was cut off.
+
+The server is now Beast's own asynchronous reading and writing, on one thread. libmicrohttpd was not tried: it closes accepted
+sockets itself, so a forked child would keep them, and it refuses new clients at its limit, where idle ones should go instead. Asio is only
+lent the sockets. A child does keep Asio's epoll, event and timer descriptors until it execs, but they hold no port, lock or connection.
+
+With a single bound on connections, a flood of idle ones would displace a slow scrape, which is idle between packets too. So those that have
+yet to ask are bounded apart from those that are being answered. Handlers run on the same thread, since they only read shared memory.
 
 A 16 KiB limit on requests was thought enough, and a test with an 8 KB `Range` header passed. Under
-`ulimit -s 4096` the same test crashed, since the library hands that header to `std::regex`, which
+`ulimit -s 4096` the same test crashed, since cpp-httplib hands that header to `std::regex`, which
 recurses on each character. That was one more reason to leave it.

@@ -26,7 +26,7 @@ groups:
 
       # One alert for the fleet, from the agent with the best view, rather than one from each.
       - alert: HearsayMachinesUnheard
-        expr: min by (job) (hearsay_machines - hearsay_machines_heard) > 0
+        expr: min by (job) (hearsay_machines - hearsay_machines_heard - hearsay_machines_excused) > 0
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -1,5 +1,7 @@
 #include "agent/metrics_port.hpp"
 
+#include "http/excused_machines.hpp"
+
 namespace hearsay::agent {
 
 Result<> MetricsPort::serve_on(const std::string& address) {
@@ -16,7 +18,8 @@ Result<> MetricsPort::serve_on(const std::string& address) {
   auto server = http::MetricsServer::start(
       address, [this] { return observer_->status(); },
       [this](WorkerId id) { return observer_->directory().worker_name(id); },
-      [this](const Status& status) { return http::worker_figures(*observer_, status); });
+      [this](const Status& status) { return http::worker_figures(*observer_, status); },
+      [this](const Status& status) { return http::excused_machines(*observer_, status).size(); });
   if (!server) return fail(server.error());
   server_ = std::move(*server);
   return {};

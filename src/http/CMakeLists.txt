@@ -1,7 +1,7 @@
-hearsay_require(prometheus-cpp-core)
+hearsay_require(prometheus-cpp-core zlib)
 
-add_library(hearsay_http STATIC request.cpp server.cpp)
-target_link_libraries(hearsay_http PUBLIC hearsay_net)
+add_library(hearsay_http STATIC messages.cpp server.cpp)
+target_link_libraries(hearsay_http PUBLIC hearsay_net PRIVATE PkgConfig::zlib)
 
 add_library(hearsay_http_metrics STATIC metrics_server.cpp worker_figures.cpp)
 target_link_libraries(hearsay_http_metrics PUBLIC hearsay_http PRIVATE PkgConfig::prometheus-cpp-core)

@@ -5,8 +5,6 @@
 namespace hearsay::http {
 namespace {
 
-// A browser opens up to six connections to a host, and may leave some idle.
-constexpr unsigned kThreads = 8;
 constexpr auto kHistoryInterval = std::chrono::milliseconds(100);
 constexpr int kMomentsPerMemberList = 10;
 
@@ -20,25 +18,18 @@ constexpr auto kWebFiles = std::to_array<WebFile>({
 #include "web_files.inc"
 });
 
-bool names_loopback(std::string_view text) {
-  // Only the host matters, and the port may be absent or 0.
-  if (text.ends_with(":0")) text.remove_suffix(2);
-  const auto address = parse_address(text, 80);
-  if (!address) return false;
-  const std::string& host = address->host;
-  return host == "localhost" || host == "::1" || (address->numeric && host.starts_with("127."));
+// `own` is the name that the dashboard was told to listen on.
+bool names_loopback(std::string_view header, std::string_view own) {
+  const auto address = parse_address(header, 80);
+  return address && (address->is_loopback() || address->host == own);
 }
 
 }  // namespace
 
-Dashboard::Dashboard(Queries& queries, std::string_view address, MachineNames names)
-    : queries_(queries), names_(std::move(names)), on_loopback_(names_loopback(address)) {}
-
 Result<std::unique_ptr<Dashboard>> Dashboard::start(Queries& queries, std::string_view address,
                                                     MachineNames names) {
-  std::unique_ptr<Dashboard> dashboard(new Dashboard(queries, address, std::move(names)));
-  auto server =
-      Server::start(address, kThreads, std::bind_front(&Dashboard::answer, dashboard.get()));
+  std::unique_ptr<Dashboard> dashboard(new Dashboard(queries, std::move(names)));
+  auto server = Server::start(address, std::bind_front(&Dashboard::answer, dashboard.get()));
   if (!server) return fail(server.error());
   dashboard->server_ = std::move(*server);
   dashboard->historian_ = std::jthread(std::bind_front(&Dashboard::keep_history, dashboard.get()));
@@ -50,7 +41,7 @@ std::string Dashboard::url() const { return "http://" + server_->address().to_st
 Reply Dashboard::answer(const Request& request) const {
   // Any web site can point its own name at 127.0.0.1 and so read this server through a visitor's
   // browser, but it cannot change the Host header. The port is free to differ, for SSH tunnels.
-  if (on_loopback_ && !names_loopback(request.host)) {
+  if (request.loopback_name && !names_loopback(request.host, *request.loopback_name)) {
     return {403, "this dashboard is on loopback: open it as localhost, 127.0.0.1 or [::1]\n"};
   }
   if (request.path.starts_with("/api/")) return answer_api(request, queries_, history_, names_);

@@ -19,16 +19,15 @@ class Dashboard {
 
   [[nodiscard]] std::uint16_t port() const { return server_->port(); }
   [[nodiscard]] std::string url() const;
-  [[nodiscard]] bool on_loopback() const { return on_loopback_; }
+  [[nodiscard]] bool on_loopback() const { return server_->on_loopback(); }
 
  private:
-  Dashboard(Queries& queries, std::string_view address, MachineNames names);
+  Dashboard(Queries& queries, MachineNames names) : queries_(queries), names_(std::move(names)) {}
   [[nodiscard]] Reply answer(const Request& request) const;
   void keep_history(const std::stop_token& stop);
 
   Queries& queries_;
   MachineNames names_;
-  bool on_loopback_;
   StampHistory history_;
   // Last, so that their threads end first.
   std::jthread historian_;

@@ -11,7 +11,6 @@ namespace {
 
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
-constexpr unsigned kThreads = 2;
 constexpr auto kStalledAfter = std::chrono::seconds(1);
 
 // An age that is not known is the longest there is.
@@ -172,20 +171,20 @@ void add_stuck_channels(Exposition& out, const Status& status) {
 
 Result<std::unique_ptr<MetricsServer>> MetricsServer::start(std::string_view address,
                                                             StatusSource status, WorkerNames names,
-                                                            WorkerSource workers) {
+                                                            WorkerSource workers,
+                                                            ExcusedMachines excused) {
   std::unique_ptr<MetricsServer> metrics(new MetricsServer);
   metrics->status_ = std::move(status);
   metrics->names_ = std::move(names);
   metrics->workers_ = std::move(workers);
-  auto server =
-      Server::start(address, kThreads, std::bind_front(&MetricsServer::answer, metrics.get()));
+  metrics->excused_ = std::move(excused);
+  auto server = Server::start(address, std::bind_front(&MetricsServer::answer, metrics.get()));
   if (!server) return fail(server.error());
   metrics->server_ = std::move(*server);
   return metrics;
 }
 
 Reply MetricsServer::answer(const Request& request) {
-  const std::scoped_lock lock(sources_mutex_);
   if (request.path == "/ready") {
     const std::string reason = why_not_ready(status_());
     return reason.empty() ? Reply{200, "ready\n"} : Reply{503, "not ready: " + reason + "\n"};
@@ -195,6 +194,8 @@ Reply MetricsServer::answer(const Request& request) {
   const Status status = status_();
   Exposition out;
   add_health(out, status);
+  out.gauge("machines_excused", "Unheard machines that have been scaled in",
+            excused_ ? excused_(status) : 0);
   add_links(out, status);
   add_queues(out, status, names_);
   if (workers_) add_workers(out, workers_(status));

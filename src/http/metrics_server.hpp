@@ -2,7 +2,6 @@
 #pragma once
 
 #include <hearsay/status.hpp>
-#include <mutex>
 
 #include "http/server.hpp"
 #include "http/worker_figures.hpp"
@@ -11,18 +10,20 @@ namespace hearsay::http {
 
 class MetricsServer {
  public:
-  // These are called on the server's threads, one call at a time, until it is destroyed. None
+  // These are called on the server's thread until it is destroyed. None
   // should wait for the agent's thread: /ready must still answer when that is stuck.
   using StatusSource = std::function<Status()>;
   using WorkerNames = std::function<std::string(WorkerId)>;
   using WorkerSource = std::function<std::vector<WorkerFigures>(const Status&)>;
+  using ExcusedMachines = std::function<std::size_t(const Status&)>;
 
   // `address` is host:port or [v6]:port. Without `names`, queues are labelled by id alone.
   // Fails with `bad_config` or `io`.
   [[nodiscard]] static Result<std::unique_ptr<MetricsServer>> start(std::string_view address,
                                                                     StatusSource status,
                                                                     WorkerNames names = {},
-                                                                    WorkerSource workers = {});
+                                                                    WorkerSource workers = {},
+                                                                    ExcusedMachines excused = {});
 
   [[nodiscard]] std::uint16_t port() const { return server_->port(); }
 
@@ -30,11 +31,11 @@ class MetricsServer {
   MetricsServer() = default;
   Reply answer(const Request& request);
 
-  std::mutex sources_mutex_;
   StatusSource status_;
   WorkerNames names_;
   WorkerSource workers_;
-  std::unique_ptr<Server> server_;  // Last, so that its threads end first.
+  ExcusedMachines excused_;
+  std::unique_ptr<Server> server_;  // Last, so that its thread ends first.
 };
 
 }  // namespace hearsay::http

@@ -1,4 +1,4 @@
-// The text of HTTP requests and replies, with no I/O.
+// What a handler of HTTP requests is given, and gives back.
 #pragma once
 
 #include <map>
@@ -11,6 +11,8 @@ struct Request {
   std::string path;
   std::string host;  // The Host header.
   std::multimap<std::string, std::string> parameters;
+  // The host that the server was told to listen on, if that is only loopback addresses.
+  std::optional<std::string> loopback_name;
 };
 
 struct Reply {
@@ -18,17 +20,5 @@ struct Reply {
   std::string body;
   std::string content_type = "text/plain; charset=utf-8";
 };
-
-struct RequestHead {
-  std::string method;
-  Request request;
-};
-
-// `text` is the request line and the headers, with the empty line that ends them. Nothing if it is
-// malformed.
-std::optional<RequestHead> parse_head(std::string_view text);
-
-// All that precedes the body, for a connection that closes after it.
-std::string format_head(const Reply& reply);
 
 }  // namespace hearsay::http

@@ -41,8 +41,10 @@ tests:
     input_series:
       - {series: 'hearsay_machines{instance="a"}', values: 500x40}
       - {series: 'hearsay_machines{instance="b"}', values: 500x40}
-      - {series: 'hearsay_machines_heard{instance="a"}', values: 500x19 497x20}
+      - {series: 'hearsay_machines_heard{instance="a"}', values: 500x5 480x13 477x20}
+      - {series: 'hearsay_machines_excused{instance="a"}', values: 0x5 20x35}
       - {series: 'hearsay_machines_heard{instance="b"}', values: 1x40}
+      - {series: 'hearsay_machines_excused{instance="b"}', values: 0x5 20x35}
     alert_rule_test:
       - {eval_time: 18m, alertname: HearsayMachinesUnheard}
       - eval_time: 35m

@@ -41,6 +41,16 @@ TEST_F(DashboardTest, AnswersOnlyToLoopbackNames) {
   }
 }
 
+TEST_F(DashboardTest, ChecksTheHostHoweverLoopbackWasNamed) {
+  for (const std::string name : {"localhost", "[::ffff:127.0.0.1]", "0x7f000001"}) {
+    const auto named = Dashboard::start(fleet, name + ":0", FakeFleet::machine_name).value();
+    httplib::Client visitor("localhost", named->port());
+    EXPECT_TRUE(named->on_loopback()) << name;
+    EXPECT_EQ(visitor.Get("/", {{"Host", "a.test"}})->status, 403) << name;
+    EXPECT_EQ(visitor.Get("/", {{"Host", name}})->status, 200) << name;
+  }
+}
+
 TEST_F(DashboardTest, ListsSilentAndUnheardWorkers) {
   json answer = get("/api/fleet");
   ASSERT_EQ(answer["silent"].size(), 1);
