@@ -43,6 +43,9 @@ gtest_discover_tests(sim_test)
 add_executable(row_ages row_ages.cpp)
 target_link_libraries(row_ages PRIVATE hearsay_sim_world)
 
+add_executable(whole_job whole_job.cpp)
+target_link_libraries(whole_job PRIVATE hearsay_sim_world)
+
 add_executable(routing_waits routing_waits.cpp)
 target_link_libraries(routing_waits PRIVATE hearsay_sim_world)
 add_executable(overloads overloads.cpp)
