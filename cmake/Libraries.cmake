@@ -47,8 +47,6 @@ function(hearsay_link_flags flags_out)
   foreach(library IN LISTS ARGN)
     if(library MATCHES "^PkgConfig::(.+)")
       list(APPEND flags ${${CMAKE_MATCH_1}_LDFLAGS})
-    elseif(library STREQUAL HEARSAY_IPSEC_MB)  # It has no pkg-config file.
-      list(APPEND flags -lIPSec_MB)
     elseif(NOT library MATCHES "^(Threads::Threads|tl::expected)$")
       message(FATAL_ERROR "A layer links ${library}: find it with hearsay_require instead")
     endif()

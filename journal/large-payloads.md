@@ -31,6 +31,19 @@ keeps an `SSL` object, or its 33 KiB of buffers. In a stream of 200 KB on B, cip
 On 125 real two-core machines under a mixed load, cryptography was then 1.6 of the agent's 16.4 points of CPU, or about 1.7 µs a message. The 2.9 µs of 0.1.2 were
 measured with slowed clocks on one host, so the two do not compare closely. The floor of 0.8 is not reached.
 
+### ipsec-mb was then removed
+
+Its release 1.5 has the same soname as 1.3 and a larger key structure, so it corrupts the heap of an agent built with 1.3. It also dies
+where the kernel has turned AVX off. Sealing and opening a record of 4 KB takes it 0.8 µs with AVX-512 and 2.1 without, against 3.2 for OpenSSL 3.0 and 1.1 for 3.5.
+That costs an agent at most 2.3% at the reference load, and large streams on Debian 12 more. The record layer stays: libssl's takes 4.5 and 2.6 µs.
+
+| Nanoseconds to seal and open, OpenSSL 3.0, best of 30 rounds | 200 bytes | 1,500 | 4,000 | 16,384 |
+|---|---|---|---|---|
+| The tag through `EVP_CIPHER_CTX_ctrl` | 533 | 1,124 | 2,229 | 7,756 |
+| **The tag as a parameter, with the nonce when opening** | 496 | 1,072 | 2,115 | 7,751 |
+
+`CRYPTO_gcm128_*` would skip the lookups of parameters, but is not documented.
+
 ## The roofline
 
 Microseconds for each message of 200 KB, from a profile on A, with one thread in each agent, before the chunks described below. Hearsay took 254 µs a message in that run, and ZeroMQ 62.

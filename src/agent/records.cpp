@@ -52,13 +52,13 @@ TrafficKey::~TrafficKey() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
 void TrafficKey::derive() {
   Cipher::Key key{};
   const bool derived = expand_label(secret_, "key", key) && expand_label(secret_, "iv", iv_);
-  cipher_ = derived ? Cipher::fastest(key) : nullptr;
+  cipher_ = derived ? Cipher::make(key) : std::nullopt;
   sequence_ = 0;
   OPENSSL_cleanse(key.data(), key.size());
 }
 
 void TrafficKey::update() {
-  const bool usable = std::exchange(cipher_, nullptr) != nullptr;
+  const bool usable = std::exchange(cipher_, std::nullopt).has_value();
   if (usable && expand_label(secret_, "traffic upd", secret_)) derive();
 }
 

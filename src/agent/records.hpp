@@ -1,6 +1,6 @@
 // The record layer of TLS 1.3 (RFC 8446, section 5), for after the handshake, with the suite
-// TLS_AES_128_GCM_SHA256. OpenSSL's own copies each byte four times, keeps 33 KiB for each busy
-// link, and cannot use a faster cipher.
+// TLS_AES_128_GCM_SHA256. OpenSSL's own copies each byte four times, and keeps 33 KiB for each
+// busy link.
 #pragma once
 
 #include <vector>
@@ -32,7 +32,7 @@ class TrafficKey {
   void derive();
   Cipher::Nonce next_nonce();
 
-  std::unique_ptr<Cipher> cipher_;
+  std::optional<Cipher> cipher_;
   std::uint64_t sequence_ = 0;
   Cipher::Nonce iv_{};
   TrafficSecret secret_;

@@ -16,14 +16,6 @@ namespace hearsay::agent {
 // Names a key on the wire without revealing it.
 using Fingerprint = std::array<std::uint8_t, 16>;
 
-template <auto Free>
-struct Freeing {
-  template <class T>
-  void operator()(T* object) const {
-    Free(object);
-  }
-};
-
 // It must outlive its streams, and not move while they exist.
 class TlsContext {
  public:

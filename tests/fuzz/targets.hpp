@@ -17,6 +17,10 @@ void mailbox(Bytes input);
 void record(Bytes input);
 // The input edits a queue that has spilled to disk.
 void spill(Bytes input);
+// The input says what a holder of the key seals in TLS records, and how they are harmed and cut up.
+void tls_records(Bytes input);
+// The input harms and cuts up the flights of a TLS handshake, and the records after it.
+void tls_handshake(Bytes input);
 
 // Changes the bytes at a place and in a way that `script` chooses, and keeps their number.
 void scribble(std::span<std::byte> bytes, Reader& script);

@@ -93,23 +93,21 @@ TEST(Tls, RefusesARecordThatIsRepeatedEmptyOrTooLong) {
   }
 }
 
-TEST(Tls, HasTheSameCipherOnEveryProcessor) {
+TEST(Tls, TheCipherChecksTheNonceTheHeaderAndTheTag) {
   using agent::Cipher;
-  const auto fastest = Cipher::fastest({7});
-  const auto portable = Cipher::portable({7});
+  Cipher sealer = Cipher::make({7}).value();
+  Cipher opener = Cipher::make({7}).value();
   for (const std::size_t size : {1, 15, 16, 17, 255, 768, 769, 16'385}) {
     const std::string text = noise(size + Cipher::kTagBytes);
-    std::vector<std::byte> one(as_bytes(text).begin(), as_bytes(text).end());
-    std::vector<std::byte> other = one;
-    ASSERT_TRUE(fastest->seal({1}, as_bytes("head"), one));
-    ASSERT_TRUE(portable->seal({1}, as_bytes("head"), other));
-    EXPECT_EQ(one, other);
-    for (Cipher* cipher : {fastest.get(), portable.get()}) {
-      EXPECT_FALSE(cipher->open({2}, as_bytes("head"), one, other.data()));
-      EXPECT_FALSE(cipher->open({1}, as_bytes("HEAD"), one, other.data()));
-      EXPECT_TRUE(cipher->open({1}, as_bytes("head"), one, other.data()));
-      EXPECT_TRUE(as_text(other).substr(0, size) == text.substr(0, size));
-    }
+    std::vector<std::byte> sealed(as_bytes(text).begin(), as_bytes(text).end());
+    std::vector<std::byte> plain(size);
+    ASSERT_TRUE(sealer.seal({1}, as_bytes("head"), sealed));
+    EXPECT_FALSE(opener.open({2}, as_bytes("head"), sealed, plain.data()));
+    EXPECT_FALSE(opener.open({1}, as_bytes("HEAD"), sealed, plain.data()));
+    EXPECT_TRUE(opener.open({1}, as_bytes("head"), sealed, plain.data()));
+    EXPECT_TRUE(as_text(plain) == text.substr(0, size));
+    sealed.back() ^= std::byte{1};
+    EXPECT_FALSE(opener.open({1}, as_bytes("head"), sealed, plain.data()));
   }
 }
 
