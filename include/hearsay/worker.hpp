@@ -164,11 +164,13 @@ class Worker : public Queries {
   /// "I keep `q`'s state as of this stamp", which `freshest(q).keepers` then ranks. It replaces the
   /// last claim about `q`, and ends with this incarnation. An unknown stamp lets go. Where sends
   /// share a stamp, call it before the next receive from `q`, and the later message wins the tie.
-  /// Fails with `unknown_worker`, or `invalid_argument` for a stamp above `knows(q)` or for itself.
+  /// Fails with `unknown_worker`, or `invalid_argument` for itself or for a stamp that is above
+  /// `knows(q)` and cannot be a published version.
   [[nodiscard]] virtual Result<> hold(WorkerId q, Stamp stamp) = 0;
-  /// "This is my state now." Records an event, which names the version, and never waits. Agents
-  /// keep it on this machine and two others until a later one replaces it. Fails with `too_large`
-  /// over the fleet's `max_state_bytes`, 64 KiB by default.
+  /// "This is my state now." Never waits. The version's stamp is above this worker's earlier
+  /// events and versions, and below its next `tick`; only at an `event_resolution` of 0 is it an
+  /// event itself. Agents keep it on this machine and two others until a later one replaces it.
+  /// Fails with `too_large` over the fleet's `max_state_bytes`, 64 KiB by default.
   [[nodiscard]] virtual Result<Stamp> publish(Bytes state) = 0;
   /// Waits until that version, or a later one, is on three machines, or on all of a smaller fleet.
   /// It then survives the loss of any two. Fails with `timed_out`, or with `invalid_argument` if

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "client/skipping.hpp"
+#include "client/versions.hpp"
 
 namespace hearsay {
 namespace {
@@ -76,9 +77,15 @@ void Endpoint::learn(WorkerId q, Stamp stamp) {
   mailbox_.header->learnt.mark(q);
 }
 
-Stamp Endpoint::tick(Time now) {
+Stamp Endpoint::tick(Time now) { return begin_event(next_free_number(), now); }
+
+std::uint64_t Endpoint::next_free_number() const {
+  return std::max(stamp_.event, state_.published().event) + 1;
+}
+
+Stamp Endpoint::begin_event(std::uint64_t number, Time now) {
   show_life(now);
-  ++stamp_.event;
+  stamp_.event = number;
   mailbox_.header->stamp.store(stamp_);
   // Intervals start on the fleet's clock, so that all counters tend to move together.
   const Time resolution = view_.header->event_resolution.load(std::memory_order_relaxed);
@@ -100,7 +107,7 @@ Result<> Endpoint::hold(WorkerId q, Stamp stamp, Time now) {
   if (q >= view_.column_count() || (stamp.known() && !view_.is_member(q)))
     return fail(Errc::unknown_worker);
   if (q == id()) return fail(Errc::invalid_argument, "a worker cannot be its own keeper");
-  if (stamp > knows(q) || stamp.known() != (stamp.event != 0))
+  if (event_behind(stamp, view_) > knows(q) || stamp.known() != (stamp.event != 0))
     return fail(Errc::invalid_argument, "this worker does not know of that event");
   state_.hold(q, stamp, now);
   ring_reasons_ |= kRingForSends;
@@ -117,13 +124,17 @@ Result<Stamp> Endpoint::publish(Bytes state, Time now) {
                 "this machine's memory bounds leave no room for published state: its agent's log "
                 "says how far to raise them");
   }
-  state_.publish(tick(now), state);
+  show_life(now);
+  const Stamp version{incarnation(), next_free_number()};
+  if (event_behind(version, view_) > stamp_) begin_event(version.event, now);
+  state_.publish(version, state);
   ring_reasons_ |= kRingForSends;
-  return stamp_;
+  return version;
 }
 
 void Endpoint::note_event(Time now) {
-  if (now >= interval_ends_) tick(now);
+  // Sharing the last version's number keeps the cell's step at 1, as differences predict.
+  if (now >= interval_ends_) begin_event(std::max(stamp_.event + 1, state_.published().event), now);
 }
 
 void Endpoint::count_refusal() {

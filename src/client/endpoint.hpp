@@ -109,6 +109,9 @@ class Endpoint final : public Asker {
   Result<MessageId> accept(WorkerId peer, Bytes payload, Time now, Time expires_at,
                            std::uint16_t copy, Spare spare);
   void pass_letter();
+  // Above every event and version so far.
+  [[nodiscard]] std::uint64_t next_free_number() const;
+  Stamp begin_event(std::uint64_t number, Time now);
   void note_event(Time now);
   void confirm_mark(WorkerId sender, Mark mark);
   void prefetch_letters();

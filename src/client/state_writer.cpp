@@ -9,7 +9,8 @@ void StateWriter::hold(WorkerId q, Stamp stamp, Time now) {
   const Reading& read = mailbox_.contact(q).read.live();
   const bool came_with_last_read =
       read.reader == incarnation_ && Stamp{read.mark.incarnation, read.event} == stamp;
-  const bool is_proven = stamp.incarnation == mailbox_.knows(q).incarnation ||
+  const Stamp known = mailbox_.knows(q);
+  const bool is_proven = (stamp.incarnation == known.incarnation && stamp <= known) ||
                          (stamp.incarnation == read.mark.incarnation && stamp.event <= read.event);
   const std::uint64_t send_count = came_with_last_read ? read.send_count : 0;
   mailbox_.hold(q).store({incarnation_, stamp, is_proven ? send_count : Hold::kUnproven, now});

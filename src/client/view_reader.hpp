@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "client/versions.hpp"
 #include "ipc/view.hpp"
 
 namespace hearsay {
@@ -42,9 +43,10 @@ class ViewReader {
   [[nodiscard]] Health health(Time now) const;
   [[nodiscard]] Status status(Time now) const;
 
-  // The asker has been shown this stamp by other means.
-  void learn(WorkerId q, Stamp stamp) const {
-    if (asker_ != nullptr && q < view_.column_count()) asker_->learn(q, stamp);
+  // The asker has been shown this published version.
+  void learn(WorkerId q, Stamp version) const {
+    if (asker_ != nullptr && q < view_.column_count())
+      asker_->learn(q, event_behind(version, view_));
   }
 
   // A watch is a cursor, which starts here.

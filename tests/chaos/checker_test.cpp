@@ -154,6 +154,16 @@ TEST_F(KeptState, AnHonestRecordPassesAndExercisesItsRules) {
     EXPECT_GT(findings.tallies[rule].checked, 0U) << kRuleNames[rule];
 }
 
+TEST_F(KeptState, AVersionIsNamedTwice) {
+  a2.emplace_back(Published{at(9000), {11, 1}, 73});
+  expect_violations({Rule::events_rise});
+}
+
+TEST_F(KeptState, ATickIsNotAboveTheLastVersion) {
+  append(a2, {Published{at(9000), {11, 2}, 74}, Reached{{11, 2}, 1}});
+  expect_violations({Rule::events_rise});
+}
+
 TEST_F(KeptState, AKeeperOfWhatItNeverHeld) {
   nth<KeeperNamed>(b2).stamp.event = 2;
   expect_violations({Rule::keeper_held});

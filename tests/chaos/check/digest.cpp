@@ -197,6 +197,16 @@ void Digester::on(const Reached& entry) {
                    Rule::events_rise, "worker {}: event {} follows {}:{}", summary_.worker,
                    entry.stamp, summary_.incarnation, summary_.last_event);
   summary_.last_event = std::max(summary_.last_event, entry.stamp.event);
+  findings_.expect(entry.new_events == 0 || entry.stamp > life_.last_version(), Rule::events_rise,
+                   "worker {}: new event {} follows version {}", summary_.worker, entry.stamp,
+                   life_.last_version());
+}
+
+void Digester::on(const Published& entry) {
+  findings_.expect(entry.stamp > life_.last_version(), Rule::events_rise,
+                   "worker {}: version {} follows version {}", summary_.worker, entry.stamp,
+                   life_.last_version());
+  life_.published.push_back(entry);
 }
 
 void Digester::on(const Knows& entry) {

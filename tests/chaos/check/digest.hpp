@@ -60,7 +60,7 @@ class Digester {
   void on(const KeeperNamed& entry) { life_.keepers.push_back(entry); }
   void on(const BestKept& entry) { life_.best_kept.push_back(entry); }
   void on(const Publishing& entry) { summary_.checksum_being_published = entry.checksum; }
-  void on(const Published& entry) { life_.published.push_back(entry); }
+  void on(const Published& entry);
   void on(const Copied& entry) { life_.copied.push_back(entry); }
   void on(const Fetched& entry) { life_.fetched.push_back(entry); }
 

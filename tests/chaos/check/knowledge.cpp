@@ -83,8 +83,9 @@ class KnowledgeCheck {
     if (const auto own = reading_after(*life, subject, time)) return stamp <= *own;
     const Call last = life->summary.unfinished.call;
     const bool died_in_event = last == Call::send || last == Call::receive || last == Call::tick;
-    return stamp.event <=
-           life->summary.last_event + (died_in_event ? 1 + life->summary.unfinished.more_ticks : 0);
+    if (!died_in_event) return stamp.event <= life->summary.last_event;
+    return stamp.event <= std::max(life->summary.last_event, life->last_version().event) + 1 +
+                              life->summary.unfinished.more_ticks;
   }
 
   void check_reached(const Life& asker, Word subject, Stamp stamp, Micros time) {

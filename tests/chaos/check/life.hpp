@@ -113,6 +113,9 @@ struct Life {
   std::vector<Fetched> fetched;
   Findings findings;  // Of the rules that one journal is enough for.
 
+  [[nodiscard]] Stamp last_version() const {
+    return published.empty() ? Stamp{} : published.back().stamp;
+  }
   // Its readings of one cell of its row, in order of time.
   [[nodiscard]] std::span<const Knows> readings_of(Word subject) const;
   // The last of them that had been answered by `time` on its own clock; empty if none had.

@@ -43,8 +43,8 @@ Result<> RecordedWorker::publish(std::size_t bytes) {
   note(Calling{Call::tick});
   const Result<Stamp> version = worker_->publish(payload_.bytes());
   if (version) {
+    note_own_event(every_call_is_an_event_);
     note(Published{wall_now(), *version, checksum_of(payload_.bytes())});
-    note_own_event(true);
     if (!awaited_version_.known()) awaited_version_ = *version;
   }
   note(Returned{version ? 0 : static_cast<Word>(version.error().code)});
@@ -67,7 +67,8 @@ void RecordedWorker::advance_fetch(Queries& asker, std::span<const WorkerId> sub
     const State& state = **next;
     note(Fetched{fetch_began_, wall_now(), state.worker, state.stamp, checksum_of(state.bytes),
                  state.newer});
-    if (&asker == worker_.get())
+    // Only a version that is an event is learnt.
+    if (&asker == worker_.get() && every_call_is_an_event_)
       note_claim({wall_now(), Query::unattributed, state.worker, state.stamp});
   }
 }

@@ -1,0 +1,95 @@
+// What names a published version, and what that adds to rows.
+#include <gtest/gtest.h>
+
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+constexpr Time kInterval = 100 * kMillisecond;
+
+class Versions : public testing::Test {
+ protected:
+  explicit Versions(Time resolution = kInterval) : rig(fleet_with(resolution)) {}
+  void SetUp() override {
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(kSecond);
+  }
+
+  static Fleet fleet_with(Time resolution) {
+    Fleet fleet = make_fleet(3, 3);
+    fleet.settings.event_resolution = Duration(resolution);
+    return fleet;
+  }
+  Time now(WorkerId worker) { return rig.computer_of(worker).now(); }
+  Stamp publish() { return rig.endpoint(0).publish(as_bytes("state"), now(0)).value(); }
+  Stamp own() { return rig.endpoint(0).knows(0); }
+  ViewReader reader(WorkerId worker) {
+    return {*rig.computer_of(worker).view(), &rig.endpoint(worker)};
+  }
+
+  Rig rig;
+};
+
+TEST_F(Versions, AreOrderedAmongTicksAndLeaveTheRowAlone) {
+  const Stamp before = rig.endpoint(0).tick(now(0));
+  const Stamp first = publish();
+  const Stamp second = publish();
+  EXPECT_LT(before, first);
+  EXPECT_LT(first, second);
+  rig.require_delivery(0, 1);
+  EXPECT_EQ(own(), before);
+  EXPECT_EQ(rig.endpoint(1).knows(0), before);
+  const Stamp after = rig.endpoint(0).tick(now(0));
+  EXPECT_LT(second, after);
+  EXPECT_LT(after, publish());
+}
+
+TEST_F(Versions, OneInEachIntervalLeavesTheStepAtOne) {
+  for (int round = 0; round < 5; ++round) {
+    const Stamp before = own();
+    const Stamp version = publish();
+    rig.run_for(kInterval);
+    rig.require_delivery(0, 1);
+    EXPECT_EQ(own().event, before.event + 1);
+    EXPECT_GE(rig.endpoint(1).knows(0), version);
+  }
+}
+
+TEST_F(Versions, CanBeHeldByWhoeverFetchedOrWasSentThemButAreNotLearntEarly) {
+  for (int count = 0; count < 1000; ++count) {
+    const Stamp version = publish();
+    reader(1).learn(0, version);
+    ASSERT_LE(rig.endpoint(1).knows(0), own());
+    ASSERT_TRUE(rig.endpoint(1).hold(0, version, now(1)));
+  }
+  const Stamp version = publish();
+  rig.require_delivery(0, 2);
+  rig.endpoint(0).tick(now(0));
+  const Stamp ahead = publish();
+  ASSERT_LT(version, ahead);
+  ASSERT_TRUE(rig.endpoint(2).hold(0, ahead, now(2)));
+  rig.workers[2]->ring_if_needed();
+  rig.run_for(kSecond);
+  EXPECT_EQ(reader(1).freshest(0, {}, now(1)).keepers[0].stamp, ahead);
+  EXPECT_LE(rig.endpoint(1).knows(0), own());
+  EXPECT_EQ(rig.endpoint(2).hold(0, {ahead.incarnation, ahead.event + 300}, now(2)).error().code,
+            Errc::invalid_argument);
+}
+
+class TextbookVersions : public Versions {
+ protected:
+  TextbookVersions() : Versions(0) {}
+};
+
+TEST_F(TextbookVersions, AreEventsAndAreLearnt) {
+  const Stamp before = own();
+  const Stamp version = publish();
+  EXPECT_EQ(version.event, before.event + 1);
+  EXPECT_EQ(own(), version);
+  reader(1).learn(0, version);
+  EXPECT_EQ(rig.endpoint(1).knows(0), version);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
