@@ -22,6 +22,11 @@ struct Backlog {
   std::int64_t growth = 0;   ///< In messages a second, lately. Negative while it drains.
   std::uint32_t senders = 0;
   std::vector<Feeder> feeders;  ///< The senders with the most messages in it, the most first.
+  std::int64_t growth_per_minute = 0;  ///< Finer than `growth`, for one that changes slowly.
+  Duration report_age{};
+
+  /// False once its machine has stopped reporting: the trend is then only how it used to go.
+  [[nodiscard]] bool has_trend() const { return report_age < std::chrono::seconds(3); }
 };
 
 /// `kLeastCrashes` or more in a row, each within `kWindow` of the one before. It is over once
@@ -42,7 +47,11 @@ struct Busy {
   Duration remaining{};
 };
 
+/// Repeats are folded: an incident of the same kind and subject within `kFoldedWithin` of the last
+/// adds to its `times`.
 struct Incident {
+  static constexpr Duration kFoldedWithin = std::chrono::minutes(10);
+
   enum class Kind : std::uint8_t {
     crashed,
     closed,
@@ -54,8 +63,9 @@ struct Incident {
   };
   Kind kind = Kind::crashed;
   std::uint16_t subject = 0;  ///< A `MachineId` if `is_about_machine()`, and else a `WorkerId`.
-  std::uint32_t times = 1;    ///< Over 1 for crashes that were heard of together.
-  Duration age{};
+  std::uint32_t times = 1;
+  Duration age{};  ///< Of the last time.
+  Duration first_age{};
 
   [[nodiscard]] bool is_about_machine() const { return kind >= Kind::machine_lost; }
 };
@@ -67,7 +77,8 @@ struct Health {
   std::vector<Backlog> backlogs;  ///< These three are in order of id.
   std::vector<CrashLoop> crash_loops;
   std::vector<Busy> busy;
-  /// The latest that this machine has heard of since it booted, the newest first.
+  /// The latest that this machine has heard of since it booted, the newest first. With
+  /// `kMostIncidents` of them, earlier ones have been forgotten.
   std::vector<Incident> history;
   Coverage coverage;
 };

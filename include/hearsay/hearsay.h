@@ -353,6 +353,8 @@ typedef struct hearsay_backlog {
   uint32_t senders;
   const hearsay_feeder* feeders;
   size_t feeder_count;
+  int64_t growth_per_minute;
+  int64_t report_age_ns;
 } hearsay_backlog;
 
 typedef struct hearsay_crash_loop {
@@ -383,6 +385,7 @@ typedef struct hearsay_incident {
   uint16_t subject; /* A machine's id for the last two kinds, and else a worker's. */
   uint32_t times;
   int64_t age_ns;
+  int64_t first_age_ns;
 } hearsay_incident;
 
 typedef struct hearsay_health {

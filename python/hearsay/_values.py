@@ -257,6 +257,8 @@ class Backlog(NamedTuple):
     growth: int
     senders: int
     feeders: list[Feeder]
+    growth_per_minute: int
+    report_age: float
 
 
 class CrashLoop(NamedTuple):
@@ -278,6 +280,7 @@ class Incident(NamedTuple):
     subject: int
     times: int
     age: float
+    first_age: float
 
 
 class Health(NamedTuple):

@@ -146,7 +146,8 @@ PyObject* part(const hearsay_feeder& feeder) {
 PyObject* part(const hearsay_backlog& backlog) {
   return record<"Backlog">(backlog.worker, backlog.unread, seconds(backlog.oldest_unread_ns),
                            backlog.growth, backlog.senders,
-                           list(backlog.feeders, backlog.feeder_count));
+                           list(backlog.feeders, backlog.feeder_count), backlog.growth_per_minute,
+                           seconds(backlog.report_age_ns));
 }
 
 PyObject* part(const hearsay_crash_loop& loop) {
@@ -160,7 +161,8 @@ PyObject* part(const hearsay_busy& busy) {
 
 PyObject* part(const hearsay_incident& incident) {
   return record<"Incident">(enumerator<"IncidentKind">(hearsay_incident_kind_name(incident.kind)),
-                            incident.subject, incident.times, seconds(incident.age_ns));
+                            incident.subject, incident.times, seconds(incident.age_ns),
+                            seconds(incident.first_age_ns));
 }
 
 PyObject* part(const hearsay_metric& metric) {

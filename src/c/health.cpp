@@ -13,9 +13,15 @@ hearsay_code hearsay_query_health(hearsay_queries* queries, const hearsay_health
       const auto* feeders = memory.list(backlog.feeders, [](const Feeder& feeder) {
         return hearsay_feeder{feeder.sender, feeder.unread};
       });
-      return hearsay_backlog{backlog.worker,        backlog.unread,  backlog.oldest_unread.count(),
-                             backlog.growth,        backlog.senders, feeders,
-                             backlog.feeders.size()};
+      return hearsay_backlog{backlog.worker,
+                             backlog.unread,
+                             backlog.oldest_unread.count(),
+                             backlog.growth,
+                             backlog.senders,
+                             feeders,
+                             backlog.feeders.size(),
+                             backlog.growth_per_minute,
+                             backlog.report_age.count()};
     });
     const auto* loops = memory.list(health.crash_loops, [](const CrashLoop& loop) {
       return hearsay_crash_loop{loop.worker, loop.crashes, loop.first_age.count(),
@@ -26,7 +32,7 @@ hearsay_code hearsay_query_health(hearsay_queries* queries, const hearsay_health
     });
     const auto* history = memory.list(health.history, [](const Incident& incident) {
       return hearsay_incident{static_cast<hearsay_incident_kind>(incident.kind), incident.subject,
-                              incident.times, incident.age.count()};
+                              incident.times, incident.age.count(), incident.first_age.count()};
     });
     *answer = memory.release(hearsay_health{backlogs, health.backlogs.size(), loops,
                                             health.crash_loops.size(), busy, health.busy.size(),

@@ -35,6 +35,16 @@ Table silent_table(const Names& names, const Silent& silent) {
   return table;
 }
 
+// A rate that whole messages a second would round away is given by the minute.
+bool is_slow(const Backlog& backlog) { return std::abs(backlog.growth_per_minute) < 120; }
+
+std::string brief_trend(const Backlog& backlog) {
+  if (!backlog.has_trend()) return "unknown";
+  if (backlog.growth_per_minute == 0) return "steady";
+  return is_slow(backlog) ? fmt::format("{:+}/min", backlog.growth_per_minute)
+                          : fmt::format("{:+}/s", backlog.growth);
+}
+
 void print_health(const Names& names, Health health, const Silent& silent) {
   Table flagged = silent_table(names, silent);
   Table loops({"CRASH LOOP", "MACHINE", "CRASHES", "FIRST", "LAST"});
@@ -47,7 +57,7 @@ void print_health(const Names& names, Health health, const Silent& silent) {
   for (const Backlog& backlog : health.backlogs) {
     backlogs.add({names.worker(backlog.worker), names.home_of(backlog.worker),
                   std::to_string(backlog.unread), rough(backlog.oldest_unread),
-                  fmt::format("{:+}/s", backlog.growth), describe_feeders(names, backlog)});
+                  brief_trend(backlog), describe_feeders(names, backlog)});
   }
   Table busy({"BUSY", "MACHINE", "FOR ANOTHER"});
   for (const Busy& one : health.busy)
@@ -99,6 +109,8 @@ Exit show_history(const HistoryOptions& options) {
   Health health = options.worker ? http::health_of(*observer, names.id_of(*options.worker))
                                  : observer->health();
   std::ranges::reverse(health.history);
+  if (observer->health().history.size() == Health::kMostIncidents)
+    warn("earlier incidents have been forgotten");
   for (const Incident& incident : health.history) {
     if (options.json) {
       print_json(incident_json(names, incident));
@@ -118,9 +130,11 @@ std::string subject_of(const Names& names, const Incident& incident) {
 }  // namespace
 
 std::string describe_trend(const Backlog& backlog) {
-  if (backlog.growth == 0) return "steady";
-  return fmt::format("{} by {} a second", backlog.growth > 0 ? "growing" : "draining",
-                     std::abs(backlog.growth));
+  if (!backlog.has_trend()) return "last reported " + rough(backlog.report_age) + " ago";
+  if (backlog.growth_per_minute == 0) return "steady";
+  return fmt::format("{} by {} a {}", backlog.growth_per_minute > 0 ? "growing" : "draining",
+                     std::abs(is_slow(backlog) ? backlog.growth_per_minute : backlog.growth),
+                     is_slow(backlog) ? "minute" : "second");
 }
 
 std::string describe_feeders(const Names& names, const Backlog& backlog) {
@@ -134,9 +148,11 @@ std::string describe_feeders(const Names& names, const Backlog& backlog) {
 }
 
 std::string describe(const Names& names, const Incident& incident) {
-  return fmt::format("{} {} {}{}", utc_time(incident.age), subject_of(names, incident),
-                     name(incident.kind),
-                     incident.times > 1 ? " " + counted(incident.times, "time") : "");
+  return fmt::format(
+      "{} {} {}{}", utc_time(incident.age), subject_of(names, incident), name(incident.kind),
+      incident.times > 1
+          ? fmt::format(" {} times since {}", incident.times, utc_time(incident.first_age))
+          : "");
 }
 
 Json backlog_json(const Names& names, const Backlog& backlog) {
@@ -147,6 +163,8 @@ Json backlog_json(const Names& names, const Backlog& backlog) {
           {"unread", backlog.unread},
           {"oldest_unread_ms", milliseconds(backlog.oldest_unread)},
           {"growth", backlog.growth},
+          {"growth_per_minute", backlog.growth_per_minute},
+          {"report_age_ms", milliseconds(backlog.report_age)},
           {"senders", backlog.senders},
           {"feeders", array_of(backlog.feeders, feeder_json)}};
 }
@@ -162,7 +180,8 @@ Json incident_json(const Names& names, const Incident& incident) {
   return {{"time", utc_time(incident.age)},
           {"kind", name(incident.kind)},
           {incident.is_about_machine() ? "machine" : "worker", subject_of(names, incident)},
-          {"times", incident.times}};
+          {"times", incident.times},
+          {"first", utc_time(incident.first_age)}};
 }
 
 void add_health(CLI::App& app) {

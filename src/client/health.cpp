@@ -1,18 +1,21 @@
 // Turns the view's health reports and incidents into the answer to `health`.
 #include <algorithm>
+#include <cmath>
 
 #include "client/view_reader.hpp"
 
 namespace hearsay {
 namespace {
 
-Backlog backlog_in(const HealthRecord& report, WorkerId worker, std::uint64_t unread) {
+Backlog backlog_in(const HealthRecord& report, WorkerId worker, std::uint64_t unread, Time now) {
   const BacklogRecord& record = report.backlog;
   Backlog backlog{.worker = worker,
                   .unread = unread,
                   .oldest_unread = age_of(record.oldest_at, report.reported_at),
-                  .growth = record.growth,
-                  .senders = record.senders};
+                  .growth = std::lround(record.growth / 60.0),
+                  .senders = record.senders,
+                  .growth_per_minute = record.growth,
+                  .report_age = age_of(report.reported_at, now)};
   for (std::size_t rank = 0; rank < record.named(); ++rank)
     backlog.feeders.push_back({record.feeders[rank], record.counts[rank]});
   return backlog;
@@ -24,7 +27,8 @@ std::vector<Incident> incidents_in(const IncidentRing& ring, Time now) {
   for (std::uint64_t index = end; index > end - std::min(end, ring.entries.size()); --index) {
     const IncidentEntry entry = ring.entries[(index - 1) % ring.entries.size()].load();
     if (entry.index != static_cast<std::uint32_t>(index - 1)) break;  // Overwritten just now.
-    incidents.push_back({entry.kind, entry.subject, entry.times, age_of(entry.at, now)});
+    incidents.push_back({entry.kind, entry.subject, entry.times, age_of(entry.at, now),
+                         age_of(entry.first_at, now)});
   }
   // An incident is dated when it began, which may be before others that were noticed sooner.
   std::ranges::stable_sort(incidents, {}, &Incident::age);
@@ -48,7 +52,7 @@ Health ViewReader::health(Time now) const {
     if (report.busy_until > now) answer.busy.push_back({worker, Duration(report.busy_until - now)});
     const std::uint64_t unread = view_.vitals(q).unread.load();
     if (report.backlog.senders != 0 && unread != 0)
-      answer.backlogs.push_back(backlog_in(report, worker, unread));
+      answer.backlogs.push_back(backlog_in(report, worker, unread, now));
   }
   return answer;
 }

@@ -35,7 +35,7 @@ struct CrashRecord {
 
 struct BacklogRecord {
   Time oldest_at = 0;       // When the oldest unread message arrived.
-  std::int32_t growth = 0;  // In messages a second.
+  std::int32_t growth = 0;  // In messages a minute.
   std::array<std::uint32_t, Backlog::kMostFeeders> counts{};
   std::array<WorkerId, Backlog::kMostFeeders> feeders{};
   std::uint16_t senders = 0;  // 0 if there is no backlog.
@@ -63,7 +63,9 @@ struct HealthRecord {
 struct IncidentEntry {
   std::uint32_t index = 0;  // The low bits of its place in the history.
   std::uint32_t times = 0;
+  Time first_at = 0;
   Time at = 0;
+  std::uint32_t turn = 0;     // Rises with each entry that is added or folded into.
   std::uint16_t subject = 0;  // A worker or a machine, by the kind.
   Incident::Kind kind = Incident::Kind::crashed;
 };

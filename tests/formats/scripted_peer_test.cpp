@@ -225,7 +225,7 @@ TEST_F(ScriptedPeer, AnExpiredMessageIsSkippedAndItsFateIsTold) {
 }
 
 TEST_F(ScriptedPeer, BulletinsGiveHealth) {
-  const Buffer backlog = fields(Var{3000}, std::int32_t{-7}, Var{1}, Var{0}, Var{4});
+  const Buffer backlog = fields(Var{3000}, std::int32_t{-7 * 60}, Var{1}, Var{0}, Var{4});
   const Buffer crashes = fields(step(kRemote, kRemote - 1), Var{900}, Var{500}, Var{3}, Var{3});
   join(2, fields(Var{1}, kRemote, U8{1 | 2 | 4}, Var{60'000}, backlog, crashes));
   const Health health = queries().health(host.now);

@@ -106,7 +106,8 @@ std::string describe_health_and_drops() {
             AT(crashes));
   STRUCTURE(BacklogRecord, AT(oldest_at), AT(growth), AT(counts), AT(feeders), AT(senders));
   STRUCTURE(CrashRecord, AT(incarnation), AT(first_at), AT(last_at), AT(streak), AT(total));
-  STRUCTURE(IncidentEntry, AT(index), AT(times), AT(at), AT(subject), AT(kind));
+  STRUCTURE(IncidentEntry, AT(index), AT(times), AT(first_at), AT(at), AT(turn), AT(subject),
+            AT(kind));
   STRUCTURE(Drops, AT(any), AT(may_expire), AT(purged), AT(void_letters), AT(purges), AT(log));
   STRUCTURE(Place, AT(mark), AT(ordinal));
   STRUCTURE(Gap, AT(after), AT(through), AT(sender));

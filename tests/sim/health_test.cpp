@@ -111,6 +111,45 @@ TEST_F(HealthOfAFleet, EveryCrashOfALoopIsCountedThroughRestartsOfAgents) {
   EXPECT_TRUE(health().crash_loops.empty());
 }
 
+TEST_F(HealthOfAFleet, ALongCrashLoopIsFoldedAndPushesNothingOut) {
+  crash_and_restart(1);
+  rig.run_for(kSecond);
+  for (int crash = 0; crash < 1200; ++crash) {
+    crash_and_restart(0);
+    rig.run_for(100 * kMillisecond);
+    if (crash == 600) restart_agent(rig.computers[2]);
+  }
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(history(false, 1), (std::vector{Kind::crashed, Kind::restarted}));
+  const std::vector<Incident> all = health().history;
+  ASSERT_EQ(all.size(), 4U);
+  const Incident loop = *std::ranges::find(all, Kind::crashed, &Incident::kind);
+  EXPECT_EQ(loop.times, 1200U);
+  EXPECT_GE(loop.first_age - loop.age, 120s);
+  EXPECT_LT(loop.first_age, all.back().age);
+
+  rig.run_for(Incident::kFoldedWithin.count());
+  crash_and_restart(0);
+  rig.run_for(kSecond);
+  EXPECT_EQ(health().history.size(), 6U);
+}
+
+TEST_F(HealthOfAFleet, ASlowRiseIsATrendButAPastBurstAndALostMachineHaveNone) {
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(rig.send(1, 0, {}));
+  rig.run_for(6 * kSecond);
+  EXPECT_EQ(health().backlogs.at(0).growth_per_minute, 0);
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_TRUE(rig.send(1, 0, {}));
+    rig.run_for(10 * kSecond);
+    EXPECT_GT(health().backlogs.at(0).growth_per_minute, 0);
+  }
+  EXPECT_NEAR(health().backlogs.at(0).growth_per_minute, 6, 1);
+  EXPECT_TRUE(health().backlogs.at(0).has_trend());
+  rig.computers[0].kill_agent();
+  rig.run_for(3 * kSecond);
+  EXPECT_FALSE(health().backlogs.at(0).has_trend());
+}
+
 TEST_F(HealthOfAFleet, ABusyWorkerIsAliveUntilItsTimeIsOverOrItCrashes) {
   // The rig shows life only for the workers that it holds.
   const auto stalls = std::move(rig.workers[0]);

@@ -63,18 +63,27 @@ void HealthReports::put_report(Buffer& out, WorkerId worker, const HealthRecord&
   out.varint(crashes.total);
 }
 
+// Over three seconds, and further back for as long as that adds only a few messages. So a slow rise
+// shows, and a burst that is over does not.
+std::int32_t HealthReports::growth_of(const Local& local) {
+  constexpr int kLeastSteps = 3;
+  constexpr double kFewMessages = 10;
+  const Sample last = local.samples.back();
+  double rate = 0;
+  for (auto past = local.samples.rbegin() + 1; past != local.samples.rend() && past->at != 0;
+       ++past) {
+    const double change = static_cast<double>(last.unread) - static_cast<double>(past->unread);
+    if (past - local.samples.rbegin() > kLeastSteps && std::abs(change) > kFewMessages) break;
+    if (last.at > past->at) rate = change * 60 * kSecond / static_cast<double>(last.at - past->at);
+  }
+  return static_cast<std::int32_t>(std::lround(std::clamp(rate, -2e9, 2e9)));
+}
+
 BacklogRecord HealthReports::backlog_of(Resident& resident, const Local& local) const {
   if (resident.grant().phase != Phase::running) return {};
   const Time age = resident.inbox.oldest_age();
   if (Duration(age) < Backlog::kLeastAge) return {};
-  BacklogRecord backlog{.oldest_at = context_.now - age};
-  const Sample last = local.samples.back();
-  const Sample first = *std::ranges::find_if(local.samples, &Sample::at);
-  if (last.at > first.at) {
-    const double change = static_cast<double>(last.unread) - static_cast<double>(first.unread);
-    backlog.growth = static_cast<std::int32_t>(std::lround(
-        std::clamp(change * kSecond / static_cast<double>(last.at - first.at), -2e9, 2e9)));
-  }
+  BacklogRecord backlog{.oldest_at = context_.now - age, .growth = growth_of(local)};
   for (std::size_t index = 0; index < context_.columns; ++index) {
     auto sender = static_cast<WorkerId>(index);
     auto count =

@@ -27,11 +27,12 @@ class HealthReports {
     std::uint64_t unread = 0;
   };
   struct Local {
-    std::array<Sample, 4> samples{};  // The newest last.
+    std::array<Sample, 61> samples{};  // The newest last.
     std::uint32_t crashes_told = 0;
     bool had_news = false;
   };
 
+  [[nodiscard]] static std::int32_t growth_of(const Local& local);
   [[nodiscard]] BacklogRecord backlog_of(Resident& resident, const Local& local) const;
   void put_due(Buffer& out);
   void put_report(Buffer& out, WorkerId worker, const HealthRecord& report) const;

@@ -36,8 +36,13 @@ IncidentLog::IncidentLog(const Context& context, const Roster& roster)
     workers_.push_back({record.peek().crashes.incarnation, record.peek().crashes.total});
   }
   const std::uint64_t end = ring_.written.load();
-  for (auto index = end - std::min(end, ring_.entries.size()); index < end; ++index) {
-    const IncidentEntry entry = ring_.entries[index % ring_.entries.size()].load();
+  std::vector<IncidentEntry> entries;
+  for (auto index = end - std::min(end, ring_.entries.size()); index < end; ++index)
+    entries.push_back(ring_.entries[index % ring_.entries.size()].load());
+  std::ranges::sort(entries, {}, &IncidentEntry::turn);
+  for (const IncidentEntry& entry : entries) {
+    turn_ = entry.turn;
+    place_of(entry) = entry.index % ring_.entries.size();
     if (entry.kind >= Kind::machine_lost) {
       entry_for(machines_, entry.subject) =
           entry.kind == Kind::machine_lost ? Hearing::lost : Hearing::heard;
@@ -51,10 +56,27 @@ void IncidentLog::grow() {
   if (workers_.size() < context_.columns) workers_.resize(context_.columns);
 }
 
-void IncidentLog::add(Kind kind, std::uint16_t subject, Time at, std::uint32_t times) {
+std::uint16_t& IncidentLog::place_of(const IncidentEntry& entry) {
+  return entry_for(places_, entry.subject).at(static_cast<std::size_t>(entry.kind));
+}
+
+void IncidentLog::add(IncidentEntry entry) {
+  entry.turn = ++turn_;
+  std::uint16_t& place = place_of(entry);
+  const IncidentEntry last = ring_.entries[place].load();
+  if (last.times != 0 && last.kind == entry.kind && last.subject == entry.subject &&
+      Duration(entry.first_at - last.at) < Incident::kFoldedWithin) {
+    entry.index = last.index;
+    entry.times += last.times;
+    entry.first_at = std::min(entry.first_at, last.first_at);
+    entry.at = std::max(entry.at, last.at);
+    ring_.entries[place].store(entry);
+    return;
+  }
   const std::uint64_t index = ring_.written.load();
-  ring_.entries[index % ring_.entries.size()].store(
-      {static_cast<std::uint32_t>(index), times, at, subject, kind});
+  entry.index = static_cast<std::uint32_t>(index);
+  place = index % ring_.entries.size();
+  ring_.entries[place].store(entry);
   ring_.written.store(index + 1);
 }
 
@@ -66,7 +88,11 @@ void IncidentLog::note_crashes(WorkerId worker, const CrashRecord& crashes) {
   told.crashes = crashes.total;
   if (crashes.incarnation <= told.crashed) return;
   told.crashed = crashes.incarnation;
-  add(Kind::crashed, worker, crashes.last_at, std::max(1U, std::min(missed, crashes.streak)));
+  add({.times = std::max(1U, std::min(missed, crashes.streak)),
+       .first_at = missed > 1 ? crashes.first_at : crashes.last_at,
+       .at = crashes.last_at,
+       .subject = worker,
+       .kind = Kind::crashed});
 }
 
 void IncidentLog::follow(const ChangeEntry& change) {

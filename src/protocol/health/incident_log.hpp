@@ -27,7 +27,13 @@ class IncidentLog {
   enum class Hearing : std::uint8_t { heard, never_heard, lost };
 
   void grow();
-  void add(Incident::Kind kind, std::uint16_t subject, Time at, std::uint32_t times = 1);
+  void add(Incident::Kind kind, std::uint16_t subject, Time at) {
+    add({.times = 1, .first_at = at, .at = at, .subject = subject, .kind = kind});
+  }
+  // Folds it into the last of its kind and subject if that is recent, so that no loop fills the
+  // ring.
+  void add(IncidentEntry entry);
+  std::uint16_t& place_of(const IncidentEntry& entry);
   void follow(const ChangeEntry& change);
   void follow_machines();
 
@@ -37,6 +43,10 @@ class IncidentLog {
   std::uint64_t next_change_;
   std::vector<Told> workers_;
   std::vector<Hearing> machines_;
+  // By subject and kind, where in the ring the last such entry was put. It may be overwritten.
+  std::vector<std::array<std::uint16_t, static_cast<std::size_t>(Incident::Kind::machine_back) + 1>>
+      places_;
+  std::uint32_t turn_ = 0;
   Time next_look_ = 0;
 };
 
