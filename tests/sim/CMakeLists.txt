@@ -48,6 +48,8 @@ target_link_libraries(whole_job PRIVATE hearsay_sim_world)
 
 add_executable(routing_waits routing_waits.cpp)
 target_link_libraries(routing_waits PRIVATE hearsay_sim_world)
+add_executable(fleet_waits fleet_waits.cpp)
+target_link_libraries(fleet_waits PRIVATE hearsay_sim_world)
 add_executable(overloads overloads.cpp)
 target_link_libraries(overloads PRIVATE hearsay_sim_world)
 

@@ -18,10 +18,12 @@ class Processor {
     };
     const Time messages = rise(&Metrics::messages_sent) + rise(&Metrics::messages_resent) +
                           rise(&Metrics::messages_accepted) + rise(&Metrics::messages_repeated);
-    const Time work = 10 * kMicrosecond + 15 * kMicrosecond * rise(&Metrics::frames_sent) +
-                      10 * kMicrosecond * rise(&Metrics::frames_received) +
-                      3 * kMicrosecond * messages + 500 * rise(&Metrics::segments_relayed) +
-                      2 * rise(&Metrics::bytes_sent);
+    const Time usual =
+        10 * kMicrosecond + 15 * kMicrosecond * rise(&Metrics::frames_sent) +
+        10 * kMicrosecond * rise(&Metrics::frames_received) +
+        message_weight * (3 * kMicrosecond * messages + 500 * rise(&Metrics::segments_relayed)) +
+        2 * rise(&Metrics::bytes_sent);
+    const Time work = usual * slowness_percent / 100;
     used += work;
     if (thousandths == 0) return;
     const Time taken = work * 1000 / thousandths;
@@ -32,8 +34,10 @@ class Processor {
   [[nodiscard]] Time busy_until() const { return busy_until_; }
 
   std::int64_t thousandths = 0;  // Of a core. At 0, turns take no time at all.
-  Time used = 0;                 // By all turns so far.
-  Time withheld = 0;             // How long they waited for the core.
+  Time slowness_percent = 100;
+  Time message_weight = 1;  // How many messages each stands for.
+  Time used = 0;            // By all turns so far.
+  Time withheld = 0;        // How long they waited for the core.
 
  private:
   Time busy_until_ = 0;

@@ -1,0 +1,161 @@
+#include "sim/world/busy_fleet.hpp"
+
+#include <numeric>
+
+namespace hearsay::sim {
+namespace {
+
+constexpr Time kStride = 500 * kMicrosecond;
+constexpr std::size_t kLargeMessage = 200'000;
+
+Fleet zoned_fleet(const BusyFleet::Options& options) {
+  Fleet fleet = make_fleet(options.machines, options.machines * options.workers_each);
+  fleet.settings = {.max_message_bytes = 256 << 10};
+  for (MachineEntry& machine : fleet.machines)
+    machine.zone = fmt::format("z{}", machine.id % options.zones);
+  return fleet;
+}
+
+}  // namespace
+
+BusyFleet::BusyFleet(const Options& options)
+    : rig(zoned_fleet(options)),
+      faulty(options.machines),
+      options_(options),
+      random_(options.seed) {
+  for (Computer& from : rig.computers) {
+    from.cores = options.cores;
+    from.busy_cores = 0.4 * from.cores;
+    from.tuning = options.tuning;
+    for (const Computer& to : rig.computers) {
+      rig.network.path(from.station, to.station).delay =
+          random_.between(800 * kMicrosecond, 1200 * kMicrosecond);
+    }
+  }
+  if (!rig.boot(20 * kSecond)) throw std::runtime_error("the fleet did not start");
+  rig.run_for(4 * kSecond);
+
+  std::vector<std::size_t> order(options.machines);
+  std::iota(order.begin(), order.end(), 0);
+  for (std::size_t left = order.size(); left > 1; --left)
+    std::swap(order[left - 1], order[random_.below(left)]);
+  for (std::size_t rank = 0; rank < order.size(); ++rank) {
+    Computer& computer = rig.computers[order[rank]];
+    faulty[order[rank]] = order.size() - rank <= order.size() * options.faulty_percent / 100;
+    if (rank < options.stalling) {
+      stall(computer, 65 * kMillisecond);
+    } else if (rank < options.stalling + options.slow_tunnels) {
+      shake_tunnel(computer);
+    } else if (options.stalling != 0) {
+      rig.timeline.after(random_.between(0, 20 * kSecond),
+                         [this, &computer] { stall(computer, 20 * kSecond); });
+    }
+    if (options.slowness == 0) continue;
+    computer.processor.thousandths = 1000;
+    computer.processor.slowness_percent = static_cast<Time>(options.slowness);
+    computer.processor.message_weight = static_cast<Time>(options.weight);
+  }
+  // As in the reference load, in which a machine has eight workers.
+  for (std::size_t worker = 0; worker < rig.workers.size(); ++worker) {
+    const std::size_t rank = order[worker % order.size()];
+    const bool hot = worker < order.size() && rank < order.size() * 8 / 100;
+    receivers_.insert(receivers_.end(), hot ? 10 + 14 * options.workers_each : 10, worker);
+  }
+}
+
+void BusyFleet::stall(Computer& computer, Time mean_run) {
+  const Time span = random_.between(30 * kMillisecond, 100 * kMillisecond);
+  computer.pause_agent(true);
+  computer.processor.withheld += span * computer.cores;
+  rig.timeline.after(span, [&computer] { computer.pause_agent(false); });
+  rig.timeline.after(span + random_.between(mean_run / 2, 3 * mean_run / 2),
+                     [this, &computer, mean_run] { stall(computer, mean_run); });
+}
+
+void BusyFleet::shake_tunnel(const Computer& computer) {
+  const Time delay = random_.between(10 * kMillisecond, 80 * kMillisecond);
+  for (const Computer& other : rig.computers) {
+    rig.network.path(computer.station, other.station).extra_delay = delay;
+    rig.network.path(other.station, computer.station).extra_delay = delay;
+  }
+  rig.timeline.after(100 * kMillisecond, [this, &computer] { shake_tunnel(computer); });
+}
+
+void BusyFleet::change_cuts(int to_faulty, int from_faulty) {
+  for (const Computer& near : rig.computers) {
+    for (const Computer& far : rig.computers) {
+      if (faulty[near.index()] || !faulty[far.index()]) continue;
+      rig.network.path(near.station, far.station).cuts += to_faulty;
+      rig.network.path(far.station, near.station).cuts += from_faulty;
+    }
+  }
+}
+
+void BusyFleet::cut_power() {
+  for (std::size_t worker = 0; worker < rig.workers.size(); ++worker) {
+    if (!is_healthy(worker)) rig.workers[worker].reset();
+  }
+  for (Computer& computer : rig.computers) {
+    if (faulty[computer.index()]) computer.power_off();
+  }
+}
+
+void BusyFleet::restore_power() {
+  for (Computer& computer : rig.computers) {
+    if (!faulty[computer.index()]) continue;
+    computer.power_on();
+    if (!computer.start_agent()) throw std::runtime_error("an agent did not start");
+  }
+  starting_.resize(rig.workers.size());
+  for (std::size_t worker = 0; worker < rig.workers.size(); ++worker) {
+    if (is_healthy(worker)) continue;
+    starting_[worker] =
+        std::make_unique<WorkerProcess>(rig.computer_of(worker), worker, Confirm::automatic);
+  }
+}
+
+void BusyFleet::send(WorkerId sender, Result& result) {
+  const WorkerId receiver = random_.pick(receivers_);
+  const bool large = random_.below(10'000) < options_.weight;
+  payload_.resize(large ? kLargeMessage : options_.weight * random_.between(32, 440));
+  const Time now = rig.timeline.now();
+  std::memcpy(payload_.data(), &now, sizeof now);
+  const bool taken = rig.send(sender, receiver, payload_).has_value();
+  if (is_healthy(sender) && is_healthy(receiver)) ++(taken ? result.sent : result.refused);
+}
+
+void BusyFleet::receive(WorkerId worker, Result& result) {
+  while (const auto message = rig.receive(worker)) {
+    const Time wait = rig.timeline.now() - Reader(message->payload).fixed<Time>();
+    const bool healthy = is_healthy(worker) && is_healthy(message->sender);
+    (healthy ? result.waits : result.other_waits).push_back(wait);
+  }
+  for (const Outcome& outcome : rig.endpoint(worker).ledger().outcomes()) {
+    if (outcome.fate != Fate::delivered && is_healthy(worker) && is_healthy(outcome.first.receiver))
+      result.failed += outcome.last.number - outcome.first.number + 1;
+  }
+}
+
+BusyFleet::Result BusyFleet::run(Time duration, double factor) {
+  Result result;
+  const auto due = static_cast<Time>(factor * static_cast<double>(options_.rate * kStride) /
+                                     static_cast<double>(options_.workers_each));
+  const auto step = [&] {
+    for (std::size_t worker = 0; worker < rig.workers.size(); ++worker) {
+      if (worker < starting_.size() && starting_[worker] && starting_[worker]->try_open())
+        rig.workers[worker] = std::move(starting_[worker]);
+      if (!rig.workers[worker]) continue;
+      for (Time count = (due + random_.between(0, kSecond - 1)) / kSecond; count > 0; --count)
+        send(worker, result);
+      receive(worker, result);
+    }
+    return false;
+  };
+  rig.run_until(step, duration, kStride);
+  result.received = result.waits.size();
+  std::ranges::sort(result.waits);
+  std::ranges::sort(result.other_waits);
+  return result;
+}
+
+}  // namespace hearsay::sim

@@ -1,0 +1,59 @@
+// A fleet of small virtual machines in which every worker sends to every other, and the waits
+// between those that no fault touches.
+#pragma once
+
+#include "sim/world/load.hpp"
+
+namespace hearsay::sim {
+
+class BusyFleet {
+ public:
+  struct Options {
+    std::size_t machines = 64;
+    std::size_t workers_each = 1;
+    std::size_t zones = 1;  // Machines are dealt to them in turn.
+    std::size_t cores = 2;
+    std::size_t rate = 1000;  // Messages a second from each machine.
+    // Each message stands for so many of the reference load, in bytes and in CPU.
+    std::size_t weight = 1;
+    std::size_t slowness = 0;  // The agents' CPU time, in percent of the usual. At 0 it is free.
+    std::size_t stalling = 0;  // The machines whose hosts take half of their time.
+    std::size_t slow_tunnels = 0;     // Those whose packets wait 10 to 80 ms, either way.
+    std::size_t faulty_percent = 20;  // Drawn at random.
+    std::size_t seed = 1;
+    Tuning tuning;
+  };
+  // Of messages between healthy workers, but for the last.
+  struct Result : Load::Result {
+    std::vector<Time> other_waits;  // Sorted.
+  };
+
+  // Returns once the fleet has started and settled.
+  explicit BusyFleet(const Options& options);
+
+  // `factor` multiplies the rate.
+  Result run(Time duration, double factor = 1);
+
+  // Between the faulty machines and the others. Each is 1 to cut that way, or -1 to mend it.
+  void change_cuts(int to_faulty, int from_faulty);
+  void cut_power();
+  void restore_power();
+
+  Rig rig;
+  std::vector<bool> faulty;  // By machine.
+
+ private:
+  [[nodiscard]] bool is_healthy(WorkerId worker) const { return !faulty[worker % faulty.size()]; }
+  void stall(Computer& computer, Time mean_run);
+  void shake_tunnel(const Computer& computer);
+  void send(WorkerId sender, Result& result);
+  void receive(WorkerId worker, Result& result);
+
+  Options options_;
+  Random random_;
+  std::vector<WorkerId> receivers_;  // Each as often as its weight.
+  std::vector<std::unique_ptr<WorkerProcess>> starting_;
+  std::vector<std::byte> payload_;
+};
+
+}  // namespace hearsay::sim
