@@ -66,10 +66,12 @@ groups:
         annotations:
           summary: "Worker {{ $labels.worker }} on {{ $labels.machine }} keeps crashing"
 
-      # A worker that was never heard from, such as one that only receives, has an infinite age.
+      # A worker that was never heard from has an infinite age, and gets the same ten minutes.
       - alert: HearsayWorkerUnheard
         expr: >-
-          min by (job, worker, machine) (hearsay_worker_unheard_seconds) > 600 < Inf
+          (min by (job, worker, machine) (hearsay_worker_unheard_seconds) > 600 < Inf
+            or min by (job, worker, machine) (hearsay_worker_unheard_seconds) == Inf
+              and on (job, worker) hearsay_worker_up offset 10m == 1)
           and on (job, worker) hearsay_worker_up == 1
         for: 1m
         labels: {severity: warning}

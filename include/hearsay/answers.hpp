@@ -1,5 +1,5 @@
 // What the queries return. Ages are measured on the asker's own clock, and count a suspend. They
-// err on the long side, but those in a `Presence` stand still while this machine's agent is down.
+// err on the long side.
 #pragma once
 
 #include <array>
@@ -25,9 +25,8 @@ struct Coverage {
   std::uint32_t machines_heard = 0;  ///< Within the last second, this machine included.
   std::uint32_t machines = 0;
   Duration agent_age{};  ///< Since this machine's agent last updated the answers.
-  /// False while the fault is more likely here or on the way than with those who look silent: this
-  /// machine's agent has been down or stalled for 250 ms, has only just woken, hears fewer than
-  /// half of the machines, or gets their news late. `silent` and `freshest` have further causes.
+  /// False only for this machine's own troubles: its agent has been down or stalled for 250 ms, has
+  /// only just come back, or hears fewer than half of the machines. `freshest` has further causes.
   bool reliable = false;
 };
 
@@ -88,13 +87,14 @@ struct FreshestOptions {
   Incarnation incarnation = 0;
 };
 
+/// `closed`, `crashed` and `stalled` are what the worker's own agent saw, as of `report_age` ago.
 enum class Cause : std::uint8_t {
   none,             ///< It shows life.
   never_started,    ///< Its machine is heard, and has not seen it open since booting.
   closed,           ///< It called `close`, or was moved or retired while open.
   crashed,          ///< It ended without `close`.
-  stalled,          ///< Its process exists, but has not called the library.
-  machine_unheard,  ///< Nothing is heard of this incarnation from its machine's agent.
+  stalled,          ///< Its process exists, but has not called the library while its agent ran.
+  machine_unheard,  ///< Its agent has not vouched for it in time. This does not blame the worker.
 };
 std::string_view name(Cause cause);
 
@@ -103,30 +103,32 @@ struct Presence {
   WorkerId worker = 0;
   Incarnation incarnation = 0;  ///< The newest heard of, from its machine or by a stamp.
   Cause cause = Cause::none;
-  Duration silent_for{};       ///< Since it last showed life, or `kUnknownAge`.
-  Duration unheard_for{};      ///< Since another worker last learnt a new event of it, likewise.
-  std::uint32_t restarts = 0;  ///< Since its machine booted.
-  std::uint64_t unread = 0;    ///< Messages in its queue, as last reported.
-  bool optional = false;       ///< The fleet file marks it so.
+  Duration silent_for{};              ///< Since it last showed life, or `kUnknownAge`.
+  Duration unheard_for{};             ///< Since its state was last heard (see `Silence`), likewise.
+  std::uint32_t restarts = 0;         ///< Since its machine booted.
+  std::uint64_t unread = 0;           ///< Messages in its queue, as last reported.
+  bool optional = false;              ///< The fleet file marks it so.
+  Duration report_age = kUnknownAge;  ///< Since its own agent wrote the report that this rests on.
 
-  /// An optional worker that has closed, or of which no start is known. `silent` never lists it.
+  /// An optional worker that has closed, or of which no start is reported. `silent` never lists it.
   [[nodiscard]] bool is_excused() const {
-    return optional && (incarnation == 0 || cause == Cause::closed);
+    return optional && (incarnation == 0 || silent_for == kUnknownAge || cause == Cause::closed);
   }
   [[nodiscard]] bool is_silent() const { return cause != Cause::none && !is_excused(); }
 };
 
 enum class Silence : std::uint8_t {
-  life,   ///< It has not called the library or waited in it.
-  state,  ///< No other worker has learnt a new event of it.
+  life,  ///< It has not called the library or waited in it.
+  /// No other worker has learnt a new event of it or accepted a new message from it, and no version
+  /// that it published has been saved. It is listed once its own agent is sure of that, or else as
+  /// `machine_unheard` while that agent is not heard.
+  state,
 };
 
 struct Silent {
   /// While this machine's agent is down or catching up, silence is judged as of the last moment
   /// it was listening. A cut-off asker lists the others as `machine_unheard`, and is not reliable.
   std::vector<Presence> workers;
-  /// About state, a list that is not empty is also not reliable while any machine that is heard is
-  /// late in saying what its workers have learnt.
   Coverage coverage;
 };
 

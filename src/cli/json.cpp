@@ -28,6 +28,7 @@ Json presence_json(const Names& names, const Presence& presence) {
                     {"cause", name(presence.cause)},
                     {"silent_for_ms", milliseconds(presence.silent_for)},
                     {"unheard_for_ms", milliseconds(presence.unheard_for)},
+                    {"report_age_ms", milliseconds(presence.report_age)},
                     {"restarts", presence.restarts},
                     {"unread", presence.unread},
                     {"optional", presence.optional}});

@@ -6,43 +6,63 @@
 namespace hearsay {
 namespace {
 
-constexpr Time kAgentOverdue = 250 * kMillisecond;
+// The newest event that any worker is known to hold.
+Stamp best_held(const View& view, WorkerId q) {
+  Stamp best;
+  const bool whole = view.lead(q).read([&](const Lead& lead) { best = lead.best; });
+  return whole && best.known() ? best : Stamp{};
+}
 
-// The newest event that any worker is known to hold, and when one first did.
-std::pair<Stamp, Time> best_held(const View& view, WorkerId q) {
-  std::pair<Stamp, Time> best;
-  const bool whole = view.lead(q).read([&](const Lead& lead) {
-    best = {lead.best, lead.learnt_at};
-  });
-  return whole && best.first.known() ? best : std::pair(Stamp{}, kLongAgo);
+// The report on the newest incarnation that the asker has heard of.
+Life current_life(const View& view, const Asker* asker, WorkerId q) {
+  Life life = view.life(q);
+  const Incarnation current =
+      current_incarnation(life.incarnation, best_held(view, q).incarnation, asker, q);
+  if (life.incarnation != 0 && current != life.incarnation) {
+    // No machine has spoken for this one, and how its predecessor ended says nothing about it.
+    life = {.alive_at = life.alive_at,
+            .heard_after = life.heard_after,
+            .restarts = life.restarts + 1,
+            .phase = Phase::running};
+  }
+  life.incarnation = current;
+  return life;
+}
+
+// Ages run on while the agent is not listening, though silence is then judged as of before.
+Presence presence_of(const View& view, WorkerId q, const Life& life, Cause cause, Time now) {
+  return {
+      .worker = q,
+      .incarnation = life.incarnation,
+      .cause = cause,
+      .silent_for = age_of(life.alive_at, now),
+      .unheard_for = age_of(life.heard_after, now),
+      .restarts = life.restarts,
+      .unread = life.unread,
+      .optional = view.is_optional(q),
+      .report_age = life.machine_heard_at != 0 ? age_of(life.machine_heard_at, now) : kUnknownAge};
+}
+
+Coverage coverage_of(const Pulse& pulse, Time now) {
+  return {.machines_heard = pulse.machines_heard,
+          .machines = pulse.machines,
+          .agent_age = age_of(pulse.beat, now),
+          .reliable = pulse.is_reliable(now)};
+}
+
+// The cause with which to list a worker whose state is not known to have been heard within the
+// threshold. Nothing while its agent, which is heard, has yet to say that it was not.
+std::optional<Cause> cause_if_unheard(const Life& life, Cause cause, Time as_of, Time threshold) {
+  if (life.is_surely_unheard(threshold)) return cause;
+  if (life.is_machine_heard(as_of)) return std::nullopt;
+  return cause == Cause::none ? Cause::machine_unheard : cause;
 }
 
 }  // namespace
 
-Presence ViewReader::presence_of(WorkerId q, Time as_of, Time threshold) const {
-  Life life = view_.life(q);
-  const auto [held, learnt_at] = best_held(view_, q);
-  const Incarnation current = current_incarnation(life.incarnation, held.incarnation, asker_, q);
-  if (life.incarnation != 0 && current != life.incarnation) {
-    // No machine has spoken for this one, and how its predecessor ended says nothing about it.
-    life = {.incarnation = current,
-            .alive_at = life.alive_at,
-            .restarts = life.restarts + 1,
-            .phase = Phase::running};
-  }
-  return {.worker = q,
-          .incarnation = current,
-          .cause = life.cause(as_of, threshold),
-          .silent_for = age_of(life.alive_at, as_of),
-          .unheard_for = age_of(learnt_at, as_of),
-          .restarts = life.restarts,
-          .unread = life.unread,
-          .optional = view_.is_optional(q)};
-}
-
 Stamp ViewReader::knows(WorkerId q) const {
   if (asker_ != nullptr) return asker_->knows(q);
-  return q < view_.column_count() ? best_held(view_, q).first : Stamp{};
+  return q < view_.column_count() ? best_held(view_, q) : Stamp{};
 }
 
 Claim ViewReader::knows(WorkerId p, WorkerId q, Time now) const {
@@ -55,37 +75,29 @@ Claim ViewReader::knows(WorkerId p, WorkerId q, Time now) const {
 }
 
 Coverage ViewReader::coverage(Time now) const {
-  const Pulse pulse = view_.header->pulse.load();
-  return {.machines_heard = pulse.machines_heard,
-          .machines = pulse.machines,
-          .agent_age = age_of(pulse.beat, now),
-          .reliable = pulse.state == AgentState::running && now - pulse.beat < kAgentOverdue &&
-                      pulse.listened_until == 0 && !pulse.is_news_late &&
-                      pulse.machines_heard * 2 >= pulse.machines};
+  return coverage_of(view_.header->pulse.load(), now);
 }
 
 Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
-  Silent answer{.workers = {}, .coverage = coverage(now)};
   const Pulse pulse = view_.header->pulse.load();
+  Silent answer{.workers = {}, .coverage = coverage_of(pulse, now)};
   const Time as_of = pulse.as_of(now);
-  const Time life_threshold =
-      kind == Silence::life ? threshold.count() : view_.header->silence_threshold.load();
-  for (std::size_t q = 0, count = view_.column_count(); q < count; ++q) {
-    const Vitals& vitals = view_.vitals(q);
-    const bool lively =
-        vitals.running.load() != 0 && as_of - vitals.alive_at.load() < threshold.count();
-    if (!view_.is_member(q) || (kind == Silence::life && lively && threshold.count() > 0)) continue;
-    const Presence entry = presence_of(static_cast<WorkerId>(q), as_of, life_threshold);
-    if (entry.is_excused()) continue;
+  const bool of_life = kind == Silence::life;
+  const Time life_threshold = of_life ? threshold.count() : view_.header->silence_threshold.load();
+  for (std::size_t index = 0, count = view_.column_count(); index < count; ++index) {
+    const auto q = static_cast<WorkerId>(index);
+    const Time last = of_life ? view_.vitals(q).alive_at.load() : view_.heard(q).after.load();
+    if (age_of(last, as_of) < threshold || !view_.is_member(q)) continue;
+    const Life life = current_life(view_, asker_, q);
+    if (age_of(of_life ? life.alive_at : life.heard_after, as_of) < threshold) continue;
+    std::optional cause = life.cause(as_of, life_threshold);
     // Only one that never started has been silent for decades.
-    if (threshold.count() >= -kLongAgo && entry.cause != Cause::never_started) continue;
-    if ((kind == Silence::life ? entry.silent_for : entry.unheard_for) >= threshold) {
-      answer.workers.push_back(entry);
-    }
+    if (threshold.count() >= -kLongAgo && cause != Cause::never_started) continue;
+    if (!of_life) cause = cause_if_unheard(life, *cause, as_of, threshold.count());
+    if (!cause) continue;
+    const Presence entry = presence_of(view_, q, life, *cause, now);
+    if (!entry.is_excused()) answer.workers.push_back(entry);
   }
-  // Late claims only make ages too long.
-  if (kind == Silence::state && pulse.are_claims_late && !answer.workers.empty())
-    answer.coverage.reliable = false;
   return answer;
 }
 
@@ -95,8 +107,10 @@ Presence ViewReader::presence(WorkerId q, Time now) const {
             .cause = Cause::never_started,
             .silent_for = kUnknownAge,
             .unheard_for = kUnknownAge};
-  return presence_of(q, view_.header->pulse.load().as_of(now),
-                     view_.header->silence_threshold.load(std::memory_order_relaxed));
+  const Life life = current_life(view_, asker_, q);
+  const Cause cause = life.cause(view_.header->pulse.load().as_of(now),
+                                 view_.header->silence_threshold.load(std::memory_order_relaxed));
+  return presence_of(view_, q, life, cause, now);
 }
 
 KnownBy ViewReader::known_by(std::span<const WorkerId> group, WorkerId q, Time now) const {

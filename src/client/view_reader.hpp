@@ -54,8 +54,6 @@ class ViewReader {
   [[nodiscard]] std::optional<Change> next_change(std::uint64_t& cursor, Time now) const;
 
  private:
-  [[nodiscard]] Presence presence_of(WorkerId q, Time as_of, Time threshold) const;
-
   View view_;
   Asker* asker_;
 };

@@ -139,18 +139,15 @@ void add_queues(Exposition& out, const Status& status, const MetricsServer::Work
 }
 
 void add_workers(Exposition& out, const std::vector<WorkerFigures>& workers) {
-  for (const auto& [member, presence, is_unheard_reliable, is_in_crash_loop] : workers) {
+  for (const auto& [member, presence, is_in_crash_loop] : workers) {
     Labels labels{{"worker_id", std::to_string(member.id)},
                   {"worker", member.name},
                   {"machine", member.machine_name}};
     out.counter("worker_restarts", "A worker's restarts since its machine booted",
                 presence.restarts, labels);
     out.gauge("worker_crash_loop", "1 while a worker keeps crashing", is_in_crash_loop, labels);
-    if (is_unheard_reliable) {
-      out.gauge("worker_unheard_seconds",
-                "Time since another worker learnt a new event of this one",
-                seconds(presence.unheard_for), labels);
-    }
+    out.gauge("worker_unheard_seconds", "Time since a worker's state last reached anyone else",
+              seconds(presence.unheard_for), labels);
     labels.push_back(
         {"cause", presence.is_excused() ? "excused" : std::string(name(presence.cause))});
     out.gauge("worker_up", "1 while a worker shows life", presence.cause == Cause::none, labels);

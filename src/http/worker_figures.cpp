@@ -22,12 +22,11 @@ std::vector<MachineId> exported_machines(const Status& status) {
 std::vector<WorkerFigures> worker_figures(Queries& queries, const Status& status) {
   const std::vector<MachineId> machines = exported_machines(status);
   const std::vector<CrashLoop> loops = queries.health().crash_loops;
-  const bool is_reliable = queries.silent(std::chrono::hours(24), Silence::state).coverage.reliable;
   std::vector<WorkerFigures> figures;
   for (Member& member : queries.members()) {
     if (!std::ranges::binary_search(machines, member.machine)) continue;
     const WorkerId id = member.id;
-    figures.push_back({std::move(member), queries.presence(id), is_reliable,
+    figures.push_back({std::move(member), queries.presence(id),
                        std::ranges::binary_search(loops, id, {}, &CrashLoop::worker)});
   }
   return figures;

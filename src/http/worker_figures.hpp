@@ -9,7 +9,6 @@ namespace hearsay::http {
 struct WorkerFigures {
   Member member;
   Presence presence;
-  bool is_unheard_reliable = false;  // Whether `presence.unheard_for` is.
   bool is_in_crash_loop = false;
 };
 

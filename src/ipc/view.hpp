@@ -6,6 +6,7 @@
 
 #include "base/metrics.hpp"
 #include "ipc/health_records.hpp"
+#include "ipc/life.hpp"
 #include "ipc/mailbox.hpp"
 #include "ipc/page_budget.hpp"
 
@@ -14,8 +15,6 @@ namespace hearsay {
 inline constexpr std::uint64_t kViewFamily = 0x0057'4556'5953'5248;  // "HRSYVEW"
 inline constexpr std::uint64_t kViewMagic = kViewFamily | (std::uint64_t{'3'} << 56);
 
-// A machine counts as heard for this long after its last bulletin was written.
-inline constexpr Time kHeardWithin = kSecond;
 // Other holders are sought this long before one counts as silent.
 inline constexpr Time kDoubtNotice = 500 * kMillisecond;
 
@@ -30,36 +29,6 @@ struct Identity {
   std::uint64_t run = 0;
   std::uint64_t copy = 0;
   friend constexpr auto operator<=>(const Identity&, const Identity&) = default;
-};
-
-enum class Phase : std::uint8_t { never_started, running, closed, crashed };
-
-struct Life {
-  Incarnation incarnation = 0;
-  Binding binding = 0;
-  Time alive_at = 0;
-  Time machine_heard_at = 0;
-  std::uint64_t machine_epoch = 0;  // Of the agent that reported it.
-  std::uint32_t unread = 0;
-  std::uint32_t restarts = 0;
-  MachineId machine = 0;
-  Phase phase = Phase::never_started;
-
-  [[nodiscard]] bool shows_life(Time as_of, Time threshold) const {
-    return phase == Phase::running && as_of - alive_at < threshold;
-  }
-  [[nodiscard]] Cause cause(Time as_of, Time threshold) const {
-    if (shows_life(as_of, threshold)) return Cause::none;
-    if (phase == Phase::closed) return Cause::closed;
-    if (phase == Phase::crashed) return Cause::crashed;
-    if (machine_heard_at == 0 || as_of - machine_heard_at >= kHeardWithin) {
-      return Cause::machine_unheard;
-    }
-    if (phase == Phase::never_started) return Cause::never_started;
-    // A worker shows life every 100 ms, so a longer gap at the last report is its own doing.
-    return machine_heard_at - alive_at > 250 * kMillisecond ? Cause::stalled
-                                                            : Cause::machine_unheard;
-  }
 };
 
 // That a worker holds an event of a subject, and perhaps read a message from it.
@@ -125,8 +94,15 @@ struct Vitals {
   std::atomic<Time> machine_heard_at;
   std::atomic<std::uint32_t> unread;
   std::atomic<MachineId> machine;
+  std::atomic<std::uint16_t> quiet_ms;
 };
 static_assert(sizeof(Vitals) == 32);
+
+// The rest of what every bulletin changes, which only questions about state read.
+struct HeardBounds {
+  std::atomic<Time> after;
+  std::atomic<Time> before;
+};
 
 // The part of a `Life` that seldom changes.
 struct LifeRecord {
@@ -149,6 +125,7 @@ struct Column {
 // Like parts lie together, so that a pass over one touches few lines and pages.
 struct ColumnGroup {
   alignas(64) std::array<Vitals, kBlockCells> vitals;
+  std::array<HeardBounds, kBlockCells> heard;
   std::array<Seqlock<Lead>, kBlockCells> leads;
   std::array<Latch<RowEntry>, kBlockCells> rows;
   std::array<Column, kBlockCells> columns;
@@ -175,6 +152,8 @@ inline constexpr std::size_t kMaxResidents = 1024;
 // As `Grant::worker`: the place is free, since its worker has left.
 inline constexpr WorkerId kVacantGrant = 0xffff;
 
+inline constexpr Time kAgentOverdue = 250 * kMillisecond;
+
 struct Pulse {
   Time beat = 0;  // Every 25 ms while the agent runs.
   // Set while the agent catches up after a gap: silence is then judged as of this moment.
@@ -183,11 +162,16 @@ struct Pulse {
   std::uint32_t machines = 0;
   std::int32_t pid = 0;
   AgentState state = AgentState::stopped;
-  bool is_news_late = false;     // Signs of life are held up on their way here.
+  bool hears_most = false;       // Half of the machines, and not only just.
   bool are_claims_late = false;  // Some machine that is heard has claims that have not come.
 
   [[nodiscard]] Time as_of(Time now) const {
-    return listened_until != 0 ? listened_until : std::min(now, beat + 100 * kMillisecond);
+    return listened_until != 0 ? listened_until : std::min(now, beat + kAgentOverdue);
+  }
+  // Whether this machine has no troubles of its own. If so, `as_of(now)` is `now`.
+  [[nodiscard]] bool is_reliable(Time now) const {
+    return state == AgentState::running && now - beat < kAgentOverdue && listened_until == 0 &&
+           hears_most;
   }
 };
 
@@ -302,6 +286,9 @@ class View {
   [[nodiscard]] Vitals& vitals(std::size_t worker) const {
     return visit(groups[worker / kBlockCells].vitals[worker % kBlockCells]);
   }
+  [[nodiscard]] HeardBounds& heard(std::size_t worker) const {
+    return visit(groups[worker / kBlockCells].heard[worker % kBlockCells]);
+  }
   [[nodiscard]] Latch<RowEntry>& row(std::size_t worker) const {
     return visit(groups[worker / kBlockCells].rows[worker % kBlockCells]);
   }
@@ -333,6 +320,9 @@ class View {
             .binding = record.binding,
             .alive_at = vitals(worker).alive_at.load(),
             .machine_heard_at = heard_at,
+            .quiet_for = vitals(worker).quiet_ms.load() * kMillisecond,
+            .heard_after = heard(worker).after.load(),
+            .heard_before = heard(worker).before.load(),
             .machine_epoch = record.machine_epoch,
             .unread = vitals(worker).unread.load(),
             .restarts = record.restarts,

@@ -68,7 +68,19 @@ Result<> Exchange::follow_fleet() {
 }
 
 void Exchange::report_life(Resident& resident) {
-  if (resident.is_reported_here()) roster.update(resident.id, resident.life());
+  if (!resident.is_reported_here()) return;
+  Outbox& outbox = resident.outbox;
+  const auto may_have_accepted = [&](WorkerId receiver) {
+    const Channel& channel = outbox.channel(receiver);
+    const MachineId machine = channel.state.machine;
+    return receiver != resident.id && channel.in_flight() &&
+           (roster.is_reachable(machine) || network_.routes.hops(machine) != 0);
+  };
+  Life report = resident.life();
+  outbox.testimony.note_saved(resident.mailbox.header->state.copied.live());
+  outbox.testimony.complete(
+      report, resident.id, [&] { return std::ranges::any_of(outbox.listed(), may_have_accepted); });
+  roster.update(resident.id, report);
 }
 
 // Call before any row can rise.
@@ -135,7 +147,7 @@ void Exchange::tick(unsigned phase) {
   requests.tick();
   claims.tick();
   pulls.tick();
-  roster.review_news(network_.routes);
+  roster.review_gap(network_.routes);
   gossip.tick(phase);
   if (++ticks_ % context_.policy.messages.factor != 0) return;
   reviewed_at_ = now;

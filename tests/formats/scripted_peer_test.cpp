@@ -75,7 +75,7 @@ class ScriptedPeer : public testing::Test {
     say(record(4, Var{1}, Var{kEpoch}, Var{kRun}, kCopy, Var{1}, Var{1}, Var{0}, std::uint8_t{1},
                std::uint8_t{0}));
     const Buffer roll = fields(Var{1}, U8{1}, step(kEpoch, kRemote), Var{0}, Var{3});
-    const Buffer signs = fields(Var{1}, Var{20}, Var{4});
+    const Buffer signs = fields(Var{1}, Var{20}, Var{4 << 3});
     const Buffer claim = fields(Var{1}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()),
                                 Var{1}, Var{6}, Var{30});
     say(record(6, host.now, Var{1}, Var{kEpoch}, Var{kRun}, Var{1}, U8{2}, clock(),

@@ -69,12 +69,14 @@ std::string describe_view() {
   STRUCTURE(Tenure, AT(identity), AT(range));
   STRUCTURE(SerialRange, AT(first), AT(renew_at), AT(end));
   STRUCTURE(Pulse, AT(beat), AT(listened_until), AT(machines_heard), AT(machines), AT(pid),
-            AT(state), AT(is_news_late), AT(are_claims_late));
+            AT(state), AT(hears_most), AT(are_claims_late));
   STRUCTURE(Grant, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(inbox_start),
             AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
-  STRUCTURE(ColumnGroup, AT(vitals), AT(leads), AT(rows), AT(columns), AT(keepers));
-  STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine));
+  STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(rows), AT(columns), AT(keepers));
+  STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine),
+            AT(quiet_ms));
+  STRUCTURE(HeardBounds, AT(after), AT(before));
   STRUCTURE(Lead, AT(best), AT(learnt_at), AT(winners));
   STRUCTURE(Column, AT(standings), AT(life));
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(machine_epoch), AT(restarts), AT(machine),

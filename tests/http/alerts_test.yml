@@ -228,7 +228,7 @@ tests:
           - exp_labels: {worker: w1, machine: a, severity: critical}
             exp_annotations: {summary: "Worker w1 on a keeps crashing"}
 
-  # w2 only ever receives.
+  # w2 is never heard of.
   - interval: 1m
     input_series:
       - {series: 'hearsay_worker_up{worker="w1",machine="a",cause="none"}', values: 1x40}
@@ -236,12 +236,19 @@ tests:
       - {series: 'hearsay_worker_unheard_seconds{worker="w1",machine="a"}', values: 0x19 0+60x20}
       - {series: 'hearsay_worker_unheard_seconds{worker="w2",machine="a"}', values: Inf+0x40}
     alert_rule_test:
-      - {eval_time: 18m, alertname: HearsayWorkerUnheard}
+      - {eval_time: 10m, alertname: HearsayWorkerUnheard}
+      - eval_time: 18m
+        alertname: HearsayWorkerUnheard
+        exp_alerts:
+          - exp_labels: {worker: w2, machine: a, severity: warning}
+            exp_annotations: {summary: "Worker w2 is alive, but nobody hears from it"}
       - eval_time: 35m
         alertname: HearsayWorkerUnheard
         exp_alerts:
           - exp_labels: {worker: w1, machine: a, severity: warning}
             exp_annotations: {summary: "Worker w1 is alive, but nobody hears from it"}
+          - exp_labels: {worker: w2, machine: a, severity: warning}
+            exp_annotations: {summary: "Worker w2 is alive, but nobody hears from it"}
 
   - interval: 1m
     input_series:

@@ -28,6 +28,12 @@ class Reliability : public testing::Test {
     return std::ranges::count(answer.workers, worker, &Presence::worker) != 0;
   }
 
+  static bool blames(const Silent& answer, WorkerId worker) {
+    return std::ranges::any_of(answer.workers, [&](const Presence& entry) {
+      return entry.worker == worker && entry.cause != Cause::machine_unheard;
+    });
+  }
+
   // Runs traffic among the first workers, and returns how many answers were reliable.
   std::size_t ask_under_load(std::int64_t rate, Time duration) {
     std::size_t reliable = 0;
@@ -38,13 +44,16 @@ class Reliability : public testing::Test {
       const Silent state = silent(Silence::state);
       const Silent life = silent(Silence::life);
       reliable += state.coverage.reliable ? 1 : 0;
-      EXPECT_TRUE(!life.coverage.reliable || life.workers.empty()) << seconds(done);
+      for (const Presence& entry : life.workers) {
+        EXPECT_EQ(entry.cause, Cause::machine_unheard) << entry.worker << " at " << seconds(done);
+        EXPECT_GT(entry.report_age.count(), 400 * kMillisecond)
+            << entry.worker << " at " << seconds(done);
+      }
       for (WorkerId worker = 0; worker < kAsker; ++worker) {
         if (result.received_from[worker] != 0) heard_at[worker] = done;
         const bool is_sending =
             heard_at[worker] != 0 && done - heard_at[worker] < 300 * kMillisecond;
-        EXPECT_FALSE(done > kSecond && is_sending && state.coverage.reliable &&
-                     lists(state, worker))
+        EXPECT_FALSE(done > kSecond && is_sending && blames(state, worker))
             << worker << " at " << seconds(done);
       }
     }
@@ -60,7 +69,7 @@ TEST_F(Reliability, StarvedAgentsAccuseNoWorkerThatIsSending) {
   EXPECT_EQ(ask_under_load(200, 2 * kSecond), 100U);
   for (std::size_t machine = 0; machine < kAsker; ++machine)
     rig.computers[machine].processor.thousandths = 3;
-  EXPECT_LT(ask_under_load(2000, 6 * kSecond), 300U);
+  ask_under_load(2000, 6 * kSecond);
   for (Computer& computer : rig.computers) computer.processor.thousandths = 0;
   ask_under_load(200, 5 * kSecond);
   EXPECT_EQ(ask_under_load(200, kSecond), 50U);

@@ -82,6 +82,10 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
   // A resent run may be overtaken or lost after its messages are known to be accepted.
   channel.row_version = exact && !run.resent ? sender.row.version() : 0;
 
+  const bool is_news = receiver != sender.id && outbox.testimony.note_departure(
+                                                    sender.row.row().get(sender.id),
+                                                    outbox.message(channel.tail).envelope.sent_at);
+
   static constexpr Envelope kBeforeFirst;
   const Envelope* last = &kBeforeFirst;
   std::uint64_t count = 0;
@@ -104,6 +108,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
       last = &message->envelope;
       ++count;
       channel.flight_bytes += message->letter();
+      if (!run.resent) outbox.date_departure(channel.cursor, is_news);
       channel.cursor = message->next;
       if (last->mark == channel.state.left || !may_leave(outbox, channel)) break;
       message = &outbox.message(channel.cursor);

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "protocol/liveness/signs.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -19,14 +21,6 @@ constexpr unsigned kHasLives = 2;
 constexpr unsigned kHasKeepers = 4;
 
 constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
-
-// Reads one worker's signs of life into `life`.
-WorkerId take_signs(Reader& in, Life& life) {
-  const WorkerId worker = take_worker(in);
-  life.alive_at = life.machine_heard_at - take_age(in);
-  life.unread = in.below<std::uint32_t>(kCountLimit);
-  return worker;
-}
 
 }  // namespace
 
@@ -79,9 +73,7 @@ void Gossip::put_lives() {
     if (!resident->is_reported_here()) continue;
     const Life life = resident->life();
     const bool started = life.phase != Phase::never_started;
-    signs_.varint(resident->id);
-    put_age(signs_, started ? context_.now - roster_.alive_at(resident->id) : 0);
-    signs_.varint(life.unread);
+    put_signs(signs_, resident->id, roster_.signs_to_send(resident->id, life), context_.now);
     roll_.varint(resident->id);
     roll_.byte(static_cast<unsigned>(life.phase));
     if (!started) continue;

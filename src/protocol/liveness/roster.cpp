@@ -80,8 +80,13 @@ Time Roster::quiet_since(WorkerId worker) const {
 
 void Roster::publish_signs(WorkerId worker, const Life& life) const {
   Vitals& vitals = context_.view.vitals(worker);
-  // A reader that sees the machine heard must see the life that it told of, or find a stall.
+  HeardBounds& heard = context_.view.heard(worker);
+  // A reader that sees the time of a report must see all that the report said.
   vitals.alive_at.store(life.alive_at, std::memory_order_release);
+  vitals.quiet_ms.store(static_cast<std::uint16_t>(life.quiet_for / kMillisecond),
+                        std::memory_order_release);
+  heard.after.store(life.heard_after, std::memory_order_release);
+  heard.before.store(life.heard_before, std::memory_order_release);
   vitals.machine_heard_at.store(life.machine_heard_at, std::memory_order_release);
   vitals.unread.store(life.unread, std::memory_order_release);
 }
@@ -135,6 +140,7 @@ void Roster::judge(WorkerId worker, Time as_of) {
 bool Roster::update(WorkerId worker, Life report) {
   const Life known = context_.view.life(worker);
   const bool is_current = report.binding >= known.binding;
+  report.heard_after = std::max(report.heard_after, known.heard_after);
   if (!is_current) {
     // Its machine has rebooted, and does not remember it. Any other machine's word is out of date.
     if (report.incarnation != 0 || report.machine != known.machine) return false;
@@ -167,6 +173,7 @@ bool Roster::renew(WorkerId worker, const Life& report) {
   Life signs = report;
   const bool started = brief.flag == Flag::alive || lives_[worker].incarnation != 0;
   signs.alive_at = started ? std::max(report.alive_at, alive_at(worker)) : alive_at(worker);
+  signs.heard_after = std::max(report.heard_after, context_.view.heard(worker).after.load());
   publish_signs(worker, signs);
   // In a starved fleet most signs are too old to matter by the time that they arrive.
   const bool is_recent =
@@ -189,16 +196,13 @@ void Roster::end_earlier_boots(const Life& heading) {
 void Roster::note_heard(MachineId machine, Time written_at) {
   const bool was_reachable = is_reachable(machine);
   Time& heard = entry_for(heard_at_, machine);
-  // After a gap of this agent's own, `listened_until_` answers for that.
-  const Time awaited_since = std::max(heard, context_.awake_since);
-  if (heard != 0 && context_.now - awaited_since > context_.tuning.answers.late_news)
-    entry_for(late_at_, machine) = context_.now;
   heard = std::max(heard, written_at);
   if (is_reachable(machine) != was_reachable) ++version_;
 }
 
 void Roster::note_gap(Time from, Time catch_up) {
   if (listened_until_ == 0) listened_until_ = from;
+  gap_ended_at_ = context_.now;
   caught_up_at_ = std::max(caught_up_at_, context_.now + catch_up);
 }
 
@@ -225,38 +229,41 @@ void Roster::set_claims_late(bool are_late) {
   context_.view.header->pulse.store(pulse);
 }
 
-// A machine that has died sends nothing, and its neighbours soon say that its links are down. One
-// that can be reached but is not heard, or many that are heard only late, show that the fault lies
-// on the way: agents are short of CPU, or routes are mending.
-bool Roster::is_news_late(const Routes& routes) const {
+// Until then, a machine that is not heard may be missing only because this agent was not listening.
+// Link states soon say which machines are gone, and those need not be waited for.
+void Roster::review_gap(const Routes& routes) {
+  if (listened_until_ == 0) return;
   const AnswerTuning& tuning = context_.tuning.answers;
-  std::size_t late = 0;
+  std::size_t back = 0;
+  bool awaits_any = false;
   for (const MachineId machine : machines_) {
-    const bool is_overdue = context_.now - heard_at(machine) > tuning.late_news;
-    if (is_overdue && routes.hops(machine) != 0) return true;
-    const bool came_late = machine < late_at_.size() && late_at_[machine] != 0 &&
-                           context_.now - late_at_[machine] < tuning.late_news_hold_down;
-    // Machines that die together are overdue together, and soon all count as unheard.
-    late += came_late || (is_overdue && is_heard(machine)) ? 1 : 0;
+    const bool is_back = context_.now - heard_at(machine) < tuning.prompt_news;
+    back += is_back ? 1 : 0;
+    awaits_any |= !is_back && routes.hops(machine) != 0;
   }
-  return late > 1 + machines_.size() / 64;
+  const bool are_others_gone = !awaits_any && 2 * back > machines_.size() &&
+                               context_.now - gap_ended_at_ >= tuning.routes_settle;
+  const bool has_heard_all = (back == machines_.size() || are_others_gone) && !are_claims_late_;
+  if (has_heard_all || context_.now >= caught_up_at_) listened_until_ = 0;
 }
 
 void Roster::tick(AgentState state, std::int32_t pid) {
-  if (listened_until_ != 0) {
-    const bool all_back = std::ranges::all_of(machines_, [&](MachineId machine) {
-      return context_.now - heard_at(machine) < 200 * kMillisecond;
+  const auto heard_within = [&](Time span) {
+    return std::ranges::count_if(machines_, [&](MachineId id) {
+      return heard_at(id) != 0 && context_.now - heard_at(id) < span;
     });
-    if ((all_back && !are_claims_late_) || context_.now >= caught_up_at_) listened_until_ = 0;
-  }
-  const auto heard = std::ranges::count_if(machines_, [&](MachineId id) { return is_heard(id); });
+  };
+  const auto heard = heard_within(kHeardWithin);
+  // A machine that is cut off must find that out before it lists the others' workers.
+  const bool hears_most =
+      2 * heard_within(context_.tuning.answers.late_news) >= std::ssize(machines_);
   context_.view.header->pulse.store({.beat = context_.now,
                                      .listened_until = listened_until_,
                                      .machines_heard = static_cast<std::uint32_t>(heard),
                                      .machines = static_cast<std::uint32_t>(machines_.size()),
                                      .pid = pid,
                                      .state = state,
-                                     .is_news_late = is_news_late_,
+                                     .hears_most = hears_most,
                                      .are_claims_late = are_claims_late_});
   judge_overdue();
 }

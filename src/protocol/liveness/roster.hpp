@@ -31,7 +31,8 @@ class Roster {
   // and leaves out the workers that have been moved or retired.
   void end_earlier_boots(const Life& heading);
   void note_heard(MachineId machine, Time written_at);
-  void review_news(const Routes& routes) { is_news_late_ = is_news_late(routes); }
+  // Call each tick. Ends the wait that `note_gap` began, once the others have been heard.
+  void review_gap(const Routes& routes);
   void set_claims_late(bool are_late);
   // Publishes the pulse, and records who went silent or came back.
   void tick(AgentState state, std::int32_t pid);
@@ -43,6 +44,13 @@ class Roster {
   [[nodiscard]] const LifeRecord& life(std::size_t worker) const { return lives_[worker]; }
   [[nodiscard]] Time alive_at(std::size_t worker) const {
     return context_.view.vitals(worker).alive_at.load(std::memory_order_relaxed);
+  }
+  // For a worker of this machine: its latest report, with the phase and count of `present`.
+  [[nodiscard]] Life signs_to_send(WorkerId worker, const Life& present) const {
+    Life signs = context_.view.life(worker);
+    signs.phase = present.phase;
+    signs.unread = present.unread;
+    return signs;
   }
   // Whether it may be named as a holder.
   [[nodiscard]] bool is_alive(std::size_t worker, Incarnation incarnation) const {
@@ -97,7 +105,6 @@ class Roster {
   void publish_signs(WorkerId worker, const Life& life) const;
   void publish(WorkerId worker, const Life& life);
   [[nodiscard]] Time quiet_since(WorkerId worker) const;
-  [[nodiscard]] bool is_news_late(const Routes& routes) const;
   void judge_overdue();
   void judge(WorkerId worker, Time as_of);
   void record(Change::Kind kind, WorkerId worker, Cause cause);
@@ -107,15 +114,14 @@ class Roster {
   std::vector<Brief> briefs_;
   std::vector<MachineId> machines_;  // Those that are not retired.
   std::vector<Time> heard_at_;
-  std::vector<Time> late_at_;    // When each machine's bulletin last came too late to be of use.
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
   std::vector<Revival> revivals_;
-  bool is_news_late_ = false;
   bool are_claims_late_ = false;
   std::uint64_t version_ = 0;
   std::uint64_t revivals_here_ = 0;
   Time least_alive_at_ = 0;  // At most that of any worker that is not flagged silent.
   Time listened_until_ = 0;
+  Time gap_ended_at_ = 0;
   Time caught_up_at_ = 0;
 };
 

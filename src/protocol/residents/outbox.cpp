@@ -8,7 +8,8 @@ constexpr std::uint32_t kEnvelopesAhead = 24;
 }  // namespace
 
 Outbox::Outbox(Context& context, Contacts& contacts, bool fresh)
-    : context_(context),
+    : testimony(context),
+      context_(context),
       contacts_(contacts),
       mailbox_(contacts.mailbox()),
       ring_(mailbox_.send_ring()),
@@ -131,6 +132,7 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   }
   std::memcpy(&message.envelope, mailbox_.block(block), sizeof(Envelope));
   Envelope& envelope = message.envelope;
+  message.left_after_ms = Waiting::kUndated;
   // It may have been sent since this turn began, and must still get its whole timeout.
   envelope.sent_at = std::clamp<Time>(
       envelope.sent_at, 0, context_.now + context_.fleet.settings.delivery_timeout.count());
@@ -210,6 +212,13 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
    : fate == Fate::not_delivered ? metrics.outcomes_not_delivered
                                  : metrics.outcomes_unknown) +=
       last.number - (last.incarnation == state.settled.incarnation ? state.settled.number : 0);
+  // `commit` takes the messages that it releases for accepted.
+  for (std::uint32_t index = channel(receiver).head;
+       fate != Fate::delivered && index != kNoMessage && messages_[index].envelope.mark <= last;
+       index = messages_[index].next) {
+    if (messages_[index].envelope.mark > state.accepted)
+      messages_[index].left_after_ms = Waiting::kNoNews;
+  }
   state.settled = last;
   state.accepted = std::max(state.accepted, last);
   state.left = std::max(state.left, last);
@@ -235,6 +244,8 @@ void Outbox::commit(WorkerId receiver) {
     } else {
       channel.flight_bytes -= message.letter();
     }
+    if (message.left_after_ms != Waiting::kNoNews)
+      testimony.note_heard(message.envelope.sent_at + message.left_after_ms * kMillisecond);
     channel.bytes -= message.letter();
     channel.head = message.next;
     message.queued = false;

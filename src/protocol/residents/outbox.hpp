@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "protocol/liveness/testimony.hpp"
 #include "protocol/residents/contacts.hpp"
 
 namespace hearsay {
@@ -19,6 +20,10 @@ struct alignas(kCacheLine) Waiting {
   std::uint32_t next = kNoMessage;
   bool queued = false;
   bool follows = false;  // Its number is the next after that of the message before it.
+  // From `envelope.sent_at`, which can be a little late, to no later than its first departure.
+  std::int16_t left_after_ms = kUndated;
+  static constexpr std::int16_t kUndated = -10;
+  static constexpr std::int16_t kNoNews = -0x8000;  // As that: see `Testimony::note_departure`.
 
   [[nodiscard]] std::uint32_t letter() const {
     return static_cast<std::uint32_t>(letter_bytes(envelope.length));
@@ -109,6 +114,15 @@ class Outbox {
   // Forgets the channel, unless it is open or the worker has yet to read of its outcomes.
   bool release_channel(WorkerId receiver);
   [[nodiscard]] const Waiting& message(std::uint32_t index) const { return messages_[index]; }
+  // Call when it first leaves.
+  void date_departure(std::uint32_t index, bool is_news) {
+    Waiting& message = messages_[index];
+    const Time wait = context_.now - message.envelope.sent_at;
+    const Time wait_ms = wait / kMillisecond - (wait < 0 ? 1 : 0);
+    message.left_after_ms =
+        is_news ? static_cast<std::int16_t>(std::clamp<Time>(wait_ms, -0x7fff, 0x7fff))
+                : Waiting::kNoNews;
+  }
   void copy_payload(const Waiting& message, Buffer& out) const {
     std::byte* place = out.prepare(message.envelope.length);
     mailbox_.for_each_piece(block_of(message), message.envelope.length,
@@ -141,6 +155,8 @@ class Outbox {
   // The reasons to wake the worker that have come up since the last call.
   std::uint32_t take_wake_reasons() { return std::exchange(wake_reasons_, 0); }
   [[nodiscard]] std::uint64_t bytes() const { return blocks_held_ * kSendBlockBytes; }
+
+  Testimony testimony;
 
  private:
   template <class Visit>

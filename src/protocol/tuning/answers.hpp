@@ -10,10 +10,13 @@ namespace hearsay {
 struct AnswerTuning {
   // ---- When answers stop being reliable.
 
-  // Signs of life are late at this age: a pause of 300 ms on top of it would be flagged.
+  // Half of the machines must have been heard within this. An idle worker's last sign of life can
+  // be 300 ms older than the bulletin, and would then be listed.
   Time late_news = 700 * kMillisecond;
-  // After that was so for several machines, answers are not reliable for this long.
-  Time late_news_hold_down = 1500 * kMillisecond;
+  // After a gap of its own, an agent has caught up with a machine that it has heard within this,
+  Time prompt_news = 200 * kMillisecond;
+  // and after this long it takes one to which no route leads for gone.
+  Time routes_settle = 500 * kMillisecond;
   // How far a machine's claims may be behind its signs of life.
   Time late_claims = 250 * kMillisecond;
 

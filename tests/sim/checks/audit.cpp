@@ -7,7 +7,7 @@ namespace {
 
 // An age errs on the old side by up to a round trip for each hop.
 constexpr Time kAgeSlack = 50 * kMillisecond;
-// An agent notes that a worker has learnt something only when it is about to claim it.
+// What a query taught is dated earlier by as much as its learner's agent may take to notice it.
 constexpr Time kNoticeSlack = 400 * kMillisecond;
 constexpr Time kDrift = 2 * kMillisecond;
 
@@ -127,7 +127,8 @@ Complaint Audit::lacks_runner_up(const Notes& seen, const Freshest& answer) {
                      winner.worker);
 }
 
-// Silence by state, for a subject of which nothing new has been learnt since the audit began.
+// An age that is too long, for a subject of which nothing new has been learnt since the audit
+// began. One that is too short is never excused, and `Silences` looks for it.
 Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   const Learning& last = lives_.last_learnt(q);
   if (last.by == nullptr || last.at > started_at_ ||
@@ -138,7 +139,8 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   ++tally_.unheard;
   const Time truth = site_.timeline.now() - last.at;
   const Time said = observer.queries.presence(q, observer.computer.now()).unheard_for.count();
-  if (said < truth + kAgeSlack && said > truth - kNoticeSlack) return std::nullopt;
+  const bool by_message = lives_.hearing(q).last_news_at >= last.at;
+  if (said < truth + kAgeSlack + (by_message ? 0 : kNoticeSlack)) return std::nullopt;
   return fmt::format("c{} has w{} unheard for {:.3f} s, and it is {:.3f} s",
                      observer.computer.index(), q, seconds(said), seconds(truth));
 }

@@ -56,6 +56,14 @@ class Health {
     return std::ranges::all_of(site_.computers,
                                [&](const Computer& b) { return joined(a, b, instant); });
   }
+  // To more than half of the machines in its fleet file, itself included.
+  [[nodiscard]] bool joined_to_most(const Computer& a, Time instant) {
+    const auto count = std::ranges::count_if(site_.computers, [&](const Computer& b) {
+      const MachineEntry* entry = a.fleet.machine(b.machine());
+      return entry != nullptr && !entry->retired && joined(a, b, instant);
+    });
+    return 2 * count > std::ranges::count(a.fleet.machines, false, &MachineEntry::retired);
+  }
   // The same, and the incarnation has been the worker's only one, and lively since `instant`.
   [[nodiscard]] bool in_view(const Lifetime& life, const Computer& from, Time instant);
   // Whether any computer's fleet file has moved or retired the worker since this incarnation.

@@ -11,7 +11,8 @@ Lives::Lives(Timeline& timeline, Tally& tally, std::vector<WorkerId> ids)
       lives_(ids_.back() + 1),
       ranked_(lives_.size()),
       best_rows_(lives_.size(), PlainRow(lives_.size())),
-      learnings_(lives_.size()) {}
+      learnings_(lives_.size()),
+      hearings_(lives_.size()) {}
 
 Lifetime* Lives::find(WorkerId worker, Incarnation incarnation) const {
   if (worker >= lives_.size()) return nullptr;
@@ -36,7 +37,12 @@ void Lives::notice_grants(Computer& computer) {
     const Grant grant = view->header->grants[index].load();
     const auto file = computer.mailbox_files.find(grant.worker);
     if (grant.incarnation == 0 || file == computer.mailbox_files.end()) continue;
-    const Lifetime* known = find(grant.worker, grant.incarnation);
+    Lifetime* known = find(grant.worker, grant.incarnation);
+    if (known != nullptr && known->mailbox_file == file->second) {
+      const Stamp saved = known->mailbox().header->state.copied.load();
+      if (std::exchange(known->saved, saved) != saved && saved.incarnation == grant.incarnation)
+        note_news(grant.worker, computer);
+    }
     if (known == nullptr) {
       begin(computer, grant);
     } else if (grant.phase == Phase::running &&
@@ -92,6 +98,24 @@ void Lives::drop_ended_grants(const Computer& computer) {
   });
 }
 
+void Lives::note_news(WorkerId q, const Computer& where) {
+  Hearing& hearing = hearings_[q];
+  const Time now = hearing.last_spread_at = hearing.last_news_at = timeline_.now();
+  if (!hearing.recent.empty() && now - hearing.recent.back().at < 10 * kMillisecond) return;
+  hearing.recent.push_back({now, &where});
+  while (now - hearing.recent.front().at > kSecond) hearing.recent.pop_front();
+}
+
+// Returns whether it has accepted a message from `q` since the last call.
+bool Lives::note_acceptance(Lifetime& life, WorkerId q) {
+  const Mark accepted = life.mailbox().contact(q).accepted.load().mark;
+  if (q == life.worker || accepted == Mark{}) return false;
+  const auto [entry, is_first] = life.accepted.try_emplace(q, accepted);
+  if (!is_first && std::exchange(entry->second, accepted) == accepted) return false;
+  hearings_[q].last_spread_at = timeline_.now();
+  return life.granted_at != timeline_.now();
+}
+
 // A row lives in the mailbox, so an incarnation has one for as long as its grant is in force,
 // whatever its process is doing.
 void Lives::refresh(Lifetime& life) {
@@ -101,6 +125,7 @@ void Lives::refresh(Lifetime& life) {
   if (life.endpoint != nullptr) life.row[life.worker] = life.endpoint->knows(life.worker);
   for (const WorkerId q : ids_) {
     if (Mailbox::bytes(life.geometry, q + std::size_t{1}) > mapped) break;
+    const bool has_accepted = note_acceptance(life, q);
     Stamp stamp = life.row[q];
     if (life.endpoint != nullptr) {
       stamp = life.endpoint->knows(q);
@@ -114,8 +139,11 @@ void Lives::refresh(Lifetime& life) {
     }
     require_reached(q, stamp, "a worker's own row");
     life.row[q] = stamp;
-    if (q != life.worker && stamp > learnings_[q].stamp)
-      learnings_[q] = {stamp, timeline_.now(), &life};
+    if (q == life.worker) continue;
+    hearings_[q].last_spread_at = timeline_.now();
+    if (stamp <= learnings_[q].stamp) continue;
+    learnings_[q] = {stamp, timeline_.now(), &life};
+    if (has_accepted) note_news(q, *life.computer);
   }
 }
 

@@ -20,6 +20,9 @@ namespace hearsay::sim {
 
 using PlainRow = std::vector<Stamp>;  // By worker id.
 
+// No worker may be called stalled for a shorter gap between two calls.
+inline constexpr Time kLongPause = 500 * kMillisecond;
+
 // One incarnation, from the moment that its agent grants it.
 struct Lifetime {
   WorkerId worker = 0;
@@ -32,11 +35,14 @@ struct Lifetime {
   PlainRow row;
   std::uint64_t letters = 0;  // Ever put in its mailbox.
   std::pair<std::uint32_t, Mark> last_letter;
+  std::map<WorkerId, Mark> accepted;  // By sender.
+  Stamp saved;                        // The newest of its versions that it was told is.
 
   // True times.
   Time granted_at = 0;
   Time opened_at = kEndOfTime;
   Time called_at = 0;
+  Time resumed_at = kLongAgo;      // Its last call after a `kLongPause` without one.
   Time lively_since = kEndOfTime;  // With no long pause, and not ended.
   Time stopped_receiving_at = kEndOfTime;
   Time ended_at = kEndOfTime;
@@ -58,6 +64,20 @@ struct Learning {
   const Lifetime* by = nullptr;
 };
 
+// When a worker's state reached anyone else.
+struct Hearing {
+  struct Moment {
+    Time at = 0;
+    const Computer* where = nullptr;
+  };
+  // Another worker learnt an event that was new to it or accepted a message, or a version was
+  // saved.
+  Time last_spread_at = 0;
+  // Of the last second: a message brought an event that no other knew, or a version was saved.
+  std::deque<Moment> recent;
+  Time last_news_at = 0;  // The last of those, however old.
+};
+
 class Lives {
  public:
   // `ids` are those of all the workers that the fleet will ever have, in order.
@@ -76,6 +96,7 @@ class Lives {
   // The most that any incarnation of the worker has known.
   [[nodiscard]] const PlainRow& best_row(WorkerId worker) const { return best_rows_[worker]; }
   [[nodiscard]] const Learning& last_learnt(WorkerId q) const { return learnings_[q]; }
+  [[nodiscard]] const Hearing& hearing(WorkerId q) const { return hearings_[q]; }
   // The incarnations whose grants are in force on the computer.
   [[nodiscard]] const std::vector<Lifetime*>& residents(const Computer& computer) {
     return residents_[computer.index()];
@@ -101,6 +122,8 @@ class Lives {
 
  private:
   void begin(Computer& computer, const Grant& grant);
+  void note_news(WorkerId q, const Computer& where);
+  bool note_acceptance(Lifetime& life, WorkerId q);
   void require_synced(const Computer& computer, const Lifetime& life) const;
 
   Timeline& timeline_;
@@ -111,6 +134,7 @@ class Lives {
   std::vector<std::vector<Lifetime*>> ranked_;
   std::vector<PlainRow> best_rows_;
   std::vector<Learning> learnings_;
+  std::vector<Hearing> hearings_;
   std::map<std::size_t, std::vector<Lifetime*>> residents_;
 };
 

@@ -54,7 +54,7 @@ s/if \(gap\.through > gap\.after/& \&\& !PLANTED("gap_unlogged")/
 s/const bool looping =/& PLANTED("no_relaying") ||/
 s/link\.needs_machine_row = true/link.needs_machine_row = !PLANTED("no_machine_row")/
 
-# in protocol/gossip/gossip.cpp
+# in protocol/liveness/signs.hpp
 s/life\.alive_at = life\.machine_heard_at - take_age\(in\);/&\nif (PLANTED("news_revives") \&\& life.machine_heard_at - life.alive_at > 3 * kSecond \/ 2) life.alive_at = life.machine_heard_at;/
 
 # in protocol/holders/holders.cpp
@@ -70,7 +70,6 @@ s/if \(resident->grant\(\)\.incarnation == 0\) continue;/&\nif (PLANTED("agent_t
 s/Life\{\.alive_at = kLongAgo/Life{.alive_at = PLANTED("age_from_own_start") ? context_.now : kLongAgo/
 
 # in protocol/holders/claim_stream.cpp
-s/return roster_\.heard_at\(machine\) -/return !PLANTED("late_claims_unnoticed") \&\& roster_.heard_at(machine) -/
 s/if \(!origin\.versions\.lacks_any\(\) \|\|/& PLANTED("no_repair") ||/
 
 # in protocol/rows/matrix.cpp

@@ -118,6 +118,7 @@ void Program::step() {
   wake_within(kLongestSleep);
   if (life_ == nullptr && !open()) return;
   if (endpoint().evicted()) return kill(kLongestSleep);
+  if (timeline_.now() - life_->called_at >= kLongPause) life_->resumed_at = timeline_.now();
   life_->called_at = timeline_.now();
   life_->lively_since = std::min(life_->lively_since, timeline_.now());
   endpoint().show_life(computer_.now());

@@ -1,0 +1,64 @@
+// What a worker's own agent last reported of it, and what may be concluded from that.
+#pragma once
+
+#include <algorithm>
+#include <hearsay/answers.hpp>
+
+#include "ipc/mailbox.hpp"
+
+namespace hearsay {
+
+// A machine counts as heard for this long after its last bulletin was written.
+inline constexpr Time kHeardWithin = kSecond;
+
+// A stall must be seen before the threshold is reached, since the report takes this long to arrive.
+inline constexpr Time kReportLag = 400 * kMillisecond;
+// An idle worker shows life every 100 ms, so a shorter gap than the first proves nothing. One as
+// long as the second is a stall at any threshold.
+inline constexpr Time kLeastStall = 250 * kMillisecond;
+inline constexpr Time kSureStall = 600 * kMillisecond;
+
+enum class Phase : std::uint8_t { never_started, running, closed, crashed };
+
+struct Life {
+  Incarnation incarnation = 0;
+  Binding binding = 0;
+  Time alive_at = 0;
+  Time machine_heard_at = 0;  // When the report was written.
+  // For how long the agent, while running itself, had seen no life in it. At most `kSureStall`.
+  Time quiet_for = 0;
+  // Its state was last heard between these two.
+  Time heard_after = kLongAgo;
+  Time heard_before = kLongAgo;
+  std::uint64_t machine_epoch = 0;  // Of the agent that reported it.
+  std::uint32_t unread = 0;
+  std::uint32_t restarts = 0;
+  MachineId machine = 0;
+  Phase phase = Phase::never_started;
+
+  [[nodiscard]] bool shows_life(Time as_of, Time threshold) const {
+    return phase == Phase::running && as_of - alive_at < threshold;
+  }
+  [[nodiscard]] bool is_machine_heard(Time as_of) const {
+    return machine_heard_at != 0 && as_of - machine_heard_at < kHeardWithin;
+  }
+  // Only what its own agent saw is held against a worker. Any other silence is its machine's.
+  [[nodiscard]] Cause cause(Time as_of, Time threshold) const {
+    if (shows_life(as_of, threshold)) return Cause::none;
+    if (phase == Phase::closed) return Cause::closed;
+    if (phase == Phase::crashed) return Cause::crashed;
+    if (!is_machine_heard(as_of)) return Cause::machine_unheard;
+    if (phase == Phase::never_started) return Cause::never_started;
+    return quiet_for >= std::clamp(threshold - kReportLag, kLeastStall, kSureStall)
+               ? Cause::stalled
+               : Cause::machine_unheard;
+  }
+  // Whether its agent was sure, when it reported, that its state had been unheard for this long.
+  [[nodiscard]] bool is_surely_unheard(Time threshold) const {
+    const Time latest = std::max(heard_after, heard_before);
+    return machine_heard_at != 0 &&
+           (is_unknown(latest) || std::max<Time>(machine_heard_at - latest, 0) >= threshold);
+  }
+};
+
+}  // namespace hearsay

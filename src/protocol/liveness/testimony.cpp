@@ -1,0 +1,77 @@
+#include "protocol/liveness/testimony.hpp"
+
+namespace hearsay {
+namespace {
+
+// A holder's agent notes what a query taught its worker up to this much later.
+constexpr Time kNoticeLag = 400 * kMillisecond;
+
+}  // namespace
+
+// Carries on from what the last agent left in the view.
+void Testimony::resume(WorkerId worker) {
+  const Life last = context_.view.life(worker);
+  alive_at_ = last.alive_at;
+  quiet_for_ = last.quiet_for;
+  heard_after_ = std::max(heard_after_, last.heard_after);
+  heard_before_ = std::max(heard_before_, last.heard_before);
+  departed_ = std::max(departed_, context_.view.lead(worker).peek().best);
+  // It may have died with messages in flight.
+  is_news_under_way_ = true;
+}
+
+bool Testimony::note_departure(Stamp stamp, Time sent_at) {
+  if (stamp > departed_) {
+    departed_ = stamp;
+    departed_at_ = context_.now;
+  }
+  // Departures are dated in whole milliseconds.
+  const bool is_news = std::max(departed_at_, sent_at) > heard_after_ + kMillisecond;
+  is_news_under_way_ |= is_news;
+  return is_news;
+}
+
+void Testimony::note_heard(Time after) {
+  heard_after_ = std::max(heard_after_, std::min(after, context_.now));
+  heard_before_ = context_.now;
+}
+
+void Testimony::note_saved(Stamp version) {
+  if (std::exchange(saved_, version).value_or(version) != version) note_heard(reviewed_at_);
+}
+
+// A query can teach another worker an event that no message has brought to anyone. Only that
+// worker's claim to hold it shows this.
+void Testimony::heed_claims(WorkerId worker) {
+  const Lead& lead = context_.view.lead(worker).peek();
+  const bool is_departed_heard = departed_at_ <= heard_after_ + kMillisecond;
+  if (!lead.best.known() || lead.best < departed_ || (lead.best == departed_ && is_departed_heard))
+    return;
+  heard_after_ = std::max(heard_after_, lead.learnt_at - kNoticeLag);
+  heard_before_ = std::max(heard_before_, lead.learnt_at);
+}
+
+// Whatever kept the agent from running may have kept the worker too, so that time does not count.
+void Testimony::watch(Time alive_at) {
+  const Time watched =
+      std::min(context_.now - std::exchange(reviewed_at_, context_.now), 2 * kTick);
+  if (alive_at > alive_at_) quiet_for_ = 0;
+  alive_at_ = std::max(alive_at_, alive_at);
+  quiet_for_ = std::min({quiet_for_ + watched, context_.now - alive_at_, kSureStall});
+}
+
+void Testimony::complete(Life& report, WorkerId worker, const std::function<bool()>& may_be_heard) {
+  if (!std::exchange(has_resumed_, true)) resume(worker);
+  // The channels of a worker that was heard just now need no look.
+  if (is_news_under_way_ && context_.now - heard_before_ > kTick) {
+    is_news_under_way_ = may_be_heard();
+    if (is_news_under_way_) heard_before_ = context_.now;
+  }
+  if (!is_news_under_way_) heed_claims(worker);
+  watch(report.alive_at);
+  report.quiet_for = quiet_for_;
+  report.heard_after = heard_after_;
+  report.heard_before = heard_before_;
+}
+
+}  // namespace hearsay

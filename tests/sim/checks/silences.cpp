@@ -1,0 +1,208 @@
+#include "sim/checks/silences.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// For clocks that run at different rates.
+constexpr Time kSlack = 10 * kMillisecond;
+// An answer can be newer than the changes, which the agent writes.
+constexpr Time kWatchLag = 200 * kMillisecond;
+// For word of the last acceptance to reach the subject's agent, and its report the asker.
+constexpr Time kStateLag = 600 * kMillisecond;
+// While routes mend, most machines can be heard late for a moment.
+constexpr Time kLongestUnusable = 300 * kMillisecond;
+
+const Presence* find_flag(const Silent& answer, WorkerId worker) {
+  const auto found = std::ranges::find(answer.workers, worker, &Presence::worker);
+  return found == answer.workers.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+Time Silences::true_silence(WorkerId q) const {
+  Time latest = 0;
+  for (const Lifetime* life : lives_.of(q)) latest = std::max(latest, life->called_at);
+  return timeline_.now() - latest;
+}
+
+const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
+  Watcher& watcher = watchers_[asker.computer.view_file];
+  while (const auto change = asker.queries.next_change(watcher.cursor, asker.computer.now())) {
+    if (change->kind == Change::Kind::missed) {
+      watcher.last.clear();
+      continue;
+    }
+    timeline_.trace("c{} sees w{}/{:x} {}", asker.computer.index(), change->worker,
+                    change->incarnation, name(change->kind));
+    const Change before = std::exchange(watcher.last[change->worker], *change);
+    const bool starts = change->kind >= Change::Kind::started;
+    if ((change->incarnation != 0 && lives_.find(change->worker, change->incarnation) == nullptr) ||
+        change->incarnation < before.incarnation + (starts ? 1 : 0)) {
+      violate("watch", "w{}/{:x} {} after {:x}", change->worker, change->incarnation,
+              name(change->kind), before.incarnation);
+    }
+    watcher.seen_at[change->worker] = timeline_.now();
+    ++tally_.changes;
+  }
+  return watcher;
+}
+
+void Silences::ask(const Questioner& asker) {
+  const Time now = asker.computer.now();
+  const Silent life = asker.queries.silent(Duration(kSilence), Silence::life, now);
+  const Silent state = asker.queries.silent(Duration(kSilence), Silence::state, now);
+  check_usable(asker, life.coverage.reliable && state.coverage.reliable);
+  for (const WorkerEntry& worker : asker.computer.fleet.workers) {
+    if (worker.retired) continue;
+    const Presence* flag = find_flag(life, worker.id);
+    check_flag(asker, worker.id, flag, life.coverage.reliable);
+    if (flag != nullptr) check_cause(asker, *flag);
+    check_state_flag(asker, worker.id, find_flag(state, worker.id), state.coverage.reliable);
+    check_ages(asker, worker.id);
+  }
+}
+
+// Whether the answer is reliable or not, and whether the agent runs or not.
+void Silences::check_ages(const Questioner& asker, WorkerId q) {
+  const Presence presence = asker.queries.presence(q, asker.computer.now());
+  const auto require = [&](std::string_view what, Duration said, Time truth) {
+    if (said.count() >= truth - kSlack) return;
+    violate("short age", "c{} has w{} {} for {:.3f} s, and it is {:.3f} s", asker.computer.index(),
+            q, what, seconds(said.count()), seconds(truth));
+  };
+  ++tally_.ages;
+  require("silent", presence.silent_for, true_silence(q));
+  require("unheard", presence.unheard_for, timeline_.now() - lives_.hearing(q).last_spread_at);
+}
+
+// Saying that nothing is reliable would pass every other check. Only the asker's own troubles are
+// a reason to, whatever has befallen the others.
+void Silences::check_usable(const Questioner& asker, bool reliable) {
+  const Time now = timeline_.now();
+  Time& since = unreliable_since_.try_emplace(asker.computer.index(), kEndOfTime).first->second;
+  const bool is_bound = health_.joined_to_most(asker.computer, now);
+  since = reliable || !is_bound ? kEndOfTime : std::min(since, now);
+  if (since > now - kLongestUnusable) return;
+  violate("unreliable", "c{} reaches most machines, but has not been reliable since {:.3f}",
+          asker.computer.index(), seconds(since));
+}
+
+void Silences::check_state_flag(const Questioner& asker, WorkerId q, const Presence* flag,
+                                bool reliable) {
+  const Time now = timeline_.now();
+  const Lifetime* life = lives_.current(q);
+  if (life == nullptr || health_.placement(q).since() > now - kSilence - kRecovery) return;
+  const Hearing& hearing = lives_.hearing(q);
+  if (flag == nullptr) {
+    const Time since = now - kSilence - kStateLag;
+    if (!reliable || hearing.last_spread_at > since || !asker.computer.view()->is_member(q) ||
+        !health_.joined_to_all(*life->computer, since)) {
+      return;
+    }
+    violate("missed state flag", "c{} does not list w{}, unheard for {:.3f} s",
+            asker.computer.index(), q, seconds(now - hearing.last_spread_at));
+  }
+  ++tally_.listed_for_state;
+  if (flag->cause == Cause::machine_unheard) {
+    if (!health_.in_view(*life, asker.computer, now - kSilence)) return;
+    violate("false flag", "c{} hears the machine of {}, but calls it unheard",
+            asker.computer.index(), life->label());
+  }
+  // The entry speaks of the second before the report, however late that has come.
+  for (const Hearing::Moment& heard : hearing.recent) {
+    if (heard.at < now - kSilence + kSlack || now - heard.at - kSlack < flag->report_age.count() ||
+        !health_.joined(*life->computer, *heard.where, now - 2 * kSilence)) {
+      continue;
+    }
+    violate("false state flag", "c{} lists w{} as unheard, though c{} heard of it {:.3f} s ago",
+            asker.computer.index(), q, heard.where->index(), seconds(now - heard.at));
+  }
+}
+
+void Silences::check_flag(const Questioner& asker, WorkerId q, const Presence* flag,
+                          bool reliable) {
+  const Computer& here = asker.computer;
+  const Time now = timeline_.now();
+  const Lifetime* life = lives_.current(q);
+  const Watcher& watcher = catch_up(asker);
+  const auto& changes = watcher.last;
+  const bool watched = changes.contains(q);
+  const bool seen_to_go = watched && changes.at(q).kind == Change::Kind::went_silent;
+  if (life != nullptr && health_.in_view(*life, here, now - kSilence)) {
+    ++tally_.not_flagged;
+    if (flag == nullptr && seen_to_go)
+      violate("watch", "c{} never saw w{} return", here.index(), q);
+    if (flag == nullptr) return;
+    violate("false flag", "c{} lists the live {} as {} for {:.3f} s", here.index(), life->label(),
+            name(flag->cause), seconds(flag->silent_for.count()));
+  }
+  // A watch tells of a worker that it has never seen only once it could have.
+  const Time placed_at = health_.placement(q).since();
+  const Time listening_since =
+      placed_at < 0 ? here.agent_started_at : std::max(here.fleet_read_at, placed_at);
+  const Time silence = std::min(true_silence(q), now - std::min(now, listening_since));
+  if (!reliable || !here.serving() || true_silence(q) <= kSilence + kSlack) return;
+  if (flag == nullptr && here.view()->is_member(q)) {
+    violate("missed flag", "c{} does not list w{}, silent for {:.3f} s", here.index(), q,
+            seconds(true_silence(q)));
+  }
+  if (watched && !seen_to_go &&
+      std::min(silence - kSilence, now - watcher.seen_at.at(q)) > kWatchLag) {
+    violate("watch", "c{} never saw w{} go silent", here.index(), q);
+  }
+  ++tally_.flagged;
+}
+
+// An agent closes a worker that the fleet file has taken from it.
+bool Silences::may_be_called_closed(const Lifetime& life) const {
+  return life.closed || health_.has_left(life);
+}
+
+// What a later boot of its machine does not report has crashed. That boot may be a copy's, or may
+// follow a close that was never passed on.
+bool Silences::may_be_called_crashed(const Lifetime& life) const {
+  if (life.endpoint == nullptr && !life.closed) return true;
+  return (life.closed && life.computer->booted_at >= life.ended_at) ||
+         health_.records(life.computer->machine()).since() >= life.granted_at;
+}
+
+// It must really have stopped calling, and not have called again before the report.
+bool Silences::may_be_called_stalled(const Lifetime& life, Duration report_age) const {
+  const Time now = timeline_.now();
+  return now - life.called_at >= kLongPause || now - life.resumed_at - kSlack <= report_age.count();
+}
+
+void Silences::check_cause(const Questioner& asker, const Presence& flag) {
+  const Lifetime* named = lives_.find(flag.worker, flag.incarnation);
+  const bool says_ended = flag.cause == Cause::closed || flag.cause == Cause::crashed;
+  if (named == nullptr ? flag.incarnation != 0 || says_ended
+                       : (flag.cause == Cause::closed && !may_be_called_closed(*named)) ||
+                             (flag.cause == Cause::crashed && !may_be_called_crashed(*named))) {
+    violate("cause", "w{}/{:x} is wrongly called {}", flag.worker, flag.incarnation,
+            name(flag.cause));
+  }
+  if (flag.cause == Cause::stalled &&
+      (named == nullptr || !may_be_called_stalled(*named, flag.report_age))) {
+    violate("blamed", "c{} calls the running w{}/{:x} stalled", asker.computer.index(), flag.worker,
+            flag.incarnation);
+  }
+  // Once the news has had time to spread, the cause must be the very one.
+  const auto& lives = lives_.ranked(flag.worker);
+  if (lives.empty() || lives.back()->opened_at == kEndOfTime) return;
+  const Lifetime& life = *lives.back();
+  const Time since = life.endpoint != nullptr ? life.called_at : life.ended_at;
+  if (timeline_.now() - since < kSilence ||
+      !health_.joined(*life.computer, asker.computer, life.called_at) ||
+      health_.placement(life.worker).since() > life.called_at - kRecovery) {
+    return;
+  }
+  const Cause ending = life.closed ? Cause::closed : Cause::crashed;
+  const Cause cause = life.endpoint != nullptr ? Cause::stalled : ending;
+  if (flag.cause != cause || flag.incarnation != life.incarnation) {
+    violate("cause", "c{} calls w{}/{:x} {}, but {} is {}", asker.computer.index(), flag.worker,
+            flag.incarnation, name(flag.cause), life.label(), name(cause));
+  }
+  ++tally_.causes;
+}
+
+}  // namespace hearsay::sim

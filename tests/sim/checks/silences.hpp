@@ -1,0 +1,52 @@
+// Holds `silent`, `presence`, `coverage` and watches against the truth of that instant.
+#pragma once
+
+#include "sim/checks/health.hpp"
+
+namespace hearsay::sim {
+
+// The threshold at which silence must be right.
+inline constexpr Time kSilence = kSecond;
+
+// Who asks: a worker, or an observer if `life` is null.
+struct Questioner {
+  const Computer& computer;
+  ViewReader queries;
+  Lifetime* life = nullptr;
+};
+
+class Silences {
+ public:
+  Silences(Timeline& timeline, Tally& tally, Lives& lives, Health& health)
+      : timeline_(timeline), tally_(tally), lives_(lives), health_(health) {}
+
+  void ask(const Questioner& asker);
+
+ private:
+  // A watch that has followed one view from its start, and the last change of each worker.
+  struct Watcher {
+    std::uint64_t cursor = 0;
+    std::map<WorkerId, Change> last;
+    std::map<WorkerId, Time> seen_at;
+  };
+
+  const Watcher& catch_up(const Questioner& asker);
+  void check_ages(const Questioner& asker, WorkerId q);
+  void check_usable(const Questioner& asker, bool reliable);
+  void check_flag(const Questioner& asker, WorkerId q, const Presence* flag, bool reliable);
+  void check_state_flag(const Questioner& asker, WorkerId q, const Presence* flag, bool reliable);
+  [[nodiscard]] bool may_be_called_closed(const Lifetime& life) const;
+  [[nodiscard]] bool may_be_called_crashed(const Lifetime& life) const;
+  [[nodiscard]] bool may_be_called_stalled(const Lifetime& life, Duration report_age) const;
+  void check_cause(const Questioner& asker, const Presence& flag);
+  [[nodiscard]] Time true_silence(WorkerId q) const;
+
+  Timeline& timeline_;
+  Tally& tally_;
+  Lives& lives_;
+  Health& health_;
+  std::map<std::shared_ptr<Mapping>, Watcher> watchers_;
+  std::map<std::size_t, Time> unreliable_since_;  // By computer.
+};
+
+}  // namespace hearsay::sim
