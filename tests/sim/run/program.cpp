@@ -273,10 +273,12 @@ void Program::send_to_several(std::size_t bytes) {
   std::vector<WorkerId> peers(random_.between(2, 4));
   for (WorkerId& peer : peers) peer = random_.pick(computer_.fleet.workers).id;
   std::vector<Result<MessageId>> ids(peers.size(), tl::unexpected(Error{Errc::no_room}));
-  const std::uint64_t before = endpoint().knows(worker_).event;
+  // The first new event may skip the numbers of published versions.
+  const std::uint64_t before =
+      std::max(endpoint().knows(worker_).event + 1, endpoint().state().published().event) - 1;
   endpoint().try_send_to_all(peers, payload, computer_.now(), kEndOfTime, ids);
   // Either each is an event, or all share the last.
-  std::uint64_t events_left = endpoint().knows(worker_).event - before;
+  std::uint64_t events_left = std::max(endpoint().knows(worker_).event, before) - before;
   for (std::size_t index = 0; index < peers.size(); ++index) {
     if (const Result<MessageId>& id = ids[index]) {
       events_left -= events_left != 0 ? 1 : 0;
