@@ -21,6 +21,17 @@ reason the tab's title is worked out from the age of the last answer, and not le
 
 Long names were first cut at a fixed place, which gave many machines the same label. They now keep the parts in which they differ.
 
+## What on-call use found
+
+A crash loop made two incidents a restart, so two minutes of it filled the page's hundred rows and then the agent's ring. Folding on the page
+would have left the ring, so the agent folds: in place, by kind and subject, within ten minutes, which is over Kubernetes' longest back-off.
+
+A trend in whole messages a second read "steady" under half a message a second. A fixed window of a minute would show a burst for a minute
+after it ended. So the window starts at three seconds and reaches back only while the change stays under ten messages.
+
+A second tap picked if it was within 20 pixels of the first, whatever had moved since. It now picks only inside the outline that is drawn
+around the cell being read, so there is no state to go stale. Labels were squeezed to one cell's width; they now take turns on two lines.
+
 ## Smoothness at 4,000 workers
 
 Frame times over 600 frames of continuous zooming, with 1,201 workers flagged. Headless Chromium 156

@@ -11,11 +11,19 @@ import { refreshWorker, revealWorker } from "./worker.js";
 
 const POLL_MS = 1000;
 const OVERDUE_MS = 5000;
+const MOST_INCIDENTS = 2048;
+const MOST_NAMED = 3;
 let answeredAt = Date.now();
+
+function lostMachines() {
+  const names = [...model.unheardMachines.values()].map(({ name }) => name);
+  const rest = names.length - MOST_NAMED;
+  return names.slice(0, MOST_NAMED).join(", ") + (rest > 0 ? ` and ${count(rest)} more` : "");
+}
 
 function warningFor(view) {
   const here = view.machine_name;
-  const heard = `${here} hears ${count(view.machines_heard)} of ${count(view.machines)} machines.`;
+  const heard = `${here} hears ${count(view.machines_heard)} of ${count(view.machines - view.machines_excused)} machines.`;
   // The view cannot tell an agent that has exited from one that is frozen.
   const trouble = view.agent === "waiting" ? "is waiting for witnesses"
     : `has been stopped or stalled for ${duration(view.agent_age_ms)}`;
@@ -23,7 +31,7 @@ function warningFor(view) {
     stale: ["Stale view", `The agent on ${here} ${trouble}. Nothing below is current.`],
     unreliable: ["Unreliable view", `${heard} It is cut off, or has just started or stalled, so the fault ` +
       "is more likely here than with the workers flagged below."],
-    partial: ["Partial view", `${heard} The others are down or cut off, and may still be running.`],
+    partial: ["Partial view", `${heard} Down or cut off, and perhaps still running: ${lostMachines()}.`],
   }[view.quality];
 }
 
@@ -37,11 +45,11 @@ function drawBanner(quality, warning) {
 function drawTotals() {
   const { workers, silent, unheard, view } = model;
   const expected = workers.length - model.excused.size;
+  const machines = view.machines - view.machines_excused;
   const show = (id, text, flagged) =>
     Object.assign(byId(id), { textContent: text, className: flagged ? "flagged" : "" });
   show("total-alive", `${count(expected - silent.size)} / ${count(expected)}`);
-  show("total-machines", `${count(view.machines_heard)} / ${count(view.machines)}`,
-    view.machines_heard < view.machines);
+  show("total-machines", `${count(view.machines_heard)} / ${count(machines)}`, view.machines_heard < machines);
   show("total-silent", count(silent.size), silent.size > 0);
   show("total-loops", count(model.crashLoops.size), model.crashLoops.size > 0);
   show("total-backlogs", count(model.backlogs.size), model.backlogs.size > 0);
@@ -69,6 +77,7 @@ const refresh = oneAtATime(async () => {
     await refreshModel({
       silent_ms: byId("silent-after").value,
       unheard_ms: byId("unheard-after").value,
+      history: MOST_INCIDENTS,
     });
     drawTotals();
     drawFleet();
@@ -96,6 +105,8 @@ async function poll() {
 byId("silent-after").onchange = refresh;
 byId("unheard-after").onchange = refresh;
 window.onhashchange = () => refresh().then(revealWorker);
+// A link to the picked worker changes no hash.
+document.onclick = ({ target }) => target.closest("a")?.hash === location.hash && revealWorker();
 document.onvisibilitychange = () => {
   if (Date.now() - answeredAt > OVERDUE_MS) drawUnanswered("this tab was asleep");
   else if (model.view) drawTitle();

@@ -47,6 +47,10 @@ export const workerHash = (worker) => `#${new URLSearchParams({ worker: worker.n
 export const selectedName = () => new URLSearchParams(location.hash.slice(1)).get("worker");
 export const workerLink = (worker) => element("a", { href: workerHash(worker) }, worker.name);
 
+// A name and its machine's in one cell, so that long ones wrap as wholes.
+export const located = (who, machine) =>
+  element("span", {}, who, " ", element("small", { className: "home" }, machine));
+
 // The API's causes, and three kinds of trouble that a live worker can have.
 export const STATES = {
   none: { label: "alive", meaning: "It shows life." },

@@ -1,6 +1,10 @@
 // The machines as tiles. They are built once for each fleet file; a refresh only changes classes.
 import { STATES, badge, byId, element, selectedName, workerHash } from "./common.js";
+import { shorten } from "./labels.js";
 import { model, selectedWorker, stateOf } from "./model.js";
+
+const MOST_NAMED = 80;
+const LONGEST_LABEL = 12;
 
 let builtFor = null;
 const tiles = new Map();
@@ -12,7 +16,7 @@ function densityOf(workers, machines) {
   return workers <= 800 && machines <= 80 ? "medium" : "dense";
 }
 
-function buildTile(machine) {
+function buildTile(machine, label) {
   const group = element("div", { className: "workers" });
   // Twice as wide as high, up to a width that fits the panel.
   const columns = Math.ceil(Math.sqrt(2 * machine.workers.length));
@@ -21,7 +25,7 @@ function buildTile(machine) {
     squares.set(worker, group.appendChild(element("a", { href: workerHash(worker), tabIndex: -1 })));
   }
   const tile = element("div", { className: "machine", title: machine.name },
-    element("span", {}, machine.name), group);
+    element("span", {}, label), group);
   tiles.set(machine.id, tile);
   return tile;
 }
@@ -32,8 +36,11 @@ export function drawFleet() {
     tiles.clear();
     squares.clear();
     byId("fleet").className = densityOf(model.workers.length, model.machines.size);
-    byId("fleet").classList.toggle("nameless", model.machines.size > 80);
-    byId("fleet").replaceChildren(...[...model.machines.values()].map(buildTile));
+    const machines = [...model.machines.values()];
+    const labels = machines.length > MOST_NAMED ? []
+      : shorten(machines.map(({ name }) => name), (text) => text.length <= LONGEST_LABEL);
+    byId("fleet").classList.toggle("nameless", labels.length === 0);
+    byId("fleet").replaceChildren(...machines.map((machine, index) => buildTile(machine, labels[index] ?? "")));
   }
   const troubled = new Set([...model.silent.keys(), ...model.crashLoops.keys(), ...model.backlogs.keys()]
     .map((id) => model.byId.get(id).machine));

@@ -1,6 +1,7 @@
 // Works the heat map by mouse, touch and keyboard.
 import { byId, workerHash } from "./common.js";
-import { canvas, cursorCell, pan, place, pointAt, stepCursor, zoom } from "./matrix.js";
+import { canvas, cursorCell, isOnCursor, pan, place, pointAt, stepCursor, zoom } from "./matrix.js";
+import { revealWorker } from "./worker.js";
 
 const SLOP = { mouse: 3, touch: 10, pen: 10 }; // How far a press may move and still be a tap.
 const ARROWS = { ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1] };
@@ -8,13 +9,14 @@ const ZOOMS = { "+": 0.5, "=": 0.5, "-": 2, 0: Infinity };
 
 const pressed = new Map(); // Where each finger or button last was.
 let tap = null; // Where the press began, while it may still be a tap.
-let lastTap = null;
 
 const distance = (a, b) => Math.hypot(a.x - b.x, a.y - b.y);
 
 function pick(role) {
   const cell = cursorCell();
-  if (cell) location.hash = workerHash(cell[role]);
+  if (!cell) return;
+  if (location.hash === workerHash(cell[role])) revealWorker();
+  else location.hash = workerHash(cell[role]);
 }
 
 canvas.addEventListener("wheel", (event) => {
@@ -39,14 +41,14 @@ canvas.onpointermove = (event) => {
   else pan(now.x - before.x, now.y - before.y);
 };
 
-// A finger cannot hover, so its first tap only reads the cell, and a second picks it.
+// A finger cannot hover, so a tap only reads a cell, unless it is on the one being read.
 canvas.onpointerup = (event) => {
   pressed.delete(event.pointerId);
   if (!tap) return;
-  const isSecond = event.pointerType === "touch" && lastTap && distance(lastTap, tap) <= 2 * SLOP.touch;
+  const isSecond = event.pointerType === "touch" && isOnCursor(tap);
   if (!isSecond) pointAt(tap);
   if (isSecond || event.pointerType !== "touch") pick("subject");
-  [lastTap, tap] = [isSecond ? null : tap, null];
+  tap = null;
 };
 
 canvas.onpointercancel = (event) => pressed.delete(event.pointerId);

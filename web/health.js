@@ -13,8 +13,13 @@ const INCIDENTS = {
   machine_back: ["heard again", "none"],
 };
 
-export const trend = (growth) =>
-  (growth === 0 ? "steady" : `${growth > 0 ? "▲" : "▼"} ${count(Math.abs(growth))}/s`);
+// A rate that whole messages a second would round away is given by the minute.
+export function trend({ growth, growth_per_minute: perMinute }) {
+  if (perMinute === null) return "unknown";
+  if (perMinute === 0) return "steady";
+  const rate = Math.abs(perMinute) < 120 ? `${Math.abs(perMinute)}/min` : `${count(Math.abs(growth))}/s`;
+  return `${perMinute > 0 ? "▲" : "▼"} ${rate}`;
+}
 
 export const streakOf = (loop) =>
   `${plural(loop.crashes, "crash", "crashes")} in ${duration(loop.first_age_ms - loop.last_age_ms)}`;
@@ -26,26 +31,50 @@ export function feedersOf({ feeders, senders }) {
   return element("div", {}, ...named, ...(rest > 0 ? [element("small", {}, `and ${count(rest)} more`)] : []));
 }
 
-// Both the time and the badge of an incident.
-export function incidentCells({ kind, times, time_ms }) {
-  const [words, colour] = INCIDENTS[kind];
-  return [element("span", { className: `badge ${colour}` }, times > 1 ? `${words} ${times} times` : words),
-    clockTime(time_ms)];
+// The agent folds the repeats of each kind. Those of one subject that took turns, as crashes and
+// restarts do, share a row.
+export function historyRows(history) {
+  const rows = [];
+  const repeating = new Map();
+  for (const incident of history) {
+    const subject = incident.machine_name ?? incident.id;
+    const row = incident.times > 1 && repeating.get(subject);
+    if (row && incident.time_ms >= row.first_time_ms) {
+      row.incidents.unshift(incident);
+      row.first_time_ms = Math.min(row.first_time_ms, incident.first_time_ms);
+    } else {
+      rows.push({ ...incident, incidents: [incident] });
+      if (incident.times > 1) repeating.set(subject, rows.at(-1));
+    }
+  }
+  return rows;
+}
+
+// What happened, and when.
+export function incidentCells({ incidents, first_time_ms, time_ms }) {
+  const lines = (...texts) => element("div", {}, ...texts.map((text) => element("div", {}, text)));
+  const badges = incidents.map(({ kind, times }) => {
+    const [words, colour] = INCIDENTS[kind];
+    return element("span", { className: `badge ${colour}` }, times > 1 ? `${words} ${count(times)} times` : words);
+  });
+  const [first, last] = [clockTime(first_time_ms), clockTime(time_ms)];
+  return [lines(...badges), first === last ? last : lines(`from ${first}`, `to ${last}`)];
 }
 
 export function drawHealth() {
   const backlogs = [...model.backlogs.values()].sort((a, b) => b.oldest_unread_ms - a.oldest_unread_ms);
   drawList("backlogs", ["Worker", "Filled by", "Unread", "Oldest", "Trend"], backlogs, (backlog) =>
     [linkTo(backlog.id), feedersOf(backlog), count(backlog.unread), duration(backlog.oldest_unread_ms),
-      trend(backlog.growth)],
+      trend(backlog)],
   backlogs.length === 0 && "No message has waited for a second.");
 
   byId("loops").hidden = model.crashLoops.size === 0;
   drawList("loops", ["In a crash loop", "Crashes", "Last"], [...model.crashLoops.values()], (loop) =>
     [linkTo(loop.id), streakOf(loop), `${duration(loop.last_age_ms)} ago`]);
 
-  drawList("history", ["Who", "What", "When"], model.history, (incident) =>
+  drawList("history", ["Who", "What", "When"], historyRows(model.history), (incident) =>
     [incident.machine_name !== undefined ? `machine ${incident.machine_name}` : linkTo(incident.id),
       ...incidentCells(incident)],
-  model.history.length === 0 && "Nothing has crashed, stalled, restarted or been cut off.");
+  model.historyIsCut ? "Earlier incidents have been forgotten."
+    : model.history.length === 0 && "Nothing has crashed, stalled, restarted or been cut off.");
 }

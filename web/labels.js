@@ -1,7 +1,7 @@
 // Shortens names for the heat map's edges. Real names often differ only in the middle or at the
 // end, so a label keeps the parts that tell its name from the others in view.
 
-const LONGEST_WORD = 8;
+const BREVITIES = [{ longest: 8, nearest: 1 }, { longest: 3, nearest: 2 }, { longest: 1, nearest: 0 }];
 
 function firstDifference(name, other) {
   let index = 0;
@@ -9,13 +9,13 @@ function firstDifference(name, other) {
   return index;
 }
 
-// Adds the word around `index` to `kept`, or only its nearest characters if it is long.
-function keepWord(name, index, kept) {
+// Adds the word around `index` to `kept`. Of one over `longest`, it adds only the nearest characters.
+function keepWord(name, index, kept, { longest, nearest }) {
   const isInWord = (at) => at >= 0 && at < name.length && !"-_.".includes(name[at]);
   let [first, last] = [index, index];
   while (isInWord(first - 1)) --first;
   while (isInWord(last + 1)) ++last;
-  if (last - first >= LONGEST_WORD) [first, last] = [Math.max(first, index - 1), Math.min(last, index + 1)];
+  if (last - first >= longest) [first, last] = [Math.max(first, index - nearest), Math.min(last, index + nearest)];
   for (let at = first; at <= last; ++at) kept.add(at);
 }
 
@@ -25,10 +25,15 @@ const spell = (name, kept) =>
 // Keeps what tells `name` from `others`, and then as much of its end as fits.
 function label(name, others, fits) {
   if (fits(name)) return name;
-  const kept = new Set();
-  for (const other of others) {
-    if (other !== name) keepWord(name, firstDifference(name, other), kept);
+  let kept;
+  for (const brevity of BREVITIES) {
+    kept = new Set();
+    for (const other of others) {
+      if (other !== name) keepWord(name, firstDifference(name, other), kept, brevity);
+    }
+    if (fits(spell(name, kept))) break;
   }
+  while (kept.size > 0 && !fits(spell(name, kept))) kept.delete(Math.min(...kept));
   let text = spell(name, kept);
   for (let at = name.length - 1; at >= 0 && fits(spell(name, kept.add(at))); --at) {
     text = spell(name, kept);
@@ -36,8 +41,17 @@ function label(name, others, fits) {
   return text;
 }
 
-// `fits(text)` says whether there is room. A label may be longer if nothing less would do.
-export function shorten(names, fits) {
+// Cuts the words that all names end in, such as a domain.
+function withoutSharedEnd(names) {
+  const shared = [...names[0].matchAll(/[-_.]/g)].map(({ index }) => names[0].slice(index))
+    .find((end) => names.every((name) => name.length > end.length && name.endsWith(end)));
+  return shared && new Set(names).size > 1 ? names.map((name) => `${name.slice(0, -shared.length)}…`) : names;
+}
+
+// `fits(text)` says whether there is room.
+export function shorten(whole, fits) {
+  if (whole.every(fits)) return whole;
+  const names = withoutSharedEnd(whole);
   const ends = names.map((name) => label(name, [], fits));
   return new Set(ends).size === new Set(names).size ? ends : names.map((name) => label(name, names, fits));
 }

@@ -1,15 +1,22 @@
 // The tables of silent workers and of those whose state is unheard.
-import { badge, byId, count, duration, note, render, table, workerLink } from "./common.js";
+import { badge, byId, count, duration, element, located, note, render, table, workerLink } from "./common.js";
 import { model } from "./model.js";
 
 const MAX_ROWS = 100;
 const URGENCY = ["crashed", "stalled", "machine_unheard", "closed", "never_started"];
 
+const expanded = new Set();
+
 export function drawList(id, headings, entries, toRow, footnote) {
-  const rest = entries.length - MAX_ROWS;
+  const rest = expanded.has(id) ? 0 : entries.length - MAX_ROWS;
+  byId(id).onclick = ({ target }) => {
+    if (!target.matches("button")) return;
+    expanded.add(id);
+    drawList(id, headings, entries, toRow, footnote);
+  };
   render(byId(id),
-    ...(entries.length > 0 ? [table(headings, entries.slice(0, MAX_ROWS).map(toRow))] : []),
-    ...(rest > 0 ? [note(`and ${count(rest)} more`)] : []),
+    ...(entries.length > 0 ? [table(headings, (rest > 0 ? entries.slice(0, MAX_ROWS) : entries).map(toRow))] : []),
+    ...(rest > 0 ? [element("button", {}, `Show ${count(rest)} more`)] : []),
     ...(footnote ? [note(footnote)] : []));
 }
 
@@ -26,13 +33,13 @@ function silentEntries() {
 function silentRow(entry) {
   const verdict = [badge(entry.cause), duration(entry.silent_for_ms)];
   const worker = model.byId.get(entry.id);
-  if (worker) return [workerLink(worker), worker.machine_name, ...verdict, count(entry.unread)];
-  return ["all", entry.machine, ...verdict, "–"];
+  if (worker) return [located(workerLink(worker), worker.machine_name), ...verdict, count(entry.unread)];
+  return [`machine ${entry.machine}`, ...verdict, "–"];
 }
 
 function unheardRow({ id, unheard_for_ms, unread }) {
   const worker = model.byId.get(id);
-  return [workerLink(worker), worker.machine_name, duration(unheard_for_ms), count(unread)];
+  return [located(workerLink(worker), worker.machine_name), duration(unheard_for_ms), count(unread)];
 }
 
 function drawSilent() {
@@ -41,14 +48,14 @@ function drawSilent() {
   // The default hides nothing, so that a crash is listed at once.
   const listed = all.filter(({ silent_for_ms }) => least <= 1000 || (silent_for_ms ?? Infinity) >= least);
   const hidden = all.length - listed.length;
-  drawList("silent", ["Worker", "Machine", "Cause", "Silent for", "Unread"], listed, silentRow,
+  drawList("silent", ["Worker", "Cause", "Silent for", "Unread"], listed, silentRow,
     all.length === 0 ? "No worker is silent."
       : hidden > 0 && `Not listed: ${count(hidden)} silent for less than ${duration(least)}.`);
 }
 
 export function drawLists() {
   drawSilent();
-  drawList("unheard", ["Worker", "Machine", "Unheard for", "Unread"],
+  drawList("unheard", ["Worker", "Unheard for", "Unread"],
     [...model.unheard.values()].sort((a, b) => (b.unheard_for_ms ?? 1e15) - (a.unheard_for_ms ?? 1e15)),
     unheardRow,
     !model.unheardIsReliable ? "This cannot be told now: news of state is late or missing."

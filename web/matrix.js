@@ -7,9 +7,11 @@ import { colourOf } from "./palette.js";
 
 const SAMPLES = 200;
 const MIN_SPAN = 8;
-const MARGIN = 26; // For the axis labels and the strips of silent workers.
+const MARGIN = 38; // For the axis labels and the strips of silent workers.
 const STRIP = 6;
-const HINT = "Each row is what one worker knows. " + (matchMedia("(pointer: coarse)").matches
+const LINE = 12; // Of a label.
+const isCoarse = () => matchMedia("(pointer: coarse)").matches;
+const HINT = "Each row is what one worker knows. " + (isCoarse()
   ? "Pinch to zoom, tap to read a cell, tap again to pick."
   : "Scroll or +/− zooms, a drag or the arrows move, a click or Enter picks.");
 
@@ -34,6 +36,19 @@ function cursorPlace() {
   if (!cursor) return null;
   const [x, y] = [(cursor.column - viewport.column) * scale(), (cursor.row - viewport.row) * scale()];
   return Math.min(x, y) >= 0 && Math.max(x, y) <= side ? { x, y } : null;
+}
+
+// The outline around the cursor's cell, large enough to see and to hit.
+function cursorBox() {
+  const size = Math.max(scale(), isCoarse() ? 16 : 8);
+  const corner = (position, first) => (Math.floor(position) + 0.5 - first) * scale() - size / 2;
+  return { x: corner(cursor.column, viewport.column), y: corner(cursor.row, viewport.row), size };
+}
+
+export function isOnCursor({ x, y }) {
+  if (!cursor) return false;
+  const box = cursorBox();
+  return [x - box.x, y - box.y].every((offset) => offset >= 0 && offset < box.size);
 }
 
 function setViewport(row, column, span) {
@@ -98,12 +113,17 @@ function drawAxis(context, first, title, flipped) {
   const labels = (names, width) => shorten(names, (text) => context.measureText(text).width <= width);
   if (viewport.span <= MIN_SPAN) {
     const inView = model.workers.slice(Math.floor(first), last + 1);
-    const names = labels(inView.map(({ name }) => name), scale() - 4);
+    // Names take turns on two lines, so each has the width of nearly two cells.
+    const width = 1.7 * scale();
+    const names = labels(inView.map(({ name }) => name), width);
     context.textAlign = "center";
     for (let position = Math.round(first); position + 0.5 < first + viewport.span; ++position) {
+      const name = names[position - Math.floor(first)];
+      const half = context.measureText(name).width / 2;
       const middle = (position + 0.5 - first) * scale();
-      context.fillText(names[position - Math.floor(first)], flipped ? side - middle : middle,
-        -STRIP - 8, scale() - 4);
+      const [least, most] = flipped ? [half, side + STRIP - half] : [half - STRIP, side - half];
+      context.fillText(name, clamp(flipped ? side - middle : middle, least, most),
+        -STRIP - 8 - (position % 2) * LINE);
     }
     return;
   }
@@ -111,7 +131,7 @@ function drawAxis(context, first, title, flipped) {
   if (flipped) ends.reverse();
   [["left", ends[0]], ["center", title], ["right", ends[1]]].forEach(([align, text], index) => {
     context.textAlign = align;
-    context.fillText(text, (index * side) / 2, -STRIP - 8, side / 3.2);
+    context.fillText(text, (index * side) / 2, -STRIP - 8);
   });
 }
 
@@ -134,11 +154,10 @@ function drawCells(context) {
     }
   }
   if (cursorPlace()) {
-    const size = Math.max(scale(), 8);
-    const corner = (position) => Math.floor(position) + 0.5 - size / scale() / 2;
+    const box = cursorBox();
     context.strokeStyle = themeColour("text");
     context.lineWidth = 2;
-    context.strokeRect(x(corner(cursor.column)), y(corner(cursor.row)), size, size);
+    context.strokeRect(box.x, box.y, box.size, box.size);
   }
   context.restore();
 }

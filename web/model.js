@@ -18,6 +18,7 @@ export const model = {
   backlogs: new Map(),
   crashLoops: new Map(),
   history: [], // The newest first.
+  historyIsCut: false,
 };
 
 function setMembers({ version, workers }) {
@@ -47,6 +48,7 @@ export async function refreshModel(thresholds) {
   model.backlogs = indexed(fleet.backlogs.filter(isMember));
   model.crashLoops = indexed(fleet.crash_loops.filter(isMember));
   model.history = fleet.history;
+  model.historyIsCut = fleet.history_is_cut;
 }
 
 // A key of STATES.

@@ -1,8 +1,8 @@
 // The selected worker: its life, who knows most about it, and who read its last messages.
 import {
-  STATES, ask, badge, byId, count, duration, element, note, render, selectedName, table,
+  STATES, ask, badge, byId, count, duration, element, located, note, render, selectedName, table,
 } from "./common.js";
-import { feedersOf, incidentCells, streakOf, trend } from "./health.js";
+import { feedersOf, historyRows, incidentCells, streakOf, trend } from "./health.js";
 import { linkTo, model, selectedWorker, stateOf } from "./model.js";
 
 const ago = (ms) => (ms === null ? "not known" : `${duration(ms)} ago`);
@@ -20,7 +20,7 @@ function facts({ presence, newest, busy_for_ms }) {
     ["Restarts", count(presence.restarts)],
     ...(loop ? [["Crash loop", streakOf(loop)]] : []),
     ["Unread messages", count(presence.unread)],
-    ...(backlog ? [["Oldest unread", duration(backlog.oldest_unread_ms)], ["Trend", trend(backlog.growth)],
+    ...(backlog ? [["Oldest unread", duration(backlog.oldest_unread_ms)], ["Trend", trend(backlog)],
       ["Filled by", feedersOf(backlog)]] : []),
   ];
   return element("dl", {}, ...pairs.flatMap(([term, value]) =>
@@ -39,15 +39,15 @@ function fedBacklogs(id) {
 function ownHistory({ history }) {
   if (history.length === 0) return [];
   return [element("div", {}, heading("History", "of it and its machine"),
-    table(["What", "When"], history.map(incidentCells)))];
+    table(["What", "When"], historyRows(history).map(incidentCells)))];
 }
 
 function ranking(title, explanation, holders, column, figure) {
-  const rows = holders.map((holder) => [linkTo(holder.id), model.byId.get(holder.id)?.machine_name ?? "",
+  const rows = holders.map((holder) => [located(linkTo(holder.id), model.byId.get(holder.id)?.machine_name ?? ""),
     figure(holder), duration(holder.age_ms)]);
   return [
     heading(title, explanation),
-    rows.length > 0 ? table(["Worker", "Machine", column, "Age"], rows) : note("None is known."),
+    rows.length > 0 ? table(["Worker", column, "Age"], rows) : note("None is known."),
   ];
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "fleet/text.hpp"
+#include "http/excused_machines.hpp"
 #include "http/hearers.hpp"
 #include "http/json.hpp"
 
@@ -80,7 +81,9 @@ Json backlog_json(const Backlog& backlog) {
   return {{"id", backlog.worker},
           {"unread", backlog.unread},
           {"oldest_unread_ms", in_ms(backlog.oldest_unread)},
-          {"growth", backlog.growth},
+          {"growth", backlog.has_trend() ? Json(backlog.growth) : Json()},
+          {"growth_per_minute", backlog.has_trend() ? Json(backlog.growth_per_minute) : Json()},
+          {"report_age_ms", in_ms(backlog.report_age)},
           {"senders", backlog.senders},
           {"feeders", array_of(backlog.feeders, feeder_json)}};
 }
@@ -99,29 +102,31 @@ Json history_json(std::vector<Incident> history, std::size_t most, const Machine
     Json json = {{"kind", name(incident.kind)},
                  {"id", incident.subject},
                  {"times", incident.times},
+                 {"first_time_ms", in_ms(since_1970 - incident.first_age)},
                  {"time_ms", in_ms(since_1970 - incident.age)}};
     if (incident.is_about_machine()) json["machine_name"] = names(incident.subject);
     return json;
   });
 }
 
-std::string_view quality_of(const Status& status) {
+std::string_view quality_of(const Status& status, std::size_t excused) {
   const Coverage& coverage = status.coverage;
   if (status.state != AgentState::running || coverage.agent_age >= std::chrono::seconds(1)) {
     return "stale";
   }
   if (!coverage.reliable) return "unreliable";
-  return coverage.machines_heard < coverage.machines ? "partial" : "whole";
+  return coverage.machines_heard + excused < coverage.machines ? "partial" : "whole";
 }
 
-Json view_json(const Status& status, const MachineNames& names) {
-  return {{"quality", quality_of(status)},
+Json view_json(const Status& status, std::size_t excused, const MachineNames& names) {
+  return {{"quality", quality_of(status, excused)},
           {"machine", status.machine},
           {"machine_name", names(status.machine)},
           {"agent", name(status.state)},
           {"agent_age_ms", in_ms(status.coverage.agent_age)},
           {"machines", status.coverage.machines},
-          {"machines_heard", status.coverage.machines_heard}};
+          {"machines_heard", status.coverage.machines_heard},
+          {"machines_excused", excused}};
 }
 
 // The order of the matrix, in which a lost machine is one band.
@@ -156,8 +161,9 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
   const milliseconds silent(number(request, "silent_ms", 1000, 1, kMaxThresholdMs));
   const milliseconds unheard(number(request, "unheard_ms", 5000, 1, kMaxThresholdMs));
   Json machines = Json::array();
+  const std::vector<MachineId> scaled_in = excused_machines(queries, status);
   for (const MachineStatus& machine : status.machines) {
-    if (machine.heard) continue;
+    if (machine.heard || std::ranges::binary_search(scaled_in, machine.machine)) continue;
     machines.push_back({{"id", machine.machine},
                         {"name", names(machine.machine)},
                         {"unheard_for_ms", in_ms(machine.unheard_for)}});
@@ -184,7 +190,9 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
           {"unheard_machines", std::move(machines)},
           {"backlogs", array_of(health.backlogs, backlog_json)},
           {"crash_loops", array_of(health.crash_loops, crash_loop_json)},
-          {"history", history_json(health.history, incidents, names)}};
+          {"history", history_json(health.history, incidents, names)},
+          {"history_is_cut",
+           health.history.size() > incidents || health.history.size() == Health::kMostIncidents}};
 }
 
 Json worker_answer(const Request& request, Queries& queries, const MachineNames& names) {
@@ -264,7 +272,7 @@ Reply answer_api(const Request& request, Queries& queries, const StampHistory& h
   try {
     const Status status = queries.status();
     Json answer = route(request, queries, history, status, names);
-    answer["view"] = view_json(status, names);
+    answer["view"] = view_json(status, excused_machines(queries, status).size(), names);
     return json_reply(200, answer);
   } catch (const Refusal& refusal) {
     return json_reply(refusal.status, {{"error", refusal.reason}});

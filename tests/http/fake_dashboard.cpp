@@ -1,21 +1,26 @@
-// The real dashboard over a fake fleet of 4,000 workers. It prints its address, then obeys lines of
-// standard input: "cut <first lost machine>", "retire <workers>", "crash <worker>", "excuse
-// <worker>" and "agent <0 or 1>".
+// Usage: fake_dashboard [MACHINES]
+// The real dashboard over a fake fleet of 4,000 workers, or of that many machines with long names.
+// It prints its address, then obeys lines of standard input: "cut <first lost machine>", "scale-in
+// <first machine>", "retire <workers>", "crash <worker>", "excuse <worker>", "incidents <old ones>"
+// and "agent <0 or 1>".
 #include <iostream>
 
 #include "fake_fleet.hpp"
 #include "http/dashboard.hpp"
 
-int main() {
+int main(int argc, char** argv) {
   using namespace hearsay;
-  http::FakeFleet fleet(500);
+  http::FakeFleet::long_names = argc > 1;
+  http::FakeFleet fleet(argc > 1 ? std::stoi(argv[1]) : 500);
   const auto dashboard =
       http::Dashboard::start(fleet, "127.0.0.1:0", http::FakeFleet::machine_name).value();
   std::cout << dashboard->url() << std::endl;
   std::string order;
   unsigned value = 0;
   while (std::cin >> order >> value) {
-    if (order == "cut") fleet.cut(value);
+    if (order == "scale-in") fleet.scaled_in = true;
+    if (order == "cut" || order == "scale-in") fleet.cut(value);
+    if (order == "incidents") fleet.old_incidents = value;
     if (order == "crash") fleet.also_crashed = value;
     if (order == "excuse") fleet.excused = value;
     if (order == "retire") fleet.retired = value;

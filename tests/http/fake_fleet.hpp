@@ -11,7 +11,11 @@ namespace hearsay::http {
 
 class FakeFleet final : public Queries {
  public:
-  static std::string machine_name(MachineId id) { return "host-" + std::to_string(id); }
+  static std::string machine_name(MachineId id) {
+    return (long_names ? "ip-10-42-" + std::to_string(id) + "-17.eu-west-1.compute.internal"
+                       : "host-" + std::to_string(id));
+  }
+  static inline bool long_names = false;
 
   static constexpr Incarnation kIncarnation = (Incarnation{1} << 60) + 1;
   static constexpr WorkerId kCrashed = 17;
@@ -37,6 +41,8 @@ class FakeFleet final : public Queries {
   std::atomic<unsigned> retired = 0;  // The workers with the highest ids.
   std::atomic<unsigned> also_crashed = kCrashed;
   std::atomic<unsigned> excused = 0xffff;
+  std::atomic<bool> scaled_in = false;  // The machines that are cut off.
+  std::atomic<unsigned> old_incidents = 0;
   const MachineId machines;
 
   Stamp knows(WorkerId q) override { return {kIncarnation, last_event(q)}; }
@@ -59,7 +65,7 @@ class FakeFleet final : public Queries {
   }
 
   Presence presence(WorkerId q) override {
-    if (q == excused)
+    if (q == excused || (lost(q) && scaled_in))
       return {.worker = q, .incarnation = kIncarnation, .cause = Cause::closed, .optional = true};
     const Cause cause = lost(q)             ? Cause::machine_unheard
                         : q == kCrashed     ? Cause::crashed
@@ -75,7 +81,7 @@ class FakeFleet final : public Queries {
     for (WorkerId q = 0; q < workers(); ++q) {
       const Presence entry = presence(q);
       const Duration age = kind == Silence::life ? entry.silent_for : entry.unheard_for;
-      if (age >= threshold) answer.workers.push_back(entry);
+      if (age >= threshold && !entry.is_excused()) answer.workers.push_back(entry);
     }
     return answer;
   }
@@ -116,15 +122,26 @@ class FakeFleet final : public Queries {
     using namespace std::chrono_literals;
     using Kind = Incident::Kind;
     if (retired != 0) return {};
-    return {.backlogs = {{kBacklogged, 4000, 75s, 120, 5, {{1, 3000}, {2, 600}, {kLongNamed, 300}}},
-                         {kLongNamed, 90, 2s, -40, 1, {{1, 90}}}},
-            .crash_loops = {{kLooping, 15, 24s, 1s}},
-            .busy = {{kBusy, 42s}},
-            .history = {{Kind::restarted, kLooping, 1, 900ms},
-                        {Kind::crashed, kLooping, 2, 1s},
-                        {Kind::crashed, kCrashed, 1, 10s},
-                        {Kind::machine_back, 7, 1, 50min},
-                        {Kind::machine_lost, 7, 1, 1h}}};
+    const Duration report_age = kEvent * (now() - last_event(kBacklogged));
+    Health answer{.backlogs = {{kBacklogged,
+                                4000,
+                                75s,
+                                120,
+                                5,
+                                {{1, 3000}, {2, 600}, {kLongNamed, 300}},
+                                7200,
+                                report_age},
+                               {kLongNamed, 90, 2s, 0, 1, {{1, 90}}, 6}},
+                  .crash_loops = {{kLooping, 15, 24s, 1s}},
+                  .busy = {{kBusy, 42s}},
+                  .history = {{Kind::restarted, kLooping, 2, 900ms, 23s},
+                              {Kind::crashed, kLooping, 2, 1s, 24s},
+                              {Kind::crashed, kCrashed, 1, 10s, 10s},
+                              {Kind::machine_back, 7, 1, 50min, 50min},
+                              {Kind::machine_lost, 7, 1, 1h, 1h}}};
+    for (WorkerId id = 0; id < old_incidents; ++id)
+      answer.history.push_back({Kind::closed, id, 1, 2h, 2h});
+    return answer;
   }
 
   // The dashboard asks none of these.
@@ -136,6 +153,12 @@ class FakeFleet final : public Queries {
   static constexpr Duration kEvent = std::chrono::milliseconds(100);
 
   [[nodiscard]] std::string name_of(WorkerId id) const {
+    if (long_names) {
+      constexpr std::array kKinds{"disk-usage", "network-latency", "certificate-expiry", "log"};
+      return kKinds[id / machines % 4] + std::string("-collector-") +
+             (id / machines < 4 ? "primary" : "standby") + "-eu-west-" +
+             std::to_string(id % machines);
+    }
     if (id % machines == kLongNamed)
       return "disk-usage-collector-primary-eu-west-0" + std::to_string(id / machines);
     return id == kOddlyNamed ? std::string(kOddName) : "worker-" + std::to_string(id);

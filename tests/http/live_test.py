@@ -1,5 +1,6 @@
 """The page and the metrics over a real fleet of 3 machines, where worker i is on machine i % 3."""
 
+import os
 import re
 import signal
 import subprocess
@@ -97,3 +98,27 @@ def test_metrics_have_each_worker_once_also_when_its_machine_is_gone(page, fleet
     fleet.agents[1].kill()
     expected[1::3] = 4 * ["machine_unheard"]
     page.until(lambda: causes("m0", "m2") == expected, "m2 standing in for m1")
+
+
+def test_a_machine_that_is_scaled_in_is_excused_but_one_that_is_lost_is_not(page, tmp_path):
+    with LiveFleet(tmp_path, machines=6, workers=6) as fleet:
+        machines = tomllib.loads(fleet.file.read_text())["machines"]
+        spare = [n for n in range(6) if not machines[f"m{n}"].get("witness")][-1]
+        mark = [os.environ["HEARSAY"], "fleet", "mark", "optional", f"w{spare}", "-f", fleet.file]
+        subprocess.run(mark, check=True)
+
+        def sees(*lines):
+            page.until(lambda: all(one in scrape(fleet, "/metrics") for one in lines), str(lines))
+
+        worker = fleet.start_workers([spare])
+        sees("\nhearsay_fleet_reloads_total 1\n")
+        own = f'machine="m{spare}",cause="none"'
+        page.until(lambda: own in scrape(fleet, "/metrics", f"m{spare}"), "the worker starting")
+        fleet.agents[spare].send_signal(signal.SIGSTOP)
+        sees("\nhearsay_machines_heard 5\n", "\nhearsay_machines_excused 0\n")
+        fleet.agents[spare].send_signal(signal.SIGCONT)
+        sees("\nhearsay_machines_heard 6\n")
+        worker.stdin.close()
+        worker.wait()
+        fleet.agents[spare].terminate()
+        sees("\nhearsay_machines_heard 5\n", "\nhearsay_machines_excused 1\n")

@@ -24,10 +24,20 @@ window.labels = new Set();
 document.getElementById("matrix").getContext("2d").fillText = (text) => labels.add(text);
 """
 
+# The text and the two ends of each label that is drawn along the top of the heat map.
+RECORD_PLACES = """
+window.places = new Map();
+const context = document.getElementById("matrix").getContext("2d");
+context.fillText = (text, x, y, squeezed) => {
+  const half = context.measureText(text).width / 2;
+  if (context.getTransform().b === 0) places.set(x, [y, x - half, x + half, text, !!squeezed]);
+};
+"""
+
 
 class FakeDashboard(subprocess.Popen):
-    def __init__(self):
-        program = os.environ["FAKE_DASHBOARD"]
+    def __init__(self, *arguments):
+        program = [os.environ["FAKE_DASHBOARD"], *arguments]
         super().__init__(program, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.url = self.stdout.readline().strip()
 
@@ -43,6 +53,22 @@ def server(page):
         yield process
         page.get("about:blank")
     assert process.returncode == 0
+
+
+@pytest.fixture
+def long_named(page):
+    """24 machines, with long names for them and their workers."""
+    with FakeDashboard("24") as process:
+        page.get(process.url)
+        page.shows("#total-alive", "191 / 192")
+        yield process
+        page.get("about:blank")
+
+
+def zoom_right_in(page):
+    page.shows("#matrix-scale", "×")
+    page.one("#matrix").send_keys("+" * 10)
+    page.shows("#matrix-scale", "8 × 8, every cell")
 
 
 def test_shows_the_fleet_and_who_is_flagged(page, server):
@@ -270,3 +296,99 @@ def test_an_optional_worker_that_is_not_running_is_neither_alive_nor_silent(page
 def test_shows_keepers_and_whose_state_they_have(page, server):
     page.get(server.url + "#worker=worker-17")
     page.shows("#worker", "worker-4 host-4 earlier, 55")
+
+
+def test_history_folds_repeats_and_says_when_it_is_cut(page, server):
+    page.shows("#history", "worker-43")
+    clock = r"[\d -]*\d\d:\d\d:\d\d"
+    assert re.fullmatch(
+        rf"worker-43\s+crashed 2 times\s+restarted 2 times\s+from {clock}\s+to {clock}",
+        page.one("#history tbody tr").text,
+    )
+    assert "forgotten" not in page.one("#history").text
+    server.order("incidents 2043")
+    page.shows("#history", "Earlier incidents have been forgotten.")
+    page.shows("#history button", "Show 1,947 more")
+    page.one("#history button").click()
+    page.has("#history tbody tr", 2047)
+
+
+def test_a_slow_trend_shows_and_a_lost_machine_has_none(page, server):
+    page.shows("#backlogs", "▲ 6/min")
+    page.shows("#backlogs", "▲ 120/s")
+    server.order("cut 41")
+    page.shows("#backlogs", "4,000 1 min unknown")
+
+
+def test_search_takes_several_words_and_arrow_keys_and_reaches_every_result(page, server):
+    search = page.one("#search")
+    search.send_keys("host-350  DISK west-0")
+    page.shows("#matches", "8 found")
+    search.send_keys(Keys.DOWN * 3, Keys.UP, Keys.ENTER)
+    page.shows("#worker h2", "eu-west-02")
+
+    search.send_keys("worker-1")
+    page.shows("#matches", "1,109 found")
+    search.send_keys(Keys.PAGE_DOWN * 7)
+    assert page.is_in_view("#option-70[aria-selected=true]")
+
+    def scrolled_to_the_end():
+        page.execute_script("document.getElementById('options').scrollTop = 1e6")
+        return page.count("#options a") == 1109
+
+    page.until(scrolled_to_the_end, "the last result")
+
+
+def test_on_a_laptop_a_lost_machine_is_named_and_in_view(laptop, long_named):
+    long_named.order("cut 23")
+    laptop.shows("#banner", "ip-10-42-23-17.eu-west-1.compute.internal")
+    laptop.shows("#fleet .lost", "23")
+    assert laptop.is_in_view("#fleet .lost") and laptop.is_in_view("#fleet .crashed")
+
+
+def test_a_machine_that_was_scaled_in_is_not_lost(page, server):
+    server.order("scale-in 490")
+    page.shows("#total-machines", "490 / 490")
+    assert not page.one("#banner").is_displayed()
+    assert (page.count("#fleet .lost"), page.count("#silent tbody tr")) == (0, 1)
+
+
+def test_on_a_phone_long_names_are_readable(phone, long_named):
+    phone.shows("#silent", "disk-usage-collector-primary-eu-west-17")
+    assert phone.one("#silent a").size["height"] < 25
+    assert phone.execute_script("return document.documentElement.scrollWidth") <= 390
+
+    zoom_right_in(phone)
+    phone.execute_script(RECORD_PLACES)
+    phone.until(lambda: phone.execute_script("return places.size") == 8, "a name for each column")
+    places = sorted(phone.execute_script("return [...places.values()]"))
+    assert len({text for *_, text, squeezed in places if not squeezed}) == 8
+    for (line, _, end, *_), (next_line, start, *_) in zip(places, places[1:]):
+        assert line != next_line or end < start
+
+
+def test_picking_the_picked_worker_brings_it_into_view(phone, server):
+    for _ in range(2):
+        phone.execute_script("scrollTo(0, 0)")
+        assert not phone.is_in_view("#worker h2")
+        phone.one("#silent a").click()
+        phone.shows("#worker h2", "worker-17")
+        phone.until(lambda: phone.is_in_view("#worker h2"), "the worker coming into view")
+
+
+def test_a_tap_on_another_cell_picks_nobody(phone, server):
+    def reads_another_cell(place):
+        before = phone.one("#matrix-readout").text.split(" by ")[0]
+        phone.touch("#matrix", [place])
+        phone.until(lambda: before not in phone.one("#matrix-readout").text, "another cell")
+        assert "#" not in phone.current_url
+
+    zoom_right_in(phone)
+    reads_another_cell((0.54, 0.3))
+    reads_another_cell((0.57, 0.3))  # Ten pixels on, across the line between two cells.
+    phone.touch("#matrix", [(0.3, 0.7), (0.5, 0.7), (0.7, 0.7)])
+    reads_another_cell((0.57, 0.3))
+    readout = phone.one("#matrix-readout").text
+    phone.touch("#matrix", [(0.57, 0.3)])
+    phone.shows("#worker h2", "on host-")
+    assert phone.one("#worker h2").text.split()[0] == re.findall(r"worker-\d+", readout)[1]
