@@ -1,41 +1,109 @@
 #include "client/unconfirmed.hpp"
 
-namespace hearsay {
+#include <bit>
 
-Unconfirmed::Runs::iterator Unconfirmed::run_with(WorkerId sender, Mark mark) {
-  auto run = runs_.upper_bound({sender, mark});
-  if (run == runs_.begin()) return runs_.end();
-  const auto& [from, first] = (--run)->first;
-  const bool has =
-      from == sender && first.incarnation == mark.incarnation && mark.number <= run->second.last;
-  return has ? run : runs_.end();
+namespace hearsay {
+namespace {
+
+// SplitMix64's finaliser. A sum of these over a wrong set of messages is zero once in 2^64 times.
+std::uint64_t mixed(std::uint64_t word) {
+  word = (word ^ word >> 30) * 0xbf58476d1ce4e5b9;
+  word = (word ^ word >> 27) * 0x94d049bb133111eb;
+  return word ^ word >> 31;
+}
+
+std::uint64_t hash_of(Mark mark) { return mixed(mixed(mark.incarnation) + mark.number); }
+
+}  // namespace
+
+std::uint64_t Unconfirmed::first_unconfirmed(const Span& span) {
+  std::uint64_t offset = 0;
+  for (const std::uint64_t word : span.confirmed) {
+    offset += std::countr_one(word);
+    if (~word != 0) break;
+  }
+  return offset;
+}
+
+std::uint64_t Unconfirmed::sum_of(const Spans::value_type& entry) {
+  const auto& [key, span] = entry;
+  if (span.is_sum) return span.sum;
+  std::uint64_t sum = 0;
+  for (Mark mark = key.second; mark <= span.last; ++mark.number) {
+    const std::uint64_t offset = mark.number - key.second.number;
+    if (offset >= kWindow || (span.confirmed[offset / 64] >> offset % 64 & 1) == 0)
+      sum += hash_of(mark);
+  }
+  return sum;
+}
+
+Unconfirmed::Spans::iterator Unconfirmed::span_with(WorkerId sender, Mark mark) {
+  auto span = spans_.upper_bound({sender, mark});
+  if (span == spans_.begin()) return spans_.end();
+  --span;
+  return span->first.first == sender && mark <= span->second.last ? span : spans_.end();
 }
 
 void Unconfirmed::add(WorkerId sender, Mark previous, Mark mark) {
-  if (const auto run = run_with(sender, {mark.incarnation, mark.number - 1}); run != runs_.end()) {
-    run->second.last = mark.number;
-  } else {
-    runs_.emplace(Key{sender, mark}, Run{previous, mark.number});
+  const auto span = span_with(sender, {mark.incarnation, mark.number - 1});
+  if (span != spans_.end() && !span->second.is_sum) {
+    span->second.last = mark;
+    return;
   }
+  spans_.emplace(Key{sender, mark}, Span{.previous = previous, .last = mark});
+  merge_if_full();
 }
 
 void Unconfirmed::remove(WorkerId sender, Mark mark) {
-  const auto run = run_with(sender, mark);
-  if (run == runs_.end()) return;
-  if (const std::uint64_t last = run->second.last; mark.number < last) {
-    runs_.emplace(Key{sender, {mark.incarnation, mark.number + 1}}, Run{mark, last});
+  auto span = span_with(sender, mark);
+  if (span == spans_.end()) return;
+  if (span->second.is_sum) {
+    if ((span->second.sum -= hash_of(mark)) == 0) spans_.erase(span);
+    return;
   }
-  if (run->first.second == mark) {
-    runs_.erase(run);
-  } else {
-    run->second.last = mark.number - 1;
+  Mark first = span->first.second;
+  if (mark.number - first.number >= kWindow) {
+    first.number += (mark.number - first.number) / kWindow * kWindow;
+    const Mark previous{first.incarnation, first.number - 1};
+    const Mark last = std::exchange(span->second.last, previous);
+    if (span->first.second.number + first_unconfirmed(span->second) > previous.number)
+      spans_.erase(span);
+    span = spans_.emplace(Key{sender, first}, Span{.previous = previous, .last = last}).first;
+  }
+  const std::uint64_t offset = mark.number - first.number;
+  span->second.confirmed[offset / 64] |= std::uint64_t{1} << offset % 64;
+  if (first.number + first_unconfirmed(span->second) > span->second.last.number) spans_.erase(span);
+  merge_if_full();
+}
+
+// Merges each sender's spans in pairs, so the oldest become the coarsest. A sum takes no later
+// messages, and so ends once the program has caught up with it.
+void Unconfirmed::merge_if_full() {
+  if (spans_.size() <= merge_at_) return;
+  std::size_t senders = 0;
+  for (auto span = spans_.begin(); span != spans_.end(); ++span) {
+    const WorkerId sender = span->first.first;
+    if (span == spans_.begin() || std::prev(span)->first.first != sender) ++senders;
+  }
+  merge_at_ = kMostSpans + senders;
+  if (spans_.size() <= merge_at_ - kMostSpans / 2) return;
+  for (auto span = spans_.begin(); span != spans_.end(); ++span) {
+    const auto next = std::next(span);
+    if (next == spans_.end() || next->first.first != span->first.first) continue;
+    span->second = {.previous = span->second.previous,
+                    .last = next->second.last,
+                    .is_sum = true,
+                    .sum = sum_of(*span) + sum_of(*next)};
+    spans_.erase(next);
   }
 }
 
 std::optional<Mark> Unconfirmed::before_oldest(WorkerId sender) const {
-  const auto run = runs_.lower_bound({sender, {}});
-  if (run == runs_.end() || run->first.first != sender) return std::nullopt;
-  return run->second.previous;
+  const auto oldest = spans_.lower_bound({sender, {}});
+  if (oldest == spans_.end() || oldest->first.first != sender) return std::nullopt;
+  const auto& [key, span] = *oldest;
+  const std::uint64_t offset = first_unconfirmed(span);
+  return offset == 0 ? span.previous : Mark{key.second.incarnation, key.second.number + offset - 1};
 }
 
 }  // namespace hearsay

@@ -2,6 +2,7 @@
 // told how far its channel is confirmed, so one confirmed out of turn waits for those before it.
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory_resource>
 #include <optional>
@@ -10,28 +11,46 @@
 
 namespace hearsay {
 
-// Consecutive messages share an entry, so memory follows the number of gaps.
+// It never has more than `kMostSpans` entries plus one for each sender, whatever the program leaves
+// unconfirmed. Up to there it is exact. Past it, entries are merged into sums, and the messages of
+// a sum count as confirmed only once all of them are.
 class Unconfirmed {
  public:
+  static constexpr std::size_t kMostSpans = 4096;
+  static constexpr std::uint64_t kWindow = 512;
+
   // `previous` is the last message that this incarnation received from the sender, if any.
   void add(WorkerId sender, Mark previous, Mark mark);
-  // Does nothing if the message is not here.
+  // Does nothing if the message is not here. But a sum cannot tell: if one of its messages is
+  // removed twice, it never comes to zero, so the error is on the safe side.
   void remove(WorkerId sender, Mark mark);
-  // The message received just before the sender's oldest unconfirmed one, if there is such a one.
+  // A received message such that it and all before it are confirmed: the last such, if that is
+  // known. Empty if all are.
   [[nodiscard]] std::optional<Mark> before_oldest(WorkerId sender) const;
+  [[nodiscard]] std::size_t spans() const { return spans_.size(); }
 
  private:
-  using Key = std::pair<WorkerId, Mark>;  // A run's sender and first message.
-  struct Run {
+  using Key = std::pair<WorkerId, Mark>;  // A span's sender and first message.
+  // Consecutive messages, with a bit for each of the first `kWindow`. All later ones are
+  // unconfirmed. Or else a sum, which covers any messages.
+  struct Span {
     Mark previous;
-    std::uint64_t last;
+    Mark last;
+    bool is_sum = false;
+    std::uint64_t sum = 0;  // Of the hashes of those that are unconfirmed.
+    std::array<std::uint64_t, kWindow / 64> confirmed{};
   };
-  using Runs = std::pmr::map<Key, Run>;
+  using Spans = std::pmr::map<Key, Span>;
 
-  Runs::iterator run_with(WorkerId sender, Mark mark);
+  // The offset of a span's first unconfirmed message, which may be past its end.
+  static std::uint64_t first_unconfirmed(const Span& span);
+  static std::uint64_t sum_of(const Spans::value_type& entry);
+  Spans::iterator span_with(WorkerId sender, Mark mark);
+  void merge_if_full();
 
   std::pmr::unsynchronized_pool_resource pool_;
-  Runs runs_{&pool_};
+  Spans spans_{&pool_};
+  std::size_t merge_at_ = kMostSpans;
 };
 
 }  // namespace hearsay

@@ -1,0 +1,93 @@
+#include "client/unconfirmed.hpp"
+
+#include <set>
+
+#include "checks.hpp"
+
+namespace hearsay::test {
+namespace {
+
+// One channel of `Unconfirmed`, beside a plain set.
+struct Channel {
+  void receive(Unconfirmed& table, Mark mark) {
+    table.add(sender, last, mark);
+    before[mark] = std::exchange(last, mark);
+  }
+  void confirm(Unconfirmed& table, Mark mark) {
+    table.remove(sender, mark);
+    before.erase(mark);
+  }
+  [[nodiscard]] Mark truth() const { return before.empty() ? last : before.begin()->second; }
+  [[nodiscard]] Mark told(const Unconfirmed& table) const {
+    return table.before_oldest(sender).value_or(last);
+  }
+
+  WorkerId sender = 0;
+  Mark last;
+  std::map<Mark, Mark> before;  // Each unconfirmed message, and the one received before it.
+};
+
+TEST(Unconfirmed, IsExactWithinItsBoundInAnyOrderAndWithRepeats) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 40; ++round) {
+    Unconfirmed table;
+    std::array<Channel, 2> channels{{{.sender = 3}, {.sender = 4}}};
+    std::vector<std::pair<Channel*, Mark>> received;
+    const unsigned skip_one_in = round % 2 == 0 ? 20 : 5000;
+    for (int count = 0; count < 6000; ++count) {
+      Channel& channel = channels.at(random() % 2);
+      Mark mark{std::max<Incarnation>(channel.last.incarnation, 1), channel.last.number + 1};
+      if (random() % skip_one_in == 0) mark.number += random() % 3;
+      if (random() % 3000 == 0) mark = {mark.incarnation + 1, 1};
+      channel.receive(table, mark);
+      received.emplace_back(&channel, mark);
+      if (random() % 8 >= round % 9U) continue;
+      const std::size_t back = random() % std::min<std::size_t>(received.size(), 1 + round * 50);
+      const auto [owner, earlier] = received[received.size() - 1 - back];
+      owner->confirm(table, earlier);
+      ASSERT_EQ(owner->told(table), owner->truth());
+    }
+    if (round % 3 == 0) std::ranges::shuffle(received, random);
+    if (round % 3 == 1) std::ranges::reverse(received);
+    for (const auto& [owner, mark] : received) {
+      owner->confirm(table, mark);
+      ASSERT_EQ(owner->told(table), owner->truth());
+    }
+    EXPECT_EQ(table.spans(), 0U);
+  }
+}
+
+TEST(Unconfirmed, PastItsBoundLagsButNeverOverstatesAndEndsExact) {
+  std::mt19937 random(2);
+  Unconfirmed table;
+  Channel channel;
+  std::vector<Mark> left;
+  for (std::uint64_t count = 1; count <= 20 * Unconfirmed::kMostSpans; ++count) {
+    left.push_back({1 + count / 30'000, 2 * count});
+    channel.receive(table, left.back());
+    ASSERT_LE(table.spans(), Unconfirmed::kMostSpans + 1);
+  }
+  std::shuffle(left.begin(), left.begin() + 1000, random);
+  std::set<Mark> told;
+  for (const Mark mark : left) {
+    channel.confirm(table, mark);
+    ASSERT_LE(channel.told(table), channel.truth());
+    told.insert(channel.told(table));
+  }
+  EXPECT_EQ(channel.told(table), channel.last);
+  EXPECT_GT(told.size(), Unconfirmed::kMostSpans / 4);
+}
+
+TEST(Unconfirmed, PastItsBoundARepeatConfirmsNoOtherMessage) {
+  Unconfirmed table;
+  Channel channel;
+  for (std::uint64_t count = 1; count <= 2 * Unconfirmed::kMostSpans; ++count)
+    channel.receive(table, {1, 2 * count});
+  for (int repeat = 0; repeat < 100; ++repeat) {
+    channel.confirm(table, {1, 4});
+    ASSERT_EQ(channel.told(table), Mark{});
+  }
+}
+
+}  // namespace
+}  // namespace hearsay::test
