@@ -25,30 +25,32 @@ Handler: TypeAlias = Any
 # While messages keep coming, the handlers that have ended are looked for only this often.
 RECEIVES_PER_SWEEP = 64
 
-_failed_threads: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
-_excepthook: object = None
+_watched: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+_failed: weakref.WeakSet[Handler] = weakref.WeakSet()
 
 
-def _watch_for_failed_threads() -> None:
-    """A thread keeps no record of how it ended, so this goes in front of the program's hook."""
-    global _excepthook
-    previous = threading.excepthook
+def _watch(thread: Any) -> None:
+    """A thread catches what its target raises, and keeps no record of it.
 
-    def note(failure: threading.ExceptHookArgs) -> None:
-        if failure.thread is not None:
-            _failed_threads.add(failure.thread)
-        previous(failure)
+    So a greenlet that runs one ends well too. This goes in front of the thread's own call of
+    `threading.excepthook`, since the program may replace that hook at any time.
+    """
+    _watched.add(thread)
+    report = getattr(thread, "_invoke_excepthook", None)  # gevent's stand-ins catch nothing.
 
-    threading.excepthook = _excepthook = note
+    def note(ended: threading.Thread) -> None:
+        _failed.add(current_thread())
+        report(ended)  # type: ignore[misc]
+
+    thread._invoke_excepthook = note
 
 
 def current_thread() -> Handler:
+    if (thread := threading.current_thread()) not in _watched:
+        _watch(thread)
     if (gevent := sys.modules.get("gevent")) is not None:
         if isinstance(greenlet := gevent.getcurrent(), gevent.Greenlet):
             return greenlet
-    thread = threading.current_thread()
-    if threading.excepthook is not _excepthook and thread is not threading.main_thread():
-        _watch_for_failed_threads()
     return thread
 
 
@@ -72,10 +74,10 @@ def is_running(handler: Handler) -> bool:
 
 def has_returned(handler: Handler) -> bool:
     """Whether it has ended, and not by an exception or by being cancelled."""
-    if is_running(handler):
+    if is_running(handler) or handler in _failed:
         return False
     if _is_thread(handler):
-        return handler not in _failed_threads
+        return True
     if isinstance(handler, asyncio.Task):
         # Only a task that raised keeps a stack. Asking for the exception would keep it unlogged.
         return not handler.cancelled() and not handler.get_stack(limit=1)

@@ -99,3 +99,31 @@ def test_a_greenlet_confirms_no_message_of_another(fleet, w0):
         worker.close()"""
     run(fleet, program)
     assert fates(w0) == [Fate.UNKNOWN] * 2
+
+
+@pytest.mark.parametrize("patch", ["", "from gevent import monkey; monkey.patch_all()"])
+@pytest.mark.parametrize(
+    "last_act, fate",
+    [
+        ("pass", Fate.DELIVERED),
+        ("raise KeyboardInterrupt", Fate.UNKNOWN),
+        ("sys.exit()", Fate.UNKNOWN),
+        ("threading.excepthook = lambda failure: None; 1 / 0", Fate.UNKNOWN),
+    ],
+)
+def test_a_thread_confirms_its_message_only_by_returning(fleet, w0, patch, last_act, fate):
+    w0.send(1, b"x")
+    program = f"""
+        {patch}
+        import sys, threading, time, hearsay
+        worker = hearsay.Worker(FLEET, "w1")
+        def handle():
+            worker.receive()
+            {last_act}
+        thread = threading.Thread(target=handle)
+        thread.start()
+        thread.join()
+        time.sleep(0.01)  # Its greenlet ends a moment later.
+        worker.close()"""
+    run(fleet, program)
+    assert fates(w0) == [fate]
