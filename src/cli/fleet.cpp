@@ -119,7 +119,11 @@ std::string move_workers(Fleet& fleet, const Options& options) {
 
 MachineEntry given_machine(const Options& options) {
   MachineEntry machine = options.entry;
-  if (machine.address == "local") machine.address = must(ReservedPort::reserve()).address();
+  if (machine.address == "local") {
+    ReservedPort port = must(ReservedPort::reserve());
+    machine.address = port.address();
+    std::move(port).linger();
+  }
   return must_as_usage(complete_machine(machine, {}));
 }
 

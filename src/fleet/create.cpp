@@ -11,13 +11,17 @@
 namespace hearsay {
 namespace {
 
-// Each port is let go at once, since a large fleet has more of them than a process may hold open.
+// More would let a few large fleets use up the host's ports.
+constexpr std::size_t kMostLingeringPorts = 256;
+
+// No port stays open, since a large fleet has more of them than a process may hold.
 Result<std::vector<MachineEntry>> local_machines(const FleetPlan& plan) {
   std::set<std::string> addresses;
   while (addresses.size() < plan.machines * (plan.local_metrics ? 2 : 1)) {
-    const auto port = ReservedPort::reserve();
+    auto port = ReservedPort::reserve();
     if (!port) return fail(port.error());
     addresses.insert(port->address());
+    if (addresses.size() <= kMostLingeringPorts) std::move(*port).linger();
   }
   std::vector<MachineEntry> machines(plan.machines);
   auto next = addresses.begin();

@@ -14,6 +14,9 @@ class ReservedPort {
 
   [[nodiscard]] std::uint16_t number() const { return number_; }
   [[nodiscard]] std::string address() const { return "127.0.0.1:" + std::to_string(number_); }
+  // Keeps the port from other calls of `reserve` for a minute, even if this process ends, so that
+  // the server has time to start. Where loopback is down, it only lets go.
+  void linger() &&;
 
  private:
   ReservedPort() = default;

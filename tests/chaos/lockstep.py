@@ -19,6 +19,8 @@ from collections import Counter
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from ports import ports_kept
+
 import hearsay
 from hearsay import Cause, ChangeKind, Fate, Stamp, Verdict
 
@@ -333,6 +335,7 @@ def play(options, folder):
         init = f"init --machines {options.machines} --workers {MODELLED + LOADED}".split()
         init += ["--event-resolution", options.event_resolution, "--run-dir", shared, "-f", fleet]
         subprocess.run([options.program, *init], check=True, stdout=subprocess.DEVNULL)
+        stack.enter_context(ports_kept(fleet))
         log = stack.enter_context(open(folder / "agents.log", "w"))
         agents = Agents(options.program, fleet, options.machines, log)
         stack.callback(agents.stop)

@@ -1,5 +1,6 @@
 """Runs the real programs, from the folder that HEARSAY_BIN names, in a folder of the test's own."""
 
+import contextlib
 import json
 import os
 import shlex
@@ -10,6 +11,7 @@ from pathlib import Path
 
 import pytest
 import tomllib
+from ports import ports_kept
 
 BIN = Path(os.environ["HEARSAY_BIN"]).resolve()
 ENVIRONMENT = {key: value for key, value in os.environ.items() if not key.startswith("HEARSAY_")}
@@ -47,6 +49,7 @@ class Shell:
         self.options = {"cwd": folder, "env": {**ENVIRONMENT, "TMPDIR": str(folder)}}
         self.started = []
         self.agents = {}
+        self.ports = contextlib.ExitStack()
 
     def run(self, line, code=0, stdin=b"", program="hearsay"):
         """Returns all that it printed. With `code=None`, any exit code will do."""
@@ -56,6 +59,9 @@ class Shell:
         )
         output = (self.last.stdout + self.last.stderr).decode(errors="replace")
         assert self.last.returncode >= 0 and code in (None, self.last.returncode), output
+        file = self.folder / "fleet.toml"
+        if line.startswith(("init", "fleet add machine")) and code == 0 and file.exists():
+            self.ports.enter_context(ports_kept(file))
         return output
 
     def json(self, line, code=0, stdin=b""):
@@ -114,6 +120,7 @@ class Shell:
             process.kill()
             process.wait()
             print(process.args[1:], process.err.read_text(errors="replace"), sep="\n")
+        self.ports.close()
         if self.agents:
             shutil.rmtree(self.fleet()["run_dir"], ignore_errors=True)
 

@@ -1,8 +1,11 @@
 """Real agents, workers and a dashboard on this host. HEARSAY and CHATTER name the programs."""
 
+import contextlib
 import os
 import subprocess
 from subprocess import DEVNULL, PIPE
+
+from ports import ports_kept
 
 
 class LiveFleet:
@@ -12,6 +15,8 @@ class LiveFleet:
         paths = ["--run-dir", folder / "run"]
         size = ["--machines", machines, "--workers", workers]
         assert self.hearsay("init", "--metrics", *size, *paths, *settings).wait() == 0
+        self.ports = contextlib.ExitStack()
+        self.ports.enter_context(ports_kept(self.file))
         self.agents = [self.start_agent(f"m{number}") for number in range(machines)]
 
     def __enter__(self):
@@ -22,6 +27,7 @@ class LiveFleet:
             process.kill()
         for process in self.processes:
             process.wait()
+        self.ports.close()
 
     def start(self, *command, **options):
         self.processes.append(subprocess.Popen([str(word) for word in command], **options))

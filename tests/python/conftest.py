@@ -1,27 +1,15 @@
 import contextlib
 import os
-import re
-import socket
 import subprocess
 import tempfile
 import time
 
 import pytest
+from ports import ports_kept
 
 import hearsay
 
 PATIENCE = 60
-
-
-@contextlib.contextmanager
-def ports_kept(file):
-    """Keeps other tests' `init` off the fleet's ports. Its own agents can still listen."""
-    with contextlib.ExitStack() as sockets:
-        for port in re.findall(r"127\.0\.0\.1:(\d+)", file.read_text()):
-            holder = sockets.enter_context(socket.socket())
-            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            holder.bind(("127.0.0.1", int(port)))
-        yield
 
 
 @pytest.fixture
