@@ -76,3 +76,7 @@ mailbox therefore also has no slack in its inbox and overflow, and then all 510 
 Retiring workers raised the number of ids that could fit, and so the room that every table sets aside, while the retired workers'
 mailboxes were still there. The simulator counted 302 MB against a bound of 268. That room now never rises in a running agent,
 except as far as its own file needs.
+
+A worker whose buffer was full passed its bound when the ids grew by over an eighth: 35 MiB of 32 in a test that goes from 6 ids to 9,000. We had
+thought that it must wait for its messages to go. But only the agent reads them, and its plan already counted them. So the worker now unmaps those pages, and
+the agent lowers the limit before it adds the columns. The same test takes 20 MiB.

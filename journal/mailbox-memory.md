@@ -41,3 +41,27 @@ up to 1.5 ms for the reserved part, and only `try_send` takes spare memory at on
 
 The copies that `send_to_all` makes share all but their first block, which holds the envelope. So each is an ordinary message with
 its own number and outcome, and the shared blocks are freed with the last of them.
+
+## A full tmpfs
+
+Even reading a hole of a mapped tmpfs file allocates a page, and raises SIGBUS if there is none. Both sides released send blocks, and each kept its own
+record of what was allocated. The records parted when the agent lowered a limit and raised it again unseen, and when it released what a dead worker had used.
+
+| Option | Finding |
+|---|---|
+| Catch SIGBUS | The client may install no handler |
+| The agent releases nothing that a worker has allocated | A paused worker would keep its spare memory, and could keep a new one from starting |
+| **Trust no record: allocate whenever the extent rises** | Chosen. It costs three calls for each 16 KiB that a buffer first reaches, beside its four page faults |
+
+The simulator had let holes be read. They now fault there too.
+
+## Messages that are never confirmed
+
+`Confirm::individual` kept an entry for each gap, so leaving every other one of 2 million messages unconfirmed took a worker to 83 MiB. A bit for each message
+brings that to 7 MiB, but is no bound. Refusing to receive at a limit would stop for good a program whose handlers raise now and then. So past the limit, entries are merged into a sum of their
+messages' hashes. A plain count would not do: confirming one message twice would then pass for confirming another.
+
+## Address space
+
+Each file was mapped with 256 MiB to grow in, so an agent of eight workers took 3 GiB of addresses, and failed without a hint where a batch system limits those. Each now
+takes what its geometry needs for the largest fleet: about 50 MiB for a mailbox and 70 for the view. Moving a mapping as it grows would take less, but received payloads point into it.

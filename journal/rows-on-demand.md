@@ -29,7 +29,10 @@ The view is read-only, and an observer has no mailbox.
 | Option | Finding |
 |---|---|
 | A bitmap in a file that clients map | No system calls. But a user who may only observe could cut the file short, and so kill the agent with SIGBUS |
-| **A FIFO of worker ids** | Chosen. A handle names each row once in 3 s, so most calls only test a bit |
+| A FIFO of worker ids | Our first choice, and wrong. Linux holds a pipe's mutex while `splice` waits for its source, and `read` waits for that mutex despite `O_NONBLOCK`. So an observer could stop the agent's loop, and its exit, for as long as it liked |
+| A datagram socket | Not built. A sender can pass it a lingering socket, whose last close then blocks the reader. And by default it queues only ten datagrams |
+| Read locks on bytes of the view | Not built. Listing them takes time in the square of their number |
+| **A plain file of cells, written by `pwrite` and read by `pread`** | Chosen. Reading takes no lock that a writer can hold, and a file that was cut short only reads short. A handle names each row once in 3 s, so most calls only test a bit. The price: an observer can fill the run folder's file system, as anyone can fill `/dev/shm` |
 
 ## The age
 

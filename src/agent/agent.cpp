@@ -2,6 +2,7 @@
 #include <future>
 
 #include "agent/loop.hpp"
+#include "os/procfs.hpp"
 #include "os/threads.hpp"
 
 namespace hearsay {
@@ -13,7 +14,8 @@ std::invoke_result_t<Act> without_exceptions(Act act) {
   try {
     return act();
   } catch (const std::exception& error) {
-    return fail(Errc::io, std::string("the agent cannot go on: ") + error.what());
+    return fail(Errc::io,
+                std::string("the agent cannot go on: ") + error.what() + os::address_limit_hint());
   }
 }
 

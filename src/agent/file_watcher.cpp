@@ -36,12 +36,18 @@ void FileWatcher::follow_key_file(const std::filesystem::path& file) {
   wanted_key_file_ = file;
 }
 
+void FileWatcher::reread_fleet_file() {
+  const std::lock_guard lock(mutex_);
+  rereads_fleet_file_ = true;
+}
+
 void FileWatcher::serve() {
   cpu_meter_.sample(os::now());
   std::unique_lock lock(mutex_);
   while (!ended_.wait_for(lock, kLookEvery, [&] { return ending_; })) {
     // No real file has this version, so the new path is read, and reported if it is missing.
     if (wanted_key_file_ != key_file_.path()) key_file_ = {wanted_key_file_, {.size = -1}};
+    if (std::exchange(rereads_fleet_file_, false)) fleet_file_ = {fleet_file_.path(), {.size = -1}};
     lock.unlock();
     look();
     lock.lock();

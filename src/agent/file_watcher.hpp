@@ -56,6 +56,8 @@ class FileWatcher {
 
   // The fleet file in force names this key file.
   void follow_key_file(const std::filesystem::path& file);
+  // Reports the fleet file again, even if it has not changed.
+  void reread_fleet_file();
   [[nodiscard]] std::uint64_t resident_bytes() const {
     return resident_bytes_.load(std::memory_order_relaxed);
   }
@@ -75,6 +77,7 @@ class FileWatcher {
   std::mutex mutex_;
   std::condition_variable ended_;
   bool ending_ = false;
+  bool rereads_fleet_file_ = false;
   std::filesystem::path wanted_key_file_;
   std::thread thread_;
 };

@@ -15,6 +15,7 @@ namespace {
 enum Token : std::uint8_t { kBellToken, kQueueToken };
 
 constexpr Time kListenRetry = 2 * kSecond;
+constexpr Time kReloadRetry = 2 * kSecond;
 
 Result<os::Poller> make_poller(const os::Bell& bell, const LoopQueue& queue) {
   auto poller = os::Poller::make();
@@ -131,6 +132,10 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
     const Time now = os::now();
     if (stopping.load() && node.withdraw(now)) break;
     if (now >= move_listener_at_) move_listener();
+    if (now >= reload_at_) {
+      reload_at_ = kEndOfTime;
+      file_watcher_->reread_fleet_file();
+    }
     node.metrics().resident_bytes = file_watcher_->resident_bytes();
     const Wait wait = node.turn(now);
     if (node.failure()) break;
@@ -193,12 +198,17 @@ void Loop::refuse_file(std::string_view kind, const Error& error) {
 }
 
 void Loop::on_fleet_file(Result<Fleet> fleet) {
+  reload_at_ = kEndOfTime;
   if (!fleet) return refuse_file("fleet file", fleet.error());
   const MachineEntry* entry = fleet->machine(machine_.id);
   const MachineEntry machine = entry != nullptr ? *entry : machine_;
   const std::filesystem::path key_file = fleet->key_file;
   const auto reloaded = host_.node().reload(std::move(*fleet), os::now());
-  if (!reloaded) return refuse_file("fleet file", reloaded.error());
+  if (!reloaded) {
+    // The file is good, but the run folder may be full for now.
+    if (reloaded.error().code == Errc::io) reload_at_ = os::now() + kReloadRetry;
+    return refuse_file("fleet file", reloaded.error());
+  }
 
   file_watcher_->follow_key_file(key_file);
   const MachineEntry before = std::exchange(machine_, machine);

@@ -46,6 +46,7 @@ class Loop final : public FileEvents {
 
   std::array<epoll_event, 256> events_{};
   Time move_listener_at_ = kEndOfTime;
+  Time reload_at_ = kEndOfTime;
   Time sampled_at_ = 0;
   Time cpu_time_ = 0;  // This thread's, by then.
   std::optional<Error> failure_;

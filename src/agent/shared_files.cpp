@@ -4,13 +4,14 @@
 #include "fleet/files.hpp"
 #include "fleet/listing.hpp"
 #include "ipc/desks.hpp"
+#include "ipc/reserves.hpp"
 #include "os/futex.hpp"
 
 namespace hearsay::agent {
 namespace {
 
-Result<os::Mapping> map_file(const std::filesystem::path& file) {
-  return os::Mapping::open(file, os::Mapping::Access::create, kMappingReserve);
+Result<os::Mapping> map_file(const std::filesystem::path& file, std::size_t reserve) {
+  return os::Mapping::open(file, os::Mapping::Access::create, reserve);
 }
 
 Result<std::byte*> grown(os::Mapping& mapping, std::size_t bytes) {
@@ -18,9 +19,9 @@ Result<std::byte*> grown(os::Mapping& mapping, std::size_t bytes) {
 }
 
 Result<std::byte*> map_once(std::optional<os::Mapping>& kept, const std::filesystem::path& file,
-                            std::size_t bytes) {
+                            std::size_t bytes, std::size_t reserve) {
   if (!kept) {
-    auto mapping = map_file(file);
+    auto mapping = map_file(file, reserve);
     if (!mapping) return fail(mapping.error());
     kept.emplace(std::move(*mapping));
   }
@@ -30,20 +31,21 @@ Result<std::byte*> map_once(std::optional<os::Mapping>& kept, const std::filesys
 }  // namespace
 
 Result<std::byte*> SharedFiles::map_view(std::size_t bytes) {
-  if (!rows_bell_) {
-    auto bell = os::Bell::open(folder_.rows_bell());
-    if (!bell) return fail(bell.error());
-    rows_bell_.emplace(std::move(*bell));
+  if (!ask_board_) {
+    auto board = os::AskBoard::make(folder_.ask_board());
+    if (!board) return fail(board.error());
+    ask_board_.emplace(std::move(*board));
   }
-  return map_once(view_, folder_.view(), bytes);
+  return map_once(view_, folder_.view(), bytes, kViewReserve);
 }
 
 Result<std::byte*> SharedFiles::map_state(std::size_t bytes) {
-  return map_once(state_, folder_.state(), bytes);
+  return map_once(state_, folder_.state(), bytes, kMappingReserve);
 }
 
 Result<SharedFiles::Resident> SharedFiles::open_resident(WorkerId worker) const {
-  auto memory = map_file(folder_.mailbox(worker));
+  auto memory =
+      map_file(folder_.mailbox(worker), mailbox_reserve(View(view_->data()).header->geometry));
   if (!memory) return fail(memory.error());
   auto lock = os::LockFile::open(folder_.mailbox(worker), os::LockFile::IfMissing::fail);
   if (!lock) return fail(lock.error());
@@ -84,9 +86,13 @@ Result<> SharedFiles::publish_names(const Fleet& fleet) {
     sharing_ = *sharing;
     access_ = fleet.access;
   }
-  return write_config(folder_.listing(), format_listing(fleet), Readers::owner).and_then([&] {
-    return sharing_.apply(folder_);
-  });
+  // Replacing the file takes a free page, which the run folder may not have.
+  const std::string listing = format_listing(fleet);
+  if (read_config(folder_.listing(), Readers::anyone) != listing) {
+    if (Result<> written = write_config(folder_.listing(), listing, Readers::owner); !written)
+      return written;
+  }
+  return sharing_.apply(folder_);
 }
 
 std::shared_ptr<void> SharedFiles::remove_mailbox(WorkerId worker) {
@@ -123,8 +129,8 @@ void SharedFiles::ring_bell(WorkerId worker) const {
   if (found != residents_.end()) found->second.bell.ring();
 }
 
-std::size_t SharedFiles::take_asked_rows(std::span<WorkerId> into) const {
-  return rows_bell_ ? rows_bell_->take(std::as_writable_bytes(into)) / sizeof(WorkerId) : 0;
+std::size_t SharedFiles::take_asked_rows(std::span<WorkerId> into) {
+  return ask_board_ ? ask_board_->take(into, os::now()) : 0;
 }
 
 void SharedFiles::wake_desks() const {

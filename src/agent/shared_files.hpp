@@ -7,6 +7,7 @@
 
 #include "agent/sharing.hpp"
 #include "ipc/view.hpp"
+#include "os/ask_board.hpp"
 #include "os/bell.hpp"
 #include "os/folders.hpp"
 #include "os/lock.hpp"
@@ -33,7 +34,7 @@ class SharedFiles {
   void wake_futex(WorkerId worker) const;
   void ring_bell(WorkerId worker) const;
   void wake_desks() const;
-  [[nodiscard]] std::size_t take_asked_rows(std::span<WorkerId> into) const;
+  [[nodiscard]] std::size_t take_asked_rows(std::span<WorkerId> into);
   // Whether a worker is spinning for a reply.
   [[nodiscard]] bool any_spins(Time now) const;
 
@@ -53,7 +54,7 @@ class SharedFiles {
   Sharing sharing_;
   std::optional<os::Mapping> view_;
   std::optional<os::Mapping> state_;
-  std::optional<os::Bell> rows_bell_;
+  std::optional<os::AskBoard> ask_board_;
   Residents residents_;
 };
 

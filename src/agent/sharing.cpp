@@ -1,5 +1,6 @@
 #include "agent/sharing.hpp"
 
+#include <acl/libacl.h>
 #include <fmt/core.h>
 #include <sys/acl.h>
 #include <sys/stat.h>
@@ -45,10 +46,12 @@ Result<> Sharing::grant(const std::filesystem::path& path, const Rights& rights)
   if (observers_) text += fmt::format(",g:{}:{}", *observers_, rights.observers);
   const bool is_shared = workers_ || observers_;
   if (is_shared) text += fmt::format(",m::{}", rights.workers);
-  const std::unique_ptr<void, int (*)(void*)> list(acl_from_text(text.c_str()), acl_free);
-  if (list && acl_set_file(path.c_str(), ACL_TYPE_ACCESS, static_cast<acl_t>(list.get())) == 0) {
-    return {};
-  }
+  using List = std::unique_ptr<std::remove_pointer_t<acl_t>, int (*)(void*)>;
+  const List wanted(acl_from_text(text.c_str()), acl_free);
+  // Setting a list waits for the file's lock, which anyone who may write the file can hold.
+  const List present(acl_get_file(path.c_str(), ACL_TYPE_ACCESS), acl_free);
+  if (wanted && present && acl_cmp(wanted.get(), present.get()) == 0) return {};
+  if (wanted && acl_set_file(path.c_str(), ACL_TYPE_ACCESS, wanted.get()) == 0) return {};
   // Where there are no such lists, the files are as private as they were made.
   if (!is_shared && errno == ENOTSUP) return {};
   return os::refused("set the access control list of", path.native());
@@ -58,7 +61,7 @@ Result<> Sharing::apply(const os::RunFolder& folder, const std::filesystem::path
   // Whoever can read a file can lock it, and so keep the next agent from starting.
   if (file == folder.agent_lock()) return grant(file, {"rw-", "---", "---"});
   if (file == folder.view() || file == folder.listing()) return grant(file, {"rw-", "r--", "r--"});
-  if (file == folder.rows_bell()) return grant(file, {"rw-", "rw-", "rw-"});
+  if (file == folder.ask_board()) return grant(file, {"rw-", "rw-", "rw-"});
   return grant(file, {"rw-", "rw-", "---"});
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "ipc/reserves.hpp"
 #include "os/clock.hpp"
 #include "os/futex.hpp"
 
@@ -86,7 +87,8 @@ Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
       os::LockFile::acquire(file, applicant.title, std::min(deadline, os::now() + os::kDyingTime),
                             os::LockFile::IfMissing::fail);
   if (!lock) return explain(lock.error());
-  auto memory = os::Mapping::open(file, os::Mapping::Access::write, kMappingReserve);
+  auto memory =
+      os::Mapping::open(file, os::Mapping::Access::write, mailbox_reserve(view.header->geometry));
   if (!memory) return explain(memory.error());
   // The locked file still has the name, so it is the one that was mapped. While it is locked, the
   // agent gives its place among the grants to no other worker.

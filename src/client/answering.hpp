@@ -105,7 +105,7 @@ class Answering : public Interface {
       : view_(std::move(view)),
         groups_(view_.view().groups),
         directory_(std::move(directory)),
-        interest_(view_.site().folder.rows_bell()) {
+        interest_(view_.site().folder.ask_board()) {
     directory_->follow(view_.view().header->fleet_digest.load());
   }
 

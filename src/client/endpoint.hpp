@@ -50,6 +50,8 @@ class Endpoint final : public Asker {
     mailbox_.header->life.store(now, std::memory_order_relaxed);
     heed_agent(now);
   }
+  // Takes up what the agent has changed, such as the limit of the send buffer.
+  void heed_agent(Time now);
   // The agent has ended this incarnation, or the machine was superseded.
   [[nodiscard]] bool evicted() const {
     return view_.header->superseded.load(std::memory_order_relaxed) != 0 ||
@@ -105,7 +107,6 @@ class Endpoint final : public Asker {
   [[nodiscard]] Time exact(Time now) const { return clock_ != nullptr ? clock_() : now; }
   void note_heard(WorkerId sender);
   const std::byte* take_live_letter(Letterhead& letter, Time now);
-  void heed_agent(Time now);
   Result<MessageId> accept(WorkerId peer, Bytes payload, Time now, Time expires_at,
                            std::uint16_t copy, Spare spare);
   void pass_letter();

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "ipc/reserves.hpp"
 #include "os/clock.hpp"
 #include "os/lock.hpp"
 
@@ -60,7 +61,7 @@ Result<MappedView> MappedView::open(const Site& site) {
 
   if (const auto own = os::check_own_folder(site.folder.path, *owner); !own)
     return explain(own.error());
-  auto mapping = os::Mapping::open(site.folder.view(), os::Mapping::Access::read, kMappingReserve);
+  auto mapping = os::Mapping::open(site.folder.view(), os::Mapping::Access::read, kViewReserve);
   if (!mapping) return explain(mapping.error());
   if (!is_guest) {
     const auto lock = os::LockFile::open(site.folder.agent_lock());

@@ -86,6 +86,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   auto consult(Question question);
   template <class Question>
   auto glance(Question question);
+  View bounded_view();
   std::function<void()> life_sign();
   Result<MappedView> check_in();
   [[nodiscard]] MailboxHeader& header() const { return *seat_.mailbox.header; }
@@ -94,6 +95,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Seat seat_;
   mutable Endpoint endpoint_;  // Asking about lost outcomes takes that word.
   PageBudget page_budget_{[this] { view_.unmap_pages(); }};
+  std::size_t columns_seen_ = 0;
   Conversation conversation_;
   DeadlineRounding rounding_;
   Stage stage_ = Stage::open;
@@ -225,12 +227,21 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
   return {};
 }
 
+// The view for a question. Before that touches new columns, the send buffer makes room for them.
+inline View SeatedWorker::bounded_view() {
+  const View view = view_.view_within(page_budget_);
+  if (const std::size_t columns = view.column_count(); columns != columns_seen_) [[unlikely]] {
+    columns_seen_ = columns;
+    if (stage_ != Stage::closed && !endpoint_.evicted()) endpoint_.heed_agent(os::now());
+  }
+  return view;
+}
+
 template <class Question>
 auto SeatedWorker::consult(Question question) {
   const Call call(*this);
-  return question(
-      ViewReader(view_.view_within(page_budget_), stage_ == Stage::closed ? nullptr : &endpoint_),
-      call.now);
+  return question(ViewReader(bounded_view(), stage_ == Stage::closed ? nullptr : &endpoint_),
+                  call.now);
 }
 
 // Reading the exact time would keep one question's cache misses from overlapping the next one's.
@@ -240,8 +251,7 @@ template <class Question>
 auto SeatedWorker::glance(Question question) {
   if (const std::lock_guard lock(mutex_);
       stage_ != Stage::closed && !seat_.readiness.in_use() && !kernel_tick_.has_passed())
-    return question(ViewReader(view_.view_within(page_budget_), &endpoint_),
-                    called_at_ + os::KernelTick::kLongest);
+    return question(ViewReader(bounded_view(), &endpoint_), called_at_ + os::KernelTick::kLongest);
   return consult(question);
 }
 

@@ -30,6 +30,7 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory 
       ring_(mailbox.send_ring()),
       next_submission_(submitted_ % ring_) {
   const std::uint32_t total = mailbox.geometry.send_blocks;
+  mailbox.header->send_growth.store(0);
   queues_.reserve(columns);
   busy_.reserve(columns);
   held_.reserve(total);
@@ -127,25 +128,40 @@ void SendBuffer::spare_idle_channels(const std::vector<bool>& used) {
       kept < total && spare_.release) {
     std::ranges::for_each(mailbox_.send_memory(kept, total), spare_.release);
   }
+  // The plan has given the memory of the blocks past the agent's limit to something else. Only the
+  // agent reads the messages that are still there, and it counts them.
+  if (extent_ > agents_limit() && spare_.unmap)
+    std::ranges::for_each(mailbox_.send_memory(0, extent_), spare_.unmap);
   free_.clear();
   for (std::uint32_t block = std::min(extent_, limit_); block-- > 0;) {
     if (!used[block]) free_.add(block);
   }
 }
 
-// Brings the free list up to `blocks`. False if the limit has fallen meanwhile. The order of the
-// store and the load pairs with `SendLimits::apply`.
+bool SendBuffer::allocate(std::uint32_t first, std::uint32_t end) const {
+  return first >= end || !spare_.allocate ||
+         std::ranges::all_of(mailbox_.send_memory(first, end), spare_.allocate);
+}
+
+// Brings the free list up to `blocks`. False if the limit has fallen meanwhile, or the system has
+// no memory for them.
+//
+// Touching a page that is not allocated raises SIGBUS in a full file system. Either side may have
+// released any block past the extent since it was last allocated, so each is allocated again as the
+// extent passes it. The order of the first store and the load pairs with `SendLimits::apply`.
 bool SendBuffer::extend(std::size_t blocks) {
   constexpr std::size_t kStep = 64;
   const auto wanted = static_cast<std::uint32_t>(
       std::min<std::size_t>(limit_, extent_ + std::max(kStep, blocks - free_.size())));
   const std::uint32_t claim = claim_for(wanted);
-  mailbox_.header->send_extent.store(claim);
-  if (mailbox_.header->send_limit.load() < claim) {
-    refit();
-    return false;
-  }
-  claimed_ = claim;
+  MailboxHeader& header = *mailbox_.header;
+  header.send_growth.store(claim);
+  const bool is_allowed = header.send_limit.load() >= claim;
+  const bool is_allocated = is_allowed && allocate(claimed_, claim);
+  if (is_allocated) header.send_extent.store(claimed_ = claim);
+  header.send_growth.store(0);
+  if (!is_allowed) refit();
+  if (!is_allocated) return false;
   for (std::uint32_t block = wanted; block-- > extent_;) free_.add(block);
   extent_ = wanted;
   return true;
@@ -235,10 +251,7 @@ void SendBuffer::tend(Time now) {
 // Doubles the buffer, as far as the agent's limit and the system allow.
 bool SendBuffer::take_spare() {
   const std::uint32_t wanted = std::min(agents_limit(), 2 * limit_);
-  if (wanted <= limit_ || !spare_.allocate ||
-      !std::ranges::all_of(mailbox_.send_memory(limit_, wanted), spare_.allocate)) {
-    return false;
-  }
+  if (wanted <= limit_ || !spare_.allocate || !allocate(limit_, wanted)) return false;
   with_spare_ = wanted;
   if (stragglers_ != 0) {
     refit();
@@ -256,7 +269,9 @@ bool SendBuffer::take_spare() {
   reclaim();
   do {
     while (admits(receiver, blocks, columns, shared)) {
+      const std::uint32_t target = target_;
       if (blocks - shared <= free_.size() || extend(blocks - shared)) return true;
+      if (target_ == target) return false;
     }
   } while (spare == Spare::take && take_spare());
   return false;

@@ -10,11 +10,13 @@
 
 namespace hearsay {
 
-// The system's side of the send blocks that the agent has not reserved. They take memory only from
+// The system's side of the send blocks. Those that the agent has not reserved take memory only from
 // a burst that needs them until the buffer is next idle. Without these calls they are not used.
 struct SpareMemory {
   std::function<bool(std::span<std::byte>)> allocate;
   std::function<void(std::span<std::byte>)> release;
+  // Takes a part out of this process's resident memory, and keeps its contents.
+  std::function<void(std::span<std::byte>)> unmap = nullptr;
 };
 
 enum class Spare : std::uint8_t { take, leave };
@@ -83,6 +85,7 @@ class SendBuffer {
   [[nodiscard]] std::uint32_t claim_for(std::uint32_t extent) const;
   void spare_idle_channels(const std::vector<bool>& used);
   void refit();
+  [[nodiscard]] bool allocate(std::uint32_t first, std::uint32_t end) const;
   bool extend(std::size_t blocks);
   [[nodiscard]] std::size_t free_blocks() const {
     return free_.size() + limit_ - std::min(limit_, extent_);
@@ -94,9 +97,9 @@ class SendBuffer {
   std::vector<Held> held_;
   std::vector<Queue> queues_;
   std::vector<WorkerId> busy_;  // The channels that hold blocks.
-  std::uint32_t limit_ = 0;     // Of the blocks that may be used and are allocated.
+  std::uint32_t limit_ = 0;     // Of the blocks that may be used.
   std::uint32_t target_ = 0;    // The same, once stuck messages no longer keep it higher.
-  std::uint32_t claimed_;       // The agent releases no block below this.
+  std::uint32_t claimed_;       // The blocks below this are allocated, and stay so.
   std::size_t columns_;
   std::uint32_t with_spare_ = 0;  // The blocks allocated, if that is more than were reserved.
   std::uint32_t extent_ = 0;      // The blocks from here on are neither held nor in `free_`.

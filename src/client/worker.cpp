@@ -29,7 +29,8 @@ SeatedWorker::SeatedWorker(Admission admission, const WorkerOptions& options)
       endpoint_(view_.view(), seat_.mailbox, *seat_.grant, options.confirm, os::now(),
                 {options.inherit, this_process()},
                 {[this](auto part) { return seat_.memory.allocate(part).has_value(); },
-                 [this](auto part) { seat_.memory.release(part); }}) {
+                 [this](auto part) { seat_.memory.release(part); },
+                 [this](auto part) { seat_.memory.unmap_pages(part); }}) {
   endpoint_.use_clock(os::now, os::KernelTick::kLongest);
 }
 

@@ -129,6 +129,7 @@ struct MailboxHeader {
   std::atomic<std::uint32_t> send_extent;    // It uses no send block from here on.
   std::atomic<std::uint32_t> contacts_seen;  // It has looked up no contact before this version.
   std::atomic<Time> busy_until;  // Until then it is alive for as long as it holds its lock.
+  std::atomic<std::uint32_t> send_growth;  // It is allocating send blocks up to here, or 0.
   alignas(64) std::atomic<Time> life;
   std::atomic<Time> spins_until;  // The worker spins for replies, and asks the agent to as well.
   alignas(64) std::atomic<std::uint64_t> submitted;  // The tail of the submission ring.

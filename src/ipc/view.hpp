@@ -342,7 +342,8 @@ class View {
   [[nodiscard]] Claim matrix_cell(std::size_t p, std::size_t q, Time now) const {
     return row(p).read([&](const RowEntry& live) {
       const RowEntry entry = live;
-      const std::size_t limit = header->geometry.matrix_bytes;
+      // A torn entry may point anywhere, and what is past the limit is not allocated.
+      const std::size_t limit = header->matrix_limit.load(std::memory_order_relaxed);
       const std::size_t at = entry.offset / 8 * 8 + q / kBlockCells * sizeof(MatrixBlock);
       const std::size_t cell = q % kBlockCells;
       Claim claim{
@@ -375,7 +376,7 @@ class View {
   }
 };
 
-// Both files grow in place, so each is mapped once with this much address space.
+// No file of shared memory grows past this.
 inline constexpr std::size_t kMappingReserve = std::size_t{256} << 20;
 
 }  // namespace hearsay

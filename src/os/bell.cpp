@@ -24,15 +24,6 @@ void Bell::ring() const {
   [[maybe_unused]] const ssize_t written = ::write(fifo_.get(), "", 1);
 }
 
-void Bell::ring(Bytes note) const {
-  [[maybe_unused]] const ssize_t written = ::write(fifo_.get(), note.data(), note.size());
-}
-
-std::size_t Bell::take(std::span<std::byte> into) const {
-  return static_cast<std::size_t>(
-      std::max<ssize_t>(::read(fifo_.get(), into.data(), into.size()), 0));
-}
-
 void Bell::silence() const {
   // Only one read: it drains any normal number of rings, and a writer that floods the FIFO cannot
   // hold the caller in a loop.

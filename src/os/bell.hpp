@@ -15,10 +15,6 @@ class Bell {
   [[nodiscard]] int fd() const { return fifo_.get(); }
   void ring() const;
   void silence() const;
-  // A ring that says something. Up to PIPE_BUF bytes go whole, or not at all if the FIFO is full.
-  void ring(Bytes note) const;
-  // Returns how many bytes of such notes were waiting and fitted.
-  [[nodiscard]] std::size_t take(std::span<std::byte> into) const;
 
  private:
   explicit Bell(Descriptor fifo) : fifo_(std::move(fifo)) {}

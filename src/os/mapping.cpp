@@ -8,6 +8,8 @@
 
 #include <cstring>
 
+#include "os/procfs.hpp"
+
 namespace hearsay::os {
 
 Result<Mapping> Mapping::open(const std::filesystem::path& file, Access access,
@@ -18,7 +20,13 @@ Result<Mapping> Mapping::open(const std::filesystem::path& file, Access access,
   if (!opened) return fail(opened.error());
   void* data =
       mmap(nullptr, reserve, PROT_READ | (writable ? PROT_WRITE : 0), MAP_SHARED, opened->get(), 0);
-  if (data == MAP_FAILED) return refused("map", file.native());
+  if (data == MAP_FAILED) {
+    const int cause = errno;
+    auto error = refused("map", file.native());
+    if (cause == ENOMEM) error.value().detail += address_limit_hint(reserve);
+    errno = cause;
+    return error;
+  }
   Mapping mapping(file, std::move(*opened), static_cast<std::byte*>(data), reserve);
   if (madvise(data, reserve, MADV_DONTFORK) != 0) return refused("map", file.native());
   return mapping;
@@ -73,6 +81,14 @@ void Mapping::release(std::span<std::byte> part) const {
 }
 
 void Mapping::unmap_pages() const { madvise(data_, reserve_, MADV_DONTNEED); }
+
+void Mapping::unmap_pages(std::span<std::byte> part) const {
+  const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
+  const auto offset = static_cast<std::size_t>(part.data() - data_);
+  const std::size_t start = (offset + page - 1) / page * page;
+  const std::size_t end = (offset + part.size()) / page * page;
+  if (start < end) madvise(data_ + start, end - start, MADV_DONTNEED);
+}
 
 Result<> Mapping::detach(Bytes part) {
   if (part.empty()) return {};

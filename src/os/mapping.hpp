@@ -34,6 +34,8 @@ class Mapping {
   void release(std::span<std::byte> part) const;
   // Takes all its pages out of this process's resident memory. The file keeps their contents.
   void unmap_pages() const;
+  // The same for those that lie wholly within `part`.
+  void unmap_pages(std::span<std::byte> part) const;
   // Puts a private copy in place of the pages that hold `part`, so that it stays as it is whatever
   // is written to the file. Other threads may be reading it meanwhile.
   Result<> detach(Bytes part);

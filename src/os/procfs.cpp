@@ -1,6 +1,8 @@
 #include "os/procfs.hpp"
 
 #include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <array>
@@ -20,6 +22,15 @@ Result<std::string> read_line(const char* file) {
   return std::string(text.data(), static_cast<std::size_t>(count));
 }
 
+// Field 0 is the process's address space, and 1 its resident memory.
+std::uint64_t statm_bytes(int field) {
+  const std::string fields = read_line("/proc/self/statm").value_or("");
+  const std::size_t start = field == 0 ? 0 : fields.find(' ') + 1;
+  std::uint64_t pages = 0;
+  std::from_chars(fields.data() + start, fields.data() + fields.size(), pages);
+  return pages * static_cast<std::uint64_t>(sysconf(_SC_PAGESIZE));
+}
+
 }  // namespace
 
 Result<std::uint64_t> boot_id() {
@@ -32,12 +43,15 @@ Result<std::uint64_t> boot_id() {
   });
 }
 
-std::uint64_t resident_bytes() {
-  // The second field, in pages.
-  const std::string fields = read_line("/proc/self/statm").value_or("");
-  std::uint64_t pages = 0;
-  std::from_chars(fields.data() + (fields.find(' ') + 1), fields.data() + fields.size(), pages);
-  return pages * static_cast<std::uint64_t>(sysconf(_SC_PAGESIZE));
+std::uint64_t resident_bytes() { return statm_bytes(1); }
+
+std::string address_limit_hint(std::size_t bytes) {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return "";
+  const auto mebibytes = [](std::uint64_t count) { return (count + (1 << 20) - 1) >> 20; };
+  return fmt::format("; the limit on address space (ulimit -v) is {} MiB, of which {} are in use{}",
+                     mebibytes(limit.rlim_cur), mebibytes(statm_bytes(0)),
+                     bytes == 0 ? "" : fmt::format(", and this takes {} more", mebibytes(bytes)));
 }
 
 }  // namespace hearsay::os

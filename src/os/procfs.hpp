@@ -9,5 +9,8 @@ namespace hearsay::os {
 Result<std::uint64_t> boot_id();
 // Of this process. 0 if the kernel does not say.
 std::uint64_t resident_bytes();
+// To end the message of an allocation of `bytes` that failed, or of 0 if that is not known. It
+// names this process's limit on addresses, and is empty if there is none.
+std::string address_limit_hint(std::size_t bytes = 0);
 
 }  // namespace hearsay::os

@@ -1,6 +1,7 @@
 """Agents, workers and askers as different users. Only root can start them."""
 
 import os
+import shlex
 import shutil
 import tempfile
 from pathlib import Path
@@ -96,6 +97,35 @@ def test_one_group_runs_workers_and_another_only_asks(host):
         assert not host.may(name, "-r", host.run_folder / "agent.lock")
     assert not host.may("asker", "-r", host.run_folder / "worker-0.mailbox")
     assert not host.may("stranger", "-r", host.run_folder / "view")
+
+
+# Holds on to every file that it may write, in each way that Linux offers, and spoils it.
+MEDDLER = """
+import contextlib, fcntl, os, socket, sys, threading, time
+idle = socket.socketpair()
+for name in sys.argv[1:]:
+    with contextlib.suppress(OSError):
+        file = os.open(name, os.O_WRONLY)
+        threading.Thread(target=os.splice, args=[idle[0].fileno(), file, 2]).start()
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        os.write(file, os.urandom(1 << 20))
+        os.ftruncate(file, 1)
+print("meddling", flush=True)
+time.sleep(600)
+"""
+
+
+def test_a_user_who_only_asks_cannot_hold_up_the_agent(host):
+    host.boot(ACCESS)
+    files = [str(file) for file in host.run_folder.iterdir()]
+    assert any(host.may("asker", "-w", file) for file in files)
+    line = shlex.join(["-c", MEDDLER, *files])
+    host.shell.start(line, "/usr/bin/python3", **host.as_user("asker")).wait_for("meddling")
+    host.exchange()
+    host.agent.terminate()
+    assert host.agent.finish() == 0
+    host.start_agent()
+    host.exchange()
 
 
 def test_access_outlasts_growth_and_restarts_and_can_be_taken_away(host):

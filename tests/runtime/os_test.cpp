@@ -1,9 +1,11 @@
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 
 #include "agent/log.hpp"
 #include "checks.hpp"
+#include "os/ask_board.hpp"
 #include "os/bell.hpp"
 #include "os/clock.hpp"
 #include "os/folders.hpp"
@@ -144,6 +146,40 @@ TEST(Log, LimitsAFloodAndSaysHowMuchItLeftOut) {
     log.warn("later");
     return lines.back().ends_with("earlier lines left out)");
   }));
+}
+
+TEST(AskBoard, GivesEachRecentIdOnceAndSurvivesBeingCutShort) {
+  const TempFolder folder;
+  const auto file = folder.path() / "asked";
+  auto reader = must(os::AskBoard::make(file));
+  const auto writer = must(os::AskBoard::open(file));
+  const auto take = [&](Time now) {
+    std::vector<std::uint16_t> ids(2);
+    ids.resize(reader.take(ids, now));
+    return ids;
+  };
+  writer.name(9, kSecond);
+  for (const std::uint16_t id : {0, 5000, 65535}) writer.name(id, 60 * kSecond);
+  EXPECT_THAT(take(60 * kSecond), testing::ElementsAre(0, 5000));
+  EXPECT_THAT(take(60 * kSecond), testing::ElementsAre(65535));
+  EXPECT_THAT(take(60 * kSecond), testing::IsEmpty());
+  std::filesystem::resize_file(file, 1);
+  writer.name(5000, 63 * kSecond);
+  EXPECT_THAT(take(63 * kSecond), testing::ElementsAre(5000));
+}
+
+TEST(ReservedPort, LingersForNobodyButAServer) {
+  ReservedPort port = must(ReservedPort::reserve());
+  const sockaddr_in address{.sin_family = AF_INET,
+                            .sin_port = htons(port.number()),
+                            .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  std::move(port).linger();
+  for (const int is_server : {0, 1}) {
+    const os::Descriptor other([] { return socket(AF_INET, SOCK_STREAM, 0); });
+    setsockopt(other.get(), SOL_SOCKET, SO_REUSEADDR, &is_server, sizeof is_server);
+    EXPECT_EQ(bind(other.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+              is_server - 1);
+  }
 }
 
 }  // namespace

@@ -201,6 +201,87 @@ TEST(Reloading, ALargeFleetFileCostsAWorkerLittleMemory) {
   EXPECT_EQ(worker.wait(), 0);
 }
 
+TEST(Growing, FarBeyondItsHeadroomKeepsAWorkerWithAFullBufferWithinItsBound) {
+  constexpr WorkerId kIds = 9000;
+  test::TempFleet files(
+      {.workers = 6, .settings = {.delivery_timeout = 5min, .agent_memory = 1024 * kMiB}});
+  const Process agent({sibling_program("hearsay"), "agent", "--quiet", "--fleet", files.file()});
+  const auto is_full = share<std::atomic<bool>>();
+  Process worker([&]() -> int {
+    std::ofstream("/proc/self/clear_refs") << 5;  // Forgets the peak so far.
+    const std::uint64_t before = os::resident_bytes();
+    const auto handle = must(Worker::open({.fleet = files.file(), .name = "w0", .timeout = 60s}));
+    const std::vector<std::byte> payload(1000);
+    for (WorkerId peer = 1; peer < 6; ++peer) {
+      while (handle->try_send(peer, payload)) continue;
+    }
+    *is_full = true;
+    for (bool has_grown = false; !has_grown;) {
+      has_grown = handle->find("w8999").has_value();
+      for (WorkerId id = 1; id < (has_grown ? kIds : 6); ++id) {
+        std::ignore = handle->presence(id);
+        std::ignore = handle->freshest(id);
+      }
+    }
+    fmt::print(stderr, "the worker grew by {} KiB\n", (own_peak_bytes() - before) >> 10);
+    return own_peak_bytes() - before <= Settings().worker_memory - 4 * kMiB ? 0 : 1;
+  });
+  while (!*is_full && !worker.poll()) std::this_thread::sleep_for(10ms);
+  files.edit([&](Fleet& fleet) {
+    for (WorkerId id = 6; id < kIds; ++id) {
+      fleet.workers.push_back(
+          {.id = id, .name = fmt::format("w{}", id), .retired = id != kIds - 1});
+    }
+  });
+  EXPECT_EQ(worker.wait(), 0);
+}
+
+TEST(Confirming, MessagesThatAreNeverConfirmedCostAWorkerLittleMemory) {
+  const test::TempFleet files({.workers = 1});
+  const Process agent({sibling_program("hearsay"), "agent", "--quiet", "--fleet", files.file()});
+  EXPECT_EQ(
+      0, in_child([&] {
+        const auto worker = must(Worker::open({files.file(), "w0", Confirm::individual, 60s}));
+        const auto pass = [&](int thousands) {
+          for (; thousands > 0; --thousands) {
+            for (int count = 0; count < 1000; ++count) must(worker->send(0, {}, patiently()));
+            for (int count = 0; count < 1000; ++count) {
+              const MessageId id = must(worker->receive(patiently())).id;
+              if (count % 2 == 1) must(worker->confirm(id));
+            }
+          }
+        };
+        pass(200);
+        const std::uint64_t before = os::resident_bytes();
+        pass(sized(30'000, 3000));
+        EXPECT_LT(os::resident_bytes(), before + 2 * kMiB);
+      }));
+}
+
+// Batch systems limit a job's memory by limiting its addresses.
+TEST(AddressSpace, FourTimesTheDefaultBoundsAreEnoughAndLessIsExplained) {
+  const test::TempFleet files({.workers = 8});
+  const auto limited = [&](std::uint64_t bytes, std::vector<std::string> command) {
+    command.insert(command.begin(),
+                   {"/usr/bin/prlimit", fmt::format("--as={}", bytes), sibling_program("hearsay")});
+    command.insert(command.end(), {"--fleet", files.file()});
+    return Process(command, {.log = files.folder() / "log"});
+  };
+  const auto expect_explained = [&](Process process) {
+    EXPECT_NE(process.wait(), 0);
+    std::stringstream log;
+    log << std::ifstream(files.folder() / "log").rdbuf();
+    EXPECT_TRUE(std::regex_search(log.str(), std::regex("ulimit -v.*takes [0-9]+ more")))
+        << log.str();
+    std::filesystem::remove(files.folder() / "log");
+  };
+  expect_explained(limited(2 * Settings().agent_memory, {"agent"}));
+  const Process agent = limited(4 * Settings().agent_memory, {"agent"});
+  const std::vector<std::string> publish{"publish", "--as", "w0", "x"};
+  EXPECT_EQ(limited(4 * Settings().worker_memory, publish).wait(), 0);
+  expect_explained(limited(2 * Settings().worker_memory, publish));
+}
+
 TEST_F(Bounds, TheSmallestThatStartHold) {
   Settings settings{
       .max_message_bytes = kMiB / 4, .worker_memory = 4 * kMiB, .spill_quota = 16 * kMiB};

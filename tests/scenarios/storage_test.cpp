@@ -1,6 +1,7 @@
 // File systems that are too small or fill up, and queues that have spilled to disk.
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <regex>
@@ -38,6 +39,27 @@ class SmallFileSystem : public testing::Test {
     EXPECT_NE(error.detail.find(run_), std::string::npos) << error.detail;
     EXPECT_TRUE(std::regex_search(error.detail, std::regex("[0-9] ?(bytes|[KMG]iB)")))
         << error.detail;
+  }
+
+  void fill() const {
+    std::ofstream filler(run_ / "filler");
+    for (const std::string page(4096, 'x'); filler << page;) continue;
+  }
+  void add_workers(std::size_t count) {
+    files_.edit([&](Fleet& fleet) {
+      for (; count > 0; --count) {
+        const auto id = static_cast<WorkerId>(fleet.workers.size());
+        fleet.workers.push_back({.id = id, .name = fmt::format("w{}", id)});
+      }
+    });
+  }
+  // Returns once the agent has taken that up. No worker makes a call meanwhile.
+  void set_worker_memory(std::uint64_t bytes) {
+    const auto observer = must(Observer::open({files_.file(), "m0"}));
+    const std::uint64_t reloads = observer->status().metric("fleet_reloads");
+    files_.edit([&](Fleet& fleet) { fleet.settings.worker_memory = bytes; });
+    ASSERT_TRUE(
+        test::eventually([&] { return observer->status().metric("fleet_reloads") > reloads; }));
   }
 
   test::TempFleet files_{{.workers = 3, .run_dir = "run"}};
@@ -82,6 +104,80 @@ TEST_F(SmallFileSystem, SharedMemoryFilledAfterAGoodStartHarmsNobodyWhoIsRunning
               EXPECT_EQ(receiver->freshest_all().size(), 3U);
               const auto late = Worker::open({files_.file(), "w2"});
               if (!late) expect_clear_refusal(late.error());
+            }));
+}
+
+// To the two other workers, until both channels are full. Returns how many were accepted.
+std::size_t burst(Worker& sender) {
+  const std::vector<std::byte> payload(1000);
+  std::size_t sent = 0;
+  for (const WorkerId peer : {1, 2}) {
+    while (sender.try_send(peer, payload)) ++sent;
+  }
+  return sent;
+}
+
+TEST_F(SmallFileSystem, SendBlocksThatTheAgentTookBackAreNotTouchedOnceItIsFull) {
+  files_.edit([](Fleet& fleet) { fleet.settings.delivery_timeout = 1min; });
+  EXPECT_EQ(0, in_child([&] {
+              ASSERT_TRUE(mount_run_folder(256 * kMiB));
+              const auto agent = must(Agent::start({files_.file(), "m0"}));
+              const auto sender = must(Worker::open({files_.file(), "w0"}));
+              const std::vector<std::byte> payload(1000);
+              for (int count = 0; count < 4500; ++count) must(sender->try_send(1, payload));
+              set_worker_memory(16 * kMiB);
+              set_worker_memory(Settings().worker_memory);
+              fill();
+              burst(*sender);
+              fs::remove(run_ / "filler");
+              EXPECT_GT(burst(*sender), 0U);
+            }));
+}
+
+TEST_F(SmallFileSystem, AMailboxThatShrankAfterItsWorkerDiedIsTakenOverOnceItIsFull) {
+  files_.edit([](Fleet& fleet) { fleet.settings.delivery_timeout = 500ms; });
+  EXPECT_EQ(0, in_child([&] {
+              ASSERT_TRUE(mount_run_folder(256 * kMiB));
+              auto agent = must(Agent::start({files_.file(), "m0"}));
+              burst(*must(Worker::open({files_.file(), "w0"})));
+              const auto mailbox_bytes = [&] {
+                struct stat status {};
+                stat((run_ / "m0/worker-0.mailbox").c_str(), &status);
+                return static_cast<std::uint64_t>(status.st_blocks) * 512;
+              };
+              const std::uint64_t after_burst = mailbox_bytes();
+              set_worker_memory(16 * kMiB);
+              ASSERT_TRUE(test::eventually([&] { return mailbox_bytes() < after_burst / 2; }));
+              fill();
+              agent.reset();
+              agent = must(Agent::start({files_.file(), "m0"}));
+              EXPECT_GT(burst(*must(Worker::open({files_.file(), "w0"}))), 0U);
+            }));
+}
+
+TEST_F(SmallFileSystem, AnAgentReloadsAndRestartsWhenItIsFullAndGrowsOnceThereIsRoom) {
+  EXPECT_EQ(0, in_child([&] {
+              ASSERT_TRUE(mount_run_folder(256 * kMiB));
+              auto agent = must(Agent::start({files_.file(), "m0"}));
+              const auto sender = must(Worker::open({files_.file(), "w0"}));
+              const auto receiver = must(Worker::open({files_.file(), "w1"}));
+              const auto pass = [&] {
+                const MessageId id = must(sender->send(1, as_bytes("x"), patiently()));
+                EXPECT_EQ(must(receiver->receive(patiently())).id, id);
+              };
+              fill();
+              set_worker_memory(64 * kMiB);
+              pass();
+              agent.reset();
+              agent = must(Agent::start({files_.file(), "m0"}));
+              pass();
+
+              add_workers(1);
+              ASSERT_TRUE(test::eventually(
+                  [&] { return sender->status().metric("fleet_reloads_refused") > 0; }));
+              pass();
+              fs::remove(run_ / "filler");
+              EXPECT_TRUE(Worker::open({.fleet = files_.file(), .name = "w3", .timeout = 60s}));
             }));
 }
 

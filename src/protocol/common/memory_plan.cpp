@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
 #include "base/error.hpp"
+#include "ipc/reserves.hpp"
 #include "knowledge/difference.hpp"
 #include "protocol/common/state_plan.hpp"
 #include "protocol/common/topology.hpp"
@@ -129,10 +131,14 @@ class Costs {
   }
 
   [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
+    // It unmaps the blocks that it owes, but keeps their bookkeeping.
+    const std::size_t most_blocks = std::max<std::size_t>(
+        geometry.send_blocks, extents_.empty() ? 0 : std::ranges::max(extents_));
     const std::size_t running =
         state_.worker_bytes() + mailbox(geometry, columns) - geometry.overflow_bytes +
         View::worker_bytes(geometry, columns, groups_limit_) + columns * kWorkerColumnBytes +
-        std::size_t{geometry.send_blocks} * kWorkerBlockBytes;
+        most_blocks * kWorkerBlockBytes +
+        (most_blocks - geometry.send_blocks) * (kSharedBlockBytes - kSendBlockBytes);
     return kWorkerProcessBytes + std::max(running, entries_ * kParsedEntryBytes);
   }
   // With each of the four budgets at its least.
@@ -220,6 +226,7 @@ Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size
       std::clamp(columns * 3 * kKiB,
                  std::min<std::size_t>(4 * settings.max_message_bytes, 2 * kMiB), 16 * kMiB) +
       least_matrix;
+  HEARSAY_ASSERT(ample_matrix <= kMostMatrixBytes);
   for (const std::size_t planned : {with_headroom(columns), columns}) {
     for (std::size_t step = 20; step > 0; --step) {
       const auto with_matrix = [&](std::size_t hundredths) {
@@ -398,13 +405,16 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   used.send_blocks = std::min(used.send_blocks, plan.geometry.send_blocks);
 
   const std::size_t without_commitments = costs.agent(used, columns);
+  const std::size_t workers_bound =
+      std::max<std::size_t>(settings.worker_memory, costs.worker(used, columns));
   costs.commit(commitments);
   const auto has_room = [&] {
     return costs.agent(used, columns) <=
            std::max<std::size_t>(settings.agent_memory, without_commitments);
   };
   const std::uint32_t least_blocks = least_geometry(costs.sizing(), columns).send_blocks;
-  while (!has_room() && used.send_blocks > least_blocks) used.send_blocks -= 64;
+  const auto fits_worker = [&] { return costs.worker(used, columns) <= workers_bound; };
+  while (!(has_room() && fits_worker()) && used.send_blocks > least_blocks) used.send_blocks -= 64;
   plan.has_room = has_room();
   plan.send_blocks = used.send_blocks;
   plan.reserved_send_blocks = std::min(reserved, used.send_blocks);

@@ -142,20 +142,31 @@ Result<> Residents::share_memory() {
   return {};
 }
 
-Result<> Residents::grow(std::size_t columns) {
-  const Geometry& geometry = context_.plan.geometry;
+Result<> Residents::make_room(std::size_t columns) {
+  const MemoryPlan& plan = context_.plan;
+  // First, so that each worker gives up send blocks before it can touch the new columns.
   for (const auto& resident : all_) {
-    const auto memory = context_.host.map_mailbox(resident->id, Mailbox::bytes(geometry, columns));
+    if (Result<> made = send_limits_.apply(*resident, plan.send_blocks, plan.reserved_send_blocks);
+        !made) {
+      return made;
+    }
+  }
+  for (const auto& resident : all_) {
+    const auto memory =
+        context_.host.map_mailbox(resident->id, Mailbox::bytes(plan.geometry, columns));
     if (!memory) return fail(memory.error());
   }
-  const auto memory = context_.host.map_view(View::bytes(geometry, columns));
+  const auto memory = context_.host.map_view(View::bytes(plan.geometry, columns));
   if (!memory) return fail(memory.error());
+  return context_.host.allocate({context_.view.arena, plan.matrix_bytes});
+}
+
+Result<> Residents::grow(std::size_t columns) {
   Commitments grown = commitments();
   grown.columns = columns;
   const MemoryPlan old_plan = context_.plan;
   replan(grown);
-  if (Result<> made = context_.host.allocate({context_.view.arena, context_.plan.matrix_bytes});
-      !made) {
+  if (Result<> made = make_room(columns); !made) {
     context_.plan = old_plan;
     return made;
   }

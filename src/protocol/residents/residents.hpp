@@ -27,6 +27,7 @@ class Residents {
   [[nodiscard]] auto end() const { return all_.end(); }
 
  private:
+  Result<> make_room(std::size_t columns);
   [[nodiscard]] bool belongs(WorkerId worker) const;
   [[nodiscard]] Latch<Grant>* grant_for(WorkerId worker) const;
   Result<> allocate(const Mailbox& mailbox, bool fresh) const;

@@ -17,12 +17,14 @@ class SendLimits {
   // The blocks from here on hold no message.
   [[nodiscard]] std::uint32_t extent(Resident& resident, std::uint32_t limit) const;
   // Puts the limit in force, and releases the memory past it that is no longer in use. It fails if
-  // there is no memory for a higher limit, and the old one then stays.
+  // there is no memory for a new mailbox's blocks.
   // Only the first `reserved` blocks are allocated here. The worker allocates the rest on demand.
   Result<> apply(Resident& resident, std::uint32_t limit, std::uint32_t reserved);
   void forget(WorkerId worker) { allocated_.erase(worker); }
 
  private:
+  [[nodiscard]] bool is_abandoned(Resident& resident) const;
+
   Host& host_;
   struct Blocks {
     std::uint32_t reserved = 0;

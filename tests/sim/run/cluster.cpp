@@ -104,7 +104,11 @@ Complaint Cluster::leftover() const {
     for (const auto& [worker, file] : computer.mailbox_files) {
       const Mailbox mailbox(file->base(), computer.view()->header->geometry);
       const std::span tickets(mailbox.tickets, mailbox.geometry.send_blocks);
-      if (std::ranges::all_of(tickets, [](const auto& ticket) { return ticket == 0; })) continue;
+      const Mapping& memory = *file;
+      const auto is_clear = [&](const auto& ticket) {
+        return memory.is_hole(&ticket) || ticket == 0;
+      };
+      if (std::ranges::all_of(tickets, is_clear)) continue;
       return fmt::format("w{}'s send buffer on c{} never emptied", worker, computer.index());
     }
   }

@@ -35,7 +35,8 @@ void Mapping::mark(std::size_t first_page, std::size_t end_page, bool released) 
   std::byte* const start = base_ + first_page * page_bytes();
   const std::size_t bytes = (end_page - first_page) * page_bytes();
   if (released) madvise(start, bytes, MADV_DONTNEED);
-  if (mprotect(start, bytes, released ? PROT_READ : PROT_READ | PROT_WRITE) != 0) {
+  const int hole_rights = holes_are_readable ? PROT_READ : PROT_NONE;
+  if (mprotect(start, bytes, released ? hole_rights : PROT_READ | PROT_WRITE) != 0) {
     throw std::bad_alloc();
   }
 }

@@ -26,11 +26,17 @@ class Mapping {
   [[nodiscard]] bool contains(std::span<std::byte> part) const {
     return part.data() >= base_ && part.data() + part.size() <= base_ + kMappingReserve;
   }
-  // The whole pages of a released part are zeroed, and writing to them is a fault. Allocating past
-  // the end leaves a hole.
+  // The whole pages of a released part are zeroed, and touching them is a fault, as in a full
+  // tmpfs. Allocating past the end leaves a hole.
   void allocate(std::span<std::byte> part);
   void release(std::span<std::byte> part);
+  [[nodiscard]] bool is_hole(const void* address) const {
+    return released_.at((static_cast<const std::byte*>(address) - base_) / page_bytes());
+  }
   [[nodiscard]] std::size_t allocated() const { return size_ - released_pages_ * page_bytes(); }
+
+  // As in a tmpfs that has room, for the holes that are made from now on.
+  static inline thread_local bool holes_are_readable = false;
 
  private:
   static std::size_t page_bytes();
