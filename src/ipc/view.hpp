@@ -225,6 +225,14 @@ struct Tenure {
   SerialRange range;  // The newest that was reserved. Workers draw incarnations from it.
 };
 
+// This machine has all that another had to say of each topic by these times. 0 if it has nothing.
+struct FeedTimes {
+  std::atomic<Time> holders;
+  std::atomic<Time> keepers;
+};
+// A feed that is this old is behind.
+inline constexpr Time kFeedBehind = kSecond;
+
 struct ViewHeader {
   std::atomic<std::uint64_t> magic;  // Stored last, when the rest is ready.
   std::uint64_t fleet_id;
@@ -256,6 +264,8 @@ struct ViewHeader {
   std::array<Latch<ChangeEntry>, kChangeRing> changes;
   Seqlock<StatusBoard> status;
   IncidentRing incidents;
+  alignas(64) std::atomic<std::uint32_t> machines_behind;  // Heard, but with a feed that is.
+  std::array<FeedTimes, kMaxMachines> feeds;
 };
 
 // Finds the parts of a mapped view, whose header must be ready.

@@ -20,14 +20,15 @@ Exchange::Exchange(Context& context, Network& network)
       requests(context, sessions),
       subscriptions(context, network.links, network.routes),
       repairs(context, requests, clocks),
-      claims(context, roster, holders, repairs, clocks),
+      signs(context, network.link_states, residents, roster, clocks),
+      health(context, residents, roster, repairs),
+      holder_feed(context, roster, holders, repairs, clocks),
       reports(context, matrix, subscriptions, clocks),
       piggyback(context, residents, matrix),
       reporter(context, residents, reports),
       pulls(context, roster, matrix, repairs, reports, reporter),
       state(context, network.routes, residents, roster, sessions, repairs),
-      gossip(context, network.links, network.link_states, subscriptions, residents, roster, holders,
-             claims, clocks, state.bulletin_part()),
+      gossip(context, network.links, subscriptions, roster),
       nominations(context, residents, sessions),
       snapshot_timer(context, residents),
       departures(context, holders, piggyback, nominations, snapshot_timer),
@@ -37,7 +38,12 @@ Exchange::Exchange(Context& context, Network& network)
       inbound(context, residents, holders, sessions,
               Expiry(context, network.routes, roster, clocks)),
       context_(context),
-      network_(network) {}
+      network_(network) {
+  gossip.carry(Topic::life, signs);
+  gossip.carry(Topic::health, health);
+  gossip.carry(Topic::keepers, state.bulletin_part());
+  gossip.carry(Topic::holders, holder_feed);
+}
 
 Result<> Exchange::grow(std::size_t columns) {
   columns = std::max({blocks_for(columns) * kBlockCells, kBlockCells, context_.columns});
@@ -48,7 +54,6 @@ Result<> Exchange::grow(std::size_t columns) {
   roster.grow();
   holders.grow();
   state.grow();
-  claims.grow();
   matrix.grow();
   context_.view.header->columns.store(columns, std::memory_order_release);
   return {};
@@ -145,7 +150,8 @@ void Exchange::tick(unsigned phase) {
   subscriptions.tick(phase);
   reporter.tick();
   requests.tick();
-  claims.tick();
+  holder_feed.tick();
+  health.tick();
   pulls.tick();
   roster.review_gap(network_.routes);
   gossip.tick(phase);
@@ -168,6 +174,7 @@ void Exchange::serve() {
   subscriptions.update();
   holders.update();
   reporter.update();
+  holder_feed.update();
   gossip.update();
 }
 
@@ -183,7 +190,7 @@ Time Exchange::next_due() const {
                           ? reviewed_at_ + context_.policy.claims.period(kChannelReviewGap)
                           : kEndOfTime;
   return std::min({sessions.next_due(), fates.next_due(), holders.next_due(), reporter.next_due(),
-                   gossip.next_due(), review});
+                   holder_feed.next_due(), gossip.next_due(), review});
 }
 
 bool Exchange::has_unread() const {
@@ -210,8 +217,10 @@ bool Exchange::fill(Session& session, bool only_channels) {
   }
   const bool statuses_left = inbound.fill(session) || fates.fill(session);
   const bool state_left = state.fill(session);
+  // Ahead of messages, which would take all the room of a session that is overloaded.
+  const bool requests_left = requests.fill(session);
   const bool messages_left = outbound.fill(session);
-  return requests.fill(session) || statuses_left || state_left || messages_left;
+  return requests_left || statuses_left || state_left || messages_left;
 }
 
 void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) {

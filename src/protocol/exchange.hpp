@@ -4,6 +4,9 @@
 #include "protocol/channels/inbound.hpp"
 #include "protocol/channels/outbound.hpp"
 #include "protocol/gossip/gossip.hpp"
+#include "protocol/health/health_reports.hpp"
+#include "protocol/holders/holder_feed.hpp"
+#include "protocol/liveness/signs_of_life.hpp"
 #include "protocol/network.hpp"
 #include "protocol/rows/row_pulls.hpp"
 #include "protocol/state/state_service.hpp"
@@ -38,7 +41,9 @@ class Exchange final : SessionUser {
   Subscriptions subscriptions;
   OriginClocks clocks;
   Repairs repairs;
-  ClaimStream claims;
+  SignsOfLife signs;
+  HealthReports health;
+  HolderFeed holder_feed;
   RowReports reports;
   RowPiggyback piggyback;
   Reporter reporter;

@@ -113,8 +113,8 @@ void Network::on_record(Link& link, Record type, Reader& in) {
       return user_.on_subscription(link, in);
     case Record::link_state:
       return on_link_state(link, in);
-    default:
-      return in.fail();
+    default:  // A later version's.
+      return;
   }
 }
 

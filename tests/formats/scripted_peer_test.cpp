@@ -40,6 +40,16 @@ Buffer record(std::uint32_t type, const auto&... field) {
   return fields(static_cast<std::uint32_t>(body.size() << 8 | type), body);
 }
 
+Buffer section(std::uint64_t number, const auto&... field) {
+  const Buffer body = fields(field...);
+  return fields(Var{number}, Var{body.size()}, body);
+}
+
+// Of a feed, which has told everything until now.
+Buffer piece(std::uint64_t from, std::uint64_t to, const auto&... entries) {
+  return fields(Var{from}, Var{to - from}, Var{0}, entries...);
+}
+
 bool contains(Bytes stream, const Buffer& part) {
   return !std::ranges::search(stream, part.bytes()).empty();
 }
@@ -70,17 +80,34 @@ class ScriptedPeer : public testing::Test {
   }
 
   // Worker 1 runs, has restarted 3 times, has 4 unread, and read message 6 of worker 0 at event 1.
-  void join(std::uint64_t claims_version = 2, const Buffer& health = {}) {
+  void join(std::uint64_t claims_version = 1, const Buffer& more_sections = {}) {
     greet(0);
     say(record(4, Var{1}, Var{kEpoch}, Var{kRun}, kCopy, Var{1}, Var{1}, Var{0}, std::uint8_t{1},
                std::uint8_t{0}));
+    say(bulletin(2, section(4, life()),
+                 section(0, piece(claims_version - 1, claims_version, reading(6))), more_sections));
+  }
+
+  Buffer bulletin(U8 flags, const auto&... sections) {
+    return record(6, host.now, Var{1}, Var{kEpoch}, Var{kRun}, Var{++sequence_}, flags,
+                  sections...);
+  }
+  [[nodiscard]] Buffer life() const {
     const Buffer roll = fields(Var{1}, U8{1}, step(kEpoch, kRemote), Var{0}, Var{3});
     const Buffer signs = fields(Var{1}, Var{20}, Var{4 << 3});
-    const Buffer claim = fields(Var{1}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()),
-                                Var{1}, Var{6}, Var{30});
-    say(record(6, host.now, Var{1}, Var{kEpoch}, Var{kRun}, Var{1}, U8{2}, clock(),
-               Var{roll.size()}, roll, Var{signs.size()}, signs, Var{health.size()}, health,
-               Var{2 * claims_version}, claim));
+    return fields(clock(), Var{roll.size()}, roll, Var{signs.size()}, signs);
+  }
+  [[nodiscard]] Buffer reading(std::uint64_t send_count) const {
+    return fields(Var{1}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()), Var{1},
+                  Var{send_count}, Var{30});
+  }
+  // Worker 1 keeps worker 0's state as of this event.
+  [[nodiscard]] Buffer keeping(std::uint64_t event) const {
+    return fields(Var{0}, U8{4 | 1}, Var{1}, step(kEpoch, kRemote), step(kEpoch, local()),
+                  Var{event}, Var{0}, Var{30});
+  }
+  Buffer repair(const Buffer& ask, const auto&... body) {
+    return record(38, ask, Var{kEpoch}, Var{kRun}, Var{0}, clock(), body...);
   }
 
   [[nodiscard]] Var clock() const { return {static_cast<std::uint64_t>(host.now / kMillisecond)}; }
@@ -137,6 +164,7 @@ class ScriptedPeer : public testing::Test {
 
  private:
   std::uint64_t generation_ = 0;
+  std::uint64_t sequence_ = 0;
 };
 
 TEST_F(ScriptedPeer, BulletinsGiveLivesAndClaims) {
@@ -227,7 +255,8 @@ TEST_F(ScriptedPeer, AnExpiredMessageIsSkippedAndItsFateIsTold) {
 TEST_F(ScriptedPeer, BulletinsGiveHealth) {
   const Buffer backlog = fields(Var{3000}, std::int32_t{-7 * 60}, Var{1}, Var{0}, Var{4});
   const Buffer crashes = fields(step(kRemote, kRemote - 1), Var{900}, Var{500}, Var{3}, Var{3});
-  join(2, fields(Var{1}, kRemote, U8{1 | 2 | 4}, Var{60'000}, backlog, crashes));
+  join(1, section(3, piece(0, 1, Var{1}, kRemote, Var{0}, U8{1 | 2 | 4}, Var{60'000}, backlog,
+                           crashes)));
   const Health health = queries().health(host.now);
   EXPECT_NEAR(health.busy.at(0).remaining.count(), 60 * kSecond, 100 * kMillisecond);
   EXPECT_NEAR(health.backlogs.at(0).oldest_unread.count(), 3 * kSecond, 100 * kMillisecond);
@@ -271,11 +300,61 @@ TEST_F(ScriptedPeer, ClaimsThatWereMissedAreAskedFor) {
   join(5);
   const Buffer ask = fields(U8{0}, Var{0}, Var{0});
   ASSERT_TRUE(heard(record(37, ask)));
-  const Buffer claim =
-      fields(Var{1}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()), Var{1}, Var{9}, Var{30});
-  say_in_session(record(38, ask, Var{kEpoch}, Var{kRun}, Var{0}, clock(), Var{5}, Var{0}, claim));
+  say_in_session(repair(ask, Var{5}, piece(0, 5, reading(9))));
   say({});
   EXPECT_EQ(queries().freshest(0, {}, host.now).readers[0].send_count, 9U);
+}
+
+TEST_F(ScriptedPeer, APiecePastAGapCountsAtOnceAndAnOlderRepairDoesNotUndoIt) {
+  join(1, section(2, piece(0, 1, keeping(1))));
+  const auto kept = [&] { return queries().freshest(0, {}, host.now).keepers[0].stamp.event; };
+  EXPECT_EQ(kept(), 1U);
+  say(bulletin(1, section(2, piece(2, 3, keeping(3)))));
+  EXPECT_EQ(kept(), 3U);
+  const Buffer ask = fields(U8{2}, Var{0}, Var{1});
+  ASSERT_TRUE(heard(record(37, ask)));
+  say_in_session(repair(ask, Var{2}, piece(1, 2, keeping(2))));
+  EXPECT_EQ(kept(), 3U);
+}
+
+// What a later version may add: records, topics, flags, and fields at the end of a record.
+TEST_F(ScriptedPeer, RecordsThatAreNotKnownAreSkipped) {
+  join();
+  say(record(31, "between neighbours"));
+  const Buffer ask = fields(U8{200}, Var{0}, Var{0});
+  say_in_session(fields(record(200, "in a session"), record(37, ask), repair(ask, "an answer"),
+                        run(1, 4, step(0, 1), step(0, 1), Var{2}, "hi")));
+  EXPECT_EQ(as_text(host.worker->try_receive(host.now).value().payload), "hi");
+}
+
+TEST_F(ScriptedPeer, SectionsFlagsAndFieldsThatAreNotKnownAreSkipped) {
+  join();
+  say(bulletin(2 | 8, section(900, "a topic"), section(4, life(), "a field"), section(9),
+               section(0, piece(1, 2, reading(7)))));
+  EXPECT_EQ(queries().freshest(0, {}, host.now).readers[0].send_count, 7U);
+  report(1, 99, "a form");
+  report(2, 1, owner(12, 20), "a field");
+  EXPECT_EQ(queries().knows(1, 1, host.now).stamp, (Stamp{kRemote, 12}));
+  say(record(12, Var{host.identity().epoch + 1}, "a field"));
+  EXPECT_TRUE(host.node->failure());
+}
+
+TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
+  join();
+  say(record(5, std::uint64_t{1 << 2}));
+  constexpr LinkId kOther = 2;
+  const Fleet fleet = sample_fleet();
+  host.node->on_connected(kOther, host.now);
+  const Buffer hello =
+      record(1, kOldestWireVersion, kNewestWireVersion, fleet.id, Var{2}, Var{0}, Var{kEpoch},
+             Var{kRun}, kCopy, U8{0}, digest_of(fleet), Var{1024}, Var{65536}, host.now, "a field");
+  const Buffer head = fields(Var{2}, Var{kEpoch}, Var{kRun}, Var{1});
+  const Buffer news = fields(head, U8{1 | 8}, section(900, "a topic"));
+  const Buffer rows = fields(head, clock(), U8{99}, "a form");
+  host.node->on_bytes(kOther, fields(hello, record(6, host.now, news), record(13, rows)).bytes(),
+                      host.now);
+  EXPECT_TRUE(heard(news));
+  EXPECT_TRUE(heard(rows));
 }
 
 TEST_F(ScriptedPeer, AnAskThatIsLostWithItsSessionIsRepeatedAtOnce) {

@@ -48,6 +48,15 @@ class HealthOfAFleet : public testing::Test {
   Rig rig{make_fleet(3, 6)};
 };
 
+TEST_F(HealthOfAFleet, ACrashWhileTheAskersAgentIsDownReachesItsHistory) {
+  rig.computers[2].kill_agent();
+  crash_and_restart(0);
+  rig.run_for(3 * kSecond);
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(std::ranges::count(history(false, 0), Kind::crashed), 1);
+}
+
 TEST_F(HealthOfAFleet, ABacklogHasItsAgeTrendAndFeeders) {
   EXPECT_TRUE(health().backlogs.empty());
   for (int round = 0; round < 500; ++round) {

@@ -18,9 +18,7 @@ void put_ask(Buffer& out, const Ask& ask) {
   out.varint(ask.held);
 }
 
-Ask take_ask(Reader& in) {
-  return {static_cast<Topic>(in.below(kTopics)), take_worker(in), in.varint()};
-}
+Ask take_ask(Reader& in) { return {static_cast<Topic>(in.byte()), take_worker(in), in.varint()}; }
 
 }  // namespace
 
@@ -49,7 +47,7 @@ void Repairs::ask(MachineId origin, const Ask& ask) {
 void Repairs::on_asks(Session& session, Reader& in) {
   while (!in.empty()) {
     const Ask ask = take_ask(in);
-    if (in.ok() && requests_.count(answers_) < kMostAnswers)
+    if (in.ok() && serves(ask.topic) && requests_.count(answers_) < kMostAnswers)
       requests_.open(answers_, {session.peer, key_of(ask, kIsAnswer), ask.held}, deadline());
   }
 }
@@ -77,12 +75,14 @@ Requester::Written Repairs::write(const Request& request, Session& session) {
 }
 
 void Repairs::on_repair(Session& session, Lane& lane, Reader& in) {
-  Repair repair{.origin = session.peer, .ask = take_ask(in), .edition = Edition::take(in)};
-  repair.written_at =
-      std::min(clocks_.here(session.peer, repair.edition.epoch, take_clock(in)), context_.now);
-  if (!in.ok()) return;
-  requests_.close(asks_[index_of(repair.ask.topic)], session.peer, key_of(repair.ask));
-  owners_[index_of(repair.ask.topic)]->take_repair(repair, lane, in);
+  const Ask ask = take_ask(in);
+  Source source{session.peer, Edition::take(in)};
+  source.edition.sequence = 0;
+  source.written_at =
+      std::min(clocks_.here(session.peer, source.edition.epoch, take_clock(in)), context_.now);
+  if (!in.ok() || !serves(ask.topic)) return;
+  requests_.close(asks_[index_of(ask.topic)], session.peer, key_of(ask));
+  owners_[index_of(ask.topic)]->take_repair(source, ask, lane, in);
 }
 
 }  // namespace hearsay

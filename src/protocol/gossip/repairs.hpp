@@ -1,32 +1,17 @@
-// The one way to make up for a broadcast that was lost.
-//
-// All that a machine broadcasts is state with a version, and it says now and then which version it
-// has reached. A machine that lacks one asks the origin, in their session, for what has changed
-// since the version that it holds. Answers and broadcasts may cross, since taking in either only
-// ever raises what is known.
+// Asks a machine, in their session, for what has changed since a version that is held here. Feeds
+// mend their gaps this way, and rows are pulled.
 #pragma once
 
-#include "protocol/gossip/edition.hpp"
+#include "protocol/gossip/bulletin_part.hpp"
 #include "protocol/liveness/origin_clocks.hpp"
 #include "protocol/sessions/requests.hpp"
 
 namespace hearsay {
 
-enum class Topic : std::uint8_t { claims, row, keepers };
-inline constexpr std::size_t kTopics = 3;
-
 struct Ask {
-  Topic topic = Topic::claims;
+  Topic topic = Topic::holders;
   WorkerId key = 0;        // Which part of the topic.
   std::uint64_t held = 0;  // The version that the asker has.
-};
-
-// The head of an answer.
-struct Repair {
-  MachineId origin = 0;
-  Ask ask;
-  Edition edition;      // Of the agent that answered, with no sequence.
-  Time written_at = 0;  // On this machine's clock.
 };
 
 // The two ends of one topic.
@@ -35,7 +20,7 @@ class Repairable {
   virtual ~Repairable() = default;
   // Appends the body of an answer to `lane.out`.
   virtual void put_repair(const Ask& ask, const Session& session, Lane& lane) = 0;
-  virtual void take_repair(const Repair& repair, Lane& lane, Reader& in) = 0;
+  virtual void take_repair(const Source& source, const Ask& ask, Lane& lane, Reader& in) = 0;
 };
 
 class Repairs final : Requester {
@@ -53,7 +38,10 @@ class Repairs final : Requester {
   void on_repair(Session& session, Lane& lane, Reader& in);
 
  private:
-  static std::size_t index_of(Topic topic) { return static_cast<std::size_t>(topic); }
+  // A later version may ask about topics that this one does not know.
+  [[nodiscard]] bool serves(Topic topic) const {
+    return index_of(topic) < kTopics && owners_[index_of(topic)] != nullptr;
+  }
   [[nodiscard]] Time deadline() const;
   Written write(const Request& request, Session& session) override;
 

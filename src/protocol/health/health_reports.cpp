@@ -13,7 +13,8 @@ constexpr std::uint64_t kCountEnd = std::uint64_t{1} << 32;
 
 // Reads the rest of a report, after its worker.
 HealthRecord take_report(Reader& in, Time written_at) {
-  HealthRecord report{.incarnation = in.fixed<Incarnation>(), .reported_at = written_at};
+  HealthRecord report{.incarnation = in.fixed<Incarnation>(),
+                      .reported_at = written_at - take_age(in)};
   const unsigned parts = in.byte();
   if ((parts & kIsBusy) != 0) report.busy_until = written_at + take_age(in);
   if ((parts & kHasBacklog) != 0) {
@@ -43,6 +44,7 @@ void HealthReports::put_report(Buffer& out, WorkerId worker, const HealthRecord&
   const auto& [incarnation, reported_at, busy_until, backlog, crashes] = report;
   out.varint(worker);
   out.fixed(incarnation);
+  put_age(out, now - reported_at);
   out.byte((busy_until != 0 ? kIsBusy : 0) | (backlog.senders != 0 ? kHasBacklog : 0) |
            (crashes.total != 0 ? kHasCrashes : 0));
   if (busy_until != 0) put_age(out, busy_until - now);
@@ -99,14 +101,8 @@ BacklogRecord HealthReports::backlog_of(Resident& resident, const Local& local) 
   return backlog;
 }
 
-void HealthReports::put(Buffer& out) {
-  reports_.clear();
-  put_due(reports_);
-  out.varint(reports_.size());
-  out.append(reports_.bytes());
-}
-
-void HealthReports::put_due(Buffer& out) {
+void HealthReports::put_news(bool is_regular, Buffer& out) {
+  if (!is_regular) return;
   const Time now = context_.now;
   const bool is_due = now - sampled_at_ >= kHealthReportEvery;
   if (is_due) {
@@ -134,16 +130,23 @@ void HealthReports::put_due(Buffer& out) {
     if (!std::exchange(local.had_news, has_news) && !has_news) continue;
     put_report(out, resident->id, report);
     take_in(resident->id, report);
+    log({0, resident->id});
   }
 }
 
-void HealthReports::read(MachineId machine, Time written_at, Reader& bulletin) {
-  for (Reader in(bulletin.take(bulletin.varint())); !in.empty();) {
+bool HealthReports::put_standing(FeedKey key, Buffer& out) {
+  if (context_.view.vitals(key.place).machine.load() != context_.self) return false;
+  put_report(out, key.place, context_.view.health(key.place).peek());
+  return true;
+}
+
+void HealthReports::take_entries(const Source& source, Reader& in) {
+  while (!in.empty()) {
     const WorkerId worker = take_worker(in);
-    const HealthRecord report = take_report(in, written_at);
+    const HealthRecord report = take_report(in, source.written_at);
     if (!in.ok()) return;
     // The machine that a worker has left may still report on it.
-    if (worker < context_.columns && context_.view.vitals(worker).machine.load() == machine)
+    if (worker < context_.columns && context_.view.vitals(worker).machine.load() == source.machine)
       take_in(worker, report);
   }
 }

@@ -1,25 +1,27 @@
-// The part of a bulletin that tells of backlogs, crashes and workers that have said they are busy.
-// It is empty for a machine with none of those.
+// The feed that tells of backlogs, crashes and workers that have said they are busy. Its keys are
+// workers, and it is empty for a machine with none of those.
 #pragma once
 
 #include <map>
 
+#include "protocol/gossip/feed.hpp"
 #include "protocol/health/incident_log.hpp"
 #include "protocol/residents/residents.hpp"
 
 namespace hearsay {
 
-class HealthReports {
+class HealthReports final : public Feed {
  public:
-  HealthReports(const Context& context, const Residents& residents, const Roster& roster)
-      : context_(context), residents_(residents), incidents_(context, roster) {}
+  HealthReports(Context& context, const Residents& residents, const Roster& roster,
+                Repairs& repairs)
+      : Feed(context, roster, repairs, {Topic::health}),
+        residents_(residents),
+        incidents_(context, roster) {}
 
-  void tick() { incidents_.tick(); }
-
-  // Writes the reports that are due, and takes them in as any other machine will.
-  void put(Buffer& out);
-  // `written_at` is on this machine's clock.
-  void read(MachineId machine, Time written_at, Reader& bulletin);
+  void tick() {
+    incidents_.tick();
+    repair();
+  }
 
  private:
   struct Sample {
@@ -34,16 +36,17 @@ class HealthReports {
 
   [[nodiscard]] static std::int32_t growth_of(const Local& local);
   [[nodiscard]] BacklogRecord backlog_of(Resident& resident, const Local& local) const;
-  void put_due(Buffer& out);
+  // Writes the reports that are due, and takes them in as any other machine will.
+  void put_news(bool is_regular, Buffer& out) override;
+  bool put_standing(FeedKey key, Buffer& out) override;
+  void take_entries(const Source& source, Reader& in) override;
   void put_report(Buffer& out, WorkerId worker, const HealthRecord& report) const;
   void take_in(WorkerId worker, HealthRecord report);
 
-  const Context& context_;
   const Residents& residents_;
   IncidentLog incidents_;
   std::map<WorkerId, Local> locals_;
   Time sampled_at_ = 0;
-  Buffer reports_;
 };
 
 }  // namespace hearsay

@@ -90,6 +90,7 @@ void Holders::note_gap(Time from) {
       const Stamp known = resident->row.row().get(subject);
       if (subject == resident->id || known <= tables_.best(subject)) continue;
       if (known > notices_[subject].stamp) notices_[subject] = {known, from};
+      if (context_.now >= behind_until_) gap_began_ = from;
       behind_until_ = context_.now + hold_off() + kPass;
     }
   }
@@ -296,9 +297,13 @@ void Holders::update() {
   review_at_ = context_.now + kReviewPause;
 }
 
-bool Holders::is_behind() const {
-  return context_.now < behind_until_ || announcement_gap(context_) > kLongestPromptGap ||
-         context_.now - passes_began_[1] > kLongestPromptPasses;
+Time Holders::claimed_until() const {
+  Time until = context_.now < behind_until_ ? gap_began_ : context_.now;
+  if (const Time gap = announcement_gap(context_); gap > kLongestPromptGap)
+    until = std::min(until, context_.now - 2 * gap);
+  if (context_.now - passes_began_[1] > kLongestPromptPasses)
+    until = std::min(until, passes_began_[1]);
+  return until;
 }
 
 bool Holders::list_standing(WorkerId subject, std::vector<HolderClaim>& claims) {

@@ -52,8 +52,8 @@ class Holders {
   // The agent has not run for a while, or not since `from` if it is new. What its workers know may
   // have been learnt that long ago.
   void note_gap(Time from);
-  // Whether this machine's claims may come much later than its workers learn.
-  [[nodiscard]] bool is_behind() const;
+  // All that its workers had learnt by this moment has been considered for a claim.
+  [[nodiscard]] Time claimed_until() const;
   // Appends this machine's claims that are in the subject's tables. Returns whether those name any
   // of its workers, living or not.
   bool list_standing(WorkerId subject, std::vector<HolderClaim>& claims);
@@ -148,6 +148,7 @@ class Holders {
   Time review_at_ = 0;
   Time updated_at_ = kLongAgo;
   Time behind_until_ = 0;  // What was learnt in a gap has yet to be claimed.
+  Time gap_began_ = 0;
   // When the present pass over all subjects began, and the one before.
   std::array<Time, 2> passes_began_{};
   std::uint64_t roster_version_ = 0;

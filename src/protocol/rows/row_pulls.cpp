@@ -45,10 +45,10 @@ void RowPulls::put_repair(const Ask& ask, const Session& /*session*/, Lane& lane
   answering_.spend(reports_.allowance().cost(lane.out.size() - before));
 }
 
-void RowPulls::take_repair(const Repair& repair, Lane& lane, Reader& in) {
+void RowPulls::take_repair(const Source& source, const Ask& /*ask*/, Lane& lane, Reader& in) {
   const std::size_t size = in.rest().size();
   if (size == 0) return;
-  take_owners(context_, in, repair.edition, repair.written_at, owners_);
+  take_owners(context_, in, source.edition, source.written_at, owners_);
   const Row* row = in.empty() ? nullptr : take_row(context_, lane.reader, in);
   if (!in.ok()) return;
   if (row == nullptr) {

@@ -21,7 +21,7 @@ class RowPulls final : Repairable {
   };
 
   void put_repair(const Ask& ask, const Session& session, Lane& lane) override;
-  void take_repair(const Repair& repair, Lane& lane, Reader& in) override;
+  void take_repair(const Source& source, const Ask& ask, Lane& lane, Reader& in) override;
   void take_interests();
   void pull(WorkerId worker);
   void pull_those_asked_about();

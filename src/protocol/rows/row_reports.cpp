@@ -99,22 +99,32 @@ void RowReports::take_report(Form form, std::uint64_t landmark, const Row* row) 
   store(form, owners_, landmark, row);
 }
 
+bool RowReports::is_new(MachineId machine, const Edition& edition) {
+  if (machine == context_.self || edition <= entry_for(newest_, machine)) return false;
+  newest_[machine] = edition;
+  return true;
+}
+
 void RowReports::on_report(Link& link, Reader& in) {
   const Bytes whole = in.rest();
   const MachineId machine = take_machine(in);
   const Edition edition = Edition::take(in);
   const Time written_at =
       std::min(clocks_.here(machine, edition.epoch, take_clock(in)), context_.now);
-  const auto form = static_cast<Form>(in.below(static_cast<unsigned>(Form::passed_landmark) + 1));
+  const auto form = static_cast<Form>(in.byte());
+  // A later version's form is only passed on.
+  if (form > Form::passed_landmark) {
+    if (in.ok() && is_new(machine, edition)) pass_on(machine, whole, nullptr, &link);
+    return;
+  }
   take_owners(context_, in, edition, written_at, owners_);
   const auto landmark = form >= Form::landmark ? in.fixed<std::uint64_t>() : 0;
   // 0 stands for no name.
   if (form >= Form::landmark && landmark == 0) in.fail();
-  const Bytes head = whole.first(whole.size() - in.rest().size());
+  const Bytes head = has_row(form) ? whole.first(whole.size() - in.rest().size()) : whole;
   // Every row is read, new or not, since the next is a difference from it.
   const Row* row = has_row(form) ? take_row(context_, link.report_reader, in) : nullptr;
-  if (!in.ok() || machine == context_.self || edition <= entry_for(newest_, machine)) return;
-  newest_[machine] = edition;
+  if (!in.ok() || !is_new(machine, edition)) return;
 
   const bool may_pass = row == nullptr || spend(form, whole.size());
   take_report(form, landmark, row);

@@ -19,10 +19,6 @@ OwnClaims::Standing& OwnClaims::standing(Key key) {
   return all[key.subject];
 }
 
-bool OwnClaims::stands(const Logged& entry) const {
-  return standings_.at(entry.key.keeper)[entry.key.subject].version == entry.version;
-}
-
 KeeperClaim OwnClaims::read(Key key) const {
   KeeperClaim claim{.keeper = key.keeper, .subject = key.subject};
   const auto add = [&](Stamp stamp, std::uint64_t detail, WorkerId keeper, Time since) {
@@ -54,7 +50,7 @@ void OwnClaims::touch(WorkerId keeper, WorkerId subject) {
   Standing& entry = standing(key);
   if (entry.is_news != 0) return;
   entry.is_news = 1;
-  news_.push_back(key);
+  news_.push_back({key, ticked_at_});
   urgent_ += keeper != KeeperClaim::kAgent ? 1 : 0;
 }
 
@@ -98,30 +94,14 @@ KeeperClaim OwnClaims::take(Reader& in, MachineId origin, std::uint64_t epoch, T
   return claim;
 }
 
-void OwnClaims::put_news(Buffer& out, std::size_t most) {
-  for (; most != 0 && !news_.empty(); --most, news_.pop_front()) {
-    const Key key = news_.front();
-    put(key, out);
-    urgent_ -= key.keeper != KeeperClaim::kAgent ? 1 : 0;
-    Standing& entry = standing(key);
-    superseded_ += entry.version != 0 ? 1 : 0;
-    entry.is_news = 0;
-    entry.version = ++version_;
-    log_.push_back({version_, key});
-  }
-  if (2 * superseded_ <= log_.size()) return;
-  std::erase_if(log_, [&](const Logged& entry) { return !stands(entry); });
-  superseded_ = 0;
-}
-
-std::uint64_t OwnClaims::put_since(std::uint64_t version, Buffer& out, std::size_t most) const {
-  for (auto next = std::ranges::upper_bound(log_, version, {}, &Logged::version);
-       next != log_.end(); ++next) {
-    if (!stands(*next)) continue;
-    put(next->key, out);
-    if (--most == 0) return next->version;
-  }
-  return version_;
+OwnClaims::Key OwnClaims::take_news() {
+  const Key key = news_.front().key;
+  news_.pop_front();
+  urgent_ -= key.keeper != KeeperClaim::kAgent ? 1 : 0;
+  Standing& entry = standing(key);
+  entry.is_news = 0;
+  entry.was_claimed = 1;
+  return key;
 }
 
 // A claim that a table had no room for is made again when it has.
@@ -140,13 +120,14 @@ void OwnClaims::review_crowded(Key key) {
 }
 
 void OwnClaims::tick() {
+  ticked_at_ = context_.now;
   if (context_.now < review_at_) return;
   review_at_ = context_.now + context_.tuning.state.crowded_review_gap;
   tables_.review_crowded();
   for (const auto& [keeper, subjects] : standings_) {
     if (keeper == KeeperClaim::kAgent) continue;
     for (const WorkerId subject : tables_.crowded()) {
-      if (subject < subjects.size() && subjects[subject].version != 0)
+      if (subject < subjects.size() && subjects[subject].was_claimed != 0)
         review_crowded({keeper, subject});
     }
   }

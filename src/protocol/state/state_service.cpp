@@ -11,7 +11,7 @@ StateService::StateService(Context& context, const Routes& routes, Residents& re
       replication_(context, residents, sessions, store_, placement_, tables_),
       publications_(context, residents, store_, replication_, claims_),
       fetches_(context, routes, sessions, store_, placement_, tables_),
-      stream_(context, repairs, claims_, tables_) {}
+      stream_(context, roster, repairs, claims_, tables_) {}
 
 void StateService::grow() {
   tables_.grow();
@@ -60,6 +60,7 @@ void StateService::tick() {
   publications_.tick();
   replication_.tick();
   claims_.tick();
+  stream_.repair();
   fetches_.tick();
   context_.metrics.copies_kept = store_.versions().size();
 }
@@ -79,8 +80,8 @@ void StateService::on_record(Session& session, Record type, Reader& in) {
       return fetches_.on_questions(session, in);
     case Record::state_answer:
       return fetches_.on_answer(session.peer, in);
-    default:
-      return in.fail();
+    default:  // A later version's.
+      return;
   }
 }
 

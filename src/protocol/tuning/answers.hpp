@@ -48,7 +48,7 @@ struct AnswerTuning {
   std::size_t most_open_asks = 64;
   Time ask_timeout = kSecond;
   // An answer that would be longer is split, so that it does not hold up messages.
-  std::size_t claim_page_bytes = 8 << 10;
+  std::size_t repair_page_bytes = 8 << 10;
 
   // ---- Rows.
 

@@ -69,8 +69,9 @@ s/if \(resident->grant\(\)\.incarnation == 0\) continue;/&\nif (PLANTED("agent_t
 # in protocol/liveness/roster.cpp
 s/Life\{\.alive_at = kLongAgo/Life{.alive_at = PLANTED("age_from_own_start") ? context_.now : kLongAgo/
 
-# in protocol/holders/claim_stream.cpp
-s/if \(!origin\.versions\.lacks_any\(\) \|\|/& PLANTED("no_repair") ||/
+# in protocol/gossip/feed.cpp
+s/if \(!lacks_any_\[machine\]\) show/if (!lacks_any_[machine] || PLANTED("gap_is_fresh")) show/
+s/if \(lacks_any_\.none\(\)/& || (traits_.only_rises ? PLANTED("no_repair") : PLANTED("no_keeper_repair"))/
 
 # in protocol/rows/matrix.cpp
 s/entry\.owner\.version < owner\.version/(& \&\& !PLANTED("any_version_will_do"))/
@@ -83,9 +84,6 @@ s/void Sessions::tick\(\) \{/&\nif (PLANTED("leak")) looped_.prepare(looped_.cap
 
 # in protocol/node.cpp
 s/exchange_\.roster\.end_earlier_boots/if (!PLANTED("boot_unnoticed")) &/
-
-# in protocol/state/keeper_stream.cpp
-s/if \(origin\.version < origin\.head\)/if (origin.version < origin.head \&\& !PLANTED("no_keeper_repair"))/
 
 # in protocol/state/own_claims.cpp
 s/if \(keeper == subject\) return;/if (keeper == subject || (PLANTED("never_lets_go") \&\& read({keeper, subject}).kept.count == 0)) return;/

@@ -11,7 +11,7 @@ void vary(AnswerTuning& tuning, Random& random) {
   if (random.one_in(3)) tuning.landmark_spread_time = 0;
   if (random.one_in(3)) tuning.review_effort = 16;
   // Repairs come in pages, and wait their turn.
-  if (random.one_in(2)) tuning.claim_page_bytes = 256;
+  if (random.one_in(2)) tuning.repair_page_bytes = random.pick<std::size_t>({32, 256});
   if (random.one_in(2)) tuning.most_open_asks = 8;
   if (random.one_in(2)) tuning.pulls_worth_a_report = 2;
 }

@@ -1,0 +1,185 @@
+#include "protocol/gossip/feed.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr std::uint64_t kVersionLimit = std::uint64_t{1} << 55;
+// Past this, a tail starts again, and one more repair is needed.
+constexpr std::size_t kMostTailBytes = 2 << 10;
+
+}  // namespace
+
+Feed::Feed(Context& context, const Roster& roster, Repairs& repairs, Traits traits)
+    : context_(context), roster_(roster), repairs_(repairs), traits_(traits) {
+  repairs.serve(traits.topic, *this);
+}
+
+void Feed::put_piece(const Piece& piece, Time now, Buffer& out) {
+  out.varint(piece.from);
+  out.varint(piece.to - piece.from);
+  put_age(out, now - piece.told_until);
+  out.append(piece.entries);
+}
+
+Feed::Piece Feed::take_piece(Time written_at, Reader& in) {
+  const auto from = in.below<std::uint64_t>(kVersionLimit);
+  return {from, from + in.below<std::uint64_t>(kVersionLimit), written_at - take_age(in),
+          in.take(in.rest().size())};
+}
+
+// ---- This machine's own feed.
+
+void Feed::put(bool is_regular, Buffer& out) {
+  const std::uint64_t from = log_.version();
+  entries_.clear();
+  put_news(is_regular, entries_);
+  const Piece piece{from, log_.version(), told_until(), entries_.bytes()};
+  // In a regular bulletin, no section stands for a feed that is empty as of now.
+  if (!entries_.empty() || (is_regular && (piece.to != 0 || piece.told_until < context_.now)))
+    put_piece(piece, context_.now, out);
+}
+
+void Feed::put_repair(const Ask& ask, const Session& /*session*/, Lane& lane) {
+  const std::uint64_t from = std::min(ask.held, log_.version());
+  entries_.clear();
+  begin_repair(entries_);
+  const std::size_t enough = entries_.size() + context_.tuning.answers.repair_page_bytes;
+  const std::uint64_t to = log_.visit_since(
+      from, [&](FeedKey key) { return put_standing(key, entries_); },
+      [&] { return entries_.size() >= enough; });
+  lane.out.varint(log_.version());
+  put_piece({from, to, told_until(), entries_.bytes()}, context_.now, lane.out);
+}
+
+// ---- Other machines' feeds.
+
+// Null if the source is an earlier agent than the one now followed.
+Feed::Origin* Feed::follow(const Source& source) {
+  Origin& origin = entry_for(origins_, source.machine);
+  const std::pair agent{source.edition.epoch, source.edition.run};
+  if (agent < std::pair{origin.epoch, origin.run}) return nullptr;
+  if (agent > std::pair{origin.epoch, origin.run}) {
+    origin = {.epoch = agent.first, .run = agent.second, .is_paging = origin.is_paging};
+    on_new_agent(source.machine);
+  }
+  return &origin;
+}
+
+bool Feed::apply(const Source& source, const Piece& piece) {
+  Reader in(piece.entries);
+  if (!in.empty()) take_entries(source, in);
+  return in.ok();
+}
+
+void Feed::skip_to(Origin& origin, std::uint64_t version) {
+  origin.tail = origin.head = version;
+  origin.tail_pieces = {};
+}
+
+void Feed::extend_tail(Origin& origin, const Source& source, const Piece& piece) const {
+  if (piece.from > origin.head ||
+      (!traits_.only_rises && origin.tail_pieces.size() > kMostTailBytes)) {
+    skip_to(origin, piece.from);
+  }
+  if (traits_.only_rises || piece.entries.empty()) return;
+  origin.tail_pieces.varint(piece.to);
+  origin.tail_pieces.fixed(source.written_at);
+  origin.tail_pieces.varint(piece.entries.size());
+  origin.tail_pieces.append(piece.entries);
+}
+
+void Feed::join_tail(Origin& origin, Source source) {
+  for (Reader in(origin.tail_pieces.bytes()); !in.empty();) {
+    const std::uint64_t to = in.varint();
+    source.written_at = in.fixed<Time>();
+    const Bytes entries = in.take(in.varint());
+    if (to > origin.whole) apply(source, {.entries = entries});
+  }
+  origin.whole = origin.head;
+  skip_to(origin, origin.head);
+}
+
+void Feed::show(MachineId machine, Time told_until) const {
+  if (traits_.shown == nullptr) return;
+  std::atomic<Time>& shown = context_.view.header->feeds[machine].*traits_.shown;
+  // A reader that sees the time must see the entries that it vouches for.
+  if (told_until > shown.load(std::memory_order_relaxed))
+    shown.store(told_until, std::memory_order_release);
+}
+
+void Feed::review(MachineId machine) {
+  const Origin& origin = origins_[machine];
+  lacks_any_[machine] = origin.whole < origin.head || origin.is_paging;
+  if (!lacks_any_[machine]) show(machine, origin.told_until);
+}
+
+void Feed::take(const Source& source, Reader& in) {
+  if (in.empty()) return show(source.machine, source.written_at);
+  const Piece piece = take_piece(source.written_at, in);
+  Origin* origin = in.ok() ? follow(source) : nullptr;
+  if (origin == nullptr) return;
+  // A repair may have overtaken it.
+  if ((traits_.only_rises || piece.to > origin->whole) && !apply(source, piece)) return in.fail();
+  if (piece.from <= origin->whole && !origin->is_paging) {
+    origin->whole = std::max(origin->whole, piece.to);
+  } else if (piece.to >= origin->head) {
+    extend_tail(*origin, source, piece);
+  }
+  origin->head = std::max(origin->head, piece.to);
+  origin->told_until = std::max(origin->told_until, piece.told_until);
+  review(source.machine);
+}
+
+void Feed::take_repair(const Source& source, const Ask& /*ask*/, Lane& /*lane*/, Reader& in) {
+  const auto version = in.below<std::uint64_t>(kVersionLimit);
+  const Piece piece = take_piece(source.written_at, in);
+  if (piece.to > version) in.fail();
+  // Without a bulletin from that boot, its ages cannot be placed.
+  Origin* origin = in.ok() && !is_unknown(source.written_at) ? follow(source) : nullptr;
+  if (origin == nullptr || piece.from > origin->whole || piece.to < origin->whole) return;
+  if (!apply(source, piece)) return in.fail();
+  origin->is_paging = piece.to < version;
+  origin->whole = piece.to;
+  if (version > origin->head) skip_to(*origin, version);
+  origin->told_until = std::max(origin->told_until, piece.told_until);
+  if (origin->is_paging) {
+    ask(source.machine);
+  } else {
+    show(source.machine, piece.told_until);
+    if (origin->whole >= origin->tail) join_tail(*origin, source);
+  }
+  review(source.machine);
+}
+
+void Feed::retake(MachineId machine) {
+  if (machine == context_.self) return;
+  Origin& origin = entry_for(origins_, machine);
+  origin.whole = 0;
+  origin.is_paging = true;
+  skip_to(origin, origin.head);
+  review(machine);
+}
+
+void Feed::ask(MachineId machine) {
+  origins_[machine].asked_at = context_.now;
+  repairs_.ask(machine, {traits_.topic, 0, origins_[machine].whole});
+}
+
+void Feed::repair() {
+  show(context_.self, context_.now);
+  if (lacks_any_.none()) return;
+  // A starved fleet misses bulletins all the time, and repairs would starve it further.
+  const Time asked_before = context_.now - (context_.policy.rows.period(kTick) - kTick);
+  const std::size_t first = next_to_ask_;
+  for (std::size_t step = 0; step < origins_.size() && repairs_.room(traits_.topic) != 0; ++step) {
+    const auto machine = static_cast<MachineId>((first + step) % origins_.size());
+    if (!lacks_any_[machine] || !roster_.is_heard(machine) ||
+        origins_[machine].asked_at > asked_before) {
+      continue;
+    }
+    ask(machine);
+    next_to_ask_ = machine + std::size_t{1};
+  }
+}
+
+}  // namespace hearsay

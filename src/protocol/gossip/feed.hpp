@@ -1,0 +1,103 @@
+// One topic's state, brought from every machine to every other.
+//
+// A machine's state is entries under keys, and each change of a key raises its version. Changes
+// ride in bulletins as pieces, which name the versions that they lead from and to. Bulletins may be
+// lost, so each regular one gives the version, and a machine that lacks any asks the origin for the
+// keys that have changed since. A piece past a gap is used at once all the same.
+//
+// Each piece also says up to when the origin has told everything. That is how this machine knows
+// how old its copy of each feed is.
+#pragma once
+
+#include <bitset>
+
+#include "protocol/gossip/change_log.hpp"
+#include "protocol/gossip/repairs.hpp"
+#include "protocol/liveness/roster.hpp"
+
+namespace hearsay {
+
+class Feed : public BulletinPart, Repairable {
+ public:
+  void put(bool is_regular, Buffer& out) final;
+  void take(const Source& source, Reader& in) final;
+  // Asks for what is lacking. Call each tick.
+  void repair();
+
+ protected:
+  struct Traits {
+    Topic topic;
+    // An old entry that comes late does no harm. Otherwise entries replace their keys' last.
+    bool only_rises = false;
+    // Where the view shows how recent each machine's feed is, if it does.
+    std::atomic<Time> FeedTimes::*shown = nullptr;
+  };
+
+  Feed(Context& context, const Roster& roster, Repairs& repairs, Traits traits);
+
+  // Appends entries for a bulletin, and calls `log` for their keys.
+  virtual void put_news(bool is_regular, Buffer& out) = 0;
+  // Every change up to this moment has been logged.
+  [[nodiscard]] virtual Time told_until() const { return context_.now; }
+  // Appends the entries now under the key. False if nobody need hear of it until it changes.
+  virtual bool put_standing(FeedKey key, Buffer& out) = 0;
+  // Appends any entries that have no key, and that every repair should have.
+  virtual void begin_repair(Buffer& /*out*/) {}
+  virtual void take_entries(const Source& source, Reader& in) = 0;
+  // Another agent runs that machine now, and its versions start again.
+  virtual void on_new_agent(MachineId /*machine*/) {}
+
+  // A change that is logged outside `put_news` reaches others only as a repair.
+  void log(FeedKey key) { log_.add(key); }
+  // What has come from that machine is no longer all here, so all of it is asked for again.
+  void retake(MachineId machine);
+
+  Context& context_;
+  const Roster& roster_;
+
+ private:
+  struct Piece {
+    std::uint64_t from = 0;
+    std::uint64_t to = 0;
+    Time told_until = kLongAgo;
+    Bytes entries;
+  };
+  // Every version up to `whole` has come, and every one after `tail` up to `head`.
+  struct Origin {
+    std::uint64_t epoch = 0;
+    std::uint64_t run = 0;
+    std::uint64_t whole = 0;
+    std::uint64_t tail = 0;
+    std::uint64_t head = 0;
+    Time told_until = kLongAgo;  // As of `head`.
+    Time asked_at = 0;
+    // A repair is under way. Its pages leave out the keys that later ones have, so only its last
+    // page makes the feed whole.
+    bool is_paging = false;
+    // The tail's pieces, unless entries only rise. A repair may be older than they, and undo them.
+    Buffer tail_pieces;
+  };
+
+  static void put_piece(const Piece& piece, Time now, Buffer& out);
+  static Piece take_piece(Time written_at, Reader& in);
+  void put_repair(const Ask& ask, const Session& session, Lane& lane) final;
+  void take_repair(const Source& source, const Ask& ask, Lane& lane, Reader& in) final;
+  Origin* follow(const Source& source);
+  bool apply(const Source& source, const Piece& piece);
+  static void skip_to(Origin& origin, std::uint64_t version);
+  void extend_tail(Origin& origin, const Source& source, const Piece& piece) const;
+  void join_tail(Origin& origin, Source source);
+  void review(MachineId machine);
+  void show(MachineId machine, Time told_until) const;
+  void ask(MachineId machine);
+
+  Repairs& repairs_;
+  Traits traits_;
+  ChangeLog log_;
+  std::vector<Origin> origins_;
+  std::bitset<kMaxMachines> lacks_any_;
+  std::size_t next_to_ask_ = 0;
+  Buffer entries_;
+};
+
+}  // namespace hearsay

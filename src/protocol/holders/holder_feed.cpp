@@ -1,0 +1,126 @@
+#include "protocol/holders/holder_feed.hpp"
+
+namespace hearsay {
+namespace {
+
+// However a clock's offset swings, a machine is not asked for all its claims more often.
+constexpr Time kRetimingGap = 2 * kSecond;
+constexpr Time kAnnouncementShifts = 8;
+
+}  // namespace
+
+void HolderFeed::put_claims(std::span<const HolderClaim> claims, Buffer& out) const {
+  const std::uint64_t base = context_.identity.epoch;
+  for (const HolderClaim& claim : claims) {
+    out.varint(claim.holding.worker);
+    out.step(base, claim.holding.incarnation);
+    out.varint(claim.subject);
+    out.step(base, claim.subject_incarnation);
+    out.varint(claim.holding.event);
+    out.varint(claim.holding.send_count);
+    put_age(out, context_.now - claim.holding.since());
+  }
+}
+
+void HolderFeed::take_entries(const Source& source, Reader& in) {
+  const std::uint64_t base = source.edition.epoch;
+  Timing& timing = entry_for(timings_, source.machine);
+  if (std::exchange(timing.epoch, base) != base) timing.worst_offset = kEndOfTime;
+  timing.worst_offset = std::min(timing.worst_offset, clocks_.here(source.machine, base, 0));
+  while (!in.empty()) {
+    HolderClaim claim{.origin = source.machine, .transit = context_.now - source.written_at};
+    claim.holding.worker = take_worker(in);
+    claim.holding.incarnation = in.step(base);
+    claim.subject = take_worker(in);
+    claim.subject_incarnation = in.step(base);
+    claim.holding.event = in.varint();
+    claim.holding.send_count = in.varint();
+    claim.holding.set_since(source.written_at - take_age(in));
+    if (!in.ok() || claim.holding.incarnation == 0 || !context_.grow_to_hold(claim.holding.worker))
+      continue;
+    if (claim.subject_incarnation == 0) {
+      holders_.note_objection(claim.holding.worker);
+    } else if (context_.grow_to_hold(claim.subject)) {
+      holders_.offer(claim);
+    }
+  }
+}
+
+void HolderFeed::put_news(bool /*is_regular*/, Buffer& out) {
+  put_claims(holders_.outgoing(), out);
+  for (const HolderClaim& claim : holders_.outgoing()) log({0, claim.subject});
+  holders_.note_announced();
+  if (context_.now >= announce_at_) announce_at_ = kEndOfTime;
+}
+
+bool HolderFeed::put_standing(FeedKey key, Buffer& out) {
+  standing_.clear();
+  const bool names_any = holders_.list_standing(key.place, standing_);
+  put_claims(standing_, out);
+  return names_any;
+}
+
+void HolderFeed::begin_repair(Buffer& out) {
+  standing_.clear();
+  holders_.list_own_ages(standing_);
+  put_claims(standing_, out);
+}
+
+// Every worker's new event is claimed at the start of an interval. Machines take turns, so that
+// the claims do not all arrive at once.
+Time HolderFeed::next_announcement() const {
+  const Time period = context_.policy.claims.period(kTick);
+  const Time shift =
+      context_.clock_shift + context_.self % kAnnouncementShifts * period / kAnnouncementShifts;
+  return next_multiple(context_.now + shift, period) - shift;
+}
+
+void HolderFeed::update() {
+  if (context_.now >= announce_at_) {
+    holders_.answer_nominations();
+    if (!holders_.has_news()) announce_at_ = kEndOfTime;
+  } else if (announce_at_ == kEndOfTime && holders_.awaits_announcement()) {
+    announce_at_ = next_announcement();
+  }
+}
+
+// Each hop makes a claim's time too early, and routes are long while a fleet starts or is cut.
+void HolderFeed::retime_if_better(MachineId machine) {
+  Timing& timing = timings_[machine];
+  const Time offset = clocks_.here(machine, timing.epoch, 0);
+  if (offset - context_.tuning.answers.age_error < timing.worst_offset ||
+      context_.now - timing.retimed_at < kRetimingGap || !roster_.is_heard(machine)) {
+    return;
+  }
+  timing = {.epoch = timing.epoch, .retimed_at = context_.now};
+  retake(machine);
+}
+
+bool HolderFeed::is_any_late() const {
+  return std::ranges::any_of(context_.fleet.machines, [&](const MachineEntry& machine) {
+    const Time told_until = context_.view.header->feeds[machine.id].holders.load();
+    return roster_.is_heard(machine.id) &&
+           roster_.heard_at(machine.id) - told_until > context_.tuning.answers.late_claims;
+  });
+}
+
+void HolderFeed::tick() {
+  // The tables outlive an agent, and its last claims may not have left.
+  if (!std::exchange(has_begun_, true) && context_.identity.run != 1) {
+    for (std::size_t subject = 0; subject < context_.columns; ++subject)
+      log({0, static_cast<WorkerId>(subject)});
+  }
+  // Tables drop a holder that is not alive, and it will not claim again what its own table has.
+  for (const Roster::Revival& revival : writable_roster_.take_revivals()) {
+    if (holders_.take_unknown_holder(revival.machine) || revival.was_silent)
+      retake(revival.machine);
+  }
+  for (std::size_t machine = 0; machine < timings_.size() && !context_.policy.starved; ++machine)
+    retime_if_better(static_cast<MachineId>(machine));
+  repair();
+  // An agent that is catching up waits for claims too.
+  writable_roster_.set_claims_late(roster_.as_of() != context_.now &&
+                                   (told_until() != context_.now || is_any_late()));
+}
+
+}  // namespace hearsay

@@ -1,0 +1,53 @@
+// The feed of claims to hold fresh knowledge. Its keys are subjects, and its entries only rise.
+#pragma once
+
+#include "protocol/gossip/feed.hpp"
+#include "protocol/holders/holders.hpp"
+
+namespace hearsay {
+
+class HolderFeed final : public Feed {
+ public:
+  HolderFeed(Context& context, Roster& roster, Holders& holders, Repairs& repairs,
+             const OriginClocks& clocks)
+      : Feed(context, roster, repairs, {Topic::holders, true, &FeedTimes::holders}),
+        writable_roster_(roster),
+        holders_(holders),
+        clocks_(clocks) {}
+
+  void tick();
+  // Call each turn, before bulletins are written.
+  void update();
+  [[nodiscard]] Time next_due() const { return announce_at_; }
+  [[nodiscard]] Time urgent_at() const override {
+    return holders_.has_news() ? announce_at_ : kEndOfTime;
+  }
+
+ private:
+  // How well a machine's claims here are dated.
+  struct Timing {
+    std::uint64_t epoch = 0;
+    Time worst_offset = kEndOfTime;  // The least offset of its clock that was used.
+    Time retimed_at = 0;
+  };
+
+  void put_news(bool is_regular, Buffer& out) override;
+  [[nodiscard]] Time told_until() const override { return holders_.claimed_until(); }
+  bool put_standing(FeedKey key, Buffer& out) override;
+  void begin_repair(Buffer& out) override;
+  void take_entries(const Source& source, Reader& in) override;
+  void put_claims(std::span<const HolderClaim> claims, Buffer& out) const;
+  [[nodiscard]] Time next_announcement() const;
+  [[nodiscard]] bool is_any_late() const;
+  void retime_if_better(MachineId machine);
+
+  Roster& writable_roster_;
+  Holders& holders_;
+  const OriginClocks& clocks_;
+  std::vector<Timing> timings_;
+  std::vector<HolderClaim> standing_;
+  Time announce_at_ = kEndOfTime;
+  bool has_begun_ = false;
+};
+
+}  // namespace hearsay

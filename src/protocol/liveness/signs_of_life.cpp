@@ -1,0 +1,97 @@
+#include "protocol/liveness/signs_of_life.hpp"
+
+#include <xxhash.h>
+
+#include "protocol/liveness/signs.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
+
+}  // namespace
+
+void SignsOfLife::put(bool is_regular, Buffer& out) {
+  if (!is_regular) return;
+  put_clock(out, context_.now);
+  roll_.clear();
+  signs_.clear();
+  for (const auto& resident : residents_) {
+    if (!resident->is_reported_here()) continue;
+    const Life life = resident->life();
+    const bool started = life.phase != Phase::never_started;
+    put_signs(signs_, resident->id, roster_.signs_to_send(resident->id, life), context_.now);
+    roll_.varint(resident->id);
+    roll_.byte(static_cast<unsigned>(life.phase));
+    if (!started) continue;
+    roll_.step(context_.identity.epoch, life.incarnation);
+    roll_.varint(life.binding - life.incarnation);
+    roll_.varint(life.restarts);
+  }
+  for (const Buffer* part : {&roll_, &signs_}) {
+    out.varint(part->size());
+    out.append(part->bytes());
+  }
+}
+
+// Returns whether the roster took all of it.
+bool SignsOfLife::read_roll(const Life& heading, Reader roll, Reader signs) {
+  bool taken = true;
+  while (!signs.empty()) {
+    Life life = heading;
+    const WorkerId worker = take_signs(signs, life);
+    if (take_worker(roll) != worker) roll.fail();
+    life.phase = static_cast<Phase>(roll.below(4));
+    if (life.phase != Phase::never_started) {
+      life.incarnation = roll.step(life.machine_epoch);
+      life.binding = life.incarnation + roll.varint();
+      life.restarts = roll.below<std::uint32_t>(kCountLimit);
+    }
+    if (!roll.ok() || !signs.ok()) return false;
+    if (!context_.grow_to_hold(worker)) {
+      taken = false;
+      continue;
+    }
+    if (const LifeRecord& known = roster_.life(worker);
+        known.incarnation != 0 && known.machine == life.machine) {
+      link_states_.recall(life.machine, known.machine_epoch);
+    }
+    taken &= roster_.update(worker, life);
+  }
+  return taken;
+}
+
+// Returns whether the roster took all of them.
+bool SignsOfLife::read_signs(const Life& heading, Reader signs) {
+  Life life = heading;
+  for (Reader ahead = signs; !ahead.empty();) {
+    const std::size_t worker = std::min<std::size_t>(take_signs(ahead, life), context_.columns - 1);
+    roster_.expect(worker);
+    prefetch_to_write(reinterpret_cast<const std::byte*>(&context_.view.vitals(worker)), 1);
+  }
+  while (!signs.empty()) {
+    const WorkerId worker = take_signs(signs, life);
+    if (!signs.ok() || worker >= context_.columns || !roster_.renew(worker, life)) return false;
+  }
+  return true;
+}
+
+// A machine counts as heard only once it has said who lives, or answers turn reliable too soon.
+void SignsOfLife::take(const Source& source, Reader& in) {
+  const auto& [machine, edition, written_at] = source;
+  const Time clock = take_clock(in);
+  const Bytes roll = in.take(in.varint());
+  const Reader signs(in.take(in.varint()));
+  if (!in.ok()) return;
+  const std::uint64_t epoch = edition.epoch;
+  clocks_.note(machine, epoch, clock, written_at);
+  roster_.note_heard(machine, written_at);
+  Origin& origin = entry_for(origins_, machine);
+  const Life heading{.machine_heard_at = written_at, .machine_epoch = epoch, .machine = machine};
+  const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
+  if (hash == origin.roll && read_signs(heading, signs)) return;
+  origin.roll = read_roll(heading, Reader(roll), signs) ? hash : 0;
+  if (std::exchange(origin.roll_epoch, epoch) != epoch) roster_.end_earlier_boots(heading);
+}
+
+}  // namespace hearsay

@@ -1,0 +1,47 @@
+// The section of a regular bulletin that says who lives. It is sent whole, so it needs no repair.
+//
+// Most bulletins list the same workers and incarnations as the last. That part, the roll, is read
+// only when it has changed.
+#pragma once
+
+#include "protocol/gossip/bulletin_part.hpp"
+#include "protocol/liveness/origin_clocks.hpp"
+#include "protocol/liveness/roster.hpp"
+#include "protocol/residents/residents.hpp"
+#include "protocol/routing/link_states.hpp"
+
+namespace hearsay {
+
+class SignsOfLife final : public BulletinPart {
+ public:
+  SignsOfLife(Context& context, LinkStates& link_states, const Residents& residents, Roster& roster,
+              OriginClocks& clocks)
+      : context_(context),
+        link_states_(link_states),
+        residents_(residents),
+        roster_(roster),
+        clocks_(clocks) {}
+
+  void put(bool is_regular, Buffer& out) override;
+  void take(const Source& source, Reader& in) override;
+
+ private:
+  struct Origin {
+    std::uint64_t roll = 0;  // Its hash, if the roster agrees with all of it.
+    std::uint64_t roll_epoch = 0;
+  };
+
+  bool read_roll(const Life& heading, Reader roll, Reader signs);
+  bool read_signs(const Life& heading, Reader signs);
+
+  Context& context_;
+  LinkStates& link_states_;
+  const Residents& residents_;
+  Roster& roster_;
+  OriginClocks& clocks_;
+  std::vector<Origin> origins_;
+  Buffer roll_;
+  Buffer signs_;
+};
+
+}  // namespace hearsay
