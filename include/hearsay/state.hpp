@@ -18,6 +18,8 @@ struct State {
   /// No version was found, but one is known to exist or most of the machines that would keep it
   /// could not be asked.
   bool out_of_reach = false;
+  std::size_t size = 0;                 ///< Of the version, even if `bytes` were not asked for.
+  std::vector<MachineId> kept_on = {};  ///< The machines that `copies` counts.
 };
 
 struct FetchOptions {
@@ -29,6 +31,7 @@ struct FetchOptions {
 struct SnapshotOptions {
   std::span<const WorkerId> workers = {};  ///< Empty for all that are not retired.
   Incarnation incarnation = 0;             ///< As in `FetchOptions`.
+  bool with_bytes = true;  ///< False to learn only each version's stamp, size and machines.
 };
 
 /// The newest state in reach of each worker, in the order of arrival. It is not a consistent cut.

@@ -5,77 +5,223 @@
 #include "base/error.hpp"
 
 namespace hearsay {
+namespace {
 
-void Fetcher::post(Held& held) {
-  // Spread over the desks, since each has only so much room for replies.
-  const std::size_t count =
-      std::min({batch_limit_, waiting_.size(), (left_ + held_.size() - 1) / held_.size()});
-  held.batch = {.incarnation = incarnation_, .count = static_cast<std::uint32_t>(count)};
-  for (std::size_t place = 0; place < count; ++place, waiting_.pop_front()) {
-    held.batch.subjects[place] = waiting_.front();
-    held.open |= std::uint64_t{1} << place;
+// The room given to a state before any has been seen.
+constexpr std::size_t kFirstGuessBytes = 4 << 10;
+// While replies keep coming, new requests go in groups of this many, to spare the agent wake-ups.
+constexpr std::size_t kPostEvery = 16;
+
+std::uint64_t milliseconds_of(Time time) {
+  return static_cast<std::uint64_t>(std::max<Time>(0, time) / kMillisecond);
+}
+
+std::size_t units_for(std::size_t bytes, const StateGeometry& geometry) {
+  return std::clamp<std::size_t>((bytes + geometry.unit_bytes() - 1) / geometry.unit_bytes(), 1,
+                                 kDeskPlaces);
+}
+
+// A request for no bytes still has a place, and so its unit.
+std::uint64_t units_from(std::size_t place, std::size_t units) {
+  return ~std::uint64_t{0} >> (kDeskPlaces - std::max<std::size_t>(1, units)) << place;
+}
+
+}  // namespace
+
+Fetcher::Fetcher(Desks desks, const SnapshotOptions& options)
+    : desks_(desks),
+      incarnation_(options.incarnation),
+      with_bytes_(options.with_bytes),
+      left_(options.workers.size()) {
+  for (const WorkerId subject : options.workers) waiting_.push_back({subject});
+}
+
+// False if another client has taken the desk.
+bool Fetcher::move_lease(Held& held, std::uint64_t until_ms) const {
+  std::atomic<DeskLease>& lease = desks_.desk(held.index).lease;
+  if (until_ms == held.lease.until_ms) return lease.load().number == held.lease.number;
+  DeskLease expected = held.lease;
+  held.lease.until_ms = until_ms;
+  return lease.compare_exchange_strong(expected, held.lease);
+}
+
+// A desk is safe from others until it has given one state, so every client that waits gets on.
+// After that it only shows that it is in use, and a client with no desk at all may take it.
+void Fetcher::renew_leases(Time now) {
+  for (auto held = held_.begin(); held != held_.end();) {
+    const std::uint64_t until = milliseconds_of(held->has_delivered ? now : now + kLease);
+    if (move_lease(*held, std::max<std::uint64_t>(until, held->lease.until_ms))) {
+      ++held;
+      continue;
+    }
+    for_each_bit(held->open, [&](std::size_t place) {
+      waiting_.push_front({static_cast<WorkerId>(held->requests[place].subject)});
+    });
+    held = held_.erase(held);
   }
-  held.answers = 0;
+}
 
+void Fetcher::give_back_desks() {
+  for (Held& held : held_) move_lease(held, 0);
+  held_.clear();
+}
+
+// Of the desks from `first` on, tries for the one whose lease ended longest ago. False if none
+// has ended.
+bool Fetcher::take_desk(std::size_t first, Time ended_by, Time now) {
+  std::optional<std::size_t> best;
+  DeskLease before;
+  for (std::size_t index = first; index < desks_.geometry.desks; ++index) {
+    const DeskLease lease = desks_.desk(index).lease.load();
+    // No honest client leases further ahead, and a damaged lease must not stand for ever.
+    const bool has_ended = lease.until_ms <= milliseconds_of(ended_by) ||
+                           lease.until_ms > milliseconds_of(now + 10 * kLease);
+    if (!has_ended || (best && lease.until_ms >= before.until_ms)) continue;
+    best = index;
+    before = lease;
+  }
+  if (!best) return false;
+  DeskLease lease = before;
+  ++lease.number;
+  lease.until_ms = milliseconds_of(now + kLease);
+  if (desks_.desk(*best).lease.compare_exchange_strong(before, lease))
+    held_.push_back({.index = *best, .lease = lease});
+  return true;
+}
+
+// Further desks are only taken from clients that are not using them.
+void Fetcher::take_desks(Time now) {
+  const StateGeometry& geometry = desks_.geometry;
+  while (held_.empty()) {
+    if (!take_desk(0, now, now)) return;
+  }
+  while (held_.size() < std::min<std::size_t>(left_, geometry.snapshot_desks + 1U)) {
+    if (!take_desk(geometry.desks - geometry.snapshot_desks, now - kLease, now)) return;
+  }
+}
+
+// The room that would have cost the states so far least, counting a second request for each that
+// did not fit. More if there is room to spare.
+std::size_t Fetcher::guess_units() const {
+  std::size_t states = 0;
+  for (const std::uint32_t count : states_by_units_) states += count;
+  std::size_t best = units_for(kFirstGuessBytes, desks_.geometry);
+  std::size_t least_cost = ~std::size_t{0};
+  std::size_t second_requests = 0;
+  for (std::size_t units = kDeskPlaces; units > 0 && states != 0; --units) {
+    if (const std::size_t cost = units * states + second_requests; cost < least_cost) {
+      best = units;
+      least_cost = cost;
+    }
+    second_requests += units * states_by_units_[units];
+  }
+  return std::clamp(kDeskPlaces * held_.size() / left_, best, kDeskPlaces);
+}
+
+// False if the desk has no such room, or has been taken.
+bool Fetcher::post(Held& held, WorkerId subject, std::size_t units) {
+  const std::size_t last = kDeskPlaces - std::max<std::size_t>(1, units);
+  std::size_t place = 0;
+  while (place <= last && (held.used & units_from(place, units)) != 0) ++place;
+  if (place > last) return false;
+
+  // However long this client is stopped between these steps, it cannot replace a later lease's
+  // request: that is either written after the load, or shows in the lease.
   Desk& desk = desks_.desk(held.index);
-  held.ticket = (desk.ticket.load() | 1) + 1;
-  desk.ticket.store(held.ticket - 1);
-  // Pairs with the fence in `Fetches::take_batch`, as in `Seqlock`.
-  std::atomic_thread_fence(std::memory_order_release);
-  desk.batch = held.batch;
-  desk.ticket.store(held.ticket, std::memory_order_release);
+  DeskRequest before = desk.places[place].request.load();
+  if (desk.lease.load().number != held.lease.number) return false;
+  DeskRequest request = before;
+  ++request.serial;
+  request.lease = held.lease.number;
+  request.units = units;
+  request.subject = subject;
+  desk.places[place].incarnation.store(incarnation_);
+  if (!desk.places[place].request.compare_exchange_strong(before, request)) return false;
+
+  held.requests[place] = request;
+  held.open |= std::uint64_t{1} << place;
+  held.used |= units_from(place, units);
   desks_.header().posted.mark(held.index);
   ring_ = true;
+  return true;
+}
+
+// In order, so that small states cannot keep a large one from ever finding room.
+void Fetcher::post_waiting() {
+  read_since_post_ = 0;
+  const std::size_t guess = with_bytes_ ? guess_units() : 0;
+  for (Held& held : held_) {
+    while (!waiting_.empty() && post(held, waiting_.front().subject,
+                                     std::max<std::size_t>(guess, waiting_.front().units))) {
+      waiting_.pop_front();
+    }
+  }
 }
 
 std::optional<State> Fetcher::read(Held& held) {
   const Desk& desk = desks_.desk(held.index);
   for (std::uint64_t rest = held.open; rest != 0; rest &= rest - 1) {
     const auto place = static_cast<std::size_t>(std::countr_zero(rest));
-    if (desk.answered[place].load(std::memory_order_acquire) != held.ticket) continue;
-    const Reply reply = desk.replies[place];
-    const Bytes area = desks_.area(held.index);
-    const bool fits = reply.kind != Reply::Kind::no_room &&
-                      std::size_t{reply.offset} + reply.length <= area.size();
-    const Bytes bytes = fits ? area.subspan(reply.offset, reply.length) : Bytes{};
-    State state{.worker = held.batch.subjects[place],
+    const DeskRequest request = held.requests[place];
+    if (desk.places[place].answered.load(std::memory_order_acquire) != request) continue;
+    const Reply reply = desk.places[place].reply;
+    const Bytes room = desks_.room(held.index, place, request);
+    const bool fits = !with_bytes_ || reply.length <= room.size();
+    const Bytes bytes = with_bytes_ && fits ? room.first(reply.length) : Bytes{};
+    const auto kept_on =
+        std::span(reply.kept_on).first(std::min<std::size_t>(reply.copies, Reply::kMostMachines));
+    State state{.worker = static_cast<WorkerId>(request.subject),
                 .stamp = reply.stamp,
                 .bytes = {bytes.begin(), bytes.end()},
                 .source = reply.source,
                 .copies = reply.copies,
                 .newer = reply.newer,
-                .out_of_reach = reply.kind == Reply::Kind::out_of_reach};
-    // The desk's memory may have been released under the copy.
+                .out_of_reach = reply.out_of_reach != 0,
+                .size = reply.length,
+                .kept_on = {kept_on.begin(), kept_on.end()}};
+    // Under a later lease, the agent may have written over what was being copied.
     std::atomic_thread_fence(std::memory_order_acquire);
-    if (is_void()) break;
+    if (desk.lease.load().number != held.lease.number) break;
     held.open &= ~(std::uint64_t{1} << place);
-    if (fits) {
-      ++held.answers;
-      --left_;
+    held.used &= ~units_from(place, request.units);
+    const std::size_t units = units_for(reply.length, desks_.geometry);
+    if (fits && reply.asked_for == incarnation_) {
+      held.has_delivered = true;
+      ++states_by_units_[units];
       return state;
     }
-    waiting_.push_front(state.worker);
-    // Replies can crowd each other out. One that is alone always fits.
-    if (held.open == 0 && held.answers == 0) batch_limit_ = (batch_limit_ + 1) / 2;
+    waiting_.push_front({state.worker, static_cast<std::uint8_t>(with_bytes_ ? units : 0)});
   }
   return std::nullopt;
 }
 
-std::optional<State> Fetcher::poll() {
+std::optional<State> Fetcher::poll(Time now) {
+  renew_leases(now);
   std::optional<State> state;
   for (auto held = held_.begin(); !state && held != held_.end(); ++held) state = read(*held);
-  // A desk that was taken away may have no memory behind it.
-  if (is_void()) return state;
-  for (Held& held : held_) {
-    if (held.open == 0 && !waiting_.empty()) post(held);
+  if (state) --left_;
+  if (!waiting_.empty() && (!state || ++read_since_post_ == kPostEvery)) {
+    take_desks(now);
+    post_waiting();
+  }
+  if (waiting_.empty()) {
+    for (Held& held : held_) {
+      if (held.open == 0) move_lease(held, 0);
+    }
+    std::erase_if(held_, [](const Held& held) { return held.open == 0; });
   }
   return state;
 }
 
 std::vector<WorkerId> Fetcher::unanswered() const {
-  std::vector<WorkerId> subjects(waiting_.begin(), waiting_.end());
-  for (const Held& held : held_)
-    for_each_bit(held.open, [&](std::size_t at) { subjects.push_back(held.batch.subjects[at]); });
+  std::vector<WorkerId> subjects;
+  subjects.reserve(left_);
+  for (const Wanted& wanted : waiting_) subjects.push_back(wanted.subject);
+  for (const Held& held : held_) {
+    for_each_bit(held.open, [&](std::size_t place) {
+      subjects.push_back(static_cast<WorkerId>(held.requests[place].subject));
+    });
+  }
   return subjects;
 }
 

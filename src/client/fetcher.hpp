@@ -1,4 +1,8 @@
-// Fetches the state of some workers through desks that the caller holds. No I/O and no waiting.
+// Fetches the state of some workers through the machine's desks. No I/O and no waiting.
+//
+// A request is posted as soon as an earlier reply has left room for it, so one slow answer holds up
+// no other. A state's size is not known beforehand: the room is a guess, and a state that does not
+// fit is asked for again. See journal/desks.md.
 #pragma once
 
 #include <deque>
@@ -10,47 +14,54 @@ namespace hearsay {
 
 class Fetcher {
  public:
-  Fetcher(Desks desks, std::span<const WorkerId> subjects, Incarnation incarnation)
-      : desks_(desks),
-        waiting_(subjects.begin(), subjects.end()),
-        incarnation_(incarnation),
-        left_(subjects.size()),
-        closings_(desks.header().closings.load()) {}
+  // A client that has not polled for this long may lose its desks. It then asks again.
+  static constexpr Time kLease = 100 * kMillisecond;
 
-  // The caller must hold the desk's lock until this is gone.
-  void add_desk(std::size_t index) { held_.push_back({.index = index}); }
-  // Whether another desk would have work.
-  [[nodiscard]] bool wants_desk() const { return held_.size() < std::min(left_, waiting_.size()); }
+  // Here an empty `options.workers` means none.
+  Fetcher(Desks desks, const SnapshotOptions& options);
 
   // The next state that has come, if any. To sleep: read the header's `futex`, then call this.
-  std::optional<State> poll();
+  std::optional<State> poll(Time now);
+  // Spares others the wait for its leases to run out.
+  void give_back_desks();
   // Whether the calls since the last time need the agent's bell rung.
   [[nodiscard]] bool take_ring() { return std::exchange(ring_, false); }
   [[nodiscard]] std::size_t left() const { return left_; }
-  // The agent has taken desks away, so nothing more comes: begin again with `unanswered`.
-  [[nodiscard]] bool is_void() const { return desks_.header().closings.load() != closings_; }
+  [[nodiscard]] bool has_desk() const { return !held_.empty(); }
   // The subjects that have not had their turn.
   [[nodiscard]] std::vector<WorkerId> unanswered() const;
 
  private:
+  struct Wanted {
+    WorkerId subject = 0;
+    std::uint8_t units = 0;  // 0 unless a reply has shown how many it needs.
+  };
   struct Held {
     std::size_t index = 0;
-    std::uint64_t ticket = 0;
-    std::uint64_t open = 0;  // A bit for each place of the batch whose reply has not been read.
-    std::size_t answers = 0;
-    Batch batch{};
+    DeskLease lease;
+    bool has_delivered = false;
+    std::uint64_t open = 0;  // A bit for each place whose reply has not been read.
+    std::uint64_t used = 0;  // A bit for each unit that those have as their room.
+    std::array<DeskRequest, kDeskPlaces> requests{};
   };
 
-  void post(Held& held);
+  bool move_lease(Held& held, std::uint64_t until_ms) const;
+  void renew_leases(Time now);
+  bool take_desk(std::size_t first, Time ended_by, Time now);
+  void take_desks(Time now);
+  [[nodiscard]] std::size_t guess_units() const;
+  bool post(Held& held, WorkerId subject, std::size_t units);
+  void post_waiting();
   std::optional<State> read(Held& held);
 
   Desks desks_;
-  std::deque<WorkerId> waiting_;
+  std::deque<Wanted> waiting_;
   Incarnation incarnation_;
+  bool with_bytes_;
   std::size_t left_;
-  std::uint32_t closings_;
   std::vector<Held> held_;
-  std::size_t batch_limit_ = kBatchSubjects;
+  std::array<std::uint32_t, kDeskPlaces + 1> states_by_units_{};
+  std::size_t read_since_post_ = 0;
   bool ring_ = false;
 };
 

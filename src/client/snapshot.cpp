@@ -3,14 +3,14 @@
 #include "base/error.hpp"
 #include "client/fetcher.hpp"
 #include "os/bell.hpp"
+#include "os/clock.hpp"
 #include "os/futex.hpp"
-#include "os/lock.hpp"
 
 namespace hearsay {
 namespace {
 
-// To show life, and to notice a machine whose shared memory was made afresh.
-constexpr Time kLookUpEvery = 50 * kMillisecond;
+// To show life, to renew leases, and to notice a machine whose shared memory was made afresh.
+constexpr Time kLookUpEvery = Fetcher::kLease / 3;
 // Nobody is told when a desk is given up.
 constexpr Time kLookForDeskEvery = 2 * kMillisecond;
 
@@ -19,33 +19,23 @@ struct Visit {
   MappedView view;
   os::Mapping memory;
   os::Bell agent_bell;
-  os::LockFile lock;  // A byte for each desk.
   Desks desks;
   Fetcher fetcher;
-  std::size_t open_desks = desks.header().open_desks.load();
-  bool has_desk = false;
-
-  // One of any kind, and then those that are there for snapshots.
-  void take_desks() {
-    const std::size_t count = desks.geometry.desks;
-    for (std::size_t index = 0; index < std::min(count, open_desks) && fetcher.wants_desk();
-         ++index) {
-      const bool for_snapshots = index >= count - desks.geometry.snapshot_desks;
-      if ((has_desk && !for_snapshots) || !lock.try_lock_byte(index)) continue;
-      fetcher.add_desk(index);
-      has_desk = true;
-    }
-  }
 };
 
 class DeskSnapshot final : public StateStream {
  public:
-  DeskSnapshot(SnapshotOwner owner, std::vector<WorkerId> subjects, Incarnation incarnation,
+  DeskSnapshot(SnapshotOwner owner, std::vector<WorkerId> subjects, const SnapshotOptions& options,
                Deadline deadline)
       : owner_(std::move(owner)),
         subjects_(std::move(subjects)),
-        incarnation_(incarnation),
+        incarnation_(options.incarnation),
+        with_bytes_(options.with_bytes),
         deadline_(deadline) {}
+  DeskSnapshot(const DeskSnapshot&) = delete;
+  ~DeskSnapshot() override {
+    if (visit_ && !origin_.forked()) visit_->fetcher.give_back_desks();
+  }
 
   Result<std::optional<State>> next(Deadline deadline) override;
 
@@ -57,6 +47,7 @@ class DeskSnapshot final : public StateStream {
   SnapshotOwner owner_;
   std::vector<WorkerId> subjects_;  // Those that no visit has taken on.
   Incarnation incarnation_;
+  bool with_bytes_;
   Deadline deadline_;
   std::optional<Visit> visit_;
 };
@@ -64,10 +55,7 @@ class DeskSnapshot final : public StateStream {
 Result<> DeskSnapshot::follow_view() {
   const Result<MappedView> view = owner_.check_in();
   if (!view) return fail(view.error());
-  if (visit_ && visit_->view.view().header == view->view().header && !visit_->fetcher.is_void() &&
-      visit_->open_desks == visit_->desks.header().open_desks.load()) {
-    return {};
-  }
+  if (visit_ && visit_->view.view().header == view->view().header) return {};
   if (visit_) subjects_ = visit_->fetcher.unanswered();
   visit_.reset();
 
@@ -82,11 +70,9 @@ Result<> DeskSnapshot::follow_view() {
     return view->site().no_agent("has not prepared " + folder.state().native());
   auto bell = os::Bell::open(folder.agent_bell());
   if (!bell) return fail(bell.error());
-  auto lock = os::LockFile::open(folder.state());
-  if (!lock) return fail(lock.error());
   const Desks desks{memory->data(), geometry};
-  visit_.emplace(Visit{*view, std::move(*memory), std::move(*bell), std::move(*lock), desks,
-                       Fetcher(desks, std::exchange(subjects_, {}), incarnation_)});
+  visit_.emplace(Visit{*view, std::move(*memory), std::move(*bell), desks,
+                       Fetcher(desks, {std::exchange(subjects_, {}), incarnation_, with_bytes_})});
   return {};
 }
 
@@ -94,7 +80,7 @@ tl::unexpected<Error> DeskSnapshot::explain_timeout() const {
   const Pulse pulse = visit_->view.view().header->pulse.load();
   const bool serving = pulse.state == AgentState::running && os::now() - pulse.beat < kHeardWithin;
   return fail(Errc::timed_out, !serving ? "the deadline passed: this machine's agent is not serving"
-                               : !visit_->has_desk
+                               : !visit_->fetcher.has_desk()
                                    ? "the deadline passed while waiting for other fetches to end"
                                    : "the deadline passed before the keepers had answered");
 }
@@ -105,19 +91,19 @@ Result<std::optional<State>> DeskSnapshot::next(Deadline deadline) {
   while (visit_ || !subjects_.empty()) {
     if (const Result<> followed = follow_view(); !followed) return fail(followed.error());
     Visit& visit = *visit_;
-    if (!visit.has_desk) visit.take_desks();
     const std::uint32_t seen = visit.desks.header().futex.load();
-    std::optional<State> state = visit.fetcher.poll();
+    const Time now = os::now();
+    std::optional<State> state = visit.fetcher.poll(now);
     if (visit.fetcher.take_ring()) visit.agent_bell.ring();
     if (state) {
       owner_.learn(state->worker, std::max(state->stamp, state->newer));
       if (visit.fetcher.left() == 0) visit_.reset();
       return state;
     }
-    const Time now = os::now();
     if (now >= until) return explain_timeout();
-    os::futex_wait(visit.desks.header().futex, seen,
-                   std::min(until, now + (visit.has_desk ? kLookUpEvery : kLookForDeskEvery)));
+    os::futex_wait(
+        visit.desks.header().futex, seen,
+        std::min(until, now + (visit.fetcher.has_desk() ? kLookUpEvery : kLookForDeskEvery)));
   }
   return std::nullopt;
 }
@@ -138,8 +124,7 @@ Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,
   for (std::size_t q = 0; options.workers.empty() && q < view.column_count(); ++q) {
     if (is_member(q)) subjects.push_back(static_cast<WorkerId>(q));
   }
-  return std::make_unique<DeskSnapshot>(std::move(owner), std::move(subjects), options.incarnation,
-                                        deadline);
+  return std::make_unique<DeskSnapshot>(std::move(owner), std::move(subjects), options, deadline);
 }
 
 }  // namespace hearsay

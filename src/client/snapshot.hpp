@@ -1,4 +1,4 @@
-// `StateStream`: a `Fetcher`, with the desks' locks and waiting around it.
+// `StateStream`: a `Fetcher`, with the mapping of the desks and waiting around it.
 #pragma once
 
 #include <functional>

@@ -1,71 +1,89 @@
 // The file through which workers and observers fetch published state from their agent.
 //
-//   | header | desks, each with its area for replies ... | the agent's store of copies ... |
+//   | header | desks, each with its area for replies ... |
 //
-// A client takes a desk by its lock, posts a batch of subjects, and reads the replies. Nothing here
-// passes through a mailbox, so no backlog delays a fetch. Clients never map the store.
+// A client leases a desk and posts requests on it, each with its own part of the area for the
+// reply. Nothing here passes through a mailbox, so no backlog delays a fetch. A lease runs out by
+// itself, so a client that is slow, stopped or dead holds up no other.
 #pragma once
 
 #include <hearsay/types.hpp>
 
+#include "base/time.hpp"
 #include "ipc/latch.hpp"
 
 namespace hearsay {
 
-inline constexpr std::size_t kBatchSubjects = 64;
+// A desk's area has this many units. The request in place `i` has its room from unit `i` on.
+inline constexpr std::size_t kDeskPlaces = 64;
 
-struct Reply {
-  enum class Kind : std::uint8_t {
-    answered,
-    out_of_reach,  // As `State::out_of_reach`.
-    no_room,       // The desk's area is full: ask again in another batch.
-  };
-
-  Stamp stamp;
-  Stamp newer;
-  std::uint32_t offset = 0;  // In the desk's area.
-  std::uint32_t length = 0;
-  MachineId source = 0;
-  std::uint8_t copies = 0;
-  Kind kind = Kind::answered;
+// Whoever raises `number` has the desk. Others leave it alone before `until_ms`.
+struct DeskLease {
+  std::uint64_t number : 24 = 0;
+  std::uint64_t until_ms : 40 = 0;  // 0 once it is given back.
 };
 
-struct Batch {
-  Incarnation incarnation = 0;  // Of the subjects; 0 for the newest.
-  std::uint32_t count = 0;
-  std::array<WorkerId, kBatchSubjects> subjects{};
+struct DeskRequest {
+  std::uint64_t lease : 24 = 0;  // Under any but the desk's own, the request is void.
+  std::uint64_t serial : 17 = 0;
+  std::uint64_t units : 7 = 0;  // Of room. With none, only the version's description is wanted.
+  std::uint64_t subject : 16 = 0;
+
+  bool operator==(const DeskRequest&) const = default;
+};
+
+struct Reply {
+  static constexpr std::size_t kMostMachines = 4;
+
+  Incarnation asked_for = 0;  // As the agent read it: a client that has lost its lease may write.
+  Stamp stamp;
+  Stamp newer;
+  std::uint32_t length = 0;  // The bytes are in the request's room if they fit.
+  MachineId source = 0;
+  std::uint8_t copies = 0;
+  std::uint8_t out_of_reach = 0;
+  std::array<MachineId, kMostMachines> kept_on{};
+};
+
+struct DeskPlace {
+  // Client.
+  std::atomic<DeskRequest> request;
+  std::atomic<Incarnation> incarnation;  // Of the subject; 0 for the newest.
+  // Agent. The reply and its bytes are final once this is the request, and while its lease stands.
+  std::atomic<DeskRequest> answered;
+  Reply reply;
 };
 
 struct alignas(64) Desk {
-  // Client. A seqlock over `batch`, whose even values name the batches. The agent looks at it
-  // before each write, so a reply to an abandoned batch never lands on one to a later batch.
-  std::atomic<std::uint64_t> ticket;
-  Batch batch;
-  // Agent. A reply and its bytes are final once its entry of `answered` is the ticket.
-  std::array<std::atomic<std::uint64_t>, kBatchSubjects> answered;
-  std::array<Reply, kBatchSubjects> replies;
+  std::atomic<DeskLease> lease;
+  std::array<DeskPlace, kDeskPlaces> places;
 };
+static_assert(std::atomic<DeskLease>::is_always_lock_free &&
+              std::atomic<DeskRequest>::is_always_lock_free);
 
 struct DesksHeader {
   alignas(64) std::atomic<std::uint32_t> futex;  // Raised by the agent after it has replied.
-  DirtySet posted;                               // Clients: desks with a new batch.
-  std::atomic<std::uint32_t> open_desks;  // Agent. The memory of any others has been released.
-  std::atomic<std::uint32_t> closings;  // Agent. Raised before that, for a client that is reading.
+  DirtySet posted;                               // Clients: desks with new requests.
 };
 
 // Fixed when a machine's shared memory is first made.
 struct StateGeometry {
   std::uint32_t max_state_bytes = 0;
   std::uint16_t desks = 0;
-  // The last so many desks are for snapshots, which may use them all at once. Any client's first
-  // desk may be any, so a snapshot that is not being read leaves the others theirs.
+  // A snapshot may add the last so many desks to its first, which can be any.
   std::uint16_t snapshot_desks = 0;
 
+  // Room for the largest state.
   [[nodiscard]] constexpr std::size_t area_bytes() const {
     return (std::size_t{max_state_bytes} + 63) / 64 * 64;
   }
-  [[nodiscard]] constexpr std::size_t desk_bytes() const { return sizeof(Desk) + area_bytes(); }
-  // Where the store begins.
+  // Not smaller where states are, since room is what lets a snapshot have many requests in flight.
+  [[nodiscard]] constexpr std::size_t unit_bytes() const {
+    return std::max<std::size_t>(1024, area_bytes() / kDeskPlaces);
+  }
+  [[nodiscard]] constexpr std::size_t desk_bytes() const {
+    return sizeof(Desk) + kDeskPlaces * unit_bytes();
+  }
   [[nodiscard]] constexpr std::size_t desks_bytes() const {
     return (sizeof(DesksHeader) + desks * desk_bytes() + 4095) / 4096 * 4096;
   }
@@ -77,8 +95,12 @@ struct Desks {
   [[nodiscard]] Desk& desk(std::size_t index) const {
     return *reinterpret_cast<Desk*>(base + sizeof(DesksHeader) + index * geometry.desk_bytes());
   }
-  [[nodiscard]] std::span<std::byte> area(std::size_t index) const {
-    return {reinterpret_cast<std::byte*>(&desk(index) + 1), geometry.area_bytes()};
+  // Never past the desk's area, whatever the request says.
+  [[nodiscard]] std::span<std::byte> room(std::size_t index, std::size_t place,
+                                          DeskRequest request) const {
+    const std::size_t unit = geometry.unit_bytes();
+    return {reinterpret_cast<std::byte*>(&desk(index) + 1) + place * unit,
+            std::min<std::size_t>(request.units, kDeskPlaces - place) * unit};
   }
 
   std::byte* base = nullptr;

@@ -28,12 +28,6 @@ Result<LockFile> LockFile::acquire(const std::filesystem::path& file, std::strin
   });
 }
 
-bool LockFile::try_lock_byte(std::size_t offset) {
-  const struct flock one = {
-      .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(offset), .l_len = 1};
-  return fcntl(file_.get(), F_OFD_SETLK, &one) == 0;
-}
-
 bool LockFile::held_by_another() const {
   struct flock probe = kWholeFile;
   // If the kernel cannot say, do not declare a live process dead.

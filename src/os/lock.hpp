@@ -23,8 +23,6 @@ class LockFile {
   static Result<LockFile> acquire(const std::filesystem::path& file, std::string_view holder,
                                   Time deadline, IfMissing if_missing = IfMissing::make);
 
-  // For a file whose bytes are locks of their own. False if another holds that one.
-  [[nodiscard]] bool try_lock_byte(std::size_t offset);
   [[nodiscard]] bool held_by_another() const;
   [[nodiscard]] bool is_unlinked() const { return os::is_unlinked(file_); }
   void release() { file_.close(); }

@@ -96,10 +96,11 @@ std::string describe_state() {
   STRUCTURE(Publication, AT(sequence), AT(stamp), AT(length), AT(checksum));
   STRUCTURE(Hold, AT(keeper), AT(stamp), AT(send_count), AT(at));
   STRUCTURE(Keeping, AT(stamp), AT(incarnation), AT(detail));
-  STRUCTURE(DesksHeader, AT(futex), AT(posted), AT(open_desks));
-  STRUCTURE(Desk, AT(ticket), AT(batch), AT(answered), AT(replies));
-  STRUCTURE(Batch, AT(incarnation), AT(count), AT(subjects));
-  STRUCTURE(Reply, AT(stamp), AT(newer), AT(offset), AT(length), AT(source), AT(copies), AT(kind));
+  STRUCTURE(DesksHeader, AT(futex), AT(posted));
+  STRUCTURE(Desk, AT(lease), AT(places));
+  STRUCTURE(DeskPlace, AT(request), AT(incarnation), AT(answered), AT(reply));
+  STRUCTURE(Reply, AT(asked_for), AT(stamp), AT(newer), AT(length), AT(source), AT(copies),
+            AT(out_of_reach), AT(kept_on));
   return text;
 }
 

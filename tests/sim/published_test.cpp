@@ -230,7 +230,7 @@ TEST_F(Published, ASnapshotHasEachWorkerOnceWhateverTheSizes) {
   const auto size_of = [](WorkerId q) { return kLargest >> q % 7; };
   for (const WorkerId q : all) publish(q, text_of(q, size_of(q)));
   // No claim has told the asker of any size yet.
-  FetchProcess process(rig.computers[2], all, 0, 0, 2);
+  FetchProcess process(rig.computers[2], all);
   std::set<WorkerId> seen;
   for (const State& state : drain(process)) {
     EXPECT_TRUE(seen.insert(state.worker).second);
@@ -341,30 +341,6 @@ TEST_F(Published, AMachineThatHasRoomAgainLearnsWhereTheCopiesAre) {
   asker.install(roomy);
   rig.run_for(10 * kSecond);
   EXPECT_EQ(fetch(3, 0).copies, 3U);
-}
-
-// The second desk's reply then lies on a page that stays, and its bytes on pages that are released.
-class DeskAcrossPages : public Published {
- protected:
-  static Fleet fleet() {
-    Fleet fleet = zoned_fleet();
-    fleet.settings.max_state_bytes = kLargest - 2048;
-    return fleet;
-  }
-  DeskAcrossPages() : Published(fleet()) {}
-};
-
-TEST_F(DeskAcrossPages, AReplyOnADeskThatIsTakenAwayIsFetchedAgainWhole) {
-  const std::string text = text_of(1, rig.computers[0].fleet.settings.max_state_bytes);
-  publish_and_wait(1, text);
-  FetchProcess process(rig.computers[0], std::array{WorkerId{1}}, 0, 1);
-  ASSERT_FALSE(process.poll());
-  rig.run_for(100 * kMillisecond);
-  Fleet tight = rig.computers[0].fleet;
-  while (plan_memory(tight, 0, nullptr)->keeps_state) tight.settings.agent_memory -= 256 << 10;
-  rig.computers[0].install(tight);
-  rig.run_for(100 * kMillisecond);
-  EXPECT_TRUE(as_text(drain(process).at(0).bytes) == text);
 }
 
 }  // namespace

@@ -11,9 +11,10 @@ constexpr std::size_t kStoreBlockHeapBytes = 512;
 constexpr std::size_t kCopyTableBytes = 736;
 constexpr std::size_t kOwnClaimBytes = 48;
 constexpr std::size_t kPeerBytes = 4 << 10;
-constexpr std::size_t kSearchesBytes = kBatchSubjects * 384;
-// Observers' desks, besides one for each worker.
-constexpr std::size_t kSpareDesks = 6;
+constexpr std::size_t kSearchesBytes = kDeskPlaces * 384;
+// Clients take turns at the desks, so these bound only how many fetch at the same instant.
+constexpr std::size_t kMostFetchDesks = 10;
+constexpr std::size_t kMostSnapshotDesks = 32;
 
 }  // namespace
 
@@ -31,12 +32,20 @@ StatePlan::StatePlan(const Fleet& fleet, std::size_t residents, const StateGeome
       std::min(workers - std::min(workers, residents), 3 * ((workers + machines - 1) / machines));
 
   // A snapshot's speed is its desks' room for each round trip.
-  const std::size_t affordable = fleet.settings.worker_memory / 16 / geometry_.desk_bytes();
-  const std::size_t for_snapshots = std::min({workers / 64 + 2, affordable, std::size_t{32}});
+  const std::size_t desk = geometry_.desk_bytes();
+  const std::size_t affordable = std::max<std::size_t>(1, fleet.settings.agent_memory / 64 / desk);
+  const std::size_t for_fetches = std::min({residents + 2, kMostFetchDesks, affordable});
+  const std::size_t for_snapshots =
+      std::min({workers / 16 + 1, fleet.settings.worker_memory / 16 / desk, kMostSnapshotDesks,
+                affordable - for_fetches});
   geometry_.snapshot_desks = static_cast<std::uint16_t>(for_snapshots);
-  geometry_.desks = static_cast<std::uint16_t>(std::min<std::size_t>(residents, 64) + kSpareDesks +
-                                               for_snapshots);
+  geometry_.desks = static_cast<std::uint16_t>(for_fetches + for_snapshots);
+  is_fixed_ = fixed != nullptr;
   if (fixed != nullptr) geometry_ = *fixed;
+}
+
+StateGeometry StatePlan::geometry() const {
+  return keeps_state || is_fixed_ ? geometry_ : StateGeometry{geometry_.max_state_bytes, 1, 0};
 }
 
 std::size_t StatePlan::mailbox_bytes() const {
@@ -45,16 +54,16 @@ std::size_t StatePlan::mailbox_bytes() const {
 
 // The one desk that every machine has is counted with the process itself.
 std::size_t StatePlan::worker_bytes() const {
-  return keeps_state ? (geometry_.snapshot_desks + std::size_t{1}) * geometry_.desk_bytes() : 0;
+  return geometry().snapshot_desks * geometry_.desk_bytes();
 }
 
 std::size_t StatePlan::agent_bytes(std::size_t columns) const {
   const std::size_t always =
       std::max(store_blocks(), blocks_in_use) * (kStoreBlockBytes + kStoreBlockHeapBytes) +
-      columns * residents_ * kOwnClaimBytes;
+      columns * residents_ * kOwnClaimBytes +
+      (geometry().desks - 1U) * (geometry_.desk_bytes() + kSearchesBytes);
   if (!keeps_state) return always;
-  return always + geometry_.desks_bytes() + geometry_.desks * kSearchesBytes +
-         geometry_.max_state_bytes + machines_ * kPeerBytes +
+  return always + geometry_.max_state_bytes + machines_ * kPeerBytes +
          columns * (kCopyTableBytes + kOwnClaimBytes);
 }
 

@@ -23,7 +23,7 @@ class StatePlan {
   // For a machine with so many workers. `fixed` is of shared memory that already exists, or null.
   StatePlan(const Fleet& fleet, std::size_t residents, const StateGeometry* fixed = nullptr);
 
-  [[nodiscard]] const StateGeometry& geometry() const { return geometry_; }
+  [[nodiscard]] StateGeometry geometry() const;
   // A mailbox's buffers. Without them it still has the ends of their pages.
   [[nodiscard]] std::size_t mailbox_bytes() const;
   // These two are besides mailboxes and the view.
@@ -39,6 +39,7 @@ class StatePlan {
 
  private:
   StateGeometry geometry_;
+  bool is_fixed_ = false;
   std::size_t residents_;
   std::size_t guests_;  // Other machines' workers whose copies must fit.
   std::size_t machines_;

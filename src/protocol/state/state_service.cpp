@@ -10,7 +10,8 @@ StateService::StateService(Context& context, const Routes& routes, Residents& re
       claims_(context, residents, store_, tables_),
       replication_(context, residents, sessions, store_, placement_, tables_),
       publications_(context, residents, store_, replication_, claims_),
-      fetches_(context, routes, sessions, store_, placement_, tables_),
+      lookups_(context, routes, sessions, store_, placement_, tables_, fetches_),
+      fetches_(context, lookups_),
       stream_(context, roster, repairs, claims_, tables_) {}
 
 void StateService::grow() {
@@ -31,7 +32,6 @@ Result<> StateService::follow_fleet() {
 
 void StateService::follow_plan() {
   publications_.follow_plan();
-  fetches_.follow_plan();
   store_.follow_plan();
   const bool keeps_state = context_.plan.keeps_state;
   if (std::exchange(kept_state_, keeps_state) == keeps_state) return;
@@ -62,11 +62,12 @@ void StateService::tick() {
   claims_.tick();
   stream_.repair();
   fetches_.tick();
+  lookups_.tick();
   context_.metrics.copies_kept = store_.versions().size();
 }
 
 bool StateService::fill(Session& session) {
-  const bool answers_left = fetches_.fill(session);
+  const bool answers_left = lookups_.fill(session);
   return replication_.fill(session) || answers_left;
 }
 
@@ -77,9 +78,9 @@ void StateService::on_record(Session& session, Record type, Reader& in) {
     case Record::receipt:
       return replication_.on_receipt(session.peer, in);
     case Record::state_questions:
-      return fetches_.on_questions(session, in);
+      return lookups_.on_questions(session, in);
     case Record::state_answer:
-      return fetches_.on_answer(session.peer, in);
+      return lookups_.on_answer(session.peer, in);
     default:  // A later version's.
       return;
   }
@@ -87,7 +88,7 @@ void StateService::on_record(Session& session, Record type, Reader& in) {
 
 void StateService::on_reset(MachineId machine) {
   replication_.on_reset(machine);
-  fetches_.on_reset(machine);
+  lookups_.on_reset(machine);
 }
 
 }  // namespace hearsay

@@ -43,6 +43,7 @@ class StateService {
   OwnClaims claims_;
   Replication replication_;
   Publications publications_;
+  Lookups lookups_;
   Fetches fetches_;
   KeeperStream stream_;
 };

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "protocol/state/placement.hpp"
+#include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -10,9 +11,7 @@ namespace {
 // A lost claim must be repaired, and a silent keeper's place be filled, in this time.
 constexpr Time kKeepersDue = 2 * kSilence;
 
-bool has_room(const Computer& computer) {
-  return Desks{computer.state_file->base()}.header().open_desks.load() > 1;
-}
+bool has_room(const Computer& computer) { return computer.agent()->metrics().copies_kept != 0; }
 
 }  // namespace
 
@@ -152,12 +151,10 @@ void States::begin_fetch(Computer& computer) {
   if (!random.one_in(5)) subjects = {random.pick(subjects)};
   if (const auto& lives = lives_.of(subjects[0]); !lives.empty() && random.one_in(4))
     incarnation = random.pick(lives)->incarnation;
-  // It takes the desks of a fetch that is under way as if that one's process had been killed.
+  // A fetch that is under way is killed, with its leases.
   fetches_.erase(computer.index());
-  fetches_.emplace(computer.index(), Fetch{{computer, subjects, incarnation, 0,
-                                            has_room(computer) ? 1 + random.below(2) : 1},
-                                           incarnation,
-                                           timeline_.now()});
+  fetches_.emplace(computer.index(),
+                   Fetch{{computer, subjects, incarnation}, incarnation, timeline_.now()});
 }
 
 void States::keep_fetching() {

@@ -96,7 +96,7 @@ s/tell_publisher\(key\.first, copied\);/tell_publisher(key.first, PLANTED("copie
 s/if \(held < stamp && may_send\)/if (held < stamp \&\& (PLANTED("no_new_copies") ? is_published_here : may_send))/
 
 # in protocol/state/fetches.cpp
-s/std::exchange\(used, used \+ length\)/std::exchange(used, PLANTED("replies_overlap") ? used : used + length)/
+s/desks_\.room\(index, place, taken\.request\)/desks_.room(index, PLANTED("replies_overlap") ? 0 : place, taken.request)/
 
 # in protocol/channels/named_news.cpp
 s/worker != sender &&/(worker != sender || PLANTED("entries_of_sender")) \&\&/

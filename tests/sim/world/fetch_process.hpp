@@ -8,23 +8,16 @@ namespace hearsay::sim {
 
 class FetchProcess {
  public:
-  // The computer must have a view. Its caller sees to it that no two use a desk at once.
+  // The computer must have a view. To destroy it early is to kill it.
   FetchProcess(Computer& computer, std::span<const WorkerId> subjects, Incarnation incarnation = 0,
-               std::size_t first_desk = 0, std::size_t desk_count = 1)
+               bool with_bytes = true)
       : computer_(computer),
         file_(computer.state_file),
-        desks_{file_->base(), computer.view()->header->geometry.state},
-        incarnation_(incarnation),
-        fetcher_(desks_, subjects, incarnation) {
-    for (std::size_t index = 0; index < desk_count; ++index) fetcher_.add_desk(first_desk + index);
-  }
+        fetcher_({file_->base(), computer.view()->header->geometry.state},
+                 {subjects, incarnation, with_bytes}) {}
 
   std::optional<State> poll() {
-    std::optional<State> state = fetcher_.poll();
-    if (fetcher_.is_void()) {
-      fetcher_ = Fetcher(desks_, fetcher_.unanswered(), incarnation_);
-      fetcher_.add_desk(0);
-    }
+    std::optional<State> state = fetcher_.poll(computer_.now());
     if (fetcher_.take_ring() && !is_stranded()) computer_.wake_agent();
     return state;
   }
@@ -35,8 +28,6 @@ class FetchProcess {
  private:
   Computer& computer_;
   std::shared_ptr<Mapping> file_;
-  Desks desks_;
-  Incarnation incarnation_;
   Fetcher fetcher_;
 };
 

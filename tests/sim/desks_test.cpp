@@ -1,0 +1,120 @@
+// How clients share a machine's desks, and how many requests a snapshot keeps in flight.
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <set>
+
+#include "sim/world/fetch_process.hpp"
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class SharedDesks : public testing::Test {
+ protected:
+  static constexpr std::size_t kWorkers = 96;
+
+  void SetUp() override {
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(2 * kSecond);
+    std::iota(all.begin(), all.end(), 0);
+  }
+
+  static std::string state_of(WorkerId q, std::size_t bytes) {
+    std::string state(bytes, static_cast<char>(q));
+    return state;
+  }
+  void publish_all(const std::function<std::size_t(WorkerId)>& size_of) {
+    for (const WorkerId q : all) {
+      sizes[q] = size_of(q);
+      ASSERT_TRUE(
+          rig.endpoint(q).publish(as_bytes(state_of(q, sizes[q])), rig.computer_of(q).now()));
+      rig.workers[q]->ring_if_needed();
+    }
+    rig.run_for(kSecond);
+  }
+  // Reads what has come, up to `most` states, and says how many that was.
+  std::size_t read(FetchProcess& process, std::size_t most = kWorkers) {
+    std::size_t count = 0;
+    for (; count < most; ++count) {
+      const std::optional<State> state = process.poll();
+      if (!state) break;
+      EXPECT_TRUE(as_text(state->bytes) == state_of(state->worker, sizes[state->worker]));
+      EXPECT_TRUE(seen[&process].insert(state->worker).second);
+    }
+    return count;
+  }
+  bool finishes_within(FetchProcess& process, Time limit) {
+    return rig.run_until([&] { return read(process), process.is_done(); }, limit);
+  }
+  // More snapshots than there are desks, each of which has been polled once.
+  std::deque<FetchProcess> crowd() {
+    std::deque<FetchProcess> processes;
+    while (processes.size() < 2U * asker.view()->header->geometry.state.desks) {
+      read(processes.emplace_back(asker, all), 1);
+      rig.run_for(kMillisecond);
+    }
+    return processes;
+  }
+
+  Rig rig{make_fleet(12, kWorkers)};
+  Computer& asker = rig.computers[0];
+  std::array<WorkerId, kWorkers> all{};
+  std::array<std::size_t, kWorkers> sizes{};
+  std::map<const FetchProcess*, std::set<WorkerId>> seen;
+};
+
+TEST_F(SharedDesks, StoppedClientsHoldUpNoOtherAndLaterFinishThemselves) {
+  publish_all([](WorkerId q) { return 100 + q * 600U; });
+  std::deque<FetchProcess> stopped = crowd();
+  FetchProcess fetch(asker, std::array<WorkerId, 1>{7});
+  EXPECT_TRUE(finishes_within(fetch, Fetcher::kLease + 20 * kMillisecond));
+  FetchProcess snapshot(asker, all);
+  EXPECT_TRUE(finishes_within(snapshot, kSecond));
+  for (FetchProcess& process : stopped) {
+    EXPECT_TRUE(finishes_within(process, kSecond));
+    EXPECT_EQ(seen[&process].size(), kWorkers);
+  }
+}
+
+TEST_F(SharedDesks, SlowReadersHoldUpNoOtherAndAllGetOn) {
+  publish_all([](WorkerId) { return 4096; });
+  std::deque<FetchProcess> slow = crowd();
+  FetchProcess fetch(asker, std::array<WorkerId, 1>{7});
+  for (int round = 0; round < 25; ++round) {
+    for (FetchProcess& process : slow) read(process, 1);
+    finishes_within(fetch, 20 * kMillisecond);
+  }
+  EXPECT_TRUE(fetch.is_done());
+  const auto all_are_done = [&] {
+    for (FetchProcess& process : slow) read(process, 1);
+    return std::ranges::all_of(slow, &FetchProcess::is_done);
+  };
+  EXPECT_TRUE(rig.run_until(all_are_done, 30 * kSecond, 20 * kMillisecond));
+}
+
+TEST_F(SharedDesks, RepliesThatAreLateHoldUpNoOtherRequest) {
+  publish_all([](WorkerId) { return 16 << 10; });
+  // Its workers and their copies are a part of the fleet, and their requests of the room.
+  rig.computers[5].pause_agent(true);
+  FetchProcess snapshot(asker, all);
+  finishes_within(snapshot, 100 * kMillisecond);
+  EXPECT_GE(seen[&snapshot].size(), kWorkers / 2);
+  rig.computers[5].pause_agent(false);
+  EXPECT_TRUE(finishes_within(snapshot, kSecond));
+}
+
+TEST_F(SharedDesks, AVersionIsDescribedWithoutItsBytes) {
+  publish_all([](WorkerId) { return 5000; });
+  FetchProcess process(asker, std::array<WorkerId, 1>{7}, 0, false);
+  std::optional<State> state;
+  ASSERT_TRUE(rig.run_until([&] { return state || (state = process.poll()); }, kSecond));
+  EXPECT_EQ(state->stamp, rig.endpoint(7).state().published());
+  EXPECT_EQ(state->size, 5000);
+  EXPECT_TRUE(state->bytes.empty());
+  EXPECT_EQ(std::set(state->kept_on.begin(), state->kept_on.end()).size(), 3);
+  EXPECT_EQ(std::ranges::count(state->kept_on, 7), 1);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
