@@ -18,6 +18,7 @@ void add_send(CLI::App& app);
 void add_receive(CLI::App& app);
 void add_queries(CLI::App& app);
 void add_state(CLI::App& app);
+void add_restore(CLI::App& app);
 void add_health(CLI::App& app);
 void add_purge(CLI::App& app);
 void add_why(CLI::App& app);

@@ -26,6 +26,7 @@ void add_commands(CLI::App& app) {
   add_purge(app);
   add_queries(app);
   add_state(app);
+  add_restore(app);
   add_health(app);
   add_why(app);
   add_fleet(app);

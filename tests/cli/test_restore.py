@@ -1,0 +1,104 @@
+"""`restore`. The files in released/ were saved by commit d4d7cd7, and must never change."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+RELEASED = Path(__file__).parent / "released"
+STATES = {
+    "w0": b"42 jobs done",
+    "w1": b"",
+    "w2": bytes(range(256)) * 3,
+    "w4": b"line one\r\nline two\n",
+}
+
+
+def restore(shell, line, code=0):
+    shell.run(f"restore {line} --json", code)
+    lines = map(json.loads, shell.last.stdout.splitlines())
+    return {line["worker"]: line["result"] for line in lines}
+
+
+def fetch(shell, worker):
+    shell.run(f"fetch {worker}")
+    return shell.last.stdout
+
+
+@pytest.mark.parametrize("saved", ["snapshot", "snapshot.jsonl"])
+def test_what_the_first_release_saved_is_restored_whole_and_only_once(shell, saved):
+    shell.boot("--machines 3 --workers 6")
+    assert restore(shell, RELEASED / saved) == dict.fromkeys(STATES, "restored")
+    assert {name: fetch(shell, name) for name in STATES} == STATES
+    shell.run("fetch w3", 1)
+    assert shell.cause("w0") == "closed"
+    assert restore(shell, RELEASED / saved) == dict.fromkeys(STATES, "kept")
+
+
+def test_a_version_that_may_be_newer_is_never_replaced(shell):
+    shell.boot("--machines 3")
+    shell.run("publish --as w0 old")
+    shell.run("snapshot --out saved --json")
+    (shell.folder / "saved.jsonl").write_bytes(shell.last.stdout)
+    shell.run("publish --as w0 new")
+    assert restore(shell, "saved") == restore(shell, "saved.jsonl") == {"w0": "kept"}
+    assert fetch(shell, "w0") == b"new"
+
+
+def test_a_version_that_is_older_by_its_stamp_is_replaced(shell):
+    shell.boot("--machines 2")
+    shell.run("publish --as w0 old")
+    line = shell.json("fetch w0")
+    line["stamp"]["event"] += 1
+    line["hex"] = b"new".hex()
+    # As an editor on another system may save it.
+    (shell.folder / "saved").write_bytes(b"\xef\xbb\xbf" + json.dumps(line).encode() + b"\r\n\r\n")
+    assert restore(shell, "saved") == {"w0": "restored"}
+    assert fetch(shell, "w0") == b"new"
+    line["stamp"]["incarnation"] = str(1 << 60)
+    (shell.folder / "foreign").write_text(json.dumps(line))
+    assert restore(shell, "foreign") == {"w0": "kept"}
+
+
+def test_nothing_is_restored_over_a_version_that_may_be_out_of_reach(shell):
+    shell.boot("--machines 3 --workers 6")
+    for machine in ["m1", "m2"]:
+        shell.agents[machine].kill()
+        shell.agents[machine].wait()
+    assert restore(shell, RELEASED / "snapshot", 4)["w1"] == "failed"
+
+
+def test_running_workers_and_those_of_other_machines_are_named(shell):
+    shell.boot("--machines 2 --workers 6")
+    shell.listener("w2")
+    results = restore(shell, f"{RELEASED / 'snapshot'} -m m0", 6)
+    assert results == {"w0": "restored", "w1": "elsewhere", "w2": "failed", "w4": "restored"}
+
+
+def test_bad_input_is_named_and_restores_nothing(shell):
+    shell.boot("--machines 2 --workers 6")
+    folder = Path(shutil.copytree(RELEASED / "snapshot", shell.folder / "saved"))
+    for name, content, cause in [
+        ("w3", bytes(65537), "max_state_bytes"),
+        ("w3.a8Xk2p", b"half", "unfinished snapshot"),
+    ]:
+        (folder / name).write_bytes(content)
+        output = shell.run("restore saved", 2)
+        assert name in output and cause in output
+        (folder / name).unlink()
+
+    lines = (RELEASED / "snapshot.jsonl").read_bytes()
+    for content, cause in [
+        (lines[:-10], "bad:6: this is cut short"),
+        (lines.replace(b"fdfeff", b"", 1), "cut short or damaged"),
+        (lines.replace(b"fdfeff", b"fdfefg", 1), "cut short or damaged"),
+        (lines + lines, "twice"),
+        (b"[1]", "bad:1"),
+        (bytes(1 << 20), "too long"),
+        (b"", "no state"),
+    ]:
+        (shell.folder / "bad").write_bytes(content)
+        assert cause in shell.run("restore bad", 2)
+    assert "no such" in shell.run("restore missing", 2)
+    shell.run("fetch w0", 1)
