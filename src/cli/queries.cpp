@@ -5,6 +5,7 @@
 
 #include "cli/explanation.hpp"
 #include "cli/json.hpp"
+#include "cli/published.hpp"
 #include "cli/stream.hpp"
 #include "cli/table.hpp"
 #include "fleet/units.hpp"
@@ -118,11 +119,12 @@ void print_freshest(const Names& names, const Freshest& answer) {
   }
 }
 
-void print_winners(const Names& names, Observer& observer, const std::vector<Freshest>& answers) {
+void print_winners(const Names& names, Observer& observer, const std::vector<Freshest>& answers,
+                   const Published& published) {
   const auto winner = [&](const Ranking& ranking) {
     return ranking.empty() ? "-" : names.worker(ranking[0].worker);
   };
-  Table table({"WORKER", "HOLDER", "LAST READER", "KEEPER", "NEWEST KNOWN"});
+  Table table({"WORKER", "HOLDER", "LAST READER", "KEEPER", "NEWEST KNOWN", "PUBLISHED"});
   for (const Freshest& answer : answers) {
     const Stamp newest = answer.holders.empty() ? Stamp{} : answer.holders[0].stamp;
     const bool is_earlier =
@@ -131,7 +133,8 @@ void print_winners(const Names& names, Observer& observer, const std::vector<Fre
                                  ? " (lost: " + names.worker(answer.lost_reader.worker) + ")"
                                  : "";
     table.add({names.worker(answer.subject), winner(answer.holders), winner(answer.readers) + lost,
-               winner(answer.keepers), describe(newest) + (is_earlier ? " (an earlier one)" : "")});
+               winner(answer.keepers), describe(newest) + (is_earlier ? " (an earlier one)" : ""),
+               brief_published(names, published, answer.subject)});
   }
   table.print();
 }
@@ -144,19 +147,23 @@ Exit freshest(const FreshestQuery& options) {
                                .incarnation = options.incarnation};
   const auto observer = observe(names, options.machine);
   const bool all = !options.worker;
+  const std::vector<WorkerId> subject =
+      all ? std::vector<WorkerId>() : names.ids_of({*options.worker});
+  // First, since it may wait, and the rest should be of now.
+  const Published published = find_published(*observer, subject, options.incarnation);
   const std::vector<Freshest> answers =
-      all ? observer->freshest_all(filter)
-          : std::vector{observer->freshest(names.id_of(*options.worker), filter)};
+      all ? observer->freshest_all(filter) : std::vector{observer->freshest(subject[0], filter)};
 
   if (options.json) {
     for (const Freshest& answer : answers) {
       Json json = object_of({{"subject", names.worker(answer.subject)}});
       json.update(freshest_json(names, answer));
+      json["published"] = published_json(names, published, answer.subject);
       json["coverage"] = coverage_json(answer.coverage);
       print_json(json);
     }
   } else if (all) {
-    print_winners(names, *observer, answers);
+    print_winners(names, *observer, answers, published);
   } else {
     const Freshest& answer = answers.front();
     print_freshest(names, answer);
@@ -164,6 +171,8 @@ Exit freshest(const FreshestQuery& options) {
         answer.holders[0].stamp.incarnation < observer->presence(answer.subject).incarnation) {
       fmt::print("These are of an earlier incarnation: no holder of the current one is known.\n");
     }
+    if (const auto line = describe_published(names, published, answer.subject))
+      fmt::print("{}\n", *line);
     if (answer.earlier != 0)
       fmt::print("For the one before, add --incarnation {}\n", answer.earlier);
   }

@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "cli/explanation.hpp"
 #include "cli/health.hpp"
+#include "cli/published.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -33,8 +34,16 @@ Exit run(const Options& options) {
     if (!options.machine.empty() && machine.name != options.machine) continue;
     if (auto status = local_status(names, machine)) agents.push_back(std::move(*status));
   }
+  // First, since it may wait, and the rest should be of now.
+  const Published published = find_published(*observer, std::array{worker.id});
   const Explanation found = explain(*observer, worker.id, agents);
   std::vector<std::string> lines = sentences(names, found);
+  if (found.presence.cause == Cause::never_started && published.version_of(worker.id) != nullptr) {
+    lines.front() = fmt::format("{} has not started since it moved to {} or that machine booted.",
+                                worker.name, names.machine(worker.machine));
+  }
+  if (const auto line = describe_published(names, published, worker.id))
+    lines.insert(lines.begin() + 1, *line);
   if (const Status asked = observer->status(); asked.state == AgentState::waiting) {
     lines = {fmt::format("Nothing is known of {} yet: the agent of {} waits for the witnesses {}.",
                          worker.name, names.machine(asked.machine),
@@ -49,6 +58,7 @@ Exit run(const Options& options) {
     Json json = presence_json(names, found.presence);
     json.update(freshest_json(names, found.current));
     json["previous"] = freshest_json(names, found.previous);
+    json["published"] = published_json(names, published, worker.id);
     json["queue"] = found.queue ? queue_json(names, *found.queue) : Json();
     json["stuck"] = array_of(found.stuck, [&](auto& each) { return stuck_json(names, each); });
     add_health_json(names, found, json);

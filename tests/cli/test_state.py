@@ -59,6 +59,23 @@ def test_a_snapshot_lists_and_saves_every_state(shell):
     eventually(lambda: shell.run("snapshot").splitlines()[1].split()[-2:] == ["m0", "3"])
 
 
+def test_why_and_freshest_say_where_a_version_is_even_after_its_machine_has_rebooted(shell):
+    shell.boot("--machines 3")
+    stamp = shell.json("publish --as w0 precious")["stamp"]
+    lose(shell, "m0")
+    shell.start_agents("m0")
+    shell.wait_until_all_heard()
+    for command in ["why", "freshest"]:
+        eventually(lambda: len(shell.json(f"{command} w0", None)["published"]["machines"]) == 3)
+        published = shell.json(f"{command} w0", None)["published"]
+        assert (published["stamp"], published["bytes"]) == (stamp, 8)
+        text = shell.run(f"{command} w0", None)
+        assert f"published state is event {stamp['event']}" in text and "m2" in text
+        assert "never" not in text
+        assert shell.json(f"{command} w1", None)["published"]["stamp"] is None
+    assert stamp["incarnation"] in shell.run("freshest").splitlines()[1]
+
+
 def test_the_largest_state_that_can_be_configured_is_kept(shell):
     shell.boot("--machines 2 --max-state-bytes 1MiB")
     state = bytes(range(256)) * 4096
