@@ -106,7 +106,9 @@ byId("silent-after").onchange = refresh;
 byId("unheard-after").onchange = refresh;
 window.onhashchange = () => refresh().then(revealWorker);
 // A link to the picked worker changes no hash.
-document.onclick = ({ target }) => target.closest("a")?.hash === location.hash && revealWorker();
+document.onclick = ({ target }) => {
+  if (target.closest("a")?.hash === location.hash) revealWorker();
+};
 document.onvisibilitychange = () => {
   if (Date.now() - answeredAt > OVERDUE_MS) drawUnanswered("this tab was asleep");
   else if (model.view) drawTitle();
