@@ -58,7 +58,8 @@ void Unconfirmed::remove(WorkerId sender, Mark mark) {
   auto span = span_with(sender, mark);
   if (span == spans_.end()) return;
   if (span->second.is_sum) {
-    if ((span->second.sum -= hash_of(mark)) == 0) spans_.erase(span);
+    span->second.sum -= hash_of(mark);
+    if (span->second.sum == 0) spans_.erase(span);
     return;
   }
   Mark first = span->first.second;

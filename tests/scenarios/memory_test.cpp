@@ -218,7 +218,8 @@ TEST(Growing, FarBeyondItsHeadroomKeepsAWorkerWithAFullBufferWithinItsBound) {
     *is_full = true;
     for (bool has_grown = false; !has_grown;) {
       has_grown = handle->find("w8999").has_value();
-      for (WorkerId id = 1; id < (has_grown ? kIds : 6); ++id) {
+      const WorkerId ids = has_grown ? kIds : 6;
+      for (WorkerId id = 1; id < ids; ++id) {
         std::ignore = handle->presence(id);
         std::ignore = handle->freshest(id);
       }

@@ -25,7 +25,7 @@ Result<> SendLimits::apply(Resident& resident, std::uint32_t limit, std::uint32_
   Blocks& allocated = allocated_[resident.id];
   const bool rises = reserved > allocated.reserved;
   for (const std::span<std::byte> part : mailbox.send_memory(0, reserved)) {
-    const Result<> made = rises ? host_.allocate(part) : Result<>();
+    Result<> made = rises ? host_.allocate(part) : Result<>();
     if (made) continue;
     // A buffer that works already keeps its size until there is room.
     if (header.send_reserved.load() == 0) return made;
