@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include "agent/old_store.hpp"
 #include "agent/tuning_overrides.hpp"
 #include "os/procfs.hpp"
 #include "os/threads.hpp"
@@ -100,6 +101,10 @@ Result<> Loop::listen_and_start(Parts& parts) {
                                    [&] { return host_.connections().listen(*addresses); });
   if (!listening) return fail(Errc::io, listening.error().detail);
 
+  const auto imported = import_old_store(folders_.run, folders_.copy_file(), parts.loaded.fleet.id);
+  if (!imported) return fail(imported.error());
+  if (*imported != 0)
+    log_.info(fmt::format("versions of published state moved from memory to disk: {}", *imported));
   const auto record = folders_.read_record();
   if (!record) return fail(record.error());
   auto options = describe_host();

@@ -19,6 +19,7 @@ struct MachineFolders {
   static Result<MachineFolders> take(const Fleet& fleet, const MachineEntry& machine);
 
   [[nodiscard]] std::filesystem::path spill_folder() const { return state / "spill"; }
+  [[nodiscard]] std::filesystem::path copy_file() const { return state / "copies"; }
 
   // The incarnation record. Both wait for the disk. Empty if none was ever stored.
   [[nodiscard]] Result<std::string> read_record() const;

@@ -12,7 +12,8 @@ SystemHost::SystemHost(const MachineFolders& folders, const os::Poller& poller, 
       io_log_(sink, 10),
       connections_(poller, std::move(tls), resolver, io_log_, *this),
       files_(folders.run),
-      spills_(folders.spill_folder()) {}
+      spills_(folders.spill_folder()),
+      copies_(folders.copy_file()) {}
 
 Result<> SystemHost::start_node(NodeOptions options) {
   auto node = Node::start(*this, std::move(options), os::now());
@@ -45,6 +46,12 @@ void SystemHost::store(Bytes record) {
       node_->metrics().sync_microseconds += static_cast<std::uint64_t>(spent / kMicrosecond);
       node_->on_stored(result, os::now());
     });
+  });
+}
+
+void SystemHost::work_on_copies(const CopyJob& job) {
+  copies_thread_.post([this, job] {
+    loop_.post([this, end = copies_.perform(job)] { node_->on_copies_done(end, os::now()); });
   });
 }
 

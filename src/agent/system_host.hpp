@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/connections.hpp"
+#include "agent/copy_file.hpp"
 #include "agent/machine_folders.hpp"
 #include "agent/shared_files.hpp"
 #include "agent/spill_files.hpp"
@@ -48,6 +49,7 @@ class SystemHost final : public Host, public LinkEvents {
   void ring_bell(WorkerId worker) override { files_.ring_bell(worker); }
 
   void store(Bytes record) override;
+  void work_on_copies(const CopyJob& job) override;
   void spill_write(WorkerId worker, std::uint64_t offset, Bytes bytes) override;
   void spill_read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) override;
   void spill_check(WorkerId worker, std::uint64_t offset, std::uint64_t count) override;
@@ -74,10 +76,12 @@ class SystemHost final : public Host, public LinkEvents {
   Connections connections_;
   SharedFiles files_;
   SpillFiles spills_;  // For `spill_thread_`.
+  CopyFile copies_;    // For `copies_thread_`.
   std::unique_ptr<Node> node_;
   // Declared last, so that they are joined before the memory that they use is unmapped. There are
-  // two, so that syncing the incarnation record never waits behind a spill.
+  // three, so that no kind of work on the disk waits behind another.
   TaskThread record_thread_{"hearsay-record"};
+  TaskThread copies_thread_{"hearsay-copies"};
   TaskThread spill_thread_{"hearsay-spill"};
 };
 

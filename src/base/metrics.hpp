@@ -40,7 +40,7 @@
   X(states_fetched, true, "Versions handed to this machine's workers and observers")               \
   X(copies_kept, false, "Versions of published state that this machine keeps")                     \
   X(copies_sent, true, "Versions sent for another machine to keep")                                \
-  X(copies_refused, true, "Versions that this machine had no memory to keep")                      \
+  X(copies_refused, true, "Versions that this machine had no room or no working disk for")         \
   X(worker_wakeups, true, "Times that the agent woke a worker")                                    \
   X(fleet_reloads, true, "Changed fleet files put in force")                                       \
   X(fleet_reloads_refused, true, "Changed fleet files or key files that were refused")             \
@@ -51,7 +51,15 @@
   X(resident_bytes, false, "The resident memory of the agent's process")                           \
   X(memory_bound_bytes, false, "The agent's configured memory bound")                              \
   X(messages_repeated, true, "Messages that arrived a second time, and were dropped")              \
-  X(segments_rerouted, true, "Segments sent another way because their link was late or had closed")
+  X(segments_rerouted, true,                                                                       \
+    "Segments sent another way because their link was late or had closed")                         \
+  X(copies_lacking, false, "Versions kept here that lack some of their synced copies in reach")    \
+  X(copies_awaited, false, "Above 0 while other machines may have versions that belong here")      \
+  X(copies_damaged, true, "Synced versions that this machine could not read back")                 \
+  X(copy_file_bytes, false, "The length of the file that keeps published state")                   \
+  X(copy_syncs, true, "Groups of versions written and synced")                                     \
+  X(copy_sync_microseconds, true, "Time spent on those groups")                                    \
+  X(copy_disk_failures, true, "Failed attempts to open, write or sync the file of published state")
 
 namespace hearsay {
 

@@ -158,8 +158,10 @@ std::string retire_machine(Fleet& fleet, const Options& options) {
   }
   for (WorkerEntry& worker : fleet.workers) worker.retired |= worker.machine == machine.id;
   machine.retired = true;
-  return fmt::format("Retired {} and {}. Stop its agent.", machine.name,
-                     counted(workers, "worker"));
+  return fmt::format(
+      "Retired {0} and {1}. Its agent hands its copies of published state on: "
+      "stop it when `hearsay status -m {0} --safe-to-stop` allows.",
+      machine.name, counted(workers, "worker"));
 }
 
 // One witness a step: every majority of the old set then meets every majority of the new one.
@@ -180,6 +182,22 @@ std::string set_witness(Fleet& fleet, const Options& options) {
       machine.name, Witness ? "now" : "no longer", count / 2 + 1, count);
 }
 
+// What the change does to published state, which no file can show to be done.
+void warn_about_state(const Fleet& before, const Fleet& fleet) {
+  std::vector<std::string> leaving;
+  for (const MachineEntry& machine : before.machines) {
+    if (!machine.retired && fleet.machine(machine.id)->retired) leaving.push_back(machine.name);
+  }
+  if (leaving.empty()) return;
+  warn(
+      fmt::format("give this file to {} too, and stop each only when `hearsay status "
+                  "--safe-to-stop` there says that its published state is handed on",
+                  fmt::join(leaving, ", ")));
+  const auto left = std::ranges::count(fleet.machines, false, &MachineEntry::retired);
+  if (left < 3)
+    warn(fmt::format("published state will be kept on only {}", counted(left, "machine")));
+}
+
 Exit check(const Options& options) {
   const Fleet fleet = must(load_fleet(options.fleet));
   must(check_capacity(fleet));
@@ -191,6 +209,7 @@ Exit check(const Options& options) {
     const Fleet before = must(parse_fleet(text, as_if));
     must(check_successor(before, fleet));
     must(check_capacity_after(before, fleet));
+    warn_about_state(before, fleet);
   }
   Table table({"MACHINE", "ADDRESS", "ZONE", "WITNESS", "WORKERS"});
   Json machines = Json::array();

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cli/safe_to_stop.hpp"
 #include "cli/signals.hpp"
 #include "fleet/address.hpp"
 #include "os/lock.hpp"
@@ -70,11 +71,9 @@ bool LocalAgents::start() {
 std::size_t LocalAgents::supervise() {
   if (const auto version = os::FileVersion::of(names_.file()); version != file_version_) {
     file_version_ = version;
-    if (names_.reload()) {
-      start_missing();
-      stop_retired();
-    }
+    if (names_.reload()) start_missing();
   }
+  stop_retired();
   std::size_t running = 0;
   for (auto& [id, process] : agents_) {
     const auto code = process.child->exit_code();
@@ -90,7 +89,9 @@ std::size_t LocalAgents::supervise() {
 void LocalAgents::stop_retired() {
   for (auto& [id, process] : agents_) {
     if (!names_.fleet().machine(id)->retired || process.child->exit_code()) continue;
-    process.child->signal(SIGTERM);
+    const std::optional<Status> status = local_status(names_, *names_.fleet().machine(id));
+    if (status && advise_on_stopping(names_, *status).obstacles.empty())
+      process.child->signal(SIGTERM);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cli/table.hpp"
 
 namespace hearsay::cli {
@@ -34,6 +36,19 @@ void count_witnesses(const Names& names, const Status& status, StopAdvice& advic
   }
 }
 
+void count_copies(const Status& status, bool is_retired, StopAdvice& advice) {
+  if (const std::uint64_t kept = status.metric("copies_kept"); is_retired && kept != 0) {
+    advice.obstacles.push_back(fmt::format(
+        "It is retired, and has {} of published state to hand on.", counted(kept, "version")));
+  } else if (const std::uint64_t lacking = status.metric("copies_lacking"); lacking != 0) {
+    advice.obstacles.push_back(fmt::format(
+        "It keeps {} of published state whose other copies are not all made and in reach.",
+        counted(lacking, "version")));
+  }
+  if (status.metric("copies_awaited") != 0)
+    advice.obstacles.emplace_back("It is still catching up on published state.");
+}
+
 void mention_backlog(const Status& status, StopAdvice& advice) {
   std::uint64_t unread = 0;
   std::uint64_t sending = 0;
@@ -52,16 +67,21 @@ void mention_backlog(const Status& status, StopAdvice& advice) {
 
 StopAdvice advise_on_stopping(const Names& names, const Status& status) {
   StopAdvice advice;
+  const bool is_retired =
+      std::ranges::count(status.machines, status.machine, &MachineStatus::machine) == 0;
   if (status.state == AgentState::waiting) {
     advice.obstacles.push_back(fmt::format("Its agent has not finished starting: it waits for {}.",
                                            fmt::join(names.machines(status.waiting_for), ", ")));
-  } else if (!status.coverage.reliable) {
+  } else if (!status.coverage.reliable && !is_retired) {
     advice.obstacles.push_back(
         fmt::format("Its agent's view is not reliable: it hears {} of {}, as of {} ago.",
                     status.coverage.machines_heard, counted(status.coverage.machines, "machine"),
                     rough(status.coverage.agent_age)));
   }
-  count_witnesses(names, status, advice);
+  if (!is_retired) count_witnesses(names, status, advice);
+  if (!is_retired && names.fleet().machine(status.machine)->retired)
+    advice.obstacles.emplace_back("Its agent has not yet taken up the file that retires it.");
+  if (status.state != AgentState::waiting) count_copies(status, is_retired, advice);
   mention_backlog(status, advice);
   return advice;
 }

@@ -73,7 +73,9 @@ void Names::learn(WorkerId id) {
 }
 
 std::unique_ptr<Observer> observe(const Names& names, const std::string& machine) {
-  if (!machine.empty()) active_machine(names.fleet(), machine);
+  // A retired machine's agent runs on while it hands its copies on.
+  if (!machine.empty() && names.fleet().machine(machine) == nullptr)
+    active_machine(names.fleet(), machine);
   return must(open_observer(names.loaded(), machine, {}));
 }
 

@@ -17,11 +17,9 @@ Result<LoadedFleet> LoadedFleet::load(const std::filesystem::path& file) {
 
 Result<const MachineEntry*> LoadedFleet::machine(std::string_view name) const {
   const MachineEntry* entry = fleet.machine(name);
-  if (entry != nullptr && !entry->retired) return entry;
+  if (entry != nullptr) return entry;
   return fail(Errc::invalid_argument,
-              entry == nullptr
-                  ? fmt::format("{} has no machine named {}", file.native(), quote(name))
-                  : fmt::format("machine {} is retired in {}", name, file.native()));
+              fmt::format("{} has no machine named {}", file.native(), quote(name)));
 }
 
 }  // namespace hearsay

@@ -71,7 +71,8 @@ struct StateGeometry {
   std::uint32_t max_state_bytes = 0;
   std::uint16_t desks = 0;
   // A snapshot may add the last so many desks to its first, which can be any.
-  std::uint16_t snapshot_desks = 0;
+  std::uint8_t snapshot_desks = 0;
+  bool has_buffers = false;  // Whether mailboxes have room to publish in.
 
   // Room for the largest state.
   [[nodiscard]] constexpr std::size_t area_bytes() const {

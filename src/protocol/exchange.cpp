@@ -27,7 +27,8 @@ Exchange::Exchange(Context& context, Network& network)
       piggyback(context, residents, matrix),
       reporter(context, residents, reports),
       pulls(context, roster, matrix, repairs, reports, reporter),
-      state(context, network.routes, residents, roster, sessions, repairs),
+      state(context, network.routes, network.reservation.floors(), residents, roster, sessions,
+            repairs),
       gossip(context, network.links, subscriptions, roster),
       nominations(context, residents, sessions),
       snapshot_timer(context, residents),
@@ -219,8 +220,12 @@ bool Exchange::fill(Session& session, bool only_channels) {
   const bool state_left = state.fill(session);
   // Ahead of messages, which would take all the room of a session that is overloaded.
   const bool requests_left = requests.fill(session);
+  // Whichever is first can take all the room, so each is first half of the time.
+  const bool versions_first = context_.random() % 2 == 0;
+  bool versions_left = versions_first && state.fill_versions(session);
   const bool messages_left = outbound.fill(session);
-  return requests_left || statuses_left || state_left || messages_left;
+  if (!versions_first) versions_left = state.fill_versions(session);
+  return requests_left || statuses_left || state_left || messages_left || versions_left;
 }
 
 void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) {

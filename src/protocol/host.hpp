@@ -5,6 +5,7 @@
 
 #include "base/time.hpp"
 #include "ipc/mailbox.hpp"
+#include "protocol/state/copy_job.hpp"
 
 namespace hearsay {
 
@@ -40,7 +41,7 @@ class Host {
   virtual void release(std::span<std::byte> part) = 0;
   // Replaces the names that running workers and observers see, and sets which users may be those.
   virtual Result<> publish_names(const Fleet& fleet) = 0;
-  // The desks and the store of published state.
+  // The desks, through which published state is fetched.
   virtual Result<std::byte*> map_state(std::size_t bytes) = 0;
   // Unmaps and unlinks the mailbox, and removes the worker's spill files.
   virtual void remove_mailbox(WorkerId worker) = 0;
@@ -62,6 +63,8 @@ class Host {
   // Copies the record, and replaces the stored one whole, synced. Ends in `on_stored`. One at a
   // time.
   virtual void store(Bytes record) = 0;
+  // Ends in `on_copies_done`, until which the job's memory stays valid. One at a time.
+  virtual void work_on_copies(const CopyJob& job) = 0;
   // Each worker's spill is one stream, addressed by offset, of which only a window is kept. It
   // needs no sync, but must survive the agent. A worker has at most one write and one read under
   // way, and the memory stays valid until they end in `on_spill_written` or `on_spill_read`.

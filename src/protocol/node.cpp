@@ -56,6 +56,10 @@ class RunningNode final : public Node, NetworkUser {
     advance(now);
     network_.reservation.on_stored(result);
   }
+  void on_copies_done(const CopyJobEnd& end, Time now) override {
+    advance(now);
+    exchange_.state.on_copies_done(end);
+  }
   void on_spill_written(WorkerId worker, bool ok, Time now) override {
     advance(now);
     if (Resident* resident = exchange_.residents.find(worker)) resident->inbox.on_written(ok);
@@ -71,7 +75,8 @@ class RunningNode final : public Node, NetworkUser {
   }
   bool withdraw(Time now) override {
     advance(now);
-    return network_.withdraw();
+    const bool is_handed_over = !context_.ready() || exchange_.state.hand_over();
+    return network_.withdraw() && is_handed_over;
   }
   void stop(Time now) override {
     advance(now);

@@ -49,6 +49,7 @@ class Node {
   virtual void on_bytes(LinkId link, Bytes bytes, Time now) = 0;
   virtual void on_closed(LinkId link, Time now) = 0;
   virtual void on_stored(const Result<>& result, Time now) = 0;
+  virtual void on_copies_done(const CopyJobEnd& end, Time now) = 0;
   virtual void on_spill_written(WorkerId worker, bool ok, Time now) = 0;
   // Not `ok` if any byte could not be read.
   virtual void on_spill_read(WorkerId worker, bool ok, Time now) = 0;
@@ -57,8 +58,8 @@ class Node {
 
   // Puts a changed fleet file in force, or fails and keeps the old one.
   virtual Result<> reload(Fleet fleet, Time now) = 0;
-  // Prepares for `stop`, by asking the fleet to route round this machine. Call it before each turn
-  // until it returns true, which takes at most a quarter of a second.
+  // Prepares for `stop`, by handing this machine's copies on and asking the fleet to route round
+  // it. Call it before each turn until it returns true, which takes at most a quarter of a second.
   virtual bool withdraw(Time now) = 0;
   // Tells readers that the agent has stopped. Make no call after it.
   virtual void stop(Time now) = 0;

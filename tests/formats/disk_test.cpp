@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
+#include <xxhash.h>
 
 #include "formats/golden.hpp"
 #include "protocol/epochs/floors.hpp"
+#include "protocol/state/copy_blocks.hpp"
 
 namespace hearsay::test {
 namespace {
@@ -20,6 +22,58 @@ TEST(DiskFormat, TheIncarnationRecordIsUnchanged) {
   EXPECT_EQ(loaded.of(0).era, floors.of(0).era);
   EXPECT_EQ(loaded.of(0).copy, floors.of(0).copy);
   EXPECT_EQ(loaded.of(300).era, 5U);
+}
+
+constexpr Stamp kStamp{0x0001'7f51'e501'018e, 7};
+
+std::string two_blocks_of_text() { return std::string(kCopyPieceBytes, 'a') + "the end"; }
+
+Buffer blocks_of(const std::string& state, Stamp stamp = kStamp) {
+  Buffer blocks;
+  put_copy(blocks, sample_fleet().id, CopyLabel::of(300, stamp, as_bytes(state)), as_bytes(state));
+  return blocks;
+}
+
+std::vector<CopyScan::Copy> scan(Bytes file, std::uint64_t fleet_id = sample_fleet().id) {
+  CopyScan scan(fleet_id);
+  EXPECT_TRUE(scan.feed(file));
+  return scan.finish();
+}
+
+TEST(DiskFormat, TheBlocksOfACopyAreUnchanged) {
+  const std::string text = two_blocks_of_text();
+  const Buffer file = blocks_of(text);
+  ASSERT_EQ(file.size(), 2 * kCopyBlockBytes);
+  expect_golden("copies.txt",
+                dump("worker 300 published 4032 times \"a\" and \"the end\": the start of block 0",
+                     file.bytes().first(80)) +
+                    dump("the start of block 1", file.bytes().subspan(kCopyBlockBytes, 80)));
+
+  const std::vector<CopyScan::Copy> copies = scan(file.bytes());
+  ASSERT_EQ(copies.size(), 1);
+  EXPECT_EQ(copies[0].label.stamp, kStamp);
+  std::vector<std::byte> state;
+  ASSERT_TRUE(take_copy(file.bytes(), sample_fleet().id, copies[0].label, state));
+  EXPECT_EQ(as_text(state), text);
+  EXPECT_TRUE(scan(file.bytes(), sample_fleet().id + 1).empty());
+}
+
+TEST(DiskFormat, AnyChangedByteOfAVersionLeavesTheOneBefore) {
+  Buffer file = blocks_of("earlier", {kStamp.incarnation, 6});
+  file.append(blocks_of(two_blocks_of_text()).bytes());
+  for (std::size_t at = kCopyBlockBytes; at < file.size(); ++at) {
+    file.data()[at] ^= std::byte{0x10};
+    ASSERT_EQ(scan(file.bytes()).at(0).label.stamp.event, 6) << at;
+    file.data()[at] ^= std::byte{0x10};
+  }
+  EXPECT_EQ(scan(file.bytes()).at(0).label.stamp, kStamp);
+}
+
+TEST(DiskFormat, CopiesOfALaterFormatAreRefused) {
+  Buffer file = blocks_of("state");
+  file.patch(16, std::uint32_t{2});
+  file.patch(8, std::uint64_t{XXH3_64bits(file.data() + 16, file.size() - 16)});
+  EXPECT_EQ(CopyScan(sample_fleet().id).feed(file.bytes()).error().code, Errc::incompatible);
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ class LoneHost final : Host {
     now += 10 * kMillisecond;
     for (const LinkId link : std::exchange(dials_, {})) node->on_closed(link, now);
     if (std::exchange(storing_, false)) node->on_stored({}, now);
+    if (std::exchange(has_copy_job_, false)) node->on_copies_done({}, now);
     node->turn(now);
   }
 
@@ -68,6 +69,7 @@ class LoneHost final : Host {
   void wake_futex(WorkerId) override {}
   void ring_bell(WorkerId) override {}
   void store(Bytes) override { storing_ = true; }
+  void work_on_copies(const CopyJob&) override { has_copy_job_ = true; }
   void spill_write(WorkerId, std::uint64_t, Bytes bytes) override { spilled.append(bytes); }
   void spill_check(WorkerId, std::uint64_t, std::uint64_t) override {}
   void spill_read(WorkerId, std::uint64_t, std::span<std::byte>) override {}
@@ -81,6 +83,7 @@ class LoneHost final : Host {
   std::vector<LinkId> dials_;
   LinkId last_dial_ = 1000;
   bool storing_ = false;
+  bool has_copy_job_ = false;
 
  public:
   Time now = kSecond;

@@ -91,7 +91,7 @@ std::string describe_view() {
 
 std::string describe_state() {
   std::string text;
-  STRUCTURE(StateGeometry, AT(max_state_bytes), AT(desks), AT(snapshot_desks));
+  STRUCTURE(StateGeometry, AT(max_state_bytes), AT(desks), AT(snapshot_desks), AT(has_buffers));
   STRUCTURE(StateHeader, AT(changes), AT(publications), AT(held), AT(copied), AT(has_buffers));
   STRUCTURE(Publication, AT(sequence), AT(stamp), AT(length), AT(checksum));
   STRUCTURE(Hold, AT(keeper), AT(stamp), AT(send_count), AT(at));

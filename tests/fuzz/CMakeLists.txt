@@ -3,7 +3,7 @@ if(HEARSAY_SANITIZE STREQUAL thread)
   return()
 endif()
 
-add_library(hearsay_fuzz_targets STATIC differences.cpp disk.cpp links.cpp mailbox.cpp
+add_library(hearsay_fuzz_targets STATIC copies.cpp differences.cpp disk.cpp links.cpp mailbox.cpp
   scribble.cpp tls.cpp)
 target_link_libraries(hearsay_fuzz_targets PUBLIC hearsay_sim_world hearsay_agent)
 
@@ -17,7 +17,7 @@ gtest_discover_tests(fuzz_test)
 
 # The script `run` makes such a build.
 if(HEARSAY_SANITIZE MATCHES fuzzer-no-link)
-  foreach(target IN ITEMS links differences mailbox record spill tls_records tls_handshake)
+  foreach(target IN ITEMS links differences mailbox record spill tls_records tls_handshake copies)
     add_executable(fuzz-${target} libfuzzer_main.cpp)
     target_compile_definitions(fuzz-${target} PRIVATE HEARSAY_FUZZ_TARGET=${target})
     target_link_libraries(fuzz-${target} PRIVATE hearsay_fuzz_targets -fsanitize=fuzzer)

@@ -38,13 +38,12 @@ TEST_P(Fuzz, SurvivesPastFindings) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Decoders, Fuzz,
-                         testing::Values(Target{"links", links, 300},
-                                         Target{"differences", differences, 5000},
-                                         Target{"mailbox", mailbox, 300},
-                                         Target{"record", record, 200}, Target{"spill", spill, 100},
-                                         Target{"tls_records", tls_records, 5000},
-                                         Target{"tls_handshake", tls_handshake, 1000}));
+INSTANTIATE_TEST_SUITE_P(
+    Decoders, Fuzz,
+    testing::Values(Target{"links", links, 300}, Target{"differences", differences, 5000},
+                    Target{"mailbox", mailbox, 300}, Target{"record", record, 200},
+                    Target{"spill", spill, 100}, Target{"tls_records", tls_records, 5000},
+                    Target{"tls_handshake", tls_handshake, 1000}, Target{"copies", copies, 300}));
 
 }  // namespace
 }  // namespace hearsay::fuzz

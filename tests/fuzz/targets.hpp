@@ -15,6 +15,8 @@ void differences(Bytes input);
 void mailbox(Bytes input);
 // The input is the incarnation record that an agent starts from.
 void record(Bytes input);
+// The input edits the file of published state that an agent starts from.
+void copies(Bytes input);
 // The input edits a queue that has spilled to disk.
 void spill(Bytes input);
 // The input says what a holder of the key seals in TLS records, and how they are harmed and cut up.

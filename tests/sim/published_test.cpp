@@ -1,101 +1,11 @@
 // `publish`, and fetches of what was published.
-#include <gtest/gtest.h>
-
 #include <numeric>
-#include <set>
 
 #include "protocol/common/memory_plan.hpp"
-#include "sim/world/agent_process.hpp"
-#include "sim/world/fetch_process.hpp"
-#include "sim/world/rig.hpp"
+#include "sim/published_fixture.hpp"
 
 namespace hearsay::sim {
 namespace {
-
-// Worker w is on machine w % 6, and machine m is in zone m / 2.
-constexpr std::size_t kMachines = 6;
-constexpr std::size_t kLargest = 64 << 10;
-
-Fleet zoned_fleet() {
-  Fleet fleet = make_fleet(kMachines, 3 * kMachines);
-  for (MachineEntry& machine : fleet.machines) machine.zone = "z" + std::to_string(machine.id / 2);
-  fleet.settings.max_state_bytes = kLargest;
-  return fleet;
-}
-
-std::string text_of(std::size_t seed, std::size_t bytes) {
-  Random random(seed);
-  std::string text(bytes, ' ');
-  for (char& letter : text) letter = static_cast<char>(random.next());
-  return text;
-}
-
-class Published : public testing::Test {
- protected:
-  explicit Published(const Fleet& fleet = zoned_fleet()) : rig(fleet) {}
-  void SetUp() override {
-    ASSERT_TRUE(rig.boot());
-    rig.run_for(2 * kSecond);
-  }
-
-  Stamp publish(WorkerId worker, std::string_view state) {
-    const Stamp stamp =
-        rig.endpoint(worker).publish(as_bytes(state), rig.computer_of(worker).now()).value();
-    rig.workers[worker]->ring_if_needed();
-    return stamp;
-  }
-  bool is_copied_within(WorkerId worker, Time limit) {
-    const StateWriter& state = rig.endpoint(worker).state();
-    return rig.run_until([&] { return state.is_copied(state.published()); }, limit);
-  }
-  Stamp publish_and_wait(WorkerId worker, std::string_view state) {
-    const Stamp stamp = publish(worker, state);
-    EXPECT_TRUE(is_copied_within(worker, 5 * kSecond));
-    return stamp;
-  }
-  std::vector<State> drain(FetchProcess& process) {
-    std::vector<State> states;
-    const auto is_done = [&] {
-      while (auto state = process.poll()) states.push_back(std::move(*state));
-      return process.is_done();
-    };
-    EXPECT_TRUE(rig.run_until(is_done, 5 * kSecond, 100 * kMicrosecond));
-    return states;
-  }
-  State fetch(std::size_t machine, WorkerId q, Incarnation incarnation = 0) {
-    FetchProcess process(rig.computers[machine], std::array{q}, incarnation);
-    return drain(process).at(0);
-  }
-  // The machines that keep any copy.
-  std::set<std::size_t> keeping() {
-    rig.run_for(50 * kMillisecond);
-    std::set<std::size_t> machines;
-    for (const Computer& computer : rig.computers) {
-      if (computer.agent() != nullptr && computer.agent()->metrics().copies_kept != 0)
-        machines.insert(computer.index());
-    }
-    return machines;
-  }
-  void cut_power(std::size_t machine) {
-    for (std::size_t id = machine; id < rig.workers.size(); id += rig.computers.size())
-      rig.workers[id].reset();
-    rig.computers[machine].power_off();
-  }
-  void isolate(std::size_t machine) {
-    for (const Computer& other : rig.computers) {
-      if (other.index() != machine) rig.cut(rig.computers[machine], other);
-    }
-  }
-  std::size_t a_machine_outside(const std::set<std::size_t>& machines) {
-    return std::ranges::find_if(rig.computers,
-                                [&](const Computer& one) {
-                                  return one.agent() != nullptr && !machines.contains(one.index());
-                                })
-        ->index();
-  }
-
-  Rig rig;
-};
 
 TEST_F(Published, EveryMachineFetchesTheVersionJustPublished) {
   for (const std::size_t bytes : {std::size_t{0}, std::size_t{1}, std::size_t{4096}, kLargest}) {
@@ -164,28 +74,23 @@ TEST_F(Published, ACutOffPublisherIsNotToldThatItsCopiesExist) {
   EXPECT_EQ(fetch(3, 0).stamp, old);
 }
 
-TEST_F(Published, ANewerVersionOutOfReachIsNamed) {
-  const Stamp old = publish_and_wait(0, "old");
+TEST_F(Published, AVersionThatItsUsualKeepersMissedIsFoundOnTheirStandIns) {
+  publish_and_wait(0, "old");
   const std::set<std::size_t> machines = keeping();
   const std::size_t asker = a_machine_outside(machines);
-  // The other keepers' agents miss the new version, of which the asker hears.
   for (const std::size_t machine : machines) {
     if (machine != 0) rig.computers[machine].kill_agent();
   }
   const Stamp newer = publish(0, "new");
   rig.run_for(300 * kMillisecond);
   cut_power(0);
-  const Result<State> none = require_version(fetch(asker, 0));
-  ASSERT_FALSE(none);
-  EXPECT_EQ(none.error().code, Errc::out_of_reach);
+  EXPECT_EQ(fetch(asker, 0).stamp, newer);
 
   for (const std::size_t machine : machines) {
     ASSERT_TRUE(machine == 0 || rig.computers[machine].start_agent());
   }
-  rig.run_for(2 * kSecond);
-  const State state = fetch(asker, 0);
-  EXPECT_EQ(state.stamp, old);
-  EXPECT_EQ(state.newer, newer);
+  ASSERT_TRUE(rig.run_until([&] { return rig.computers[*machines.rbegin()].serving(); }, kSecond));
+  EXPECT_EQ(fetch(*machines.rbegin(), 0).stamp, newer);
 }
 
 TEST_F(Published, CopiesAndOpenFetchesOutliveEveryAgent) {
@@ -252,7 +157,7 @@ class LeastMemory : public Published {
  protected:
   static Fleet fleet() {
     Fleet fleet = zoned_fleet();
-    for (Fleet less = fleet; plan_memory(less, 0, nullptr)->keeps_state;
+    for (Fleet less = fleet; mailboxes_for(less, 0, 3) != Mailboxes::bare;
          less.settings.agent_memory -= 64 << 10)
       fleet = less;
     return fleet;
@@ -273,74 +178,6 @@ TEST_F(LeastMemory, EarlierIncarnationsGiveWayToEveryWorkersNewestVersion) {
   cut_power(3);
   for (WorkerId q = 0; q < static_cast<WorkerId>(rig.workers.size()); ++q)
     EXPECT_EQ(as_text(fetch(1, q).bytes), text_of(3 + q, kLargest));
-}
-
-TEST_F(Published, AMachineThatLosesItsRoomHandsItsCopiesOnAndStillFetches) {
-  const Stamp stamp = publish_and_wait(0, "precious");
-  Fleet tight = rig.computers[0].fleet;
-  while (plan_memory(tight, 0, nullptr)->keeps_state) tight.settings.agent_memory -= 256 << 10;
-  rig.computers[0].install(tight);
-  EXPECT_TRUE(
-      rig.run_until([&] { return keeping().size() == 3 && !keeping().contains(0); }, 5 * kSecond));
-  EXPECT_EQ(rig.endpoint(0).publish({}, 0).error().code, Errc::bad_config);
-  EXPECT_EQ(fetch(0, 0).stamp, stamp);
-  for (WorkerId q = 1; q < kMachines; ++q) publish_and_wait(q, "elsewhere");
-
-  rig.computers[0].install(zoned_fleet());
-  rig.run_for(kSecond);
-  const Stamp later = publish_and_wait(0, "again");
-  EXPECT_EQ(fetch(3, 0).stamp, later);
-}
-
-TEST_F(Published, AVersionThatAPausedAgentHasNotTakenOutlivesTheLossOfRoom) {
-  publish_and_wait(0, "old");
-  Fleet tight = rig.computers[0].fleet;
-  while (plan_memory(tight, 0, nullptr)->keeps_state) tight.settings.agent_memory -= 256 << 10;
-  rig.computers[0].pause_agent(true);
-  const Stamp stamp = publish(0, "new");
-  rig.computers[0].install(tight);
-  rig.computers[0].pause_agent(false);
-  rig.run_for(5 * kSecond);
-  EXPECT_EQ(fetch(3, 0).stamp, stamp);
-}
-
-TEST_F(Published, MachinesThatLoseTheirRoomInTurnDoNotAllDropTheirCopies) {
-  const Stamp stamp = publish_and_wait(0, "precious");
-  Fleet tight = rig.computers[0].fleet;
-  while (plan_memory(tight, 0, nullptr)->keeps_state) tight.settings.agent_memory -= 256 << 10;
-  rig.computers[0].install(tight);
-  ASSERT_TRUE(rig.run_until([&] { return keeping().size() == 4; }, 5 * kSecond));
-  for (Computer& computer : rig.computers) computer.install(tight);
-  rig.run_for(20 * kSecond);
-  EXPECT_GE(keeping().size(), 3U);
-  EXPECT_EQ(fetch(3, 0).stamp, stamp);
-}
-
-TEST_F(Published, AMachineWithoutRoomFindsCopiesThatHaveLeftTheirPlaces) {
-  const Stamp stamp = publish_and_wait(0, "precious");
-  Fleet tight = rig.computers[0].fleet;
-  while (plan_memory(tight, 0, nullptr)->keeps_state) tight.settings.agent_memory -= 256 << 10;
-  const std::set<std::size_t> first = keeping();
-  for (const std::size_t machine : first) rig.computers[machine].install(tight);
-  rig.run_for(20 * kSecond);
-  for (const std::size_t machine : first) {
-    EXPECT_FALSE(keeping().contains(machine));
-    EXPECT_EQ(fetch(machine, 0).stamp, stamp);
-  }
-}
-
-TEST_F(Published, AMachineThatHasRoomAgainLearnsWhereTheCopiesAre) {
-  Computer& asker = rig.computers[3];
-  const Fleet roomy = asker.fleet;
-  Fleet tight = roomy;
-  while (plan_memory(tight, 3, nullptr)->keeps_state) tight.settings.agent_memory -= 256 << 10;
-  asker.install(tight);
-  rig.run_for(kSecond);
-  publish_and_wait(0, "precious");
-  rig.run_for(kSecond);
-  asker.install(roomy);
-  rig.run_for(10 * kSecond);
-  EXPECT_EQ(fetch(3, 0).copies, 3U);
 }
 
 }  // namespace

@@ -43,7 +43,7 @@ constexpr std::uint16_t kCompactLogPlaces = 16;
 struct Sizing {
   // `fixed` is of shared memory that already exists, or null.
   Sizing(const Settings& settings, Mailboxes kind, const Geometry* fixed = nullptr)
-      : max_message_bytes(settings.max_message_bytes), compact(kind == Mailboxes::compact) {
+      : max_message_bytes(settings.max_message_bytes), compact(kind != Mailboxes::full) {
     // All of a worker's senders together get a ringful in each round trip.
     if (!compact) least_ring = std::min<std::size_t>(settings.agent_memory / 4096, 256 * kKiB);
     if (fixed != nullptr) least_ring = fixed->inbox_bytes;
@@ -88,8 +88,7 @@ Geometry least_geometry(const Sizing& sizing, std::size_t columns) {
   return geometry_for(sizing, columns, 1, least_matrix_bytes(columns));
 }
 
-// One stuck channel then leaves room for the largest message. This comes before published state,
-// and before a larger matrix.
+// One stuck channel then leaves room for the largest message. This comes before a larger matrix.
 Geometry modest_geometry(const Sizing& sizing, std::size_t columns) {
   Geometry geometry = least_geometry(sizing, columns);
   geometry.send_blocks =
@@ -113,7 +112,8 @@ class Costs {
       : settings_(fleet.settings),
         sizing_(fleet.settings, kind, fixed),
         residents_(residents),
-        state_(fleet, residents, fixed != nullptr ? &fixed->state : nullptr),
+        state_(fleet, residents, kind != Mailboxes::bare,
+               fixed != nullptr ? &fixed->state : nullptr),
         entries_(fleet.workers.size() + fleet.machines.size()),
         retired_(retired_workers(fleet)),
         machines_(fleet.machines.size()),
@@ -122,12 +122,10 @@ class Costs {
   // From now on, buffers must have room for rows of this many columns, however few there are yet.
   void allow_rows_of(std::size_t columns) { row_columns_ = columns; }
   void limit_groups(std::size_t bytes) { groups_limit_ = bytes; }
-  void keep_state(bool keeps) { state_.keeps_state = keeps; }
   void commit(const Commitments& commitments) {
     residents_ += commitments.departed;
     extents_ = commitments.send_extents;
     contacts_ = commitments.contacts;
-    state_.blocks_in_use = commitments.store_blocks;
   }
 
   [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
@@ -289,12 +287,12 @@ std::uint32_t choose_groups_limit(const Settings& settings, Costs& costs, std::s
 
 void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& costs,
                     const Geometry& used, std::size_t columns) {
-  const std::size_t extra =
-      settings.agent_memory -
-      std::min<std::size_t>(settings.agent_memory, costs.agent(used, columns));
+  std::size_t extra = settings.agent_memory -
+                      std::min<std::size_t>(settings.agent_memory, costs.agent(used, columns));
+  const std::size_t cache = std::min<std::size_t>(extra / 8, settings.agent_memory / 32);
+  plan.store_bytes = costs.state().store_bytes() + cache;
+  extra -= cache * 5 / 4;
   plan.reference_bytes = costs.least_references(columns) + extra * 5 / 8;
-  plan.store_blocks = costs.state().store_blocks();
-  plan.own_store_blocks = costs.state().own_store_blocks();
   plan.stream_bytes = costs.least_buffer(columns) + extra / 12;
   plan.reassembly_bytes = costs.least_buffer(columns) + extra / 24;
   plan.link_bytes = costs.least_buffer(columns) + extra / 16;
@@ -307,6 +305,7 @@ tl::unexpected<Error> too_small(std::string_view setting, std::size_t bound, std
 }
 
 Mailboxes kind_of(const Geometry& geometry) {
+  if (!geometry.state.has_buffers) return Mailboxes::bare;
   return geometry.gap_places == kCompactLogPlaces ? Mailboxes::compact : Mailboxes::full;
 }
 
@@ -336,8 +335,10 @@ Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers
 }
 
 Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers) {
-  return check_memory(fleet, machine, workers, Mailboxes::full) ? Mailboxes::full
-                                                                : Mailboxes::compact;
+  for (const Mailboxes kind : {Mailboxes::full, Mailboxes::compact}) {
+    if (check_memory(fleet, machine, workers, kind)) return kind;
+  }
+  return Mailboxes::bare;
 }
 
 // A machine may have made its mailboxes under any earlier file. These two rules keep what a file
@@ -355,22 +356,6 @@ Result<> check_memory_after(const Fleet& before, const Fleet& fleet, MachineId m
               "machine's workers and remove its run folder");
 }
 
-std::string explain_lack_of_state(const Fleet& fleet, MachineId machine) {
-  Costs costs(fleet, machine, workers_of(fleet, machine), Mailboxes::full);
-  costs.keep_state(true);
-  costs.limit_groups(0);
-  const std::size_t columns = columns_of(fleet);
-  const Geometry geometry = modest_geometry(costs.sizing(), columns);
-  // Some costs rise with the bounds themselves.
-  const auto enough = [](std::size_t bound, std::size_t least) {
-    return std::to_string(std::max(bound, least + least / 8) / kMiB + 1) + " MiB";
-  };
-  return "for published state, raise worker_memory to " +
-         enough(fleet.settings.worker_memory, costs.worker(geometry, columns)) +
-         " and agent_memory to " +
-         enough(fleet.settings.agent_memory, costs.agent(geometry, columns));
-}
-
 Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geometry* fixed,
                                const Commitments& commitments) {
   const std::size_t workers = workers_of(fleet, machine);
@@ -386,9 +371,6 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   MemoryPlan plan{.max_columns = most_columns(costs, columns, commitments.max_columns)};
   costs.allow_rows_of(plan.max_columns);
   plan.groups_limit = choose_groups_limit(settings, costs, columns);
-  costs.keep_state(true);
-  plan.keeps_state = costs.fits(modest_geometry(costs.sizing(), columns), columns);
-  costs.keep_state(plan.keeps_state);
 
   Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,
                                               costs, columns);

@@ -11,8 +11,10 @@
 namespace hearsay {
 
 // A machine makes compact mailboxes if its bounds have no room for full ones. They have the least
-// inbox that holds the largest message, and short logs of failures and gaps.
-enum class Mailboxes : std::uint8_t { full, compact };
+// inbox that holds the largest message, and short logs of failures and gaps. Bare ones also lack
+// the buffers for `publish`. They are only for a file that an earlier release took with bounds too
+// small for those: `hearsay fleet` neither makes nor passes one.
+enum class Mailboxes : std::uint8_t { full, compact, bare };
 
 // Memory that a running machine cannot give back yet.
 struct Commitments {
@@ -21,7 +23,6 @@ struct Commitments {
   std::size_t departed = 0;               // Mailboxes of workers that have been moved or retired.
   std::size_t contacts = 0;  // The most in any mailbox, if that is more than the file calls for.
   std::vector<std::uint32_t> send_extents = {};  // Of every mailbox: the blocks that are in use.
-  std::size_t store_blocks = 0;                  // Of published state.
 
   friend bool operator==(const Commitments&, const Commitments&) = default;
 };
@@ -36,15 +37,13 @@ struct MemoryPlan {
   std::uint32_t groups_limit = 0;          // As in `ViewHeader`.
   // False while the commitments leave no room for all of the file's workers.
   bool has_room = true;
-  std::size_t max_columns = 0;       // How far the fleet can grow within the bounds.
-  bool keeps_state = false;          // Whether the bounds have room for published state.
-  std::size_t store_blocks = 0;      // Of published state,
-  std::size_t own_store_blocks = 0;  // and those of them that only this machine's workers may use.
+  std::size_t max_columns = 0;  // How far the fleet can grow within the bounds.
   // The agent's heap.
   std::size_t reference_bytes = 0;  // Rows that differences are made from, and their highs.
   std::size_t stream_bytes = 0;     // Sessions' unacknowledged bytes.
   std::size_t reassembly_bytes = 0;
-  std::size_t link_bytes = 0;  // Segments waiting for a link.
+  std::size_t store_bytes = 0;  // The index and cache of published state.
+  std::size_t link_bytes = 0;   // Segments waiting for a link.
 };
 
 // Plans for the fleet as `machine` sees it. `fixed` is the geometry of shared memory that already
@@ -62,9 +61,6 @@ Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t worke
 
 // Whether a machine that runs `before` is sure to have room for `fleet`.
 Result<> check_memory_after(const Fleet& before, const Fleet& fleet, MachineId machine);
-
-// The bounds that the machine would need in order to keep published state.
-std::string explain_lack_of_state(const Fleet& fleet, MachineId machine);
 
 inline std::size_t retired_workers(const Fleet& fleet) {
   return std::ranges::count(fleet.workers, true, &WorkerEntry::retired);

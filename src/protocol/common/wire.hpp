@@ -38,8 +38,11 @@ enum class Record : std::uint8_t {
   fates = 41,
   copy = 48,
   receipt = 49,
-  state_questions = 50,
+  state_question = 50,
   state_answer = 51,
+  offer = 52,
+  survey_question = 53,
+  survey_answer = 54,
 };
 
 inline constexpr std::size_t kRecordHeaderBytes = 4;

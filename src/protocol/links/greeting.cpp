@@ -69,9 +69,6 @@ Result<std::uint64_t> take_hello(Reader& in, const Context& context, Link& link)
     return refuse("the address of one of the two machines leads to another");
   }
   if (peer == context.self) return refuse("it has this machine's own id");
-  if (const MachineEntry* entry = context.fleet.machine(peer); entry != nullptr && entry->retired) {
-    return refuse("it is retired");
-  }
   const Geometry& geometry = context.plan.geometry;
   for (const auto& [setting, theirs, ours] :
        {std::tuple("max_message_bytes", max_message_bytes, geometry.max_message_bytes),

@@ -252,9 +252,9 @@ void Links::on_reload() {
   const std::uint64_t before = std::exchange(digest_, digest_of(context_.fleet));
   changed_ = true;
   for (const auto& [id, link] : links_) {
-    const MachineEntry* entry = context_.fleet.machine(link->peer);
-    // A greeting under way has compared the old digest.
-    if (link->stage != Link::Stage::open || (entry != nullptr && entry->retired)) {
+    // A greeting under way has compared the old digest. A retired machine keeps its links, and
+    // dials new ones itself, so that it can hand its copies on.
+    if (link->stage != Link::Stage::open) {
       close(*link);
     } else if (before != digest_) {
       put_names(link->control, context_.fleet);

@@ -104,9 +104,7 @@ Result<> Residents::follow_fleet() {
 }
 
 Commitments Residents::commitments() const {
-  Commitments now{.columns = context_.columns,
-                  .max_columns = planned_for_.max_columns,
-                  .store_blocks = context_.view.header->store_blocks.load()};
+  Commitments now{.columns = context_.columns, .max_columns = planned_for_.max_columns};
   const std::size_t in_plan = planned_contacts(retired_workers(context_.fleet), context_.columns);
   for (const auto& resident : all_) {
     now.departed += belongs(resident->id) ? 0 : 1;

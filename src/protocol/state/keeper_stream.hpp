@@ -12,17 +12,12 @@ class KeeperStream final : public Feed {
                KeeperTables& tables);
 
   [[nodiscard]] Time urgent_at() const override;
-  // Takes every feed again from its start, for tables that were given up.
-  void rewind() {
-    for (const MachineEntry& machine : context_.fleet.machines) retake(machine.id);
-  }
 
  private:
   void put_news(bool is_regular, Buffer& out) override;
   [[nodiscard]] Time told_until() const override { return claims_.told_until(); }
   bool put_standing(FeedKey key, Buffer& out) override;
   void take_entries(const Source& source, Reader& in) override;
-  void on_new_agent(MachineId machine) override { tables_.forget_copies(machine); }
 
   const StateTuning& tuning_;
   OwnClaims& claims_;

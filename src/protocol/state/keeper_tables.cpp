@@ -35,14 +35,12 @@ Stamp insert_keeping(std::vector<Keeping>& table, std::size_t capacity, const Ke
 }  // namespace
 
 void KeeperTables::grow() {
-  for (std::size_t subject = copies_.size(); subject < context_.columns; ++subject) {
+  for (std::size_t subject = is_crowded_.size(); subject < context_.columns; ++subject) {
     Seqlock<KeeperTable>& table = context_.view.keepers(subject);
     if (table.torn()) table.edit([](KeeperTable& all) { all = {}; });
     is_crowded_.push_back(table.peek().left_out.known());
     if (is_crowded_.back()) crowded_.push_back(static_cast<WorkerId>(subject));
   }
-  copies_.reserve(context_.plan.max_columns);
-  copies_.resize(context_.columns);
 }
 
 // A claim can overtake the news of its keeper's start, so one from a later incarnation stands.
@@ -81,22 +79,8 @@ void KeeperTables::place_hold(const KeeperClaim& claim) {
   });
 }
 
-void KeeperTables::place(MachineId origin, const KeeperClaim& claim) {
-  if (claim.keeper != KeeperClaim::kAgent) return place_hold(claim);
-  std::vector<Keeping>& table = copies_[claim.subject];
-  if (!context_.plan.keeps_state) {
-    table = std::vector<Keeping>();
-    return;
-  }
-  std::erase_if(table, [&](const Keeping& copy) { return copy.keeper == origin; });
-  const auto machine_of = [](const Keeping& one) { return static_cast<MachineId>(one.keeper); };
-  for (const Keeping& fresh : claim.kept.span()) {
-    insert_keeping(
-        table, kMostCopies, fresh, placement_.home_of(claim.subject),
-        [&](const Keeping& one) { return placement_.is_present(machine_of(one)); }, machine_of);
-  }
-  if (origin >= has_copies_.size()) has_copies_.resize(origin + std::size_t{1});
-  has_copies_[origin] = true;
+void KeeperTables::place(MachineId /*origin*/, const KeeperClaim& claim) {
+  if (claim.keeper != KeeperClaim::kAgent) place_hold(claim);
 }
 
 // The wait for a refill begins only once the table is worse than what it left out.
@@ -109,20 +93,6 @@ void KeeperTables::review_crowded() {
     if (std::ranges::any_of(table.peek().ranked, is_good_enough))
       table.edit([&](KeeperTable& all) { all.crowded_until = context_.now + kRefillTime; });
   }
-}
-
-void KeeperTables::forget_copies(MachineId origin) {
-  if (origin >= has_copies_.size() || !has_copies_[origin]) return;
-  has_copies_[origin] = false;
-  for (std::vector<Keeping>& table : copies_)
-    std::erase_if(table, [&](const Keeping& copy) { return copy.keeper == origin; });
-}
-
-Stamp KeeperTables::copy_on(MachineId machine, Store::Key key) const {
-  for (const Keeping& copy : copies_[key.first]) {
-    if (copy.keeper == machine && copy.stamp.incarnation == key.second) return copy.stamp;
-  }
-  return {};
 }
 
 bool KeeperTables::lists(const KeeperClaim& claim) const {

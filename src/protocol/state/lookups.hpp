@@ -1,110 +1,96 @@
-// Finds a worker's newest version, and answers other agents' questions about this machine's copies.
+// Finds a worker's newest published version.
 //
-// A worker's own machine has its newest version, so it is asked first and that is usually all.
-// Otherwise the other keepers are asked at once: the best by its claim for the bytes, and the rest
-// only for something newer, which covers claims that are still on their way.
+// The worker's own machine is asked first, and that is usually all. If it is out of reach, or is
+// not sure that it has everything, a survey finds the copies, and the best is asked for.
 #pragma once
 
-#include <deque>
-
-#include "protocol/sessions/sessions.hpp"
-#include "protocol/state/keeper_tables.hpp"
+#include "protocol/state/surveys.hpp"
 
 namespace hearsay {
 
 struct Found {
-  Stamp stamp = {};
-  Stamp newer = {};
+  Stamp stamp;  // Unknown if no version was found.
+  Stamp newer;  // A later version that is known to exist, and could not be had.
   MachineId source = 0;
   std::uint32_t length = 0;
-  Bytes bytes = {};  // Only if they are no more than was asked for, and only during the call.
-  FixedList<MachineId, 4> copies = {};
-  bool out_of_reach = false;
+  Bytes bytes;                   // Empty if `length` is over what was asked for.
+  Placement::Machines copies{};  // The machines in reach that have it synced.
+  bool out_of_reach = false;     // A saved version later than `stamp` may exist out of reach.
+};
+
+// One agent's question to another, or to itself.
+struct StateQuestion {
+  std::uint64_t number = 0;
+  WorkerId subject = 0;
+  Incarnation incarnation = 0;  // 0 for the newest.
+  std::uint64_t most_bytes = 0;
+
+  void put(Buffer& out) const;
+  static StateQuestion take(Reader& in);
+};
+
+struct StateAnswer {
+  std::uint64_t number = 0;
+  bool is_sure = false;  // No saved version is later than `found.stamp` or `found.newer`.
+  Found found;
+
+  void put(Buffer& out) const;
+  static StateAnswer take(Reader& in, const StateGeometry& geometry);
 };
 
 class LookupUser {
  public:
+  virtual ~LookupUser() = default;
+  // `found.bytes` are valid during the call.
   virtual void on_found(std::uint64_t number, const Found& found) = 0;
-
- protected:
-  ~LookupUser() = default;
 };
 
 class Lookups {
  public:
-  Lookups(Context& context, const Routes& routes, Sessions& sessions, const Store& store,
-          const Placement& placement, const KeeperTables& tables, LookupUser& user)
+  Lookups(Context& context, Sessions& sessions, const Placement& placement, Surveys& surveys,
+          LookupUser& user)
       : context_(context),
-        tuning_(context.tuning.state),
-        routes_(routes),
         sessions_(sessions),
-        store_(store),
         placement_(placement),
-        tables_(tables),
+        surveys_(surveys),
         user_(user) {}
 
-  // The result may come before this returns.
+  // Ends in one later call of `on_found`, unless it is cancelled. Numbers must not be used twice.
   void begin(std::uint64_t number, WorkerId subject, Incarnation incarnation,
              std::size_t most_bytes);
-  void cancel(std::uint64_t number) { searches_.erase(number); }
+  void cancel(std::uint64_t number) { lookups_.erase(number); }
   void tick();
+  void on_survey(const Survey& survey);
 
   // As in `SessionUser`.
   bool fill(Session& session);
-  void on_questions(Session& session, Reader& in);
   void on_answer(MachineId machine, Reader& in);
   void on_reset(MachineId machine);
 
  private:
-  // One agent's question to another.
-  struct Question {
-    std::uint64_t number = 0;
-    WorkerId subject = 0;
-    Incarnation incarnation = 0;
-    Stamp above;  // Only a later version is wanted.
+  struct Lookup {
+    StateQuestion question;
+    std::uint64_t survey = 0;  // The one that it waits for or has had; 0 before that.
+    std::optional<MachineId> asked;
+    Time first_asked_at = 0;
+    Time sent_at = kEndOfTime;                 // `kEndOfTime` while the question is queued.
+    std::vector<Survey::Sighting> candidates;  // Best first. The first is being asked.
+    bool is_complete = false;  // No saved version is later than `newest` or the candidates.
+    Stamp newest;              // That anyone has spoken of.
   };
-  struct Peer {
-    std::vector<Question> asking;
-    std::vector<Question> owed;
-  };
-  struct Inquiry {
-    MachineId machine = 0;
-    Stamp above;
-    Time asked_at = 0;  // 0 once it has answered.
-  };
-  struct Search {
-    WorkerId subject = 0;
-    Incarnation incarnation = 0;
-    std::size_t most_bytes = 0;
-    Time began_at = 0;
-    Found reply = {};
-    std::vector<std::byte> bytes = {};
-    std::vector<Inquiry> inquiries = {};
-    std::size_t swept = 0;  // The machines of the fleet file that `sweep` has done with.
-  };
-  using Searches = std::map<std::uint64_t, Search>;
 
-  [[nodiscard]] bool can_ask(MachineId machine) const;
-  [[nodiscard]] bool awaits_route(const Search& search) const;
-  [[nodiscard]] const Keeping* best_claim(const Search& search, bool in_reach) const;
-  void ask(Searches::value_type& entry, MachineId machine, Stamp above);
-  bool sweep(Searches::value_type& entry);
-  bool ask_further(Searches::value_type& entry);
-  std::byte* make_room(Search& search, MachineId source, Stamp stamp, std::size_t length);
-  void advance(Searches::iterator entry);
-  void finish(std::uint64_t number, Search& search);
+  void ask(Lookup& lookup, MachineId machine);
+  void enqueue(Lookup& lookup);
+  void go_on(Lookup& lookup);
+  void finish(Lookup& lookup, Found found);
 
   Context& context_;
-  const StateTuning& tuning_;
-  const Routes& routes_;
   Sessions& sessions_;
-  const Store& store_;
   const Placement& placement_;
-  const KeeperTables& tables_;
+  Surveys& surveys_;
   LookupUser& user_;
-  Searches searches_;
-  std::vector<Peer> peers_;
-  std::size_t owed_ = 0;
+  std::map<std::uint64_t, Lookup> lookups_;
+  std::map<MachineId, std::vector<std::uint64_t>> queues_;
 };
 
 }  // namespace hearsay

@@ -26,12 +26,7 @@ KeeperClaim OwnClaims::read(Key key) const {
     claim.kept.push(
         {stamp, claim.incarnation, detail, keeper, static_cast<std::uint64_t>(since_ms)});
   };
-  if (key.keeper == KeeperClaim::kAgent) {
-    // Nobody must count on copies that are being handed on, or all could drop theirs at once.
-    if (!context_.plan.keeps_state) return claim;
-    for (const auto& [name, version] : store_.versions_of(key.subject))
-      add(version.stamp, version.length, context_.self, version.stored_at);
-  } else if (const Resident* resident = residents_.find(key.keeper)) {
+  if (const Resident* resident = residents_.find(key.keeper)) {
     claim.incarnation = resident->grant().incarnation;
     const Hold hold = resident->mailbox.hold(key.subject).load();
     if (hold.keeper == claim.incarnation && hold.stamp.known()) {

@@ -18,8 +18,8 @@ class OwnClaims {
     WorkerId subject = 0;
   };
 
-  OwnClaims(Context& context, const Residents& residents, const Store& store, KeeperTables& tables)
-      : context_(context), residents_(residents), store_(store), tables_(tables) {}
+  OwnClaims(Context& context, const Residents& residents, KeeperTables& tables)
+      : context_(context), residents_(residents), tables_(tables) {}
 
   // What that keeper keeps of the subject has changed.
   void touch(WorkerId keeper, WorkerId subject);
@@ -55,7 +55,6 @@ class OwnClaims {
 
   Context& context_;
   const Residents& residents_;
-  const Store& store_;
   KeeperTables& tables_;
   std::map<WorkerId, std::vector<Standing>> standings_;  // By keeper, then by subject.
   std::deque<News> news_;

@@ -24,6 +24,20 @@ void Placement::follow_fleet() {
   std::ranges::sort(ring_, {}, &Place::order);
 }
 
+MachineId Placement::home_of(WorkerId subject) const {
+  const WorkerEntry* entry = context_.fleet.worker(subject);
+  if (subject >= context_.columns) return entry != nullptr ? entry->machine : context_.self;
+  const bool is_file_current =
+      entry != nullptr && roster_.life(subject).incarnation >> kMovesShift <= entry->moves;
+  return is_file_current ? entry->machine : roster_.life(subject).machine;
+}
+
+bool Placement::may_answer(MachineId machine, Time since) const {
+  return is_present(machine) &&
+         (has_route(machine) || context_.now - context_.awake_since < kHeardWithin ||
+          context_.now - since < context_.tuning.state.route_timeout);
+}
+
 Placement::Machines Placement::of(WorkerId subject,
                                   const std::function<bool(MachineId)>& usable) const {
   const auto start = static_cast<std::size_t>(

@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "protocol/liveness/roster.hpp"
+#include "protocol/routing/routes.hpp"
 
 namespace hearsay {
 
@@ -17,21 +18,27 @@ class Placement {
  public:
   using Machines = FixedList<MachineId, kCopies>;
 
-  Placement(const Context& context, const Roster& roster) : context_(context), roster_(roster) {}
+  Placement(const Context& context, const Roster& roster, const Routes& routes)
+      : context_(context), roster_(roster), routes_(routes) {}
   void follow_fleet();
 
   // Fewer than `wanted` if too few machines are `usable`.
   [[nodiscard]] Machines of(WorkerId subject, const std::function<bool(MachineId)>& usable) const;
   [[nodiscard]] std::size_t wanted() const { return std::min(kCopies, ring_.size()); }
-  [[nodiscard]] MachineId home_of(WorkerId subject) const { return roster_.machine_of(subject); }
-  [[nodiscard]] Incarnation incarnation_of(WorkerId subject) const {
-    return roster_.life(subject).incarnation;
-  }
+  // By the fleet file, unless the worker has been heard of under a later one.
+  [[nodiscard]] MachineId home_of(WorkerId subject) const;
+
   // Whether the machine is heard, or this agent has not listened for long enough to say.
   [[nodiscard]] bool is_present(MachineId machine) const {
     return context_.now - std::max(roster_.heard_at(machine), context_.awake_since) <
            roster_.patience();
   }
+  // A route goes as soon as an agent stops, well before the machine counts as unheard.
+  [[nodiscard]] bool has_route(MachineId machine) const {
+    return machine == context_.self || routes_.hops(machine) != 0;
+  }
+  // Whether an answer may still come to a question that was first meant for it at `since`.
+  [[nodiscard]] bool may_answer(MachineId machine, Time since) const;
 
  private:
   struct Place {
@@ -42,6 +49,7 @@ class Placement {
 
   const Context& context_;
   const Roster& roster_;
+  const Routes& routes_;
   std::vector<Place> ring_;
   std::size_t zones_ = 0;
 };

@@ -8,8 +8,9 @@ void Publications::take(Resident& resident, std::size_t index) {
   const Stamp stamp = publication.stamp;
   const std::uint64_t length = publication.length;
   const std::uint64_t checksum = publication.checksum;
-  Stamp& taken = entry_for(seen_, resident.id).taken;
-  if (!resident.mailbox.header->state.has_buffers.load() || sequence % 2 != 0 || stamp <= taken ||
+  Seen& seen = entry_for(seen_, resident.id);
+  Stamp& taken = seen.taken[index];
+  if (!context_.plan.geometry.state.has_buffers || sequence % 2 != 0 || stamp <= taken ||
       stamp.incarnation > resident.grant().incarnation || !stamp.known() ||
       length > context_.plan.geometry.state.max_state_bytes) {
     return;
@@ -22,10 +23,14 @@ void Publications::take(Resident& resident, std::size_t index) {
     taken = stamp;
     return;
   }
-  if (store_.put(resident.id, stamp, scratch_) == Store::Verdict::full) return;
+  if (store_.put(resident.id, stamp, scratch_, true) != Store::Verdict::kept) {
+    seen.untaken = std::max(seen.untaken, stamp);
+    return;
+  }
+  if (stamp > std::ranges::max(seen.taken)) ++context_.metrics.states_published;
   taken = stamp;
-  ++context_.metrics.states_published;
-  if (context_.plan.keeps_state) replication_.review({resident.id, stamp.incarnation});
+  if (stamp >= seen.untaken) seen.untaken = {};
+  replication_.on_published({resident.id, stamp.incarnation});
 }
 
 // Both may be new, and of two incarnations. Of one incarnation's, the older matters only if the
@@ -39,24 +44,17 @@ void Publications::take_versions(Resident& resident) {
   take(resident, 1 - first);
 }
 
-void Publications::follow_plan() {
-  const bool wanted = context_.plan.keeps_state;
-  for (const auto& resident : residents_) {
-    std::atomic<bool>& has_buffers = resident->mailbox.header->state.has_buffers;
-    const Mailbox& mailbox = resident->mailbox;
-    Seen& seen = entry_for(seen_, resident->id);
-    if (has_buffers.load(std::memory_order_relaxed) == wanted && seen.planned == mailbox.header)
-      continue;
-    const std::span buffers(mailbox.published(0), mailbox.published(2));
-    if (!wanted) take_versions(*resident);
-    has_buffers.store(wanted && context_.host.allocate(buffers));
-    if (!wanted) context_.host.release(buffers);
-    seen.planned = mailbox.header;
-  }
+void Publications::adopt(Resident& resident) {
+  const Mailbox& mailbox = resident.mailbox;
+  const bool has_buffers = context_.plan.geometry.state.has_buffers;
+  entry_for(seen_, resident.id) = {.mailbox = mailbox.header};
+  mailbox.header->state.has_buffers.store(has_buffers);
+  if (!has_buffers) context_.host.release({mailbox.published(0), mailbox.published(2)});
 }
 
 void Publications::poll() {
   for (const auto& resident : residents_) {
+    if (entry_for(seen_, resident->id).mailbox != resident->mailbox.header) adopt(*resident);
     StateHeader& header = resident->mailbox.header->state;
     const std::uint64_t changes = header.changes.load(std::memory_order_acquire);
     const auto before = std::exchange(entry_for(seen_, resident->id).changes, changes);
@@ -83,6 +81,23 @@ bool Publications::is_behind() const {
 
 void Publications::tick() {
   for (const auto& resident : residents_) take_versions(*resident);
+}
+
+void Publications::retry() {
+  // The mailboxes may still have what the disk has lost.
+  const bool has_lost = std::exchange(losses_, store_.losses()) != store_.losses();
+  for (const auto& resident : residents_) {
+    Seen& seen = entry_for(seen_, resident->id);
+    if (has_lost) seen.taken = {};
+    if (has_lost || seen.untaken.known()) take_versions(*resident);
+  }
+}
+
+bool Publications::is_latest(WorkerId subject, Stamp stamp) const {
+  const Resident* resident = residents_.find(subject);
+  return resident != nullptr && resident->grant().hosted && stamp.known() &&
+         stamp.incarnation == resident->grant().incarnation && subject < seen_.size() &&
+         stamp == std::ranges::max(seen_[subject].taken);
 }
 
 }  // namespace hearsay

@@ -16,22 +16,32 @@ class Publications {
         replication_(replication),
         claims_(claims) {}
 
-  // Gives each mailbox its buffers, or takes them away, as the memory plan says.
-  void follow_plan();
   // Call each turn, before a worker's successor can be granted: it reuses the buffers.
   void poll();
   // Whether `poll` has something new to see.
   [[nodiscard]] bool is_behind() const;
   // Looks again at what a dying worker left unflagged, and at what found no room.
   void tick();
+  // Call when the store may have room again.
+  void retry();
+
+  // The subject's newest version that waits in its mailbox for room in the store, if any.
+  [[nodiscard]] Stamp untaken(WorkerId subject) const {
+    const bool is_here = subject < seen_.size() && residents_.find(subject) != nullptr;
+    return is_here ? seen_[subject].untaken : Stamp{};
+  }
+  // Whether the subject's last incarnation ran here, and published no version after this one.
+  [[nodiscard]] bool is_latest(WorkerId subject, Stamp stamp) const;
 
  private:
   struct Seen {
     std::optional<std::uint64_t> changes;  // Empty until this agent has looked at every hold.
-    Stamp taken;
-    const MailboxHeader* planned = nullptr;
+    std::array<Stamp, 2> taken;            // From each buffer.
+    Stamp untaken;
+    const MailboxHeader* mailbox = nullptr;
   };
 
+  void adopt(Resident& resident);
   void take(Resident& resident, std::size_t index);
   void take_versions(Resident& resident);
 
@@ -41,6 +51,7 @@ class Publications {
   Replication& replication_;
   OwnClaims& claims_;
   std::vector<Seen> seen_;  // By worker id.
+  std::uint64_t losses_ = 0;
   std::vector<std::byte> scratch_;
 };
 

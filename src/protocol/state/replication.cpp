@@ -4,36 +4,56 @@
 
 namespace hearsay {
 
-Replication::Transfer* Replication::find_transfer(Store::Key key, MachineId machine) {
-  const auto found = progress_.find(key);
-  if (found == progress_.end()) return nullptr;
-  std::vector<Transfer>& transfers = found->second.transfers;
+const Replication::Transfer* Replication::Progress::find(MachineId machine) const {
   const auto transfer = std::ranges::find(transfers, machine, &Transfer::machine);
   return transfer != transfers.end() ? &*transfer : nullptr;
 }
 
-// A receipt comes sooner than the claim, which then takes over.
-Stamp Replication::held_by(MachineId machine, Store::Key key) {
-  const Transfer* transfer = find_transfer(key, machine);
-  const bool is_recent =
-      transfer != nullptr && context_.now - transfer->received_at < tuning_.receipt_lifetime;
-  return std::max(tables_.copy_on(machine, key), is_recent ? transfer->received : Stamp{});
+Placement::Machines Replication::place(Store::Key key, const Progress& progress) const {
+  const Store::Version& version = store_.versions().at(key);
+  const bool has_routes = context_.now - context_.awake_since >= kHeardWithin;
+  return placement_.of(key.first, [&](MachineId machine) {
+    if (machine == context_.self)
+      return !is_leaving_ && (version.is_synced() || !store_.is_failing());
+    const Transfer* transfer = progress.find(machine);
+    if (!placement_.is_present(machine)) return false;
+    if (transfer != nullptr && transfer->held >= version.stamp) return true;
+    // A publisher may be waiting, so it does not wait for a machine that has just gone.
+    if (progress.is_published_here && has_routes && !placement_.has_route(machine)) return false;
+    return transfer == nullptr || context_.now >= transfer->refused_until;
+  });
 }
 
-bool Replication::is_usable(MachineId machine, Store::Key key, Stamp stamp) {
-  if (machine == context_.self) return context_.plan.keeps_state;
-  return placement_.is_present(machine) &&
-         (context_.now >= entry_for(peers_, machine).full_until || held_by(machine, key) >= stamp);
+Replication::Send Replication::next_for(const Store::Version& version, const Progress& progress,
+                                        const Transfer& transfer) const {
+  const Time since_sent = context_.now - transfer.sent_at;
+  const Send awaited = since_sent < tuning_.resend_after ? transfer.awaited : Send::nothing;
+  const bool is_behind = transfer.held < version.stamp;
+  const Time settled_at = version.stored_at + tuning_.copy_hold_down;
+  if (awaited == Send::copy) return Send::nothing;
+  const bool is_urgent = progress.is_published_here || is_leaving_;
+  if (is_behind && progress.is_published_here && context_.now < settled_at) return Send::copy;
+  if (awaited == Send::offer) return Send::nothing;
+  if (!is_behind) {
+    const bool is_stale = context_.now - transfer.held_as_of >= tuning_.receipt_lifetime ||
+                          transfer.held_as_of < progress.needless_since;
+    return is_stale ? Send::offer : Send::nothing;
+  }
+  const bool has_said_so = transfer.held_as_of == transfer.sent_at && transfer.sent_at != kLongAgo;
+  if (has_said_so && (is_urgent || transfer.sent_at >= settled_at)) return Send::copy;
+  // The publisher's agent is most likely sending it.
+  const Time gap = transfer.held.known() ? tuning_.copy_hold_down : tuning_.copy_hold_down / 8;
+  return is_urgent || context_.now >= settled_at || since_sent >= gap ? Send::offer : Send::nothing;
 }
 
-void Replication::offer(Store::Key key, MachineId machine) {
-  Transfer* transfer = find_transfer(key, machine);
-  if (transfer == nullptr) transfer = &progress_[key].transfers.emplace_back();
-  transfer->machine = machine;
-  const bool awaited =
-      transfer->sent_at != 0 && context_.now - transfer->sent_at < tuning_.resend_after;
-  if (awaited || std::exchange(transfer->queued, true)) return;
-  entry_for(peers_, machine).queue.push_back(key);
+void Replication::send_next(Store::Key key, const Store::Version& version, Progress& progress,
+                            MachineId machine) {
+  auto transfer = std::ranges::find(progress.transfers, machine, &Transfer::machine);
+  if (transfer == progress.transfers.end())
+    transfer = progress.transfers.insert(transfer, {.machine = machine});
+  const Send next = next_for(version, progress, *transfer);
+  if (next <= transfer->queued) return;
+  if (std::exchange(transfer->queued, next) == Send::nothing) queues_[machine].push_back(key);
   sessions_.wake(machine, context_.now);
 }
 
@@ -46,115 +66,209 @@ void Replication::tell_publisher(WorkerId subject, Stamp copied) {
   publisher->wake_for(kWakeCopies);
 }
 
-void Replication::review(Store::Key key) {
+// Sends what is due, and returns the latest version that is synced wherever it belongs.
+Stamp Replication::review(Store::Key key) {
   const Store::Version* version = store_.find(key.first, key.second);
-  if (version == nullptr) return;
-  const Stamp stamp = version->stamp;
-  const Placement::Machines machines =
-      placement_.of(key.first, [&](MachineId machine) { return is_usable(machine, key, stamp); });
-  const Resident* publisher = residents_.find(key.first);
-  const bool is_published_here =
-      publisher != nullptr && publisher->grant().incarnation == key.second;
-  const bool may_send =
-      is_published_here || context_.now - version->stored_at >= tuning_.copy_hold_down;
-
-  Stamp copied = machines.count == placement_.wanted() ? stamp : Stamp{};
-  bool belongs_here = false;
+  if (version == nullptr) return {};
+  Progress& progress = progress_[key];
+  const Placement::Machines machines = place(key, progress);
+  Stamp copied = machines.count == placement_.wanted() ? version->stamp : Stamp{};
   for (const MachineId machine : machines.span()) {
-    belongs_here |= machine == context_.self;
-    const Stamp held = machine == context_.self ? stamp : held_by(machine, key);
-    copied = std::min(copied, held);
-    if (held < stamp && may_send) offer(key, machine);
+    if (machine == context_.self) {
+      copied = std::min(copied, version->synced.stamp);
+      continue;
+    }
+    send_next(key, *version, progress, machine);
+    copied = std::min(copied, progress.find(machine)->held);
   }
   tell_publisher(key.first, copied);
+  return copied;
+}
 
-  Time& needless_since = progress_[key].needless_since;
-  if (belongs_here || copied < stamp) {
-    needless_since = 0;
-  } else if (needless_since == 0) {
-    needless_since = context_.now;
-  } else if (context_.now - needless_since >= 2 * tuning_.copy_hold_down) {
-    store_.erase(key);
+void Replication::on_published(Store::Key key) {
+  if (!store_.versions().contains(key)) return;
+  progress_[key].is_published_here = true;
+  review(key);
+}
+
+void Replication::on_changed(Store::Key key) {
+  const auto found = progress_.find(key);
+  if (found == progress_.end()) {
+    // Until its first review, nothing is known of its other copies.
+    context_.metrics.copies_lacking += store_.versions().count(key);
+    return;
   }
+  if (!store_.versions().contains(key)) {
+    progress_.erase(found);
+    return;
+  }
+  for (const Transfer& transfer : found->second.transfers) {
+    if (transfer.queued != Send::nothing) sessions_.wake(transfer.machine, context_.now);
+  }
+  if (found->second.is_published_here) review(key);
+}
+
+// A busy publisher's newest version is always on its way, so that alone is no lack.
+bool Replication::is_lacking(Store::Key key, Stamp copied) {
+  Progress& progress = progress_.at(key);
+  const Stamp newest = store_.versions().at(key).stamp;
+  if (copied >= progress.goal && newest != progress.goal) {
+    progress.goal = newest;
+    progress.goal_since = std::min(context_.now, store_.versions().at(key).stored_at);
+  }
+  const bool is_late = context_.now - progress.goal_since > 3 * tuning_.copy_hold_down;
+  const Placement::Machines machines = place(key, progress);
+  return !copied.known() || (copied < progress.goal && is_late) ||
+         !std::ranges::all_of(machines.span(),
+                              [&](MachineId machine) { return placement_.has_route(machine); });
+}
+
+// A copy goes only on receipts that were asked for after the last one that was given for it. So
+// machines that disagree on the placement cannot all count on one another.
+void Replication::drop_if_needless(Store::Key key, Stamp copied) {
+  Progress& progress = progress_.at(key);
+  const Placement::Machines machines = place(key, progress);
+  const WorkerEntry* entry = context_.fleet.worker(key.first);
+  // A worker's own machine answers for it, so it keeps its copy even on a failing disk.
+  if (is_leaving_ || copied < store_.versions().at(key).stamp ||
+      std::ranges::count(machines.span(), context_.self) != 0 ||
+      (entry != nullptr && entry->machine == context_.self)) {
+    progress.needless_since = 0;
+    return;
+  }
+  if (progress.needless_since == 0) progress.needless_since = context_.now;
+  if (context_.now - progress.needless_since >= tuning_.drop_hold_down &&
+      std::ranges::all_of(machines.span(), [&](MachineId machine) {
+        return progress.find(machine)->held_as_of >= progress.needless_since;
+      })) {
+    store_.erase(key);
+    dropped_at_ = context_.now;
+  }
+}
+
+void Replication::note_relied_on(Store::Key key) {
+  if (const auto found = progress_.find(key); found != progress_.end())
+    found->second.needless_since = 0;
 }
 
 void Replication::tick() {
   if (context_.now < review_at_) return;
   review_at_ = context_.now + tuning_.copy_review_gap;
-  std::erase_if(progress_, [&](const auto& one) { return !store_.versions().contains(one.first); });
-  for (auto& [key, progress] : progress_) {
-    std::erase_if(progress.transfers, [&](const Transfer& transfer) {
-      return !transfer.queued && context_.now - std::max(transfer.sent_at, transfer.received_at) >
-                                     tuning_.receipt_lifetime + tuning_.resend_after;
-    });
-  }
-  reviewing_.clear();
-  for (const auto& [key, version] : store_.versions()) reviewing_.push_back(key);
-  for (const Store::Key& key : reviewing_) {
+  std::uint64_t lacking = 0;
+  for (auto next = store_.versions().begin(); next != store_.versions().end();) {
+    const Store::Key key = (next++)->first;
     const WorkerEntry* entry = context_.fleet.worker(key.first);
-    entry != nullptr && entry->retired ? store_.erase(key) : review(key);
+    if (entry != nullptr && entry->retired) {
+      store_.erase(key);
+      continue;
+    }
+    std::erase_if(progress_[key].transfers, [&](const Transfer& transfer) {
+      return transfer.queued == Send::nothing &&
+             context_.now - transfer.sent_at >
+                 2 * (tuning_.receipt_lifetime + tuning_.resend_after);
+    });
+    const Stamp copied = review(key);
+    lacking += is_lacking(key, copied) ? 1 : 0;
+    drop_if_needless(key, copied);
   }
+  context_.metrics.copies_lacking = lacking;
+}
+
+bool Replication::hand_over() {
+  is_leaving_ = true;
+  bool is_done = true;
+  for (const auto& [key, version] : store_.versions()) {
+    review(key);
+    const Progress& progress = progress_.at(key);
+    const Placement::Machines machines = place(key, progress);
+    for (const MachineId machine : machines.span())
+      is_done = is_done && progress.find(machine)->held >= version.stamp;
+  }
+  return is_done;
+}
+
+Placement::Machines Replication::holders(Store::Key key, Stamp stamp) const {
+  Placement::Machines machines{};
+  if (store_.versions().at(key).synced.stamp == stamp) machines.push(context_.self);
+  const auto found = progress_.find(key);
+  if (found == progress_.end()) return machines;
+  // Those of the placement come first, since a stand-in may have dropped its copy.
+  const Placement::Machines placed = place(key, found->second);
+  for (const MachineId machine : placed.span()) {
+    const Transfer* transfer = found->second.find(machine);
+    if (transfer != nullptr && transfer->held >= stamp && placement_.has_route(machine))
+      machines.push(machine);
+  }
+  return machines;
+}
+
+bool Replication::owes(MachineId machine) const {
+  static const Progress kNone;
+  return std::ranges::any_of(store_.versions(), [&](const auto& entry) {
+    const auto found = progress_.find(entry.first);
+    const Progress& progress = found != progress_.end() ? found->second : kNone;
+    const Transfer* transfer = progress.find(machine);
+    if (transfer != nullptr && transfer->held.known() && transfer->held >= progress.goal)
+      return false;
+    const Placement::Machines machines = place(entry.first, progress);
+    return std::ranges::count(machines.span(), machine) != 0;
+  });
+}
+
+// False if it must wait, for room or for the disk.
+bool Replication::put_queued(Session& session, Store::Key key, Transfer& transfer) {
+  const bool is_copy = transfer.queued == Send::copy;
+  Lane& lane = is_copy ? session.bulk() : session.small();
+  if (!session.has_room(lane)) return false;
+  const std::optional<Bytes> bytes = is_copy ? store_.read(key) : Bytes();
+  if (!bytes) return false;
+  transfer.awaited = std::exchange(transfer.queued, Send::nothing);
+  transfer.sent_at = context_.now;
+  put_record(lane.out, is_copy ? Record::copy : Record::offer, [&] {
+    Offer{key.first, store_.versions().at(key).stamp, context_.now}.put(lane.out);
+    lane.out.append(*bytes);
+  });
+  context_.metrics.copies_sent += is_copy ? 1 : 0;
+  return true;
 }
 
 bool Replication::fill(Session& session) {
-  if (session.peer >= peers_.size() || peers_[session.peer].queue.empty()) return false;
-  std::vector<Store::Key>& queue = peers_[session.peer].queue;
-  Lane& lane = session.bulk();
-  auto next = queue.begin();
-  for (; next != queue.end() && session.has_room(lane); ++next) {
-    Transfer* transfer = find_transfer(*next, session.peer);
-    if (transfer == nullptr || !std::exchange(transfer->queued, false)) continue;
-    const Store::Version* version = store_.find(next->first, next->second);
-    if (version == nullptr) continue;
-    transfer->sent_at = context_.now;
-    put_record(lane.out, Record::copy, [&] {
-      lane.out.varint(next->first);
-      put_version(lane.out, store_, *version);
-    });
-    ++context_.metrics.copies_sent;
-  }
-  queue.erase(queue.begin(), next);
-  return !queue.empty();
-}
-
-void Replication::on_copy(Session& session, Reader& in) {
-  const WorkerId subject = take_worker(in);
-  const auto [stamp, bytes] = WholeVersion::take(in, context_.plan.geometry.state);
-  if (!in.ok() || !stamp.known() || !context_.grow_to_hold(subject)) return in.fail();
-  const bool full =
-      !context_.plan.keeps_state || store_.put(subject, stamp, bytes) == Store::Verdict::full;
-  context_.metrics.copies_refused += full ? 1 : 0;
-  // If there is no room for the receipt, the claim does its work.
-  if (Lane& lane = session.small(); session.has_room(lane)) {
-    put_record(lane.out, Record::receipt, [&] {
-      lane.out.varint(subject);
-      put_stamp(lane.out, stamp);
-      lane.out.byte(full ? 1 : 0);
-    });
-    sessions_.wake(session.peer, context_.now);
-  }
+  const auto queue = queues_.find(session.peer);
+  if (queue == queues_.end()) return false;
+  std::erase_if(queue->second, [&](Store::Key key) {
+    const auto found = progress_.find(key);
+    if (found == progress_.end() || !store_.versions().contains(key)) return true;
+    std::vector<Transfer>& transfers = found->second.transfers;
+    const auto transfer = std::ranges::find(transfers, session.peer, &Transfer::machine);
+    return transfer == transfers.end() || transfer->queued == Send::nothing ||
+           put_queued(session, key, *transfer);
+  });
+  if (!queue->second.empty())
+    return !session.has_room(session.small()) || !session.has_room(session.bulk());
+  queues_.erase(queue);
+  return false;
 }
 
 void Replication::on_receipt(MachineId machine, Reader& in) {
-  const WorkerId subject = take_worker(in);
-  const Stamp stamp = take_stamp(in);
-  const bool full = in.byte() != 0;
-  const Store::Key key{subject, stamp.incarnation};
-  Transfer* transfer = find_transfer(key, machine);
-  if (!in.ok() || transfer == nullptr) return;
-  transfer->sent_at = 0;
-  if (full) {
-    entry_for(peers_, machine).full_until = context_.now + tuning_.receipt_lifetime;
-  } else {
-    transfer->received = stamp;
-    transfer->received_at = context_.now;
+  const Receipt receipt = Receipt::take(in);
+  const Store::Key key{receipt.subject, receipt.held.incarnation};
+  const auto found = progress_.find(key);
+  if (!in.ok() || found == progress_.end()) return;
+  std::vector<Transfer>& transfers = found->second.transfers;
+  const auto transfer = std::ranges::find(transfers, machine, &Transfer::machine);
+  if (transfer == transfers.end() || receipt.asked_at < transfer->held_as_of ||
+      receipt.asked_at > transfer->sent_at) {
+    return;
   }
+  if (receipt.asked_at == transfer->sent_at) transfer->awaited = Send::nothing;
+  transfer->held = receipt.has_any ? receipt.held : Stamp{};
+  transfer->held_as_of = receipt.asked_at;
+  transfer->refused_until = receipt.is_refusal ? context_.now + tuning_.disk_retry_gap : 0;
   review(key);
 }
 
 void Replication::on_reset(MachineId machine) {
-  if (machine >= peers_.size()) return;
-  peers_[machine] = {};
+  queues_.erase(machine);
   for (auto& [key, progress] : progress_) {
     std::erase_if(progress.transfers, [&](const Transfer& one) { return one.machine == machine; });
   }

@@ -1,65 +1,84 @@
 // Keeps each version in this machine's store on the machines where it belongs.
 //
-// Every agent with a copy looks after it alike, so none is special: it sends the copy to each
-// machine of the placement that lacks it, and drops its own once it is needless. The publisher's
-// agent sends at once, and the others only after a hold-down. At most one version of an incarnation
-// is under way to a machine, so a fast publisher costs no more than the network carries.
+// The machines settle this in pairs, in their sessions, and the rest of the fleet hears nothing.
+// An offer names a version, a copy carries it, and a receipt answers either with what is synced.
+// The publisher's agent sends a copy at once. Every other agent that has one offers it, and sends
+// it if it is still lacking after a hold-down. At most one version of an incarnation is under way
+// to a machine, so a fast publisher costs no more than the network and the disks carry.
 #pragma once
 
 #include "protocol/residents/residents.hpp"
 #include "protocol/sessions/sessions.hpp"
-#include "protocol/state/keeper_tables.hpp"
+#include "protocol/state/placement.hpp"
+#include "protocol/state/receipts.hpp"
 
 namespace hearsay {
 
 class Replication {
  public:
   Replication(Context& context, Residents& residents, Sessions& sessions, Store& store,
-              const Placement& placement, const KeeperTables& tables)
+              const Placement& placement)
       : context_(context),
         tuning_(context.tuning.state),
         residents_(residents),
         sessions_(sessions),
         store_(store),
-        placement_(placement),
-        tables_(tables) {}
+        placement_(placement) {}
 
-  // Acts on what is now known of this version, if the store has it.
-  void review(Store::Key key);
+  // A worker of this machine has published it.
+  void on_published(Store::Key key);
+  // The store has synced, read or lost it.
+  void on_changed(Store::Key key);
   void tick();
-  // Call when this machine loses its room. It then drops a copy only on later receipts, so machines
-  // that lose their room in turn cannot count on one another.
-  void forget_receipts() { progress_.clear(); }
+  // The agent is about to stop, so other machines must have every copy. Says whether they have.
+  bool hand_over();
+
+  // The machines in reach that have this version synced.
+  [[nodiscard]] Placement::Machines holders(Store::Key key, Stamp stamp) const;
+  // Whether that machine lacks a version that belongs there.
+  [[nodiscard]] bool owes(MachineId machine) const;
+  // When a copy was last dropped here because other machines have it.
+  [[nodiscard]] Time dropped_at() const { return dropped_at_; }
 
   // As in `SessionUser`.
   bool fill(Session& session);
-  void on_copy(Session& session, Reader& in);
   void on_receipt(MachineId machine, Reader& in);
   void on_reset(MachineId machine);
+  // Call before a receipt leaves: its reader may drop its own copy on the strength of this one.
+  void note_relied_on(Store::Key key);
 
  private:
+  enum class Send : std::uint8_t { nothing, offer, copy };
   // What has passed between this agent and one other about one incarnation's state.
   struct Transfer {
     MachineId machine = 0;
-    bool queued = false;
-    Time sent_at = 0;  // 0 unless a receipt is awaited.
-    Stamp received;    // By its last receipt.
-    Time received_at = 0;
+    Send queued = Send::nothing;
+    Send awaited = Send::nothing;  // What was sent and has no receipt yet.
+    Time sent_at = kLongAgo;
+    Stamp held;                  // By the last receipt,
+    Time held_as_of = kLongAgo;  // and when its question left.
+    Time refused_until = 0;
   };
   struct Progress {
     std::vector<Transfer> transfers;
+    bool is_published_here = false;
+    Stamp goal;  // The version that was the newest when the last goal had all its copies.
+    Time goal_since = 0;
     Time needless_since = 0;
-  };
-  struct Peer {
-    std::vector<Store::Key> queue;
-    Time full_until = 0;
+
+    [[nodiscard]] const Transfer* find(MachineId machine) const;
   };
 
-  Transfer* find_transfer(Store::Key key, MachineId machine);
-  [[nodiscard]] Stamp held_by(MachineId machine, Store::Key key);
-  [[nodiscard]] bool is_usable(MachineId machine, Store::Key key, Stamp stamp);
-  void offer(Store::Key key, MachineId machine);
+  [[nodiscard]] Placement::Machines place(Store::Key key, const Progress& progress) const;
+  [[nodiscard]] Send next_for(const Store::Version& version, const Progress& progress,
+                              const Transfer& transfer) const;
+  void send_next(Store::Key key, const Store::Version& version, Progress& progress,
+                 MachineId machine);
+  Stamp review(Store::Key key);
+  [[nodiscard]] bool is_lacking(Store::Key key, Stamp copied);
+  void drop_if_needless(Store::Key key, Stamp copied);
   void tell_publisher(WorkerId subject, Stamp copied);
+  bool put_queued(Session& session, Store::Key key, Transfer& transfer);
 
   Context& context_;
   const StateTuning& tuning_;
@@ -67,11 +86,11 @@ class Replication {
   Sessions& sessions_;
   Store& store_;
   const Placement& placement_;
-  const KeeperTables& tables_;
   std::map<Store::Key, Progress> progress_;
-  std::vector<Peer> peers_;
-  std::vector<Store::Key> reviewing_;
+  std::map<MachineId, std::vector<Store::Key>> queues_;
   Time review_at_ = 0;
+  Time dropped_at_ = kLongAgo;
+  bool is_leaving_ = false;
 };
 
 }  // namespace hearsay

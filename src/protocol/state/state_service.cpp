@@ -2,85 +2,122 @@
 
 namespace hearsay {
 
-StateService::StateService(Context& context, const Routes& routes, Residents& residents,
-                           const Roster& roster, Sessions& sessions, Repairs& repairs)
+StateService::StateService(Context& context, const Routes& routes, const Floors& floors,
+                           Residents& residents, const Roster& roster, Sessions& sessions,
+                           Repairs& repairs)
     : context_(context),
-      placement_(context, roster),
+      floors_(floors),
+      roster_(roster),
+      store_(context),
+      placement_(context, roster, routes),
       tables_(context, roster, placement_),
-      claims_(context, residents, store_, tables_),
-      replication_(context, residents, sessions, store_, placement_, tables_),
+      claims_(context, residents, tables_),
+      replication_(context, residents, sessions, store_, placement_),
+      receipts_(context, sessions, store_,
+                [this](Store::Key key) { replication_.note_relied_on(key); }),
       publications_(context, residents, store_, replication_, claims_),
-      lookups_(context, routes, sessions, store_, placement_, tables_, fetches_),
+      surveys_(context, sessions, store_, placement_, replication_, *this),
+      recovery_(context, store_, surveys_),
+      answers_(context, sessions, store_, placement_, replication_, publications_, recovery_),
+      lookups_(context, sessions, placement_, surveys_, fetches_),
       fetches_(context, lookups_),
       stream_(context, roster, repairs, claims_, tables_) {}
 
-void StateService::grow() {
-  tables_.grow();
-  if (is_open_) follow_plan();
-}
-
 Result<> StateService::follow_fleet() {
   placement_.follow_fleet();
-  if (!is_open_) {
-    Result<> opened = store_.open(context_).and_then([&] { return fetches_.open(); });
-    if (!opened) return opened;
-    is_open_ = true;
+  recovery_.follow_fleet();
+  if (is_open_) return {};
+  if (Result<> opened = fetches_.open(); !opened) return opened;
+  is_open_ = true;
+  if (!context_.plan.geometry.state.has_buffers) {
+    context_.warn(
+        "this machine's memory bounds were too small for its workers to publish when its run "
+        "folder was made: `hearsay fleet check` says which would do");
   }
-  follow_plan();
+  // The disk is read while the witnesses are asked.
+  store_.serve();
   return {};
 }
 
-void StateService::follow_plan() {
-  publications_.follow_plan();
-  store_.follow_plan();
-  const bool keeps_state = context_.plan.keeps_state;
-  if (std::exchange(kept_state_, keeps_state) == keeps_state) return;
-  for (const auto& [key, version] : store_.versions())
-    claims_.touch(KeeperClaim::kAgent, key.first);
-  if (keeps_state) {
-    stream_.rewind();
-  } else {
-    replication_.forget_receipts();
-    context_.warn("this machine's workers cannot publish, and it keeps no copies: " +
-                  explain_lack_of_state(context_.fleet, context_.self));
-  }
+void StateService::poll() {
+  // In this order, so that a fetch finds whatever was published before it was posted.
+  fetches_.poll();
+  publications_.poll();
 }
 
-void StateService::poll() {
-  publications_.poll();
-  fetches_.poll();
+void StateService::follow_store() {
+  const bool has_worked = std::exchange(jobs_done_, store_.jobs_done()) != store_.jobs_done();
+  for (const Store::Key& key : store_.take_changed()) replication_.on_changed(key);
+  if (!has_worked) return;
+  publications_.retry();
+  receipts_.wake_askers();
+  answers_.wake_askers();
 }
 
 void StateService::serve() {
-  for (const WorkerId subject : store_.take_changed()) claims_.touch(KeeperClaim::kAgent, subject);
+  follow_store();
+  recovery_.serve();
+  surveys_.serve();
+  store_.serve();
 }
 
 void StateService::tick() {
-  follow_plan();
   publications_.tick();
   replication_.tick();
+  receipts_.wake_askers();
+  answers_.wake_askers();
+  surveys_.tick();
   claims_.tick();
   stream_.repair();
   fetches_.tick();
   lookups_.tick();
   context_.metrics.copies_kept = store_.versions().size();
+  context_.metrics.copy_file_bytes = store_.file_bytes();
+}
+
+void StateService::on_survey(const Survey& survey) {
+  recovery_.on_survey(survey);
+  lookups_.on_survey(survey);
+}
+
+bool StateService::hand_over() {
+  hand_over_until_ =
+      std::min(hand_over_until_, context_.now + context_.tuning.state.hand_over_timeout);
+  publications_.poll();
+  const bool is_done = replication_.hand_over() && store_.is_all_synced();
+  return is_done || context_.now >= hand_over_until_;
 }
 
 bool StateService::fill(Session& session) {
-  const bool answers_left = lookups_.fill(session);
-  return replication_.fill(session) || answers_left;
+  const bool receipts_left = receipts_.fill(session);
+  const bool questions_left = lookups_.fill(session);
+  return surveys_.fill(session) || receipts_left || questions_left;
+}
+
+bool StateService::fill_versions(Session& session) {
+  const bool answers_left = answers_.fill(session);
+  const bool copies_left = replication_.fill(session);
+  // They may have asked for versions that are not in memory.
+  store_.serve();
+  return answers_left || copies_left;
 }
 
 void StateService::on_record(Session& session, Record type, Reader& in) {
   switch (type) {
     case Record::copy:
-      return replication_.on_copy(session, in);
+    case Record::offer:
+      return receipts_.on_record(session.peer, type, in);
     case Record::receipt:
       return replication_.on_receipt(session.peer, in);
-    case Record::state_questions:
-      return lookups_.on_questions(session, in);
+    case Record::state_question:
+      return answers_.on_question(session.peer, in);
     case Record::state_answer:
       return lookups_.on_answer(session.peer, in);
+    case Record::survey_question:
+      return surveys_.on_question(session.peer, in);
+    case Record::survey_answer:
+      surveys_.on_answer(session.peer, in);
+      return surveys_.serve();
     default:  // A later version's.
       return;
   }
@@ -88,6 +125,9 @@ void StateService::on_record(Session& session, Record type, Reader& in) {
 
 void StateService::on_reset(MachineId machine) {
   replication_.on_reset(machine);
+  receipts_.on_reset(machine);
+  surveys_.on_reset(machine);
+  answers_.on_reset(machine);
   lookups_.on_reset(machine);
 }
 

@@ -1,23 +1,24 @@
 // Everything about kept state: workers' holds, the copies of what they publish, and fetches.
 #pragma once
 
+#include "protocol/epochs/floors.hpp"
 #include "protocol/state/fetches.hpp"
 #include "protocol/state/keeper_stream.hpp"
-#include "protocol/state/publications.hpp"
+#include "protocol/state/state_answers.hpp"
 
 namespace hearsay {
 
-class StateService {
+class StateService final : SurveyUser {
  public:
-  StateService(Context& context, const Routes& routes, Residents& residents, const Roster& roster,
-               Sessions& sessions, Repairs& repairs);
+  StateService(Context& context, const Routes& routes, const Floors& floors, Residents& residents,
+               const Roster& roster, Sessions& sessions, Repairs& repairs);
 
-  void grow();
-  // The first call takes over the copies and desks that an earlier agent left.
+  void grow() { tables_.grow(); }
+  // The first call takes over the desks that an earlier agent left.
   Result<> follow_fleet();
 
-  // Call each turn: the first before workers start or end, and the second before bulletins are
-  // written.
+  // Call each turn: the first before workers start or end, and the second before sessions are
+  // served and bulletins written.
   void poll();
   void serve();
   void tick();
@@ -25,24 +26,41 @@ class StateService {
   // Whether a worker has held or published something since `poll`.
   [[nodiscard]] bool is_behind() const { return publications_.is_behind(); }
   BulletinPart& bulletin_part() { return stream_; }
+  void on_copies_done(const CopyJobEnd& end) { store_.on_job_done(end); }
+  // Call before each turn of an agent that is to stop. True once its copies are synced and handed
+  // on, or it has waited long enough.
+  bool hand_over();
 
-  // As in `SessionUser`.
+  // As in `SessionUser`. The first writes small records, and the second those that carry state.
   bool fill(Session& session);
+  bool fill_versions(Session& session);
   void on_record(Session& session, Record type, Reader& in);
   void on_reset(MachineId machine);
 
  private:
-  void follow_plan();
+  void on_survey(const Survey& survey) override;
+  [[nodiscard]] bool is_caught_up() const override { return recovery_.is_caught_up(); }
+  [[nodiscard]] bool has_ever_run(MachineId machine) const override {
+    return floors_.of(machine).era != 0 || roster_.heard_at(machine) != 0;
+  }
+  void follow_store();
 
   Context& context_;
+  const Floors& floors_;
+  const Roster& roster_;
   bool is_open_ = false;
-  bool kept_state_ = true;
+  std::uint64_t jobs_done_ = 0;
+  Time hand_over_until_ = kEndOfTime;
   Store store_;
   Placement placement_;
   KeeperTables tables_;
   OwnClaims claims_;
   Replication replication_;
+  Receipts receipts_;
   Publications publications_;
+  Surveys surveys_;
+  Recovery recovery_;
+  StateAnswers answers_;
   Lookups lookups_;
   Fetches fetches_;
   KeeperStream stream_;

@@ -23,7 +23,6 @@ void Judge::after_step(Computer& computer) {
   messages.notice_arrivals(computer);
   lives.drop_ended_grants(computer);
   health.notice(computer);
-  states.notice(computer);
   if (computer.agent()->metrics().malformed_input != 0) {
     violate("malformed", "the agent on c{} could not read what honest peers wrote",
             computer.index());

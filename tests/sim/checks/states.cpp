@@ -2,16 +2,11 @@
 
 #include <ranges>
 
-#include "protocol/state/placement.hpp"
-#include "sim/world/agent_process.hpp"
-
 namespace hearsay::sim {
 namespace {
 
 // A lost claim must be repaired, and a silent keeper's place be filled, in this time.
 constexpr Time kKeepersDue = 2 * kSilence;
-
-bool has_room(const Computer& computer) { return computer.agent()->metrics().copies_kept != 0; }
 
 }  // namespace
 
@@ -28,17 +23,6 @@ void States::published(const Lifetime& life, Stamp stamp, Bytes bytes) {
   timeline_.trace("{} publishes {} bytes as {}", life.label(), bytes.size(), stamp);
   if (!versions_[life.worker].emplace(stamp, Version{bytes, &life, timeline_.now()}).second)
     violate("reused", "{} published {} twice", life.label(), stamp);
-}
-
-void States::copied(const Lifetime& life, Stamp stamp) {
-  const auto machines =
-      std::ranges::count(life.computer->fleet.machines, false, &MachineEntry::retired);
-  // Its agent may not have read the newest fleet file yet.
-  const bool may_be_fewer =
-      life.computer->fleet_read_at > versions_[life.worker][stamp].published_at ||
-      health_.standing(*life.computer).since() > timeline_.now() - kRecovery;
-  versions_[life.worker][stamp].copies =
-      std::min<std::size_t>(kCopies, may_be_fewer ? 1 : machines);
 }
 
 void States::check_entries(const Lifetime& reader, const Message& message,
@@ -63,10 +47,6 @@ void States::check_entries(const Lifetime& reader, const Message& message,
     }
     ++tally_.entries;
   }
-}
-
-void States::notice(const Computer& computer) {
-  if (computer.state_file) memories_[computer.state_file] = timeline_.now();
 }
 
 void States::check_keeper(const Questioner& asker, WorkerId q, const Holder& keeper) {
@@ -128,6 +108,7 @@ void States::check_fetched(const Computer& computer, const Fetch& fetch, const S
   }
   if (state.newer.known() && (!versions.contains(state.newer) || state.newer <= state.stamp))
     violate("overstated", "w{} has no version {} after {}", state.worker, state.newer, state.stamp);
+  if (!state.out_of_reach && fetch.incarnation == 0) check_nothing_missed(computer, fetch, state);
   tally_.fetched += state.stamp.known() ? 1 : 0;
   tally_.out_of_reach += state.newer.known() ? 1 : 0;
 
@@ -173,50 +154,6 @@ void States::keep_fetching() {
     if (random.one_in(fetches_.contains(computer.index()) ? 30 : 3)) begin_fetch(computer);
   }
   timeline_.after(random.between(0, 40 * kMillisecond), [this] { keep_fetching(); });
-}
-
-std::size_t States::memories_lost_since(Time instant, const Fleet& fleet) const {
-  return std::ranges::count_if(memories_, [&](const auto& entry) {
-    return entry.second >= instant && std::ranges::none_of(site_.computers, [&](const auto& one) {
-             return one.state_file == entry.first && one.serving() &&
-                    !fleet.machine(one.machine())->retired;
-           });
-  });
-}
-
-void States::require_survivors(const Fleet& fleet) {
-  const auto is_member = [&](const Computer& computer) {
-    return computer.serving() && !fleet.machine(computer.machine())->retired;
-  };
-  const auto asker = std::ranges::find_if(site_.computers, is_member);
-  std::vector<WorkerId> subjects;
-  for (const WorkerEntry& worker : fleet.workers) {
-    if (!worker.retired) subjects.push_back(worker.id);
-  }
-  // A machine with no room for copies does not count others' either.
-  const auto roomy = std::ranges::count_if(site_.computers, [&](const Computer& computer) {
-    return is_member(computer) && has_room(computer);
-  });
-  const std::size_t wanted = has_room(*asker) ? std::min<std::size_t>(kCopies, roomy) : 1;
-  Fetch fetch{{*asker, subjects}, 0, timeline_.now()};
-  const auto check = [&](const State& state) {
-    check_fetched(*asker, fetch, state);
-    if (state.stamp.known() && state.copies < wanted)
-      violate("copies", "w{} at {} has {} copies", state.worker, state.stamp, state.copies);
-    for (const auto& [stamp, version] : versions_[state.worker]) {
-      if (memories_lost_since(version.published_at, fleet) >= version.copies) continue;
-      ++tally_.survivors;
-      if (state.stamp >= stamp) continue;
-      violate("lost state", "w{} is at {}, though {} had {} copies", state.worker, state.stamp,
-              stamp, version.copies);
-    }
-  };
-  const auto is_done = [&] {
-    while (const auto state = fetch.process.poll()) check(*state);
-    return fetch.process.is_done();
-  };
-  if (!timeline_.run_until(is_done, kRecovery, 5 * kMillisecond))
-    violate("no progress", "a snapshot on c{} does not end", asker->index());
 }
 
 }  // namespace hearsay::sim

@@ -17,8 +17,13 @@ class States {
   void copied(const Lifetime& life, Stamp stamp);
   void check_entries(const Lifetime& reader, const Message& message, const NewsSubjects& wanted);
 
-  // After each step of the computer's agent.
-  void notice(const Computer& computer);
+  // The disk has lost some or all of its copies.
+  void disk_lost(const Computer& computer, std::optional<Time> until = {}) {
+    disks_lost_at_[computer.index()] = until.value_or(timeline_.now());
+  }
+  // The same, but only after its agent said that it was safe. Any number of those count as one.
+  void disk_safely_emptied() { safely_emptied_at_ = timeline_.now(); }
+
   void ask_keepers(const Questioner& asker, WorkerId q);
   // From now on, observers fetch and ask for keepers, until `stop_fetching`.
   void keep_fetching();
@@ -37,7 +42,8 @@ class States {
     Bytes bytes;
     const Lifetime* life = nullptr;
     Time published_at = 0;
-    std::size_t copies = 0;  // That its publisher was told exist.
+    std::size_t copies = 0;      // That its publisher was told exist,
+    Time saved_at = kEndOfTime;  // and when.
   };
   struct Fetch {
     FetchProcess process;
@@ -48,7 +54,9 @@ class States {
   void check_keeper(const Questioner& asker, WorkerId q, const Holder& keeper);
   void begin_fetch(Computer& computer);
   void check_fetched(const Computer& computer, const Fetch& fetch, const State& state);
-  [[nodiscard]] std::size_t memories_lost_since(Time instant, const Fleet& fleet) const;
+  void check_nothing_missed(const Computer& asker, const Fetch& fetch, const State& state);
+  [[nodiscard]] std::size_t disks_lost_since(Time instant) const;
+  [[nodiscard]] bool must_survive(const Version& version) const;
 
   Site& site_;
   Timeline& timeline_;
@@ -57,8 +65,9 @@ class States {
   Health& health_;
   std::map<WorkerId, std::map<std::pair<WorkerId, Incarnation>, std::vector<Held>>> holds_;
   std::map<WorkerId, std::map<Stamp, Version>> versions_;
-  std::map<std::size_t, Fetch> fetches_;               // By computer.
-  std::map<std::shared_ptr<Mapping>, Time> memories_;  // When each was last in use.
+  std::map<std::size_t, Fetch> fetches_;       // By computer.
+  std::map<std::size_t, Time> disks_lost_at_;  // By computer.
+  Time safely_emptied_at_ = kLongAgo;
   std::map<std::pair<const Lifetime*, WorkerId>, Stamp>
       named_;  // The last rise that each was told of.
   bool stopped_ = false;

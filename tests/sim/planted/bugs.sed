@@ -92,8 +92,17 @@ s/if \(keeper == subject\) return;/if (keeper == subject || (PLANTED("never_lets
 s/stamp <= taken \|\|/stamp <= taken || (PLANTED("first_version_only") \&\& taken.known()) ||/
 
 # in protocol/state/replication.cpp
-s/tell_publisher\(key\.first, copied\);/tell_publisher(key.first, PLANTED("copied_at_once") ? stamp : copied);/
-s/if \(held < stamp && may_send\)/if (held < stamp \&\& (PLANTED("no_new_copies") ? is_published_here : may_send))/
+s/tell_publisher\(key\.first, copied\);/tell_publisher(key.first, PLANTED("copied_at_once") ? version->stamp : copied);/
+s/if \(has_said_so && /if ((is_urgent || !PLANTED("no_new_copies")) \&\& has_said_so \&\& /
+
+# in protocol/state/receipts.cpp
+s/version->synced\.stamp : Stamp/(PLANTED("receipt_before_sync") ? version->stamp : version->synced.stamp) : Stamp/
+
+# in protocol/state/store_disk.cpp
+s/if \(!end\.outcome\)/if (!end.outcome \&\& !(PLANTED("failed_sync_counts") \&\& kind == CopyJob::Kind::write))/
+
+# in protocol/state/state_answers.cpp
+s/\(recovery_\.has_all_of\(subject\)/(PLANTED("sure_at_once") || recovery_.has_all_of(subject)/
 
 # in protocol/state/fetches.cpp
 s/desks_\.room\(index, place, taken\.request\)/desks_.room(index, PLANTED("replies_overlap") ? 0 : place, taken.request)/

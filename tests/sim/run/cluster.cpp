@@ -53,7 +53,6 @@ void Cluster::start_agent(Computer& computer, Time delay) {
   judge.health.survey();
   site.timeline.after(delay, [&computer] {
     if (!computer.station.powered || computer.agent() != nullptr) return;
-    if (computer.fleet.machine(computer.machine())->retired) return;
     if (const Result<> started = computer.start_agent(); !started) {
       violate("agent failed", "c{} could not start: {}", computer.index(),
               started.error().message());
@@ -121,8 +120,7 @@ bool Cluster::lacks_memory(const Program& program) {
   if (computer.mailbox_files.contains(program.worker())) return false;
   const View view = *computer.view();
   const Geometry& geometry = view.header->geometry;
-  Commitments held{.columns = view.column_count(),
-                   .store_blocks = view.header->store_blocks.load()};
+  Commitments held{.columns = view.column_count()};
   for (const auto& [worker, file] : computer.mailbox_files) {
     const WorkerEntry* entry = computer.fleet.worker(worker);
     const bool belongs =

@@ -32,6 +32,10 @@ class Faults {
   void cut(const Computer& from, const Computer& to, Time duration);
   void restart_after(Computer& computer, Time downtime);
   void power_cycle(Computer& computer, Time downtime);
+  static bool is_safe_to_stop(const Computer& computer);
+  void reboot_in_turn(std::size_t index, bool empties_disks);
+  // Scraps a retired computer once that is safe, or when its time is up.
+  void scrap_by(Computer& computer, Time deadline, const std::function<void()>& then);
   void freeze_agent(Computer& computer, Time duration);
   // Sends the changed fleet file to every computer, each at its own time. Calls `then` after the
   // last has it.
@@ -54,6 +58,7 @@ class Faults {
   std::map<std::size_t, std::uint64_t> file_versions_;
   Time reset_at_ = -kSecond;
   bool cloned_ = false;
+  bool rolling_ = false;
   bool changing_machines_ = false;
 };
 

@@ -126,10 +126,26 @@ void Faults::retire_machine() {
   }
   health_.standing(computer).disturb();
   publish([this, &computer, moved] {
-    cluster_.scrap(computer);
-    for (const WorkerId worker : moved) health_.placement(worker).restore(timeline_.now());
-    changing_machines_ = false;
+    const Time grace = random_.one_in(3) ? 0 : 8 * kSecond;
+    scrap_by(computer, timeline_.now() + grace, [this, moved] {
+      for (const WorkerId worker : moved) health_.placement(worker).restore(timeline_.now());
+      changing_machines_ = false;
+    });
   });
+}
+
+void Faults::scrap_by(Computer& computer, Time deadline, const std::function<void()>& then) {
+  const bool is_safe = is_safe_to_stop(computer) && computer.agent()->metrics().copies_kept == 0;
+  if (!is_safe && !healed_ && timeline_.now() < deadline) {
+    return undo_after(50 * kMillisecond,
+                      [=, this, &computer] { scrap_by(computer, deadline, then); });
+  }
+  timeline_.trace("c{} is scrapped, which is {}", computer.index(), is_safe ? "safe" : "not safe");
+  // A smaller fleet than that keeps fewer copies.
+  const bool are_all_kept = is_safe && active_machines().size() >= 3;
+  if (!are_all_kept) cluster_.judge.states.disk_lost(computer);
+  cluster_.scrap(computer);
+  then();
 }
 
 void Faults::replace_witness() {

@@ -92,6 +92,8 @@ void Faults::old_disk() {
   const std::size_t age = random_.one_in(2) ? 0 : random_.below(backups.size());
   timeline_.trace("c{} gets backup {} of {}", computer.index(), age, backups.size());
   computer.disk.restore(backups[age]);
+  computer.disk.copies.replace(computer.disk.copies.any_backup());
+  cluster_.judge.states.disk_lost(computer);
 }
 
 void Faults::clone_machine() {
@@ -106,9 +108,12 @@ void Faults::clone_machine() {
   Computer& copy = cluster_.add_computer(original.machine());
   timeline_.trace("c{} is a copy of c{}", copy.index(), original.index());
   copy.disk.restore(original.disk.record());
+  copy.disk.copies.replace(original.disk.copies.synced());
   copy.clocks.wall_origin +=
       original.clocks.wall(timeline_.now()) - copy.clocks.wall(timeline_.now());
   cluster_.excuse(original.machine(), Errc::superseded);
+  // Until one of the two is scrapped, either may answer for what only the other has.
+  cluster_.judge.states.disk_lost(copy, kEndOfTime);
   cluster_.start_agent(copy, 10 * kMillisecond);
 
   const Time duration = random_.spread(kSecond, 10 * kSecond);
@@ -142,6 +147,7 @@ void Faults::clone_machine() {
     kept.clocks.wall_origin +=
         std::max<Time>(0, gone.clocks.wall(timeline_.now()) - kept.clocks.wall(timeline_.now()));
     cluster_.scrap(gone);
+    cluster_.judge.states.disk_lost(copy);
     cloned_ = false;
   });
 }
@@ -171,6 +177,53 @@ void Faults::damage_spill() {
   for (Computer& computer : cluster_.site.computers) {
     if (computer.disk.damage_spills()) spoil(health_.spills(computer), 0);
   }
+}
+
+void Faults::hung_disk() {
+  Computer& computer = any_computer();
+  const Time duration = any_duration();
+  timeline_.trace("the disk of c{} hangs for {:.3f}", computer.index(), seconds(duration));
+  computer.disk.hung_until = timeline_.now() + duration;
+  undo_after(duration, [&computer] {
+    computer.disk.hung_until = 0;
+    computer.wake_agent();
+  });
+}
+
+// While the agent runs.
+void Faults::damage_copies() {
+  Computer& computer = any_computer();
+  CopyFile& file = computer.disk.copies;
+  timeline_.trace("the copies on c{} are damaged", computer.index());
+  random_.one_in(3) ? file.replace(file.any_backup()) : file.damage();
+  cluster_.judge.states.disk_lost(computer);
+}
+
+// As `hearsay status --safe-to-stop` judges published state.
+bool Faults::is_safe_to_stop(const Computer& computer) {
+  return computer.serving() && computer.agent()->metrics().copies_lacking == 0 &&
+         computer.agent()->metrics().copies_awaited == 0;
+}
+
+void Faults::rolling_reboot() {
+  if (!std::exchange(rolling_, true)) reboot_in_turn(0, random_.one_in(2));
+}
+
+// Each machine goes when it and the one before it are safe, and may come back with no copies.
+void Faults::reboot_in_turn(std::size_t index, bool empties_disks) {
+  auto& computers = cluster_.site.computers;
+  rolling_ = !healed_ && index < computers.size() && !cluster_.scrapped(computers[index]);
+  if (!rolling_) return;
+  Computer& computer = computers[index];
+  if (is_safe_to_stop(computer) && (index == 0 || is_safe_to_stop(computers[index - 1]))) {
+    power_cycle(computer, random_.spread(kMillisecond, 500 * kMillisecond));
+    if (empties_disks) {
+      computer.disk.copies.replace({});
+      cluster_.judge.states.disk_safely_emptied();
+    }
+    ++index;
+  }
+  timeline_.after(20 * kMillisecond, [=, this] { reboot_in_turn(index, empties_disks); });
 }
 
 void Faults::step_clock() {

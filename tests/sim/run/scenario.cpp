@@ -93,15 +93,12 @@ std::vector<Fleet> fullest_fleets(const Scenario& scenario) {
 }
 
 // To the least that `fleet check --after` passes for every file that the scenario could publish.
-void tighten_memory(Scenario& scenario, bool with_state) {
+void tighten_memory(Scenario& scenario) {
   constexpr std::uint64_t kStep = 64 << 10;
   Fleet& fleet = scenario.fleet;
   std::vector<Fleet> fullest = fullest_fleets(scenario);
   const auto fits = [&](Fleet& file) {
     file.settings = fleet.settings;
-    // The first machine has the most workers.
-    if (const auto plan = plan_memory(file, 0, nullptr); with_state && plan && !plan->keeps_state)
-      return false;
     return std::ranges::all_of(file.machines, [&](const MachineEntry& machine) {
       return check_memory(file, machine.id,
                           std::ranges::count(file.workers, machine.id, &WorkerEntry::machine),
@@ -148,7 +145,7 @@ Scenario draw_scenario(std::uint64_t seed, const Choices& chosen) {
     scenario.faults = chosen.faults;
     scenario.clocks_go_back = false;
   }
-  if (random.one_in(2)) tighten_memory(scenario, seed % 3 != 0);
+  if (random.one_in(2)) tighten_memory(scenario);
   const bool large = scenario.fleet.machines.size() > 6;
   scenario.duration = random.spread(2 * kSecond, large ? 6 * kSecond : 16 * kSecond);
   scenario.fault_gap = random.spread(50 * kMillisecond, 2 * kSecond);

@@ -38,6 +38,9 @@ namespace hearsay::sim {
   X(full_disk, 1)         \
   X(failing_sync, 1)      \
   X(damage_spill, 2)      \
+  X(hung_disk, 1)         \
+  X(damage_copies, 1)     \
+  X(rolling_reboot, 1)    \
   X(step_clock, 2)        \
   X(bad_fleet_file, 1)    \
   X(add_worker, 1)        \

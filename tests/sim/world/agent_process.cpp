@@ -68,6 +68,7 @@ std::optional<Time> AgentProcess::step() {
   }
   Time next = timeline_.now() + std::min(wait_.until - now, 3600 * kSecond);
   if (storing_) next = std::min(next, storing_->due);
+  if (copy_job_) next = std::min(next, std::max(copy_job_due_, computer_.disk.hung_until));
   if (!spill_jobs_.empty()) next = std::min(next, spill_jobs_.front().due);
   return std::max(next, timeline_.now());
 }
@@ -126,6 +127,10 @@ void AgentProcess::finish_disk_work(Time now) {
     const Result<> result = stored ? Result<>{} : fail(Errc::io, "the disk refused");
     in_node([&] { node_->on_stored(result, now); });
   }
+  if (copy_job_ && std::max(copy_job_due_, computer_.disk.hung_until) <= timeline_.now()) {
+    const CopyJobEnd end = computer_.disk.perform(*std::exchange(copy_job_, std::nullopt));
+    in_node([&] { node_->on_copies_done(end, now); });
+  }
   while (!spill_jobs_.empty() && spill_jobs_.front().due <= timeline_.now()) {
     const SpillJob job = spill_jobs_.front();
     spill_jobs_.pop_front();
@@ -149,6 +154,8 @@ bool AgentProcess::perform(const SpillJob& job) {
 
 void AgentProcess::interrupt_disk() {
   if (storing_ && timeline_.random.one_in(2)) computer_.disk.store_without_sync(storing_->record);
+  if (copy_job_ && copy_job_->kind == CopyJob::Kind::write)
+    computer_.disk.copies.write_without_sync(*copy_job_);
   if (spill_jobs_.empty() || timeline_.random.one_in(2)) return;
   SpillJob& job = spill_jobs_.front();
   job.from = job.from.first(timeline_.random.below(job.from.size() + 1));
@@ -255,6 +262,14 @@ void AgentProcess::store(Bytes record) {
   if (storing_) violate("host", "two records were stored at once");
   timeline_.absorb(record);
   storing_ = {timeline_.now() + computer_.disk.next_latency(), {record.begin(), record.end()}};
+}
+
+void AgentProcess::work_on_copies(const CopyJob& job) {
+  const Charge call = enter();
+  if (copy_job_) violate("host", "two jobs on the copies were begun at once");
+  copy_job_ = job;
+  const Time latency = computer_.disk.next_latency();
+  copy_job_due_ = timeline_.now() + (job.kind == CopyJob::Kind::read ? latency / 8 : latency);
 }
 
 void AgentProcess::queue(SpillJob job) {

@@ -58,6 +58,7 @@ class AgentProcess final : public Host {
   }
   void wake_desks() override { const Charge call = enter(); }
   void store(Bytes record) override;
+  void work_on_copies(const CopyJob& job) override;
   void spill_write(WorkerId worker, std::uint64_t offset, Bytes bytes) override;
   void spill_read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) override;
   void spill_check(WorkerId worker, std::uint64_t offset, std::uint64_t count) override;
@@ -101,6 +102,8 @@ class AgentProcess final : public Host {
   Wait wait_;
   Network::Input input_;
   std::optional<Storing> storing_;
+  std::optional<CopyJob> copy_job_;
+  Time copy_job_due_ = 0;
   std::deque<SpillJob> spill_jobs_;
   std::unique_ptr<Node> node_;
 };

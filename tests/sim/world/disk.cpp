@@ -19,6 +19,7 @@ void Disk::restore(Record record) {
 
 void Disk::lose_power() {
   if (visible_ != synced_.back()) restore(random_.one_in(4) ? visible_ : synced_.back());
+  copies.lose_power();
   damage_spills();
 }
 

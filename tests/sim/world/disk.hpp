@@ -1,10 +1,10 @@
-// One computer's disk: the incarnation record and the spilled queues.
+// One computer's disk: the incarnation record, the copies of state and the spilled queues.
 #pragma once
 
 #include <map>
 
 #include "base/bytes.hpp"
-#include "sim/world/timeline.hpp"
+#include "sim/world/copy_file.hpp"
 
 namespace hearsay::sim {
 
@@ -12,7 +12,7 @@ class Disk {
  public:
   using Record = std::vector<std::byte>;
 
-  explicit Disk(Random& random) : random_(random) {}
+  explicit Disk(Random& random) : copies(random), random_(random) {}
 
   [[nodiscard]] Time next_latency() const { return random_.spread(latency / 8, latency); }
 
@@ -24,6 +24,8 @@ class Disk {
   void store_without_sync(const Record& record) { visible_ = record; }
   void restore(Record record);
   void lose_power();
+
+  CopyJobEnd perform(const CopyJob& job) { return copies.perform(job, full != 0, failing != 0); }
 
   bool write_spill(WorkerId worker, std::uint64_t offset, Bytes bytes);
   bool read_spill(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) const;
@@ -39,6 +41,8 @@ class Disk {
   // Flips a bit in each spill, cuts off its end, or removes it. Says whether there was any.
   bool damage_spills();
 
+  CopyFile copies;
+  Time hung_until = 0;  // No job on the copies ends before this true time.
   Time latency = 2 * kMillisecond;
   int full = 0;     // While not 0, every write fails.
   int failing = 0;  // While not 0, syncs fail.

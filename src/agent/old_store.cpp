@@ -1,0 +1,127 @@
+#include "agent/old_store.hpp"
+
+#include <fcntl.h>
+#include <xxhash.h>
+
+#include <numeric>
+#include <set>
+
+#include "agent/copy_file.hpp"
+
+namespace hearsay::agent {
+namespace {
+
+// The layouts of version 3 of the shared memory.
+struct OldViewHeader {
+  std::array<char, 8> magic;
+  std::uint64_t fleet_id;
+  std::array<std::byte, 36> unused;
+  std::uint32_t max_state_bytes;
+  std::uint16_t desks;
+  std::array<std::byte, 110> unused_too;
+  std::uint32_t store_blocks;
+
+  [[nodiscard]] std::size_t store_offset() const {
+    const std::size_t desk_bytes = 3776 + (std::size_t{max_state_bytes} + 63) / 64 * 64;
+    return (4288 + desks * desk_bytes + 4095) / 4096 * 4096;
+  }
+};
+static_assert(offsetof(OldViewHeader, desks) == 56 && offsetof(OldViewHeader, store_blocks) == 168);
+
+struct OldBlock {
+  std::uint32_t is_first;
+  std::uint32_t next;
+  Stamp stamp;
+  std::uint64_t checksum;
+  std::uint32_t length;
+  std::uint32_t subject;
+  std::array<std::byte, 4056> bytes;
+};
+static_assert(sizeof(OldBlock) == 4096);
+
+template <class T>
+bool read_at(const os::Descriptor& file, std::size_t offset, T& into) {
+  return pread(file.get(), &into, sizeof into, static_cast<off_t>(offset)) == sizeof into;
+}
+
+// The version that starts at that block, if a whole one does.
+std::optional<CopyLabel> read_version(const os::Descriptor& file, const OldViewHeader& view,
+                                      std::size_t index, Buffer& bytes) {
+  OldBlock first{};
+  if (!read_at(file, view.store_offset() + index * sizeof first, first) || first.is_first == 0 ||
+      first.length > view.max_state_bytes || first.subject >= kMaxWorkers || !first.stamp.known()) {
+    return std::nullopt;
+  }
+  bytes.clear();
+  for (OldBlock block = first;;) {
+    bytes.append(
+        Bytes(block.bytes).first(std::min(block.bytes.size(), first.length - bytes.size())));
+    if (bytes.size() == first.length) break;
+    if (!read_at(file, view.store_offset() + block.next * sizeof block, block)) return std::nullopt;
+  }
+  const std::uint64_t seed =
+      first.stamp.incarnation * 31 + (first.stamp.event << 16) + first.subject;
+  if (XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed) != first.checksum) return std::nullopt;
+  return CopyLabel::of(static_cast<WorkerId>(first.subject), first.stamp, bytes.bytes());
+}
+
+Result<std::set<CopyLabel>> labels_in(CopyFile& file, std::uint32_t blocks,
+                                      std::uint64_t fleet_id) {
+  CopyScan scan(fleet_id);
+  std::array<std::byte, kCopyBlockBytes> bytes{};
+  for (std::uint32_t block = 0; block < blocks; ++block) {
+    const Result<> fed =
+        file.perform({CopyJob::Kind::read, {&block, 1}, bytes}).outcome.and_then([&] {
+          return scan.feed(bytes);
+        });
+    if (!fed) return fail(fed.error());
+  }
+  std::set<CopyLabel> labels;
+  for (const CopyScan::Copy& copy : scan.finish()) labels.insert(copy.label);
+  return labels;
+}
+
+}  // namespace
+
+Result<std::size_t> import_old_store(const os::RunFolder& run, const std::filesystem::path& copies,
+                                     std::uint64_t fleet_id) {
+  const auto view_file = os::open_file(run.view(), O_RDONLY);
+  OldViewHeader view{};
+  if (!view_file || !read_at(*view_file, 0, view) ||
+      std::string_view(view.magic.data(), view.magic.size()) != "HRSYVEW3" ||
+      view.fleet_id != fleet_id || view.store_blocks == 0) {
+    return 0;
+  }
+  const auto store = os::open_file(run.state(), O_RDONLY);
+  if (!store) return errno == ENOENT ? Result<std::size_t>(0) : fail(store.error());
+  CopyFile file(copies);
+  const CopyJobEnd opened = file.perform({});
+  std::uint32_t end = opened.file_blocks;
+  const auto present = opened.outcome.and_then([&] { return labels_in(file, end, fleet_id); });
+  if (!present) return fail(present.error());
+
+  std::size_t count = 0;
+  Buffer bytes;
+  const std::size_t most = static_cast<std::size_t>(lseek(store->get(), 0, SEEK_END)) / 4096;
+  for (std::size_t index = 0; index < std::min<std::size_t>(view.store_blocks, most); ++index) {
+    const std::optional<CopyLabel> label = read_version(*store, view, index, bytes);
+    if (!label) continue;
+    const auto later = present->lower_bound(*label);
+    if (later != present->end() && later->subject == label->subject &&
+        later->stamp.incarnation == label->stamp.incarnation) {
+      continue;
+    }
+    Buffer out;
+    put_copy(out, fleet_id, *label, bytes.bytes());
+    BlockList blocks(copy_blocks_for(label->length));
+    std::iota(blocks.begin(), blocks.end(), end);
+    end = blocks.back() + 1;
+    const CopyJobEnd written =
+        file.perform({CopyJob::Kind::write, blocks, {out.data(), out.size()}, end});
+    if (!written.outcome) return fail(written.outcome.error());
+    ++count;
+  }
+  return count;
+}
+
+}  // namespace hearsay::agent

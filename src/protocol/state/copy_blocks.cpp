@@ -1,0 +1,118 @@
+#include "protocol/state/copy_blocks.hpp"
+
+#include <xxhash.h>
+
+#include "base/error.hpp"
+#include "fleet/fleet.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr std::string_view kMagic = "HRSYCOPY";
+constexpr std::uint32_t kFormat = 1;
+constexpr std::size_t kCheckedFrom = 16;
+
+std::uint64_t checksum_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+struct Block {
+  std::uint32_t format = 0;  // 0 if the block is blank or damaged.
+  bool is_usable = false;
+  CopyLabel label;
+  std::uint32_t index = 0;
+  Bytes piece;
+};
+
+Block take_block(Bytes bytes, std::uint64_t fleet_id) {
+  Reader in(bytes);
+  if (as_text(in.take(kMagic.size())) != kMagic) return {};
+  if (const auto sum = in.fixed<std::uint64_t>(); sum != checksum_of(in.rest())) return {};
+  Block block{.format = in.fixed<std::uint32_t>()};
+  const auto subject = in.fixed<std::uint32_t>();
+  const bool is_ours = in.fixed<std::uint64_t>() == fleet_id;
+  block.label = {.subject = static_cast<WorkerId>(subject),
+                 .stamp = {in.fixed<std::uint64_t>(), in.fixed<std::uint64_t>()},
+                 .length = in.fixed<std::uint32_t>()};
+  block.index = in.fixed<std::uint32_t>();
+  block.label.checksum = in.fixed<std::uint64_t>();
+  block.piece = in.rest();
+  block.is_usable = block.format == kFormat && is_ours && subject < kMaxWorkers &&
+                    block.label.stamp.known() && block.index < copy_blocks_for(block.label.length);
+  return block;
+}
+
+}  // namespace
+
+CopyLabel CopyLabel::of(WorkerId subject, Stamp stamp, Bytes state) {
+  return {subject, stamp, static_cast<std::uint32_t>(state.size()), checksum_of(state)};
+}
+
+void put_copy(Buffer& out, std::uint64_t fleet_id, const CopyLabel& label, Bytes state) {
+  for (std::uint32_t index = 0; index < copy_blocks_for(label.length); ++index) {
+    const std::size_t start = out.size();
+    std::memset(out.prepare(kCopyBlockBytes), 0, kCopyBlockBytes);
+    copy_bytes(as_bytes(kMagic), out.data() + start);
+    out.commit(kCheckedFrom);
+    out.fixed(kFormat);
+    out.fixed(std::uint32_t{label.subject});
+    out.fixed(fleet_id);
+    out.fixed(label.stamp.incarnation);
+    out.fixed(label.stamp.event);
+    out.fixed(label.length);
+    out.fixed(index);
+    out.fixed(label.checksum);
+    const Bytes piece = state.first(std::min(state.size(), kCopyPieceBytes));
+    state = state.subspan(piece.size());
+    out.append(piece);
+    out.commit(kCopyPieceBytes - piece.size());
+    out.patch(start + kMagic.size(), checksum_of(out.bytes().subspan(start + kCheckedFrom)));
+  }
+}
+
+bool take_copy(Bytes blocks, std::uint64_t fleet_id, const CopyLabel& label,
+               std::vector<std::byte>& state) {
+  const std::size_t count = copy_blocks_for(label.length);
+  if (blocks.size() != count * kCopyBlockBytes) return false;
+  state.resize(label.length);
+  for (std::size_t index = 0; index < count; ++index) {
+    const Block block =
+        take_block(blocks.subspan(index * kCopyBlockBytes, kCopyBlockBytes), fleet_id);
+    if (!block.is_usable || block.label != label || block.index != index) return false;
+    const std::size_t at = index * kCopyPieceBytes;
+    copy_bytes(block.piece.first(std::min(kCopyPieceBytes, state.size() - at)), state.data() + at);
+  }
+  return checksum_of(state) == label.checksum;
+}
+
+Result<> CopyScan::feed(Bytes blocks) {
+  for (; blocks.size() >= kCopyBlockBytes; blocks = blocks.subspan(kCopyBlockBytes), ++fed_) {
+    const Block block = take_block(blocks.first(kCopyBlockBytes), fleet_id_);
+    if (block.format > kFormat) {
+      return fail(Errc::incompatible, "the copies of published state on this disk have format " +
+                                          std::to_string(block.format) +
+                                          ", which a later version wrote");
+    }
+    if (block.is_usable) pieces_.push_back({block.label, block.index, fed_});
+  }
+  return {};
+}
+
+std::vector<CopyScan::Copy> CopyScan::finish() {
+  std::ranges::sort(pieces_);
+  std::vector<Copy> copies;
+  for (auto next = pieces_.begin(); next != pieces_.end();) {
+    Copy copy{next->label, {}};
+    // A version that was written twice has some pieces twice, and any one of them will do.
+    for (; next != pieces_.end() && next->label == copy.label; ++next) {
+      if (next->index == copy.blocks.size()) copy.blocks.push_back(next->block);
+    }
+    if (copy.blocks.size() != copy_blocks_for(copy.label.length)) continue;
+    if (!copies.empty() && copies.back().label.subject == copy.label.subject &&
+        copies.back().label.stamp.incarnation == copy.label.stamp.incarnation) {
+      copies.pop_back();
+    }
+    copies.push_back(std::move(copy));
+  }
+  return copies;
+}
+
+}  // namespace hearsay

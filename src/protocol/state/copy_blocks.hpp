@@ -1,0 +1,71 @@
+// The format of the file in which a machine keeps copies of published state.
+//
+// The file is a row of equal blocks. Each says which part of which version it holds and has its own
+// checksum, so the file needs no index, a torn write harms no neighbour, and any block that is not
+// part of a wanted version is free. docs/formats/disk.md draws the layout.
+#pragma once
+
+#include <compare>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace hearsay {
+
+inline constexpr std::size_t kCopyBlockBytes = 4096;
+inline constexpr std::size_t kCopyHeaderBytes = 64;
+inline constexpr std::size_t kCopyPieceBytes = kCopyBlockBytes - kCopyHeaderBytes;
+
+using BlockList = std::vector<std::uint32_t>;
+
+constexpr std::size_t copy_blocks_for(std::size_t state_bytes) {
+  return std::max<std::size_t>(1, (state_bytes + kCopyPieceBytes - 1) / kCopyPieceBytes);
+}
+
+// What every block of one version has in common.
+struct CopyLabel {
+  WorkerId subject = 0;
+  Stamp stamp;
+  std::uint32_t length = 0;
+  std::uint64_t checksum = 0;  // Of the whole version.
+
+  static CopyLabel of(WorkerId subject, Stamp stamp, Bytes state);
+  friend auto operator<=>(const CopyLabel&, const CopyLabel&) = default;
+};
+
+// Appends the version's blocks.
+void put_copy(Buffer& out, std::uint64_t fleet_id, const CopyLabel& label, Bytes state);
+// The reverse. False unless `blocks` are exactly that version's, whole.
+bool take_copy(Bytes blocks, std::uint64_t fleet_id, const CopyLabel& label,
+               std::vector<std::byte>& state);
+
+// Finds the whole versions in a file, which may hold any bytes.
+class CopyScan {
+ public:
+  struct Copy {
+    CopyLabel label;
+    BlockList blocks;
+  };
+
+  explicit CopyScan(std::uint64_t fleet_id) : fleet_id_(fleet_id) {}
+  // The file's next blocks. Fails with `incompatible` at a block of another format.
+  Result<> feed(Bytes blocks);
+  [[nodiscard]] std::uint32_t blocks_fed() const { return fed_; }
+  // The last version of each incarnation, in rising order of subject and stamp.
+  std::vector<Copy> finish();
+
+ private:
+  struct Piece {
+    CopyLabel label;
+    std::uint32_t index = 0;  // In the version.
+    std::uint32_t block = 0;  // In the file.
+
+    friend auto operator<=>(const Piece&, const Piece&) = default;
+  };
+
+  std::uint64_t fleet_id_;
+  std::uint32_t fed_ = 0;
+  std::vector<Piece> pieces_;
+};
+
+}  // namespace hearsay

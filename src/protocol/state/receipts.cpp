@@ -1,0 +1,89 @@
+#include "protocol/state/receipts.hpp"
+
+#include "protocol/state/state_wire.hpp"
+
+namespace hearsay {
+
+void Offer::put(Buffer& out) const {
+  out.varint(subject);
+  put_stamp(out, stamp);
+  out.fixed(asked_at);
+}
+
+Offer Offer::take(Reader& in) { return {take_worker(in), take_stamp(in), take_time(in)}; }
+
+void Receipt::put(Buffer& out) const {
+  Offer{subject, held, asked_at}.put(out);
+  out.byte((has_any ? 1U : 0U) | (is_refusal ? 2U : 0U));
+}
+
+Receipt Receipt::take(Reader& in) {
+  const Offer head = Offer::take(in);
+  const unsigned bits = in.byte();
+  return {head.subject, head.stamp, head.asked_at, (bits & 1) != 0, (bits & 2) != 0};
+}
+
+void Receipts::on_record(MachineId machine, Record type, Reader& in) {
+  Owed owed{Offer::take(in), Store::Verdict::kept, store_.jobs_done()};
+  const Offer& offer = owed.offer;
+  const Bytes bytes = in.take(in.rest().size());
+  if (!in.ok() || !offer.stamp.known() ||
+      bytes.size() > context_.plan.geometry.state.max_state_bytes) {
+    return in.fail();
+  }
+  const WorkerEntry* entry = context_.fleet.worker(offer.subject);
+  if ((entry != nullptr && entry->retired) || !context_.grow_to_hold(offer.subject)) {
+    owed.verdict = Store::Verdict::full;
+  } else if (type == Record::copy) {
+    // What a failing disk cannot take would only fill the memory, but it tests the disk.
+    owed.verdict = store_.is_failing() && !store_.is_all_synced()
+                       ? Store::Verdict::full
+                       : store_.put(offer.subject, offer.stamp, bytes, false);
+    context_.metrics.copies_refused += owed.verdict == Store::Verdict::full ? 1 : 0;
+  }
+  if (count_ == kMostOwedAnswers) return;
+  ++count_;
+  owed_[machine].push_back(owed);
+  if (answer(owed)) sessions_.wake(machine, context_.now);
+}
+
+// Nothing while the disk is at work on it.
+std::optional<Receipt> Receipts::answer(const Owed& owed) const {
+  const auto& [subject, stamp, asked_at] = owed.offer;
+  if (store_.is_obsolete({subject, stamp.incarnation}))
+    return Receipt{subject, stamp, asked_at, true, false};
+  const Store::Version* version = store_.find(subject, stamp.incarnation);
+  const Stamp synced = version != nullptr ? version->synced.stamp : Stamp{};
+  const bool is_refusal =
+      synced < stamp && (owed.verdict == Store::Verdict::full || store_.is_failing());
+  const bool is_coming = !store_.is_open() || (version != nullptr && !version->is_synced()) ||
+                         (owed.verdict == Store::Verdict::busy && owed.jobs == store_.jobs_done());
+  if (synced < stamp && is_coming && !is_refusal) return std::nullopt;
+  return Receipt{subject, {stamp.incarnation, synced.event}, asked_at, synced.known(), is_refusal};
+}
+
+void Receipts::wake_askers() {
+  for (const auto& [machine, owed] : owed_) sessions_.wake(machine, context_.now);
+}
+
+bool Receipts::fill(Session& session) {
+  const auto found = owed_.find(session.peer);
+  if (found == owed_.end()) return false;
+  Lane& lane = session.small();
+  count_ -= std::erase_if(found->second, [&](const Owed& owed) {
+    const std::optional<Receipt> receipt = answer(owed);
+    if (!receipt || !session.has_room(lane)) return false;
+    on_given_({receipt->subject, receipt->held.incarnation});
+    put_record(lane.out, Record::receipt, [&] { receipt->put(lane.out); });
+    return true;
+  });
+  if (!found->second.empty()) return !session.has_room(lane);
+  owed_.erase(found);
+  return false;
+}
+
+void Receipts::on_reset(MachineId machine) {
+  if (const auto owed = owed_.extract(machine)) count_ -= owed.mapped().size();
+}
+
+}  // namespace hearsay

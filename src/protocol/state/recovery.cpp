@@ -1,0 +1,69 @@
+#include "protocol/state/recovery.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr Time kShortestGap = 100 * kMillisecond;
+constexpr Time kLongestGap = 4 * kSecond;
+
+}  // namespace
+
+void Recovery::start_again() {
+  awaited_ = 0;
+  ask_at_ = 0;
+  gap_ = kShortestGap;
+  context_.metrics.copies_awaited = std::max<std::uint64_t>(context_.metrics.copies_awaited, 1);
+}
+
+void Recovery::follow_fleet() {
+  std::map<WorkerId, Own> own;
+  bool is_any_missing = !is_caught_up_;
+  for (const WorkerEntry& worker : context_.fleet.workers) {
+    if (worker.machine != context_.self || worker.retired) continue;
+    const bool is_whole = has_all_of(worker.id) && own_.at(worker.id).moves == worker.moves;
+    own[worker.id] = {worker.moves, is_whole};
+    is_any_missing |= !is_whole;
+  }
+  own_ = std::move(own);
+  if (is_any_missing) start_again();
+}
+
+void Recovery::serve() {
+  if (std::exchange(losses_, store_.losses()) != store_.losses()) {
+    is_caught_up_ = false;
+    for (auto& [subject, own] : own_) own.is_whole = false;
+    start_again();
+  }
+  if (context_.now < ask_at_ || !store_.is_open()) return;
+  ask_at_ = kEndOfTime;
+  awaited_ = surveys_.request_debtors();
+  for (const auto& [subject, own] : own_) {
+    if (!own.is_whole) surveys_.request(subject);
+  }
+}
+
+void Recovery::on_survey(const Survey& survey) {
+  if (awaited_ == 0 || survey.number < awaited_) return;
+  awaited_ = 0;
+  // Under another file, a worker of this machine may still be publishing on its last one.
+  const bool is_conclusive = survey.is_complete && survey.are_files_alike;
+  std::size_t awaited = survey.debtors;
+  for (auto& [subject, own] : own_) {
+    if (own.is_whole) continue;
+    const auto is_here = [&, q = subject](const Survey::Sighting& sighting) {
+      const Store::Version* version = store_.find(q, sighting.stamp.incarnation);
+      return (version != nullptr && version->stamp >= sighting.stamp) ||
+             store_.is_obsolete({q, sighting.stamp.incarnation});
+    };
+    const bool has_all = std::ranges::all_of(survey.sightings.at(subject), is_here);
+    own.is_whole = has_all && is_conclusive;
+    awaited += has_all ? 0 : 1;
+  }
+  context_.metrics.copies_awaited = awaited;
+  if (survey.is_complete && survey.debtors == 0) is_caught_up_ = true;
+  if (is_conclusive && awaited == 0) return;
+  ask_at_ = context_.now + context_.jitter(gap_);
+  gap_ = std::min(2 * gap_, kLongestGap);
+}
+
+}  // namespace hearsay

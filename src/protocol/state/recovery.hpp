@@ -1,0 +1,48 @@
+// Finds out when this machine has got back what it may have lost.
+//
+// An agent cannot tell an old disk from a good one, and a worker that moves here has its state
+// elsewhere. So each start, arrival and damaged copy begins a round of surveys, while the other
+// machines send what is lacking. Until that is over, this machine's "I have none" proves nothing.
+#pragma once
+
+#include "protocol/state/surveys.hpp"
+
+namespace hearsay {
+
+class Recovery {
+ public:
+  Recovery(Context& context, const Store& store, Surveys& surveys)
+      : context_(context), store_(store), surveys_(surveys) {}
+
+  void follow_fleet();
+  // Call each turn, before any answer is given.
+  void serve();
+  void on_survey(const Survey& survey);
+
+  [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
+  // Whether the subject is a worker of this machine, and the store has all its saved versions.
+  [[nodiscard]] bool has_all_of(WorkerId subject) const {
+    const auto found = own_.find(subject);
+    return found != own_.end() && found->second.is_whole;
+  }
+
+ private:
+  struct Own {
+    std::uint32_t moves = 0;
+    bool is_whole = false;
+  };
+
+  void start_again();
+
+  Context& context_;
+  const Store& store_;
+  Surveys& surveys_;
+  std::map<WorkerId, Own> own_;
+  bool is_caught_up_ = false;
+  std::uint64_t losses_ = 0;
+  std::uint64_t awaited_ = 0;  // The number of a survey, or 0.
+  Time ask_at_ = 0;
+  Time gap_ = 0;
+};
+
+}  // namespace hearsay

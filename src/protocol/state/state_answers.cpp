@@ -1,0 +1,74 @@
+#include "protocol/state/state_answers.hpp"
+
+#include "protocol/state/state_wire.hpp"
+
+namespace hearsay {
+
+void StateAnswers::on_question(MachineId machine, Reader& in) {
+  const StateQuestion question = StateQuestion::take(in);
+  if (!in.ok() || count_ == kMostOwedAnswers) return;
+  ++count_;
+  owed_[machine].push_back({question, std::nullopt});
+  sessions_.wake(machine, context_.now);
+}
+
+// Nothing while the disk is at work on it.
+std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
+  const auto& [number, subject, incarnation, most_bytes] = owed.question;
+  const Store::Version* version = store_.find(subject, incarnation);
+  const Stamp stamp = version != nullptr ? version->stamp : Stamp{};
+  Stamp untaken = publications_.untaken(subject);
+  if (incarnation != 0 && untaken.incarnation != incarnation) untaken = {};
+  // Later versions are not waited for, or a busy publisher could put the answer off for ever.
+  owed.awaited = std::min(untaken, owed.awaited.value_or(untaken));
+  const bool is_behind = *owed.awaited > stamp;
+  if ((is_behind || !store_.is_open()) && !store_.is_failing()) return std::nullopt;
+
+  StateAnswer result{number, false, {.newer = is_behind ? untaken : Stamp{}}};
+  result.is_sure = placement_.home_of(subject) == context_.self &&
+                   (recovery_.has_all_of(subject) || publications_.is_latest(subject, stamp));
+  if (version == nullptr) return result;
+  const Store::Key key{subject, stamp.incarnation};
+  const std::optional<Bytes> bytes = version->length <= most_bytes ? store_.read(key) : Bytes();
+  if (!bytes) {
+    if (!store_.is_hung()) return std::nullopt;
+    result.found.newer = std::max(result.found.newer, stamp);
+    return result;
+  }
+  result.found.stamp = stamp;
+  result.found.length = version->length;
+  result.found.bytes = *bytes;
+  result.found.copies = replication_.holders(key, stamp);
+  return result;
+}
+
+void StateAnswers::wake_askers() {
+  for (const auto& [machine, owed] : owed_) sessions_.wake(machine, context_.now);
+}
+
+bool StateAnswers::fill(Session& session) {
+  const auto found = owed_.find(session.peer);
+  if (found == owed_.end()) return false;
+  bool lacks_room = false;
+  count_ -= std::erase_if(found->second, [&](Owed& owed) {
+    const StateQuestion& question = owed.question;
+    const Store::Version* version = store_.find(question.subject, question.incarnation);
+    const bool is_large = version != nullptr && version->length <= question.most_bytes &&
+                          version->length > context_.tuning.state.largest_small_reply;
+    Lane& lane = is_large ? session.bulk() : session.small();
+    lacks_room |= !session.has_room(lane);
+    const auto result = session.has_room(lane) ? answer(owed) : std::nullopt;
+    if (!result) return false;
+    put_record(lane.out, Record::state_answer, [&] { result->put(lane.out); });
+    lane.expedite();
+    return true;
+  });
+  if (found->second.empty()) owed_.erase(found);
+  return lacks_room;
+}
+
+void StateAnswers::on_reset(MachineId machine) {
+  if (const auto owed = owed_.extract(machine)) count_ -= owed.mapped().size();
+}
+
+}  // namespace hearsay

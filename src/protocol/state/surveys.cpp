@@ -1,0 +1,213 @@
+#include "protocol/state/surveys.hpp"
+
+#include "protocol/state/state_wire.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr std::size_t kSightingsAtOnce = 128;
+// Of one subject. Those of the oldest versions are left out.
+constexpr std::size_t kMostSightings = (kCopies + 1) * kKeptIncarnations;
+
+enum Flag : std::uint8_t {
+  kIsLast = 1,
+  kIsCaughtUp = 2,
+  kIsBlind = 4,  // It cannot tell what its disk holds.
+  kOwes = 8,
+};
+
+void add_sighting(std::vector<Survey::Sighting>& all, const Survey::Sighting& fresh) {
+  std::erase_if(all, [&](const Survey::Sighting& one) {
+    return one.machine == fresh.machine && one.stamp.incarnation == fresh.stamp.incarnation;
+  });
+  all.insert(std::ranges::upper_bound(all, fresh.stamp, std::greater{}, &Survey::Sighting::stamp),
+             fresh);
+  if (all.size() <= kMostSightings) return;
+  // Each incarnation keeps its best for as long as another has one to spare.
+  const auto spare = std::adjacent_find(all.rbegin(), all.rend(), [](auto& one, auto& better) {
+    return one.stamp.incarnation == better.stamp.incarnation;
+  });
+  all.erase(spare != all.rend() ? std::prev(spare.base()) : std::prev(all.end()));
+}
+
+}  // namespace
+
+std::uint64_t Surveys::request(WorkerId subject) {
+  if (!next_) next_.emplace();
+  next_->sightings[subject];
+  return numbers_ + 1;
+}
+
+std::uint64_t Surveys::request_debtors() {
+  if (!next_) next_.emplace();
+  next_asks_for_debts_ = true;
+  return numbers_ + 1;
+}
+
+void Surveys::begin() {
+  running_ = std::exchange(next_, std::nullopt);
+  running_->number = ++numbers_;
+  question_ = {.number = numbers_, .asks_for_debts = std::exchange(next_asks_for_debts_, false)};
+  for (const auto& [subject, sightings] : running_->sightings) question_.filter.add(subject);
+  began_at_ = context_.now;
+  has_copy_moved_ = false;
+  most_machines_ = context_.fleet.machines.size();
+  standings_.clear();
+  // A retired machine may still be handing its copies on.
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    const bool may_answer = placement_.may_answer(machine.id, began_at_);
+    if (!may_answer && machine.retired) continue;
+    entry_for(standings_, machine.id) = may_answer ? Standing::to_ask : Standing::away;
+    if (!may_answer) continue;
+    ++awaited_;
+    sessions_.wake(machine.id, context_.now);
+  }
+}
+
+void Surveys::settle(MachineId machine, Standing standing) {
+  standings_[machine] = standing;
+  --awaited_;
+}
+
+bool Surveys::is_complete() const {
+  const auto count = [&](Standing standing) {
+    return static_cast<std::size_t>(std::ranges::count(standings_, standing));
+  };
+  const std::size_t answers = count(Standing::caught_up) + count(Standing::catching_up);
+  // Among so many, one has a good disk and has met the witnesses, so it would remember a start.
+  const bool knows_starts = answers >= kCopies && answers > count(Standing::away);
+  std::size_t away = most_machines_ - std::min(most_machines_, context_.fleet.machines.size());
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (machine.id < standings_.size() && standings_[machine.id] == Standing::away &&
+        !machine.retired && (!knows_starts || user_.has_ever_run(machine.id))) {
+      ++away;
+    }
+  }
+  // Half a fleet is asked for too, since a machine that is cut off may have been replaced.
+  return away == 0 || (away + count(Standing::catching_up) < placement_.wanted() && answers > away);
+}
+
+void Surveys::finish() {
+  Survey survey = *std::exchange(running_, std::nullopt);
+  if (!has_copy_moved_) {
+    survey.is_complete = is_complete();
+    return user_.on_survey(survey);
+  }
+  for (const auto& [subject, sightings] : survey.sightings) request(subject);
+  if (question_.asks_for_debts) request_debtors();
+}
+
+void Surveys::serve() {
+  if (running_ && awaited_ == 0) finish();
+  if (!running_ && next_) begin();
+}
+
+void Surveys::tick() {
+  for (const auto& [machine, question] : owed_) sessions_.wake(machine, context_.now);
+  const bool is_overdue = context_.now - began_at_ > context_.tuning.state.survey_timeout;
+  for (std::size_t index = 0; awaited_ != 0 && index < standings_.size(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    if ((standings_[index] == Standing::to_ask || standings_[index] == Standing::asked) &&
+        (is_overdue || !placement_.may_answer(machine, began_at_))) {
+      settle(machine, Standing::away);
+    }
+  }
+}
+
+// Returns whether that was the last part.
+bool Surveys::put_answer(Buffer& out, MachineId asker, Question& question) const {
+  out.varint(question.number);
+  const std::size_t flags_at = out.size();
+  out.byte(0);
+  out.varint(context_.fleet.machines.size());
+  out.fixed(context_.view.header->fleet_digest.load());
+  put_age(out, context_.now - replication_.dropped_at());
+  auto next = store_.versions().lower_bound(question.next);
+  for (std::size_t count = 0; next != store_.versions().end() && count < kSightingsAtOnce; ++next) {
+    const auto& [key, version] = *next;
+    if (!question.filter.has(key.first)) continue;
+    out.varint(key.first);
+    put_stamp(out, version.stamp);
+    out.varint(std::uint64_t{version.length} << 1 | (version.is_synced() ? 1 : 0));
+    ++count;
+  }
+  if (next != store_.versions().end()) {
+    question.next = next->first;
+    return false;
+  }
+  const bool owes = question.asks_for_debts && asker != context_.self && replication_.owes(asker);
+  out.patch(flags_at,
+            static_cast<std::uint8_t>(kIsLast | (user_.is_caught_up() ? kIsCaughtUp : 0) |
+                                      (store_.is_open() ? 0 : kIsBlind) | (owes ? kOwes : 0)));
+  return true;
+}
+
+bool Surveys::fill(Session& session) {
+  const MachineId peer = session.peer;
+  Lane& lane = session.small();
+  if (awaited_ != 0 && peer < standings_.size() && standings_[peer] == Standing::to_ask) {
+    if (!session.has_room(lane)) return true;
+    standings_[peer] = Standing::asked;
+    put_record(lane.out, Record::survey_question, [&] {
+      lane.out.varint(question_.number);
+      lane.out.byte(question_.asks_for_debts ? 1 : 0);
+      for (const std::uint64_t word : question_.filter.words) lane.out.varint(word);
+    });
+  }
+  const auto owed = owed_.find(peer);
+  if (owed == owed_.end() || (!store_.is_open() && !store_.is_failing())) return false;
+  for (bool is_done = false; !is_done;) {
+    if (!session.has_room(lane)) return true;
+    put_record(lane.out, Record::survey_answer,
+               [&] { is_done = put_answer(lane.out, peer, owed->second); });
+  }
+  owed_.erase(owed);
+  return false;
+}
+
+void Surveys::on_question(MachineId machine, Reader& in) {
+  Question question{.number = in.varint(), .asks_for_debts = in.byte() != 0};
+  for (std::uint64_t& word : question.filter.words) word = in.varint();
+  if (!in.ok()) return;
+  owed_[machine] = question;
+  sessions_.wake(machine, context_.now);
+}
+
+void Surveys::on_answer(MachineId machine, Reader& in) {
+  const std::uint64_t number = in.varint();
+  const unsigned flags = in.byte();
+  const std::size_t machines = in.below(kMaxMachines + 1);
+  const auto digest = in.fixed<std::uint64_t>();
+  const Time since_drop = take_age(in);
+  const bool is_awaited = running_ && number == running_->number && machine < standings_.size() &&
+                          standings_[machine] == Standing::asked;
+  while (!in.empty()) {
+    const WorkerId subject = take_worker(in);
+    const Stamp stamp = take_stamp(in);
+    const std::size_t size =
+        in.below(2 * (std::size_t{context_.plan.geometry.state.max_state_bytes} + 1));
+    if (!stamp.known()) in.fail();
+    if (!in.ok() || !is_awaited || !running_->sightings.contains(subject)) continue;
+    add_sighting(running_->sightings[subject],
+                 {stamp, static_cast<std::uint32_t>(size >> 1), machine, (size & 1) != 0});
+  }
+  if (!in.ok() || !is_awaited || (flags & kIsLast) == 0) return;
+  most_machines_ = std::max(most_machines_, machines);
+  running_->are_files_alike &= digest == context_.view.header->fleet_digest.load();
+  running_->debtors += (flags & kOwes) != 0 ? 1 : 0;
+  // A copy is dropped only once others have had it for a hold-down. So only a survey that takes
+  // longer can ask those too early and this one too late.
+  const Time elapsed = context_.now - began_at_;
+  has_copy_moved_ |= elapsed >= context_.tuning.state.drop_hold_down && since_drop <= elapsed;
+  const Standing standing =
+      (flags & kIsCaughtUp) != 0 ? Standing::caught_up : Standing::catching_up;
+  settle(machine, (flags & kIsBlind) != 0 ? Standing::away : standing);
+}
+
+void Surveys::on_reset(MachineId machine) {
+  owed_.erase(machine);
+  if (machine < standings_.size() && standings_[machine] == Standing::asked)
+    standings_[machine] = Standing::to_ask;
+}
+
+}  // namespace hearsay

@@ -1,0 +1,107 @@
+// Asks every machine which versions it keeps of some workers.
+//
+// Copies can be anywhere: on stand-ins, or where an earlier fleet file put them. A survey finds
+// them with no table of all copies. It costs one question to each machine however many workers it
+// is about, and one runs at a time, so those who ask meanwhile share the next.
+#pragma once
+
+#include "protocol/state/replication.hpp"
+
+namespace hearsay {
+
+struct Survey {
+  struct Sighting {
+    Stamp stamp;
+    std::uint32_t length = 0;
+    MachineId machine = 0;
+    bool is_synced = false;
+  };
+
+  std::uint64_t number = 0;
+  std::map<WorkerId, std::vector<Sighting>> sightings;  // Of each subject, newest first.
+  // No saved version can have been missed: either every machine answered, or fewer than a version
+  // has copies are unaccounted for. Those are out of reach, or may have lost what they had.
+  bool is_complete = false;
+  bool are_files_alike = true;  // Every machine that answered has this one's fleet file.
+  std::size_t debtors = 0;      // Machines that have a version which this one should and does not.
+};
+
+class SurveyUser {
+ public:
+  virtual ~SurveyUser() = default;
+  virtual void on_survey(const Survey& survey) = 0;
+  // Whether this machine has got back all that it may have lost.
+  [[nodiscard]] virtual bool is_caught_up() const = 0;
+  // False only if no witness has been heard to remember a start of that machine.
+  [[nodiscard]] virtual bool has_ever_run(MachineId machine) const = 0;
+};
+
+class Surveys {
+ public:
+  Surveys(Context& context, Sessions& sessions, const Store& store, const Placement& placement,
+          const Replication& replication, SurveyUser& user)
+      : context_(context),
+        sessions_(sessions),
+        store_(store),
+        placement_(placement),
+        replication_(replication),
+        user_(user) {}
+
+  // These return the number of a survey that has not yet begun. It, or a later one, will answer.
+  std::uint64_t request(WorkerId subject);
+  std::uint64_t request_debtors();
+  // Call each turn, and `tick` each tick.
+  void serve();
+  void tick();
+
+  // As in `SessionUser`.
+  bool fill(Session& session);
+  void on_question(MachineId machine, Reader& in);
+  void on_answer(MachineId machine, Reader& in);
+  void on_reset(MachineId machine);
+
+ private:
+  // A bit for each subject, modulo its size, so that a question has a fixed size.
+  struct Filter {
+    std::array<std::uint64_t, 8> words{};
+
+    void add(WorkerId subject) { words[subject / 64 % words.size()] |= bit_of(subject); }
+    [[nodiscard]] bool has(WorkerId subject) const {
+      return (words[subject / 64 % words.size()] & bit_of(subject)) != 0;
+    }
+  };
+  struct Question {
+    std::uint64_t number = 0;
+    bool asks_for_debts = false;
+    Filter filter;
+    Store::Key next;  // Where the next part of the answer starts.
+  };
+  enum class Standing : std::uint8_t { unasked, to_ask, asked, caught_up, catching_up, away };
+
+  void begin();
+  void settle(MachineId machine, Standing standing);
+  void finish();
+  [[nodiscard]] bool is_complete() const;
+  bool put_answer(Buffer& out, MachineId asker, Question& question) const;
+
+  Context& context_;
+  Sessions& sessions_;
+  const Store& store_;
+  const Placement& placement_;
+  const Replication& replication_;
+  SurveyUser& user_;
+
+  std::optional<Survey> next_;
+  bool next_asks_for_debts_ = false;
+  std::optional<Survey> running_;
+  Question question_;
+  std::uint64_t numbers_ = 0;
+  Time began_at_ = 0;
+  std::vector<Standing> standings_;  // By machine.
+  std::size_t awaited_ = 0;
+  std::size_t most_machines_ = 0;  // In any fleet file that an answer came from.
+  bool has_copy_moved_ = false;
+  std::map<MachineId, Question> owed_;
+};
+
+}  // namespace hearsay

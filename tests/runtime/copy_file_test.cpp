@@ -1,0 +1,122 @@
+// The file of copies on a real disk, and the import of what version 0.1 kept in shared memory.
+#include "agent/copy_file.hpp"
+
+#include <gtest/gtest.h>
+#include <xxhash.h>
+
+#include <fstream>
+
+#include "agent/old_store.hpp"
+
+namespace hearsay::agent {
+namespace {
+
+constexpr std::uint64_t kFleet = 0x1122'3344'5566'7788;
+
+class RealCopies : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::string name = testing::TempDir() + "hearsay-copies.XXXXXX";
+    folder = mkdtemp(name.data());
+    path = folder / "m0" / "copies";
+  }
+  void TearDown() override { std::filesystem::remove_all(folder); }
+
+  std::map<WorkerId, std::string> states() {
+    std::stringstream whole;
+    whole << std::ifstream(path).rdbuf();
+    const Bytes file = as_bytes(whole.view());
+    CopyScan scan(kFleet);
+    EXPECT_TRUE(scan.feed(file));
+    std::map<WorkerId, std::string> found;
+    for (const auto& [label, blocks] : scan.finish()) {
+      std::vector<std::byte> state;
+      const Bytes own = file.subspan(blocks[0] * kCopyBlockBytes, blocks.size() * kCopyBlockBytes);
+      EXPECT_TRUE(take_copy(own, kFleet, label, state));
+      found[label.subject] = as_text(state);
+    }
+    return found;
+  }
+
+  std::filesystem::path folder;
+  std::filesystem::path path;
+};
+
+TEST_F(RealCopies, BlocksComeBackFromWhereTheyWerePutAndMissingOnesAsZeros) {
+  CopyFile file(path);
+  ASSERT_TRUE(file.perform({}).outcome);
+  std::vector<std::byte> bytes(3 * kCopyBlockBytes);
+  for (std::size_t at = 0; at < bytes.size(); ++at) bytes[at] = std::byte(1 + at / kCopyBlockBytes);
+  ASSERT_TRUE(file.perform({CopyJob::Kind::write, BlockList{0, 1, 4}, bytes, 5}).outcome);
+
+  CopyFile again(path);
+  EXPECT_EQ(again.perform({}).file_blocks, 5);
+  ASSERT_TRUE(again.perform({CopyJob::Kind::read, BlockList{4, 9, 1}, bytes}).outcome);
+  EXPECT_EQ(bytes[0], std::byte{3});
+  EXPECT_EQ(bytes[kCopyBlockBytes], std::byte{0});
+  EXPECT_EQ(bytes.back(), std::byte{2});
+  ASSERT_TRUE(again.perform({CopyJob::Kind::write, {}, {}, 2}).outcome);
+  EXPECT_EQ(std::filesystem::file_size(path), 2 * kCopyBlockBytes);
+}
+
+TEST_F(RealCopies, NoWriteSucceedsOnceTheFileIsRemovedOrCutShort) {
+  CopyFile file(path);
+  std::vector<std::byte> bytes(kCopyBlockBytes);
+  for (const bool is_removed : {true, false}) {
+    ASSERT_TRUE(file.perform({}).outcome);
+    ASSERT_TRUE(file.perform({CopyJob::Kind::write, BlockList{0}, bytes, 1}).outcome);
+    if (is_removed) std::filesystem::remove_all(path.parent_path());
+    if (!is_removed) std::filesystem::resize_file(path, 0);
+    const CopyJobEnd end = file.perform({CopyJob::Kind::write, BlockList{1}, bytes, 2});
+    EXPECT_FALSE(end.outcome);
+    EXPECT_TRUE(end.is_file_gone);
+  }
+}
+
+template <class T>
+void put_at(std::ofstream& file, std::size_t offset, const T& value) {
+  file.seekp(static_cast<std::streamoff>(offset));
+  file.write(reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+TEST_F(RealCopies, TheWholeVersionsOfTheLastReleaseAreImportedOnce) {
+  const os::RunFolder run{folder};
+  std::ofstream view(run.view());
+  view << "HRSYVEW3";
+  put_at(view, 8, kFleet);
+  put_at(view, 52, std::uint32_t{65536});
+  put_at(view, 56, std::uint16_t{10});
+  put_at(view, 168, std::uint32_t{4});
+  put_at(view, 4095, char{0});
+  view.close();
+  std::ofstream store(run.state());
+  const auto start_of = [](std::size_t block) { return 700'416 + 4096 * block; };
+  const auto put_version = [&](std::uint32_t first, std::uint32_t second, std::uint32_t subject,
+                               const std::string& text, std::uint64_t damage) {
+    const Stamp stamp{0x17f5'1e50'1018, 3};
+    const std::uint64_t seed = stamp.incarnation * 31 + (stamp.event << 16) + subject;
+    put_at(store, start_of(first), std::array<std::uint32_t, 2>{1, second});
+    put_at(store, start_of(first) + 8, stamp);
+    put_at(store, start_of(first) + 24,
+           XXH3_64bits_withSeed(text.data(), text.size(), seed) + damage);
+    put_at(store, start_of(first) + 32,
+           std::array{static_cast<std::uint32_t>(text.size()), subject});
+    store << text.substr(0, 4056);
+    if (text.size() > 4056)
+      store.seekp(static_cast<std::streamoff>(start_of(second) + 40)) << text.substr(4056);
+  };
+  const std::string long_text = std::string(5000, 'x') + "end";
+  put_version(2, 0, 7, long_text, 0);
+  put_version(1, 0, 8, "short", 0);
+  put_version(3, 0, 9, "damaged", 1);
+  put_at(store, start_of(4) - 1, char{0});
+  store.close();
+
+  EXPECT_EQ(import_old_store(run, path, kFleet + 1), 0);
+  EXPECT_EQ(import_old_store(run, path, kFleet), 2);
+  EXPECT_EQ(import_old_store(run, path, kFleet), 0);
+  EXPECT_EQ(states(), (std::map<WorkerId, std::string>{{7, long_text}, {8, "short"}}));
+}
+
+}  // namespace
+}  // namespace hearsay::agent

@@ -1,0 +1,103 @@
+// Promise 8: a version whose publisher was told that it has its copies is not lost.
+#include "protocol/state/placement.hpp"
+#include "sim/checks/states.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// Whether a power loss now would leave that version, or a later one, on the computer.
+bool has_synced(const Computer& computer, WorkerId subject, Stamp stamp) {
+  constexpr std::size_t kSubjectAt = 20;
+  CopyScan scan(computer.fleet.id);
+  for (const CopyFile::Block& block : computer.disk.copies.synced()) {
+    if (block && Reader(Bytes(*block).subspan(kSubjectAt)).fixed<std::uint32_t>() == subject)
+      std::ignore = scan.feed(*block);
+  }
+  const std::vector<CopyScan::Copy> copies = scan.finish();
+  return !copies.empty() && copies.back().label.stamp >= stamp;
+}
+
+}  // namespace
+
+std::size_t States::disks_lost_since(Time instant) const {
+  const auto lost = std::ranges::count_if(
+      disks_lost_at_, [&](const auto& entry) { return entry.second >= instant; });
+  return static_cast<std::size_t>(lost) + (safely_emptied_at_ >= instant ? 1 : 0);
+}
+
+bool States::must_survive(const Version& version) const {
+  return disks_lost_since(version.published_at) < version.copies;
+}
+
+void States::copied(const Lifetime& life, Stamp stamp) {
+  Version& version = versions_[life.worker][stamp];
+  const auto machines =
+      std::ranges::count(life.computer->fleet.machines, false, &MachineEntry::retired);
+  // Its agent may not have read the newest fleet file yet.
+  const bool may_be_fewer = life.computer->fleet_read_at > version.published_at ||
+                            health_.standing(*life.computer).since() > timeline_.now() - kRecovery;
+  version.copies = std::min<std::size_t>(kCopies, may_be_fewer ? 1 : machines);
+  version.saved_at = timeline_.now();
+  // Reading the disks costs too much to do every time.
+  if (health_.has_left(life) || !timeline_.random.one_in(4)) return;
+  const auto disks = std::ranges::count_if(
+      site_.computers, [&](const Computer& one) { return has_synced(one, life.worker, stamp); });
+  if (static_cast<std::size_t>(disks) + disks_lost_since(version.published_at) < version.copies) {
+    violate("unsynced state", "{} is told that {} is saved, but {} disks have it", life.label(),
+            stamp, disks);
+  }
+}
+
+void States::check_nothing_missed(const Computer& asker, const Fetch& fetch, const State& state) {
+  const WorkerId subject = state.worker;
+  const auto has_retired_it = [&](const Computer& one) {
+    const WorkerEntry* entry = one.fleet.worker(subject);
+    return entry != nullptr && entry->retired;
+  };
+  if (asker.fleet.worker(subject) == nullptr ||
+      std::ranges::any_of(site_.computers, has_retired_it))
+    return;
+  for (const auto& [stamp, version] : versions_[subject]) {
+    if (stamp <= std::max(state.stamp, state.newer) || version.saved_at >= fetch.began_at ||
+        !must_survive(version)) {
+      continue;
+    }
+    violate("missed state", "c{} is told that w{} is at {}, though {} was saved at {:.3f}",
+            asker.index(), subject, state.stamp, stamp, seconds(version.saved_at));
+  }
+}
+
+void States::require_survivors(const Fleet& fleet) {
+  const auto is_member = [&](const Computer& computer) {
+    return computer.serving() && !fleet.machine(computer.machine())->retired;
+  };
+  const auto asker = std::ranges::find_if(site_.computers, is_member);
+  std::vector<WorkerId> subjects;
+  for (const WorkerEntry& worker : fleet.workers) {
+    if (!worker.retired) subjects.push_back(worker.id);
+  }
+  const auto wanted =
+      std::min<std::size_t>(kCopies, std::ranges::count_if(site_.computers, is_member));
+  Fetch fetch{{*asker, subjects}, 0, timeline_.now()};
+  const auto check = [&](const State& state) {
+    check_fetched(*asker, fetch, state);
+    if (state.out_of_reach) violate("lost state", "w{} is out of reach at peace", state.worker);
+    if (state.stamp.known() && state.copies < wanted)
+      violate("copies", "w{} at {} has {} copies", state.worker, state.stamp, state.copies);
+    for (const auto& [stamp, version] : versions_[state.worker]) {
+      if (!must_survive(version)) continue;
+      ++tally_.survivors;
+      if (state.stamp >= stamp) continue;
+      violate("lost state", "w{} is at {}, though {} had {} copies", state.worker, state.stamp,
+              stamp, version.copies);
+    }
+  };
+  const auto is_done = [&] {
+    while (const auto state = fetch.process.poll()) check(*state);
+    return fetch.process.is_done();
+  };
+  if (!timeline_.run_until(is_done, kRecovery, 5 * kMillisecond))
+    violate("no progress", "a snapshot on c{} does not end", asker->index());
+}
+
+}  // namespace hearsay::sim

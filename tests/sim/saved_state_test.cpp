@@ -1,0 +1,247 @@
+// Promise 8, one fault at a time.
+#include "sim/published_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class Saved : public Published {
+ protected:
+  const Metrics& metrics(std::size_t machine) { return rig.computers[machine].agent()->metrics(); }
+  void boot(std::size_t machine) {
+    rig.computers[machine].power_on();
+    ASSERT_TRUE(rig.computers[machine].start_agent());
+  }
+  void await_serving(std::size_t machine) {
+    ASSERT_TRUE(rig.run_until([&] { return rig.computers[machine].serving(); }, 5 * kSecond));
+  }
+  void replace_disk(std::size_t machine, CopyFile::Image image = {}) {
+    cut_power(machine);
+    rig.computers[machine].disk.copies.replace(std::move(image));
+  }
+  bool is_safe_to_stop(std::size_t machine) {
+    return rig.computers[machine].serving() && metrics(machine).copies_lacking == 0 &&
+           metrics(machine).copies_awaited == 0;
+  }
+  void install(const Fleet& fleet) {
+    for (Computer& computer : rig.computers) computer.install(fleet);
+  }
+  void publish_all() {
+    for (WorkerId q = 0; q < rig.workers.size(); ++q) publish_and_wait(q, text_of(q, kLargest));
+  }
+  void expect_all(std::size_t asker) {
+    for (WorkerId q = 0; q < rig.workers.size(); ++q)
+      EXPECT_TRUE(as_text(fetch(asker, q).bytes) == text_of(q, kLargest)) << "w" << q;
+  }
+};
+
+TEST_F(Saved, EveryVersionSurvivesAPowerLossOfAllMachinesTheMomentItIsSaved) {
+  publish_all();
+  for (std::size_t machine = 0; machine < kMachines; ++machine) cut_power(machine);
+  for (std::size_t machine = 0; machine < kMachines; ++machine) boot(machine);
+  await_serving(2);
+  expect_all(2);
+}
+
+TEST_F(Saved, AVersionIsNotSavedBeforeTheSlowestOfItsDisksHasSynced) {
+  publish_and_wait(0, "old");
+  for (const std::size_t machine : keeping()) {
+    rig.computers[machine].disk.hung_until = rig.timeline.now() + 300 * kMillisecond;
+    publish(0, "new");
+    EXPECT_FALSE(is_copied_within(0, 290 * kMillisecond));
+    EXPECT_TRUE(is_copied_within(0, 30 * kMillisecond));
+  }
+}
+
+TEST_F(Saved, SavingTakesOneRoundTripAndOneSync) {
+  publish_and_wait(0, "first");
+  const std::uint64_t before = metrics(0).copies_sent;
+  for (int count = 0; count < 20; ++count) {
+    rig.run_for(kSecond);
+    publish(0, text_of(count, 4096));
+    EXPECT_TRUE(is_copied_within(0, rig.computers[0].disk.latency + 3 * kMillisecond));
+  }
+  std::uint64_t sent = 0;
+  for (std::size_t machine = 0; machine < kMachines; ++machine)
+    sent += metrics(machine).copies_sent;
+  EXPECT_EQ(sent - before, 2 * 20);
+}
+
+TEST_F(Saved, ARollingReplacementOfEveryDiskLosesNothingIfItWaitsUntilEachIsSafe) {
+  publish_all();
+  for (std::size_t machine = 0; machine < kMachines; ++machine) {
+    ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(machine); }, 5 * kSecond));
+    replace_disk(machine);
+    boot(machine);
+    ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(machine); }, 5 * kSecond));
+  }
+  expect_all(0);
+}
+
+TEST_F(Saved, AMachineWithAnOldDiskNeverAnswersFromIt) {
+  publish_and_wait(0, "old");
+  const CopyFile::Image backup = rig.computers[0].disk.copies.synced();
+  const Stamp stamp = publish_and_wait(0, "new");
+  for (const CopyFile::Image& image : {backup, CopyFile::Image{}}) {
+    replace_disk(0, image);
+    boot(0);
+    await_serving(0);
+    EXPECT_EQ(fetch(0, 0).stamp, stamp);
+    rig.run_for(2 * kSecond);
+  }
+}
+
+TEST_F(Saved, TwoEmptyDisksAndAThirdOutOfReachAreNotTakenForNoState) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  const std::set<std::size_t> machines = keeping();
+  const std::size_t last = *machines.rbegin();
+  for (const std::size_t machine : machines)
+    machine == last ? cut_power(last) : replace_disk(machine);
+  for (const std::size_t machine : machines) {
+    if (machine != last) boot(machine);
+  }
+  await_serving(0);
+  for (int count = 0; count < 10; ++count, rig.run_for(kSecond))
+    EXPECT_EQ(require_version(fetch(0, 0)).error().code, Errc::out_of_reach);
+  boot(last);
+  rig.run_for(kSecond);
+  EXPECT_EQ(fetch(0, 0).stamp, stamp);
+}
+
+TEST_F(Saved, AWorkerWithNoStateIsEmptyThoughTwoMachinesAreDown) {
+  cut_power(1);
+  cut_power(2);
+  EXPECT_EQ(require_version(fetch(0, 1)).error().code, Errc::empty);
+  cut_power(3);
+  EXPECT_EQ(require_version(fetch(0, 0)).error().code, Errc::empty);
+  EXPECT_EQ(require_version(fetch(0, 1)).error().code, Errc::out_of_reach);
+}
+
+TEST_F(Saved, CopiesFollowAWorkerThatMoves) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  const std::size_t target = a_machine_outside(keeping());
+  rig.workers[0].reset();
+  Fleet fleet = rig.computers[0].fleet;
+  fleet.workers[0].machine = static_cast<MachineId>(target);
+  ++fleet.workers[0].moves;
+  install(fleet);
+  EXPECT_EQ(fetch(target, 0).stamp, stamp);
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(keeping().size(), 3);
+  EXPECT_EQ(fetch(target, 0).source, target);
+}
+
+TEST_F(Saved, RetiredMachinesHandOnAllTheirCopies) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  const std::set<std::size_t> retired = keeping();
+  const std::size_t heir = a_machine_outside(retired);
+  Fleet fleet = rig.computers[0].fleet;
+  for (MachineEntry& machine : fleet.machines) {
+    machine.retired = retired.contains(machine.id);
+    machine.witness = !machine.retired;
+  }
+  for (WorkerEntry& worker : fleet.workers) {
+    if (!retired.contains(worker.machine)) continue;
+    rig.workers[worker.id].reset();
+    worker.machine = static_cast<MachineId>(heir);
+    ++worker.moves;
+  }
+  install(fleet);
+  EXPECT_EQ(fetch(heir, 0).stamp, stamp);
+  for (const std::size_t machine : retired) {
+    ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(machine); }, 5 * kSecond));
+    cut_power(machine);
+  }
+  rig.run_for(kSecond);
+  EXPECT_EQ(fetch(heir, 0).copies, 3);
+}
+
+TEST_F(Saved, AStoppingAgentHandsOnAVersionThatWasPublishedJustBefore) {
+  const Stamp stamp = publish(0, "last words");
+  rig.computers[0].ask_agent_to_stop();
+  ASSERT_TRUE(rig.run_until([&] { return rig.computers[0].agent() == nullptr; }, kSecond / 4));
+  replace_disk(0);
+  const State state = fetch(3, 0);
+  EXPECT_EQ(state.stamp, stamp);
+  EXPECT_EQ(state.copies, 3);
+}
+
+TEST_F(Saved, AKeeperThatStopsDoesNotHoldUpThePublisher) {
+  publish_and_wait(0, "first");
+  rig.computers[*keeping().rbegin()].ask_agent_to_stop();
+  for (int count = 0; count < 100; ++count, rig.run_for(10 * kMillisecond)) {
+    publish(0, "next");
+    ASSERT_TRUE(is_copied_within(0, 150 * kMillisecond));
+  }
+}
+
+TEST_F(Saved, NothingIsSavedOnFullOrFailingDisksAndAllIsOnceTheyMend) {
+  for (int Disk::*fault : {&Disk::full, &Disk::failing}) {
+    for (Computer& computer : rig.computers) computer.disk.*fault = computer.index() < 4 ? 1 : 0;
+    const Stamp stamp = publish(0, text_of(1, kLargest));
+    EXPECT_FALSE(is_copied_within(0, 3 * kSecond));
+    EXPECT_EQ(fetch(3, 0).stamp, stamp);
+    EXPECT_EQ(metrics(0).copies_lacking, 1);
+    EXPECT_NE(metrics(0).copy_disk_failures, 0);
+    rig.require_delivery(0, 1);
+    for (Computer& computer : rig.computers) computer.disk.*fault = 0;
+    EXPECT_TRUE(is_copied_within(0, 2 * kSecond));
+  }
+  for (std::size_t machine = 0; machine < kMachines; ++machine) cut_power(machine);
+  for (std::size_t machine = 0; machine < kMachines; ++machine) boot(machine);
+  await_serving(0);
+  EXPECT_TRUE(as_text(fetch(0, 0).bytes) == text_of(1, kLargest));
+}
+
+TEST_F(Saved, HungDisksArePassedOverAndHoldUpNoMessage) {
+  publish_and_wait(0, "old");
+  const std::set<std::size_t> machines = keeping();
+  for (const std::size_t machine : machines) rig.computers[machine].disk.hung_until = kEndOfTime;
+  publish(0, "new");
+  rig.require_delivery(0, 1);
+  EXPECT_TRUE(is_copied_within(0, 2 * kSecond));
+  for (const std::size_t machine : machines) replace_disk(machine);
+  EXPECT_EQ(as_text(fetch(a_machine_outside(machines), 0).bytes), "new");
+}
+
+TEST_F(Saved, AVersionThatCannotBeReadIsNamedAsNewer) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  const std::set<std::size_t> machines = keeping();
+  for (const std::size_t machine : machines) cut_power(machine);
+  boot(0);
+  await_serving(0);
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  // The scan ends, and the first read of the version itself never does.
+  ASSERT_TRUE(rig.run_until([&] { return metrics(0).copies_lacking != 0; }, kSecond, kMicrosecond));
+  rig.computers[0].disk.hung_until = kEndOfTime;
+  const State state = fetch(0, 0);
+  EXPECT_TRUE(state.out_of_reach);
+  EXPECT_EQ(state.newer, stamp);
+}
+
+TEST_F(Saved, DamagedCopiesAreFoundAndMadeAgain) {
+  publish_and_wait(0, "precious");
+  const std::set<std::size_t> machines = keeping();
+  for (const std::size_t machine : machines) {
+    rig.computers[machine].kill_agent();
+    ASSERT_TRUE(rig.computers[machine].start_agent());
+    ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(machine); }, 5 * kSecond));
+    rig.computers[machine].disk.copies.damage();
+    rig.run_for(8 * kSecond);
+    EXPECT_EQ(metrics(machine).copies_damaged, 1);
+  }
+  for (const std::size_t machine : machines) cut_power(machine);
+  boot(0);
+  await_serving(0);
+  EXPECT_EQ(as_text(fetch(0, 0).bytes), "precious");
+}
+
+TEST_F(Saved, TheFileHoldsLittleMoreThanWhatIsKept) {
+  for (int count = 0; count < 200; ++count)
+    publish_and_wait(0, text_of(count, kLargest >> count % 5));
+  const std::size_t largest = copy_blocks_for(kLargest);
+  EXPECT_LE(rig.computers[0].disk.copies.synced().size(), 2 * largest);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
