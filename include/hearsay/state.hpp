@@ -15,8 +15,7 @@ struct State {
   MachineId source = 0;      ///< The machine whose copy this is.
   std::uint32_t copies = 0;  ///< How many machines in reach are known to keep this version.
   Stamp newer;               ///< If `known()`, this later version exists out of reach.
-  /// No version was found, but one is known to exist or most of the machines that would keep it
-  /// could not be asked.
+  /// A saved version, or a later one than `stamp`, may be on machines that could not be asked.
   bool out_of_reach = false;
   std::size_t size = 0;                 ///< Of the version, even if `bytes` were not asked for.
   std::vector<MachineId> kept_on = {};  ///< The machines that `copies` counts.

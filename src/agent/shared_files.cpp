@@ -40,7 +40,10 @@ Result<std::byte*> SharedFiles::map_view(std::size_t bytes) {
 }
 
 Result<std::byte*> SharedFiles::map_state(std::size_t bytes) {
-  return map_once(state_, folder_.state(), bytes, kMappingReserve);
+  const Result<std::byte*> memory = map_once(state_, folder_.state(), bytes, kMappingReserve);
+  if (!memory) return fail(memory.error());
+  // It is made after `publish_names` has shared the files that were there.
+  return sharing_.apply(folder_, folder_.state()).map([&] { return *memory; });
 }
 
 Result<SharedFiles::Resident> SharedFiles::open_resident(WorkerId worker) const {

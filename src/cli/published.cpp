@@ -35,7 +35,10 @@ std::optional<std::string> describe_published(const Names& names, const Publishe
     return fmt::format("Its newest published state, {}, is out of reach.{}", describe(state.newer),
                        state.stamp.known() ? " The newest in reach is " + held + "." : "");
   }
-  if (state.stamp.known()) return fmt::format("Its newest published state is {}.", held);
+  if (state.stamp.known()) {
+    return fmt::format("Its newest published state is {}.{}", held,
+                       state.out_of_reach ? " A later one may be out of reach." : "");
+  }
   if (state.out_of_reach)
     return "The machines that would keep its published state are out of reach.";
   return std::nullopt;

@@ -96,9 +96,10 @@ Exit fetch_state(const FetchQuery& options) {
   } else {
     fmt::print("{}", as_text(state->bytes));
   }
-  if (!state->newer.known()) return Exit::ok;
-  warn(fmt::format("this is {}, but {} exists out of reach", describe(state->stamp),
-                   describe(state->newer)));
+  if (!state->newer.known() && !state->out_of_reach) return Exit::ok;
+  warn(fmt::format(
+      "this is {}, but {} out of reach", describe(state->stamp),
+      state->newer.known() ? describe(state->newer) + " exists" : "a later one may be"));
   return Exit::no_view;
 }
 

@@ -128,6 +128,13 @@ def test_a_user_who_only_asks_cannot_hold_up_the_agent(host):
     host.exchange()
 
 
+def test_the_worker_group_publishes_and_fetches_on_a_machine_that_has_just_booted(host):
+    host.boot(ACCESS)
+    host.run("worker", "publish --as w0 precious")
+    assert host.run("worker", "fetch w0") == "precious"
+    assert f"group {WORKERS}" in host.run("asker", "fetch w0", 7)
+
+
 def test_access_outlasts_growth_and_restarts_and_can_be_taken_away(host):
     host.boot(ACCESS)
     host.run("agent", "fleet add worker later --on m0")

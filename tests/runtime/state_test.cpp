@@ -1,4 +1,4 @@
-// Publishing and fetching, through real desks and locks.
+// Publishing and fetching, through real desks.
 #include "running_fleet.hpp"
 
 namespace hearsay::test {
@@ -78,6 +78,29 @@ TEST_F(PublishedState, ASnapshotThatIsNotReadLeavesOthersADeskAndGivesItsOwnBack
     const auto neglected = must(asker->snapshot(patiently()));
     EXPECT_TRUE(must(neglected->next()));
     EXPECT_EQ(fetch(*asker, 0), "state");
+  }
+}
+
+TEST_F(PublishedState, HalfReadSnapshotsHoldUpNoOtherWorkerOfTheirMachine) {
+  must(publisher->publish(as_bytes("state")));
+  const auto neighbour = fleet.open(4);
+  std::vector<std::unique_ptr<StateStream>> neglected;
+  while (neglected.size() < 40) {
+    EXPECT_TRUE(must(neglected.emplace_back(must(asker->snapshot(patiently())))->next()));
+    EXPECT_EQ(fetch(*neighbour, 0), "state");
+  }
+  for (const auto& stream : neglected) {
+    int rest = 0;
+    while (must(stream->next())) ++rest;
+    EXPECT_EQ(rest, 5);
+  }
+}
+
+TEST_F(PublishedState, AFetchNeverMissesTheVersionPublishedJustBefore) {
+  const std::string state(30'000, 'x');
+  for (int round = 0; round < 2000; ++round) {
+    const Stamp version = must(publisher->publish(as_bytes(state)));
+    ASSERT_EQ(must((round % 2 == 0 ? publisher : asker)->fetch(0, patiently())).stamp, version);
   }
 }
 
