@@ -44,7 +44,7 @@ function ownHistory({ history }) {
 
 function ranking(title, explanation, holders, column, figure) {
   const rows = holders.map((holder) => [located(linkTo(holder.id), model.byId.get(holder.id)?.machine_name ?? ""),
-    figure(holder), duration(holder.age_ms)]);
+    figure(holder), duration(holder.age_ms) + (holder.behind ? `, behind by ${duration(holder.feed_age_ms)}` : "")]);
   return [
     heading(title, explanation),
     rows.length > 0 ? table(["Worker", column, "Age"], rows) : note("None is known."),

@@ -40,10 +40,15 @@ struct Claim {
 
 struct Holder {
   WorkerId worker = 0;
+  /// Its machine's claims are a second or more late here, so a keeper may have let go long ago.
+  bool behind = false;
   Incarnation incarnation = 0;
   Stamp stamp;                   ///< The subject's event that it knows.
   Duration age{};                ///< Since that event was first reported, or `kUnknownAge`.
   std::uint64_t send_count = 0;  ///< Of the subject's message that it read; 0 if none is known.
+  /// This machine has all that the worker's had claimed this long ago. A keeper kept the stamp
+  /// then, or later.
+  Duration feed_age{};
 };
 
 /// The winner, then its runners-up. Once the subject is quiet, the list has one off the subject's
@@ -74,6 +79,8 @@ struct Freshest {
   Holder lost_reader;
   /// The next incarnation of the subject before this answer's that can be asked about, or 0.
   Incarnation earlier = 0;
+  /// Machines that are heard, but whose claims are `behind`. They may have better ones than these.
+  std::uint32_t machines_behind = 0;
 };
 
 struct FreshestOptions {

@@ -248,10 +248,12 @@ typedef struct hearsay_claim {
 
 typedef struct hearsay_holder {
   hearsay_worker_id worker;
+  bool behind;
   uint64_t incarnation;
   hearsay_stamp stamp;
   int64_t age_ns;
   uint64_t send_count;
+  int64_t feed_age_ns;
 } hearsay_holder;
 
 typedef struct hearsay_ranking {
@@ -267,6 +269,7 @@ typedef struct hearsay_freshest {
   hearsay_coverage coverage;
   hearsay_holder lost_reader; /* Its incarnation is 0 if there is none. */
   uint64_t earlier;
+  uint32_t machines_behind;
 } hearsay_freshest;
 
 typedef struct hearsay_freshest_all {

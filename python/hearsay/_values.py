@@ -180,6 +180,10 @@ class Holder(NamedTuple):
     stamp: Stamp
     age: float
     send_count: int
+    feed_age: float = 0.0
+    """This machine has all that the worker's had claimed this long ago."""
+    behind: bool = False
+    """That is a second or more, so a keeper may have let go long ago."""
 
 
 class Freshest(NamedTuple):
@@ -194,6 +198,8 @@ class Freshest(NamedTuple):
     keepers: list[Holder] = []
     earlier: int = 0
     """The next incarnation of the subject before this answer's that can be asked about, or 0."""
+    machines_behind: int = 0
+    """Machines that are heard, but whose claims are `behind`. They may have better ones."""
 
 
 class State(NamedTuple):

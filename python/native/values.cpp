@@ -136,7 +136,7 @@ PyObject* part(const hearsay_stuck_channel& channel) {
 
 PyObject* part(const hearsay_holder& holder) {
   return record<"Holder">(holder.worker, holder.incarnation, holder.stamp, seconds(holder.age_ns),
-                          holder.send_count);
+                          holder.send_count, seconds(holder.feed_age_ns), holder.behind);
 }
 
 PyObject* part(const hearsay_feeder& feeder) {
@@ -214,7 +214,7 @@ PyObject* untracked(PyObject* numbers) {
 class FreshestMaker {
  public:
   explicit FreshestMaker(std::size_t answers)
-      : ids_(answers), incarnations_(answers), ages_(answers / 8) {}
+      : ids_(answers), incarnations_(answers), ages_(answers / 8), feed_ages_(answers / 2) {}
 
   PyObject* make(const hearsay_freshest& freshest) {
     const auto ranking = [&](const hearsay_ranking& ranked) {
@@ -222,11 +222,8 @@ class FreshestMaker {
                   [&](const hearsay_holder& one) { return holder(freshest.subject, one); });
     };
     // A keeper's stamp is not what it knows, so it shares no object with its entry as a holder.
-    const auto keepers =
-        list(freshest.keepers.items, freshest.keepers.count, [](const hearsay_holder& one) {
-          return record<"Holder">(one.worker, one.incarnation, one.stamp, seconds(one.age_ns),
-                                  one.send_count);
-        });
+    const auto keepers = list(freshest.keepers.items, freshest.keepers.count,
+                              [](const hearsay_holder& one) { return part(one); });
     // The answers of one call differ in nothing else of their coverage.
     Owned& coverage = coverages_[freshest.coverage.reliable ? 1 : 0];
     if (!coverage) coverage.reset(to_python(freshest.coverage));
@@ -234,7 +231,7 @@ class FreshestMaker {
         ids_.get(freshest.subject, freshest.subject, freshest.subject), ranking(freshest.holders),
         ranking(freshest.readers), [&] { return Py_XNewRef(coverage.get()); },
         [&] { return freshest.lost_reader.incarnation != 0 ? part(freshest.lost_reader) : none(); },
-        keepers, freshest.earlier);
+        keepers, freshest.earlier, freshest.machines_behind);
   }
 
  private:
@@ -251,7 +248,9 @@ class FreshestMaker {
           ids_.get(one.worker, one.worker, one.worker),
           incarnations_.get(one.worker, one.incarnation, one.incarnation),
           stamps_.get(one.stamp.event, {one.stamp.incarnation, one.stamp.event}, stamp),
-          ages_.get(one.age_ns / 1'000'000, one.age_ns, seconds(one.age_ns)), one.send_count));
+          ages_.get(one.age_ns / 1'000'000, one.age_ns, seconds(one.age_ns)), one.send_count,
+          feed_ages_.get(one.feed_age_ns / 1'000, one.feed_age_ns, seconds(one.feed_age_ns)),
+          one.behind));
     };
     // An answer says the same of a worker in both of its rankings.
     return holders_.get(one.worker, {subject, one.worker}, whole)();
@@ -261,6 +260,7 @@ class FreshestMaker {
   Shared<hearsay_worker_id> ids_;
   Shared<std::uint64_t> incarnations_;
   Shared<std::int64_t> ages_;
+  Shared<std::int64_t> feed_ages_;
   Shared<Pair> stamps_{8};
   Shared<Pair> holders_{64};
 };

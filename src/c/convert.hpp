@@ -58,10 +58,12 @@ inline hearsay_claim to_c(const Claim& claim) {
 
 inline hearsay_holder to_c(const Holder& holder) {
   return {.worker = holder.worker,
+          .behind = holder.behind,
           .incarnation = holder.incarnation,
           .stamp = to_c(holder.stamp),
           .age_ns = holder.age.count(),
-          .send_count = holder.send_count};
+          .send_count = holder.send_count,
+          .feed_age_ns = holder.feed_age.count()};
 }
 
 inline hearsay_ranking to_c(const Ranking& ranking) {
@@ -78,7 +80,8 @@ inline hearsay_freshest to_c(const Freshest& freshest) {
           .keepers = to_c(freshest.keepers),
           .coverage = to_c(freshest.coverage),
           .lost_reader = to_c(freshest.lost_reader),
-          .earlier = freshest.earlier};
+          .earlier = freshest.earlier,
+          .machines_behind = freshest.machines_behind};
 }
 
 inline hearsay_presence to_c(const Presence& presence) {

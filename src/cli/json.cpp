@@ -41,16 +41,18 @@ Json freshest_json(const Names& names, const Freshest& answer) {
                       {"incarnation", incarnation_json(holder.incarnation)},
                       {"stamp", stamp_json(holder.stamp)},
                       {"send_count", holder.send_count},
-                      {"age_ms", milliseconds(holder.age)}});
+                      {"age_ms", milliseconds(holder.age)},
+                      {"feed_age_ms", milliseconds(holder.feed_age)},
+                      {"behind", holder.behind}});
   };
   return object_of(
       {{"holders", array_of(answer.holders, holder_json)},
        {"readers", array_of(answer.readers, holder_json)},
        {"keepers", array_of(answer.keepers, holder_json)},
-       {"keepers", array_of(answer.keepers, holder_json)},
        {"lost_reader",
         answer.lost_reader.incarnation != 0 ? holder_json(answer.lost_reader) : Json()},
-       {"earlier", incarnation_json(answer.earlier)}});
+       {"earlier", incarnation_json(answer.earlier)},
+       {"machines_behind", answer.machines_behind}});
 }
 
 Json queue_json(const Names& names, const QueueStatus& queue) {

@@ -95,10 +95,11 @@ struct FreshestQuery : ViewOptions {
 void print_ranking(const Names& names, const Ranking& ranking, const std::string& title) {
   Table table({title, "MACHINE", "INCARNATION", "EVENT", "READ SEND", "AGE"});
   for (const Holder& holder : ranking) {
-    table.add({names.worker(holder.worker), names.home_of(holder.worker),
-               std::to_string(holder.stamp.incarnation), std::to_string(holder.stamp.event),
-               holder.send_count != 0 ? std::to_string(holder.send_count) : "-",
-               rough(holder.age)});
+    table.add(
+        {names.worker(holder.worker), names.home_of(holder.worker),
+         std::to_string(holder.stamp.incarnation), std::to_string(holder.stamp.event),
+         holder.send_count != 0 ? std::to_string(holder.send_count) : "-",
+         rough(holder.age) + (holder.behind ? " (behind by " + rough(holder.feed_age) + ")" : "")});
   }
   if (!table.empty()) table.print();
 }
@@ -122,7 +123,9 @@ void print_freshest(const Names& names, const Freshest& answer) {
 void print_winners(const Names& names, Observer& observer, const std::vector<Freshest>& answers,
                    const Published& published) {
   const auto winner = [&](const Ranking& ranking) {
-    return ranking.empty() ? "-" : names.worker(ranking[0].worker);
+    return ranking.empty()
+               ? "-"
+               : names.worker(ranking[0].worker) + (ranking[0].behind ? " (behind)" : "");
   };
   Table table({"WORKER", "HOLDER", "LAST READER", "KEEPER", "NEWEST KNOWN", "PUBLISHED"});
   for (const Freshest& answer : answers) {
@@ -175,6 +178,10 @@ Exit freshest(const FreshestQuery& options) {
       fmt::print("{}\n", *line);
     if (answer.earlier != 0)
       fmt::print("For the one before, add --incarnation {}\n", answer.earlier);
+  }
+  if (!options.json && !answers.empty() && answers.front().machines_behind != 0) {
+    fmt::print("Machines whose claims are late, and may be better than these: {}\n",
+               answers.front().machines_behind);
   }
   return verdict(all || !answers.front().holders.empty(),
                  all ? observer->coverage() : answers.front().coverage);

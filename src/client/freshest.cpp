@@ -95,11 +95,13 @@ class Judge {
         now_(now),
         as_of_(view.header->pulse.load().as_of(now)),
         threshold_(view.header->silence_threshold.load(std::memory_order_relaxed)),
-        columns_(view.column_count()) {}
+        columns_(view.column_count()),
+        machines_behind_(view.header->machines_behind.load(std::memory_order_relaxed)) {}
 
   void answer(Freshest& out) const {
     const WorkerId q = out.subject;
     if (q >= columns_) return;
+    out.machines_behind = machines_behind_;
     Field field;
     if (options_.incarnation != 0) {
       gather(out, field, [&](const Standings& all) {
@@ -203,6 +205,8 @@ class Judge {
                          .stamp = {field.incarnation(), last_reader.event},
                          .age = age_of(last_reader.since(), now_),
                          .send_count = last_reader.send_count};
+      if (last_reader.worker < columns_)
+        date_by_feed(view_, &FeedTimes::holders, now_, out.lost_reader);
     }
   }
 
@@ -247,6 +251,7 @@ class Judge {
                                           .stamp = {field.incarnation(), candidate.event},
                                           .age = age_of(candidate.since, now_),
                                           .send_count = candidate.send_count};
+      date_by_feed(view_, &FeedTimes::holders, now_, ranking.entries[ranking.count - 1]);
     };
     Field::Order holders = field.order_by(kKnowledge);
     keep_an_outsider(out.subject, std::span(holders).first(field.size()));
@@ -278,6 +283,7 @@ class Judge {
   Time as_of_;
   Time threshold_;
   std::size_t columns_;
+  std::uint32_t machines_behind_;
 };
 
 }  // namespace

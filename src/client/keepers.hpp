@@ -5,6 +5,14 @@
 
 namespace hearsay {
 
+// Says how recent the feed is that the holder's claim came by.
+inline void date_by_feed(View view, std::atomic<Time> FeedTimes::*feed, Time now, Holder& holder) {
+  const MachineId machine = view.vitals(holder.worker).machine.load();
+  const Time time = (view.header->feeds[machine % kMaxMachines].*feed).load();
+  holder.feed_age = time != 0 ? age_of(time, now) : kUnknownAge;
+  holder.behind = holder.feed_age >= Duration(kFeedBehind);
+}
+
 // `may_name(worker, incarnation)` leaves out those that are silent, restarted or excluded. An
 // `incarnation` of 0 takes the state of any. Returns false if a better keeper may be missing.
 template <class MayName>
@@ -40,6 +48,7 @@ bool rank_keepers(View view, WorkerId subject, Incarnation incarnation, Time now
                                 .stamp = held.stamp,
                                 .age = Duration(std::max<Time>(0, now - since)),
                                 .send_count = held.detail};
+    date_by_feed(view, &FeedTimes::keepers, now, out.entries[out.count - 1]);
   }
   if (incarnation > left_out.incarnation) return true;
   return (count != 0 ? table[0].stamp : Stamp{}) >= left_out ||

@@ -63,7 +63,9 @@ Json holder_json(const Holder& holder) {
           {"incarnation", incarnation_json(holder.incarnation)},
           {"stamp", stamp_json(holder.stamp)},
           {"age_ms", in_ms(holder.age)},
-          {"send_count", holder.send_count}};
+          {"send_count", holder.send_count},
+          {"feed_age_ms", in_ms(holder.feed_age)},
+          {"behind", holder.behind}};
 }
 
 Json freshest_json(const Freshest& freshest) {
@@ -71,7 +73,8 @@ Json freshest_json(const Freshest& freshest) {
           {"readers", array_of(freshest.readers, holder_json)},
           {"keepers", array_of(freshest.keepers, holder_json)},
           {"lost_reader",
-           freshest.lost_reader.incarnation != 0 ? holder_json(freshest.lost_reader) : Json()}};
+           freshest.lost_reader.incarnation != 0 ? holder_json(freshest.lost_reader) : Json()},
+          {"machines_behind", freshest.machines_behind}};
 }
 
 Json backlog_json(const Backlog& backlog) {

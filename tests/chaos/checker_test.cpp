@@ -142,7 +142,8 @@ class KeptState : public Checker {
     append(a2, {Publishing{73}, Published{at(7000), {11, 1}, 73}});
     append(c, {Fetched{at(6000), at(6010), kA, {10, 2}, 71}, HoldCalled{at(5600), kA, {11, 1}},
                Fetched{at(7100), at(7110), kA, {11, 1}, 73}});
-    append(b2, {KeeperNamed{kA, kC, 30, {11, 1}}, BestKept{at(8000), at(8000), kA, {11, 1}}});
+    append(b2,
+           {KeeperNamed{kA, kC, 30, {11, 1}, at(7500)}, BestKept{at(8000), at(8000), kA, {11, 1}}});
   }
 };
 
@@ -167,6 +168,13 @@ TEST_F(KeptState, ATickIsNotAboveTheLastVersion) {
 TEST_F(KeptState, AKeeperOfWhatItNeverHeld) {
   nth<KeeperNamed>(b2).stamp.event = 2;
   expect_violations({Rule::keeper_held});
+}
+
+TEST_F(KeptState, AKeeperThatHadLetGoBeforeItsFeedsAge) {
+  append(c, {HoldCalled{at(7200), kA, {}}, HoldMade{at(7210), kA}});
+  expect_violations({Rule::keeper_has_its_age});
+  nth<KeeperNamed>(b2).kept_at = at(7100);
+  expect_violations({});
 }
 
 TEST_F(KeptState, AKeeperThatIsLeftOut) {

@@ -317,6 +317,19 @@ TEST_F(ScriptedPeer, APiecePastAGapCountsAtOnceAndAnOlderRepairDoesNotUndoIt) {
   EXPECT_EQ(kept(), 3U);
 }
 
+TEST_F(ScriptedPeer, AKeeperIsMarkedWhileItsFeedHasAGap) {
+  join(1, section(2, piece(0, 1, keeping(1))));
+  const auto ask = [&] { return queries().freshest(0, {}, host.now); };
+  EXPECT_LT(ask().keepers[0].feed_age.count(), 100 * kMillisecond);
+  for (const Time end = host.now + kSecond; host.now < end + 2 * kTick;)
+    say(bulletin(2, section(4, life()), section(0, piece(1, 1)), section(2, piece(2, 2))));
+  EXPECT_TRUE(ask().keepers[0].behind);
+  EXPECT_FALSE(ask().holders[0].behind);
+  EXPECT_EQ(ask().machines_behind, 1U);
+  say_in_session(repair(fields(U8{2}, Var{0}, Var{1}), Var{2}, piece(1, 2, keeping(2))));
+  EXPECT_FALSE(ask().keepers[0].behind);
+}
+
 // What a later version may add: records, topics, flags, and fields at the end of a record.
 TEST_F(ScriptedPeer, RecordsThatAreNotKnownAreSkipped) {
   join();

@@ -57,6 +57,7 @@ class Digester {
   void on(const Purging& entry);
   void on(const Purged& entry);
   void on(const HoldCalled& entry) { life_.holds.push_back(entry); }
+  void on(const HoldMade& entry) { life_.holds_made.push_back(entry); }
   void on(const KeeperNamed& entry) { life_.keepers.push_back(entry); }
   void on(const BestKept& entry) { life_.best_kept.push_back(entry); }
   void on(const Publishing& entry) { summary_.checksum_being_published = entry.checksum; }

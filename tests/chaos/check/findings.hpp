@@ -46,6 +46,7 @@
   X(old_state_is_listed)       \
   X(new_state_is_not_listed)   \
   X(keeper_held)               \
+  X(keeper_has_its_age)        \
   X(keepers_keep_up)           \
   X(fetched_was_published)     \
   X(fetch_is_the_newest)       \

@@ -106,6 +106,7 @@ struct Life {
   std::vector<InHand> in_hand;
   // These six are in order of time alone.
   std::vector<HoldCalled> holds;
+  std::vector<HoldMade> holds_made;
   std::vector<KeeperNamed> keepers;
   std::vector<BestKept> best_kept;
   std::vector<Published> published;

@@ -52,6 +52,26 @@ class StateCheck {
     findings_.expect(held, Rule::keeper_held, "worker {} was told that {} ({}) keeps {} of {}",
                      asker.summary.worker, named.keeper, named.incarnation, named.stamp,
                      named.subject);
+    if (held) check_feed_age(asker, *keeper, named);
+  }
+
+  // A hold has ended by the time that a later one has been made.
+  void check_feed_age(const Life& asker, const Life& keeper, const KeeperNamed& named) {
+    const std::vector<HoldCalled>& holds = holds_[named.subject][&keeper];
+    const auto next =
+        std::ranges::find(holds.rbegin(), holds.rend(), named.stamp, &HoldCalled::stamp).base();
+    bool had_ended = false;
+    if (next != holds.end()) {
+      const auto made =
+          std::find_if(std::ranges::upper_bound(keeper.holds_made, next->time, {}, &HoldMade::time),
+                       keeper.holds_made.end(),
+                       [&](const HoldMade& one) { return one.subject == named.subject; });
+      had_ended = made != keeper.holds_made.end() &&
+                  made->time < convert(named.kept_at, asker, keeper).from;
+    }
+    findings_.expect(!had_ended, Rule::keeper_has_its_age,
+                     "worker {} was told that {} kept {} of {} at {}, but it had let go",
+                     asker.summary.worker, named.keeper, named.stamp, named.subject, named.kept_at);
   }
 
   // The best keeper has at least what any active one has held throughout the last while.

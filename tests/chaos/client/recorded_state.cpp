@@ -15,7 +15,9 @@ Word checksum_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); 
 
 Result<> RecordedWorker::hold(WorkerId subject, Stamp stamp) {
   note(HoldCalled{wall_now(), subject, stamp});
-  return worker_->hold(subject, stamp);
+  Result<> held = worker_->hold(subject, stamp);
+  if (held) note(HoldMade{wall_now(), subject});
+  return held;
 }
 
 void RecordedWorker::ask_keepers(WorkerId subject) {
@@ -25,7 +27,10 @@ void RecordedWorker::ask_keepers(WorkerId subject) {
   const bool in_order = std::ranges::is_sorted(answer.keepers, std::greater(), &Holder::stamp);
   note(Formed{Query::holder, subject, in_order ? 1U : 0U});
   for (const Holder& keeper : answer.keepers) {
-    note(KeeperNamed{subject, keeper.worker, keeper.incarnation, keeper.stamp});
+    const Micros age = std::chrono::ceil<std::chrono::microseconds>(
+                           std::min<Duration>(keeper.feed_age, std::chrono::hours(1)))
+                           .count();
+    note(KeeperNamed{subject, keeper.worker, keeper.incarnation, keeper.stamp, asked - age});
     note_claim({answered, Query::unattributed, subject, keeper.stamp});
   }
   if (answer.coverage.reliable)

@@ -182,12 +182,18 @@ struct HoldCalled {
   Word subject;
   Stamp stamp;
 };
+// That call has succeeded.
+struct HoldMade {
+  Micros time;
+  Word subject;
+};
 // `freshest` named this keeper.
 struct KeeperNamed {
   Word subject;
   Word keeper;
   Word incarnation;
   Stamp stamp;
+  Micros kept_at;  // By its `feed_age`, it kept the stamp then or later.
 };
 // The first keeper's stamp in a reliable answer of `freshest`.
 struct BestKept {
@@ -267,7 +273,7 @@ struct Purged {
 using Entry = std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming,
                            Told, Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive,
                            LoadEnded, Closed, Resident, Broke, Offset, Unheard, Dated, TimedOut,
-                           Refused, HoldCalled, KeeperNamed, BestKept, Publishing, Published,
-                           Copied, Fetched, TakenInTime, BusyUntil, Purging, Purged>;
+                           Refused, HoldCalled, HoldMade, KeeperNamed, BestKept, Publishing,
+                           Published, Copied, Fetched, TakenInTime, BusyUntil, Purging, Purged>;
 
 }  // namespace hearsay::chaos

@@ -7,6 +7,8 @@ namespace {
 
 // A lost claim must be repaired, and a silent keeper's place be filled, in this time.
 constexpr Time kKeepersDue = 2 * kSilence;
+// For clocks that run at different rates.
+constexpr Time kDrift = 10 * kMillisecond;
 
 }  // namespace
 
@@ -70,6 +72,17 @@ void States::check_keeper(const Questioner& asker, WorkerId q, const Holder& kee
     violate("stale keeper", "c{} says that {} keeps w{} at {}, which ended at {:.3f}",
             asker.computer.index(), life.label(), q, keeper.stamp, seconds(until));
   }
+  const Time age = timeline_.now() - std::min(held->until, timeline_.now());
+  if (keeper.feed_age.count() < age - kDrift || (!keeper.behind && age > kSilence + kDrift)) {
+    violate("feed age", "c{} says that {} kept w{} at {} {:.3f} s ago, but it let go {:.3f} s ago",
+            asker.computer.index(), life.label(), q, keeper.stamp, seconds(keeper.feed_age.count()),
+            seconds(age));
+  }
+  // Marking every claim would pass that.
+  if (keeper.behind && health_.in_view(life, asker.computer, due)) {
+    violate("feed age", "c{} needlessly has the claims of {} as {:.3f} s behind",
+            asker.computer.index(), life.label(), seconds(keeper.feed_age.count()));
+  }
   ++tally_.keepers;
 }
 
@@ -86,14 +99,22 @@ void States::ask_keepers(const Questioner& asker, WorkerId q) {
   for (const auto& [name, history] : holds_[q]) {
     if (history.empty() || !history.back().stamp.known() || history.back().since > due) continue;
     const Lifetime& life = *lives_.find(name.first, name.second);
-    if (!health_.in_view(life, asker.computer, due)) continue;
+    // Whatever is slow, an answer that admits to no gap has every keeper that it shows to be alive.
+    const Presence seen = asker.queries.presence(life.worker, asker.computer.now());
+    const bool is_vouched_for = answer.coverage.reliable && answer.machines_behind == 0 &&
+                                holds_[q].size() <= KeeperTable::kCapacity &&
+                                seen.incarnation == life.incarnation && seen.cause == Cause::none &&
+                                asker.computer.view()->is_member(life.worker) &&
+                                life.ended_at == kEndOfTime;
+    const bool is_in_view = health_.in_view(life, asker.computer, due);
+    if (!is_in_view && !is_vouched_for) continue;
     ++tally_.fresh_keepers;
     if (!keepers.empty() && keepers[0].stamp >= history.back().stamp) continue;
     // A table whose keepers have all just gone takes a moment to fill again, and says so.
     if (!answer.coverage.reliable && holds_[q].size() > KeeperTable::kCapacity) continue;
-    violate("stale keeper", "c{} does not know that {} has kept w{} at {} since {:.3f}",
-            asker.computer.index(), life.label(), q, history.back().stamp,
-            seconds(history.back().since));
+    violate(is_in_view ? "stale keeper" : "feed age",
+            "c{} does not know that {} has kept w{} at {} since {:.3f}", asker.computer.index(),
+            life.label(), q, history.back().stamp, seconds(history.back().since));
   }
 }
 
