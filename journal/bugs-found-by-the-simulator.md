@@ -203,9 +203,10 @@ Each failure was replayed on its own commit with only the fix added, since seeds
 | `no progress`, 2001804 | The check was wrong: on a full machine a new worker waits twice `delivery_timeout` for a departed one's mailbox, as documented | Only a worker whose mailbox does not fit gets that long |
 | `no outcome`, 2401168 | The check was wrong: expiry made outcomes alternate, and a sender that looks ten times a second is told of 80 runs a second | The deadline moves while full records are being read |
 
-**Not fixed: `outcome`, seed 2800603 on 766b1c7.** A machine and its clone ran at once, and the original then reserved numbers above the clone's.
+**`outcome`, seed 2800603 on 766b1c7.** A machine and its clone ran at once, and the original then reserved numbers above the clone's.
 A failure that a successor inherited ran from an incarnation below the clone's to one above it, and so covered a message that the clone had delivered.
 A mailbox does not list the incarnations that used it. Forgetting its records at every new range would lose outcomes in ordinary running.
+It now [lists the jumps in its numbers](word-of-failures.md#a-clones-numbers-inside-a-range).
 
 ### Fuzzing
 

@@ -33,11 +33,29 @@ or without an agent. The agent's sweep reads the spill through the window that r
 | Checkpoints kept by the sender | Only the receiver knows which side of its expiry a message was read on |
 | **One log of 1,024 gaps for each mailbox, and the sender asks** | A status carries only the last dropped mark. The receiver keeps nothing for a question, so a lost record or a restart changes no outcome |
 
-The log overwrites its oldest entries. A sender that is out of reach while more than 1,023 gaps pass is told `unknown` for the older
-part, which is true. A run of any length is one gap, so only a reader that hovers at the edge of expiry makes many.
+A run of any length is one gap, so only a reader that hovers at the edge of expiry makes many. But that is the very reader that
+expiry is for, and the first design failed it in four ways with no fault at all.
 
-Outcomes come in order, so one message in the hand of a paused reader would hold back the `not_delivered` of all behind it. After
-`delivery_timeout` that one is called `unknown`.
+| What happened | Now |
+|---|---|
+| The log overwrote its oldest entries, so a sender 1,023 gaps behind was told `unknown` | The agent moves gaps to an archive, and the worker waits for that rather than overwrite one |
+| A message in the hands of a handler for `delivery_timeout` was called `unknown`, so that word of those behind it need not wait. A slow handler looks just like a paused one | They wait. Outcomes come in order |
+| A channel refused sends at three unread failures: most of 6,000, for a sender that read its outcomes ten times a second | On a channel with expiry, the worker moves failures to its log by itself, until 512 wait |
+| A message that left and was turned away by a full queue had no outcome for as long as the queue stayed full, since only the receiver can say that it has no copy | The question for fates says how far messages have expired. A receiver that has accepted none of them says `not_delivered`, and need remember nothing: a late copy has expired too |
+
+| Where the gaps wait | Why not, or why |
+|---|---|
+| In a larger log | Any size is too small for a queue that is as long as the disk |
+| At the sender | A reader can make gaps faster than a round trip fetches them, so the receiver needs a buffer anyway |
+| Accept only as many expiring letters as there is memory for their gaps | At 1.5 bits a letter and 256 KB, such a queue would hold 1.4 million |
+| When the log is full, stop the reader, or drop the rest of that channel | The first holds up other senders, and the second fails live messages |
+| **In the agent, at two bytes each, and past 32 KB on disk** | Chosen. A sender that keeps up never causes a write. The index is in memory, so a restart of the agent turns what is not in the log into `unknown`, as does a disk that fails |
+
+## Counting a purge
+
+`purge` printed what the agent had voided, but a running reader skips letters too, and got to most of a backlog first. Adding a count
+of the worker's would count twice what both drop at once. So each letter in the ring has a byte that the first to drop it sets. Only
+a purged letter pays for that exchange. Each order has its own count, so that two purges at once do not print each other's.
 
 ## Clocks
 

@@ -50,3 +50,37 @@ of order would spare them, but every mark in the protocol relies on that order.
 
 Looking for holes with `SEEK_HOLE` was rejected, since a file system that compresses makes holes of zeroed payloads. A
 write that would leave a hole in a lost file is refused instead.
+
+## A clone's numbers inside a range
+
+An inherited failure is a range of ids, and may span incarnations. A machine that renews its numbers can land above a clone that
+runs across a cut, and a range then covered a message that the clone had delivered.
+
+| Option | Why not, or why |
+|---|---|
+| Call such ranges `unknown` | True, but most ranges span incarnations, and `not_delivered` is what makes a resend safe |
+| A run of outcomes for each incarnation | A crash loop would fill the ring of 8 runs, and block the channel |
+| Forget the records at each new range of numbers | Loses outcomes in ordinary running |
+| **List the jumps in the mailbox's numbers, and split ranges there** | Chosen. Between jumps the numbers are consecutive, so all are this mailbox's. It costs 0.5 KB and nothing for a message |
+
+The list has 16 places. A failure that stays unread through more renewals than that is `unknown` in its older part, which is true of a
+clone's message too. So that an idle channel's next range does not reach back that far, each incarnation moves the `reported` mark
+of every channel with nothing open up to its own start. `inherited_ranges_test.cpp` stages both.
+
+## Rises that no entry named
+
+`news.entries` promises each rise once. Two paths raised the row with no letter to tell of it.
+
+- A resent message that had already been queued was merged all the same, with the sender's newer row, "since the next run says only
+  what changed". That reason no longer held: the run after a resent one carries the whole row. A repeat now teaches nothing. The
+  simulator had excused repeats from its `taught` check, and had no rule that one entry follows on from the last. It has both now.
+- An agent could die between a merge and its letter. Publishing the letter first would break promise 2, and a row of the stamps last named would
+  cost every mailbox 16 bytes an id. So a letter with entries is written to its place before the merge, unpublished. A new agent adds what
+  it finds there to the next letter, whose verdict is `cannot_tell`. If that agent dies in the same instant too, the letter says `entries_cut`.
+
+## A disk that hangs
+
+The age of a queue was that of the first letter in the ring, so a reader that had emptied the ring in front of a hung disk showed "0.0 ms", and
+no backlog. The mailbox now has a time before which no spilled letter arrived: that of the last one seen to leave the spill. It can make an age too long for
+as long as one read takes, and only just after the reader took a letter that old. Reading on a second thread would have let the reader pass a
+frozen file system, but not a disk that really hangs, so we left the one thread.

@@ -119,6 +119,7 @@ groups:
         expr: >-
           increase(hearsay_spill_failures_total[5m])
           + increase(hearsay_spills_damaged_total[5m]) > 0
+          or increase(hearsay_spill_stalls_total[5m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot write or read back its queues on disk"

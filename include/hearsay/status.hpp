@@ -46,6 +46,7 @@ struct QueueStatus {
   std::uint64_t send_buffer_bytes = 0;  ///< Held by messages that no receiver has accepted yet.
   std::uint64_t refusals = 0;           ///< Sends refused to its current incarnation.
   std::uint64_t stuck_channels = 0;     ///< Of those that it sends on.
+  Duration disk_wait{};  ///< For how long the disk has not answered, once that is seconds.
 };
 
 enum class Obstacle : std::uint8_t {

@@ -34,6 +34,7 @@
   X(malformed_input, true, "Frames, records and shared-memory entries that made no sense")         \
   X(spill_bytes_written, true, "Bytes of queues written to disk")                                  \
   X(spill_failures, true, "Failed writes of a queue to disk")                                      \
+  X(spill_stalls, true, "Times that a spilled queue waited seconds for the disk")                  \
   X(spills_damaged, true, "Spilled queues that could not be read back")                            \
   X(rows_coarsened, true, "Rows stored lower than reported, for want of memory")                   \
   X(states_published, true, "Versions taken from this machine's workers")                          \

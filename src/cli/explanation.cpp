@@ -146,7 +146,7 @@ std::string describe_stuck(const Names& names, const StuckChannel& channel) {
       cause = "machine " + names.home_of(channel.receiver) + " cannot be reached";
       break;
     case Obstacle::receiver_full:
-      cause = receiver + " is not reading, and its queue is full";
+      cause = "the queue of " + receiver + " is full";
       break;
     case Obstacle::receiver_stopping:
       cause = receiver + " has stopped taking messages";
@@ -215,6 +215,11 @@ std::vector<std::string> sentences(const Names& names, const Explanation& explan
   }
   describe_knowledge(names, explanation, lines);
   if (presence.incarnation != 0) lines.push_back(describe_backlog(explanation));
+  if (explanation.queue && explanation.queue->disk_wait != Duration()) {
+    lines.push_back(
+        fmt::format("Its queue waits for the disk of {}, which has not answered for {}.",
+                    names.home_of(presence.worker), rough(explanation.queue->disk_wait)));
+  }
   describe_health(names, explanation, lines);
   if (explanation.queue && explanation.queue->refusals != 0) {
     lines.push_back(

@@ -59,6 +59,7 @@ Json queue_json(const Names& names, const QueueStatus& queue) {
   return {{"worker", names.worker(queue.worker)},
           {"unread", queue.unread},
           {"oldest_unread_ms", milliseconds(queue.oldest_unread)},
+          {"disk_wait_ms", milliseconds(queue.disk_wait)},
           {"spilled_bytes", queue.spilled_bytes},
           {"send_buffer_bytes", queue.send_buffer_bytes},
           {"refusals", queue.refusals},

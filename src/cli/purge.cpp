@@ -23,18 +23,18 @@ struct Options {
 };
 
 // Leaves the order in the mailbox, where the worker obeys it from then on, and waits until the
-// agent has voided all that it covers. Returns how many messages that was.
+// agent has voided all that it covers. Returns how many messages the two have dropped.
 std::uint64_t purge(Drops& drops, Purges::Order order, const os::Bell& agent, Time deadline) {
-  const std::uint64_t before = drops.purged.load();
   const auto wait = [&](const char* failure) {
     if (os::now() >= deadline) throw Failure(Exit::timed_out, failure);
     agent.ring();
     os::sleep_until(os::now() + kLookEvery);
   };
-  while (!drops.purge(order)) wait("too many other purges of that worker are under way");
+  std::optional<Purges::Ticket> ticket;
+  while (!(ticket = drops.purge(order))) wait("too many other purges of that worker are under way");
   while (std::ranges::count(drops.purges.load(), order) != 0)
     wait("the purge is in force, but the agent has yet to finish it and tell the senders");
-  return drops.purged.load() - before;
+  return drops.purges.dropped(*ticket);
 }
 
 Exit run(const Options& options) {

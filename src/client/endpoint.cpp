@@ -171,7 +171,7 @@ bool Endpoint::try_send_to_all(std::span<const WorkerId> peers, Bytes payload, T
   }
   if (expires_at != kEndOfTime && Duration(expires_at - exact(now)) > SendOptions::kLongestLife)
     return fail(Errc::invalid_argument, "a message can expire at most 30 days from now");
-  const std::uint64_t number = ledger_.next_number(peer);
+  const std::uint64_t number = ledger_.next_number(peer, expires_at != kEndOfTime);
   if (number == 0) {
     mailbox_.header->refused.add(peer, now);
     return fail(Errc::outcomes_unread);
@@ -201,7 +201,7 @@ bool Endpoint::has_message() {
   if (head_ >= tail_) {
     tail_ = mailbox_.header->inbox.read([](const InboxState& state) { return state.tail; });
   }
-  return head_ < tail_;
+  return head_ < tail_ && !is_gap_log_full(mailbox_);
 }
 
 void Endpoint::confirm_mark(WorkerId sender, Mark mark) {
@@ -288,7 +288,10 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
     std::memcpy(&letter, place, sizeof letter);
     if (!may_be_dropped(mailbox_, letter)) return place;
     show_life(now = exact(now));
-    if (!skip_if_dropped(mailbox_, letter, now)) return place;
+    if (!skip_if_dropped(mailbox_, letter, place, now)) {
+      if (is_gap_log_full(mailbox_)) ring_reasons_ |= kRingForSends;
+      return place;
+    }
     pass_letter();
     mailbox_.header->inbox_head.store(head_, std::memory_order_release);
     mailbox_.header->heard.mark(letter.sender);

@@ -30,7 +30,7 @@ Failures::Failures(const Mailbox& mailbox, const Grant& grant, Heir heir, std::s
     place.holder.store(left ? incarnation_ : 0);
     if (!left) continue;
     kept_.push_back({place.outcome, heir.inherit == Inherit::take ? &place.holder : nullptr});
-    untaken_ = true;
+    ++untaken_;
   }
 }
 
@@ -54,11 +54,11 @@ void Failures::add(const Outcome& failure) {
     holder->store(incarnation_);
   }
   kept_.push_back({failure, stays ? nullptr : holder});
-  untaken_ = true;
+  ++untaken_;
 }
 
 void Failures::take(Caller caller, std::vector<Outcome>& out) {
-  if (!std::exchange(untaken_, false)) return;
+  if (std::exchange(untaken_, 0) == 0) return;
   for (Kept& kept : kept_) {
     if (kept.taker != kNobody) continue;
     kept.taker = caller;

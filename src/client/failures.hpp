@@ -23,7 +23,9 @@ class Failures {
 
   // Logs a failure. Do so before the channel's `reported` mark passes it.
   void add(const Outcome& failure);
-  [[nodiscard]] bool any_untaken() const { return untaken_; }
+  [[nodiscard]] bool any_untaken() const { return untaken_ != 0; }
+  // Whether as many wait as the log has places, so that no more should be added unasked.
+  [[nodiscard]] bool has_plenty() const { return untaken_ >= places_.size(); }
   // Appends the failures that no caller has had yet.
   void take(Caller caller, std::vector<Outcome>& out);
   // Whether records were lost. That word is taken along with the caller's next outcomes, since a
@@ -58,7 +60,7 @@ class Failures {
   Heir heir_;
   std::vector<Kept> kept_;
   std::size_t first_free_ = 0;  // No place before it is free.
-  bool untaken_ = false;
+  std::size_t untaken_ = 0;
   bool lost_ = false;
   Caller lost_taker_ = kNobody;
   bool lost_is_taken_ = false;

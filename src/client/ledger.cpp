@@ -25,6 +25,7 @@ Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant&
       self_(grant.worker),
       incarnation_(grant.incarnation),
       first_recorded_(grant.first_binding),
+      jumps_(mailbox.header->jumps.load()),
       failures_(mailbox, grant, heir, columns) {
   channels_.reserve(columns);
   unreported_.reserve(columns);
@@ -38,22 +39,41 @@ Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant&
     channels_.resize(index + 1);
     channels_[peer].inherited = newest;
     update(peer, false);
+    // So that a successor's ranges do not reach back over incarnations that sent nothing.
+    if (const auto reported = mailbox.reported(peer); reported.live() >= newest)
+      reported.store({incarnation_, 0});
   }
 }
 
-// Turns a span of marks into outcomes: an inherited failure, then this incarnation's part.
+// A clone of this machine may have used the numbers that this mailbox passed over, and its messages
+// have fates of their own. Where the jumps are forgotten, only `unknown` is sure to be true.
+template <class Emit>
+void Ledger::split_inherited(Mark after, Mark last, Fate fate, Emit emit) const {
+  const Mark listed_from{jumps_.listed_from, 0};
+  emit(after, std::min(last, listed_from), Fate::unknown);
+  after = std::max(after, listed_from);
+  for (const auto [from, to] : jumps_.newest) {
+    if (to <= after.incarnation) continue;
+    emit(after, std::min(last, Mark{from + 1, 0}), fate);
+    after = {to, 0};
+  }
+  emit(after, last, fate);
+}
+
+// Turns a span of marks into outcomes: inherited failures, then this incarnation's part.
 template <class Visit>
 void Ledger::split(WorkerId peer, Mark after, Mark last, Fate fate, Visit visit) const {
-  const auto emit = [&](Mark from, Mark to) {
+  const auto emit = [&](Mark from, Mark to, Fate its_fate) {
     if (to <= from) return;
     visit(Outcome{{self_, peer, from.incarnation, from.number + 1},
                   {self_, peer, to.incarnation, to.number},
-                  fate});
+                  its_fate});
   };
   // What was sent before this mailbox's records begin may have had any fate.
   after = std::max(after, Mark{first_recorded_, 0});
-  if (fate != Fate::delivered) emit(after, std::min(last, channels_[peer].inherited));
-  emit(std::max(after, Mark{incarnation_, 0}), last);
+  if (fate != Fate::delivered)
+    split_inherited(after, std::min(last, channels_[peer].inherited), fate, emit);
+  emit(std::max(after, Mark{incarnation_, 0}), last, fate);
 }
 
 // Reads the channel's runs after the `reported` mark. The agent reuses a run's place only once all
@@ -99,14 +119,29 @@ void Ledger::update(WorkerId peer, bool report) {
 }
 
 void Ledger::collect() {
-  mailbox_.header->settled.drain(
-      [&](std::size_t peer) { update(static_cast<WorkerId>(peer), false); });
+  mailbox_.header->settled.drain([&](std::size_t index) {
+    const auto peer = static_cast<WorkerId>(index);
+    update(peer, false);
+    make_room(peer);
+  });
 }
 
-std::uint64_t Ledger::next_number(WorkerId peer) {
+// A slow reader of messages that expire makes a failure with each one that it takes, so the ring
+// would fill between any two calls of `outcomes`.
+void Ledger::make_room(WorkerId peer) {
+  const Channel& channel = channels_[peer];
+  if (channel.expires && channel.unread_failures >= kMaxUnreadFailures && !failures_.has_plenty())
+    update(peer, true);
+}
+
+std::uint64_t Ledger::next_number(WorkerId peer, bool expires) {
   collect();
   if (peer >= channels_.size()) channels_.resize(peer + std::size_t{1});
-  const Channel& channel = channels_[peer];
+  Channel& channel = channels_[peer];
+  if (expires) {
+    channel.expires = true;
+    make_room(peer);
+  }
   return channel.unread_failures >= kMaxUnreadFailures ? 0 : channel.sent + 1;
 }
 

@@ -23,7 +23,7 @@ class Ledger {
          std::size_t columns);
 
   // The next message's number, or 0 if the channel has too many unread failures.
-  std::uint64_t next_number(WorkerId peer);
+  std::uint64_t next_number(WorkerId peer, bool expires);
   void note_sent(WorkerId peer);
 
   [[nodiscard]] bool has_outcomes();
@@ -55,14 +55,18 @@ class Ledger {
     std::uint64_t sent = 0;
     std::uint64_t settled = 0;  // Of this incarnation.
     std::uint8_t unread_failures = 0;
-    bool listed = false;  // In `unreported_`.
-    bool full = false;    // The agent can record no other fate until the outcomes are read.
+    bool expires = false;  // Some of its messages do.
+    bool listed = false;   // In `unreported_`.
+    bool full = false;     // The agent can record no other fate until the outcomes are read.
   };
 
   void collect();
+  void make_room(WorkerId peer);
   void update(WorkerId peer, bool report);
   void report(const Outcome& outcome);
   void report_listed();
+  template <class Emit>
+  void split_inherited(Mark after, Mark last, Fate fate, Emit emit) const;
   template <class Visit>
   void split(WorkerId peer, Mark after, Mark last, Fate fate, Visit visit) const;
 
@@ -70,6 +74,7 @@ class Ledger {
   WorkerId self_;
   Incarnation incarnation_;
   Incarnation first_recorded_;
+  NumberJumps jumps_;
   std::vector<Channel> channels_;
   std::vector<WorkerId> unreported_;
   Failures failures_;

@@ -6,8 +6,18 @@
 namespace hearsay {
 
 // Call once the letter is claimed, and before its reading is recorded. If it has expired, or is
-// purged or void, this records that and returns true. Otherwise it logs any gap before it.
-bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, Time now);
+// purged or void, this records that and returns true. Otherwise it logs any gap before it. `place`
+// is where it lies in the inbox.
+bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std::byte* place,
+                     Time now);
+
+// No letter may be taken while it is, since a gap could not be logged. The agent makes room.
+inline bool is_gap_log_full(const Mailbox& mailbox) {
+  const GapLog& log = mailbox.header->drops.log;
+  return log.written.load(std::memory_order_relaxed) -
+             log.archived.load(std::memory_order_acquire) >=
+         mailbox.gaps.size() - 1;
+}
 
 // Whether `skip_if_dropped` could have anything to do.
 inline bool may_be_dropped(const Mailbox& mailbox, const Letterhead& letter) {

@@ -63,10 +63,11 @@ struct alignas(64) ContactRecord {
   Register<Mark> confirmed;                     // Worker.
   ReadingRegister read;                         // Worker; stored before `receive` returns.
   std::array<ReadingRegister, 2> read_earlier;  // Worker: from the sender's previous incarnations.
-  PlaceRegister voided;     // Agent: no letter up to here may be handed over any more.
-  PlaceRegister skipped;    // Worker: the last letter that it skipped.
-  Register<Mark> unlogged;  // Worker: the gaps up to here may have left the log.
-  OutcomeRuns runs;         // Agent.
+  PlaceRegister voided;      // Agent: no letter up to here may be handed over any more.
+  PlaceRegister skipped;     // Worker: the last letter that it skipped.
+  Register<Mark> unlogged;   // Worker: the gaps up to here may have left the log.
+  Register<Mark> forgotten;  // Agent: those up to here may have left its archive.
+  OutcomeRuns runs;          // Agent.
 };
 static_assert(offsetof(ContactRecord, accepted) == 64 && offsetof(ContactRecord, read) == 128);
 
@@ -85,6 +86,7 @@ struct Contact {
     PlaceRegister::Ref voided;
     PlaceRegister::Ref skipped;
     Register<Mark>::Ref unlogged;
+    Register<Mark>::Ref forgotten;
 
     [[nodiscard]] Mark last() const { return std::max(voided.load().mark, skipped.load().mark); }
   };
@@ -107,7 +109,10 @@ struct Contact {
         confirmed(record.confirmed, worker),
         read(record.read, worker),
         read_earlier{{record.read_earlier[0], worker}, {record.read_earlier[1], worker}},
-        drops{{record.voided, agent}, {record.skipped, worker}, {record.unlogged, worker}} {}
+        drops{{record.voided, agent},
+              {record.skipped, worker},
+              {record.unlogged, worker},
+              {record.forgotten, agent}} {}
 
   SendRegister::Ref send;
   OutcomeRuns& runs;

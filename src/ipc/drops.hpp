@@ -6,6 +6,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/time.hpp"
 #include "ipc/latch.hpp"
@@ -26,13 +27,14 @@ struct Gap {
   WorkerId sender = 0;
 };
 
-// Written by the worker, before it hands over the message that follows a gap. The oldest entries
-// are overwritten, so that a sender which is out of reach holds nobody up. They are
-// `Mailbox::gaps`.
+// Counts the entries of a ring, `Mailbox::gaps`. The worker adds one before it hands over the
+// message that follows a gap. The agent moves them to its archive at once, so that a sender which
+// is out of reach holds nobody up.
 struct GapLog {
   static constexpr std::uint16_t kCapacity = 1024;  // Fewer in a compact mailbox.
 
-  std::atomic<std::uint64_t> written;
+  std::atomic<std::uint64_t> written;   // Worker.
+  std::atomic<std::uint64_t> archived;  // Agent: the places of these may be used again.
 };
 
 // An order to drop the letters of one sender, or of all, that arrived before a time. Any process
@@ -42,24 +44,40 @@ class Purges {
   static constexpr WorkerId kAnySender = 0xffff;
   using Order = std::uint64_t;  // The time in milliseconds, above the sender's 16 bits. 0 is none.
   using Orders = std::array<Order, 8>;
+  struct Ticket {
+    std::size_t place = 0;
+    std::uint64_t count_before = 0;
+  };
 
   static Order order(WorkerId sender, Time before) {
     return static_cast<Order>(std::max<Time>(before / kMillisecond, 1)) << 16 | sender;
   }
   static Time time_of(Order order) { return static_cast<Time>((order >> 16) * kMillisecond); }
-  static bool covers(const Orders& orders, WorkerId sender, Time arrived_at) {
-    return std::ranges::any_of(orders, [&](Order order) {
-      const auto named = static_cast<WorkerId>(order);
-      return arrived_at < time_of(order) && (named == sender || named == kAnySender);
-    });
+  // The place of the first order that covers the letter.
+  static std::optional<std::size_t> covering(const Orders& orders, WorkerId sender,
+                                             Time arrived_at) {
+    for (std::size_t place = 0; place < orders.size(); ++place) {
+      const auto named = static_cast<WorkerId>(orders[place]);
+      if (arrived_at < time_of(orders[place]) && (named == sender || named == kAnySender))
+        return place;
+    }
+    return std::nullopt;
   }
 
-  // False if no place is free.
-  bool add(Order order) {
-    return std::ranges::any_of(places_, [&](std::atomic<Order>& place) {
-      Order free = 0;
-      return place.compare_exchange_strong(free, order);
-    });
+  // Nothing if no place is free. Places are taken in turn, so that a count stays as it is for a
+  // while after its order is done.
+  std::optional<Ticket> add(Order order) {
+    for (std::size_t tries = 0; tries < places_.size(); ++tries) {
+      const std::size_t place = turn_.fetch_add(1) % places_.size();
+      const Ticket ticket{place, counts_[place].load()};
+      if (Order free = 0; places_[place].compare_exchange_strong(free, order)) return ticket;
+    }
+    return std::nullopt;
+  }
+  // Call once for each letter that the order in that place drops.
+  void count(std::size_t place) { counts_[place].fetch_add(1, std::memory_order_relaxed); }
+  [[nodiscard]] std::uint64_t dropped(Ticket ticket) const {
+    return counts_[ticket.place].load() - ticket.count_before;
   }
   void remove(Orders done) {
     for (std::size_t index = 0; index < done.size(); ++index) {
@@ -74,23 +92,24 @@ class Purges {
 
  private:
   std::array<std::atomic<Order>, Orders().size()> places_;
+  std::array<std::atomic<std::uint64_t>, Orders().size()> counts_;
+  std::atomic<std::uint64_t> turn_;
 };
 
 struct Drops {
   // Set for good, by whoever is about to drop or order a purge. Until then nobody looks further.
   alignas(64) std::atomic<std::uint32_t> any;
   std::atomic<std::uint32_t> may_expire;  // Agent: the queue may hold a letter that expires.
-  std::atomic<std::uint64_t> purged;      // Agent: the letters that it has voided for purges.
   // Agent: of the letters that the queue still counts, those that are void.
   std::atomic<std::uint64_t> void_letters;
   alignas(64) Purges purges;
-  GapLog log;
+  alignas(64) GapLog log;
 
   void begin() {
     if (any.load() == 0) any.store(1);
   }
-  // False if too many purges are under way.
-  bool purge(Purges::Order order) {
+  // Nothing if too many purges are under way.
+  std::optional<Purges::Ticket> purge(Purges::Order order) {
     begin();
     return purges.add(order);
   }

@@ -20,6 +20,7 @@
 #include "ipc/failure_log.hpp"
 #include "ipc/latch.hpp"
 #include "ipc/news_entries.hpp"
+#include "ipc/number_jumps.hpp"
 #include "ipc/refused_channels.hpp"
 #include "ipc/state.hpp"
 #include "knowledge/row.hpp"
@@ -68,7 +69,8 @@ struct Letterhead {
   News::Verdict verdict = News::Verdict::cannot_tell;
   std::uint8_t exact = 0;
   std::uint16_t news_count = 0;
-  std::uint16_t has_entries = 0;  // They follow the payload, and count in `length`.
+  std::uint8_t has_entries = 0;  // They follow the payload, and count in `length`.
+  std::uint8_t counted = 0;      // Either side, in the inbox: see `is_first_to_count`.
   Mark mark;
   std::uint64_t event = 0;
   std::uint64_t send_count = 0;
@@ -81,6 +83,15 @@ struct Letterhead {
   }
 };
 static_assert(sizeof(Letterhead) == 64);
+
+// Both sides may drop the same letter of the inbox for a purge, and only one must count it.
+inline bool is_first_to_count(std::byte* letter) {
+  auto& counted = *reinterpret_cast<std::uint8_t*>(letter + offsetof(Letterhead, counted));
+  return std::atomic_ref(counted).exchange(1, std::memory_order_relaxed) == 0;
+}
+
+// Where the next letter lies, if it was written ahead of the merge whose rises it names.
+enum class Staged : std::uint16_t { none, inbox, overflow, torn };
 
 constexpr std::size_t letter_bytes(std::size_t payload_bytes) {
   return (sizeof(Letterhead) + payload_bytes + 7) / 8 * 8;
@@ -99,7 +110,8 @@ struct InboxState {
   // the channel's entry, in case the old one died in between.
   Accepted last;
   std::uint32_t last_sender = 0;
-  std::uint32_t damaged = 0;  // Letters were lost, so this queue must end.
+  std::uint16_t damaged = 0;  // Letters were lost, so this queue must end.
+  Staged staged = Staged::none;
 };
 
 // In `MailboxHeader::inbox_claim`: the letters before that position must not be handed over.
@@ -144,6 +156,7 @@ struct MailboxHeader {
 
   // Agent.
   alignas(64) Latch<InboxState> inbox;
+  std::atomic<Time> spilled_since;  // No letter behind the inbox arrived before this.
   alignas(64) std::atomic<std::uint64_t> releases;  // Rises after tickets are cleared.
   std::atomic<Incarnation> stop_seen;
   std::atomic<std::uint32_t> send_limit;     // The worker takes no send block from here on.
@@ -176,6 +189,7 @@ struct MailboxHeader {
   NewsSubjects news_subjects;  // Worker, before it raises `request`.
   FailureLog failures;         // Worker.
   Drops drops;
+  Latch<NumberJumps> jumps;  // Agent, before the grant that makes one.
 };
 
 // The layout of a machine's mailboxes and matrix, fixed when its shared memory is first made. Of

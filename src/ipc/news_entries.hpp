@@ -19,7 +19,7 @@ inline constexpr std::size_t kNewsEntryBytes = 24;
 // Appends the entries, which are in order of id, and then their length. It leaves out those that
 // would take it past `room` bytes in all.
 inline void put_news_entries(std::span<const News::Entry> entries, Incarnation base,
-                             std::size_t room, Buffer& out) {
+                             std::size_t room, Buffer& out, bool is_cut = false) {
   const std::size_t start = out.size();
   WorkerId last = 0;
   bool cut = false;
@@ -35,7 +35,7 @@ inline void put_news_entries(std::span<const News::Entry> entries, Incarnation b
     out.truncate(whole);
     break;
   }
-  out.fixed(static_cast<std::uint32_t>((out.size() - start) << 1 | (cut ? 1 : 0)));
+  out.fixed(static_cast<std::uint32_t>((out.size() - start) << 1 | (cut || is_cut ? 1 : 0)));
 }
 
 // Splits the body of a letter that ends in entries, and returns its payload.

@@ -33,7 +33,7 @@ Exchange::Exchange(Context& context, Network& network)
       nominations(context, residents, sessions),
       snapshot_timer(context, residents),
       departures(context, holders, piggyback, nominations, snapshot_timer),
-      fates(context, residents, sessions),
+      fates(context, residents, sessions, requests),
       outbound(context, residents, roster, sessions, network.extra_links, departures, nominations,
                fates),
       inbound(context, residents, holders, sessions,
@@ -216,7 +216,7 @@ bool Exchange::fill(Session& session, bool only_channels) {
     const bool statuses_left = inbound.fill(session);
     return outbound.fill(session) || statuses_left;
   }
-  const bool statuses_left = inbound.fill(session) || fates.fill(session);
+  const bool statuses_left = inbound.fill(session);
   const bool state_left = state.fill(session);
   // Ahead of messages, which would take all the room of a session that is overloaded.
   const bool requests_left = requests.fill(session);

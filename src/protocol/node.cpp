@@ -60,13 +60,17 @@ class RunningNode final : public Node, NetworkUser {
     advance(now);
     exchange_.state.on_copies_done(end);
   }
-  void on_spill_written(WorkerId worker, bool ok, Time now) override {
-    advance(now);
-    if (Resident* resident = exchange_.residents.find(worker)) resident->inbox.on_written(ok);
+  void on_spill_written(WorkerId stream, bool ok, Time now) override {
+    on_spill_done(stream, ok, now, &Inbox::on_written);
   }
-  void on_spill_read(WorkerId worker, bool ok, Time now) override {
+  void on_spill_read(WorkerId stream, bool ok, Time now) override {
+    on_spill_done(stream, ok, now, &Inbox::on_read);
+  }
+  void on_spill_done(WorkerId stream, bool ok, Time now, void (Inbox::*tell)(bool)) {
     advance(now);
-    if (Resident* resident = exchange_.residents.find(worker)) resident->inbox.on_read(ok);
+    Resident* resident = exchange_.residents.find(stream % kArchiveStream);
+    if (resident == nullptr) return;
+    stream >= kArchiveStream ? resident->gaps.on_disk_done(ok) : (resident->inbox.*tell)(ok);
   }
   void on_cpu_sample(const CpuSample& sample, Time now) override {
     advance(now);

@@ -84,7 +84,9 @@ void publish_status(Context& context, const Network& network, const Exchange& ex
            .oldest_unread = Duration(running ? resident->inbox.oldest_age() : 0),
            .spilled_bytes = resident->inbox.spilled_bytes(),
            .send_buffer_bytes = resident->outbox.bytes(),
-           .refusals = resident->mailbox.header->refusals.load(std::memory_order_relaxed)});
+           .refusals = resident->mailbox.header->refusals.load(std::memory_order_relaxed),
+           .disk_wait =
+               Duration(resident->inbox.disk_is_hung() ? resident->inbox.disk_wait() : 0)});
     }
     board.stuck_totals.count = 0;
     for (std::size_t obstacle = 0; obstacle < kObstacles; ++obstacle)

@@ -247,7 +247,7 @@ TEST_F(ScriptedPeer, AnExpiredMessageIsSkippedAndItsFateIsTold) {
   EXPECT_TRUE(heard(record(33, U16{1}, U16{0}, local(), U8{16}, step(local(), kRemote), step(0, 2),
                            Var{0}, Var{0}, Var{0}, step(2, 1))));
 
-  say_in_session(record(40, U16{1}, U16{0}, local(), kRemote, std::uint64_t{0}));
+  say_in_session(record(40, U16{1}, U16{0}, local(), kRemote, std::uint64_t{0}, Var{0}, Var{0}));
   EXPECT_TRUE(heard(
       record(41, U16{1}, U16{0}, local(), kRemote, std::uint64_t{2}, Var{0}, step(2, 1), U8{1})));
 }

@@ -32,16 +32,16 @@ std::string describe_mailbox() {
             AT(contacts_used), AT(contacts_version), AT(agent_redo), AT(worker_redo), AT(life),
             AT(spins_until), AT(submitted), AT(stamp), AT(wants_names), AT(news_subjects),
             AT(inbox_head), AT(letters_taken), AT(inbox_claim), AT(inbox_read), AT(inbox),
-            AT(releases), AT(stop_seen), AT(send_limit), AT(worker_waits_for), AT(futex),
-            AT(sleeps_until), AT(agent_waits_for), AT(heard), AT(learnt), AT(state), AT(settled),
-            AT(failures));
+            AT(spilled_since), AT(jumps), AT(releases), AT(stop_seen), AT(send_limit),
+            AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for), AT(heard),
+            AT(learnt), AT(state), AT(settled), AT(failures));
   STRUCTURE(Envelope, AT(length), AT(receiver), AT(copy), AT(mark), AT(event), AT(send_count),
             AT(sent_at), AT(expires_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
-            AT(news_count), AT(has_entries), AT(mark), AT(event), AT(send_count), AT(arrived_at),
-            AT(ordinal), AT(lifetime));
+            AT(news_count), AT(has_entries), AT(counted), AT(mark), AT(event), AT(send_count),
+            AT(arrived_at), AT(ordinal), AT(lifetime));
   STRUCTURE(InboxState, AT(tail), AT(overflow_tail), AT(written), AT(refilled), AT(letters),
-            AT(binding), AT(last), AT(last_sender), AT(damaged));
+            AT(binding), AT(last), AT(last_sender), AT(damaged), AT(staged));
   STRUCTURE(FailureLog, AT(lost), AT(overflowed), AT(records_from), AT(collected_by), AT(used));
   STRUCTURE(LoggedFailure, AT(holder), AT(outcome));
   STRUCTURE(Outcome, AT(first), AT(last), AT(fate));
@@ -52,7 +52,7 @@ std::string describe_mailbox() {
   STRUCTURE(Redo, AT(target), AT(size), AT(value));
   STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count));
   STRUCTURE(ContactRecord, AT(send), AT(accepted), AT(confirmed), AT(read), AT(read_earlier),
-            AT(voided), AT(skipped), AT(unlogged), AT(runs));
+            AT(voided), AT(skipped), AT(unlogged), AT(forgotten), AT(runs));
   STRUCTURE(RowBlock, AT(lows), AT(highs));
   STRUCTURE(IdGroup, AT(row), AT(slots), AT(learnt), AT(reported), AT(holds));
   return text;
@@ -112,7 +112,9 @@ std::string describe_health_and_drops() {
   STRUCTURE(CrashRecord, AT(incarnation), AT(first_at), AT(last_at), AT(streak), AT(total));
   STRUCTURE(IncidentEntry, AT(index), AT(times), AT(first_at), AT(at), AT(turn), AT(subject),
             AT(kind));
-  STRUCTURE(Drops, AT(any), AT(may_expire), AT(purged), AT(void_letters), AT(purges), AT(log));
+  STRUCTURE(Drops, AT(any), AT(may_expire), AT(void_letters), AT(purges), AT(log));
+  STRUCTURE(GapLog, AT(written), AT(archived));
+  STRUCTURE(NumberJumps, AT(listed_from), AT(newest));
   STRUCTURE(Place, AT(mark), AT(ordinal));
   STRUCTURE(Gap, AT(after), AT(through), AT(sender));
   return text;

@@ -1,6 +1,7 @@
 // Expiry and purges, between two machines whose clocks have nothing in common.
 #include <gtest/gtest.h>
 
+#include "protocol/residents/gap_archive.hpp"
 #include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
@@ -19,6 +20,7 @@ class Dropping : public testing::Test {
     return fleet;
   }
 
+  explicit Dropping(const Fleet& fleet = roomy_fleet()) : rig(fleet) {}
   void SetUp() override {
     ASSERT_TRUE(rig.boot());
     rig.run_for(2 * kSecond);
@@ -62,8 +64,9 @@ class Dropping : public testing::Test {
 
   void purge(WorkerId sender, Time age = 0) {
     rig.run_for(200 * kMillisecond);
-    ASSERT_TRUE(drops().purge(Purges::order(sender, rig.computers[0].now() - age)));
+    ticket = drops().purge(Purges::order(sender, rig.computers[0].now() - age)).value();
   }
+  std::uint64_t purged() { return drops().purges.dropped(ticket); }
   Drops& drops() { return reader_mailbox().header->drops; }
   Mailbox reader_mailbox() {
     return {rig.computers[0].mailbox_files.at(kReader)->base(),
@@ -80,7 +83,8 @@ class Dropping : public testing::Test {
     }
   }
 
-  Rig rig{roomy_fleet()};
+  Rig rig;
+  Purges::Ticket ticket;
   std::map<WorkerId, std::vector<Fate>> fates;
 };
 
@@ -127,16 +131,50 @@ TEST_F(Dropping, ASpilledQueueExpiresUnderAPausedReaderAndThroughRestarts) {
   EXPECT_EQ(read[0].number, kCount + 1);
 }
 
-TEST_F(Dropping, AReaderPausedInItsHandlerHoldsBackOutcomesOnlyForTheTimeout) {
+TEST_F(Dropping, ASlowHandlersMessageIsDeliveredAndThoseBehindItExpire) {
   send(kSender, 10, kSecond);
   rig.run_for(100 * kMillisecond);
   ASSERT_TRUE(rig.receive(kReader));
-  const auto paused = std::move(rig.workers[kReader]);
+  auto paused = std::move(rig.workers[kReader]);
   const Time timeout = rig.computers[0].fleet.settings.delivery_timeout.count();
-  EXPECT_FALSE(settles(kSender, 1, timeout - 100 * kMillisecond));
+  EXPECT_FALSE(settles(kSender, 1, 3 * timeout));
+  rig.workers[kReader] = std::move(paused);
+  EXPECT_FALSE(rig.receive(kReader));
   ASSERT_TRUE(settles(kSender, 10, 2 * kSecond));
-  EXPECT_EQ(fates[kSender][0], Fate::unknown);
+  EXPECT_EQ(fates[kSender][0], Fate::delivered);
   EXPECT_EQ(count(kSender, Fate::not_delivered), 9U);
+}
+
+TEST_F(Dropping, AMessageThatAFullQueueTurnedAwayFailsWhenItExpires) {
+  rig.computers[0].disk.full = 1;
+  while (rig.run_until([&] { return rig.send(kOther, kReader, as_bytes("x")).has_value(); },
+                       kSecond)) {
+  }
+  for (std::size_t round = 1; round <= 3; ++round) {
+    send(kSender, 1, kSecond);
+    EXPECT_FALSE(settles(kSender, round, 990 * kMillisecond));
+    ASSERT_TRUE(settles(kSender, round, 200 * kMillisecond));
+  }
+  EXPECT_EQ(count(kSender, Fate::not_delivered), 3U);
+  send(kSender, 1);
+  EXPECT_EQ(std::ranges::count(read_all(), kSender, &MessageId::sender), 1);
+  ASSERT_TRUE(settles(kSender, 4, kSecond));
+  EXPECT_EQ(fates[kSender].back(), Fate::delivered);
+}
+
+TEST_F(Dropping, FreshMessagesAreTakenWhileOldOnesExpireAtASlowReader) {
+  for (int sent = 0; sent < 6000; ++sent) {
+    const Time now = rig.computers[1].now();
+    ASSERT_TRUE(rig.endpoint(kSender).try_send(kReader, {}, now, now + kSecond)) << sent;
+    rig.workers[kSender]->ring_if_needed();
+    if (sent % 10 == 0) (void)rig.receive(kReader);
+    if (sent % 1000 == 0) take_outcomes();
+    rig.run_for(kMillisecond);
+  }
+  read_all();
+  ASSERT_TRUE(settles(kSender, 6000, kSecond));
+  EXPECT_EQ(count(kSender, Fate::unknown), 0U);
+  EXPECT_GT(count(kSender, Fate::not_delivered), 4000U);
 }
 
 // Its agent looks for signs of life only at ticks, so each round wakes it at another phase.
@@ -186,24 +224,119 @@ TEST_F(Dropping, AnOverloadedReadersOutcomesAreExact) {
   EXPECT_GT(count(kSender, Fate::not_delivered), truth.size() / 2);
 }
 
-TEST_F(Dropping, ASenderThatFallsFarBehindIsToldUnknownAndNothingFalse) {
-  constexpr std::size_t kPairs = 3 * GapLog::kCapacity;
-  for (std::size_t pair = 0; pair < kPairs; ++pair) {
-    send(kSender, 1);
-    send(kSender, 1, 0);
+class FarBehind : public Dropping {
+ protected:
+  static constexpr std::size_t kPairs = 50 * GapLog::kCapacity;
+
+  // Every other message is dropped, while the senders read no outcomes.
+  void leave_gaps() {
+    for (std::size_t pair = 0; pair < kPairs; ++pair) {
+      for (const WorkerId sender : {kSender, kOther}) {
+        send(sender, 1);
+        send(sender, 1, 0);
+      }
+    }
+    EXPECT_EQ(read_all().size(), 2 * kPairs);
   }
-  EXPECT_EQ(read_all().size(), kPairs);
-  // It reads no outcomes meanwhile, and a flush says so instead of waiting.
+  // Returns how many outcomes are unknown.
+  std::size_t expect_nothing_false() {
+    for (const WorkerId sender : {kSender, kOther}) {
+      EXPECT_TRUE(settles(sender, 2 * kPairs, 60 * kSecond));
+      std::size_t wrong = 0;
+      for (std::size_t index = 0; index < fates[sender].size(); ++index)
+        wrong += fates[sender][index] == (index % 2 == 0 ? Fate::not_delivered : Fate::delivered);
+      EXPECT_EQ(wrong, 0U);
+    }
+    return count(kSender, Fate::unknown) + count(kOther, Fate::unknown);
+  }
+  std::uint64_t archive_bytes() {
+    return rig.computers[0].disk.spill_bytes(kReader | kArchiveStream);
+  }
+};
+
+TEST_F(FarBehind, EveryOutcomeIsExact) {
+  leave_gaps();
+  EXPECT_GT(archive_bytes(), 100'000U);
+  // A flush says that the outcomes must be read, instead of waiting.
   Ledger& ledger = rig.endpoint(kSender).ledger();
   Ledger::Target target = ledger.flush_target();
   ASSERT_TRUE(rig.run_until([&] { return ledger.reached(target); }, kSecond));
   EXPECT_EQ(ledger.verdict(target).error().code, Errc::outcomes_unread);
+  EXPECT_EQ(expect_nothing_false(), 0U);
+  rig.run_for(kSecond);
+  EXPECT_EQ(archive_bytes(), 0U);
+}
 
+TEST_F(FarBehind, ANewAgentCallsTheOlderOnesUnknown) {
+  leave_gaps();
+  restart_agents();
+  EXPECT_GT(expect_nothing_false(), 0U);
+  EXPECT_GE(count(kSender, Fate::not_delivered), GapLog::kCapacity / 2 - 1);
+}
+
+TEST_F(FarBehind, ADamagedArchiveGivesUnknown) {
+  leave_gaps();
+  rig.computers[0].disk.spill_of(kReader | kArchiveStream).data()[100] ^= std::byte{1};
+  EXPECT_GT(expect_nothing_false(), 0U);
+}
+
+// Its inbox holds more letters than its log does gaps.
+class LargeInbox : public Dropping {
+ protected:
+  static Fleet fleet() {
+    Fleet fleet = roomy_fleet();
+    fleet.settings.max_message_bytes = 1 << 20;
+    return fleet;
+  }
+  LargeInbox() : Dropping(fleet()) {}
+};
+
+TEST_F(LargeInbox, AReaderWaitsForItsAgentRatherThanForgetGaps) {
+  constexpr std::size_t kPairs = 3 * GapLog::kCapacity;
+  for (std::size_t pair = 0; pair < kPairs; ++pair) {
+    send(kSender, 1, 2 * kSecond);
+    send(kSender, 1);
+  }
+  rig.run_for(1500 * kMillisecond);
+  rig.computers[0].pause_agent(true);
+  rig.run_for(kSecond);
+  const std::size_t read = read_all().size();
+  EXPECT_EQ(read, GapLog::kCapacity - 1);
+  rig.computers[0].pause_agent(false);
+  EXPECT_EQ(read + read_all().size(), kPairs);
   ASSERT_TRUE(settles(kSender, 2 * kPairs, 20 * kSecond));
-  for (std::size_t index = 0; index < 2 * kPairs; ++index)
-    ASSERT_NE(fates[kSender][index], index % 2 == 0 ? Fate::not_delivered : Fate::delivered);
-  EXPECT_GT(count(kSender, Fate::unknown), 0U);
-  EXPECT_GE(count(kSender, Fate::not_delivered), GapLog::kCapacity - 1);
+  EXPECT_EQ(count(kSender, Fate::not_delivered), kPairs);
+}
+
+TEST_F(Dropping, APurgeCountsWhatTheReaderSkipsToo) {
+  send(kSender, 100'000);
+  ASSERT_TRUE(rig.receive(kReader));
+  purge(kSender);
+  const auto is_done = [&] {
+    return !rig.receive(kReader) && drops().purges.load() == Purges::Orders{};
+  };
+  ASSERT_TRUE(is_done() || rig.run_until(is_done, 10 * kSecond, 20 * kMicrosecond));
+  ASSERT_TRUE(settles(kSender, 100'000, kSecond));
+  EXPECT_EQ(count(kSender, Fate::not_delivered), 99'999U);
+  EXPECT_EQ(purged(), 99'999U);
+}
+
+TEST_F(Dropping, AQueueBehindAHungDiskHasItsTrueAge) {
+  send(kSender, 100'000);
+  rig.run_for(3 * kSecond);
+  rig.computers[0].disk.latency = 800 * kSecond;
+  read_all();
+  rig.run_for(5 * kSecond);
+  read_all();
+  const QueueStatus stuck = queue();
+  EXPECT_GT(stuck.unread, 1000U);
+  EXPECT_GT(stuck.oldest_unread.count(), 8 * kSecond);
+  EXPECT_LT(stuck.oldest_unread.count(), 10 * kSecond);
+  EXPECT_GT(stuck.disk_wait.count(), 4 * kSecond);
+  EXPECT_EQ(rig.computers[0].agent()->metrics().spill_stalls, 1U);
+  const Health health =
+      ViewReader(*rig.computers[1].view(), nullptr).health(rig.computers[1].now());
+  EXPECT_EQ(health.backlogs.size(), 1U);
 }
 
 TEST_F(Dropping, ARetiredSendersUnreadOutcomesDoNotKeepItsMailbox) {
@@ -253,7 +386,7 @@ TEST_F(Dropping, APurgeBySenderSparesTheOthersInASpilledQueue) {
   ASSERT_TRUE(settles(kSender, 100'000, 20 * kSecond));
   EXPECT_EQ(count(kSender, Fate::not_delivered), 100'000U);
   EXPECT_EQ(queue().unread, 1000U);
-  EXPECT_EQ(drops().purged.load(), 100'000U);
+  EXPECT_EQ(purged(), 100'000U);
   EXPECT_EQ(drops().purges.load(), Purges::Orders{});
 
   send(kSender, 1);

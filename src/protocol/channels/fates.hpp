@@ -2,6 +2,7 @@
 //
 // A status says that all up to its `confirmed` mark was delivered. That holds only past the last
 // dropped message, so a sender that is short of there asks for the fates of the messages between.
+// So does one whose messages have expired after they left, but may have found no room.
 // The receiver keeps nothing for the question, and a lost or repeated record changes no outcome.
 #pragma once
 
@@ -9,7 +10,7 @@
 
 #include "protocol/channels/channel_wire.hpp"
 #include "protocol/residents/residents.hpp"
-#include "protocol/sessions/sessions.hpp"
+#include "protocol/sessions/requests.hpp"
 
 namespace hearsay {
 
@@ -20,23 +21,24 @@ struct FateRun {
 };
 
 // The fates of the messages after `settled`, as far as they are final and a drop is among them.
-// The list ends before a message that was handed over and not confirmed, unless the queue has ended
-// or the worker is paused: then that one is `unknown`.
-std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settled, bool has_ended,
-                                 bool is_paused);
+// The list ends before a message that was handed over and not confirmed, unless the queue has
+// ended: then that one is `unknown`.
+std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settled, bool has_ended);
 
-class Fates {
+class Fates final : Requester {
  public:
-  Fates(const Context& context, const Residents& residents, Sessions& sessions)
-      : context_(context), residents_(residents), sessions_(sessions) {}
+  Fates(const Context& context, const Residents& residents, Sessions& sessions, Requests& requests)
+      : context_(context),
+        residents_(residents),
+        sessions_(sessions),
+        requests_(requests),
+        kind_(requests.enrol(*this)) {}
 
   // The receiving end.
   void on_asks(Session& session, Reader& in);
 
   // The sending end.
   void ask(ChannelName name, MachineId machine);
-  // Returns whether questions were left for lack of room.
-  bool fill(Session& session);
   void on_fates(MachineId machine, Reader& in);
   // Records the fates that the senders' records of outcomes now have room for. Calls
   // `on_recorded(sender, receiver, all)` for each channel that it tried.
@@ -60,15 +62,19 @@ class Fates {
   struct Answer {
     ChannelName name;
     Binding binding = 0;
-    std::deque<FateRun> runs;
+    Mark accepted = {};
+    std::deque<FateRun> runs = {};
   };
 
+  void open_ask(ChannelName name, MachineId machine);
+  Written write(const Request& request, Session& session) override;
   bool record(Resident& sender, Answer& answer);
 
   const Context& context_;
   const Residents& residents_;
   Sessions& sessions_;
-  std::vector<std::vector<ChannelName>> asks_;  // For each machine.
+  Requests& requests_;
+  Requests::Kind kind_;
   std::vector<Answer> answers_;
   Time recorded_at_ = 0;
 };

@@ -207,6 +207,18 @@ News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
   return {News::Verdict::newer, static_cast<std::uint32_t>(count), true};
 }
 
+// Merges the run's knowledge for its first new letter, and gives that letter the verdict.
+void Inbound::merge_for(Letterhead& letter, Bytes body, Resident& receiver, const RunHeader& run,
+                        const Row* row) {
+  const bool names_earlier_rises = receiver.inbox.state().staged != Staged::none;
+  if (letter.has_entries != 0) receiver.inbox.stage(letter, body);
+  const News news = merge(receiver, run, row);
+  if (names_earlier_rises) return;
+  letter.verdict = news.verdict;
+  letter.news_count = static_cast<std::uint16_t>(news.count);
+  letter.exact = news.exact ? 1 : 0;
+}
+
 void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Session& session,
                     Reader& in) {
   const WorkerId sender = run.name.sender;
@@ -226,34 +238,33 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
   Letterhead letter{.sender = sender, .mark = run.first, .arrived_at = context_.now};
   std::uint64_t queued = 0;
   std::uint64_t expires = 0;
-  for (bool merged = false; !in.empty(); ++letter.mark.number) {
+  for (; !in.empty(); ++letter.mark.number) {
     letter.event = in.step(letter.event);
     letter.send_count = in.step(letter.send_count);
     if (run.expiring) letter.lifetime = expiry_.lifetime(session.peer, expires = in.step(expires));
     const Geometry& geometry = context_.plan.geometry;
     Bytes payload = in.take(in.below(geometry.max_message_bytes + std::size_t{1}));
     if (!in.ok()) break;
+    // A repeat teaches nothing, since no letter would tell of that. What the next run leaves out as
+    // unchanged came with a later copy of this message, or else this run is marked as resent and
+    // the next has the whole row.
     const bool repeated = letter.mark <= before;
+    if (repeated) {
+      ++context_.metrics.messages_repeated;
+      continue;
+    }
     const std::size_t granted = letter_bytes(payload.size());
     letter.has_entries = queued == 0 && !named_.empty() ? 1 : 0;
     if (letter.has_entries != 0) payload = named_.attach(payload, run.first.incarnation, geometry);
-    if (!repeated && !has_room(receiver, kept, payload.size())) {
+    if (!has_room(receiver, kept, payload.size())) {
       ++context_.metrics.messages_turned_away;
       receiver.correspondent(sender).turned_away = true;
       refused = letter_bytes(payload.size());
       break;
     }
-    // A repeat's knowledge is merged too, since the next run says only what changed after it.
-    if (!std::exchange(merged, true)) {
-      const News news = merge(receiver, run, row);
-      letter.verdict = news.verdict;
-      letter.news_count = static_cast<std::uint16_t>(news.count);
-      letter.exact = news.exact ? 1 : 0;
-    }
-    context_.metrics.messages_repeated += repeated ? 1 : 0;
-    if (repeated) continue;
     letter.length = static_cast<std::uint32_t>(payload.size());
     letter.ordinal = static_cast<std::uint32_t>(accepted.letters + queued + 1);
+    if (queued == 0) merge_for(letter, payload, receiver, run, row);
     if (letter.lifetime != 0) receiver.sweeper.note_expiring(letter.expires_at());
     receiver.inbox.append(letter, payload);
     letter.verdict = News::Verdict::nothing_newer;
@@ -304,6 +315,7 @@ void Inbound::poll(Resident& resident) {
   }
   senders_.clear();
   resident.is_reading() ? resident.sweeper.advance(senders_) : resident.sweeper.stop();
+  if (resident.gaps.advance(senders_)) resident.wake_for(kMessages);
   for (const WorkerId sender : senders_) owe_status(resident, sender);
   if (resident.grants.has_claims() || resident.inbox.spilled_bytes() != 0) grant_room(resident);
   if (resident.inbox.advance(resident.grants.keeps_up(context_.now))) resident.wake_for(kMessages);

@@ -51,6 +51,8 @@ class Inbound {
   void expect(ChannelName name, bool to_write) const;
   bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const Row*& row);
   News merge(Resident& receiver, const RunHeader& run, const Row* row);
+  void merge_for(Letterhead& letter, Bytes body, Resident& receiver, const RunHeader& run,
+                 const Row* row);
   void queue(Resident& receiver, const RunHeader& run, const Row* row, Session& session,
              Reader& in);
   Resident* address(Session& session, ChannelName name, Binding binding);

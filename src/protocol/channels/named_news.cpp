@@ -41,11 +41,32 @@ void NamedNews::compare(const Resident& receiver, WorkerId sender, const Row* ro
   if (!cells.empty()) std::ranges::sort(entries_, {}, &News::Entry::worker);
 }
 
+void NamedNews::add_unnamed(const Resident& receiver, WorkerId sender) {
+  Letterhead letter;
+  std::vector<std::byte> body;
+  std::vector<News::Entry> unnamed;
+  is_cut_ = !receiver.inbox.read_staged(letter, body);
+  if (!is_cut_) take_news_entries(body, letter.mark.incarnation, unnamed, is_cut_);
+  const Row& ours = receiver.row.row();
+  for (const News::Entry& entry : unnamed) {
+    if (entry.worker >= ours.blocks() * kBlockCells || entry.worker == sender) continue;
+    // The merge may not have got this far.
+    const Stamp after = ours.get(entry.worker);
+    if (after <= entry.before) continue;
+    const auto place = std::ranges::lower_bound(entries_, entry.worker, {}, &News::Entry::worker);
+    if (place != entries_.end() && place->worker == entry.worker) {
+      place->before = entry.before;
+    } else {
+      entries_.insert(place, {entry.worker, entry.before, after});
+    }
+  }
+}
+
 Bytes NamedNews::attach(Bytes payload, Incarnation sender, const Geometry& geometry) {
   body_.clear();
   body_.trim(std::max<std::size_t>(2 * payload.size(), 256 << 10));
   body_.append(payload);
-  put_news_entries(entries_, sender, geometry.largest_body() - payload.size(), body_);
+  put_news_entries(entries_, sender, geometry.largest_body() - payload.size(), body_, is_cut_);
   return body_.bytes();
 }
 

@@ -1,7 +1,8 @@
 // Lists what a run's knowledge is about to teach a receiver that has asked for names.
 //
 // The list is made before the merge, since it counts against the room in the queue, and a run that
-// is turned away must teach nothing.
+// is turned away must teach nothing. Its letter is staged before the merge too. So if the agent
+// dies in between, the next one finds what was taught, and names it in the next letter.
 #pragma once
 
 #include "protocol/residents/resident.hpp"
@@ -14,10 +15,12 @@ class NamedNews {
   void list(const Resident& receiver, WorkerId sender, const Row* row,
             std::span<const Cell> cells) {
     entries_.clear();
-    if (receiver.mailbox.header->wants_names.load(std::memory_order_relaxed))
-      compare(receiver, sender, row, cells);
+    is_cut_ = false;
+    if (!receiver.mailbox.header->wants_names.load(std::memory_order_relaxed)) return;
+    compare(receiver, sender, row, cells);
+    if (receiver.inbox.state().staged != Staged::none) add_unnamed(receiver, sender);
   }
-  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  [[nodiscard]] bool empty() const { return entries_.empty() && !is_cut_; }
   // The payload with the list behind it. Valid until the next call.
   Bytes attach(Bytes payload, Incarnation sender, const Geometry& geometry);
 
@@ -25,7 +28,10 @@ class NamedNews {
   void compare(const Resident& receiver, WorkerId sender, const Row* row,
                std::span<const Cell> cells);
 
+  void add_unnamed(const Resident& receiver, WorkerId sender);
+
   std::vector<News::Entry> entries_;
+  bool is_cut_ = false;
   Buffer body_;
 };
 

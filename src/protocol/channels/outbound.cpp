@@ -190,6 +190,7 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
       recorded = recorded && settle(last, Fate::not_delivered);
     }
     channel.refused = status.reception >= Reception::stopping;
+    channel.row_version = 0;
   } else {
     state.accepted = std::max(state.accepted, status.accepted);
     if (status.reception >= Reception::stopping) {
@@ -273,23 +274,21 @@ void Outbound::on_reset(MachineId machine) {
   }
 }
 
-// Fails the messages at the front that have expired without leaving. Returns false if the record of
-// outcomes is full.
+// Fails the messages at the front that have expired without leaving, and asks about those that
+// left. Returns false if the record of outcomes is full.
 bool Outbound::fail_expired(Resident& sender, WorkerId receiver) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
-  if (channel.bound()) return true;
-  Mark last;
-  for (std::uint32_t index = channel.head;
-       index != kNoMessage && outbox.message(index).envelope.expires_at <= context_.now;
-       index = outbox.message(index).next) {
-    last = outbox.message(index).envelope.mark;
-  }
+  if (channel.state.settled < channel.state.accepted) return true;
+  const Mark last = outbox.last_expired(channel);
   if (last == Mark{}) return true;
+  if (channel.bound()) {
+    fates_.ask({sender.id, receiver}, channel.state.machine);
+    return true;
+  }
   if (!outbox.settle(receiver, last, Fate::not_delivered)) return false;
   outbox.commit(receiver);
-  channel.rewind();
-  channel.granted = false;
+  channel.give_up_flight();
   return true;
 }
 
@@ -313,8 +312,7 @@ bool Outbound::expire(Resident& sender, WorkerId receiver, Time since, bool unre
   }
   if (channel.state.settled != before.settled) {
     outbox.commit(receiver);
-    channel.rewind();
-    channel.granted = false;
+    channel.give_up_flight();
   }
   return recorded;
 }

@@ -19,8 +19,8 @@ void put_letterhead(const Letterhead& letter, std::byte* place) {
     (copy_words<sizeof fields>(&fields, place + offset(&fields)), ...);
   };
   put(letter.length, letter.sender, letter.verdict, letter.exact, letter.news_count,
-      letter.has_entries, letter.mark, letter.event, letter.send_count, letter.arrived_at,
-      letter.ordinal, letter.lifetime);
+      letter.has_entries, letter.counted, letter.mark, letter.event, letter.send_count,
+      letter.arrived_at, letter.ordinal, letter.lifetime);
 }
 
 }  // namespace
@@ -54,6 +54,7 @@ void Inbox::restart(const Grant& grant) {
   reader_ = grant.incarnation;
   state_.binding = grant.binding;
   state_.damaged = 0;
+  state_.staged = Staged::none;
   state_.refilled = state_.overflow_tail;
   state_.letters = std::max(grant.letters_start,
                             std::min(state_.letters, mailbox_.header->letters_taken.load()));
@@ -155,6 +156,7 @@ std::uint32_t Inbox::checksum(const Letterhead& letter, std::uint64_t payload_ha
     put_letterhead(letter, place);
     return;
   }
+  if (spilled_bytes() == 0) mailbox_.header->spilled_since.store(letter.arrived_at);
   Letterhead summed = letter;
   summed.checksum = checksum(letter, hash_of(payload), state_.overflow_tail);
   copy_in(state_.overflow_tail, std::as_bytes(std::span(&summed, 1)));
@@ -162,11 +164,26 @@ std::uint32_t Inbox::checksum(const Letterhead& letter, std::uint64_t payload_ha
   state_.overflow_tail += size;
 }
 
+// The letter itself is later written over this one, and differs only in its verdict.
+void Inbox::stage(const Letterhead& letter, Bytes body) {
+  if (state_.staged != Staged::none) {
+    state_.staged = Staged::torn;
+    mailbox_.header->inbox.store(state_);
+  }
+  const InboxState before = state_;
+  append(letter, body);
+  const Staged where = state_.tail != before.tail ? Staged::inbox : Staged::overflow;
+  state_ = before;
+  state_.staged = where;
+  mailbox_.header->inbox.store(state_);
+}
+
 void Inbox::publish(WorkerId sender, Mark last, std::uint64_t count) {
   const Accepted before = mailbox_.contact(sender).accepted.live();
   state_.last = {state_.binding, last, before.letters + count,
                  before.binding == state_.binding ? before.letters_before : before.letters};
   state_.last_sender = sender;
+  state_.staged = Staged::none;
   mailbox_.header->inbox.store(state_);
   mailbox_.contact(sender).accepted.store(state_.last);
 }
@@ -224,6 +241,7 @@ bool Inbox::refill_one() {
     note_damage();
     return false;
   }
+  mailbox_.header->spilled_since.store(letter.arrived_at, std::memory_order_relaxed);
   if (!ring_has_room(size)) return false;
   const std::uint64_t tail = state_.tail;
   std::byte* place = ring_place(size);
@@ -242,6 +260,7 @@ bool Inbox::refill_one() {
 void Inbox::start_read(std::uint64_t position, User user) {
   if (window_user_ != User::none && window_user_ != user) return;
   if (checking_to_ != 0 || std::exchange(reading_, true)) return;
+  read_at_ = context_.now;
   window_user_ = user;
   window_start_ = position;
   window_.reserve(mailbox_.geometry.read_window_bytes());
@@ -259,6 +278,7 @@ void Inbox::start_check() {
                                  : std::max(state_.refilled, window_start_ + window_.size());
   if (from >= state_.written) return;
   checking_to_ = state_.written;
+  read_at_ = context_.now;
   context_.host.spill_check(worker_, from, checking_to_ - from);
 }
 
@@ -289,6 +309,7 @@ void Inbox::start_write() {
   state_.written = start;
   writing_ = std::min<std::uint64_t>(state_.overflow_tail - start, capacity - start % capacity);
   has_files_ = true;
+  written_at_ = context_.now;
   context_.host.spill_write(worker_, start, {mailbox_.overflow + start % capacity, writing_});
 }
 
@@ -305,7 +326,22 @@ void Inbox::on_written(bool ok) {
   mailbox_.header->inbox.store(state_);
 }
 
+Time Inbox::disk_wait() const {
+  const Time since =
+      std::min(writing_ != 0 ? written_at_ : context_.now, is_reading() ? read_at_ : context_.now);
+  return context_.now - std::max(since, context_.awake_since);
+}
+
+void Inbox::watch_disk() {
+  const bool is_hung = disk_wait() >= tuning_.hung_disk_after;
+  if (std::exchange(disk_is_hung_, is_hung) || !is_hung) return;
+  ++context_.metrics.spill_stalls;
+  context_.warn("the disk of the state folder does not answer: the spilled queue of worker " +
+                std::to_string(worker_) + " waits for it");
+}
+
 bool Inbox::advance(bool keeps_up) {
+  if (has_files_) watch_disk();
   const bool has_discarded = std::exchange(has_discarded_, false);
   if (has_discarded) mailbox_.header->inbox.store(state_);
   const bool has_refilled = refill(keeps_up);

@@ -16,6 +16,10 @@ class Inbox {
   [[nodiscard]] QueueLevel level();
   // There must be room. Nobody sees the letter until `publish`.
   void append(const Letterhead& letter, Bytes payload);
+  // Writes the next letter without showing it, for the next agent to find if this one dies first.
+  void stage(const Letterhead& letter, Bytes body);
+  // Reads the letter that the last agent staged. False if there is none, or it is not whole.
+  bool read_staged(Letterhead& letter, std::vector<std::byte>& body) const;
   // Shows the letters, and records their acceptance, with one store.
   void publish(WorkerId sender, Mark last, std::uint64_t count);
 
@@ -35,6 +39,10 @@ class Inbox {
   [[nodiscard]] bool ring_is_read();
   [[nodiscard]] bool is_reading() const { return reading_ || checking_to_ != 0; }
   [[nodiscard]] bool uses_disk() const { return writing_ != 0 || is_reading(); }
+
+  // For how long the disk has left a read or write unanswered.
+  [[nodiscard]] Time disk_wait() const;
+  [[nodiscard]] bool disk_is_hung() const { return disk_is_hung_; }
 
   [[nodiscard]] const InboxState& state() const { return state_; }
   // The letters that the worker has yet to reach, and how many of them are not void.
@@ -56,6 +64,9 @@ class Inbox {
   [[nodiscard]] std::uint64_t spilled_bytes() const {
     return state_.overflow_tail - state_.refilled;
   }
+  // The letter that `look_in_ring` has just read, given where the next starts.
+  [[nodiscard]] std::byte* ring_letter(std::uint64_t next, const Letterhead& letter) const;
+  // It can be too long while the oldest letter is on disk, but never too short.
   [[nodiscard]] Time oldest_age();
 
  private:
@@ -76,6 +87,7 @@ class Inbox {
   [[nodiscard]] std::optional<std::uint64_t> hash_spilled(std::uint64_t position,
                                                           std::size_t count) const;
   void start_check();
+  void watch_disk();
   void note_damage();
   void withdraw_ring();
 
@@ -90,6 +102,9 @@ class Inbox {
   bool can_advance_ = false;
 
   std::size_t writing_ = 0;
+  Time written_at_ = 0;  // When the last write began,
+  Time read_at_ = 0;     // and the last read or check.
+  bool disk_is_hung_ = false;
   Time write_again_at_ = 0;
   std::uint64_t discarded_ = 0;
   bool has_files_;

@@ -34,9 +34,33 @@ std::uint64_t Inbox::look_in_ring(std::uint64_t position, Letterhead& letter) co
   return position + letter_bytes(letter.length);
 }
 
+std::byte* Inbox::ring_letter(std::uint64_t next, const Letterhead& letter) const {
+  return mailbox_.inbox + (next - letter_bytes(letter.length)) % mailbox_.geometry.inbox_bytes;
+}
+
+bool Inbox::read_staged(Letterhead& letter, std::vector<std::byte>& body) const {
+  const std::size_t largest = mailbox_.geometry.largest_body();
+  if (state_.staged == Staged::inbox) {
+    const std::byte* place = ring_letter(look_in_ring(state_.tail, letter), letter) + sizeof letter;
+    if (letter.length > largest || place + letter.length > mailbox_.overflow) return false;
+    body.assign(place, place + letter.length);
+    return true;
+  }
+  const std::uint64_t position = state_.overflow_tail;
+  if (state_.staged != Staged::overflow ||
+      !copy_out(position, std::as_writable_bytes(std::span(&letter, 1))) || letter.length > largest)
+    return false;
+  body.resize(letter.length);
+  return copy_out(position + sizeof letter, body);
+}
+
 Time Inbox::oldest_age() {
   const std::uint64_t position = claimed();
-  if (unread() == 0 || position == state_.tail) return 0;
+  if (unread() == 0) return 0;
+  if (position == state_.tail) {
+    const Time since = mailbox_.header->spilled_since.load(std::memory_order_relaxed);
+    return spilled_bytes() == 0 ? 0 : context_.now - std::clamp<Time>(since, 0, context_.now);
+  }
   Letterhead letter;
   look_in_ring(position, letter);
   return context_.now - letter.arrived_at;
@@ -99,6 +123,7 @@ void Inbox::end_look() {
 
 void Inbox::discard_first_spilled(const Letterhead& letter) {
   state_.refilled += letter_bytes(letter.length);
+  mailbox_.header->spilled_since.store(letter.arrived_at, std::memory_order_relaxed);
   --state_.letters;
   has_discarded_ = true;
 }

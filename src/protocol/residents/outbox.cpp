@@ -175,6 +175,16 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   return envelope.receiver;
 }
 
+Mark Outbox::last_expired(const Channel& channel) const {
+  Mark last;
+  for (std::uint32_t index = channel.head;
+       index != kNoMessage && messages_[index].envelope.expires_at <= context_.now;
+       index = messages_[index].next) {
+    last = messages_[index].envelope.mark;
+  }
+  return last;
+}
+
 // False if the ring is full.
 bool Outbox::begin_run(WorkerId receiver, Fate fate) {
   SendState& state = channel(receiver).state;

@@ -65,6 +65,11 @@ struct alignas(kCacheLine) Channel {
     row_version = 0;
     requested = false;
   }
+  // After messages at the front were given up: room that was granted for them does not count.
+  void give_up_flight() {
+    rewind();
+    granted = false;
+  }
   // Forgets what the receiver has said of itself.
   void start_afresh() {
     granted = refused = false;
@@ -141,6 +146,8 @@ class Outbox {
     prefetch(&message + kMostExpected);
     return message.next;
   }
+  // The last of the messages at the channel's front that have all expired, if any.
+  [[nodiscard]] Mark last_expired(const Channel& channel) const;
   // Every open channel, and perhaps some that no longer are.
   std::vector<WorkerId>& listed() { return listed_; }
 

@@ -9,6 +9,7 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Grant>& latch,
       row(context, mailbox, fresh),
       inbox(context, mailbox, latch.live()),
       sweeper(context, mailbox, inbox),
+      gaps(context, mailbox, id),
       outbox(context, contacts, fresh),
       context_(context),
       latch_(latch),
@@ -50,11 +51,12 @@ bool Resident::release_contact(WorkerId worker) {
   const Mark confirmed = contact.confirmed.load();
   const bool all_handled = accepted.binding < grant_.incarnation || confirmed >= accepted.mark ||
                            (inbox.letters_left() == 0 && confirmed >= contact.read.load().mark);
-  if (!all_handled || correspondent(worker).owed || grants.room_of(worker) ||
+  if (!all_handled || correspondent(worker).owed || grants.room_of(worker) || gaps.uses_disk() ||
       !outbox.release_channel(worker)) {
     return false;
   }
   correspondent(worker) = {};
+  gaps.forget(worker);
   return true;
 }
 
@@ -97,6 +99,15 @@ bool Resident::knows_of_clone(std::uint64_t floor) const {
          era_of(heard) <= floor;
 }
 
+void Resident::move_binding(Binding number) {
+  if (grant_.binding != 0 && number != grant_.binding + 1) {
+    NumberJumps jumps = mailbox.header->jumps.live();
+    jumps.add({grant_.binding, number});
+    mailbox.header->jumps.store(jumps);
+  }
+  grant_.binding = number;
+}
+
 void Resident::end(Phase phase) {
   if (phase == Phase::crashed && grant_.phase == Phase::running)
     grant_.crashes.add(grant_.incarnation, context_.now);
@@ -119,7 +130,8 @@ bool Resident::start(std::uint64_t request) {
   for (std::size_t column = 0; grant_.incarnation != 0 && column < context_.columns; ++column)
     absorb_learnt(column);
   grant_.request = request;
-  grant_.incarnation = grant_.binding = *number;
+  grant_.incarnation = *number;
+  move_binding(*number);
   grant_.phase = Phase::running;
   grant_.inbox_start = inbox.state().tail;
   grant_.letters_start = inbox.state().letters;
@@ -175,7 +187,7 @@ bool Resident::follow_life(bool look_for_death) {
     // Ending the binding fails the lost letters back to their senders, as an exit would.
     if (const auto number = inbox.damaged() ? draw_number() : std::nullopt;
         number && inbox.ring_is_read()) {
-      grant_.binding = *number;
+      move_binding(*number);
       save_grant();
       inbox.restart(grant_);
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/residents/contacts.hpp"
+#include "protocol/residents/gap_archive.hpp"
 #include "protocol/residents/inbox.hpp"
 #include "protocol/residents/outbox.hpp"
 #include "protocol/residents/reception.hpp"
@@ -60,6 +61,7 @@ class Resident {
     const ContactSlot slot = contacts.slot(sender);
     return slot < correspondents_.size() ? correspondents_[slot] : correspondents_[0];
   }
+  [[nodiscard]] bool uses_disk() const { return inbox.uses_disk() || gaps.uses_disk(); }
   // Call each tick.
   void take_back_contacts();
 
@@ -74,6 +76,7 @@ class Resident {
   WorkerRow row;
   Inbox inbox;
   Sweeper sweeper;
+  GapArchive gaps;
   Outbox outbox;
   Trail trail;
   Time evicted_at = 0;
@@ -83,6 +86,7 @@ class Resident {
   bool release_contact(WorkerId worker);
   bool absorb_learnt(std::size_t column);
   [[nodiscard]] std::optional<std::uint64_t> draw_number() const;
+  void move_binding(Binding number);
   void end(Phase phase);
   bool start(std::uint64_t request);
   void save_grant();

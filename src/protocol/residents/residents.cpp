@@ -180,6 +180,8 @@ void Residents::forget(const Resident& resident) {
   context_.view.header->tenure.store(tenure);
   by_id_[resident.id] = nullptr;
   send_limits_.forget(resident.id);
+  if (resident.mailbox.header->drops.any.load() != 0)
+    context_.host.spill_discard(resident.id | kArchiveStream, 0, true);
   context_.host.remove_mailbox(resident.id);
   context_.view.grant(resident.id)->store({.worker = kVacantGrant});
 }
@@ -188,7 +190,7 @@ void Residents::sweep() {
   std::erase_if(all_, [&](const std::unique_ptr<Resident>& resident) {
     const bool needed =
         resident->grant().hosted || !resident->outbox.listed().empty() ||
-        resident->outbox.untaken() != 0 || resident->inbox.uses_disk() ||
+        resident->outbox.untaken() != 0 || resident->uses_disk() ||
         context_.now - resident->evicted_at < 2 * context_.fleet.settings.delivery_timeout.count();
     if (needed || context_.host.is_open(resident->id)) return false;
     forget(*resident);

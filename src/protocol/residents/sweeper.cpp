@@ -37,8 +37,9 @@ void Sweeper::begin_if_due() {
   sweep_ = {.purges = purges, .blocked = std::vector<std::uint64_t>(blocks_for(context_.columns))};
 }
 
-// Returns whether the letter is void.
-bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::vector<WorkerId>& voided) {
+// Returns whether the letter is void. `in_ring` is its place, if the worker can reach it.
+bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::byte* in_ring,
+                    std::vector<WorkerId>& voided) {
   const WorkerId sender = letter.sender;
   if (sender / kBlockCells >= sweep.blocked.size() || mailbox_.slot(sender) == 0) return false;
   const auto mark = mailbox_.contact(sender).drops.voided;
@@ -46,8 +47,8 @@ bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::vector<WorkerId
   std::uint64_t& blocked = sweep.blocked[sender / kBlockCells];
   if ((blocked & bit_of(sender)) != 0) return false;
 
-  const bool is_purged = Purges::covers(sweep.purges, sender, letter.arrived_at);
-  if (!is_purged && letter.expires_at() > context_.now) {
+  const auto purge = Purges::covering(sweep.purges, sender, letter.arrived_at);
+  if (!purge && letter.expires_at() > context_.now) {
     blocked |= bit_of(sender);
     if (sweep.open) --*sweep.open;
     due_at_ = std::min(due_at_, letter.expires_at());
@@ -57,7 +58,7 @@ bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::vector<WorkerId
   // Before the mark, so that a new agent knows that it has something to count.
   drops_.void_letters.store(drops_.void_letters.load() + 1, std::memory_order_relaxed);
   mark.store({letter.mark, letter.ordinal});
-  if (is_purged) drops_.purged.store(drops_.purged.load() + 1, std::memory_order_relaxed);
+  if (purge && (in_ring == nullptr || is_first_to_count(in_ring))) drops_.purges.count(*purge);
   if (voided.empty() || voided.back() != sender) voided.push_back(sender);
   return true;
 }
@@ -84,7 +85,7 @@ bool Sweeper::sweep_some(Sweep& sweep, std::vector<WorkerId>& voided) {
     if (can_advance_) return false;
     sweep.ring_at = inbox_.look_in_ring(sweep.ring_at, letter);
     sweep.bytes += sizeof letter;
-    judge(sweep, letter, voided);
+    judge(sweep, letter, inbox_.ring_letter(sweep.ring_at, letter), voided);
   }
   sweep.spill_at = std::max(sweep.spill_at, inbox_.state().refilled);
   while (sweep.spill_at < inbox_.state().overflow_tail && !inbox_.damaged()) {
@@ -95,7 +96,7 @@ bool Sweeper::sweep_some(Sweep& sweep, std::vector<WorkerId>& voided) {
       can_advance_ = !inbox_.is_reading();
       return false;
     }
-    const bool is_void = judge(sweep, letter, voided);
+    const bool is_void = judge(sweep, letter, nullptr, voided);
     if (!is_void && sweep.open == 0) break;
     if (is_void && sweep.spill_at == inbox_.state().refilled) {
       inbox_.discard_first_spilled(letter);

@@ -33,7 +33,8 @@ class Sweeper {
   };
 
   void begin_if_due();
-  bool judge(Sweep& sweep, const Letterhead& letter, std::vector<WorkerId>& voided);
+  bool judge(Sweep& sweep, const Letterhead& letter, std::byte* in_ring,
+             std::vector<WorkerId>& voided);
   void count_open_channels(Sweep& sweep) const;
   bool sweep_some(Sweep& sweep, std::vector<WorkerId>& voided);
   void count_void_letters();

@@ -14,7 +14,6 @@ void Messages::expires(const MessageId& id, Time lifetime) {
   // The lifetime is on the sender's clock.
   find(id)->expires_at =
       timeline_.now() + lifetime + lifetime * Clocks::kMostDriftPpm / 999'000 + 1;
-  channel(id).drops_from = std::min(channel(id).drops_from, timeline_.now());
 }
 
 void Messages::purged(const Lifetime& reader, WorkerId sender, Time before) {
@@ -22,7 +21,6 @@ void Messages::purged(const Lifetime& reader, WorkerId sender, Time before) {
   for (auto& [ends, way] : channels_) {
     if (ends.second != reader.worker || (sender != Purges::kAnySender && sender != ends.first))
       continue;
-    way.drops_from = std::min(way.drops_from, timeline_.now());
     way.purged_before = std::max(way.purged_before, before + kMillisecond);
     if (before < timeline_.now()) continue;
     // The reader's machine may not have heard of a sender that was just added.
@@ -48,11 +46,7 @@ void Messages::check_not_dropped(const SentMessage& message) {
 // Whether expiry or a purge explains the failure.
 bool Messages::was_dropped(const SentMessage& message, Fate fate) {
   const Channel& way = channel(message.id);
-  if (fate == Fate::unknown) {
-    // It was in the hands of a reader that paused, and held back word of dropped ones.
-    return message.reader != nullptr && way.drops_from != kEndOfTime &&
-           message.reader->lively_since > message.sent_at;
-  }
+  if (fate == Fate::unknown) return false;
   const Time early = kMostEarly + (message.expires_at - message.sent_at) / 500;
   const bool dropped =
       timeline_.now() >= message.expires_at - early || message.sent_at < way.purged_before;

@@ -62,10 +62,7 @@ void Messages::refused(const Lifetime& sender, WorkerId peer, std::size_t bytes,
 void Messages::notice_arrivals(const Computer& computer) {
   // Every row is refreshed first, since a sender on this computer may have learnt in this step too.
   std::vector<std::tuple<const Lifetime*, PlainRow, std::uint64_t>> arrivals;
-  // A message that comes a second time adds no letter, but its knowledge is merged.
   AgentRecord& agent = agents_[{computer.index(), computer.agent_started_at}];
-  const std::uint64_t repeats = computer.agent()->metrics().messages_repeated;
-  const bool merged_more = std::exchange(agent.repeats, repeats) != repeats;
   // An agent that dies between a merge and its letter takes no further step.
   if (agent.taught) violate("taught", "{}", *agent.taught);
   for (Lifetime* life : lives_.residents(computer)) {
@@ -87,7 +84,7 @@ void Messages::notice_arrivals(const Computer& computer) {
     // A queue that is ended forgets the letters of the same step.
     const bool is_open = life->stopped_receiving_at == kEndOfTime && life->endpoint != nullptr &&
                          !life->endpoint->evicted() && state.binding == life->incarnation;
-    const bool may_learn = state.letters > before || merged_more || !is_open;
+    const bool may_learn = state.letters > before || !is_open;
     const PlainRow known = may_learn ? PlainRow{} : life->row;
     lives_.refresh(*life);
     if (!may_learn && known != life->row) {
@@ -96,7 +93,7 @@ void Messages::notice_arrivals(const Computer& computer) {
     }
   }
   for (const auto& [life, before, count] : arrivals) {
-    judge_last_arrival(*life, before, count == 1 && !merged_more);
+    judge_last_arrival(*life, before, count == 1);
   }
 }
 

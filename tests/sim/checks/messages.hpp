@@ -69,7 +69,6 @@ class Messages {
     std::map<Incarnation, std::deque<SentMessage>> sent;
     std::vector<SentMessage*> reads;  // In the order in which they were received.
     std::vector<SentMessage*> unconfirmed;
-    Time drops_from = kEndOfTime;
     Time purged_before = 0;
     std::map<const Lifetime*, Mark> purged_through;  // By reader.
 
@@ -104,7 +103,6 @@ class Messages {
   std::map<std::pair<WorkerId, WorkerId>, Channel> channels_;
   std::map<const Lifetime*, Sender> senders_;
   struct AgentRecord {
-    std::uint64_t repeats = 0;
     Complaint taught;
   };
   std::map<std::pair<std::size_t, Time>, AgentRecord> agents_;  // By computer and start.

@@ -37,6 +37,9 @@ void States::check_entries(const Lifetime& reader, const Message& message,
     violate("named news", "{} has {} entries for news of {}", reader.label(), news.entries.size(),
             news.count);
   }
+  const Mailbox mailbox = reader.mailbox();
+  const bool has_seen_all = mailbox.header->drops.any.load() == 0 &&
+                            mailbox.header->inbox.load().binding == reader.incarnation;
   for (const auto& [q, before, after] : news.entries) {
     lives_.require_reached(q, before, "news");
     lives_.require_reached(q, after, "news");
@@ -46,6 +49,12 @@ void States::check_entries(const Lifetime& reader, const Message& message,
         (news.exact && after > lives_.best_row(message.sender)[q])) {
       violate("named news", "{} is told by w{} that w{} rose from {} to {}", reader.label(),
               message.sender, q, before, after);
+    }
+    // Other rises come from the reader's queries, and from messages of `q` itself.
+    if (earlier.known() && before > std::max(earlier, mailbox.learnt(q).load()) && has_seen_all &&
+        reader.computer->view()->is_member(q) && mailbox.contact(q).accepted.load().letters == 0) {
+      violate("named news", "{} was never told that w{} rose from {} to {}", reader.label(), q,
+              earlier, before);
     }
     ++tally_.entries;
   }

@@ -14,6 +14,8 @@ s/stored_version_ >= proposal_version_/(& || PLANTED("number_before_sync"))/
 s/if \(wall_clock < kEraZero/& || PLANTED("no_clock_floor")/
 
 # in protocol/channels/inbound.cpp
+s/\+\+context_\.metrics\.messages_repeated;/& if (PLANTED("repeat_teaches")) merge(receiver, run, row);/
+s/if \(letter\.has_entries != 0\) receiver\.inbox\.stage/if (!PLANTED("never_staged")) &/
 s/const bool repeated = /&!PLANTED("no_dedup") \&\& /
 s/receiver\.row\.merge\(\*row\)/receiver.row.merge(PLANTED("no_merge") ? receiver.row.row() : *row)/
 s/\(!run\.leads/& \&\& !PLANTED("no_order_check")/
@@ -40,14 +42,14 @@ s/state_\.refilled \+ context_\.fleet\.settings\.spill_quota/(PLANTED("no_quota"
 s/state_\.overflow_tail - discarded_ > /!PLANTED("keep_read_bytes") \&\& &/
 
 # in protocol/residents/sweeper.cpp
-s/!is_purged && letter\.expires_at\(\) > context_\.now/& \&\& !PLANTED("void_everything")/
+s/!purge && letter\.expires_at\(\) > context_\.now/& \&\& !PLANTED("void_everything")/
 
 # in protocol/residents/resident.cpp
 s/std::min\(header\.busy_until\.load\(\), context_\.now\)/(PLANTED("busy_ignored") ? 0 : &)/
 
 # in client/skipping.cpp
 s/>= letter\.expires_at\(\)/& + (PLANTED("expires_late") \&\& letter.lifetime != 0 ? kSecond : 0)/
-s/Purges::covers\(drops\.purges\.load\(\), letter\.sender, letter\.arrived_at\)/(& \&\& !PLANTED("purge_waits_for_agent"))/
+s/const auto purge = /&PLANTED("purge_waits_for_agent") ? std::nullopt : /
 s/if \(gap\.through > gap\.after/& \&\& !PLANTED("gap_unlogged")/
 
 # in protocol/routing/relay.cpp

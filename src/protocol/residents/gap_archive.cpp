@@ -1,0 +1,234 @@
+#include "protocol/residents/gap_archive.hpp"
+
+#include <boost/crc.hpp>
+
+#include "base/assert.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr std::size_t kPageBytes = 4096;
+constexpr std::size_t kLargestGapBytes = 2 * (1 + sizeof(Mark));
+// A page that was read stays in memory this long for its sender's next question.
+constexpr Time kKeptFor = kSecond;
+
+void put_step(Buffer& out, Mark from, Mark to) {
+  const std::uint64_t step = to.number - from.number;
+  const bool is_near = to.incarnation == from.incarnation && step >> 32 == 0;
+  out.varint(is_near ? step + 1 : 0);
+  if (!is_near) out.fixed(to);
+}
+
+Mark take_step(Reader& in, Mark from) {
+  const std::uint64_t step = in.varint();
+  return step != 0 ? Mark{from.incarnation, from.number + step - 1} : in.fixed<Mark>();
+}
+
+// A page is written in pieces, so its sum must be one that can be carried on.
+std::uint32_t sum_on(std::uint32_t sum, Bytes bytes) {
+  boost::crc_optimal<32, 0x04c11db7> crc(sum);
+  crc.process_bytes(bytes.data(), bytes.size());
+  return crc.checksum();
+}
+
+}  // namespace
+
+GapArchive::GapArchive(Context& context, const Mailbox& mailbox, WorkerId worker)
+    : context_(context), mailbox_(mailbox), stream_(worker | kArchiveStream) {
+  if (mailbox.header->drops.log.written.load() == 0) return;
+  context.host.spill_discard(stream_, 0, true);
+  take_logged();
+  // Read after the ring, since the worker raises these before it overwrites an entry.
+  for (std::size_t sender = 0; sender < context.columns; ++sender) {
+    if (mailbox.slot(sender) != 0)
+      forget_through(static_cast<WorkerId>(sender), mailbox.contact(sender).drops.unlogged.load());
+  }
+}
+
+void GapArchive::forget_through(WorkerId sender, Mark mark) {
+  const auto forgotten = mailbox_.contact(sender).drops.forgotten;
+  if (mark > forgotten.live()) forgotten.store(mark);
+}
+
+// Only a new agent can find entries being overwritten: those that the last one had taken.
+void GapArchive::take_logged() {
+  const GapLog& log = mailbox_.header->drops.log;
+  const std::size_t places = mailbox_.gaps.size();
+  const std::uint64_t end = log.written.load(std::memory_order_acquire);
+  for (std::uint64_t back = std::min(end - taken_, places - 1); back != 0; --back) {
+    const Gap gap = mailbox_.gaps[(end - back) % places];
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (log.written.load() - (end - back) < places) add(gap);
+  }
+  taken_ = end;
+}
+
+void GapArchive::add(const Gap& gap) {
+  if (gap.sender >= context_.columns || mailbox_.slot(gap.sender) == 0) return;
+  Pages& pages = channels_[gap.sender];
+  // A worker that died just after logging a gap leaves its successor to log it again.
+  if (!pages.empty() && gap.through <= pages.back().last) return;
+  if (pages.empty() || pages.back().size() + kLargestGapBytes > kPageBytes)
+    pages.push_back({.base = gap.after, .last = gap.after, .tail = {}});
+  Page& page = pages.back();
+  coded_.clear();
+  put_step(coded_, page.last, gap.after);
+  put_step(coded_, gap.after, gap.through);
+  page.tail.insert(page.tail.end(), coded_.bytes().begin(), coded_.bytes().end());
+  page.last = gap.through;
+  memory_ += coded_.size();
+}
+
+void GapArchive::set_tail(Page& page, std::vector<std::byte> tail) {
+  memory_ += tail.size() - page.tail.size();
+  page.tail = std::move(tail);
+}
+
+void GapArchive::free_place(Page& page) {
+  if (std::exchange(page.stored, 0) != 0) free_places_.push_back(page.offset);
+  page.checksum = 0;
+}
+
+void GapArchive::erase_first(Pages& pages) {
+  HEARSAY_ASSERT(!is_in_transfer(pages.front()));
+  set_tail(pages.front(), {});
+  free_place(pages.front());
+  pages.pop_front();
+}
+
+void GapArchive::forget(WorkerId sender) {
+  const auto found = channels_.find(sender);
+  if (found == channels_.end()) return;
+  while (!found->second.empty()) erase_first(found->second);
+  channels_.erase(found);
+}
+
+GapArchive::Found GapArchive::after(WorkerId sender, Mark settled, std::size_t most) {
+  take_logged();
+  Found found{.forgotten = mailbox_.contact(sender).drops.forgotten.live(), .gaps = {}};
+  const auto channel = channels_.find(sender);
+  if (channel == channels_.end()) return found;
+  Pages& pages = channel->second;
+  settled = std::max(settled, found.forgotten);
+  // A copy of the sender's machine may be further behind, and must not take these for delivered.
+  while (!pages.empty() && pages.front().last <= settled && !is_in_transfer(pages.front())) {
+    forget_through(sender, pages.front().last);
+    erase_first(pages);
+  }
+  for (Page& page : pages) {
+    if (page.last <= settled) continue;
+    found.is_all = page.stored == 0 && found.gaps.size() < most;
+    if (page.stored != 0) {
+      page.wanted_until = kEndOfTime;
+      any_wanted_ = true;
+    }
+    if (!found.is_all) break;
+    page.wanted_until = 0;
+    Reader in(page.tail);
+    Bytes kept = page.tail;
+    for (Mark last = page.base; !in.empty() && found.gaps.size() < most;) {
+      const Mark after = take_step(in, last);
+      last = take_step(in, after);
+      if (last > settled) {
+        found.gaps.push_back({after, last, sender});
+      } else if (!is_in_transfer(page)) {
+        page.base = last;
+        kept = in.rest();
+      }
+    }
+    found.is_all = in.empty();
+    if (kept.size() != page.tail.size()) {
+      forget_through(sender, page.base);
+      set_tail(page, {kept.begin(), kept.end()});
+    }
+    if (!found.is_all) break;
+  }
+  if (pages.empty()) channels_.erase(channel);
+  return found;
+}
+
+// Reads a page that was asked for, while those that wait for their senders leave room. Otherwise
+// writes the longest tail, if the tails take too much.
+void GapArchive::start_transfer() {
+  const std::size_t limit = context_.tuning.residents.gap_memory;
+  if (!any_wanted_ && memory_ <= limit) return;
+  std::optional<Transfer> read;
+  std::optional<Transfer> write;
+  std::size_t awaited = 0;
+  for (auto& [sender, pages] : channels_) {
+    for (auto page = pages.begin(); page != pages.end(); ++page) {
+      if (page->wanted_until == kEndOfTime && !read) read = {sender, page, true};
+      if (page->wanted_until > context_.now && page->stored == 0) {
+        awaited += page->tail.size();
+      } else if (page->tail.size() > (write ? write->page->tail.size() : 0)) {
+        write = {sender, page, false};
+      }
+    }
+  }
+  any_wanted_ = read.has_value();
+  if (read && awaited <= limit / 2 && (memory_ <= limit || !write)) {
+    transfer_ = read;
+    moving_.resize(read->page->stored);
+    context_.host.spill_read(stream_, read->page->offset, moving_);
+  } else if (write && memory_ > limit) {
+    transfer_ = write;
+    Page& page = *write->page;
+    if (page.stored == 0) {
+      if (free_places_.empty())
+        free_places_.push_back(std::exchange(file_end_, file_end_ + kPageBytes));
+      page.offset = free_places_.back();
+      free_places_.pop_back();
+    }
+    moving_ = page.tail;
+    context_.host.spill_write(stream_, page.offset + page.stored, moving_);
+  }
+}
+
+void GapArchive::on_disk_done(bool ok) {
+  HEARSAY_ASSERT(transfer_);
+  const auto [sender, page, is_read] = *std::exchange(transfer_, std::nullopt);
+  if (ok && !is_read) {
+    page->checksum = sum_on(page->checksum, moving_);
+    page->stored += static_cast<std::uint32_t>(moving_.size());
+    const Bytes added = Bytes(page->tail).subspan(moving_.size());
+    set_tail(*page, {added.begin(), added.end()});
+    return;
+  }
+  loaded_.push_back(sender);
+  if (ok && sum_on(0, moving_) == page->checksum) {
+    moving_.insert(moving_.end(), page->tail.begin(), page->tail.end());
+    set_tail(*page, moving_);
+    free_place(*page);
+    page->wanted_until = context_.now + kKeptFor;
+    return;
+  }
+  // Waiting for a disk that fails would stop the reader for the sake of one sender.
+  ++(is_read ? context_.metrics.spills_damaged : context_.metrics.spill_failures);
+  if (!is_read && page->stored == 0) free_places_.push_back(page->offset);
+  const Mark lost = page->last;
+  forget_through(sender, lost);
+  Pages& pages = channels_.at(sender);
+  while (!pages.empty() && pages.front().last <= lost) erase_first(pages);
+}
+
+bool GapArchive::work(std::vector<WorkerId>& loaded) {
+  take_logged();
+  loaded.insert(loaded.end(), loaded_.begin(), loaded_.end());
+  loaded_.clear();
+  if (!transfer_) start_transfer();
+  if (!transfer_ && file_end_ != 0 && free_places_.size() * kPageBytes == file_end_) {
+    context_.host.spill_discard(stream_, 0, true);
+    file_end_ = 0;
+    free_places_ = {};
+  }
+  // While the disk catches up, the worker waits.
+  std::atomic<std::uint64_t>& archived = mailbox_.header->drops.log.archived;
+  if (archived.load(std::memory_order_relaxed) == taken_ ||
+      (transfer_ && memory_ > 2 * context_.tuning.residents.gap_memory)) {
+    return false;
+  }
+  archived.store(taken_, std::memory_order_release);
+  return true;
+}
+
+}  // namespace hearsay

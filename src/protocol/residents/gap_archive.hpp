@@ -1,0 +1,93 @@
+// Keeps the gaps that dropped letters left in one queue, until their senders have the outcomes.
+//
+// The worker logs each gap in a small ring, and waits rather than overwrite one that is not here
+// yet. A queue can leave millions before their sender looks, so they take about two bytes each, and
+// go to disk a page at a time. The archive ends with its agent. The next one finds only the ring,
+// and calls what is older `unknown`.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "base/bytes.hpp"
+#include "protocol/common/context.hpp"
+
+namespace hearsay {
+
+// The spill stream that holds a worker's archive, beside the one that holds its queue. It is
+// written in any order, and only ever discarded whole.
+inline constexpr WorkerId kArchiveStream = 0x8000;
+static_assert(kMaxWorkers <= kArchiveStream);
+
+class GapArchive {
+ public:
+  struct Found {
+    Mark forgotten;         // Gaps up to here may be missing.
+    std::vector<Gap> gaps;  // Oldest first.
+    bool is_all = true;     // Otherwise nothing may be said of what follows them.
+  };
+
+  GapArchive(Context& context, const Mailbox& mailbox, WorkerId worker);
+
+  // Up to `most` of the sender's gaps that end after `settled`, of all that were logged by now. It
+  // forgets the earlier ones. If the next are on disk, `advance` names the sender once they are
+  // read.
+  Found after(WorkerId sender, Mark settled, std::size_t most);
+  // Call each turn. Returns whether it made room in the worker's ring.
+  bool advance(std::vector<WorkerId>& loaded) {
+    return mailbox_.header->drops.any.load(std::memory_order_relaxed) != 0 && work(loaded);
+  }
+  void on_disk_done(bool ok);
+  [[nodiscard]] bool uses_disk() const { return transfer_.has_value(); }
+  // The contact is about to be taken back.
+  void forget(WorkerId sender);
+
+ private:
+  // Consecutive gaps of one channel. Their first `stored` bytes are on disk, and the rest in
+  // `tail`.
+  struct Page {
+    Mark base;  // The first gap is coded as a step from here.
+    Mark last;
+    std::vector<std::byte> tail;
+    std::uint64_t offset = 0;
+    std::uint32_t stored = 0;
+    std::uint32_t checksum = 0;
+    Time wanted_until = 0;  // Its sender asked for it, and will again.
+    [[nodiscard]] std::size_t size() const { return stored + tail.size(); }
+  };
+  using Pages = std::list<Page>;
+  struct Transfer {
+    WorkerId sender;
+    Pages::iterator page;  // Which is neither trimmed nor erased meanwhile.
+    bool is_read;
+  };
+
+  bool work(std::vector<WorkerId>& loaded);
+  void take_logged();
+  void add(const Gap& gap);
+  [[nodiscard]] bool is_in_transfer(const Page& page) const {
+    return transfer_ && &*transfer_->page == &page;
+  }
+  void forget_through(WorkerId sender, Mark mark);
+  void erase_first(Pages& pages);
+  void set_tail(Page& page, std::vector<std::byte> tail);
+  void free_place(Page& page);
+  void start_transfer();
+
+  Context& context_;
+  Mailbox mailbox_;
+  WorkerId stream_;
+  std::map<WorkerId, Pages> channels_;
+  std::uint64_t taken_ = 0;  // Of the ring's entries.
+  std::size_t memory_ = 0;   // In all tails.
+  bool any_wanted_ = false;
+  std::vector<WorkerId> loaded_;
+  Buffer coded_;
+
+  std::optional<Transfer> transfer_;
+  std::vector<std::byte> moving_;
+  std::uint64_t file_end_ = 0;
+  std::vector<std::uint64_t> free_places_;
+};
+
+}  // namespace hearsay
