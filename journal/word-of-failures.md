@@ -69,7 +69,7 @@ of every channel with nothing open up to its own start. `inherited_ranges_test.c
 
 ## Rises that no entry named
 
-`news.entries` promises each rise once. Two paths raised the row with no letter to tell of it.
+`news.entries` promises each rise once. Three paths raised the row with no letter to tell of it.
 
 - A resent message that had already been queued was merged all the same, with the sender's newer row, "since the next run says only
   what changed". That reason no longer held: the run after a resent one carries the whole row. A repeat now teaches nothing. The
@@ -77,6 +77,8 @@ of every channel with nothing open up to its own start. `inherited_ranges_test.c
 - An agent could die between a merge and its letter. Publishing the letter first would break promise 2, and a row of the stamps last named would
   cost every mailbox 16 bytes an id. So a letter with entries is written to its place before the merge, unpublished. A new agent adds what
   it finds there to the next letter, whose verdict is `cannot_tell`. If that agent dies in the same instant too, the letter says `entries_cut`.
+- A message that is dropped takes its entries with it. Carrying them over would make the next message's entries differ from its count, and
+  a sweep frees spilled letters that the worker never sees. So the next message says `entries_cut`.
 
 ## A disk that hangs
 

@@ -23,8 +23,9 @@ struct News {
   /// verdict is `cannot_tell`, what the message taught, which the sender need not have known.
   /// Valid as long as the payload.
   std::span<const Entry> entries = {};
-  /// Some are left out. At 11 to 24 bytes each, they have what the payload leaves of
-  /// `max_message_bytes`, and up to a tenth more.
+  /// Some rises go unnamed, so ask `knows`: they came with messages that were dropped, or do not
+  /// fit. At 11 to 24 bytes each, entries have what the payload leaves of `max_message_bytes`, and
+  /// up to a tenth more.
   bool entries_cut = false;
 };
 

@@ -319,6 +319,7 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
         take_news_entries(last_payload_, letter.mark.incarnation, news_entries_, news.entries_cut);
     news.entries = news_entries_;
   }
+  news.entries_cut |= take_entries_dropped(mailbox_);
   return Message{.id = {letter.sender, id(), letter.mark.incarnation, letter.mark.number},
                  .sender = letter.sender,
                  .stamp = {letter.mark.incarnation, letter.event},

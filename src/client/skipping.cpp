@@ -33,6 +33,7 @@ bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std
     if (purge && !is_void && is_first_to_count(mailbox.inbox + (place - mailbox.inbox)))
       drops.purges.count(*purge);
     drops.begin();
+    if (letter.has_entries != 0) drops.entries_dropped.store(true);
     contact.drops.skipped.store({letter.mark, letter.ordinal});
     return true;
   }

@@ -19,6 +19,12 @@ inline bool is_gap_log_full(const Mailbox& mailbox) {
          mailbox.gaps.size() - 1;
 }
 
+// Whether entries of `news` went with dropped letters since the last call.
+inline bool take_entries_dropped(const Mailbox& mailbox) {
+  std::atomic<bool>& dropped = mailbox.header->drops.entries_dropped;
+  return dropped.load(std::memory_order_relaxed) && dropped.exchange(false);
+}
+
 // Whether `skip_if_dropped` could have anything to do.
 inline bool may_be_dropped(const Mailbox& mailbox, const Letterhead& letter) {
   return letter.lifetime != 0 || mailbox.header->drops.any.load() != 0;

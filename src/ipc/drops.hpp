@@ -100,6 +100,9 @@ struct Drops {
   // Set for good, by whoever is about to drop or order a purge. Until then nobody looks further.
   alignas(64) std::atomic<std::uint32_t> any;
   std::atomic<std::uint32_t> may_expire;  // Agent: the queue may hold a letter that expires.
+  // Set by whoever drops a letter that names third parties. The worker clears it, and says so with
+  // its next message.
+  std::atomic<bool> entries_dropped;
   // Agent: of the letters that the queue still counts, those that are void.
   std::atomic<std::uint64_t> void_letters;
   alignas(64) Purges purges;

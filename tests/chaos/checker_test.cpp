@@ -478,6 +478,22 @@ TEST_F(Checker, MessagesThatNobodyReadAreUnknownThoughOnlyWorkersWereHurt) {
   expect_violations({Rule::unknown_only_if_read});
 }
 
+TEST_F(Checker, AMessageIsUnknownThoughItsReceiverRanOn) {
+  a1.insert(a1.begin() + 21, {Sent{at(1850), kC, 1}, Told{kC, {10, 1}, {10, 1}, kUnknown}});
+  expect_violations({});
+  circumstances.sound = 9 * kSecond;
+  expect_violations({Rule::unknown_needs_an_end});
+}
+
+TEST_F(Checker, AChannelWithExpiryRefusesASendForAFewFailures) {
+  append(a1,
+         {Sent{at(1900), kB, 5}, Calling{Call::send, kB},
+          Returned{static_cast<Word>(Errc::outcomes_unread)}, Calling{Call::outcomes}, Returned{}});
+  expect_violations({});
+  nth<Sent>(a1, 4).expiring = 1;
+  expect_violations({Rule::expiry_keeps_taking_sends});
+}
+
 TEST_F(Checker, FlushSucceedsWithAMessageUnderWay) {
   a1.emplace_back(Flushed{});
   expect_violations({Rule::flush_tells_the_truth});

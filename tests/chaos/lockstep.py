@@ -212,6 +212,9 @@ class Run:
             rises = [(q, before[q], sent[q]) for q in range(len(sent)) if sent[q] > before[q]]
             named = [rise for rise in rises if rise[0] not in (s, r)]
             expect("news_is_right", list(news.entries), named, about)
+        risen = [(q, before[q], after[q]) for q in range(len(after)) if after[q] > before[q]]
+        third = [rise for rise in risen if rise[0] not in (s, r)]
+        expect("each_rise_is_named", list(news.entries), third, about)
         self.rows[r] = after
 
     def recover(self):

@@ -112,7 +112,8 @@ std::string describe_health_and_drops() {
   STRUCTURE(CrashRecord, AT(incarnation), AT(first_at), AT(last_at), AT(streak), AT(total));
   STRUCTURE(IncidentEntry, AT(index), AT(times), AT(first_at), AT(at), AT(turn), AT(subject),
             AT(kind));
-  STRUCTURE(Drops, AT(any), AT(may_expire), AT(void_letters), AT(purges), AT(log));
+  STRUCTURE(Drops, AT(any), AT(may_expire), AT(entries_dropped), AT(void_letters), AT(purges),
+            AT(log));
   STRUCTURE(GapLog, AT(written), AT(archived));
   STRUCTURE(NumberJumps, AT(listed_from), AT(newest));
   STRUCTURE(Place, AT(mark), AT(ordinal));

@@ -201,6 +201,12 @@ class ChannelCheck {
         expect_none(read_.first_missing({range.incarnation, range.last - 1, range.last - 1}),
                     Rule::unknown_only_if_read, "was never read");
       }
+      if (!may_be_from_close(life, run.told) && run.told_by != 0 &&
+          history_.sound(run.last_sent_at, sender_, receiver_) &&
+          receiver_ran_throughout(life, run)) {
+        expect_none(fate == Fate::unknown ? range.last : 0, Rule::unknown_needs_an_end,
+                    "was for a receiver that ran on");
+      }
       const bool in_calm = history_.calm(run.last_sent_at, sender_, receiver_);
       expect_none(fate != Fate::delivered && in_calm ? range.last : 0, Rule::calm_means_delivered,
                   "was sent while nothing was wrong");

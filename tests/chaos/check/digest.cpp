@@ -16,6 +16,9 @@ namespace fs = std::filesystem;
 // A longer gap between two `Alive` entries ends a span.
 constexpr Micros kLongestGap = 200 * kMillisecond;
 
+// A worker keeps at least this many failures of channels with expiry, in the smallest mailbox.
+constexpr Word kLeastFailuresKept = 16;
+
 // An idle channel must take a message of this size.
 constexpr Word kSmallMessageBytes = 200;
 
@@ -66,10 +69,18 @@ void Digester::on(const Returned& entry) {
     std::erase_if(life_.in_hand, [](const InHand& failure) { return failure.surely == 0; });
     // What follows a close is let go of with the handle, of which there is no record.
     for (InHand& failure : life_.in_hand) failure.surely = closing_ ? 0 : 1;
+    const Word failures = std::exchange(failures_in_call_, 0);
+    const bool was_refused = std::exchange(owes_failures_, false);
+    if (was_refused || failures != 0) {
+      findings_.expect(
+          !was_refused || failures >= kLeastFailuresKept, Rule::expiry_keeps_taking_sends,
+          "worker {} had a send refused with only {} failures unread", summary_.worker, failures);
+    }
   }
   if (summary_.unfinished.call == Call::send && entry.error != 0) {
     ++summary_.refused;
     Outgoing& channel = outgoing_[summary_.unfinished.peer];
+    owes_failures_ |= channel.expires && entry.error == static_cast<Word>(Errc::outcomes_unread);
     if (channel.refused_since == 0) channel.refused_since = now_;
     note_wait(channel, channel.refused_since);
   }
@@ -94,6 +105,7 @@ void Digester::on(const Sent& entry) {
                    channel.sent);
   channel.sent = entry.number;
   channel.refused_since = 0;
+  channel.expires |= entry.expiring != 0;
   channel.awaited.push_back(entry);
   ++summary_.sent;
 }
@@ -141,6 +153,7 @@ void Digester::on(const Confirming& entry) {
 }
 
 void Digester::on(const Told& entry) {
+  failures_in_call_ += static_cast<Fate>(entry.fate) != Fate::delivered ? 1 : 0;
   if (static_cast<Fate>(entry.fate) != Fate::delivered &&
       summary_.sample.has(summary_.worker, entry.peer)) {
     life_.in_hand.push_back({entry, summary_.unfinished.call == Call::outcomes ? 1U : 0U});

@@ -24,6 +24,7 @@ class Digester {
     std::vector<ToldRun> told;
     Micros refused_since = 0;  // 0 if the last send was accepted.
     std::vector<Span> held;
+    bool expires = false;  // Some of its messages did.
   };
 
   void on(const Opening& entry);
@@ -80,6 +81,8 @@ class Digester {
   std::vector<std::pair<Outgoing*, std::size_t>> just_failed_;  // Runs, since the last `Alive`.
   std::map<std::pair<Word, Word>, TakenInTime> closest_calls_;
   Word own_purged_through_ = 0;
+  Word failures_in_call_ = 0;   // Of the last `outcomes`.
+  bool owes_failures_ = false;  // A channel with expiry has refused a send until they are read.
   bool in_long_call_ = false;
   bool closing_ = false;
   Micros now_ = 0;  // The last `Alive`.

@@ -32,12 +32,14 @@
   X(delivered_was_confirmed)   \
   X(not_delivered_never_was)   \
   X(unknown_only_if_read)      \
+  X(unknown_needs_an_end)      \
   X(failure_waits_its_time)    \
   X(never_lost_in_silence)     \
   X(failure_is_told_again)     \
   X(flush_tells_the_truth)     \
   X(close_tells_the_truth)     \
   X(expired_is_not_received)   \
+  X(expiry_keeps_taking_sends) \
   X(purged_is_not_received)    \
   X(memory_bound)              \
   X(no_crash)                  \

@@ -27,6 +27,7 @@ Faults::Faults(LocalFleet& fleet, unsigned kinds, std::uint64_t seed, Duration m
   offer(kKeyRotations, 1, &Faults::rotate_key);
   offer(kRollingRestarts, 3, &Faults::restart_next_agent);
   offer(kMistakes, 1, &Faults::start_clone);
+  offer(kClones, 3, &Faults::clone_across_cut);
   offer(kMistakes, 2, &Faults::ship_bad_file);
 }
 

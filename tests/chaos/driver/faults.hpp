@@ -10,7 +10,7 @@
 namespace hearsay::chaos {
 
 // Kinds of fault. Combine with `|`.
-enum FaultKind : std::uint8_t {
+enum FaultKind : std::uint16_t {
   kWorkerFaults = 1,   // Kills, closes and pauses.
   kAgentFaults = 2,    // Kills, stops and pauses.
   kMachineFaults = 4,  // Pauses, and reboots with the disk kept, wiped or rolled back.
@@ -20,9 +20,10 @@ enum FaultKind : std::uint8_t {
   kKeyRotations = 32,
   kRollingRestarts = 64,
   kMistakes = 128,  // Clones beside their originals, and fleet files that must be refused.
+  kClones = 256,    // A machine is cut off, and a clone takes its place for a while.
 };
 inline constexpr unsigned kHarmfulFaults =
-    kWorkerFaults | kAgentFaults | kMachineFaults | kLinkFaults;
+    kWorkerFaults | kAgentFaults | kMachineFaults | kLinkFaults | kClones;
 
 // A seed fixes the order of the faults and their targets, but not how processes are scheduled.
 class Faults {
@@ -54,8 +55,10 @@ class Faults {
   void change_fleet();
   void rotate_key();
   void start_clone();
+  void clone_across_cut();
   void ship_bad_file();
 
+  void run_clone(MachineId machine, Duration duration);
   void hurt(Service& service, const std::string& name);
   void hand_out_keys(std::vector<std::vector<Key>> steps);
   void edit_fleet(const std::function<void(Fleet&)>& change);

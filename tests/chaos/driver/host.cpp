@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMeasureEvery = 500ms;
 constexpr Duration kRetryAfterFailure = 100ms;
+constexpr int kSupersededStatus = 8;
 
 #ifdef HEARSAY_SANITIZED
 constexpr bool kMemoryIsMeasurable = false;
@@ -47,7 +48,8 @@ void Service::reap() {
   const bool failed = WIFEXITED(*status) && WEXITSTATUS(*status) != 0;
   const bool broke = WIFSIGNALED(*status)
                          ? WTERMSIG(*status) != SIGKILL && WTERMSIG(*status) != SIGTERM
-                         : failed && WEXITSTATUS(*status) != EX_TEMPFAIL && !may_fail;
+                         : failed && WEXITSTATUS(*status) != EX_TEMPFAIL && !may_fail &&
+                               !(may_be_superseded && WEXITSTATUS(*status) == kSupersededStatus);
   if (broke) {
     journal_.write(Broke{wall_now(), resident_.role, resident_.id, static_cast<Word>(*status)});
   }

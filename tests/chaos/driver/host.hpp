@@ -33,6 +33,7 @@ class Service {
 
   std::vector<std::string> environment;  // For its next start.
   bool may_fail = false;                 // An exit with an error is then not a defect.
+  bool may_be_superseded = false;        // Nor is an exit for that reason.
 
  private:
   void measure();

@@ -7,11 +7,33 @@ namespace hearsay::chaos {
 
 namespace fs = std::filesystem;
 
-// It has a copy of the machine's disk, and its own port and shared memory.
 void Faults::start_clone() {
   if (clone_) return;
   const MachineId machine = any_machine();
   log(fmt::format("clone machine {}", machine));
+  run_clone(machine, any_duration());
+}
+
+// The others take the clone for the machine. The cut ends before or after the clone does, and the
+// original may then have to stop and start again with higher numbers.
+void Faults::clone_across_cut() {
+  using namespace std::chrono_literals;
+  const MachineId machine = any_machine();
+  if (clone_ || !fs::exists(fleet_.host(machine).state_folder() / "incarnations")) return;
+  const Duration life = 1500ms + any_duration() / 2;
+  const Duration cut = 1500ms + any_duration() / 2;
+  log(fmt::format("cut off machine {} for {} ms, and clone it for {} ms", machine, cut / 1ms,
+                  life / 1ms));
+  for (const auto& [other, host] : fleet_.hosts()) {
+    break_for(cut, machine, other, {.blocked = true});
+    break_for(cut, other, machine, {.blocked = true});
+  }
+  fleet_.host(machine).agent().may_be_superseded = true;
+  run_clone(machine, life);
+}
+
+// It has a copy of the machine's disk, and its own port and shared memory.
+void Faults::run_clone(MachineId machine, Duration duration) {
   Fleet copy = fleet_.fleet();
   copy.machines[machine].listen = fleet_.reserve_address();
   copy.run_dir /= "clone";
@@ -25,7 +47,7 @@ void Faults::start_clone() {
   clone_.emplace(
       std::vector<std::string>{sibling_program("hearsay"), "agent", "-f", file, "-m", entry.name},
       ProcessOptions{.log = fleet_.record() / "clones.log"});
-  planned_.emplace(Clock::now() + any_duration(), [this, copy] {
+  planned_.emplace(Clock::now() + duration, [this, copy] {
     clone_.reset();
     fs::remove_all(copy.run_dir);
     fs::remove_all(copy.state_dir);

@@ -186,7 +186,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
   const std::map<std::string, FaultKind> kinds{
       {"workers", kWorkerFaults},    {"agents", kAgentFaults}, {"machines", kMachineFaults},
       {"links", kLinkFaults},        {"fleet", kFleetChanges}, {"keys", kKeyRotations},
-      {"rolling", kRollingRestarts}, {"mistakes", kMistakes}};
+      {"rolling", kRollingRestarts}, {"mistakes", kMistakes},  {"clones", kClones}};
   const auto options = std::make_shared<RunOptions>();
   CLI::App& command = *app.add_subcommand("run", "Hurt, heal and judge a fleet on this host");
   command.option_defaults()->always_capture_default();

@@ -31,14 +31,15 @@ void States::check_entries(const Lifetime& reader, const Message& message,
                            const NewsSubjects& wanted) {
   const News& news = message.news;
   const bool wants_all = wanted.front() == ~std::uint64_t{0};
-  if (news.entries_cut ||
+  const Mailbox mailbox = reader.mailbox();
+  if (news.entries_cut) told_of_cuts_.insert(&reader);
+  if ((news.entries_cut && mailbox.header->drops.any.load() == 0) ||
       (news.verdict != News::Verdict::cannot_tell &&
        (wants_all ? news.entries.size() != news.count : news.entries.size() > news.count))) {
     violate("named news", "{} has {} entries for news of {}", reader.label(), news.entries.size(),
             news.count);
   }
-  const Mailbox mailbox = reader.mailbox();
-  const bool has_seen_all = mailbox.header->drops.any.load() == 0 &&
+  const bool has_seen_all = !told_of_cuts_.contains(&reader) &&
                             mailbox.header->inbox.load().binding == reader.incarnation;
   for (const auto& [q, before, after] : news.entries) {
     lives_.require_reached(q, before, "news");

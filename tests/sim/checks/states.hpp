@@ -1,6 +1,8 @@
 // The truth about what workers hold and publish, and the checks of keepers and fetches against it.
 #pragma once
 
+#include <set>
+
 #include "sim/checks/answers.hpp"
 #include "sim/world/fetch_process.hpp"
 
@@ -70,6 +72,7 @@ class States {
   Time safely_emptied_at_ = kLongAgo;
   std::map<std::pair<const Lifetime*, WorkerId>, Stamp>
       named_;  // The last rise that each was told of.
+  std::set<const Lifetime*> told_of_cuts_;
   bool stopped_ = false;
 };
 

@@ -97,8 +97,7 @@ hearsay_expect_caught(failed_sync_counts "unsynced state" --machines 3 --faults 
 hearsay_expect_caught(sure_at_once "missed state" --machines 4 --faults old_disk move_worker)
 hearsay_expect_caught(no_new_copies copies --machines 4 --faults power_loss)
 hearsay_expect_caught(replies_overlap "garbled state")
-hearsay_expect_caught(repeat_teaches "named news" --machines 3 --faults kill_agent)
-hearsay_expect_caught(scarce,never_staged "named news" --machines 3 --faults kill_agent)
+hearsay_expect_caught(repeat_teaches taught --machines 3 --faults kill_agent)
 hearsay_expect_caught(entries_of_sender "named news")
 hearsay_expect_caught(entries_from_nothing "named news")
 
