@@ -115,6 +115,8 @@ TEST_F(Checker, AnHonestRecordPassesAndExercisesEveryRule) {
     // These are only checked once something has gone wrong.
     if (static_cast<Rule>(rule) == Rule::no_crash) continue;
     if (static_cast<Rule>(rule) == Rule::unknown_only_if_read) continue;
+    if (static_cast<Rule>(rule) == Rule::unknown_needs_an_end) continue;
+    if (static_cast<Rule>(rule) == Rule::expiry_keeps_taking_sends) continue;
     if (static_cast<Rule>(rule) == Rule::failure_waits_its_time) continue;
     if (static_cast<Rule>(rule) == Rule::failure_is_told_again) continue;
     // These need only workers to have been hurt for longer, as in `Freshness`.
@@ -480,6 +482,7 @@ TEST_F(Checker, MessagesThatNobodyReadAreUnknownThoughOnlyWorkersWereHurt) {
 
 TEST_F(Checker, AMessageIsUnknownThoughItsReceiverRanOn) {
   a1.insert(a1.begin() + 21, {Sent{at(1850), kC, 1}, Told{kC, {10, 1}, {10, 1}, kUnknown}});
+  for (std::size_t index = 0; index < 21; ++index) nth<Alive>(a1, index).reading = 0;
   expect_violations({});
   circumstances.sound = 9 * kSecond;
   expect_violations({Rule::unknown_needs_an_end});

@@ -30,11 +30,11 @@ elseif(NOT HEARSAY_SANITIZE)
 endif()
 
 find_library(RAPIDCHECK rapidcheck REQUIRED)
-add_library(hearsay_textbook_tests OBJECT textbook_test.cpp)
+add_library(hearsay_textbook_tests OBJECT textbook_test.cpp named_news_test.cpp)
 target_link_libraries(hearsay_textbook_tests PUBLIC
   hearsay_sim_world GTest::gtest_main ${RAPIDCHECK})
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
-list(FILTER test_sources EXCLUDE REGEX textbook_test)
+list(FILTER test_sources EXCLUDE REGEX "textbook_test|named_news_test")
 add_executable(sim_test ${test_sources} checks/health.cpp)
 target_link_libraries(sim_test PRIVATE hearsay_textbook_tests)
 set_target_properties(sim_test PROPERTIES UNITY_BUILD OFF)

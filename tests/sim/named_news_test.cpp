@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/textbook_clock.hpp"
+#include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
 namespace hearsay::sim {
@@ -99,6 +100,48 @@ TEST(NamedNews, TheLargestPayloadStillNamesEveryWorker) {
     EXPECT_EQ(entry.before, Stamp{});
     EXPECT_EQ(entry.after, rig.endpoint(entry.worker).knows(entry.worker));
   }
+}
+
+// The sender learns more before each new agent resends. With scarce limits planted, the reader's
+// agent also dies between a merge and its letter.
+TEST(NamedNews, EachRiseIsNamedOnceWhereverAnAgentDies) {
+  constexpr WorkerId kThird = 2;
+  Rig rig(make_fleet(3, 3));
+  ASSERT_TRUE(rig.boot());
+  reopen_asking_about_all(rig, kReader);
+  Stamp named;
+  for (int round = 0; round < 40; ++round) {
+    rig.require_delivery(kThird, kSender);
+    Computer& victim = rig.computer_of(round % 2 == 0 ? kSender : kReader);
+    ASSERT_TRUE(rig.send(kSender, kReader, {}));
+    victim.agent()->doom(1 + round / 2);
+    ASSERT_TRUE(rig.run_until([&] { return victim.agent() == nullptr; }, kSecond));
+    const bool learns_more = round % 4 < 2;
+    if (learns_more)
+      rig.endpoint(kSender).learn(kThird, rig.endpoint(kThird).tick(rig.computer_of(kThird).now()));
+    ASSERT_TRUE(victim.start_agent());
+    rig.run_for(kSecond);
+    ASSERT_TRUE(rig.send(kSender, kReader, {}));
+    rig.run_for(kSecond);
+    while (const Result<Message> message = rig.receive(kReader)) {
+      for (const News::Entry& entry : message->news.entries)
+        ASSERT_EQ(entry.before, std::exchange(named, entry.after)) << "a rise went unnamed";
+    }
+    ASSERT_EQ(named, rig.endpoint(kSender).knows(kThird)) << "a rise went unnamed";
+  }
+}
+
+TEST(NamedNews, TheNextMessageSaysThatEntriesExpired) {
+  Rig rig(make_fleet(3, 3));
+  ASSERT_TRUE(rig.boot());
+  reopen_asking_about_all(rig, kReader);
+  rig.require_delivery(2, kSender);
+  const Time now = rig.computer_of(kSender).now();
+  ASSERT_TRUE(rig.endpoint(kSender).try_send(kReader, {}, now, now + kSecond));
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(rig.send(kSender, kReader, {}));
+  rig.run_for(2 * kSecond);
+  EXPECT_TRUE(rig.receive(kReader).value().news.entries_cut);
+  EXPECT_FALSE(rig.receive(kReader).value().news.entries_cut);
 }
 
 TEST(NamedNews, AListThatDoesNotFitSaysSo) {
