@@ -182,7 +182,8 @@ void Connections::read(LinkId id, Link& link) {
     events_.on_connected(id);
     if (!links_.contains(id)) return;
   }
-  if (!plain->empty()) events_.on_bytes(id, *plain);
+  // Part of a record shows that the link works, too.
+  if (open_connection(id) != nullptr) events_.on_bytes(id, *plain);
 }
 
 void Connections::pause_accepting(Time until) {

@@ -8,14 +8,16 @@ namespace hearsay::agent {
 
 class CpuMeter {
  public:
-  // The use since the last call, of the machine or of the quota, whichever has less left. The
-  // agent's own share is not filled in. Empty the first time, and if the kernel does not say.
+  explicit CpuMeter(std::filesystem::path group = os::own_control_group())
+      : group_(std::move(group)) {}
+
+  // The use since the last call. The agent's own share is not filled in. Empty the first time, and
+  // if the kernel does not say.
   std::optional<CpuSample> sample(Time now);
 
  private:
-  std::filesystem::path group_ = os::own_control_group();
-  std::optional<os::CpuTimes> machine_;
-  std::optional<os::CpuTimes> quota_;
+  std::filesystem::path group_;
+  std::vector<os::CpuTimes> limits_;  // Each quota above the agent, and the machine.
   Time sampled_at_ = 0;
 };
 

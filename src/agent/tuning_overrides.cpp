@@ -15,7 +15,9 @@ using TuningField = std::variant<Time*, double*, std::size_t*, bool*>;
 
 std::map<std::string_view, TuningField> fields_of(Tuning& all) {
   NetworkTuning& tuning = all.network;
-  return {{"catch_up_bytes_per_second", &all.transport.catch_up_bytes_per_second},
+  return {{"resumption_delay", &all.transport.resumption_delay},
+          {"standing_time", &tuning.links.standing_time},
+          {"harmless_queue", &tuning.links.harmless_queue},
           {"frames_per_core", &tuning.cpu.frames_per_core},
           {"most_assured_frames", &tuning.cpu.most_assured_frames},
           {"busy_share", &tuning.cpu.busy_share},

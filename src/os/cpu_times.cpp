@@ -98,13 +98,12 @@ std::filesystem::path own_control_group() {
   return {};
 }
 
-std::optional<CpuTimes> quota_cpu_times(Time now, std::filesystem::path group) {
-  std::optional<CpuTimes> tightest;
+std::vector<CpuTimes> quota_cpu_times(Time now, std::filesystem::path group) {
+  std::vector<CpuTimes> quotas;
   for (; group.has_relative_path(); group = group.parent_path()) {
-    const std::optional<CpuTimes> times = times_of_group(now, group);
-    if (times && (!tightest || times->cores < tightest->cores)) tightest = times;
+    if (const std::optional<CpuTimes> times = times_of_group(now, group)) quotas.push_back(*times);
   }
-  return tightest;
+  return quotas;
 }
 
 Time thread_cpu_time() {

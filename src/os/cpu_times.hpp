@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "base/time.hpp"
 
@@ -21,9 +22,9 @@ std::optional<CpuTimes> machine_cpu_times(Time now,
 
 // The folder of this process's control group for CPU, or empty.
 std::filesystem::path own_control_group();
-// Of the group with the tightest quota among `group` and its ancestors, or empty if none has one.
-// Time for which it was throttled counts as stolen.
-std::optional<CpuTimes> quota_cpu_times(Time now, std::filesystem::path group);
+// Of each that has a quota among `group` and its ancestors, innermost first. Time for which one was
+// throttled counts as stolen, and the kernel shows it only in the group whose quota ran out.
+std::vector<CpuTimes> quota_cpu_times(Time now, std::filesystem::path group);
 
 Time thread_cpu_time();
 

@@ -143,7 +143,6 @@ void Exchange::tick(unsigned phase) {
     if (machine != context_.self && lost) sessions.abandon(machine);
   }
   sessions.tick();
-  sessions.excuse_silence(network_.links.any_congested());
   snapshot_timer.cut_if_due();
   nominations.tick();
   holders.tick();

@@ -141,9 +141,8 @@ bool Network::withdraw() {
     withdrawn_at_ = context_.now;
     routes.withdraw();
   }
-  const bool sending = std::ranges::any_of(links.neighbours(), [](const Link* link) {
-    return link->state == LinkState::up && link->queued() != 0;
-  });
+  const bool sending = std::ranges::any_of(
+      links.neighbours(), [](const Link* link) { return link->answers() && link->queued() != 0; });
   const bool relaying = context_.now - relay.relayed_at() < kQuietRelay + 2 * context_.policy.cycle;
   return (!sending && !relaying) || context_.now - withdrawn_at_ > kLongestWithdrawal;
 }
@@ -167,7 +166,7 @@ Time Network::flush() {
     if (pacer.send_time(*link) <= context_.now) {
       if (const std::size_t size = links.send_frame(*link)) pacer.note_frame(size);
     }
-    if (!link->congested) next = std::min(next, pacer.send_time(*link));
+    if (!link->kernel_full) next = std::min(next, pacer.send_time(*link));
   }
   pacer.end_turn();
   return next;

@@ -20,7 +20,7 @@ void list_machines(StatusBoard& board, const Context& context, const Network& ne
                          .serves_metrics = !machine.metrics.empty()});
     if (const Link* link = network.links.neighbour(machine.id)) {
       const Time round_trip = link->clock.is_known() ? link->clock.round_trip() : 0;
-      board.links.push({machine.id, link->state, Duration(round_trip), link->queued()});
+      board.links.push({machine.id, link->state(), Duration(round_trip), link->queued()});
     } else if (context.topology.is_neighbour(machine.id)) {
       board.links.push({machine.id, network.dialler.is_dialling(machine.id) ? LinkState::connecting
                                                                             : LinkState::down});

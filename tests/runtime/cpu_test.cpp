@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "agent/cpu_meter.hpp"
 #include "agent/tuning_overrides.hpp"
 #include "os/cpu_times.hpp"
 #include "support/temp_fleet.hpp"
@@ -42,17 +43,32 @@ TEST_F(CpuTimes, AreUnknownWhereTheKernelGivesNothingOrZeros) {
   EXPECT_FALSE(os::machine_cpu_times(kSecond, write("stat", "cpu  0\n" + own + " 0 0 0 0\n")));
 }
 
-TEST_F(CpuTimes, AreThoseOfTheTightestQuotaAboveTheGroup) {
+TEST_F(CpuTimes, AreThoseOfEachQuotaAboveTheGroup) {
   write("pod/agent/cpu.max", "max 100000\n");
-  EXPECT_FALSE(os::quota_cpu_times(kSecond, folder.path() / "pod/agent"));
+  EXPECT_TRUE(os::quota_cpu_times(kSecond, folder.path() / "pod/agent").empty());
   write("cpu.max", "400000 100000\n");
   write("pod/cpu.max", "150000 100000\n");
   write("pod/cpu.stat", "usage_usec 7000\nuser_usec 1\nnr_throttled 2\nthrottled_usec 3000\n");
   const auto times = os::quota_cpu_times(kSecond, folder.path() / "pod/agent");
-  ASSERT_TRUE(times);
-  EXPECT_EQ(times->cores, 1.5);
-  EXPECT_EQ(times->busy, 7 * kMillisecond);
-  EXPECT_EQ(times->stolen, 3 * kMillisecond);
+  ASSERT_EQ(times.size(), 2);
+  EXPECT_EQ(times[0].cores, 1.5);
+  EXPECT_EQ(times[0].busy, 7 * kMillisecond);
+  EXPECT_EQ(times[0].stolen, 3 * kMillisecond);
+  EXPECT_EQ(times[1].cores, 4);
+}
+
+TEST_F(CpuTimes, GiveTheCoresOfTheTightestQuotaAndTheRoomOfTheFullest) {
+  write("pod/agent/cpu.max", "50000 100000\n");
+  write("pod/cpu.max", "200000 100000\n");
+  agent::CpuMeter meter(folder.path() / "pod/agent");
+  EXPECT_FALSE(meter.sample(kSecond));
+  write("pod/agent/cpu.stat", "usage_usec 10000\nthrottled_usec 0\n");
+  write("pod/cpu.stat", "usage_usec 2000000\nthrottled_usec 900000\n");
+  const auto sample = meter.sample(2 * kSecond);
+  ASSERT_TRUE(sample);
+  EXPECT_EQ(sample->cores, 0.5);
+  EXPECT_GE(sample->stolen, 0.22);
+  EXPECT_DOUBLE_EQ(sample->busy + sample->stolen, 0.5);
 }
 
 TEST_F(CpuTimes, AreReadFromControlGroupsOfVersionOneToo) {
@@ -62,10 +78,10 @@ TEST_F(CpuTimes, AreReadFromControlGroupsOfVersionOneToo) {
   write("job/cpu.stat", "nr_periods 4\nnr_throttled 2\nthrottled_time 3000\n");
   write("job/cpuacct.usage", "7000\n");
   const auto times = os::quota_cpu_times(kSecond, folder.path() / "job");
-  ASSERT_TRUE(times);
-  EXPECT_EQ(times->cores, 0.5);
-  EXPECT_EQ(times->busy, 7000);
-  EXPECT_EQ(times->stolen, 3000);
+  ASSERT_EQ(times.size(), 1);
+  EXPECT_EQ(times[0].cores, 0.5);
+  EXPECT_EQ(times[0].busy, 7000);
+  EXPECT_EQ(times[0].stolen, 3000);
 }
 
 TEST(TuningOverrides, ReplaceOnlyWhatTheyName) {

@@ -30,7 +30,6 @@ class OutdatedClone : public testing::Test {
     const auto told = [&] { return rig.endpoint(0).ledger().has_outcomes(); };
     ASSERT_TRUE(rig.run_until(told, kSecond));
     ASSERT_EQ(rig.endpoint(0).ledger().outcomes().at(0).fate, Fate::unknown);
-    rig.run_for(200 * kMillisecond);
   }
 
   void reach_the_current_copy() {
@@ -49,9 +48,11 @@ class OutdatedClone : public testing::Test {
   Computer& outdated = rig.add_computer(current.machine(), make_fleet(3, 1));
 };
 
+// Sent any sooner, it could leave for the outdated copy, and rightly end as `unknown`.
 TEST_F(OutdatedClone, ItsRefusalDoesNotHoldUpAMessageThatWasWaiting) {
-  const MessageId waiting = rig.send(0, 1, as_bytes("sent meanwhile")).value();
   ASSERT_NO_FATAL_FAILURE(be_refused());
+  const MessageId waiting = rig.send(0, 1, as_bytes("sent meanwhile")).value();
+  rig.run_for(200 * kMillisecond);
   reach_the_current_copy();
   const Result<Message> message = rig.receive(1);
   ASSERT_TRUE(message);
@@ -60,6 +61,7 @@ TEST_F(OutdatedClone, ItsRefusalDoesNotHoldUpAMessageThatWasWaiting) {
 
 TEST_F(OutdatedClone, ItsRefusalDoesNotFailLaterMessagesOnAChannelThatWentIdle) {
   ASSERT_NO_FATAL_FAILURE(be_refused());
+  rig.run_for(200 * kMillisecond);
   reach_the_current_copy();
   EXPECT_NO_THROW(rig.require_delivery(0, 1));
 }

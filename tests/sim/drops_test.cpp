@@ -114,6 +114,9 @@ TEST_F(Dropping, ASpilledQueueExpiresUnderAPausedReaderAndThroughRestarts) {
   auto paused = std::move(rig.workers[kReader]);
   send(kSender, kCount, 600 * kSecond);
   send(kSender, 1);
+  const Metrics& metrics = rig.computers[0].agent()->metrics();
+  ASSERT_TRUE(
+      rig.run_until([&] { return metrics.messages_accepted > kCount; }, 300 * kMillisecond));
   EXPECT_EQ(queue().unread, kCount + 1);
   EXPECT_GT(rig.computers[0].disk.spill_bytes(kReader), 50U << 20);
   restart_agents();

@@ -57,6 +57,11 @@ void run_second(BusyFleet& fleet, std::string_view name, double factor) {
              others.empty() ? 0 : others[others.size() * 99 / 100] / kMillisecond, result.refused,
              result.failed);
   for (const auto& [label, rise] : rises) fmt::print(" {} {}", label, rise.text());
+  std::map<std::uint64_t, std::size_t> cycles;
+  for (const Computer& computer : fleet.rig.computers) {
+    if (computer.agent() != nullptr) ++cycles[computer.agent()->metrics().frame_cycle_microseconds];
+  }
+  for (const auto& [cycle, count] : cycles) fmt::print(" {}x{}us", count, cycle);
   fmt::print("\n");
   std::fflush(stdout);
 }

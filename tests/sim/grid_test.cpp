@@ -54,6 +54,20 @@ TEST_F(Grid, DirectLinksAreClosedOnceTheGridWorksAgain) {
   EXPECT_NO_THROW(rig.require_delivery(kLonely, kFar));
 }
 
+// Those on the diagonal share no link.
+TEST_F(Grid, AScatteredMinorityFindsItselfWithinASecond) {
+  rig.run_for(8 * kSecond);
+  for (const Computer& a : rig.computers) {
+    for (const Computer& b : rig.computers) {
+      if (a.index() % 7 == 0 && b.index() % 7 != 0) rig.cut(a, b);
+    }
+  }
+  for (WorkerId from = 0; from < kMachines; from += 7)
+    ASSERT_TRUE(rig.send(from, (from + 7) % 42, {}));
+  rig.run_for(kSecond);
+  for (WorkerId to = 0; to < kMachines; to += 7) EXPECT_TRUE(rig.receive(to)) << to;
+}
+
 // Each cut comes just as the routes have found a way round the last, so they alone never catch up.
 TEST_F(Grid, AWorkerIsHeardOverOneLongWayWhileTheOthersAreCutInTurn) {
   const std::vector<MachineId> kept{kLonely, 8, 14, 15, 21, 22, 28, 29, kFar};

@@ -197,7 +197,7 @@ TEST_F(Lanes, ACutThatLosesAnAcknowledgementIsNotTakenForARoundTrip) {
 TEST_F(Lanes, OnlyALastingDelayLengthensEveryLanesWaits) {
   const auto sample_every_lane = [&] {
     for (int lane = 0; lane < 500; ++lane) timing.note_queueing(60 * kSecond);
-    timing.tick();
+    timing.tick(false);
   };
   sample_every_lane();
   EXPECT_EQ(timing.ack_delay(false), tuning.ack_delay);
@@ -219,6 +219,13 @@ TEST_F(Lanes, TheWindowShrinksForAQueueAndNotForASlowHost) {
   EXPECT_LE(window_after_a_while(), tuning.small_window / 8);
   marks = false;
   EXPECT_GE(window_after_a_while(), tuning.small_window);
+}
+
+TEST_F(Lanes, OneThatIsBoundByMemoryIsAcknowledgedAtOnce) {
+  sender.memory = 6000;
+  queue(1, 4000);
+  run_for(2 * kOneWay + 2 * kStep);
+  EXPECT_EQ(sender.kept(), 0);
 }
 
 TEST_F(Lanes, RecordsOfAnySizeComeWholeAndInOrderOverAnyPath) {

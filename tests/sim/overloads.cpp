@@ -117,11 +117,9 @@ int main(int argc, char** argv) {
       {"calm", calm}};
   // Each leaves one mechanism out, to show what it gains.
   const std::map<std::string_view, std::function<void()>> variants{
-      {"no-lane-window", [] { tuning.transport.queueing_target = 60 * hearsay::kSecond; }},
+      {"no-lane-window", [] { tuning.transport.least_window = 256 << 10; }},
       {"no-link-window", [] { tuning.network.links.least_window = 8 << 20; }},
-      {"no-patience", [] {
-         tuning.network.links.congested_patience = tuning.network.links.congested_lateness = 0;
-       }}};
+      {"no-stall-timeout", [] { tuning.network.links.longest_stall = 0; }}};
   if (argc < 2 || argc > 3 || !cases.contains(argv[1]) ||
       (argc == 3 && !variants.contains(argv[2]))) {
     fmt::print(stderr, "Usage: overloads {} [{}]\n", fmt::join(std::views::keys(cases), "|"),

@@ -90,27 +90,6 @@ TEST_F(Repair, AMachineThatKeepsStallingStillNoticesDeadLinks) {
   }
 }
 
-TEST(CatchUp, ManyBacklogsArePacedAndStillArrive) {
-  Rig rig{make_fleet(8, 8)};
-  for (Computer& computer : rig.computers) computer.busy_cores = computer.cores;
-  ASSERT_TRUE(rig.boot());
-  rig.run_for(2 * kSecond);
-  for (WorkerId other = 1; other < 8; ++other) rig.cut(rig.computers[0], rig.computers[other]);
-  rig.run_for(kSecond);
-  Load load(rig);
-  const Load::Result backlog = load.run({{{0, 1}, {1, 8}, 1000, 3000}}, kSecond);
-  ASSERT_EQ(backlog.refused, 0);
-  for (WorkerId other = 1; other < 8; ++other) rig.mend(rig.computers[0], rig.computers[other]);
-  std::uint64_t received = 0;
-  for (int step = 0; step < 30; ++step) {
-    const Load::Result result = load.run({}, 100 * kMillisecond);
-    EXPECT_EQ(result.failed, 0);
-    EXPECT_LT(result.received, backlog.sent / 2);
-    received += result.received;
-  }
-  EXPECT_EQ(received, backlog.sent);
-}
-
 // Workers talk only within their own half.
 Time longest_wait_in_two_sites(const Fleet& fleet, Time far_round_trip) {
   Rig rig(fleet);

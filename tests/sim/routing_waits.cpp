@@ -135,9 +135,6 @@ int main(int argc, char** argv) {
   if (std::ranges::count(words, "no-handicap") != 0) tuning.network.cpu.handicap_share = 2;
   if (std::ranges::count(words, "early-copies") != 0)
     tuning.network.routes.answer_within = 2 * hearsay::kMillisecond;
-  // In proportion to the load, as the default is to the reference load.
-  tuning.transport.catch_up_bytes_per_second *= std::stod(words[2]) / 16'000;
-  if (std::ranges::count(words, "unpaced") != 0) tuning.transport.catch_up_bytes_per_second = 1e12;
   hearsay::sim::Trial trial(std::stoi(words[0]), std::stoi(words[1]), std::stoi(words[2]), tuning);
   if (std::ranges::count(words, "stolen") != 0) trial.steal_from_some();
   if (std::ranges::count(words, "crossing") != 0)

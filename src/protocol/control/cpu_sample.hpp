@@ -4,8 +4,8 @@
 
 namespace hearsay {
 
-// How the machine's CPU was used since the last sample, in cores. Under a quota that is tighter
-// than the machine, the first three are of the group that shares the quota.
+// How the machine's CPU was used since the last sample, in cores. Under quotas, it is as if the
+// machine had only the cores, and the idle time, that all of them leave.
 struct CpuSample {
   double cores = 1;
   double busy = 0;

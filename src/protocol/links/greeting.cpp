@@ -37,6 +37,7 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
     out.varint(context.plan.geometry.max_message_bytes);
     out.varint(context.plan.geometry.state.max_state_bytes);
     out.fixed(context.now);
+    out.varint(static_cast<std::uint64_t>(link.dial_time / kMicrosecond));
   });
 }
 
@@ -57,6 +58,7 @@ Result<std::uint64_t> take_hello(Reader& in, const Context& context, Link& link)
   const std::uint64_t max_message_bytes = in.varint();
   const std::uint64_t max_state_bytes = in.varint();
   const Time sent_at = take_time(in);
+  const Time dial_time = in.below<Time>(std::uint64_t{1} << 40) * kMicrosecond;
   if (!in.ok()) return refuse("its greeting is malformed");
   if (fleet_id != context.fleet.id) return refuse("it belongs to another fleet");
 
@@ -64,6 +66,7 @@ Result<std::uint64_t> take_hello(Reader& in, const Context& context, Link& link)
   if (!link.dialled) {
     link.peer = peer;
     link.errand = errand;
+    link.dial_time = dial_time;
   }
   if (meant != context.self || !as_dialled) {
     return refuse("the address of one of the two machines leads to another");

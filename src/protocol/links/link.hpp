@@ -5,6 +5,7 @@
 
 #include "knowledge/difference.hpp"
 #include "protocol/common/context.hpp"
+#include "protocol/links/link_health.hpp"
 #include "protocol/links/link_window.hpp"
 #include "protocol/links/segment_queue.hpp"
 
@@ -47,47 +48,13 @@ class LinkClock {
   bool known_ = false;
 };
 
-// Judges a link by whether the peer reports having read what was sent, which tests both directions.
-class LinkHealth {
- public:
-  void start(Time now) { progress_at_ = now; }
-  void note_sent(std::size_t bytes, bool awaits_answer, Time now);
-  void note_peer_read(std::uint64_t total, Time now);
-  // After a gap of this agent's own, the peer is not to blame.
-  void forgive(Time stall, Time now);
-
-  // So much of the wait for an answer, and of any silence, is put down to congestion.
-  void excuse(Time lateness, Time silence) {
-    excused_lateness_ = lateness;
-    excused_ = silence;
-  }
-
-  [[nodiscard]] Time silent_for(Time now) const { return now - progress_at_ - excused_; }
-  [[nodiscard]] LinkState state(Time now, Time answer_within) const;
-  [[nodiscard]] std::uint64_t sent() const { return sent_; }
-  [[nodiscard]] std::uint64_t unread() const { return sent_ - std::min(sent_, peer_read_); }
-  [[nodiscard]] bool awaits_answer() const { return waiting_since_ != 0; }
-  // How long the peer usually takes to answer.
-  [[nodiscard]] Time answer_time() const { return answer_time_; }
-
- private:
-  std::uint64_t sent_ = 0;
-  std::uint64_t peer_read_ = 0;
-  std::uint64_t first_awaited_ = 0;  // Where the oldest and newest unanswered frames start.
-  std::uint64_t last_awaited_ = 0;
-  Time waiting_since_ = 0;
-  Time progress_at_ = 0;
-  Time excused_ = 0;
-  Time excused_lateness_ = 0;
-  Time answer_time_ = 10 * kMillisecond;
-};
-
 struct Link {
   enum class Stage : std::uint8_t { dialling, greeting, comparing_names, open, closed };
 
   Link(LinkId link_id, Context& context)
       : id(link_id),
         since(context.now),
+        health(context.tuning.network.links),
         window(context.tuning.network.links),
         row_writer(context.snapshots),
         row_reader(context.snapshots),
@@ -97,6 +64,12 @@ struct Link {
   // Asks for a frame by this time.
   void send_by(Time time) { due = std::min(due, time); }
   [[nodiscard]] std::size_t queued() const { return control.size() + small.size() + bulk.size(); }
+  [[nodiscard]] bool answers() const { return verdict < LinkVerdict::late; }
+  // For show.
+  [[nodiscard]] LinkState state() const {
+    if (verdict == LinkVerdict::down) return LinkState::down;
+    return answers() ? LinkState::up : LinkState::suspect;
+  }
 
   LinkId id;
   Time since;  // When it entered its stage.
@@ -111,14 +84,18 @@ struct Link {
   std::uint8_t dimension = 0;
   std::uint8_t cost = 1;  // In the search for routes.
   std::uint64_t bit = 0;  // Of its place in `Links::neighbours`, once it has one.
-  LinkState state = LinkState::connecting;
-  LinkState recalled_in = LinkState::up;  // Its state when the relay last looked.
+  LinkVerdict verdict = LinkVerdict::down;
+  LinkVerdict recalled_in = LinkVerdict::clear;  // The verdict when the relay last looked.
 
   RecordStream in;
   std::uint64_t bytes_read = 0;
   LinkClock clock;
   LinkHealth health;
   LinkWindow window;
+  Time dial_time = 0;  // How long its dialler waited for the connection.
+  // Added to the present time, that of the last frame read, plus as long as this agent may have had
+  // it.
+  Time echo_shift = 0;
   bool peer_presses = false;  // Its window is filling, so it needs answers at once.
   Time doubted_at = 0;        // When it was last down, or did badly soon after being down or new.
   Time used_at = 0;           // When it last brought a segment, or was `direct`.
@@ -131,7 +108,7 @@ struct Link {
   Buffer bulk;
   Time due = kEndOfTime;
   Time sent_at = 0;
-  bool congested = false;  // The system had not taken the last frames.
+  bool kernel_full = false;  // The system had not taken the last frames.
 
   // A queued segment relies on the machine row, which must then go ahead of it.
   bool needs_machine_row = false;

@@ -8,7 +8,7 @@ namespace {
 constexpr std::size_t kMaxLinks = 1536;
 constexpr Time kStageTimeout = 2500 * kMillisecond;
 // TCP backs off for longer and longer across a cut, so a new connection heals sooner.
-constexpr Time kSilenceTimeout = 3 * kSecond;
+constexpr Time kLongestDown = 2600 * kMillisecond;
 // An errand has no frames to show that its link is dead, so one that is not done dials again.
 constexpr Time kErrandLifetime = 3 * kSecond;
 // What the system holds cannot be reordered, so little is given to it at a time.
@@ -60,7 +60,7 @@ void Links::on_closed(LinkId id) {
   Link* link = find(id);
   if (link == nullptr) return;
   link->stage = Link::Stage::closed;
-  link->state = LinkState::down;
+  link->verdict = LinkVerdict::down;
   if (neighbour(link->peer) == link) {
     by_machine_[link->peer] = nullptr;
     --neighbour_count_;
@@ -97,7 +97,7 @@ void Links::reap() {
 void Links::on_connected(LinkId id) {
   if (Link* link = find(id)) {
     link->stage = Link::Stage::greeting;
-    link->since = context_.now;
+    link->dial_time = context_.now - std::exchange(link->since, context_.now);
     greet(*link);
   } else if (links_.size() < kMaxLinks) {
     links_[id] = std::make_unique<Link>(id, context_);
@@ -127,6 +127,7 @@ void Links::greet(Link& link) {
 void Links::on_bytes(LinkId id, Bytes bytes) {
   Link* link = find(id);
   if (link == nullptr) return;
+  link->health.note_heard(context_.now);
   link->bytes_read += bytes.size();
   const auto admit = [&](std::size_t size) {
     if (link->stage == Link::Stage::greeting) return size <= 1024;
@@ -161,7 +162,8 @@ void Links::handle_hello(Link& link, Reader& in) {
   if (!link.dialled) greet(link);
   if (!digest) return refuse(link, digest.error());
   if (!link.errand && (!context_.ready() || link.identity.epoch == 0)) return close(link);
-  link.health.start(context_.now);
+  // Connecting takes two round trips, unless a packet was lost or the peer stalled.
+  link.health.start(std::min(link.dial_time, kStageTimeout) / 2, context_.now);
   if (*digest == digest_) return open(link);
   link.stage = Link::Stage::comparing_names;
   put_names(link.control, context_.fleet);
@@ -176,6 +178,7 @@ void Links::handle_frame(Link& link, Reader& in) {
   const Time cycle = in.below<Time>(1 << 20) * kMicrosecond;
   const Time echo = take_time(in);
   const bool presses = in.below(2) != 0;
+  const Time deaf_for = in.below<Time>(1 << 20) * kMillisecond;
   if (!in.ok()) return;
   ++context_.metrics.frames_received;
   link.clock.observe(sent_at, context_.now);
@@ -186,7 +189,8 @@ void Links::handle_frame(Link& link, Reader& in) {
   // An agent that sends at once also reads at once, unless it was stalled.
   const bool listened = context_.policy.cycle == 0 && context_.now - turn_at_ < kTick + kTick / 4;
   const Time looked_at = listened ? context_.now : turn_at_;
-  link.window.note_frame(sent_at, looked_at);
+  link.echo_shift = sent_at - looked_at;
+  link.health.note_frame(deaf_for, context_.now);
   const std::uint64_t unread = link.health.unread();
   link.health.note_peer_read(peer_read, context_.now);
   link.small.note_read(peer_read);
@@ -194,8 +198,11 @@ void Links::handle_frame(Link& link, Reader& in) {
   // A starved agent loses its core between reading the clock and writing a frame, so it cannot
   // time the network.
   if (echo != 0) {
-    link.window.note_echo(context_.policy.starved ? looked_at : echo, link.clock.least_round_trip(),
-                          looked_at, context_.now);
+    const Time left_at = context_.policy.starved ? looked_at : std::min(echo, looked_at);
+    const Time round_trip = std::clamp(looked_at - left_at, kMicrosecond, 60 * kSecond);
+    link.health.note_round_trip(round_trip);
+    link.window.note_round_trip(round_trip, left_at,
+                                std::min(link.clock.least_round_trip(), kSecond), context_.now);
   }
   link.window.note_in_flight(link.health.unread(), link.health.awaits_answer());
   if (link.queued() != 0 && link.window.room() != 0) link.send_by(context_.now);
@@ -220,7 +227,7 @@ void Links::handle(Link& link, Record type, Reader& in) {
 // Both ends may dial at once, and each must keep the same one of the two links.
 bool Links::displaces(const Link& fresh, const Link& old) const {
   if (fresh.identity != old.identity) return fresh.identity > old.identity;
-  if (old.state != LinkState::up || fresh.dialled == old.dialled) return true;
+  if (!old.answers() || fresh.dialled == old.dialled) return true;
   return fresh.dialled == (context_.self < fresh.peer);
 }
 
@@ -234,7 +241,7 @@ bool Links::has_place_for(MachineId machine) const {
 
 void Links::open(Link& link) {
   link.stage = Link::Stage::open;
-  link.state = LinkState::up;
+  link.verdict = LinkVerdict::clear;
   link.since = context_.now;
   listener_.on_open(link);
   if (link.stage == Link::Stage::closed || link.errand) return;
@@ -265,21 +272,13 @@ void Links::on_reload() {
 
 void Links::tick() {
   const Time now = context_.now;
-  congested_ = std::ranges::any_of(
-      neighbours_, [&](const Link* link) { return link->window.is_congested(now); });
   for (const auto& [id, link] : links_) {
-    // A new link has had no time to show whether it shares the others' trouble.
-    const bool excused =
-        link->window.is_congested(now) || (congested_ && now - link->since < 2 * kSecond);
-    const LinkTuning& tuning = context_.tuning.network.links;
-    link->health.excuse(excused ? tuning.congested_lateness : 0,
-                        excused ? tuning.congested_patience : 0);
     const Time age = now - std::max(link->since, context_.awake_since);
     if (link->stage != Link::Stage::open) {
       if (age > kStageTimeout) close(*link);
     } else if (link->errand) {
       if (age > kErrandLifetime) close(*link);
-    } else if (link->health.silent_for(now) > kSilenceTimeout) {
+    } else if (link->health.down_for(now) > kLongestDown) {
       close(*link);
     }
     if (link->stage == Link::Stage::closed) continue;
@@ -298,8 +297,11 @@ std::size_t Links::send_frame(Link& link) {
     link.due = kEndOfTime;
     return 0;
   }
-  link.congested = context_.host.unsent(link.id) > kMaxUnsent;
-  if (link.congested) return 0;
+  link.kernel_full = context_.host.unsent(link.id) > kMaxUnsent;
+  if (link.kernel_full) {
+    link.health.note_blocked(context_.now);
+    return 0;
+  }
   if (link.stage == Link::Stage::open && !link.errand) listener_.on_frame(link);
 
   // Bulk gets a segment into every frame that has any, so that neither kind starves the other.
@@ -314,8 +316,10 @@ std::size_t Links::send_frame(Link& link) {
     preface_.fixed(context_.clock_shift);
     preface_.varint(link.bytes_read);
     preface_.varint(context_.policy.has_spare_cpu ? 0 : context_.policy.cycle / kMicrosecond);
-    preface_.fixed(link.clock.is_known() ? link.window.echo(context_.now) : 0);
+    preface_.fixed(link.clock.is_known() ? context_.now + link.echo_shift : 0);
     preface_.byte(link.window.presses(small + bulk) ? 1 : 0);
+    preface_.varint(
+        std::min<std::uint64_t>(link.health.deaf_for(context_.now) / kMillisecond, 60'000));
   });
   const std::size_t size = preface_.size() + link.control.size() + small + bulk;
   link.health.note_sent(size, small + bulk != 0, context_.now);
@@ -329,6 +333,7 @@ std::size_t Links::send_frame(Link& link) {
 
   ++context_.metrics.frames_sent;
   link.sent_at = context_.now;
+  link.queued() == 0 ? link.health.note_drained() : link.health.note_blocked(context_.now);
   link.due = link.queued() == 0 || link.window.room() == 0 ? kEndOfTime : context_.now;
   return size;
 }

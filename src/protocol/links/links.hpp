@@ -39,7 +39,7 @@ class Links {
   // Times links out, and gives back idle buffers.
   void tick();
 
-  // Writes what is queued, unless the link is congested. Returns the frame's size.
+  // Writes what is queued, unless the system still holds the last frames. Returns the frame's size.
   std::size_t send_frame(Link& link);
 
   [[nodiscard]] Link* find(LinkId id) const;
@@ -51,8 +51,6 @@ class Links {
   // The places in `neighbours` of those along this dimension.
   [[nodiscard]] std::uint64_t along(unsigned dimension) const { return along_[dimension]; }
   [[nodiscard]] std::uint64_t neighbours_version() const { return neighbours_version_; }
-  // Whether some link is. More connections would then only lose more packets.
-  [[nodiscard]] bool any_congested() const { return congested_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
 
  private:
@@ -77,7 +75,6 @@ class Links {
   std::uint64_t neighbours_version_ = 0;
   std::size_t neighbour_count_ = 0;
   bool changed_ = false;
-  bool congested_ = false;
   Time turn_at_ = 0;  // What is read now came at some time since.
   Buffer preface_;
 };

@@ -4,18 +4,26 @@ namespace hearsay {
 namespace {
 
 constexpr Time kLongestPause = 800 * kMillisecond;
-constexpr Time kRivalAfter = 500 * kMillisecond;
+constexpr Time kRivalAfter = 100 * kMillisecond;
 constexpr Time kRedialAfter = 200 * kMillisecond;
 
 }  // namespace
 
+// The neighbours of a starved machine most likely share its host, and stall as it does.
+Time Dialler::rival_after() const {
+  return kRivalAfter + (context_.policy.messages.factor - 1) * kSecond / 2;
+}
+
 void Dialler::try_dial(MachineId machine) {
   Attempt& attempt = entry_for(attempts_, machine);
-  // A connection can die without a word, so a silent one gets a rival well before it is closed.
+  // A connection can die without a word, so one that is down gets a rival well before it is closed.
   const Link* current = links_.neighbour(machine);
-  if (current != nullptr &&
-      current->health.silent_for(context_.now) < context_.policy.messages.period(kRivalAfter))
+  if (current != nullptr && current->health.down_for(context_.now) < rival_after()) {
+    // A rival would displace it, and lose what it has under way.
+    Link* rival = link_to(machine);
+    if (rival != nullptr && rival->stage == Link::Stage::dialling) links_.close(*rival);
     return;
+  }
   if (attempt.link != 0 && (current == nullptr || attempt.link != current->id)) return;
   if (context_.now < attempt.next_at) return;
   if (const Link* link = links_.dial(machine, false)) attempt.link = link->id;
@@ -27,19 +35,29 @@ void Dialler::try_dial(MachineId machine) {
 void Dialler::hasten(MachineId machine) {
   Attempt& attempt = entry_for(attempts_, machine);
   const Link* current = links_.neighbour(machine);
-  if (current != nullptr && current->state == LinkState::up && current->clock.is_known())
+  if (current != nullptr && current->answers() && current->clock.is_known())
     attempt.round_trip = current->clock.round_trip();
   if (!attempt.round_trip || context_.policy.starved) return;
   if (routes_.hops(machine) != 0) attempt.hasty_until = context_.now + kSecond;
   if (attempt.link == 0 || context_.now >= attempt.hasty_until) return;
-  Link* dial = links_.find(attempt.link);
-  if (dial == nullptr || dial->stage != Link::Stage::dialling ||
-      context_.now - dial->since < kRedialAfter + 4 * *attempt.round_trip) {
-    return;
-  }
+  give_up(machine, kRedialAfter + 4 * *attempt.round_trip);
+}
+
+bool Dialler::give_up(MachineId machine, Time timeout) {
+  Link* dial = link_to(machine);
+  if (dial == nullptr || dial->stage != Link::Stage::dialling) return true;
+  if (context_.now - dial->since < timeout) return false;
   links_.close(*dial);
-  attempt.next_at = context_.now;
-  attempt.pause = 0;
+  attempts_[machine].next_at = context_.now;
+  attempts_[machine].pause = 0;
+  return true;
+}
+
+Time Dialler::longest_round_trip() const {
+  Time longest = 0;
+  for (const Attempt& attempt : attempts_)
+    longest = std::max(longest, attempt.round_trip.value_or(0));
+  return longest;
 }
 
 void Dialler::on_close(const Link& link) {

@@ -13,6 +13,8 @@ class Dialler {
   void tick();
   // Does nothing if the machine has a working link or an attempt, or if it is too soon for another.
   void try_dial(MachineId machine);
+  // Ends a dial that has got no answer in this time. Returns whether none is under way any more.
+  bool give_up(MachineId machine, Time timeout);
   void on_close(const Link& link);
 
   // True from the dial until the link closes.
@@ -21,6 +23,8 @@ class Dialler {
   }
   // The link that was dialled there, open or not, or null.
   [[nodiscard]] Link* link_to(MachineId machine) const;
+  // Among the last links that worked.
+  [[nodiscard]] Time longest_round_trip() const;
   // How many machines are being dialled that the topology does not call for.
   [[nodiscard]] std::size_t off_topology() const;
 
@@ -33,6 +37,7 @@ class Dialler {
     Time hasty_until = 0;
   };
 
+  [[nodiscard]] Time rival_after() const;
   void hasten(MachineId machine);
 
   MachineContext& context_;

@@ -3,9 +3,6 @@
 namespace hearsay {
 namespace {
 
-// Without these limits, a big cut would turn the grid back into a mesh.
-constexpr std::size_t kMostReaching = 4;
-constexpr Time kReachGap = kSecond;
 constexpr std::size_t kMostHeavy = 2;
 constexpr Time kWeighEvery = 250 * kMillisecond;
 // How long a link outlives its traffic.
@@ -19,16 +16,13 @@ void ExtraLinks::tick() {
   if (context_.now - weighed_at_ >= kWeighEvery) weigh();
   choose_direct();
   dial_wanted();
-  if (context_.now < next_reach_at_) return;
-  if (next_reach_at_ != 0) reach_out();
-  next_reach_at_ = context_.now + context_.jitter(kReachGap);
+  search_.tick();
 }
 
 // Over direct links, nearly every segment takes a frame of its own.
 void ExtraLinks::review_spare(double segments_per_second) {
   const double needed = segments_per_second * (affords_direct_ ? 0.75 : 1);
-  const bool affords = !links_.any_congested() && context_.policy.has_spare_cpu &&
-                       context_.policy.affordable_frames >= needed;
+  const bool affords = context_.policy.has_spare_cpu && context_.policy.affordable_frames >= needed;
   if (affords_direct_ && !affords) hold_down_until_ = context_.now + kExtraLinkLife / 2;
   affords_direct_ = affords && context_.now >= hold_down_until_;
 }
@@ -97,28 +91,6 @@ void ExtraLinks::close_one_unused() {
     closed = context_.now - used_at > kExtraLinkLife && routes_.is_redundant(link);
     if (closed) links_.close(link);
   });
-}
-
-// One extra link to the far side joins the two sides for every machine.
-void ExtraLinks::reach_out() {
-  std::size_t reaching = 0;
-  std::vector<MachineId> unreached;
-  for (const MachineEntry& machine : context_.fleet.machines) {
-    if (machine.retired || machine.id == context_.self) continue;
-    if (context_.topology.is_neighbour(machine.id)) continue;
-    if (const Link* link = dialler_.link_to(machine.id)) {
-      if (link->offered || routes_.hops(machine.id) == 0) ++reaching;
-    } else if (routes_.hops(machine.id) == 0) {
-      unreached.push_back(machine.id);
-    }
-  }
-  const std::optional<MachineId> missed = std::exchange(missed_, std::nullopt);
-  if (unreached.empty() || reaching >= kMostReaching) return;
-  // Few dial when few are missing, or a machine that returns would be mobbed.
-  const std::size_t machines = context_.fleet.machines.size();
-  if (context_.random() % machines >= 8 * unreached.size()) return;
-  const bool for_messages = missed && context_.random() % 2 == 0 && routes_.hops(*missed) == 0;
-  dialler_.try_dial(for_messages ? *missed : unreached[context_.random() % unreached.size()]);
 }
 
 }  // namespace hearsay

@@ -3,7 +3,7 @@
 // machine that this one talks to.
 #pragma once
 
-#include "protocol/routing/dialler.hpp"
+#include "protocol/routing/search.hpp"
 
 namespace hearsay {
 
@@ -18,7 +18,7 @@ class ExtraLinks {
     hold_down_until_ = context_.now + context_.tuning.network.links.congestion_memory;
   }
   // Messages are waiting for this machine, and no route leads there.
-  void note_missed(MachineId machine) { missed_ = machine; }
+  void note_missed(MachineId machine) { search_.note_missed(machine); }
   // This machine's own session has sent a segment there, with these bytes.
   void note_sent(MachineId machine, std::size_t bytes) {
     Sent& sent = entry_for(sent_, machine);
@@ -43,19 +43,17 @@ class ExtraLinks {
   void choose_direct();
   void dial_wanted();
   void close_one_unused();
-  void reach_out();
 
   MachineContext& context_;
   Links& links_;
   const Routes& routes_;
   Dialler& dialler_;
+  Search search_{context_, routes_, dialler_};
   std::vector<Sent> sent_;  // For each machine, as is the next.
   std::vector<Demand> demands_;
   std::vector<MachineId> wanted_;  // To be dialled, the most wanted last.
   bool affords_direct_ = false;
   Time hold_down_until_ = 0;
-  std::optional<MachineId> missed_;
-  Time next_reach_at_ = 0;
   Time weighed_at_ = 0;
 };
 

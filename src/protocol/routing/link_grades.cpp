@@ -48,20 +48,18 @@ LinkGrades grade_links(MachineContext& context, const Links& links) {
 
   for (std::size_t place = 0; place < neighbours.size(); ++place) {
     Link& link = *neighbours[place];
-    const LinkState state =
-        link.health.state(context.now, context.tuning.network.routes.answer_within);
-    if (state == LinkState::suspect && link.state == LinkState::up) {
-      ++context.metrics.links_suspected;
-    }
-    link.state = state;
-    const bool up = state == LinkState::up;
+    const bool was_up = link.answers();
+    link.verdict = link.health.judge(context.now, context.tuning.network.routes.answer_within);
+    if (was_up && link.verdict == LinkVerdict::late) ++context.metrics.links_suspected;
+    const bool up = link.answers();
     const bool slow = sluggishness(link) > 3 * usual / 2 + 3 * kMillisecond;
-    const bool poor = !up || slow || link.congested || link.small.size() > kLongQueue;
+    const bool poor = link.verdict != LinkVerdict::clear || slow || link.kernel_full ||
+                      link.small.size() > kLongQueue;
     const bool unproven = context.now - std::max(link.since, link.doubted_at) < kProbation;
-    if (state == LinkState::down || (unproven && poor)) link.doubted_at = context.now;
+    if (link.verdict == LinkVerdict::down || (unproven && poor)) link.doubted_at = context.now;
 
     const std::uint64_t bit = bit_of(place);
-    if (state != LinkState::down) grades.usable |= bit;
+    if (link.verdict != LinkVerdict::down) grades.usable |= bit;
     if (!up) grades.late |= bit;
     if (!up || unproven) grades.suspect |= bit;
     if (poor) grades.poor |= bit;

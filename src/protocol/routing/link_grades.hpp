@@ -11,13 +11,13 @@ struct LinkGrades {
   std::uint64_t usable = 0;   // Not down.
   std::uint64_t late = 0;     // It has not answered in time.
   std::uint64_t suspect = 0;  // Late, or lately back.
-  std::uint64_t poor = 0;     // Late, slow or congested.
+  std::uint64_t poor = 0;     // Late, slow or queueing.
   std::uint64_t direct = 0;   // Outside the grid, in use, and not late.
   std::uint64_t far = 0;      // It costs more than the cheapest.
   bool costs_changed = false;
 };
 
-// Also brings each link's `state` and `cost` up to date.
+// Also brings each link's `verdict` and `cost` up to date.
 LinkGrades grade_links(MachineContext& context, const Links& links);
 
 }  // namespace hearsay

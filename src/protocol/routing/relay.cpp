@@ -24,8 +24,8 @@ std::size_t nth_place(std::uint64_t places, std::uint64_t number) {
 void Relay::update() {
   queued_bytes_ = 0;
   for (Link* link : links_.neighbours()) {
-    if (link->state != link->recalled_in && link->state != LinkState::up) recall(*link);
-    link->recalled_in = link->state;
+    if (link->verdict != link->recalled_in && !link->answers()) recall(*link);
+    link->recalled_in = link->verdict;
     queued_bytes_ += link->queued() + link->small.unread().size();
   }
   if (!unread_.empty()) send_recalled(unread_, true);
@@ -39,6 +39,7 @@ void Relay::recall(Link& link) {
   unsent_.append(link.bulk.bytes());
   link.small.clear();
   link.bulk.clear();
+  link.health.note_drained();
 }
 
 void Relay::send_recalled(Buffer& records, bool are_copies) {
@@ -49,8 +50,8 @@ void Relay::send_recalled(Buffer& records, bool are_copies) {
     if (are_copies && !affords(header, 1)) continue;
     if (are_copies) header.use_detours(1);
     Link* onward = choose(header, 0, 0);
-    if (are_copies && (onward == nullptr || onward->state != LinkState::up)) continue;
-    if (pass_on(onward, header, in.rest()) && onward->state == LinkState::up)
+    if (are_copies && (onward == nullptr || !onward->answers())) continue;
+    if (pass_on(onward, header, in.rest()) && onward->answers())
       ++context_.metrics.segments_rerouted;
   }
   records = {};
@@ -126,8 +127,7 @@ Link* Relay::exit_for(MachineId machine, bool bulk, MachineId avoid, bool can_wa
 void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
   Buffer& queue = is_bulk(header) ? link.bulk : link.small.tail();
   ++header.hops;
-  if (link.window.is_backed_up(link.queued(), context_.now))
-    header.flags |= SegmentHeader::kMetQueue;
+  if (link.verdict == LinkVerdict::queueing) header.flags |= SegmentHeader::kMetQueue;
   queued_bytes_ += put_record(queue, Record::segment, [&] {
     queue.fixed(header);
     queue.append(head);
@@ -135,7 +135,7 @@ void Relay::send(Link& link, SegmentHeader header, Bytes head, Bytes data) {
   });
   queue.prefetch_end();
   if ((header.flags & SegmentHeader::kNeedsMachineRow) != 0) link.needs_machine_row = true;
-  if (link.window.room() != 0) link.send_by(context_.now);
+  link.window.room() != 0 ? link.send_by(context_.now) : link.health.note_blocked(context_.now);
 }
 
 bool Relay::pass_on(Link* onward, SegmentHeader header, Bytes rest) {

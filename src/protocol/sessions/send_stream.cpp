@@ -15,18 +15,12 @@ constexpr std::size_t kAlwaysResent = 1500;
 
 }  // namespace
 
-DelayWindow::Bounds SendStream::bounds(const TransportTuning& tuning) const {
-  return {tuning.least_window, bulk_ ? tuning.bulk_window : tuning.small_window,
-          tuning.largest_window, tuning.queueing_target, tuning.longest_path};
-}
-
 Time SendStream::reorder_time(const SharedTiming& timing) const {
   return timing.tuning.reorder_time + std::max(4 * round_trip_.deviation(), timing.queueing());
 }
 
 Time SendStream::timeout(const SharedTiming& timing) const {
-  const Time answer = std::max(round_trip_.smoothed() + 4 * round_trip_.deviation(),
-                               window_.base() + 3 * timing.queueing());
+  const Time answer = std::max(round_trip_.upper(), round_trip_.least() + 3 * timing.queueing());
   const Time first =
       answer + timing.tuning.reorder_time + timing.ack_delay(expedited_until_ <= acked_);
   // The second try may have met the same dead relay, so the third comes as quickly.
@@ -105,7 +99,8 @@ Piece SendStream::take_piece(MachineId via, Time now, const SharedTiming& timing
     piece.data = rest.first(length);
   }
   if (end() > limit_) piece.wanted = asked_for_ = end();
-  const bool presses = in_flight_ >= std::min(window_.bytes() / 2, kAckAtOnce);
+  const bool presses =
+      in_flight_ >= std::min({window_.bytes() / 2, std::size_t{memory} / 2, kAckAtOnce});
   piece.urgency = probes || presses || piece.wanted != 0 || is_resend(piece) ? Urgency::at_once
                   : expedited_until_ > acked_                                ? Urgency::soon
                                                                              : Urgency::lazy;
@@ -151,12 +146,15 @@ void SendStream::note_echo(const Acknowledgement::Echo& echo, Time now, SharedTi
   for (Sent& sent : flight_) {
     if (sent.state != Sent::State::flying || sent.at >= lost_before) continue;
     mark(sent, Sent::State::lost);
-    if (echo.met_queue) window_.on_loss(sent.at, now, bounds(timing.tuning));
   }
   round_trip_.note(sample);
   // Stalled hosts and dead relays also delay and lose segments, and sending less would not help.
-  window_.on_sample(sent_at, sample, echo.met_queue, now, bounds(timing.tuning));
-  timing.note_queueing(sample - window_.base());
+  if (echo.met_queue) {
+    window_.halve(sent_at, now, timing.tuning);
+  } else if (!resuming || !timing.is_strained()) {
+    window_.grow(resuming, sent_at, now, timing.tuning);
+  }
+  timing.note_queueing(sample - round_trip_.least());
   timeouts_ = 0;
 }
 
@@ -168,6 +166,7 @@ void SendStream::on_ack(const Acknowledgement& ack, Time now, SharedTiming& timi
   limit_ = std::max(granted_, acked_ + ack.allowance);
   if (!ack.ranges.empty()) note_ranges(ack);
   if (ack.echo) note_echo(*ack.echo, now, timing);
+  HEARSAY_ASSERT(acked_ <= sent_ && sent_ <= end() && in_flight_ + lost_ <= sent_ - acked_);
   if (!advanced && !ack.echo) return;
   overdue_ = false;
   if (kept() == 0) {
@@ -184,6 +183,7 @@ bool SendStream::update(Time now, const SharedTiming& timing) {
   // The memory budget allows a buffer twice what it holds.
   if (out.size() >= std::max(kPiecesInChunk * timing.tuning.largest_piece, out.capacity() / 2))
     earlier_.push(out);
+  if (acked_ == sent_ && !resuming) window_.recover(now);
   // The receiver must hear that room is wanted, and again whenever it has granted all of that.
   if (next_offset() >= limit_ && end() > limit_ && asked_for_ <= limit_) owes_probe_ = true;
   if (now < timeout_at_) return false;

@@ -8,8 +8,9 @@
 #include <vector>
 
 #include "fleet/fleet.hpp"
-#include "protocol/common/delay_window.hpp"
+#include "protocol/common/delay.hpp"
 #include "protocol/sessions/chunk_queue.hpp"
+#include "protocol/sessions/lane_window.hpp"
 #include "protocol/sessions/segment.hpp"
 #include "protocol/sessions/timing.hpp"
 
@@ -21,12 +22,15 @@ class SendStream {
   static constexpr std::size_t kFirstAllowance = 32 << 10;
 
   SendStream(bool bulk, const TransportTuning& tuning)
-      : window_(bulk ? tuning.bulk_window : tuning.small_window), bulk_(bulk) {}
+      : window_(bulk ? tuning.bulk_window : tuning.small_window) {}
 
   // Records are appended here. The stream keeps them, here or elsewhere, until they are
   // acknowledged.
   Buffer out;
   [[nodiscard]] std::size_t kept() const { return earlier_.size() + out.size(); }
+  // It is given no further record while it keeps this much, whatever its window.
+  std::uint32_t memory = ~0U;
+  bool resuming = false;  // Its window then grows gently.
   // Somebody waits for the records appended so far, so their loss must be found soon.
   void expedite() { expedited_until_ = end(); }
   // They rely on the machine row.
@@ -63,6 +67,9 @@ class SendStream {
   }
   // A way may have opened, so the next try should not wait as long as the last.
   void end_backoff(Time now, const SharedTiming& timing);
+  void restart_window(std::size_t sharers, Time now, const TransportTuning& tuning) {
+    window_.restart(sharers, now, tuning);
+  }
   void probe() { owes_probe_ = true; }
 
   [[nodiscard]] std::size_t window() const { return window_.bytes(); }
@@ -91,7 +98,6 @@ class SendStream {
   [[nodiscard]] std::uint64_t next_offset() const {
     return lost_ == 0 ? sent_ : flight_[first_lost()].offset;
   }
-  [[nodiscard]] DelayWindow::Bounds bounds(const TransportTuning& tuning) const;
   [[nodiscard]] Time reorder_time(const SharedTiming& timing) const;
   [[nodiscard]] Time timeout(const SharedTiming& timing) const;
   void mark(Sent& sent, Sent::State state);
@@ -113,15 +119,14 @@ class SendStream {
   std::vector<Sent> flight_;
   Time stamped_at_ = 0;  // The last piece's timestamp.
   Time timeout_at_ = kEndOfTime;
-  RoundTrip round_trip_;
-  DelayWindow window_;
+  Delay round_trip_{30 * kMillisecond};
+  LaneWindow window_;
   std::uint32_t in_flight_ = 0;  // The bytes of the entries in each state.
   std::uint32_t lost_ = 0;
   MachineId last_via_ = kMaxMachines;
   std::uint8_t timeouts_ = 0;  // Since the last answer.
   bool overdue_ = false;
   bool owes_probe_ = false;
-  bool bulk_;
 };
 
 }  // namespace hearsay

@@ -24,9 +24,11 @@ class alignas(kCacheLine) Session {
   // Whether another record may be appended. A lane holds little more than it can send, so that
   // those who share it take turns.
   [[nodiscard]] bool has_room(const Lane& lane) const {
-    // However much is held for dead machines, small messages and statuses still move.
-    const std::size_t memory = &lane == lanes_.data() ? std::max<std::size_t>(room, 4096) : room;
-    return lane.kept() < std::min(memory, 2 * lane.window());
+    return lane.kept() < std::min(memory_for(lane), 2 * lane.window());
+  }
+  // However much is held for dead machines, small messages and statuses still move.
+  [[nodiscard]] std::size_t memory_for(const Lane& lane) const {
+    return &lane == lanes_.data() ? std::max<std::size_t>(room, 4096) : room;
   }
 
   [[nodiscard]] Time round_trip() const { return hops == 0 ? 0 : lanes_[0].round_trip(); }
@@ -52,7 +54,8 @@ class alignas(kCacheLine) Session {
   unsigned hops = 0;   // Of the route there; 0 for this machine itself.
   MachineId peer;
   bool user_waits_for_room = false;
-  bool busy = false;  // Since the last look for idle buffers.
+  std::uint8_t turn = 0;  // Which of its users fills it first.
+  bool busy = false;      // Since the last look for idle buffers.
 
  private:
   bool bulk_active_ = false;

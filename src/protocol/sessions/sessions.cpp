@@ -5,8 +5,8 @@
 namespace hearsay {
 namespace {
 
-// Sessions that are catching up take turns of about this many bytes.
-constexpr std::size_t kCatchUpTurn = 4 << 10;
+// So many may resume as freely as open ones. More start by sharing the window of one.
+constexpr std::size_t kFewSessions = 4;
 constexpr std::size_t kLoopbackBytes = 128 << 10;
 constexpr std::size_t kIdleBufferBytes = 8 << 10;
 // How soon a session looks again for room on its link, at first and at last.
@@ -34,9 +34,23 @@ Sessions::Sessions(Context& context, const Routes& routes, Relay& relay, ExtraLi
 
 Session& Sessions::open(MachineId machine) {
   Peer& peer = entry_for(peers_, machine);
-  if (!peer.session)
+  if (!peer.session) {
     peer.session = std::make_unique<Session>(machine, timing_.tuning, context_.snapshots);
+    if (modes_.mode(machine) == PeerMode::resuming) restart_windows(*peer.session);
+  }
   return *peer.session;
+}
+
+void Sessions::restart_windows(Session& session) {
+  const std::size_t sharers = modes_.resuming() > kFewSessions ? modes_.resuming() : 1;
+  for (Lane& lane : session.all_lanes()) lane.restart_window(sharers, context_.now, timing_.tuning);
+}
+
+void Sessions::review_modes() {
+  const auto hops = [&](MachineId machine) { return routes_.hops(machine); };
+  for (const MachineId machine : modes_.review(routes_.machine_limit(), hops, context_.now)) {
+    if (Session* session = entry_for(peers_, machine).session.get()) restart_windows(*session);
+  }
 }
 
 void Sessions::reset(MachineId machine, std::uint64_t generation) {
@@ -59,7 +73,7 @@ void Sessions::reset(MachineId machine, std::uint64_t generation) {
 
 void Sessions::on_restart(MachineId machine) {
   reset(machine, 0);
-  catch_up_.note_interrupted(machine, context_.now);
+  modes_.note_restart(machine);
   peers_[machine].send_tag = tag_of(context_.identity, routes_.identity(machine));
   peers_[machine].receive_tag = tag_of(routes_.identity(machine), context_.identity);
 }
@@ -80,6 +94,7 @@ void Sessions::on_ways_lost(const std::function<bool(MachineId, MachineId)>& may
 }
 
 void Sessions::on_ways_found() {
+  review_modes();
   for (const Peer& peer : peers_) {
     if (!peer.session) continue;
     for (Lane& lane : peer.session->active_lanes()) lane.end_backoff(context_.now, timing_);
@@ -167,20 +182,6 @@ bool Sessions::transmit(Peer& peer, std::size_t lane_index) {
   return true;
 }
 
-// Returns whether anything was left waiting.
-bool Sessions::fill(Peer& peer) {
-  Session& session = *peer.session;
-  const auto take = [&] { return user_.fill(session, std::exchange(peer.only_channels, true)); };
-  if (!catch_up_.paces(session.peer, context_.now)) return take();
-  if (!catch_up_.admits(session.peer, context_.now)) return true;
-  const auto kept = [&] { return session.all_lanes()[0].kept() + session.all_lanes()[1].kept(); };
-  const std::size_t before = kept();
-  session.room = std::min(session.room, before + kCatchUpTurn);
-  const bool more_wait = take();
-  catch_up_.note_filled(session.peer, kept() - before, more_wait, context_.now);
-  return more_wait;
-}
-
 void Sessions::serve_peer(MachineId machine) {
   const Time now = context_.now;
   const unsigned hops = routes_.hops(machine);
@@ -198,10 +199,14 @@ void Sessions::serve_peer(MachineId machine) {
   const std::size_t left =
       context_.plan.stream_bytes - std::min(context_.plan.stream_bytes, stream_bytes_);
   session.room = std::min(timing_.tuning.lane_bytes, left / 4 + held / 4);
-  session.user_waits_for_room = fill(peer);
+  session.user_waits_for_room = user_.fill(session, std::exchange(peer.only_channels, true));
   if (session.user_waits_for_room) wake(machine, now + kTick);
+  const bool resuming = modes_.mode(machine) == PeerMode::resuming;
+  if (resuming && session.user_waits_for_room) modes_.note_backlog(machine, now);
   for (Lane& lane : session.active_lanes()) {
     count(lane);
+    lane.memory = static_cast<std::uint32_t>(session.memory_for(lane));
+    lane.resuming = resuming && modes_.resuming() > kFewSessions;
     // Bulk may wait in queues for long, and the small lane shows that the machine is still there.
     if (lane.update(now, timing_) && &lane != &session.small()) session.small().probe();
   }
@@ -295,10 +300,7 @@ void Sessions::on_segment(Reader in) {
   peers_[machine].unanswered_since = 0;
   const std::size_t before = lane.kept();
   lane.on_ack(segment.ack, context_.now, timing_);
-  if (segment.ack.echo && segment.ack.echo->met_queue &&
-      lane.round_trip() > timing_.tuning.queueing_target) {
-    extra_links_.note_congestion();
-  }
+  if (segment.ack.echo && segment.ack.echo->met_queue) extra_links_.note_congestion();
   if (session.user_waits_for_room && before != lane.kept()) wake(machine, context_.now);
   count(lane);
 
@@ -341,25 +343,9 @@ void Sessions::keep_references_in_bound() {
   unfreed_until_ = context_.now + kSecond;
 }
 
-void Sessions::excuse_silence(bool congested) {
-  if (congested || context_.policy.starved ||
-      timing_.queueing() > 2 * timing_.tuning.queueing_target) {
-    excused_at_.resize(routes_.machine_limit());
-    for (std::size_t machine = 0; machine < excused_at_.size(); ++machine) {
-      if (routes_.hops(static_cast<MachineId>(machine)) != 0) excused_at_[machine] = context_.now;
-    }
-  }
-}
-
 void Sessions::tick() {
-  timing_.tick();
-  for (std::size_t index = 0; index < peers_.size(); ++index) {
-    const auto machine = static_cast<MachineId>(index);
-    if (machine != context_.self && routes_.hops(machine) == 0)
-      catch_up_.note_interrupted(machine, context_.now);
-  }
-  catch_up_.tick(context_.now,
-                 context_.policy.affordable_frames > 2 * context_.policy.assured_frames);
+  review_modes();
+  timing_.tick(modes_.resuming() != 0);
   keep_references_in_bound();
   if (context_.now / kTick % 32 == 0) reassembly_.trim();
   // Each session is looked at five times a second.

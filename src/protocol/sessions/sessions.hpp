@@ -5,7 +5,7 @@
 
 #include "protocol/routing/extra_links.hpp"
 #include "protocol/routing/relay.hpp"
-#include "protocol/sessions/catch_up.hpp"
+#include "protocol/sessions/peer_modes.hpp"
 #include "protocol/sessions/reassembly.hpp"
 #include "protocol/sessions/session.hpp"
 
@@ -53,17 +53,15 @@ class Sessions {
   // Sends again, at once, what is unacknowledged and may have been lost: what left through the
   // neighbour `via` for `destination`.
   void on_ways_lost(const std::function<bool(MachineId via, MachineId destination)>& may_be_lost);
-  // A link has come up somewhere, so sessions that get no answer try again soon.
+  // Routes have changed, so sessions that get no answer try again soon.
   void on_ways_found();
   void tick();
-  // Call each tick. `congested` is whether any of this machine's links is.
-  void excuse_silence(bool congested);
 
   [[nodiscard]] const SharedTiming& timing() const { return timing_; }
-  // The last time that the machine's silence could be put down to overload: there was some, and a
-  // way of working links led there.
+  [[nodiscard]] PeerMode mode(MachineId machine) const { return modes_.mode(machine); }
+  // While a way of working links leads to a machine, its silence is put down to overload.
   [[nodiscard]] Time excused_at(MachineId machine) const {
-    return machine < excused_at_.size() ? excused_at_[machine] : 0;
+    return modes_.reachable_at(machine, context_.now);
   }
   // Since when bytes have been sent to the machine with nothing coming back, or 0.
   [[nodiscard]] Time unanswered_since(MachineId machine) const {
@@ -92,7 +90,8 @@ class Sessions {
   void set_timer(Session& session, Time earliest = 0);
   bool deliver(Session& session, Lane& lane, Record type, Bytes body);
   void serve_self();
-  bool fill(Peer& peer);
+  void review_modes();
+  void restart_windows(Session& session);
   void serve_peer(MachineId machine);
   bool transmit(Peer& peer, std::size_t lane_index);
   bool receive(Session& session, std::size_t lane_index, const Piece& piece);
@@ -106,10 +105,9 @@ class Sessions {
   SessionUser& user_;
   SharedTiming timing_;
   Reassembly reassembly_;
-  CatchUp catch_up_{context_.tuning.transport};
+  PeerModes modes_{context_.tuning.transport};
   std::vector<Peer> peers_;
   std::vector<Due> due_;
-  std::vector<Time> excused_at_;
   std::vector<MachineId> serving_;
   Time next_due_ = kEndOfTime;
   std::size_t stream_bytes_ = 0;

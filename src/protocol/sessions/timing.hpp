@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "protocol/tuning/transport.hpp"
 
@@ -23,9 +22,15 @@ class SharedTiming {
   }
   // Call each tick. An old delay fades when there are no new samples. A new one must last some
   // ticks to be believed, since after a pause or a cut every lane has one very long sample at once.
-  void tick() {
+  void tick(bool any_resumes) {
+    if (!any_resumes) usual_ += (queueing_ - usual_) / 32;
     queueing_ -= queueing_ / 32;
     ceiling_ = std::min(2 * queueing_ + kStep, 3 * kSecond);
+  }
+
+  // Whether round trips have grown well past what they were while no session was resuming.
+  [[nodiscard]] bool is_strained() const {
+    return queueing_ > 2 * usual_ + tuning.resumption_delay;
   }
 
   // Beside a long round trip a longer wait costs little, and saves segments when they are dear.
@@ -39,30 +44,8 @@ class SharedTiming {
   static constexpr Time kStep = 10 * kMillisecond;
 
   Time queueing_ = 0;
+  Time usual_ = 0;
   Time ceiling_ = kStep;
-};
-
-// The smoothed round trip and its mean deviation, as in RFC 9002.
-class RoundTrip {
- public:
-  void note(Time sample) {
-    // A segment that sat out a cut or a pause says little about the next.
-    sample = std::min(sample, 2 * smoothed_ + 100 * kMillisecond);
-    if (smoothed_ == kUnsampled) {
-      smoothed_ = sample;
-      deviation_ = sample / 2;
-    }
-    deviation_ += (std::abs(sample - smoothed_) - deviation_) / 4;
-    smoothed_ += (sample - smoothed_) / 8;
-  }
-  [[nodiscard]] Time smoothed() const { return smoothed_; }
-  [[nodiscard]] Time deviation() const { return deviation_; }
-
- private:
-  static constexpr Time kUnsampled = 30 * kMillisecond;
-
-  Time smoothed_ = kUnsampled;
-  Time deviation_ = 10 * kMillisecond;
 };
 
 }  // namespace hearsay

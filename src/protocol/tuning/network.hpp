@@ -92,14 +92,15 @@ struct LinkTuning {
   // queue, up to this round trip.
   std::size_t unloaded_bytes = 16 << 10;
   Time longest_unloaded = 300 * kMillisecond;
-  // A link whose frames all wait `standing_queue` for `standing_time` is congested, and counts as
-  // such for a while. TCP then loses packets and stalls, so the link may be silent for longer
-  // before segments go round it, and for much longer before it is given up.
-  Time standing_queue = 10 * kMillisecond;
-  Time standing_time = 150 * kMillisecond;
-  Time congested_lateness = 300 * kMillisecond;
+  // A link is queueing once segments have waited for it this much longer than it takes to answer.
+  Time standing_time = 30 * kMillisecond;
+  // TCP stalls where a full queue drops its packets. So a link whose frames wait in the network may
+  // be silent for longer before it is down: so many times that wait, past a harmless part.
+  Time harmless_queue = 10 * kMillisecond;
+  Time stall_in_queues = 32;
+  Time longest_stall = 3 * kSecond;
+  // No links outside the grid are dialled for this long after a way was queueing.
   Time congestion_memory = 5 * kSecond;
-  Time congested_patience = 3 * kSecond;
 };
 
 struct RouteTuning {

@@ -13,20 +13,16 @@ struct TransportTuning {
   // A lane takes no further record while it has this many unacknowledged bytes.
   std::size_t lane_bytes = 2 << 20;
   std::size_t largest_window = 2 << 20;
-  // The congestion window that each lane starts with, and regains after a delay. The
+  // The congestion window that each lane starts with, and regains after a queue. The
   // bulk lane's lets a message of a few hundred KB cross in one round trip.
   std::size_t small_window = 64 << 10;
   std::size_t bulk_window = 256 << 10;
-  // However long the delay, a lane may have this much in flight.
+  // However full the way, a lane may have this much in flight.
   std::size_t least_window = 2 << 10;
-  // Sessions that resume after an interruption share this rate until they have caught up, and twice
-  // as much after each of these times. A machine sends about 6 MB a second at the reference load.
-  double catch_up_bytes_per_second = 3.5e6;
-  Time catch_up_doubling = kSecond;
-  // Windows shrink once segments wait longer than this in queues.
-  Time queueing_target = 40 * kMillisecond;
-  // A round trip longer than this is taken for a queue, however steady it is.
-  Time longest_path = 300 * kMillisecond;
+  // A session that resumes after an interruption grows its windows gently until its backlog has
+  // gone, or for this long, and not at all while round trips are this much above twice the usual.
+  Time longest_resumption = 4 * kSecond;
+  Time resumption_delay = 10 * kMillisecond;
 
   // How long an acknowledgement waits for a segment that is going its way: one for messages, and
   // one for records that nobody is waiting for.

@@ -28,8 +28,14 @@ LinkId Network::dial(Station& from, MachineId machine) {
   sockets_.emplace_back();
   from.links.push_back(link);
   const Time give_up_at = timeline_.now() + kDialTimeout;
-  timeline_.after(timeline_.random.between(2 * shape_.delay, 4 * shape_.delay),
-                  [=, this] { try_connect(link, machine, give_up_at); });
+  // The handshakes of TCP and TLS each take a round trip.
+  Time one_way = shape_.delay;
+  for (const Station* to : stations_) {
+    if (to->machine == machine) one_way = std::max(one_way, path(from, *to).delay);
+  }
+  timeline_.after(
+      timeline_.random.between(2 * shape_.delay, 4 * shape_.delay) + 4 * (one_way - shape_.delay),
+      [=, this] { try_connect(link, machine, give_up_at); });
   return link;
 }
 

@@ -1,0 +1,45 @@
+#include "protocol/sessions/peer_modes.hpp"
+
+namespace hearsay {
+namespace {
+
+// A backlog shows only once its receivers have been heard of, and have granted room.
+constexpr Time kBacklogShowsWithin = 500 * kMillisecond;
+// A route outlives its last link by about this long.
+constexpr Time kRouteLingers = 500 * kMillisecond;
+
+}  // namespace
+
+const std::vector<MachineId>& PeerModes::review(std::size_t machines,
+                                                const std::function<unsigned(MachineId)>& hops,
+                                                Time now) {
+  peers_.resize(std::max(peers_.size(), machines));
+  resumed_.clear();
+  resuming_ = 0;
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    Peer& peer = peers_[index];
+    if (hops(machine) == 0) {
+      peer.mode = PeerMode::unreachable;
+      continue;
+    }
+    peer.routed_at = now;
+    if (peer.mode == PeerMode::unreachable) {
+      peer.mode = PeerMode::resuming;
+      peer.resumed_at = peer.backlog_at = now;
+      resumed_.push_back(machine);
+    } else if (now - peer.backlog_at > kBacklogShowsWithin ||
+               now - peer.resumed_at > tuning_.longest_resumption) {
+      peer.mode = PeerMode::open;
+    }
+    if (peer.mode == PeerMode::resuming) ++resuming_;
+  }
+  return resumed_;
+}
+
+Time PeerModes::reachable_at(MachineId machine, Time now) const {
+  if (mode(machine) != PeerMode::unreachable) return now;
+  return machine < peers_.size() ? std::max<Time>(0, peers_[machine].routed_at - kRouteLingers) : 0;
+}
+
+}  // namespace hearsay

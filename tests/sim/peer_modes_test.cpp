@@ -1,0 +1,98 @@
+// Each change of a peer's mode, and what a resuming session sends.
+#include "protocol/sessions/peer_modes.hpp"
+
+#include <gtest/gtest.h>
+
+#include "sim/world/load.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class Modes : public testing::Test {
+ protected:
+  // Returns how often the machine began to resume.
+  std::size_t run(Time duration, bool has_backlog = false) {
+    std::size_t resumed = 0;
+    for (const Time end = now + duration; now < end;) {
+      resumed += modes
+                     .review(
+                         1, [&](MachineId) { return hops; }, now += kTick)
+                     .size();
+      if (has_backlog) modes.note_backlog(0, now);
+    }
+    return resumed;
+  }
+
+  TransportTuning tuning;
+  PeerModes modes{tuning};
+  Time now = 10 * kSecond;
+  unsigned hops = 2;
+};
+
+TEST_F(Modes, AMachineWithNoRouteNeverCountsAsResuming) {
+  hops = 0;
+  EXPECT_EQ(run(kSecond), 0);
+  EXPECT_EQ(modes.mode(0), PeerMode::unreachable);
+  EXPECT_EQ(modes.resuming(), 0);
+  EXPECT_EQ(modes.reachable_at(0, now), 0);
+}
+
+TEST_F(Modes, ASessionResumesUntilItsBacklogHasGone) {
+  EXPECT_EQ(run(2 * kSecond, true), 1);
+  EXPECT_EQ(modes.mode(0), PeerMode::resuming);
+  EXPECT_EQ(modes.resuming(), 1);
+  EXPECT_EQ(run(600 * kMillisecond), 0);
+  EXPECT_EQ(modes.mode(0), PeerMode::open);
+  EXPECT_EQ(modes.resuming(), 0);
+}
+
+TEST_F(Modes, ALoadThatNeverEndsIsNoBacklog) {
+  EXPECT_EQ(run(tuning.longest_resumption + 2 * kTick, true), 1);
+  EXPECT_EQ(modes.mode(0), PeerMode::open);
+}
+
+TEST_F(Modes, ALostRouteOrANewAgentStartsItAgain) {
+  run(kSecond);
+  EXPECT_EQ(modes.reachable_at(0, now), now);
+  const Time lost_at = now;
+  hops = 0;
+  run(kSecond);
+  EXPECT_EQ(modes.mode(0), PeerMode::unreachable);
+  EXPECT_LE(modes.reachable_at(0, now), lost_at);
+  hops = 1;
+  EXPECT_EQ(run(kSecond), 1);
+  modes.note_restart(0);
+  EXPECT_EQ(run(kTick), 1);
+  EXPECT_EQ(modes.mode(0), PeerMode::resuming);
+}
+
+// A round trip takes 20 ms. Open sessions would have sent the whole backlog in the first two.
+TEST(Resuming, ManyBacklogsStartSlowlyAndStillArrive) {
+  constexpr WorkerId kMachines = 16;
+  Rig rig{make_fleet(kMachines, kMachines)};
+  Computer& sender = rig.computers[0];
+  for (Computer& other : rig.computers) {
+    other.busy_cores = other.cores;
+    rig.network.path(sender.station, other.station).delay = 10 * kMillisecond;
+    rig.network.path(other.station, sender.station).delay = 10 * kMillisecond;
+  }
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  for (WorkerId other = 1; other < kMachines; ++other) rig.cut(sender, rig.computers[other]);
+  rig.run_for(kSecond);
+  Load load(rig);
+  const Load::Result backlog = load.run({{{0, 1}, {1, kMachines}, 1000, 3000}}, kSecond);
+  ASSERT_EQ(backlog.refused, 0);
+  for (WorkerId other = 1; other < kMachines; ++other) rig.mend(sender, rig.computers[other]);
+  std::uint64_t received = 0;
+  for (int step = 0; step < 30; ++step) {
+    const Load::Result result = load.run({}, 100 * kMillisecond);
+    EXPECT_EQ(result.failed, 0);
+    EXPECT_LT(result.received, backlog.sent / 2);
+    received += result.received;
+  }
+  EXPECT_EQ(received, backlog.sent);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
