@@ -11,6 +11,7 @@ struct Note {
     stamp_sent,  // `who` had sent nothing above its last such note before `time`; now `stamp`.
     cell_known,  // `who` knew `stamp` of `subject`, read just after `time`.
     read,        // `who` read the message of `subject` with `stamp`'s incarnation and send count.
+    held_up,     // `subject` had not run for the `value` in nanoseconds before `time`.
     // By the hosts.
     fault_began,  // To `subject`.
     fault_ended,
@@ -19,7 +20,8 @@ struct Note {
     cell_answer,      // knows(`who`, `subject`) is `stamp`.
     reader_answer,    // The last reader of `subject` is now `who`, with a stamp as in `read`.
     flagged,          // `subject` entered the list of the silent.
-    accused,          // The same, of the lists that called themselves reliable.
+    blamed,           // The same, with a cause other than `machine_unheard`. That is the `value`.
+    unheard,          // It entered a reliable list as `machine_unheard`.
     // With a plain `value`.
     call_time,        // Nanoseconds for one call of the `Call` in `subject`.
     streamed,         // Messages that reached the stream's sink during the windows.

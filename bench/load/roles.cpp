@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 // Messages handled in a row before the other direction, or the clock, gets a turn.
 constexpr int kBatch = 64;
+// Longer than the pause that must not be listed.
+constexpr Duration kHeldUp = 400ms;
 constexpr std::uint64_t kTickStream = 1U << 23;
 
 class Player {
@@ -77,9 +79,21 @@ class Player {
     return {courier_.now(), peer, stage_.plan.payload.value_or(kTypicalPayload)};
   }
 
+  // A worker that its host did not run really was stalled, and it is no false flag to say so.
+  void note_if_held_up(RunTime until) {
+    const RunTime now = courier_.now();
+    const RunTime due = std::max(std::exchange(received_at_, now), until);
+    if (due > now - kHeldUp) return;
+    board_.write({.kind = Note::Kind::held_up,
+                  .subject = self_,
+                  .time = now,
+                  .value = static_cast<std::uint64_t>(Duration(now - due).count())});
+  }
+
   std::optional<Arrival> receive(RunTime until) {
     courier_.do_chores();
     const auto arrival = courier_.receive(until);
+    note_if_held_up(until);
     if (arrival && arrival->wants_reply && running()) {
       courier_.offer({courier_.now(), arrival->sender, arrival->size});
     }
@@ -219,6 +233,7 @@ class Player {
   Chains chains_;
   Random tick_random_;
   RunTime next_tick_;
+  RunTime received_at_ = RunTime::max();  // When `receive` last returned.
 };
 
 }  // namespace

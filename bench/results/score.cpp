@@ -1,5 +1,7 @@
 #include "bench/results/score.hpp"
 
+#include <hearsay/answers.hpp>
+
 #include "bench/results/summary.hpp"
 
 namespace hearsay::bench {
@@ -28,9 +30,9 @@ class Judge {
   Score judge() {
     for (const Note& answer : by_kind_[Kind::freshest_answer]) judge_freshest(answer);
     for (const Note& answer : by_kind_[Kind::cell_answer]) judge_cell(answer);
-    for (const Note& flag : by_kind_[Kind::flagged]) score_.false_flags += excused(flag) ? 0 : 1;
-    for (const Note& flag : by_kind_[Kind::accused])
-      score_.reliable_false_flags += excused(flag) ? 0 : 1;
+    for (const Note& flag : by_kind_[Kind::blamed])
+      score_.false_flags += excused(flag) || was_held_up(flag) ? 0 : 1;
+    for (const Note& flag : by_kind_[Kind::unheard]) score_.unheard_flags += excused(flag) ? 0 : 1;
     for (const Note& began : by_kind_[Kind::fault_began]) {
       const Fault* fault = roster_.fault_of(began.subject);
       if (fault == nullptr || machine_in_trouble(began.subject)) continue;
@@ -109,13 +111,25 @@ class Judge {
     return began && flag.time >= *began - clock_margin_ && (!ended || flag.time <= *ended + 1s);
   }
 
+  // A stall is stated as of a report, which can be a second old.
+  bool was_held_up(const Note& flag) {
+    return flag.value == static_cast<std::uint64_t>(Cause::stalled) &&
+           std::ranges::any_of(by_kind_[Kind::held_up], [&](const Note& held) {
+             return held.subject == flag.subject && flag.time <= held.time + 1s + clock_margin_ &&
+                    flag.time >= held.time - Duration(held.value) - clock_margin_;
+           });
+  }
+
   void judge_flag(const Note& began) {
     const double delay_ms = flag_delay_ms(began.subject, began.time, RunTime::max());
     score_.flag_delay_max_ms = std::max(score_.flag_delay_max_ms, delay_ms);
   }
 
   double flag_delay_ms(WorkerId subject, RunTime from, RunTime until) {
-    const auto flagged = time_of(Kind::flagged, subject, from - clock_margin_);
+    // It may have been in the list already, for its machine's sake.
+    auto flagged = time_of(Kind::flagged, subject, from - clock_margin_);
+    if (const auto blamed = time_of(Kind::blamed, subject, from - clock_margin_))
+      flagged = std::min(flagged.value_or(*blamed), *blamed);
     if (flagged && *flagged <= until) return to_ms(*flagged - from);
     ++score_.missed_flags;
     return kNeverMs;

@@ -29,8 +29,8 @@ struct Score {
 
   double flag_delay_max_ms = 0;
   std::uint32_t missed_flags = 0;
-  std::uint32_t false_flags = 0;
-  std::uint32_t reliable_false_flags = 0;  // In answers that called themselves reliable.
+  std::uint32_t false_flags = 0;    // Running workers that were blamed, in any answer.
+  std::uint32_t unheard_flags = 0;  // Those listed for their machines' sake, in reliable answers.
 
   std::map<Call, double> median_call_ns;
 };

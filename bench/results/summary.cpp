@@ -104,7 +104,7 @@ void add_score(Summary& out, const Score& score, const Plan& plan) {
     out["flag_delay_max_ms"] = rounded(score.flag_delay_max_ms);
   }
   out["false_flags"] = score.false_flags;
-  out["reliable_false_flags"] = score.reliable_false_flags;
+  out["unheard_flags"] = score.unheard_flags;
   out["missed_flags"] = score.missed_flags;
   for (std::size_t index = 0; const auto& [last_readers, flag_delay_ms] : score.outages) {
     Summary& outage = out["outages"][index++];

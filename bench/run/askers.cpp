@@ -195,12 +195,16 @@ void play_dashboard(Stage& stage, Queries& queries) {
   const std::chrono::milliseconds threshold(stage.plan.silence_ms);
   Board& board = stage.board;
   std::map<Note::Kind, std::set<WorkerId>> lists;
-  const auto note_newcomers = [&](Note::Kind kind, const Silent& silent) {
+  const auto note_newcomers = [&](Note::Kind kind, const Silent& silent, auto counts) {
     const std::set<WorkerId> before = std::exchange(lists[kind], {});
     for (const Presence& presence : silent.workers) {
+      if (!counts(presence.cause)) continue;
       lists[kind].insert(presence.worker);
       if (before.contains(presence.worker)) continue;
-      board.write({.kind = kind, .subject = presence.worker, .time = board.now()});
+      board.write({.kind = kind,
+                   .subject = presence.worker,
+                   .time = board.now(),
+                   .value = static_cast<std::uint64_t>(presence.cause)});
     }
   };
   Note polls{.kind = Note::Kind::polls};
@@ -211,8 +215,10 @@ void play_dashboard(Stage& stage, Queries& queries) {
         time_calls(board, Call::silent, 1, [&] { silent = queries.silent(threshold); });
     if (count % (kTurnsInSecond / 10) == 0) board.write(timed);
 
-    note_newcomers(Note::Kind::flagged, silent);
-    if (silent.coverage.reliable) note_newcomers(Note::Kind::accused, silent);
+    const auto blames = [](Cause cause) { return cause != Cause::machine_unheard; };
+    note_newcomers(Note::Kind::flagged, silent, [](Cause) { return true; });
+    note_newcomers(Note::Kind::blamed, silent, blames);
+    if (silent.coverage.reliable) note_newcomers(Note::Kind::unheard, silent, std::not_fn(blames));
     ++polls.value;
     usable.value += silent.coverage.reliable ? 1 : 0;
   });

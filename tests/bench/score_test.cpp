@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <hearsay/answers.hpp>
+
 #include "bench/load/roster.hpp"
 #include "sample.hpp"
 
@@ -87,10 +89,30 @@ TEST_F(Scoring, ADeadWorkerMustBeFlagged) {
 TEST_F(Scoring, OtherFlagsAreFalse) {
   const WorkerId briefly_paused = victim(Fault::Kind::pause, false);
   note(fault_began, 0, briefly_paused, 3s);
-  note(flagged, 0, briefly_paused, 3200ms);
-  note(flagged, 0, p_, 3s);
-  note(flagged, 0, killed_, 2s);
+  note(blamed, 0, briefly_paused, 3200ms);
+  note(blamed, 0, p_, 3s);
+  note(blamed, 0, killed_, 2s);
   note(fault_began, 0, killed_, 3s);
+  EXPECT_EQ(score().false_flags, 3U);
+}
+
+TEST_F(Scoring, AnUnheardMachineBlamesNoWorkerButIsCounted) {
+  note(flagged, 0, p_, 3s);
+  note(unheard, 0, p_, 3s);
+  EXPECT_EQ(score().false_flags, 0U);
+  EXPECT_EQ(score().unheard_flags, 1U);
+}
+
+TEST_F(Scoring, OnlyAStallIsTrueOfAWorkerThatItsHostDidNotRun) {
+  const auto blame = [&](Cause cause, RunTime time) {
+    report_.notes.push_back({blamed, 0, p_, time, {}, static_cast<std::uint64_t>(cause)});
+  };
+  report_.notes.push_back({held_up, 0, p_, 4s, {}, 1'500'000'000});
+  blame(Cause::stalled, 3600ms);
+  EXPECT_EQ(score().false_flags, 0U);
+  blame(Cause::crashed, 3600ms);
+  blame(Cause::stalled, 2s);
+  blame(Cause::stalled, 6s);
   EXPECT_EQ(score().false_flags, 3U);
 }
 
