@@ -29,7 +29,13 @@ Life current_life(const View& view, const Asker* asker, WorkerId q) {
   return life;
 }
 
-// Ages run on while the agent is not listening, though silence is then judged as of before.
+// What its own agent saw holds whatever ails the asker's. But that a machine is unheard is judged
+// only as of when the asker's agent was last listening.
+Cause cause_of(const Life& life, Time as_of, Time now, Time threshold) {
+  const Cause cause = life.cause(now, threshold);
+  return cause == Cause::machine_unheard ? life.cause(as_of, threshold) : cause;
+}
+
 Presence presence_of(const View& view, WorkerId q, const Life& life, Cause cause, Time now) {
   return {
       .worker = q,
@@ -54,7 +60,8 @@ Coverage coverage_of(const Pulse& pulse, Time now) {
 // threshold. Nothing while its agent, which is heard, has yet to say that it was not.
 std::optional<Cause> cause_if_unheard(const Life& life, Cause cause, Time as_of, Time threshold) {
   if (life.is_surely_unheard(threshold)) return cause;
-  if (life.is_machine_heard(as_of)) return std::nullopt;
+  if (life.is_machine_heard(as_of) || age_of(life.heard_after, as_of).count() < threshold)
+    return std::nullopt;
   return cause == Cause::none ? Cause::machine_unheard : cause;
 }
 
@@ -87,14 +94,14 @@ Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
   for (std::size_t index = 0, count = view_.column_count(); index < count; ++index) {
     const auto q = static_cast<WorkerId>(index);
     const Time last = of_life ? view_.vitals(q).alive_at.load() : view_.heard(q).after.load();
-    if (age_of(last, as_of) < threshold || !view_.is_member(q)) continue;
+    if (age_of(last, now) < threshold || !view_.is_member(q)) continue;
     const Life life = current_life(view_, asker_, q);
-    if (age_of(of_life ? life.alive_at : life.heard_after, as_of) < threshold) continue;
-    std::optional cause = life.cause(as_of, life_threshold);
+    if (age_of(of_life ? life.alive_at : life.heard_after, now) < threshold) continue;
+    std::optional cause = cause_of(life, as_of, now, life_threshold);
     // Only one that never started has been silent for decades.
     if (threshold.count() >= -kLongAgo && cause != Cause::never_started) continue;
     if (!of_life) cause = cause_if_unheard(life, *cause, as_of, threshold.count());
-    if (!cause) continue;
+    if (!cause || (of_life && cause == Cause::none && threshold.count() > 0)) continue;
     const Presence entry = presence_of(view_, q, life, *cause, now);
     if (!entry.is_excused()) answer.workers.push_back(entry);
   }
@@ -108,8 +115,8 @@ Presence ViewReader::presence(WorkerId q, Time now) const {
             .silent_for = kUnknownAge,
             .unheard_for = kUnknownAge};
   const Life life = current_life(view_, asker_, q);
-  const Cause cause = life.cause(view_.header->pulse.load().as_of(now),
-                                 view_.header->silence_threshold.load(std::memory_order_relaxed));
+  const Cause cause = cause_of(life, view_.header->pulse.load().as_of(now), now,
+                               view_.header->silence_threshold.load(std::memory_order_relaxed));
   return presence_of(view_, q, life, cause, now);
 }
 

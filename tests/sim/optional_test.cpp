@@ -81,6 +81,28 @@ TEST_F(OptionalWorkers, AreNotSilentBeforeTheyStartOrAfterTheyClose) {
   EXPECT_EQ(changes(), (std::vector{Kind::started, Kind::closed}));
 }
 
+// Only a stamp that another worker holds then shows that it ever ran.
+TEST_F(OptionalWorkers, StayExcusedOnceTheirCloseIsForgotten) {
+  start();
+  rig.require_delivery(1, 2);
+  rig.endpoint(1).begin_close();
+  rig.endpoint(1).finish_close();
+  end();
+  rig.computers[1].power_off();
+  rig.workers[0].reset();
+  rig.computers[0].power_off();
+  for (const MachineId machine : {0, 3}) {
+    rig.computers[machine].power_on();
+    ASSERT_TRUE(rig.computers[machine].start_agent());
+  }
+  const auto knows_stamp = [&] { return reader().knows(1).known(); };
+  ASSERT_TRUE(
+      rig.run_until([&] { return rig.computers[0].view() && knows_stamp(); }, 20 * kSecond));
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(silent(), Ids{});
+  EXPECT_EQ(silent(Silence::state), Ids{});
+}
+
 TEST_F(OptionalWorkers, AreSilentOnceTheyCrash) {
   start();
   end();

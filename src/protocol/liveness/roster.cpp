@@ -144,8 +144,10 @@ bool Roster::update(WorkerId worker, Life report) {
   if (!is_current) {
     // Its machine has rebooted, and does not remember it. Any other machine's word is out of date.
     if (report.incarnation != 0 || report.machine != known.machine) return false;
-    const Time heard_at = std::exchange(report, known).machine_heard_at;
-    report.machine_heard_at = heard_at;
+    const Life latest = std::exchange(report, known);
+    report.machine_heard_at = latest.machine_heard_at;
+    report.heard_after = latest.heard_after;
+    report.heard_before = latest.heard_before;
     report.unread = 0;
     if (report.phase == Phase::running) report.phase = Phase::crashed;
     publish(worker, report);

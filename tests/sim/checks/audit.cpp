@@ -7,7 +7,7 @@ namespace {
 
 // An age errs on the old side by up to a round trip for each hop.
 constexpr Time kAgeSlack = 50 * kMillisecond;
-// What a query taught is dated earlier by as much as its learner's agent may take to notice it.
+// A message is dated by its departure, and what a query taught by when it could first be noticed.
 constexpr Time kNoticeSlack = 400 * kMillisecond;
 constexpr Time kDrift = 2 * kMillisecond;
 
@@ -133,14 +133,14 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   const Learning& last = lives_.last_learnt(q);
   if (last.by == nullptr || last.at > started_at_ ||
       !health_.in_view(*last.by, observer.computer, last.at) ||
-      health_.placement(q).since() > last.at - kRecovery) {
+      health_.placement(q).since() > last.at - kRecovery ||
+      !health_.joined(*lives_.ranked(q).back()->computer, observer.computer, last.at)) {
     return std::nullopt;
   }
   ++tally_.unheard;
   const Time truth = site_.timeline.now() - last.at;
   const Time said = observer.queries.presence(q, observer.computer.now()).unheard_for.count();
-  const bool by_message = lives_.hearing(q).last_news_at >= last.at;
-  if (said < truth + kAgeSlack + (by_message ? 0 : kNoticeSlack)) return std::nullopt;
+  if (said < truth + kAgeSlack + kNoticeSlack) return std::nullopt;
   return fmt::format("c{} has w{} unheard for {:.3f} s, and it is {:.3f} s",
                      observer.computer.index(), q, seconds(said), seconds(truth));
 }

@@ -100,7 +100,7 @@ void Lives::drop_ended_grants(const Computer& computer) {
 
 void Lives::note_news(WorkerId q, const Computer& where) {
   Hearing& hearing = hearings_[q];
-  const Time now = hearing.last_spread_at = hearing.last_news_at = timeline_.now();
+  const Time now = hearing.last_spread_at = timeline_.now();
   if (!hearing.recent.empty() && now - hearing.recent.back().at < 10 * kMillisecond) return;
   hearing.recent.push_back({now, &where});
   while (now - hearing.recent.front().at > kSecond) hearing.recent.pop_front();
@@ -154,6 +154,7 @@ Lifetime& Lives::opened(const Endpoint& endpoint) {
             endpoint.incarnation());
   }
   life->endpoint = &endpoint;
+  if (timeline_.now() - life->called_at >= kLongPause) life->resumed_at = timeline_.now();
   life->opened_at = life->called_at = life->lively_since = timeline_.now();
   refresh(*life);
   timeline_.trace("{} opens", life->label());

@@ -75,7 +75,6 @@ struct Hearing {
   Time last_spread_at = 0;
   // Of the last second: a message brought an event that no other knew, or a version was saved.
   std::deque<Moment> recent;
-  Time last_news_at = 0;  // The last of those, however old.
 };
 
 class Lives {
