@@ -101,6 +101,16 @@ groups:
         annotations:
           summary: "Worker {{ or $labels.worker $labels.worker_id }} is over a minute behind"
 
+      # A reader that takes its time is its own program's business, until HearsayQueueNotRead.
+      - alert: HearsayMessagesSlow
+        expr: >-
+          rate(hearsay_slow_messages_total{holdup!="reader"}[5m])
+          > ignoring (holdup) group_left rate(hearsay_message_wait_seconds_count[5m]) / 100
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Messages to {{ $labels.instance }} are slow, waiting for: {{ $labels.holdup }}"
+
       - alert: HearsaySendsRefused
         expr: rate(hearsay_send_refusals_total[2m]) > 0
         for: 10m

@@ -61,6 +61,7 @@ function verdict(quality) {
   if (quality === "stale" || quality === "unreliable") return `${quality} view`;
   const troubles = [[model.silent, "silent", "silent"], [model.crashLoops, "crash loop"], [model.backlogs, "backlog"]]
     .filter(([flagged]) => flagged.size > 0).map(([flagged, ...words]) => plural(flagged.size, ...words));
+  if (model.slow.length > 0) troubles.push("slow messages");
   if (troubles.length > 0) return troubles.join(", ");
   return quality === "partial" ? "partial view" : "all alive";
 }

@@ -1,4 +1,4 @@
-// The tables of backlogs and crash loops, and the history.
+// The tables of backlogs, slow messages and crash loops, and the history.
 import { byId, clockTime, count, duration, element, plural } from "./common.js";
 import { drawList } from "./lists.js";
 import { linkTo, model } from "./model.js";
@@ -58,7 +58,14 @@ export function incidentCells({ incidents, first_time_ms, time_ms }) {
     return element("span", { className: `badge ${colour}` }, times > 1 ? `${words} ${count(times)} times` : words);
   });
   const [first, last] = [clockTime(first_time_ms), clockTime(time_ms)];
-  return [lines(...badges), first === last ? last : lines(`from ${first}`, `to ${last}`)];
+  return [badges.length > 1 ? lines(...badges) : badges[0], first === last ? last : lines(`from ${first}`, `to ${last}`)];
+}
+
+function slowRow({ id, holdup, machine_name: machine, percent, wait_ms }) {
+  const [own, shared] = [{ reader: "the reader", room: "room in its queue" }[holdup],
+    { window: `a window from ${machine}`, route: `a route from ${machine}`, starved_machine: `${machine}, starved` }[holdup]];
+  return [own ? linkTo(id) : `machine ${model.byId.get(id).machine_name}`, own ?? shared, `${percent}%`,
+    duration(wait_ms)];
 }
 
 export function drawHealth() {
@@ -66,7 +73,10 @@ export function drawHealth() {
   drawList("backlogs", ["Worker", "Filled by", "Unread", "Oldest", "Trend"], backlogs, (backlog) =>
     [linkTo(backlog.id), feedersOf(backlog), count(backlog.unread), duration(backlog.oldest_unread_ms),
       trend(backlog)],
-  backlogs.length === 0 && "No message has waited for a second.");
+  backlogs.length === 0 && "No queue is a second behind.");
+
+  byId("slow").hidden = model.slow.length === 0;
+  drawList("slow", ["Slow messages to", "Waiting for", "Share", "Wait"], model.slow, slowRow);
 
   byId("loops").hidden = model.crashLoops.size === 0;
   drawList("loops", ["In a crash loop", "Crashes", "Last"], [...model.crashLoops.values()], (loop) =>

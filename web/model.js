@@ -17,6 +17,7 @@ export const model = {
   unheardMachines: new Map(),
   backlogs: new Map(),
   crashLoops: new Map(),
+  slow: [],
   history: [], // The newest first.
   historyIsCut: false,
 };
@@ -47,6 +48,7 @@ export async function refreshModel(thresholds) {
   if (!model.unheardIsReliable) model.unheard.clear();
   model.backlogs = indexed(fleet.backlogs.filter(isMember));
   model.crashLoops = indexed(fleet.crash_loops.filter(isMember));
+  model.slow = fleet.slow.filter(isMember).sort((a, b) => b.wait_ms - a.wait_ms);
   model.history = fleet.history;
   model.historyIsCut = fleet.history_is_cut;
 }

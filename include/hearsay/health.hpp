@@ -47,6 +47,34 @@ struct Busy {
   Duration remaining{};
 };
 
+/// What a message spent most of its wait on.
+enum class Holdup : std::uint8_t {
+  reader,  ///< Its receiver did not read it, or was not running.
+  room,    ///< Its receiver's queue had no room for it.
+  window,  ///< More was sent to that machine than the way there carries.
+  route,   ///< The way there was slow or missing. That includes the machines that relay on it.
+  starved_machine,  ///< The agent at one end was kept from running.
+};
+inline constexpr std::size_t kHoldups = static_cast<std::size_t>(Holdup::starved_machine) + 1;
+std::string_view name(Holdup holdup);
+/// Whether it is about one receiver, rather than all that its machine receives.
+constexpr bool is_receivers(Holdup holdup) { return holdup <= Holdup::room; }
+
+/// For two seconds or more, and until at most ten ago, 1% or more of the messages to a worker or
+/// to its machine have waited over `kLeastWait` from `send` to `receive`, with one holdup. Agents
+/// time a sample.
+struct Slowness {
+  static constexpr Duration kLeastWait = std::chrono::milliseconds(250);
+
+  WorkerId receiver = 0;  ///< These two are of one such message.
+  WorkerId sender = 0;
+  Holdup holdup = Holdup::reader;
+  /// The one that is starved. For a window or a route the senders', and otherwise the receiver's.
+  MachineId machine = 0;
+  std::uint32_t percent = 0;
+  Duration wait{};  ///< The mean of those that were slow.
+};
+
 /// Repeats are folded: an incident of the same kind and subject within `kFoldedWithin` of the last
 /// adds to its `times`.
 struct Incident {
@@ -81,6 +109,7 @@ struct Health {
   /// `kMostIncidents` of them, earlier ones have been forgotten.
   std::vector<Incident> history;
   Coverage coverage;
+  std::vector<Slowness> slow;  ///< In order of receiver.
 };
 
 }  // namespace hearsay

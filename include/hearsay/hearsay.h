@@ -391,6 +391,24 @@ typedef struct hearsay_incident {
   int64_t first_age_ns;
 } hearsay_incident;
 
+typedef enum hearsay_holdup {
+  HEARSAY_HOLDUP_READER,
+  HEARSAY_HOLDUP_ROOM,
+  HEARSAY_HOLDUP_WINDOW,
+  HEARSAY_HOLDUP_ROUTE,
+  HEARSAY_HOLDUP_STARVED_MACHINE
+} hearsay_holdup;
+const char* hearsay_holdup_name(hearsay_holdup holdup);
+
+typedef struct hearsay_slowness {
+  hearsay_worker_id receiver;
+  hearsay_worker_id sender;
+  hearsay_holdup holdup;
+  hearsay_machine_id machine;
+  uint32_t percent;
+  int64_t wait_ns;
+} hearsay_slowness;
+
 typedef struct hearsay_health {
   const hearsay_backlog* backlogs;
   size_t backlog_count;
@@ -401,6 +419,8 @@ typedef struct hearsay_health {
   const hearsay_incident* history;
   size_t incident_count;
   hearsay_coverage coverage;
+  const hearsay_slowness* slow;
+  size_t slow_count;
 } hearsay_health;
 
 /* ---- The agent's status (status.hpp) ---- */

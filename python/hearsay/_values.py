@@ -62,6 +62,14 @@ class ChangeKind(StrEnum):
     """An optional worker has closed. Any other goes silent instead."""
 
 
+class Holdup(StrEnum):
+    READER = auto()
+    ROOM = auto()
+    WINDOW = auto()
+    ROUTE = auto()
+    STARVED_MACHINE = auto()
+
+
 class IncidentKind(StrEnum):
     CRASHED = auto()
     CLOSED = auto()
@@ -289,12 +297,24 @@ class Incident(NamedTuple):
     first_age: float
 
 
+class Slowness(NamedTuple):
+    """`percent` of the messages to a worker or its machine are slow, by `wait` on average."""
+
+    receiver: int
+    sender: int
+    holdup: Holdup
+    machine: int
+    percent: int
+    wait: float
+
+
 class Health(NamedTuple):
     backlogs: list[Backlog]
     crash_loops: list[CrashLoop]
     busy: list[Busy]
     history: list[Incident]
     coverage: Coverage
+    slow: list[Slowness]
 
 
 class LinkStatus(NamedTuple):

@@ -159,6 +159,12 @@ PyObject* part(const hearsay_busy& busy) {
   return record<"Busy">(busy.worker, seconds(busy.remaining_ns));
 }
 
+PyObject* part(const hearsay_slowness& slow) {
+  return record<"Slowness">(slow.receiver, slow.sender,
+                            enumerator<"Holdup">(hearsay_holdup_name(slow.holdup)), slow.machine,
+                            slow.percent, seconds(slow.wait_ns));
+}
+
 PyObject* part(const hearsay_incident& incident) {
   return record<"Incident">(enumerator<"IncidentKind">(hearsay_incident_kind_name(incident.kind)),
                             incident.subject, incident.times, seconds(incident.age_ns),
@@ -369,7 +375,8 @@ PyObject* to_python(const hearsay_health& health) {
   return record<"Health">(list(health.backlogs, health.backlog_count),
                           list(health.crash_loops, health.crash_loop_count),
                           list(health.busy, health.busy_count),
-                          list(health.history, health.incident_count), health.coverage);
+                          list(health.history, health.incident_count), health.coverage,
+                          list(health.slow, health.slow_count));
 }
 
 PyObject* to_python(const hearsay_state& state) {

@@ -60,7 +60,26 @@
   X(copy_file_bytes, false, "The length of the file that keeps published state")                   \
   X(copy_syncs, true, "Groups of versions written and synced")                                     \
   X(copy_sync_microseconds, true, "Time spent on those groups")                                    \
-  X(copy_disk_failures, true, "Failed attempts to open, write or sync the file of published state")
+  X(copy_disk_failures, true,                                                                      \
+    "Failed attempts to open, write or sync the file of published state")                          \
+  X(waits, true, "Messages read here, as estimated from those that were timed")                    \
+  X(wait_microseconds, true, "The sum of their waits from send to receive")                        \
+  X(waits_within_1ms, true, "Those that waited at most 1 ms")                                      \
+  X(waits_within_5ms, true, "Those that waited at most 5 ms")                                      \
+  X(waits_within_10ms, true, "Those that waited at most 10 ms")                                    \
+  X(waits_within_25ms, true, "Those that waited at most 25 ms")                                    \
+  X(waits_within_50ms, true, "Those that waited at most 50 ms")                                    \
+  X(waits_within_100ms, true, "Those that waited at most 100 ms")                                  \
+  X(waits_within_250ms, true, "Those that waited at most 250 ms")                                  \
+  X(waits_within_500ms, true, "Those that waited at most 500 ms")                                  \
+  X(waits_within_1000ms, true, "Those that waited at most 1000 ms")                                \
+  X(waits_within_2500ms, true, "Those that waited at most 2500 ms")                                \
+  X(waits_within_10000ms, true, "Those that waited at most 10000 ms")                              \
+  X(slow_for_reader, true, "Those over 250 ms, mostly for their reader")                           \
+  X(slow_for_room, true, "Those over 250 ms, mostly for room in a queue")                          \
+  X(slow_for_window, true, "Those over 250 ms, mostly for a window")                               \
+  X(slow_for_route, true, "Those over 250 ms, mostly for a route")                                 \
+  X(slow_for_starved_machine, true, "Those over 250 ms, mostly for a starved machine")
 
 namespace hearsay {
 
@@ -69,5 +88,23 @@ struct Metrics {
   HEARSAY_METRICS(HEARSAY_FIELD)
 #undef HEARSAY_FIELD
 };
+
+// The histogram of waits: each bound in milliseconds, with its counter.
+inline constexpr auto kWaitBuckets = std::to_array<std::pair<int, std::uint64_t Metrics::*>>(
+    {{1, &Metrics::waits_within_1ms},
+     {5, &Metrics::waits_within_5ms},
+     {10, &Metrics::waits_within_10ms},
+     {25, &Metrics::waits_within_25ms},
+     {50, &Metrics::waits_within_50ms},
+     {100, &Metrics::waits_within_100ms},
+     {250, &Metrics::waits_within_250ms},
+     {500, &Metrics::waits_within_500ms},
+     {1000, &Metrics::waits_within_1000ms},
+     {2500, &Metrics::waits_within_2500ms},
+     {10000, &Metrics::waits_within_10000ms}});
+// By `Holdup`.
+inline constexpr std::array kSlowCounters{&Metrics::slow_for_reader, &Metrics::slow_for_room,
+                                          &Metrics::slow_for_window, &Metrics::slow_for_route,
+                                          &Metrics::slow_for_starved_machine};
 
 }  // namespace hearsay

@@ -60,6 +60,10 @@ std::string_view name(Change::Kind kind) {
   return pick(kind, {"went_silent", "came_back", "started", "restarted", "missed", "closed"});
 }
 
+std::string_view name(Holdup holdup) {
+  return pick(holdup, {"reader", "room", "window", "route", "starved_machine"});
+}
+
 std::string_view name(Incident::Kind kind) {
   return pick(kind, {"crashed", "closed", "stalled", "resumed", "restarted", "machine_lost",
                      "machine_back"});

@@ -34,8 +34,13 @@ hearsay_code hearsay_query_health(hearsay_queries* queries, const hearsay_health
       return hearsay_incident{static_cast<hearsay_incident_kind>(incident.kind), incident.subject,
                               incident.times, incident.age.count(), incident.first_age.count()};
     });
+    const auto* slow = memory.list(health.slow, [](const Slowness& one) {
+      return hearsay_slowness{one.receiver, one.sender,  static_cast<hearsay_holdup>(one.holdup),
+                              one.machine,  one.percent, one.wait.count()};
+    });
     *answer = memory.release(hearsay_health{backlogs, health.backlogs.size(), loops,
                                             health.crash_loops.size(), busy, health.busy.size(),
-                                            history, health.history.size(), to_c(health.coverage)});
+                                            history, health.history.size(), to_c(health.coverage),
+                                            slow, health.slow.size()});
   });
 }

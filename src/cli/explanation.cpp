@@ -12,6 +12,7 @@ namespace hearsay::cli {
 namespace {
 
 constexpr std::size_t kIncidentsShown = 5;
+constexpr std::size_t kSlownessShown = 3;
 
 std::string describe_life(const Names& names, const Presence& presence) {
   std::string_view pattern;
@@ -126,6 +127,12 @@ void describe_health(const Names& names, const Explanation& explanation,
                                 rough(backlog.oldest_unread), describe_trend(backlog),
                                 describe_feeders(names, backlog)));
   }
+  const std::vector<Slowness>& slow = explanation.health.slow;
+  for (const Slowness& one : std::span(slow).first(std::min(slow.size(), kSlownessShown)))
+    lines.push_back(describe(names, one));
+  if (slow.size() > kSlownessShown)
+    lines.push_back(
+        fmt::format("`hearsay health` lists {} more such.", slow.size() - kSlownessShown));
   for (const auto& [backlog, messages] : explanation.feeds) {
     lines.push_back(fmt::format("It feeds the backlog of {}: {} of {}, {} old and {}.",
                                 names.worker(backlog.worker), messages,

@@ -21,7 +21,7 @@ struct Explanation : http::Hearers {
 
   [[nodiscard]] bool healthy() const {
     return !presence.is_silent() && stuck.empty() && (!queue || queue->stuck_channels == 0) &&
-           health.backlogs.empty() && health.crash_loops.empty();
+           health.backlogs.empty() && health.crash_loops.empty() && health.slow.empty();
   }
 };
 

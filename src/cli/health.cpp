@@ -45,6 +45,28 @@ std::string brief_trend(const Backlog& backlog) {
                           : fmt::format("{:+}/s", backlog.growth);
 }
 
+std::string slow_subject(const Names& names, const Slowness& slow) {
+  return is_receivers(slow.holdup) ? names.worker(slow.receiver)
+                                   : "machine " + names.home_of(slow.receiver);
+}
+
+std::string describe_holdup(const Names& names, const Slowness& slow) {
+  const std::string machine = names.machine(slow.machine);
+  switch (slow.holdup) {
+    case Holdup::reader:
+      return "the reader";
+    case Holdup::room:
+      return "room in its queue";
+    case Holdup::window:
+      return "a window: the way from " + machine + " is full";
+    case Holdup::route:
+      return "a route: the way from " + machine + " is slow or broken";
+    case Holdup::starved_machine:
+      break;
+  }
+  return "a starved machine: the agent of " + machine + " is kept from running";
+}
+
 void print_health(const Names& names, Health health, const Silent& silent) {
   Table flagged = silent_table(names, silent);
   Table loops({"CRASH LOOP", "MACHINE", "CRASHES", "FIRST", "LAST"});
@@ -63,10 +85,17 @@ void print_health(const Names& names, Health health, const Silent& silent) {
   for (const Busy& one : health.busy)
     busy.add({names.worker(one.worker), names.home_of(one.worker), rough(one.remaining)});
 
-  fmt::print("{} silent, {} and {}.\n", silent.workers.size(),
+  Table slow({"SLOW TO", "SHARE", "WAIT", "WAITING FOR"});
+  for (const Slowness& one : health.slow) {
+    slow.add({slow_subject(names, one), fmt::format("{}%", one.percent), rough(one.wait),
+              describe_holdup(names, one)});
+  }
+
+  fmt::print("{} silent, {} and {}.{}\n", silent.workers.size(),
              counted(health.crash_loops.size(), "crash loop"),
-             counted(health.backlogs.size(), "backlog"));
-  for (const Table* table : {&flagged, &loops, &backlogs, &busy}) table->print_section();
+             counted(health.backlogs.size(), "backlog"),
+             health.slow.empty() ? "" : " Some messages are slow.");
+  for (const Table* table : {&flagged, &loops, &backlogs, &slow, &busy}) table->print_section();
 }
 
 Exit show_health(const ViewOptions& options) {
@@ -90,12 +119,14 @@ Exit show_health(const ViewOptions& options) {
     print_json({{"silent", list(silent.workers, presence_json)},
                 {"crash_loops", list(health.crash_loops, crash_loop_json)},
                 {"backlogs", list(health.backlogs, backlog_json)},
+                {"slow", list(health.slow, slowness_json)},
                 {"busy", list(health.busy, busy_json)},
                 {"coverage", coverage_json(health.coverage)}});
   } else {
     print_health(names, health, silent);
   }
-  return verdict(silent.workers.empty() && health.crash_loops.empty() && health.backlogs.empty(),
+  return verdict(silent.workers.empty() && health.crash_loops.empty() && health.backlogs.empty() &&
+                     health.slow.empty(),
                  health.coverage);
 }
 
@@ -155,6 +186,22 @@ std::string describe(const Names& names, const Incident& incident) {
           : "");
 }
 
+std::string describe(const Names& names, const Slowness& slow) {
+  return fmt::format(
+      "{}% of the messages to {} are slow, such as those from {}. They wait {}, mostly for {}.",
+      slow.percent, slow_subject(names, slow), names.worker(slow.sender), rough(slow.wait),
+      describe_holdup(names, slow));
+}
+
+Json slowness_json(const Names& names, const Slowness& slow) {
+  return {{"receiver", names.worker(slow.receiver)},
+          {"sender", names.worker(slow.sender)},
+          {"holdup", name(slow.holdup)},
+          {"machine", names.machine(slow.machine)},
+          {"percent", slow.percent},
+          {"wait_ms", milliseconds(slow.wait)}};
+}
+
 Json backlog_json(const Names& names, const Backlog& backlog) {
   const auto feeder_json = [&](const Feeder& feeder) {
     return Json{{"worker", names.worker(feeder.sender)}, {"unread", feeder.unread}};
@@ -185,8 +232,8 @@ Json incident_json(const Names& names, const Incident& incident) {
 }
 
 void add_health(CLI::App& app) {
-  auto [health, health_options] =
-      add_command(app, "health", "List silent workers, crash loops and backlogs", show_health);
+  auto [health, health_options] = add_command(
+      app, "health", "List silent workers, crash loops, backlogs and slow messages", show_health);
   add_view_options(health, health_options);
   health.footer(
       "Exits with 1 if any is listed, and with 4 if this machine's view is not reliable.");

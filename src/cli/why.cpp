@@ -14,11 +14,12 @@ struct Options : ViewOptions {
 };
 
 void add_health_json(const Names& names, const Explanation& found, Json& json) {
-  const auto& [backlogs, crash_loops, busy, history, coverage] = found.health;
+  const auto& [backlogs, crash_loops, busy, history, coverage, slow] = found.health;
   json["backlog"] = backlogs.empty() ? Json() : backlog_json(names, backlogs[0]);
   json["feeds"] = array_of(found.feeds, [&](const Feeding& feeding) {
     return Json{{"messages", feeding.messages}, {"backlog", backlog_json(names, feeding.backlog)}};
   });
+  json["slow"] = array_of(slow, [&](auto& each) { return slowness_json(names, each); });
   json["crash_loop"] = crash_loops.empty() ? Json() : crash_loop_json(names, crash_loops[0]);
   json["busy_for_ms"] = busy.empty() ? Json() : Json(milliseconds(busy[0].remaining));
   json["history"] = array_of(history, [&](auto& each) { return incident_json(names, each); });
@@ -80,7 +81,8 @@ void add_why(CLI::App& app) {
   add_view_options(command, options);
   command.footer(
       "A stuck channel shows on its sender's machine. Exits with 1 if the worker is silent, is\n"
-      "in a crash loop or has a backlog, or a channel is stuck.");
+      "in a crash loop or has a backlog, or a channel is stuck, or messages to or from it\nare "
+      "slow.");
 }
 
 }  // namespace hearsay::cli

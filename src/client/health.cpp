@@ -49,6 +49,12 @@ Health ViewReader::health(Time now) const {
     }
     if (!report.stands(view_.vitals(q).running.load(), view_.vitals(q).machine_heard_at.load()))
       continue;
+    // A report from a machine that has since fallen silent says nothing of now.
+    if (const SlownessRecord& slow = report.slowness;
+        slow.percent != 0 && now - report.reported_at < 10 * kHealthReportEvery) {
+      answer.slow.push_back({worker, slow.sender, slow.holdup, slow.machine, slow.percent,
+                             std::chrono::milliseconds(slow.wait_ms)});
+    }
     if (report.busy_until > now) answer.busy.push_back({worker, Duration(report.busy_until - now)});
     const std::uint64_t unread = view_.vitals(q).unread.load();
     if (report.backlog.senders != 0 && unread != 0)

@@ -98,6 +98,14 @@ Json crash_loop_json(const CrashLoop& loop) {
           {"last_age_ms", in_ms(loop.last_age)}};
 }
 
+Json slow_json(const std::vector<Slowness>& all, const MachineNames& names) {
+  return array_of(all, [&](const Slowness& slow) -> Json {
+    return {{"id", slow.receiver},         {"sender", slow.sender},
+            {"holdup", name(slow.holdup)}, {"machine_name", names(slow.machine)},
+            {"percent", slow.percent},     {"wait_ms", in_ms(slow.wait)}};
+  });
+}
+
 Json history_json(std::vector<Incident> history, std::size_t most, const MachineNames& names) {
   history.resize(std::min(history.size(), most));
   const Duration since_1970 = std::chrono::system_clock::now().time_since_epoch();
@@ -192,6 +200,7 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
           {"unheard_reliable", unheard_state.coverage.reliable},
           {"unheard_machines", std::move(machines)},
           {"backlogs", array_of(health.backlogs, backlog_json)},
+          {"slow", slow_json(health.slow, names)},
           {"crash_loops", array_of(health.crash_loops, crash_loop_json)},
           {"history", history_json(health.history, incidents, names)},
           {"history_is_cut",

@@ -38,11 +38,19 @@ inline Hearers hearers_of(Queries& queries, WorkerId worker) {
 // may feed any of them.
 inline Health health_of(Queries& queries, WorkerId worker) {
   const std::vector<Member> members = queries.members();
-  const auto member = std::ranges::find(members, worker, &Member::id);
-  const int machine = member != members.end() ? member->machine : -1;
+  const auto home_of = [&](WorkerId id) {
+    const auto member = std::ranges::find(members, id, &Member::id);
+    return member != members.end() ? int{member->machine} : -1;
+  };
+  const int machine = home_of(worker);
   Health health = queries.health();
   std::erase_if(health.crash_loops, [&](const CrashLoop& loop) { return loop.worker != worker; });
   std::erase_if(health.busy, [&](const Busy& busy) { return busy.worker != worker; });
+  std::erase_if(health.slow, [&](const Slowness& slow) {
+    if (is_receivers(slow.holdup)) return slow.receiver != worker && slow.sender != worker;
+    return slow.machine != machine && home_of(slow.receiver) != machine &&
+           home_of(slow.sender) != machine;
+  });
   std::erase_if(health.history, [&](const Incident& incident) {
     return incident.subject != (incident.is_about_machine() ? machine : worker);
   });

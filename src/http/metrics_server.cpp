@@ -3,8 +3,10 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <hearsay/health.hpp>
 
 #include "base/error.hpp"
+#include "base/metrics.hpp"
 
 namespace hearsay::http {
 namespace {
@@ -44,6 +46,11 @@ class Exposition {
         .counter.value = value;
   }
 
+  prometheus::ClientMetric::Histogram& histogram(std::string_view name, std::string_view help) {
+    return series("hearsay_" + std::string(name), help, prometheus::MetricType::Histogram, {})
+        .histogram;
+  }
+
   [[nodiscard]] std::string text() const {
     return prometheus::TextSerializer().Serialize(families_);
   }
@@ -60,9 +67,35 @@ class Exposition {
   std::vector<prometheus::MetricFamily> families_;
 };
 
+constexpr std::string_view kWaitBucket = "waits_within_";
+constexpr std::string_view kSlowFor = "slow_for_";
+
+// The agent keeps plain counters. Those of waits make one histogram, and one counter with a label.
+bool is_of_waits(const Metric& metric) {
+  return metric.name.starts_with("wait") || metric.name.starts_with(kSlowFor);
+}
+
+void add_waits(Exposition& out, const Status& status) {
+  for (std::size_t index = 0; index < kHoldups; ++index) {
+    const std::string holdup(name(static_cast<Holdup>(index)));
+    out.counter("slow_messages",
+                "Messages read here that waited over 250 ms, by what most of that was for",
+                status.metric(std::string(kSlowFor) + holdup), {{"holdup", holdup}});
+  }
+  auto& waits =
+      out.histogram("message_wait_seconds", "From send to receive, for messages read here");
+  waits.sample_count = status.metric("waits");
+  waits.sample_sum = static_cast<double>(status.metric("wait_microseconds")) / 1e6;
+  for (const auto& [ms, counter] : kWaitBuckets) {
+    waits.bucket.push_back(
+        {status.metric(std::string(kWaitBucket) + std::to_string(ms) + "ms"), ms / 1e3});
+  }
+}
+
 void add_agent_figures(Exposition& out, const Status& status) {
   constexpr std::string_view kMicroseconds = "microseconds";
   for (const Metric& metric : status.metrics) {
+    if (is_of_waits(metric)) continue;
     std::string name(metric.name);
     auto value = static_cast<double>(metric.value);
     // Prometheus expects times in seconds.
@@ -197,6 +230,7 @@ Reply MetricsServer::answer(const Request& request) {
   add_queues(out, status, names_);
   if (workers_) add_workers(out, workers_(status));
   add_stuck_channels(out, status);
+  add_waits(out, status);
   add_agent_figures(out, status);
   return {200, out.text(), "text/plain; version=0.0.4; charset=utf-8"};
 }

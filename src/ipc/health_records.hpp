@@ -45,6 +45,14 @@ struct BacklogRecord {
   }
 };
 
+struct SlownessRecord {
+  std::uint32_t wait_ms = 0;
+  WorkerId sender = 0;
+  MachineId machine = 0;
+  Holdup holdup = Holdup::reader;
+  std::uint8_t percent = 0;  // 0 if messages are not slow.
+};
+
 // The last health report on a worker. Its agent sends one only while there is something to tell.
 struct HealthRecord {
   Incarnation incarnation = 0;
@@ -52,8 +60,10 @@ struct HealthRecord {
   Time busy_until = 0;
   BacklogRecord backlog;
   CrashRecord crashes;
+  SlownessRecord slowness;
 
-  // Whether `busy_until` and `backlog` still hold. The report that ended them may have been lost.
+  // Whether `busy_until`, `backlog` and `slowness` still hold. The report that ended them may have
+  // been lost.
   [[nodiscard]] bool stands(Incarnation running, Time machine_heard_at) const {
     return running != 0 && running == incarnation &&
            machine_heard_at - reported_at < 4 * kHealthReportEvery;

@@ -108,9 +108,12 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
       report_life(*resident);
       gossip.hurry();
     }
-    submitted += outbound.poll(*resident);
+    const std::uint64_t taken = outbound.poll(*resident);
+    wait_sampler_.note_taken(*resident, taken);
+    submitted += taken;
     inbound.poll(*resident);
   }
+  wait_meter_.poll(look_for_deaths);
   return submitted;
 }
 
@@ -154,6 +157,7 @@ void Exchange::tick(unsigned phase) {
   health.tick();
   pulls.tick();
   roster.review_gap(network_.routes);
+  wait_sampler_.tick();
   gossip.tick(phase);
   if (++ticks_ % context_.policy.messages.factor != 0) return;
   reviewed_at_ = now;
@@ -210,10 +214,16 @@ bool Exchange::listen(std::uint32_t reasons) {
   });
 }
 
+bool Exchange::fill_messages(Session& session) {
+  const bool some_left = outbound.fill(session);
+  wait_sampler_.fill(session);
+  return some_left;
+}
+
 bool Exchange::fill(Session& session, bool only_channels) {
   if (only_channels) {
     const bool statuses_left = inbound.fill(session);
-    return outbound.fill(session) || statuses_left;
+    return fill_messages(session) || statuses_left;
   }
   const bool statuses_left = inbound.fill(session);
   const bool state_left = state.fill(session);
@@ -222,7 +232,7 @@ bool Exchange::fill(Session& session, bool only_channels) {
   // Whichever is first can take all the room, so each is first half of the time.
   const bool versions_first = context_.random() % 2 == 0;
   bool versions_left = versions_first && state.fill_versions(session);
-  const bool messages_left = outbound.fill(session);
+  const bool messages_left = fill_messages(session);
   if (!versions_first) versions_left = state.fill_versions(session);
   return requests_left || statuses_left || state_left || messages_left || versions_left;
 }
@@ -232,6 +242,8 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
   switch (type) {
     case Record::run:
       return inbound.on_run(session, lane, in);
+    case Record::trace:
+      return wait_meter_.on_trace(session.peer, in);
     case Record::statuses:
       return outbound.on_statuses(session.peer, in);
     case Record::asks:

@@ -5,6 +5,8 @@
 #include "protocol/channels/outbound.hpp"
 #include "protocol/gossip/gossip.hpp"
 #include "protocol/health/health_reports.hpp"
+#include "protocol/health/wait_meter.hpp"
+#include "protocol/health/wait_sampler.hpp"
 #include "protocol/holders/holder_feed.hpp"
 #include "protocol/liveness/signs_of_life.hpp"
 #include "protocol/network.hpp"
@@ -66,11 +68,14 @@ class Exchange final : SessionUser {
     outbound.expect_fill(machine);
   }
   void expect_record(Record type, Reader in) const override;
+  bool fill_messages(Session& session);
   void follow_gap();
   void report_life(Resident& resident);
 
   Context& context_;
   Network& network_;
+  WaitSampler wait_sampler_{context_, residents, roster, network_.routes, sessions, departures};
+  WaitMeter wait_meter_{context_, residents, network_.routes, clocks};
   std::uint64_t roster_version_ = 0;
   Time reviewed_at_ = 0;
   Time ticks_ = 0;

@@ -4,6 +4,7 @@ import json
 import re
 import signal
 import subprocess
+import time
 
 from conftest import eventually
 
@@ -52,10 +53,30 @@ def test_a_crash_loop_is_flagged_although_the_worker_is_up(shell):
     history = eventually(
         lambda: "machine_lost" in (text := shell.run("history w1 -m m0", None)) and text
     )
-    kinds = re.findall(
-        r"(?m)^\d{4}-\d\d-\d\dT[\d:.]+Z \w+ (crashed|restarted|machine_lost)", history
-    )
-    assert sorted(kinds) == 3 * ["crashed"] + ["machine_lost"] + 3 * ["restarted"]
+    when = r"\d{4}-\d\d-\d\dT[\d:.]+Z"
+    kinds = re.findall(rf"(?m)^{when} \w+ (\w+)(?: (\d+) times since {when})?$", history)
+    assert sorted(kinds) == [("crashed", "3"), ("machine_lost", ""), ("restarted", "3")]
+
+
+def test_slow_messages_are_put_down_to_their_reader_or_a_starved_agent(shell):
+    shell.boot("--machines 2 --workers 2")
+    reader = shell.listener("w1")
+    sender = shell.start("send --from w0 --to w1 --timeout 1h", stdin=subprocess.PIPE, bufsize=0)
+
+    def is_named_while_pausing(process, words):
+        process.send_signal(signal.SIGSTOP)
+        for _ in range(12):
+            sender.stdin.write(b"a line\n")
+            time.sleep(0.05)
+        process.send_signal(signal.SIGCONT)
+        time.sleep(0.2)
+        return words in shell.run("why w0 -m m0", None)
+
+    eventually(lambda: is_named_while_pausing(reader, "mostly for the reader"))
+    slow = shell.json("health -m m0", 1)["slow"][0]
+    assert (slow["sender"], slow["receiver"], slow["holdup"]) == ("w0", "w1", "reader")
+    eventually(lambda: is_named_while_pausing(shell.agents["m1"], "m1 is kept from running"))
+    assert re.search(r"machine m1 +\d+% .* a starved machine", shell.run("health -m m0", None))
 
 
 def test_a_lost_machine_is_one_row_after_the_crashes(shell):

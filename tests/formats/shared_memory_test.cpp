@@ -106,8 +106,9 @@ std::string describe_state() {
 
 std::string describe_health_and_drops() {
   std::string text;
+  STRUCTURE(SlownessRecord, AT(wait_ms), AT(sender), AT(machine), AT(holdup), AT(percent));
   STRUCTURE(HealthRecord, AT(incarnation), AT(reported_at), AT(busy_until), AT(backlog),
-            AT(crashes));
+            AT(crashes), AT(slowness));
   STRUCTURE(BacklogRecord, AT(oldest_at), AT(growth), AT(counts), AT(feeders), AT(senders));
   STRUCTURE(CrashRecord, AT(incarnation), AT(first_at), AT(last_at), AT(streak), AT(total));
   STRUCTURE(IncidentEntry, AT(index), AT(times), AT(first_at), AT(at), AT(turn), AT(subject),

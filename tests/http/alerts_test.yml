@@ -260,3 +260,17 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "a reaches some of its neighbours only by a detour"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'hearsay_message_wait_seconds_count{instance="a"}', values: 0+10000x40}
+      - {series: 'hearsay_slow_messages_total{instance="a",holdup="reader"}', values: 0+5000x40}
+      - {series: 'hearsay_slow_messages_total{instance="a",holdup="route"}', values: 0+50x40}
+      - {series: 'hearsay_slow_messages_total{instance="a",holdup="window"}', values: 0x5 9000x13 9000+500x20}
+    alert_rule_test:
+      - {eval_time: 18m, alertname: HearsayMessagesSlow}
+      - eval_time: 35m
+        alertname: HearsayMessagesSlow
+        exp_alerts:
+          - exp_labels: {instance: a, holdup: window, severity: warning}
+            exp_annotations: {summary: "Messages to a are slow, waiting for: window"}

@@ -2,7 +2,7 @@
 // The real dashboard over a fake fleet of 4,000 workers, or of that many machines with long names.
 // It prints its address, then obeys lines of standard input: "cut <first lost machine>", "scale-in
 // <first machine>", "retire <workers>", "crash <worker>", "excuse <worker>", "incidents <old ones>"
-// and "agent <0 or 1>".
+// , "slow <0 or 1>" and "agent <0 or 1>".
 #include <iostream>
 
 #include "fake_fleet.hpp"
@@ -20,6 +20,7 @@ int main(int argc, char** argv) {
   while (std::cin >> order >> value) {
     if (order == "scale-in") fleet.scaled_in = true;
     if (order == "cut" || order == "scale-in") fleet.cut(value);
+    if (order == "slow") fleet.is_slow = value != 0;
     if (order == "incidents") fleet.old_incidents = value;
     if (order == "crash") fleet.also_crashed = value;
     if (order == "excuse") fleet.excused = value;

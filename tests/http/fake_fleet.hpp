@@ -42,6 +42,7 @@ class FakeFleet final : public Queries {
   std::atomic<unsigned> also_crashed = kCrashed;
   std::atomic<unsigned> excused = 0xffff;
   std::atomic<bool> scaled_in = false;  // The machines that are cut off.
+  std::atomic<bool> is_slow = false;
   std::atomic<unsigned> old_incidents = 0;
   const MachineId machines;
 
@@ -139,6 +140,8 @@ class FakeFleet final : public Queries {
                               {Kind::crashed, kCrashed, 1, 10s, 10s},
                               {Kind::machine_back, 7, 1, 50min, 50min},
                               {Kind::machine_lost, 7, 1, 1h, 1h}}};
+    if (is_slow)
+      answer.slow = {{8, 1, Holdup::reader, 8, 69, 525ms}, {9, 2, Holdup::window, 2, 12, 810ms}};
     for (WorkerId id = 0; id < old_incidents; ++id)
       answer.history.push_back({Kind::closed, id, 1, 2h, 2h});
     return answer;

@@ -79,6 +79,10 @@ TEST(Metrics, ReportTheStatus) {
            R"(hearsay_worker_restarts_total{worker_id="7",worker="ingest-7",machine="m0"} 4)",
            R"(hearsay_worker_unheard_seconds{worker_id="7",worker="ingest-7",machine="m0"} +Inf)",
            R"(hearsay_build_info{version="1.2.3"} 1)",
+           R"(hearsay_message_wait_seconds_bucket{le="0.25"} 250000)",
+           R"(hearsay_message_wait_seconds_bucket{le="+Inf"} 250000)",
+           R"(hearsay_slow_messages_total{holdup="window"} 250000)",
+           "hearsay_message_wait_seconds_sum 0.25",
            "hearsay_links_broken 1",
            "hearsay_link_queued_bytes 15",
            "hearsay_machines_heard 499",
@@ -143,7 +147,8 @@ TEST(Metrics, CoverWhatTheAlertsRead) {
   const std::string text = get(busy_agent(), "/metrics").body;
   const auto used = captures(source_file("ops/alerts.yml"), R"((hearsay_\w+))");
   ASSERT_FALSE(used.empty());
-  for (const std::string& name : used) EXPECT_THAT(text, HasSubstr("# TYPE " + name + " "));
+  for (const std::string& name : used)
+    EXPECT_THAT(text, testing::ContainsRegex("\n" + name + "[ {]"));
 }
 
 TEST(Metrics, AndAlertsAreAllDocumented) {

@@ -392,3 +392,11 @@ def test_a_tap_on_another_cell_picks_nobody(phone, server):
     phone.touch("#matrix", [(0.57, 0.3)])
     phone.shows("#worker h2", "on host-")
     assert phone.one("#worker h2").text.split()[0] == re.findall(r"worker-\d+", readout)[1]
+
+
+def test_says_what_slow_messages_wait_for(page, server):
+    assert not page.one("#slow").is_displayed()
+    server.order("slow 1")
+    page.shows("#slow", "machine host-9 a window from host-2 12% 810 ms")
+    page.shows("#slow", "worker-8 the reader 69% 525 ms")
+    page.until(lambda: "slow messages" in page.title, "the title saying so")

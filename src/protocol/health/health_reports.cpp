@@ -8,6 +8,7 @@ namespace {
 constexpr unsigned kIsBusy = 1;
 constexpr unsigned kHasBacklog = 2;
 constexpr unsigned kHasCrashes = 4;
+constexpr unsigned kIsSlow = 8;
 
 constexpr std::uint64_t kCountEnd = std::uint64_t{1} << 32;
 
@@ -34,6 +35,13 @@ HealthRecord take_report(Reader& in, Time written_at) {
                       .streak = in.below<std::uint32_t>(kCountEnd),
                       .total = in.below<std::uint32_t>(kCountEnd)};
   }
+  if ((parts & kIsSlow) != 0) {
+    report.slowness = {.wait_ms = in.below<std::uint32_t>(kCountEnd),
+                       .sender = take_worker(in),
+                       .machine = take_machine(in),
+                       .holdup = static_cast<Holdup>(in.below(kHoldups)),
+                       .percent = in.below<std::uint8_t>(101)};
+  }
   return report;
 }
 
@@ -41,12 +49,12 @@ HealthRecord take_report(Reader& in, Time written_at) {
 
 void HealthReports::put_report(Buffer& out, WorkerId worker, const HealthRecord& report) const {
   const Time now = context_.now;
-  const auto& [incarnation, reported_at, busy_until, backlog, crashes] = report;
+  const auto& [incarnation, reported_at, busy_until, backlog, crashes, slowness] = report;
   out.varint(worker);
   out.fixed(incarnation);
   put_age(out, now - reported_at);
   out.byte((busy_until != 0 ? kIsBusy : 0) | (backlog.senders != 0 ? kHasBacklog : 0) |
-           (crashes.total != 0 ? kHasCrashes : 0));
+           (crashes.total != 0 ? kHasCrashes : 0) | (slowness.percent != 0 ? kIsSlow : 0));
   if (busy_until != 0) put_age(out, busy_until - now);
   if (backlog.senders != 0) {
     put_age(out, now - backlog.oldest_at);
@@ -57,12 +65,20 @@ void HealthReports::put_report(Buffer& out, WorkerId worker, const HealthRecord&
       out.varint(backlog.counts[rank]);
     }
   }
-  if (crashes.total == 0) return;
-  out.step(incarnation, crashes.incarnation);
-  put_age(out, now - crashes.first_at);
-  put_age(out, now - crashes.last_at);
-  out.varint(crashes.streak);
-  out.varint(crashes.total);
+  if (crashes.total != 0) {
+    out.step(incarnation, crashes.incarnation);
+    put_age(out, now - crashes.first_at);
+    put_age(out, now - crashes.last_at);
+    out.varint(crashes.streak);
+    out.varint(crashes.total);
+  }
+  if (slowness.percent != 0) {
+    out.varint(slowness.wait_ms);
+    out.varint(slowness.sender);
+    out.varint(slowness.machine);
+    out.varint(static_cast<unsigned>(slowness.holdup));
+    out.varint(slowness.percent);
+  }
 }
 
 // Over three seconds, and further back for as long as that adds only a few messages. So a slow rise
@@ -123,9 +139,10 @@ void HealthReports::put_news(bool is_regular, Buffer& out) {
                               .reported_at = now,
                               .busy_until = resident->busy_until(),
                               .backlog = backlog_of(*resident, local),
-                              .crashes = grant.crashes};
+                              .crashes = grant.crashes,
+                              .slowness = resident->slowness};
     const bool has_news = has_crashed || report.busy_until != 0 || report.backlog.senders != 0 ||
-                          grant.crashes.is_loop(now);
+                          report.slowness.percent != 0 || grant.crashes.is_loop(now);
     // One more report after the last with news ends it at once.
     if (!std::exchange(local.had_news, has_news) && !has_news) continue;
     put_report(out, resident->id, report);

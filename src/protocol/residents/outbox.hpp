@@ -87,6 +87,12 @@ class Outbox {
   // Queues the next of them, and returns its receiver, or `kNoReceiver` if it made no sense or
   // must wait for memory.
   WorkerId take();
+  // The message that was taken so many before the last, unless it made no sense.
+  [[nodiscard]] const Envelope* taken_before(std::uint64_t count) const {
+    const std::uint32_t block = mailbox_.submissions[(taken_ - 1 - count) % ring_];
+    return block < messages_.size() && messages_[block].queued ? &messages_[block].envelope
+                                                               : nullptr;
+  }
 
   // Start loading the first few of those messages, and all that a channel's next change touches.
   void expect_envelopes() const;

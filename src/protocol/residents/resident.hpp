@@ -80,6 +80,9 @@ class Resident {
   Outbox outbox;
   Trail trail;
   Time evicted_at = 0;
+  // Kept by `SlowMessages`.
+  double lately_read = 0;
+  SlownessRecord slowness;
 
  private:
   bool add_contact(WorkerId sender);

@@ -1,0 +1,91 @@
+#include "protocol/health/wait_sampler.hpp"
+
+namespace hearsay {
+namespace {
+
+// The stride grows by this with each sample and shrinks by it with each tick. So there is one
+// sample a tick at any steady rate, and a burst gets few.
+constexpr double kStrideStep = 1.25;
+
+}  // namespace
+
+// The gaps are geometric, so no pattern of sends can hide from them.
+void WaitSampler::set_stride(double stride) {
+  stride_ = std::max(stride, 1.0);
+  to_skip_ = stride_ < 2
+                 ? 0
+                 : std::geometric_distribution<std::uint64_t>(1 / std::floor(stride_))(random_);
+}
+
+void WaitSampler::pick(Resident& sender, std::uint64_t taken_since) {
+  const auto weight = static_cast<std::uint64_t>(stride_);
+  set_stride(stride_ * kStrideStep);
+  const Envelope* envelope = sender.outbox.taken_before(taken_since);
+  if (envelope == nullptr) return;
+  WaitSample sample{.name = {sender.id, envelope->receiver},
+                    .peer = roster_.life(envelope->receiver).machine,
+                    .mark = envelope->mark,
+                    .weight = weight,
+                    .looked_at = context_.now};
+  sample.add(Holdup::starved_machine, context_.now - envelope->sent_at);
+  held_.add(sample);
+}
+
+Holdup WaitSampler::holdup_of(const Outbox& outbox, const Channel& channel,
+                              MachineId machine) const {
+  if (channel.stuck_since != 0 && channel.obstacle != Obstacle::receiver_full)
+    return channel.obstacle == Obstacle::receiver_unreachable ? Holdup::route : Holdup::reader;
+  const Time unanswered = sessions_.unanswered_since(machine);
+  const bool is_mute =
+      unanswered != 0 && Duration(context_.now - unanswered) > Slowness::kLeastWait;
+  if (!is_mute && channel.granted && channel.cursor != kNoMessage &&
+      !departures_.has_room(outbox, channel))
+    return Holdup::room;
+  if (context_.policy.starved) return Holdup::starved_machine;
+  return machine != context_.self && (is_mute || routes_.hops(machine) == 0) ? Holdup::route
+                                                                             : Holdup::window;
+}
+
+void WaitSampler::trace(Session& session) {
+  std::erase_if(held_.items, [&](WaitSample& sample) {
+    Resident* sender = sample.peer == session.peer ? residents_.find(sample.name.sender) : nullptr;
+    if (sender == nullptr) return false;
+    const Channel& channel = sender->outbox.channel(sample.name.receiver);
+    if (channel.state.left < sample.mark) return false;
+    if (channel.state.accepted >= sample.mark || channel.state.machine != session.peer) return true;
+    sample.add(Holdup::window, context_.now - sample.looked_at);
+    // In the message's own lane, it comes just when the message does.
+    Buffer& out = session.lane(channel.lane).out;
+    put_record(out, Record::trace, [&] {
+      out.fixed(sample.name);
+      out.fixed(sample.mark.incarnation);
+      out.varint(sample.mark.number);
+      out.varint(sample.weight);
+      out.varint(static_cast<std::uint64_t>(context_.now / kMicrosecond));
+      out.byte(context_.policy.starved ? 1 : 0);
+      for (const Time part : sample.parts)
+        out.varint(static_cast<std::uint64_t>(part / kMicrosecond));
+    });
+    return true;
+  });
+}
+
+void WaitSampler::tick() {
+  set_stride(stride_ / kStrideStep);
+  stalls_.note_running(context_.now);
+  std::erase_if(held_.items, [&](WaitSample& sample) {
+    Resident* sender = residents_.find(sample.name.sender);
+    if (sender == nullptr) return true;
+    const Channel& channel = sender->outbox.channel(sample.name.receiver);
+    if (channel.state.left >= sample.mark || channel.head == kNoMessage) return true;  // It failed.
+    sample.peer = roster_.life(sample.name.receiver).machine;
+    const Time stalled = stalls_.since(sample.looked_at);
+    sample.add(Holdup::starved_machine, stalled);
+    sample.add(holdup_of(sender->outbox, channel, sample.peer),
+               context_.now - sample.looked_at - stalled);
+    sample.looked_at = context_.now;
+    return false;
+  });
+}
+
+}  // namespace hearsay

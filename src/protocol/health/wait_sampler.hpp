@@ -1,0 +1,55 @@
+// The sending end of timing messages: picks about one a tick, and notes what keeps it from leaving.
+#pragma once
+
+#include "protocol/channels/departures.hpp"
+#include "protocol/health/wait_samples.hpp"
+#include "protocol/liveness/roster.hpp"
+#include "protocol/residents/residents.hpp"
+#include "protocol/sessions/sessions.hpp"
+
+namespace hearsay {
+
+class WaitSampler {
+ public:
+  WaitSampler(const Context& context, const Residents& residents, const Roster& roster,
+              const Routes& routes, const Sessions& sessions, const Departures& departures)
+      : context_(context),
+        residents_(residents),
+        roster_(roster),
+        routes_(routes),
+        sessions_(sessions),
+        departures_(departures),
+        random_(context.self + 1U) {}
+
+  // The sender's outbox has just taken this many messages.
+  void note_taken(Resident& sender, std::uint64_t count) {
+    while (count > to_skip_) pick(sender, count -= to_skip_ + 1);
+    to_skip_ -= count;
+  }
+  // Call it after messages were written to the session.
+  void fill(Session& session) {
+    if (std::ranges::count(held_.items, session.peer, &WaitSample::peer) != 0) trace(session);
+  }
+  void tick();
+
+ private:
+  void pick(Resident& sender, std::uint64_t taken_since);
+  void set_stride(double stride);
+  [[nodiscard]] Holdup holdup_of(const Outbox& outbox, const Channel& channel,
+                                 MachineId machine) const;
+  void trace(Session& session);
+
+  const Context& context_;
+  const Residents& residents_;
+  const Roster& roster_;
+  const Routes& routes_;
+  const Sessions& sessions_;
+  const Departures& departures_;
+  std::minstd_rand random_;
+  double stride_ = 1;  // Each message is picked with a chance of one in this, rounded down.
+  std::uint64_t to_skip_ = 0;
+  WaitSamples held_;
+  Stalls stalls_;
+};
+
+}  // namespace hearsay
