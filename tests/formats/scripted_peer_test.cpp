@@ -103,8 +103,8 @@ class ScriptedPeer : public testing::Test {
   }
   // Worker 1 keeps worker 0's state as of this event.
   [[nodiscard]] Buffer keeping(std::uint64_t event) const {
-    return fields(Var{0}, U8{4 | 1}, Var{1}, step(kEpoch, kRemote), step(kEpoch, local()),
-                  Var{event}, Var{0}, Var{30});
+    return fields(Var{0}, Var{1}, step(kEpoch, kRemote), U8{1}, step(kEpoch, local()), Var{event},
+                  Var{0}, Var{30});
   }
   Buffer repair(const Buffer& ask, const auto&... body) {
     return record(38, ask, Var{kEpoch}, Var{kRun}, Var{0}, clock(), body...);

@@ -60,7 +60,6 @@ Feed::Origin* Feed::follow(const Source& source) {
   if (agent < std::pair{origin.epoch, origin.run}) return nullptr;
   if (agent > std::pair{origin.epoch, origin.run}) {
     origin = {.epoch = agent.first, .run = agent.second, .is_paging = origin.is_paging};
-    on_new_agent(source.machine);
   }
   return &origin;
 }

@@ -44,8 +44,6 @@ class Feed : public BulletinPart, Repairable {
   // Appends any entries that have no key, and that every repair should have.
   virtual void begin_repair(Buffer& /*out*/) {}
   virtual void take_entries(const Source& source, Reader& in) = 0;
-  // Another agent runs that machine now, and its versions start again.
-  virtual void on_new_agent(MachineId /*machine*/) {}
 
   // A change that is logged outside `put_news` reaches others only as a repair.
   void log(FeedKey key) { log_.add(key); }

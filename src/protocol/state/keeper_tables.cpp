@@ -50,20 +50,19 @@ bool KeeperTables::has_ended(const Keeping& held) const {
          (held.incarnation == life.incarnation && life.phase != Phase::running);
 }
 
-void KeeperTables::place_hold(const KeeperClaim& claim) {
+void KeeperTables::place(const KeeperClaim& claim) {
   Seqlock<KeeperTable>& table = context_.view.keepers(claim.subject);
   scratch_.clear();
   for (const Keeping& held : table.peek().ranked) {
     if (!held.stamp.known() || has_ended(held)) continue;
-    if (held.keeper != claim.keeper) scratch_.push_back(held);
+    if (held.keeper != claim.kept.keeper) scratch_.push_back(held);
     // The worker has moved, and this is its old machine's word.
-    if (held.keeper == claim.keeper && held.incarnation > claim.incarnation) return;
+    if (held.keeper == claim.kept.keeper && held.incarnation > claim.kept.incarnation) return;
   }
   Stamp left_out;
-  for (const Keeping& fresh : claim.kept.span()) {
-    if (has_ended(fresh)) continue;
+  if (claim.kept.stamp.known() && !has_ended(claim.kept)) {
     left_out = insert_keeping(
-        scratch_, KeeperTable::kCapacity, fresh, placement_.home_of(claim.subject),
+        scratch_, KeeperTable::kCapacity, claim.kept, placement_.home_of(claim.subject),
         [&](const Keeping& one) { return roster_.is_alive(one.keeper, one.incarnation); },
         [&](const Keeping& one) { return roster_.machine_of(one.keeper); });
     if (left_out.known() && !is_crowded_[claim.subject]) {
@@ -77,10 +76,6 @@ void KeeperTables::place_hold(const KeeperClaim& claim) {
     all.left_out = std::max(left_out, context_.now < all.crowded_until ? all.left_out : Stamp{});
     all.crowded_until = context_.now + kRefillTime;
   });
-}
-
-void KeeperTables::place(MachineId /*origin*/, const KeeperClaim& claim) {
-  if (claim.keeper != KeeperClaim::kAgent) place_hold(claim);
 }
 
 // The wait for a refill begins only once the table is worse than what it left out.
@@ -98,8 +93,8 @@ void KeeperTables::review_crowded() {
 bool KeeperTables::lists(const KeeperClaim& claim) const {
   return std::ranges::any_of(context_.view.keepers(claim.subject).peek().ranked,
                              [&](const Keeping& one) {
-                               return one.stamp.known() && one.keeper == claim.keeper &&
-                                      one.incarnation == claim.incarnation;
+                               return one.stamp.known() && one.keeper == claim.kept.keeper &&
+                                      one.incarnation == claim.kept.incarnation;
                              });
 }
 

@@ -3,19 +3,14 @@
 #pragma once
 
 #include "protocol/state/placement.hpp"
-#include "protocol/state/store.hpp"
 
 namespace hearsay {
 
-// All that one keeper keeps of one subject. It replaces the keeper's last claim, so an empty one
+// What one worker keeps of one subject. It replaces that worker's last claim, so one with no stamp
 // lets go.
 struct KeeperClaim {
-  static constexpr WorkerId kAgent = 0xffff;
-
-  WorkerId keeper = kAgent;  // A worker of the claiming machine, or its agent.
   WorkerId subject = 0;
-  Incarnation incarnation = 0;  // The worker's.
-  FixedList<Keeping, kKeptIncarnations> kept{};
+  Keeping kept;
 };
 
 class KeeperTables {
@@ -24,7 +19,7 @@ class KeeperTables {
       : context_(context), roster_(roster), placement_(placement) {}
   void grow();
 
-  void place(MachineId origin, const KeeperClaim& claim);
+  void place(const KeeperClaim& claim);
   // Call ten times a second or so.
   void review_crowded();
 
@@ -33,7 +28,6 @@ class KeeperTables {
   [[nodiscard]] std::span<const WorkerId> crowded() const { return crowded_; }
 
  private:
-  void place_hold(const KeeperClaim& claim);
   [[nodiscard]] bool has_ended(const Keeping& held) const;
 
   Context& context_;

@@ -1,7 +1,7 @@
 // Takes in what this machine's workers hold and publish.
 #pragma once
 
-#include "protocol/state/own_claims.hpp"
+#include "protocol/state/keeper_feed.hpp"
 #include "protocol/state/replication.hpp"
 
 namespace hearsay {
@@ -9,7 +9,7 @@ namespace hearsay {
 class Publications {
  public:
   Publications(Context& context, const Residents& residents, Store& store, Replication& replication,
-               OwnClaims& claims)
+               KeeperFeed& claims)
       : context_(context),
         residents_(residents),
         store_(store),
@@ -49,7 +49,7 @@ class Publications {
   const Residents& residents_;
   Store& store_;
   Replication& replication_;
-  OwnClaims& claims_;
+  KeeperFeed& claims_;
   std::vector<Seen> seen_;  // By worker id.
   std::uint64_t losses_ = 0;
   std::vector<std::byte> scratch_;

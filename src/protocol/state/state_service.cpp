@@ -11,7 +11,7 @@ StateService::StateService(Context& context, const Routes& routes, const Floors&
       store_(context),
       placement_(context, roster, routes),
       tables_(context, roster, placement_),
-      claims_(context, residents, tables_),
+      claims_(context, residents, roster, repairs, tables_),
       replication_(context, residents, sessions, store_, placement_),
       receipts_(context, sessions, store_,
                 [this](Store::Key key) { replication_.note_relied_on(key); }),
@@ -20,8 +20,7 @@ StateService::StateService(Context& context, const Routes& routes, const Floors&
       recovery_(context, store_, surveys_),
       answers_(context, sessions, store_, placement_, replication_, publications_, recovery_),
       lookups_(context, sessions, placement_, surveys_, fetches_),
-      fetches_(context, lookups_),
-      stream_(context, roster, repairs, claims_, tables_) {}
+      fetches_(context, lookups_) {}
 
 Result<> StateService::follow_fleet() {
   placement_.follow_fleet();
@@ -68,7 +67,6 @@ void StateService::tick() {
   answers_.wake_askers();
   surveys_.tick();
   claims_.tick();
-  stream_.repair();
   fetches_.tick();
   lookups_.tick();
   context_.metrics.copies_kept = store_.versions().size();

@@ -3,7 +3,7 @@
 
 #include "protocol/epochs/floors.hpp"
 #include "protocol/state/fetches.hpp"
-#include "protocol/state/keeper_stream.hpp"
+#include "protocol/state/keeper_feed.hpp"
 #include "protocol/state/state_answers.hpp"
 
 namespace hearsay {
@@ -25,7 +25,7 @@ class StateService final : SurveyUser {
   void wake_clients() { fetches_.wake_clients(); }
   // Whether a worker has held or published something since `poll`.
   [[nodiscard]] bool is_behind() const { return publications_.is_behind(); }
-  BulletinPart& bulletin_part() { return stream_; }
+  BulletinPart& bulletin_part() { return claims_; }
   void on_copies_done(const CopyJobEnd& end) { store_.on_job_done(end); }
   // Call before each turn of an agent that is to stop. True once its copies are synced and handed
   // on, or it has waited long enough.
@@ -54,7 +54,7 @@ class StateService final : SurveyUser {
   Store store_;
   Placement placement_;
   KeeperTables tables_;
-  OwnClaims claims_;
+  KeeperFeed claims_;
   Replication replication_;
   Receipts receipts_;
   Publications publications_;
@@ -63,7 +63,6 @@ class StateService final : SurveyUser {
   StateAnswers answers_;
   Lookups lookups_;
   Fetches fetches_;
-  KeeperStream stream_;
 };
 
 }  // namespace hearsay

@@ -87,8 +87,8 @@ s/void Sessions::tick\(\) \{/&\nif (PLANTED("leak")) looped_.prepare(looped_.cap
 # in protocol/node.cpp
 s/exchange_\.roster\.end_earlier_boots/if (!PLANTED("boot_unnoticed")) &/
 
-# in protocol/state/own_claims.cpp
-s/if \(keeper == subject\) return;/if (keeper == subject || (PLANTED("never_lets_go") \&\& read({keeper, subject}).kept.count == 0)) return;/
+# in protocol/state/keeper_feed.cpp
+s/if \(keeper == subject\) return;/if (keeper == subject || (PLANTED("never_lets_go") \&\& !read({keeper, subject}).kept.stamp.known())) return;/
 
 # in protocol/state/publications.cpp
 s/stamp <= taken \|\|/stamp <= taken || (PLANTED("first_version_only") \&\& taken.known()) ||/
