@@ -7,13 +7,13 @@ target_link_libraries(chaos_record PUBLIC hearsay_base PkgConfig::libxxhash)
 # The checker links none of the library but the names of its enumerators.
 add_library(chaos_check STATIC check/clocks.cpp check/delivery.cpp check/digest.cpp check/drops.cpp
   check/freshness.cpp check/history.cpp check/isolation.cpp check/knowledge.cpp check/life.cpp
-  check/liveness.cpp check/state.cpp check/verdict.cpp)
+  check/liveness.cpp check/saved_state.cpp check/state.cpp check/verdict.cpp)
 target_link_libraries(chaos_check PUBLIC chaos_record ZLIB::ZLIB Threads::Threads)
 add_executable(hearsay-check check/main.cpp)
 target_link_libraries(hearsay-check PRIVATE chaos_check)
 
 add_library(chaos_driver STATIC driver/changes.cpp driver/clock_probe.cpp driver/faults.cpp
-  driver/mistakes.cpp
+  driver/mistakes.cpp driver/upkeep.cpp
   driver/host.cpp driver/local_fleet.cpp driver/proxy.cpp)
 target_link_libraries(chaos_driver PUBLIC chaos_check hearsay_test_support PRIVATE hearsay_protocol)
 add_executable(hearsay-chaos driver/main.cpp driver/host_command.cpp driver/run_command.cpp)

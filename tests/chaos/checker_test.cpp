@@ -141,7 +141,7 @@ class KeptState : public Checker {
     circumstances.sound = 3500 * kMillisecond;
     append(a1, {Publishing{71}, Published{at(300), {10, 2}, 71}, Copied{at(400), {10, 2}},
                 Publishing{72}});
-    append(a2, {Publishing{73}, Published{at(7000), {11, 1}, 73}});
+    append(a2, {Resuming{1}, Publishing{73}, Published{at(7000), {11, 1}, 73}});
     append(c, {Fetched{at(6000), at(6010), kA, {10, 2}, 71}, HoldCalled{at(5600), kA, {11, 1}},
                Fetched{at(7100), at(7110), kA, {11, 1}, 73}});
     append(b2,
@@ -201,9 +201,40 @@ TEST_F(KeptState, AVersionThatHadBeenReplaced) {
 
 TEST_F(KeptState, AVersionThatIsLostAfterItsCopiesExisted) {
   nth<Fetched>(c).stamp = {};
+  expect_violations({Rule::saved_state_is_never_denied, Rule::copied_state_survives});
+  nth<Fetched>(c).out_of_reach = 1;
   expect_violations({Rule::copied_state_survives});
   erase_all<Copied>(a1);
   expect_violations({});
+}
+
+TEST_F(KeptState, ASavedVersionIsDeniedInTheMidstOfFaults) {
+  c.emplace_back(Fetched{at(3000), at(3010), kA, {}, 0});
+  expect_violations({Rule::saved_state_is_never_denied});
+  nth<Fetched>(c, 2).out_of_reach = 1;
+  expect_violations({});
+}
+
+TEST_F(KeptState, OnlyTheLossOfThreeDisksSinceItWasPublishedExcusesThat) {
+  c.emplace_back(Fetched{at(3000), at(3010), kA, {}, 0});
+  for (Entries* life : {&a2, &b2}) nth<Opened>(*life).earlier_outcomes_lost = 1;
+  append(supervisor, {DiskLost{at(0) - 1, kC}, DiskLost{at(2500), kA}, DiskLost{at(2500), kB}});
+  expect_violations({Rule::saved_state_is_never_denied});
+  supervisor.emplace_back(DiskLost{at(2600), kC});
+  expect_violations({});
+}
+
+TEST_F(KeptState, AMovedWorkersSavedVersionIsStillOutOfReachAtTheEnd) {
+  circumstances.exempt_workers = {kA};
+  c.emplace_back(Fetched{at(7500), at(7510), kA, {}, 0, {}, 1});
+  expect_violations({});
+  c.emplace_back(Fetched{at(8500), at(8510), kA, {}, 0, {}, 1});
+  expect_violations({Rule::copied_state_survives});
+}
+
+TEST_F(KeptState, AWorkerNeverGetsASureAnswerAboutItsOwnState) {
+  nth<Resuming>(a2).is_done = 0;
+  expect_violations({Rule::saved_state_is_resumed});
 }
 
 TEST_F(Checker, AnEmptyRecordFails) {

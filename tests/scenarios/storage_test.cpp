@@ -1,11 +1,10 @@
 // File systems that are too small or fill up, and queues that have spilled to disk.
-#include <sched.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <fstream>
 #include <regex>
 
+#include "driver/small_disk.hpp"
 #include "scenario.hpp"
 
 namespace hearsay::chaos {
@@ -24,14 +23,7 @@ class SmallFileSystem : public testing::Test {
   }
 
   bool mount_run_folder(std::uint64_t bytes) {
-    const std::string user = fmt::format("0 {} 1", getuid());
-    const std::string group = fmt::format("0 {} 1", getgid());
-    if (unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) return false;
-    std::ofstream("/proc/self/setgroups") << "deny";
-    std::ofstream("/proc/self/uid_map") << user;
-    std::ofstream("/proc/self/gid_map") << group;
-    const std::string options = fmt::format("size={},mode=0700", bytes);
-    return mount("tmpfs", run_.c_str(), "tmpfs", 0, options.c_str()) == 0;
+    return enter_private_mounts() && mount_small_disk(run_, bytes);
   }
 
   void expect_clear_refusal(const Error& error) {

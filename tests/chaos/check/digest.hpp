@@ -65,6 +65,11 @@ class Digester {
   void on(const Published& entry);
   void on(const Copied& entry) { life_.copied.push_back(entry); }
   void on(const Fetched& entry) { life_.fetched.push_back(entry); }
+  void on(const Resuming& entry) {
+    summary_.resumes = 1;
+    summary_.has_resumed = entry.is_done;
+  }
+  void on(const DiskLost& entry) { life_.disks_lost.push_back(entry); }
 
   void on_own_outcome(const Told& entry);
   [[nodiscard]] Word unreported_failures() const;

@@ -24,6 +24,7 @@ History::History(std::span<const Life> lives, Circumstances circumstances)
     if (summary.sample != sample_) {
       throw std::runtime_error("the digests were made with different samples of channels");
     }
+    disks_lost_.insert(disks_lost_.end(), life.disks_lost.begin(), life.disks_lost.end());
     if (summary.opening_at == 0) continue;
     (summary.incarnation != 0 ? opened_ : attempts_)[summary.worker].push_back(&life);
     if (summary.load_ended_at != 0 &&
@@ -77,6 +78,11 @@ bool History::calm(Micros time, Word one, Word other) const {
 
 bool History::sound(Micros time, Word one, Word other) const {
   return in_last(circumstances_.sound, time, one, other);
+}
+
+bool History::settled(Micros time) const {
+  const Micros length = std::min(circumstances_.calm, kSecond);
+  return length != 0 && load_ended_at_ != 0 && time + length >= load_ended_at_;
 }
 
 bool History::in_last(Micros length, Micros time, Word one, Word other) const {

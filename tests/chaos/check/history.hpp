@@ -49,8 +49,11 @@ class History {
   [[nodiscard]] bool calm(Micros time, Word one, Word other) const;
   // The same for the end in which only workers were hurt.
   [[nodiscard]] bool sound(Micros time, Word one, Word other) const;
+  // Whether `time` is so late in a run that ends calm that every change of the fleet has been made.
+  [[nodiscard]] bool settled(Micros time) const;
   [[nodiscard]] Micros sound_from() const { return load_ended_at_ - circumstances_.sound; }
 
+  [[nodiscard]] std::span<const DiskLost> disks_lost() const { return disks_lost_; }
   [[nodiscard]] const Circumstances& circumstances() const { return circumstances_; }
   [[nodiscard]] const Clocks& clocks() const { return clocks_; }
   [[nodiscard]] const ChannelSample& sample() const { return sample_; }
@@ -62,6 +65,7 @@ class History {
   Clocks clocks_;
   ChannelSample sample_;
   Micros load_ended_at_ = 0;
+  std::vector<DiskLost> disks_lost_;
   std::map<Word, std::vector<const Life*>> opened_;
   std::map<Word, std::vector<const Life*>> attempts_;
 };
@@ -73,6 +77,7 @@ void check_freshness(const History& history, Findings& findings);
 void check_isolation(const History& history, Findings& findings);
 void check_knowledge(const History& history, Findings& findings);
 void check_liveness(const History& history, Findings& findings);
+void check_saved_state(const History& history, Findings& findings);
 void check_state(const History& history, Findings& findings);
 
 // Whether a purge of the receiver's queue may explain the failure of the run's last message.

@@ -40,6 +40,8 @@ struct LifeSummary {
   Word worker_peak_bytes;
   Word agent_peak_bytes;
   Word checksum_being_published;
+  Word resumes;
+  Word has_resumed;
   ChannelSample sample;
 };
 
@@ -104,7 +106,8 @@ struct Life {
   std::vector<Held> held;
   std::vector<Offset> offsets;
   std::vector<InHand> in_hand;
-  // These six are in order of time alone.
+  std::vector<DiskLost> disks_lost;
+  // These are in order of time alone.
   std::vector<HoldCalled> holds;
   std::vector<HoldMade> holds_made;
   std::vector<KeeperNamed> keepers;

@@ -8,15 +8,12 @@ namespace {
 
 // For a claim to reach every machine, or a silent keeper's place to be filled.
 constexpr Micros kClaimSpreadTime = 2 * kSecond;
-constexpr std::size_t kMachinesWithCopies = 3;
 
 class StateCheck {
  public:
   StateCheck(const History& history, Findings& findings) : history_(history), findings_(findings) {
     for_each_life([&](const Life& life) {
-      machines_.insert(life.summary.machine);
       for (const HoldCalled& hold : life.holds) holds_[hold.subject][&life].push_back(hold);
-      if (life.summary.earlier_outcomes_lost != 0) boots_.push_back(&life);
     });
   }
 
@@ -115,19 +112,6 @@ class StateCheck {
                      fetched.stamp, fetched.subject, fetched.newer);
   }
 
-  // Machines that have come back without their memory since then, on that life's clock.
-  [[nodiscard]] std::size_t reboots_since(Micros time, const Life& life) const {
-    std::set<Word> rebooted;
-    for (const Life* first : boots_) {
-      if (first->active.front().to >= convert(time, life, *first).from &&
-          (first != history_.lives_of(first->summary.worker).front() ||
-           history_.lost(first->summary.worker))) {
-        rebooted.insert(first->summary.machine);
-      }
-    }
-    return rebooted.size();
-  }
-
   void check_not_older(const Life& asker, const Fetched& fetched, const Life& subject) {
     if (!history_.sound(fetched.asked, asker.summary.worker, fetched.subject)) return;
     const Micros asked = convert(fetched.asked, asker, subject).from;
@@ -139,23 +123,10 @@ class StateCheck {
                        asker.summary.worker, fetched.stamp, fetched.subject, fetched.asked,
                        next[-1].stamp);
     }
-    const auto after = std::ranges::lower_bound(subject.copied, asked, {}, &Copied::time);
-    if (after == subject.copied.begin() || !history_.circumstances().exempt_workers.empty()) return;
-    const Stamp copied = after[-1].stamp;
-    const auto version = std::ranges::lower_bound(subject.published, copied, {}, &Published::stamp);
-    if (version == subject.published.end() ||
-        reboots_since(version->time, subject) >= std::min(kMachinesWithCopies, machines_.size())) {
-      return;
-    }
-    findings_.expect(fetched.stamp >= copied, Rule::copied_state_survives,
-                     "worker {} fetched {} of {} from {}, though {} had its copies",
-                     asker.summary.worker, fetched.stamp, fetched.subject, fetched.asked, copied);
   }
 
   const History& history_;
   Findings& findings_;
-  std::set<Word> machines_;
-  std::vector<const Life*> boots_;  // The first lives since their machines booted.
   std::map<Word, std::map<const Life*, std::vector<HoldCalled>>> holds_;  // By subject.
 };
 

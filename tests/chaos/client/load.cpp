@@ -152,12 +152,20 @@ class Load {
     return std::ranges::binary_search(watched_, id);
   }
 
+  // A worker that goes on publishing hides a loss, so some leave their first version standing.
+  bool may_publish() {
+    const WorkerId id = worker_.worker().id();
+    if (options_.resume == 0) return is_watched(id);
+    const bool settles = options_.settled_one_in != 0 && id % options_.settled_one_in == 0;
+    return worker_.resume() && !(settles && worker_.has_state());
+  }
+
   Result<> keep_state(Deadline now, WorkerId subject) {
     worker_.ask_keepers(subject);
     worker_.advance_fetch(
         observer_ != nullptr ? static_cast<Queries&>(*observer_) : worker_.worker(), watched_);
-    if (!is_watched(worker_.worker().id()) || !due(next_version_, options_.publish_ms * 1ms, now))
-      return {};
+    worker_.look_for_copies();
+    if (!may_publish() || !due(next_version_, options_.publish_ms * 1ms, now)) return {};
     return unless_expected(worker_.publish(one_in(8) ? kLargestState : random_() % 8192));
   }
 

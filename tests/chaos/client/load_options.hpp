@@ -8,27 +8,29 @@
 namespace hearsay::chaos {
 
 // X(type, field, default, flag, help). Supervisors take these options and pass them on.
-#define HEARSAY_LOAD_OPTIONS(X)                                                                 \
-  X(std::uint64_t, seed, 1, "--seed", "Picks the busy receivers, the samples and the faults")   \
-  X(double, rate, 2000, "--rate", "Messages a second from each worker")                         \
-  X(unsigned, peers, 0, "--peers", "Fixed peers of each worker; 0 draws a receiver each time")  \
-  X(unsigned, receivers, 0, "--receivers", "Send only to ids below this; 0 for all")            \
-  X(unsigned, large_one_in, 10000, "--large-one-in", "One message in this many is 200 KB")      \
-  X(unsigned, tick_one_in, 1000, "--tick-one-in", "One send in this many follows a tick")       \
-  X(unsigned, most_ticks, 1, "--most-ticks", "Ticks come in bursts of up to this many")         \
-  X(double, quiet_share, 0.05, "--quiet-share", "Of its time a worker neither sends nor reads") \
-  X(double, expiring_share, 0, "--expiring-share", "Of its time a worker's messages expire")    \
-  X(unsigned, busy_ms, 0, "--busy-ms", "Mean time between announced spells without a call")     \
-  X(unsigned, purge_one_in, 0, "--purge-one-in", "One such spell in this many ends in a purge") \
-  X(unsigned, nap_ms, 0, "--nap-ms", "Sleep this long when idle, and never wait in receive")    \
-  X(unsigned, columns, 32, "--columns", "About how many workers everyone asks about")           \
-  X(unsigned, observers, 0, "--observers", "One worker in this many also has an observer")      \
-  X(unsigned, row_ms, 100, "--row-ms", "Time between readings of a worker's own row")           \
-  X(unsigned, silent_ms, 300, "--silent-ms", "Time between calls of silent")                    \
-  X(unsigned, query_ms, 20, "--query-ms", "Time between other queries")                         \
-  X(unsigned, publish_ms, 200, "--publish-ms", "Time between versions of a watched worker")     \
-  X(unsigned, hold_one_in, 100, "--hold-one-in", "Hold one in this many watched messages")      \
-  X(double, until, 0, "--until", "When sending ends, in seconds since 1970; 0 is never")        \
+#define HEARSAY_LOAD_OPTIONS(X)                                                                    \
+  X(std::uint64_t, seed, 1, "--seed", "Picks the busy receivers, the samples and the faults")      \
+  X(double, rate, 2000, "--rate", "Messages a second from each worker")                            \
+  X(unsigned, peers, 0, "--peers", "Fixed peers of each worker; 0 draws a receiver each time")     \
+  X(unsigned, receivers, 0, "--receivers", "Send only to ids below this; 0 for all")               \
+  X(unsigned, large_one_in, 10000, "--large-one-in", "One message in this many is 200 KB")         \
+  X(unsigned, tick_one_in, 1000, "--tick-one-in", "One send in this many follows a tick")          \
+  X(unsigned, most_ticks, 1, "--most-ticks", "Ticks come in bursts of up to this many")            \
+  X(double, quiet_share, 0.05, "--quiet-share", "Of its time a worker neither sends nor reads")    \
+  X(double, expiring_share, 0, "--expiring-share", "Of its time a worker's messages expire")       \
+  X(unsigned, busy_ms, 0, "--busy-ms", "Mean time between announced spells without a call")        \
+  X(unsigned, purge_one_in, 0, "--purge-one-in", "One such spell in this many ends in a purge")    \
+  X(unsigned, nap_ms, 0, "--nap-ms", "Sleep this long when idle, and never wait in receive")       \
+  X(unsigned, columns, 32, "--columns", "About how many workers everyone asks about")              \
+  X(unsigned, observers, 0, "--observers", "One worker in this many also has an observer")         \
+  X(unsigned, row_ms, 100, "--row-ms", "Time between readings of a worker's own row")              \
+  X(unsigned, silent_ms, 300, "--silent-ms", "Time between calls of silent")                       \
+  X(unsigned, query_ms, 20, "--query-ms", "Time between other queries")                            \
+  X(unsigned, publish_ms, 200, "--publish-ms", "Time between versions of a watched worker")        \
+  X(unsigned, resume, 0, "--resume", "With 1, all fetch their own state, and then publish")        \
+  X(unsigned, settled_one_in, 0, "--settled-one-in", "Of those, one in this many saves only once") \
+  X(unsigned, hold_one_in, 100, "--hold-one-in", "Hold one in this many watched messages")         \
+  X(double, until, 0, "--until", "When sending ends, in seconds since 1970; 0 is never")           \
   X(double, linger, 4, "--linger", "Seconds of receiving after that, before the workers close")
 
 struct LoadOptions {

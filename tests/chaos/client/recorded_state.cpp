@@ -11,6 +11,16 @@ constexpr std::uint64_t kSnapshotOneIn = 16;
 
 Word checksum_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
+Fetched entry_for(const State& state, Micros asked) {
+  return {asked,
+          wall_now(),
+          state.worker,
+          state.stamp,
+          checksum_of(state.bytes),
+          state.newer,
+          state.out_of_reach ? 1U : 0U};
+}
+
 }  // namespace
 
 Result<> RecordedWorker::hold(WorkerId subject, Stamp stamp) {
@@ -38,9 +48,34 @@ void RecordedWorker::ask_keepers(WorkerId subject) {
                   answer.keepers.empty() ? Stamp{} : answer.keepers[0].stamp});
 }
 
+void RecordedWorker::look_for_copies() {
+  if (!awaited_version_.known() || !worker_->wait_for_copies(awaited_version_, {})) return;
+  note(Copied{wall_now(), std::exchange(awaited_version_, {})});
+  has_state_ = true;
+}
+
+bool RecordedWorker::resume() {
+  if (has_resumed_) return true;
+  if (!own_fetch_) {
+    note(Resuming{0});
+    own_fetch_began_ = wall_now();
+    own_fetch_ =
+        worker_->snapshot(kNever, {.workers = std::array{worker_->id()}}).value_or(nullptr);
+    if (!own_fetch_) return false;
+  }
+  const Result<std::optional<State>> next = own_fetch_->next({});
+  if (!next && next.error().code == Errc::timed_out) return false;
+  own_fetch_.reset();
+  if (!next) return false;
+  const State& state = next->value();
+  note(entry_for(state, own_fetch_began_));
+  if (state.out_of_reach || state.newer.known()) return false;
+  note(Resuming{1});
+  has_state_ = state.stamp.known();
+  return has_resumed_ = true;
+}
+
 Result<> RecordedWorker::publish(std::size_t bytes) {
-  if (awaited_version_.known() && worker_->wait_for_copies(awaited_version_, {}))
-    note(Copied{wall_now(), std::exchange(awaited_version_, {})});
   payload_.clear();
   while (payload_.size() < bytes) payload_.fixed(random_());
   payload_.truncate(bytes);
@@ -70,8 +105,7 @@ void RecordedWorker::advance_fetch(Queries& asker, std::span<const WorkerId> sub
     if (!next && next.error().code == Errc::timed_out) return;
     if (!next || !*next) return fetch_.reset();
     const State& state = **next;
-    note(Fetched{fetch_began_, wall_now(), state.worker, state.stamp, checksum_of(state.bytes),
-                 state.newer});
+    note(entry_for(state, fetch_began_));
     // Only a version that is an event is learnt.
     if (&asker == worker_.get() && every_call_is_an_event_)
       note_claim({wall_now(), Query::unattributed, state.worker, state.stamp});

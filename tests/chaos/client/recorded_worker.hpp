@@ -52,8 +52,14 @@ class RecordedWorker {
   void read_changes(std::span<const WorkerId> subjects);
   Result<> hold(WorkerId subject, Stamp stamp);
   void ask_keepers(WorkerId subject);
-  // Publishes noise. It first looks whether an earlier version has its copies.
+  // Publishes noise.
   Result<> publish(std::size_t bytes);
+  // Records whether an earlier version has its copies. It never waits.
+  void look_for_copies();
+  // Fetches the worker's own state, and says whether a sure answer has come. It never waits.
+  bool resume();
+  // Whether `resume` found a version, or one has been saved since.
+  [[nodiscard]] bool has_state() const { return has_state_; }
   // Records the states that have come, or begins to fetch some of `subjects`. It never waits.
   void advance_fetch(Queries& asker, std::span<const WorkerId> subjects);
   void refresh_members();
@@ -86,6 +92,10 @@ class RecordedWorker {
   std::unique_ptr<Watch> watch_;
   std::unique_ptr<StateStream> fetch_;
   Micros fetch_began_ = 0;
+  std::unique_ptr<StateStream> own_fetch_;
+  Micros own_fetch_began_ = 0;
+  bool has_resumed_ = false;
+  bool has_state_ = false;
   Stamp awaited_version_;
   Confirm confirm_;
   bool every_call_is_an_event_;

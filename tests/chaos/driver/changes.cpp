@@ -84,8 +84,7 @@ void Faults::add_machine(Fleet& fleet) {
   add_worker(fleet, id);
 }
 
-void Faults::move_worker(Fleet& fleet, WorkerEntry& worker) {
-  const MachineId target = any_machine();
+void Faults::move_worker(Fleet& fleet, WorkerEntry& worker, MachineId target) {
   if (target == worker.machine || fleet.machine(target)->retired || !has_room_on(fleet, target))
     return;
   log(fmt::format("move worker {} from machine {} to {}", worker.id, worker.machine, target));
@@ -125,7 +124,7 @@ void Faults::change_fleet() {
     const bool changeable = worker.id % 2 == 1 && !worker.retired;
     MachineEntry& newest = fleet.machines.back();
     const std::size_t draw = below(8);
-    if (draw < 3 && changeable) return move_worker(fleet, worker);
+    if (draw < 3 && changeable) return move_worker(fleet, worker, any_machine());
     if (draw < 5 && changeable) {
       log(fmt::format("retire worker {}", worker.id));
       changed_workers_.insert(worker.id);

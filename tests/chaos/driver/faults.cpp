@@ -28,6 +28,10 @@ Faults::Faults(LocalFleet& fleet, unsigned kinds, std::uint64_t seed, Duration m
   offer(kRollingRestarts, 3, &Faults::restart_next_agent);
   offer(kMistakes, 1, &Faults::start_clone);
   offer(kClones, 3, &Faults::clone_across_cut);
+  offer(kRollingReboots, 8, &Faults::reboot_next_machine);
+  offer(kReplacements, 4, &Faults::replace_machine);
+  offer(kBlackouts, 1, &Faults::black_out);
+  offer(kFullDisks, 4, &Faults::fill_disk);
   offer(kMistakes, 2, &Faults::ship_bad_file);
 }
 

@@ -19,11 +19,16 @@ enum FaultKind : std::uint16_t {
   kFleetChanges = 16,
   kKeyRotations = 32,
   kRollingRestarts = 64,
-  kMistakes = 128,  // Clones beside their originals, and fleet files that must be refused.
-  kClones = 256,    // A machine is cut off, and a clone takes its place for a while.
+  kMistakes = 128,        // Clones beside their originals, and fleet files that must be refused.
+  kClones = 256,          // A machine is cut off, and a clone takes its place for a while.
+  kRollingReboots = 512,  // Each as soon as `--safe-to-stop` allows it.
+  kReplacements = 1024,  // A machine is retired, and its disk goes when `--safe-to-stop` allows it.
+  kBlackouts = 2048,     // Every machine reboots at once.
+  kFullDisks = 4096,
 };
-inline constexpr unsigned kHarmfulFaults =
-    kWorkerFaults | kAgentFaults | kMachineFaults | kLinkFaults | kClones;
+inline constexpr unsigned kHarmfulFaults = kWorkerFaults | kAgentFaults | kMachineFaults |
+                                           kLinkFaults | kClones | kRollingReboots | kReplacements |
+                                           kBlackouts | kFullDisks;
 
 // A seed fixes the order of the faults and their targets, but not how processes are scheduled.
 class Faults {
@@ -36,6 +41,10 @@ class Faults {
   void outgrow_mesh_after(Duration delay);
   // Whether the fleet began as a mesh, and every agent had time to take up a grid before `finish`.
   [[nodiscard]] bool outgrew_mesh() const { return outgrew_mesh_; }
+
+  // Retired machines that were allowed to stop, and those that never were.
+  [[nodiscard]] std::size_t machines_discarded() const { return machines_discarded_; }
+  [[nodiscard]] std::size_t machines_stuck() const { return machines_stuck_; }
 
   // Does what is due. Call it often.
   void step();
@@ -57,6 +66,10 @@ class Faults {
   void start_clone();
   void clone_across_cut();
   void ship_bad_file();
+  void reboot_next_machine();
+  void replace_machine();
+  void black_out();
+  void fill_disk();
 
   void run_clone(MachineId machine, Duration duration);
   void hurt(Service& service, const std::string& name);
@@ -65,11 +78,13 @@ class Faults {
   void grow_fleet();
   void add_machine(Fleet& fleet);
   void add_worker(Fleet& fleet, MachineId machine);
-  void move_worker(Fleet& fleet, WorkerEntry& worker);
+  void move_worker(Fleet& fleet, WorkerEntry& worker, MachineId target);
   void retire_machine(Fleet& fleet, MachineEntry& machine);
   // Has each machine do something, at a random time between the two delays from now.
   void stagger(Duration from, Duration to, const std::function<void(MachineId)>& action);
   void break_for(Duration duration, MachineId from, MachineId to, const Conditions& conditions);
+  void when_safe_to_stop(MachineId machine, Deadline give_up_at,
+                         const std::function<void(bool is_safe)>& then);
   void log(const std::string& text);
 
   std::size_t below(std::size_t limit) { return random_() % limit; }
@@ -89,6 +104,11 @@ class Faults {
   MachineId next_restart_ = 0;
   Deadline restart_done_;
   std::optional<Process> clone_;
+  MachineId next_reboot_ = 0;
+  bool in_upkeep_ = false;  // The operator works on one machine at a time.
+  std::optional<Process> asking_;
+  std::size_t machines_discarded_ = 0;
+  std::size_t machines_stuck_ = 0;
   bool rotating_ = false;
   Deadline grow_at_ = kNever;
   bool growing_ = false;

@@ -1,11 +1,13 @@
 #include "driver/host.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/wait.h>
 #include <sysexits.h>
 
 #include <csignal>
 
+#include "driver/small_disk.hpp"
 #include "support/temp_fleet.hpp"
 
 namespace hearsay::chaos {
@@ -106,6 +108,14 @@ void Service::signal(int number) {
 Host::Host(HostOptions options)
     : options_(std::move(options)), journal_(options_.record, "host-" + options_.machine) {
   follow_fleet();
+  if (options_.disk_bytes == 0) return;
+  fs::create_directories(state_folder_);
+  if (!mount_small_disk(state_folder_, options_.disk_bytes))
+    throw std::system_error(errno, std::generic_category(), "mount " + state_folder_.string());
+}
+
+Host::~Host() {
+  if (options_.disk_bytes != 0) umount2(state_folder_.c_str(), MNT_DETACH);
 }
 
 void Host::follow_fleet() {
@@ -117,6 +127,7 @@ void Host::follow_fleet() {
   }
   state_folder_ = fleet.state_dir_of(*machine);
   run_folder_ = fleet.run_dir_of(*machine);
+  id_ = machine->id;
   retired_ = machine->retired;
   if (!agent_) {
     agent_.emplace(journal_, Resident{Role::agent, machine->id, 0, fleet.settings.agent_memory},
@@ -143,7 +154,10 @@ void Host::follow_fleet() {
 }
 
 void Host::tend() {
-  agent_->tend(!retired_);
+  tend_disk();
+  agent_->tend(!retired_ || is_handing_on_);
+  if (retired_ && !is_handing_on_ && !agent_->running() && !std::exchange(is_gone_, true))
+    journal_.write(DiskLost{wall_now(), id_});
   for (auto& [id, worker] : workers_) {
     worker.tend(!load_ended_ && placed_.contains(id));
     if (load_ended_) worker.signal(SIGUSR1);
@@ -158,7 +172,10 @@ void Host::for_each_service(const std::function<void(Service&)>& action) {
   for (auto& [id, worker] : workers_) action(worker);
 }
 
-void Host::heal() { for_each_service(&Service::heal); }
+void Host::heal() {
+  full_until_ = {};
+  for_each_service(&Service::heal);
+}
 
 void Host::pause(Duration duration) {
   for_each_service([&](Service& service) { service.pause(duration); });
@@ -169,13 +186,46 @@ void Host::reboot(Disk disk, Duration down_for) {
   pause(kForever);
   for_each_service([&](Service& service) { service.end(SIGKILL, down_for); });
   fs::remove_all(run_folder_);
-  if (disk != Disk::kept) fs::remove_all(state_folder_);
+  if (disk == Disk::kept) return;
+  empty_disk();
+  journal_.write(DiskLost{wall_now(), id_});
   if (disk == Disk::rolled_back && fs::exists(backup_of(state_folder_))) {
     fs::copy(backup_of(state_folder_), state_folder_, fs::copy_options::recursive);
   }
 }
 
+void Host::discard() {
+  reboot(Disk::kept);
+  empty_disk();
+  is_handing_on_ = false;
+  is_gone_ = true;
+}
+
+void Host::empty_disk() {
+  if (options_.disk_bytes == 0) return void(fs::remove_all(state_folder_));
+  // A mount point cannot be removed.
+  for (const fs::path& entry : fs::directory_iterator(state_folder_)) fs::remove_all(entry);
+}
+
+void Host::fill_disk(Duration duration) {
+  full_until_ = Clock::now() + duration;
+  agent_->may_fail = true;  // It cannot record a start.
+}
+
+// Room that the agent frees is taken too.
+void Host::tend_disk() {
+  if (options_.disk_bytes == 0) return;
+  const fs::path filler = state_folder_ / "filler";
+  if (Clock::now() >= full_until_) return void(fs::remove(filler));
+  const int file = open(filler.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+  // It fails if the agent has taken some of the room meanwhile, and is then tried again.
+  posix_fallocate(file, lseek(file, 0, SEEK_END),
+                  static_cast<off_t>(fs::space(state_folder_).available));
+  close(file);
+}
+
 void Host::back_up() {
+  if (Clock::now() < full_until_) return;
   fs::remove_all(backup_of(state_folder_));
   // A backup of a running machine may miss files that come and go.
   std::error_code ignored;

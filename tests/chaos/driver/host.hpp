@@ -61,6 +61,8 @@ struct HostOptions {
   std::optional<std::set<WorkerId>> recorded = {};
   // Added to a worker's bound, for the memory of the program around the library.
   std::uint64_t program_bytes = 0;
+  // If not 0, the state folder is a file system of this size. Call `enter_private_mounts` first.
+  std::uint64_t disk_bytes = 0;
 };
 
 enum class Disk : std::uint8_t { kept, wiped, rolled_back };
@@ -68,6 +70,8 @@ enum class Disk : std::uint8_t { kept, wiped, rolled_back };
 class Host {
  public:
   explicit Host(HostOptions options);
+  Host(const Host&) = delete;
+  ~Host();
 
   // Reads the fleet file again. Workers that are no longer this machine's are not started again.
   void follow_fleet();
@@ -79,6 +83,11 @@ class Host {
   void pause(Duration duration);
   // Copies the state folder, for `Disk::rolled_back`.
   void back_up();
+  // Takes all of its free room for a time. It must have `disk_bytes`.
+  void fill_disk(Duration duration);
+  // Keeps its agent running though it is retired, until `discard` takes it and its disk away.
+  void hand_on_copies() { is_handing_on_ = true; }
+  void discard();
 
   // From now on no worker is started, and those that run are asked to finish.
   void end_load() { load_ended_ = true; }
@@ -91,6 +100,8 @@ class Host {
 
  private:
   void for_each_service(const std::function<void(Service&)>& action);
+  void empty_disk();
+  void tend_disk();
 
   HostOptions options_;
   Journal journal_;
@@ -99,6 +110,10 @@ class Host {
   std::optional<Service> agent_;
   std::map<WorkerId, Service> workers_;
   std::set<WorkerId> placed_;
+  MachineId id_ = 0;
+  Deadline full_until_;
+  bool is_handing_on_ = false;
+  bool is_gone_ = false;  // It is retired, and its agent has ended.
   bool retired_ = false;
   bool load_ended_ = false;
 };

@@ -46,9 +46,9 @@ void LocalFleet::publish(MachineId machine) {
   }
   test::must(save_fleet(copy, file_of(machine)));
 
-  const HostOptions options{file_of(machine),  fleet().machine(machine)->name,
-                            options_.record,   options_.load,
-                            options_.recorded, options_.program_bytes};
+  const HostOptions options{
+      file_of(machine),  fleet().machine(machine)->name, options_.record,    options_.load,
+      options_.recorded, options_.program_bytes,         options_.disk_bytes};
   hosts_.try_emplace(machine, options).first->second.follow_fleet();
 }
 

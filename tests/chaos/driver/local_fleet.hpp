@@ -15,6 +15,7 @@ struct LocalFleetOptions {
   std::optional<std::set<WorkerId>> recorded = {};  // As in `HostOptions`.
   std::filesystem::path record = {};                // By default a temporary folder.
   std::uint64_t program_bytes = 0;                  // As in `HostOptions`.
+  std::uint64_t disk_bytes = 0;                     // Likewise.
   bool proxied = true;  // Otherwise machines dial the addresses of the master file.
 };
 

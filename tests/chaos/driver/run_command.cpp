@@ -2,6 +2,7 @@
 #include "check/verdict.hpp"
 #include "driver/commands.hpp"
 #include "driver/faults.hpp"
+#include "driver/small_disk.hpp"
 #include "fleet/settings.hpp"
 
 namespace hearsay::chaos {
@@ -14,6 +15,7 @@ using namespace std::chrono_literals;
 constexpr Duration kRecovery = 5s;
 constexpr Duration kCalm = 3s;
 constexpr Duration kWarmUp = 2s;
+constexpr std::uint64_t kSmallDiskBytes = 128 << 20;
 
 struct RunOptions {
   std::size_t machines = 5;
@@ -110,6 +112,11 @@ void crowd_workers(LocalFleet& fleet, std::size_t every_nth_machine) {
 bool reached_its_aims(const RunOptions& options, const Faults& faults, const Findings& findings) {
   bool reached = !options.outgrow_mesh || faults.outgrew_mesh();
   if (!reached) fmt::print("FAIL: the fleet did not grow from a mesh into a grid under faults\n");
+  if (std::ranges::count(options.faults, kReplacements) != 0) {
+    fmt::print("{} retired machines were allowed to stop\n", faults.machines_discarded());
+    if (faults.machines_stuck() != 0) fmt::print("FAIL: {} never were\n", faults.machines_stuck());
+    reached &= faults.machines_stuck() == 0;
+  }
   for (const Rule rule : options.must_check) {
     const auto index = static_cast<std::size_t>(rule);
     if (findings.tallies.at(index).checked != 0) continue;
@@ -137,11 +144,16 @@ bool run(const RunOptions& options) {
   unsigned kinds = 0;
   for (const FaultKind kind : options.faults) kinds |= kind;
 
+  const bool fills_disks = (kinds & kFullDisks) != 0;
+  if (fills_disks && !enter_private_mounts())
+    throw std::runtime_error("full disks need a user namespace, which this host does not allow");
+
   LocalFleet fleet({.plan = {.machines = options.machines,
                              .workers = options.workers,
                              .settings = parse_settings(options.settings)},
                     .load = options.load,
-                    .record = record});
+                    .record = record,
+                    .disk_bytes = fills_disks ? kSmallDiskBytes : 0});
   crowd_workers(fleet, options.every_nth_machine);
   fleet.run_for(kWarmUp);
   for (auto& [machine, host] : fleet.hosts()) host.back_up();
@@ -184,9 +196,11 @@ bool run(const RunOptions& options) {
 
 void add_run_command(CLI::App& app, int& exit_status) {
   const std::map<std::string, FaultKind> kinds{
-      {"workers", kWorkerFaults},    {"agents", kAgentFaults}, {"machines", kMachineFaults},
-      {"links", kLinkFaults},        {"fleet", kFleetChanges}, {"keys", kKeyRotations},
-      {"rolling", kRollingRestarts}, {"mistakes", kMistakes},  {"clones", kClones}};
+      {"workers", kWorkerFaults},    {"agents", kAgentFaults},        {"machines", kMachineFaults},
+      {"links", kLinkFaults},        {"fleet", kFleetChanges},        {"keys", kKeyRotations},
+      {"rolling", kRollingRestarts}, {"mistakes", kMistakes},         {"clones", kClones},
+      {"reboots", kRollingReboots},  {"replacements", kReplacements}, {"blackouts", kBlackouts},
+      {"disks", kFullDisks}};
   const auto options = std::make_shared<RunOptions>();
   CLI::App& command = *app.add_subcommand("run", "Hurt, heal and judge a fleet on this host");
   command.option_defaults()->always_capture_default();

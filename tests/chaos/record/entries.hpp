@@ -223,9 +223,14 @@ struct Fetched {
   Stamp stamp;
   Word checksum;
   Stamp newer;
+  Word out_of_reach = 0;
+};
+// The worker fetches its own state before it publishes.
+struct Resuming {
+  Word is_done;  // It has had an answer that left no doubt.
 };
 
-// A supervisor writes the last three.
+// A supervisor writes the next four.
 struct Resident {
   Role role;
   Word id;
@@ -238,6 +243,12 @@ struct Broke {
   Role role;
   Word id;
   Word wait_status;
+};
+
+// The machine's disk has been emptied, rolled back or given up, without leave of `--safe-to-stop`.
+struct DiskLost {
+  Micros time;
+  Word machine;
 };
 
 // At `time` on this machine's clock, that of the fleet's first machine was this far ahead.
@@ -270,10 +281,11 @@ struct Purged {
 };
 
 // New kinds go last, so that the journals of an earlier release can still be read.
-using Entry = std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming,
-                           Told, Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive,
-                           LoadEnded, Closed, Resident, Broke, Offset, Unheard, Dated, TimedOut,
-                           Refused, HoldCalled, HoldMade, KeeperNamed, BestKept, Publishing,
-                           Published, Copied, Fetched, TakenInTime, BusyUntil, Purging, Purged>;
+using Entry =
+    std::variant<Opening, Opened, Calling, Returned, Sent, Received, Carried, Confirming, Told,
+                 Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive, LoadEnded, Closed,
+                 Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, HoldCalled, HoldMade,
+                 KeeperNamed, BestKept, Publishing, Published, Copied, Fetched, TakenInTime,
+                 BusyUntil, Purging, Purged, Resuming, DiskLost>;
 
 }  // namespace hearsay::chaos

@@ -1,0 +1,82 @@
+// The faults that bear on saved state: an operator's reboots and retirements, done by the manual,
+// and the loss of power or of room on disks.
+#include <csignal>
+
+#include "driver/faults.hpp"
+
+namespace hearsay::chaos {
+
+using namespace std::chrono_literals;
+
+// Asks again and again, as an operator's script would. Only one machine is asked at a time.
+void Faults::when_safe_to_stop(MachineId machine, Deadline give_up_at,
+                               const std::function<void(bool is_safe)>& then) {
+  if (!asking_) {
+    asking_.emplace(std::vector<std::string>{sibling_program("hearsay"), "status", "--safe-to-stop",
+                                             "-f", fleet_.file_of(machine), "-m",
+                                             fleet_.fleet().machine(machine)->name},
+                    ProcessOptions{.log = fleet_.record() / "operator.log"});
+  }
+  if (asking_->poll()) {
+    const bool is_safe = asking_->exit_code() == 0;
+    asking_.reset();
+    if (is_safe || Clock::now() >= give_up_at) {
+      in_upkeep_ = false;
+      return then(is_safe);
+    }
+  }
+  planned_.emplace(Clock::now() + (asking_ ? 1ms : 50ms),
+                   [=, this] { when_safe_to_stop(machine, give_up_at, then); });
+}
+
+void Faults::reboot_next_machine() {
+  const auto machine = static_cast<MachineId>(next_reboot_ % fleet_.hosts().size());
+  if (in_upkeep_) return;
+  ++next_reboot_;
+  if (fleet_.fleet().machine(machine)->retired) return;
+  in_upkeep_ = true;
+  when_safe_to_stop(machine, Clock::now() + 3s, [this, machine](bool is_safe) {
+    log(fmt::format("{} machine {}", is_safe ? "reboot" : "may not reboot", machine));
+    if (is_safe) fleet_.host(machine).reboot(Disk::kept, below(300) * 1ms);
+  });
+}
+
+// A new machine comes, and an old one's workers move. Its disk goes once it has said that it may.
+void Faults::replace_machine() {
+  const MachineId machine = any_machine();
+  if (in_upkeep_ || rotating_ || fleet_.fleet().machine(machine)->witness) return;
+  in_upkeep_ = true;
+  edit_fleet([&](Fleet& fleet) {
+    add_machine(fleet);
+    for (WorkerEntry& worker : fleet.workers) {
+      if (worker.machine != machine || worker.retired) continue;
+      changed_workers_.insert(worker.id);
+      move_worker(fleet, worker, fleet.machines.back().id);
+    }
+    retire_machine(fleet, fleet.machines[machine]);
+  });
+  fleet_.host(machine).hand_on_copies();
+  fleet_.publish(machine);
+  when_safe_to_stop(machine, Clock::now() + 40s, [this, machine](bool is_safe) {
+    log(fmt::format("{} machine {}", is_safe ? "discard" : "cannot discard", machine));
+    if (is_safe) fleet_.host(machine).discard();
+    ++(is_safe ? machines_discarded_ : machines_stuck_);
+  });
+}
+
+void Faults::black_out() {
+  const Duration duration = any_duration() / 4;
+  log(fmt::format("cut the power of every machine for up to {} ms", duration / 1ms));
+  for (auto& [machine, host] : fleet_.hosts()) host.pause(kForever);
+  for (auto& [machine, host] : fleet_.hosts())
+    host.reboot(Disk::kept, below(duration / 1ms + 1) * 1ms);
+}
+
+void Faults::fill_disk() {
+  const MachineId machine = any_machine();
+  const Duration duration = any_duration() + 300ms;
+  log(fmt::format("fill the disk of machine {} for {} ms", machine, duration / 1ms));
+  fleet_.host(machine).fill_disk(duration);
+}
+
+}  // namespace hearsay::chaos
