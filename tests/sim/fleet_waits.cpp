@@ -83,6 +83,7 @@ int main(int argc, char** argv) {
       {"stalling", &options.stalling},
       {"tunnels", &options.slow_tunnels},
       {"faulty", &options.faulty_percent},
+      {"round_trip_us", &options.round_trip_us},
       {"seed", &options.seed},
       {"largest_square", &options.tuning.network.shape.largest_square},
       {"largest_cube", &options.tuning.network.shape.largest_cube}};

@@ -22,14 +22,15 @@ BusyFleet::BusyFleet(const Options& options)
     : rig(zoned_fleet(options)),
       faulty(options.machines),
       options_(options),
-      random_(options.seed) {
+      random_(options.seed),
+      troubled_(options.machines) {
   for (Computer& from : rig.computers) {
     from.cores = options.cores;
     from.busy_cores = 0.4 * from.cores;
     from.tuning = options.tuning;
     for (const Computer& to : rig.computers) {
       rig.network.path(from.station, to.station).delay =
-          random_.between(800 * kMicrosecond, 1200 * kMicrosecond);
+          static_cast<Time>(options.round_trip_us) * random_.between(350, 550);
     }
   }
   if (!rig.boot(20 * kSecond)) throw std::runtime_error("the fleet did not start");
@@ -42,6 +43,7 @@ BusyFleet::BusyFleet(const Options& options)
   for (std::size_t rank = 0; rank < order.size(); ++rank) {
     Computer& computer = rig.computers[order[rank]];
     faulty[order[rank]] = order.size() - rank <= order.size() * options.faulty_percent / 100;
+    troubled_[order[rank]] = rank < options.stalling + options.slow_tunnels;
     if (rank < options.stalling) {
       stall(computer, 65 * kMillisecond);
     } else if (rank < options.stalling + options.slow_tunnels) {

@@ -20,6 +20,7 @@ class BusyFleet {
     std::size_t stalling = 0;  // The machines whose hosts take half of their time.
     std::size_t slow_tunnels = 0;     // Those whose packets wait 10 to 80 ms, either way.
     std::size_t faulty_percent = 20;  // Drawn at random.
+    std::size_t round_trip_us = 2500;
     std::size_t seed = 1;
     Tuning tuning;
   };
@@ -43,7 +44,10 @@ class BusyFleet {
   std::vector<bool> faulty;  // By machine.
 
  private:
-  [[nodiscard]] bool is_healthy(WorkerId worker) const { return !faulty[worker % faulty.size()]; }
+  [[nodiscard]] bool is_healthy(WorkerId worker) const {
+    const std::size_t machine = worker % faulty.size();
+    return !faulty[machine] && !troubled_[machine];
+  }
   void stall(Computer& computer, Time mean_run);
   void shake_tunnel(const Computer& computer);
   void send(WorkerId sender, Result& result);
@@ -51,6 +55,7 @@ class BusyFleet {
 
   Options options_;
   Random random_;
+  std::vector<bool> troubled_;       // It stalls for half of the time, or has a slow tunnel.
   std::vector<WorkerId> receivers_;  // Each as often as its weight.
   std::vector<std::unique_ptr<WorkerProcess>> starting_;
   std::vector<std::byte> payload_;

@@ -138,7 +138,7 @@ void Computer::sample_cpu() {
   const double own = seconds_in(processor.used - sampled_.used) / seconds_in(elapsed);
   const double stolen = seconds_in(processor.withheld - sampled_.withheld) / seconds_in(elapsed);
   // An agent that gets only a share of a core has none to spare.
-  const double others = processor.thousandths != 0 ? cores : busy_cores;
+  const double others = processor.thousandths % 1000 != 0 ? cores : busy_cores;
   agent_->sample_cpu({static_cast<double>(cores), others + own, stolen, own});
   sampled_at_ = timeline.now();
   sampled_ = processor;
