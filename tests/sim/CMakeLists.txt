@@ -40,6 +40,9 @@ target_link_libraries(sim_test PRIVATE hearsay_textbook_tests)
 set_target_properties(sim_test PROPERTIES UNITY_BUILD OFF)
 gtest_discover_tests(sim_test)
 
+add_executable(snapshot_time snapshot_time.cpp)
+target_link_libraries(snapshot_time PRIVATE hearsay_sim_world)
+
 add_executable(row_ages row_ages.cpp)
 target_link_libraries(row_ages PRIVATE hearsay_sim_world)
 
