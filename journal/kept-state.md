@@ -31,6 +31,8 @@ best keeper must not be sent to a worse one. Agents' copies are not listed there
 
 ## Copies
 
+Copies have since moved [to disk](copies-on-disk.md), and are no longer claimed.
+
 - **Where.** The worker's machine and the next two round a ring, not a hash of each worker. The load is exactly even, and a machine's workers
   share two sessions instead of sixteen.
 - **Who repairs.** Every agent with a copy, after a second's hold-down. A leader would save one transfer for each lost copy, and would need

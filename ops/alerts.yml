@@ -134,6 +134,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write or read back its queues on disk"
 
+      - alert: HearsayCopiesLacking
+        expr: hearsay_copies_lacking > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Published state on {{ $labels.instance }} is short of copies"
+
+      - alert: HearsayStateDiskFailing
+        expr: >-
+          increase(hearsay_copy_disk_failures_total[5m])
+          + increase(hearsay_copies_damaged_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} fails to keep published state"
+
       - alert: HearsaySyncSlow
         expr: increase(hearsay_sync_seconds_total[15m]) / increase(hearsay_syncs_total[15m]) > 1
         labels: {severity: warning}

@@ -49,7 +49,7 @@ class Queries {
   [[nodiscard]] virtual std::vector<Freshest> freshest_all(const FreshestOptions& options = {}) = 0;
 
   /// The newest state of `q` in reach, running or not: one whole version from `Worker::publish`.
-  /// Agents answer, so no backlog delays it. Fails with `empty` if none is known to exist,
+  /// Agents answer, so no backlog delays it. Fails with `empty` if no saved version exists,
   /// `out_of_reach`, `timed_out`, `unknown_worker`, `no_agent`, `forked` or `io`.
   [[nodiscard]] virtual Result<State> fetch(WorkerId q, Deadline deadline,
                                             const FetchOptions& options = {}) = 0;

@@ -14,7 +14,7 @@ struct State {
   std::vector<std::byte> bytes;
   MachineId source = 0;      ///< The machine whose copy this is.
   std::uint32_t copies = 0;  ///< How many machines in reach are known to keep this version.
-  Stamp newer;               ///< If `known()`, this later version exists out of reach.
+  Stamp newer;               ///< If `known()`, this later version exists but could not be had.
   /// A saved version, or a later one than `stamp`, may be on machines that could not be asked.
   bool out_of_reach = false;
   std::size_t size = 0;                 ///< Of the version, even if `bytes` were not asked for.
@@ -23,7 +23,7 @@ struct State {
 
 struct FetchOptions {
   /// The last version of this incarnation, instead of the newest of all. Agents keep one for each
-  /// of a worker's last four incarnations that published, while they have the memory.
+  /// of a worker's last four incarnations that published.
   Incarnation incarnation = 0;
 };
 

@@ -173,9 +173,10 @@ class Worker : public Queries {
   /// event itself. Agents keep it on this machine and two others until a later one replaces it.
   /// Fails with `too_large` over the fleet's `max_state_bytes`, 64 KiB by default.
   [[nodiscard]] virtual Result<Stamp> publish(Bytes state) = 0;
-  /// Waits until that version, or a later one, is on three machines, or on all of a smaller fleet.
-  /// It then survives the loss of any two. Fails with `timed_out`, or with `invalid_argument` if
-  /// this incarnation has not published so far.
+  /// Waits until that version, or a later one, is synced to disk on three machines, or on all of a
+  /// smaller fleet. It then survives the loss of any two disks, and a power loss of every machine.
+  /// Fails with `timed_out`, or with `invalid_argument` if this incarnation has not published so
+  /// far.
   [[nodiscard]] virtual Result<> wait_for_copies(Stamp version, Deadline deadline) = 0;
 
   static constexpr Duration kLongestBusy = std::chrono::hours(24);

@@ -11,6 +11,13 @@ namespace {
 
 off_t offset_of(std::uint32_t block) { return static_cast<off_t>(block * kCopyBlockBytes); }
 
+// The end of the run of neighbouring blocks that starts at that place in the job.
+std::size_t end_of_run(const CopyJob& job, std::size_t first) {
+  std::size_t end = first + 1;
+  while (end < job.blocks.size() && job.blocks[end] == job.blocks[end - 1] + 1) ++end;
+  return end;
+}
+
 }  // namespace
 
 Result<> CopyFile::open() {
@@ -31,11 +38,22 @@ Result<> CopyFile::open() {
 }
 
 void CopyFile::read(const CopyJob& job) const {
-  for (std::size_t index = 0; index < job.blocks.size(); ++index) {
-    const std::span block = job.bytes.subspan(index * kCopyBlockBytes, kCopyBlockBytes);
-    const ssize_t count = TEMP_FAILURE_RETRY(
-        pread(file_.get(), block.data(), block.size(), offset_of(job.blocks[index])));
-    if (count != std::ssize(block)) std::ranges::fill(block, std::byte{});
+  const auto read_run = [&](std::size_t first, std::size_t end) {
+    const std::span run =
+        job.bytes.subspan(first * kCopyBlockBytes, (end - first) * kCopyBlockBytes);
+    const off_t at = offset_of(job.blocks[first]);
+    // The system's cache would hide damage.
+    posix_fadvise(file_.get(), at, std::ssize(run), POSIX_FADV_DONTNEED);
+    const bool is_whole =
+        TEMP_FAILURE_RETRY(pread(file_.get(), run.data(), run.size(), at)) == std::ssize(run);
+    if (!is_whole) std::ranges::fill(run, std::byte{});
+    return is_whole;
+  };
+  for (std::size_t first = 0, end = 0; first < job.blocks.size(); first = end) {
+    end = end_of_run(job, first);
+    if (read_run(first, end)) continue;
+    // One bad sector must not cost its neighbours.
+    for (std::size_t one = first; one < end; ++one) read_run(one, one + 1);
   }
 }
 
@@ -45,8 +63,7 @@ Result<> CopyFile::write(const CopyJob& job) {
     if (ftruncate(file_.get(), offset_of(blocks_)) != 0) return os::refused("cut", path_.native());
   }
   for (std::size_t first = 0, end = 0; first < job.blocks.size(); first = end) {
-    for (end = first + 1; end < job.blocks.size() && job.blocks[end] == job.blocks[end - 1] + 1;)
-      ++end;
+    end = end_of_run(job, first);
     Bytes rest = job.bytes.subspan(first * kCopyBlockBytes, (end - first) * kCopyBlockBytes);
     for (off_t at = offset_of(job.blocks[first]); !rest.empty();) {
       const ssize_t count = TEMP_FAILURE_RETRY(pwrite(file_.get(), rest.data(), rest.size(), at));

@@ -121,8 +121,8 @@ Result<Stamp> Endpoint::publish(Bytes state, Time now) {
   }
   if (!state_.can_publish()) {
     return fail(Errc::bad_config,
-                "this machine's memory bounds leave no room for published state: its agent's log "
-                "says how far to raise them");
+                "this machine's memory bounds had no room for publishing when its run folder was "
+                "made: `hearsay fleet check` says how far to raise them");
   }
   show_life(now);
   const Stamp version{incarnation(), next_free_number()};

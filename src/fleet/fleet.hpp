@@ -68,7 +68,7 @@ struct Fleet {
   std::uint64_t id = 0;  // Random; tells fleets apart.
   // All absolute. Each machine uses a subfolder of the two folders.
   std::filesystem::path key_file;
-  std::filesystem::path state_dir;  // On disk: the incarnation record and spilled queues.
+  std::filesystem::path state_dir;  // On disk: incarnations, published state and spilled queues.
   std::filesystem::path run_dir;    // In memory: what the agent shares with its workers.
   Settings settings;
   std::vector<MachineEntry> machines;  // In order of id.

@@ -27,7 +27,7 @@ struct Publication {
   std::atomic<std::uint64_t> sequence;  // A seqlock: odd while the buffer is being written.
   Stamp stamp;
   std::uint64_t length;
-  std::uint64_t checksum;  // Of the bytes, which the agent may have released meanwhile.
+  std::uint64_t checksum;  // Of the bytes.
 };
 
 // FNV-1a a word at a time, with the high half folded back. Clients link no hashing library.
@@ -51,8 +51,8 @@ struct StateHeader {
   alignas(64) std::atomic<std::uint64_t> changes;  // Rises after each hold and publication.
   std::array<Publication, 2> publications;
   DirtySet held;
-  // Agent: this version, or a later one of its incarnation, is on every machine that should have
-  // it.
+  // Agent: this version, or a later one of its incarnation, is synced on every machine that should
+  // have it.
   alignas(64) Latch<Stamp> copied;
   std::atomic<bool> has_buffers;  // Agent. False where the memory bounds have no room for them.
 };

@@ -240,7 +240,6 @@ struct ViewHeader {
   std::uint64_t machine;
   Geometry geometry;
   Latch<Tenure> tenure;
-  std::atomic<std::uint32_t> store_blocks;  // In the file of published state, after it has grown.
 
   // Read on every call, and seldom written.
   alignas(64) std::atomic<std::uint32_t> columns;  // Rises after the files have grown.

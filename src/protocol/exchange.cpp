@@ -28,7 +28,7 @@ Exchange::Exchange(Context& context, Network& network)
       reporter(context, residents, reports),
       pulls(context, roster, matrix, repairs, reports, reporter),
       state(context, network.routes, network.reservation.floors(), residents, roster, sessions,
-            repairs),
+            requests, repairs),
       gossip(context, network.links, subscriptions, roster),
       nominations(context, residents, sessions),
       snapshot_timer(context, residents),

@@ -61,10 +61,10 @@ std::string describe_mailbox() {
 std::string describe_view() {
   std::string text;
   STRUCTURE(ViewHeader, AT(magic), AT(fleet_id), AT(boot_id), AT(machine), AT(geometry), AT(tenure),
-            AT(store_blocks), AT(columns), AT(matrix_limit), AT(groups_limit), AT(superseded),
-            AT(event_resolution), AT(clock_shift), AT(silence_threshold), AT(fleet_digest),
-            AT(members), AT(optional), AT(deadline_grain), AT(pulse), AT(changes_written),
-            AT(residents), AT(grants), AT(changes), AT(status), AT(machines_behind), AT(feeds));
+            AT(columns), AT(matrix_limit), AT(groups_limit), AT(superseded), AT(event_resolution),
+            AT(clock_shift), AT(silence_threshold), AT(fleet_digest), AT(members), AT(optional),
+            AT(deadline_grain), AT(pulse), AT(changes_written), AT(residents), AT(grants),
+            AT(changes), AT(status), AT(machines_behind), AT(feeds));
   STRUCTURE(FeedTimes, AT(holders), AT(keepers));
   STRUCTURE(Identity, AT(epoch), AT(run), AT(copy));
   STRUCTURE(Tenure, AT(identity), AT(range));

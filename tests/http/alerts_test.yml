@@ -274,3 +274,22 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, holdup: window, severity: warning}
             exp_annotations: {summary: "Messages to a are slow, waiting for: window"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'hearsay_copies_lacking{instance="a"}', values: 0x5 3 0 0 0 2x10}
+      - {series: 'hearsay_copy_disk_failures_total{instance="a"}', values: 0x10 7x10}
+      - {series: 'hearsay_copies_damaged_total{instance="a"}', values: 0x21}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: HearsayCopiesLacking}
+      - {eval_time: 8m, alertname: HearsayStateDiskFailing}
+      - eval_time: 13m
+        alertname: HearsayCopiesLacking
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "Published state on a is short of copies"}
+      - eval_time: 13m
+        alertname: HearsayStateDiskFailing
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The disk of a fails to keep published state"}

@@ -36,16 +36,35 @@ StateAnswer StateAnswer::take(Reader& in, const StateGeometry& geometry) {
   return answer;
 }
 
-void Lookups::enqueue(Lookup& lookup) {
-  lookup.sent_at = kEndOfTime;
-  queues_[*lookup.asked].push_back(lookup.question.number);
-  sessions_.wake(*lookup.asked, context_.now);
-}
-
 void Lookups::ask(Lookup& lookup, MachineId machine) {
   lookup.asked = machine;
-  lookup.first_asked_at = context_.now;
-  enqueue(lookup);
+  lookup.asked_at = context_.now;
+  requests_.open(kind_, {machine, {lookup.question.number, 0}},
+                 context_.now + context_.tuning.state.resend_after);
+}
+
+// Returns whether it was asking.
+bool Lookups::stop_asking(Lookup& lookup) {
+  const std::optional<MachineId> machine = std::exchange(lookup.asked, std::nullopt);
+  if (machine) requests_.close(kind_, *machine, {lookup.question.number, 0});
+  return machine.has_value();
+}
+
+Requester::Written Lookups::write(const Request& request, Session& session) {
+  Lane& lane = session.small();
+  if (!session.has_room(lane)) return Written::no_room;
+  put_record(lane.out, Record::state_question,
+             [&] { lookups_.at(request.key.first).question.put(lane.out); });
+  lane.expedite();
+  return Written::awaits_answer;
+}
+
+void Lookups::on_timeout(const Request& request) {
+  requests_.open(kind_, request, context_.now + context_.tuning.state.resend_after);
+}
+
+void Lookups::cancel(std::uint64_t number) {
+  if (auto lookup = lookups_.extract(number)) stop_asking(lookup.mapped());
 }
 
 void Lookups::begin(std::uint64_t number, WorkerId subject, Incarnation incarnation,
@@ -58,7 +77,7 @@ void Lookups::begin(std::uint64_t number, WorkerId subject, Incarnation incarnat
 
 // The machine that was asked, if any, has not settled it.
 void Lookups::go_on(Lookup& lookup) {
-  const bool had_asked = std::exchange(lookup.asked, std::nullopt).has_value();
+  const bool had_asked = stop_asking(lookup);
   if (lookup.survey == 0) {
     lookup.survey = surveys_.request(lookup.question.subject);
     return;
@@ -78,7 +97,7 @@ void Lookups::finish(Lookup& lookup, Found found) {
   }
   if (sighted.count != 0) found.copies = sighted;
   const std::uint64_t number = lookup.question.number;
-  lookups_.erase(number);
+  cancel(number);
   user_.on_found(number, found);
 }
 
@@ -105,38 +124,12 @@ void Lookups::on_survey(const Survey& survey) {
 void Lookups::tick() {
   std::vector<std::uint64_t> given_up;
   for (auto& [number, lookup] : lookups_) {
-    if (!lookup.asked) continue;
-    if (!placement_.may_answer(*lookup.asked, lookup.first_asked_at)) {
+    if (lookup.asked && !placement_.may_answer(*lookup.asked, lookup.asked_at))
       given_up.push_back(number);
-    } else if (lookup.sent_at < context_.now - context_.tuning.state.resend_after) {
-      enqueue(lookup);
-    }
   }
   for (const std::uint64_t number : given_up) {
     if (lookups_.contains(number)) go_on(lookups_.at(number));
   }
-  std::erase_if(queues_, [&](auto& entry) {
-    return std::ranges::none_of(entry.second, [&](auto one) { return lookups_.contains(one); });
-  });
-}
-
-bool Lookups::fill(Session& session) {
-  const auto queue = queues_.find(session.peer);
-  if (queue == queues_.end()) return false;
-  Lane& lane = session.small();
-  std::erase_if(queue->second, [&](std::uint64_t number) {
-    const auto found = lookups_.find(number);
-    if (found == lookups_.end() || found->second.asked != session.peer) return true;
-    if (found->second.sent_at != kEndOfTime) return true;
-    if (!session.has_room(lane)) return false;
-    found->second.sent_at = context_.now;
-    put_record(lane.out, Record::state_question, [&] { found->second.question.put(lane.out); });
-    lane.expedite();
-    return true;
-  });
-  if (!queue->second.empty()) return true;
-  queues_.erase(queue);
-  return false;
 }
 
 void Lookups::on_answer(MachineId machine, Reader& in) {
@@ -157,12 +150,6 @@ void Lookups::on_answer(MachineId machine, Reader& in) {
   const bool is_best = lookup.survey == 0 ? answer.is_sure && !found.newer.known()
                                           : found.stamp >= lookup.candidates.front().stamp;
   is_best ? finish(lookup, found) : go_on(lookup);
-}
-
-void Lookups::on_reset(MachineId machine) {
-  for (auto& [number, lookup] : lookups_) {
-    if (lookup.asked == machine && lookup.sent_at != kEndOfTime) enqueue(lookup);
-  }
 }
 
 }  // namespace hearsay

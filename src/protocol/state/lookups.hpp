@@ -45,12 +45,13 @@ class LookupUser {
   virtual void on_found(std::uint64_t number, const Found& found) = 0;
 };
 
-class Lookups {
+class Lookups final : Requester {
  public:
-  Lookups(Context& context, Sessions& sessions, const Placement& placement, Surveys& surveys,
+  Lookups(Context& context, Requests& requests, const Placement& placement, Surveys& surveys,
           LookupUser& user)
       : context_(context),
-        sessions_(sessions),
+        requests_(requests),
+        kind_(requests.enrol(*this)),
         placement_(placement),
         surveys_(surveys),
         user_(user) {}
@@ -58,39 +59,36 @@ class Lookups {
   // Ends in one later call of `on_found`, unless it is cancelled. Numbers must not be used twice.
   void begin(std::uint64_t number, WorkerId subject, Incarnation incarnation,
              std::size_t most_bytes);
-  void cancel(std::uint64_t number) { lookups_.erase(number); }
+  void cancel(std::uint64_t number);
   void tick();
   void on_survey(const Survey& survey);
-
-  // As in `SessionUser`.
-  bool fill(Session& session);
   void on_answer(MachineId machine, Reader& in);
-  void on_reset(MachineId machine);
 
  private:
   struct Lookup {
     StateQuestion question;
     std::uint64_t survey = 0;  // The one that it waits for or has had; 0 before that.
     std::optional<MachineId> asked;
-    Time first_asked_at = 0;
-    Time sent_at = kEndOfTime;                 // `kEndOfTime` while the question is queued.
+    Time asked_at = 0;
     std::vector<Survey::Sighting> candidates;  // Best first. The first is being asked.
     bool is_complete = false;  // No saved version is later than `newest` or the candidates.
     Stamp newest;              // That anyone has spoken of.
   };
 
+  Written write(const Request& request, Session& session) override;
+  void on_timeout(const Request& request) override;
   void ask(Lookup& lookup, MachineId machine);
-  void enqueue(Lookup& lookup);
+  bool stop_asking(Lookup& lookup);
   void go_on(Lookup& lookup);
   void finish(Lookup& lookup, Found found);
 
   Context& context_;
-  Sessions& sessions_;
+  Requests& requests_;
+  Requests::Kind kind_;
   const Placement& placement_;
   Surveys& surveys_;
   LookupUser& user_;
   std::map<std::uint64_t, Lookup> lookups_;
-  std::map<MachineId, std::vector<std::uint64_t>> queues_;
 };
 
 }  // namespace hearsay

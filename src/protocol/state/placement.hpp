@@ -33,6 +33,9 @@ class Placement {
     return context_.now - std::max(roster_.heard_at(machine), context_.awake_since) <
            roster_.patience();
   }
+  [[nodiscard]] Time unheard_for(MachineId machine) const {
+    return context_.now - (roster_.heard_at(machine) != 0 ? roster_.heard_at(machine) : kLongAgo);
+  }
   // A route goes as soon as an agent stops, well before the machine counts as unheard.
   [[nodiscard]] bool has_route(MachineId machine) const {
     return machine == context_.self || routes_.hops(machine) != 0;

@@ -4,7 +4,7 @@ namespace hearsay {
 
 StateService::StateService(Context& context, const Routes& routes, const Floors& floors,
                            Residents& residents, const Roster& roster, Sessions& sessions,
-                           Repairs& repairs)
+                           Requests& requests, Repairs& repairs)
     : context_(context),
       floors_(floors),
       roster_(roster),
@@ -16,10 +16,10 @@ StateService::StateService(Context& context, const Routes& routes, const Floors&
       receipts_(context, sessions, store_,
                 [this](Store::Key key) { replication_.note_relied_on(key); }),
       publications_(context, residents, store_, replication_, claims_),
-      surveys_(context, sessions, store_, placement_, replication_, *this),
+      surveys_(context, sessions, requests, store_, placement_, replication_, *this),
       recovery_(context, store_, surveys_),
       answers_(context, sessions, store_, placement_, replication_, publications_, recovery_),
-      lookups_(context, sessions, placement_, surveys_, fetches_),
+      lookups_(context, requests, placement_, surveys_, fetches_),
       fetches_(context, lookups_) {}
 
 Result<> StateService::follow_fleet() {
@@ -88,8 +88,7 @@ bool StateService::hand_over() {
 
 bool StateService::fill(Session& session) {
   const bool receipts_left = receipts_.fill(session);
-  const bool questions_left = lookups_.fill(session);
-  return surveys_.fill(session) || receipts_left || questions_left;
+  return surveys_.fill(session) || receipts_left;
 }
 
 bool StateService::fill_versions(Session& session) {
@@ -126,7 +125,6 @@ void StateService::on_reset(MachineId machine) {
   receipts_.on_reset(machine);
   surveys_.on_reset(machine);
   answers_.on_reset(machine);
-  lookups_.on_reset(machine);
 }
 
 }  // namespace hearsay

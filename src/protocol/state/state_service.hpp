@@ -11,7 +11,7 @@ namespace hearsay {
 class StateService final : SurveyUser {
  public:
   StateService(Context& context, const Routes& routes, const Floors& floors, Residents& residents,
-               const Roster& roster, Sessions& sessions, Repairs& repairs);
+               const Roster& roster, Sessions& sessions, Requests& requests, Repairs& repairs);
 
   void grow() { tables_.grow(); }
   // The first call takes over the desks that an earlier agent left.

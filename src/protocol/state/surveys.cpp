@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t kSightingsAtOnce = 128;
 // Of one subject. Those of the oldest versions are left out.
 constexpr std::size_t kMostSightings = (kCopies + 1) * kKeptIncarnations;
+constexpr Time kRetiredHoldDown = 60 * kSecond;
 
 enum Flag : std::uint8_t {
   kIsLast = 1,
@@ -56,17 +57,15 @@ void Surveys::begin() {
   // A retired machine may still be handing its copies on.
   for (const MachineEntry& machine : context_.fleet.machines) {
     const bool may_answer = placement_.may_answer(machine.id, began_at_);
-    if (!may_answer && machine.retired) continue;
-    entry_for(standings_, machine.id) = may_answer ? Standing::to_ask : Standing::away;
-    if (!may_answer) continue;
-    ++awaited_;
-    sessions_.wake(machine.id, context_.now);
+    entry_for(standings_, machine.id) = may_answer ? Standing::asked : Standing::away;
+    if (may_answer)
+      requests_.open(kind_, {machine.id, {}}, began_at_ + context_.tuning.state.survey_timeout);
   }
 }
 
 void Surveys::settle(MachineId machine, Standing standing) {
   standings_[machine] = standing;
-  --awaited_;
+  requests_.close(kind_, machine, {});
 }
 
 bool Surveys::is_complete() const {
@@ -74,15 +73,22 @@ bool Surveys::is_complete() const {
     return static_cast<std::size_t>(std::ranges::count(standings_, standing));
   };
   const std::size_t answers = count(Standing::caught_up) + count(Standing::catching_up);
-  // Among so many, one has a good disk and has met the witnesses, so it would remember a start.
-  const bool knows_starts = answers >= kCopies && answers > count(Standing::away);
   std::size_t away = most_machines_ - std::min(most_machines_, context_.fleet.machines.size());
+  std::size_t never_started = 0;
+  std::size_t just_retired = 0;
   for (const MachineEntry& machine : context_.fleet.machines) {
-    if (machine.id < standings_.size() && standings_[machine.id] == Standing::away &&
-        !machine.retired && (!knows_starts || user_.has_ever_run(machine.id))) {
-      ++away;
+    if (machine.id >= standings_.size() || standings_[machine.id] != Standing::away) continue;
+    if (machine.retired) {
+      just_retired += placement_.unheard_for(machine.id) < kRetiredHoldDown ? 1 : 0;
+    } else {
+      ++(user_.has_ever_run(machine.id) ? away : never_started);
     }
   }
+  // Among so many, one has a good disk and has met the witnesses, so it would remember a start.
+  if (answers < kCopies || answers <= away + never_started) away += never_started;
+  // Retired machines that have gone count as lost disks, but more of them than a version can lose
+  // may only have been cut off while they handed it on.
+  if (just_retired >= kCopies) return false;
   // Half a fleet is asked for too, since a machine that is cut off may have been replaced.
   return away == 0 || (away + count(Standing::catching_up) < placement_.wanted() && answers > away);
 }
@@ -98,20 +104,28 @@ void Surveys::finish() {
 }
 
 void Surveys::serve() {
-  if (running_ && awaited_ == 0) finish();
+  if (running_ && requests_.count(kind_) == 0) finish();
   if (!running_ && next_) begin();
 }
 
 void Surveys::tick() {
   for (const auto& [machine, question] : owed_) sessions_.wake(machine, context_.now);
-  const bool is_overdue = context_.now - began_at_ > context_.tuning.state.survey_timeout;
-  for (std::size_t index = 0; awaited_ != 0 && index < standings_.size(); ++index) {
+  for (std::size_t index = 0; running_ && index < standings_.size(); ++index) {
     const auto machine = static_cast<MachineId>(index);
-    if ((standings_[index] == Standing::to_ask || standings_[index] == Standing::asked) &&
-        (is_overdue || !placement_.may_answer(machine, began_at_))) {
+    if (standings_[index] == Standing::asked && !placement_.may_answer(machine, began_at_))
       settle(machine, Standing::away);
-    }
   }
+}
+
+Requester::Written Surveys::write(const Request& /*request*/, Session& session) {
+  Lane& lane = session.small();
+  if (!session.has_room(lane)) return Written::no_room;
+  put_record(lane.out, Record::survey_question, [&] {
+    lane.out.varint(question_.number);
+    lane.out.byte(question_.asks_for_debts ? 1 : 0);
+    for (const std::uint64_t word : question_.filter.words) lane.out.varint(word);
+  });
+  return Written::awaits_answer;
 }
 
 // Returns whether that was the last part.
@@ -145,15 +159,6 @@ bool Surveys::put_answer(Buffer& out, MachineId asker, Question& question) const
 bool Surveys::fill(Session& session) {
   const MachineId peer = session.peer;
   Lane& lane = session.small();
-  if (awaited_ != 0 && peer < standings_.size() && standings_[peer] == Standing::to_ask) {
-    if (!session.has_room(lane)) return true;
-    standings_[peer] = Standing::asked;
-    put_record(lane.out, Record::survey_question, [&] {
-      lane.out.varint(question_.number);
-      lane.out.byte(question_.asks_for_debts ? 1 : 0);
-      for (const std::uint64_t word : question_.filter.words) lane.out.varint(word);
-    });
-  }
   const auto owed = owed_.find(peer);
   if (owed == owed_.end() || (!store_.is_open() && !store_.is_failing())) return false;
   for (bool is_done = false; !is_done;) {
@@ -202,12 +207,6 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   const Standing standing =
       (flags & kIsCaughtUp) != 0 ? Standing::caught_up : Standing::catching_up;
   settle(machine, (flags & kIsBlind) != 0 ? Standing::away : standing);
-}
-
-void Surveys::on_reset(MachineId machine) {
-  owed_.erase(machine);
-  if (machine < standings_.size() && standings_[machine] == Standing::asked)
-    standings_[machine] = Standing::to_ask;
 }
 
 }  // namespace hearsay

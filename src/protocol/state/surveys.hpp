@@ -5,6 +5,7 @@
 // is about, and one runs at a time, so those who ask meanwhile share the next.
 #pragma once
 
+#include "protocol/sessions/requests.hpp"
 #include "protocol/state/replication.hpp"
 
 namespace hearsay {
@@ -36,12 +37,14 @@ class SurveyUser {
   [[nodiscard]] virtual bool has_ever_run(MachineId machine) const = 0;
 };
 
-class Surveys {
+class Surveys final : Requester {
  public:
-  Surveys(Context& context, Sessions& sessions, const Store& store, const Placement& placement,
-          const Replication& replication, SurveyUser& user)
+  Surveys(Context& context, Sessions& sessions, Requests& requests, const Store& store,
+          const Placement& placement, const Replication& replication, SurveyUser& user)
       : context_(context),
         sessions_(sessions),
+        requests_(requests),
+        kind_(requests.enrol(*this)),
         store_(store),
         placement_(placement),
         replication_(replication),
@@ -58,7 +61,7 @@ class Surveys {
   bool fill(Session& session);
   void on_question(MachineId machine, Reader& in);
   void on_answer(MachineId machine, Reader& in);
-  void on_reset(MachineId machine);
+  void on_reset(MachineId machine) { owed_.erase(machine); }
 
  private:
   // A bit for each subject, modulo its size, so that a question has a fixed size.
@@ -76,8 +79,10 @@ class Surveys {
     Filter filter;
     Store::Key next;  // Where the next part of the answer starts.
   };
-  enum class Standing : std::uint8_t { unasked, to_ask, asked, caught_up, catching_up, away };
+  enum class Standing : std::uint8_t { unasked, asked, caught_up, catching_up, away };
 
+  Written write(const Request& request, Session& session) override;
+  void on_timeout(const Request& request) override { settle(request.machine, Standing::away); }
   void begin();
   void settle(MachineId machine, Standing standing);
   void finish();
@@ -86,6 +91,8 @@ class Surveys {
 
   Context& context_;
   Sessions& sessions_;
+  Requests& requests_;
+  Requests::Kind kind_;
   const Store& store_;
   const Placement& placement_;
   const Replication& replication_;
@@ -98,8 +105,7 @@ class Surveys {
   std::uint64_t numbers_ = 0;
   Time began_at_ = 0;
   std::vector<Standing> standings_;  // By machine.
-  std::size_t awaited_ = 0;
-  std::size_t most_machines_ = 0;  // In any fleet file that an answer came from.
+  std::size_t most_machines_ = 0;    // In any fleet file that an answer came from.
   bool has_copy_moved_ = false;
   std::map<MachineId, Question> owed_;
 };

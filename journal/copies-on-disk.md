@@ -1,0 +1,81 @@
+# Copies on disk
+
+Published state lived in spare shared memory, and routine steps lost it while every check passed. A rolling reboot that obeyed `--safe-to-stop` lost 23 of 45
+states, and retiring machines by the manual lost 4 of 16. A moved worker was told `empty`, and then overwrote its state. `publish` kept nothing on a full tmpfs,
+and stopped working at 24 workers a machine. The causes were three: memory is neither durable nor always there, no tool knew of the copies, and "I have none" was
+believed from a machine that had had no chance to get one.
+
+Besides, every agent took in a claim for every copy: 12,000 a second with 4,000 workers publishing once a second.
+
+## The file
+
+| Option | Why not, or why |
+|---|---|
+| SQLite, LMDB or RocksDB | Not built. Their I/O cannot run in the simulator, so no seed could drop their unsynced writes. A mapped file blocks the loop on a hung disk |
+| A file for each version, renamed into place | Not built. A sync for each version and one for the folder: 200 a second with 32 workers a machine, and no groups |
+| A log, with compaction | Not built. Nearly every record is dead within a second, so it would be mostly compaction. Each append changes the length, which the sync must also write, and a full disk cannot compact |
+| **Blocks that describe themselves, reused in place** | No index, no compaction, and a warm file never changes its length. A full disk can still replace a version where a block is free |
+
+A block is a page, so a torn write cannot harm another version. The price is that 4 KiB of state takes two blocks. With 96 copies a second that is under 1 MB/s.
+
+Nothing is erased: a block is free when the index does not want it. A dropped copy can so come back after a restart. It is a true version, and is dropped again.
+
+After a failed `fsync`, Linux marks the pages clean, so a second one succeeds with nothing written. The group is therefore written again from memory, and an agent
+that starts drops the file from the system's cache before it reads. Reads always do, or the scrub would check the cache and not the disk.
+
+One group is under way at a time. A version that just misses one waits for two syncs. Since saving takes two message waits where three are allowed, that fits
+wherever a sync is no slower than a message.
+
+## Who has a copy
+
+| Option | Why not, or why |
+|---|---|
+| A claim for each version, to every machine | What there was. It also lost claims from full tables, and counted too few copies |
+| A claim only when a machine first keeps a worker | Not built. Cheap, but `empty` then rests on having heard every machine's whole log, which a machine that just started has not |
+| Fixed places, and a majority of them | Not built. One stopped machine would hold up `wait_for_copies`, or it would have to succeed with two copies. Copies made under an older fleet file are not in those places |
+| **Receipts between the keepers, and a survey when the home machine cannot answer** | A publish costs two copies and two receipts. Each keeper renews its receipts every 5 s |
+
+A survey is one small question to every machine, whatever the number of workers that it is about, and an agent runs one at a time. Each start costs one, so a
+fleet of 500 that starts at once asks 250,000 questions, 500 a machine. It waits for the slowest machine, or for a second if one has just died.
+
+What was given up: with no claims, `newer` is known only when some machine in reach has the version and cannot supply it. In its place `out_of_reach` now
+says whenever a later saved version *could* be out of reach, which claims never could. And the case that `newer` was tested on, where both other keepers had just stopped,
+now ends with the version itself on two stand-ins.
+
+## When there is no state
+
+A saved version is on three machines. So it cannot have been missed if all machines answered, or if fewer than three are unaccounted for: out of reach, or not
+caught up since they started. An agent cannot tell an old disk from a good one, so every start counts as a possible loss. Once a survey is complete and the machine has
+all that it found, the machine answers for its own workers alone, however many others are down later.
+
+The price: after a power loss of the whole fleet, with one machine still missing, a worker that never saved anything gets `out_of_reach`, not `empty`, until that machine
+returns or is retired. Two old disks and the missing machine would look just the same. Machines that no witness has ever seen start are left out, or one bad host
+would keep a new fleet from starting.
+
+## Dropping a copy
+
+Machines that disagree on the placement could each see three other copies and all drop theirs. A copy now goes only on receipts that were asked for after its
+machine last gave one. Those times rise along any chain of machines that rely on each other, so there is no cycle, and the last to drop leaves three.
+
+## Memory
+
+The two buffers of each mailbox, the desks and a small store are now part of the least that a machine needs, so `fleet check` refuses what would not fit, and nothing
+turns `publish` off later. Fleet files at the very least bounds of the last release must still start. They get mailboxes with no buffers, as they did then.
+
+## Measured
+
+With real agents, on one host that other work kept full. One run of each.
+
+| | Before | Now |
+|---|---|---|
+| States lost in a rolling reboot at 10 Mbit/s | 23 of 45 | 0 |
+| States lost when 11 of 16 machines are retired at once | 4 of 16 | 0 |
+| Moved workers that were told `empty` | some | 0 of 240 |
+| Slowest `wait_for_copies` while a keeper stops | about 1 s | 21 ms |
+
+## Wrong guesses
+
+- **A stopping agent needs to tell its peers.** Its routes go at once anyway, and a publisher passes over a machine with no route. That covers a killed agent too.
+- **Counting the machines that are unaccounted for is enough.** One seed in 1,500 cloned a machine and cut the original off. It had caught up long before, counted two machines away,
+  and said `empty` of a state that its clone had helped to save. A survey now also needs answers from more machines than are away.
+- **A retired machine should be shut out.** That is what lost its copies.

@@ -1,0 +1,68 @@
+"""Saved state through power losses, new disks and retirements, with real agents and files."""
+
+import shutil
+from pathlib import Path
+
+from conftest import eventually
+
+MACHINES = ["m0", "m1", "m2"]
+
+
+def cut_power(shell, machine):
+    shell.agents[machine].kill()
+    shell.agents[machine].wait()
+    shutil.rmtree(Path(shell.fleet()["run_dir"]) / machine)
+
+
+def copies_of(shell, machine):
+    return next(shell.folder.rglob(f"{machine}/copies"))
+
+
+def test_a_saved_state_survives_a_power_loss_of_every_machine(shell):
+    shell.boot("--machines 3")
+    shell.run("publish --as w0 precious")
+    for machine in MACHINES:
+        cut_power(shell, machine)
+    shell.start_agents(*MACHINES)
+    assert shell.until("fetch w0 -m m1") == "precious"
+
+
+def test_every_disk_is_replaced_in_turn_as_safe_to_stop_allows(shell):
+    shell.boot("--machines 3")
+    shell.run("publish --as w0 precious")
+    for machine in MACHINES:
+        shell.until(f"status -m {machine} --safe-to-stop")
+        cut_power(shell, machine)
+        copies_of(shell, machine).unlink()
+        shell.start_agents(machine)
+        shell.until(f"status -m {machine} --safe-to-stop")
+    assert shell.run("fetch w0 -m m2") == "precious"
+
+
+def test_a_machine_is_not_safe_to_stop_while_another_cannot_keep_its_copy(shell):
+    shell.boot("--machines 3")
+    shell.run("publish --as w0 precious")
+    file = copies_of(shell, "m1")
+    file.unlink()
+    file.mkdir()
+    shell.agents["m1"].wait_for("cannot keep published state on this disk")
+    assert "other copies" in shell.until("status -m m0 --safe-to-stop", 1)
+    file.rmdir()
+    shell.until("status -m m0 --safe-to-stop")
+    eventually(lambda: file.is_file() and b"precious" in file.read_bytes())
+
+
+def test_a_retired_machine_is_safe_to_stop_once_it_has_handed_its_copies_on(shell):
+    shell.run("init --machines 1")
+    shell.run("fleet add machine m1 local")
+    shell.run("fleet add worker lone --on m1")
+    shell.start_agents("m0", "m1")
+    shell.wait_until_all_heard()
+    shell.run("publish --as lone precious")
+    shell.run("fleet add machine m2 local")
+    shell.run("fleet move worker lone --to m2")
+    shell.run("fleet retire machine m1")
+    eventually(lambda: "to hand on" in shell.run("status -m m1 --safe-to-stop", 1))
+    shell.start_agents("m2")
+    shell.until("status -m m1 --safe-to-stop")
+    assert b"precious" in copies_of(shell, "m2").read_bytes()
