@@ -25,7 +25,8 @@ A sender sees only that its lane has no room, whether the way is full or the age
 did not run, takes that time back from the window and the route.
 
 The first version took "room" from the channel's obstacle. A reader that frees one place at a time resets that with every message, so a full queue
-was blamed on the window. It now asks whether the next message fits the room that was granted.
+was blamed on the window. Asking only whether the next message fits the grant then blamed room for a throttled link, where an ample grant is all in flight. So it is room only
+if nothing is in flight, or the grant is less than a channel may send without one.
 
 A starved relay shows as "route" for the messages that it passes on, and by name for its own.
 

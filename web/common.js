@@ -59,7 +59,7 @@ export const STATES = {
   crash_loop: { label: "crash loop", meaning: "It shows life now, but keeps crashing." },
   stalled: { label: "stalled", meaning: "Its process exists, but is not calling the library." },
   crashed: { label: "crashed", meaning: "It ended without closing." },
-  machine_unheard: { label: "machine unheard", meaning: "Its machine is down or cut off." },
+  machine_unheard: { label: "machine unheard", meaning: "Its agent is not heard, so it may well still run." },
   closed: { label: "closed", meaning: "It closed by itself." },
   excused: { label: "optional, not running", meaning: "It has closed or not started, and need not run." },
   never_started: { label: "never started", meaning: "It has not opened since its machine booted." },

@@ -1,5 +1,5 @@
 // The tables of silent workers and of those whose state is unheard.
-import { badge, byId, count, duration, element, located, note, render, table, workerLink } from "./common.js";
+import { badge, byId, count, duration, element, located, note, plural, render, table, workerLink } from "./common.js";
 import { model } from "./model.js";
 
 const MAX_ROWS = 100;
@@ -33,7 +33,8 @@ function silentEntries() {
 function silentRow(entry) {
   const verdict = [badge(entry.cause), duration(entry.silent_for_ms)];
   const worker = model.byId.get(entry.id);
-  if (worker) return [located(workerLink(worker), worker.machine_name), ...verdict, count(entry.unread)];
+  const saved = entry.copies > 0 ? `, state kept on ${plural(entry.copies, "machine")}` : "";
+  if (worker) return [located(workerLink(worker), worker.machine_name + saved), ...verdict, count(entry.unread)];
   return [`machine ${entry.machine}`, ...verdict, "–"];
 }
 
@@ -58,7 +59,7 @@ export function drawLists() {
   drawList("unheard", ["Worker", "Unheard for", "Unread"],
     [...model.unheard.values()].sort((a, b) => (b.unheard_for_ms ?? 1e15) - (a.unheard_for_ms ?? 1e15)),
     unheardRow,
-    !model.unheardIsReliable ? "This cannot be told now: news of state is late or missing."
+    !model.unheardIsReliable ? "This cannot be told now: this machine's own view is not reliable."
       : model.unheard.size === 0 &&
       `Every live worker was heard from within ${duration(Number(byId("unheard-after").value))}.`);
 }

@@ -1,6 +1,6 @@
 // The selected worker: its life, who knows most about it, and who read its last messages.
 import {
-  STATES, ask, badge, byId, count, duration, element, located, note, render, selectedName, table,
+  STATES, ask, badge, byId, count, duration, element, located, note, plural, render, selectedName, table,
 } from "./common.js";
 import { feedersOf, historyRows, incidentCells, streakOf, trend } from "./health.js";
 import { linkTo, model, selectedWorker, stateOf } from "./model.js";
@@ -8,12 +8,25 @@ import { linkTo, model, selectedWorker, stateOf } from "./model.js";
 const ago = (ms) => (ms === null ? "not known" : `${duration(ms)} ago`);
 const heading = (title, explanation) => element("h3", {}, title, element("small", {}, explanation));
 
-function facts({ presence, newest, busy_for_ms }) {
+// Agents keep what a worker published, whatever anyone has heard of it.
+function savedState({ stamp, bytes, machines, newer, out_of_reach, error }, presence) {
+  if (error) return [["Published state", `not known: ${error}`]];
+  if (!stamp) return newer || out_of_reach ? [["Published state", "out of reach"]] : [];
+  const earlier = stamp.incarnation < presence.incarnation ? ", of an earlier incarnation" : "";
+  return [["Published state", `${plural(bytes, "byte")}${earlier}`],
+    ["Kept on", element("div", {}, ...machines.map((name) => element("div", {}, name)))],
+    ...(newer || out_of_reach ? [["A newer version", `${newer ? "is" : "may be"} out of reach`]] : [])];
+}
+
+function facts({ presence, newest, published, busy_for_ms }) {
+  const hasState = published.stamp || published.newer || published.out_of_reach || published.error;
   const [loop, backlog] = [model.crashLoops.get(presence.id), model.backlogs.get(presence.id)];
   const pairs = [
-    ["Last sign of life", presence.incarnation ? ago(presence.silent_for_ms) : "none"],
+    ["Last sign of life", presence.incarnation ? ago(presence.silent_for_ms) : "none known"],
+    ["Its agent last reported", ago(presence.report_age_ms)],
     ...(busy_for_ms ? [["Says it is busy", `for ${duration(busy_for_ms)} more`]] : []),
-    ["State last heard", newest ? ago(presence.unheard_for_ms) : "never"],
+    ["State last heard", presence.unheard_for_ms !== null || hasState || newest ? ago(presence.unheard_for_ms) : "never"],
+    ...savedState(published, presence),
     ["Newest event", newest?.incarnation === presence.incarnation && newest ? count(newest.event)
       : "none known"],
     ["Incarnation", presence.incarnation ?? "none known"],
@@ -44,7 +57,8 @@ function ownHistory({ history }) {
 
 function ranking(title, explanation, holders, column, figure) {
   const rows = holders.map((holder) => [located(linkTo(holder.id), model.byId.get(holder.id)?.machine_name ?? ""),
-    figure(holder), duration(holder.age_ms) + (holder.behind ? `, behind by ${duration(holder.feed_age_ms)}` : "")]);
+    figure(holder), element("span", {}, duration(holder.age_ms), ...(holder.behind
+      ? [element("small", { className: "behind warning" }, `as of ${ago(holder.feed_age_ms)}`)] : []))]);
   return [
     heading(title, explanation),
     rows.length > 0 ? table(["Worker", column, "Age"], rows) : note("None is known."),
@@ -63,6 +77,10 @@ function lostReader(reader) {
   return [element("p", { className: "note warning" }, `${name} read it last, at send ` +
     `${count(reader.send_count)}, but has since gone silent or restarted.`)];
 }
+
+const machinesBehind = ({ machines_behind: behind }) => (behind === 0 ? []
+  : [element("p", { className: "note warning" },
+    `News from ${plural(behind, "machine")} is behind, so there may be better ones than those below.`)]);
 
 function rankings({ holders, readers, lost_reader }) {
   return [
@@ -96,6 +114,7 @@ export async function refreshWorker() {
     note(STATES[state].meaning),
     facts(answer),
     ...fedBacklogs(worker.id),
+    ...machinesBehind(answer.freshest),
     ...keepersOf(answer),
     ...rankings(answer.freshest),
     ...previousIncarnation(answer.previous),

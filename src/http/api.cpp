@@ -55,6 +55,7 @@ Json presence_json(const Presence& presence) {
           {"unheard_for_ms", in_ms(presence.unheard_for)},
           {"restarts", presence.restarts},
           {"unread", presence.unread},
+          {"report_age_ms", in_ms(presence.report_age)},
           {"excused", presence.is_excused()}};
 }
 
@@ -168,7 +169,7 @@ Json members_answer(Queries& queries) {
 }
 
 Json fleet_answer(const Request& request, Queries& queries, const Status& status,
-                  const MachineNames& names) {
+                  const Published& published, const MachineNames& names) {
   const milliseconds silent(number(request, "silent_ms", 1000, 1, kMaxThresholdMs));
   const milliseconds unheard(number(request, "unheard_ms", 5000, 1, kMaxThresholdMs));
   Json machines = Json::array();
@@ -185,7 +186,11 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
   Json excused = Json::array();
   for (const Member& member : members) {
     const Presence presence = queries.presence(member.id);
-    if (presence.is_silent()) flagged.push_back(presence_json(presence));
+    if (presence.is_silent()) {
+      flagged.push_back(presence_json(presence));
+      if (const State* state = published.version_of(member.id))
+        flagged.back()["copies"] = state->copies;
+    }
     if (presence.is_excused()) excused.push_back(member.id);
   }
   const Silent unheard_state = queries.silent(unheard, Silence::state);
@@ -207,7 +212,8 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
            health.history.size() > incidents || health.history.size() == Health::kMostIncidents}};
 }
 
-Json worker_answer(const Request& request, Queries& queries, const MachineNames& names) {
+Json worker_answer(const Request& request, Queries& queries, const Published& published,
+                   const MachineNames& names) {
   const std::string* name = parameter(request, "name");
   if (name == nullptr) throw Refusal{400, "name is required"};
   const Result<WorkerId> id = queries.find(*name);
@@ -217,6 +223,7 @@ Json worker_answer(const Request& request, Queries& queries, const MachineNames&
   return {{"name", *name},
           {"presence", presence_json(hearers.presence)},
           {"newest", stamp_json(queries.knows(*id))},
+          {"published", published_json(published, *id, names)},
           {"freshest", freshest_json(hearers.current)},
           {"previous", freshest_json(hearers.previous)},
           {"busy_for_ms", health.busy.empty() ? Json() : Json(in_ms(health.busy[0].remaining))},
@@ -264,10 +271,10 @@ Json matrix_answer(const Request& request, Queries& queries, const StampHistory&
 }
 
 Json route(const Request& request, Queries& queries, const StampHistory& history,
-           const Status& status, const MachineNames& names) {
+           const Published& published, const Status& status, const MachineNames& names) {
   if (request.path == "/api/members") return members_answer(queries);
-  if (request.path == "/api/fleet") return fleet_answer(request, queries, status, names);
-  if (request.path == "/api/worker") return worker_answer(request, queries, names);
+  if (request.path == "/api/fleet") return fleet_answer(request, queries, status, published, names);
+  if (request.path == "/api/worker") return worker_answer(request, queries, published, names);
   if (request.path == "/api/matrix") return matrix_answer(request, queries, history);
   throw Refusal{404, "the API has /api/members, /api/fleet, /api/worker and /api/matrix"};
 }
@@ -280,10 +287,10 @@ Reply json_reply(int status, const Json& body) {
 }  // namespace
 
 Reply answer_api(const Request& request, Queries& queries, const StampHistory& history,
-                 const MachineNames& names) {
+                 const Published& published, const MachineNames& names) {
   try {
     const Status status = queries.status();
-    Json answer = route(request, queries, history, status, names);
+    Json answer = route(request, queries, history, published, status, names);
     answer["view"] = view_json(status, excused_machines(queries, status).size(), names);
     return json_reply(200, answer);
   } catch (const Refusal& refusal) {

@@ -3,6 +3,7 @@
 
 #include <hearsay/observer.hpp>
 
+#include "http/published.hpp"
 #include "http/server.hpp"
 #include "http/stamp_history.hpp"
 
@@ -13,6 +14,6 @@ using MachineNames = std::function<std::string(MachineId)>;
 
 // Answers a request for a path under /api/.
 Reply answer_api(const Request& request, Queries& queries, const StampHistory& history,
-                 const MachineNames& names);
+                 const Published& published, const MachineNames& names);
 
 }  // namespace hearsay::http

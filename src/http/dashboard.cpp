@@ -44,7 +44,8 @@ Reply Dashboard::answer(const Request& request) const {
   if (request.loopback_name && !names_loopback(request.host, *request.loopback_name)) {
     return {403, "this dashboard is on loopback: open it as localhost, 127.0.0.1 or [::1]\n"};
   }
-  if (request.path.starts_with("/api/")) return answer_api(request, queries_, history_, names_);
+  if (request.path.starts_with("/api/"))
+    return answer_api(request, queries_, history_, *published_.latest(), names_);
   const std::string path = request.path == "/" ? "/index.html" : request.path;
   for (const WebFile& file : kWebFiles) {
     if (file.path == path) return {200, std::string(file.content), std::string(file.content_type)};

@@ -4,6 +4,7 @@
 #include <hearsay/observer.hpp>
 
 #include "http/api.hpp"
+#include "http/published_watch.hpp"
 #include "http/server.hpp"
 #include "http/stamp_history.hpp"
 
@@ -30,6 +31,7 @@ class Dashboard {
   MachineNames names_;
   StampHistory history_;
   // Last, so that their threads end first.
+  PublishedWatch published_{queries_};
   std::jthread historian_;
   std::unique_ptr<Server> server_;
 };

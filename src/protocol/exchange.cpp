@@ -197,6 +197,10 @@ Time Exchange::next_due() const {
                    holder_feed.next_due(), gossip.next_due(), review});
 }
 
+bool Exchange::has_told_lives() const {
+  return !gossip.is_hurried() && std::ranges::none_of(residents, &Resident::life_changed);
+}
+
 bool Exchange::has_unread() const {
   return std::ranges::any_of(residents, [](const auto& one) {
     return one->grant().phase == Phase::running && one->inbox.unread() != 0;

@@ -33,6 +33,8 @@ class Exchange final : SessionUser {
   [[nodiscard]] bool is_refilling() const;
   // Whether some worker has messages that it has not read.
   [[nodiscard]] bool has_unread() const;
+  // Whether a bulletin has told of every start and close here.
+  [[nodiscard]] bool has_told_lives() const;
 
   Residents residents;
   Roster roster;

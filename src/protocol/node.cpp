@@ -80,7 +80,9 @@ class RunningNode final : public Node, NetworkUser {
   bool withdraw(Time now) override {
     advance(now);
     const bool is_handed_over = !context_.ready() || exchange_.state.hand_over();
-    return network_.withdraw() && is_handed_over;
+    // Otherwise a worker that has just closed would count as lost with its machine.
+    const bool has_told_lives = !context_.ready() || exchange_.has_told_lives();
+    return network_.withdraw() && is_handed_over && has_told_lives;
   }
   void stop(Time now) override {
     advance(now);

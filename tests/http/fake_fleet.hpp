@@ -25,6 +25,7 @@ class FakeFleet final : public Queries {
   static constexpr WorkerId kBacklogged = 41;
   static constexpr WorkerId kLooping = 43;
   static constexpr WorkerId kBusy = 47;
+  static constexpr WorkerId kSaved = 53;       // It has only ever published.
   static constexpr WorkerId kLongNamed = 350;  // With the others of its machine.
   static constexpr WorkerId kOddlyNamed = 5;
   static constexpr std::string_view kOddName = "<img src=x> &#é";
@@ -46,7 +47,9 @@ class FakeFleet final : public Queries {
   std::atomic<unsigned> old_incidents = 0;
   const MachineId machines;
 
-  Stamp knows(WorkerId q) override { return {kIncarnation, last_event(q)}; }
+  Stamp knows(WorkerId q) override {
+    return q == kSaved ? Stamp{} : Stamp{kIncarnation, last_event(q)};
+  }
 
   Claim knows(WorkerId p, WorkerId q) override {
     if (p == kCrashed) return {};
@@ -57,11 +60,22 @@ class FakeFleet final : public Queries {
   Freshest freshest(WorkerId q, const FreshestOptions& options) override {
     Freshest answer{q};
     if (options.previous_incarnation && q != kRestarted) return answer;
-    if (q == kCrashed) answer.keepers = {{{{4, kIncarnation, {kIncarnation - 1, 55}, kEvent}}}, 1};
-    if (q == kBereaved) answer.lost_reader = {kCrashed, kIncarnation, knows(q), kEvent, 78};
-    answer.holders = {{{{1, kIncarnation, knows(q), kEvent}, {2, kIncarnation, knows(q), kEvent}}},
-                      2};
-    answer.readers = {{{{3, kIncarnation, knows(q), kEvent, 77}}}, 1};
+    const auto holder = [](WorkerId id, Stamp stamp, std::uint64_t send_count = 0) {
+      return Holder{.worker = id,
+                    .incarnation = kIncarnation,
+                    .stamp = stamp,
+                    .age = kEvent,
+                    .send_count = send_count};
+    };
+    if (q == kCrashed) answer.keepers = {{holder(4, {kIncarnation - 1, 55})}, 1};
+    if (q == kBereaved) answer.lost_reader = holder(kCrashed, knows(q), 78);
+    answer.holders = {{holder(1, knows(q)), holder(2, knows(q))}, 2};
+    answer.readers = {{holder(3, knows(q), 77)}, 1};
+    if (q == kBusy) {
+      answer.machines_behind = 2;
+      answer.holders.entries[0].behind = true;
+      answer.holders.entries[0].feed_age = std::chrono::seconds(4);
+    }
     return answer;
   }
 
@@ -72,6 +86,8 @@ class FakeFleet final : public Queries {
                         : q == kCrashed     ? Cause::crashed
                         : q == also_crashed ? Cause::crashed
                                             : Cause::none;
+    if (q == kSaved && cause == Cause::crashed)
+      return {q, kIncarnation, cause, kEvent, kUnknownAge};
     const Duration age = kEvent * (now() - last_event(q));
     return {q, kIncarnation + (q == kRestarted), cause, cause == Cause::none ? Duration() : age,
             age};
@@ -107,7 +123,19 @@ class FakeFleet final : public Queries {
     return tl::unexpected(Error{Errc::empty});
   }
   Result<std::unique_ptr<StateStream>> snapshot(Deadline, const SnapshotOptions&) override {
-    return tl::unexpected(Error{Errc::empty});
+    struct Stream final : StateStream {
+      Result<std::optional<State>> next(Deadline) override {
+        if (done == kLongNamed) return std::nullopt;
+        if (++done != kSaved) return State{.worker = done};
+        return State{.worker = done,
+                     .stamp = {kIncarnation, 7},
+                     .copies = 2,
+                     .size = 4096,
+                     .kept_on = {3, 4}};
+      }
+      WorkerId done = 0;
+    };
+    return std::make_unique<Stream>();
   }
   Coverage coverage() override { return {reachable_, machines, {}, 2 * reachable_ >= machines}; }
 

@@ -110,7 +110,7 @@ def test_a_machine_that_is_scaled_in_is_excused_but_one_that_is_lost_is_not(page
         def sees(*lines):
             page.until(lambda: all(one in scrape(fleet, "/metrics") for one in lines), str(lines))
 
-        worker = fleet.start_workers([spare])
+        worker = fleet.hearsay("receive", "--as", f"w{spare}")
         sees("\nhearsay_fleet_reloads_total 1\n")
         own = f'machine="m{spare}",cause="none"'
         page.until(lambda: own in scrape(fleet, "/metrics", f"m{spare}"), "the worker starting")
@@ -118,7 +118,7 @@ def test_a_machine_that_is_scaled_in_is_excused_but_one_that_is_lost_is_not(page
         sees("\nhearsay_machines_heard 5\n", "\nhearsay_machines_excused 0\n")
         fleet.agents[spare].send_signal(signal.SIGCONT)
         sees("\nhearsay_machines_heard 6\n")
-        worker.stdin.close()
+        worker.terminate()
         worker.wait()
         fleet.agents[spare].terminate()
         sees("\nhearsay_machines_heard 5\n", "\nhearsay_machines_excused 1\n")

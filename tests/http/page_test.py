@@ -400,3 +400,18 @@ def test_says_what_slow_messages_wait_for(page, server):
     page.shows("#slow", "machine host-9 a window from host-2 12% 810 ms")
     page.shows("#slow", "worker-8 the reader 69% 525 ms")
     page.until(lambda: "slow messages" in page.title, "the title saying so")
+
+
+def test_a_worker_that_only_published_has_its_state_shown_as_kept(page, server):
+    server.order("crash 53")
+    page.shows("#silent", "worker-53 host-53, state kept on 2 machines crashed")
+    page.get(server.url + "#worker=worker-53")
+    page.shows("#worker", "Published state\n4,096 bytes\nKept on\nhost-3\nhost-4")
+    assert "never" not in page.one("#worker").text
+
+
+def test_marks_holders_whose_news_is_behind(page, server):
+    page.get(server.url + "#worker=worker-47")
+    page.shows("#worker .behind", "as of 4.0 s ago")
+    page.shows("#worker", "News from 2 machines is behind")
+    assert page.count("#worker .behind") == 1

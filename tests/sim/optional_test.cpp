@@ -65,6 +65,16 @@ class OptionalWorkers : public testing::Test {
   std::uint64_t cursor = 0;
 };
 
+TEST_F(OptionalWorkers, AreExcusedIfTheirAgentIsStoppedJustAfterTheyClose) {
+  start();
+  rig.endpoint(1).begin_close();
+  rig.endpoint(1).finish_close();
+  rig.computers[1].ask_agent_to_stop();
+  end();
+  EXPECT_EQ(rig.computers[1].agent(), nullptr);
+  EXPECT_TRUE(reader().presence(1, rig.computers[0].now()).is_excused());
+}
+
 TEST_F(OptionalWorkers, AreNotSilentBeforeTheyStartOrAfterTheyClose) {
   EXPECT_EQ(silent(), Ids{});
   EXPECT_EQ(silent(Silence::state), Ids{});

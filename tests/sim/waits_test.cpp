@@ -114,6 +114,12 @@ TEST_F(WaitsAtASmallQueue, ForRoom) {
   expect_only(Holdup::room, 1);
 }
 
+TEST_F(WaitsAtASmallQueue, ForRoomWhileSomeAreAlwaysInFlight) {
+  change_paths([](Path& path) { path.extra_delay = 20 * kMillisecond; });
+  run(30, {.read_every_ms = 2, .most_read = 1});
+  expect_only(Holdup::room, 1);
+}
+
 TEST_F(Waits, ForAWindow) {
   change_paths([](Path& path) { path.throttle = 500'000; });
   run(10, {.bytes = 2000});

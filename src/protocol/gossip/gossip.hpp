@@ -20,6 +20,7 @@ class Gossip {
   void on_subscription(Link& link, Reader& in);
   // A worker has started or ended, and senders are waiting to hear of it.
   void hurry() { hurried_ = true; }
+  [[nodiscard]] bool is_hurried() const { return hurried_; }
   // `phase` counts ticks on the fleet's clock, from 0 to 3.
   void tick(unsigned phase);
   // Call each turn.

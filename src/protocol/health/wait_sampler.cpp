@@ -31,6 +31,14 @@ void WaitSampler::pick(Resident& sender, std::uint64_t taken_since) {
   held_.add(sample);
 }
 
+// An ample grant that is all in flight waits for the way there, and not for the queue.
+bool WaitSampler::lacks_room(const Outbox& outbox, const Channel& channel) const {
+  if (!channel.granted || channel.cursor == kNoMessage || departures_.has_room(outbox, channel))
+    return false;
+  return !channel.in_flight() || channel.room < ungranted_bytes(context_.tuning.transport,
+                                                                context_.plan.geometry.inbox_bytes);
+}
+
 Holdup WaitSampler::holdup_of(const Outbox& outbox, const Channel& channel,
                               MachineId machine) const {
   if (channel.stuck_since != 0 && channel.obstacle != Obstacle::receiver_full)
@@ -38,9 +46,7 @@ Holdup WaitSampler::holdup_of(const Outbox& outbox, const Channel& channel,
   const Time unanswered = sessions_.unanswered_since(machine);
   const bool is_mute =
       unanswered != 0 && Duration(context_.now - unanswered) > Slowness::kLeastWait;
-  if (!is_mute && channel.granted && channel.cursor != kNoMessage &&
-      !departures_.has_room(outbox, channel))
-    return Holdup::room;
+  if (!is_mute && lacks_room(outbox, channel)) return Holdup::room;
   if (context_.policy.starved) return Holdup::starved_machine;
   return machine != context_.self && (is_mute || routes_.hops(machine) == 0) ? Holdup::route
                                                                              : Holdup::window;

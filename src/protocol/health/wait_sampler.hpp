@@ -35,6 +35,7 @@ class WaitSampler {
  private:
   void pick(Resident& sender, std::uint64_t taken_since);
   void set_stride(double stride);
+  [[nodiscard]] bool lacks_room(const Outbox& outbox, const Channel& channel) const;
   [[nodiscard]] Holdup holdup_of(const Outbox& outbox, const Channel& channel,
                                  MachineId machine) const;
   void trace(Session& session);
