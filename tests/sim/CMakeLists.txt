@@ -46,6 +46,9 @@ target_link_libraries(snapshot_time PRIVATE hearsay_sim_world)
 add_executable(row_ages row_ages.cpp)
 target_link_libraries(row_ages PRIVATE hearsay_sim_world)
 
+add_executable(answer_lags answer_lags.cpp)
+target_link_libraries(answer_lags PRIVATE hearsay_sim_world)
+
 add_executable(whole_job whole_job.cpp)
 target_link_libraries(whole_job PRIVATE hearsay_sim_world)
 
