@@ -304,6 +304,7 @@ typedef struct hearsay_presence {
   uint64_t unread;
   bool optional;
   bool is_silent; /* It has a cause, and is not an optional worker that is closed or unstarted. */
+  int64_t report_age_ns; /* Since its own agent wrote the report that this rests on. */
 } hearsay_presence;
 
 typedef enum hearsay_silence { HEARSAY_SILENCE_LIFE, HEARSAY_SILENCE_STATE } hearsay_silence;

@@ -233,6 +233,8 @@ class Presence(NamedTuple):
     optional: bool
     is_silent: bool
     """It has a cause, and is not an optional worker that has closed or not started."""
+    report_age: float
+    """Since its own agent wrote the report that this rests on."""
 
 
 class Silent(NamedTuple):

@@ -352,7 +352,7 @@ PyObject* to_python(const hearsay_presence& presence) {
                             enumerator<"Cause">(hearsay_cause_name(presence.cause)),
                             seconds(presence.silent_for_ns), seconds(presence.unheard_for_ns),
                             presence.restarts, presence.unread, presence.optional,
-                            presence.is_silent);
+                            presence.is_silent, seconds(presence.report_age_ns));
 }
 
 PyObject* to_python(const hearsay_silent& silent) {

@@ -93,7 +93,8 @@ inline hearsay_presence to_c(const Presence& presence) {
           .restarts = presence.restarts,
           .unread = presence.unread,
           .optional = presence.optional,
-          .is_silent = presence.is_silent()};
+          .is_silent = presence.is_silent(),
+          .report_age_ns = presence.report_age.count()};
 }
 
 inline hearsay_change to_c(const Change& change) {

@@ -62,7 +62,7 @@ class Checker : public testing::Test {
          Sent{at(9500), kC, 1}, Told{kC, {21, 1}, {21, 1}, kDelivered}, knows(9800, kB, {21, 1})});
     c = life(kC, 30, 0, 9900,
              {knows(400, kA, {10, 2}), Claimed{at(520), Query::knows, kA, {10, 3}, kB, 20},
-              Claimed{at(2400), Query::reader, kA, {10, 4}, kB, 20, 3},
+              Claimed{at(2400), Query::reader, kA, {10, 4}, kB, 20, 3}, Polled{at(1000), at(1000)},
               Judged{at(4500), at(4500), kA, kCrashed, 10}, Judged{at(8500), at(8500), kB, 0, 21},
               Sent{at(9500), kA, 1}, Told{kA, {30, 1}, {30, 1}, kDelivered},
               Received{kB, {21, 1}, 1, 1}, Confirming{kB, {21, 1}}});
@@ -635,6 +635,22 @@ TEST_F(Checker, ADeadWorkerIsNotListed) {
 TEST_F(Checker, AHealthyWorkerIsListed) {
   nth<Judged>(c, 1).cause = static_cast<Word>(Cause::stalled);
   expect_violations({Rule::silent_spares_the_living});
+}
+
+TEST_F(Checker, InTroubleARunningWorkerIsListedOnlyForItsMachine) {
+  circumstances.calm = circumstances.sound = 0;
+  nth<Judged>(c, 1).cause = static_cast<Word>(Cause::machine_unheard);
+  nth<Judged>(c, 1).incarnation = 21;
+  expect_violations({});
+  nth<Judged>(c, 1).cause = static_cast<Word>(Cause::stalled);
+  expect_violations({Rule::silent_spares_the_living});
+}
+
+TEST_F(Checker, AnswersAreNeedlesslyUnusable) {
+  c.emplace_back(Polled{at(4500), at(3000)});
+  expect_violations({});
+  c.emplace_back(Polled{at(5000), at(3000)});
+  expect_violations({Rule::silent_is_usable});
 }
 
 TEST_F(Checker, ALivingIncarnationIsCalledCrashed) {

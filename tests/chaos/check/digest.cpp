@@ -259,6 +259,13 @@ void Digester::on(const Dated& entry) {
       entry.subject, entry.current, previous ? "a previous" : "a", entry.incarnation);
 }
 
+// An agent that has just come back may take 1.5 s to catch up.
+void Digester::on(const Polled& entry) {
+  findings_.expect(entry.asked - entry.since < 2 * kSecond, Rule::silent_is_usable,
+                   "worker {} had no reliable answer from {} to {}, with its own agent well",
+                   summary_.worker, entry.since, entry.asked);
+}
+
 void Digester::on(const TimedOut& entry) {
   findings_.expect(entry.returned >= entry.deadline, Rule::never_times_out_early,
                    "worker {}: a call timed out at {} ns, with a deadline of {}", summary_.worker,

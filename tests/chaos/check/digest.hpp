@@ -43,6 +43,7 @@ class Digester {
   void on(const Named& entry);
   void on(const Unheard& entry);
   void on(const Dated& entry);
+  void on(const Polled& entry);
   void on(const TimedOut& entry);
   void on(const Refused& entry);
   void on(const Formed& entry);

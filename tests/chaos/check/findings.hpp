@@ -45,6 +45,7 @@
   X(no_crash)                    \
   X(silent_lists_the_silent)     \
   X(silent_spares_the_living)    \
+  X(silent_is_usable)            \
   X(old_state_is_listed)         \
   X(new_state_is_not_listed)     \
   X(keeper_held)                 \

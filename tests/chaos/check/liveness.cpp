@@ -67,7 +67,11 @@ void check_judgement(const History& history, const Life& life, const Judged& ans
                                     named->knows.back().asked > to + kSecond;
   const bool reachable = history.calm(answer.as_of, asker, answer.subject) ||
                          history.sound(answer.as_of, asker, answer.subject);
-  const bool flagged_for_nothing = reachable && showed_life_throughout(lives, from, to);
+  // Only `machine_unheard` can be put down to trouble elsewhere.
+  const bool flagged_for_nothing =
+      (reachable && showed_life_throughout(lives, from, to)) ||
+      (cause == Cause::stalled && named != nullptr &&
+       showed_life_throughout({&named, 1}, from - kAliveResolution, to));
   findings.expect(!called_dead_too_soon && !flagged_for_nothing, Rule::silent_spares_the_living,
                   "worker {} listed {} ({}) as {} at {}", asker, answer.subject, answer.incarnation,
                   name(cause), answer.answered);

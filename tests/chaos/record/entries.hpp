@@ -121,6 +121,12 @@ struct Judged {
   Word cause;  // `Cause::none` if it was not listed.
   Word incarnation;
 };
+// A call of `silent`.
+struct Polled {
+  Micros asked;
+  // Since then no answer has been reliable, though none showed trouble of the asker's own.
+  Micros since;
+};
 // A reliable answer of `freshest` named this incarnation, which must then not have been silent.
 struct Named {
   Micros as_of;
@@ -286,6 +292,6 @@ using Entry =
                  Reached, Knows, Claimed, Judged, Named, Formed, Flushed, Alive, LoadEnded, Closed,
                  Resident, Broke, Offset, Unheard, Dated, TimedOut, Refused, HoldCalled, HoldMade,
                  KeeperNamed, BestKept, Publishing, Published, Copied, Fetched, TakenInTime,
-                 BusyUntil, Purging, Purged, Resuming, DiskLost>;
+                 BusyUntil, Purging, Purged, Resuming, DiskLost, Polled>;
 
 }  // namespace hearsay::chaos
