@@ -56,8 +56,8 @@ Exit run(const Options& options) {
     throw Failure(site.no_agent("has not prepared the mailbox of " + worker.name).value());
 
   // Orders are in whole milliseconds, and this one must cover all that has arrived by now.
-  const Time cutoff = next_multiple(os::now(), kMillisecond);
-  os::sleep_until(cutoff);
+  const Time cutoff = next_multiple(view.now(), kMillisecond);
+  os::sleep_until(os::now() + kMillisecond);
   const Time age = std::min(options.older_than.value_or(Duration()).count(), cutoff);
   const std::uint64_t count = purge(
       reinterpret_cast<MailboxHeader*>(memory.data())->drops, Purges::order(sender, cutoff - age),

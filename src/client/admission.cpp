@@ -46,7 +46,7 @@ Result<Applicant> identify(const WorkerOptions& options) {
 // Why the agent cannot start this worker now, if there is a reason.
 Result<> check_agent(View view, const Applicant& applicant) {
   const Site& site = applicant.site;
-  const Time now = os::now();
+  const Time now = view.time_at(os::now());
   const Pulse pulse = view.header->pulse.load();
   if (pulse.state == AgentState::stopped) return site.no_agent("has stopped");
   if (std::abs(now - pulse.beat) > kHeardWithin) return site.no_agent("is not responding");
@@ -110,7 +110,8 @@ Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
 Result<> await_grant(MappedView& view, const Seat& seat, const Applicant& applicant,
                      Time deadline) {
   MailboxHeader& header = *seat.mailbox.header;
-  const std::uint64_t request = Endpoint::request(seat.mailbox, os::now(), applicant.news_subjects);
+  const std::uint64_t request =
+      Endpoint::request(seat.mailbox, view.now(), applicant.news_subjects);
   seat.agent_bell.ring();
   for (;;) {
     const std::uint32_t seen = header.futex.load();
@@ -122,7 +123,7 @@ Result<> await_grant(MappedView& view, const Seat& seat, const Applicant& applic
     }
     const Time now = os::now();
     if (now >= deadline || view.removed(now) || seat.memory.is_unlinked()) break;
-    header.life.store(now, std::memory_order_relaxed);
+    header.life.store(view.view().time_at(now), std::memory_order_relaxed);
     os::futex_wait(header.futex, seen, std::min(deadline, now + kLifeEvery));
   }
   return check_agent(view.view(), applicant).and_then([&]() -> Result<> {

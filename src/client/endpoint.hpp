@@ -104,7 +104,9 @@ class Endpoint final : public Asker {
   [[nodiscard]] Stats stats();
 
  private:
-  [[nodiscard]] Time exact(Time now) const { return clock_ != nullptr ? clock_() : now; }
+  [[nodiscard]] Time exact(Time now) const {
+    return clock_ != nullptr ? view_.time_at(clock_()) : now;
+  }
   void note_heard(WorkerId sender);
   const std::byte* take_live_letter(Letterhead& letter, Time now);
   Result<MessageId> accept(WorkerId peer, Bytes payload, Time now, Time expires_at,

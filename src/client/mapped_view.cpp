@@ -70,8 +70,9 @@ Result<MappedView> MappedView::open(const Site& site) {
   }
   if (const auto valid = check_contents(site, *mapping); !valid) return fail(valid.error());
   // Another user may not touch the agent's lock, and goes by its pulse.
-  if (is_guest &&
-      std::abs(os::now() - View(mapping->data()).header->pulse.load().beat) > kHeardWithin) {
+  if (const View view(mapping->data());
+      is_guest &&
+      std::abs(view.time_at(os::now()) - view.header->pulse.load().beat) > kHeardWithin) {
     return site.no_agent("is not responding");
   }
   return MappedView(site, std::move(*mapping));
@@ -82,10 +83,12 @@ MappedView::MappedView(Site site, os::Mapping mapping)
       mapping_(std::make_shared<os::Mapping>(std::move(mapping))),
       view_(mapping_->data()) {}
 
+Time MappedView::now() const { return view_.time_at(os::now()); }
+
 void MappedView::look(Time now) {
   next_look_ = now + kLookEvery;
   // A pulse from before a reboot may lie in the future.
-  const bool stale = std::abs(now - view_.header->pulse.load().beat) > kLookEvery;
+  const bool stale = std::abs(view_.time_at(now) - view_.header->pulse.load().beat) > kLookEvery;
   removed_ = stale && mapping_->is_unlinked();
 }
 

@@ -31,6 +31,8 @@ class MappedView {
 
   [[nodiscard]] const Site& site() const { return site_; }
   [[nodiscard]] View view() const { return view_; }
+  // The time as the view counts it: see `View::time_at`.
+  [[nodiscard]] Time now() const;
   // The same for a worker, which keeps within the agent's `groups_limit` by means of `budget`.
   [[nodiscard]] View view_within(PageBudget& budget) const {
     const std::uint32_t limit = view_.header->groups_limit.load(std::memory_order_relaxed);

@@ -6,6 +6,7 @@
 
 #include "ipc/view.hpp"
 #include "os/ask_board.hpp"
+#include "os/clock.hpp"
 
 namespace hearsay {
 
@@ -19,7 +20,7 @@ class RowInterest {
     if (now >= next_round_) begin_round(now);
     if (worker >= kMaxWorkers || named_[worker]) return;
     named_[worker] = true;
-    if (board_) board_->name(worker, now);
+    if (board_) board_->name(worker, os::now());
   }
 
  private:

@@ -122,7 +122,7 @@ class SeatedWorker::Call {
     worker_.mutex_.lock();
     now = worker_.called_at_;
     if (worker_.kernel_tick_.has_passed() || worker_.seat_.readiness.in_use() ||
-        worker_.endpoint_.is_near_new_event(now)) {
+        worker_.endpoint_.is_near_new_event(view_time())) {
       read_clock();
     }
   }
@@ -143,7 +143,7 @@ class SeatedWorker::Call {
 
   void read_clock() {
     now = worker_.called_at_ = os::now();
-    if (worker_.stage_ != Stage::closed) worker_.endpoint_.show_life(now);
+    if (worker_.stage_ != Stage::closed) worker_.endpoint_.show_life(view_time());
   }
 
   [[gnu::always_inline]] void leave() {
@@ -168,6 +168,9 @@ class SeatedWorker::Call {
         worker_.evicted_ || worker_.endpoint_.evicted() || worker_.view_.removed(now);
     return worker_.evicted_ ? std::optional(Errc::evicted) : std::nullopt;
   }
+
+  // `now` as the endpoint and the view count time. Sleeps go by `now` itself.
+  [[nodiscard]] Time view_time() const { return worker_.view_.view().time_at(now); }
 
   Time now = 0;
   bool made_progress = false;
@@ -207,7 +210,8 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
       const std::uint32_t seen = header().futex.load();
       const Time grain = view_.view().header->deadline_grain.load(std::memory_order_relaxed);
       const Time wake_at = rounding_.wake_at(std::min(until, call.now + kLifeEvery), grain);
-      header().sleeps_until.store(waiters_ == 1 ? wake_at : kEndOfTime, std::memory_order_relaxed);
+      header().sleeps_until.store(waiters_ == 1 ? view_.view().time_at(wake_at) : kEndOfTime,
+                                  std::memory_order_relaxed);
       header().worker_waits_for.fetch_or(reasons | kWakeControl);
       std::atomic_thread_fence(std::memory_order_seq_cst);
       if (attempt()) break;
@@ -232,7 +236,7 @@ inline View SeatedWorker::bounded_view() {
   const View view = view_.view_within(page_budget_);
   if (const std::size_t columns = view.column_count(); columns != columns_seen_) [[unlikely]] {
     columns_seen_ = columns;
-    if (stage_ != Stage::closed && !endpoint_.evicted()) endpoint_.heed_agent(os::now());
+    if (stage_ != Stage::closed && !endpoint_.evicted()) endpoint_.heed_agent(view_.now());
   }
   return view;
 }
@@ -241,7 +245,7 @@ template <class Question>
 auto SeatedWorker::consult(Question question) {
   const Call call(*this);
   return question(ViewReader(bounded_view(), stage_ == Stage::closed ? nullptr : &endpoint_),
-                  call.now);
+                  call.view_time());
 }
 
 // Reading the exact time would keep one question's cache misses from overlapping the next one's.
@@ -251,7 +255,8 @@ template <class Question>
 auto SeatedWorker::glance(Question question) {
   if (const std::lock_guard lock(mutex_);
       stage_ != Stage::closed && !seat_.readiness.in_use() && !kernel_tick_.has_passed())
-    return question(ViewReader(bounded_view(), &endpoint_), called_at_ + os::KernelTick::kLongest);
+    return question(ViewReader(bounded_view(), &endpoint_),
+                    view_.view().time_at(called_at_) + os::KernelTick::kLongest);
   return consult(question);
 }
 

@@ -78,7 +78,8 @@ Result<> DeskSnapshot::follow_view() {
 
 tl::unexpected<Error> DeskSnapshot::explain_timeout() const {
   const Pulse pulse = visit_->view.view().header->pulse.load();
-  const bool serving = pulse.state == AgentState::running && os::now() - pulse.beat < kHeardWithin;
+  const bool serving =
+      pulse.state == AgentState::running && visit_->view.now() - pulse.beat < kHeardWithin;
   return fail(Errc::timed_out, !serving ? "the deadline passed: this machine's agent is not serving"
                                : !visit_->fetcher.has_desk()
                                    ? "the deadline passed while waiting for other fetches to end"

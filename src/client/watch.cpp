@@ -28,7 +28,7 @@ class ViewWatch final : public Watch {
       cursor_ = reader().changes_end();
       return Change{.kind = Change::Kind::missed};
     }
-    auto change = reader().next_change(cursor_, now);
+    auto change = reader().next_change(cursor_, view_.view().time_at(now));
     if (!change && now >= alarm_at_) {
       alarm_at_ = now + kPollEvery;
       alarm_.set(alarm_at_);

@@ -26,7 +26,7 @@ std::uint64_t this_process() {
 SeatedWorker::SeatedWorker(Admission admission, const WorkerOptions& options)
     : Answering(std::move(admission.view), std::move(admission.directory)),
       seat_(std::move(admission.seat)),
-      endpoint_(view_.view(), seat_.mailbox, *seat_.grant, options.confirm, os::now(),
+      endpoint_(view_.view(), seat_.mailbox, *seat_.grant, options.confirm, view_.now(),
                 {options.inherit, this_process()},
                 {[this](auto part) { return seat_.memory.allocate(part).has_value(); },
                  [this](auto part) { seat_.memory.release(part); },
@@ -62,8 +62,8 @@ Result<MessageId> SeatedWorker::try_send(WorkerId peer, Bytes payload, const Sen
   Call call(*this, Call::RoughTime{});
   if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
   return [&] {
-    Result<MessageId> result =
-        endpoint_.try_send(peer, payload, call.now, os::to_time(options.expires));
+    Result<MessageId> result = endpoint_.try_send(
+        peer, payload, call.view_time(), view_.view().time_at(os::to_time(options.expires)));
     count_send(call, result);
     return result;
   }();
@@ -75,9 +75,9 @@ Result<MessageId> SeatedWorker::send(WorkerId peer, Bytes payload, Deadline dead
   Call call(*this, Call::RoughTime{});
   if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
   return [&] {
-    const Time expires_at = os::to_time(options.expires);
+    const Time expires_at = view_.view().time_at(os::to_time(options.expires));
     Result<MessageId> result =
-        endpoint_.try_send(peer, payload, call.now, expires_at, Spare::leave);
+        endpoint_.try_send(peer, payload, call.view_time(), expires_at, Spare::leave);
     if (lacks_room(result)) await_room(call, result, peer, payload, deadline, expires_at);
     count_send(call, result);
     return result;
@@ -88,7 +88,7 @@ Result<MessageId> SeatedWorker::send(WorkerId peer, Bytes payload, Deadline dead
 void SeatedWorker::await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,
                               Deadline deadline, Time expires_at) {
   const auto attempt = [&](Spare spare) {
-    result = endpoint_.try_send(peer, payload, call.now, expires_at, spare);
+    result = endpoint_.try_send(peer, payload, call.view_time(), expires_at, spare);
     return !lacks_room(result);
   };
   if (payload.size() <= kLargestNappingPayload && endpoint_.has_deep_send_buffer()) {
@@ -118,9 +118,9 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
     }
   };
   const Result<> called = while_open([&](Call& call) -> Result<> {
-    const Time expires_at = os::to_time(options.expires);
+    const Time expires_at = view_.view().time_at(os::to_time(options.expires));
     const auto attempt = [&] {
-      return endpoint_.try_send_to_all(peers, payload, call.now, expires_at, results);
+      return endpoint_.try_send_to_all(peers, payload, call.view_time(), expires_at, results);
     };
     if (!deadline) {
       attempt();
@@ -142,7 +142,7 @@ Result<Message> SeatedWorker::refuse_receive(Errc obstacle) {
 
 void SeatedWorker::await_message(Call& call, Result<Message>& result, Deadline deadline) {
   const auto attempt = [&] {
-    result = endpoint_.try_receive(call.now);
+    result = endpoint_.try_receive(call.view_time());
     return result || endpoint_.drained();
   };
   if (std::exchange(received_in_a_row_, 0) >= kStreamMessages && !endpoint_.drained()) {
@@ -162,7 +162,7 @@ Result<Message> SeatedWorker::next_message(const Deadline* deadline) {
   Call call(*this, Call::RoughTime{});
   if (const auto obstacle = call.obstacle(Stage::open)) return refuse_receive(*obstacle);
   return [&] {
-    Result<Message> result = endpoint_.try_receive(call.now);
+    Result<Message> result = endpoint_.try_receive(call.view_time());
     if (!result && deadline != nullptr) await_message(call, result, *deadline);
     if (!result) return result;
     call.made_progress = true;
@@ -189,19 +189,19 @@ Result<> SeatedWorker::confirm(const MessageId& id) {
 }
 
 Result<Stamp> SeatedWorker::tick() {
-  return while_open([&](Call& call) -> Result<Stamp> { return endpoint_.tick(call.now); });
+  return while_open([&](Call& call) -> Result<Stamp> { return endpoint_.tick(call.view_time()); });
 }
 
 Result<> SeatedWorker::busy_for(Duration span) {
-  return while_open([&](Call& call) { return endpoint_.busy_for(span, call.now); });
+  return while_open([&](Call& call) { return endpoint_.busy_for(span, call.view_time()); });
 }
 
 Result<> SeatedWorker::hold(WorkerId q, Stamp stamp) {
-  return while_open([&](Call& call) { return endpoint_.hold(q, stamp, call.now); });
+  return while_open([&](Call& call) { return endpoint_.hold(q, stamp, call.view_time()); });
 }
 
 Result<Stamp> SeatedWorker::publish(Bytes state) {
-  return while_open([&](Call& call) { return endpoint_.publish(state, call.now); });
+  return while_open([&](Call& call) { return endpoint_.publish(state, call.view_time()); });
 }
 
 Result<> SeatedWorker::wait_for_copies(Stamp version, Deadline deadline) {

@@ -42,6 +42,9 @@ struct Life {
   [[nodiscard]] bool is_machine_heard(Time as_of) const {
     return machine_heard_at != 0 && as_of - machine_heard_at < kHeardWithin;
   }
+  [[nodiscard]] bool has_stalled(Time threshold) const {
+    return quiet_for >= std::clamp(threshold - kReportLag, kLeastStall, kSureStall);
+  }
   // Only what its own agent saw is held against a worker. Any other silence is its machine's.
   [[nodiscard]] Cause cause(Time as_of, Time threshold) const {
     if (shows_life(as_of, threshold)) return Cause::none;
@@ -49,9 +52,7 @@ struct Life {
     if (phase == Phase::crashed) return Cause::crashed;
     if (!is_machine_heard(as_of)) return Cause::machine_unheard;
     if (phase == Phase::never_started) return Cause::never_started;
-    return quiet_for >= std::clamp(threshold - kReportLag, kLeastStall, kSureStall)
-               ? Cause::stalled
-               : Cause::machine_unheard;
+    return has_stalled(threshold) ? Cause::stalled : Cause::machine_unheard;
   }
   // Whether its agent was sure, when it reported, that its state had been unheard for this long.
   [[nodiscard]] bool is_surely_unheard(Time threshold) const {

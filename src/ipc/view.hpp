@@ -162,8 +162,7 @@ struct Pulse {
   std::uint32_t machines = 0;
   std::int32_t pid = 0;
   AgentState state = AgentState::stopped;
-  bool hears_most = false;       // Half of the machines, and not only just.
-  bool are_claims_late = false;  // Some machine that is heard has claims that have not come.
+  bool hears_most = false;  // Half of the machines, and not only just.
 
   [[nodiscard]] Time as_of(Time now) const {
     return listened_until != 0 ? listened_until : std::min(now, beat + kAgentOverdue);
@@ -255,6 +254,9 @@ struct ViewHeader {
   std::array<std::atomic<std::uint64_t>, blocks_for(kMaxWorkers)> optional;  // Likewise.
   // Workers may put a deadline off until the next multiple of this. 0 unless the machine is busy.
   std::atomic<Time> deadline_grain;
+  // For how long the system's clock has stood still, as other machines have shown. Every instant in
+  // shared memory and on the wire is on the system's clock plus this.
+  std::atomic<Time> hidden_time;
 
   alignas(64) Latch<Pulse> pulse;
   std::atomic<std::uint64_t> changes_written;
@@ -288,6 +290,11 @@ class View {
     return std::min(bytes(geometry, column_count), groups_limit == 0 ? SIZE_MAX : limited);
   }
 
+  // An instant of the system's clock, on the one that the view and the mailboxes keep.
+  [[nodiscard]] Time time_at(Time instant) const {
+    return instant == kEndOfTime ? instant
+                                 : instant + header->hidden_time.load(std::memory_order_relaxed);
+  }
   [[nodiscard]] std::size_t column_count() const {
     return header->columns.load(std::memory_order_acquire);
   }

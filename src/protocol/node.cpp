@@ -75,7 +75,7 @@ class RunningNode final : public Node, NetworkUser {
   void on_cpu_sample(const CpuSample& sample, Time now) override {
     advance(now);
     network_.controller.note_sample(sample, context_.fleet.settings.agent_cpu.value_or(0) / 100.0,
-                                    now);
+                                    context_.now);
   }
   bool withdraw(Time now) override {
     advance(now);
@@ -118,7 +118,8 @@ class RunningNode final : public Node, NetworkUser {
     return exchange_.roster.heard_at(machine);
   }
 
-  void advance(Time now);
+  void advance(Time system_time);
+  void make_up_time(Time missed);
   Result<> follow_fleet();
   void take_up(const SerialRange& range);
   void tick();
@@ -158,6 +159,7 @@ Result<> RunningNode::start() {
   context_.grow_columns = [this](std::size_t columns) {
     return exchange_.grow(columns).has_value();
   };
+  context_.make_up_time = [this](Time missed) { make_up_time(missed); };
   const Pulse last = view.pulse.live();
   exchange_.roster.note_gap(last.beat != 0 ? last.as_of(last.beat) : context_.now,
                             1500 * kMillisecond);
@@ -195,7 +197,8 @@ Result<> RunningNode::reload(Fleet fleet, Time now) {
 }
 
 // Notices when this agent itself has not been running, so that it blames nobody else for that.
-void RunningNode::advance(Time now) {
+void RunningNode::advance(Time system_time) {
+  const Time now = context_.view.time_at(system_time);
   const Time before = std::exchange(context_.now, now);
   const Time late = now - std::max(before, expected_at_);
   network_.controller.note_lateness(late);
@@ -205,6 +208,20 @@ void RunningNode::advance(Time now) {
   if (late < kGap) return;
   context_.awake_since = now;
   exchange_.roster.note_gap(before, late < kSecond ? 300 * kMillisecond : 1500 * kMillisecond);
+}
+
+void RunningNode::make_up_time(Time missed) {
+  const Time system_time = context_.now - context_.view.header->hidden_time.fetch_add(missed);
+  // A small step is a difference of rates, and no sign of a shortage of CPU.
+  if (missed < kGap) {
+    expected_at_ += missed;
+    context_.now += missed;
+    return;
+  }
+  context_.warn("this machine's clock stood still for " + std::to_string(missed / kMillisecond) +
+                " ms, as when a hypervisor pauses it: ages and expiry now count that time");
+  expected_at_ = context_.now;
+  advance(system_time);
 }
 
 void RunningNode::take_up(const SerialRange& range) {
@@ -262,7 +279,7 @@ Wait RunningNode::turn(Time now) {
   if (const auto range = network_.reservation.take_range()) take_up(*range);
   network_.update();
   if (!network_.pacer.is_between_slots() || !context_.ready() || exchange_.is_refilling()) {
-    const bool ticks = now >= next_tick_;
+    const bool ticks = context_.now >= next_tick_;
     if (context_.ready()) network_.pacer.note_demand(exchange_.poll(ticks));
     if (ticks) tick();
     if (context_.ready()) exchange_.serve();
@@ -273,8 +290,9 @@ Wait RunningNode::turn(Time now) {
   const Time slack = network_.pacer.wake_slack();
   for (const auto& resident : exchange_.residents) resident->wake(slack);
   exchange_.state.wake_clients();
-  const Wait wait = plan_wait(frames_due);
+  Wait wait = plan_wait(frames_due);
   expected_at_ = wait.until;
+  wait.until -= context_.hidden_time();
   return wait;
 }
 
@@ -288,7 +306,8 @@ Result<std::unique_ptr<Node>> Node::start(Host& host, NodeOptions options, Time 
   }
   const Result<SharedMemory> memory = open_shared_memory(host, options);
   if (!memory) return fail(memory.error());
-  auto node = std::make_unique<RunningNode>(host, options, *memory, std::move(floors), now);
+  auto node = std::make_unique<RunningNode>(host, options, *memory, std::move(floors),
+                                            memory->view.time_at(now));
   if (const Result<> started = node->start(); !started) return fail(started.error());
   return node;
 }

@@ -64,8 +64,8 @@ class ScriptedPeer : public testing::Test {
 
   // The two ends share a clock.
   void say(const Buffer& records) {
-    const Buffer frame = record(3, host.now, Time{0}, Time{0}, Var{host.written[kLink].size()},
-                                Var{0}, Time{0}, U8{0}, Var{0});
+    const Buffer frame = record(3, host.now, Var{0}, Time{0}, Time{0},
+                                Var{host.written[kLink].size()}, Var{0}, Time{0}, U8{0}, Var{0});
     host.node->on_bytes(kLink, fields(frame, records).bytes(), host.now);
     host.step();
   }
@@ -75,7 +75,7 @@ class ScriptedPeer : public testing::Test {
     host.node->on_connected(kLink, host.now);
     const Buffer hello =
         record(1, U16{3}, U16{3}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun}, kCopy, errand,
-               digest_of(fleet), Var{1024}, Var{65536}, host.now, Var{0});
+               digest_of(fleet), Var{1024}, Var{65536}, host.now, Var{0}, Var{0});
     host.node->on_bytes(kLink, hello.bytes(), host.now);
     host.step();
   }
@@ -361,7 +361,7 @@ TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
   host.node->on_connected(kOther, host.now);
   const Buffer hello = record(1, kOldestWireVersion, kNewestWireVersion, fleet.id, Var{2}, Var{0},
                               Var{kEpoch}, Var{kRun}, kCopy, U8{0}, digest_of(fleet), Var{1024},
-                              Var{65536}, host.now, Var{0}, "a field");
+                              Var{65536}, host.now, Var{0}, Var{0}, "a field");
   const Buffer head = fields(Var{2}, Var{kEpoch}, Var{kRun}, Var{1});
   const Buffer news = fields(head, U8{1 | 8}, section(900, "a topic"));
   const Buffer rows = fields(head, clock(), U8{99}, "a form");

@@ -63,14 +63,14 @@ std::string describe_view() {
   STRUCTURE(ViewHeader, AT(magic), AT(fleet_id), AT(boot_id), AT(machine), AT(geometry), AT(tenure),
             AT(columns), AT(matrix_limit), AT(groups_limit), AT(superseded), AT(event_resolution),
             AT(clock_shift), AT(silence_threshold), AT(fleet_digest), AT(members), AT(optional),
-            AT(deadline_grain), AT(pulse), AT(changes_written), AT(residents), AT(grants),
-            AT(changes), AT(status), AT(machines_behind), AT(feeds));
+            AT(deadline_grain), AT(hidden_time), AT(pulse), AT(changes_written), AT(residents),
+            AT(grants), AT(changes), AT(status), AT(machines_behind), AT(feeds));
   STRUCTURE(FeedTimes, AT(holders), AT(keepers));
   STRUCTURE(Identity, AT(epoch), AT(run), AT(copy));
   STRUCTURE(Tenure, AT(identity), AT(range));
   STRUCTURE(SerialRange, AT(first), AT(renew_at), AT(end));
   STRUCTURE(Pulse, AT(beat), AT(listened_until), AT(machines_heard), AT(machines), AT(pid),
-            AT(state), AT(hears_most), AT(are_claims_late));
+            AT(state), AT(hears_most));
   STRUCTURE(Grant, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(inbox_start),
             AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));

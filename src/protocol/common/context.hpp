@@ -41,10 +41,15 @@ struct Context : MachineContext {
   // Grows them all. False past the memory bounds.
   std::function<bool(std::size_t)> grow_columns;
 
+  // Moves `now` on by time that the system's clock has missed.
+  std::function<void(Time)> make_up_time;
+
   HighsPool highs;
   Snapshots snapshots{highs};
   MachineRow machine_row{highs};
   Row scratch_row{highs};
+
+  [[nodiscard]] Time hidden_time() const { return view.time_at(0); }
 
   // Makes room for a worker that a peer names, since its fleet file may be newer than this
   // machine's. That can move every table, so hold no reference into one across the call.

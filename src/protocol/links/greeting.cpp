@@ -37,11 +37,12 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
     out.varint(context.plan.geometry.max_message_bytes);
     out.varint(context.plan.geometry.state.max_state_bytes);
     out.fixed(context.now);
+    out.varint(static_cast<std::uint64_t>(context.hidden_time()));
     out.varint(static_cast<std::uint64_t>(link.dial_time / kMicrosecond));
   });
 }
 
-Result<std::uint64_t> take_hello(Reader& in, const Context& context, Link& link) {
+Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
   const auto oldest = in.fixed<std::uint16_t>();
   const auto newest = in.fixed<std::uint16_t>();
   if (in.ok() && (oldest > kNewestWireVersion || newest < kOldestWireVersion)) {
@@ -58,6 +59,7 @@ Result<std::uint64_t> take_hello(Reader& in, const Context& context, Link& link)
   const std::uint64_t max_message_bytes = in.varint();
   const std::uint64_t max_state_bytes = in.varint();
   const Time sent_at = take_time(in);
+  const Time hidden_time = take_hidden_time(in);
   const Time dial_time = in.below<Time>(std::uint64_t{1} << 40) * kMicrosecond;
   if (!in.ok()) return refuse("its greeting is malformed");
   if (fleet_id != context.fleet.id) return refuse("it belongs to another fleet");
@@ -80,8 +82,7 @@ Result<std::uint64_t> take_hello(Reader& in, const Context& context, Link& link)
     return refuse("its " + std::string(setting) + " is " + std::to_string(theirs) +
                   ", and this machine's is " + std::to_string(ours));
   }
-  link.clock.observe(sent_at, context.now);
-  return digest;
+  return Hello{digest, sent_at, hidden_time};
 }
 
 void put_names(Buffer& out, const Fleet& fleet) {

@@ -5,13 +5,21 @@
 
 namespace hearsay {
 
+struct Hello {
+  std::uint64_t digest = 0;
+  Time sent_at = 0;
+  Time hidden_time = 0;  // The part of `sent_at` that the peer's system clock has missed.
+};
+
+inline Time take_hidden_time(Reader& in) { return in.below<Time>(std::uint64_t{1} << 59); }
+
 // Equal for fleet files that name the same machines and workers in the same places.
 std::uint64_t digest_of(const Fleet& fleet);
 
 // The dialler speaks first, and names the machine that it meant to reach.
 void put_hello(Buffer& out, const Context& context, const Link& link, std::uint64_t digest);
-// Fills in the link's peer, and returns the peer's digest. An error's detail says why not to talk.
-Result<std::uint64_t> take_hello(Reader& in, const Context& context, Link& link);
+// Fills in the link's peer, and returns the rest. An error's detail says why not to talk.
+Result<Hello> take_hello(Reader& in, const Context& context, Link& link);
 
 // Sent when the digests differ, or a fleet file changes: enough to find a contradiction.
 void put_names(Buffer& out, const Fleet& fleet);

@@ -19,6 +19,10 @@ using MachineSet = std::bitset<kMaxMachines>;
 class LinkClock {
  public:
   void observe(Time sent_at, Time now);
+  // This machine's clock has been moved on.
+  void skip(Time span) {
+    for (Time& window : windows_) window += window != kEndOfTime ? span : 0;
+  }
   void learn_peer_bound(Time bound) {
     peer_bound_ = bound;
     known_ = true;

@@ -156,15 +156,28 @@ void Links::refuse(Link& link, const Error& error) {
   close(link);
 }
 
+// The link's clock must never see a time from after a pause that has not been made up for. The peer
+// would be told, and place this machine's earlier instants too late.
+void Links::observe_clock(Link& link, Time sent_at, Time hidden_time) {
+  const Time missed =
+      pauses_.observe(link.peer, link.identity, sent_at - hidden_time, context_.now);
+  if (missed != 0) {
+    for (const auto& [id, other] : links_) other->clock.skip(missed);
+    context_.make_up_time(missed);
+  }
+  link.clock.observe(sent_at, context_.now);
+}
+
 void Links::handle_hello(Link& link, Reader& in) {
-  const Result<std::uint64_t> digest = take_hello(in, context_, link);
+  const Result<Hello> hello = take_hello(in, context_, link);
+  if (hello) observe_clock(link, hello->sent_at, hello->hidden_time);
   // Answer even to refuse, so that the other end can say why too.
   if (!link.dialled) greet(link);
-  if (!digest) return refuse(link, digest.error());
+  if (!hello) return refuse(link, hello.error());
   if (!link.errand && (!context_.ready() || link.identity.epoch == 0)) return close(link);
   // Connecting takes two round trips, unless a packet was lost or the peer stalled.
   link.health.start(std::min(link.dial_time, kStageTimeout) / 2, context_.now);
-  if (*digest == digest_) return open(link);
+  if (hello->digest == digest_) return open(link);
   link.stage = Link::Stage::comparing_names;
   put_names(link.control, context_.fleet);
   send_frame(link);
@@ -172,6 +185,7 @@ void Links::handle_hello(Link& link, Reader& in) {
 
 void Links::handle_frame(Link& link, Reader& in) {
   const Time sent_at = take_time(in);
+  const Time hidden_time = take_hidden_time(in);
   const Time peer_bound = take_time(in);
   const Time shift = take_time(in);
   const std::uint64_t peer_read = in.varint();
@@ -181,8 +195,10 @@ void Links::handle_frame(Link& link, Reader& in) {
   const Time deaf_for = in.below<Time>(1 << 20) * kMillisecond;
   if (!in.ok()) return;
   ++context_.metrics.frames_received;
-  link.clock.observe(sent_at, context_.now);
+  observe_clock(link, sent_at, hidden_time);
   link.clock.learn_peer_bound(peer_bound);
+  pauses_.bound(link.peer, sent_at - hidden_time - context_.now, peer_bound - hidden_time,
+                context_.now);
   link.peer_clock_shift = shift;
   link.peer_cycle = cycle;
   link.peer_presses = presses;
@@ -312,6 +328,7 @@ std::size_t Links::send_frame(Link& link) {
       link.bulk.bytes(), room == 0 ? 0 : std::min(room - std::min(small, room - 1), bulk_frame));
   put_record(preface_, Record::frame, [&] {
     preface_.fixed(context_.now);
+    preface_.varint(static_cast<std::uint64_t>(context_.hidden_time()));
     preface_.fixed(link.clock.bound());
     preface_.fixed(context_.clock_shift);
     preface_.varint(link.bytes_read);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "protocol/links/link.hpp"
+#include "protocol/liveness/hidden_pauses.hpp"
 
 namespace hearsay {
 
@@ -56,6 +57,7 @@ class Links {
  private:
   void greet(Link& link);
   void handle(Link& link, Record type, Reader& in);
+  void observe_clock(Link& link, Time sent_at, Time hidden_time);
   void handle_hello(Link& link, Reader& in);
   void handle_frame(Link& link, Reader& in);
   void refuse(Link& link, const Error& error);
@@ -76,6 +78,7 @@ class Links {
   std::size_t neighbour_count_ = 0;
   bool changed_ = false;
   Time turn_at_ = 0;  // What is read now came at some time since.
+  HiddenPauses pauses_;
   Buffer preface_;
 };
 

@@ -223,14 +223,6 @@ void Roster::judge_overdue() {
   }
 }
 
-// Readers must not go on trusting their answers until the next tick.
-void Roster::set_claims_late(bool are_late) {
-  if (std::exchange(are_claims_late_, are_late) || !are_late) return;
-  Pulse pulse = context_.view.header->pulse.live();
-  pulse.are_claims_late = true;
-  context_.view.header->pulse.store(pulse);
-}
-
 // Until then, a machine that is not heard may be missing only because this agent was not listening.
 // Link states soon say which machines are gone, and those need not be waited for.
 void Roster::review_gap(const Routes& routes) {
@@ -265,8 +257,7 @@ void Roster::tick(AgentState state, std::int32_t pid) {
                                      .machines = static_cast<std::uint32_t>(machines_.size()),
                                      .pid = pid,
                                      .state = state,
-                                     .hears_most = hears_most,
-                                     .are_claims_late = are_claims_late_});
+                                     .hears_most = hears_most});
   judge_overdue();
 }
 

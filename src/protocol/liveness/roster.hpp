@@ -33,7 +33,8 @@ class Roster {
   void note_heard(MachineId machine, Time written_at);
   // Call each tick. Ends the wait that `note_gap` began, once the others have been heard.
   void review_gap(const Routes& routes);
-  void set_claims_late(bool are_late);
+  // While it is, an agent that has had a gap has not caught up.
+  void set_claims_late(bool are_late) { are_claims_late_ = are_late; }
   // Publishes the pulse, and records who went silent or came back.
   void tick(AgentState state, std::int32_t pid);
   // Those since the last call.
@@ -44,13 +45,6 @@ class Roster {
   [[nodiscard]] const LifeRecord& life(std::size_t worker) const { return lives_[worker]; }
   [[nodiscard]] Time alive_at(std::size_t worker) const {
     return context_.view.vitals(worker).alive_at.load(std::memory_order_relaxed);
-  }
-  // For a worker of this machine: its latest report, with the phase and count of `present`.
-  [[nodiscard]] Life signs_to_send(WorkerId worker, const Life& present) const {
-    Life signs = context_.view.life(worker);
-    signs.phase = present.phase;
-    signs.unread = present.unread;
-    return signs;
   }
   // Whether it may be named as a holder.
   [[nodiscard]] bool is_alive(std::size_t worker, Incarnation incarnation) const {

@@ -6,7 +6,6 @@
 
 namespace hearsay {
 
-// `life` is the agent's latest report, which may be a little older than `now`.
 inline void put_signs(Buffer& out, WorkerId worker, const Life& life, Time now) {
   const auto in_ms = [](Time span) {
     return static_cast<std::uint64_t>(std::max<Time>(span, 0) / kMillisecond);
@@ -19,7 +18,7 @@ inline void put_signs(Buffer& out, WorkerId worker, const Life& life, Time now) 
   out.varint(std::uint64_t{life.unread} << 3 | (was_heard ? 1 : 0) | (may_have_been_heard ? 2 : 0) |
              (is_quiet ? 4 : 0));
   if (was_heard) put_age(out, now - life.heard_after);
-  if (may_have_been_heard) out.varint(in_ms(life.machine_heard_at - life.heard_before));
+  if (may_have_been_heard) out.varint(in_ms(now - life.heard_before));
   if (is_quiet) out.varint(in_ms(life.quiet_for));
 }
 

@@ -20,7 +20,12 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
     if (!resident->is_reported_here()) continue;
     const Life life = resident->life();
     const bool started = life.phase != Phase::never_started;
-    put_signs(signs_, resident->id, roster_.signs_to_send(resident->id, life), context_.now);
+    // The roster's report can be a tick old.
+    Life signs = context_.view.life(resident->id);
+    signs.phase = life.phase;
+    signs.unread = life.unread;
+    signs.heard_before = resident->outbox.testimony.heard_before();
+    put_signs(signs_, resident->id, signs, context_.now);
     roll_.varint(resident->id);
     roll_.byte(static_cast<unsigned>(life.phase));
     if (!started) continue;

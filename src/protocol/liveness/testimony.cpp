@@ -9,7 +9,7 @@ constexpr Time kNoticeLag = 400 * kMillisecond;
 }  // namespace
 
 // Carries on from what the last agent left in the view.
-void Testimony::resume(WorkerId worker) {
+void Testimony::resume() {
   const Life last = context_.view.life(worker);
   alive_at_ = last.alive_at;
   quiet_for_ = last.quiet_for;
@@ -42,7 +42,7 @@ void Testimony::note_saved(Stamp version) {
 
 // A query can teach another worker an event that no message has brought to anyone. Only that
 // worker's claim to hold it shows this.
-void Testimony::heed_claims(WorkerId worker) {
+void Testimony::heed_claims() {
   const Lead& lead = context_.view.lead(worker).peek();
   const bool is_departed_heard = departed_at_ <= heard_after_ + kMillisecond;
   if (!lead.best.known() || lead.best < departed_ || (lead.best == departed_ && is_departed_heard))
@@ -60,14 +60,14 @@ void Testimony::watch(Time alive_at) {
   quiet_for_ = std::min({quiet_for_ + watched, context_.now - alive_at_, kSureStall});
 }
 
-void Testimony::complete(Life& report, WorkerId worker, const std::function<bool()>& may_be_heard) {
-  if (!std::exchange(has_resumed_, true)) resume(worker);
+void Testimony::complete(Life& report, const std::function<bool()>& may_be_heard) {
+  if (!std::exchange(has_resumed_, true)) resume();
   // The channels of a worker that was heard just now need no look.
   if (is_news_under_way_ && context_.now - heard_before_ > kTick) {
     is_news_under_way_ = may_be_heard();
     if (is_news_under_way_) heard_before_ = context_.now;
   }
-  if (!is_news_under_way_) heed_claims(worker);
+  if (!is_news_under_way_) heed_claims();
   watch(report.alive_at);
   report.quiet_for = quiet_for_;
   report.heard_after = heard_after_;

@@ -12,7 +12,7 @@ namespace hearsay {
 
 class Testimony {
  public:
-  explicit Testimony(const Context& context) : context_(context) {}
+  Testimony(const Context& context, WorkerId id) : worker(id), context_(context) {}
 
   // A run of the worker's messages leaves for another worker, with its row at `stamp`. The newest
   // message on that channel was sent at `sent_at`. Returns whether the run is news, which the old
@@ -25,11 +25,17 @@ class Testimony {
 
   // Completes a report on the worker. Call each tick at least. `may_be_heard()` says whether it has
   // messages in flight that another machine may have accepted by now.
-  void complete(Life& report, WorkerId worker, const std::function<bool()>& may_be_heard);
+  void complete(Life& report, const std::function<bool()>& may_be_heard);
+  // The latest that its state may have been heard, without another look at its channels.
+  [[nodiscard]] Time heard_before() const {
+    return is_news_under_way_ ? context_.now : heard_before_;
+  }
+
+  const WorkerId worker;
 
  private:
-  void resume(WorkerId worker);
-  void heed_claims(WorkerId worker);
+  void resume();
+  void heed_claims();
   void watch(Time alive_at);
 
   const Context& context_;

@@ -7,8 +7,8 @@ constexpr std::uint32_t kEnvelopesAhead = 24;
 
 }  // namespace
 
-Outbox::Outbox(Context& context, Contacts& contacts, bool fresh)
-    : testimony(context),
+Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh)
+    : testimony(context, sender),
       context_(context),
       contacts_(contacts),
       mailbox_(contacts.mailbox()),
@@ -132,7 +132,8 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   }
   std::memcpy(&message.envelope, mailbox_.block(block), sizeof(Envelope));
   Envelope& envelope = message.envelope;
-  message.left_after_ms = Waiting::kUndated;
+  message.left_after_ms =
+      envelope.receiver != testimony.worker ? Waiting::kUndated : Waiting::kNoNews;
   // It may have been sent since this turn began, and must still get its whole timeout.
   envelope.sent_at = std::clamp<Time>(
       envelope.sent_at, 0, context_.now + context_.fleet.settings.delivery_timeout.count());

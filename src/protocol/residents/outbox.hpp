@@ -80,7 +80,7 @@ static_assert(sizeof(Channel) == 2 * kCacheLine);
 
 class Outbox {
  public:
-  Outbox(Context& context, Contacts& contacts, bool fresh);
+  Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh);
 
   // How many messages the worker has submitted that are not yet taken.
   [[nodiscard]] std::uint64_t untaken() const;

@@ -23,6 +23,9 @@ void Judge::after_step(Computer& computer) {
   messages.notice_arrivals(computer);
   lives.drop_ended_grants(computer);
   health.notice(computer);
+  if (computer.now() != computer.system_time())
+    violate("clock", "the agent on c{} has made up for a pause that its clock saw",
+            computer.index());
   if (computer.agent()->metrics().malformed_input != 0) {
     violate("malformed", "the agent on c{} could not read what honest peers wrote",
             computer.index());

@@ -42,7 +42,7 @@ Result<> AgentProcess::start() {
                         .cores = computer_.cores,
                         .pid = 1,
                         .tuning = computer_.tuning},
-                       computer_.now());
+                       computer_.system_time());
   });
   if (!node) return fail(node.error());
   node_ = std::move(*node);
@@ -50,7 +50,7 @@ Result<> AgentProcess::start() {
 }
 
 std::optional<Time> AgentProcess::step() {
-  const Time now = computer_.now();
+  const Time now = computer_.system_time();
   bool had_input = false;
   try {
     take_up_fleet();
@@ -74,16 +74,16 @@ std::optional<Time> AgentProcess::step() {
 }
 
 bool AgentProcess::withdraw() {
-  return in_node([&] { return node_->withdraw(computer_.now()); });
+  return in_node([&] { return node_->withdraw(computer_.system_time()); });
 }
 
 void AgentProcess::stop() {
   calls_left_ = 0;
-  in_node([&] { node_->stop(computer_.now()); });
+  in_node([&] { node_->stop(computer_.system_time()); });
 }
 
 Result<> AgentProcess::offer(const Fleet& fleet) {
-  return in_node([&] { return node_->reload(fleet, computer_.now()); });
+  return in_node([&] { return node_->reload(fleet, computer_.system_time()); });
 }
 
 void AgentProcess::take_up_fleet() {

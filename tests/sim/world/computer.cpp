@@ -57,6 +57,11 @@ std::optional<View> Computer::view() const {
   return mapped.header->magic.load() == kViewMagic ? std::optional(mapped) : std::nullopt;
 }
 
+Time Computer::now() const {
+  const std::optional<View> mapped = view();
+  return mapped ? mapped->time_at(system_time()) : system_time();
+}
+
 bool Computer::serving() const {
   if (!agent_ || station.paused) return false;
   const auto mapped = view();

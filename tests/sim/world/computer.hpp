@@ -25,7 +25,9 @@ class Computer {
 
   [[nodiscard]] MachineId machine() const { return station.machine; }
   [[nodiscard]] std::size_t index() const { return station.index; }
-  [[nodiscard]] Time now() const { return clocks.monotonic(timeline.now()); }
+  [[nodiscard]] Time system_time() const { return clocks.monotonic(timeline.now()); }
+  // As its view and its workers count time.
+  [[nodiscard]] Time now() const;
   // Nothing until an agent has made it.
   [[nodiscard]] std::optional<View> view() const;
   // Its agent runs, has its numbers, and is not paused.

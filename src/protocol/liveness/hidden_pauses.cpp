@@ -1,0 +1,47 @@
+#include "protocol/liveness/hidden_pauses.hpp"
+
+namespace hearsay {
+namespace {
+
+// For bounds that were a few seconds old when they were told.
+constexpr Time kMargin = 5 * kMillisecond;
+constexpr Time kSettling = 2 * kSecond;
+// Whatever a peer says, the clock stays within what the wire takes.
+constexpr Time kLatest = Time{1} << 58;
+
+// Linux lets a time server bend a clock's rate by 500 ppm, so two may differ by a thousandth.
+Time drift_in(Time span) { return span / 1000; }
+
+}  // namespace
+
+Time HiddenPauses::observe(MachineId peer, const Identity& identity, Time sent_at, Time now) {
+  Offset& offset = entry_for(offsets_, peer);
+  if (offset.copy != identity.copy) offset = {.copy = identity.copy};
+  if (!offset.is_known) return 0;
+  const Time ahead = sent_at - now;
+  const Time drift = drift_in(now - offset.at);
+  if (ahead > offset.most + drift + kMargin) {
+    settling_until_ = kEndOfTime;
+  } else if (now >= settling_until_) {
+    return 0;
+  }
+  // It errs on the long side, so that no age is short and nothing expires late.
+  const Time rise = ahead - offset.least + drift;
+  const Time missed = std::max<Time>(std::min(rise + drift_in(rise), kLatest - now), 0);
+  if (settling_until_ == kEndOfTime) settling_until_ = now + missed + kSettling;
+  return missed;
+}
+
+void HiddenPauses::bound(MachineId peer, Time least, Time most, Time now) {
+  Offset& offset = entry_for(offsets_, peer);
+  if (offset.is_known && now < settling_until_) return;
+  const Time drift = drift_in(now - offset.at);
+  // Otherwise the peer's own clock has stood still.
+  if (offset.is_known && most >= offset.least - drift) {
+    least = std::max(least, offset.least - drift);
+    most = std::min(most, offset.most + drift);
+  }
+  offset = {offset.copy, true, std::min(least, most), most, now};
+}
+
+}  // namespace hearsay

@@ -1,0 +1,105 @@
+// A hypervisor pauses a machine, and its clocks stand still meanwhile.
+#include <gtest/gtest.h>
+
+#include "sim/world/agent_process.hpp"
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+constexpr WorkerId kMachines = 4;
+constexpr Time kDelay = 5 * kMillisecond;
+
+// The machine that is paused. The fleet's clock follows machine 0.
+class HiddenPause : public testing::TestWithParam<WorkerId> {
+ protected:
+  void SetUp() override {
+    for (const Computer& a : rig.computers) {
+      for (const Computer& b : rig.computers) rig.network.path(a.station, b.station).delay = kDelay;
+    }
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(3 * kSecond);
+  }
+
+  // `before_stop` is what its worker does just after its agent's last turn.
+  void pause(
+      Time duration, const std::function<void()>& before_stop = [] {}) {
+    guest.pause_agent(true);
+    before_stop();
+    auto process = std::move(rig.workers[GetParam()]);
+    const Time stopped_at = guest.system_time();
+    rig.run_for(duration);
+    const Time missed = guest.system_time() - stopped_at;
+    guest.clocks.origin -= missed;
+    guest.clocks.wall_origin -= missed;
+    rig.workers[GetParam()] = std::move(process);
+    guest.pause_agent(false);
+  }
+  void send_expiring(WorkerId from, WorkerId to, Time lifetime) {
+    const Time now = rig.computer_of(from).now();
+    ASSERT_TRUE(rig.endpoint(from).try_send(to, as_bytes("x"), now, now + lifetime));
+    rig.workers[from]->ring_if_needed();
+  }
+  bool receives(WorkerId worker) {
+    return rig.run_until([&] { return rig.receive(worker).has_value(); }, 2 * kSecond);
+  }
+  static Time made_up(const Computer& computer) { return computer.now() - computer.system_time(); }
+
+  Rig rig{make_fleet(kMachines, kMachines)};
+  Computer& guest = rig.computers[GetParam()];
+};
+
+TEST_P(HiddenPause, AgesCountIt) {
+  rig.require_delivery(3, 2);
+  rig.workers[3].reset();
+  const Time died_at = rig.timeline.now();
+  rig.run_for(500 * kMillisecond);
+  pause(10 * kSecond);
+  const ViewReader asker(*guest.view(), nullptr);
+  const auto lists = [&] {
+    const Silent answer = asker.silent(Duration(8 * kSecond), Silence::life, guest.now());
+    return answer.coverage.reliable && answer.workers.size() == 1 && answer.workers[0].worker == 3;
+  };
+  ASSERT_TRUE(rig.run_until(lists, 2 * kSecond));
+  const Presence dead = asker.presence(3, guest.now());
+  for (const Duration age : {dead.silent_for, dead.unheard_for}) {
+    EXPECT_GE(age.count(), rig.timeline.now() - died_at);
+    EXPECT_LT(age.count(), rig.timeline.now() - died_at + 100 * kMillisecond);
+  }
+}
+
+TEST_P(HiddenPause, WhatItSentBeforeIsNotHandedOverLate) {
+  for (const Time duration : {300 * kMillisecond, 10 * kSecond}) {
+    pause(duration, [&] { send_expiring(GetParam(), 2, duration - 10 * kMillisecond); });
+    EXPECT_FALSE(receives(2));
+    send_expiring(GetParam(), 2, 250 * kMillisecond);
+    EXPECT_TRUE(receives(2)) << duration;
+  }
+}
+
+TEST_P(HiddenPause, WhatWaitedInItsQueueExpires) {
+  send_expiring(2, GetParam(), 5 * kSecond);
+  rig.run_for(100 * kMillisecond);
+  pause(10 * kSecond);
+  rig.run_for(kSecond);
+  EXPECT_FALSE(receives(GetParam()));
+  send_expiring(2, GetParam(), 100 * kMillisecond);
+  EXPECT_TRUE(receives(GetParam()));
+}
+
+TEST_P(HiddenPause, OnlyItsOwnClockIsMovedAndANewAgentKeepsThat) {
+  pause(10 * kSecond);
+  rig.run_for(5 * kSecond);
+  guest.kill_agent();
+  ASSERT_TRUE(guest.start_agent());
+  rig.run_for(5 * kSecond);
+  EXPECT_GE(made_up(guest), 10 * kSecond);
+  EXPECT_LT(made_up(guest), 10 * kSecond + 50 * kMillisecond);
+  for (const Computer& other : rig.computers) EXPECT_TRUE(&other == &guest || made_up(other) == 0);
+  rig.require_delivery(GetParam(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Machines, HiddenPause, testing::Values(0, 1));
+
+}  // namespace
+}  // namespace hearsay::sim

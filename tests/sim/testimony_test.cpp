@@ -1,0 +1,164 @@
+// Each entry of `silent` rests on what the worker's own agent saw.
+#include <gtest/gtest.h>
+
+#include "sim/world/agent_process.hpp"
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+constexpr std::size_t kMachines = 20;
+constexpr std::size_t kAsker = kMachines - 1;
+constexpr Time kStep = 10 * kMillisecond;
+
+class Grounds : public testing::Test {
+ protected:
+  void boot(const std::function<void(Settings&)>& change = [](Settings&) {}) {
+    Fleet fleet = make_fleet(kMachines, kMachines);
+    change(fleet.settings);
+    rig.emplace(fleet);
+    ASSERT_TRUE(rig->boot());
+    rig->run_for(3 * kSecond);
+  }
+
+  [[nodiscard]] ViewReader asker() const { return {*rig->computers[kAsker].view(), nullptr}; }
+  [[nodiscard]] Time now() const { return rig->computers[kAsker].now(); }
+  // Worker 0's entry, if it is listed.
+  [[nodiscard]] std::optional<Presence> entry(Silence kind, Time threshold = kSecond) const {
+    const Silent answer = asker().silent(Duration(threshold), kind, now());
+    return !answer.workers.empty() && answer.workers[0].worker == 0
+               ? std::optional(answer.workers[0])
+               : std::nullopt;
+  }
+  // Worker 0 makes no call meanwhile.
+  bool pause_until(const std::function<bool()>& done, Time limit) {
+    auto process = std::move(rig->workers[0]);
+    const bool is_done = rig->run_until(done, limit, kMillisecond);
+    rig->workers[0] = std::move(process);
+    return is_done;
+  }
+  // Returns whether worker 0 was ever listed for its state, once word of it could have come.
+  bool is_listed_while(const std::function<void()>& act, Time duration) {
+    bool listed = false;
+    for (Time done = 0; done < duration; done += kStep) {
+      act();
+      rig->run_for(kStep);
+      listed |= done > 300 * kMillisecond && entry(Silence::state).has_value();
+    }
+    return listed;
+  }
+  void send_one() {
+    (void)rig->send(0, 1, as_bytes("x"));
+    while (rig->receive(1)) {
+    }
+    (void)rig->endpoint(0).ledger().outcomes();
+  }
+
+  std::optional<Rig> rig;
+};
+
+TEST_F(Grounds, AStalledWorkerIsListedAsOfItsAgentsReport) {
+  boot();
+  ASSERT_TRUE(pause_until([&] { return entry(Silence::life).has_value(); }, kSecond + kStep));
+  EXPECT_EQ(entry(Silence::life)->cause, Cause::stalled);
+  EXPECT_LT(entry(Silence::life)->report_age.count(), 250 * kMillisecond);
+}
+
+TEST_F(Grounds, AWorkerThatWakesAfterItsAgentIsNotBlamedForTheMachinesPause) {
+  boot();
+  const auto is_blamed = [&] { return asker().presence(0, now()).cause == Cause::stalled; };
+  rig->computers[0].pause_agent(true);
+  EXPECT_FALSE(pause_until(is_blamed, 3 * kSecond));
+  rig->computers[0].pause_agent(false);
+  EXPECT_FALSE(pause_until(is_blamed, 500 * kMillisecond));
+  EXPECT_LT(asker().presence(0, now()).report_age.count(), 250 * kMillisecond);
+  EXPECT_TRUE(pause_until(is_blamed, 500 * kMillisecond));
+}
+
+TEST_F(Grounds, AShortPauseIsNotBlamedWhenWordOfItsEndIsLate) {
+  boot();
+  pause_until([] { return false; }, 400 * kMillisecond);
+  rig->computers[0].pause_agent(true);
+  ASSERT_TRUE(rig->run_until([&] { return entry(Silence::life).has_value(); }, kSecond));
+  EXPECT_EQ(entry(Silence::life)->cause, Cause::machine_unheard);
+}
+
+// An idle worker's last call can be 100 ms before its pause begins.
+TEST_F(Grounds, HalfASecondTellsSilenceFromAPauseOf300Ms) {
+  constexpr Time kThreshold = 500 * kMillisecond;
+  boot([&](Settings& settings) { settings.silence_threshold = Duration(kThreshold); });
+  const auto is_listed = [&] { return entry(Silence::life, kThreshold).has_value(); };
+  for (Time phase = 0; phase < 100 * kMillisecond; phase += 7 * kMillisecond) {
+    EXPECT_FALSE(rig->run_until(is_listed, 600 * kMillisecond + phase));
+    EXPECT_FALSE(pause_until(is_listed, 400 * kMillisecond));
+  }
+  EXPECT_FALSE(rig->run_until(is_listed, kSecond));
+  ASSERT_TRUE(pause_until(is_listed, kThreshold + kStep));
+  EXPECT_EQ(entry(Silence::life, kThreshold)->cause, Cause::stalled);
+}
+
+TEST_F(Grounds, ACrashIsListedWhileTheAskersAgentIsDownAndAgesRunOn) {
+  boot();
+  rig->require_delivery(0, 1);
+  rig->workers[0].reset();
+  rig->run_for(300 * kMillisecond);
+  rig->computers[kAsker].kill_agent();
+  rig->run_for(5 * kSecond);
+  const Silent answer = asker().silent(Duration(kSecond), Silence::life, now());
+  EXPECT_FALSE(answer.coverage.reliable);
+  ASSERT_EQ(answer.workers.size(), 1U);
+  EXPECT_EQ(answer.workers[0].cause, Cause::crashed);
+  EXPECT_GE(answer.workers[0].silent_for.count(), 5300 * kMillisecond);
+  EXPECT_GE(answer.workers[0].unheard_for.count(), 5300 * kMillisecond);
+  EXPECT_GE(answer.workers[0].report_age.count(), 5 * kSecond);
+}
+
+TEST_F(Grounds, AWorkerThatSendsIsHeardAtAnyResolution) {
+  for (const Time resolution : {Time{0}, 100 * kMillisecond, 500 * kMillisecond, 10 * kSecond}) {
+    boot([&](Settings& settings) { settings.event_resolution = Duration(resolution); });
+    EXPECT_FALSE(is_listed_while([&] { send_one(); }, 3 * kSecond)) << resolution;
+    EXPECT_FALSE(is_listed_while([] {}, 950 * kMillisecond)) << resolution;
+    EXPECT_TRUE(is_listed_while([] {}, 400 * kMillisecond)) << resolution;
+  }
+}
+
+TEST_F(Grounds, AWorkerThatOnlyPublishesIsHeard) {
+  boot();
+  const auto publish = [&] {
+    ASSERT_TRUE(rig->endpoint(0).publish(as_bytes("state"), rig->computers[0].now()));
+    rig->workers[0]->ring_if_needed();
+  };
+  publish();
+  rig->run_for(kSecond / 2);
+  EXPECT_FALSE(is_listed_while(publish, 3 * kSecond));
+  EXPECT_TRUE(is_listed_while([] {}, 1500 * kMillisecond));
+}
+
+TEST_F(Grounds, AWorkerWhoseMessagesReachNobodyIsUnheard) {
+  boot();
+  rig->require_delivery(0, 1);
+  rig->computers[1].kill_agent();
+  const auto send = [&] { (void)rig->send(0, 1, as_bytes("x")); };
+  ASSERT_TRUE(is_listed_while(send, 2500 * kMillisecond));
+  // Giving them up is no acceptance.
+  is_listed_while(send, 6 * kSecond);
+  EXPECT_EQ(entry(Silence::state).value().cause, Cause::none);
+  EXPECT_GE(entry(Silence::state)->unheard_for.count(), 8500 * kMillisecond);
+}
+
+TEST_F(Grounds, AStarvedAgentElsewhereLeavesTheCheckOnStateUsable) {
+  boot();
+  rig->require_delivery(0, 1);
+  rig->run_for(2 * kSecond);
+  for (int round = 0; round < 60; ++round) {
+    rig->computers[13].pause_agent(true);
+    rig->run_for(80 * kMillisecond);
+    rig->computers[13].pause_agent(false);
+    rig->run_for(20 * kMillisecond);
+    ASSERT_TRUE(asker().coverage(now()).reliable);
+    ASSERT_EQ(entry(Silence::state).value().cause, Cause::none);
+  }
+}
+
+}  // namespace
+}  // namespace hearsay::sim
