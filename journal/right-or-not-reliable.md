@@ -60,8 +60,10 @@ now hears the others before it volunteers.
 That was only half of it: 2 of 1,270 seeds with paused agents still had ages 0.3 s too long. Just after a pause, a link knows the two clocks' difference only
 roughly, and the repairs that come then are dated far too early. Each claim's time now counts as a range, as wide as the time that it took to come.
 
-## What is still wrong
+## What was still wrong
 
 At full size (`--workers 4000 --machines 500 --rate 50 --pattern peers --queries`, 32 quiet cores, `54d1008`), three runs gave 1,448, 2,990 and 951 false flags,
 against 5,611, 3,022 and 3,706 with 0.1.2. But 4, 3 and 0 of them were in answers that called themselves reliable. Our guess, not tested, is that when only one or two
 machines stall for a second, before any bulletin is late, nothing tells that from their death.
+
+The rule was then changed: see [certainty for each entry](certainty-for-each-entry.md).

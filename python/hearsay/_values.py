@@ -49,7 +49,7 @@ class Silence(StrEnum):
     LIFE = auto()
     """It has not called the library or waited in it."""
     STATE = auto()
-    """No other worker has learnt a new event of it."""
+    """Nobody has learnt a new event of it, accepted a new message or saved a version."""
 
 
 class ChangeKind(StrEnum):

@@ -56,8 +56,17 @@ s/if \(gap\.through > gap\.after/& \&\& !PLANTED("gap_unlogged")/
 s/const bool looping =/& PLANTED("no_relaying") ||/
 s/link\.needs_machine_row = true/link.needs_machine_row = !PLANTED("no_machine_row")/
 
-# in protocol/liveness/signs.hpp
-s/life\.alive_at = life\.machine_heard_at - take_age\(in\);/&\nif (PLANTED("news_revives") \&\& life.machine_heard_at - life.alive_at > 3 * kSecond \/ 2) life.alive_at = life.machine_heard_at;/
+# in protocol/liveness/testimony.cpp
+s/report\.quiet_for = quiet_for_/report.quiet_for = PLANTED("stall_unwatched") ? kSureStall : quiet_for_/
+s/is_news_under_way_ \|= is_news;/& if (PLANTED("sent_is_heard")) note_heard(context_.now);/
+s/void Testimony::note_heard\(Time after\) \{/& if (PLANTED("acceptance_ignored")) return;/
+s/is_news_under_way_ = may_be_heard\(\)/& || PLANTED("always_in_doubt")/
+
+# in protocol/liveness/hidden_pauses.cpp
+s/ahead > offset\.most \+ drift \+ kMargin/(PLANTED("delay_is_a_pause") ? ahead > offset.least : &)/
+
+# in client/view_reader.cpp
+s/age_of\(life\.alive_at, now\),/age_of(life.alive_at, PLANTED("ages_stand_still") ? view.header->pulse.load().as_of(now) : now),/
 
 # in protocol/holders/holders.cpp
 s/send_count = read\.send_count;/if (!PLANTED("no_last_reader")) &/
@@ -69,6 +78,8 @@ s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
 s/if \(resident->grant\(\)\.incarnation == 0\) continue;/&\nif (PLANTED("agent_teaches")) resident->row.merge((*residents_.begin())->row.row());/
 
 # in protocol/liveness/roster.cpp
+s/signs\.alive_at = started \? .*/&\nif (PLANTED("news_revives") \&\& report.machine_heard_at - signs.alive_at > 3 * kSecond \/ 2) signs.alive_at = report.machine_heard_at;/
+s/\.hears_most = hears_most/& \&\& (!PLANTED("one_bit_for_all") || heard == std::ssize(machines_))/
 s/Life\{\.alive_at = kLongAgo/Life{.alive_at = PLANTED("age_from_own_start") ? context_.now : kLongAgo/
 
 # in protocol/gossip/feed.cpp

@@ -1,0 +1,84 @@
+# Certainty belongs to each entry
+
+## The problem
+
+[One bit for a whole answer](right-or-not-reliable.md) had two jobs, and failed at both. On 500 machines `silent` called itself unreliable when 4% lost
+power and during a one-way cut, so dead workers went unflagged for up to 6 s. 13% of polls were unusable in a rolling restart on 125 machines, and 31%
+under faults on 1,000. One throttled agent in 20 removed the metric on state. Yet starved fleets still had false flags in reliable answers, since a
+machine that stalls for a second looks just like one that has died.
+
+## The rule
+
+1. An entry blames a worker (`crashed`, `closed`, `stalled`, state unheard) only on the word of that worker's own agent, as of `report_age` ago.
+2. Any other silence is `machine_unheard`. It says only that no word came in time.
+3. `coverage.reliable` is false only for the asker's own troubles: its agent is down, late by 250 ms or just back, or hears under half of the machines.
+4. No age is shorter than the truth, in any answer.
+
+So a starved machine's workers are now listed in a reliable answer, where the answer used to be withheld. That is a change of meaning, and the benchmark
+keeps it in sight: `false_flags` counts blame in every answer, reliable or not, and `unheard_flags` counts the rest.
+
+## Stalled
+
+| Option | Finding |
+|---|---|
+| The last report showed a gap of over 250 ms (before) | Blames a pause of 300 ms whose end is reported late, and every worker of a paused machine whose agent wakes first |
+| The agent has seen a gap of the whole threshold | Not built. The report takes up to 225 ms, so every stall would first be `machine_unheard`, and a watch records only the first cause |
+| **The agent has watched a gap of 0.6 s, counting at most two ticks for each of its own turns** | Chosen |
+
+A threshold of 500 ms listed a pause of 300 ms in the simulator: an idle worker's last call can be 100 ms before the pause, and its next waited up to
+225 ms for a bulletin. The end of a stall now gets a bulletin of its own. That costs nothing unless workers really stall, since the bar follows
+`silence_threshold`.
+
+## State
+
+It used to rest on holders' claims, from any machine. So one late machine made every entry doubtful, and the age counted from when a claim was made, up to
+0.4 s short.
+
+The subject's own agent sees each acceptance, but only when the status comes back, which under starvation takes seconds. One time cannot serve both "never
+short" and "never blame", so there are two. The age counts from when the accepted message left. The listing counts from when word came, or from now while
+messages are in flight to a machine that can be reached. The price is that a worker whose only receiver dies is listed a second later.
+
+| Question | Choice |
+|---|---|
+| Count new stamps, or messages? | Messages. With intervals of 500 ms, or a fixed 10 s, a busy worker has no new stamp for that long |
+| A dead worker's backlog? | Not news: a run counts only if the worker has sent or moved on since it was last heard |
+| Where to keep the time of departure? | In two spare bytes of each waiting message. A ring of probes for each worker needed a policy for probes to dead machines, and a field in each channel costs 3 MB |
+| An event that only a query taught? | The subject's agent takes the holder's claim, dated 0.4 s earlier for the time that noticing takes |
+
+The simulator found three mistakes in the first version. A new agent took a worker's messages to itself for news. A rebooted machine's word on state was
+dropped with its outdated roll. And a hurried bulletin carried the last tick's bounds under its own time.
+
+## The asker's own troubles
+
+Hearing half of the machines "within a second" was too lax once lateness elsewhere stopped counting. An asker that is cut off would list idle workers from
+0.7 s on, while their machines still counted as heard. So half must have been heard within 0.7 s.
+
+An agent that returned waited 1.5 s whenever any other machine was down. It now stops waiting after 0.5 s for machines to which no route leads.
+
+A starved asker judged everything as of its last gap, so it missed crashes of which it had been told. Only `machine_unheard` is judged so now.
+
+## Clocks that stand still
+
+KVM stops a paused guest's clocks. After 10 s of that, messages with 2 s to live were handed over, and ages stayed 10 s short for good, since the latest of
+two times for one event wins.
+
+| Option | Finding |
+|---|---|
+| Shift every stored instant | Not built. They are in the view, every mailbox, the spill files and the sessions' buffers |
+| Keep a list of pauses, and add those that an age spans | Not built. A time that another machine gives afterwards would count the pause twice |
+| **Move the protocol's clock on** | Chosen. Everything already copes with a suspend |
+
+Each link already bounds the difference of two clocks from both sides. A frame whose time is beyond the old upper bound proves a pause. The check comes
+before the link's own estimate sees that frame, or the peer would be told the new difference and place old expiries 10 s late. Corrections overshoot by
+up to a round trip, so that nothing is short. They could then chase each other, so machines compare their uncorrected clocks.
+
+It needs a neighbour that was not paused and that this agent knew before. A machine whose neighbours were all paused with it learns nothing.
+
+## Measured
+
+In the simulator, 50 machines, a poll every 10 ms (`sim_test --gtest_filter='Incident*'`): every poll is usable through the loss of 4%, a cut of a third
+in both directions or one, a cut of a scattered fifth and a starved third, and at least 99% through a rolling restart that includes the asker. All lost workers are
+listed within 1.02 s, and no running one is blamed.
+
+On real processes, with one agent of 20 stopped for 80 ms in every 100, none of 30 answers about state was unreliable, and the metric was always there. After a
+pause of 10 s with stopped clocks, no message was handed over late.
