@@ -8,8 +8,10 @@ option(HEARSAY_BUILD_PYTHON "Build the Python package, as the tests also do" OFF
 option(HEARSAY_INSTALL "Add the install rules" ${PROJECT_IS_TOP_LEVEL})
 option(HEARSAY_WERROR "Treat warnings as errors" OFF)
 set(HEARSAY_SANITIZE "" CACHE STRING "A value for -fsanitize, such as address,undefined or thread")
+set(HEARSAY_PROFILE "" CACHE STRING "Either record, or the folder of a build that has recorded")
 
 include(cmake/Compiler.cmake)
+include(cmake/Profile.cmake)
 include(cmake/Libraries.cmake)
 
 find_package(Threads REQUIRED)

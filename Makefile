@@ -9,19 +9,28 @@ export JOBS
 
 NEED = scripts/install-packages
 UNPACK = scripts/unpack-program $(BUILD)/tools
-CONFIGURE = cmake -G Ninja -S . -B $(BUILD) --log-level=WARNING $(CMAKE_FLAGS)
+CMAKE = cmake -G Ninja -S . --log-level=WARNING $(CMAKE_FLAGS)
+CONFIGURE = $(CMAKE) -B $(BUILD) -DHEARSAY_PROFILE=
 COMPILE = cmake --build $(BUILD) --parallel $(JOBS)
 
-.PHONY: build build-all test test-install test-systems demo chaos compare package format lint clean
+.PHONY: build build-quick build-all test test-install test-systems demo chaos compare package format lint clean
 .NOTPARALLEL:
 
-# The optimised program, at build/bin/hearsay, and the libraries.
+# The program, at build/bin/hearsay, and the libraries, optimised by a profile that is made first.
 build:
+	@$(NEED) build
+	$(CMAKE) -B $(BUILD)/training -DHEARSAY_BUILD_TESTS=OFF -DHEARSAY_PROFILE=record
+	cmake --build $(BUILD)/training --parallel $(JOBS) --target profile
+	$(CMAKE) -B $(BUILD) -DHEARSAY_BUILD_TESTS=OFF -DHEARSAY_PROFILE=$(abspath $(BUILD))/training
+	$(COMPILE)
+
+# The same without a profile, which takes half as long, and works with any compiler.
+build-quick:
 	@$(NEED) build
 	$(CONFIGURE) -DHEARSAY_BUILD_TESTS=OFF
 	$(COMPILE)
 
-# The same, with the tests and examples.
+# That, with the tests and examples.
 build-all:
 	@$(NEED) build test python
 	$(CONFIGURE) -DHEARSAY_BUILD_TESTS=ON
@@ -41,7 +50,7 @@ test-systems:
 	@$(NEED) systems
 	tests/systems/run $(BUILD)
 
-demo: build
+demo: build-quick
 	$(BUILD)/bin/hearsay demo
 
 # Real processes under faults, with every promise checked.
@@ -49,11 +58,10 @@ chaos: build-all
 	tests/chaos/run $(BUILD)
 
 # The same load through Hearsay and through other libraries.
-compare:
-	@$(NEED) build compare
+compare: build
+	@$(NEED) compare
 	@$(UNPACK) nats-server nats-server
 	@$(UNPACK) serf serf
-	$(CONFIGURE)
 	$(COMPILE) --target hearsay-compare
 	PATH="$(abspath $(BUILD))/tools:$$PATH" $(BUILD)/bin/hearsay-compare
 

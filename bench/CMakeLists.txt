@@ -9,6 +9,7 @@ target_link_libraries(hearsay-bench PRIVATE hearsay_bench)
 
 add_subdirectory(compare)
 add_subdirectory(interfaces)
+add_subdirectory(training)
 if(HEARSAY_BUILD_TESTS AND NOT HEARSAY_SANITIZE)
   add_subdirectory(slow_clocks)
 endif()

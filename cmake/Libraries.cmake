@@ -18,6 +18,7 @@ function(hearsay_layer folder)
   set_target_properties(${layer} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(${layer} PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(${layer} PUBLIC ${ARGN})
+  hearsay_profile_layer(${layer} "${sources}")
 endfunction()
 
 # Follows the given layers' links, and splits what it finds into layers and outside libraries.
@@ -69,6 +70,7 @@ function(hearsay_public_library name)
   set_target_properties(${arg_FILE}-static PROPERTIES
     EXPORT_NAME ${name}_static HEARSAY_LINK_FLAGS "${flags}")
   target_link_libraries(${arg_FILE}-static INTERFACE "$<INSTALL_INTERFACE:${flags}>")
+  hearsay_keep_machine_code_only(${arg_FILE}-static)
 
   if(HEARSAY_INSTALL)
     list(APPEND libraries ${arg_FILE}-shared)
