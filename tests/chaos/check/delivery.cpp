@@ -150,7 +150,8 @@ class ChannelCheck {
       };
       const bool is_first = life == lives.front() && !history_.lost(receiver_) &&
                             history_.attempts_of(receiver_).empty();
-      return !life->reading.empty() && life->reading.back().to > convert(run.told_by).to &&
+      return !history_.was_replaced(*life, run.told_by) && !life->reading.empty() &&
+             life->reading.back().to > convert(run.told_by).to &&
              (is_first ||
               life->reading.front().from + kLongestStaleness < convert(run.last_sent_at).from);
     });

@@ -85,6 +85,13 @@ bool History::settled(Micros time) const {
   return length != 0 && load_ended_at_ != 0 && time + length >= load_ended_at_;
 }
 
+bool History::was_replaced(const Life& life, Micros time) const {
+  const auto [first, end] = circumstances_.replaced.equal_range(life.summary.machine);
+  return std::any_of(first, end, [&](const auto& entry) {
+    return entry.second.from <= time && time <= entry.second.to;
+  });
+}
+
 bool History::in_last(Micros length, Micros time, Word one, Word other) const {
   return length != 0 && load_ended_at_ != 0 && time + length >= load_ended_at_ &&
          !circumstances_.exempt_workers.contains(one) &&

@@ -25,6 +25,9 @@ struct Circumstances {
   std::set<Word> exempt_workers;
   // Those of them that show life by calls that are not on record.
   std::set<Word> driven_workers;
+  // When a clone stood in for each machine. To the others that is a reboot, though its workers run
+  // on.
+  std::multimap<Word, Span> replaced = {};
 };
 
 class History {
@@ -51,6 +54,7 @@ class History {
   [[nodiscard]] bool sound(Micros time, Word one, Word other) const;
   // Whether `time` is so late in a run that ends calm that every change of the fleet has been made.
   [[nodiscard]] bool settled(Micros time) const;
+  [[nodiscard]] bool was_replaced(const Life& life, Micros time) const;
   [[nodiscard]] Micros sound_from() const { return load_ended_at_ - circumstances_.sound; }
 
   [[nodiscard]] std::span<const DiskLost> disks_lost() const { return disks_lost_; }

@@ -53,6 +53,7 @@ class Faults {
 
   [[nodiscard]] std::size_t count() const { return count_; }
   [[nodiscard]] const std::set<Word>& changed_workers() const { return changed_workers_; }
+  [[nodiscard]] const std::multimap<Word, Span>& replaced() const { return replaced_; }
 
  private:
   void hurt_worker();
@@ -101,6 +102,7 @@ class Faults {
   std::multimap<Deadline, std::function<void()>> planned_;
   std::size_t count_ = 0;
   std::set<Word> changed_workers_;
+  std::multimap<Word, Span> replaced_;
   MachineId next_restart_ = 0;
   Deadline restart_done_;
   std::optional<Process> clone_;

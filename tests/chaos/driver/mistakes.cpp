@@ -29,6 +29,8 @@ void Faults::clone_across_cut() {
     break_for(cut, other, machine, {.blocked = true});
   }
   fleet_.host(machine).agent().may_be_superseded = true;
+  // The original needs a moment to learn of the clone, and to start again.
+  replaced_.emplace(machine, Span{wall_now(), wall_now() + (std::max(life, cut) + 2s) / 1us});
   run_clone(machine, life);
 }
 

@@ -177,7 +177,8 @@ bool run(const RunOptions& options) {
       .calm = wall_now() - calm_from,
       .sound = wall_now() - sound_from,
       .delivery_timeout = static_cast<Micros>(fleet.fleet().settings.delivery_timeout / 1us),
-      .exempt_workers = faults.changed_workers()};
+      .exempt_workers = faults.changed_workers(),
+      .replaced = faults.replaced()};
   const Duration proxy_stall = fleet.longest_proxy_stall();
   const std::vector<Life> lives = fleet.finish();
   const Findings findings = judge(lives, circumstances);
