@@ -19,6 +19,9 @@ So the stride grows with each sample and shrinks with each tick, and a sample we
 weight: dropping the oldest would drop the slow ones. In the simulator, with clocks hours apart, the estimated share within 500 ms is within 0.15 of
 the true one under each staged cause.
 
+The sampler's and the meter's own functions take 0.07% of the CPU in a profile of `whole_job --machines 27 --workers 864`, which includes the workers.
+That leaves out the two checks that are inlined in `Exchange`.
+
 ## Naming the cause
 
 A sender sees only that its lane has no room, whether the way is full or the agent at its end is not running. So the receiver, which knows when it

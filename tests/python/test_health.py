@@ -6,7 +6,7 @@ import pytest
 from conftest import PATIENCE, eventually
 
 import hearsay
-from hearsay import Cause, IncidentKind
+from hearsay import Cause, Holdup, IncidentKind
 
 
 @pytest.fixture
@@ -58,3 +58,14 @@ def test_health_has_backlogs_crash_loops_and_history(open_worker, w1, observer):
     history = observer.health().history
     assert sum(one.times for one in history if one.kind == IncidentKind.CRASHED) == 3
     assert observer.status().version == hearsay.__version__
+
+
+def test_health_names_what_slow_messages_wait_for(w0, w1, observer):
+    deadline = time.monotonic() + 60
+    while not (slow := observer.health().slow):
+        assert time.monotonic() < deadline
+        w0.send(w1.id, b"late")
+        time.sleep(0.4)
+        w1.receive()
+    assert slow[0][:3] == (w1.id, w0.id, Holdup.READER)
+    assert slow[0].percent > 50 and slow[0].wait > 0.25
