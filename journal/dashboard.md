@@ -52,9 +52,9 @@ ignores SIGPIPE for the whole process, and its sockets survive a fork. The first
 connection for up to 2 s, with Boost.Beast's parser. So two idle connections held `/ready` for 2 s, past a probe's timeout, and a scrape of
 1 MB over 2 Mbit/s was cut off.
 
-The server is now Beast's own asynchronous reading and writing, on one thread. libmicrohttpd was not tried: it closes accepted
-sockets itself, so a forked child would keep them, and it refuses new clients at its limit, where idle ones should go instead. Asio is only
-lent the sockets. A child does keep Asio's epoll, event and timer descriptors until it execs, but they hold no port, lock or connection.
+Beast now reads and writes on non-blocking sockets, with one `poll` on one thread. Its asynchronous calls on Asio were built first (202776b) and served as well, but
+Asio opens three descriptors of its own, and the test that a forked child keeps none of the library's failed. libmicrohttpd was not tried: it closes accepted
+sockets itself, so a child would keep them, and it refuses new clients at its limit, where idle ones should go instead.
 
 With a single bound on connections, a flood of idle ones would displace a slow scrape, which is idle between packets too. So those that have
 yet to ask are bounded apart from those that are being answered. Handlers run on the same thread, since they only read shared memory.

@@ -1,12 +1,12 @@
-// Boost.Beast reads and writes, and Boost.Asio waits. The sockets stay with `os::Descriptor` and
-// are only lent to Asio, so that a forked child keeps neither the port nor a connection.
+// Boost.Beast reads and writes HTTP on non-blocking sockets, and one `poll` waits for them all.
+// Asio's own waiting would open descriptors that a forked child keeps.
 #include "http/server.hpp"
 
-#include <fcntl.h>
-#include <unistd.h>
+#include <poll.h>
 
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core/buffers_prefix.hpp>
+#include <boost/beast/core/buffers_range.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
@@ -28,57 +28,50 @@ constexpr auto kRequestTimeout = 5s;
 // Since a reply last moved. However slow the link, one that moves is never cut off.
 constexpr auto kReplyTimeout = 30s;
 
-struct LentSocket {
-  LentSocket(asio::io_context& io, os::Descriptor descriptor)
-      : owner(std::move(descriptor)), socket(io) {
-    error_code ignored;  // Each operation then fails.
-    socket.assign(asio::ip::tcp::v6(), owner.get(), ignored);
+// Beast's SyncStream. A call that would have to wait fails with `would_block`.
+struct Stream {
+  template <class Buffers>
+  std::size_t read_some(const Buffers& buffers, error_code& error) {
+    const asio::mutable_buffer first = boost::beast::buffers_front(buffers);
+    return outcome(recv(socket.get(), first.data(), first.size(), 0), error);
   }
-  ~LentSocket() { close(); }
+  template <class Buffers>
+  std::size_t write_some(const Buffers& buffers, error_code& error) {
+    std::vector<iovec> parts;
+    for (const asio::const_buffer part : boost::beast::buffers_range_ref(buffers))
+      parts.push_back({const_cast<void*>(part.data()), part.size()});
+    const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+    return outcome(sendmsg(socket.get(), &message, MSG_NOSIGNAL), error);
+  }
+  // Beast requires the forms that throw, and never calls them.
+  template <class Buffers>
+  std::size_t read_some(const Buffers&);
+  template <class Buffers>
+  std::size_t write_some(const Buffers&);
 
-  // Operations under way end with an error.
-  void close() {
-    error_code ignored;
-    socket.release(ignored);
-    owner.close();
+  static std::size_t outcome(ssize_t count, error_code& error) {
+    error = count > 0    ? error_code()
+            : count == 0 ? asio::error::eof
+                         : error_code(errno, boost::system::system_category());
+    return static_cast<std::size_t>(std::max<ssize_t>(count, 0));
   }
 
-  os::Descriptor owner;
-  asio::ip::tcp::socket socket;
+  os::Descriptor socket;
 };
 
-struct Connection;
-using Handle = std::shared_ptr<Connection>;
-using Queue = std::list<Handle>;  // The one that has done nothing for longest is first.
-
-struct Connection : LentSocket {
-  Connection(asio::io_context& io, os::Descriptor descriptor)
-      : LentSocket(io, std::move(descriptor)), timer(io) {
+struct Connection {
+  explicit Connection(os::Descriptor socket) : stream{std::move(socket)} {
     parser.header_limit(Server::kMostRequestBytes);
   }
 
-  asio::steady_timer timer;
+  Stream stream;
+  Deadline deadline = Clock::now() + kRequestTimeout;
   boost::beast::flat_buffer buffer{Server::kMostRequestBytes};
   beast::request_parser<beast::empty_body> parser;
   ResponseMessage response;
   beast::response_serializer<beast::string_body> serializer{response};
-  Queue* queue = nullptr;  // Null once it is dropped.
-  Queue::iterator place;
 };
-
-// Keeps the numbers of closed standard streams from the descriptors that Asio opens for itself.
-class StandardStreamsTaken {
- public:
-  StandardStreamsTaken() {
-    do {
-      taken_.push_back(::open("/", O_PATH | O_CLOEXEC));
-    } while (taken_.back() >= 0 && taken_.back() < STDERR_FILENO);
-  }
-  ~StandardStreamsTaken() { std::ranges::for_each(taken_, ::close); }
-
- private:
-  std::vector<int> taken_;
-};
+using Queue = std::list<Connection>;  // In order of deadline.
 
 bool listens_on_loopback(const os::Descriptor& listener) {
   asio::ip::tcp::endpoint endpoint;
@@ -103,87 +96,99 @@ Result<Address> parse_listen_address(std::string_view text) {
 // number of idle ones can displace a slow scrape.
 class Server::Loop {
  public:
-  Loop(std::vector<os::Descriptor> listeners, Handler handler) : handler_(std::move(handler)) {
-    for (os::Descriptor& listener : listeners)
-      accept(listeners_.emplace_back(io_, std::move(listener)));
-  }
+  Loop(std::vector<os::Descriptor> listeners, Handler handler)
+      : listeners_(std::move(listeners)), handler_(std::move(handler)) {}
 
-  void run() { io_.run(); }
-  void stop() { io_.stop(); }
+  void run() {
+    while (accept()) {
+      wait();
+      serve_ready(answered_, &Loop::write);
+      serve_ready(asking_, &Loop::read);
+    }
+  }
+  // This ends the wait, and makes accepting fail with EINVAL.
+  void stop() const {
+    for (const os::Descriptor& listener : listeners_) shutdown(listener.get(), SHUT_RDWR);
+  }
 
  private:
-  void accept(LentSocket& listener) {
-    SocketAddress peer;
-    const auto again = [this, &listener](error_code) { accept(listener); };
-    if (os::Descriptor socket = accept_from(listener.owner, peer)) {
-      read(std::make_shared<Connection>(io_, std::move(socket)));
-      asio::post(io_, std::bind_front(again, error_code()));
-    } else if (errno == EAGAIN) {
-      listener.socket.async_wait(asio::socket_base::wait_read, again);
-    } else {  // Out of descriptors, most likely: do not spin.
-      const auto pause = std::make_shared<asio::steady_timer>(io_, 10ms);
-      pause->async_wait([pause, again](error_code error) { again(error); });
+  // One from each listener, so that a request is read before later ones can displace it.
+  bool accept() {
+    for (const os::Descriptor& listener : listeners_) {
+      SocketAddress peer;
+      if (os::Descriptor socket = accept_from(listener, peer)) {
+        if (asking_.size() == kMostConnections) asking_.pop_front();
+        asking_.emplace_back(std::move(socket));
+      } else if (errno == EINVAL) {
+        return false;
+      } else if (errno != EAGAIN) {
+        std::this_thread::sleep_for(10ms);  // Out of descriptors, most likely: do not spin.
+      }
+    }
+    return true;
+  }
+
+  void wait() {
+    waits_.clear();
+    for (const os::Descriptor& listener : listeners_) waits_.push_back({listener.get(), POLLIN});
+    for (const Connection& one : asking_) waits_.push_back({one.stream.socket.get(), POLLIN});
+    for (const Connection& one : answered_) waits_.push_back({one.stream.socket.get(), POLLOUT});
+    // Timeouts need be no more exact than this.
+    poll(waits_.data(), waits_.size(), asking_.empty() && answered_.empty() ? -1 : 1000);
+    std::erase_if(waits_, [](const pollfd& entry) { return entry.revents == 0; });
+  }
+
+  void serve_ready(Queue& queue, void (Loop::*serve)(Queue::iterator)) {
+    const Deadline now = Clock::now();
+    auto next = queue.begin();
+    for (std::size_t left = queue.size(); left != 0; --left) {
+      const auto connection = next++;
+      if (std::ranges::count(waits_, connection->stream.socket.get(), &pollfd::fd) != 0) {
+        (this->*serve)(connection);
+      } else if (connection->deadline <= now) {
+        queue.erase(connection);
+      }
     }
   }
 
-  void read(const Handle& connection) {
-    if (asking_.size() == kMostConnections) drop(*asking_.front());
-    note_progress(connection, asking_, kRequestTimeout);
-    beast::async_read_header(connection->socket, connection->buffer, connection->parser,
-                             [this, connection](error_code error, std::size_t) {
-                               if (connection->queue != nullptr) answer(connection, error);
-                             });
-  }
-
-  void answer(const Handle& connection, error_code error) {
-    if (error && !connection->parser.got_some()) return drop(*connection);
+  void read(Queue::iterator connection) {
+    error_code error;
+    beast::read_header(connection->stream, connection->buffer, connection->parser, error);
+    if (error == asio::error::would_block && Clock::now() < connection->deadline) return;
+    if (error && !connection->parser.got_some()) {
+      asking_.erase(connection);
+      return;
+    }
     connection->response = error ? refuse_malformed() : respond(connection->parser.get(), handler_);
-    reply_bytes_ += connection->response.body().size();
-    while (!answered_.empty() &&
-           (answered_.size() == kMostConnections || reply_bytes_ > kMostReplyBytes)) {
-      drop(*answered_.front());
-    }
+    answered_.splice(answered_.end(), asking_, connection);
+    while (answered_.size() > kMostConnections ||
+           (answered_.size() > 1 && reply_bytes() > kMostReplyBytes))
+      answered_.pop_front();
     write(connection);
   }
 
-  void write(const Handle& connection) {
-    note_progress(connection, answered_, kReplyTimeout);
-    beast::async_write_some(connection->socket, connection->serializer,
-                            [this, connection](error_code error, std::size_t) {
-                              if (error || connection->serializer.is_done()) {
-                                drop(*connection);
-                              } else if (connection->queue != nullptr) {
-                                write(connection);
-                              }
-                            });
+  void write(Queue::iterator connection) {
+    error_code error;
+    beast::write(connection->stream, connection->serializer, error);
+    if (error == asio::error::would_block) {
+      connection->deadline = Clock::now() + kReplyTimeout;
+      answered_.splice(answered_.end(), answered_, connection);
+    } else {
+      answered_.erase(connection);
+    }
   }
 
-  void note_progress(const Handle& connection, Queue& queue, Duration timeout) {
-    if (connection->queue != nullptr) connection->queue->erase(connection->place);
-    connection->queue = &queue;
-    connection->place = queue.insert(queue.end(), connection);
-    connection->timer.expires_after(timeout);
-    connection->timer.async_wait([this, connection](error_code error) {
-      // The timer may have run out just before it was set again.
-      if (!error && connection->timer.expiry() <= asio::steady_timer::clock_type::now())
-        drop(*connection);
-    });
+  [[nodiscard]] std::size_t reply_bytes() const {
+    std::size_t bytes = 0;
+    for (const Connection& connection : answered_) bytes += connection.response.body().size();
+    return bytes;
   }
 
-  void drop(Connection& connection) {
-    if (connection.queue == nullptr) return;
-    reply_bytes_ -= connection.response.body().size();
-    connection.timer.cancel();
-    connection.close();
-    std::exchange(connection.queue, nullptr)->erase(connection.place);
-  }
-
+  std::vector<os::Descriptor> listeners_;
   Handler handler_;
-  asio::io_context io_{1};
-  std::list<LentSocket> listeners_;
   Queue asking_;
   Queue answered_;
-  std::size_t reply_bytes_ = 0;
+  std::vector<pollfd> waits_;  // After `wait`, only those that are ready.
 };
 
 Server::Server() = default;
@@ -213,12 +218,7 @@ Result<std::unique_ptr<Server>> Server::start(std::string_view address, Handler 
       return inner(std::move(request));
     };
   }
-  try {
-    const StandardStreamsTaken meanwhile;
-    server->loop_ = std::make_unique<Loop>(std::move(*listeners), std::move(handler));
-  } catch (const boost::system::system_error& error) {
-    return fail(Errc::io, std::string("cannot serve HTTP: ") + error.what());
-  }
+  server->loop_ = std::make_unique<Loop>(std::move(*listeners), std::move(handler));
   server->thread_ = os::start_thread("hearsay-http", [&loop = *server->loop_] { loop.run(); });
   return server;
 }
