@@ -77,5 +77,5 @@ With real agents, on one host that other work kept full. One run of each.
 
 - **A stopping agent needs to tell its peers.** Its routes go at once anyway, and a publisher passes over a machine with no route. That covers a killed agent too.
 - **Counting the machines that are unaccounted for is enough.** One seed in 1,500 cloned a machine and cut the original off. It had caught up long before, counted two machines away,
-  and said `empty` of a state that its clone had helped to save. A survey now also needs answers from more machines than are away.
+  and said `empty` of a state that its clone had helped to save. `empty` now also needs answers from more machines than are away. A version that was found does not, or the last of three machines could not vouch for its copy.
 - **A retired machine should be shut out.** That is what lost its copies.

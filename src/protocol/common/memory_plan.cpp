@@ -122,6 +122,7 @@ class Costs {
   // From now on, buffers must have room for rows of this many columns, however few there are yet.
   void allow_rows_of(std::size_t columns) { row_columns_ = columns; }
   void limit_groups(std::size_t bytes) { groups_limit_ = bytes; }
+  bool drop_desk() { return state_.drop_desk(); }
   void commit(const Commitments& commitments) {
     residents_ += commitments.departed;
     extents_ = commitments.send_extents;
@@ -370,6 +371,11 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   Costs costs(fleet, machine, workers, kind, fixed);
   MemoryPlan plan{.max_columns = most_columns(costs, columns, commitments.max_columns)};
   costs.allow_rows_of(plan.max_columns);
+  // Only the speed of fetches depends on the desks, so they give way to room in the send buffers.
+  const auto is_roomy = [&] {
+    return costs.fits(modest_geometry(costs.sizing(), columns), columns);
+  };
+  while (fixed == nullptr && !is_roomy() && costs.drop_desk()) continue;
   plan.groups_limit = choose_groups_limit(settings, costs, columns);
 
   Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,

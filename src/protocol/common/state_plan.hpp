@@ -26,6 +26,13 @@ class StatePlan {
   [[nodiscard]] std::size_t agent_bytes(std::size_t columns) const;
   // The least memory for the store's index and cache.
   [[nodiscard]] std::size_t store_bytes() const;
+  // Those for snapshots go first. False if only one is left.
+  bool drop_desk() {
+    if (geometry_.desks == 1) return false;
+    if (geometry_.snapshot_desks != 0) --geometry_.snapshot_desks;
+    --geometry_.desks;
+    return true;
+  }
 
  private:
   StateGeometry geometry_;

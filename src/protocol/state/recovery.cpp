@@ -46,7 +46,7 @@ void Recovery::on_survey(const Survey& survey) {
   if (awaited_ == 0 || survey.number < awaited_) return;
   awaited_ = 0;
   // Under another file, a worker of this machine may still be publishing on its last one.
-  const bool is_conclusive = survey.is_complete && survey.are_files_alike;
+  const bool is_final = survey.is_conclusive && survey.are_files_alike;
   std::size_t awaited = survey.debtors;
   for (auto& [subject, own] : own_) {
     if (own.is_whole) continue;
@@ -56,12 +56,12 @@ void Recovery::on_survey(const Survey& survey) {
              store_.is_obsolete({q, sighting.stamp.incarnation});
     };
     const bool has_all = std::ranges::all_of(survey.sightings.at(subject), is_here);
-    own.is_whole = has_all && is_conclusive;
+    own.is_whole = has_all && is_final;
     awaited += has_all ? 0 : 1;
   }
   context_.metrics.copies_awaited = awaited;
-  if (survey.is_complete && survey.debtors == 0) is_caught_up_ = true;
-  if (is_conclusive && awaited == 0) return;
+  if (survey.is_conclusive && survey.debtors == 0) is_caught_up_ = true;
+  if (is_final && awaited == 0) return;
   ask_at_ = context_.now + context_.jitter(gap_);
   gap_ = std::min(2 * gap_, kLongestGap);
 }

@@ -68,7 +68,7 @@ void Surveys::settle(MachineId machine, Standing standing) {
   requests_.close(kind_, machine, {});
 }
 
-bool Surveys::is_complete() const {
+void Surveys::judge(Survey& survey) const {
   const auto count = [&](Standing standing) {
     return static_cast<std::size_t>(std::ranges::count(standings_, standing));
   };
@@ -88,15 +88,15 @@ bool Surveys::is_complete() const {
   if (answers < kCopies || answers <= away + never_started) away += never_started;
   // Retired machines that have gone count as lost disks, but more of them than a version can lose
   // may only have been cut off while they handed it on.
-  if (just_retired >= kCopies) return false;
-  // Half a fleet is asked for too, since a machine that is cut off may have been replaced.
-  return away == 0 || (away + count(Standing::catching_up) < placement_.wanted() && answers > away);
+  survey.is_complete = just_retired < kCopies &&
+                       (away == 0 || away + count(Standing::catching_up) < placement_.wanted());
+  survey.is_conclusive = survey.is_complete && answers > away;
 }
 
 void Surveys::finish() {
   Survey survey = *std::exchange(running_, std::nullopt);
   if (!has_copy_moved_) {
-    survey.is_complete = is_complete();
+    judge(survey);
     return user_.on_survey(survey);
   }
   for (const auto& [subject, sightings] : survey.sightings) request(subject);

@@ -23,6 +23,9 @@ struct Survey {
   // No saved version can have been missed: either every machine answered, or fewer than a version
   // has copies are unaccounted for. Those are out of reach, or may have lost what they had.
   bool is_complete = false;
+  // It is complete, and most machines answered. Only then is "there is none" acted on, since a
+  // machine that is cut off may have been replaced by a clone.
+  bool is_conclusive = false;
   bool are_files_alike = true;  // Every machine that answered has this one's fleet file.
   std::size_t debtors = 0;      // Machines that have a version which this one should and does not.
 };
@@ -86,7 +89,7 @@ class Surveys final : Requester {
   void begin();
   void settle(MachineId machine, Standing standing);
   void finish();
-  [[nodiscard]] bool is_complete() const;
+  void judge(Survey& survey) const;
   bool put_answer(Buffer& out, MachineId asker, Question& question) const;
 
   Context& context_;
