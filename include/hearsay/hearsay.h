@@ -205,6 +205,7 @@ hearsay_code hearsay_worker_send_to_all(hearsay_worker* worker, const hearsay_wo
 hearsay_code hearsay_worker_try_receive(hearsay_worker* worker, hearsay_message* message);
 hearsay_code hearsay_worker_receive(hearsay_worker* worker, int64_t timeout_ns,
                                     hearsay_message* message);
+hearsay_code hearsay_worker_wait_for_message(hearsay_worker* worker, int64_t timeout_ns);
 hearsay_code hearsay_worker_confirm(hearsay_worker* worker, hearsay_message_id id);
 /* `stamp` may be null. */
 hearsay_code hearsay_worker_tick(hearsay_worker* worker, hearsay_stamp* stamp);

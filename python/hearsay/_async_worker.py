@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import itertools
 import threading
 import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterable
@@ -74,7 +75,7 @@ class AsyncWorker(BaseWorker):
         self._options = (fleet, name, timeout, news_about)
         self._confirming = confirming(confirm)
         self._readable = Readable(lambda interest: _native.worker_fd(self._handle, interest))
-        self._calls = 0
+        self._turn_is_over = itertools.cycle([False] * (CALLS_PER_TURN - 1) + [True])
 
     async def __aenter__(self) -> AsyncWorker:
         if self._handle is None:
@@ -95,8 +96,10 @@ class AsyncWorker(BaseWorker):
     ) -> MessageId:
         """Like `try_send`, but waits for room. Raises TimedOut."""
         life = None if expires is None else Deadline(expires)
-        if self._turn_is_over():
+        if next(self._turn_is_over):
             await asyncio.sleep(0)
+        if life is None and (sent := _native.try_send(self._live, peer, payload)) is not None:
+            return sent
         waits = slices(timeout, NO_ROOM_IN_TIME, ROOM_SLICE)
         while (sent := _native.send(self._live, peer, payload, 0, left_of(life))) is None:
             await self._readable.wait(Interest.ROOM, next(waits))
@@ -111,7 +114,7 @@ class AsyncWorker(BaseWorker):
         expires: float | None = None,
     ) -> list[MessageId | Error]:
         """As in `Worker`. If it is cancelled, the channels that had room have their messages."""
-        if self._turn_is_over():
+        if next(self._turn_is_over):
             await asyncio.sleep(0)
         results: list[MessageId | Error] = []
         await self._run(self._sending_to_all(list(peers), payload, timeout, expires, results))
@@ -126,7 +129,7 @@ class AsyncWorker(BaseWorker):
         return self._receive(handler, timeout)
 
     async def _receive(self, handler: Handler, timeout: float | None) -> Message:
-        if self._turn_is_over():
+        if next(self._turn_is_over):
             await asyncio.sleep(0)
         # Whatever is in the hand by now came from another receive that the task has under way.
         message = _native.receive_now(self._live, None)
@@ -191,7 +194,3 @@ class AsyncWorker(BaseWorker):
             await self.close()
         else:
             self.abandon()
-
-    def _turn_is_over(self) -> bool:
-        self._calls += 1
-        return self._calls % CALLS_PER_TURN == 0

@@ -328,9 +328,10 @@ class Worker(BaseWorker, BlockingQueries):
     def _wait_for_message(self, hand: Hand, timeout: float | None) -> Message:
         self._confirming.idle(self._handle)
         waits = slices(timeout, NO_MESSAGE_IN_TIME)
+        # Waiting apart from taking leaves a message queued if a signal handler raises.
         while (message := self._take(_native.receive_now, hand)) is None:
-            # Waiting on the descriptor leaves a message queued if a signal handler raises.
-            self._poll(Interest.MESSAGES, next(waits))
+            if wait := self._share_wait(Interest.MESSAGES, next(waits)):
+                _native.wait_for_message(self._live, wait)
         return message
 
     def _poll(self, interest: int, seconds: float) -> None:

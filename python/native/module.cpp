@@ -111,31 +111,42 @@ PyObject* send_to_all(hearsay_worker* worker, const WorkerIds& peers, const Payl
   return PyTuple_Pack(2, results.get(), why.get());
 }
 
-// Confirms the messages of a list, and empties it. `hand` may be None. It is not an error if the
-// worker has ended: the receive that follows says so.
-bool empty_hand(hearsay_worker* worker, PyObject* hand) {
+// Confirms the messages of a list, which may be None, and returns their number or -1. It is not an
+// error if the worker has ended: the receive that follows says so.
+Py_ssize_t confirm_hand(hearsay_worker* worker, PyObject* hand) {
   const Py_ssize_t count = hand == Py_None ? 0 : PyList_Size(hand);
   for (Py_ssize_t index = 0; index < count; ++index) {
     hearsay_message_id id;
-    if (!read(PyList_GetItem(hand, index), id)) return false;
+    if (!read(PyList_GetItem(hand, index), id)) return -1;
     hearsay_worker_confirm(worker, id);
   }
+  return count;
+}
+
+bool drop_first(PyObject* hand, Py_ssize_t count) {
   return count == 0 || (count > 0 && PyList_SetSlice(hand, 0, count, nullptr) == 0);
 }
 
 PyObject* confirm_all(PyObject* handle, PyObject* hand) {
   hearsay_worker* worker = nullptr;
-  return handle == Py_None || (read(handle, worker) && empty_hand(worker, hand)) ? none() : nullptr;
+  return handle == Py_None || (read(handle, worker) && drop_first(hand, confirm_hand(worker, hand)))
+             ? none()
+             : nullptr;
 }
 
 // Puts the next message in the hand, in place of those that it confirms. The GIL is held until the
 // payload is copied, so no other thread's receive can end its life.
 template <class Receive>
 PyObject* take(hearsay_worker* worker, PyObject* hand, hearsay_code not_yet, Receive receive) {
-  if (!empty_hand(worker, hand)) return nullptr;
+  const Py_ssize_t confirmed = confirm_hand(worker, hand);
+  if (confirmed < 0) return nullptr;
   hearsay_message fields;
   Owned message(result_unless(not_yet, receive(fields), fields));
   const bool keeps = message && message.get() != Py_None && hand != Py_None;
+  // Emptying the list would free its memory, and appending allocate it again.
+  if (keeps && confirmed == 1)
+    return PyList_SetItem(hand, 0, Py_NewRef(message.get())) == 0 ? message.release() : nullptr;
+  if (!drop_first(hand, confirmed)) return nullptr;
   return keeps && PyList_Append(hand, message.get()) != 0 ? nullptr : message.release();
 }
 
@@ -150,6 +161,10 @@ PyObject* receive_now(hearsay_worker* worker, PyObject* hand) {
   return take(worker, hand, HEARSAY_TIMED_OUT, [&](hearsay_message& message) {
     return hearsay_worker_receive(worker, 0, &message);
   });
+}
+
+PyObject* wait_for_message(hearsay_worker* worker, Time timeout) {
+  return finished(without_gil([&] { return hearsay_worker_wait_for_message(worker, timeout.ns); }));
 }
 
 PyObject* confirm(hearsay_worker* worker, hearsay_worker_id sender, hearsay_worker_id receiver,
@@ -277,6 +292,7 @@ PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<send_to_all>("send_to_all"),
                            exported<try_receive>("try_receive"),
                            exported<receive_now>("receive_now"),
+                           exported<wait_for_message>("wait_for_message"),
                            exported<confirm>("confirm"),
                            exported<confirm_all>("confirm_all"),
                            exported<kAsk<hearsay_worker_tick>>("tick"),

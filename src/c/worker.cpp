@@ -111,6 +111,10 @@ hearsay_code hearsay_worker_receive(hearsay_worker* worker, int64_t timeout_ns,
   return guard([&] { return store(object(worker)->receive(deadline(timeout_ns)), message); });
 }
 
+hearsay_code hearsay_worker_wait_for_message(hearsay_worker* worker, int64_t timeout_ns) {
+  return guard([&] { return object(worker)->wait_for_message(deadline(timeout_ns)); });
+}
+
 hearsay_code hearsay_worker_confirm(hearsay_worker* worker, hearsay_message_id id) {
   return guard([&] {
     return object(worker)->confirm({id.sender, id.receiver, id.incarnation, id.number});

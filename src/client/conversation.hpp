@@ -20,8 +20,11 @@ namespace hearsay {
 // other's.
 class Conversation {
  public:
-  // The longest spin, and so the longest exchange that counts as quick.
+  // The longest exchange that counts as quick.
   static constexpr Time kQuick = 200 * kMicrosecond;
+  // It must outlast an exchange that finds every other thread asleep. Otherwise the spinner falls
+  // asleep too just before its reply comes, and the next exchange is as slow.
+  static constexpr Time kLongestSpin = 800 * kMicrosecond;
 
   [[nodiscard]] bool lively() const { return credit_ > 0; }
 

@@ -340,7 +340,7 @@ Result<> Endpoint::confirm(const MessageId& message) {
       } else {
         confirm_mark(message.sender, mark);
       }
-      mailbox_.header->heard.mark(message.sender);
+      note_heard(message.sender);
       ring_reasons_ |= kRingForRest;
       return {};
     }

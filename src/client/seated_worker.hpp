@@ -34,6 +34,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
                                              const SendOptions& options) override;
   Result<Message> try_receive() override;
   Result<Message> receive(Deadline deadline) override;
+  Result<> wait_for_message(Deadline deadline) override;
   Result<> confirm(const MessageId& id) override;
   Result<Stamp> tick() override;
   Result<> hold(WorkerId q, Stamp stamp) override;
@@ -79,6 +80,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   void count_send(Call& call, const Result<MessageId>& result);
   void await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,
                   Deadline deadline, Time expires_at);
+  Result<> rest_in_stream(Call& call, Deadline deadline);
   void await_message(Call& call, Result<Message>& result, Deadline deadline);
   Result<Message> next_message(const Deadline* deadline);
   Result<Message> refuse_receive(Errc obstacle);
@@ -174,6 +176,7 @@ class SeatedWorker::Call {
 
   Time now = 0;
   bool made_progress = false;
+  bool was_signalled = false;  // In its last sleep.
 
  private:
   SeatedWorker& worker_;
@@ -203,6 +206,7 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
       obstacle = Errc::timed_out;
       break;
     }
+    if (reasons == kMessages) received_in_a_row_ = 0;
     if (call.now < spin_until) {
       call.leave();
       sched_yield();  // The agent may need this very core.
@@ -216,7 +220,7 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
       std::atomic_thread_fence(std::memory_order_seq_cst);
       if (attempt()) break;
       call.leave();
-      os::futex_wait(header().futex, seen, wake_at);
+      call.was_signalled = !os::futex_wait(header().futex, seen, wake_at);
     }
     call.enter();
     if (call.now >= until) rounding_.on_timeout(call.now);

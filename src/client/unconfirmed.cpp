@@ -45,6 +45,12 @@ Unconfirmed::Spans::iterator Unconfirmed::span_with(WorkerId sender, Mark mark) 
 }
 
 void Unconfirmed::add(WorkerId sender, Mark previous, Mark mark) {
+  if (newest_) add_to_spans(*newest_);
+  newest_ = Received{sender, previous, mark};
+}
+
+void Unconfirmed::add_to_spans(const Received& message) {
+  const auto& [sender, previous, mark] = message;
   const auto span = span_with(sender, {mark.incarnation, mark.number - 1});
   if (span != spans_.end() && !span->second.is_sum) {
     span->second.last = mark;
@@ -55,6 +61,7 @@ void Unconfirmed::add(WorkerId sender, Mark previous, Mark mark) {
 }
 
 void Unconfirmed::remove(WorkerId sender, Mark mark) {
+  if (newest_ && newest_->sender == sender && newest_->mark == mark) return newest_.reset();
   auto span = span_with(sender, mark);
   if (span == spans_.end()) return;
   if (span->second.is_sum) {
@@ -101,7 +108,8 @@ void Unconfirmed::merge_if_full() {
 
 std::optional<Mark> Unconfirmed::before_oldest(WorkerId sender) const {
   const auto oldest = spans_.lower_bound({sender, {}});
-  if (oldest == spans_.end() || oldest->first.first != sender) return std::nullopt;
+  if (oldest == spans_.end() || oldest->first.first != sender)
+    return newest_ && newest_->sender == sender ? std::optional(newest_->previous) : std::nullopt;
   const auto& [key, span] = *oldest;
   const std::uint64_t offset = first_unconfirmed(span);
   return offset == 0 ? span.previous : Mark{key.second.incarnation, key.second.number + offset - 1};

@@ -30,6 +30,11 @@ class Unconfirmed {
   [[nodiscard]] std::size_t spans() const { return spans_.size(); }
 
  private:
+  struct Received {
+    WorkerId sender;
+    Mark previous;
+    Mark mark;
+  };
   using Key = std::pair<WorkerId, Mark>;  // A span's sender and first message.
   // Consecutive messages, with a bit for each of the first `kWindow`. All later ones are
   // unconfirmed. Or else a sum, which covers any messages.
@@ -46,8 +51,11 @@ class Unconfirmed {
   static std::uint64_t first_unconfirmed(const Span& span);
   static std::uint64_t sum_of(const Spans::value_type& entry);
   Spans::iterator span_with(WorkerId sender, Mark mark);
+  void add_to_spans(const Received& message);
   void merge_if_full();
 
+  // Most programs confirm each message before the next, and so never reach the spans.
+  std::optional<Received> newest_;
   std::pmr::unsynchronized_pool_resource pool_;
   Spans spans_{&pool_};
   std::size_t merge_at_ = kMostSpans;

@@ -37,8 +37,8 @@ SeatedWorker::SeatedWorker(Admission admission, const WorkerOptions& options)
 // Returns when to stop, which may be at once.
 Time SeatedWorker::start_spinning(Time now) {
   if (!conversation_.lively()) return now;
-  header().spins_until.store(now + Conversation::kQuick, std::memory_order_relaxed);
-  return now + Conversation::kQuick;
+  header().spins_until.store(now + Conversation::kLongestSpin, std::memory_order_relaxed);
+  return now + Conversation::kLongestSpin;
 }
 
 std::function<void()> SeatedWorker::life_sign() {
@@ -140,21 +140,36 @@ Result<Message> SeatedWorker::refuse_receive(Errc obstacle) {
   return fail(obstacle);
 }
 
+// Call on running dry.
+Result<> SeatedWorker::rest_in_stream(Call& call, Deadline deadline) {
+  if (received_in_a_row_ < kStreamMessages || endpoint_.drained()) return {};
+  call.read_clock();
+  if (call.now + 8 * kReceiverNap >= os::to_time(deadline)) return {};
+  received_in_a_row_ = 0;
+  call.nap(kReceiverNap);
+  if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
+  return {};
+}
+
 void SeatedWorker::await_message(Call& call, Result<Message>& result, Deadline deadline) {
   const auto attempt = [&] {
-    result = endpoint_.try_receive(call.view_time());
+    result = endpoint_.try_receive(call.now);
     return result || endpoint_.drained();
   };
-  if (std::exchange(received_in_a_row_, 0) >= kStreamMessages && !endpoint_.drained()) {
-    call.read_clock();
-    if (call.now + 8 * kReceiverNap < os::to_time(deadline)) call.nap(kReceiverNap);
-    if (const auto obstacle = call.obstacle(Stage::open)) {
-      result = fail(*obstacle);
-      return;
-    }
-  }
-  if (const Result<> waited = wait_for(call, kMessages, deadline, attempt); !waited)
-    result = fail(waited.error());
+  Result<> waited = rest_in_stream(call, deadline);
+  if (waited) waited = wait_for(call, kMessages, deadline, attempt);
+  if (!waited) result = fail(waited.error());
+}
+
+Result<> SeatedWorker::wait_for_message(Deadline deadline) {
+  return while_open([&](Call& call) {
+    const auto is_over = [&] {
+      return call.was_signalled || endpoint_.ready(kMessages) != 0 || endpoint_.drained();
+    };
+    return rest_in_stream(call, deadline).and_then([&] {
+      return wait_for(call, kMessages, deadline, is_over);
+    });
+  });
 }
 
 Result<Message> SeatedWorker::next_message(const Deadline* deadline) {
