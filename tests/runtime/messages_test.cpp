@@ -47,6 +47,19 @@ TEST_P(Messages, ArriveWithTheirIdStampAndPayload) {
   EXPECT_EQ(b->stats().received, 1U);
 }
 
+TEST_P(Messages, CanBeWaitedForWithoutTakingOrConfirmingOne) {
+  EXPECT_EQ(code_of(b->wait_for_message(Clock::now() + 10ms)), Errc::timed_out);
+  send(*a, 1, "first");
+  EXPECT_EQ(receive(*b), "first");
+  auto waited = std::async(std::launch::async, [&] { return b->wait_for_message(patiently()); });
+  send(*a, 1, "second");
+  must(waited.get());
+  EXPECT_EQ(code_of(a->flush_first(1, Clock::now() + 50ms)), Errc::timed_out);
+  EXPECT_EQ(as_text(must(b->try_receive()).payload), "second");
+  b->stop_receiving();
+  must(b->wait_for_message(patiently()));
+}
+
 TEST_P(Messages, MayBeEmptyOrTheLargestOrToOneself) {
   pass(*a, *b, "");
   for (unsigned round = 1; round <= 12; ++round) pass(*a, *b, noise(a->max_message_bytes(), round));

@@ -33,7 +33,7 @@ s/kept\.taker = caller;/& if (PLANTED("told_is_acted_on") \&\& kept.holder != nu
 s/log_\.lost\.load\(\) != 0/(& \&\& !PLANTED("loss_told_once"))/
 
 # in client/unconfirmed.cpp
-s/if \(run == runs_\.end\(\) \|\| run->first/if (PLANTED("confirm_covers_earlier")) return std::nullopt;\n&/
+s/if \(oldest == spans_\.end\(\) \|\| oldest->first/if (PLANTED("confirm_covers_earlier")) return std::nullopt;\n&/
 
 # in protocol/residents/inbox.cpp
 s/return head\(\) == state_\.tail/& || (PLANTED("no_withdrawal") \&\& damaged())/
