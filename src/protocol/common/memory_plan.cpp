@@ -369,13 +369,14 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   const bool outgrown = blocks_for(commitments.columns) > blocks_for(columns_of(fleet));
   const std::size_t columns = outgrown ? commitments.columns : columns_of(fleet);
   Costs costs(fleet, machine, workers, kind, fixed);
-  MemoryPlan plan{.max_columns = most_columns(costs, columns, commitments.max_columns)};
-  costs.allow_rows_of(plan.max_columns);
+  MemoryPlan plan;
   // Only the speed of fetches depends on the desks, so they give way to room in the send buffers.
-  const auto is_roomy = [&] {
-    return costs.fits(modest_geometry(costs.sizing(), columns), columns);
-  };
-  while (fixed == nullptr && !is_roomy() && costs.drop_desk()) continue;
+  do {
+    costs.allow_rows_of(0);
+    plan.max_columns = most_columns(costs, columns, commitments.max_columns);
+    costs.allow_rows_of(plan.max_columns);
+  } while (fixed == nullptr && !costs.fits(modest_geometry(costs.sizing(), columns), columns) &&
+           costs.drop_desk());
   plan.groups_limit = choose_groups_limit(settings, costs, columns);
 
   Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,

@@ -7,7 +7,7 @@ namespace {
 
 // The agent's heap: for each keeper's claim about a subject, another machine, and a desk's lookups.
 constexpr std::size_t kOwnClaimBytes = 48;
-constexpr std::size_t kPeerBytes = 512;
+constexpr std::size_t kPeerBytes = 384;
 constexpr std::size_t kSearchesBytes = kDeskPlaces * 768;
 // Clients take turns at the desks, so these bound only how many fetch at the same instant.
 constexpr std::size_t kMostFetchDesks = 10;
