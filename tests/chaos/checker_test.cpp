@@ -215,6 +215,14 @@ TEST_F(KeptState, ASavedVersionIsDeniedInTheMidstOfFaults) {
   expect_violations({});
 }
 
+TEST_F(KeptState, ARetiredWorkersStateIsOwedUntilThen) {
+  c.emplace_back(Fetched{at(3000), at(3010), kA, {}, 0});
+  circumstances.retired_at[kA] = at(3020);
+  expect_violations({Rule::saved_state_is_never_denied});
+  circumstances.retired_at[kA] = at(3000);
+  expect_violations({});
+}
+
 TEST_F(KeptState, OnlyTheLossOfThreeDisksSinceItWasPublishedExcusesThat) {
   c.emplace_back(Fetched{at(3000), at(3010), kA, {}, 0});
   for (Entries* life : {&a2, &b2}) nth<Opened>(*life).earlier_outcomes_lost = 1;

@@ -10,7 +10,7 @@ namespace {
 
 double milliseconds(Time time) { return static_cast<double>(time) / kMillisecond; }
 
-void measure(const BusyFleet::Options& options, std::size_t state_bytes) {
+void measure(const BusyFleet::Options& options, std::size_t state_bytes, std::size_t states) {
   BusyFleet fleet(options);
   Rig& rig = fleet.rig;
   std::vector<WorkerId> all(rig.workers.size());
@@ -21,6 +21,8 @@ void measure(const BusyFleet::Options& options, std::size_t state_bytes) {
     rig.workers[q]->ring_if_needed();
   }
   fleet.run(kSecond);
+  // A small fleet stands in for a large one by giving each of its states several times.
+  while (all.size() < states) all.push_back(all[all.size() - rig.workers.size()]);
 
   for (std::size_t asker = 0; asker < 3; ++asker) {
     FetchProcess snapshot(rig.computers[asker], all);
@@ -45,9 +47,14 @@ void measure(const BusyFleet::Options& options, std::size_t state_bytes) {
 }  // namespace hearsay::sim
 
 int main(int argc, char** argv) try {
-  hearsay::sim::BusyFleet::Options options{
-      .machines = 125, .workers_each = 32, .rate = 500, .faulty_percent = 0};
+  hearsay::sim::BusyFleet::Options options{.machines = 125,
+                                           .workers_each = 2,
+                                           .rate = 500,
+                                           .slow_tunnels = 3,
+                                           .faulty_percent = 0,
+                                           .round_trip_us = 12000};
   std::size_t state_bytes = 4096;
+  std::size_t states = 4000;
   CLI::App app("Times snapshots of a busy simulated fleet");
   app.option_defaults()->always_capture_default();
   app.add_option("--machines", options.machines)->check(CLI::Range(3, 1000));
@@ -55,8 +62,9 @@ int main(int argc, char** argv) try {
   app.add_option("--round-trip-us", options.round_trip_us);
   app.add_option("--slow-tunnels", options.slow_tunnels);
   app.add_option("--state-bytes", state_bytes);
+  app.add_option("--states", states);
   CLI11_PARSE(app, argc, argv);
-  hearsay::sim::measure(options, state_bytes);
+  hearsay::sim::measure(options, state_bytes, states);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "snapshot_time: %s\n", error.what());
   return 1;

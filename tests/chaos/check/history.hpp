@@ -23,7 +23,9 @@ struct Circumstances {
   // Workers that were added, moved or retired, or that a test drives by hand. The rules on calm,
   // progress and silence do not apply to them.
   std::set<Word> exempt_workers;
-  // Those of them that show life by calls that are not on record.
+  // When each retirement of a worker, which deletes its state, was written to the fleet file.
+  std::map<Word, Micros> retired_at = {};
+  // Those of the exempt workers that show life by calls that are not on record.
   std::set<Word> driven_workers;
   // When a clone stood in for each machine. To the others that is a reboot, though its workers run
   // on.

@@ -59,6 +59,9 @@ class SavedStateCheck {
   }
 
   void check_fetched(const Life& asker, const Fetched& fetched) {
+    const auto& retired_at = history_.circumstances().retired_at;
+    if (retired_at.contains(fetched.subject) && retired_at.at(fetched.subject) <= fetched.answered)
+      return;
     const std::optional<Stamp> saved = owed_to(asker, fetched);
     if (!saved) return;
     const auto expect = [&](bool holds, Rule rule) {

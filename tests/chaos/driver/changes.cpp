@@ -111,6 +111,9 @@ void Faults::retire_machine(Fleet& fleet, MachineEntry& machine) {
 void Faults::edit_fleet(const std::function<void(Fleet&)>& change) {
   const std::size_t machines_before = fleet_.fleet().machines.size();
   fleet_.edit(change);
+  for (const WorkerEntry& worker : fleet_.fleet().workers) {
+    if (worker.retired) retired_at_.try_emplace(worker.id, wall_now());
+  }
   if (fleet_.fleet().machines.size() > machines_before) {
     fleet_.publish(fleet_.fleet().machines.back().id);
   }

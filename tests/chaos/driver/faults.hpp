@@ -54,6 +54,7 @@ class Faults {
   [[nodiscard]] std::size_t count() const { return count_; }
   [[nodiscard]] const std::set<Word>& changed_workers() const { return changed_workers_; }
   [[nodiscard]] const std::multimap<Word, Span>& replaced() const { return replaced_; }
+  [[nodiscard]] const std::map<Word, Micros>& retired_at() const { return retired_at_; }
 
  private:
   void hurt_worker();
@@ -103,11 +104,13 @@ class Faults {
   std::size_t count_ = 0;
   std::set<Word> changed_workers_;
   std::multimap<Word, Span> replaced_;
+  std::map<Word, Micros> retired_at_;
   MachineId next_restart_ = 0;
   Deadline restart_done_;
   std::optional<Process> clone_;
   MachineId next_reboot_ = 0;
   bool in_upkeep_ = false;  // The operator works on one machine at a time.
+  bool replacement_is_due_ = false;
   std::optional<Process> asking_;
   std::size_t machines_discarded_ = 0;
   std::size_t machines_stuck_ = 0;

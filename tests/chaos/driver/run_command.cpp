@@ -178,6 +178,7 @@ bool run(const RunOptions& options) {
       .sound = wall_now() - sound_from,
       .delivery_timeout = static_cast<Micros>(fleet.fleet().settings.delivery_timeout / 1us),
       .exempt_workers = faults.changed_workers(),
+      .retired_at = faults.retired_at(),
       .replaced = faults.replaced()};
   const Duration proxy_stall = fleet.longest_proxy_stall();
   const std::vector<Life> lives = fleet.finish();

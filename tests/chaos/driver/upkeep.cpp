@@ -32,6 +32,7 @@ void Faults::when_safe_to_stop(MachineId machine, Deadline give_up_at,
 void Faults::reboot_next_machine() {
   const auto machine = static_cast<MachineId>(next_reboot_ % fleet_.hosts().size());
   if (in_upkeep_) return;
+  if (replacement_is_due_ && below(3) == 0) return replace_machine();
   ++next_reboot_;
   if (fleet_.fleet().machine(machine)->retired) return;
   in_upkeep_ = true;
@@ -43,8 +44,14 @@ void Faults::reboot_next_machine() {
 
 // A new machine comes, and an old one's workers move. Its disk goes once it has said that it may.
 void Faults::replace_machine() {
-  const MachineId machine = any_machine();
-  if (in_upkeep_ || rotating_ || fleet_.fleet().machine(machine)->witness) return;
+  // Rolling reboots leave the operator few free moments, so it is put off rather than dropped.
+  replacement_is_due_ = in_upkeep_;
+  std::vector<MachineId> candidates;
+  for (const MachineEntry& entry : fleet_.fleet().machines) {
+    if (!entry.retired && !entry.witness) candidates.push_back(entry.id);
+  }
+  if (in_upkeep_ || rotating_ || candidates.empty()) return;
+  const MachineId machine = candidates[below(candidates.size())];
   in_upkeep_ = true;
   edit_fleet([&](Fleet& fleet) {
     add_machine(fleet);
