@@ -126,6 +126,9 @@ void Lives::refresh(Lifetime& life) {
   for (const WorkerId q : ids_) {
     if (Mailbox::bytes(life.geometry, q + std::size_t{1}) > mapped) break;
     const bool has_accepted = note_acceptance(life, q);
+    if (const SendState sent = mailbox.contact(q).send.load();
+        q != life.worker && sent.left > sent.accepted)
+      hearings_[life.worker].in_flight_at = timeline_.now();
     Stamp stamp = life.row[q];
     if (life.endpoint != nullptr) {
       stamp = life.endpoint->knows(q);

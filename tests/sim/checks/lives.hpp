@@ -73,6 +73,7 @@ struct Hearing {
   // Another worker learnt an event that was new to it or accepted a message, or a version was
   // saved.
   Time last_spread_at = 0;
+  Time in_flight_at = 0;  // It last had a message that had left and was not known to be accepted.
   // Of the last second: a message brought an event that no other knew, or a version was saved.
   std::deque<Moment> recent;
 };

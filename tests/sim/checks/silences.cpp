@@ -95,8 +95,8 @@ void Silences::check_state_flag(const Questioner& asker, WorkerId q, const Prese
   const Hearing& hearing = lives_.hearing(q);
   if (flag == nullptr) {
     const Time since = now - kSilence - kStateLag;
-    if (!reliable || hearing.last_spread_at > since || !asker.computer.view()->is_member(q) ||
-        !health_.joined_to_all(*life->computer, since)) {
+    if (!reliable || hearing.last_spread_at > since || hearing.in_flight_at > since ||
+        !asker.computer.view()->is_member(q) || !health_.joined_to_all(*life->computer, since)) {
       return;
     }
     violate("missed state flag", "c{} does not list w{}, unheard for {:.3f} s",
