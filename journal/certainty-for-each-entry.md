@@ -82,3 +82,16 @@ listed within 1.02 s, and no running one is blamed.
 
 On real processes, with one agent of 20 stopped for 80 ms in every 100, none of 30 answers about state was unreliable, and the metric was always there. After a
 pause of 10 s with stopped clocks, no message was handed over late.
+
+The benchmark with 600 workers at 50 messages a second, and 75 agents on two cores of a loaded host (`--pattern peers --queries`, 12 s):
+
+| | Running workers blamed | Listed for their machines | Missed flags | Usable polls |
+|---|---|---|---|---|
+| Before, one run | 41 listed in all, none in a reliable answer | | 4 | not counted |
+| Now, three runs | 0, 0, 0 | 10, 68, 8 | 0, 0, 0 | 100%, 54%, 100% |
+
+The asker's own agent is one of the starved, which is what the 54% shows. The runs were minutes apart, under different loads.
+
+We had put the 4 missed flags of every starved run down to the agents. They were the benchmark's: it took 12 s to read every thread's figures at the end of the warm-up,
+and then began and ended all its faults within 130 ms. Workers also record now when their host did not run them, since `stalled` is true of those. Two runs had
+3 false flags until that covered a successor's first moments too.

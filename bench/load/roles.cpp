@@ -30,7 +30,8 @@ class Player {
         traffic_(stage.plan, stage.roster, self, from),
         chains_(stage, self),
         tick_random_(stage.plan.seed, kTickStream + self),
-        next_tick_(from + poisson_gap(tick_random_, stage.plan.tick_rate)) {}
+        next_tick_(from + poisson_gap(tick_random_, stage.plan.tick_rate)),
+        received_at_(from) {}
 
   void play() {
     const bool source = self_ == stage_.roster.source;
@@ -233,7 +234,7 @@ class Player {
   Chains chains_;
   Random tick_random_;
   RunTime next_tick_;
-  RunTime received_at_ = RunTime::max();  // When `receive` last returned.
+  RunTime received_at_;  // When `receive` last returned, or the worker began.
 };
 
 }  // namespace

@@ -115,10 +115,14 @@ double Children::cpu_seconds(Role role) const {
   return seconds;
 }
 
-double Children::queued_seconds(Role role) const {
-  double seconds = 0;
+double Children::queued_seconds(Role role, const std::function<void()>& meanwhile) const {
+  std::vector<pid_t> pids;
   for (const auto& [pid, child] : living_) {
-    if (child.role != role) continue;
+    if (child.role == role) pids.push_back(pid);
+  }
+  double seconds = 0;
+  for (const pid_t pid : pids) {
+    meanwhile();
     std::error_code gone;
     using Threads = std::filesystem::directory_iterator;
     for (Threads thread(fmt::format("/proc/{}/task", pid), gone); thread != Threads();

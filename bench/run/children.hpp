@@ -40,7 +40,7 @@ class Children {
   // Of the living and the ended together.
   [[nodiscard]] double cpu_seconds(Role role) const;
   // How long the threads of the living have waited for a core, all together.
-  [[nodiscard]] double queued_seconds(Role role) const;
+  [[nodiscard]] double queued_seconds(Role role, const std::function<void()>& meanwhile) const;
   // The highest resident size of any that has ended.
   [[nodiscard]] double peak_mib(Role role) const;
 

@@ -112,16 +112,17 @@ class Host {
   }
 
   void schedule() {
-    agenda_.emplace(std::chrono::seconds(plan_.warmup), [this] { meter_.take(); });
+    agenda_.emplace(std::chrono::seconds(plan_.warmup), [this] { measure(); });
     for (std::uint32_t window = 1; window < plan_.windows; ++window) {
       agenda_.emplace(std::chrono::seconds(plan_.warmup + window * plan_.seconds),
                       [this] { close_window(); });
     }
     for (const Fault& fault : stage_.roster.faults) {
       if (!workers_.contains(fault.victim)) continue;
-      agenda_.emplace(fault.at, [&] { begin_fault(fault); });
-      agenda_.emplace(fault.at + fault.lasts, [&] { end_fault(fault); });
+      faults_.emplace(fault.at, [&] { begin_fault(fault); });
+      faults_.emplace(fault.at + fault.lasts, [&] { end_fault(fault); });
     }
+    for (const auto& [at, step] : faults_) agenda_.emplace(at, [this] { inject_faults(); });
     for (const Outage& outage : plan_.outages) {
       if (outage.kind == Outage::Kind::rolling) {
         schedule_rolling(outage);
@@ -149,8 +150,18 @@ class Host {
   // A host that joins late passes through the windows that it missed in no time.
   void close_window() {
     constexpr double kLeastSeconds = 0.1;
-    const Usage usage = meter_.take();
+    const Usage usage = measure();
     record_.windows.push_back(usage.seconds < kLeastSeconds ? Usage{} : usage);
+  }
+
+  // Faults that waited for the meter would come all at once, and be over before they could be seen.
+  Usage measure() {
+    return meter_.take([this] { inject_faults(); });
+  }
+
+  void inject_faults() {
+    while (!faults_.empty() && faults_.begin()->first <= board_.now())
+      faults_.extract(faults_.begin()).mapped()();
   }
 
   void begin_fault(const Fault& fault) {
@@ -306,6 +317,7 @@ class Host {
   Meter meter_{children_, system_};
   std::map<WorkerId, pid_t> workers_;
   std::multimap<RunTime, std::function<void()>> agenda_;
+  std::multimap<RunTime, std::function<void()>> faults_;
   HostRecord record_;
   bool on_terminal_ = isatty(STDERR_FILENO) == 1;
 };

@@ -40,15 +40,15 @@ void read_tcp_counts(Usage& usage) {
 
 }  // namespace
 
-Usage Meter::take() {
+Usage Meter::take(const std::function<void()>& meanwhile) {
   Usage now{.seconds = std::chrono::duration<double>(Clock::now().time_since_epoch()).count()};
   read_host_times(now);
   read_tcp_counts(now);
   now.agents = children_.cpu_seconds(Role::agent);
   now.workers = children_.cpu_seconds(Role::worker);
   now.askers = children_.cpu_seconds(Role::asker);
-  now.agents_queued = children_.queued_seconds(Role::agent);
-  now.workers_queued = children_.queued_seconds(Role::worker);
+  now.agents_queued = children_.queued_seconds(Role::agent, meanwhile);
+  now.workers_queued = children_.queued_seconds(Role::worker, meanwhile);
   Usage spent{.figures = system_.take_figures()};
   // A total falls when a process ends that it counted.
   for (const auto field : Usage::kAmounts) spent.*field = std::max(0.0, now.*field - last_.*field);

@@ -10,7 +10,8 @@ class Meter {
   Meter(const Children& children, System& system) : children_(children), system_(system) {}
 
   // Since the last call.
-  Usage take();
+  // On a starved host that takes seconds, so it keeps calling `meanwhile`.
+  Usage take(const std::function<void()>& meanwhile);
 
  private:
   const Children& children_;
