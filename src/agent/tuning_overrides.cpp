@@ -17,7 +17,7 @@ std::map<std::string_view, TuningField> fields_of(Tuning& all) {
   NetworkTuning& tuning = all.network;
   return {{"resumption_delay", &all.transport.resumption_delay},
           {"standing_time", &tuning.links.standing_time},
-          {"harmless_queue", &tuning.links.harmless_queue},
+          {"harmless_stall", &tuning.links.harmless_stall},
           {"frames_per_core", &tuning.cpu.frames_per_core},
           {"most_assured_frames", &tuning.cpu.most_assured_frames},
           {"busy_share", &tuning.cpu.busy_share},
@@ -25,6 +25,7 @@ std::map<std::string_view, TuningField> fields_of(Tuning& all) {
           {"throttling_stall", &tuning.cpu.throttling_stall},
           {"throttled_busy_share", &tuning.cpu.throttled_busy_share},
           {"handicap_share", &tuning.cpu.handicap_share},
+          {"handicap_delay", &tuning.cpu.handicap_delay},
           {"least_idle_cores", &tuning.cpu.least_idle_cores},
           {"frames_per_round_trip", &tuning.cpu.frames_per_round_trip},
           {"frame_share", &tuning.cpu.frame_share},

@@ -9,11 +9,11 @@ constexpr Time kQuietRelay = 30 * kMillisecond;
 // A machine may be the only way between two others, and its workers may never stop sending.
 constexpr Time kLongestWithdrawal = 250 * kMillisecond;
 
-Time median_round_trip(const Links& links) {
+Time median(const Links& links, Time (*time_of)(const Link&)) {
   std::array<Time, kMaxNeighbours> times{};
   const std::size_t count = std::min(links.neighbours().size(), times.size());
   for (std::size_t place = 0; place < count; ++place)
-    times[place] = links.neighbours()[place]->clock.least_round_trip();
+    times[place] = time_of(*links.neighbours()[place]);
   std::nth_element(times.begin(), times.begin() + count / 2, times.begin() + count);
   return times[count / 2];
 }
@@ -154,7 +154,9 @@ void Network::tick() {
   if (!context_.ready()) return;
   dialler.tick();
   extra_links.tick();
-  controller.note_round_trip(median_round_trip(links));
+  controller.note_round_trip(
+      median(links, [](const Link& link) { return link.clock.least_round_trip(); }),
+      median(links, [](const Link& link) { return link.health.added_delay(); }));
   follow_fleet_clock(context_, links, routes);
 }
 

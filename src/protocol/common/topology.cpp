@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <numeric>
 
 namespace hearsay {
 namespace {
@@ -13,12 +14,12 @@ std::size_t power(std::size_t base, unsigned exponent) {
   return result;
 }
 
-// A place is a number whose digits in base `side` are the coordinates. The last has no limit, and
-// the places that share it are a layer.
+// A place is a number whose digits, in the bases `sides`, are the coordinates. The last has no
+// limit, and the places that share it are a layer.
 struct Layout {
   // Of the machines that are not retired, in order of id.
   std::vector<std::pair<MachineId, std::size_t>> places;
-  std::size_t side = 1;
+  std::vector<std::size_t> sides;  // Of a layer.
 };
 
 // A machine's place is its id, so that adding or retiring one moves no other. Only a grid that
@@ -28,13 +29,20 @@ Layout lay_out_by_id(const std::vector<MachineId>& live, unsigned dimensions) {
   Layout layout;
   for (std::size_t rank = 0; rank < live.size(); ++rank)
     layout.places.emplace_back(live[rank], sparse ? rank : live[rank]);
-  while (power(layout.side, dimensions) <= layout.places.back().second) ++layout.side;
+  std::size_t side = 1;
+  while (power(side, dimensions) <= layout.places.back().second) ++side;
+  layout.sides.assign(dimensions - 1, side);
   return layout;
 }
 
+std::size_t product(const std::vector<std::size_t>& sides) {
+  return std::accumulate(sides.begin(), sides.end(), std::size_t{1}, std::multiplies());
+}
+
 // Gives each zone whole layers, so that it is a grid in itself, and its traffic need not leave it.
+// Layers are sized to fit the zones, since holes leave fewer ways and put more on each relay.
 // Zones that are much smaller than a layer would need too many links for that.
-void group_by_zone(const Fleet& fleet, unsigned dimensions, Layout& layout) {
+void group_by_zone(const Fleet& fleet, Layout& layout) {
   const auto is_elsewhere = [&](const MachineEntry& machine) {
     return machine.zone != fleet.machines.front().zone;
   };
@@ -45,14 +53,24 @@ void group_by_zone(const Fleet& fleet, unsigned dimensions, Layout& layout) {
     if (!machine.retired || keeps_holes) zones[machine.zone].push_back(machine.id);
   }
   if (zones.size() == 1) return;
-  const std::size_t layer = power(layout.side, dimensions - 1);
+  const std::size_t side = layout.sides.front();
+  const std::size_t total = keeps_holes ? fleet.machines.size() : layout.places.size();
+  std::vector<std::size_t> sides(layout.sides.size(), 1);
+  for (const auto& [zone, machines] : zones) {
+    // Its share of about `side` layers. The quarter keeps zones of nearly one size alike.
+    const std::size_t layers =
+        std::max<std::size_t>(1, (4 * machines.size() * side / total + 1) / 4);
+    while (product(sides) * layers < machines.size()) ++*std::ranges::min_element(sides);
+  }
+  const std::size_t layer = product(sides);
   std::map<MachineId, std::size_t> places;
   std::size_t next = 0;
   for (const auto& [zone, machines] : zones) {
     for (const MachineId machine : machines) places[machine] = next++;
     next = (next + layer - 1) / layer * layer;
   }
-  if (next / layer > 2 * layout.side) return;
+  if (next / layer > 2 * side) return;
+  layout.sides = sides;
   for (auto& [machine, place] : layout.places) place = places[machine];
 }
 
@@ -69,13 +87,13 @@ Topology::Topology(const Fleet& fleet, MachineId self, const ShapeTuning& tuning
     ++dimensions_;
   }
   Layout layout = lay_out_by_id(live, dimensions_);
-  if (dimensions_ > 1) group_by_zone(fleet, dimensions_, layout);
+  if (dimensions_ > 1) group_by_zone(fleet, layout);
 
   const unsigned last = dimensions_ - 1;
   const auto coordinates = [&](std::size_t place) {
     std::array<std::size_t, kMaxDimensions> digits{};
-    for (unsigned dimension = 0; dimension < last; ++dimension, place /= layout.side)
-      digits[dimension] = place % layout.side;
+    for (unsigned dimension = 0; dimension < last; place /= layout.sides[dimension++])
+      digits[dimension] = place % layout.sides[dimension];
     digits[last] = place;
     return digits;
   };
@@ -97,7 +115,8 @@ Topology::Topology(const Fleet& fleet, MachineId self, const ShapeTuning& tuning
     neighbours_.push_back(machine);
     neighbour_dimensions_.push_back(along);
   }
-  nominal_links_ = last * (layout.side - 1) + last_layer;
+  nominal_links_ = last_layer;
+  for (const std::size_t side : layout.sides) nominal_links_ += side - 1;
 }
 
 bool Topology::is_neighbour(MachineId machine) const {

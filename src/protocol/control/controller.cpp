@@ -83,8 +83,10 @@ void Controller::note_lateness(Time late) {
 void Controller::review_handicap(double late_share, Time now) {
   late_share_ += (late_share - late_share_) / 4;
   const double lost = std::max(late_share_, stolen_ / cores_);
+  const double trouble = std::max(lost / tuning_.handicap_share,
+                                  seconds_in(added_delay_) / seconds_in(tuning_.handicap_delay));
   unsigned level = 0;
-  while (level < kMostHandicap && lost >= tuning_.handicap_share * (1U << level)) ++level;
+  while (level < kMostHandicap && trouble >= (1U << level)) ++level;
   if (level < handicap_ && now < handicapped_until_) return;
   handicap_ = level;
   handicapped_until_ = now + tuning_.handicap_memory;

@@ -19,8 +19,11 @@ class Controller {
   void assume_cores(double cores) { cores_ = cores; }
   // `cap` is the most cores that the agent should use, or 0 for no limit.
   void note_sample(const CpuSample& sample, double cap, Time now);
-  // The least round trip of a typical link.
-  void note_round_trip(Time round_trip) { round_trip_ = round_trip; }
+  // The least round trip of a typical link, and by how much a typical link now exceeds its least.
+  void note_round_trip(Time round_trip, Time added_delay = 0) {
+    round_trip_ = round_trip;
+    added_delay_ = added_delay;
+  }
   void note_frames(double frames) { frames_ += frames; }
   // A turn began this long after it was due.
   void note_lateness(Time late);
@@ -44,6 +47,7 @@ class Controller {
   Time overloaded_until_ = 0;
   bool overloaded_ = false;
   Time round_trip_ = 0;
+  Time added_delay_ = 0;
   bool has_spare_ = false;
   double by_machine_ = 0;         // The frames a second that the machine has room for,
   std::optional<double> by_cap_;  // and those that the agent's cap has.

@@ -29,7 +29,7 @@ struct Policy {
   bool starved = false;
   // The share of the machine's CPU that was busy or withheld, from 0 to 1, over about a second.
   double pressure = 0;
-  // From 0 to `kMostHandicap`: how badly the agent is kept from running, and so would relay.
+  // From 0 to `kMostHandicap`: how badly it would relay, for want of CPU or a prompt network.
   unsigned handicap = 0;
 
   // The frames a second that the agent can afford, with a wake-up counting as half of one.

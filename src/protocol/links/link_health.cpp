@@ -3,7 +3,8 @@
 namespace hearsay {
 namespace {
 
-// Each end sends about every 100 ms.
+constexpr Time kHeartbeat = 100 * kMillisecond;  // Each end sends about this often.
+constexpr Time kStallGrowth = 16;
 constexpr Time kLateSilence = 260 * kMillisecond;
 constexpr Time kDownSilence = 400 * kMillisecond;
 constexpr Time kFirstAnswer = 10 * kMillisecond;
@@ -12,11 +13,16 @@ constexpr Time kFirstAnswer = 10 * kMillisecond;
 
 void LinkHealth::start(Time round_trip, Time now) {
   heard_at_ = now;
+  first_round_trip_ = round_trip;
   answer_ = Delay(round_trip + kFirstAnswer);
 }
 
-void LinkHealth::note_frame(Time deaf_for, Time now) {
-  peer_deaf_for_ = std::min(deaf_for, now - stalled_until_);
+void LinkHealth::note_frame(Time held, Time deaf_for, Time now) {
+  if (deaf_for < peer_deaf_for_) held = std::max(held, peer_deaf_for_ - kHeartbeat);
+  peer_deaf_for_ = std::min(deaf_for, now - awake_since_);
+  if (held < longest_held_ && now - held_at_ < tuning_.congestion_memory) return;
+  longest_held_ = held;
+  held_at_ = now;
 }
 
 void LinkHealth::note_sent(std::size_t bytes, bool awaits_answer, Time now) {
@@ -46,7 +52,7 @@ void LinkHealth::forgive(Time stall, Time now) {
   heard_at_ = std::min(heard_at_ + stall, now);
   if (stall >= 200 * kMillisecond) {
     heard_at_ = std::max(heard_at_, now - 100 * kMillisecond);
-    stalled_until_ = now;
+    awake_since_ = now;
   }
   if (waiting_since_ != 0) waiting_since_ = std::min(waiting_since_ + stall, now);
   if (blocked_at_ != kEndOfTime) blocked_at_ += stall;
@@ -55,18 +61,25 @@ void LinkHealth::forgive(Time stall, Time now) {
 // Each direction is timed where it ends, so neither a long path nor a queue on it counts.
 Time LinkHealth::silent_for(Time now) const { return std::max(deaf_for(now), peer_deaf_for_); }
 
-// Where packets queue they are also lost, and TCP then stalls for many round trips.
+// TCP stalls when packets are lost, for twice as long with each loss in a row. So a link that has
+// lately held frames up and then delivered them is given longer. Mere delay earns it nothing: until
+// a dead link is down, all that is sent to the machines behind it gathers at its end.
+Time LinkHealth::expected_stall() const {
+  // One whose frames wait, or that is too new to tell, most likely shares the other's full queue.
+  const bool shares = is_delayed() || network_.least() == 0;
+  const Time held = std::max(longest_held_, shares ? held_nearby_ : 0);
+  return std::clamp<Time>(kStallGrowth * (held - tuning_.harmless_stall), 0, tuning_.longest_stall);
+}
+
 Time LinkHealth::silence_timeout() const {
-  const Time queue = network_.smoothed() - network_.least();
-  const Time stall =
-      std::min(tuning_.stall_in_queues * std::max<Time>(0, queue - tuning_.harmless_queue),
-               tuning_.longest_stall);
-  return kDownSilence + 2 * answer_.smoothed() + stall;
+  // Silence does not grow with a queue, but the first frames of a link need a round trip.
+  return kDownSilence + 2 * std::min(answer_.smoothed(), first_round_trip_ + 2 * kHeartbeat) +
+         expected_stall();
 }
 
 LinkVerdict LinkHealth::judge(Time now, Time answer_within) const {
   if (down_for(now) > 0) return LinkVerdict::down;
-  const Time slack = 2 * answer_.smoothed() + 4 * network_.deviation();
+  const Time slack = 2 * answer_.smoothed() + 4 * network_.deviation() + expected_stall() / 4;
   if (silent_for(now) > kLateSilence + slack ||
       (waiting_since_ != 0 && now - waiting_since_ > answer_within + 2 * kMillisecond + slack)) {
     return LinkVerdict::late;

@@ -23,12 +23,15 @@ class LinkHealth {
   void start(Time round_trip, Time now);
   // Any byte counts, since on a slow path one frame can take seconds.
   void note_heard(Time now) { heard_at_ = now; }
-  // When the peer wrote the frame that is read now, it had heard nothing for `deaf_for`.
-  void note_frame(Time deaf_for, Time now);
+  // A frame is read that the network held up for `held`. When the peer wrote it, it had heard
+  // nothing for `deaf_for`.
+  void note_frame(Time held, Time deaf_for, Time now);
   void note_sent(std::size_t bytes, bool awaits_answer, Time now);
   void note_peer_read(std::uint64_t total, Time now);
   // Less the time that the frames may have waited for either agent.
   void note_round_trip(Time sample) { network_.note(sample); }
+  // Another link has lately held a frame up for this long.
+  void note_held_nearby(Time held) { held_nearby_ = held; }
   // Segments wait because the link can take no more, until it has sent all of them.
   void note_blocked(Time now) { blocked_at_ = std::min(blocked_at_, now); }
   void note_drained() { blocked_at_ = kEndOfTime; }
@@ -44,9 +47,15 @@ class LinkHealth {
   [[nodiscard]] bool awaits_answer() const { return waiting_since_ != 0; }
   // How long the peer usually takes to answer.
   [[nodiscard]] Time answer_time() const { return answer_.smoothed(); }
+  [[nodiscard]] Time longest_held() const { return longest_held_; }
+  // By how much the network's round trip now exceeds its best.
+  [[nodiscard]] Time added_delay() const { return network_.smoothed() - network_.least(); }
+  // By a queue or by a slow path: there is no telling which.
+  [[nodiscard]] bool is_delayed() const { return added_delay() > tuning_.harmless_delay; }
 
  private:
   [[nodiscard]] Time silent_for(Time now) const;
+  [[nodiscard]] Time expected_stall() const;
   [[nodiscard]] Time silence_timeout() const;
 
   const LinkTuning& tuning_;
@@ -56,9 +65,13 @@ class LinkHealth {
   std::uint64_t first_awaited_ = 0;  // Where the oldest and newest unanswered frames start.
   std::uint64_t last_awaited_ = 0;
   Time waiting_since_ = 0;
+  Time first_round_trip_ = 0;
   Time heard_at_ = 0;
   Time peer_deaf_for_ = 0;
-  Time stalled_until_ = 0;  // The end of this agent's last long gap.
+  Time awake_since_ = 0;   // The end of this agent's last long gap.
+  Time longest_held_ = 0;  // Of the frames that got through lately, either way.
+  Time held_at_ = 0;
+  Time held_nearby_ = 0;
   Time blocked_at_ = kEndOfTime;
   Delay answer_{0};
   Delay network_{0};

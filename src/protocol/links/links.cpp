@@ -206,7 +206,7 @@ void Links::handle_frame(Link& link, Reader& in) {
   const bool listened = context_.policy.cycle == 0 && context_.now - turn_at_ < kTick + kTick / 4;
   const Time looked_at = listened ? context_.now : turn_at_;
   link.echo_shift = sent_at - looked_at;
-  link.health.note_frame(deaf_for, context_.now);
+  link.health.note_frame(looked_at - sent_at - link.clock.bound(), deaf_for, context_.now);
   const std::uint64_t unread = link.health.unread();
   link.health.note_peer_read(peer_read, context_.now);
   link.small.note_read(peer_read);
@@ -288,7 +288,12 @@ void Links::on_reload() {
 
 void Links::tick() {
   const Time now = context_.now;
+  Time held = 0;
+  for (const Link* link : neighbours_) {
+    if (link->verdict != LinkVerdict::down) held = std::max(held, link->health.longest_held());
+  }
   for (const auto& [id, link] : links_) {
+    link->health.note_held_nearby(held);
     const Time age = now - std::max(link->since, context_.awake_since);
     if (link->stage != Link::Stage::open) {
       if (age > kStageTimeout) close(*link);

@@ -42,13 +42,22 @@ double Pacer::expected_frames(Time slot) const {
   return (links * (1 - 1 / (1 + load + load * load / 2)) + kWakeUp) / seconds_in(slot);
 }
 
+// A slot sends a frame on each link along one dimension, so the lengths to choose from are in
+// proportion to those links. With fixed lengths, one link more could double every wait.
+Time Pacer::shortest_slot() const {
+  double scale = links_per_dimension();
+  while (scale >= 1.5) scale /= 2;
+  return static_cast<Time>(static_cast<double>(tuning_.shortest_slot) * scale) / kMicrosecond *
+         kMicrosecond;
+}
+
 Time Pacer::affordable_slot() const {
   // Real traffic is less even, and has other frames besides.
   const double correction =
       batching() ? std::clamp(per_second(window_.spent) / expected_frames(slot_), 0.5, 2.0) : 1;
   const Policy& policy = context_.policy;
-  Time slot = tuning_.shortest_slot;
-  while (slot < tuning_.longest_slot &&
+  Time slot = shortest_slot();
+  while (slot * 3 / 2 < tuning_.longest_slot &&
          correction * expected_frames(slot) > policy.affordable_frames &&
          links_per_dimension() > policy.assured_frames * seconds_in(slot)) {
     slot *= 2;

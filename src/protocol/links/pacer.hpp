@@ -79,6 +79,7 @@ class Pacer {
   [[nodiscard]] double links_per_dimension() const;
   // A second, with wake-ups.
   [[nodiscard]] double expected_frames(Time slot) const;
+  [[nodiscard]] Time shortest_slot() const;
   [[nodiscard]] Time affordable_slot() const;
   [[nodiscard]] bool gains_by_slots() const;
   void spend(double frames);

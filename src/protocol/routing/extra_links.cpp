@@ -14,6 +14,9 @@ constexpr std::size_t kDialsPerTick = 3;
 
 void ExtraLinks::tick() {
   if (context_.now - weighed_at_ >= kWeighEvery) weigh();
+  if (std::ranges::any_of(links_.neighbours(),
+                          [](Link* link) { return link->health.is_delayed(); }))
+    note_congestion();
   choose_direct();
   dial_wanted();
   search_.tick();
@@ -76,7 +79,9 @@ void ExtraLinks::choose_direct() {
 void ExtraLinks::dial_wanted() {
   for (std::size_t count = 0; count < kDialsPerTick && !wanted_.empty(); ++count) {
     if (links_.neighbours().size() + count + 1 >= kMaxNeighbours) return;
-    if (links_.neighbour(wanted_.back()) == nullptr) dialler_.try_dial(wanted_.back());
+    const bool heavy = context_.now < demands_[wanted_.back()].heavy_until;
+    if (links_.neighbour(wanted_.back()) == nullptr && (heavy || context_.now >= hold_down_until_))
+      dialler_.try_dial(wanted_.back());
     wanted_.pop_back();
   }
 }

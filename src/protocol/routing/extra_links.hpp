@@ -13,7 +13,7 @@ class ExtraLinks {
       : context_(context), links_(links), routes_(routes), dialler_(dialler) {}
 
   void tick();
-  // Some way is congested, and more connections across it would only lose more packets.
+  // Some way may be full, and more connections across it would only lose more packets.
   void note_congestion() {
     hold_down_until_ = context_.now + context_.tuning.network.links.congestion_memory;
   }

@@ -38,6 +38,8 @@ struct CpuTuning {
   // doubling. It falls only after `handicap_memory`, since the whole fleet is told of each change.
   double handicap_share = 0.08;
   Time handicap_memory = 10 * kSecond;
+  // So it is if its typical link is this much slower than its best, as behind a busy tunnel.
+  Time handicap_delay = 8 * kMillisecond;
   // A throttled machine that leaves fewer cores idle than this gets half of its assured frames.
   double least_idle_cores = 0.45;
   // Frames beyond this many in a link's round trip take little off a wait. Where round trips are
@@ -51,7 +53,7 @@ struct CpuTuning {
 };
 
 struct PaceTuning {
-  // Slots are the shortest times a power of two, so those of different machines nest.
+  // Slots are about the shortest times a power of two, so those of different machines nest.
   Time shortest_slot = 100 * kMicrosecond;
   Time longest_slot = 12800 * kMicrosecond;
   // Frames go at once up to this many a second, with a wake-up counting as half of one. Past that
@@ -94,12 +96,14 @@ struct LinkTuning {
   Time longest_unloaded = 300 * kMillisecond;
   // A link is queueing once segments have waited for it this much longer than it takes to answer.
   Time standing_time = 30 * kMillisecond;
-  // TCP stalls where a full queue drops its packets. So a link whose frames wait in the network may
-  // be silent for longer before it is down: so many times that wait, past a harmless part.
-  Time harmless_queue = 10 * kMillisecond;
-  Time stall_in_queues = 32;
+  // Round trips that exceed the best by less than this are no sign of a queue.
+  Time harmless_delay = 10 * kMillisecond;
+  // A link that has lately held a frame up for longer than this, as TCP does after a loss, may be
+  // silent for up to `longest_stall` more before it is down.
+  Time harmless_stall = 150 * kMillisecond;
   Time longest_stall = 3 * kSecond;
-  // No links outside the grid are dialled for this long after a way was queueing.
+  // How long such a stall is remembered. No links outside the grid are dialled for as long after a
+  // way was queueing.
   Time congestion_memory = 5 * kSecond;
 };
 

@@ -1,0 +1,68 @@
+// What faults cost the healthy workers of a busy fleet that always has a few machines in trouble.
+#include "sim/world/busy_fleet.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protocol/common/topology.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class TroubledFleet : public testing::Test {
+ protected:
+  void expect_unharmed(int seconds) {
+    for (int second = 0; second < seconds; ++second) {
+      const BusyFleet::Result result = fleet.run(kSecond);
+      EXPECT_EQ(result.failed + result.refused, 0) << "in second " << second;
+      EXPECT_GT(result.received, result.sent * 9 / 10) << "in second " << second;
+      EXPECT_LT(result.wait_at(99), 150 * kMillisecond) << "in second " << second;
+      EXPECT_LT(result.wait_at(100), 500 * kMillisecond) << "in second " << second;
+    }
+  }
+  void SetUp() override { expect_unharmed(2); }
+
+  BusyFleet fleet{{.machines = 80,
+                   .rate = 500,
+                   .weight = 4,
+                   .slowness = 150,
+                   .stalling = 2,
+                   .slow_tunnels = 2}};
+};
+
+TEST_F(TroubledFleet, AScatteredFifthIsCutOffAndComesBack) {
+  fleet.change_cuts(1, 1);
+  expect_unharmed(3);
+  fleet.change_cuts(-1, -1);
+  expect_unharmed(3);
+}
+
+TEST_F(TroubledFleet, AScatteredFifthCannotBeHeardForAWhile) {
+  fleet.change_cuts(0, 1);
+  expect_unharmed(3);
+  fleet.change_cuts(0, -1);
+  expect_unharmed(3);
+}
+
+TEST_F(TroubledFleet, AScatteredFifthLosesPowerAndComesBack) {
+  fleet.cut_power();
+  expect_unharmed(2);
+  fleet.restore_power();
+  expect_unharmed(4);
+}
+
+TEST(ZonedGrid, HasFewHolesAndNoMoreLinksThanItMust) {
+  for (const std::size_t machines : {125, 500, 1000}) {
+    Fleet fleet = make_fleet(machines, 0);
+    const std::size_t in_one_zone = Topology(fleet, 0).nominal_links();
+    for (MachineEntry& machine : fleet.machines) machine.zone = std::to_string(machine.id % 3);
+    const std::size_t nominal = Topology(fleet, 0).nominal_links();
+    EXPECT_LE(nominal, in_one_zone + 1);
+    std::size_t links = 0;
+    for (const MachineEntry& machine : fleet.machines)
+      links += Topology(fleet, machine.id).neighbours().size();
+    EXPECT_GT(links, machines * nominal * 96 / 100);
+  }
+}
+
+}  // namespace
+}  // namespace hearsay::sim
