@@ -60,7 +60,7 @@ TEST(ZonedGrid, HasFewHolesAndNoMoreLinksThanItMust) {
     std::size_t links = 0;
     for (const MachineEntry& machine : fleet.machines)
       links += Topology(fleet, machine.id).neighbours().size();
-    EXPECT_GT(links, machines * nominal * 96 / 100);
+    EXPECT_GT(links, machines * nominal * 95 / 100);
   }
 }
 

@@ -48,8 +48,10 @@ void Relay::send_recalled(Buffer& records, bool are_copies) {
     auto header = in.fixed<SegmentHeader>();
     --header.hops;
     if (are_copies && !affords(header, 1)) continue;
-    if (are_copies) header.use_detours(1);
+    const unsigned used = header.detours();
     Link* onward = choose(header, 0, 0);
+    // A copy that steps aside pays only for the step, or none could afford to at its last link.
+    if (are_copies && header.detours() == used) header.use_detours(1);
     if (are_copies && (onward == nullptr || !onward->answers())) continue;
     if (pass_on(onward, header, in.rest()) && onward->answers())
       ++context_.metrics.segments_rerouted;

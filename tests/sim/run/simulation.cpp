@@ -54,9 +54,12 @@ void run(Cluster& cluster, Faults& faults) {
   judge.states.stop_fetching();
   const auto unsettled = [&] { return judge.messages.unsettled(cluster.fleet); };
   timeline.run_until([&] { return !unsettled(); }, timeout + kSecond, kStride);
-  // Outcomes can come no faster than their sender empties its record.
-  while (unsettled() && timeline.now() - judge.messages.full_record_read_at() <= 2 * kStride)
+  // Outcomes can come no faster than their sender empties its record. Even so they must end.
+  const Time last_chance = timeline.now() + 10 * kSecond;
+  while (unsettled() && timeline.now() < last_chance &&
+         timeline.now() - judge.messages.full_record_read_at() <= 2 * kStride) {
     timeline.run_for(kStride);
+  }
   demand(timeline, "no outcome", 0, unsettled);
   demand(timeline, "no outcome", timeout + kSecond, [&] { return cluster.leftover(); });
   Audit audit = judge.start_audit();

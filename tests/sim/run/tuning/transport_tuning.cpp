@@ -5,8 +5,7 @@ namespace hearsay::sim {
 void vary(TransportTuning& tuning, Random& random) {
   // Records cross segments, and lanes fill.
   if (random.one_in(2)) tuning.largest_piece = random.spread(500, 8000);
-  // A lane carries this much in a round trip. With less, a flood could outlast the end of a run.
-  if (random.one_in(2)) tuning.lane_bytes = random.spread(64'000, 256'000);
+  if (random.one_in(2)) tuning.lane_bytes = random.spread(6000, 256'000);
   if (random.one_in(2)) tuning.small_window = tuning.bulk_window = random.spread(4000, 32'000);
   // Segments are sent again while their first copies are still under way.
   if (random.one_in(2)) tuning.reorder_time = 0;
