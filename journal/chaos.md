@@ -116,3 +116,12 @@ a merge of the machine row, a resent message called exact, and `any_row_will_do`
 Most of it was waking up. With 16 workers at 2,600 messages a second, a recorder took 24 µs a message, the library
 included, and 10.5 µs when it slept 5 ms at a time instead of waiting in `receive`. Storing a digest's tables by column
 took those of one host of the 472 from 101 to 74 KB.
+
+## Saved state
+
+The first rule on copies excused any loss after three reboots, was skipped in runs that changed the fleet, and watched workers that published five times a second, which hides a loss within 200 ms.
+So rolling reboots and retirements lost state while it held. Now only lost disks excuse a loss, every start fetches its own state before it publishes, and half of the workers publish once only.
+With the copies deleted from four hosts between two runs of `hearsay-chaos host`, the record fails 24 times.
+
+"Out of reach" is always an honest answer, so a further rule requires a sure one by the end. That found that three retirements within a minute, each done by the manual, kept new machines from catching up.
+The first failures of the other rules were the checker's own: retiring a worker deletes its state, and an asker with the old fleet file is then rightly told `empty`.

@@ -27,3 +27,18 @@ thousands of 4 KiB would then cut the window sixteenfold.
 
 Asking for more than there is room for would widen the window further. But replies that find the client off its core would be dropped and sent again, just when the
 machine is short of CPU.
+
+## How many desks
+
+`snapshot_time` fetches 4,000 states of 4 KiB across 125 simulated machines, with links of about 6 ms and three slow tunnels. Messages had a p50 of 17 ms and a p99 of 130 ms in every run.
+For these runs the number of desks was set by hand. A fleet has one for every 16 workers, up to 96.
+
+| Desks | Requests in flight | Three snapshots, ms |
+|---|---|---|
+| 17 | 272 | 741, 669, 580 |
+| 30, which is what a sixteenth of `worker_memory` holds | 480 | 446, 471, 453 |
+| **97** | 1,552 | 278, 352, 276 |
+
+What is left is mostly the round trip to the slowest machine. The wider window takes about 4 MB more of the agent's bound in a large fleet. It takes less of a worker's, since the client now
+unmaps the areas as it reads them. For that they lie apart from the desks: Linux maps the pages around each one that is touched, so a look at every desk mapped every area.
+On 125 real machines, 30 desks gave about 1.1 s in one rough run, where locked desks and batches had given 1.4 to 2.7 s.

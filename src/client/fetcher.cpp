@@ -28,11 +28,13 @@ std::uint64_t units_from(std::size_t place, std::size_t units) {
 
 }  // namespace
 
-Fetcher::Fetcher(Desks desks, const SnapshotOptions& options)
+Fetcher::Fetcher(Desks desks, const SnapshotOptions& options, std::function<void()> unmap_areas)
     : desks_(desks),
       incarnation_(options.incarnation),
       with_bytes_(options.with_bytes),
-      left_(options.workers.size()) {
+      left_(options.workers.size()),
+      pages_(std::move(unmap_areas)) {
+  pages_.set_limit(kResidentAreaBytes);
   for (const WorkerId subject : options.workers) waiting_.push_back({subject});
 }
 
@@ -168,6 +170,9 @@ std::optional<State> Fetcher::read(Held& held) {
     const Bytes room = desks_.room(held.index, place, request);
     const bool fits = !with_bytes_ || reply.length <= room.size();
     const Bytes bytes = with_bytes_ && fits ? room.first(reply.length) : Bytes{};
+    for (std::size_t at = 0; at < bytes.size(); at += PageBudget::kWindowBytes)
+      pages_.touch(bytes[at]);
+    if (!bytes.empty()) pages_.touch(bytes.back());
     const auto kept_on =
         std::span(reply.kept_on).first(std::min<std::size_t>(reply.copies, Reply::kMostMachines));
     State state{.worker = static_cast<WorkerId>(request.subject),
@@ -198,7 +203,10 @@ std::optional<State> Fetcher::read(Held& held) {
 std::optional<State> Fetcher::poll(Time now) {
   renew_leases(now);
   std::optional<State> state;
-  for (auto held = held_.begin(); !state && held != held_.end(); ++held) state = read(*held);
+  for (std::size_t tried = 0; !state && tried < held_.size(); ++tried) {
+    state = read(held_[reading_ %= held_.size()]);
+    if (!state) ++reading_;
+  }
   if (state) --left_;
   if (!waiting_.empty() && (!state || ++read_since_post_ == kPostEvery)) {
     take_desks(now);

@@ -6,9 +6,11 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <hearsay/state.hpp>
 
 #include "ipc/desks.hpp"
+#include "ipc/page_budget.hpp"
 
 namespace hearsay {
 
@@ -17,8 +19,10 @@ class Fetcher {
   // A client that has not polled for this long may lose its desks. It then asks again.
   static constexpr Time kLease = 100 * kMillisecond;
 
-  // Here an empty `options.workers` means none.
-  Fetcher(Desks desks, const SnapshotOptions& options);
+  // Here an empty `options.workers` means none. `unmap_areas` takes the desks' areas out of this
+  // process's resident memory.
+  Fetcher(
+      Desks desks, const SnapshotOptions& options, std::function<void()> unmap_areas = [] {});
 
   // The next state that has come, if any. To sleep: read the header's `futex`, then call this.
   std::optional<State> poll(Time now);
@@ -61,7 +65,9 @@ class Fetcher {
   std::size_t left_;
   std::vector<Held> held_;
   std::array<std::uint32_t, kDeskPlaces + 1> states_by_units_{};
+  std::size_t reading_ = 0;  // The place in `held_` that gave the last state.
   std::size_t read_since_post_ = 0;
+  PageBudget pages_;
   bool ring_ = false;
 };
 

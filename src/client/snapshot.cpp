@@ -17,7 +17,7 @@ constexpr Time kLookForDeskEvery = 2 * kMillisecond;
 // All that is held of one machine's run folder.
 struct Visit {
   MappedView view;
-  os::Mapping memory;
+  std::unique_ptr<os::Mapping> memory;  // The fetcher points to it.
   os::Bell agent_bell;
   Desks desks;
   Fetcher fetcher;
@@ -71,8 +71,10 @@ Result<> DeskSnapshot::follow_view() {
   auto bell = os::Bell::open(folder.agent_bell());
   if (!bell) return fail(bell.error());
   const Desks desks{memory->data(), geometry};
-  visit_.emplace(Visit{*view, std::move(*memory), std::move(*bell), desks,
-                       Fetcher(desks, {std::exchange(subjects_, {}), incarnation_, with_bytes_})});
+  auto mapping = std::make_unique<os::Mapping>(std::move(*memory));
+  Fetcher fetcher(desks, {std::exchange(subjects_, {}), incarnation_, with_bytes_},
+                  [&file = *mapping, desks] { file.unmap_pages(desks.areas()); });
+  visit_.emplace(Visit{*view, std::move(mapping), std::move(*bell), desks, std::move(fetcher)});
   return {};
 }
 

@@ -1,6 +1,6 @@
 // The file through which workers and observers fetch published state from their agent.
 //
-//   | header | desks, each with its area for replies ... |
+//   | header | desks ... | their areas for replies ... |
 //
 // A client leases a desk and posts requests on it, each with its own part of the area for the
 // reply. Nothing here passes through a mailbox, so no backlog delays a fetch. A lease runs out by
@@ -16,6 +16,11 @@ namespace hearsay {
 
 // A desk's area has this many units. The request in place `i` has its room from unit `i` on.
 inline constexpr std::size_t kDeskPlaces = 64;
+
+// The agent works on so many requests at a time, and the rest wait on their desks.
+inline constexpr std::size_t kMostLookups = 2048;
+// A client keeps no more of the areas in its resident memory than this, and one state.
+inline constexpr std::size_t kResidentAreaBytes = 512 << 10;
 
 // Whoever raises `number` has the desk. Others leave it alone before `until_ms`.
 struct DeskLease {
@@ -94,13 +99,17 @@ struct StateGeometry {
 struct Desks {
   [[nodiscard]] DesksHeader& header() const { return *reinterpret_cast<DesksHeader*>(base); }
   [[nodiscard]] Desk& desk(std::size_t index) const {
-    return *reinterpret_cast<Desk*>(base + sizeof(DesksHeader) + index * geometry.desk_bytes());
+    return reinterpret_cast<Desk*>(base + sizeof(DesksHeader))[index];
+  }
+  [[nodiscard]] std::span<std::byte> areas() const {
+    return {base + sizeof(DesksHeader) + geometry.desks * sizeof(Desk),
+            base + geometry.desks_bytes()};
   }
   // Never past the desk's area, whatever the request says.
   [[nodiscard]] std::span<std::byte> room(std::size_t index, std::size_t place,
                                           DeskRequest request) const {
     const std::size_t unit = geometry.unit_bytes();
-    return {reinterpret_cast<std::byte*>(&desk(index) + 1) + place * unit,
+    return {areas().data() + (index * kDeskPlaces + place) * unit,
             std::min<std::size_t>(request.units, kDeskPlaces - place) * unit};
   }
 

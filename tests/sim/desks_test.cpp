@@ -95,7 +95,6 @@ TEST_F(SharedDesks, SlowReadersHoldUpNoOtherAndAllGetOn) {
 
 TEST_F(SharedDesks, RepliesThatAreLateHoldUpNoOtherRequest) {
   publish_all([](WorkerId) { return 16 << 10; });
-  // Its workers and their copies are a part of the fleet, and their requests of the room.
   rig.computers[5].pause_agent(true);
   FetchProcess snapshot(asker, all);
   finishes_within(snapshot, 100 * kMillisecond);
@@ -114,6 +113,24 @@ TEST_F(SharedDesks, AVersionIsDescribedWithoutItsBytes) {
   EXPECT_TRUE(state->bytes.empty());
   EXPECT_EQ(std::set(state->kept_on.begin(), state->kept_on.end()).size(), 3);
   EXPECT_EQ(std::ranges::count(state->kept_on, 7), 1);
+}
+
+TEST(ManyDesks, RequestsBeyondWhatTheAgentTakesAtOnceWaitTheirTurn) {
+  Fleet fleet = make_fleet(72, 576);
+  fleet.settings = {.max_message_bytes = 16 << 10};
+  Rig rig(fleet);
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  Computer& asker = rig.computers[0];
+  ASSERT_GT(asker.view()->header->geometry.state.snapshot_desks * kDeskPlaces, kMostLookups);
+  std::vector<WorkerId> subjects(3 * kMostLookups);
+  for (std::size_t index = 0; index < subjects.size(); ++index) subjects[index] = index % 576;
+  FetchProcess snapshot(asker, subjects, 0, false);
+  const auto is_done = [&] {
+    while (const auto state = snapshot.poll()) EXPECT_FALSE(state->out_of_reach);
+    return snapshot.is_done();
+  };
+  EXPECT_TRUE(rig.run_until(is_done, kSecond));
 }
 
 }  // namespace

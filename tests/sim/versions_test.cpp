@@ -6,6 +6,7 @@
 namespace hearsay::sim {
 namespace {
 
+constexpr WorkerId kWorkers = 24;
 constexpr Time kInterval = 100 * kMillisecond;
 
 class Versions : public testing::Test {
@@ -17,7 +18,7 @@ class Versions : public testing::Test {
   }
 
   static Fleet fleet_with(Time resolution) {
-    Fleet fleet = make_fleet(3, 3);
+    Fleet fleet = make_fleet(3, kWorkers);
     fleet.settings.event_resolution = Duration(resolution);
     return fleet;
   }
@@ -75,6 +76,26 @@ TEST_F(Versions, CanBeHeldByWhoeverFetchedOrWasSentThemButAreNotLearntEarly) {
   EXPECT_LE(rig.endpoint(1).knows(0), own());
   EXPECT_EQ(rig.endpoint(2).hold(0, {ahead.incarnation, ahead.event + 300}, now(2)).error().code,
             Errc::invalid_argument);
+}
+
+// A message may wait for one version of each publisher, which here is 0.4 s of the link.
+TEST_F(Versions, MoreOfThemThanTheNetworkCarriesLeaveLargeMessagesTheirShare) {
+  rig.network.divide([](const Station& station) { return station.index == 0; },
+                     Bottleneck(2'500'000, 20 * kMillisecond));
+  const std::string state(rig.computers[0].fleet.settings.max_state_bytes, 's');
+  const std::string payload(10'000, 'm');
+  const auto publish_until_received = [&] {
+    for (WorkerId q = 0; q < kWorkers; q += 3) {
+      EXPECT_TRUE(rig.endpoint(q).publish(as_bytes(state), now(q)));
+      rig.workers[q]->ring_if_needed();
+    }
+    return rig.receive(1).has_value();
+  };
+  rig.run_until(publish_until_received, 2 * kSecond, 10 * kMillisecond);
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_TRUE(rig.send(0, 1, as_bytes(payload)));
+    ASSERT_TRUE(rig.run_until(publish_until_received, 2 * kSecond, 10 * kMillisecond));
+  }
 }
 
 class TextbookVersions : public Versions {

@@ -5,13 +5,18 @@
 namespace hearsay {
 namespace {
 
-// The agent's heap: for each keeper's claim about a subject, another machine, and a desk's lookups.
+// The agent's heap: for each keeper's claim about a subject, another machine, and a lookup.
 constexpr std::size_t kOwnClaimBytes = 48;
 constexpr std::size_t kPeerBytes = 384;
-constexpr std::size_t kSearchesBytes = kDeskPlaces * 768;
+constexpr std::size_t kLookupBytes = 768;
 // Clients take turns at the desks, so these bound only how many fetch at the same instant.
 constexpr std::size_t kMostFetchDesks = 10;
-constexpr std::size_t kMostSnapshotDesks = 32;
+constexpr std::size_t kMostSnapshotDesks = 96;
+
+// The most that a snapshot adds to its client's resident memory, however many desks it has.
+std::size_t most_resident_bytes(const StateGeometry& geometry) {
+  return kMostSnapshotDesks * sizeof(Desk) + kResidentAreaBytes + geometry.area_bytes();
+}
 
 }  // namespace
 
@@ -30,11 +35,13 @@ StatePlan::StatePlan(const Fleet& fleet, std::size_t residents, bool has_buffers
 
   // A snapshot's speed is its desks' room for each round trip.
   const std::size_t desk = geometry_.desk_bytes();
-  const std::size_t affordable = std::max<std::size_t>(1, fleet.settings.agent_memory / 64 / desk);
+  const std::size_t affordable = std::max<std::size_t>(1, fleet.settings.agent_memory / 32 / desk);
   const std::size_t for_fetches = std::min({residents + 2, kMostFetchDesks, affordable});
+  const std::size_t worker_share = fleet.settings.worker_memory / 16;
+  const std::size_t mappable =
+      most_resident_bytes(geometry_) <= worker_share ? kMostSnapshotDesks : worker_share / desk;
   const std::size_t for_snapshots =
-      std::min({workers / 16 + 1, fleet.settings.worker_memory / 16 / desk, kMostSnapshotDesks,
-                affordable - for_fetches});
+      std::min({workers / 16 + 1, mappable, affordable - for_fetches});
   geometry_.snapshot_desks = static_cast<std::uint8_t>(for_snapshots);
   geometry_.desks = static_cast<std::uint16_t>(for_fetches + for_snapshots);
   geometry_.has_buffers = true;
@@ -48,14 +55,16 @@ std::size_t StatePlan::mailbox_bytes() const {
 
 // The one desk that every machine has is counted with the process itself.
 std::size_t StatePlan::worker_bytes() const {
-  return geometry_.snapshot_desks * geometry_.desk_bytes();
+  return std::min(geometry_.snapshot_desks * geometry_.desk_bytes(),
+                  most_resident_bytes(geometry_));
 }
 
 std::size_t StatePlan::agent_bytes(std::size_t columns) const {
   const std::size_t claims = columns * residents_ * kOwnClaimBytes;
   if (!geometry_.has_buffers) return claims;
   // Besides the store: a group that is being written, and a version each being taken and read.
-  return claims + (geometry_.desks - 1U) * (geometry_.desk_bytes() + kSearchesBytes) +
+  return claims + (geometry_.desks - 1U) * geometry_.desk_bytes() +
+         std::min((geometry_.desks - 1U) * kDeskPlaces, kMostLookups) * kLookupBytes +
          machines_ * kPeerBytes + store_bytes() * 5 / 4 + 4 * geometry_.area_bytes();
 }
 

@@ -36,6 +36,7 @@ void Fetches::take_requests(std::size_t index) {
     const DeskRequest request = posted.request.load();
     if (request == taken.request) continue;
     cancel(taken);
+    if (under_way_ == kMostLookups) return desks_.header().posted.mark(index);
     taken = {request, posted.incarnation.load()};
     // The last agent may have answered it.
     if (posted.answered.load() == request || !stands(slot)) continue;
