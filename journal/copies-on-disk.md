@@ -78,4 +78,7 @@ With real agents, on one host that other work kept full. One run of each.
 - **A stopping agent needs to tell its peers.** Its routes go at once anyway, and a publisher passes over a machine with no route. That covers a killed agent too.
 - **Counting the machines that are unaccounted for is enough.** One seed in 1,500 cloned a machine and cut the original off. It had caught up long before, counted two machines away,
   and said `empty` of a state that its clone had helped to save. `empty` now also needs answers from more machines than are away. A version that was found does not, or the last of three machines could not vouch for its copy.
+- **A retired machine that has gone need not be counted.** Two seeds in 3,000 saved a version on three machines, retired one, and cut off the other two. The rest counted two away, and
+  vouched for an older version. It now counts until some agent has found, by a complete survey, that no version lacks a copy. Surveys spread that finding, and
+  a retired machine makes it itself before it is safe to stop. A first rule, a minute's doubt after any three retirements, kept moved workers from resuming in a chaos run.
 - **A retired machine should be shut out.** That is what lost its copies.

@@ -45,8 +45,11 @@ void count_copies(const Status& status, bool is_retired, StopAdvice& advice) {
         "It keeps {} of published state whose other copies are not all made and in reach.",
         counted(lacking, "version")));
   }
-  if (status.metric("copies_awaited") != 0)
-    advice.obstacles.emplace_back("It is still catching up on published state.");
+  if (status.metric("copies_awaited") == 0) return;
+  advice.obstacles.emplace_back(
+      is_retired
+          ? "Not every machine has this fleet file and all copies of its published state yet."
+          : "It is still catching up on published state.");
 }
 
 void mention_backlog(const Status& status, StopAdvice& advice) {

@@ -153,6 +153,36 @@ TEST_F(Saved, RetiredMachinesHandOnAllTheirCopies) {
   }
   rig.run_for(kSecond);
   EXPECT_EQ(fetch(heir, 0).copies, 3);
+
+  // They are not missed by a machine that must catch up.
+  replace_disk(heir);
+  boot(heir);
+  await_serving(heir);
+  EXPECT_EQ(require_version(fetch(heir, kMachines)).error().code, Errc::empty);
+}
+
+TEST_F(Saved, RetiringOneOfThreeMissingKeepersDoesNotMakeTheirStateEmpty) {
+  publish_and_wait(0, "precious");
+  const std::set<std::size_t> machines = keeping();
+  for (const std::size_t machine : machines) cut_power(machine);
+  rig.run_for(100 * kSecond);
+  Fleet fleet = rig.computers[0].fleet;
+  const std::size_t asker = a_machine_outside(machines);
+  const std::size_t gone = *machines.rbegin();
+  fleet.machines[gone].retired = true;
+  fleet.machines[gone].witness = false;
+  for (WorkerEntry& worker : fleet.workers) worker.retired = worker.machine == gone;
+  install(fleet);
+  rig.run_for(10 * kSecond);
+  EXPECT_EQ(require_version(fetch(asker, 0)).error().code, Errc::out_of_reach);
+
+  // Once the copies are made again, it is forgotten.
+  for (const std::size_t machine : machines) {
+    if (machine != gone) boot(machine);
+  }
+  rig.run_for(15 * kSecond);
+  for (const std::size_t machine : machines) cut_power(machine);
+  EXPECT_EQ(require_version(fetch(asker, kMachines)).error().code, Errc::empty);
 }
 
 TEST_F(Saved, AStoppingAgentHandsOnAVersionThatWasPublishedJustBefore) {

@@ -17,7 +17,7 @@ void Recovery::start_again() {
 
 void Recovery::follow_fleet() {
   std::map<WorkerId, Own> own;
-  bool is_any_missing = !is_caught_up_;
+  bool is_any_missing = !is_caught_up_ || is_retired();
   for (const WorkerEntry& worker : context_.fleet.workers) {
     if (worker.machine != context_.self || worker.retired) continue;
     const bool is_whole = has_all_of(worker.id) && own_.at(worker.id).moves == worker.moves;
@@ -25,7 +25,13 @@ void Recovery::follow_fleet() {
     is_any_missing |= !is_whole;
   }
   own_ = std::move(own);
-  if (is_any_missing) start_again();
+  if (is_any_missing) {
+    start_again();
+  } else if (!surveys_.are_retired_written_off() && awaited_ == 0) {
+    // In case its agent does not run. One finding does for all, so they do not all ask at once.
+    gap_ = kLongestGap;
+    ask_at_ = context_.now + static_cast<Time>(context_.random() % kLongestGap);
+  }
 }
 
 void Recovery::serve() {
@@ -59,11 +65,13 @@ void Recovery::on_survey(const Survey& survey) {
     own.is_whole = has_all && is_final;
     awaited += has_all ? 0 : 1;
   }
+  // Before a retired machine goes, it tells the others that they need not count it as missing.
+  if (is_retired() && survey.is_conclusive && !survey.has_told_of_write_off) ++awaited;
   context_.metrics.copies_awaited = awaited;
   if (survey.is_conclusive && survey.debtors == 0) is_caught_up_ = true;
-  if (is_final && awaited == 0) return;
+  if (is_final && awaited == 0 && surveys_.are_retired_written_off()) return;
   ask_at_ = context_.now + context_.jitter(gap_);
-  gap_ = std::min(2 * gap_, kLongestGap);
+  gap_ = std::min(2 * gap_, is_retired() ? kLongestGap / 8 : kLongestGap);
 }
 
 }  // namespace hearsay

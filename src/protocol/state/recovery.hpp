@@ -33,6 +33,7 @@ class Recovery {
   };
 
   void start_again();
+  [[nodiscard]] bool is_retired() const { return context_.fleet.machine(context_.self)->retired; }
 
   Context& context_;
   const Store& store_;

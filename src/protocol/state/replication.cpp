@@ -172,6 +172,7 @@ void Replication::tick() {
     drop_if_needless(key, copied);
   }
   context_.metrics.copies_lacking = lacking;
+  has_all_copies_ = lacking == 0 && store_.is_open();
 }
 
 bool Replication::hand_over() {

@@ -30,6 +30,7 @@ class Replication {
   // The store has synced, read or lost it.
   void on_changed(Store::Key key);
   void tick();
+  void follow_fleet() { has_all_copies_ = false; }
   // The agent is about to stop, so other machines must have every copy. Says whether they have.
   bool hand_over();
 
@@ -37,6 +38,8 @@ class Replication {
   [[nodiscard]] Placement::Machines holders(Store::Key key, Stamp stamp) const;
   // Whether that machine lacks a version that belongs there.
   [[nodiscard]] bool owes(MachineId machine) const;
+  // Whether, at the last review, no version here lacked a copy where it belongs.
+  [[nodiscard]] bool has_all_copies() const { return has_all_copies_; }
   // When a copy was last dropped here because other machines have it.
   [[nodiscard]] Time dropped_at() const { return dropped_at_; }
 
@@ -90,6 +93,7 @@ class Replication {
   std::map<MachineId, std::vector<Store::Key>> queues_;
   Time review_at_ = 0;
   Time dropped_at_ = kLongAgo;
+  bool has_all_copies_ = false;
   bool is_leaving_ = false;
 };
 

@@ -24,6 +24,7 @@ StateService::StateService(Context& context, const Routes& routes, const Floors&
 
 Result<> StateService::follow_fleet() {
   placement_.follow_fleet();
+  replication_.follow_fleet();
   recovery_.follow_fleet();
   if (is_open_) return {};
   if (Result<> opened = fetches_.open(); !opened) return opened;

@@ -15,6 +15,7 @@ enum Flag : std::uint8_t {
   kIsCaughtUp = 2,
   kIsBlind = 4,  // It cannot tell what its disk holds.
   kOwes = 8,
+  kLacksCopies = 16,  // Of some version that it keeps.
 };
 
 void add_sighting(std::vector<Survey::Sighting>& all, const Survey::Sighting& fresh) {
@@ -48,11 +49,13 @@ std::uint64_t Surveys::request_debtors() {
 void Surveys::begin() {
   running_ = std::exchange(next_, std::nullopt);
   running_->number = ++numbers_;
+  running_->has_told_of_write_off = are_retired_written_off();
   question_ = {.number = numbers_, .asks_for_debts = std::exchange(next_asks_for_debts_, false)};
   for (const auto& [subject, sightings] : running_->sightings) question_.filter.add(subject);
   began_at_ = context_.now;
-  has_copy_moved_ = false;
+  has_copy_moved_ = is_any_copy_lacking_ = false;
   most_machines_ = context_.fleet.machines.size();
+  retired_at_start_ = retired_machines();
   standings_.clear();
   // A retired machine may still be handing its copies on.
   for (const MachineEntry& machine : context_.fleet.machines) {
@@ -75,10 +78,12 @@ void Surveys::judge(Survey& survey) const {
   const std::size_t answers = count(Standing::caught_up) + count(Standing::catching_up);
   std::size_t away = most_machines_ - std::min(most_machines_, context_.fleet.machines.size());
   std::size_t never_started = 0;
+  std::size_t retired = 0;
   std::size_t just_retired = 0;
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (machine.id >= standings_.size() || standings_[machine.id] != Standing::away) continue;
     if (machine.retired) {
+      ++retired;
       just_retired += placement_.unheard_for(machine.id) < kRetiredHoldDown ? 1 : 0;
     } else {
       ++(user_.has_ever_run(machine.id) ? away : never_started);
@@ -86,10 +91,12 @@ void Surveys::judge(Survey& survey) const {
   }
   // Among so many, one has a good disk and has met the witnesses, so it would remember a start.
   if (answers < kCopies || answers <= away + never_started) away += never_started;
-  // Retired machines that have gone count as lost disks, but more of them than a version can lose
-  // may only have been cut off while they handed it on.
-  survey.is_complete = just_retired < kCopies &&
-                       (away == 0 || away + count(Standing::catching_up) < placement_.wanted());
+  retired = std::min(retired, retired_machines() - std::min(retired_machines(), written_off_));
+  const std::size_t copies = std::min(kCopies, placement_.wanted() + retired);
+  // Retired machines need not return. But if there are enough of them to have all of a version's
+  // copies, they may only have been cut off while they handed it on.
+  survey.is_complete = (away == 0 && std::min(retired, just_retired) < kCopies) ||
+                       away + retired + count(Standing::catching_up) < copies;
   survey.is_conclusive = survey.is_complete && answers > away;
 }
 
@@ -97,6 +104,8 @@ void Surveys::finish() {
   Survey survey = *std::exchange(running_, std::nullopt);
   if (!has_copy_moved_) {
     judge(survey);
+    if (survey.is_conclusive && survey.are_files_alike && !is_any_copy_lacking_)
+      written_off_ = std::max(written_off_, retired_at_start_);
     return user_.on_survey(survey);
   }
   for (const auto& [subject, sightings] : survey.sightings) request(subject);
@@ -122,6 +131,7 @@ Requester::Written Surveys::write(const Request& /*request*/, Session& session) 
   if (!session.has_room(lane)) return Written::no_room;
   put_record(lane.out, Record::survey_question, [&] {
     lane.out.varint(question_.number);
+    lane.out.varint(written_off_);
     lane.out.byte(question_.asks_for_debts ? 1 : 0);
     for (const std::uint64_t word : question_.filter.words) lane.out.varint(word);
   });
@@ -134,6 +144,7 @@ bool Surveys::put_answer(Buffer& out, MachineId asker, Question& question) const
   const std::size_t flags_at = out.size();
   out.byte(0);
   out.varint(context_.fleet.machines.size());
+  out.varint(written_off_);
   out.fixed(context_.view.header->fleet_digest.load());
   put_age(out, context_.now - replication_.dropped_at());
   auto next = store_.versions().lower_bound(question.next);
@@ -152,7 +163,8 @@ bool Surveys::put_answer(Buffer& out, MachineId asker, Question& question) const
   const bool owes = question.asks_for_debts && asker != context_.self && replication_.owes(asker);
   out.patch(flags_at,
             static_cast<std::uint8_t>(kIsLast | (user_.is_caught_up() ? kIsCaughtUp : 0) |
-                                      (store_.is_open() ? 0 : kIsBlind) | (owes ? kOwes : 0)));
+                                      (store_.is_open() ? 0 : kIsBlind) | (owes ? kOwes : 0) |
+                                      (replication_.has_all_copies() ? 0 : kLacksCopies)));
   return true;
 }
 
@@ -171,9 +183,12 @@ bool Surveys::fill(Session& session) {
 }
 
 void Surveys::on_question(MachineId machine, Reader& in) {
-  Question question{.number = in.varint(), .asks_for_debts = in.byte() != 0};
+  Question question{.number = in.varint()};
+  const std::size_t written_off = in.below(kMaxMachines + 1);
+  question.asks_for_debts = in.byte() != 0;
   for (std::uint64_t& word : question.filter.words) word = in.varint();
   if (!in.ok()) return;
+  written_off_ = std::max(written_off_, written_off);
   owed_[machine] = question;
   sessions_.wake(machine, context_.now);
 }
@@ -182,6 +197,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   const std::uint64_t number = in.varint();
   const unsigned flags = in.byte();
   const std::size_t machines = in.below(kMaxMachines + 1);
+  const std::size_t written_off = in.below(kMaxMachines + 1);
   const auto digest = in.fixed<std::uint64_t>();
   const Time since_drop = take_age(in);
   const bool is_awaited = running_ && number == running_->number && machine < standings_.size() &&
@@ -199,6 +215,8 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   if (!in.ok() || !is_awaited || (flags & kIsLast) == 0) return;
   most_machines_ = std::max(most_machines_, machines);
   running_->are_files_alike &= digest == context_.view.header->fleet_digest.load();
+  written_off_ = std::max(written_off_, written_off);
+  is_any_copy_lacking_ |= (flags & kLacksCopies) != 0;
   running_->debtors += (flags & kOwes) != 0 ? 1 : 0;
   // A copy is dropped only once others have had it for a hold-down. So only a survey that takes
   // longer can ask those too early and this one too late.

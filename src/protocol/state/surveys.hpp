@@ -26,8 +26,9 @@ struct Survey {
   // It is complete, and most machines answered. Only then is "there is none" acted on, since a
   // machine that is cut off may have been replaced by a clone.
   bool is_conclusive = false;
-  bool are_files_alike = true;  // Every machine that answered has this one's fleet file.
-  std::size_t debtors = 0;      // Machines that have a version which this one should and does not.
+  bool are_files_alike = true;         // Every machine that answered has this one's fleet file.
+  bool has_told_of_write_off = false;  // Its questions said that no retired machine matters.
+  std::size_t debtors = 0;  // Machines that have a version which this one should and does not.
 };
 
 class SurveyUser {
@@ -56,6 +57,8 @@ class Surveys final : Requester {
   // These return the number of a survey that has not yet begun. It, or a later one, will answer.
   std::uint64_t request(WorkerId subject);
   std::uint64_t request_debtors();
+  // Whether no version can still have one of its copies only on a retired machine.
+  [[nodiscard]] bool are_retired_written_off() const { return written_off_ >= retired_machines(); }
   // Call each turn, and `tick` each tick.
   void serve();
   void tick();
@@ -89,6 +92,9 @@ class Surveys final : Requester {
   void begin();
   void settle(MachineId machine, Standing standing);
   void finish();
+  [[nodiscard]] std::size_t retired_machines() const {
+    return std::ranges::count(context_.fleet.machines, true, &MachineEntry::retired);
+  }
   void judge(Survey& survey) const;
   bool put_answer(Buffer& out, MachineId asker, Question& question) const;
 
@@ -109,7 +115,11 @@ class Surveys final : Requester {
   Time began_at_ = 0;
   std::vector<Standing> standings_;  // By machine.
   std::size_t most_machines_ = 0;    // In any fleet file that an answer came from.
+  std::size_t retired_at_start_ = 0;
   bool has_copy_moved_ = false;
+  bool is_any_copy_lacking_ = false;
+  // How many machines were retired when some agent last found every version to have its copies.
+  std::size_t written_off_ = 0;
   std::map<MachineId, Question> owed_;
 };
 
