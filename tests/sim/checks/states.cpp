@@ -13,12 +13,15 @@ constexpr Time kDrift = 10 * kMillisecond;
 }  // namespace
 
 void States::held(const Lifetime& keeper, WorkerId q, Stamp stamp) {
-  if (stamp > keeper.endpoint->knows(q))
+  // Above a resolution of 0, a published version may be this far ahead of its worker's events.
+  const std::uint64_t lead = keeper.computer->view()->header->event_resolution.load() > 0 ? 256 : 0;
+  const Stamp known = keeper.endpoint->knows(q);
+  if (stamp > Stamp{known.incarnation, known.event + lead})
     violate("overstated", "{} holds w{} at {}, which it does not know", keeper.label(), q, stamp);
   std::vector<Held>& history = holds_[q][{keeper.worker, keeper.incarnation}];
   if (!history.empty()) history.back().until = timeline_.now();
   history.push_back(
-      {stamp, timeline_.now(), stamp.incarnation == keeper.endpoint->knows(q).incarnation});
+      {stamp, timeline_.now(), stamp.incarnation == known.incarnation && stamp <= known});
 }
 
 void States::published(const Lifetime& life, Stamp stamp, Bytes bytes) {

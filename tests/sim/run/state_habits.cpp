@@ -27,8 +27,9 @@ void StateHabits::hold(WorkerId q, Stamp stamp) {
 
 void StateHabits::on_message(const Message& message) {
   if (!random_.one_in(hold_rarity_)) return;
-  // Now and then it claims more than it can know, which must be refused, or lets go.
-  const std::uint64_t excess = random_.one_in(20) ? 1000 : 0;
+  // Now and then it claims more than it can know, or lets go. That must be refused, unless it is
+  // so little that it may be a published version: then nobody must learn it.
+  const std::uint64_t excess = !random_.one_in(20) ? 0 : message.send_count % 2 == 0 ? 1000 : 100;
   hold(message.sender, {message.stamp.incarnation, message.stamp.event + excess});
   if (random_.one_in(5)) hold(random_.pick(judge_.lives.ids()), {});
 }
