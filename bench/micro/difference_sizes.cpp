@@ -6,7 +6,6 @@
 #include <stdexcept>
 
 #include "knowledge/difference.hpp"
-#include "knowledge/snapshot_cutter.hpp"
 #include "traffic.hpp"
 
 namespace hearsay::micro {
@@ -57,16 +56,16 @@ struct Totals {
 
 void add_session(const Session& session, Clocks& clocks, Totals& totals) {
   HighsPool pool;
-  Snapshots snapshots(pool);
-  SnapshotCutter cutter(snapshots);
-  DifferenceWriter unshared(snapshots);
-  DifferenceWriter writer(snapshots);
-  DifferenceReader reader(snapshots);
+  Bases bases(pool);
+  Cuts cuts(bases);
+  DifferenceWriter unshared(bases);
+  DifferenceWriter writer(bases);
+  DifferenceReader reader(bases);
   CodedRow coded;
   Row scratch(pool);
   Row last(pool);
   for (std::size_t i = 0; i < session.size(); ++i) {
-    for (const Heard& heard : session[i].cuts) cutter.cut(clocks.row(heard, pool));
+    for (const Heard& heard : session[i].cuts) cuts.add(clocks.row(heard, pool));
     const Row row = clocks.row(session[i].heard, pool);
     Buffer alone;
     unshared.write_next_row(row, alone);

@@ -8,7 +8,6 @@
 #include <numeric>
 
 #include "knowledge/difference.hpp"
-#include "knowledge/snapshot_cutter.hpp"
 #include "traffic.hpp"
 
 namespace hearsay::micro {
@@ -20,7 +19,7 @@ constexpr std::size_t kWarmRounds = 12;
 
 // A machine whose streams all carry the same rows.
 struct Sender {
-  Sender(const Session& session, Clocks& clocks, HighsPool& pool) : snapshots(pool) {
+  Sender(const Session& session, Clocks& clocks, HighsPool& pool) {
     for (const Message& message : session) {
       rows.push_back(clocks.row(message.heard, pool));
       cuts.emplace_back();
@@ -28,8 +27,6 @@ struct Sender {
     }
   }
 
-  Snapshots snapshots;
-  SnapshotCutter cutter{snapshots};
   CodedRow coded;
   std::vector<Row> rows;
   std::vector<std::vector<Row>> cuts;  // Before each row.
@@ -40,7 +37,7 @@ class Streams {
  public:
   explicit Streams(const benchmark::State& state)
       : order_(static_cast<std::size_t>(state.range(1))),
-        readers_(order_.size(), DifferenceReader(snapshots_)) {
+        readers_(order_.size(), DifferenceReader(bases_)) {
     static std::map<double, std::vector<Session>> simulated;
     const auto resolution_ms = static_cast<double>(state.range(0));
     std::vector<Session>& sessions = simulated[resolution_ms];
@@ -50,9 +47,7 @@ class Streams {
     }
     Clocks clocks(resolution_ms, 1);
     for (const Session& session : sessions) senders_.emplace_back(session, clocks, pool_);
-    while (writers_.size() < order_.size()) {
-      writers_.emplace_back(senders_[writers_.size() % kSessions].snapshots);
-    }
+    writers_.assign(order_.size(), DifferenceWriter(bases_));
     std::iota(order_.begin(), order_.end(), 0);
     std::ranges::shuffle(order_, std::mt19937(1));
     while (round_ < kWarmRounds) {
@@ -66,9 +61,7 @@ class Streams {
   void write() {
     wire_.clear();
     const std::size_t index = round_++ % kRounds;
-    for (Sender& sender : senders_) {
-      for (const Row& known : sender.cuts[index]) sender.cutter.cut(known);
-    }
+    for (const Row& known : senders_.front().cuts[index]) cuts_.add(known);
     for (const std::size_t stream : order_) {
       Sender& sender = senders_[stream % kSessions];
       writers_[stream].write_row(sender.rows[index], round_, sender.coded, wire_);
@@ -86,7 +79,8 @@ class Streams {
 
  private:
   HighsPool pool_;
-  Snapshots snapshots_{pool_};
+  Bases bases_{pool_};
+  Cuts cuts_{bases_};
   std::deque<Sender> senders_;
   std::vector<std::size_t> order_;
   std::vector<DifferenceWriter> writers_;
@@ -145,14 +139,14 @@ BENCHMARK(merge_newer_row)->ArgName("blocks_with_a_restart")->Arg(0)->Arg(1)->Ar
 void write_and_read_absolute_row(benchmark::State& state) {
   HighsPool pool;
   const Row row = row_at(50, pool);
-  Snapshots snapshots(pool);
+  Bases bases(pool);
   Row scratch(pool);
   Buffer wire;
   for ([[maybe_unused]] auto _ : state) {
     wire.clear();
-    DifferenceWriter(snapshots).write_row(row, wire);
+    DifferenceWriter(bases).write_row(row, wire);
     Reader in(wire.bytes());
-    benchmark::DoNotOptimize(DifferenceReader(snapshots).read_row(in, row.blocks(), scratch));
+    benchmark::DoNotOptimize(DifferenceReader(bases).read_row(in, row.blocks(), scratch));
   }
 }
 BENCHMARK(write_and_read_absolute_row);
@@ -163,8 +157,8 @@ void write_read_and_merge_partial_rows(benchmark::State& state) {
   constexpr std::size_t kStreams = 500;
   HighsPool pool;
   HighsPool reader_pool;
-  Snapshots snapshots(pool);
-  Snapshots reader_snapshots(reader_pool);
+  Bases bases(pool);
+  Bases reader_bases(reader_pool);
   const Row whole = row_at(50, pool);
   std::mt19937_64 random(1);
   std::vector<Row> rows(kStreams + 1, whole);
@@ -178,8 +172,8 @@ void write_read_and_merge_partial_rows(benchmark::State& state) {
       row.set_highs(block, highs);
     }
   }
-  std::vector<DifferenceWriter> writers(kStreams, DifferenceWriter(snapshots));
-  std::vector<DifferenceReader> readers(kStreams, DifferenceReader(reader_snapshots));
+  std::vector<DifferenceWriter> writers(kStreams, DifferenceWriter(bases));
+  std::vector<DifferenceReader> readers(kStreams, DifferenceReader(reader_bases));
   Row scratch(reader_pool);
   Row last(reader_pool);
   Raised raised;

@@ -4,7 +4,7 @@
 #include <random>
 #include <vector>
 
-#include "knowledge/row.hpp"
+#include "knowledge/base_cutter.hpp"
 
 namespace hearsay::micro {
 
@@ -51,6 +51,22 @@ class Clocks {
   std::vector<Stamp> first_;
   std::vector<std::vector<std::uint32_t>> events_by_ms_;
   std::mt19937_64 random_{2};
+};
+
+// Cuts a base from each row, as a machine might late in the next interval.
+class Cuts {
+ public:
+  explicit Cuts(Bases& bases) : bases_(bases), cutter_(bases) {}
+
+  void add(const Row& row) {
+    if (cutter_.wants_cut(std::array{&row}, ++intervals_ * kSecond, kSecond, kSecond))
+      bases_.keep(cutter_.cut(intervals_));
+  }
+
+ private:
+  Bases& bases_;
+  BaseCutter cutter_;
+  Time intervals_ = 0;
 };
 
 }  // namespace hearsay::micro

@@ -19,6 +19,9 @@
   X(knowledge_bytes, true, "Bytes for knowledge of every kind, times the links that they crossed") \
   X(difference_bytes, true, "The part of knowledge_bytes that was senders' own rows")              \
   X(machine_row_bytes, true, "The part of knowledge_bytes that was machine rows")                  \
+  X(base_bytes, true, "The part of knowledge_bytes that was the fleet's shared references")        \
+  X(bases_cut, true, "Shared references that this machine made for the fleet")                     \
+  X(bases_missed, true, "Runs of messages turned away since their shared reference was not here")  \
   X(other_row_bytes, true, "The part of knowledge_bytes that was other workers' rows")             \
   X(bulletin_bytes, true, "The part of knowledge_bytes that was signs of life and best holders")   \
   X(frames_sent, true, "Frames written to links")                                                  \

@@ -5,110 +5,145 @@
 namespace hearsay {
 namespace {
 
-// Every difference pays for all that its row does not share with the snapshot, where a stream that
-// follows the row pays once. So these two say when a row is too far from it.
-bool has_other_highs(const Row& row, const Reference& snapshot) {
-  return row.blocks_with_other_highs(snapshot.row()) > 1 + snapshot.blocks() / 8;
-}
-std::size_t most_bytes(const Row& row) { return row.blocks() * kBlockCells * 3 / 8 + 32; }
+std::size_t most_near_bytes(const Row& row) { return row.blocks() * kBlockCells * 3 / 8 + 32; }
 
-}  // namespace
-
-void DifferenceWriter::write_next_row(const Row& row, Buffer& out) {
-  out.varint(written_++);
-  write_adopted_row(row, reference_.own(), out);
-}
-
-void DifferenceWriter::start_from_snapshot(Buffer& out) {
-  out.varint(written_++);
-  if (reference_.serial() == snapshots_->current()->serial) return;
-  out.byte(kNewSnapshot);
-  snapshots_->write_move(reference_, out);
-}
-
-void DifferenceWriter::write_row(const Row& row, Buffer& out) {
-  const Snapshot& snapshot = snapshots_->current();
-  if (!snapshot || has_other_highs(row, *snapshot)) return write_next_row(row, out);
-  start_from_snapshot(out);
-  write_kept_row(row, reference_.get(), snapshots_->spare(), out);
-}
-
-// It borrows the end of `out`.
-void DifferenceWriter::code(const Row& row, std::vector<std::byte>& bytes, Buffer& out) {
-  const Reference& snapshot = *snapshots_->current();
-  bytes.clear();
-  if (has_other_highs(row, snapshot)) return;
-  const std::size_t start = out.size();
-  write_kept_row(row, snapshot, snapshots_->spare(), out);
-  const Bytes written = out.bytes().subspan(start);
-  if (written.size() <= most_bytes(row)) bytes.assign(written.begin(), written.end());
-  out.truncate(start);
-}
-
-void DifferenceWriter::write_row(const Row& row, std::uint64_t version, CodedRow& coded,
-                                 Buffer& out) {
-  const Snapshot& snapshot = snapshots_->current();
-  if (!snapshot) return write_next_row(row, out);
-  if (coded.version != version || coded.snapshot != snapshot->serial) {
-    coded.snapshot = snapshot->serial;
-    coded.version = version;
-    code(row, coded.bytes, out);
+bool has_few_other_highs(const Row& row, const Row& base) {
+  const std::size_t shared = std::min(row.blocks(), base.blocks());
+  std::size_t cells = (std::max(row.blocks(), base.blocks()) - shared) * kBlockCells;
+  const std::size_t most = kBlockCells + shared * kBlockCells / 16;
+  for (std::size_t block = 0; block < shared && cells <= most; ++block) {
+    if (row.highs(block) != base.highs(block))
+      cells += std::popcount(kernels::differing(*row.highs(block), *base.highs(block)));
   }
-  if (coded.bytes.empty()) return write_next_row(row, out);
-  start_from_snapshot(out);
-  out.append(coded.bytes);
+  return cells <= most;
 }
 
-void DifferenceWriter::write_cells(const Row& row, std::span<const WorkerId> columns, Buffer& out) {
-  out.varint(written_++);
+void write_list(const Row& row, std::span<const WorkerId> columns, CellList list, Buffer& out) {
   out.byte(kOnlyCells);
   out.varint(columns.size());
-  CellList list = reference_.cell_list();
   for (const WorkerId column : columns) list.write({column, row.get(column)}, out);
   list.finish();
 }
 
-// Whether the difference is the next of the stream.
-bool DifferenceReader::accepts(Reader& in) {
+}  // namespace
+
+bool write_near_row(const Row& row, const Base& base, Reference& spare, Buffer& out) {
+  if (!has_few_other_highs(row, base.row())) return false;
+  const std::size_t start = out.size();
+  write_kept_row(row, base, spare, out);
+  if (out.size() - start <= most_near_bytes(row)) return true;
+  out.truncate(start);
+  return false;
+}
+
+bool CodedRow::update(const Row& row, std::uint64_t version, Bases& bases) {
+  const Base* base = bases.current();
+  if (base == nullptr) return false;
+  // A row that is far from a base seldom comes nearer, and each try is a pass over it.
+  if (base_ == base->rank.id && (version_ == version || bytes_.empty())) return !bytes_.empty();
+  base_ = base->rank.id;
+  version_ = version;
+  Buffer& out = bases.spare_bytes();
+  out.clear();
+  const bool is_near = write_near_row(row, *base, bases.spare(), out);
+  bytes_.reserve(most_near_bytes(row));
+  bytes_.assign(out.bytes().begin(), out.bytes().end());
+  return is_near;
+}
+
+void DifferenceWriter::write_next_row(const Row& row, Buffer& out) {
+  out.varint(written_++);
+  write_adopted_row(row, own_, out);
+}
+
+void DifferenceWriter::write_on_base(Bytes difference, Buffer& out) {
+  out.varint(written_++);
+  const std::uint64_t id = bases_->current()->rank.id;
+  const bool is_same = std::exchange(last_base_, id) == id;
+  out.byte(is_same ? kSameBase : kOtherBase);
+  if (!is_same) out.fixed(id);
+  out.varint(difference.size());
+  out.append(difference);
+}
+
+void DifferenceWriter::write_row(const Row& row, Buffer& out) {
+  CodedRow coded;
+  write_row(row, 0, coded, out);
+}
+
+void DifferenceWriter::write_row(const Row& row, std::uint64_t version, CodedRow& coded,
+                                 Buffer& out) {
+  if (!coded.update(row, version, *bases_)) return write_next_row(row, out);
+  write_on_base(coded.bytes(), out);
+}
+
+void DifferenceWriter::write_cells(const Row& row, std::span<const WorkerId> columns,
+                                   bool may_use_base, Buffer& out) {
+  const Base* base = bases_->current();
+  if (base == nullptr || !may_use_base) {
+    out.varint(written_++);
+    return write_list(row, columns, {own_, &own_}, out);
+  }
+  Buffer& list = bases_->spare_bytes();
+  list.clear();
+  write_list(row, columns, {*base, nullptr}, list);
+  write_on_base(list.bytes(), out);
+}
+
+DifferenceReader::Head DifferenceReader::read_head(Reader& in) {
   if (in.varint() != read_) in.fail();
-  if (in.ok()) ++read_;
-  return in.ok();
+  if (!in.ok()) return {};
+  ++read_;
+  const unsigned flags = in.byte();
+  if (flags != kSameBase && flags != kOtherBase) return {.flags = flags};
+  if (flags == kOtherBase) last_base_ = in.fixed<std::uint64_t>();
+  const Bytes difference = in.take(in.varint());
+  if (difference.empty() || last_base_ == 0) in.fail();
+  if (!in.ok()) return {};
+  return {std::to_integer<unsigned>(difference.front()), true, difference};
 }
 
 const Row* DifferenceReader::read_row(Reader& in, std::size_t max_blocks, Row& scratch,
                                       RowName& name) {
-  if (!accepts(in)) return nullptr;
-  if (!in.empty() && in.rest().front() == std::byte{kNewSnapshot}) {
-    in.byte();
-    snapshots_->read_move(in, max_blocks, reference_, scratch);
-  }
-  const Bytes bytes = in.rest();
-  if (name.snapshot != 0 && name.snapshot == reference_.serial() &&
-      starts_with(bytes, Bytes(name.bytes).first(name.length))) {
-    in.take(name.length);
-    return &snapshots_->empty()->row();
-  }
-  name.snapshot = 0;
-  const unsigned flags = in.byte();
+  const Head head = read_head(in);
   if (!in.ok()) return nullptr;
-  if (!is_kept(flags)) return read_adopted_row(in, flags, max_blocks, reference_.own(), scratch);
-  reference_.prefetch_if_unshared();
-  const Row* row =
-      read_kept_row(in, flags, max_blocks, reference_.get(), snapshots_->spare(), scratch);
-  if (const std::size_t length = bytes.size() - in.rest().size();
-      row != nullptr && length <= name.bytes.size()) {
-    name.snapshot = reference_.serial();
-    name.length = static_cast<std::uint8_t>(length);
-    copy_bytes(bytes.first(length), name.bytes.data());
+  if (head.is_on_base && name.base == last_base_ &&
+      std::ranges::equal(head.on_base, Bytes(name.bytes).first(name.length))) {
+    return &bases_->empty_row();
+  }
+  name.base = 0;
+  if (!head.is_on_base) return read_adopted_row(in, head.flags, max_blocks, own_, scratch);
+  const BaseRef* base = bases_->find(last_base_);
+  if (base == nullptr) return nullptr;
+  Reader body(head.on_base.subspan(1));
+  const Row* row = read_kept_row(body, head.flags, max_blocks, **base, bases_->spare(), scratch);
+  if (row == nullptr || !body.empty()) {
+    in.fail();
+    return nullptr;
+  }
+  if (head.on_base.size() <= name.bytes.size()) {
+    name.base = last_base_;
+    name.length = static_cast<std::uint8_t>(head.on_base.size());
+    copy_bytes(head.on_base, name.bytes.data());
   }
   return row;
 }
 
 bool DifferenceReader::read_cells(Reader& in, std::size_t max_blocks, std::vector<Cell>& cells) {
   cells.clear();
-  if (!accepts(in)) return false;
-  if (in.byte() != kOnlyCells) in.fail();
-  reference_.cell_list().read_all(in, max_blocks, [&](Cell cell) { cells.push_back(cell); });
+  const Head head = read_head(in);
+  if (head.flags != kOnlyCells) in.fail();
+  if (!in.ok()) return false;
+  const auto add = [&](Cell cell) { cells.push_back(cell); };
+  if (head.is_on_base) {
+    const BaseRef* base = bases_->find(last_base_);
+    if (base == nullptr) return false;
+    Reader body(head.on_base.subspan(1));
+    CellList(**base, nullptr).read_all(body, max_blocks, add);
+    if (!body.ok() || !body.empty()) in.fail();
+  } else {
+    CellList(own_, &own_).read_all(in, max_blocks, add);
+  }
   if (!in.ok()) cells.clear();
   return in.ok();
 }

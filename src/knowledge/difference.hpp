@@ -2,72 +2,81 @@
 // docs/formats/difference.md gives the bytes.
 #pragma once
 
-#include "knowledge/snapshots.hpp"
+#include "knowledge/bases.hpp"
 
 namespace hearsay {
 
-// Both ends start with an empty reference, from which a difference is the absolute values.
-// Every difference names the reference that it was made from, by the count of differences before
-// it, so one that is lost, repeated or out of order is refused before anything changes.
+// A difference is made from one of the fleet's bases, which it names, or else from the stream's own
+// reference. That starts empty, so that the first difference from it is the absolute values.
+// Every difference gives the count of those before it, so one that is lost, repeated or out of
+// order is refused before anything changes.
 // A stamp of incarnation 0 must have event 0: the reader refuses any other.
 
-// One version of a row against one snapshot, for all the streams that it is sent on.
-struct CodedRow {
-  std::uint64_t snapshot = 0;
-  std::uint64_t version = 0;
-  std::vector<std::byte> bytes;  // None if the row is too far from the snapshot.
+// Appends the row as a difference from a base, unless it is too far from it. Every difference pays
+// for all that its row does not share with the base, where a stream's own reference pays once.
+bool write_near_row(const Row& row, const Base& base, Reference& spare, Buffer& out);
+
+// One version of a row against one base, for all the streams that it is sent on.
+class CodedRow {
+ public:
+  // Whether the row is near the current base. `version` must rise whenever the row changes.
+  bool update(const Row& row, std::uint64_t version, Bases& bases);
+  [[nodiscard]] Bytes bytes() const { return bytes_; }
+
+ private:
+  std::uint64_t base_ = 0;
+  std::uint64_t version_ = 0;
+  std::vector<std::byte> bytes_;
 };
 
-// Tells a row that is near a snapshot, as most are once their news has spread, from any other.
+// Tells a row that is very near a base, as most are once their news has spread, from any other.
 struct RowName {
-  std::uint64_t snapshot = 0;  // 0 if the row has no name.
+  std::uint64_t base = 0;  // 0 if the row has no name.
   std::uint8_t length = 0;
   std::array<std::byte, 55> bytes{};
 };
 
 class DifferenceWriter {
  public:
-  explicit DifferenceWriter(Snapshots& snapshots)
-      : snapshots_(&snapshots), reference_(snapshots.empty()) {}
+  explicit DifferenceWriter(Bases& bases) : bases_(&bases), own_(bases.pool()) {}
 
-  // The memory of its reference, unless that is a snapshot.
-  [[nodiscard]] std::size_t bytes() const { return reference_.own_bytes(); }
+  // The memory of its own reference.
+  [[nodiscard]] std::size_t bytes() const { return Reference::bytes_for(own_.blocks()); }
   // In these the row's cells would have to be listed, which costs far more than their lows do.
   [[nodiscard]] std::size_t blocks_with_other_highs(const Row& row) const {
-    return row.blocks_with_other_highs(reference_.get().row());
+    return row.blocks_with_other_highs(own_.row());
   }
 
   // Each of these writes a whole row, whose cells may be above or below the reference's.
-  // This one makes it the stream's reference.
+  // This one makes it the stream's own reference, and any reader can read it.
   void write_next_row(const Row& row, Buffer& out);
-  // This one does so only if there is no current snapshot with much the same highs.
+  // These do so only if the row is near no current base.
   void write_row(const Row& row, Buffer& out);
-  // The same, for a row that is sent often: `coded` is kept with it, and `version` rises when it
-  // changes. It also becomes the reference if its lows are far from the snapshot's.
   void write_row(const Row& row, std::uint64_t version, CodedRow& coded, Buffer& out);
 
   // Only these cells, in time proportional to their number. Columns may repeat.
-  void write_cells(const Row& row, std::span<const WorkerId> columns, Buffer& out);
+  void write_cells(const Row& row, std::span<const WorkerId> columns, bool may_use_base,
+                   Buffer& out);
 
  private:
-  void start_from_snapshot(Buffer& out);
-  void code(const Row& row, std::vector<std::byte>& bytes, Buffer& out);
+  void write_on_base(Bytes difference, Buffer& out);
 
-  Snapshots* snapshots_;
+  Bases* bases_;
   std::uint64_t written_ = 0;
-  StreamReference reference_;
+  std::uint64_t last_base_ = 0;
+  Reference own_;
 };
 
-// After a failed read the reference is unusable, and the stream must start again.
+// A read that fails `in` leaves the reference unusable, and the stream must start again. One that
+// gives nothing but leaves `in` good has passed over a difference from a base that is not here.
 class DifferenceReader {
  public:
-  explicit DifferenceReader(Snapshots& snapshots)
-      : snapshots_(&snapshots), reference_(snapshots.empty()) {}
+  explicit DifferenceReader(Bases& bases) : bases_(&bases), own_(bases.pool()) {}
 
-  [[nodiscard]] std::size_t bytes() const { return reference_.own_bytes(); }
+  [[nodiscard]] std::size_t bytes() const { return Reference::bytes_for(own_.blocks()); }
 
-  // The row that was written, or null. It is the reference or `scratch`, so it is valid until
-  // either is next used. A row longer than `max_blocks` is refused.
+  // The row that was written, or null. It is a reference or `scratch`, so it is valid until the
+  // next read or the next base. A row longer than `max_blocks` is refused.
   const Row* read_row(Reader& in, std::size_t max_blocks, Row& scratch) {
     RowName none;
     return read_row(in, max_blocks, scratch, none);
@@ -79,11 +88,18 @@ class DifferenceReader {
   bool read_cells(Reader& in, std::size_t max_blocks, std::vector<Cell>& cells);
 
  private:
-  bool accepts(Reader& in);
+  struct Head {
+    unsigned flags = 0;
+    bool is_on_base = false;
+    Bytes on_base = {};  // Then the whole difference, from its flags on.
+  };
 
-  Snapshots* snapshots_;
+  Head read_head(Reader& in);
+
+  Bases* bases_;
   std::uint64_t read_ = 0;
-  StreamReference reference_;
+  std::uint64_t last_base_ = 0;
+  Reference own_;
 };
 
 }  // namespace hearsay

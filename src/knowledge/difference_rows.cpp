@@ -16,7 +16,7 @@ constexpr unsigned set_flag(std::size_t miss_kind) { return 1U << miss_kind; }
 constexpr unsigned kSets = set_flag(kMissKinds) - 1;
 constexpr unsigned kPlanes = 1U << 3;
 constexpr unsigned kStep = 1U << 4;
-constexpr unsigned kKeep = 1U << 5;
+constexpr unsigned kUnused = 1U << 5;
 constexpr unsigned kCells = 1U << 6;
 constexpr unsigned kLength = 1U << 7;
 constexpr unsigned kLows = kSets | kPlanes | kStep;
@@ -218,15 +218,14 @@ void write_kept_row(const Row& row, const Reference& reference, Reference& spare
   const std::size_t flags_offset = out.size();
   out.byte(0);
   const bool same_highs = row.blocks_with_other_highs(reference.row()) == 0;
-  unsigned flags = kKeep | (same_highs ? 0 : write_highs(row, spare = reference, out));
+  unsigned flags = same_highs ? 0 : write_highs(row, spare = reference, out);
   flags |= write_lows(row, same_highs ? reference : spare, out).flags;
   out.patch(flags_offset, static_cast<std::uint8_t>(flags));
 }
 
-bool is_kept(unsigned flags) { return (flags & kKeep) != 0; }
-
 const Row* read_adopted_row(Reader& in, unsigned flags, std::size_t max_blocks,
                             Reference& reference, Row& scratch) {
+  if ((flags & kUnused) != 0) in.fail();
   reference.prefetch();
   read_highs(in, flags, max_blocks, reference);
   if ((flags & kLows) == 0) return in.ok() ? &reference.row() : nullptr;
@@ -237,6 +236,7 @@ const Row* read_adopted_row(Reader& in, unsigned flags, std::size_t max_blocks,
 
 const Row* read_kept_row(Reader& in, unsigned flags, std::size_t max_blocks,
                          const Reference& reference, Reference& spare, Row& scratch) {
+  if ((flags & kUnused) != 0) in.fail();
   if ((flags & (kLength | kCells)) != 0) {
     read_highs(in, flags, max_blocks, spare = reference);
     return read_lows(in, flags, spare, scratch) ? &scratch : nullptr;

@@ -7,14 +7,14 @@ namespace hearsay {
 
 // No row has these flags, so they mark the other things that a difference can hold.
 inline constexpr unsigned kOnlyCells = 0xff;
-inline constexpr unsigned kNewSnapshot = 0xfe;
+inline constexpr unsigned kOtherBase = 0xfe;
+inline constexpr unsigned kSameBase = 0xfd;
 
 // The reference becomes the row.
 void write_adopted_row(const Row& row, Reference& reference, Buffer& out);
 // The reference stays as it is. `spare` is overwritten.
 void write_kept_row(const Row& row, const Reference& reference, Reference& spare, Buffer& out);
 
-[[nodiscard]] bool is_kept(unsigned flags);
 // These read what follows the flags. They return the row, which is the reference's or `scratch`, or
 // null if the reader has failed.
 const Row* read_adopted_row(Reader& in, unsigned flags, std::size_t max_blocks,

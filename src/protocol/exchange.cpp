@@ -31,8 +31,9 @@ Exchange::Exchange(Context& context, Network& network)
             requests, repairs),
       gossip(context, network.links, subscriptions, roster),
       nominations(context, residents, sessions),
-      snapshot_timer(context, residents),
-      departures(context, holders, piggyback, nominations, snapshot_timer),
+      resolution(context),
+      base_turns(context, residents, network.bases, resolution),
+      departures(context, holders, piggyback, nominations, resolution),
       fates(context, residents, sessions, requests),
       outbound(context, residents, roster, sessions, network.extra_links, departures, nominations,
                fates),
@@ -63,6 +64,8 @@ Result<> Exchange::grow(std::size_t columns) {
 Result<> Exchange::follow_fleet() {
   if (Result<> followed = residents.follow_fleet(); !followed) return followed;
   roster.follow_fleet();
+  resolution.follow_fleet();
+  base_turns.follow_fleet();
   if (Result<> followed = state.follow_fleet(); !followed) return followed;
   for (const WorkerEntry& entry : context_.fleet.workers) {
     if (entry.retired) matrix.forget(entry.id);
@@ -152,7 +155,8 @@ void Exchange::tick(unsigned phase) {
     if (machine != context_.self && lost) sessions.abandon(machine);
   }
   sessions.tick();
-  snapshot_timer.cut_if_due();
+  resolution.tick();
+  base_turns.tick();
   nominations.tick();
   holders.tick();
   state.tick();

@@ -1,6 +1,7 @@
 // Everything between workers: their channels, and what is known of their lives and rows.
 #pragma once
 
+#include "protocol/bases/base_turns.hpp"
 #include "protocol/channels/inbound.hpp"
 #include "protocol/channels/outbound.hpp"
 #include "protocol/gossip/gossip.hpp"
@@ -55,7 +56,8 @@ class Exchange final : SessionUser {
   StateService state;
   Gossip gossip;
   Nominations nominations;
-  SnapshotTimer snapshot_timer;
+  Resolution resolution;
+  BaseTurns base_turns;
   Departures departures;
   Fates fates;
   Outbound outbound;

@@ -27,6 +27,7 @@ Network::Network(Context& context, NetworkUser& user, Floors floors)
       link_states(context, links),
       routes(context, links, link_states),
       relay(context, links, routes, pacer),
+      bases(context, links),
       dialler(context, links, routes),
       extra_links(context, links, routes, dialler),
       reservation(
@@ -109,6 +110,8 @@ void Network::on_record(Link& link, Record type, Reader& in) {
       return user_.on_row_report(link, in);
     case Record::machine_row:
       return relay.on_machine_row(link, in);
+    case Record::base:
+      return bases.on_base(link, in);
     case Record::subscription:
       return user_.on_subscription(link, in);
     case Record::link_state:
@@ -121,6 +124,7 @@ void Network::on_record(Link& link, Record type, Reader& in) {
 void Network::on_frame(Link& link) {
   link_states.put_owed(link);
   reservation.put_owed(link);
+  bases.put_owed(link);
   relay.put_machine_row(link);
 }
 

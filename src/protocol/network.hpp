@@ -1,6 +1,7 @@
 // Everything between neighbours: links, routes, relaying and the witnesses' business.
 #pragma once
 
+#include "protocol/bases/base_flood.hpp"
 #include "protocol/epochs/reservation.hpp"
 #include "protocol/links/pacer.hpp"
 #include "protocol/routing/arrivals.hpp"
@@ -51,6 +52,7 @@ class Network final : LinkListener {
   LinkStates link_states;
   Routes routes;
   Relay relay;
+  BaseFlood bases;
   Dialler dialler;
   ExtraLinks extra_links;
   Reservation reservation;

@@ -8,19 +8,10 @@
 namespace hearsay {
 namespace {
 
-// Up to here a difference is a few hundred bytes even if every send is an event.
-constexpr std::size_t kMostWorkersAtFullResolution = 256;
-constexpr Time kCoarseResolution = 100 * kMillisecond;
 constexpr Time kStall = 20 * kMillisecond;
 constexpr Time kGap = 200 * kMillisecond;
 // While workers are reading, the agent looks this often instead of having them ring for it.
 constexpr Time kLookAgain = kMillisecond;
-
-Time resolution_of(const Fleet& fleet) {
-  if (fleet.settings.event_resolution) return fleet.settings.event_resolution->count();
-  const auto workers = std::ranges::count(fleet.workers, false, &WorkerEntry::retired);
-  return std::cmp_less_equal(workers, kMostWorkersAtFullResolution) ? 0 : kCoarseResolution;
-}
 
 class RunningNode final : public Node, NetworkUser {
  public:
@@ -143,7 +134,6 @@ Result<> RunningNode::follow_fleet() {
   if (done) done = exchange_.follow_fleet();
   if (!done) return done;
   context_.metrics.memory_bound_bytes = fleet.settings.agent_memory;
-  view.event_resolution.store(resolution_of(fleet));
   view.silence_threshold.store(fleet.settings.silence_threshold.count());
   view.fleet_digest.store(digest_of(fleet));
   return {};

@@ -74,7 +74,7 @@ class ScriptedPeer : public testing::Test {
     const Fleet fleet = sample_fleet();
     host.node->on_connected(kLink, host.now);
     const Buffer hello =
-        record(1, U16{3}, U16{3}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun}, kCopy, errand,
+        record(1, U16{4}, U16{4}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun}, kCopy, errand,
                digest_of(fleet), Var{1024}, Var{65536}, host.now, Var{0}, Var{0});
     host.node->on_bytes(kLink, hello.bytes(), host.now);
     host.step();
@@ -159,8 +159,8 @@ class ScriptedPeer : public testing::Test {
   std::uint64_t meant_to_be_malformed = 0;
   LoneHost host;
   HighsPool highs;
-  Snapshots snapshots{highs};
-  DifferenceWriter lane{snapshots};
+  Bases bases{highs};
+  DifferenceWriter lane{bases};
   std::uint64_t offset = 0;  // Of the next piece.
 
  private:
@@ -219,7 +219,7 @@ TEST_F(ScriptedPeer, AnEarlyPieceIsKeptAndAcknowledgedAsARange) {
 
 TEST_F(ScriptedPeer, AMachineRowStandsInForADifference) {
   join();
-  DifferenceWriter link(snapshots);
+  DifferenceWriter link(bases);
   say(record(7, difference(link, 1, {kRemote, 11})));
   say_in_session(run(1, 4 | 3, step(0, 11), step(0, 1), Var{0}), 2);
   EXPECT_FALSE(host.worker->try_receive(host.now).value().news.exact);
@@ -280,7 +280,7 @@ TEST_F(ScriptedPeer, AsksNominationsAndRowsAreUnderstood) {
 TEST_F(ScriptedPeer, ReportsGiveRowsAndOneThatIsLostIsAskedFor) {
   join();
   constexpr std::uint64_t kName = 0xabcd;
-  DifferenceWriter link(snapshots);
+  DifferenceWriter link(bases);
   report(1, 3, owner(12, 20), kName, difference(link, 0, {local(), 1}));
   EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 1}));
   report(2, 4, owner(13, 21), kName);
@@ -383,7 +383,7 @@ TEST_F(ScriptedPeer, AnAskThatIsLostWithItsSessionIsRepeatedAtOnce) {
 
 TEST_F(ScriptedPeer, ALandmarkNamedZeroIsRefused) {
   join();
-  DifferenceWriter link(snapshots);
+  DifferenceWriter link(bases);
   report(1, 3, owner(12, 20), std::uint64_t{0}, difference(link, 0, {local(), 1}));
   EXPECT_EQ(queries().knows(1, 0, host.now).stamp, Stamp{});
   meant_to_be_malformed = 1;

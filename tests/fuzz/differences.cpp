@@ -1,6 +1,6 @@
 #include "fuzz/targets.hpp"
+#include "knowledge/base_cutter.hpp"
 #include "knowledge/difference.hpp"
-#include "knowledge/snapshot_cutter.hpp"
 
 namespace hearsay::fuzz {
 namespace {
@@ -10,8 +10,7 @@ constexpr std::size_t kMaxBlocks = 8;
 // Whatever row a reader accepts, a writer must be able to pass on unchanged.
 class Relay {
  public:
-  explicit Relay(Snapshots& snapshots)
-      : writer_(snapshots), reader_(snapshots), scratch_(snapshots.pool()) {}
+  explicit Relay(Bases& bases) : writer_(bases), reader_(bases), scratch_(bases.pool()) {}
 
   void pass_on(const Row& row) {
     Buffer bytes;
@@ -42,22 +41,39 @@ void write_honestly(DifferenceWriter& writer, Row& row, Reader& script, Buffer& 
   writer.write_row(row, out);
 }
 
+// Keeps the base as a neighbour would read it.
+void hand_on(const Base& base, Bases& bases, Reader& script, bool edited) {
+  Buffer bytes;
+  write_base_row(base, bases.highest().get(), bases.spare(), bytes);
+  if (edited) scribble({bytes.data(), bytes.size()}, script);
+  const std::vector<std::byte> exact(bytes.bytes().begin(), bytes.bytes().end());
+  Reader in(exact);
+  const std::shared_ptr<Base> copy = bases.successor(base.rank.id);
+  Row scratch(bases.pool());
+  read_base_row(in, kMaxBlocks, *copy, scratch);
+  if (!edited && !(in.ok() && *copy == base)) sim::violate("garbled", "a base arrived changed");
+  if (in.ok()) bases.keep(copy);
+}
+
 }  // namespace
 
 void differences(Bytes input) {
   HighsPool pool;
-  Snapshots snapshots(pool);
-  SnapshotCutter cutter(snapshots);
-  DifferenceWriter writer(snapshots);
-  DifferenceReader reader(snapshots);
-  Relay relay(snapshots);
+  Bases bases(pool);
+  BaseCutter cutter(bases);
+  DifferenceWriter writer(bases);
+  DifferenceReader reader(bases);
+  Relay relay(bases);
+  Time now = 0;
   Row honest(pool);
   Row scratch(pool);
   std::vector<Cell> cells;
   for (Reader script(input); !script.empty();) {
     const std::uint8_t how = script.byte();
-    if (how / 4 % 8 < 3) cutter.cut(honest);
-    if (how / 4 % 8 == 3) snapshots.clear_current();
+    if (how / 4 % 8 < 3 &&
+        cutter.wants_cut(std::array<const Row*, 1>{&honest}, now += kSecond, 1, 1))
+      hand_on(*cutter.cut(now), bases, script, how / 4 % 8 == 2);
+    bases.set_in_use(how / 4 % 8 != 3);
     Buffer bytes;
     if (how % 4 < 2) {
       write_honestly(writer, honest, script, bytes);

@@ -21,20 +21,26 @@ void operator delete(void* memory, std::size_t, std::align_val_t) noexcept { std
 namespace hearsay::test {
 namespace {
 
-void expect_none_unless_highs_change(bool with_snapshot) {
+void expect_none_unless_highs_change(bool with_base) {
   Stream stream;
   PlainRow plain = known_row(4000);
-  if (with_snapshot) stream.from->force_snapshot(plain);
+  if (with_base) stream.carry(plain);  // For the rows that stray too far from the base.
+  if (with_base) stream.from->force_base(plain);
+  stream.to->take_base(stream.from);
+  stream.from->bases.spare_bytes().prepare(64 << 10);
+  CodedRow coded;
+  std::uint64_t version = 0;
   Row receiver(stream.to->pool);
   Row copy(stream.to->pool);
   Raised raised;
   Buffer wire;
+  wire.prepare(64 << 10);
   const auto allocations_for = [&](const Change& change) {
     change.apply(plain);
     const Row row = to_row(plain, stream.from->pool);
     const std::size_t before = allocations;
     wire.clear();
-    stream.writer.write_row(row, wire);
+    stream.writer.write_row(row, ++version, coded, wire);
     receiver.merge(*stream.read_row(wire.bytes()), raised);
     copy = receiver;
     return allocations - before;
@@ -48,7 +54,7 @@ void expect_none_unless_highs_change(bool with_snapshot) {
 }
 
 TEST(Allocation, NoneUnlessHighsChange) { expect_none_unless_highs_change(false); }
-TEST(Allocation, NorAgainstASnapshot) { expect_none_unless_highs_change(true); }
+TEST(Allocation, NorAgainstABase) { expect_none_unless_highs_change(true); }
 
 }  // namespace
 }  // namespace hearsay::test

@@ -60,87 +60,103 @@ TEST_F(Costs, StepsOfSixBitsArePackedInSix) {
   EXPECT_LT(stream.carry(plain), blocks_for(kColumns) * (2 + 6 * kBlockCells / 8));
 }
 
-// A stream whose writer's agent cuts a snapshot in each interval.
-struct SnapshotCosts : Costs {
-  const Snapshot& current = stream.from->snapshots.current();
+// A stream whose writer's agent cuts a base in each interval.
+struct BaseCosts : Costs {
+  static constexpr std::size_t kUnchanged = 4;
+  static constexpr std::size_t kName = 8;
+  Agent& agent = *stream.from;
 
   void pass_intervals(int count, const Change& change = kEveryoneTicks) {
     for (; count > 0; --count) {
       change.apply(plain);
-      stream.from->cut(plain);
+      agent.offer_next(plain);
     }
   }
   void SetUp() override {
     pass_intervals(4);
-    ASSERT_TRUE(current);
+    ASSERT_TRUE(agent.bases.current());
     stream.carry(plain);
   }
 };
 
-TEST_F(SnapshotCosts, AMoveIsFourBytesHoweverManySnapshotsItSkips) {
+TEST_F(BaseCosts, ANewBaseCostsAStreamItsNameAndALinkThreeBytes) {
   for (const int intervals : {1, 2, 30}) {
     pass_intervals(intervals);
-    EXPECT_EQ(stream.carry(plain), 2U + 4U);
+    EXPECT_EQ(stream.carry(plain), kUnchanged + kName);
+    EXPECT_EQ(stream.to->bytes_taken, 3U);
   }
 }
 
-TEST_F(SnapshotCosts, AMixedRowIsPaidForOnce) {
+TEST_F(BaseCosts, ANewStreamNeedsNoAbsoluteRowAndNoMemory) {
+  Stream fresh{stream.from, stream.to};
+  EXPECT_EQ(fresh.carry(plain), kUnchanged + kName);
+  EXPECT_EQ(fresh.reader.bytes() + fresh.writer.bytes(), 0U);
+}
+
+TEST_F(BaseCosts, AMixedRowIsPaidForOnce) {
   EXPECT_LT(stream.carry(changed(plain, {kHalfTick})), kColumns / 8 + 16);
-  EXPECT_EQ(carry(kEveryoneTicks), 3U);
+  EXPECT_EQ(carry(kEveryoneTicks), kUnchanged + 1);
 }
 
-TEST_F(SnapshotCosts, AnOldRowDoesNotSpoilTheReference) {
+TEST_F(BaseCosts, AnOldRowDoesNotSpoilTheReference) {
   EXPECT_GT(stream.carry(changed(plain, {{.kind = Change::kScatter, .seed = 3}})), 500U);
-  EXPECT_EQ(stream.carry(plain), 2U);
+  EXPECT_EQ(stream.carry(plain), kUnchanged);
 }
 
-TEST_F(SnapshotCosts, WorkersThatGoQuietSoonCostNothing) {
+TEST_F(BaseCosts, WorkersThatGoQuietSoonCostNothing) {
   constexpr Change kMostTick{.kind = Change::kTickBusy};
-  pass_intervals(8, kMostTick);
-  ASSERT_TRUE(current);
+  pass_intervals(3, kMostTick);
   stream.carry(plain);
-  EXPECT_EQ(carry(kMostTick), 3U);
+  EXPECT_EQ(carry(kMostTick), kUnchanged + 1);
 }
 
-TEST_F(SnapshotCosts, ASenderFarFromTheSnapshotPaysOnce) {
+TEST_F(BaseCosts, ASenderFarFromTheBasePaysOnce) {
   const PlainRow loner{plain[0]};
   CodedRow coded;
   stream.deliver(stream.write(loner, 1, coded), loner);
   EXPECT_EQ(stream.deliver(stream.write(loner, 1, coded), loner), 2U);
 }
 
-TEST_F(SnapshotCosts, OneLateSampleIsPassedOver) {
-  const Snapshot before = current;
-  stream.from->cut(changed(plain, {kHalfTick}));
-  EXPECT_EQ(current, before);
+TEST_F(BaseCosts, AMachinesRestartCostsItsCellsUntilTheNextBase) {
+  Stream fresh{stream.from, stream.to};
+  for (std::size_t column = 7; column < kColumns; column += 125)
+    plain[column] = {plain[column].incarnation + 1, 1};
+  EXPECT_LT(fresh.carry(plain), 32U * 8);
+  pass_intervals(1);
+  EXPECT_EQ(fresh.carry(plain), kUnchanged + kName);
 }
 
-TEST_F(SnapshotCosts, RowsThatNeverSettleAreNotShared) {
-  for (std::uint32_t seed = 0; seed < 5; ++seed) pass_intervals(1, {Change::kTick, 1, seed});
-  EXPECT_FALSE(current);
-  pass_intervals(2);
-  EXPECT_TRUE(current);
+TEST_F(BaseCosts, NoBaseIsCutWhileAnIntervalsNewsSpreads) {
+  EXPECT_FALSE(agent.offer_next(changed(plain, {kHalfTick}), 1));
+  kEveryoneTicks.apply(plain);
+  EXPECT_TRUE(agent.offer(plain));
+  EXPECT_FALSE(agent.offer(plain));
 }
 
-TEST(Snapshots, AReaderHoldsOneForWritersThatHeardOfLatecomersAndWritersThatDidNot) {
-  const auto reader = std::make_shared<Agent>();
-  std::vector<Stream> streams;
-  while (streams.size() < 10) streams.push_back({.to = reader});
-  PlainRow plain = known_row(kColumns);
-  std::uint32_t seed = 0;
-  for (int interval = 0; interval < 7; ++interval) {
-    kEveryoneTicks.apply(plain);
-    for (Stream& stream : streams) {
-      const PlainRow heard = interval < 6 ? plain : changed(plain, {{Change::kLag, 7, ++seed}});
-      stream.from->cut(heard);
-      stream.carry(heard);
-    }
+TEST_F(BaseCosts, TicksAreTakenInEachPeriod) {
+  kEveryoneTicks.apply(plain);
+  ASSERT_TRUE(agent.offer_next(plain, 1));
+  for (std::uint32_t seed = 1; seed < 3; ++seed) {
+    Change{Change::kTick, 5, seed}.apply(plain);
+    EXPECT_TRUE(agent.offer(plain));
+    EXPECT_EQ(stream.carry(plain), kUnchanged + kName);
   }
-  const std::size_t blocks = blocks_for(kColumns);
-  EXPECT_EQ(reader->snapshots.bytes(blocks), Reference::bytes_for(blocks));
-  for (const Stream& stream : streams) EXPECT_EQ(stream.reader.bytes() + stream.writer.bytes(), 0U);
-  streams.clear();
-  EXPECT_EQ(reader->snapshots.bytes(blocks), 0U);
+}
+
+TEST_F(BaseCosts, AMachineThatLagsCutsNone) {
+  EXPECT_FALSE(agent.offer_next(changed(plain, {{Change::kLag, 1}})));
+}
+
+TEST(BaseCutter, CutsNoneFromRowsThatAreUnlikeEachOther) {
+  Agent agent;
+  PlainRow some = known_row(kColumns);
+  PlainRow others = some;
+  for (std::size_t column = 0; column < kColumns; ++column)
+    (column % 2 == 0 ? some : others)[column] = {};
+  const Row first = to_row(some, agent.pool);
+  const Row second = to_row(others, agent.pool);
+  EXPECT_FALSE(agent.cutter.wants_cut(std::array{&first, &second}, 0, 1, Agent::kInterval));
+  EXPECT_TRUE(agent.cutter.wants_cut(std::array{&first, &first}, 0, 1, Agent::kInterval));
 }
 
 }  // namespace

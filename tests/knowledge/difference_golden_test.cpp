@@ -50,20 +50,29 @@ TEST_P(Golden, StepsBitmapsAndPlanes) {
             "04 18 02 13 aa aa aa aa aa aa aa aa cc cc cc cc cc cc cc cc");
 }
 
-TEST_P(Golden, Snapshots) {
-  Stream stream;
-  stream.from->force_snapshot({{7, 5}, {8, 6}, {8, 2}});
-  EXPECT_EQ(carried(stream, {{7, 6}, {8, 6}, {8, 2}}),
-            "00 fe c0 01 03 03 0e 0a 02 02 01 07 00 21 01 00 01");
-  EXPECT_EQ(carried(stream, {{7, 6}, {8, 6}, {8, 2}}), "01 21 01 00 01");
-  EXPECT_EQ(hex(stream.write({{7, 6}, {9, 1}, {8, 2}}, {1})), "02 ff 01 0b 12 02");
+// Leaves out a base's name, which is random.
+std::string unnamed(std::string text) { return text.replace(6, 8 * 3, "<name> "); }
 
-  Stream late{.from = stream.from};
-  stream.from->force_snapshot({{7, 6}, {8, 6}, {8, 2}});
-  EXPECT_EQ(carried(late, {{7, 6}, {8, 6}, {8, 2}}),
-            "00 fe c0 01 03 03 0e 0c 02 00 01 07 01 01 00 01 20");
-  EXPECT_EQ(carried(late, {{7, 7}, {9, 1}, {8, 2}}), "01 70 01 0b 12 02 02");
-  EXPECT_EQ(carried(late, {{7, 7}, {8, 6}, {8, 2}}), "02 30 02");
+TEST_P(Golden, Bases) {
+  Stream stream;
+  const auto row_of_base = [&](const Base* from) {
+    Buffer out;
+    write_base_row(*stream.from->bases.highest(), from, stream.from->bases.spare(), out);
+    return hex({out.bytes().begin(), out.bytes().end()});
+  };
+  stream.from->force_base({{7, 5}, {8, 6}, {8, 2}});
+  const BaseRef first = stream.from->bases.highest();
+  EXPECT_EQ(row_of_base(nullptr), "c0 01 03 03 0e 0a 02 02 01 07 00");
+  EXPECT_EQ(unnamed(carried(stream, {{7, 6}, {8, 6}, {8, 2}})), "00 fe <name> 04 01 01 00 01");
+  EXPECT_EQ(carried(stream, {{7, 6}, {8, 6}, {8, 2}}), "01 fd 04 01 01 00 01");
+  EXPECT_EQ(hex(stream.write({{7, 6}, {9, 1}, {8, 2}}, {1})), "02 fd 05 ff 01 0b 12 02");
+
+  Stream late{stream.from, stream.to};
+  stream.from->force_base({{7, 6}, {8, 6}, {8, 2}});
+  EXPECT_EQ(row_of_base(first.get()), "01 01 00 01 00");
+  EXPECT_EQ(row_of_base(nullptr), "c0 01 03 03 0e 0c 02 00 01 07 01 01 00 01");
+  EXPECT_EQ(unnamed(carried(late, {{7, 7}, {9, 1}, {8, 2}})), "00 fe <name> 06 50 01 0b 12 02 02");
+  EXPECT_EQ(carried(late, {{7, 7}, {8, 6}, {8, 2}}), "01 fd 02 10 02");
 }
 
 }  // namespace

@@ -19,14 +19,14 @@ void carry_cells(Stream& stream, const PlainRow& plain) {
 
 int pick_below(int limit) { return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange(0, limit)); }
 
-void maybe_change_snapshot(Agent& agent, const PlainRow& plain) {
+void maybe_change_base(Agent& agent, const PlainRow& plain) {
   const int action = pick_below(8);
-  if (action < 2) agent.force_snapshot(plain);
-  if (action == 2) agent.cut(plain);
-  if (action == 3) agent.snapshots.clear_current();
+  if (action < 2) agent.force_base(plain);
+  if (action == 2) agent.offer_next(plain);
+  agent.bases.set_in_use(action != 3);
 }
 
-// Three streams from each of two agents end at one, so that moves and rows are coded for one stream
+// Three streams from each of two agents end at one, so that rows are coded for one stream
 // and used on another.
 TEST_P(Differences, CarryAnyHistoryOfRowsAndCells) {
   EXPECT_TRUE(rc::check([](const std::vector<Change>& changes) {
@@ -42,7 +42,7 @@ TEST_P(Differences, CarryAnyHistoryOfRowsAndCells) {
       ++version;
       for (std::size_t i = 0; i < streams.size(); ++i) {
         Stream& stream = streams[i];
-        if (i < 3) maybe_change_snapshot(*stream.from, plain);
+        if (i < 3) maybe_change_base(*stream.from, plain);
         const int action = pick_below(5);
         if (action == 0) stream.carry(plain);
         if (action == 1) carry_cells(stream, plain);
@@ -62,6 +62,13 @@ ByteString damaged(ByteString bytes, std::mt19937& random) {
   return bytes;
 }
 
+bool names_a_base(const ByteString& bytes) {
+  Reader in(bytes);
+  in.varint();
+  const unsigned form = in.byte();
+  return form == kOtherBase || form == kSameBase;
+}
+
 TEST_P(Differences, DamagedBytesGiveAValidRowOrNone) {
   static constexpr std::size_t kLimit = blocks_for(Change::kMaxColumns);
   EXPECT_TRUE(rc::check([](const std::vector<Change>& changes, std::uint32_t seed) {
@@ -70,14 +77,15 @@ TEST_P(Differences, DamagedBytesGiveAValidRowOrNone) {
     PlainRow plain = known_row(300);
     for (const Change& change : changes) {
       change.apply(plain);
-      maybe_change_snapshot(*stream.from, plain);
+      maybe_change_base(*stream.from, plain);
       const ByteString bytes = stream.write(plain);
       for (int attempt = 0; attempt < 10; ++attempt) {
         DifferenceReader victim = stream.reader;
         const ByteString bad = damaged(bytes, random);
         Reader in(bad);
         const Row* row = victim.read_row(in, kLimit, stream.scratch);
-        RC_ASSERT((row != nullptr) == in.ok());
+        // Only the name of a base that is not here gives neither a row nor a failure.
+        RC_ASSERT((row != nullptr) == in.ok() || (row == nullptr && names_a_base(bad)));
         RC_ASSERT(stream.scratch.blocks() <= kLimit);
         if (row == nullptr) continue;
         RC_ASSERT(row->blocks() <= kLimit);
@@ -96,27 +104,28 @@ TEST(Difference, EveryTruncationIsRefused) {
   EXPECT_TRUE(rc::check([](const Change& first, const Change& second) {
     Stream stream;
     const PlainRow plain = known_row(130);
-    maybe_change_snapshot(*stream.from, plain);
+    maybe_change_base(*stream.from, plain);
     stream.carry(plain);
-    maybe_change_snapshot(*stream.from, changed(plain, {first}));
+    maybe_change_base(*stream.from, changed(plain, {first}));
     const ByteString bytes = stream.write(changed(plain, {first, second}));
     for (auto end = bytes.begin(); end != bytes.end(); ++end) {
       DifferenceReader victim = stream.reader;
       const ByteString cut(bytes.begin(), end);
       Reader in(cut);
       RC_ASSERT(victim.read_row(in, Stream::kMaxBlocks, stream.scratch) == nullptr);
+      RC_ASSERT(!in.ok());
     }
   }));
 }
 
-// Its parameter says whether the writer has snapshots.
+// Its parameter says whether the writer has bases.
 struct Refusals : testing::TestWithParam<bool> {
   static ByteString write(Stream& stream, const PlainRow& plain) {
-    if (GetParam()) stream.from->force_snapshot(plain);
+    if (GetParam()) stream.from->force_base(plain);
     return stream.write(plain);
   }
 };
-INSTANTIATE_TEST_SUITE_P(Snapshots, Refusals, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Bases, Refusals, testing::Bool());
 
 TEST_P(Refusals, OneThatIsEarlyOrRepeatedIsRefusedAndChangesNothing) {
   Stream stream;
@@ -134,8 +143,8 @@ TEST_P(Refusals, OneThatIsEarlyOrRepeatedIsRefusedAndChangesNothing) {
 
 TEST_P(Refusals, ColumnsPastTheLimitAreRefused) {
   Stream rows;
-  Stream same_move{rows.from, rows.to};
-  EXPECT_NE(same_move.read_row(write(same_move, known_row(129)), 3), nullptr);
+  Stream same_base{rows.from, rows.to};
+  EXPECT_NE(same_base.read_row(write(same_base, known_row(129)), 3), nullptr);
   EXPECT_EQ(rows.read_row(write(rows, known_row(129)), 2), nullptr);
   Stream cells;
   EXPECT_TRUE(cells.read_cells(cells.write(known_row(129), {127}), 2));
@@ -167,14 +176,51 @@ TEST(Difference, OnlyTheNamedRowIsSkipped) {
     EXPECT_TRUE(row != nullptr && in.empty() && (row->blocks() == 0 || same_cells(*row, plain)));
     return row != nullptr && row->blocks() == 0;
   };
-  stream.from->force_snapshot({{1, 1}, {1, 1}});
+  stream.from->force_base({{1, 1}, {1, 1}});
   EXPECT_FALSE(is_skipped(stream, {{1, 2}, {1, 1}}));
   EXPECT_TRUE(is_skipped(other, {{1, 2}, {1, 1}}));
   EXPECT_FALSE(is_skipped(other, {{1, 1}, {1, 2}}));
-  // The same bytes, from another snapshot.
-  stream.from->force_snapshot({{2, 1}, {2, 1}});
+  // The same bytes, from another base.
+  stream.from->force_base({{2, 1}, {2, 1}});
   EXPECT_FALSE(is_skipped(stream, {{2, 1}, {2, 2}}));
   EXPECT_TRUE(is_skipped(stream, {{2, 1}, {2, 2}}));
+}
+
+TEST(Difference, OneFromABaseThatIsNotHereIsPassedOverAndTheStreamGoesOn) {
+  Stream stream{.hands_bases_on = false};
+  const PlainRow plain = known_row(100);
+  stream.from->force_base(plain);
+  const ByteString row = stream.write(plain);
+  Reader in(row);
+  EXPECT_EQ(stream.reader.read_row(in, Stream::kMaxBlocks, stream.scratch), nullptr);
+  EXPECT_TRUE(in.ok() && in.empty());
+  const ByteString cells = stream.write(plain, {1, 2});
+  in = Reader(cells);
+  EXPECT_FALSE(stream.reader.read_cells(in, Stream::kMaxBlocks, stream.cells));
+  EXPECT_TRUE(in.ok() && in.empty() && stream.cells.empty());
+  stream.hands_bases_on = true;
+  EXPECT_EQ(stream.carry(plain), 4U);
+}
+
+TEST(Bases, EachIsNewOnlyOnceAndTheLowestAreDropped) {
+  HighsPool pool;
+  Bases bases(pool, 2);
+  const auto make = [&](BaseRank rank) {
+    const auto base = std::make_shared<Base>(pool);
+    base->resize(1);
+    base->rank = rank;
+    return base;
+  };
+  EXPECT_TRUE(bases.keep(make({5, 50})));
+  EXPECT_FALSE(bases.keep(make({5, 50})));
+  EXPECT_TRUE(bases.keep(make({4, 40})));
+  EXPECT_EQ(bases.current()->rank.id, 50U);
+  EXPECT_TRUE(bases.keep(make({5, 60})));
+  EXPECT_EQ(bases.current()->rank.id, 60U);
+  EXPECT_EQ(bases.find(40), nullptr);
+  EXPECT_NE(bases.find(50), nullptr);
+  EXPECT_FALSE(bases.keep(make({4, 40})));
+  EXPECT_FALSE(bases.keep(make({3, 70})));
 }
 
 TEST(Difference, RowsAndCellsAreNotTakenForEachOther) {

@@ -1,9 +1,11 @@
 // Both ends of a stream of differences, each with its own pool as on two machines.
 #pragma once
 
+#include <map>
+
+#include "knowledge/base_cutter.hpp"
 #include "knowledge/difference.hpp"
 #include "knowledge/difference_rows.hpp"
-#include "knowledge/snapshot_cutter.hpp"
 #include "plain_row.hpp"
 
 namespace hearsay::test {
@@ -12,44 +14,91 @@ using ByteString = std::vector<std::byte>;
 
 // What the streams of one agent share.
 struct Agent {
-  HighsPool pool;
-  Snapshots snapshots{pool};
-  SnapshotCutter cutter{snapshots};
+  static constexpr Time kInterval = 100 * kMillisecond;
+  static constexpr Time kPeriod = kInterval / 4;
+  static constexpr std::size_t kMaxBlocks = 64;
 
-  void cut(const PlainRow& plain) { cutter.cut(to_row(plain, pool)); }
-  // Makes the row the current snapshot, whether or not the cutter would.
-  void force_snapshot(const PlainRow& plain) {
+  HighsPool pool;
+  Bases bases{pool};
+  BaseCutter cutter{bases};
+  Reference trend{pool};
+  Time now = 0;
+  std::size_t bytes_taken = 0;  // By the last base that it took.
+
+  // Lets the cutter see the row in the next interval, after so many periods of it.
+  bool offer_next(const PlainRow& plain, Time periods = 3) {
+    now = next_multiple(now, kInterval) + (periods - 1) * kPeriod;
+    return offer(plain);
+  }
+  // The same, one period on. Says whether it cut a base.
+  bool offer(const PlainRow& plain) {
+    const Row row = to_row(plain, pool);
+    return cutter.wants_cut(std::array{&row}, now += kPeriod, kPeriod, kInterval) &&
+           bases.keep(cutter.cut(next_id()));
+  }
+  // Makes the row the highest base, whether or not the cutter would.
+  void force_base(const PlainRow& plain) {
     Buffer unused;
     write_adopted_row(to_row(plain, pool), trend, unused);
-    snapshots.set_current(trend);
+    const std::shared_ptr<Base> base = bases.successor(next_id());
+    static_cast<Reference&>(*base) = trend;
+    base->set_still(trend.still());
+    bases.keep(base);
+  }
+  // Takes the other's highest base as a link would bring it. False if it is refused.
+  bool take_base(const std::shared_ptr<Agent>& other) {
+    const BaseRef& theirs = other->bases.highest();
+    auto& [sent, read] = links_[other];
+    if (!theirs || (sent == theirs && bases.find(sent->rank.id) != nullptr)) return true;
+    Buffer bytes;
+    write_base_row(*theirs, std::exchange(sent, theirs).get(), other->bases.spare(), bytes);
+    bytes_taken = bytes.size();
+    const auto base = read ? std::make_shared<Base>(*read) : std::make_shared<Base>(pool);
+    Reader in(bytes.bytes());
+    Row scratch(pool);
+    read_base_row(in, kMaxBlocks, *base, scratch);
+    if (!in.ok() || !in.empty()) return false;
+    // It ranks as the newest here, so that it is kept whichever agent cut it.
+    base->rank = bases.successor(theirs->rank.id)->rank;
+    return bases.keep(read = base);
   }
 
-  Reference trend{pool};
+ private:
+  static std::uint64_t next_id() {
+    static std::uint64_t last = 0;
+    return ++last;
+  }
+
+  std::map<std::shared_ptr<Agent>, std::pair<BaseRef, BaseRef>> links_;
 };
 
 struct Stream {
-  static constexpr std::size_t kMaxBlocks = 64;
+  static constexpr std::size_t kMaxBlocks = Agent::kMaxBlocks;
 
   std::shared_ptr<Agent> from = std::make_shared<Agent>();
   std::shared_ptr<Agent> to = std::make_shared<Agent>();
-  DifferenceWriter writer{from->snapshots};
-  DifferenceReader reader{to->snapshots};
+  DifferenceWriter writer{from->bases};
+  DifferenceReader reader{to->bases};
   Row scratch{to->pool};
   std::vector<Cell> cells{};
+  bool hands_bases_on = true;
 
   ByteString write(const PlainRow& plain) {
+    if (hands_bases_on) to->take_base(from);
     Buffer out;
     writer.write_row(to_row(plain, from->pool), out);
     return {out.bytes().begin(), out.bytes().end()};
   }
   ByteString write(const PlainRow& plain, std::uint64_t version, CodedRow& coded) {
+    if (hands_bases_on) to->take_base(from);
     Buffer out;
     writer.write_row(to_row(plain, from->pool), version, coded, out);
     return {out.bytes().begin(), out.bytes().end()};
   }
   ByteString write(const PlainRow& plain, const std::vector<WorkerId>& columns) {
+    if (hands_bases_on) to->take_base(from);
     Buffer out;
-    writer.write_cells(to_row(plain, from->pool), columns, out);
+    writer.write_cells(to_row(plain, from->pool), columns, true, out);
     return {out.bytes().begin(), out.bytes().end()};
   }
 

@@ -31,7 +31,7 @@ class Valves : public testing::Test {
   }
 
   bool send(const Row& row, DifferenceWriter& writer) {
-    if (!valve.admits(row, writer)) return false;
+    if (!valve.is_open() || !valve.admits_without_base(row, writer)) return false;
     Buffer out;
     writer.write_row(row, out);
     valve.spend(out.size());
@@ -48,14 +48,14 @@ class Valves : public testing::Test {
 
   int count_first_rows(const Row& row) {
     return count_sent([&] {
-      DifferenceWriter fresh(context->snapshots);
+      DifferenceWriter fresh(context->bases);
       return send(row, fresh);
     });
   }
 
   LoneContext context;
   Valve valve{*context};
-  DifferenceWriter lane{context->snapshots};
+  DifferenceWriter lane{context->bases};
 };
 
 TEST_F(Valves, FewRowsGoWhileEachKnowsOfOtherWorkers) {
@@ -72,7 +72,7 @@ TEST_F(Valves, ALaneThatIsUpToDateIsNotHeldUpByThoseThatAreNot) {
   const Row row = make_row();
   ASSERT_TRUE(send(row, lane));
   const auto after_a_first_row = [&] {
-    DifferenceWriter fresh(context->snapshots);
+    DifferenceWriter fresh(context->bases);
     send(row, fresh);
     return send(row, lane);
   };

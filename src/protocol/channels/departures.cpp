@@ -35,25 +35,30 @@ RoomRequest Departures::request_of(const Outbox& outbox, const Channel& channel)
   return {outbox.message(channel.cursor).letter(), channel.bytes - channel.flight_bytes};
 }
 
+// A run that is sent again names no base, since the want of one may be why it was turned away.
 Knowledge Departures::choose_knowledge(const Session& session, const Lane& lane, Resident& sender,
-                                       const Channel& channel) {
-  if (channel.row_version == sender.row.version()) return Knowledge::unchanged;
-  if (sender.row.changes_since(channel.row_version, changed_)) return Knowledge::cells;
-  const bool exact = session.hops == 0 || valve_.admits(sender.row.row(), lane.writer);
+                                       const Channel& channel, bool resent) {
+  WorkerRow& row = sender.row;
+  if (channel.row_version == row.version()) return Knowledge::unchanged;
+  row.was_sent = true;
+  if (row.changes_since(channel.row_version, changed_)) return Knowledge::cells;
+  const bool exact = session.hops == 0 ||
+                     (valve_.is_open() && ((!resent && row.is_near_base()) ||
+                                           valve_.admits_without_base(row.row(), lane.writer)));
   return exact ? Knowledge::row : Knowledge::machine_row;
 }
 
-void Departures::put_knowledge(Session& session, Lane& lane, Resident& sender, Knowledge form) {
+std::size_t Departures::put_knowledge(Session& session, Lane& lane, Resident& sender,
+                                      const RunHeader& run) {
   const std::size_t before = lane.out.size();
-  if (form == Knowledge::cells) lane.writer.write_cells(sender.row.row(), changed_, lane.out);
-  if (form == Knowledge::row) {
-    snapshot_timer_.cut_if_due();
-    sender.row.write(lane.writer, lane.out);
-  }
-  if (form == Knowledge::machine_row) context_.machine_row.merge(sender.row.row());
-  if (session.hops != 0) valve_.spend(lane.out.size() - before);
-  const std::size_t size = (lane.out.size() - before) * std::max(session.hops, 1U);
-  context_.count_knowledge(&Metrics::difference_bytes, size);
+  if (run.knowledge == Knowledge::cells)
+    lane.writer.write_cells(sender.row.row(), changed_, !run.resent, lane.out);
+  if (run.knowledge == Knowledge::row) sender.row.write(lane.writer, !run.resent, lane.out);
+  if (run.knowledge == Knowledge::machine_row) context_.machine_row.merge(sender.row.row());
+  const std::size_t size = lane.out.size() - before;
+  if (session.hops != 0) valve_.spend(size);
+  context_.count_knowledge(&Metrics::difference_bytes, size * std::max(session.hops, 1U));
+  return size;
 }
 
 bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver) {
@@ -70,12 +75,13 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
   // It asks for room well before it has used up what it may send without.
   const bool asks = channel.granted ||
                     channel.bytes - outbox.message(channel.head).letter() > ungranted_bytes() / 2;
+  const bool resent = message->envelope.mark <= channel.state.left;
   const RunHeader run{.name = {sender.id, receiver},
                       .binding = channel.state.binding,
                       .first = message->envelope.mark,
-                      .knowledge = choose_knowledge(session, lane, sender, channel),
+                      .knowledge = choose_knowledge(session, lane, sender, channel, resent),
                       .leads = !channel.in_flight(),
-                      .resent = message->envelope.mark <= channel.state.left,
+                      .resent = resent,
                       .expiring = message->envelope.expires_at != kEndOfTime,
                       .request = asks ? std::optional(RoomRequest{}) : std::nullopt};
   const bool exact = run.knowledge != Knowledge::machine_row;
@@ -89,10 +95,11 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
   static constexpr Envelope kBeforeFirst;
   const Envelope* last = &kBeforeFirst;
   std::uint64_t count = 0;
+  std::size_t knowledge_bytes = 0;
   put_record(lane.out, Record::run, [&] {
     run.put(lane.out);
     const std::size_t header_end = lane.out.size();
-    put_knowledge(session, lane, sender, run.knowledge);
+    knowledge_bytes = put_knowledge(session, lane, sender, run);
     std::uint32_t ahead = message->next;
     for (std::size_t step = 0; step < kMostExpected; ++step) ahead = outbox.expect_payload(ahead);
     const std::size_t limit = lane.out.size() + std::clamp(session.room, kRunBytes / 4, kRunBytes);
@@ -119,6 +126,9 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
   channel.requested = asks && channel.cursor != kNoMessage;
   lane.expedite();
   exact ? valve_.note_exact(count) : lane.require_machine_row();
+  // Giving up exactness is the last resort, so it counts as a cost that longer intervals may spare.
+  if (session.hops != 0)
+    resolution_.note_sent(count, exact ? knowledge_bytes : context_.columns / 8);
   channel.state.left = std::max(channel.state.left, last->mark);
   outbox.commit(receiver);
   (run.resent ? context_.metrics.messages_resent : context_.metrics.messages_sent) += count;

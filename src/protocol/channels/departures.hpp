@@ -1,9 +1,9 @@
 // Writes messages into a session, with what their sender knows at that moment.
 #pragma once
 
+#include "protocol/bases/resolution.hpp"
 #include "protocol/channels/channel_wire.hpp"
 #include "protocol/channels/nominations.hpp"
-#include "protocol/channels/snapshot_timer.hpp"
 #include "protocol/channels/valve.hpp"
 #include "protocol/holders/holders.hpp"
 #include "protocol/rows/row_piggyback.hpp"
@@ -13,12 +13,12 @@ namespace hearsay {
 class Departures {
  public:
   Departures(Context& context, Holders& holders, RowPiggyback& piggyback, Nominations& nominations,
-             SnapshotTimer& snapshot_timer)
+             Resolution& resolution)
       : context_(context),
         holders_(holders),
         piggyback_(piggyback),
         nominations_(nominations),
-        snapshot_timer_(snapshot_timer) {}
+        resolution_(resolution) {}
 
   // Whether the receiver has room for the message at the channel's cursor.
   [[nodiscard]] bool has_room(const Outbox& outbox, const Channel& channel) const;
@@ -31,14 +31,15 @@ class Departures {
  private:
   [[nodiscard]] std::size_t ungranted_bytes() const;
   Knowledge choose_knowledge(const Session& session, const Lane& lane, Resident& sender,
-                             const Channel& channel);
-  void put_knowledge(Session& session, Lane& lane, Resident& sender, Knowledge form);
+                             const Channel& channel, bool resent);
+  // Returns its size.
+  std::size_t put_knowledge(Session& session, Lane& lane, Resident& sender, const RunHeader& run);
 
   Context& context_;
   Holders& holders_;
   RowPiggyback& piggyback_;
   Nominations& nominations_;
-  SnapshotTimer& snapshot_timer_;
+  Resolution& resolution_;
   Valve valve_{context_};
   std::vector<WorkerId> changed_;
 };

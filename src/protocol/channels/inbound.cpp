@@ -162,24 +162,27 @@ void Inbound::grant_room(Resident& receiver) {
   }
 }
 
-// Every difference is read, wanted or not, since the next is a difference from it.
+// Every difference is read, wanted or not, since the next is a difference from it. Returns false
+// if that failed `in`, or if its base is not here.
 bool Inbound::read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const Row*& row) {
   cells_.clear();
   if (run.knowledge == Knowledge::cells) {
     // The writer lists few cells, so the reader need be shown few bytes.
     Reader few(in.rest().first(std::min<std::size_t>(in.rest().size(), 1024)));
     const std::size_t shown = few.rest().size();
-    if (!lane.reader.read_cells(few, context_.max_blocks(), cells_)) return false;
+    const bool is_read = lane.reader.read_cells(few, context_.max_blocks(), cells_);
     in.take(shown - few.rest().size());
-    return std::ranges::all_of(
-        cells_, [&](const Cell& cell) { return context_.grow_to_hold(cell.column); });
+    const auto fits = [&](const Cell& cell) { return context_.grow_to_hold(cell.column); };
+    if (!few.ok() || !std::ranges::all_of(cells_, fits)) in.fail();
+    return is_read;
   }
   if (run.knowledge == Knowledge::machine_row) row = &context_.machine_row.row;
   if (run.knowledge != Knowledge::row) return true;
   const Resident* receiver = residents_.find(run.name.receiver);
   row_name_ = receiver != nullptr ? receiver->row.merged : RowName{};
   row = lane.reader.read_row(in, context_.max_blocks(), context_.scratch_row, row_name_);
-  return row != nullptr && context_.grow_to_hold(*row);
+  if (row != nullptr && !context_.grow_to_hold(*row)) in.fail();
+  return row != nullptr;
 }
 
 News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
@@ -189,7 +192,7 @@ News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
   std::size_t count = 0;
   if (row != nullptr) {
     const Raised& raised = receiver.row.merge(*row);
-    if (run.knowledge == Knowledge::row && row_name_.snapshot != 0) receiver.row.merged = row_name_;
+    if (run.knowledge == Knowledge::row && row_name_.base != 0) receiver.row.merged = row_name_;
     holders_.touch(raised);
     count = raised.count - raised.has(run.name.sender) -
             (receiver.id != run.name.sender && raised.has(receiver.id));
@@ -292,10 +295,17 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
   const RunHeader run = RunHeader::take(in);
   const Row* row = nullptr;
   if (!in.ok() || !is_sane(run.request.value_or(RoomRequest{}), context_.plan.geometry) ||
-      !context_.grow_to_hold(run.name.sender) || !read_knowledge(run, lane, in, row)) {
+      !context_.grow_to_hold(run.name.sender)) {
     return in.fail();
   }
+  const bool is_read = read_knowledge(run, lane, in, row);
+  if (!in.ok()) return;
   if (Resident* receiver = address(session, run.name, run.binding)) {
+    if (!is_read) {
+      ++context_.metrics.bases_missed;
+      receiver->correspondent(run.name.sender).turned_away = true;
+      return;
+    }
     queue(*receiver, run, row, session, in);
     if (receiver->grants.has_waiters()) grant_room(*receiver);
   }

@@ -15,17 +15,19 @@ void Valve::spend_cells(std::size_t cells) {
   cells_.spend(std::min(static_cast<double>(cells * context_.policy.rows.factor), 4 * kMostCells));
 }
 
-bool Valve::admits(const Row& row, const DifferenceWriter& writer) {
+bool Valve::is_open() {
   const Time now = context_.now;
+  if (now >= inexact_until_ && !context_.budgets.messages.allows(now))
+    inexact_until_ = now + context_.tuning.transport.inexact_time;
+  return now >= inexact_until_;
+}
+
+bool Valve::admits_without_base(const Row& row, const DifferenceWriter& writer) {
   // What arrives counts too: it shows that rows disagree before this machine has added to that.
   const std::uint64_t made = context_.highs.made();
   spend_cells((made - std::exchange(highs_made_, made)) * kBlockCells);
-
-  if (now >= inexact_until_ && !context_.budgets.messages.allows(now))
-    inexact_until_ = now + context_.tuning.transport.inexact_time;
-  if (now < inexact_until_) return false;
   if (writer.blocks_with_other_highs(row) <= kFreeBlocks) return true;
-  lists_cells_ = cells_.allows(now);
+  lists_cells_ = cells_.allows(context_.now);
   return lists_cells_;
 }
 

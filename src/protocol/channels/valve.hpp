@@ -12,8 +12,10 @@ class Valve {
  public:
   explicit Valve(Context& context) : context_(context) {}
 
-  // If so, the row must be written, and its bytes spent.
-  [[nodiscard]] bool admits(const Row& row, const DifferenceWriter& writer);
+  // Whether exact rows are within their budget of bytes.
+  [[nodiscard]] bool is_open();
+  // Whether this one may also go against its stream's own reference. If so, it must be written.
+  [[nodiscard]] bool admits_without_base(const Row& row, const DifferenceWriter& writer);
   // Exact knowledge, of a row or of some cells, took these bytes.
   void spend(std::size_t bytes);
   void note_exact(std::uint64_t messages);

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "knowledge/snapshots.hpp"
+#include "knowledge/bases.hpp"
 #include "protocol/common/machine_context.hpp"
 #include "protocol/common/memory_plan.hpp"
 
@@ -45,7 +45,7 @@ struct Context : MachineContext {
   std::function<void(Time)> make_up_time;
 
   HighsPool highs;
-  Snapshots snapshots{highs};
+  Bases bases{highs, tuning.bases.kept};
   MachineRow machine_row{highs};
   Row scratch_row{highs};
 

@@ -158,7 +158,7 @@ class Costs {
   // residents, their reports, landmarks and links hold, so there is room for all of those.
   [[nodiscard]] std::size_t least_references(std::size_t columns) const {
     const std::size_t blocks = blocks_for(columns);
-    return (2 * machines_ + 2 * links_ + 16) * Reference::bytes_for(blocks) +
+    return (2 * machines_ + 2 * links_ + 16 + Bases::kKept) * Reference::bytes_for(blocks) +
            (8 * residents_ + 2 * links_ + 68) * blocks * sizeof(Highs) +
            4 * machines_ * sizeof(Highs);
   }

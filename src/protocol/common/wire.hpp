@@ -8,8 +8,8 @@
 namespace hearsay {
 
 // The range of wire versions that this build speaks. Two agents use the highest they share.
-inline constexpr std::uint16_t kOldestWireVersion = 3;
-inline constexpr std::uint16_t kNewestWireVersion = 3;
+inline constexpr std::uint16_t kOldestWireVersion = 4;
+inline constexpr std::uint16_t kNewestWireVersion = 4;
 
 enum class Record : std::uint8_t {
   // Between neighbours.
@@ -26,6 +26,7 @@ enum class Record : std::uint8_t {
   verdict = 11,
   superseded = 12,
   row_report = 13,
+  base = 20,
   // End to end, inside a session.
   run = 32,
   statuses = 33,

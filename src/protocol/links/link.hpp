@@ -60,10 +60,10 @@ struct Link {
         since(context.now),
         health(context.tuning.network.links),
         window(context.tuning.network.links),
-        row_writer(context.snapshots),
-        row_reader(context.snapshots),
-        report_writer(context.snapshots),
-        report_reader(context.snapshots) {}
+        row_writer(context.bases),
+        row_reader(context.bases),
+        report_writer(context.bases),
+        report_reader(context.bases) {}
 
   // Asks for a frame by this time.
   void send_by(Time time) { due = std::min(due, time); }
@@ -119,6 +119,10 @@ struct Link {
   std::uint64_t machine_row_sent = 0;
   DifferenceWriter row_writer;
   DifferenceReader row_reader;
+  // The last bases written and read, from which the next are differences.
+  BaseRef base_sent;
+  BaseRef base_read;
+  bool is_owed_base = true;
   // For the rows in reports.
   DifferenceWriter report_writer;
   DifferenceReader report_reader;

@@ -18,6 +18,7 @@ class WorkerRow {
   const Raised& merge(const Row& other);
   // A row that was merged lately, and that need not be again. It starts with no name.
   RowName merged;
+  bool was_sent = false;  // Some change of it has left since the last tick.
 
   [[nodiscard]] const Row& row() const { return row_; }
   // Counts the cells raised. A channel keeps the count at its last send, which is all it takes to
@@ -25,8 +26,9 @@ class WorkerRow {
   [[nodiscard]] std::uint64_t version() const { return version_; }
   // The columns raised since that version, or false if there are too many to list.
   bool changes_since(std::uint64_t version, std::vector<WorkerId>& columns) const;
-  void write(DifferenceWriter& writer, Buffer& out) {
-    writer.write_row(row_, version_, coded_, out);
+  [[nodiscard]] bool is_near_base() { return coded_.update(row_, version_, context_.bases); }
+  void write(DifferenceWriter& writer, bool may_use_base, Buffer& out) {
+    may_use_base ? writer.write_row(row_, version_, coded_, out) : writer.write_next_row(row_, out);
   }
 
  private:

@@ -31,8 +31,9 @@ std::size_t RowPiggyback::put_row(Lane& lane, RowOwner owner) {
 
 void RowPiggyback::on_rows(Lane& lane, Reader& in) {
   take_owners(context_, in, {.epoch = in.varint()}, kLongAgo, owners_);
-  const Row* row = in.empty() ? nullptr : take_row(context_, lane.reader, in);
-  if (in.ok()) matrix_.store(owners_, row);
+  const bool has_row = !in.empty();
+  const Row* row = has_row ? take_row(context_, lane.reader, in) : nullptr;
+  if (in.ok() && has_row == (row != nullptr)) matrix_.store(owners_, row);
 }
 
 void RowPiggyback::put_changed_rows(Session& session, Lane& lane) {

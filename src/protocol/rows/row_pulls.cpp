@@ -49,8 +49,9 @@ void RowPulls::take_repair(const Source& source, const Ask& /*ask*/, Lane& lane,
   const std::size_t size = in.rest().size();
   if (size == 0) return;
   take_owners(context_, in, source.edition, source.written_at, owners_);
-  const Row* row = in.empty() ? nullptr : take_row(context_, lane.reader, in);
-  if (!in.ok()) return;
+  const bool has_row = !in.empty();
+  const Row* row = has_row ? take_row(context_, lane.reader, in) : nullptr;
+  if (!in.ok() || has_row != (row != nullptr)) return;
   if (row == nullptr) {
     for (const RowOwner& owner : owners_) matrix_.renew(owner);
     return;

@@ -124,6 +124,7 @@ void RowReports::on_report(Link& link, Reader& in) {
   const Bytes head = has_row(form) ? whole.first(whole.size() - in.rest().size()) : whole;
   // Every row is read, new or not, since the next is a difference from it.
   const Row* row = has_row(form) ? take_row(context_, link.report_reader, in) : nullptr;
+  if (has_row(form) && row == nullptr) return;
   if (!in.ok() || !is_new(machine, edition)) return;
 
   const bool may_pass = row == nullptr || spend(form, whole.size());

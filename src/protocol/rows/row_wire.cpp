@@ -37,7 +37,7 @@ void take_owners(Context& context, Reader& in, const Edition& origin, Time writt
 const Row* take_row(Context& context, DifferenceReader& reader, Reader& in) {
   const Row* row =
       in.ok() ? reader.read_row(in, context.max_blocks(), context.scratch_row) : nullptr;
-  if (row == nullptr || !context.grow_to_hold(*row)) in.fail();
+  if (row != nullptr && !context.grow_to_hold(*row)) in.fail();
   return row;
 }
 

@@ -10,8 +10,8 @@ namespace hearsay {
 
 class Lane : public SendStream {
  public:
-  Lane(bool bulk, const TransportTuning& tuning, Snapshots& snapshots)
-      : SendStream(bulk, tuning), writer(snapshots), reader(snapshots) {}
+  Lane(bool bulk, const TransportTuning& tuning, Bases& bases)
+      : SendStream(bulk, tuning), writer(bases), reader(bases) {}
 
   std::size_t counted = 0;  // The kept bytes that the memory budget knows of.
   ReceiveStream in;

@@ -11,8 +11,8 @@ namespace hearsay {
 // needs comes first and together, and the bulk lane is not looked at while it rests.
 class alignas(kCacheLine) Session {
  public:
-  Session(MachineId machine, const TransportTuning& tuning, Snapshots& snapshots)
-      : peer(machine), lanes_{Lane(false, tuning, snapshots), Lane(true, tuning, snapshots)} {}
+  Session(MachineId machine, const TransportTuning& tuning, Bases& bases)
+      : peer(machine), lanes_{Lane(false, tuning, bases), Lane(true, tuning, bases)} {}
 
   Lane& small() { return lanes_[0]; }
   // For records of more than a few KB.

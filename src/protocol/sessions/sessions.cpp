@@ -35,7 +35,7 @@ Sessions::Sessions(Context& context, const Routes& routes, Relay& relay, ExtraLi
 Session& Sessions::open(MachineId machine) {
   Peer& peer = entry_for(peers_, machine);
   if (!peer.session) {
-    peer.session = std::make_unique<Session>(machine, timing_.tuning, context_.snapshots);
+    peer.session = std::make_unique<Session>(machine, timing_.tuning, context_.bases);
     if (modes_.mode(machine) == PeerMode::resuming) restart_windows(*peer.session);
   }
   return *peer.session;
@@ -313,7 +313,7 @@ void Sessions::on_segment(Reader in) {
 // References are a cache: dropping a session's costs one absolute row each way.
 void Sessions::keep_references_in_bound() {
   const std::size_t blocks = blocks_for(context_.columns);
-  const auto shared = [&] { return context_.highs.bytes() + context_.snapshots.bytes(blocks); };
+  const auto shared = [&] { return context_.highs.bytes() + context_.bases.bytes(blocks); };
   const auto bytes_of = [&](const Peer& peer) {
     std::size_t bytes = 0;
     if (!peer.session) return bytes;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "protocol/tuning/answers.hpp"
+#include "protocol/tuning/bases.hpp"
 #include "protocol/tuning/epochs.hpp"
 #include "protocol/tuning/network.hpp"
 #include "protocol/tuning/residents.hpp"
@@ -19,6 +20,7 @@ struct Tuning {
   AnswerTuning answers;
   StateTuning state;
   EpochTuning epochs;
+  BaseTuning bases;
 };
 
 }  // namespace hearsay

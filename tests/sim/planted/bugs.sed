@@ -3,8 +3,8 @@
 
 # in knowledge/difference.cpp
 s/if \(in\.varint\(\) != read_\)/if (in.varint() != read_ \&\& !PLANTED("no_reference_check"))/
-s/coded\.version != version/(& \&\& !PLANTED("stale_coded_row"))/
-s/name\.snapshot == reference_\.serial\(\)/(& || PLANTED("skip_from_any_snapshot"))/
+s/version_ == version \|\| bytes_/PLANTED("stale_coded_row") || &/
+s/name\.base == last_base_/(& || PLANTED("skip_from_any_base"))/
 
 # in protocol/sessions/receive_stream.cpp
 s/timestamp_ = piece\.timestamp;/if (PLANTED("no_offset_check") \&\& held_.empty() \&\& piece.offset > received_) start_ = received_ = piece.offset;\n&/
@@ -18,6 +18,7 @@ s/\+\+context_\.metrics\.messages_repeated;/& if (PLANTED("repeat_teaches")) mer
 s/if \(letter\.has_entries != 0\) receiver\.inbox\.stage/if (!PLANTED("never_staged")) &/
 s/const bool repeated = /&!PLANTED("no_dedup") \&\& /
 s/receiver\.row\.merge\(\*row\)/receiver.row.merge(PLANTED("no_merge") ? receiver.row.row() : *row)/
+s/if \(!is_read\)/if (!is_read \&\& !PLANTED("queued_without_base"))/
 s/\(!run\.leads/& \&\& !PLANTED("no_order_check")/
 s/binding != receiver->grant\(\)\.binding/(& \&\& !PLANTED("any_incarnation"))/
 s/receiver->reception\(binding\) == Reception::open/(& || PLANTED("any_incarnation"))/

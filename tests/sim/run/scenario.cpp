@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "fleet/units.hpp"
 #include "protocol/common/memory_plan.hpp"
 #include "sim/run/tuning/tuning.hpp"
 
@@ -132,6 +133,9 @@ Scenario draw_scenario(std::uint64_t seed, const Choices& chosen) {
   const std::size_t machines =
       seed % kLargeEvery == 0 ? draw_large_machine_count(random) : draw_machine_count(random);
   scenario.fleet = draw_fleet(random, chosen.machines.value_or(machines), scenario.spare_ids);
+  std::optional<Duration>& resolution = scenario.fleet.settings.event_resolution;
+  if (resolution != 0ms && scenario.tuning.bases.most_workers_without_intervals == 0)
+    resolution.reset();
   scenario.network = {.delay = random.spread(50 * kMicrosecond, 10 * kMillisecond),
                       .window = static_cast<std::size_t>(random.spread(64 << 10, 4 << 20)),
                       .bytes_per_second = random.spread(20'000'000, 2'000'000'000)};
@@ -165,13 +169,14 @@ std::vector<WorkerId> Scenario::all_ids() const {
 std::string Scenario::describe() const {
   std::set<std::string_view> names;
   for (const Fault fault : faults) names.insert(name(fault));
+  const std::optional<Duration> resolution = fleet.settings.event_resolution;
   return fmt::format(
-      "{} machines, {} workers, resolution {} ms, timeout {} s, largest message {}, quota {}, "
+      "{} machines, {} workers, resolution {}, timeout {} s, largest message {}, quota {}, "
       "delay {} us, {:.1f} s of faults: {}",
-      fleet.machines.size(), fleet.workers.size(), *fleet.settings.event_resolution / 1ms,
-      fleet.settings.delivery_timeout / 1s, fleet.settings.max_message_bytes,
-      fleet.settings.spill_quota, network.delay / kMicrosecond, seconds(duration),
-      fmt::join(names, " "));
+      fleet.machines.size(), fleet.workers.size(),
+      resolution ? format_duration(*resolution) : "left open", fleet.settings.delivery_timeout / 1s,
+      fleet.settings.max_message_bytes, fleet.settings.spill_quota, network.delay / kMicrosecond,
+      seconds(duration), fmt::join(names, " "));
 }
 
 }  // namespace hearsay::sim

@@ -13,6 +13,7 @@ void vary(ResidentTuning& tuning, Random& random);
 void vary(AnswerTuning& tuning, Random& random);
 void vary(StateTuning& tuning, Random& random);
 void vary(EpochTuning& tuning, Random& random);
+void vary(BaseTuning& tuning, Random& random);
 
 // Half of the seeds keep the defaults, which is what users run.
 inline Tuning draw_tuning(std::uint64_t seed) {
@@ -29,6 +30,7 @@ inline Tuning draw_tuning(std::uint64_t seed) {
   vary_part(tuning.answers);
   vary_part(tuning.epochs);
   vary_part(tuning.state);
+  vary_part(tuning.bases);
   return tuning;
 }
 

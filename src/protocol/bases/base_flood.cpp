@@ -1,0 +1,68 @@
+#include "protocol/bases/base_flood.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr std::size_t kMostUnsent = 256 << 10;
+
+}  // namespace
+
+void BaseFlood::put(Link& link, const BaseRef& base) {
+  link.is_owed_base = link.control.size() > kMostUnsent;
+  if (link.is_owed_base) return;
+  const BaseRef from = std::exchange(link.base_sent, base);
+  const std::pair between(from ? from->rank.id : 0, base->rank.id);
+  if (std::exchange(coded_between_, between) != between) {
+    coded_.clear();
+    write_base_row(*base, from.get(), context_.bases.spare(), coded_);
+  }
+  const std::size_t size = put_record(link.control, Record::base, [&] {
+    link.control.fixed(base->rank.id);
+    link.control.varint(base->rank.generation);
+    link.control.fixed(base->cut_at);
+    link.control.byte(base->coarseness.doublings);
+    link.control.fixed(base->coarseness.needed_at);
+    link.control.append(coded_.bytes());
+  });
+  context_.count_knowledge(&Metrics::base_bytes, size);
+}
+
+void BaseFlood::put_owed(Link& link) {
+  if (link.is_owed_base && context_.bases.highest()) put(link, context_.bases.highest());
+}
+
+void BaseFlood::hand_round(const BaseRef& base) {
+  if (!context_.bases.keep(base)) return;
+  // A new link's first base is absolute, and says nothing of what the others carry.
+  std::optional<std::size_t> least;
+  for (Link* link : links_.neighbours()) {
+    put_owed(*link);
+    if (link->base_sent != base) put(*link, base);
+    least = std::min(least.value_or(coded_.size()), coded_.size());
+  }
+  const BaseTuning& tuning = context_.tuning.bases;
+  const double seconds = static_cast<double>(least.value_or(0)) / tuning.bytes_per_second;
+  busy_until_ =
+      std::min(std::max(busy_until_, context_.now - kTick) + static_cast<Time>(seconds * kSecond),
+               context_.now + tuning.longest_pause);
+}
+
+void BaseFlood::on_base(Link& link, Reader& in) {
+  const auto id = in.fixed<std::uint64_t>();
+  if (id == 0) return in.fail();
+  if (const BaseRef* known = context_.bases.find(id)) {
+    link.base_read = *known;
+    return;
+  }
+  const auto base = link.base_read ? std::make_shared<Base>(*link.base_read)
+                                   : std::make_shared<Base>(context_.highs);
+  base->rank = {in.varint(), id};
+  base->cut_at = take_time(in);
+  base->coarseness = {in.byte(), take_time(in)};
+  read_base_row(in, context_.max_blocks(), *base, context_.scratch_row);
+  if (!in.ok()) return;
+  link.base_read = base;
+  hand_round(base);
+}
+
+}  // namespace hearsay

@@ -1,0 +1,59 @@
+#include "protocol/bases/resolution.hpp"
+
+namespace hearsay {
+namespace {
+
+// Halving the intervals doubles the load, which should then still be well within the budget.
+constexpr double kLoadThatNeedsThem = 0.375;
+
+}  // namespace
+
+void Resolution::follow_fleet() {
+  const Fleet& fleet = context_.fleet;
+  const auto workers = std::ranges::count(fleet.workers, false, &WorkerEntry::retired);
+  fixed_.reset();
+  if (std::cmp_less_equal(workers, context_.tuning.bases.most_workers_without_intervals))
+    fixed_ = 0;
+  if (fleet.settings.event_resolution) fixed_ = fleet.settings.event_resolution->count();
+  publish();
+}
+
+void Resolution::publish() {
+  const BaseTuning& tuning = context_.tuning.bases;
+  const Base* base = context_.bases.highest().get();
+  const unsigned doublings =
+      std::min(base != nullptr ? base->coarseness.doublings : 0, tuning.most_doublings);
+  interval_ = fixed_.value_or(tuning.shortest_interval << doublings);
+  std::atomic<Time>& shown = context_.view.header->event_resolution;
+  if (shown.load(std::memory_order_relaxed) == interval_) return;
+  shown.store(interval_);
+  counts_ = false;
+  load_.reset();
+}
+
+void Resolution::tick() {
+  publish();
+  if (context_.now < counting_until_) return;
+  const BaseTuning& tuning = context_.tuning.bases;
+  const Time span = tuning.shortest_interval << tuning.most_doublings;
+  const Count count = std::exchange(counted_, {});
+  const double budget = tuning.budget_bytes_per_message * static_cast<double>(count.messages) +
+                        tuning.budget_bytes_per_second * seconds_in(span);
+  if (std::exchange(counts_, true)) load_ = static_cast<double>(count.bytes) / budget;
+  counting_until_ = context_.next_aligned(span, kTick);
+}
+
+Coarseness Resolution::propose(Coarseness present) const {
+  const BaseTuning& tuning = context_.tuning.bases;
+  if (fixed_ || !load_) return present;
+  const Time now = context_.fleet_time();
+  const unsigned doublings = std::min(present.doublings, tuning.most_doublings);
+  if (*load_ > 1 && doublings < tuning.most_doublings) return {doublings + 1, now};
+  if (doublings == 0) return present;
+  const Time unneeded_for = std::abs(now - present.needed_at);
+  if (*load_ > kLoadThatNeedsThem)
+    return unneeded_for > tuning.hold_down / 3 ? Coarseness{doublings, now} : present;
+  return unneeded_for > tuning.hold_down ? Coarseness{doublings - 1, now} : present;
+}
+
+}  // namespace hearsay

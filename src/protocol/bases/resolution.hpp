@@ -1,0 +1,49 @@
+// The length of the intervals within which a worker's sends and receives share an event.
+//
+// Longer waits make larger differences, which take CPU, which makes waits longer. So unless the
+// fleet file fixes the length, it doubles while differences exceed their budget. Rows are cheap
+// only while all workers step together, so the length in force is the one that the highest base
+// carries.
+#pragma once
+
+#include "protocol/common/context.hpp"
+
+namespace hearsay {
+
+class Resolution {
+ public:
+  explicit Resolution(Context& context) : context_(context) {}
+
+  void follow_fleet();
+  // Messages left for another machine, and their knowledge took these bytes.
+  void note_sent(std::size_t messages, std::size_t bytes) {
+    counted_.messages += messages;
+    counted_.bytes += bytes;
+  }
+  // Shows the workers the length in force.
+  void tick();
+
+  [[nodiscard]] Time interval() const { return interval_; }
+  // What a base that this machine cuts now should carry, in place of the highest base's.
+  [[nodiscard]] Coarseness propose(Coarseness present) const;
+
+ private:
+  struct Count {
+    std::size_t messages = 0;
+    std::size_t bytes = 0;
+  };
+
+  void publish();
+
+  Context& context_;
+  std::optional<Time> fixed_;
+  Time interval_ = 0;
+  // Bytes come in a burst at the start of each interval, so they are counted over whole ones.
+  Count counted_;
+  Time counting_until_ = 0;
+  bool counts_ = false;  // The length has not changed since the count began.
+  // The last count's bytes over their budget. Empty if the length has changed since it began.
+  std::optional<double> load_;
+};
+
+}  // namespace hearsay
