@@ -46,7 +46,8 @@ messages are in flight to a machine that can be reached. The price is that a wor
 | An event that only a query taught? | The subject's agent takes the holder's claim, dated 0.4 s earlier for the time that noticing takes |
 
 The simulator found three mistakes in the first version. A new agent took a worker's messages to itself for news. A rebooted machine's word on state was
-dropped with its outdated roll. And a hurried bulletin carried the last tick's bounds under its own time.
+dropped with its outdated roll. And a hurried bulletin carried the last tick's bounds under its own time. A run on real processes then
+listed a dead worker late. We took the cause to be an old message that reached a receiver's successor, which no longer counts.
 
 ## The asker's own troubles
 

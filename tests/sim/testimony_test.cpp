@@ -146,6 +146,23 @@ TEST_F(Grounds, AWorkerWhoseMessagesReachNobodyIsUnheard) {
   EXPECT_GE(entry(Silence::state)->unheard_for.count(), 8500 * kMillisecond);
 }
 
+// The first message is refused by a receiver that is stopping, and is sent again to its successor.
+TEST_F(Grounds, AnOldMessageThatArrivesLateIsNoNews) {
+  boot();
+  rig->endpoint(2).stop_receiving();
+  rig->run_for(100 * kMillisecond);
+  ASSERT_TRUE(rig->send(0, 2, as_bytes("early")));
+  rig->run_for(100 * kMillisecond);
+  rig->require_delivery(0, 1);
+  rig->run_for(2 * kSecond);
+  rig->workers[2].reset();
+  rig->workers[2] = std::make_unique<WorkerProcess>(rig->computers[2], 2, Confirm::automatic);
+  ASSERT_TRUE(rig->timeline.run_until([&] { return rig->workers[2]->try_open(); }, kSecond, kStep));
+  rig->run_for(500 * kMillisecond);
+  ASSERT_TRUE(rig->receive(2));
+  EXPECT_TRUE(entry(Silence::state).has_value());
+}
+
 TEST_F(Grounds, AStarvedAgentElsewhereLeavesTheCheckOnStateUsable) {
   boot();
   rig->require_delivery(0, 1);

@@ -20,18 +20,25 @@ void Testimony::resume() {
   is_news_under_way_ = true;
 }
 
+// Whether what the worker did at that time has yet to be heard. Departures are dated in whole
+// milliseconds.
+bool Testimony::is_unheard(Time deed) const {
+  return deed > std::max(heard_after_, queried_at_) + kMillisecond;
+}
+
 bool Testimony::note_departure(Stamp stamp, Time sent_at) {
   if (stamp > departed_) {
     departed_ = stamp;
     departed_at_ = context_.now;
   }
-  // Departures are dated in whole milliseconds.
-  const bool is_news = std::max(departed_at_, sent_at) > heard_after_ + kMillisecond;
+  const bool is_news = is_unheard(std::max(departed_at_, sent_at));
   is_news_under_way_ |= is_news;
   return is_news;
 }
 
 void Testimony::note_heard(Time after) {
+  // A message that left later has been accepted first.
+  if (after < heard_after_) return;
   heard_after_ = std::max(heard_after_, std::min(after, context_.now));
   heard_before_ = context_.now;
 }
@@ -44,9 +51,12 @@ void Testimony::note_saved(Stamp version) {
 // worker's claim to hold it shows this.
 void Testimony::heed_claims() {
   const Lead& lead = context_.view.lead(worker).peek();
-  const bool is_departed_heard = departed_at_ <= heard_after_ + kMillisecond;
-  if (!lead.best.known() || lead.best < departed_ || (lead.best == departed_ && is_departed_heard))
+  if (is_unknown(lead.learnt_at) || lead.best < departed_ ||
+      (lead.best == departed_ && !is_unheard(departed_at_))) {
     return;
+  }
+  departed_ = lead.best;
+  departed_at_ = queried_at_ = std::max(queried_at_, lead.learnt_at);
   heard_after_ = std::max(heard_after_, lead.learnt_at - kNoticeLag);
   heard_before_ = std::max(heard_before_, lead.learnt_at);
 }

@@ -34,6 +34,7 @@ class Testimony {
   const WorkerId worker;
 
  private:
+  [[nodiscard]] bool is_unheard(Time deed) const;
   void resume();
   void heed_claims();
   void watch(Time alive_at);
@@ -45,8 +46,9 @@ class Testimony {
   Time quiet_for_ = 0;
   Time heard_after_ = kLongAgo;
   Time heard_before_ = kLongAgo;
-  Stamp departed_;               // The newest of its stamps that has left,
-  Time departed_at_ = kLongAgo;  // and when that first did.
+  Stamp departed_;               // The newest of its stamps that is out,
+  Time departed_at_ = kLongAgo;  // and since when.
+  Time queried_at_ = kLongAgo;   // When a query last taught its newest event.
   std::optional<Stamp> saved_;
   bool is_news_under_way_ = false;
 };
