@@ -60,7 +60,7 @@ machine last gave one. Those times rise along any chain of machines that rely on
 ## Memory
 
 The two buffers of each mailbox, the desks and a small store are now part of the least that a machine needs, so `fleet check` refuses what would not fit, and nothing
-turns `publish` off later. Fleet files at the very least bounds of the last release must still start. They get mailboxes with no buffers, as they did then.
+turns `publish` off later. Fleet files at the very least bounds of the last release must still start. They get mailboxes with no buffers, as they did then. With 8,000 workers on 1,000 machines the default bounds then left a stuck channel no room beside it, so a new machine makes fewer desks until they do.
 
 ## Measured
 
@@ -69,9 +69,15 @@ With real agents, on one host that other work kept full. One run of each.
 | | Before | Now |
 |---|---|---|
 | States lost in a rolling reboot at 10 Mbit/s | 23 of 45 | 0 |
+| The same with every disk emptied too | | 0, at 7 s a machine |
 | States lost when 11 of 16 machines are retired at once | 4 of 16 | 0 |
 | Moved workers that were told `empty` | some | 0 of 240 |
 | Slowest `wait_for_copies` while a keeper stops | about 1 s | 21 ms |
+
+The last release's agents kept 12 states of up to 64 KB on four machines. All came through the upgrade whole.
+
+In the simulator (`whole_job --workers 1000 --rate 1000 --zones 3 --publish 4096`: 125 machines, syncs of up to 2 ms), messages have a p50 of 14 ms and a p99 of 22, and saving
+36 and 45. That is a round trip and the slot after the sync. Sending the copies on the lane for small messages changed neither figure, so they stay out of its way.
 
 ## Wrong guesses
 

@@ -78,6 +78,15 @@ class Job {
         100 * rise(&Metrics::messages_exact) / messages,
         rig_.computers[0].view()->header->event_resolution.load() / kMillisecond, cpu_us / messages,
         result.refused, result.failed, rise(&Metrics::messages_resent));
+    if (!savings_.empty()) {
+      std::ranges::sort(savings_);
+      fmt::print("  saving a version: p50 {:.1f} p99 {:.1f} ms; {:.1f} versions a sync\n",
+                 1e3 * seconds_in(savings_[savings_.size() / 2]),
+                 1e3 * seconds_in(savings_[savings_.size() * 99 / 100]),
+                 (rise(&Metrics::states_published) + rise(&Metrics::copies_sent)) /
+                     rise(&Metrics::copy_syncs));
+      savings_.clear();
+    }
     std::fflush(stdout);
   }
 
@@ -87,9 +96,16 @@ class Job {
     const auto strides = static_cast<std::size_t>(kSecond / kStride);
     for (std::size_t id = stride_++ % strides; id < options_.workers; id += strides) {
       const auto worker = static_cast<WorkerId>(id);
-      if (!state_.empty())
-        std::ignore = rig_.endpoint(worker).publish(state_, rig_.computer_of(worker).now());
+      if (state_.empty()) continue;
+      std::ignore = rig_.endpoint(worker).publish(state_, rig_.computer_of(worker).now());
+      unsaved_.emplace_back(worker, rig_.timeline.now());
     }
+    std::erase_if(unsaved_, [&](const auto& one) {
+      const StateWriter& state = rig_.endpoint(one.first).state();
+      if (!state.is_copied(state.published())) return false;
+      savings_.push_back(rig_.timeline.now() - one.second);
+      return true;
+    });
     owed_ticks_ += options_.tick_rate * static_cast<double>(options_.workers) * seconds_in(kStride);
     for (; owed_ticks_ >= 1; --owed_ticks_) {
       const auto worker = static_cast<WorkerId>(rig_.timeline.random.below(options_.workers));
@@ -110,6 +126,8 @@ class Job {
   Rig rig_;
   Load load_{rig_};
   std::vector<std::byte> state_;
+  std::vector<std::pair<WorkerId, Time>> unsaved_;  // With when each published.
+  std::vector<Time> savings_;
   std::size_t stride_ = 0;
   double owed_ticks_ = 0;
 };
