@@ -226,5 +226,5 @@ Three of 15,117 seeds from 4000001 failed, and seven of 4,106 scarce ones from 4
 | 4010718 | A crash | A fetch posted to a desk that the agent had taken away. Mended in `7539866` |
 | 4013502 | `no progress` | Probably state that cannot be handed on, which keeps a new worker's mailbox from fitting. Gone with the store in memory: see [copies on disk](copies-on-disk.md) |
 | 4001645 | `copies` | A claim that was left out of a full table is never repeated, so too few copies are counted. Gone with the claims: copies are now counted by receipts |
-| Scarce 4200945, 4200962, 4202048, 4202054, 4203648, 4203930 | `no outcome` | Two were still moving. In an earlier seed a very small lane allowed one message a round trip |
+| Scarce 4200945, 4200962, 4202048, 4202054, 4203648, 4203930 | `no outcome` | Two were still moving. In an earlier seed a very small lane allowed one message a round trip. It waited for a delayed acknowledgement each time: see [one verdict](one-verdict-for-a-link.md) |
 | Scarce 4201601 | `no outcome` | Not diagnosed |

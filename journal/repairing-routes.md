@@ -62,7 +62,7 @@ The return then cost more than the loss: 244 ms after a power loss, and 333 afte
 
 So the simulator shows a gain only where the return saturates the machines, as it seems to do on real ones. The first tries paced nothing, because a session
 seemed to have caught up before its receivers were heard of. After a restart, nearly all of the late messages were for just three receivers.
-We have not found why.
+We have not found why. The pace has since given way to [small windows](one-verdict-for-a-link.md#resuming).
 
 ## Stopping
 

@@ -1,0 +1,97 @@
+# One verdict for a link
+
+## The problem
+
+On 500 calm machines the slowest message took 2.5 and 3.8 s. Under faults, healthy pairs waited up to 20 s, 161,284 of their sends were
+refused, and 18 messages failed. The transport had six estimates of delay, three meanings of "congested" and three ways to excuse silence,
+and the stalls came from where they disagreed.
+
+Simulated figures are one run each, of `overloads` or of `fleet_waits`. The latter has 125 two-core machines, of which three lose half of their time
+and two sit behind a tunnel that adds 10 to 80 ms. Real ones are from one busy host.
+
+| Fault, on real agents | Before | Now |
+|---|---|---|
+| The round trip rises from 2 to 80 ms: the longest wait | 11 to 12 s | 0.3 s |
+| 1 MB over 256 kbit/s | Never arrived, with a new link each second | Arrives, over the first link |
+| Twelve machines, split for 7 s: the backlog has gone after | 3.75 s | 0.5 s |
+| Six machines that share no link are cut off together: the longest wait | 1.3 to 4.1 s | 0.4 s |
+
+## What slows a sender
+
+A link that was 10 ms slower than its best marked every segment, and lanes fell to 2 KB for good.
+
+| A link marks when | Verdict |
+|---|---|
+| Its delay stands | Cannot tell a full path from a slow one |
+| Its delay stands and the kernel reports lost packets | A trial cured the slow path. But needless resends must be subtracted a round trip later, and a drop on the same host shows only if TCP's state is sampled at the right moment |
+| **Segments keep waiting for its own window** | Kept. TCP already shares the path, and the link's window turns what TCP cannot send into a queue that the agent sees |
+
+With marks that mean something, a lane needs no delay target. It halves, and grows by steps that double. Our first version never regrew
+a lane that was idle, so a 200 KB message took 160 to 200 ms in place of 60. A lane that has rested for half a second now has its usual window again.
+
+A lane that was bound by memory and not by its window did not ask for a prompt acknowledgement, and so waited 25 ms for each. It asks now. That was
+what made the simulator's lanes of 6,000 bytes too slow, so they are back.
+
+## When a link is down
+
+Silence was the time since the peer last reported progress. That report queues behind the peer's own data, and comes only once a whole TLS record has
+arrived. So a narrow link looked dead, and a rival dial displaced it. Now each end times only what it receives, by any byte, and says so in its frames.
+Neither distance nor a queue counts. A rival that has not connected is dropped if the old link speaks again.
+
+TCP itself does fall silent, for 200 ms and then twice as long with each loss. The table has the ways of allowing for that, on the shared link of 20 Mbit/s at twice
+its capacity, which carries about 8,000 messages in 4 s.
+
+| A link gets up to 3 s longer | Received in each 4 s of overload | Healthy pairs while a fifth is cut off one way: worst p99, longest wait |
+|---|---|---|
+| As it was: if 10 ms of delay stands | 3,156, 5,966, 7,991 | 1,082 ms, 4.5 s, with the troubled machines counted in |
+| Never | 2,100, 2,071, 3,250 | |
+| In proportion to its delay | 2,726, 3,575, 7,038 | 126 ms, 1.7 s |
+| The same, but only before it is closed, and not before the fleet is told | 2,222, 2,224, 5,774 | |
+| If it has lately held a frame up for 150 ms | 2,225, 3,056, 5,066 | 30 ms, 0.39 s |
+| And if it is delayed while another link has | 2,776, 3,833, 5,987 | |
+| And it is late only after a quarter of that | 2,758, 4,648, 6,908 | |
+| **And a delayed link holds down direct links** | 4,401, 6,750, 7,462 | |
+
+Excusing mere delay was the cause of the long waits under faults. A machine behind a slow tunnel kept its links to the dead for 3 s. It was then the
+only way to all of them, so everything that the fleet sent or resent there gathered at it: it relayed 62,000 segments a second, in place of 4,400.
+
+We spent a while on the lanes to win back the first seconds of the overload. A longer time for reordering, quartering the window, earlier marks and a shorter target for
+links each changed nothing. The cause was that every pair opened a direct link as its rate rose, so that 169 connections shared a queue of 83 packets.
+
+At 4.8 Mbit/s nothing fails, and about 850 messages arrive in 4 s, as before. But the longest time for which a machine goes unheard is 9 s, against 5.7.
+
+## When messages fail
+
+Silence used to be excused only while the sender saw overload. A sender two hops from the trouble sees none. Since a link now stays in the routes as long as any bytes pass, a route is proof
+enough: messages time out only while there is none. The price is that a machine whose links work, but whose sessions never answer, would hold messages for ever. No fault that we know does that.
+
+## Resuming
+
+Backlogs shared a pace of 3.5 MB a second, which is below the live load of a machine that was cut off. Retired machines counted as catching up for ever. A flat 14 MB a second
+was a little better (2.25 s), and as tied to one load. Now the sessions that resume together start by sharing one window, and grow while round trips do not.
+
+| A third of 125 comes back after 4 s | Healthy pairs' worst p99 | The others' p99, second by second |
+|---|---|---|
+| Paced | 16 ms | 4.5, 4.8, 4.5 s, 11 ms |
+| Small windows | 20 ms | 4.2, 2.9 s, 23 ms |
+
+## Slow relays
+
+A machine told the fleet when it lost CPU, but not when its packets were slow. Its neighbours avoided it only among equally cheap ways, and a handicap
+elsewhere often left it the cheapest. Its own links' median delay is now a handicap too, and the calm p99 of the others fell from 115 to 14 ms.
+
+## A scattered minority
+
+One dial a second finds another small group only by luck. A group that has just lost most of the fleet now tries every lost machine once, 24 at a time, and its members share them out
+by rank. A single round of 24 would do for 36 machines, but not for 1,000.
+
+## Zones
+
+Zones took whole layers of a grid that was sized without them. With three zones, a third of the places were holes at 500 machines, and at 1,000 there was one layer more.
+That made 20 links in place of 19, which is just past what one core affords in a slot of 3.2 ms. So every slot doubled. Layers are now sized to fit the zones, and slots are in proportion to the links.
+
+| 125 machines, a round trip of 3 ms | p50, ms | p99 | The busiest relay's segments a second |
+|---|---|---|---|
+| One zone | 7.0 | 12 | 5,000 |
+| Three, as 5 x 5 x 6 | 7.5 | 14 | 6,400 |
+| Three, as 7 x 6 x 3 | 6.5 | 13 | 4,900 |
