@@ -153,7 +153,7 @@ Result<> SeatedWorker::rest_in_stream(Call& call, Deadline deadline) {
 
 void SeatedWorker::await_message(Call& call, Result<Message>& result, Deadline deadline) {
   const auto attempt = [&] {
-    result = endpoint_.try_receive(call.now);
+    result = endpoint_.try_receive(call.view_time());
     return result || endpoint_.drained();
   };
   Result<> waited = rest_in_stream(call, deadline);

@@ -129,7 +129,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
 void Exchange::tick(unsigned phase) {
   const Time now = context_.now;
   for (const auto& resident : residents) {
-    resident->absorb([&](WorkerId column) { holders.touch(column); });
+    holders.absorb(*resident);
     report_life(*resident);
     // Its successor has started elsewhere, under a fleet file that has not come here yet.
     const WorkerEntry* entry = context_.fleet.worker(resident->id);

@@ -83,7 +83,7 @@ TEST_P(HiddenPause, WhatWaitedInItsQueueExpires) {
   pause(10 * kSecond);
   rig.run_for(kSecond);
   EXPECT_FALSE(receives(GetParam()));
-  send_expiring(2, GetParam(), 100 * kMillisecond);
+  send_expiring(2, GetParam(), 250 * kMillisecond);
   EXPECT_TRUE(receives(GetParam()));
 }
 

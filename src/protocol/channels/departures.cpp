@@ -70,7 +70,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
   if (!session.has_room(lane)) return false;
 
   // All that the sender knew when it submitted these messages was published before them.
-  sender.absorb([&](WorkerId column) { holders_.touch(column); });
+  holders_.absorb(sender);
   piggyback_.put_changed_rows(session, lane);
   // It asks for room well before it has used up what it may send without.
   const bool asks = channel.granted ||

@@ -232,7 +232,7 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
     receiver.correspondent(sender).turned_away = true;
     return;
   }
-  receiver.absorb([&](WorkerId column) { holders_.touch(column); });
+  holders_.absorb(receiver);
   named_.list(receiver, sender, row, cells_);
   RoomGrants& grants = receiver.grants;
   const std::size_t kept = grants.has_claims() ? grants.kept_from(sender) : 0;

@@ -31,6 +31,15 @@ class Holders {
   // What this machine's workers know of these subjects has changed.
   void touch(std::size_t subject) { touched_[subject / 64] |= bit_of(subject); }
   void touch(const Raised& raised);
+  // Takes in the worker's events and what its queries taught it. Those are dated now, since a
+  // starved machine may review them seconds later.
+  void absorb(Resident& resident) {
+    resident.absorb([&](WorkerId subject) {
+      touch(subject);
+      if (const Stamp known = resident.row.row().get(subject); known > notices_[subject].stamp)
+        notices_[subject] = {known, context_.now};
+    });
+  }
   // One of them has read from this subject.
   void note_reading(std::size_t subject) {
     touch(subject);
