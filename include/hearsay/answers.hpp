@@ -40,8 +40,6 @@ struct Claim {
 
 struct Holder {
   WorkerId worker = 0;
-  /// Its machine's claims are a second or more late here, so a keeper may have let go long ago.
-  bool behind = false;
   Incarnation incarnation = 0;
   Stamp stamp;                   ///< The subject's event that it knows.
   Duration age{};                ///< Since that event was first reported, or `kUnknownAge`.
@@ -49,6 +47,8 @@ struct Holder {
   /// This machine has all that the worker's had claimed this long ago. A keeper kept the stamp
   /// then, or later.
   Duration feed_age{};
+  /// That is a second or more, so a keeper may have let go long ago.
+  bool behind = false;
 };
 
 /// The winner, then its runners-up. Once the subject is quiet, the list has one off the subject's

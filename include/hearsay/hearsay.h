@@ -249,12 +249,12 @@ typedef struct hearsay_claim {
 
 typedef struct hearsay_holder {
   hearsay_worker_id worker;
-  bool behind;
   uint64_t incarnation;
   hearsay_stamp stamp;
   int64_t age_ns;
   uint64_t send_count;
   int64_t feed_age_ns;
+  bool behind;
 } hearsay_holder;
 
 typedef struct hearsay_ranking {

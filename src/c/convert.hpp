@@ -58,12 +58,12 @@ inline hearsay_claim to_c(const Claim& claim) {
 
 inline hearsay_holder to_c(const Holder& holder) {
   return {.worker = holder.worker,
-          .behind = holder.behind,
           .incarnation = holder.incarnation,
           .stamp = to_c(holder.stamp),
           .age_ns = holder.age.count(),
           .send_count = holder.send_count,
-          .feed_age_ns = holder.feed_age.count()};
+          .feed_age_ns = holder.feed_age.count(),
+          .behind = holder.behind};
 }
 
 inline hearsay_ranking to_c(const Ranking& ranking) {

@@ -18,15 +18,20 @@ struct KnowsOptions : ViewOptions {
   std::vector<std::string> group;
 };
 
-// Asking is what makes the agent fetch a row, so the first answer may be old.
-template <class Ask>
-auto ask_until_fresh(Ask ask) {
+// Asking is what makes the agent fetch a row or previews, so the first answer may be old.
+template <class Ask, class IsFresh>
+auto ask_until(Ask ask, IsFresh is_fresh) {
   using namespace std::chrono_literals;
   const Deadline deadline = Clock::now() + 300ms;
   for (;; std::this_thread::sleep_for(10ms)) {
     auto answer = ask();
-    if (answer.age <= 1s || Clock::now() >= deadline) return answer;
+    if (is_fresh(answer) || Clock::now() >= deadline) return answer;
   }
+}
+
+template <class Ask>
+auto ask_until_fresh(Ask ask) {
+  return ask_until(ask, [](const auto& answer) { return answer.age <= std::chrono::seconds(1); });
 }
 
 std::string describe_age(Duration age) {
@@ -154,8 +159,16 @@ Exit freshest(const FreshestQuery& options) {
       all ? std::vector<WorkerId>() : names.ids_of({*options.worker});
   // First, since it may wait, and the rest should be of now.
   const Published published = find_published(*observer, subject, options.incarnation);
-  const std::vector<Freshest> answers =
-      all ? observer->freshest_all(filter) : std::vector{observer->freshest(subject[0], filter)};
+  const auto ask = [&] {
+    return all ? observer->freshest_all(filter)
+               : std::vector{observer->freshest(subject[0], filter)};
+  };
+  const std::vector<Freshest> answers = ask_until(ask, [](const std::vector<Freshest>& some) {
+    return std::ranges::none_of(some, [](const Freshest& one) {
+      return !one.holders.empty() && !one.holders[0].behind &&
+             one.holders[0].feed_age > std::chrono::milliseconds(500);
+    });
+  });
 
   if (options.json) {
     for (const Freshest& answer : answers) {

@@ -21,9 +21,14 @@ class Answering : public Interface {
   Stamp knows(WorkerId q) final {
     if (origin_.forked()) return {};
     // A worker answers this from its own row.
-    if (std::is_same_v<Interface, Observer>)
+    if (std::is_same_v<Interface, Observer>) {
       prefetch_line(reinterpret_cast<const std::byte*>(&group_of(q).leads[q % kBlockCells]));
-    return handle().glance([&](const ViewReader& reader, Time) { return reader.knows(q); });
+      prefetch(&group_of(q).previews[q % kBlockCells]);
+    }
+    return handle().glance([&](const ViewReader& reader, Time now) {
+      if (std::is_same_v<Interface, Observer>) interest_.note_holders(now);
+      return reader.knows(q);
+    });
   }
   Claim knows(WorkerId p, WorkerId q) final {
     if (origin_.forked()) return {};
@@ -34,12 +39,16 @@ class Answering : public Interface {
     });
   }
   Freshest freshest(WorkerId q, const FreshestOptions& options) final {
-    return ask(
-        [&](const ViewReader& reader, Time now) { return reader.freshest(q, options, now); });
+    return ask([&](const ViewReader& reader, Time now) {
+      interest_.note_holders(now);
+      return reader.freshest(q, options, now);
+    });
   }
   std::vector<Freshest> freshest_all(const FreshestOptions& options) final {
-    return ask(
-        [&](const ViewReader& reader, Time now) { return reader.freshest_all(options, now); });
+    return ask([&](const ViewReader& reader, Time now) {
+      interest_.note_holders(now);
+      return reader.freshest_all(options, now);
+    });
   }
   Silent silent(Duration threshold, Silence kind) final {
     return ask(

@@ -27,7 +27,7 @@ constexpr auto kReading = [](const Candidate& one) { return one.send_count; };
 // The candidates for one incarnation of a subject, each worker once.
 class Field {
  public:
-  // A table's holders and readers, its lead's winners, and holders from the matrix.
+  // A table's holders and readers, its lead's winners, a preview, and holders from the matrix.
   static constexpr std::size_t kCapacity = 4 * Ranking::kCapacity;
   using Order = std::array<const Candidate*, kCapacity>;
 
@@ -78,6 +78,8 @@ class Field {
     return order;
   }
 
+  Duration least_age{};  // Of any of their feeds.
+
  private:
   Incarnation incarnation_ = 0;
   std::size_t count_ = 0;
@@ -96,7 +98,8 @@ class Judge {
         as_of_(view.header->pulse.load().as_of(now)),
         threshold_(view.header->silence_threshold.load(std::memory_order_relaxed)),
         columns_(view.column_count()),
-        machines_behind_(view.header->machines_behind.load(std::memory_order_relaxed)) {}
+        machines_behind_(view.header->machines_behind.load(std::memory_order_relaxed)),
+        lacks_previews_(view.header->lacks_previews.load(std::memory_order_relaxed)) {}
 
   void answer(Freshest& out) const {
     const WorkerId q = out.subject;
@@ -132,6 +135,7 @@ class Judge {
   void expect(std::size_t q) const {
     if (q >= columns_) return;
     prefetch(&view_.lead(q));
+    prefetch(&view_.preview(q));
     prefetch_to_read(reinterpret_cast<const std::byte*>(&view_.column(q)), Column::kNewestBytes);
   }
 
@@ -190,12 +194,22 @@ class Judge {
                    }) >= 2;
     });
     if (!whole) return field.start(0);
-    for (const Holding& held : lead.winners) {
-      if (held.incarnation == 0 || lead.best.incarnation != field.incarnation()) break;
+    const auto consider = [&](const Holding& held) {
       enter(held, field);
       if (held.event > best.event) best = held;
       if (held.send_count > last_reader.send_count) last_reader = held;
+    };
+    for (const Holding& held : lead.winners) {
+      if (held.incarnation == 0 || lead.best.incarnation != field.incarnation()) break;
+      consider(held);
     }
+    if (const Preview preview = view_.preview(subject).copy();
+        preview.subject_incarnation == field.incarnation() && field.incarnation() != 0) {
+      consider(preview.holding);
+    }
+    // A subject with a recent event may have later ones, of which only previews would tell.
+    if (lacks_previews_ && now_ - lead.learnt_at < 2 * kUnpreviewedLag)
+      field.least_age = Duration(kUnpreviewedLag);
     if (is_thinned) search_matrix(subject, field);
     if (is_lost(best) && !field.has_event(best.event) && awaits_heir(best))
       out.coverage.reliable = false;
@@ -252,6 +266,8 @@ class Judge {
                                           .age = age_of(candidate.since, now_),
                                           .send_count = candidate.send_count};
       date_by_feed(view_, &FeedTimes::holders, now_, ranking.entries[ranking.count - 1]);
+      Duration& feed_age = ranking.entries[ranking.count - 1].feed_age;
+      feed_age = std::max(feed_age, field.least_age);
     };
     Field::Order holders = field.order_by(kKnowledge);
     keep_an_outsider(out.subject, std::span(holders).first(field.size()));
@@ -284,6 +300,7 @@ class Judge {
   Time threshold_;
   std::size_t columns_;
   std::uint32_t machines_behind_;
+  bool lacks_previews_;
 };
 
 }  // namespace

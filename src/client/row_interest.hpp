@@ -1,4 +1,4 @@
-// Tells the agent whose rows a handle is reading, so that it keeps those fresh.
+// Tells the agent what a handle is asking about, so that it keeps that fresh.
 #pragma once
 
 #include <bitset>
@@ -17,13 +17,18 @@ class RowInterest {
   // Makes a system call only for a row that it has not named lately. Word that is lost is made up
   // for in the next round.
   void note(WorkerId worker, Time now) {
-    if (now >= next_round_) begin_round(now);
-    if (worker >= kMaxWorkers || named_[worker]) return;
-    named_[worker] = true;
-    if (board_) board_->name(worker, os::now());
+    if (worker < kMaxWorkers) name(worker, now);
   }
+  void note_holders(Time now) { name(kAskedAboutHolders, now); }
 
  private:
+  void name(WorkerId id, Time now) {
+    if (now >= next_round_) begin_round(now);
+    if (named_[id]) return;
+    named_[id] = true;
+    if (board_) board_->name(id, os::now());
+  }
+
   // Well within `AnswerTuning::interest_lasts`.
   static constexpr Time kRound = 3 * kSecond;
 
@@ -38,7 +43,7 @@ class RowInterest {
   std::filesystem::path path_;
   std::optional<os::AskBoard> board_;
   Time next_round_ = 0;
-  std::bitset<kMaxWorkers> named_;
+  std::bitset<kAskedAboutHolders + 1> named_;
 };
 
 }  // namespace hearsay

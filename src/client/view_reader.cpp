@@ -69,7 +69,9 @@ std::optional<Cause> cause_if_unheard(const Life& life, Cause cause, Time as_of,
 
 Stamp ViewReader::knows(WorkerId q) const {
   if (asker_ != nullptr) return asker_->knows(q);
-  return q < view_.column_count() ? best_held(view_, q) : Stamp{};
+  if (q >= view_.column_count()) return {};
+  const Preview preview = view_.preview(q).copy();
+  return std::max(best_held(view_, q), Stamp{preview.subject_incarnation, preview.holding.event});
 }
 
 Claim ViewReader::knows(WorkerId p, WorkerId q, Time now) const {

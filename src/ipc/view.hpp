@@ -69,6 +69,15 @@ struct Lead {
 };
 static_assert(sizeof(Seqlock<Lead>) == 128);
 
+// The latest claim about a subject that came only because someone here is asking. The agent decides
+// nothing by it, so that tables are alike whoever asks.
+struct Preview {
+  Incarnation subject_incarnation = 0;
+  Holding holding;
+};
+// Without previews, a busy subject's table is about this old at most.
+inline constexpr Time kUnpreviewedLag = 800 * kMillisecond;
+
 // One block of a row in the arena. Unknown cells are masked, not zeroed, so that rows which differ
 // only in whom they have heard of share their highs.
 struct MatrixBlock {
@@ -127,6 +136,7 @@ struct ColumnGroup {
   alignas(64) std::array<Vitals, kBlockCells> vitals;
   std::array<HeardBounds, kBlockCells> heard;
   std::array<Seqlock<Lead>, kBlockCells> leads;
+  std::array<Seqlock<Preview>, kBlockCells> previews;
   std::array<Latch<RowEntry>, kBlockCells> rows;
   std::array<Column, kBlockCells> columns;
   std::array<Seqlock<KeeperTable>, kBlockCells> keepers;
@@ -232,6 +242,9 @@ struct FeedTimes {
 // A feed that is this old is behind.
 inline constexpr Time kFeedBehind = kSecond;
 
+// Clients name the workers whose rows they ask about, and this when they ask about holders.
+inline constexpr WorkerId kAskedAboutHolders = kMaxWorkers;
+
 struct ViewHeader {
   std::atomic<std::uint64_t> magic;  // Stored last, when the rest is ready.
   std::uint64_t fleet_id;
@@ -266,6 +279,7 @@ struct ViewHeader {
   Seqlock<StatusBoard> status;
   IncidentRing incidents;
   alignas(64) std::atomic<std::uint32_t> machines_behind;  // Heard, but with a feed that is.
+  std::atomic<bool> lacks_previews;  // The fleet has them, but nobody here has asked lately.
   std::array<FeedTimes, kMaxMachines> feeds;
 };
 
@@ -310,6 +324,9 @@ class View {
   }
   [[nodiscard]] Seqlock<Lead>& lead(std::size_t subject) const {
     return visit(groups[subject / kBlockCells].leads[subject % kBlockCells]);
+  }
+  [[nodiscard]] Seqlock<Preview>& preview(std::size_t subject) const {
+    return visit(groups[subject / kBlockCells].previews[subject % kBlockCells]);
   }
   [[nodiscard]] Column& column(std::size_t worker) const {
     return visit(groups[worker / kBlockCells].columns[worker % kBlockCells]);

@@ -23,6 +23,7 @@ Exchange::Exchange(Context& context, Network& network)
       signs(context, network.link_states, residents, roster, clocks),
       health(context, residents, roster, repairs),
       holder_feed(context, roster, holders, repairs, clocks),
+      previews(context, holders),
       reports(context, matrix, subscriptions, clocks),
       piggyback(context, residents, matrix),
       reporter(context, residents, reports),
@@ -45,6 +46,7 @@ Exchange::Exchange(Context& context, Network& network)
   gossip.carry(Topic::health, health);
   gossip.carry(Topic::keepers, state.bulletin_part());
   gossip.carry(Topic::holders, holder_feed);
+  gossip.carry(Topic::previews, previews);
 }
 
 Result<> Exchange::grow(std::size_t columns) {
@@ -104,6 +106,14 @@ void Exchange::follow_gap() {
     holders.note_gap(roster.as_of());
 }
 
+void Exchange::take_interests() {
+  std::array<WorkerId, 1024> asked;
+  for (const WorkerId id : std::span(asked).first(context_.host.take_asked_rows(asked))) {
+    subscriptions.note_interest(id == kAskedAboutHolders ? Audience::holders : Audience::rows);
+    if (id < context_.columns) pulls.note_interest(id);
+  }
+}
+
 std::uint64_t Exchange::poll(bool look_for_deaths) {
   follow_gap();
   std::uint64_t submitted = 0;
@@ -160,6 +170,7 @@ void Exchange::tick(unsigned phase) {
   nominations.tick();
   holders.tick();
   state.tick();
+  take_interests();
   subscriptions.tick(phase);
   reporter.tick();
   requests.tick();

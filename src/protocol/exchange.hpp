@@ -49,6 +49,7 @@ class Exchange final : SessionUser {
   SignsOfLife signs;
   HealthReports health;
   HolderFeed holder_feed;
+  HolderPreviews previews;
   RowReports reports;
   RowPiggyback piggyback;
   Reporter reporter;
@@ -74,6 +75,7 @@ class Exchange final : SessionUser {
   void expect_record(Record type, Reader in) const override;
   bool fill_messages(Session& session);
   void follow_gap();
+  void take_interests();
   void report_life(Resident& resident);
 
   Context& context_;

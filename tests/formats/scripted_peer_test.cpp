@@ -99,7 +99,7 @@ class ScriptedPeer : public testing::Test {
     return fields(clock(), Var{roll.size()}, roll, Var{signs.size()}, signs);
   }
   [[nodiscard]] Buffer reading(std::uint64_t send_count) const {
-    return fields(Var{1}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()), Var{1},
+    return fields(Var{1 * 4}, step(kEpoch, kRemote), Var{0}, step(kEpoch, local()), Var{1},
                   Var{send_count}, Var{30});
   }
   // Worker 1 keeps worker 0's state as of this event.
@@ -180,8 +180,8 @@ TEST_F(ScriptedPeer, BulletinsGiveLivesAndClaims) {
   EXPECT_EQ(freshest.readers[0].stamp, (Stamp{local(), 1}));
   EXPECT_EQ(freshest.readers[0].send_count, 6U);
 
-  EXPECT_TRUE(heard(record(5, std::uint64_t{2})));
-  say(record(5, std::uint64_t{1}));
+  EXPECT_TRUE(heard(record(5, U8{0}, std::uint64_t{2})));
+  say(record(5, U8{0}, std::uint64_t{1}));
   EXPECT_TRUE(heard(fields(Var{0}, Var{host.identity().epoch}, Var{host.identity().run})));
 }
 
@@ -268,7 +268,8 @@ TEST_F(ScriptedPeer, BulletinsGiveHealth) {
 
 TEST_F(ScriptedPeer, AsksNominationsAndRowsAreUnderstood) {
   join();
-  say_in_session(fields(record(34, U16{1}, U16{0}, Binding{77}, Var{0}, Var{0}), record(35, Var{1}),
+  say_in_session(fields(record(34, U16{1}, U16{0}, Binding{77}, Var{0}, Var{0}),
+                        record(35, Var{1 * 4 + 1}),
                         record(36, Var{kEpoch}, Var{1}, Var{1}, step(kEpoch, kRemote), Var{12},
                                Var{0}, difference(lane, 0, {local(), 1}))));
   EXPECT_EQ(queries().knows(1, 1, host.now).stamp, (Stamp{kRemote, 12}));
@@ -355,7 +356,7 @@ TEST_F(ScriptedPeer, SectionsFlagsAndFieldsThatAreNotKnownAreSkipped) {
 
 TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
   join();
-  say(record(5, std::uint64_t{1 << 2}));
+  say(record(5, U8{0}, std::uint64_t{1 << 2}));
   constexpr LinkId kOther = 2;
   const Fleet fleet = sample_fleet();
   host.node->on_connected(kOther, host.now);

@@ -64,7 +64,9 @@ std::string describe_view() {
             AT(columns), AT(matrix_limit), AT(groups_limit), AT(superseded), AT(event_resolution),
             AT(clock_shift), AT(silence_threshold), AT(fleet_digest), AT(members), AT(optional),
             AT(deadline_grain), AT(hidden_time), AT(pulse), AT(changes_written), AT(residents),
-            AT(grants), AT(changes), AT(status), AT(machines_behind), AT(feeds));
+            AT(grants), AT(changes), AT(status), AT(machines_behind), AT(lacks_previews),
+            AT(feeds));
+  STRUCTURE(Preview, AT(subject_incarnation), AT(holding));
   STRUCTURE(FeedTimes, AT(holders), AT(keepers));
   STRUCTURE(Identity, AT(epoch), AT(run), AT(copy));
   STRUCTURE(Tenure, AT(identity), AT(range));
@@ -74,7 +76,8 @@ std::string describe_view() {
   STRUCTURE(Grant, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(inbox_start),
             AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
-  STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(rows), AT(columns), AT(keepers));
+  STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(previews), AT(rows), AT(columns),
+            AT(keepers));
   STRUCTURE(Vitals, AT(running), AT(alive_at), AT(machine_heard_at), AT(unread), AT(machine),
             AT(quiet_ms));
   STRUCTURE(HeardBounds, AT(after), AT(before));

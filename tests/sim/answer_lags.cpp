@@ -143,7 +143,7 @@ class Trial {
   void ask() {
     if (options_.nobody_asks || rig_.timeline.now() < next_ask_) return;
     next_ask_ = rig_.timeline.now() + kSecond;
-    asker().asked_rows.insert(kMaxWorkers);
+    asker().asked_rows.insert(kAskedAboutHolders);
     for (std::size_t id = 0; id < (options_.all_rows ? options_.workers : kWatched); ++id)
       asker().asked_rows.insert(static_cast<WorkerId>(id));
   }

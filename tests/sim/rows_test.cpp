@@ -7,6 +7,7 @@
 #include "protocol/common/memory_plan.hpp"
 #include "sim/row_history.hpp"
 #include "sim/world/agent_process.hpp"
+#include "sim/world/load.hpp"
 #include "sim/world/rig.hpp"
 
 namespace hearsay::sim {
@@ -77,10 +78,27 @@ class Rows : public testing::Test {
   std::vector<WorkerId> asked;  // Whose rows the observer keeps asking about.
 };
 
-// Without landmarks, a busy worker's row would wait for 2.5 s.
+// Without landmarks, a busy worker's row would wait for 2.5 s. These tests ask about a row that
+// they do not watch, so that the machine gets previews, and no pull hides a lack of landmarks.
 constexpr Time kWithLandmarks = 1800 * kMillisecond;
+constexpr WorkerId kUnwatched = kWorkers - 1;
+
+TEST_F(Rows, BusyRowsReachAMachineWhereNobodyAsksForFewerBytes) {
+  talk(0, 100, 100);
+  stalest(3 * kSecond, {});
+  const auto bytes_for = [&](Time limit) {
+    const std::uint64_t before = Load(rig).total(&Metrics::other_row_bytes);
+    EXPECT_LT(stalest(4 * kSecond, {20, 50, 99}), limit);
+    return Load(rig).total(&Metrics::other_row_bytes) - before;
+  };
+  const std::uint64_t unasked = bytes_for(3500 * kMillisecond);
+  for (Computer& computer : rig.computers) computer.asked_rows.insert(kUnwatched);
+  stalest(kSecond, {});
+  EXPECT_LT(unasked, bytes_for(kSecond));
+}
 
 TEST_F(Rows, TwoBusyGroupsEachFindLandmarks) {
+  asked = {kUnwatched};
   talk(0, 100, 60);
   talk(100, 200, 60);
   stalest(3 * kSecond, {});
@@ -94,6 +112,7 @@ TEST_F(Rows, QuietWorkersAmongBusyOnesStayWithinTheTarget) {
 }
 
 TEST_F(Rows, OthersOfferLandmarksWhenTheSourcesDie) {
+  asked = {kUnwatched};
   talk(0, 100, 60);
   stalest(3 * kSecond, {});
   ASSERT_TRUE(observer().knows(99, 0, rig.computers.back().now()).stamp.known());

@@ -133,8 +133,8 @@ void Inbound::on_asks(Session& session, Reader& in) {
 
 void Inbound::on_nominations(Reader& in) {
   while (!in.empty()) {
-    if (const WorkerId subject = take_worker(in); subject < context_.columns)
-      holders_.nominate(subject);
+    if (const auto [subject, cue] = take_cued(in); subject < context_.columns)
+      holders_.nominate(subject, cue);
   }
 }
 

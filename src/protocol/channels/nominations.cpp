@@ -10,13 +10,27 @@ constexpr Time kGoneQuiet = 100 * kMillisecond;
 
 }  // namespace
 
-void Nominations::nominate(WorkerId sender, Trail& trail) {
+void Nominations::nominate(WorkerId sender, Trail& trail, bool is_busy) {
+  const Time now = context_.now;
+  // The margin keeps a little jitter from skipping a whole interval.
+  const bool is_recent =
+      now - trail.for_all_at < context_.tuning.answers.claim_gap_for_all - 2 * kTick;
+  const Cue cue = !is_busy || !has_previews(context_) ? Cue::last
+                  : trail.is_previewed && is_recent   ? Cue::preview
+                                                      : Cue::more;
+  if (cue != Cue::preview) trail.for_all_at = now;
+  trail.is_previewed = cue != Cue::last;
   trail.nominated = true;
   trail.nominated_stamp = trail.stamp;
-  trail.nominated_at = context_.now;
-  std::vector<WorkerId>& list = entry_for(owed_, trail.machine);
+  trail.nominated_at = now;
+  auto& list = entry_for(owed_, trail.machine);
   if (list.empty()) ++lists_in_use_;
-  if (std::ranges::find(list, sender) == list.end()) list.push_back(sender);
+  const auto earlier = std::ranges::find(list, sender, &std::pair<WorkerId, Cue>::first);
+  if (earlier == list.end()) {
+    list.emplace_back(sender, cue);
+  } else if (cue != Cue::preview) {
+    earlier->second = cue;
+  }
 }
 
 void Nominations::note_sent(Resident& sender, MachineId machine, const Envelope& last) {
@@ -26,32 +40,33 @@ void Nominations::note_sent(Resident& sender, MachineId machine, const Envelope&
   trail.machine = machine;
   trail.stamp = stamp;
   trail.send_count = last.send_count;
-  trail.left_at = context_.now;
+  const bool is_busy = context_.now - std::exchange(trail.left_at, context_.now) < kGoneQuiet;
   trail.nominated = false;
   if (stamp != trail.nominated_stamp &&
       context_.now - trail.nominated_at >= announcement_gap(context_)) {
-    nominate(sender.id, trail);
+    nominate(sender.id, trail, is_busy);
   }
 }
 
 void Nominations::fill(Session& session) {
   if (lists_in_use_ == 0) return;
-  std::vector<WorkerId>& list = entry_for(owed_, session.peer);
+  auto& list = entry_for(owed_, session.peer);
   if (list.empty() || !session.has_room(session.small())) return;
   Buffer& out = session.small().out;
-  put_list(out, Record::nominations, list, [&](WorkerId subject) { out.varint(subject); });
+  put_list(out, Record::nominations, list,
+           [&](const auto& one) { put_cued(out, one.first, one.second); });
   if (list.empty()) --lists_in_use_;
 }
 
 void Nominations::tick() {
   for (const auto& sender : residents_) {
     Trail& trail = sender->trail;
-    if (trail.nominated) continue;
+    const bool is_quiet = context_.now - trail.left_at >= kGoneQuiet;
     const bool due = trail.stamp != trail.nominated_stamp
                          ? context_.now - trail.nominated_at >= announcement_gap(context_)
-                         : context_.now - trail.left_at >= kGoneQuiet;
+                         : is_quiet && (!trail.nominated || trail.is_previewed);
     if (!due) continue;
-    nominate(sender->id, trail);
+    nominate(sender->id, trail, !is_quiet);
     sessions_.wake(trail.machine, context_.now);
   }
 }

@@ -2,6 +2,7 @@
 // the sender's side knows which machine that is.
 #pragma once
 
+#include "protocol/holders/cue.hpp"
 #include "protocol/residents/residents.hpp"
 #include "protocol/sessions/sessions.hpp"
 
@@ -19,12 +20,12 @@ class Nominations {
   void tick();
 
  private:
-  void nominate(WorkerId sender, Trail& trail);
+  void nominate(WorkerId sender, Trail& trail, bool is_busy);
 
   Context& context_;
   const Residents& residents_;
   Sessions& sessions_;
-  std::vector<std::vector<WorkerId>> owed_;  // For each machine.
+  std::vector<std::vector<std::pair<WorkerId, Cue>>> owed_;  // For each machine.
   std::size_t lists_in_use_ = 0;
 };
 

@@ -47,6 +47,10 @@ enum class Record : std::uint8_t {
   survey_answer = 54,
 };
 
+// The machines that a bulletin or a row report is for: all, or those where someone is asking.
+enum class Audience : std::uint8_t { all, holders, rows };
+inline constexpr std::size_t kAudiences = 3;
+
 inline constexpr std::size_t kRecordHeaderBytes = 4;
 
 // Appends a record whose body `write` appends, and returns its whole size.

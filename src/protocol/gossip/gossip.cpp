@@ -13,6 +13,7 @@ constexpr std::size_t kLargestKept = 2 << 10;
 
 constexpr unsigned kUrgent = 1;
 constexpr unsigned kRegular = 2;
+constexpr unsigned kAudienceShift = 4;
 
 // Lives come first, since the other topics name workers and count only those known to run.
 constexpr std::array kOrder{Topic::life, Topic::health, Topic::keepers, Topic::holders};
@@ -54,19 +55,32 @@ void Gossip::on_subscription(Link& link, Reader& in) {
 
 // The time is restated at each hop on that machine's clock, and only ever made earlier. So a
 // bulletin that sat in a buffer is as old as it really is.
-void Gossip::pass_on(MachineId origin, Time written_at, bool urgent, Bytes body, const Link* from) {
-  subscriptions_.for_each_subscriber(origin, from, [&](Link& link) {
+void Gossip::pass_on(Audience audience, MachineId origin, Time written_at, bool urgent, Bytes body,
+                     const Link* from) {
+  subscriptions_.for_each_subscriber(audience, origin, from, [&](Link& link) {
     put_bulletin(link, written_at, body);
     if (urgent) link.send_by(context_.now);
   });
 }
 
-void Gossip::write(bool is_regular) {
-  const bool urgent = !is_regular || hurried_ || urgent_at() != kEndOfTime;
+void Gossip::start_body(unsigned flags) {
   body_.clear();
   body_.varint(context_.self);
   Edition::of(context_.identity, ++sequence_).put(body_);
-  body_.byte((urgent ? kUrgent : 0) | (is_regular ? kRegular : 0));
+  body_.byte(flags);
+}
+
+void Gossip::write_previews() {
+  section_.clear();
+  parts_[index_of(Topic::previews)]->put(false, section_);
+  start_body(kUrgent | static_cast<unsigned>(Audience::holders) << kAudienceShift);
+  put_section(body_, index_of(Topic::previews), section_.bytes());
+  pass_on(Audience::holders, context_.self, context_.now, true, body_.bytes(), nullptr);
+}
+
+void Gossip::write(bool is_regular) {
+  const bool urgent = !is_regular || hurried_ || urgent_at() != kEndOfTime;
+  start_body((urgent ? kUrgent : 0) | (is_regular ? kRegular : 0));
   for (const Topic topic : kOrder) {
     section_.clear();
     parts_[index_of(topic)]->put(is_regular, section_);
@@ -77,7 +91,7 @@ void Gossip::write(bool is_regular) {
     hurried_ = false;
     keep(context_.self, context_.now, body_.bytes());
   }
-  pass_on(context_.self, context_.now, urgent, body_.bytes(), nullptr);
+  pass_on(Audience::all, context_.self, context_.now, urgent, body_.bytes(), nullptr);
 }
 
 void Gossip::read_sections(const Source& source, bool is_regular, Reader& in) {
@@ -91,6 +105,11 @@ void Gossip::read_sections(const Source& source, bool is_regular, Reader& in) {
     parts_[index_of(topic)]->take(source, section);
     if (!section.ok()) in.fail();
   }
+  if (Reader section(sections[index_of(Topic::previews)]);
+      in.ok() && !section.empty() && subscriptions_.is_asked(Audience::holders)) {
+    parts_[index_of(Topic::previews)]->take(source, section);
+    if (!section.ok()) in.fail();
+  }
 }
 
 void Gossip::on_bulletin(Link& link, Reader& in) {
@@ -101,16 +120,23 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   const unsigned flags = in.byte();
   if (source.edition.sequence == 0) in.fail();
   if (!in.ok() || source.machine == context_.self) return;
-  Edition& newest = entry_for(origins_, source.machine).newest;
+  // An audience that only a later version knows has no subscribers here, so all must get it.
+  const std::size_t number = flags >> kAudienceShift;
+  const auto audience = static_cast<Audience>(number < kAudiences ? number : 0);
+  Edition& newest = audience == Audience::all ? entry_for(origins_, source.machine).newest
+                                              : entry_for(newest_for_some_, source.machine);
   if (source.edition <= newest) return;
   newest = source.edition;
-  subscriptions_.note_bulletin(source.machine, link);
+  if (audience == Audience::all) subscriptions_.note_bulletin(source.machine, link);
+  // Its workers are about to show life. Until the next count, take its feeds to be behind.
+  if ((flags & kRegular) != 0 && !roster_.is_heard(source.machine))
+    context_.view.header->machines_behind.fetch_add(1);
   read_sections(source, (flags & kRegular) != 0, in);
   if (!in.ok()) return;
   if ((flags & kRegular) != 0) keep(source.machine, written_at, body);
   // A way round a cut can have many hops, and each would wait up to four ticks for its link's turn.
   const bool urgent = (flags & kUrgent) != 0 || subscriptions_.is_mending(source.machine);
-  pass_on(source.machine, written_at, urgent, body, &link);
+  pass_on(audience, source.machine, written_at, urgent, body, &link);
 }
 
 Time Gossip::hurry_due() const {
@@ -130,6 +156,7 @@ Time Gossip::next_due() const { return std::min(hurry_due(), urgent_at()); }
 
 // A claim counts only where its holder is known to be running, so lives go with it if they changed.
 void Gossip::update() {
+  if (context_.now >= parts_[index_of(Topic::previews)]->urgent_at()) write_previews();
   if (context_.now >= next_due()) write(hurried_);
 }
 

@@ -34,11 +34,14 @@ class Gossip {
     Time kept_written_at = 0;
   };
 
+  void start_body(unsigned flags);
+  void write_previews();
   void write(bool is_regular);
   void read_sections(const Source& source, bool is_regular, Reader& in);
   std::size_t put_bulletin(Link& link, Time written_at, Bytes body);
   void keep(MachineId machine, Time written_at, Bytes body);
-  void pass_on(MachineId origin, Time written_at, bool urgent, Bytes body, const Link* from);
+  void pass_on(Audience audience, MachineId origin, Time written_at, bool urgent, Bytes body,
+               const Link* from);
   void count_feeds_behind() const;
   [[nodiscard]] Time hurry_due() const;
   [[nodiscard]] Time urgent_at() const;
@@ -49,6 +52,7 @@ class Gossip {
   const Roster& roster_;
   std::array<BulletinPart*, kTopics> parts_{};
   std::vector<Origin> origins_;
+  std::vector<Edition> newest_for_some_;
   std::uint64_t sequence_ = 0;
   Time lives_written_at_ = 0;
   bool hurried_ = false;

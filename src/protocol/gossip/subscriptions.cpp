@@ -1,5 +1,7 @@
 #include "protocol/gossip/subscriptions.hpp"
 
+#include "protocol/holders/cue.hpp"
+
 namespace hearsay {
 
 bool Subscriptions::is_overdue(const Origin& origin) const {
@@ -17,24 +19,48 @@ void Subscriptions::note_bulletin(MachineId machine, const Link& from) {
   origin.received_at = context_.now;
 }
 
+void Subscriptions::note_interest(Audience audience) {
+  Time& until = interest_until_[static_cast<std::size_t>(audience)];
+  if (context_.now >= until) {
+    have_audiences_changed_ = true;
+    if (audience == Audience::holders) asked_since_ = context_.now;
+  }
+  until = context_.now + context_.tuning.answers.interest_lasts;
+}
+
+// Previews must first be subscribed to, hop by hop, and then a busy subject's next event must come.
+void Subscriptions::show_interest() const {
+  ViewHeader& view = *context_.view.header;
+  const Time from = asked_since_ + 4 * kTick + std::max(view.event_resolution.load(), 2 * kTick);
+  view.lacks_previews.store(
+      has_previews(context_) && !(is_asked(Audience::holders) && context_.now >= from),
+      std::memory_order_relaxed);
+}
+
 const std::vector<std::uint64_t>& Subscriptions::on_subscription(Link& link, Reader& in) {
-  added_ = link.peer_wants;
-  link.peer_wants.clear();
-  while (!in.empty() && link.peer_wants.size() * 64 < kMaxMachines)
-    link.peer_wants.push_back(in.fixed<std::uint64_t>());
+  added_.clear();
+  const std::size_t audience = in.byte();
+  if (audience >= kAudiences) return added_;
+  std::vector<std::uint64_t>& wants = link.peer_wants[audience];
+  added_.swap(wants);
+  while (!in.empty() && wants.size() * 64 < kMaxMachines)
+    wants.push_back(in.fixed<std::uint64_t>());
   neighbours_version_.reset();
-  added_.resize(link.peer_wants.size());
+  have_audiences_changed_ |= audience != 0;
+  added_.resize(audience == 0 ? wants.size() : 0);
   for (std::size_t word = 0; word < added_.size(); ++word)
-    added_[word] = link.peer_wants[word] & ~added_[word];
+    added_[word] = wants[word] & ~added_[word];
   return added_;
 }
 
 void Subscriptions::collate() {
-  for (Origin& origin : origins_) origin.subscribers = 0;
+  for (Origin& origin : origins_) origin.subscribers = {};
   for (std::size_t place = 0; place < links_.neighbours().size(); ++place) {
-    for_each_column(links_.neighbours()[place]->peer_wants, [&](std::size_t machine) {
-      entry_for(origins_, static_cast<MachineId>(machine)).subscribers |= bit_of(place);
-    });
+    for (std::size_t audience = 0; audience < kAudiences; ++audience) {
+      for_each_column(links_.neighbours()[place]->peer_wants[audience], [&](std::size_t machine) {
+        entry_for(origins_, static_cast<MachineId>(machine)).subscribers[audience] |= bit_of(place);
+      });
+    }
   }
   neighbours_version_ = links_.neighbours_version();
 }
@@ -65,36 +91,58 @@ std::uint64_t Subscriptions::sources_of(MachineId machine) {
   return bit_of(*place) | bit_of((machine + context_.now / (8 * kTick)) % count);
 }
 
-void Subscriptions::subscribe() {
+// What is for an audience may be lost, so it is only ever asked for along the route. That also
+// keeps a ring of relays from asking one another for what nobody wants any more.
+std::uint64_t Subscriptions::sources_of(MachineId machine, std::size_t audience) {
+  if (audience == 0) return sources_of(machine);
+  const bool is_wanted_here = is_asked(static_cast<Audience>(audience));
+  const std::uint64_t onward = entry_for(origins_, machine).subscribers[audience];
+  if (machine == context_.self || (!is_wanted_here && onward == 0)) return 0;
+  const std::optional<std::size_t> place = routes_.last_hop(machine);
+  return place && (is_wanted_here || onward != bit_of(*place)) ? bit_of(*place) : 0;
+}
+
+void Subscriptions::subscribe(std::size_t audience) {
   const std::vector<Link*>& neighbours = links_.neighbours();
   const std::size_t words = (routes_.machine_limit() + 63) / 64;
   wanted_.assign(neighbours.size() * words, 0);
   for (std::size_t machine = 0; machine < routes_.machine_limit(); ++machine) {
-    for_each_bit(sources_of(static_cast<MachineId>(machine)), [&](std::size_t place) {
+    for_each_bit(sources_of(static_cast<MachineId>(machine), audience), [&](std::size_t place) {
       wanted_[place * words + machine / 64] |= bit_of(machine);
     });
   }
   for (std::size_t place = 0; place < neighbours.size(); ++place) {
     Link& link = *neighbours[place];
-    const auto wanted = std::span(wanted_).subspan(place * words, words);
-    if (std::ranges::equal(wanted, link.wanted) || !has_room(link)) continue;
-    link.wanted.assign(wanted.begin(), wanted.end());
-    put_record(link.control, Record::subscription,
-               [&] { link.control.append(std::as_bytes(wanted)); });
+    auto wanted = std::span(wanted_).subspan(place * words, words);
+    while (!wanted.empty() && wanted.back() == 0) wanted = wanted.first(wanted.size() - 1);
+    if (std::ranges::equal(wanted, link.wanted[audience]) || !has_room(link)) continue;
+    link.wanted[audience].assign(wanted.begin(), wanted.end());
+    put_record(link.control, Record::subscription, [&] {
+      link.control.byte(static_cast<unsigned>(audience));
+      link.control.append(std::as_bytes(wanted));
+    });
     link.send_by(context_.now);
   }
+}
+
+void Subscriptions::subscribe() {
+  if (neighbours_version_ != links_.neighbours_version()) collate();
+  const std::size_t audiences = has_previews(context_) ? kAudiences : 1;
+  for (std::size_t audience = 0; audience < audiences; ++audience) subscribe(audience);
   routes_version_ = routes_.version();
   subscribed_at_ = context_.now;
+  have_audiences_changed_ = false;
 }
 
 void Subscriptions::update() {
-  if (routes_version_ != routes_.version() &&
+  if ((routes_version_ != routes_.version() || have_audiences_changed_) &&
       context_.now - subscribed_at_ >= context_.policy.claims.period(10 * kMillisecond))
     subscribe();
 }
 
 void Subscriptions::tick(unsigned phase) {
   if (phase % 2 == 0) subscribe();
+  show_interest();
 }
 
 }  // namespace hearsay

@@ -1,5 +1,7 @@
 // What one machine says to all travels down a tree. Each machine asks one neighbour for each other
 // machine's words, so they reach it once. The tree follows the routes, and may lose anything.
+//
+// What is only for an audience goes down only the branches that lead to one of its machines.
 #pragma once
 
 #include "protocol/routing/routes.hpp"
@@ -11,8 +13,13 @@ class Subscriptions {
   Subscriptions(Context& context, const Links& links, const Routes& routes)
       : context_(context), links_(links), routes_(routes) {}
 
-  // Returns the machines that the peer was not asking for before, as bits.
+  // Returns the machines that the peer was not asking for in any way before, as bits.
   const std::vector<std::uint64_t>& on_subscription(Link& link, Reader& in);
+  // Someone on this machine is asking.
+  void note_interest(Audience audience);
+  [[nodiscard]] bool is_asked(Audience audience) const {
+    return context_.now < interest_until_[static_cast<std::size_t>(audience)];
+  }
   void note_bulletin(MachineId machine, const Link& from);
   // Whether the machine was missed so lately that the routes to it may still be wrong.
   [[nodiscard]] bool is_mending(MachineId machine) const {
@@ -27,19 +34,21 @@ class Subscriptions {
   }
   // Visits the links that have asked for this origin and have room, except `from`.
   template <class Visit>
-  void for_each_subscriber(MachineId origin, const Link* from, Visit visit) {
+  void for_each_subscriber(Audience audience, MachineId origin, const Link* from, Visit visit) {
     if (neighbours_version_ != links_.neighbours_version()) collate();
-    for_each_bit(entry_for(origins_, origin).subscribers, [&](std::size_t place) {
-      Link& link = *links_.neighbours()[place];
-      if (&link != from && has_room(link)) visit(link);
-    });
+    for_each_bit(entry_for(origins_, origin).subscribers[static_cast<std::size_t>(audience)],
+                 [&](std::size_t place) {
+                   Link& link = *links_.neighbours()[place];
+                   if (&link != from && has_room(link)) visit(link);
+                 });
   }
 
  private:
   static constexpr std::size_t kMaxControlBytes = 256 << 10;
 
   struct Origin {
-    std::uint64_t subscribers = 0;  // As places in `Links::neighbours`.
+    // As places in `Links::neighbours`.
+    std::array<std::uint64_t, kAudiences> subscribers{};
     Time received_at = 0;
     Time mending_until = 0;
     MachineId found_through = 0;  // The neighbour that ended the last gap.
@@ -48,7 +57,10 @@ class Subscriptions {
   [[nodiscard]] bool is_overdue(const Origin& origin) const;
   [[nodiscard]] std::uint64_t bit_of_neighbour(MachineId machine) const;
   [[nodiscard]] std::uint64_t sources_of(MachineId machine);
+  [[nodiscard]] std::uint64_t sources_of(MachineId machine, std::size_t audience);
+  void subscribe(std::size_t audience);
   void subscribe();
+  void show_interest() const;
   void collate();
 
   Context& context_;
@@ -58,6 +70,9 @@ class Subscriptions {
   std::optional<std::uint64_t> neighbours_version_;  // Empty while the subscribers are out of date.
   std::uint64_t routes_version_ = 0;
   Time subscribed_at_ = 0;
+  std::array<Time, kAudiences> interest_until_{};
+  Time asked_since_ = 0;  // About holders, without a lapse.
+  bool have_audiences_changed_ = false;
   std::vector<std::uint64_t> wanted_;
   std::vector<std::uint64_t> added_;
 };

@@ -7,47 +7,64 @@ namespace {
 constexpr Time kRetimingGap = 2 * kSecond;
 constexpr Time kAnnouncementShifts = 8;
 
-}  // namespace
-
-void HolderFeed::put_claims(std::span<const HolderClaim> claims, Buffer& out) const {
-  const std::uint64_t base = context_.identity.epoch;
+void put_claims(const Context& context, std::span<const HolderClaim> claims, Buffer& out) {
+  const std::uint64_t base = context.identity.epoch;
   for (const HolderClaim& claim : claims) {
-    out.varint(claim.holding.worker);
+    put_cued(out, claim.holding.worker, claim.cue);
     out.step(base, claim.holding.incarnation);
     out.varint(claim.subject);
     out.step(base, claim.subject_incarnation);
     out.varint(claim.holding.event);
     out.varint(claim.holding.send_count);
-    put_age(out, context_.now - claim.holding.since());
+    put_age(out, context.now - claim.holding.since());
   }
 }
 
-void HolderFeed::take_entries(const Source& source, Reader& in) {
+// Visits those whose workers this machine has room for.
+template <class Visit>
+void take_claims(Context& context, const Source& source, Reader& in, Visit visit) {
   const std::uint64_t base = source.edition.epoch;
-  Timing& timing = entry_for(timings_, source.machine);
-  if (std::exchange(timing.epoch, base) != base) timing.worst_offset = kEndOfTime;
-  timing.worst_offset = std::min(timing.worst_offset, clocks_.here(source.machine, base, 0));
   while (!in.empty()) {
-    HolderClaim claim{.origin = source.machine, .transit = context_.now - source.written_at};
-    claim.holding.worker = take_worker(in);
+    const auto [holder, cue] = take_cued(in);
+    HolderClaim claim{
+        .origin = source.machine, .transit = context.now - source.written_at, .cue = cue};
+    claim.holding.worker = holder;
     claim.holding.incarnation = in.step(base);
     claim.subject = take_worker(in);
     claim.subject_incarnation = in.step(base);
     claim.holding.event = in.varint();
     claim.holding.send_count = in.varint();
     claim.holding.set_since(source.written_at - take_age(in));
-    if (!in.ok() || claim.holding.incarnation == 0 || !context_.grow_to_hold(claim.holding.worker))
-      continue;
-    if (claim.subject_incarnation == 0) {
-      holders_.note_objection(claim.holding.worker);
-    } else if (context_.grow_to_hold(claim.subject)) {
-      holders_.offer(claim);
-    }
+    if (in.ok() && claim.holding.incarnation != 0 &&
+        context.grow_to_hold(std::max(holder, claim.subject)))
+      visit(claim);
   }
 }
 
+}  // namespace
+
+void HolderPreviews::put(bool /*is_regular*/, Buffer& out) {
+  put_claims(context_, holders_.previews(), out);
+  holders_.previews().clear();
+}
+
+void HolderPreviews::take(const Source& source, Reader& in) {
+  take_claims(context_, source, in, [&](const HolderClaim& claim) { holders_.preview(claim); });
+}
+
+void HolderFeed::take_entries(const Source& source, Reader& in) {
+  const std::uint64_t epoch = source.edition.epoch;
+  Timing& timing = entry_for(timings_, source.machine);
+  if (std::exchange(timing.epoch, epoch) != epoch) timing.worst_offset = kEndOfTime;
+  timing.worst_offset = std::min(timing.worst_offset, clocks_.here(source.machine, epoch, 0));
+  take_claims(context_, source, in, [&](const HolderClaim& claim) {
+    claim.subject_incarnation != 0 ? holders_.offer(claim)
+                                   : holders_.note_objection(claim.holding.worker);
+  });
+}
+
 void HolderFeed::put_news(bool /*is_regular*/, Buffer& out) {
-  put_claims(holders_.outgoing(), out);
+  put_claims(context_, holders_.outgoing(), out);
   for (const HolderClaim& claim : holders_.outgoing()) log({0, claim.subject});
   holders_.note_announced();
   if (context_.now >= announce_at_) announce_at_ = kEndOfTime;
@@ -56,14 +73,14 @@ void HolderFeed::put_news(bool /*is_regular*/, Buffer& out) {
 bool HolderFeed::put_standing(FeedKey key, Buffer& out) {
   standing_.clear();
   const bool names_any = holders_.list_standing(key.place, standing_);
-  put_claims(standing_, out);
+  put_claims(context_, standing_, out);
   return names_any;
 }
 
 void HolderFeed::begin_repair(Buffer& out) {
   standing_.clear();
   holders_.list_own_ages(standing_);
-  put_claims(standing_, out);
+  put_claims(context_, standing_, out);
 }
 
 // Every worker's new event is claimed at the start of an interval. Machines take turns, so that

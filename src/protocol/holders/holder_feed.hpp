@@ -20,7 +20,7 @@ class HolderFeed final : public Feed {
   void update();
   [[nodiscard]] Time next_due() const { return announce_at_; }
   [[nodiscard]] Time urgent_at() const override {
-    return holders_.has_news() ? announce_at_ : kEndOfTime;
+    return std::min(holders_.has_news() ? announce_at_ : kEndOfTime, holders_.deferred_until());
   }
 
  private:
@@ -36,7 +36,6 @@ class HolderFeed final : public Feed {
   bool put_standing(FeedKey key, Buffer& out) override;
   void begin_repair(Buffer& out) override;
   void take_entries(const Source& source, Reader& in) override;
-  void put_claims(std::span<const HolderClaim> claims, Buffer& out) const;
   [[nodiscard]] Time next_announcement() const;
   [[nodiscard]] bool is_any_late() const;
   void retime_if_better(MachineId machine);
@@ -48,6 +47,22 @@ class HolderFeed final : public Feed {
   std::vector<HolderClaim> standing_;
   Time announce_at_ = kEndOfTime;
   bool has_begun_ = false;
+};
+
+// The claims that go only where someone is asking. They have no versions, and are never repaired.
+class HolderPreviews final : public BulletinPart {
+ public:
+  HolderPreviews(Context& context, Holders& holders) : context_(context), holders_(holders) {}
+
+  [[nodiscard]] Time urgent_at() const override {
+    return holders_.previews().empty() ? kEndOfTime : 0;
+  }
+  void put(bool is_regular, Buffer& out) override;
+  void take(const Source& source, Reader& in) override;
+
+ private:
+  Context& context_;
+  Holders& holders_;
 };
 
 }  // namespace hearsay

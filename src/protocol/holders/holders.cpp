@@ -11,6 +11,8 @@ constexpr Time kPass = 4 * kTick;  // What a review of all subjects usually take
 // longer than the second.
 constexpr Time kLongestPromptGap = 4 * kTick;
 constexpr Time kLongestPromptPasses = 6 * kPass;
+// A regular bulletin comes sooner, unless the machine is very short of CPU.
+constexpr Time kLongestDeferral = 5 * kTick;
 constexpr Time kReviewPause = kMillisecond;
 
 }  // namespace
@@ -22,6 +24,8 @@ void Holders::grow() {
   hesitations_.resize(context_.columns);
   notices_.reserve(context_.plan.max_columns);
   notices_.resize(context_.columns);
+  read_at_.reserve(context_.plan.max_columns);
+  read_at_.resize(context_.columns);
   restarts_seen_.reserve(context_.plan.max_columns);
   restarts_seen_.resize(context_.columns);
   for (auto* set : {&straggling_, &earlier_, &to_restate_})
@@ -36,8 +40,13 @@ void Holders::touch(const Raised& raised) {
     touched_[block] |= raised.masks[block];
 }
 
-void Holders::nominate(WorkerId subject) {
-  if (std::ranges::find(nominated_, subject) == nominated_.end()) nominated_.push_back(subject);
+void Holders::nominate(WorkerId subject, Cue cue) {
+  const auto earlier = std::ranges::find(nominated_, subject, &std::pair<WorkerId, Cue>::first);
+  if (earlier == nominated_.end()) {
+    nominated_.emplace_back(subject, cue);
+  } else if (cue != Cue::preview) {
+    earlier->second = cue;
+  }
 }
 
 void Holders::offer(const HolderClaim& claim) {
@@ -47,7 +56,10 @@ void Holders::offer(const HolderClaim& claim) {
 }
 
 void Holders::place_offers() {
-  std::erase_if(offers_, [&](const HolderClaim& claim) { return tables_.place_in_lead(claim); });
+  std::erase_if(offers_, [&](const HolderClaim& claim) {
+    tables_.take_cue(claim);
+    return tables_.place_in_lead(claim);
+  });
   for (const HolderClaim& claim : offers_) tables_.expect_standings(claim.subject);
   for (const HolderClaim& claim : offers_) tables_.expect_rivals(claim.subject);
   for (const HolderClaim& claim : offers_) {
@@ -59,16 +71,44 @@ void Holders::place_offers() {
   offers_.clear();
 }
 
-// Longer than the gap between a busy subject's nominations, and their way here.
-Time Holders::hold_off() const {
+// A hold-off is longer than the gap between a busy subject's claims, and their way here.
+void Holders::review_pace() {
   const Time gap = announcement_gap(context_);
-  return std::max(context_.view.header->event_resolution.load(std::memory_order_relaxed), gap) +
-         2 * gap;
+  const Time interval =
+      std::max(context_.view.header->event_resolution.load(std::memory_order_relaxed), gap);
+  const Time deferral = has_previews(context_) ? context_.policy.claims.period(4 * kTick) : 0;
+  hold_off_ = interval + 2 * gap + deferral;
+  previewed_hold_off_ = hold_off_ + context_.tuning.answers.claim_gap_for_all;
+  earlier_hold_off_ = std::min(interval, 4 * kTick) + 2 * gap;
+
+  heard_at_.assign(1, context_.now - 4 * kTick);
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (machine.id != context_.self && roster_.is_heard(machine.id))
+      heard_at_.push_back(roster_.heard_at(machine.id));
+  }
+  const auto middle = heard_at_.begin() + std::ssize(heard_at_) / 2;
+  std::ranges::nth_element(heard_at_, middle);
+  typically_heard_at_ = *middle;
 }
 
 // Every machine pays for a better runner-up, which the subject's next event makes useless.
-Time Holders::runner_up_hold_off() const {
-  return hold_off() + static_cast<Time>(context_.fleet.machines.size()) * kMillisecond;
+Time Holders::runner_up_hold_off(WorkerId subject) const {
+  return hold_off(subject) + static_cast<Time>(context_.fleet.machines.size()) * kMillisecond;
+}
+
+// Whether a reader here may be the subject's last, and should not wait for nominations that will
+// never come. Its signs of life are compared with other machines', so that lateness here does not
+// count. Hundreds of machines may have read more than the table shows, so the latest go first.
+bool Holders::has_stopped(WorkerId subject) const {
+  if ((read_[subject / 64] & bit_of(subject)) == 0) return false;
+  const Time alive_at = roster_.alive_at(subject);
+  const Time missed = typically_heard_at_ - alive_at;
+  const Time least = context_.policy.life.period(6 * kTick);
+  if (missed < least) return false;
+  const std::uint32_t read_ms_ago =
+      static_cast<std::uint32_t>(context_.now / kMillisecond) - read_at_[subject];
+  const Time read_at = context_.now - read_ms_ago * kMillisecond;
+  return missed >= least + kTick + (alive_at - read_at);
 }
 
 // A tie gives the first claim's time, since a machine that missed it must not take this for news.
@@ -82,6 +122,7 @@ Time Holders::first_learnt(WorkerId subject, Stamp stamp) {
 }
 
 void Holders::note_gap(Time from) {
+  review_pace();
   from = std::max(from, updated_at_);
   for (const auto& resident : residents_) {
     resident->absorb([&](WorkerId column) { touch(column); });
@@ -91,7 +132,7 @@ void Holders::note_gap(Time from) {
       if (subject == resident->id || known <= tables_.best(subject)) continue;
       if (known > notices_[subject].stamp) notices_[subject] = {known, from};
       if (context_.now >= behind_until_) gap_began_ = from;
-      behind_until_ = context_.now + hold_off() + kPass;
+      behind_until_ = context_.now + hold_off(subject) + kPass;
     }
   }
 }
@@ -168,38 +209,72 @@ void Holders::restate_those_due() {
   }
 }
 
+void Holders::announce_nominated(HolderClaim claim, Cue cue) {
+  claim.cue = cue;
+  tables_.take_cue(claim);
+  outgoing_.push_back(claim);
+  if (has_previews(context_) &&
+      2 * outgoing_.size() < context_.tuning.answers.claims_per_bulletin) {
+    deferred_until_ =
+        std::min(deferred_until_, context_.now + context_.policy.claims.period(kLongestDeferral));
+  } else {
+    has_news_ = true;
+  }
+}
+
+void Holders::answer_nomination(WorkerId subject, Cue cue) {
+  gather(subject, true, tables_.best(subject));
+  if (candidates_.empty()) return;
+  const HolderClaim& first = candidates_.front();
+  if (has_previews(context_)) {
+    tables_.preview(first);
+    previews_.push_back(first);
+  }
+  if (cue == Cue::preview) {
+    // The nomination that was for the tables may have been lost.
+    const Tables::Progress& progress = tables_.progress(subject);
+    if (progress.is_previewed && progress.is_wide &&
+        context_.now - progress.improved_at[0] <
+            context_.tuning.answers.claim_gap_for_all + kLongestDeferral) {
+      return;
+    }
+    cue = Cue::more;
+  }
+  if (!has_room()) return;
+  const auto is_beaten = [&](const HolderClaim& other) {
+    return other.subject_incarnation == first.subject_incarnation &&
+           other.holding.send_count <= first.holding.send_count;
+  };
+  if (std::ranges::all_of(candidates_, is_beaten) && tables_.place_in_lead(first))
+    return announce_nominated(first, cue);
+  tables_.settle(subject);
+  for (const HolderClaim& candidate : candidates_) {
+    const bool changes_cue =
+        &candidate == &first && tables_.progress(subject).is_previewed == (cue == Cue::last);
+    if (!has_room() || (!changes_cue && tables_.rank(candidate) != Rank::top)) continue;
+    tables_.place(candidate);
+    announce_nominated(candidate, cue);
+  }
+}
+
 void Holders::answer_nominations() {
   place_offers();
-  for (const WorkerId subject : nominated_) {
-    gather(subject, true, tables_.best(subject));
-    if (candidates_.empty() || !has_room()) continue;
-    const HolderClaim& first = candidates_.front();
-    const auto is_beaten = [&](const HolderClaim& other) {
-      return other.subject_incarnation == first.subject_incarnation &&
-             other.holding.send_count <= first.holding.send_count;
-    };
-    if (std::ranges::all_of(candidates_, is_beaten) && tables_.place_in_lead(first)) {
-      announce(first, Rank::top);
-      continue;
-    }
-    tables_.settle(subject);
-    for (const HolderClaim& candidate : candidates_) {
-      if (!has_room() || tables_.rank(candidate) != Rank::top) continue;
-      claim(candidate, Rank::top);
-    }
-  }
+  for (const auto& [subject, cue] : nominated_) answer_nomination(subject, cue);
   nominated_.clear();
 }
 
 // Whether the table has gone long enough without this claim.
 bool Holders::is_ripe(const HolderClaim& claim, Rank rank) const {
+  // After a gap this machine can only guess when its workers learnt, so it hears the others first.
+  if (context_.now - context_.awake_since < earlier_hold_off_) return false;
   const Tables::Progress& progress = tables_.progress(claim.subject);
   const bool is_newest = claim.subject_incarnation >= tables_.of(claim.subject)[0].incarnation;
-  Time since = progress.improved_at[is_newest ? 0 : 1];
-  if (rank == Rank::outsider && is_newest) since = std::min(since, progress.narrow_since);
-  // After a gap this machine can only guess when its workers learnt, so it hears the others first.
-  since = std::max(since, context_.awake_since);
-  return context_.now - since >= (rank == Rank::runner_up ? runner_up_hold_off() : hold_off());
+  const Time still_for = context_.now - progress.improved_at[is_newest ? 0 : 1];
+  if (rank == Rank::runner_up) return still_for >= runner_up_hold_off(claim.subject);
+  if (!is_newest) return still_for >= earlier_hold_off_;
+  if (rank == Rank::outsider)
+    return std::max(still_for, context_.now - progress.narrow_since) >= hold_off_;
+  return still_for >= hold_off(claim.subject) || has_stopped(claim.subject);
 }
 
 // Many machines may have a runner-up. About eight speak at first, and twice as many each time.
@@ -226,7 +301,8 @@ bool Holders::have_all_read_current(WorkerId subject) const {
 // Returns whether anything is left that may have to be claimed later.
 bool Holders::consider(WorkerId subject) {
   const Tables::Progress& progress = tables_.progress(subject);
-  const bool is_busy = context_.now - progress.improved_at[0] < hold_off();
+  const bool is_busy =
+      context_.now - progress.improved_at[0] < hold_off(subject) && !has_stopped(subject);
   std::uint64_t& earlier = earlier_[subject / 64];
   const bool for_earlier = (earlier & bit_of(subject)) != 0;
   if (is_busy && progress.narrow_since == 0 && !for_earlier) return true;
@@ -234,8 +310,8 @@ bool Holders::consider(WorkerId subject) {
   earlier &= ~bit_of(subject);
   if (for_earlier && have_all_read_current(subject)) straggling_[subject / 64] &= ~bit_of(subject);
   std::uint64_t& read = read_[subject / 64];
-  const bool winners_only =
-      progress.narrow_since == 0 && context_.now - progress.improved_at[0] < runner_up_hold_off();
+  const bool winners_only = progress.narrow_since == 0 &&
+                            context_.now - progress.improved_at[0] < runner_up_hold_off(subject);
   gather(subject, (read & bit_of(subject)) != 0,
          winners_only ? tables_.best(subject) : tables_.bar(subject));
   bool left = false;
@@ -370,6 +446,7 @@ void Holders::follow_roster() {
 
 void Holders::tick() {
   if (touched_.empty() || ++ticks_ % context_.policy.claims.factor != 0) return;
+  review_pace();
   if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) review_doubts();
   follow_roster();
   const std::size_t words =

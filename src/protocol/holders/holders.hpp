@@ -43,10 +43,12 @@ class Holders {
   // One of them has read from this subject.
   void note_reading(std::size_t subject) {
     touch(subject);
+    read_at_[subject] = static_cast<std::uint32_t>(context_.now / kMillisecond);
     read_[subject / 64] |= bit_of(subject);
     earlier_[subject / 64] |= straggling_[subject / 64] & bit_of(subject);
   }
-  void nominate(WorkerId subject);
+  void nominate(WorkerId subject, Cue cue);
+  void preview(const HolderClaim& claim) const { tables_.preview(claim); }
   // Another machine's claim. It is in its table after the next `update`.
   void offer(const HolderClaim& claim);
   // Whether, since the last call, a claim of that machine's named a holder not known to run.
@@ -81,10 +83,15 @@ class Holders {
   [[nodiscard]] std::span<const HolderClaim> outgoing() const { return outgoing_; }
   // Whether any of them is a new winner, which should not wait.
   [[nodiscard]] bool has_news() const { return has_news_; }
+  // When the winners that wait for a regular bulletin should wait no longer.
+  [[nodiscard]] Time deferred_until() const { return deferred_until_; }
   void note_announced() {
     outgoing_.clear();
     has_news_ = false;
+    deferred_until_ = kEndOfTime;
   }
+  // Those for the machines where someone is asking. The caller empties it.
+  [[nodiscard]] std::vector<HolderClaim>& previews() { return previews_; }
 
  private:
   // How often this machine has left a table's next change to others.
@@ -103,6 +110,9 @@ class Holders {
   void place_offers();
   void gather(WorkerId subject, bool with_readings, Stamp bar);
   bool is_my_turn(WorkerId subject);
+  [[nodiscard]] bool has_stopped(WorkerId subject) const;
+  void answer_nomination(WorkerId subject, Cue cue);
+  void announce_nominated(HolderClaim claim, Cue cue);
   [[nodiscard]] bool is_ripe(const HolderClaim& claim, Rank rank) const;
   void announce(const HolderClaim& claim, Rank rank);
   void claim(const HolderClaim& claim, Rank rank);
@@ -114,8 +124,11 @@ class Holders {
   void follow_roster();
   void restate_later(WorkerId subject);
   void restate_those_due();
-  [[nodiscard]] Time hold_off() const;
-  [[nodiscard]] Time runner_up_hold_off() const;
+  void review_pace();
+  [[nodiscard]] Time hold_off(WorkerId subject) const {
+    return tables_.progress(subject).is_previewed ? previewed_hold_off_ : hold_off_;
+  }
+  [[nodiscard]] Time runner_up_hold_off(WorkerId subject) const;
   [[nodiscard]] bool has_room() const {
     return outgoing_.size() < context_.tuning.answers.claims_per_bulletin;
   }
@@ -141,7 +154,17 @@ class Holders {
   std::vector<std::uint32_t> restarts_seen_;
   std::vector<Hesitation> hesitations_;
   std::vector<Notice> notices_;
-  std::vector<WorkerId> nominated_;
+  std::vector<std::uint32_t> read_at_;  // When a reading was last noticed, in ms that wrap.
+  std::vector<std::pair<WorkerId, Cue>> nominated_;
+  std::vector<HolderClaim> previews_;
+  Time deferred_until_ = kEndOfTime;
+  // How long a table must have stood still before anyone speaks up: usually, while previews are
+  // being made, and for an incarnation that nominates nobody any more.
+  Time hold_off_ = 0;
+  Time previewed_hold_off_ = 0;
+  Time earlier_hold_off_ = 0;
+  Time typically_heard_at_ = 0;  // The median over the machines that are heard.
+  std::vector<Time> heard_at_;
   std::vector<HolderClaim> offers_;
   std::vector<HolderClaim> candidates_;
   std::vector<HolderClaim> outgoing_;

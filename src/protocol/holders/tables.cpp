@@ -146,6 +146,8 @@ void Tables::grow() {
   for (std::size_t subject = progress_.size(); subject < context_.columns; ++subject) {
     Seqlock<Standings>& standings = context_.view.column(subject).standings;
     if (standings.torn()) standings.edit([](Standings& all) { all = {}; });
+    if (Seqlock<Preview>& last = context_.view.preview(subject); last.torn())
+      last.edit([](Preview& torn) { torn = {}; });
     // The last agent may have died in an edit, or between the two.
     const Stamp best{standings.peek()[0].incarnation, standings.peek()[0].best_event};
     if (Seqlock<Lead>& lead = context_.view.lead(subject);
@@ -254,6 +256,24 @@ void Tables::correct_age(const HolderClaim& claim) {
   if (!is_closer && since + claim.transit + kLargestCorrection >= known) return;
   progress.transit = claim.transit;
   context_.view.lead(claim.subject).edit([&](Lead& lead) { lead.learnt_at = since; });
+}
+
+void Tables::preview(const HolderClaim& claim) const {
+  Seqlock<Preview>& shown = context_.view.preview(claim.subject);
+  const Preview& old = shown.peek();
+  const Holding& fresh = claim.holding;
+  if (fresh.worker != claim.subject && Stamp{claim.subject_incarnation, fresh.event}.known() &&
+      std::tuple(claim.subject_incarnation, fresh.event, fresh.send_count) >
+          std::tuple(old.subject_incarnation, old.holding.event, old.holding.send_count)) {
+    shown.edit([&](Preview& live) { live = {claim.subject_incarnation, fresh}; });
+  }
+}
+
+// Claims come from different machines, in any order.
+void Tables::take_cue(const HolderClaim& claim) {
+  if (claim.cue != Cue::none &&
+      Stamp{claim.subject_incarnation, claim.holding.event} >= best(claim.subject))
+    progress_[claim.subject].is_previewed = claim.cue != Cue::last;
 }
 
 bool Tables::place_in_lead(const HolderClaim& claim) {

@@ -5,6 +5,7 @@
 // and the last reader, and it does all that again with the holders in doubt left out.
 #pragma once
 
+#include "protocol/holders/cue.hpp"
 #include "protocol/liveness/doubts.hpp"
 
 namespace hearsay {
@@ -16,6 +17,7 @@ struct HolderClaim {
   // Of one that another machine has made. Its time is too early by at most what it took to come.
   MachineId origin = 0;
   Time transit = 0;
+  Cue cue = Cue::none;
 };
 
 // What a claim adds to its table. An outsider is a runner-up on a machine that the table needs.
@@ -32,14 +34,18 @@ class Tables {
     // `inspect` may no longer see why the tables need a review: a claim has removed the lost
     // holder, or a doubt has ended that kept a better holder out.
     bool was_shaken = false;
-    bool is_wide = false;     // The newest generation is known to need no outsider.
-    bool has_winners = true;  // The lead may have some.
+    bool is_wide = false;       // The newest generation is known to need no outsider.
+    bool is_previewed = false;  // By the last cue.
+    bool has_winners = true;    // The lead may have some.
   };
 
   Tables(Context& context, const Roster& roster, const Doubts& doubts)
       : context_(context), roster_(roster), doubts_(doubts) {}
   void grow();
 
+  void preview(const HolderClaim& claim) const;
+  // Call before a claim is placed.
+  void take_cue(const HolderClaim& claim);
   // Places a claim if it only gives a wide table a new winner, and says whether it did.
   bool place_in_lead(const HolderClaim& claim);
   // Moves the lead's winners into the standings. `rank`, `widens`, `bar` and `of` see only those.

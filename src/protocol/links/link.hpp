@@ -127,9 +127,10 @@ struct Link {
   DifferenceWriter report_writer;
   DifferenceReader report_reader;
 
-  MachineSet states_owed;                 // Link states that the peer may lack.
-  std::vector<std::uint64_t> peer_wants;  // Whose bulletins to pass on to it, as bits.
-  std::vector<std::uint64_t> wanted;      // Whose it was asked for.
+  MachineSet states_owed;  // Link states that the peer may lack.
+  // For each audience, as bits: whose bulletins to pass on to it, and whose it was asked for.
+  std::array<std::vector<std::uint64_t>, kAudiences> peer_wants;
+  std::array<std::vector<std::uint64_t>, kAudiences> wanted;
   bool floors_owed = false;
   bool briefed = false;  // It has been owed every link state once.
 };

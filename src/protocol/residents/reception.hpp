@@ -31,7 +31,9 @@ struct Trail {
   Time left_at = 0;
   Stamp nominated_stamp;
   Time nominated_at = 0;
+  Time for_all_at = 0;  // When a nomination was last for every machine's tables.
   bool nominated = true;
+  bool is_previewed = false;  // Its last cue promised more.
 };
 
 }  // namespace hearsay

@@ -36,19 +36,14 @@ const Landmark* Landmarks::find(std::uint64_t name) const {
   return found != all_.end() ? &*found : nullptr;
 }
 
-bool Landmarks::has_spread(const Landmark& landmark) const {
-  return context_.now - landmark.seen_at >=
-         context_.policy.messages.period(context_.tuning.answers.landmark_spread_time);
-}
-
-const Landmark* Landmarks::between(const Row& earlier, const Row& present,
-                                   std::size_t source_limit) const {
+const Landmark* Landmarks::between(const Row& earlier, const Row& present, std::size_t source_limit,
+                                   Time spread_time) const {
   // If one of a source's landmarks is too old, so are all before it.
   Sources too_old;
   for (std::size_t index = 0; index < std::min(all_.size(), kUsed); ++index) {
     const Landmark& landmark = all_[index];
-    if (landmark.source >= source_limit || too_old.has(landmark.source) || !has_spread(landmark) ||
-        !present.covers(*landmark.row)) {
+    if (landmark.source >= source_limit || too_old.has(landmark.source) ||
+        context_.now - landmark.seen_at < spread_time || !present.covers(*landmark.row)) {
       continue;
     }
     if (landmark.row->covers(earlier)) return &landmark;

@@ -25,15 +25,13 @@ class Landmarks {
   void add(std::uint64_t name, WorkerId source, SharedRow row);
   [[nodiscard]] const Landmark* find(std::uint64_t name) const;
   // The newest that has all of `earlier` and no more than `present`, and that other machines have
-  // had time to get. Only sources below `source_limit` count.
+  // had `spread_time` to get. Only sources below `source_limit` count.
   [[nodiscard]] const Landmark* between(const Row& earlier, const Row& present,
-                                        std::size_t source_limit) const;
+                                        std::size_t source_limit, Time spread_time) const;
   // Whether so few workers of lower ids are offering theirs that this one may too.
   [[nodiscard]] bool has_room_for(WorkerId source) const;
 
  private:
-  [[nodiscard]] bool has_spread(const Landmark& landmark) const;
-
   const Context& context_;
   // The newest first.
   std::deque<Landmark> all_;

@@ -52,7 +52,7 @@ bool Reporter::should_offer(const Resident& resident, const Progress& progress) 
 }
 
 bool Reporter::is_due(const Resident& resident, const Progress& progress) {
-  const Time behind = context_.now - progress.reported_at;
+  const Time behind = context_.now - std::max(progress.reported_at, progress.previewed_at);
   if (context_.now < progress.popular_until) return true;
   if (progress.filling) return behind > tuning_.row_patience_while_filling;
   return !uses_landmarks() || progress.incarnation != resident.grant().incarnation ||
@@ -94,10 +94,13 @@ std::optional<RowOwner> Reporter::note_pull(WorkerId worker) {
 }
 
 Row Reporter::shareable_row(const RowOwner& owner) const {
-  Row row = residents_.find(owner.worker)->row.row();
+  const Resident& resident = *residents_.find(owner.worker);
+  Row row = resident.row.row();
   if (uses_landmarks() && owner.own_event != 0) {
-    row.set(owner.worker,
-            std::min(row.get(owner.worker), context_.view.lead(owner.worker).peek().best));
+    // The tables lag while previews are made, but others then soon learn whatever has left.
+    const Stamp learnt = resident.trail.is_previewed ? resident.trail.stamp
+                                                     : context_.view.lead(owner.worker).peek().best;
+    row.set(owner.worker, std::min(row.get(owner.worker), learnt));
   }
   return row;
 }
@@ -107,9 +110,21 @@ bool Reporter::pass_landmark(const Resident& resident, Progress& progress) {
   Sample& sample = progress.sample;
   if (sample.taken.version != 0) {
     const std::size_t limit = is_source(progress) ? resident.id : kMaxWorkers;
+    // All machines are told now and then, and when the row has stopped changing.
+    const bool is_for_all =
+        !has_previews(context_) || progress.incarnation != resident.grant().incarnation ||
+        sample.taken.version == resident.row.version() ||
+        context_.now - progress.sent_at >= stretched(tuning_.report_gap_for_all);
+    const Time spread_time =
+        is_for_all ? stretched(tuning_.landmark_spread_time) : tuning_.preview_spread_time;
     if (const Landmark* found =
-            reports_.landmarks().between(sample.row, resident.row.row(), limit)) {
-      join(Form::passed_landmark, found, note_reported(resident, progress, sample.taken));
+            reports_.landmarks().between(sample.row, resident.row.row(), limit, spread_time)) {
+      if (is_for_all) {
+        join(Form::passed_landmark, found, note_reported(resident, progress, sample.taken));
+      } else {
+        join(Form::preview, found, dated(resident, sample.taken.version, sample.taken.at));
+        progress.previewed_at = sample.taken.at;
+      }
       progress.served_at = context_.now;
       sample.take(resident, context_.now);
       return true;
@@ -195,7 +210,8 @@ void Reporter::update() {
   }
 }
 
-// A row that has changed since its last report is listed as that report had it.
+// A row that has changed since its last report is listed as that report had it, unless it is busy
+// enough to be reported again soon.
 void Reporter::take_inventory() {
   const Time gap = stretched(tuning_.inventory_gap);
   inventory_at_ = context_.now + gap - kTicksPerCut * kTick / 2;
@@ -204,7 +220,7 @@ void Reporter::take_inventory() {
     if (std::exchange(progress.pulls, 0) * kSecond > tuning_.pulls_worth_a_report * gap)
       progress.popular_until = context_.now + tuning_.interest_lasts;
     const Resident& resident = *residents_.find(worker);
-    if (progress.incarnation == resident.grant().incarnation &&
+    if (progress.incarnation == resident.grant().incarnation && !is_previewed(progress) &&
         context_.now - progress.sent_at > stretched(kReportSpread)) {
       owners.push_back(dated(resident, progress.reported_version, progress.reported_at));
     }
@@ -215,7 +231,8 @@ void Reporter::take_inventory() {
 // Machines cut at different ticks, so that none gets all their reports at once.
 void Reporter::tick() {
   absorbed_at_ = context_.now;
-  const Time period = stretched(kTicksPerCut);
+  // Previews cost other machines little, so a shortage of CPU need not delay them.
+  const Time period = has_previews(context_) ? kTicksPerCut : stretched(kTicksPerCut);
   const Time since = (context_.now - cut_at_) / kTick;
   const bool is_turn = (context_.fleet_time() / kTick + context_.self) % period == 0;
   if (since <= (is_turn ? period / 2 : period + period / 2)) return;

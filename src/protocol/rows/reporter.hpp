@@ -7,6 +7,7 @@
 
 #include <map>
 
+#include "protocol/holders/cue.hpp"
 #include "protocol/rows/row_reports.hpp"
 
 namespace hearsay {
@@ -51,6 +52,8 @@ class Reporter {
     std::uint64_t reported_version = 0;
     Time reported_at;  // The last report has all that it knew at this time.
     Time sent_at = 0;  // When the last report was made.
+    // The last preview has all that it knew at this time. Previews do not count as reports.
+    Time previewed_at = kLongAgo;
 
     unsigned pulls = 0;  // Since the last inventory.
     Time popular_until = 0;
@@ -76,6 +79,9 @@ class Reporter {
   double report_whole(const Resident& resident, Progress& progress, RowReport::Form form);
   [[nodiscard]] RowOwner dated(const Resident& resident, std::uint64_t changes, Time as_of) const;
   [[nodiscard]] Time stretched(Time usual) const { return context_.policy.messages.period(usual); }
+  [[nodiscard]] bool is_previewed(const Progress& progress) const {
+    return context_.now - progress.previewed_at < tuning_.row_patience;
+  }
   void join(RowReport::Form form, const Landmark* landmark, const RowOwner& owner);
   void take_inventory();
   void cut();

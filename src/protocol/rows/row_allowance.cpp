@@ -37,9 +37,11 @@ bool RowAllowance::spend_on_row(std::size_t bytes) {
   return spend(relayed_, amount, context_.now);
 }
 
+// A landmark serves the whole fleet's busy workers, so a starved relay is slower to drop it.
 bool RowAllowance::spend_on_landmark(std::size_t bytes) {
+  const double amount = cost(bytes) / static_cast<double>(context_.policy.claims.factor);
   return spend(landmarks_,
-               std::min(cost(bytes), kLongestDebtSeconds * tuning().landmark_bytes_per_second),
+               std::min(amount, kLongestDebtSeconds * tuning().landmark_bytes_per_second),
                context_.now);
 }
 

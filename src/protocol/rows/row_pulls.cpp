@@ -25,13 +25,9 @@ RowPulls::RowPulls(Context& context, const Roster& roster, Matrix& matrix, Repai
   repairs.serve(Topic::row, *this);
 }
 
-void RowPulls::take_interests() {
-  std::array<WorkerId, 1024> asked;
-  for (const WorkerId worker : std::span(asked).first(context_.host.take_asked_rows(asked))) {
-    if (worker >= context_.columns) continue;
-    interests_[worker].until = context_.now + context_.tuning.answers.interest_lasts;
-    matrix_.pin(worker, true);
-  }
+void RowPulls::note_interest(WorkerId worker) {
+  interests_[worker].until = context_.now + context_.tuning.answers.interest_lasts;
+  matrix_.pin(worker, true);
 }
 
 // The body is empty if there is nothing to say, and has no row if the asker holds this version.
@@ -119,7 +115,6 @@ void RowPulls::pull_those_missed() {
 }
 
 void RowPulls::tick() {
-  take_interests();
   pull_those_asked_about();
   pull_those_missed();
 }

@@ -12,6 +12,7 @@ class RowPulls final : Repairable {
   RowPulls(Context& context, const Roster& roster, Matrix& matrix, Repairs& repairs,
            RowReports& reports, Reporter& reporter);
 
+  void note_interest(WorkerId worker);
   void tick();
 
  private:
@@ -22,7 +23,6 @@ class RowPulls final : Repairable {
 
   void put_repair(const Ask& ask, const Session& session, Lane& lane) override;
   void take_repair(const Source& source, const Ask& ask, Lane& lane, Reader& in) override;
-  void take_interests();
   void pull(WorkerId worker);
   void pull_those_asked_about();
   void pull_those_missed();

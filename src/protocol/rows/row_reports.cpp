@@ -22,10 +22,12 @@ void RowReports::start_head(Form form, std::span<const RowOwner> owners) {
 
 // Each link has its own reference row, so the row may be written anew for each. Returns the least
 // size.
-std::size_t RowReports::pass_on(MachineId origin, Bytes head, const Row* row, const Link* from) {
+std::size_t RowReports::pass_on(Form form, MachineId origin, Bytes head, const Row* row,
+                                const Link* from) {
   std::size_t least = 0;
   ++rows_passed_;
-  subscriptions_.for_each_subscriber(origin, from, [&](Link& link) {
+  const Audience audience = form == Form::preview ? Audience::rows : Audience::all;
+  subscriptions_.for_each_subscriber(audience, origin, from, [&](Link& link) {
     const std::size_t size = put_record(link.control, Record::row_report, [&] {
       link.control.append(head);
       if (row != nullptr) link.report_writer.write_row(*row, rows_passed_, coded_, link.control);
@@ -57,7 +59,7 @@ double RowReports::publish(RowReport report) {
   }
   if (report.landmark != 0) head_.fixed(report.landmark);
   const Row* row = has_row(report.form) ? report.row.get() : nullptr;
-  const std::size_t size = pass_on(context_.self, head_.bytes(), row, nullptr);
+  const std::size_t size = pass_on(report.form, context_.self, head_.bytes(), row, nullptr);
   if (row != nullptr) spend(report.form, size);
   store(report.form, report.owners, report.landmark, report.row.get());
   return allowance_.cost(size);
@@ -65,7 +67,7 @@ double RowReports::publish(RowReport report) {
 
 void RowReports::publish_inventory(std::span<const RowOwner> owners) {
   start_head(Form::inventory, owners);
-  pass_on(context_.self, head_.bytes(), nullptr, nullptr);
+  pass_on(Form::inventory, context_.self, head_.bytes(), nullptr, nullptr);
   take_versions(owners);
 }
 
@@ -91,7 +93,7 @@ void RowReports::take_report(Form form, std::uint64_t landmark, const Row* row) 
   if (form == Form::inventory || owners_.empty()) return take_versions(owners_);
   if (form == Form::landmark)
     landmarks_.add(landmark, owners_.front().worker, std::make_shared<const Row>(*row));
-  if (form == Form::passed_landmark) {
+  if (form >= Form::passed_landmark) {
     const Landmark* known = landmarks_.find(landmark);
     if (known == nullptr) return take_versions(owners_);
     row = known->row.get();
@@ -113,8 +115,8 @@ void RowReports::on_report(Link& link, Reader& in) {
       std::min(clocks_.here(machine, edition.epoch, take_clock(in)), context_.now);
   const auto form = static_cast<Form>(in.byte());
   // A later version's form is only passed on.
-  if (form > Form::passed_landmark) {
-    if (in.ok() && is_new(machine, edition)) pass_on(machine, whole, nullptr, &link);
+  if (form > Form::preview) {
+    if (in.ok() && is_new(machine, edition)) pass_on(form, machine, whole, nullptr, &link);
     return;
   }
   take_owners(context_, in, edition, written_at, owners_);
@@ -128,8 +130,9 @@ void RowReports::on_report(Link& link, Reader& in) {
   if (!in.ok() || !is_new(machine, edition)) return;
 
   const bool may_pass = row == nullptr || spend(form, whole.size());
-  take_report(form, landmark, row);
-  if (may_pass) pass_on(machine, head, row, &link);
+  if (form != Form::preview || subscriptions_.is_asked(Audience::rows))
+    take_report(form, landmark, row);
+  if (may_pass) pass_on(form, machine, head, row, &link);
 }
 
 }  // namespace hearsay

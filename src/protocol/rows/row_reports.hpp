@@ -40,7 +40,8 @@ class RowReports {
   };
 
   void start_head(RowReport::Form form, std::span<const RowOwner> owners);
-  std::size_t pass_on(MachineId origin, Bytes head, const Row* row, const Link* from);
+  std::size_t pass_on(RowReport::Form form, MachineId origin, Bytes head, const Row* row,
+                      const Link* from);
   bool is_new(MachineId machine, const Edition& edition);
   bool spend(RowReport::Form form, std::size_t bytes);
   void take_report(RowReport::Form form, std::uint64_t landmark, const Row* row);

@@ -19,7 +19,8 @@ constexpr std::uint64_t row_version(std::uint64_t run, std::uint64_t changes) {
 
 // Each of the owners knows at least the row.
 struct RowReport {
-  enum class Form : std::uint8_t { inventory, no_row, row, landmark, passed_landmark };
+  // A preview is of a passed landmark, and goes only where rows are asked about.
+  enum class Form : std::uint8_t { inventory, no_row, row, landmark, passed_landmark, preview };
 
   Form form = Form::no_row;
   std::vector<RowOwner> owners;

@@ -31,6 +31,11 @@ struct AnswerTuning {
 
   // ---- Claims.
 
+  // Up to this many worker ids, every machine takes every claim and every report of a row.
+  std::size_t most_columns_in_full = 256;
+  // Above that, the time between a busy subject's claims that all machines take. A longer one saves
+  // them little more, and delays those who speak up when nominations fail.
+  Time claim_gap_for_all = 500 * kMillisecond;
   // In likely cache misses, after which a review of subjects pauses: about 50 microseconds.
   std::size_t review_effort = 512;
   // An objection is repeated, since an agent that restarts forgets it.
@@ -70,13 +75,18 @@ struct AnswerTuning {
   std::size_t most_landmark_sources = 3;
   // A landmark is named only once it has had this long to reach every machine.
   Time landmark_spread_time = 125 * kMillisecond;
+  // The same for a report that goes only where rows are asked about. If it overtakes its landmark,
+  // only those machines must ask.
+  Time preview_spread_time = 25 * kMillisecond;
+  // The time between a busy worker's reports that all machines take, where there are previews.
+  Time report_gap_for_all = 2 * kSecond;
   // How often a machine lists the versions of its workers' rows.
   Time inventory_gap = 750 * kMillisecond;
-  // A row counts as asked about for this long after the last question.
+  // A row, or `freshest`, counts as asked about for this long after the last question.
   Time interest_lasts = 10 * kSecond;
   // It is then pulled at an age between these two, which rises with the number of such rows.
   Time least_pull_age = 200 * kMillisecond;
-  Time most_pull_age = 600 * kMillisecond;
+  Time most_pull_age = 750 * kMillisecond;
   // What a machine may spend on pulling rows, and as much again on answering pulls.
   double pull_bytes_per_second = 1 << 20;
   // A row that is pulled this often in a second is cheaper to send to all.

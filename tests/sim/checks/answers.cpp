@@ -84,6 +84,8 @@ const Lifetime& Answers::check_holder(const Questioner& asker, WorkerId q, const
 }
 
 Freshest Answers::freshest(const Questioner& asker, WorkerId q, const FreshestOptions& options) {
+  // The other computers get no previews.
+  if (asker.computer.index() % 2 == 0) asker.computer.asked_rows.insert(kAskedAboutHolders);
   const Freshest answer = asker.queries.freshest(q, options, asker.computer.now());
   const bool listening = health_.joined(asker.computer, asker.computer, timeline_.now());
   for (const Ranking* ranking : {&answer.holders, &answer.readers}) {

@@ -5,6 +5,8 @@ namespace hearsay::sim {
 void vary(AnswerTuning& tuning, Random& random) {
   // Workers pass landmarks.
   if (random.one_in(2)) tuning.most_columns_unshared = 0;
+  // Previews go only where someone asks.
+  if (random.one_in(2)) tuning.most_columns_in_full = 0;
   // Rows do not fit.
   if (random.one_in(2)) tuning.most_arena_bytes = (3 << 10) + 4096 * random.below(8);
   // Landmarks are named before all have them, and reviews pause.

@@ -1,0 +1,93 @@
+// Holders in a fleet large enough that only the machines that ask take every claim.
+#include <gtest/gtest.h>
+
+#include "sim/world/agent_process.hpp"
+#include "sim/world/load.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+constexpr WorkerId kWorkers = 288;
+constexpr WorkerId kSubject = 0;
+constexpr Time kStep = 5 * kMillisecond;
+
+Fleet fleet_with(Time resolution) {
+  Fleet fleet = make_fleet(24, kWorkers);
+  fleet.settings.event_resolution = Duration(resolution);
+  return fleet;
+}
+
+class Previews : public testing::TestWithParam<Time> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(rig.boot());
+    run(3 * kSecond);
+  }
+
+  // The subject sends to workers of every other machine. Returns how long `freshest` lagged at
+  // most, which its `feed_age` must admit to unless it is brief.
+  Time run(Time duration) {
+    Time worst = 0;
+    for (Time done = 0; done < duration; done += kStep) {
+      const auto receiver = static_cast<WorkerId>(rig.timeline.random.below(kWorkers) | 1);
+      if (is_sending) std::ignore = rig.send(kSubject, receiver, {});
+      rig.run_for(kStep);
+      for (WorkerId reader = 1; reader < kWorkers; reader += 2) {
+        while (const auto message = rig.receive(reader)) {
+          first_read.emplace(message->stamp, rig.timeline.now());
+          last_send = std::max(last_send, message->send_count);
+        }
+      }
+      const Holder best = answer().holders[0];
+      const auto later = first_read.upper_bound(best.stamp);
+      if (!best.stamp.known() || later == first_read.end()) continue;
+      const Time lag = rig.timeline.now() - later->second;
+      EXPECT_LT(lag, std::max(best.feed_age.count(), 75 * kMillisecond));
+      worst = std::max(worst, lag);
+    }
+    return worst;
+  }
+
+  Computer& asker() { return rig.computers.back(); }
+  Freshest answer() {
+    return ViewReader(*asker().view(), nullptr).freshest(kSubject, {}, asker().now());
+  }
+
+  Rig rig{fleet_with(GetParam())};
+  bool is_sending = true;
+  std::map<Stamp, Time> first_read;
+  std::uint64_t last_send = 0;
+};
+
+TEST_P(Previews, ComeOnlyWhileSomeoneAsks) {
+  // At the coarse resolution every claim is for all, and only waits for a regular bulletin.
+  const Time unasked_lag = (GetParam() == 100 * kMillisecond ? 300 : 40) * kMillisecond;
+  EXPECT_GT(run(2 * kSecond), unasked_lag);
+  asker().asked_rows.insert(kAskedAboutHolders);
+  run(kSecond);
+  EXPECT_LT(run(2 * kSecond), 40 * kMillisecond);
+  EXPECT_LT(answer().holders[0].feed_age.count(), 250 * kMillisecond);
+  run(AnswerTuning().interest_lasts);
+  EXPECT_GT(run(2 * kSecond), unasked_lag);
+}
+
+TEST_P(Previews, AreNotNeededForTheLastReaderOfOneThatPauses) {
+  is_sending = false;
+  run(350 * kMillisecond);
+  EXPECT_EQ(answer().readers[0].send_count, last_send);
+}
+
+TEST_P(Previews, AreNotNeededForTheLastReaderOfOneThatLosesPower) {
+  run(380 * kMillisecond);
+  is_sending = false;
+  for (WorkerId id = 0; id < kWorkers; id += 24) rig.workers[id].reset();
+  rig.computers[0].power_off();
+  run(500 * kMillisecond);
+  EXPECT_EQ(answer().readers[0].send_count, last_send);
+}
+
+INSTANTIATE_TEST_SUITE_P(AtEachResolution, Previews,
+                         testing::Values(100 * kMillisecond, 500 * kMillisecond));
+
+}  // namespace
+}  // namespace hearsay::sim
