@@ -68,14 +68,15 @@ class Job {
     const double hops = rise(&Metrics::message_hops);
     const double messages = rise(&Metrics::messages_accepted);
     fmt::print(
-        "p50 {:.1f} p99 {:.1f} ms; bytes a hop {:.0f} = differences {:.0f} + machine rows {:.0f} + "
+        "p50 {:.1f} p99 {:.1f} ms; bytes a hop {:.0f} = differences {:.0f} + bases {:.0f} + "
+        "machine rows {:.0f} + "
         "other rows {:.0f} + bulletins {:.0f}, of {:.0f}; exact {:.2f}%; resolution {} ms; "
         "CPU a message {:.1f} us; refused {} failed {} resent {}\n",
         1e3 * seconds_in(result.wait_at(50)), 1e3 * seconds_in(result.wait_at(99)),
         rise(&Metrics::knowledge_bytes) / hops, rise(&Metrics::difference_bytes) / hops,
-        rise(&Metrics::machine_row_bytes) / hops, rise(&Metrics::other_row_bytes) / hops,
-        rise(&Metrics::bulletin_bytes) / hops, rise(&Metrics::bytes_sent) / hops,
-        100 * rise(&Metrics::messages_exact) / messages,
+        rise(&Metrics::base_bytes) / hops, rise(&Metrics::machine_row_bytes) / hops,
+        rise(&Metrics::other_row_bytes) / hops, rise(&Metrics::bulletin_bytes) / hops,
+        rise(&Metrics::bytes_sent) / hops, 100 * rise(&Metrics::messages_exact) / messages,
         rig_.computers[0].view()->header->event_resolution.load() / kMillisecond, cpu_us / messages,
         result.refused, result.failed, rise(&Metrics::messages_resent));
     if (!savings_.empty()) {

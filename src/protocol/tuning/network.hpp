@@ -16,7 +16,8 @@ struct CpuTuning {
   // The bytes that each class may spend on work that could be left undone.
   Bucket rows{750 << 10, 375 << 10};
   Bucket claims{16'000, 128'000};
-  Bucket messages{512 << 10, 1 << 20};
+  // Differences come in a burst as each interval of events begins, which this must outlast.
+  Bucket messages{512 << 10, 4 << 20};
   Bucket life{64 << 10, 256 << 10};
 
   // The agent's lateness is judged over this long.
