@@ -62,6 +62,8 @@ class AsyncWorker(BaseWorker):
     """
 
     _current_handler = staticmethod(current_task)
+    _home_thread: int | None = None
+    _home_loop: asyncio.AbstractEventLoop | None = None
 
     def __init__(
         self,
@@ -80,6 +82,7 @@ class AsyncWorker(BaseWorker):
     async def __aenter__(self) -> AsyncWorker:
         if self._handle is None:
             await asyncio.wrap_future(in_background(lambda: self._open(*self._options)))
+            self._home_thread, self._home_loop = threading.get_ident(), asyncio.get_running_loop()
             keep_alive(weakref.ref(self))
         return self
 
@@ -124,7 +127,9 @@ class AsyncWorker(BaseWorker):
     # coroutine in a task of its own.
     def receive(self, timeout: float | None = None) -> Coroutine[Any, Any, Message]:
         """Waits for a message. Raises TimedOut, or Empty when drained after `stop_receiving`."""
-        handler = current_task()
+        # Finding the running loop costs a system call in Python 3.11.
+        is_home = threading.get_ident() == self._home_thread
+        handler = (is_home and asyncio.current_task(self._home_loop)) or current_task()
         _native.confirm_all(self._handle, self._confirming.hand(handler))
         return self._receive(handler, timeout)
 

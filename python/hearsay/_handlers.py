@@ -11,7 +11,7 @@ import sys
 import threading
 import weakref
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
@@ -103,8 +103,9 @@ class Individual:
 
     follows_messages = False  # Whether `received` must be called.
 
-    def hand(self, handler: Handler) -> Hand:
-        return None
+    def __init__(self) -> None:
+        # Not a method, so that it can be a lookup that runs no Python code.
+        self.hand: Callable[[Handler], Hand] = {}.get
 
     def received(self, worker: object, handler: Handler, message: Message) -> None:
         """The handler got this message."""
@@ -123,18 +124,23 @@ class Individual:
         return ()
 
 
+class _Hands(dict[Handler, list[Message]]):
+    def __init__(self, owner: Individual) -> None:
+        self._owner = owner
+
+    def __missing__(self, handler: Handler) -> list[Message]:
+        hand = self[handler] = []
+        self._owner.follows_messages = len(self) > 1
+        return hand
+
+
 class Automatic(Individual):
     """A message is confirmed when its handler comes back for another, or has returned."""
 
     def __init__(self) -> None:
-        self._hands: dict[Handler, list[Message]] = {}
+        self._hands = _Hands(self)
+        self.hand = self._hands.__getitem__
         self._receives = 0
-
-    def hand(self, handler: Handler) -> Hand:
-        if (hand := self._hands.get(handler)) is None:
-            hand = self._hands[handler] = []
-            self.follows_messages = len(self._hands) > 1
-        return hand
 
     def received(self, worker: object, handler: Handler, message: Message) -> None:
         self._receives += 1
@@ -178,6 +184,7 @@ class Manual(Individual):
     follows_messages = True
 
     def __init__(self) -> None:
+        super().__init__()
         self._lock = threading.RLock()
         self._runs: dict[int, dict[Handler, deque[Run]]] = {}  # By sender.
 

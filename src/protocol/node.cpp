@@ -114,6 +114,7 @@ class RunningNode final : public Node, NetworkUser {
   Result<> follow_fleet();
   void take_up(const SerialRange& range);
   void tick();
+  void hand_over();
   Wait plan_wait(Time frames_due);
 
   Context context_;
@@ -263,11 +264,19 @@ Wait RunningNode::plan_wait(Time frames_due) {
   return {until, true};
 }
 
+void RunningNode::hand_over() {
+  network_.release_arrivals();
+  const Time slack = network_.pacer.wake_slack();
+  for (const auto& resident : exchange_.residents) resident->wake(slack);
+}
+
 Wait RunningNode::turn(Time now) {
   advance(now);
   if (context_.failure) return {now + kTick, true};
   if (const auto range = network_.reservation.take_range()) take_up(*range);
   network_.update();
+  // With cores to spare a woken worker takes another, so it need not wait for this turn's frames.
+  if (context_.policy.has_spare_cpu && !network_.pacer.batching()) hand_over();
   if (!network_.pacer.is_between_slots() || !context_.ready() || exchange_.is_refilling()) {
     const bool ticks = context_.now >= next_tick_;
     if (context_.ready()) network_.pacer.note_demand(exchange_.poll(ticks));
@@ -276,9 +285,7 @@ Wait RunningNode::turn(Time now) {
   }
   // Frames first: the next machines' slots do not wait, and a woken worker may take this core.
   const Time frames_due = network_.flush();
-  network_.release_arrivals();
-  const Time slack = network_.pacer.wake_slack();
-  for (const auto& resident : exchange_.residents) resident->wake(slack);
+  hand_over();
   exchange_.state.wake_clients();
   Wait wait = plan_wait(frames_due);
   expected_at_ = wait.until;
