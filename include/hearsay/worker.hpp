@@ -154,10 +154,6 @@ class Worker : public Queries {
   /// The same, but waits for a message. Fails with `timed_out`. After `stop_receiving` it fails
   /// with `empty` once the agent has seen the stop and the queue is drained.
   [[nodiscard]] virtual Result<Message> receive(Deadline deadline) = 0;
-  /// Waits as `receive` does, but takes and confirms nothing, and a signal handler ends the wait.
-  /// For a runtime that must hold a lock of its own while it receives. Succeeds when a receive is
-  /// worth trying, and fails with `timed_out`.
-  [[nodiscard]] virtual Result<> wait_for_message(Deadline deadline) = 0;
   /// "I have handled this channel up to here", or with `Confirm::individual`, "this message". The
   /// sender hears of it once the channel's earlier messages are confirmed too. Fails with
   /// `invalid_argument` if the id is past the last message received on its channel.
@@ -228,6 +224,11 @@ class Worker : public Queries {
   [[nodiscard]] virtual int fd(unsigned interest = kMessages) = 0;
 
   [[nodiscard]] virtual Stats stats() = 0;
+
+  /// Waits as `receive` does, but takes and confirms nothing, and a signal handler ends the wait.
+  /// For a runtime that must hold a lock of its own while it receives. Succeeds when a receive is
+  /// worth trying, and fails with `timed_out`. A mock need not have it.
+  [[nodiscard]] virtual Result<> wait_for_message(Deadline /*deadline*/) { return {}; }
 };
 
 }  // namespace hearsay

@@ -39,6 +39,7 @@ std::map<std::string_view, TuningField> fields_of(Tuning& all) {
           {"finest_grain", &tuning.pace.finest_grain},
           {"coarsest_grain", &tuning.pace.coarsest_grain},
           {"least_wake_slack", &tuning.pace.least_wake_slack},
+          {"most_wake_slack", &tuning.pace.most_wake_slack},
           {"largest_mesh", &tuning.shape.largest_mesh},
           {"largest_square", &tuning.shape.largest_square},
           {"largest_cube", &tuning.shape.largest_cube},

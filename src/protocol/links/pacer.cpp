@@ -174,10 +174,22 @@ bool Pacer::is_timing_links() const {
   return (cycle + context_.self) % kCyclesPerTiming == 0 && !context_.policy.starved;
 }
 
+// A wake-up costs more than a message. With CPU to spare the slack is little beside the wait for a
+// slot. Without, the CPU that a longer one saves is worth more than the wait that it adds.
+Time Pacer::wake_slack() const {
+  if (!batching()) return 0;
+  const Policy& policy = context_.policy;
+  const Time usual =
+      std::min(std::max(slot_ / 2, tuning_.least_wake_slack), policy.claims.period(kMillisecond));
+  return policy.has_spare_cpu ? usual
+                              : std::max(usual, std::min(2 * slot_, tuning_.most_wake_slack));
+}
+
 // Grains are slots too, so the workers of several agents on one host share their timers.
 Time Pacer::deadline_grain() const {
-  return batching() ? std::min(std::max(slot_ / 2, tuning_.finest_grain), tuning_.coarsest_grain)
-                    : 0;
+  if (!batching()) return 0;
+  const Time wanted = context_.policy.has_spare_cpu ? slot_ / 2 : slot_;
+  return std::min(std::max(wanted, tuning_.finest_grain), tuning_.coarsest_grain);
 }
 
 }  // namespace hearsay

@@ -39,12 +39,8 @@ class Pacer {
   // A frame that is read at the next slot seems to have taken until then, whatever the clocks say.
   // So in one cycle of many, frames are read as they come, and show how far apart the clocks are.
   [[nodiscard]] bool is_timing_links() const;
-  // How long a worker may be left asleep: little beside the wait for a slot.
-  [[nodiscard]] Time wake_slack() const {
-    if (!batching()) return 0;
-    return std::min(std::max(slot_ / 2, tuning_.least_wake_slack),
-                    context_.policy.claims.period(kMillisecond));
-  }
+  // How long a worker may be left asleep with a message, if its own timer will wake it by then.
+  [[nodiscard]] Time wake_slack() const;
   // How far workers may put off their deadlines, so as to share timers.
   [[nodiscard]] Time deadline_grain() const;
 

@@ -73,6 +73,8 @@ struct PaceTuning {
   Time coarsest_grain = 800 * kMicrosecond;
   // A worker whose own timer ends its sleep within half a slot, or this time, is not woken sooner.
   Time least_wake_slack = 50 * kMicrosecond;
+  // On a machine with no CPU to spare that is two slots, up to this.
+  Time most_wake_slack = 3200 * kMicrosecond;
 };
 
 // The most machines for each number of dimensions. One more costs a hop, and saves links, whose
