@@ -118,12 +118,29 @@ void Ledger::update(WorkerId peer, bool report) {
   }
 }
 
+// Among thousands of channels each is cold, so they are fetched together: first what is found by a
+// worker's id, and then the contact that this leads to.
 void Ledger::collect() {
-  mailbox_.header->settled.drain([&](std::size_t index) {
-    const auto peer = static_cast<WorkerId>(index);
-    update(peer, false);
-    make_room(peer);
+  if (!mailbox_.header->settled.any()) return;
+  std::array<WorkerId, 2 * kMostExpected> batch;
+  std::size_t count = 0;
+  const auto take_batch = [&] {
+    const auto peers = std::span(batch).first(std::exchange(count, 0));
+    for (const WorkerId peer : peers) prefetch(&mailbox_.contacts[mailbox_.slot(peer)].send);
+    for (const WorkerId peer : peers) {
+      update(peer, false);
+      make_room(peer);
+    }
+  };
+  mailbox_.header->settled.drain([&](std::size_t peer) {
+    const IdGroup& group = mailbox_.groups[peer / kBlockCells];
+    prefetch(&group.slots[peer % kBlockCells]);
+    prefetch(&group.reported[peer % kBlockCells]);
+    if (peer < channels_.size()) prefetch(&channels_[peer]);
+    batch[count++] = static_cast<WorkerId>(peer);
+    if (count == batch.size()) take_batch();
   });
+  take_batch();
 }
 
 // A slow reader of messages that expire makes a failure with each one that it takes, so the ring
@@ -135,7 +152,9 @@ void Ledger::make_room(WorkerId peer) {
 }
 
 std::uint64_t Ledger::next_number(WorkerId peer, bool expires) {
-  collect();
+  // Other channels' outcomes are left until they can be fetched together, unless one may need room.
+  any_expires_ |= expires;
+  if (any_expires_ || mailbox_.header->settled.has(peer)) collect();
   if (peer >= channels_.size()) channels_.resize(peer + std::size_t{1});
   Channel& channel = channels_[peer];
   if (expires) {

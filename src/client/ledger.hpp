@@ -88,6 +88,7 @@ class Ledger {
   std::uint64_t failures_flushed_ = 0;
   std::map<std::uint64_t, Target> targets_;  // Of flushes under way, by the messages sent.
   std::uint64_t flushed_count_ = 0;          // So many messages are known to have outcomes.
+  bool any_expires_ = false;                 // Some channel has had a message that expires.
 };
 
 }  // namespace hearsay
