@@ -17,6 +17,7 @@ struct Candidate {
   std::uint64_t send_count;
   Time since;
   WorkerId worker;
+  MachineId machine;
 };
 
 constexpr auto kKnowledge = [](const Candidate& one) {
@@ -34,11 +35,15 @@ class Field {
   void start(Incarnation subject_incarnation) {
     incarnation_ = subject_incarnation;
     count_ = 0;
+    filter_ = 0;
   }
   void add(const Candidate& candidate) {
+    // Few workers come twice, and the filter says so of most without a search.
     std::size_t place = count_;
-    for (std::size_t index = 0; index < count_; ++index) {
-      place = entries_[index].worker == candidate.worker ? index : place;
+    if (const std::uint64_t bit = bit_of(candidate.worker);
+        (std::exchange(filter_, filter_ | bit) & bit) != 0) {
+      for (std::size_t index = 0; index < count_; ++index)
+        place = entries_[index].worker == candidate.worker ? index : place;
     }
     Candidate& entry = entries_[place];
     // A worker that restarts between two looks has not read what its predecessor did.
@@ -59,22 +64,16 @@ class Field {
                                [&](const Candidate& one) { return one.event >= event; });
   }
 
-  // The highest key first, and among equals the first added. It counts who beats whom, since the
-  // branches of a sort could not be predicted.
+  // The highest key first, and among equals the first added. They were added nearly in that order.
   template <class Key>
   [[nodiscard]] Order order_by(Key key) const {
-    std::array<std::size_t, kCapacity> places;
-    for (std::size_t later = 0; later < count_; ++later) {
-      std::size_t place = later;
-      for (std::size_t earlier = 0; earlier < later; ++earlier) {
-        const bool wins = key(entries_[later]) > key(entries_[earlier]);
-        places[earlier] += wins;
-        place -= wins;
-      }
-      places[later] = place;
-    }
     Order order;
-    for (std::size_t index = 0; index < count_; ++index) order[places[index]] = &entries_[index];
+    for (std::size_t next = 0; next < count_; ++next) {
+      std::size_t place = next;
+      for (; place != 0 && key(entries_[next]) > key(*order[place - 1]); --place)
+        order[place] = order[place - 1];
+      order[place] = &entries_[next];
+    }
     return order;
   }
 
@@ -83,6 +82,7 @@ class Field {
  private:
   Incarnation incarnation_ = 0;
   std::size_t count_ = 0;
+  std::uint64_t filter_ = 0;
   std::array<Candidate, kCapacity> entries_;
 };
 
@@ -136,7 +136,10 @@ class Judge {
     if (q >= columns_) return;
     prefetch(&view_.lead(q));
     prefetch(&view_.preview(q));
-    prefetch_to_read(reinterpret_cast<const std::byte*>(&view_.column(q)), Column::kNewestBytes);
+    prefetch(&view_.vitals(q));
+    prefetch_to_read(reinterpret_cast<const std::byte*>(&view_.column(q)),
+                     Column::kNewestBytes + sizeof(Incarnation));
+    prefetch_line(reinterpret_cast<const std::byte*>(&view_.keepers(q)));
   }
 
  private:
@@ -162,10 +165,19 @@ class Judge {
            view_.is_member(p) && !is_excluded(p);
   }
 
+  // Only the address is taken, so a torn id does no harm.
+  void expect_lives(std::span<const Holding> holdings) const {
+    for (const Holding& held : holdings) {
+      const std::size_t p = std::min<std::size_t>(held.worker, columns_ - 1);
+      prefetch_line(reinterpret_cast<const std::byte*>(
+          &view_.groups[p / kBlockCells].vitals[p % kBlockCells]));
+    }
+  }
+
   void enter(const Holding& held, Field& field) const {
     if (!may_name(held.worker, held.incarnation)) return;
     field.add({held.incarnation, held.event, held.send_count, held.since(),
-               static_cast<WorkerId>(held.worker)});
+               static_cast<WorkerId>(held.worker), view_.vitals(held.worker).machine.load()});
   }
 
   // `choose` returns the index of the generation wanted, or one past the last.
@@ -177,6 +189,12 @@ class Judge {
     bool is_thinned = false;
     // First, since the agent empties it only once the standings have its winners.
     const Lead lead = view_.lead(subject).copy();
+    const Preview preview = view_.preview(subject).copy();
+    const auto consider = [&](const Holding& held) {
+      enter(held, field);
+      if (held.event > best.event) best = held;
+      if (held.send_count > last_reader.send_count) last_reader = held;
+    };
     const bool whole = view_.column(subject).standings.read([&](const Standings& all) {
       static constexpr Generation kNone;
       const auto index = static_cast<std::size_t>(choose(all));
@@ -185,6 +203,14 @@ class Judge {
       field.start(generation.incarnation);
       last_reader = generation.last_reader;
       best = generation.holders[0];
+      if (generation.incarnation == 0) return;
+      expect_lives(lead.winners);
+      expect_lives(generation.holders);
+      if (preview.subject_incarnation == generation.incarnation) consider(preview.holding);
+      for (const Holding& held : lead.winners) {
+        if (held.incarnation == 0 || lead.best.incarnation != generation.incarnation) break;
+        consider(held);
+      }
       for (const Holding held : generation.holders) enter(held, field);
       for (const Holding held : generation.readers) enter(held, field);
       // A full table that the caller's exclusions have thinned may hide other holders.
@@ -194,19 +220,6 @@ class Judge {
                    }) >= 2;
     });
     if (!whole) return field.start(0);
-    const auto consider = [&](const Holding& held) {
-      enter(held, field);
-      if (held.event > best.event) best = held;
-      if (held.send_count > last_reader.send_count) last_reader = held;
-    };
-    for (const Holding& held : lead.winners) {
-      if (held.incarnation == 0 || lead.best.incarnation != field.incarnation()) break;
-      consider(held);
-    }
-    if (const Preview preview = view_.preview(subject).copy();
-        preview.subject_incarnation == field.incarnation() && field.incarnation() != 0) {
-      consider(preview.holding);
-    }
     // A subject with a recent event may have later ones, of which only previews would tell.
     if (lacks_previews_ && now_ - lead.learnt_at < 2 * kUnpreviewedLag)
       field.least_age = Duration(kUnpreviewedLag);
@@ -219,8 +232,10 @@ class Judge {
                          .stamp = {field.incarnation(), last_reader.event},
                          .age = age_of(last_reader.since(), now_),
                          .send_count = last_reader.send_count};
-      if (last_reader.worker < columns_)
-        date_by_feed(view_, &FeedTimes::holders, now_, out.lost_reader);
+      if (last_reader.worker < columns_) {
+        date_by_feed(view_, view_.vitals(last_reader.worker).machine.load(), &FeedTimes::holders,
+                     now_, out.lost_reader);
+      }
     }
   }
 
@@ -251,7 +266,8 @@ class Judge {
       }
       Candidate& least = *std::ranges::min_element(best, {}, &Candidate::event);
       if (claim.stamp.event > least.event)
-        least = {claim.incarnation, claim.stamp.event, 0, kLongAgo, static_cast<WorkerId>(p)};
+        least = {claim.incarnation, claim.stamp.event,        0,
+                 kLongAgo,          static_cast<WorkerId>(p), view_.vitals(p).machine.load()};
     }
     for (const Candidate& candidate : best) {
       if (candidate.incarnation != 0) field.add(candidate);
@@ -260,14 +276,14 @@ class Judge {
 
   void rank(const Field& field, Freshest& out) const {
     const auto name = [&](Ranking& ranking, const Candidate& candidate) {
-      ranking.entries[ranking.count++] = {.worker = candidate.worker,
-                                          .incarnation = candidate.incarnation,
-                                          .stamp = {field.incarnation(), candidate.event},
-                                          .age = age_of(candidate.since, now_),
-                                          .send_count = candidate.send_count};
-      date_by_feed(view_, &FeedTimes::holders, now_, ranking.entries[ranking.count - 1]);
-      Duration& feed_age = ranking.entries[ranking.count - 1].feed_age;
-      feed_age = std::max(feed_age, field.least_age);
+      Holder& holder = ranking.entries[ranking.count++];
+      holder.worker = candidate.worker;
+      holder.incarnation = candidate.incarnation;
+      holder.stamp = {field.incarnation(), candidate.event};
+      holder.age = age_of(candidate.since, now_);
+      holder.send_count = candidate.send_count;
+      date_by_feed(view_, candidate.machine, &FeedTimes::holders, now_, holder);
+      holder.feed_age = std::max(holder.feed_age, field.least_age);
     };
     Field::Order holders = field.order_by(kKnowledge);
     keep_an_outsider(out.subject, std::span(holders).first(field.size()));
@@ -283,10 +299,9 @@ class Judge {
   void keep_an_outsider(WorkerId subject, std::span<const Candidate*> order) const {
     constexpr std::size_t kLast = Ranking::kCapacity - 1;
     if (order.size() <= Ranking::kCapacity) return;
-    const auto machine_of = [&](WorkerId p) { return view_.vitals(p).machine.load(); };
+    const MachineId home = view_.vitals(subject).machine.load();
     const auto outsider = std::find_if(order.begin() + 1, order.end(), [&](const Candidate* one) {
-      const MachineId machine = machine_of(one->worker);
-      return machine != machine_of(subject) && machine != machine_of(order[0]->worker);
+      return one->machine != home && one->machine != order[0]->machine;
     });
     if (outsider != order.end() && outsider > order.begin() + kLast) order[kLast] = *outsider;
   }

@@ -6,8 +6,8 @@
 namespace hearsay {
 
 // Says how recent the feed is that the holder's claim came by.
-inline void date_by_feed(View view, std::atomic<Time> FeedTimes::*feed, Time now, Holder& holder) {
-  const MachineId machine = view.vitals(holder.worker).machine.load();
+inline void date_by_feed(const View& view, MachineId machine, std::atomic<Time> FeedTimes::*feed,
+                         Time now, Holder& holder) {
   const Time time = (view.header->feeds[machine % kMaxMachines].*feed).load();
   holder.feed_age = time != 0 ? age_of(time, now) : kUnknownAge;
   holder.behind = holder.feed_age >= Duration(kFeedBehind);
@@ -16,8 +16,8 @@ inline void date_by_feed(View view, std::atomic<Time> FeedTimes::*feed, Time now
 // `may_name(worker, incarnation)` leaves out those that are silent, restarted or excluded. An
 // `incarnation` of 0 takes the state of any. Returns false if a better keeper may be missing.
 template <class MayName>
-bool rank_keepers(View view, WorkerId subject, Incarnation incarnation, Time now, MayName may_name,
-                  Ranking& out, Stamp& best_proven) {
+bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, Time now,
+                  MayName may_name, Ranking& out, Stamp& best_proven) {
   std::array<Keeping, KeeperTable::kCapacity> table;
   Stamp left_out;
   std::size_t count = 0;
@@ -48,7 +48,8 @@ bool rank_keepers(View view, WorkerId subject, Incarnation incarnation, Time now
                                 .stamp = held.stamp,
                                 .age = Duration(std::max<Time>(0, now - since)),
                                 .send_count = held.detail};
-    date_by_feed(view, &FeedTimes::keepers, now, out.entries[out.count - 1]);
+    date_by_feed(view, view.vitals(held.keeper).machine.load(), &FeedTimes::keepers, now,
+                 out.entries[out.count - 1]);
   }
   if (incarnation > left_out.incarnation) return true;
   return (count != 0 ? table[0].stamp : Stamp{}) >= left_out ||

@@ -82,6 +82,29 @@ class Trial {
     std::fflush(stdout);
   }
 
+  // On the real clock: the first quartile of many batches, with the view in the cache and without.
+  void time_freshest() {
+    std::vector<std::uint64_t> other_work(1 << 23);
+    const ViewReader reader = observer();
+    const Time now = asker().now();
+    std::size_t named = 0;
+    const auto time_batch = [&](int calls) {
+      const auto began = Clock::now();
+      for (int call = 0; call < calls; ++call)
+        named += reader.freshest(random_() % options_.workers, {}, now).holders.size();
+      return (Clock::now() - began).count() / calls;
+    };
+    std::array<std::vector<Time>, 2> times;
+    for (int round = 0; round < 101; ++round) {
+      for (std::uint64_t& word : other_work) word += named;
+      times[0].push_back(time_batch(33));
+      time_batch(10'000);
+      times[1].push_back(time_batch(1000));
+    }
+    for (std::vector<Time>& some : times) std::ranges::sort(some);
+    fmt::print("freshest takes {} ns cold and {} ns warm\n", times[0][25], times[1][25]);
+  }
+
   // The victims first send as fast as under the reference load, so that they have many readers.
   void lose_machines() {
     for (std::size_t id = 0; id < options_.workers; ++id) {
@@ -196,5 +219,6 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
   hearsay::sim::Trial trial(options);
   trial.run_steadily();
+  trial.time_freshest();
   if (options.lost != 0) trial.lose_machines();
 }

@@ -7,6 +7,7 @@ using Form = RowReport::Form;
 
 constexpr Time kTicksPerCut = 8;
 constexpr unsigned kBusyCuts = 3;
+constexpr Time kPassingTime = 900 * kMillisecond;
 // By then a report has most likely reached every machine that it will.
 constexpr Time kReportSpread = 300 * kMillisecond;
 constexpr double kLongestDebt = 30;  // In seconds.
@@ -53,7 +54,10 @@ bool Reporter::should_offer(const Resident& resident, const Progress& progress) 
 
 bool Reporter::is_due(const Resident& resident, const Progress& progress) {
   const Time behind = context_.now - std::max(progress.reported_at, progress.previewed_at);
-  if (context_.now < progress.popular_until) return true;
+  // A whole report ends the wait for a landmark, so a busy worker must get time to pass one.
+  if (context_.now < progress.popular_until &&
+      (progress.changing_for < kBusyCuts || behind > kPassingTime))
+    return true;
   if (progress.filling) return behind > tuning_.row_patience_while_filling;
   return !uses_landmarks() || progress.incarnation != resident.grant().incarnation ||
          behind > tuning_.row_patience ||

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "protocol/holders/cue.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -89,13 +91,31 @@ std::optional<WorkerId> RowReports::take_missed() {
   return std::nullopt;
 }
 
+// One relay's loss must not make hundreds of machines ask for thousands of rows, since busy workers
+// soon pass the next landmark. So they are asked for only if they are old, or no next one comes.
+void RowReports::miss_landmark(std::uint64_t name) {
+  const Time gap = context_.tuning.answers.report_gap_for_all;
+  auto missed = std::ranges::find(missed_landmarks_, name, &std::pair<std::uint64_t, Time>::first);
+  if (missed == missed_landmarks_.end()) {
+    missed =
+        std::ranges::min_element(missed_landmarks_, {}, &std::pair<std::uint64_t, Time>::second);
+    *missed = {name, context_.now};
+  }
+  if (has_previews(context_) && context_.now - missed->second < gap / 2) {
+    std::erase_if(owners_, [&](const RowOwner& owner) {
+      return owner.as_of - matrix_.owner(owner.worker).as_of < gap * 3 / 2;
+    });
+  }
+  take_versions(owners_);
+}
+
 void RowReports::take_report(Form form, std::uint64_t landmark, const Row* row) {
   if (form == Form::inventory || owners_.empty()) return take_versions(owners_);
   if (form == Form::landmark)
     landmarks_.add(landmark, owners_.front().worker, std::make_shared<const Row>(*row));
   if (form >= Form::passed_landmark) {
     const Landmark* known = landmarks_.find(landmark);
-    if (known == nullptr) return take_versions(owners_);
+    if (known == nullptr) return miss_landmark(landmark);
     row = known->row.get();
   }
   store(form, owners_, landmark, row);

@@ -45,6 +45,7 @@ class RowReports {
   bool is_new(MachineId machine, const Edition& edition);
   bool spend(RowReport::Form form, std::size_t bytes);
   void take_report(RowReport::Form form, std::uint64_t landmark, const Row* row);
+  void miss_landmark(std::uint64_t name);
   void take_versions(std::span<const RowOwner> owners);
   void store(RowReport::Form form, std::span<const RowOwner> owners, std::uint64_t landmark,
              const Row* row);
@@ -58,6 +59,7 @@ class RowReports {
   std::uint64_t sequence_ = 0;
   std::vector<Edition> newest_;  // Of each machine's reports.
   std::map<WorkerId, Version> missed_;
+  std::array<std::pair<std::uint64_t, Time>, 8> missed_landmarks_{};  // When each was first named.
   WorkerId last_missed_ = 0;
   std::vector<RowOwner> owners_;
   Buffer head_;
