@@ -195,7 +195,8 @@ void RunningNode::advance(Time system_time) {
   network_.controller.note_lateness(late);
   if (late < kStall) return;
   ++context_.metrics.stalls;
-  for (Link* link : network_.links.neighbours()) link->health.forgive(late, now);
+  for (Link* link : network_.links.neighbours())
+    link->health.forgive(late, context_.policy.starved, now);
   if (late < kGap) return;
   context_.awake_since = now;
   exchange_.roster.note_gap(before, late < kSecond ? 300 * kMillisecond : 1500 * kMillisecond);

@@ -111,6 +111,23 @@ TEST_F(Pacing, AThrottledMachineThatIsStillTooBusyHalvesItsFramesUntilItIsNot) {
   EXPECT_EQ(slot(), 3200 * kMicrosecond);
 }
 
+TEST_F(Pacing, BurstsOfOtherWorkDoNotHalveAThrottledMachinesFrames) {
+  stolen = 0.05;
+  stall = 30 * kMillisecond;
+  for (int second = 0; second < 5; ++second) {
+    run(200 * kMillisecond, 40'000, 2, 1.9);
+    run(800 * kMillisecond, 40'000, 2, 1.0);
+  }
+  EXPECT_EQ(slot(), 1600 * kMicrosecond);
+}
+
+TEST_F(Pacing, OneLinkMoreLengthensSlotsInProportion) {
+  context->topology = Topology(make_fleet(150, 0), 0);
+  ASSERT_EQ(context->topology.nominal_links(), 14);
+  run(2 * kSecond, 40'000, 1, 1);
+  EXPECT_NEAR(slot(), 3200 * kMicrosecond * 14 / 12, 50 * kMicrosecond);
+}
+
 TEST_F(Pacing, ACapHoldsHoweverIdleTheMachine) {
   cap = 0.02;
   run(5 * kSecond, 40'000, 16, 0, 20 * kMicrosecond);

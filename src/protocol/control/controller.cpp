@@ -57,10 +57,10 @@ void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
       sample.stolen > tuning_.stolen_share * cores_) {
     throttled_until_ = now + tuning_.throttle_memory;
   }
-  // Halving the frames saves about a seventh of the busy time.
+  // Halving the frames saves about a seventh of the busy time. It adds half to every wait, so one
+  // busy sample is not reason enough.
   const double overload = (cores_ - tuning_.least_idle_cores) * (overloaded_ ? 0.85 : 1);
-  if (now < throttled_until_ && sample.busy > overload)
-    overloaded_until_ = now + tuning_.handicap_memory;
+  if (now < throttled_until_ && busy_ > overload) overloaded_until_ = now + tuning_.handicap_memory;
   overloaded_ = now < overloaded_until_;
   const double share = now < throttled_until_ ? tuning_.throttled_busy_share : tuning_.busy_share;
   const double limit = std::min(share * cores_, cores_ - 1) - share * sample.stolen;

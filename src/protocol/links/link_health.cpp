@@ -18,7 +18,8 @@ void LinkHealth::start(Time round_trip, Time now) {
 }
 
 void LinkHealth::note_frame(Time held, Time deaf_for, Time now) {
-  if (deaf_for < peer_deaf_for_) held = std::max(held, peer_deaf_for_ - kHeartbeat);
+  // A heartbeat may itself be late, by a slot or a short stall.
+  if (deaf_for < peer_deaf_for_) held = std::max(held, peer_deaf_for_ - 2 * kHeartbeat);
   peer_deaf_for_ = std::min(deaf_for, now - awake_since_);
   if (held < longest_held_ && now - held_at_ < tuning_.congestion_memory) return;
   longest_held_ = held;
@@ -46,12 +47,13 @@ void LinkHealth::note_peer_read(std::uint64_t total, Time now) {
   first_awaited_ = total;
 }
 
-// Only the stall itself is forgiven, or a machine that keeps stalling would never see a link die.
-// After a long one, the peer also gets time to hear the next heartbeat.
-void LinkHealth::forgive(Time stall, Time now) {
-  heard_at_ = std::min(heard_at_ + stall, now);
-  if (stall >= 200 * kMillisecond) {
-    heard_at_ = std::max(heard_at_, now - 100 * kMillisecond);
+// What came during a short stall is read before the link is judged, so its silence still counts:
+// a machine that keeps stalling would otherwise be the last to see its links die. After a long
+// stall, the peer gets time to send and to hear the next heartbeat.
+void LinkHealth::forgive(Time stall, bool starved, Time now) {
+  if (starved) heard_at_ = std::min(heard_at_ + stall, now);
+  if (stall >= 2 * kHeartbeat) {
+    heard_at_ = std::clamp(heard_at_ + stall, now - kHeartbeat, now);
     awake_since_ = now;
   }
   if (waiting_since_ != 0) waiting_since_ = std::min(waiting_since_ + stall, now);
@@ -73,7 +75,7 @@ Time LinkHealth::expected_stall() const {
 
 Time LinkHealth::silence_timeout() const {
   // Silence does not grow with a queue, but the first frames of a link need a round trip.
-  return kDownSilence + 2 * std::min(answer_.smoothed(), first_round_trip_ + 2 * kHeartbeat) +
+  return kDownSilence + 2 * std::min(answer_.smoothed(), first_round_trip_ + kHeartbeat) +
          expected_stall();
 }
 

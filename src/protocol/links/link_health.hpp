@@ -35,8 +35,9 @@ class LinkHealth {
   // Segments wait because the link can take no more, until it has sent all of them.
   void note_blocked(Time now) { blocked_at_ = std::min(blocked_at_, now); }
   void note_drained() { blocked_at_ = kEndOfTime; }
-  // After a gap of this agent's own, the peer is not to blame.
-  void forgive(Time stall, Time now);
+  // After a gap of this agent's own, the peer is not to blame. The neighbours of a `starved` one
+  // most likely share its host, and were stalled too.
+  void forgive(Time stall, bool starved, Time now);
 
   [[nodiscard]] LinkVerdict judge(Time now, Time answer_within) const;
   // How long it has been down, or less than 0.
