@@ -1,0 +1,110 @@
+// The fleet's bases, and the length of its intervals of events.
+#include <gtest/gtest.h>
+
+#include "sim/world/agent_process.hpp"
+#include "sim/world/load.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+constexpr WorkerId kWorkers = 270;
+constexpr std::size_t kMachines = 18;  // A square, so that some messages cross a relay.
+constexpr Time kShortest = 100 * kMillisecond;
+
+class Busy {
+ public:
+  explicit Busy(const BaseTuning& tuning = {}, std::optional<Duration> fixed = {})
+      : rig(fleet_with(fixed)) {
+    for (Computer& computer : rig.computers) {
+      computer.tuning.bases = tuning;
+      for (const Computer& to : rig.computers)
+        rig.network.path(computer.station, to.station).delay = 4 * kMillisecond;
+    }
+    if (!rig.boot()) throw std::runtime_error("the fleet did not start");
+    rig.run_for(2 * kSecond);
+  }
+
+  Load::Result run(Time duration) {
+    return load.run({{{0, kWorkers}, {0, kWorkers}, 16, 200}}, duration, 2 * kMillisecond);
+  }
+  [[nodiscard]] std::set<Time> resolutions() const {
+    std::set<Time> all;
+    for (const Computer& computer : rig.computers)
+      all.insert(computer.view()->header->event_resolution.load());
+    return all;
+  }
+  // Of the messages of a further run.
+  double exact_share(Time duration) {
+    const auto exact = static_cast<double>(load.total(&Metrics::messages_exact));
+    const auto all = static_cast<double>(load.total(&Metrics::messages_accepted));
+    run(duration);
+    return (static_cast<double>(load.total(&Metrics::messages_exact)) - exact) /
+           (static_cast<double>(load.total(&Metrics::messages_accepted)) - all);
+  }
+
+  Rig rig;
+  Load load{rig};
+
+ private:
+  static Fleet fleet_with(std::optional<Duration> resolution) {
+    Fleet fleet = make_fleet(kMachines, kWorkers);
+    fleet.settings = {.event_resolution = resolution, .max_message_bytes = 1 << 10};
+    return fleet;
+  }
+};
+
+constexpr BaseTuning kNoBudget{.budget_bytes_per_message = 0, .budget_bytes_per_second = 1};
+
+// The first rows list every worker's start, which exceeds the budget for a moment.
+TEST(Resolution, IsShortestWhileDifferencesFitTheirBudget) {
+  Busy fleet;
+  fleet.run(kSecond + BaseTuning{}.hold_down + kSecond / 2);
+  for (int step = 0; step < 10; ++step) {
+    fleet.run(200 * kMillisecond);
+    EXPECT_EQ(fleet.resolutions(), std::set{kShortest});
+  }
+}
+
+TEST(Resolution, DoublesEverywhereUpToItsLimitAndComesBack) {
+  Busy fleet(kNoBudget);
+  EXPECT_EQ(fleet.resolutions(), std::set{kShortest});
+  std::set<Time> seen;
+  for (int step = 0; step < 30; ++step) {
+    fleet.run(100 * kMillisecond);
+    seen.merge(fleet.resolutions());
+  }
+  EXPECT_EQ(seen, (std::set{kShortest, 2 * kShortest, 4 * kShortest}));
+  EXPECT_EQ(fleet.resolutions(), std::set{4 * kShortest});
+
+  const std::uint64_t before = fleet.rig.endpoint(7).knows(7).event;
+  EXPECT_EQ(fleet.exact_share(4 * kSecond), 1);
+  EXPECT_EQ(fleet.rig.endpoint(7).knows(7).event - before, 10U);
+  fleet.rig.run_for(8 * kSecond);
+  EXPECT_EQ(fleet.resolutions(), std::set{kShortest});
+}
+
+TEST(Resolution, ThatTheFleetFileFixesNeverChanges) {
+  Busy fleet(kNoBudget, Duration(kShortest));
+  fleet.run(3 * kSecond);
+  EXPECT_EQ(fleet.resolutions(), std::set{kShortest});
+}
+
+TEST(Bases, ArriveAheadOfEverySegmentThatNamesThem) {
+  Busy fleet;
+  EXPECT_EQ(fleet.run(2 * kSecond).failed, 0U);
+  EXPECT_GE(fleet.load.total(&Metrics::bases_cut), 15U);
+  EXPECT_EQ(fleet.load.total(&Metrics::bases_missed), 0U);
+  EXPECT_EQ(fleet.load.total(&Metrics::messages_resent), 0U);
+}
+
+TEST(Bases, ARunWhoseBaseIsGoneIsSentAgain) {
+  Busy fleet({.kept = 1});
+  const Load::Result busy = fleet.run(kSecond);
+  const Load::Result rest = fleet.load.run({}, kSecond);
+  EXPECT_GT(fleet.load.total(&Metrics::bases_missed), 0U);
+  EXPECT_EQ(busy.received + rest.received, busy.sent);
+  EXPECT_EQ(busy.failed + rest.failed + busy.refused, 0U);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
