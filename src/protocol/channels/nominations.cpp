@@ -8,13 +8,17 @@ namespace {
 
 constexpr Time kGoneQuiet = 100 * kMillisecond;
 
+// Most nominations that lead to previews cost other machines nothing, so they are not shed.
+Time gap_of(const Context& context) {
+  return has_previews(context) ? 2 * kTick : announcement_gap(context);
+}
+
 }  // namespace
 
 void Nominations::nominate(WorkerId sender, Trail& trail, bool is_busy) {
   const Time now = context_.now;
-  // The margin keeps a little jitter from skipping a whole interval.
   const bool is_recent =
-      now - trail.for_all_at < context_.tuning.answers.claim_gap_for_all - 2 * kTick;
+      !is_new_period(trail.for_all_at, now, context_.tuning.answers.claim_gap_for_all, sender);
   const Cue cue = !is_busy || !has_previews(context_) ? Cue::last
                   : trail.is_previewed && is_recent   ? Cue::preview
                                                       : Cue::more;
@@ -37,13 +41,17 @@ void Nominations::note_sent(Resident& sender, MachineId machine, const Envelope&
   Trail& trail = sender.trail;
   const Stamp stamp = sender.row.row().get(sender.id);
   if (stamp <= trail.stamp && last.send_count <= trail.send_count) return;
+  // A successor must not hide who got its predecessor's last message.
+  if (stamp.incarnation != trail.stamp.incarnation && (!trail.nominated || trail.is_previewed)) {
+    nominate(sender.id, trail, false);
+    sessions_.wake(trail.machine, context_.now);
+  }
   trail.machine = machine;
   trail.stamp = stamp;
   trail.send_count = last.send_count;
   const bool is_busy = context_.now - std::exchange(trail.left_at, context_.now) < kGoneQuiet;
   trail.nominated = false;
-  if (stamp != trail.nominated_stamp &&
-      context_.now - trail.nominated_at >= announcement_gap(context_)) {
+  if (stamp != trail.nominated_stamp && context_.now - trail.nominated_at >= gap_of(context_)) {
     nominate(sender.id, trail, is_busy);
   }
 }
@@ -61,9 +69,11 @@ void Nominations::fill(Session& session) {
 void Nominations::tick() {
   for (const auto& sender : residents_) {
     Trail& trail = sender->trail;
-    const bool is_quiet = context_.now - trail.left_at >= kGoneQuiet;
+    const bool has_ended = sender->grant().phase != Phase::running ||
+                           sender->grant().incarnation != trail.stamp.incarnation;
+    const bool is_quiet = context_.now - trail.left_at >= (has_ended ? kTick : kGoneQuiet);
     const bool due = trail.stamp != trail.nominated_stamp
-                         ? context_.now - trail.nominated_at >= announcement_gap(context_)
+                         ? context_.now - trail.nominated_at >= gap_of(context_)
                          : is_quiet && (!trail.nominated || trail.is_previewed);
     if (!due) continue;
     nominate(sender->id, trail, !is_quiet);

@@ -40,11 +40,30 @@ void Holders::touch(const Raised& raised) {
     touched_[block] |= raised.masks[block];
 }
 
+void Holders::preview_own(const HolderClaim& claim) {
+  if (tables_.preview(claim)) previews_.push_back(claim);
+}
+
+// A preview goes at once. A claim for the tables waits, so that the message will have been read.
 void Holders::nominate(WorkerId subject, Cue cue) {
+  if (has_previews(context_)) {
+    gather(subject, false, tables_.best(subject));
+    if (!candidates_.empty()) preview_own(candidates_.front());
+  }
+  if (cue == Cue::preview) {
+    // The nomination that was for the tables may have been lost.
+    const Tables::Progress& progress = tables_.progress(subject);
+    if (progress.is_previewed && progress.is_wide &&
+        context_.now - progress.improved_at[0] <
+            context_.tuning.answers.claim_gap_for_all + kLongestDeferral) {
+      return;
+    }
+    cue = Cue::more;
+  }
   const auto earlier = std::ranges::find(nominated_, subject, &std::pair<WorkerId, Cue>::first);
   if (earlier == nominated_.end()) {
     nominated_.emplace_back(subject, cue);
-  } else if (cue != Cue::preview) {
+  } else {
     earlier->second = cue;
   }
 }
@@ -226,20 +245,7 @@ void Holders::answer_nomination(WorkerId subject, Cue cue) {
   gather(subject, true, tables_.best(subject));
   if (candidates_.empty()) return;
   const HolderClaim& first = candidates_.front();
-  if (has_previews(context_)) {
-    tables_.preview(first);
-    previews_.push_back(first);
-  }
-  if (cue == Cue::preview) {
-    // The nomination that was for the tables may have been lost.
-    const Tables::Progress& progress = tables_.progress(subject);
-    if (progress.is_previewed && progress.is_wide &&
-        context_.now - progress.improved_at[0] <
-            context_.tuning.answers.claim_gap_for_all + kLongestDeferral) {
-      return;
-    }
-    cue = Cue::more;
-  }
+  if (has_previews(context_) && cue == Cue::last) preview_own(first);
   if (!has_room()) return;
   const auto is_beaten = [&](const HolderClaim& other) {
     return other.subject_incarnation == first.subject_incarnation &&

@@ -111,6 +111,7 @@ class Holders {
   void gather(WorkerId subject, bool with_readings, Stamp bar);
   bool is_my_turn(WorkerId subject);
   [[nodiscard]] bool has_stopped(WorkerId subject) const;
+  void preview_own(const HolderClaim& claim);
   void answer_nomination(WorkerId subject, Cue cue);
   void announce_nominated(HolderClaim claim, Cue cue);
   [[nodiscard]] bool is_ripe(const HolderClaim& claim, Rank rank) const;

@@ -258,7 +258,7 @@ void Tables::correct_age(const HolderClaim& claim) {
   context_.view.lead(claim.subject).edit([&](Lead& lead) { lead.learnt_at = since; });
 }
 
-void Tables::preview(const HolderClaim& claim) const {
+bool Tables::preview(const HolderClaim& claim) const {
   Seqlock<Preview>& shown = context_.view.preview(claim.subject);
   const Preview& old = shown.peek();
   const Holding& fresh = claim.holding;
@@ -266,7 +266,9 @@ void Tables::preview(const HolderClaim& claim) const {
       std::tuple(claim.subject_incarnation, fresh.event, fresh.send_count) >
           std::tuple(old.subject_incarnation, old.holding.event, old.holding.send_count)) {
     shown.edit([&](Preview& live) { live = {claim.subject_incarnation, fresh}; });
+    return true;
   }
+  return false;
 }
 
 // Claims come from different machines, in any order.
@@ -350,10 +352,7 @@ void Tables::enter(const HolderClaim& claim) {
   });
   progress_[claim.subject].was_shaken |=
       placing.holders->is_shaken() || (placing.readers && placing.readers->is_shaken());
-  std::array<Time, 2>& improved_at = progress_[claim.subject].improved_at;
-  if (placing.is_new && is_newest) improved_at[1] = improved_at[0];
-  // A later reader of the same event does not count, or each would make the last one wait again.
-  if (is_new_event && !is_newest) improved_at[1] = context_.now;
+  if (placing.is_new && is_newest) progress_[claim.subject].improved_at[1] = context_.now;
   if (is_newest) note_spread(claim.subject, placing.holders->spread() == kWide);
 }
 

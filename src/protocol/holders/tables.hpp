@@ -27,7 +27,7 @@ class Tables {
  public:
   // When a subject's tables last changed.
   struct Progress {
-    // When the best event rose: of the newest generation, and of any other.
+    // When the best event last rose, and when its incarnation was first claimed.
     std::array<Time, 2> improved_at{};
     Time transit = 0;       // Of the claim that dated the best event.
     Time narrow_since = 0;  // While the newer one lacks an outsider.
@@ -43,7 +43,8 @@ class Tables {
       : context_(context), roster_(roster), doubts_(doubts) {}
   void grow();
 
-  void preview(const HolderClaim& claim) const;
+  // Returns whether it is the latest.
+  bool preview(const HolderClaim& claim) const;
   // Call before a claim is placed.
   void take_cue(const HolderClaim& claim);
   // Places a claim if it only gives a wide table a new winner, and says whether it did.

@@ -115,10 +115,11 @@ bool Reporter::pass_landmark(const Resident& resident, Progress& progress) {
   if (sample.taken.version != 0) {
     const std::size_t limit = is_source(progress) ? resident.id : kMaxWorkers;
     // All machines are told now and then, and when the row has stopped changing.
-    const bool is_for_all =
-        !has_previews(context_) || progress.incarnation != resident.grant().incarnation ||
-        sample.taken.version == resident.row.version() ||
-        context_.now - progress.sent_at >= stretched(tuning_.report_gap_for_all);
+    const bool is_for_all = !has_previews(context_) ||
+                            progress.incarnation != resident.grant().incarnation ||
+                            sample.taken.version == resident.row.version() ||
+                            is_new_period(progress.sent_at, context_.now,
+                                          stretched(tuning_.report_gap_for_all), context_.self);
     const Time spread_time =
         is_for_all ? stretched(tuning_.landmark_spread_time) : tuning_.preview_spread_time;
     if (const Landmark* found =
