@@ -43,7 +43,7 @@ messages are in flight to a machine that can be reached. The price is that a wor
 | Count new stamps, or messages? | Messages. With intervals of 500 ms, or a fixed 10 s, a busy worker has no new stamp for that long |
 | A dead worker's backlog? | Not news: a run counts only if the worker has sent or moved on since it was last heard |
 | Where to keep the time of departure? | In two spare bytes of each waiting message. A ring of probes for each worker needed a policy for probes to dead machines, and a field in each channel costs 3 MB |
-| An event that only a query taught? | The subject's agent takes the holder's claim, dated 0.4 s earlier for the time that noticing takes |
+| An event that only a query taught? | The subject's agent takes the holder's claim, dated earlier by the time that noticing takes, but not before the event was made. Without that floor, a check on real processes found ages 0.4 s too long. Allowing only 225 ms made 2 seeds in 400 too short, since a second-hand holder can claim first |
 
 The simulator found three mistakes in the first version. A new agent took a worker's messages to itself for news. A rebooted machine's word on state was
 dropped with its outdated roll. And a hurried bulletin carried the last tick's bounds under its own time. A run on real processes then

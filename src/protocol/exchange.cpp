@@ -89,8 +89,9 @@ void Exchange::report_life(Resident& resident) {
   };
   Life report = resident.life();
   outbox.testimony.note_saved(resident.mailbox.header->state.copied.live());
-  outbox.testimony.complete(
-      report, [&] { return std::ranges::any_of(outbox.listed(), may_have_accepted); });
+  outbox.testimony.complete(report, resident.mailbox.header->stamp.load(), [&] {
+    return std::ranges::any_of(outbox.listed(), may_have_accepted);
+  });
   // It is about to be listed, or has been, so word of its return must not wait.
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   if (report.phase == Phase::running && !report.has_stalled(threshold) &&

@@ -250,7 +250,7 @@ INSTANTIATE_TEST_SUITE_P(Starts, MissedRunnersUp,
                          testing::Values(100 * kMillisecond, 500 * kMillisecond));
 
 // Worker 4 learns of the event before its machine has heard any claim to it.
-TEST_F(FiveMachines, AMachineThatTookAnOldEventForNewsCorrectsItsAge) {
+TEST_F(FiveMachines, AnOldEventThatIsNewToAMachineKeepsItsAge) {
   const Computer& late = rig.computers[4];
   const auto unheard_for = [&] { return observer(4).presence(kSubject, late.now()).unheard_for; };
   rig.computers[4].kill_agent();
@@ -258,9 +258,10 @@ TEST_F(FiveMachines, AMachineThatTookAnOldEventForNewsCorrectsItsAge) {
   rig.run_for(2 * kSecond);
   ASSERT_TRUE(rig.computers[4].start_agent());
   rig.require_delivery(1, 4);
-  ASSERT_TRUE(rig.run_until([&] { return unheard_for().count() < kSecond; }, kSecond));
-  rig.run_for(2 * kSecond);
+  EXPECT_FALSE(rig.run_until([&] { return unheard_for().count() < 3 * kSecond; }, 2 * kSecond));
   EXPECT_NEAR(seconds(unheard_for().count()), 5, 0.3);
+  EXPECT_NEAR(seconds(observer(4).freshest(kSubject, {}, late.now()).holders[0].age.count()), 5,
+              0.3);
 }
 
 class LastReader : public FiveMachines {

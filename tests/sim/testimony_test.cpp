@@ -163,6 +163,18 @@ TEST_F(Grounds, AnOldMessageThatArrivesLateIsNoNews) {
   EXPECT_TRUE(entry(Silence::state).has_value());
 }
 
+TEST_F(Grounds, AnEventThatOnlyAQueryTaughtCountsFromWhenItWasMade) {
+  boot();
+  const Time made_at = rig->timeline.now();
+  rig->endpoint(1).learn(0, rig->endpoint(0).tick(rig->computers[0].now()));
+  rig->run_for(800 * kMillisecond);
+  EXPECT_FALSE(entry(Silence::state).has_value());
+  const Time excess =
+      asker().presence(0, now()).unheard_for.count() - (rig->timeline.now() - made_at);
+  EXPECT_GE(excess, 0);
+  EXPECT_LT(excess, 50 * kMillisecond);
+}
+
 TEST_F(Grounds, AStarvedAgentElsewhereLeavesTheCheckOnStateUsable) {
   boot();
   rig->require_delivery(0, 1);

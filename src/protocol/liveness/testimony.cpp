@@ -3,8 +3,12 @@
 namespace hearsay {
 namespace {
 
-// A holder's agent notes what a query taught its worker up to this much later.
+// A holder's agent dates what its worker has learnt up to this much later. While the last claim is
+// fresh, it may wait for an event interval and the second instead.
 constexpr Time kNoticeLag = 400 * kMillisecond;
+constexpr Time kLagPastInterval = 300 * kMillisecond;
+// About a second of a worker that has a new event at every tick.
+constexpr std::size_t kMostSightings = 40;
 
 }  // namespace
 
@@ -47,6 +51,20 @@ void Testimony::note_saved(Stamp version) {
   if (std::exchange(saved_, version).value_or(version) != version) note_heard(reviewed_at_);
 }
 
+void Testimony::note_event(Stamp newest) {
+  if (!sightings_.empty() && newest <= sightings_.back().stamp) return;
+  if (sightings_.size() == kMostSightings) sightings_.erase(sightings_.begin());
+  sightings_.push_back({newest, reviewed_at_});
+}
+
+// Nobody can learn an event before it is made.
+Time Testimony::made_after(Stamp event) const {
+  const auto first = std::ranges::lower_bound(sightings_, event, {}, &Sighting::stamp);
+  const bool was_seen = first != sightings_.begin() && first != sightings_.end() &&
+                        first->stamp.incarnation == event.incarnation;
+  return was_seen ? first->made_after : kLongAgo;
+}
+
 // A query can teach another worker an event that no message has brought to anyone. Only that
 // worker's claim to hold it shows this.
 void Testimony::heed_claims() {
@@ -57,7 +75,10 @@ void Testimony::heed_claims() {
   }
   departed_ = lead.best;
   departed_at_ = queried_at_ = std::max(queried_at_, lead.learnt_at);
-  heard_after_ = std::max(heard_after_, lead.learnt_at - kNoticeLag);
+  const Time wait = context_.view.header->event_resolution.load() + kLagPastInterval;
+  const bool has_waited = lead.learnt_at - heard_before_ < wait;
+  const Time lag = has_waited ? std::max(wait, kNoticeLag) : kNoticeLag;
+  heard_after_ = std::max({heard_after_, lead.learnt_at - lag, made_after(lead.best)});
   heard_before_ = std::max(heard_before_, lead.learnt_at);
 }
 
@@ -70,13 +91,14 @@ void Testimony::watch(Time alive_at) {
   quiet_for_ = std::min({quiet_for_ + watched, context_.now - alive_at_, kSureStall});
 }
 
-void Testimony::complete(Life& report, const std::function<bool()>& may_be_heard) {
+void Testimony::complete(Life& report, Stamp newest, const std::function<bool()>& may_be_heard) {
   if (!std::exchange(has_resumed_, true)) resume();
   // The channels of a worker that was heard just now need no look.
   if (is_news_under_way_ && context_.now - heard_before_ > kTick) {
     is_news_under_way_ = may_be_heard();
     if (is_news_under_way_) heard_before_ = context_.now;
   }
+  note_event(newest);
   if (!is_news_under_way_) heed_claims();
   watch(report.alive_at);
   report.quiet_for = quiet_for_;

@@ -23,9 +23,10 @@ class Testimony {
   // The newest of its versions that is saved.
   void note_saved(Stamp version);
 
-  // Completes a report on the worker. Call each tick at least. `may_be_heard()` says whether it has
-  // messages in flight that another machine may have accepted by now.
-  void complete(Life& report, const std::function<bool()>& may_be_heard);
+  // Completes a report on the worker, whose `newest` event that is. Call each tick at least.
+  // `may_be_heard()` says whether it has messages in flight that another machine may have accepted
+  // by now.
+  void complete(Life& report, Stamp newest, const std::function<bool()>& may_be_heard);
   // The latest that its state may have been heard, without another look at its channels.
   [[nodiscard]] Time heard_before() const {
     return is_news_under_way_ ? context_.now : heard_before_;
@@ -34,6 +35,14 @@ class Testimony {
   const WorkerId worker;
 
  private:
+  // The events above the last sighting's, up to `stamp`, were made after this time.
+  struct Sighting {
+    Stamp stamp;
+    Time made_after = 0;
+  };
+
+  void note_event(Stamp newest);
+  [[nodiscard]] Time made_after(Stamp event) const;
   [[nodiscard]] bool is_unheard(Time deed) const;
   void resume();
   void heed_claims();
@@ -46,9 +55,10 @@ class Testimony {
   Time quiet_for_ = 0;
   Time heard_after_ = kLongAgo;
   Time heard_before_ = kLongAgo;
-  Stamp departed_;               // The newest of its stamps that is out,
-  Time departed_at_ = kLongAgo;  // and since when.
-  Time queried_at_ = kLongAgo;   // When a query last taught its newest event.
+  Stamp departed_;                   // The newest of its stamps that is out,
+  Time departed_at_ = kLongAgo;      // and since when.
+  Time queried_at_ = kLongAgo;       // When a query last taught its newest event.
+  std::vector<Sighting> sightings_;  // The latest, oldest first.
   std::optional<Stamp> saved_;
   bool is_news_under_way_ = false;
 };

@@ -140,7 +140,10 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   ++tally_.unheard;
   const Time truth = site_.timeline.now() - last.at;
   const Time said = observer.queries.presence(q, observer.computer.now()).unheard_for.count();
-  if (said < truth + kAgeSlack + kNoticeSlack) return std::nullopt;
+  // Claims wait longer where an event interval is longer than 100 ms.
+  const Time interval = observer.computer.view()->header->event_resolution.load();
+  const Time notice = kNoticeSlack + std::max<Time>(interval - 100 * kMillisecond, 0);
+  if (said < truth + kAgeSlack + notice) return std::nullopt;
   return fmt::format("c{} has w{} unheard for {:.3f} s, and it is {:.3f} s",
                      observer.computer.index(), q, seconds(said), seconds(truth));
 }
