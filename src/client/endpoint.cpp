@@ -12,8 +12,7 @@ namespace {
 // The last incarnation may have died in the middle of writing a register.
 const Mailbox& taken_over(const Mailbox& mailbox, std::size_t columns) {
   mailbox.header->worker_redo.finish(
-      {reinterpret_cast<std::byte*>(mailbox.contacts),
-       reinterpret_cast<std::byte*>(mailbox.groups + blocks_for(columns))});
+      {mailbox.contacts, reinterpret_cast<std::byte*>(mailbox.groups + blocks_for(columns))});
   return mailbox;
 }
 
@@ -225,6 +224,13 @@ void Endpoint::finish_message() {
   ring_reasons_ |= kRingForRest;
 }
 
+// Among thousands of senders, the next one's contact is seldom in the cache.
+void Endpoint::prefetch_next_contact() const {
+  WorkerId sender = 0;
+  std::memcpy(&sender, mailbox_.inbox + head_offset_ + offsetof(Letterhead, sender), sizeof sender);
+  if (sender < view_.column_count()) prefetch(&mailbox_.arrivals[mailbox_.slot(sender)]);
+}
+
 // The agent's core wrote them last. What lies past the tail is left with it.
 void Endpoint::prefetch_letters() {
   const std::uint64_t end = std::min(head_ + 2 * kMostPrefetchBytes, tail_);
@@ -307,6 +313,7 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
   const std::byte* const place = take_live_letter(letter, now);
   if (place == nullptr) return fail(Errc::empty);
   prefetch_letters();
+  if (head_ < tail_) prefetch_next_contact();
   note_event(now);
   note_reading(letter);
   note_heard(letter.sender);

@@ -118,6 +118,7 @@ class Endpoint final : public Asker {
   void note_event(Time now);
   void confirm_mark(WorkerId sender, Mark mark);
   void prefetch_letters();
+  void prefetch_next_contact() const;
   bool has_message();
   const std::byte* take_letter();
   void note_reading(const Letterhead& letter);

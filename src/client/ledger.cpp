@@ -29,6 +29,7 @@ Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant&
       failures_(mailbox, grant, heir, columns) {
   channels_.reserve(columns);
   unreported_.reserve(columns);
+  inherited_.reserve(columns);
   // Nothing was ever sent from a new mailbox, and looking would only make its pages resident.
   if (mailbox.header->submitted.load() == 0) return;
   for (std::size_t index = 0; index < columns; ++index) {
@@ -37,7 +38,8 @@ Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant&
     const Mark newest = std::max({inherited.newest(peer), state.left, state.accepted});
     if (newest == Mark{}) continue;
     channels_.resize(index + 1);
-    channels_[peer].inherited = newest;
+    inherited_.resize(index + 1);
+    inherited_[peer] = newest;
     update(peer, false);
     // So that a successor's ranges do not reach back over incarnations that sent nothing.
     if (const auto reported = mailbox.reported(peer); reported.live() >= newest)
@@ -71,8 +73,8 @@ void Ledger::split(WorkerId peer, Mark after, Mark last, Fate fate, Visit visit)
   };
   // What was sent before this mailbox's records begin may have had any fate.
   after = std::max(after, Mark{first_recorded_, 0});
-  if (fate != Fate::delivered)
-    split_inherited(after, std::min(last, channels_[peer].inherited), fate, emit);
+  if (fate != Fate::delivered && peer < inherited_.size())
+    split_inherited(after, std::min(last, inherited_[peer]), fate, emit);
   emit(std::max(after, Mark{incarnation_, 0}), last, fate);
 }
 
@@ -103,7 +105,7 @@ void Ledger::update(WorkerId peer, bool report) {
       any = true;
       if (report) this->report(outcome);
       if (outcome.fate == Fate::delivered) return;
-      if (!report) ++channel.unread_failures;
+      if (!report && channel.unread_failures < kMaxUnreadFailures) ++channel.unread_failures;
       const bool fresh = last.incarnation == incarnation_ && last.number > channel.settled;
       if (!fresh || outcome.last.incarnation != incarnation_) return;
       if (failures_seen_++ == failures_flushed_) failure_ = outcome;
@@ -113,22 +115,22 @@ void Ledger::update(WorkerId peer, bool report) {
   if (report || !any) {
     mailbox_.reported(peer).store(state.settled);
     channel.full = false;
-  } else if (!std::exchange(channel.listed, true)) {
+  } else if (!channel.listed) {
+    channel.listed = true;
     unreported_.push_back(peer);
   }
 }
 
-// Among thousands of channels each is cold, so they are fetched together: first what is found by a
-// worker's id, and then the contact that this leads to.
-void Ledger::collect() {
+void Ledger::collect(bool report) {
   if (!mailbox_.header->settled.any()) return;
-  std::array<WorkerId, 2 * kMostExpected> batch;
+  // Each is a few cache misses, which are made to overlap.
+  std::array<WorkerId, 2 * kMostExpected> peers;
   std::size_t count = 0;
-  const auto take_batch = [&] {
-    const auto peers = std::span(batch).first(std::exchange(count, 0));
-    for (const WorkerId peer : peers) prefetch(&mailbox_.contacts[mailbox_.slot(peer)].send);
-    for (const WorkerId peer : peers) {
-      update(peer, false);
+  const auto look = [&] {
+    const std::span batch(peers.data(), std::exchange(count, 0));
+    for (const WorkerId peer : batch) prefetch(&mailbox_.sendings[mailbox_.slot(peer)]);
+    for (const WorkerId peer : batch) {
+      update(peer, report);
       make_room(peer);
     }
   };
@@ -137,10 +139,10 @@ void Ledger::collect() {
     prefetch(&group.slots[peer % kBlockCells]);
     prefetch(&group.reported[peer % kBlockCells]);
     if (peer < channels_.size()) prefetch(&channels_[peer]);
-    batch[count++] = static_cast<WorkerId>(peer);
-    if (count == batch.size()) take_batch();
+    peers[count++] = static_cast<WorkerId>(peer);
+    if (count == peers.size()) look();
   });
-  take_batch();
+  look();
 }
 
 // A slow reader of messages that expire makes a failure with each one that it takes, so the ring
@@ -152,9 +154,11 @@ void Ledger::make_room(WorkerId peer) {
 }
 
 std::uint64_t Ledger::next_number(WorkerId peer, bool expires) {
-  // Other channels' outcomes are left until they can be fetched together, unless one may need room.
-  any_expires_ |= expires;
-  if (any_expires_ || mailbox_.header->settled.has(peer)) collect();
+  if (const std::uint64_t failures = mailbox_.header->failures_settled.load();
+      failures != failures_settled_) {
+    failures_settled_ = failures;
+    collect();
+  }
   if (peer >= channels_.size()) channels_.resize(peer + std::size_t{1});
   Channel& channel = channels_[peer];
   if (expires) {
@@ -180,7 +184,7 @@ void Ledger::report(const Outcome& outcome) {
 }
 
 void Ledger::report_listed() {
-  collect();
+  collect(true);
   for (const WorkerId peer : unreported_) {
     update(peer, true);
     channels_[peer].listed = false;

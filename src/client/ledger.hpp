@@ -50,17 +50,19 @@ class Ledger {
   void drop_reached_targets();
 
  private:
+  // Small, since a send to one of thousands must fetch it.
   struct Channel {
-    Mark inherited;  // The last message of earlier incarnations.
     std::uint64_t sent = 0;
-    std::uint64_t settled = 0;  // Of this incarnation.
-    std::uint8_t unread_failures = 0;
-    bool expires = false;  // Some of its messages do.
-    bool listed = false;   // In `unreported_`.
-    bool full = false;     // The agent can record no other fate until the outcomes are read.
+    std::uint64_t settled : 58 = 0;         // Of this incarnation.
+    std::uint64_t unread_failures : 3 = 0;  // It saturates.
+    bool expires : 1 = false;               // Some of its messages do.
+    bool listed : 1 = false;                // In `unreported_`.
+    bool full : 1 = false;  // The agent can record no other fate until the outcomes are read.
   };
+  static_assert(sizeof(Channel) == 16);
 
-  void collect();
+  // Looks at the channels that the agent has settled further.
+  void collect(bool report = false);
   void make_room(WorkerId peer);
   void update(WorkerId peer, bool report);
   void report(const Outcome& outcome);
@@ -76,7 +78,9 @@ class Ledger {
   Incarnation first_recorded_;
   NumberJumps jumps_;
   std::vector<Channel> channels_;
+  std::vector<Mark> inherited_;  // The last message of earlier incarnations, by receiver.
   std::vector<WorkerId> unreported_;
+  std::uint64_t failures_settled_ = 0;  // As of the last look that a send made.
   Failures failures_;
   std::vector<Outcome> delivered_;  // Reported, but not yet taken.
   bool gave_failure_ = false;       // The last call of `outcomes` did.
@@ -88,7 +92,6 @@ class Ledger {
   std::uint64_t failures_flushed_ = 0;
   std::map<std::uint64_t, Target> targets_;  // Of flushes under way, by the messages sent.
   std::uint64_t flushed_count_ = 0;          // So many messages are known to have outcomes.
-  bool any_expires_ = false;                 // Some channel has had a message that expires.
 };
 
 }  // namespace hearsay

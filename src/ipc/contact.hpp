@@ -55,13 +55,19 @@ using SendRegister = Register<SendState, offsetof(SendState, runs) + sizeof(Send
 using ReadingRegister = Register<Reading, offsetof(Reading, ordinal) + sizeof(Reading::ordinal)>;
 using PlaceRegister = Register<Place, offsetof(Place, ordinal) + sizeof(Place::ordinal)>;
 
-// Both channels with one other worker. While nothing fails or is dropped, the agent touches one
-// cache line of it to send a message, and one to queue a message and report its confirmation.
-struct alignas(64) ContactRecord {
-  SendRegister send;                            // Agent.
-  Register<Accepted> accepted;                  // Agent.
-  Register<Mark> confirmed;                     // Worker.
-  ReadingRegister read;                         // Worker; stored before `receive` returns.
+// A contact has both channels with one other worker. Its three parts lie in three arrays, so that
+// those which every message touches share few pages: in a virtual machine, a miss in the TLB costs
+// more than one in the cache. A compact mailbox has one array, which wastes fewer ends of pages.
+struct alignas(64) SendRecord {
+  SendRegister send;  // Agent.
+};
+struct alignas(64) ArrivalRecord {
+  Register<Accepted> accepted;       // Agent.
+  Register<Mark> confirmed;          // Worker.
+  alignas(64) ReadingRegister read;  // Worker; stored before `receive` returns.
+};
+// Needed only after a restart, a failure or a drop.
+struct alignas(64) RareRecord {
   std::array<ReadingRegister, 2> read_earlier;  // Worker: from the sender's previous incarnations.
   PlaceRegister voided;      // Agent: no letter up to here may be handed over any more.
   PlaceRegister skipped;     // Worker: the last letter that it skipped.
@@ -69,7 +75,27 @@ struct alignas(64) ContactRecord {
   Register<Mark> forgotten;  // Agent: those up to here may have left its archive.
   OutcomeRuns runs;          // Agent.
 };
-static_assert(offsetof(ContactRecord, accepted) == 64 && offsetof(ContactRecord, read) == 128);
+inline constexpr std::size_t kContactBytes =
+    sizeof(SendRecord) + sizeof(ArrivalRecord) + sizeof(RareRecord);
+static_assert(sizeof(SendRecord) == 64 && sizeof(ArrivalRecord) == 128 && kContactBytes == 512);
+
+// One of those parts of every contact, by slot.
+template <class Part>
+class ContactParts {
+ public:
+  // `before` is the size of the earlier parts. Without `apart`, each contact's parts lie together.
+  ContactParts(std::byte* contacts, std::size_t slots, std::size_t before, bool apart)
+      : first_(contacts + (apart ? slots * before : before)),
+        stride_(apart ? sizeof(Part) : kContactBytes) {}
+
+  Part& operator[](std::size_t slot) const {
+    return *reinterpret_cast<Part*>(first_ + slot * stride_);
+  }
+
+ private:
+  std::byte* first_;
+  std::size_t stride_;
+};
 
 // The agent gives a worker id a place among the contacts at their first message. Place 0 stands for
 // none, and stays empty.
@@ -102,17 +128,17 @@ struct Contact {
     }
   };
 
-  Contact(ContactRecord& record, Redo& agent, Redo& worker)
-      : send(record.send, agent),
-        runs(record.runs),
-        accepted(record.accepted, agent),
-        confirmed(record.confirmed, worker),
-        read(record.read, worker),
-        read_earlier{{record.read_earlier[0], worker}, {record.read_earlier[1], worker}},
-        drops{{record.voided, agent},
-              {record.skipped, worker},
-              {record.unlogged, worker},
-              {record.forgotten, agent}} {}
+  Contact(SendRecord& sending, ArrivalRecord& arrivals, RareRecord& rare, Redo& agent, Redo& worker)
+      : send(sending.send, agent),
+        runs(rare.runs),
+        accepted(arrivals.accepted, agent),
+        confirmed(arrivals.confirmed, worker),
+        read(arrivals.read, worker),
+        read_earlier{{rare.read_earlier[0], worker}, {rare.read_earlier[1], worker}},
+        drops{{rare.voided, agent},
+              {rare.skipped, worker},
+              {rare.unlogged, worker},
+              {rare.forgotten, agent}} {}
 
   SendRegister::Ref send;
   OutcomeRuns& runs;

@@ -116,9 +116,6 @@ class DirtySet {
       mark(id);
   }
 
-  [[nodiscard]] bool has(std::size_t id) const {
-    return (words_[id / 64].load(std::memory_order_acquire) >> (id % 64) & 1) != 0;
-  }
   [[nodiscard]] bool any() const {
     std::uint64_t all = 0;
     for (const auto& word : summary_) all |= word.load(std::memory_order_acquire);

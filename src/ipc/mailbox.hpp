@@ -9,6 +9,7 @@
 // are allocated.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <hearsay/worker.hpp>
 
 #include "base/prefetch.hpp"
@@ -179,6 +180,9 @@ struct MailboxHeader {
   Redo agent_redo;
   Redo worker_redo;
 
+  // Agent: rises after a failure is marked in `settled`, so that a send need not look there.
+  alignas(64) std::atomic<std::uint64_t> failures_settled;
+
   DirtySet heard;    // Worker: `read` or `confirmed` changed.
   DirtySet learnt;   // Worker.
   DirtySet settled;  // Agent: `send` changed.
@@ -204,6 +208,7 @@ struct Geometry {
   std::uint16_t failure_places = FailureLog::kCapacity;  // These two are multiples of 8.
   std::uint16_t gap_places = GapLog::kCapacity;
 
+  [[nodiscard]] constexpr bool is_compact() const { return gap_places < GapLog::kCapacity; }
   [[nodiscard]] constexpr std::size_t log_bytes() const {
     return failure_places * sizeof(LoggedFailure) + gap_places * sizeof(Gap);
   }
@@ -240,8 +245,12 @@ class Mailbox {
         inbox(blocks + std::size_t{geometry.send_blocks} * kSendBlockBytes),
         overflow(inbox + geometry.inbox_bytes),
         states(overflow + geometry.overflow_bytes),
-        contacts(reinterpret_cast<ContactRecord*>(base + contacts_offset(geometry))),
-        groups(reinterpret_cast<IdGroup*>(contacts + kContactSlots)) {}
+        contacts(base + contacts_offset(geometry)),
+        sendings(contacts, kContactSlots, 0, !geometry.is_compact()),
+        arrivals(contacts, kContactSlots, sizeof(SendRecord), !geometry.is_compact()),
+        rarities(contacts, kContactSlots, sizeof(SendRecord) + sizeof(ArrivalRecord),
+                 !geometry.is_compact()),
+        groups(reinterpret_cast<IdGroup*>(contacts + kContactSlots * kContactBytes)) {}
 
   // The file's size for a fleet of this many worker ids.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t columns) {
@@ -250,7 +259,7 @@ class Mailbox {
   // What is allocated of it, with so many contacts.
   static constexpr std::size_t memory(const Geometry& geometry, std::size_t columns,
                                       std::size_t contact_count) {
-    return contacts_offset(geometry) + contact_count * sizeof(ContactRecord) +
+    return contacts_offset(geometry) + contact_count * kContactBytes +
            blocks_for(columns) * sizeof(IdGroup);
   }
 
@@ -261,8 +270,10 @@ class Mailbox {
     return shown < kContactSlots ? shown : 0;
   }
   // Empty if there is none.
-  [[nodiscard]] Contact contact(std::size_t worker) const {
-    return {contacts[slot(worker)], header->agent_redo, header->worker_redo};
+  [[nodiscard]] Contact contact(std::size_t worker) const { return contact_at(slot(worker)); }
+  [[nodiscard]] Contact contact_at(ContactSlot place) const {
+    return {sendings[place], arrivals[place], rarities[place], header->agent_redo,
+            header->worker_redo};
   }
   [[nodiscard]] Register<Stamp>::Ref learnt(std::size_t worker) const {
     return {groups[worker / kBlockCells].learnt[worker % kBlockCells], header->worker_redo};
@@ -290,6 +301,15 @@ class Mailbox {
     return {std::as_writable_bytes(std::span(tickets + first, tickets + end)),
             std::as_writable_bytes(std::span(chain + first, chain + end)),
             std::span(block(first), block(end))};
+  }
+  [[nodiscard]] boost::container::static_vector<std::span<std::byte>, 3> contact_memory(
+      std::size_t first, std::size_t end) const {
+    const auto part = [&](const auto& parts) {
+      return std::span(reinterpret_cast<std::byte*>(&parts[first]),
+                       reinterpret_cast<std::byte*>(&parts[end]));
+    };
+    if (geometry.is_compact()) return {part(sendings)};
+    return {part(sendings), part(arrivals), part(rarities)};
   }
   [[nodiscard]] std::uint32_t send_ring() const {
     return std::clamp<std::uint32_t>(header->send_ring.load(), 1, geometry.send_blocks);
@@ -338,7 +358,10 @@ class Mailbox {
   std::byte* inbox;            // Agent.
   std::byte* overflow;         // Agent, and the worker never reads it.
   std::byte* states;           // Worker.
-  ContactRecord* contacts;
+  std::byte* contacts;
+  ContactParts<SendRecord> sendings;
+  ContactParts<ArrivalRecord> arrivals;
+  ContactParts<RareRecord> rarities;
   IdGroup* groups;
   // The agent's own copy of the groups' slots, which it must not trust.
   const std::vector<ContactSlot>* own_slots = nullptr;

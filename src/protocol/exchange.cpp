@@ -36,8 +36,8 @@ Exchange::Exchange(Context& context, Network& network)
       base_turns(context, residents, network.bases, resolution),
       departures(context, holders, piggyback, nominations, resolution),
       fates(context, residents, sessions, requests),
-      outbound(context, residents, roster, sessions, network.extra_links, departures, nominations,
-               fates),
+      outbound(context, residents, roster, sessions, requests, network.extra_links, departures,
+               nominations, fates),
       inbound(context, residents, holders, sessions,
               Expiry(context, network.routes, roster, clocks)),
       context_(context),
@@ -272,6 +272,8 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
       return wait_meter_.on_trace(session.peer, in);
     case Record::statuses:
       return outbound.on_statuses(session.peer, in);
+    case Record::tally:
+      return outbound.on_tally(session.peer, in);
     case Record::asks:
       return inbound.on_asks(session, in);
     case Record::fate_asks:
@@ -292,8 +294,9 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
   }
 }
 
-void Exchange::expect_record(Record type, Reader in) const {
-  if (type == Record::run) inbound.expect_run(in);
+void Exchange::expect_record(MachineId machine, Record type, Reader in) {
+  if (type == Record::run) inbound.expect_run(machine, in);
+  if (type == Record::tally) outbound.expect_fill(machine);
 }
 
 void Exchange::on_reset(MachineId machine) {

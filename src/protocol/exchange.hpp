@@ -68,11 +68,11 @@ class Exchange final : SessionUser {
   bool fill(Session& session, bool only_channels) override;
   void on_record(Session& session, Lane& lane, Record type, Reader& in) override;
   void on_reset(MachineId machine) override;
-  void expect_fill(MachineId machine) const override {
+  void expect_fill(MachineId machine) override {
     inbound.expect_fill(machine);
     outbound.expect_fill(machine);
   }
-  void expect_record(Record type, Reader in) const override;
+  void expect_record(MachineId machine, Record type, Reader in) override;
   bool fill_messages(Session& session);
   void follow_gap();
   void take_interests();

@@ -199,6 +199,7 @@ TEST_F(ScriptedPeer, ARunIsQueuedAndAnswered) {
   EXPECT_EQ(host.worker->knows(1), (Stamp{kRemote, 9}));
 
   ASSERT_TRUE(host.worker->confirm(first.id));
+  std::ignore = host.worker->take_ring();
   EXPECT_TRUE(heard(record(33, U16{1}, U16{0}, local(), U8{0}, step(local(), kRemote), step(0, 2),
                            Var{0}, step(2, 1))));
 }

@@ -32,9 +32,9 @@ std::string describe_mailbox() {
             AT(contacts_used), AT(contacts_version), AT(agent_redo), AT(worker_redo), AT(life),
             AT(spins_until), AT(submitted), AT(stamp), AT(wants_names), AT(news_subjects),
             AT(inbox_head), AT(letters_taken), AT(inbox_claim), AT(inbox_read), AT(inbox),
-            AT(spilled_since), AT(jumps), AT(releases), AT(stop_seen), AT(send_limit),
-            AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for), AT(heard),
-            AT(learnt), AT(state), AT(settled), AT(failures));
+            AT(spilled_since), AT(failures_settled), AT(jumps), AT(releases), AT(stop_seen),
+            AT(send_limit), AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for),
+            AT(heard), AT(learnt), AT(state), AT(settled), AT(failures));
   STRUCTURE(Envelope, AT(length), AT(receiver), AT(copy), AT(mark), AT(event), AT(send_count),
             AT(sent_at), AT(expires_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
@@ -51,8 +51,10 @@ std::string describe_mailbox() {
   STRUCTURE(OutcomeRuns, AT(after), AT(fates));
   STRUCTURE(Redo, AT(target), AT(size), AT(value));
   STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count));
-  STRUCTURE(ContactRecord, AT(send), AT(accepted), AT(confirmed), AT(read), AT(read_earlier),
-            AT(voided), AT(skipped), AT(unlogged), AT(forgotten), AT(runs));
+  STRUCTURE(SendRecord, AT(send));
+  STRUCTURE(ArrivalRecord, AT(accepted), AT(confirmed), AT(read));
+  STRUCTURE(RareRecord, AT(read_earlier), AT(voided), AT(skipped), AT(unlogged), AT(forgotten),
+            AT(runs));
   STRUCTURE(RowBlock, AT(lows), AT(highs));
   STRUCTURE(IdGroup, AT(row), AT(slots), AT(learnt), AT(reported), AT(holds));
   return text;
@@ -154,10 +156,11 @@ std::string describe_files() {
       "\nWith 64 send blocks, an inbox of 8192, an overflow of 4096, an arena of 12288 and 128 "
       "ids\n"
       "  mailbox: tickets {}, submissions {}, chain {}, blocks {}, inbox {}, overflow {}, "
-      "contacts {}, groups {}, end {}\n  view: arena {}, groups {}, end {}\n",
+      "contacts {}, {} and {}, groups {}, end {}\n  view: arena {}, groups {}, end {}\n",
       at(box.tickets), at(box.submissions), at(box.chain), at(box.blocks), at(box.inbox),
-      at(box.overflow), at(box.contacts), at(box.groups), mailbox_memory.size(),
-      in(view_memory, view.arena), in(view_memory, view.groups), view_memory.size());
+      at(box.overflow), at(box.contacts), at(&box.arrivals[0]), at(&box.rarities[0]),
+      at(box.groups), mailbox_memory.size(), in(view_memory, view.arena),
+      in(view_memory, view.groups), view_memory.size());
 }
 
 template <class T>

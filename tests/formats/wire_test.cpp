@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "formats/golden.hpp"
-#include "protocol/channels/channel_wire.hpp"
+#include "protocol/channels/tally.hpp"
 #include "protocol/links/greeting.hpp"
 
 namespace hearsay::test {
@@ -32,8 +32,16 @@ TEST(WireFormat, TheEncodersAreUnchanged) {
     RunHeader{kName, kBinding, {kSender, 1}, Knowledge::machine_row, false, true}.put(out);
   });
   show("the head of a run that asks for room", [&](Buffer& out) {
-    RunHeader{kName, kBinding, {kSender, 1}, Knowledge::unchanged, true, false, false, {{64, 4000}}}
+    RunHeader{kName, kBinding, {kSender, 1}, Knowledge::unchanged, true,
+              false, false,    false,        {{64, 4000}}}
         .put(out);
+  });
+  show("the head of a run that is tallied", [&](Buffer& out) {
+    RunHeader{kName, kBinding, {kSender, 1}, Knowledge::unchanged, true, false, false, true}.put(
+        out);
+  });
+  show("a tally of three runs, the second an exception", [&](Buffer& out) {
+    Tally{3, 2}.put(out);
   });
   show("a status that grants room", [&](Buffer& out) {
     ChannelStatus{kName, kBinding, Reception::open, {kSender, 9}, {kSender, 6}, {}, 4000}.put(out);

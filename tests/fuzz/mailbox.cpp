@@ -39,7 +39,8 @@ std::span<std::byte> part_of(const Mailbox& box, unsigned choice) {
     case 9:
       return bytes_of(box.groups);
     default:
-      return bytes_of(&box.contacts[choice / 12 % 4]);
+      const auto parts = box.contact_memory(choice / 12 % 4, choice / 12 % 4 + 1);
+      return parts[choice / 48 % parts.size()];
   }
 }
 

@@ -42,6 +42,8 @@ gtest_discover_tests(sim_test)
 
 add_executable(snapshot_time snapshot_time.cpp)
 target_link_libraries(snapshot_time PRIVATE hearsay_sim_world)
+add_executable(channel_costs channel_costs.cpp)
+target_link_libraries(channel_costs PRIVATE hearsay_sim_world)
 
 add_executable(row_ages row_ages.cpp)
 target_link_libraries(row_ages PRIVATE hearsay_sim_world)

@@ -201,6 +201,7 @@ TEST_F(Dropping, AReaderThatHasJustWokenIsNotTakenForPaused) {
     const std::vector<MessageId> read = read_all();
     ASSERT_EQ(read.size(), 2U);
     for (const MessageId& id : read) ASSERT_TRUE(rig.endpoint(kReader).confirm(id));
+    rig.workers[kReader]->ring_if_needed();
     rig.run_for(kSecond);
     const auto outcomes = rig.endpoint(kReader).ledger().outcomes();
     ASSERT_EQ(outcomes.size(), 3U);
@@ -232,13 +233,15 @@ class FarBehind : public Dropping {
   static constexpr std::size_t kPairs = 50 * GapLog::kCapacity;
 
   // Every other message is dropped, while the senders read no outcomes.
-  void leave_gaps() {
+  void leave_gaps(bool disk_is_full = false) {
     for (std::size_t pair = 0; pair < kPairs; ++pair) {
       for (const WorkerId sender : {kSender, kOther}) {
         send(sender, 1);
         send(sender, 1, 0);
       }
     }
+    rig.run_for(kSecond);
+    rig.computers[0].disk.full = disk_is_full ? 1 : 0;
     EXPECT_EQ(read_all().size(), 2 * kPairs);
   }
   // Returns how many outcomes are unknown.
@@ -270,11 +273,18 @@ TEST_F(FarBehind, EveryOutcomeIsExact) {
   EXPECT_EQ(archive_bytes(), 0U);
 }
 
+TEST_F(FarBehind, AFullDiskCostsNoOutcome) {
+  leave_gaps(true);
+  EXPECT_GT(rig.computers[0].agent()->metrics().spill_failures, 0U);
+  EXPECT_EQ(expect_nothing_false(), 0U);
+}
+
 TEST_F(FarBehind, ANewAgentCallsTheOlderOnesUnknown) {
   leave_gaps();
   restart_agents();
   EXPECT_GT(expect_nothing_false(), 0U);
-  EXPECT_GE(count(kSender, Fate::not_delivered), GapLog::kCapacity / 2 - 1);
+  EXPECT_GE(count(kSender, Fate::not_delivered) + count(kOther, Fate::not_delivered),
+            GapLog::kCapacity - 1);
 }
 
 TEST_F(FarBehind, ADamagedArchiveGivesUnknown) {

@@ -47,6 +47,34 @@ TEST_F(Statuses, WaitForCompanyOnAMachineThatHearsFromMany) {
   EXPECT_GT(wait_for_outcome(), 10 * kMillisecond);
 }
 
+// All of them are in one tally.
+TEST(Tallies, AReaderThatDoesNotConfirmHoldsUpNoOtherAndIsHeardAtOnceWhenItDoes) {
+  Rig rig{make_fleet(2, 8)};
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  for (const WorkerId receiver : {1, 3, 5, 7}) ASSERT_TRUE(rig.send(0, receiver, {}));
+  const auto read_all = [&](WorkerId reader) {
+    while (rig.receive(reader)) {
+    }
+  };
+  std::vector<WorkerId> delivered;
+  const auto reads = [&](std::initializer_list<WorkerId> readers) {
+    const auto step = [&] {
+      std::ranges::for_each(readers, read_all);
+      return false;
+    };
+    rig.run_until(step, 10 * kMillisecond, 100 * kMicrosecond);
+    for (const Outcome& outcome : rig.endpoint(0).ledger().outcomes()) {
+      if (outcome.fate == Fate::delivered) delivered.push_back(outcome.last.receiver);
+    }
+  };
+  reads({1, 5, 7});
+  EXPECT_EQ(delivered, (std::vector<WorkerId>{1, 5, 7}));
+  EXPECT_EQ(rig.endpoint(0).stats().send_buffer_bytes, 0U);
+  reads({3});
+  EXPECT_EQ(delivered, (std::vector<WorkerId>{1, 5, 7, 3}));
+}
+
 // Each restart resets the session, after which the sender tries again and is refused again.
 TEST(Refusals, TimeOutThoughTheReceiversAgentKeepsRestarting) {
   Rig rig{make_fleet(2, 2)};

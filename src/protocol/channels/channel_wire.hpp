@@ -37,6 +37,7 @@ struct RunHeader {
   bool leads = false;
   bool resent = false;
   bool expiring = false;                    // Each message also has the step of its time of expiry.
+  bool tallied = false;                     // See `Tally`.
   std::optional<RoomRequest> request = {};  // Last, and of a fixed size, so it can be patched.
 
   void put(Buffer& out) const {
@@ -45,7 +46,7 @@ struct RunHeader {
     out.step(binding, first.incarnation);
     out.varint(first.number);
     out.byte(static_cast<unsigned>(knowledge) | (leads ? 4U : 0U) | (resent ? 8U : 0U) |
-             (request ? 16U : 0U) | (expiring ? 32U : 0U));
+             (request ? 16U : 0U) | (expiring ? 32U : 0U) | (tallied ? 64U : 0U));
     if (request) out.fixed(*request);
   }
   static RunHeader take(Reader& in) {
@@ -58,8 +59,11 @@ struct RunHeader {
     run.leads = (bits & 4) != 0;
     run.resent = (bits & 8) != 0;
     run.expiring = (bits & 32) != 0;
+    run.tallied = (bits & 64) != 0;
     if ((bits & 16) != 0) run.request = in.fixed<RoomRequest>();
-    if (run.first.incarnation == 0 || run.name.sender >= kMaxWorkers) in.fail();
+    if (run.first.incarnation == 0 || run.name.sender >= kMaxWorkers ||
+        (run.tallied && run.request))
+      in.fail();
     return run;
   }
 };

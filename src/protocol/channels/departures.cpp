@@ -61,7 +61,7 @@ std::size_t Departures::put_knowledge(Session& session, Lane& lane, Resident& se
   return size;
 }
 
-bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver) {
+bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver, bool& tallied) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
   const Waiting* message = &outbox.message(channel.cursor);
@@ -76,6 +76,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
   const bool asks = channel.granted ||
                     channel.bytes - outbox.message(channel.head).letter() > ungranted_bytes() / 2;
   const bool resent = message->envelope.mark <= channel.state.left;
+  tallied = tallied && channel.lane == 0 && !asks;
   const RunHeader run{.name = {sender.id, receiver},
                       .binding = channel.state.binding,
                       .first = message->envelope.mark,
@@ -83,6 +84,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver)
                       .leads = !channel.in_flight(),
                       .resent = resent,
                       .expiring = message->envelope.expires_at != kEndOfTime,
+                      .tallied = tallied,
                       .request = asks ? std::optional(RoomRequest{}) : std::nullopt};
   const bool exact = run.knowledge != Knowledge::machine_row;
   // A resent run may be overtaken or lost after its messages are known to be accepted.

@@ -25,8 +25,9 @@ class Departures {
   // Whether that message can go now. If not, it waits until those in flight are accepted.
   [[nodiscard]] bool may_leave(const Outbox& outbox, const Channel& channel) const;
   static RoomRequest request_of(const Outbox& outbox, const Channel& channel);
-  // Sends some messages from the channel's cursor, unless their lane has no room.
-  bool send_run(Session& session, Resident& sender, WorkerId receiver);
+  // Sends some messages from the channel's cursor, unless their lane has no room. Clears `tallied`
+  // if the run cannot be.
+  bool send_run(Session& session, Resident& sender, WorkerId receiver, bool& tallied);
 
  private:
   [[nodiscard]] std::size_t ungranted_bytes() const;

@@ -93,15 +93,13 @@ void Fates::open_ask(ChannelName name, MachineId machine) {
 
 // Nothing waits for the answer, since there may be none yet. A later status prompts another try.
 Requester::Written Fates::write(const Request& request, Session& session) {
-  const ChannelName name{static_cast<WorkerId>(request.key.first),
-                         static_cast<WorkerId>(request.key.second)};
+  const ChannelName name = channel_of(request);
   Resident* sender = residents_.find(name.sender);
   if (sender == nullptr) return Written::finished;
-  const Channel& channel = sender->outbox.channel(name.receiver);
-  const SendState& state = channel.state;
+  const SendState state = sender->outbox.state_of(name.receiver);
   if (state.machine != session.peer) return Written::finished;
   if (!session.has_room(session.small())) return Written::no_room;
-  const Mark expired = sender->outbox.last_expired(channel);
+  const Mark expired = sender->outbox.last_expired(sender->outbox.channel(name.receiver));
   Buffer& out = session.small().out;
   put_record(out, Record::fate_asks, [&] {
     out.fixed(name);

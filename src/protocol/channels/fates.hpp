@@ -14,6 +14,10 @@
 
 namespace hearsay {
 
+inline ChannelName channel_of(const Request& request) {
+  return {static_cast<WorkerId>(request.key.first), static_cast<WorkerId>(request.key.second)};
+}
+
 // The messages since the run before, up to `last`, share a fate.
 struct FateRun {
   Mark last;

@@ -3,6 +3,9 @@
 namespace hearsay {
 namespace {
 
+// More would leave the cache again before their turn.
+constexpr std::size_t kMostAhead = 256;
+
 // A letter that can never fit would hold up all who wait behind it.
 bool is_sane(RoomRequest request, const Geometry& geometry) {
   return request.next <= letter_bytes(geometry.max_message_bytes);
@@ -31,34 +34,60 @@ ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding b
   return status;
 }
 
-void Inbound::expect(ChannelName name, bool to_write) const {
-  Resident* receiver = residents_.find(name.receiver);
-  if (receiver == nullptr || name.sender >= context_.columns) return;
-  prefetch(&receiver->correspondent(name.sender));
-  const auto* line = reinterpret_cast<const std::byte*>(
-      &receiver->mailbox.contacts[receiver->contacts.slot(name.sender)].accepted);
-  to_write ? prefetch_to_write(line, 1) : prefetch_line(line);
+void Inbound::expect(ChannelName name) {
+  const Resident* receiver = residents_.find(name.receiver);
+  if (receiver == nullptr || name.sender >= context_.columns || expected_.size() == kMostAhead)
+    return;
+  receiver->contacts.expect_slot(name.sender);
+  expected_.push_back(name);
 }
 
-void Inbound::expect_run(Reader in) const { expect(in.fixed<ChannelName>(), true); }
+void Inbound::expect_run(MachineId machine, Reader in) {
+  if (machine < owed_.size()) prefetch(&owed_[machine]);
+  expect(in.fixed<ChannelName>());
+}
 
-void Inbound::expect_fill(MachineId machine) const {
-  if (machine >= owed_.size()) return;
-  for (const ChannelName name :
-       std::span(owed_[machine].data(), std::min(owed_[machine].size(), kMostExpected)))
-    expect(name, false);
+void Inbound::expect_fill(MachineId machine) {
+  if (machine >= owed_.size() || expected_fills_.size() == kMostAhead) return;
+  prefetch(&owed_[machine]);
+  expected_fills_.push_back(machine);
+}
+
+// A list names a channel, whose slot leads to its contact. Each step is taken for all that are
+// expected before the next, so that its misses overlap.
+void Inbound::load_expected() {
+  for (const MachineId machine : expected_fills_) {
+    const Owed& owed = owed_[machine];
+    for (const ArrivedRun& run : owed.tallied) expect(run.name);
+    for (std::size_t index = 0; index < std::min(owed.statuses.size(), kMostExpected); ++index)
+      expect(owed.statuses[index]);
+  }
+  for (const ChannelName name : expected_) {
+    const Resident* receiver = residents_.find(name.receiver);
+    if (receiver == nullptr) continue;
+    const auto* line = reinterpret_cast<const std::byte*>(
+        &receiver->mailbox.arrivals[receiver->contacts.slot(name.sender)]);
+    expected_fills_.empty() ? prefetch_to_write(line, 1) : prefetch_line(line);
+  }
+  expected_fills_.clear();
+  expected_.clear();
 }
 
 void Inbound::owe_status(Resident& receiver, WorkerId sender) {
   Correspondent& other = receiver.correspondent(sender);
   if (other.binding == 0 || std::exchange(other.owed, true)) return;
-  entry_for(owed_, other.machine).push_back({sender, receiver.id});
-  sessions_.wake_for_channels(
-      other.machine, context_.now + (other.machine == context_.self ? 0 : status_delay.get()));
+  entry_for(owed_, other.machine).statuses.push_back({sender, receiver.id});
+  sessions_.wake_for_channels(other.machine, context_.now + delay_for(other.machine));
 }
 
 bool Inbound::fill(Session& session) {
-  auto& owed = entry_for(owed_, session.peer);
+  if (!expected_fills_.empty()) load_expected();
+  Owed& all = entry_for(owed_, session.peer);
+  if (!all.tallied.empty()) {
+    if (!session.has_room(session.small())) return true;
+    put_tally(session, all);
+  }
+  auto& owed = all.statuses;
   Buffer& out = session.small().out;
   while (!owed.empty() && session.has_room(session.small())) {
     put_list(out, Record::statuses, owed, [&](ChannelName name) {
@@ -72,9 +101,9 @@ bool Inbound::fill(Session& session) {
         if (std::exchange(other.turned_away, false)) status.reception = Reception::retry;
         if (status.room) session.small().expedite();
       }
-      other.satisfied =
-          status.reception == Reception::ended ||
-          (status.reception == Reception::open && status.confirmed == status.accepted);
+      receiver->awaits_status[name.sender] =
+          status.reception != Reception::ended &&
+          (status.reception != Reception::open || status.confirmed != status.accepted);
       status.put(out);
     });
   }
@@ -82,7 +111,8 @@ bool Inbound::fill(Session& session) {
 }
 
 void Inbound::on_reset(MachineId machine) {
-  for (const ChannelName name : std::exchange(entry_for(owed_, machine), {})) {
+  entry_for(owed_, machine).tallied.clear();
+  for (const ChannelName name : std::exchange(entry_for(owed_, machine).statuses, {})) {
     Resident* receiver = residents_.find(name.receiver);
     if (receiver != nullptr && receiver->correspondent(name.sender).machine == machine) {
       receiver->correspondent(name.sender).owed = false;
@@ -90,29 +120,41 @@ void Inbound::on_reset(MachineId machine) {
   }
 }
 
+// Null unless that is the receiver's present binding, and it has a contact for the sender.
+Resident* Inbound::addressee(ChannelName name, Binding binding) const {
+  Resident* receiver = residents_.find(name.receiver);
+  if (receiver == nullptr || binding == 0 || binding != receiver->grant().binding) return nullptr;
+  return receiver->meet(name.sender) ? receiver : nullptr;
+}
+
 // Owes the session a status for the channel, and returns the receiver if the binding is open.
 Resident* Inbound::address(Session& session, ChannelName name, Binding binding) {
-  Resident* receiver = residents_.find(name.receiver);
-  if (receiver == nullptr || binding == 0 || binding != receiver->grant().binding ||
-      !receiver->meet(name.sender)) {
+  Resident* receiver = addressee(name, binding);
+  if (receiver == nullptr) {
     // Nothing is kept for it. If there is no room for the answer, the sender asks again.
     if (Lane& lane = session.small(); session.has_room(lane)) {
       put_record(lane.out, Record::statuses,
-                 [&] { status_of(receiver, name, binding).put(lane.out); });
+                 [&] { status_of(residents_.find(name.receiver), name, binding).put(lane.out); });
       sessions_.wake(session.peer, context_.now);
     }
     return nullptr;
   }
-  Correspondent& other = receiver->correspondent(name.sender);
-  if (std::exchange(other.machine, session.peer) != session.peer) {
+  follow(*receiver, name.sender, session.peer, binding);
+  return receiver->reception(binding) == Reception::open ? receiver : nullptr;
+}
+
+// Owes that machine statuses of the channel, until one leaves it nothing to wait for.
+void Inbound::follow(Resident& receiver, WorkerId sender, MachineId machine, Binding binding) {
+  Correspondent& other = receiver.correspondent(sender);
+  if (std::exchange(other.machine, machine) != machine) {
     other.owed = false;
     // After a move two machines speak for the sender, and the other may have had this one's call
     // to try again.
     if (other.binding != 0) other.turned_away = true;
   }
   other.binding = binding;
-  owe_status(*receiver, name.sender);
-  return receiver->reception(binding) == Reception::open ? receiver : nullptr;
+  receiver.awaits_status[sender] = true;
+  owe_status(receiver, sender);
 }
 
 void Inbound::on_asks(Session& session, Reader& in) {
@@ -222,15 +264,16 @@ void Inbound::merge_for(Letterhead& letter, Bytes body, Resident& receiver, cons
   letter.exact = news.exact ? 1 : 0;
 }
 
-void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Session& session,
-                    Reader& in) {
+// Returns how many letters the run made, or 0 unless every message made one.
+std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row,
+                             Session& session, Reader& in) {
   const WorkerId sender = run.name.sender;
   const Accepted accepted = receiver.mailbox.contact(sender).accepted.load();
   const Mark before = accepted.mark;
   if ((!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) ||
       (run.expiring && !expiry_.can_place(session.peer))) {
     receiver.correspondent(sender).turned_away = true;
-    return;
+    return 0;
   }
   holders_.absorb(receiver);
   named_.list(receiver, sender, row, cells_);
@@ -281,7 +324,7 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
   } else if (run.request) {
     grants.request(sender, *run.request, session.round_trip(), context_.now);
   }
-  if (queued == 0) return;
+  if (queued == 0) return 0;
   receiver.inbox.publish(sender, {letter.mark.incarnation, letter.mark.number - 1}, queued);
   receiver.wake_for(kMessages);
   status_delay.note_arrival(run.name);
@@ -289,9 +332,11 @@ void Inbound::queue(Resident& receiver, const RunHeader& run, const Row* row, Se
   queued_ |= queued != 0;
   context_.metrics.messages_exact += letter.exact * queued;
   context_.metrics.message_hops += std::max(session.hops, 1U) * queued;
+  return refused == 0 && run.first > before ? static_cast<std::uint32_t>(queued) : 0;
 }
 
 void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
+  if (!expected_.empty()) load_expected();
   const RunHeader run = RunHeader::take(in);
   const Row* row = nullptr;
   if (!in.ok() || !is_sane(run.request.value_or(RoomRequest{}), context_.plan.geometry) ||
@@ -300,6 +345,8 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
   }
   const bool is_read = read_knowledge(run, lane, in, row);
   if (!in.ok()) return;
+  if (run.tallied && is_read) return on_tallied_run(run, row, session, in);
+  if (run.tallied) list_tallied({.name = run.name}, session.peer, in);
   if (Resident* receiver = address(session, run.name, run.binding)) {
     if (!is_read) {
       ++context_.metrics.bases_missed;
@@ -316,12 +363,12 @@ void Inbound::poll(Resident& resident) {
   resident.mailbox.header->heard.drain([&](std::size_t sender) {
     if (sender >= context_.columns) return;
     senders_.push_back(static_cast<WorkerId>(sender));
-    prefetch(&resident.correspondent(sender));
+    if (resident.awaits_status[sender]) prefetch(&resident.correspondent(sender));
   });
   for (const WorkerId sender : senders_) {
     heard_ = true;
     holders_.note_reading(sender);
-    owe_status(resident, sender);
+    if (resident.awaits_status[sender]) owe_status(resident, sender);
   }
   senders_.clear();
   resident.is_reading() ? resident.sweeper.advance(senders_) : resident.sweeper.stop();
@@ -334,8 +381,7 @@ void Inbound::poll(Resident& resident) {
 void Inbound::tell_all(Resident& resident) {
   resident.grants.clear();
   for (const WorkerId sender : resident.contacts.owners()) {
-    if (sender != Contacts::kNobody && !resident.correspondent(sender).satisfied)
-      owe_status(resident, sender);
+    if (sender != Contacts::kNobody && resident.awaits_status[sender]) owe_status(resident, sender);
   }
 }
 

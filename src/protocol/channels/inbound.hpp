@@ -5,6 +5,7 @@
 #include "protocol/channels/expiry.hpp"
 #include "protocol/channels/named_news.hpp"
 #include "protocol/channels/status_delay.hpp"
+#include "protocol/channels/tally.hpp"
 #include "protocol/holders/holders.hpp"
 #include "protocol/sessions/sessions.hpp"
 
@@ -27,8 +28,8 @@ class Inbound {
   bool fill(Session& session);
   void on_reset(MachineId machine);
   // Start loading what `on_run` and `fill` will need.
-  void expect_run(Reader in) const;
-  void expect_fill(MachineId machine) const;
+  void expect_run(MachineId machine, Reader in);
+  void expect_fill(MachineId machine);
 
   // Follows what the worker has read and confirmed, and moves its spilled letters along.
   void poll(Resident& resident);
@@ -48,13 +49,31 @@ class Inbound {
   StatusDelay status_delay;
 
  private:
-  void expect(ChannelName name, bool to_write) const;
+  struct alignas(kCacheLine) Owed {
+    ChannelList<4> statuses;
+    Runs<ArrivedRun, 4> tallied;
+  };
+
+  static_assert(sizeof(Owed) == 2 * kCacheLine);
+
+  void expect(ChannelName name);
+  void load_expected();
+  [[nodiscard]] Time delay_for(MachineId machine) const {
+    return machine == context_.self ? 0 : status_delay.get();
+  }
+  void list_tallied(ArrivedRun run, MachineId machine, Reader& in);
+  void on_tallied_run(const RunHeader& run, const Row* row, Session& session, Reader& in);
+  [[nodiscard]] bool is_delivered(const ArrivedRun& run) const;
+  void hand_over(const ArrivedRun& run, MachineId machine);
+  void put_tally(Session& session, Owed& owed);
+  void follow(Resident& receiver, WorkerId sender, MachineId machine, Binding binding);
   bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const Row*& row);
   News merge(Resident& receiver, const RunHeader& run, const Row* row);
   void merge_for(Letterhead& letter, Bytes body, Resident& receiver, const RunHeader& run,
                  const Row* row);
-  void queue(Resident& receiver, const RunHeader& run, const Row* row, Session& session,
-             Reader& in);
+  std::uint32_t queue(Resident& receiver, const RunHeader& run, const Row* row, Session& session,
+                      Reader& in);
+  [[nodiscard]] Resident* addressee(ChannelName name, Binding binding) const;
   Resident* address(Session& session, ChannelName name, Binding binding);
   void owe_status(Resident& receiver, WorkerId sender);
   [[nodiscard]] static bool has_room(Resident& receiver, std::size_t kept,
@@ -68,7 +87,9 @@ class Inbound {
   Holders& holders_;
   Sessions& sessions_;
   Expiry expiry_;
-  std::vector<ChannelList<10>> owed_;  // For each machine.
+  std::vector<Owed> owed_;  // For each machine.
+  std::vector<ChannelName> expected_;
+  std::vector<MachineId> expected_fills_;
   std::vector<Cell> cells_;
   NamedNews named_;
   RowName row_name_;

@@ -8,6 +8,9 @@ constexpr Time kCatchUp = kSecond;
 // A machine may have run for this long after its last bulletin.
 constexpr Time kRanUnheard = 9 * kTick;
 constexpr std::size_t kMostNoted = 64;
+// These bound the memory of questions to machines that take none.
+constexpr std::size_t kMostAsks = 4096;
+constexpr Time kAskKeptFor = 5 * kSecond;
 
 // A refused channel tries again after each reset of its session. Its timeout runs on until that try
 // succeeds, or frequent resets would put the timeout off for as long as they lasted.
@@ -64,17 +67,21 @@ void Outbound::schedule(Resident& sender, WorkerId receiver) {
   sessions_.wake_for_channels(machine, context_.now);
 }
 
-void Outbound::expect(const Resident& sender, WorkerId receiver) const {
-  if (receiver >= context_.columns) return;
-  sender.outbox.expect_channel(receiver);
-  prefetch(&roster_.life(receiver));
-}
-
-// An envelope names its channel, so all the envelopes are asked for first.
-void Outbound::expect_submissions() const {
+// Each step follows what the one before has asked for.
+void Outbound::expect_submissions() {
   for (const auto& sender : residents_) sender->outbox.expect_envelopes();
+  expected_.clear();
   for (const auto& sender : residents_) {
-    sender->outbox.peek_receivers([&](WorkerId receiver) { expect(*sender, receiver); });
+    sender->outbox.peek_receivers([&](WorkerId receiver) {
+      if (receiver >= context_.columns) return;
+      sender->outbox.expect_places(receiver);
+      prefetch(&roster_.life(receiver));
+      expected_.emplace_back(&sender->outbox, receiver);
+    });
+  }
+  for (const auto& [outbox, receiver] : expected_) {
+    outbox->expect_channel(receiver);
+    expect_fill(roster_.life(receiver).machine);
   }
 }
 
@@ -98,7 +105,7 @@ std::uint64_t Outbound::poll(Resident& sender) {
 }
 
 // Sends one run, and returns whether the channel is still ready.
-bool Outbound::send_some(Session& session, ChannelName name, bool& wrote) {
+bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& wrote) {
   Resident* sender = residents_.find(name.sender);
   if (sender == nullptr) return false;
   Channel& channel = sender->outbox.channel(name.receiver);
@@ -115,7 +122,16 @@ bool Outbound::send_some(Session& session, ChannelName name, bool& wrote) {
     channel.start_afresh();
   }
   channel.state.machine = session.peer;
-  if (!departures_.send_run(session, *sender, name.receiver)) return true;
+  if (!channel.bound()) channel.tallied = 0;
+  bool tallied =
+      !channel.bound() && session.peer != context_.self && work.tallied.size() < kMostTallied;
+  const std::uint64_t first = sender->outbox.message(channel.cursor).envelope.mark.number;
+  if (!departures_.send_run(session, *sender, name.receiver, tallied)) return true;
+  if (tallied) {
+    channel.tallied = work.serial = work.serial % 0xffff + 1;
+    work.tallied.push_back(
+        {name, work.serial, static_cast<std::uint16_t>(channel.state.left.number - first + 1)});
+  }
   wrote = true;
   note_no_obstacle(channel);
   if (can_send(*sender, channel, name.receiver)) return true;
@@ -132,7 +148,7 @@ bool Outbound::fill(Session& session) {
     std::size_t served = 0;
     for (const ChannelName name : work.ready) {
       bool sent = false;
-      if (send_some(session, name, sent)) work.ready[kept++] = name;
+      if (send_some(session, work, name, sent)) work.ready[kept++] = name;
       if (sent) served = kept;
       wrote |= sent;
     }
@@ -141,32 +157,39 @@ bool Outbound::fill(Session& session) {
                 work.ready.end());
   }
   nominations_.fill(session);
-
-  Buffer& out = session.small().out;
-  while (!work.asks.empty() && session.has_room(session.small())) {
-    put_list(out, Record::asks, work.asks, [&](ChannelName name) {
-      Resident* sender = residents_.find(name.sender);
-      if (sender == nullptr) return;
-      Channel& channel = sender->outbox.channel(name.receiver);
-      if (channel.asking == session.peer) channel.asking = kNoMachine;
-      if (channel.state.machine != session.peer) return;
-      out.fixed(name);
-      out.fixed(channel.state.binding);
-      out.varint(awaits_room(*sender, channel) ? sender->outbox.message(channel.cursor).letter()
-                                               : 0);
-      out.varint(channel.bytes);
-    });
-    session.small().expedite();
-  }
-  return !work.ready.empty() || !work.asks.empty();
+  return !work.ready.empty();
 }
 
+// Nothing waits for the answer. If none comes, or the table is full, a later review asks again.
 void Outbound::ask(Resident& sender, WorkerId receiver) {
   Channel& channel = sender.outbox.channel(receiver);
   channel.quiet_since = context_.now;
-  if (std::exchange(channel.asking, channel.state.machine) == channel.state.machine) return;
-  entry_for(work_, channel.state.machine).asks.push_back({sender.id, receiver});
-  sessions_.wake(channel.state.machine, context_.now);
+  if (requests_.count(asks_) == kMostAsks) return;
+  requests_.open(asks_, {channel.state.machine, {sender.id, receiver}}, context_.now + kAskKeptFor);
+}
+
+Requester::Written Outbound::write(const Request& request, Session& session) {
+  const ChannelName name = channel_of(request);
+  Resident* sender = residents_.find(name.sender);
+  if (sender == nullptr) return Written::finished;
+  const Channel& channel = sender->outbox.channel(name.receiver);
+  if (channel.state.binding == 0 || channel.state.machine != session.peer) return Written::finished;
+  Lane& lane = session.small();
+  if (!session.has_room(lane)) return Written::no_room;
+  put_record(lane.out, Record::asks, [&] {
+    lane.out.fixed(name);
+    lane.out.fixed(channel.state.binding);
+    lane.out.varint(awaits_room(*sender, channel) ? sender->outbox.message(channel.cursor).letter()
+                                                  : 0);
+    lane.out.varint(channel.bytes);
+  });
+  lane.expedite();
+  return Written::finished;
+}
+
+void Outbound::rest(Resident& sender, WorkerId receiver) {
+  sender.outbox.rest(
+      receiver, sender.row.can_list_changes_since(sender.outbox.channel(receiver).row_version));
 }
 
 void Outbound::apply(Resident& sender, const ChannelStatus& status) {
@@ -218,6 +241,35 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
   schedule(sender, receiver);
 }
 
+void Outbound::apply(const Delivered& delivered) {
+  const auto& [name, serial, messages] = delivered.run;
+  Resident* sender = residents_.find(name.sender);
+  if (sender == nullptr) return;
+  Outbox& outbox = sender->outbox;
+  Channel& channel = outbox.channel(name.receiver);
+  SendState& state = channel.state;
+  if (channel.tallied != serial || state.machine != delivered.machine) return;
+  Mark last = outbox.message(channel.head).envelope.mark;
+  last.number += messages - 1;
+  if (last > state.left) return;
+  state.accepted = std::max(state.accepted, last);
+  channel.record_full = !outbox.settle(name.receiver, last, Fate::delivered);
+  outbox.commit(name.receiver);
+  channel.quiet_since = context_.now;
+  channel.open() ? schedule(*sender, name.receiver) : rest(*sender, name.receiver);
+}
+
+void Outbound::on_tally(MachineId machine, Reader& in) {
+  const Tally tally = Tally::take(in);
+  auto& runs = entry_for(work_, machine).tallied;
+  if (!in.ok() || tally.count > runs.size()) return in.fail();
+  for (std::size_t index = 0; index < tally.count; ++index) {
+    if ((tally.exceptions >> index & 1) == 0) delivered_.push_back({machine, runs[index]});
+  }
+  runs.drop_first(tally.count);
+  if (delivered_.size() >= kMostNoted) apply_statuses();
+}
+
 void Outbound::on_statuses(MachineId machine, Reader& in) {
   bool awaited = machine == context_.self;
   while (!in.empty()) {
@@ -237,9 +289,15 @@ void Outbound::apply_statuses() {
       if (Resident* sender = residents_.find(noted.status.name.sender))
         visit(*sender, noted.status.name.receiver);
     }
+    for (const auto& [machine, run] : delivered_) {
+      if (Resident* sender = residents_.find(run.name.sender)) visit(*sender, run.name.receiver);
+    }
   };
+  for_each_channel([](Resident& sender, WorkerId to) { sender.outbox.expect_places(to); });
   for_each_channel([](Resident& sender, WorkerId to) { sender.outbox.expect_channel(to); });
   for_each_channel(expect_release);
+  for (const Delivered& delivered : delivered_) apply(delivered);
+  delivered_.clear();
   for (const auto& [machine, status] : noted_) {
     Resident* sender = residents_.find(status.name.sender);
     if (sender == nullptr) continue;
@@ -262,6 +320,7 @@ void Outbound::record_fates() {
 
 void Outbound::on_reset(MachineId machine) {
   apply_statuses();
+  entry_for(work_, machine).tallied.clear();
   for (const auto& sender : residents_) {
     for (const WorkerId receiver : sender->outbox.listed()) {
       Channel& channel = sender->outbox.channel(receiver);
@@ -365,32 +424,44 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   schedule(sender, receiver);
 }
 
+// Each look at a channel is a cache miss or two, and when a zone is down, thousands wait for it. So
+// the more there are, the rarer their turns. Between turns only those that may have come free are
+// looked at, which the roster says without a miss for each.
 void Outbound::review(bool periodic) {
   if (periodic) ++reviews_;
-  // Most channels only wait for a status, and each look at one is a cache miss.
-  const bool all = std::exchange(any_held_, false);
-  if (!all && !periodic) return;
+  const bool any_held = std::exchange(any_held_, false);
+  if (!any_held && !periodic) return;
+  std::size_t count = 0;
   for (const auto& sender : residents_) {
-    std::vector<WorkerId>& listed = sender->outbox.listed();
-    const bool many = listed.size() > context_.tuning.transport.many_channels;
-    std::erase_if(listed, [&](WorkerId receiver) {
-      const bool its_turn = periodic && (receiver + reviews_) % 4 == 0;
-      // When a zone is down, thousands wait for it. The roster says so without a cache miss each.
-      if (!its_turn && (!all || (many && !roster_.can_be_sent_to(receiver)))) {
-        any_held_ = any_held_ || all;
-        return false;
+    sender->outbox.prune();
+    count += sender->outbox.listed().size();
+  }
+  const std::size_t many = context_.tuning.transport.many_channels;
+  const std::size_t turns = count > 16 * many ? 16 : count > 8 * many ? 8 : 4;
+  for (const auto& sender : residents_) {
+    due_.clear();
+    for (const WorkerId receiver : sender->outbox.listed()) {
+      if (has_turn(receiver, periodic, turns) ||
+          (any_held && (count <= many || roster_.can_be_sent_to(receiver)))) {
+        due_.push_back(receiver);
+      } else {
+        any_held_ = any_held_ || any_held;
       }
-      Channel& channel = sender->outbox.channel(receiver);
-      if (channel.open()) {
-        // One that only waits to hear from its receiver is in no hurry.
-        if (channel.cursor != kNoMessage || its_turn) review(*sender, receiver);
-        any_held_ = any_held_ || channel.cursor != kNoMessage;
-        return false;
+    }
+    for (std::size_t index = 0; index < due_.size(); ++index) {
+      if (index + kMostExpected < due_.size())
+        prefetch(&sender->outbox.channel(due_[index + kMostExpected]));
+      const WorkerId receiver = due_[index];
+      const Channel& channel = sender->outbox.channel(receiver);
+      if (!channel.open()) {
+        rest(*sender, receiver);
+        continue;
       }
-      channel.listed = channel.record_full = channel.granted = channel.refused = false;
-      channel.stuck_since = 0;
-      return true;
-    });
+      // One that only waits to hear from its receiver is in no hurry.
+      if (channel.cursor != kNoMessage || has_turn(receiver, periodic, turns))
+        review(*sender, receiver);
+      any_held_ = any_held_ || channel.cursor != kNoMessage;
+    }
   }
 }
 

@@ -4,25 +4,29 @@
 
 #include "protocol/channels/departures.hpp"
 #include "protocol/channels/fates.hpp"
+#include "protocol/channels/tally.hpp"
 #include "protocol/routing/extra_links.hpp"
 
 namespace hearsay {
 
-class Outbound {
+class Outbound final : Requester {
  public:
   Outbound(Context& context, const Residents& residents, const Roster& roster, Sessions& sessions,
-           ExtraLinks& extra_links, Departures& departures, Nominations& nominations, Fates& fates)
+           Requests& requests, ExtraLinks& extra_links, Departures& departures,
+           Nominations& nominations, Fates& fates)
       : context_(context),
         residents_(residents),
         roster_(roster),
         sessions_(sessions),
+        requests_(requests),
+        asks_(requests.enrol(*this)),
         extra_links_(extra_links),
         departures_(departures),
         nominations_(nominations),
         fates_(fates) {}
 
-  // Start loading what `poll` and `fill` will need.
-  void expect_submissions() const;
+  // Start loading what `poll`, and `fill` or `on_tally`, will need.
+  void expect_submissions();
   void expect_fill(MachineId machine) const {
     if (machine < work_.size()) prefetch(&work_[machine]);
   }
@@ -33,6 +37,7 @@ class Outbound {
   bool fill(Session& session);
   // Those that no sender is waiting for are only noted, until `apply_statuses`.
   void on_statuses(MachineId machine, Reader& in);
+  void on_tally(MachineId machine, Reader& in);
   // Call each turn, and before any record that must not overtake them.
   void apply_statuses();
   void on_reset(MachineId machine);
@@ -57,26 +62,38 @@ class Outbound {
  private:
   struct alignas(kCacheLine) Work {
     ChannelList<4> ready;
-    std::vector<ChannelName> asks;
+    Runs<SentRun, 7> tallied;
+    std::uint16_t serial = 0;  // Of the last of those.
   };
+  static_assert(sizeof(Work) == 2 * kCacheLine);
 
+  struct Delivered {
+    MachineId machine = 0;
+    SentRun run;
+  };
   struct Noted {
     MachineId machine = 0;
     ChannelStatus status;
   };
 
   static void expect_release(Resident& sender, WorkerId receiver);
-  void expect(const Resident& sender, WorkerId receiver) const;
   [[nodiscard]] MachineId machine_of(const Channel& channel, WorkerId receiver) const;
   [[nodiscard]] std::optional<Obstacle> obstacle(const Channel& channel, WorkerId receiver) const;
   [[nodiscard]] bool can_send(const Resident& sender, const Channel& channel,
                               WorkerId receiver) const;
   [[nodiscard]] bool awaits_room(const Resident& sender, const Channel& channel) const;
   void schedule(Resident& sender, WorkerId receiver);
-  bool send_some(Session& session, ChannelName name, bool& wrote);
+  bool send_some(Session& session, Work& work, ChannelName name, bool& wrote);
   void ask(Resident& sender, WorkerId receiver);
+  Written write(const Request& request, Session& session) override;
+  static void rest(Resident& sender, WorkerId receiver);
   void apply(Resident& sender, const ChannelStatus& status);
+  void apply(const Delivered& delivered);
   void review(Resident& sender, WorkerId receiver);
+  // `turns` is a power of two.
+  [[nodiscard]] bool has_turn(WorkerId receiver, bool periodic, std::size_t turns) const {
+    return periodic && ((receiver + reviews_) & (turns - 1)) == 0;
+  }
   bool fail_expired(Resident& sender, WorkerId receiver);
   bool expire(Resident& sender, WorkerId receiver, Time since, bool unreachable);
 
@@ -84,6 +101,8 @@ class Outbound {
   const Residents& residents_;
   const Roster& roster_;
   Sessions& sessions_;
+  Requests& requests_;
+  Requests::Kind asks_;
   ExtraLinks& extra_links_;
   Departures& departures_;
   Nominations& nominations_;
@@ -91,7 +110,10 @@ class Outbound {
   std::uint64_t reviews_ = 0;
   bool any_held_ =
       true;  // Some channel has had a message that could not leave, since the last review.
+  std::vector<WorkerId> due_;
+  std::vector<std::pair<const Outbox*, WorkerId>> expected_;
   std::vector<Noted> noted_;
+  std::vector<Delivered> delivered_;
   std::vector<Work> work_;  // For each machine.
 };
 

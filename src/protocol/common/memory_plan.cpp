@@ -36,6 +36,9 @@ constexpr std::size_t kSharedBlockBytes = kSendBlockBytes + 16;
 constexpr std::size_t kLeastGroupsLimit = kMiB;
 // The rest of a mailbox must fit in `kMappingReserve` beside it.
 constexpr std::size_t kMostSpareBytes = 128 * kMiB;
+// The contacts lie in three arrays, whose ends are in pages that they do not fill. That counts
+// in an agent, which has many mailboxes.
+constexpr std::size_t kContactEdgeBytes = 12 * kKiB;
 // Of each of a compact mailbox's two logs.
 constexpr std::uint16_t kCompactLogPlaces = 16;
 
@@ -143,7 +146,8 @@ class Costs {
   // With each of the four budgets at its least.
   [[nodiscard]] std::size_t agent(const Geometry& geometry, std::size_t columns) const {
     const std::size_t resident =
-        mailbox(geometry, columns) + geometry.read_window_bytes() + columns * kResidentColumnBytes +
+        mailbox(geometry, columns) + geometry.read_window_bytes() +
+        (geometry.is_compact() ? 0 : kContactEdgeBytes) + columns * kResidentColumnBytes +
         contacts(columns) * kResidentContactBytes + geometry.send_blocks * kResidentBlockBytes;
     std::size_t blocks_owed = 0;
     for (const std::uint32_t extent : extents_) {

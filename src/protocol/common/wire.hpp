@@ -37,6 +37,7 @@ enum class Record : std::uint8_t {
   repair = 38,
   fate_asks = 40,
   fates = 41,
+  tally = 42,
   trace = 47,
   copy = 48,
   receipt = 49,

@@ -16,7 +16,8 @@ Contacts::Contacts(const Context& context, const Mailbox& mailbox)
   // All that was used is allocated already, unless the worker has changed the count.
   owners_.assign(claimed > 1 && reserve(claimed) ? claimed : 1, kNobody);
   if (owners_.size() == 1) return;
-  mailbox.header->agent_redo.finish(std::as_writable_bytes(std::span(mailbox.contacts, claimed)));
+  for (const std::span<std::byte> part : mailbox.contact_memory(0, claimed))
+    mailbox.header->agent_redo.finish(part);
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     const auto worker = static_cast<WorkerId>(index);
     const ContactSlot slot = shown(worker).load();
@@ -33,8 +34,11 @@ Contacts::Contacts(const Context& context, const Mailbox& mailbox)
 Result<> Contacts::reserve(std::size_t count) {
   count = std::min(count, kContactSlots);
   if (count <= reserved_) return {};
-  return context_.host.allocate(std::as_writable_bytes(std::span(mailbox_.contacts, count)))
-      .map([&] { reserved_ = count; });
+  for (const std::span<std::byte> part : mailbox_.contact_memory(0, count)) {
+    if (Result<> made = context_.host.allocate(part); !made) return made;
+  }
+  reserved_ = count;
+  return {};
 }
 
 bool Contacts::is_retired(WorkerId worker) const {
@@ -49,7 +53,9 @@ bool Contacts::is_forgotten(WorkerId worker) const {
 }
 
 bool Contacts::add(WorkerId worker) {
-  if (free_.empty()) {
+  // A slot that has never been used is zero, and most of its pages need never be touched.
+  const bool is_used = !free_.empty();
+  if (!is_used) {
     const std::size_t slot = owners_.size();
     if (slot == kContactSlots || (slot >= reserved_ && !reserve(slot + kStepBeyondPlan)))
       return false;
@@ -59,11 +65,11 @@ bool Contacts::add(WorkerId worker) {
   }
   const ContactSlot slot = free_.back();
   free_.pop_back();
-  std::memset(static_cast<void*>(&mailbox_.contacts[slot]), 0, sizeof(ContactRecord));
+  for (const std::span<std::byte> part : mailbox_.contact_memory(slot, slot + (is_used ? 1 : 0)))
+    std::ranges::fill(part, std::byte{});
   // A message was sent as its receiver retired. What that one had sent must still be refused.
   if (is_forgotten(worker)) {
-    Contact(mailbox_.contacts[slot], mailbox_.header->agent_redo, mailbox_.header->worker_redo)
-        .accepted.store({.binding = ~Binding{}, .mark = {~Incarnation{}, 0}});
+    mailbox_.contact_at(slot).accepted.store({.binding = ~Binding{}, .mark = {~Incarnation{}, 0}});
   }
   owners_[slot] = worker;
   slots_[worker] = slot;

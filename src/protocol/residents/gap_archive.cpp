@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kLargestGapBytes = 2 * (1 + sizeof(Mark));
+// While the disk is full or slow, the gaps may take this much.
+constexpr std::size_t kMostMemory = 256 << 10;
+constexpr Time kWriteAgainAfter = 500 * kMillisecond;
 // A page that was read stays in memory this long for its sender's next question.
 constexpr Time kKeptFor = kSecond;
 
@@ -150,7 +153,8 @@ GapArchive::Found GapArchive::after(WorkerId sender, Mark settled, std::size_t m
 // Reads a page that was asked for, while those that wait for their senders leave room. Otherwise
 // writes the longest tail, if the tails take too much.
 void GapArchive::start_transfer() {
-  const std::size_t limit = context_.tuning.residents.gap_memory;
+  const std::size_t limit =
+      context_.now < write_again_at_ ? kMostMemory : context_.tuning.residents.gap_memory;
   if (!any_wanted_ && memory_ <= limit) return;
   std::optional<Transfer> read;
   std::optional<Transfer> write;
@@ -184,6 +188,12 @@ void GapArchive::start_transfer() {
   }
 }
 
+void GapArchive::lose_through(WorkerId sender, Mark last) {
+  forget_through(sender, last);
+  Pages& pages = channels_.at(sender);
+  while (!pages.empty() && pages.front().last <= last) erase_first(pages);
+}
+
 void GapArchive::on_disk_done(bool ok) {
   HEARSAY_ASSERT(transfer_);
   const auto [sender, page, is_read] = *std::exchange(transfer_, std::nullopt);
@@ -194,6 +204,14 @@ void GapArchive::on_disk_done(bool ok) {
     set_tail(*page, {added.begin(), added.end()});
     return;
   }
+  if (!is_read) {
+    ++context_.metrics.spill_failures;
+    write_again_at_ = context_.now + kWriteAgainAfter;
+    if (page->stored == 0) free_places_.push_back(page->offset);
+    // Waiting for a disk that is full would stop the reader for the sake of one sender.
+    if (memory_ > kMostMemory) lose_through(sender, page->last);
+    return;
+  }
   loaded_.push_back(sender);
   if (ok && sum_on(0, moving_) == page->checksum) {
     moving_.insert(moving_.end(), page->tail.begin(), page->tail.end());
@@ -202,13 +220,8 @@ void GapArchive::on_disk_done(bool ok) {
     page->wanted_until = context_.now + kKeptFor;
     return;
   }
-  // Waiting for a disk that fails would stop the reader for the sake of one sender.
-  ++(is_read ? context_.metrics.spills_damaged : context_.metrics.spill_failures);
-  if (!is_read && page->stored == 0) free_places_.push_back(page->offset);
-  const Mark lost = page->last;
-  forget_through(sender, lost);
-  Pages& pages = channels_.at(sender);
-  while (!pages.empty() && pages.front().last <= lost) erase_first(pages);
+  ++context_.metrics.spills_damaged;
+  lose_through(sender, page->last);
 }
 
 bool GapArchive::work(std::vector<WorkerId>& loaded) {
@@ -223,8 +236,7 @@ bool GapArchive::work(std::vector<WorkerId>& loaded) {
   }
   // While the disk catches up, the worker waits.
   std::atomic<std::uint64_t>& archived = mailbox_.header->drops.log.archived;
-  if (archived.load(std::memory_order_relaxed) == taken_ ||
-      (transfer_ && memory_ > 2 * context_.tuning.residents.gap_memory)) {
+  if (archived.load(std::memory_order_relaxed) == taken_ || (transfer_ && memory_ > kMostMemory)) {
     return false;
   }
   archived.store(taken_, std::memory_order_release);

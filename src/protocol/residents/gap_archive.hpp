@@ -69,6 +69,7 @@ class GapArchive {
     return transfer_ && &*transfer_->page == &page;
   }
   void forget_through(WorkerId sender, Mark mark);
+  void lose_through(WorkerId sender, Mark last);
   void erase_first(Pages& pages);
   void set_tail(Page& page, std::vector<std::byte> tail);
   void free_place(Page& page);
@@ -86,6 +87,7 @@ class GapArchive {
 
   std::optional<Transfer> transfer_;
   std::vector<std::byte> moving_;
+  Time write_again_at_ = 0;
   std::uint64_t file_end_ = 0;
   std::vector<std::uint64_t> free_places_;
 };

@@ -1,5 +1,7 @@
 #include "protocol/residents/outbox.hpp"
 
+#include "base/assert.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -16,20 +18,18 @@ Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh
       taken_(mailbox_.header->submitted.load()),
       releases_(mailbox_.header->releases.load()) {
   const Mailbox& mailbox = mailbox_;
-  cover_slots(channels_, contacts);
+  grow();
   next_place_ = taken_ % ring_;
   if (fresh) return;
 
   for (const WorkerId receiver : contacts.owners()) {
     if (receiver == Contacts::kNobody) continue;
-    Channel& channel = this->channel(receiver);
-    channel.state = mailbox.contact(receiver).send.load();
-    if (channel.state.machine >= kMaxMachines) channel.state.machine = 0;
-    channel.listed = channel.bound();
-    if (channel.listed) listed_.push_back(receiver);
+    const SendState state = stored_state(contacts.slot(receiver));
+    if (state.settled < state.left && open_channel(receiver)) list(receiver);
     // The last agent may have died before it said so.
-    if (channel.state.settled != Mark{}) mailbox.header->settled.mark(receiver);
+    if (state.settled != Mark{}) mailbox.header->settled.mark(receiver);
   }
+  mailbox.header->failures_settled.fetch_add(1);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> submitted;
   for (std::uint32_t block = 0, end = mailbox.send_extent(); block < end; ++block) {
     const std::uint64_t ticket = mailbox.tickets[block].load();
@@ -49,18 +49,66 @@ Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh
   wake_reasons_ = kWakeAll;
 }
 
+void Outbox::grow() {
+  places_.resize(context_.columns);
+  is_listed_.resize(context_.columns);
+  is_in_use_.resize(context_.columns);
+}
+
+// The worker can change it, which must harm only its own messages.
+SendState Outbox::stored_state(ContactSlot slot) const {
+  SendState state = mailbox_.contact_at(slot).send.live();
+  if (state.machine >= kMaxMachines) state.machine = 0;
+  state.accepted = std::max(state.accepted, state.settled);
+  state.left = std::max(state.left, state.accepted);
+  return state;
+}
+
 // A worker sends only to members, and those are in the plan. So this may go beyond the plan only
 // while retired workers' contacts wait to be taken back.
-[[gnu::noinline]] bool Outbox::add_channel(WorkerId receiver) {
+bool Outbox::open_channel(WorkerId receiver) {
   if (contacts_.slot(receiver) == 0 && !contacts_.add(receiver)) return false;
-  if (contacts_.slot(receiver) >= channels_.size()) cover_slots(channels_, contacts_);
+  if (free_places_.empty()) {
+    channels_.reserve(contacts_.reserved());
+    free_places_.push_back(static_cast<std::uint16_t>(channels_.size()));
+    channels_.emplace_back();
+  }
+  places_[receiver] = free_places_.back();
+  free_places_.pop_back();
+  const ContactSlot slot = contacts_.slot(receiver);
+  channel(receiver) = {.state = stored_state(slot), .slot = slot};
   return true;
 }
 
-bool Outbox::release_channel(WorkerId receiver) {
+void Outbox::list(WorkerId receiver) {
+  is_in_use_[receiver] = true;
+  channel(receiver).quiet_since = context_.now;
+  if (is_listed_[receiver]) return;
+  is_listed_[receiver] = true;
+  listed_.push_back(receiver);
+}
+
+void Outbox::prune() {
+  std::erase_if(listed_, [&](WorkerId receiver) {
+    is_listed_[receiver] = is_in_use_[receiver];
+    return !is_in_use_[receiver];
+  });
+}
+
+void Outbox::rest(WorkerId receiver, bool spares_a_row) {
   Channel& channel = this->channel(receiver);
-  if (channel.listed || channel.state.settled > mailbox_.reported(receiver).load()) return false;
-  channel = {};
+  HEARSAY_ASSERT(places_[receiver] != 0 && !channel.open());
+  channel.record_full = channel.granted = channel.refused = false;
+  channel.stuck_since = 0;
+  is_in_use_[receiver] = false;
+  if (!spares_a_row && channel.scheduled_for == kNoMachine)
+    free_places_.push_back(std::exchange(places_[receiver], 0));
+}
+
+bool Outbox::release_channel(WorkerId receiver) {
+  if (is_listed_[receiver] || state_of(receiver).settled > mailbox_.reported(receiver).load())
+    return false;
+  if (places_[receiver] != 0) free_places_.push_back(std::exchange(places_[receiver], 0));
   return true;
 }
 
@@ -103,6 +151,7 @@ void Outbox::expect_envelopes() const {
   for_next_blocks([&](std::uint32_t block) {
     prefetch_to_read(mailbox_.block(block), kSendBlockBytes);
     prefetch(&mailbox_.chain[block]);
+    if (block < messages_.size()) prefetch(&messages_[block]);
   });
 }
 
@@ -140,7 +189,7 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   bool sane = envelope.receiver < context_.columns && envelope.mark.incarnation != 0 &&
               envelope.mark.number >> 62 == 0 &&
               envelope.length <= mailbox_.geometry.max_message_bytes;
-  if (sane && !has_channel(envelope.receiver) && !add_channel(envelope.receiver)) {
+  if (sane && places_[envelope.receiver] == 0 && !open_channel(envelope.receiver)) {
     retry_at_ = context_.now + kSecond;
     return kNoReceiver;
   }
@@ -148,6 +197,8 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
                      2 * mailbox_.geometry.send_blocks * kSendBlockBytes;
   if (!sane) ++context_.metrics.malformed_input;
   Channel* channel = sane ? &this->channel(envelope.receiver) : nullptr;
+  if (sane && !is_in_use_[envelope.receiver]) list(envelope.receiver);
+  any_expire_ = any_expire_ || envelope.expires_at != kEndOfTime;
   // A message is also stale if the last agent died between its acceptance and its release.
   if (!sane ||
       envelope.mark <= (channel->head == kNoMessage ? channel->state.accepted
@@ -169,17 +220,13 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   ++channel->count;
   channel->bytes += message.letter();
   blocks_held_ += own_blocks(envelope, 1);
-  if (!std::exchange(channel->listed, true)) {
-    listed_.push_back(envelope.receiver);
-    channel->quiet_since = context_.now;
-  }
   return envelope.receiver;
 }
 
 Mark Outbox::last_expired(const Channel& channel) const {
   Mark last;
   for (std::uint32_t index = channel.head;
-       index != kNoMessage && messages_[index].envelope.expires_at <= context_.now;
+       any_expire_ && index != kNoMessage && messages_[index].envelope.expires_at <= context_.now;
        index = messages_[index].next) {
     last = messages_[index].envelope.mark;
   }
@@ -187,9 +234,9 @@ Mark Outbox::last_expired(const Channel& channel) const {
 }
 
 // False if the ring is full.
-bool Outbox::begin_run(WorkerId receiver, Fate fate) {
-  SendState& state = channel(receiver).state;
-  OutcomeRuns& runs = mailbox_.contact(receiver).runs;
+bool Outbox::begin_run(Channel& channel, WorkerId receiver, Fate fate) {
+  SendState& state = channel.state;
+  OutcomeRuns& runs = mailbox_.contact_at(channel.slot).runs;
   const auto add = [&](Mark after, Fate its_fate) {
     runs.after[state.runs % kOutcomeRuns] = after;
     runs.fates[state.runs % kOutcomeRuns] = its_fate;
@@ -208,15 +255,16 @@ bool Outbox::begin_run(WorkerId receiver, Fate fate) {
 }
 
 bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
-  SendState& state = channel(receiver).state;
+  Channel& channel = this->channel(receiver);
+  SendState& state = channel.state;
   if (last <= state.settled) return true;
-  const Fate before = state.runs == 0
-                          ? Fate::delivered
-                          : mailbox_.contact(receiver).runs.fates[(state.runs - 1) % kOutcomeRuns];
-  if (fate != before && !begin_run(receiver, fate)) {
+  OutcomeRuns& runs = mailbox_.contact_at(channel.slot).runs;
+  const Fate before =
+      state.runs == 0 ? Fate::delivered : runs.fates[(state.runs - 1) % kOutcomeRuns];
+  if (fate != before && !begin_run(channel, receiver, fate)) {
     if (!is_abandoned_) return false;
     // Waiting would hold the channel for ever. The newest run takes these in, and stays true.
-    mailbox_.contact(receiver).runs.fates[(state.runs - 1) % kOutcomeRuns] = Fate::unknown;
+    runs.fates[(state.runs - 1) % kOutcomeRuns] = Fate::unknown;
   }
   Metrics& metrics = context_.metrics;
   (fate == Fate::delivered       ? metrics.outcomes_delivered
@@ -224,7 +272,7 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
                                  : metrics.outcomes_unknown) +=
       last.number - (last.incarnation == state.settled.incarnation ? state.settled.number : 0);
   // `commit` takes the messages that it releases for accepted.
-  for (std::uint32_t index = channel(receiver).head;
+  for (std::uint32_t index = channel.head;
        fate != Fate::delivered && index != kNoMessage && messages_[index].envelope.mark <= last;
        index = messages_[index].next) {
     if (messages_[index].envelope.mark > state.accepted)
@@ -234,14 +282,19 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
   state.accepted = std::max(state.accepted, last);
   state.left = std::max(state.left, last);
   settled_some_ = true;
+  failed_some_ = failed_some_ || fate != Fate::delivered;
   return true;
 }
 
 void Outbox::commit(WorkerId receiver) {
   Channel& channel = this->channel(receiver);
-  mailbox_.contact(receiver).send.store(channel.state);
+  const SendState& state = channel.state;
+  HEARSAY_ASSERT(channel.slot != 0 && state.settled <= state.accepted &&
+                 state.accepted <= state.left);
+  mailbox_.contact_at(channel.slot).send.store(state);
   if (std::exchange(settled_some_, false)) {
     mailbox_.header->settled.mark(receiver);
+    if (std::exchange(failed_some_, false)) mailbox_.header->failures_settled.fetch_add(1);
     wake_reasons_ |= kOutcomes;
   }
   const std::uint32_t before = channel.count;
@@ -266,6 +319,9 @@ void Outbox::commit(WorkerId receiver) {
     mailbox_.tickets[index].store(0, std::memory_order_release);
   }
   if (channel.count == before) return;
+  channel.tallied = 0;
+  HEARSAY_ASSERT(channel.flight_bytes <= channel.bytes &&
+                 (channel.count != 0 || channel.bytes == 0));
   mailbox_.header->releases.store(++releases_, std::memory_order_release);
   wake_reasons_ |= kRoom;
 }

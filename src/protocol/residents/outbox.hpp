@@ -30,6 +30,8 @@ struct alignas(kCacheLine) Waiting {
   }
 };
 
+// A channel has one of these only while it is in use. Between times all that matters is in its
+// contact. Among thousands of channels most are idle, so the few records stay in the cache.
 struct alignas(kCacheLine) Channel {
   SendState state;
   // The messages after `state.accepted`. Those before `cursor` are in flight.
@@ -41,9 +43,9 @@ struct alignas(kCacheLine) Channel {
   std::uint32_t bytes = 0;
   std::uint32_t flight_bytes = 0;
   std::uint32_t room = 0;  // While `granted`: the most that may be in flight.
-  // Whose lists of work the channel is on. A machine that is gone never serves its lists.
+  // Whose list of work the channel is on. A machine that is gone never serves its list.
   MachineId scheduled_for = kNoMachine;
-  MachineId asking = kNoMachine;
+  std::uint16_t tallied = 0;      // As in `SentRun`; 0 once any message is released.
   std::uint64_t row_version = 0;  // Of the row last sent; 0 if the receiver may not have it.
   Time stuck_since = 0;
   Time quiet_since = 0;                                // Of the last question or answer.
@@ -53,7 +55,7 @@ struct alignas(kCacheLine) Channel {
   bool requested = false;    // It knows that the message at the cursor waits.
   bool refused = false;      // `state.binding` has said that it takes nothing more.
   bool record_full = false;  // An outcome waits until the worker has read the earlier ones.
-  bool listed = false;
+  ContactSlot slot = 0;
 
   [[nodiscard]] bool in_flight() const { return cursor != head; }
   // Until what has left is settled, nothing may go to any other binding.
@@ -96,11 +98,14 @@ class Outbox {
 
   // Start loading the first few of those messages, and all that a channel's next change touches.
   void expect_envelopes() const;
+  // The second of these follows what the first has loaded.
+  void expect_places(WorkerId receiver) const {
+    prefetch_line(reinterpret_cast<const std::byte*>(&places_[receiver]));
+    contacts_.expect_slot(receiver);
+  }
   void expect_channel(WorkerId receiver) const {
-    const ContactSlot slot = contacts_.slot(receiver);
-    if (slot >= channels_.size()) return;
-    prefetch(&channels_[slot]);
-    prefetch_line(reinterpret_cast<const std::byte*>(&mailbox_.contacts[slot].send));
+    prefetch(&channels_[places_[receiver]]);
+    prefetch(&mailbox_.sendings[contacts_.slot(receiver)]);
   }
   // Visits the receivers that those messages name, unchecked.
   template <class Visit>
@@ -115,11 +120,17 @@ class Outbox {
     });
   }
 
-  // An empty one, which must stay so, if nothing was ever sent to that worker.
-  [[nodiscard]] Channel& channel(WorkerId receiver) {
-    const ContactSlot slot = contacts_.slot(receiver);
-    return channels_[slot < channels_.size() ? slot : 0];
+  void grow();
+  // An empty one, which must stay so, if the channel is idle.
+  [[nodiscard]] Channel& channel(WorkerId receiver) { return channels_[places_[receiver]]; }
+  // Of an idle channel too.
+  [[nodiscard]] SendState state_of(WorkerId receiver) const {
+    return places_[receiver] != 0 ? channels_[places_[receiver]].state
+                                  : stored_state(contacts_.slot(receiver));
   }
+  // The channel has nothing open. Its record is kept only if a list of work still names it, or it
+  // `spares_a_row`: the next run could then say what changed since the last.
+  void rest(WorkerId receiver, bool spares_a_row);
   // Gives back the memory that a lower limit on send blocks has left unused.
   void trim();
   // Forgets the channel, unless it is open or the worker has yet to read of its outcomes.
@@ -155,7 +166,9 @@ class Outbox {
   // The last of the messages at the channel's front that have all expired, if any.
   [[nodiscard]] Mark last_expired(const Channel& channel) const;
   // Every open channel, and perhaps some that no longer are.
-  std::vector<WorkerId>& listed() { return listed_; }
+  [[nodiscard]] const std::vector<WorkerId>& listed() const { return listed_; }
+  // Takes the channels that rest off that list.
+  void prune();
 
   // Gives every open message up to `last` this fate. False if the record is full, until the worker
   // has read it.
@@ -181,15 +194,14 @@ class Outbox {
     }
   }
   WorkerId enqueue(std::uint32_t block);
-  [[nodiscard]] bool has_channel(WorkerId receiver) const {
-    return contacts_.slot(receiver) - std::size_t{1} < channels_.size() - 1;
-  }
+  [[nodiscard]] SendState stored_state(ContactSlot slot) const;
+  void list(WorkerId receiver);
   [[nodiscard]] std::uint32_t block_of(const Waiting& message) const {
     return static_cast<std::uint32_t>(&message - messages_.data());
   }
   void cover_block(std::uint32_t block);
-  bool add_channel(WorkerId receiver);
-  bool begin_run(WorkerId receiver, Fate fate);
+  bool open_channel(WorkerId receiver);
+  bool begin_run(Channel& channel, WorkerId receiver, Fate fate);
   std::size_t own_blocks(const Envelope& envelope, int change) {
     return envelope.copy == 0 ? send_blocks_for(envelope.length)
                               : own_blocks_of_copy(envelope, change);
@@ -199,10 +211,14 @@ class Outbox {
   Context& context_;
   Contacts& contacts_;
   Mailbox mailbox_;
-  std::vector<Channel> channels_;  // By slot.
+  std::vector<Channel> channels_{1};   // The first stands for every idle one.
+  std::vector<std::uint16_t> places_;  // Among those, by receiver.
+  std::vector<std::uint16_t> free_places_;
   // For each payload that is shared, by its sender's count of sends before it: the messages left.
   std::map<Mark, int> sharers_;
   std::vector<WorkerId> listed_;
+  std::vector<bool> is_listed_;
+  std::vector<bool> is_in_use_;    // Since it last rested.
   std::vector<Waiting> messages_;  // By first block, so they lie in the same order as those.
   std::uint32_t ring_;
   std::uint64_t taken_;
@@ -211,7 +227,9 @@ class Outbox {
   std::uint64_t blocks_held_ = 0;
   Time retry_at_ = 0;  // After the system had no memory for a contact.
   std::uint32_t wake_reasons_ = 0;
-  bool settled_some_ = false;
+  bool any_expire_ = false;    // Some message has had a time of expiry.
+  bool settled_some_ = false;  // Since the last commit.
+  bool failed_some_ = false;
   bool is_abandoned_ = false;
 };
 

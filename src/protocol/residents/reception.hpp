@@ -19,7 +19,6 @@ struct Correspondent {
   Binding binding = 0;
   MachineId machine = 0;
   bool owed = false;
-  bool satisfied = false;    // The last status left the sender nothing to wait for.
   bool turned_away = false;  // Since the last status.
 };
 

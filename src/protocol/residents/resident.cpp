@@ -28,6 +28,8 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Grant>& latch,
 
 void Resident::grow() {
   contacts.grow();
+  outbox.grow();
+  awaits_status.resize(context_.columns);
   row.grow();
 }
 
@@ -56,6 +58,7 @@ bool Resident::release_contact(WorkerId worker) {
     return false;
   }
   correspondent(worker) = {};
+  awaits_status[worker] = false;
   gaps.forget(worker);
   return true;
 }

@@ -79,6 +79,8 @@ class Resident {
   GapArchive gaps;
   Outbox outbox;
   Trail trail;
+  // By sender: it waits for a status, so what the worker does with its messages must prompt one.
+  std::vector<bool> awaits_status;
   Time evicted_at = 0;
   // Kept by `SlowMessages`.
   double lately_read = 0;

@@ -30,7 +30,10 @@ Result<> Residents::allocate(const Mailbox& mailbox, bool fresh) const {
     made = allocate(mailbox.submissions, mailbox.submissions + context_.plan.send_blocks);
   if (fresh) mailbox.header->send_ring.store(context_.plan.send_blocks);
   if (made && fresh) made = allocate(mailbox.failures.data(), mailbox.tickets);
-  if (made && fresh) made = allocate(mailbox.inbox, mailbox.contacts + 1);
+  if (made && fresh) made = allocate(mailbox.inbox, mailbox.contacts);
+  for (const std::span<std::byte> empty_contact : mailbox.contact_memory(0, 1)) {
+    if (made && fresh) made = context_.host.allocate(empty_contact);
+  }
   return made;
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -69,6 +71,8 @@ void RoomGrants::refuse(WorkerId sender, std::size_t letter, Time round_trip, Ti
 // A sender that is gone must not keep its room. If it was only slow, its letters may be turned
 // away, and its next lease is then longer.
 void RoomGrants::end_leases(Time now) {
+  std::size_t granted = 0;
+  std::size_t waiting = 0;
   for (auto entry = claims_.begin(); entry != claims_.end();) {
     Claim& claim = entry->second;
     const Time lease = (tuning_.room_lease + 4 * claim.round_trip)
@@ -78,8 +82,11 @@ void RoomGrants::end_leases(Time now) {
       set_granted(claim, 0);
       claim.request = {};
     }
+    granted += claim.granted;
+    waiting += claim.waits ? 1 : 0;
     entry = ended && !claim.waits ? claims_.erase(entry) : std::next(entry);
   }
+  HEARSAY_ASSERT(granted == reserved_ && waiting == waiting_.size());
 }
 
 void RoomGrants::follow_reader(const QueueLevel& level, Time now) {

@@ -24,6 +24,9 @@ class WorkerRow {
   // Counts the cells raised. A channel keeps the count at its last send, which is all it takes to
   // tell what changed since. Never 0.
   [[nodiscard]] std::uint64_t version() const { return version_; }
+  [[nodiscard]] bool can_list_changes_since(std::uint64_t version) const {
+    return version_ - version <= kLogLength;
+  }
   // The columns raised since that version, or false if there are too many to list.
   bool changes_since(std::uint64_t version, std::vector<WorkerId>& columns) const;
   [[nodiscard]] bool is_near_base() { return coded_.update(row_, version_, context_.bases); }

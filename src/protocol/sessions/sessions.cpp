@@ -275,7 +275,8 @@ void Sessions::expect_segment(Reader in) const {
   if (segment.lane != 0) return;
   for (Bytes rest = segment.piece.data; record_size(rest) - 1 < rest.size();) {
     const Bytes record = rest.first(record_size(rest));
-    user_.expect_record(static_cast<Record>(record[0]), Reader(record.subspan(kRecordHeaderBytes)));
+    user_.expect_record(machine, static_cast<Record>(record[0]),
+                        Reader(record.subspan(kRecordHeaderBytes)));
     rest = rest.subspan(record.size());
   }
 }

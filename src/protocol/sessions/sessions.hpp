@@ -21,8 +21,8 @@ class SessionUser {
   virtual void on_record(Session& session, Lane& lane, Record type, Reader& in) = 0;
   virtual void on_reset(MachineId machine) = 0;
   // Hints that those calls will soon be made, perhaps with other bytes.
-  virtual void expect_fill(MachineId machine) const = 0;
-  virtual void expect_record(Record type, Reader in) const = 0;
+  virtual void expect_fill(MachineId machine) = 0;
+  virtual void expect_record(MachineId machine, Record type, Reader in) = 0;
 };
 
 class Sessions {

@@ -45,8 +45,8 @@ struct TransportTuning {
   std::int64_t backlog_bytes_per_second = 200'000'000;
   // A sender that hears nothing about an open channel asks this often.
   Time ask_gap = kSecond;
-  // With more open channels than this, a worker's are not all looked at on each change of the
-  // roster.
+  // With more open channels than this, an agent's are not all looked at on each change of the
+  // roster. With 8 and 16 times as many, their turns come half and a quarter as often.
   std::size_t many_channels = 256;
 
   // The bytes of exact knowledge that each message may bring. Past that, and the controller's

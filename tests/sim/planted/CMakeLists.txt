@@ -67,6 +67,8 @@ hearsay_expect_caught(boot_unnoticed,any_incarnation duplicate --machines 2 --fa
 hearsay_expect_caught(any_incarnation outcome)
 hearsay_expect_caught(no_order_check outcome)
 hearsay_expect_caught(queued_is_delivered outcome)
+hearsay_expect_caught(tally_of_queued outcome)
+hearsay_expect_caught(tally_of_dropped outcome)
 hearsay_expect_caught(timeout_is_not_delivered outcome --machines 2 --faults isolate)
 hearsay_expect_caught(drop_outcome "no outcome" --machines 1 --faults stop_reading kill_worker)
 hearsay_expect_caught(told_is_acted_on "no outcome" --machines 1 --faults kill_worker)

@@ -25,6 +25,10 @@ s/receiver->reception\(binding\) == Reception::open/(& || PLANTED("any_incarnati
 s/status\.confirmed = /&PLANTED("queued_is_delivered") ? status.accepted : /
 s/if \(!is_party\(cell\.column\)/& || PLANTED("news_of_sender")/
 
+# in protocol/channels/inbound_tallies.cpp
+s/contact\.confirmed\.load\(\) != accepted\.mark/(& \&\& !PLANTED("tally_of_queued"))/
+s/return receiver->mailbox\.header->drops\.any\.load\(\) == 0/& || PLANTED("tally_of_dropped")/
+
 # in protocol/channels/outbound.cpp
 s/settle\(state\.accepted, Fate::not_delivered\)/(PLANTED("drop_outcome") || &)/
 s/envelope\.mark <= before\.left/!PLANTED("timeout_is_not_delivered") \&\& &/
