@@ -83,7 +83,15 @@ The trials together were a prototype, which began them at a multiple of the coun
 
 So trials together seem to help at 12 workers, and **do not mend 3,000**. There 0.1.2 has both speeds too, but reaches the
 faster one more often, and why is not known.
-Our guess is that one slow trip outlasts the spin of 200 µs, after which all sleep and the next is as slow. A longer spin was not tried.
+Our guess is that one slow trip outlasts the spin of 200 µs, after which all sleep and the next is as slow.
+
+That guess was right. A trial begins with the other threads asleep, and that exchange takes 300 to 500 µs, so the spin ended just before the reply. The spin now lasts
+800 µs, and an exchange still counts as quick only under 200. The p50 in µs on an idle host, six runs each with 1,000 workers on 20 agents:
+
+| | p50 | p99 |
+|---|---|---|
+| A spin of 200 µs | 410, 42, 406, 388, 345, 40 | 467 to 1,163 |
+| 800 µs, in the trained build | 36, 36, 32, 31, 32, 36 | 82 to 113 |
 
 ## The load generator
 

@@ -8,9 +8,14 @@ The native module is plain functions over capsules, on Python's stable ABI. The 
 waiting loops are Python. A capsule lives as long as any call that was given it, so closing a worker in
 one thread cannot free it under another.
 
-A receive waits on the worker's descriptor, and then takes the message with the GIL held. So no other
+A receive waits without taking, and then takes the message with the GIL held. So no other
 thread can end the payload's life before it is copied, and a signal that ends the wait leaves the
-message in the queue. The library's own blocking receive gives neither, and was not tried.
+message in the queue. The library's own blocking receive gives neither.
+
+It first waited on the worker's descriptor. But once that is in use, every call reads the clock and keeps it true, and nothing spins. So the library gained `wait_for_message`.
+With that, and one unconfirmed message kept outside the table, a stream went from 0.8–1.2 to 1.3–1.4 million a second (three runs of 150,000 in turn; the second build was also trained).
+
+In asyncio, `current_task()` made a system call for each message, and the hand took two Python calls to find. Without those a receive takes 760 ns instead of 1,240.
 
 ## Whether a send releases the GIL
 
@@ -51,3 +56,5 @@ and a list of messages keeps it after. Asking only `current_task()` inside the c
 This has a price. Run side by side with 0.1.2 twice, on a host with a load average of 45, the plain worker moved 1.20 and 1.03 million messages a second
 against 1.26 and 1.12, and the asyncio one 0.40 and 0.56 against 0.68 and 0.51. Run one after the other, they had 1.59 against 2.23 and 0.57 against 0.85.
 With the noting done in Python, and not in the native module, the plain worker had 0.68.
+
+Letting other tasks run every 0.5 ms, and not every 64 calls, would spare rounds of the event loop. But a short backlog then gave them no turn at all, so it was dropped.

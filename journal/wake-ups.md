@@ -129,3 +129,35 @@ streamed at one send buffer in 15 ms, since they never reach the 64 KiB that ear
 | Always 15 ms | 2,399 | 2,914 | 3,839 |
 | 1 ms unless the agent sends in slots | 2,579 | 3,394 | 4,345 |
 | 1 ms only if it also heard on at most four channels in the last tick (kept) | 2,424 | 2,916 | 3,804 |
+
+## Fewer wake-ups where CPU is short
+
+On real two-core machines with 32 workers at 500 messages a second, a worker took 27 µs a message, as much as its agent. In a profile on one host, 62% of a worker
+was the kernel's switch and about 13% the library. So the lever is to wake less often. With no CPU to spare, an agent now leaves a worker asleep if its own timer is within two slots.
+A send also used to collect every channel's outcomes, one cold channel at a time, and now leaves them for a batch.
+
+512 workers on 16 agents at 500 a second, on 8 cores, in slots of 1.6 ms. These are two runs of three; in the other the cores were saturated throughout.
+
+| | µs a message, in all | Busy cores | p50, ms |
+|---|---|---|---|
+| Before | 30.1, 29.6 | 7.4, 7.1 | 4.8, 5.8 |
+| Outcomes in batches | 29.8, 29.7 | 7.2, 7.1 | 4.8, 9.0 |
+| **And a slack of two slots** | 28.3, 28.3 | 6.5, 6.3 | 5.1, 5.5 |
+| And deadlines rounded to 1.6 ms | 27.4, 26.2 | 6.4, 6.1 | 5.5, 7.1 |
+
+The batches show no gain with so few ids. They are kept for 4,000, where collecting took 1.8 µs a message. The last row is left out, since deadlines are promised to within 1 ms.
+
+## The tail on a roomy host
+
+With 32 workers on 4 agents and 32 idle cores, the p99 is within 1.25 times ZeroMQ's at 2,000 messages a second, and not at lower rates. The p99 in ms, three runs:
+
+| | 100 a second | 500 | 2,000 |
+|---|---|---|---|
+| ZeroMQ | 0.43, 0.36, 0.40 | 0.39, 0.46, 0.44 | 0.58, 0.57, 0.60 |
+| Workers woken after the turn's frames | 0.57, 0.56, 0.54 | 0.68, 0.58, 0.76 | 0.61, 0.68, 0.66 |
+| **Before them, where cores are spare** | 0.59, 0.54, 0.52 | 0.62, 0.52, 0.65 | 0.62, 0.70, 0.59 |
+| And statuses that wait as long as in a grid | 0.65, 0.53, 0.51 | 0.61, 0.56, 0.62 | 0.62, 0.68, 0.65 |
+| And a look at readers every 10 ms, not 1 | 0.57, 0.47, 0.55 | 0.56, 0.57, 0.62 | 0.62, 0.65, 0.62 |
+
+The last two save up to a fifth of the CPU, but would make a send and its `flush` take over ten times as long. We think that the rest is queueing: each wake-up costs the one loop
+tens of microseconds, so it is 13% busy at 100 a second, while ZeroMQ has a thread for each worker. An agent that never slept would avoid that, for a whole core.

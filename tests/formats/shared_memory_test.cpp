@@ -28,9 +28,9 @@ std::string describe_mailbox() {
   STRUCTURE(Geometry, AT(send_blocks), AT(inbox_bytes), AT(overflow_bytes), AT(matrix_bytes),
             AT(max_message_bytes), AT(state), AT(failure_places), AT(gap_places));
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
-            AT(refusals), AT(send_extent), AT(contacts_seen), AT(send_reserved), AT(send_ring),
-            AT(contacts_used), AT(contacts_version), AT(agent_redo), AT(worker_redo), AT(life),
-            AT(spins_until), AT(submitted), AT(stamp), AT(wants_names), AT(news_subjects),
+            AT(refusals), AT(send_extent), AT(send_growth), AT(contacts_seen), AT(send_reserved),
+            AT(send_ring), AT(contacts_used), AT(contacts_version), AT(agent_redo), AT(worker_redo),
+            AT(life), AT(spins_until), AT(submitted), AT(stamp), AT(wants_names), AT(news_subjects),
             AT(inbox_head), AT(letters_taken), AT(inbox_claim), AT(inbox_read), AT(inbox),
             AT(spilled_since), AT(failures_settled), AT(jumps), AT(releases), AT(stop_seen),
             AT(send_limit), AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for),
