@@ -80,6 +80,7 @@ int main(int argc, char** argv) {
       {"rate", &options.rate},
       {"weight", &options.weight},
       {"slowness", &options.slowness},
+      {"measured", &options.measured},
       {"stalling", &options.stalling},
       {"tunnels", &options.slow_tunnels},
       {"faulty", &options.faulty_percent},

@@ -11,6 +11,7 @@ constexpr std::size_t kLargeMessage = 200'000;
 Fleet zoned_fleet(const BusyFleet::Options& options) {
   Fleet fleet = make_fleet(options.machines, options.machines * options.workers_each);
   fleet.settings = {.max_message_bytes = 256 << 10};
+  if (options.workers_each > 8) fleet.settings.agent_memory = 1 << 30;
   for (MachineEntry& machine : fleet.machines)
     machine.zone = fmt::format("z{}", machine.id % options.zones);
   return fleet;
@@ -54,6 +55,7 @@ BusyFleet::BusyFleet(const Options& options)
     }
     if (options.slowness == 0) continue;
     computer.processor.thousandths = 1000;
+    computer.processor.measures = options.measured != 0;
     computer.processor.slowness_percent = static_cast<Time>(options.slowness);
     computer.processor.message_weight = static_cast<Time>(options.weight);
   }
@@ -61,7 +63,8 @@ BusyFleet::BusyFleet(const Options& options)
   for (std::size_t worker = 0; worker < rig.workers.size(); ++worker) {
     const std::size_t rank = order[worker % order.size()];
     const bool hot = worker < order.size() && rank < order.size() * 8 / 100;
-    receivers_.insert(receivers_.end(), hot ? 10 + 14 * options.workers_each : 10, worker);
+    receivers_.insert(receivers_.end(),
+                      hot ? 10 + 14 * std::min<std::size_t>(options.workers_each, 10) : 10, worker);
   }
 }
 

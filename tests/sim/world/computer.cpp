@@ -158,6 +158,7 @@ void Computer::step() {
   }
   sample_cpu();
   const Metrics before = agent_->metrics();
+  processor.begin_turn();
   const std::optional<Time> next = agent_->step();
   processor.charge(before, agent_->metrics(), timeline.now());
   on_step();
