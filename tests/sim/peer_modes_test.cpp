@@ -41,9 +41,11 @@ TEST_F(Modes, ASessionResumesUntilItsBacklogHasGone) {
   EXPECT_EQ(run(2 * kSecond, true), 1);
   EXPECT_EQ(modes.mode(0), PeerMode::resuming);
   EXPECT_EQ(modes.resuming(), 1);
+  EXPECT_TRUE(modes.is_behind());
   EXPECT_EQ(run(600 * kMillisecond), 0);
   EXPECT_EQ(modes.mode(0), PeerMode::open);
   EXPECT_EQ(modes.resuming(), 0);
+  EXPECT_FALSE(modes.is_behind());
 }
 
 TEST_F(Modes, ALoadThatNeverEndsIsNoBacklog) {

@@ -146,12 +146,18 @@ bool Outbound::fill(Session& session) {
   for (bool wrote = true; std::exchange(wrote, false) && !work.ready.empty();) {
     std::size_t kept = 0;
     std::size_t served = 0;
-    for (const ChannelName name : work.ready) {
+    auto next = work.ready.begin();
+    for (; next != work.ready.end(); ++next) {
       bool sent = false;
-      if (send_some(session, work, name, sent)) work.ready[kept++] = name;
+      const bool stays = send_some(session, work, *next, sent);
+      // After an outage a thousand may wait, and each acknowledgement makes room for only a few.
+      if (stays && !sent && !session.has_room(session.small())) break;
+      if (stays) work.ready[kept++] = *next;
       if (sent) served = kept;
       wrote |= sent;
     }
+    if (next != work.ready.end()) wrote = false;
+    for (; next != work.ready.end(); ++next) work.ready[kept++] = *next;
     work.ready.resize(kept);
     std::rotate(work.ready.begin(), work.ready.begin() + static_cast<std::ptrdiff_t>(served),
                 work.ready.end());
@@ -457,10 +463,12 @@ void Outbound::review(bool periodic) {
         rest(*sender, receiver);
         continue;
       }
-      // One that only waits to hear from its receiver is in no hurry.
-      if (channel.cursor != kNoMessage || has_turn(receiver, periodic, turns))
-        review(*sender, receiver);
-      any_held_ = any_held_ || channel.cursor != kNoMessage;
+      // One that only waits to hear from its receiver, or for its session, is in no hurry.
+      const auto is_held = [&] {
+        return channel.cursor != kNoMessage && channel.scheduled_for == kNoMachine;
+      };
+      if (is_held() || has_turn(receiver, periodic, turns)) review(*sender, receiver);
+      any_held_ = any_held_ || is_held();
     }
   }
 }

@@ -7,8 +7,11 @@ namespace hearsay {
 
 class LinkStates {
  public:
-  // The handicap of an agent that is about to stop, and relays nothing.
-  static constexpr unsigned kWithdrawn = kMostHandicap + 1;
+  // The handicap of an agent with the fleet's backlog to work off. It is far above any that comes
+  // of lateness, since most machines of a busy fleet are somewhat late.
+  static constexpr unsigned kCatchingUp = 2 * kMostHandicap;
+  // That of one that is about to stop, and relays nothing.
+  static constexpr unsigned kWithdrawn = kCatchingUp + 1;
 
   struct Edge {
     MachineId to = 0;

@@ -97,8 +97,7 @@ void Routes::withdraw() {
 
 unsigned Routes::own_handicap() const {
   if (withdrawn_) return LinkStates::kWithdrawn;
-  const bool warming = context_.now - context_.started_at < context_.tuning.network.routes.warm_up;
-  return warming ? kMostHandicap : context_.policy.handicap;
+  return context_.now < catching_up_until_ ? LinkStates::kCatchingUp : context_.policy.handicap;
 }
 
 unsigned Routes::usual_handicap() const {

@@ -16,11 +16,17 @@ class Routes {
   };
 
   Routes(MachineContext& context, const Links& links, LinkStates& states)
-      : context_(context), links_(links), states_(states) {}
+      : context_(context),
+        links_(links),
+        states_(states),
+        catching_up_until_(context.now + context.tuning.network.routes.warm_up) {}
 
   // Grades the links, advertises them, and brings the routes up to date. Call it after each
   // `Links::reap`. Returns whether the graph of links has changed.
   bool update();
+  // This machine is out of touch with most of the fleet, or is still catching up with it. It then
+  // has several times its usual work, and would relay badly.
+  void note_behind() { catching_up_until_ = std::max(catching_up_until_, context_.now + kSecond); }
   // Tells the fleet to route nothing more through this machine, which it can still reach.
   void withdraw();
 
@@ -71,6 +77,7 @@ class Routes {
   MachineContext& context_;
   const Links& links_;
   LinkStates& states_;
+  Time catching_up_until_;
   LinkGrades grades_;
   std::vector<Path> paths_;
   std::uint64_t offered_ = 0;  // The links that the fleet is told of.

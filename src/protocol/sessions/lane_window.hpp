@@ -34,19 +34,21 @@ class LaneWindow {
     // A window that is far above what was in flight would take many rounds to have any effect.
     change(std::max(std::min(bytes_ / 2, peak_), bytes_ / 4), now, tuning);
   }
-  // With `gently`, by no more than an eighth.
-  void grow(bool gently, Time sent_at, Time now, const TransportTuning& tuning) {
+  // It grows past its usual size only while it is used.
+  void grow(Time sent_at, Time now, const TransportTuning& tuning) {
     if (sent_at < changed_at_) return;
-    // It grows past its usual size only while it is used.
-    const bool used = peak_ >= bytes_ / 2;
-    const std::uint32_t step = gently ? (used ? bytes_ / 8 : 0) : step_;
-    change(used ? bytes_ + step : std::clamp(usual_, bytes_, bytes_ + step), now, tuning);
+    change(is_used() ? bytes_ + step_ : std::clamp(usual_, bytes_, bytes_ + step_), now, tuning);
     step_ = std::min(2 * step_, bytes_);
+  }
+  // Grows by one part in so many, if it is used.
+  void creep(std::uint32_t parts, Time sent_at, Time now, const TransportTuning& tuning) {
+    if (sent_at >= changed_at_) change(is_used() ? bytes_ + bytes_ / parts : bytes_, now, tuning);
   }
 
  private:
   static constexpr Time kRest = 500 * kMillisecond;
 
+  [[nodiscard]] bool is_used() const { return peak_ >= bytes_ / 2; }
   static std::uint32_t first_step(const TransportTuning& tuning) {
     return static_cast<std::uint32_t>(tuning.least_window / 2);
   }

@@ -7,6 +7,8 @@ namespace {
 constexpr Time kBacklogShowsWithin = 500 * kMillisecond;
 // A route outlives its last link by about this long.
 constexpr Time kRouteLingers = 500 * kMillisecond;
+// One that has been gone for longer may be gone for good.
+constexpr Time kMissedFor = 60 * kSecond;
 
 }  // namespace
 
@@ -15,14 +17,16 @@ const std::vector<MachineId>& PeerModes::review(std::size_t machines,
                                                 Time now) {
   peers_.resize(std::max(peers_.size(), machines));
   resumed_.clear();
-  resuming_ = 0;
+  resuming_ = open_ = known_ = 0;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     const auto machine = static_cast<MachineId>(index);
     Peer& peer = peers_[index];
     if (hops(machine) == 0) {
+      if (peer.routed_at != 0 && now - peer.routed_at < kMissedFor) ++known_;
       peer.mode = PeerMode::unreachable;
       continue;
     }
+    ++known_;
     peer.routed_at = now;
     if (peer.mode == PeerMode::unreachable) {
       peer.mode = PeerMode::resuming;
@@ -32,7 +36,7 @@ const std::vector<MachineId>& PeerModes::review(std::size_t machines,
                now - peer.resumed_at > tuning_.longest_resumption) {
       peer.mode = PeerMode::open;
     }
-    if (peer.mode == PeerMode::resuming) ++resuming_;
+    ++(peer.mode == PeerMode::resuming ? resuming_ : open_);
   }
   return resumed_;
 }

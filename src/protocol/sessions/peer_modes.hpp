@@ -30,6 +30,8 @@ class PeerModes {
     return machine < peers_.size() ? peers_[machine].mode : PeerMode::unreachable;
   }
   [[nodiscard]] std::size_t resuming() const { return resuming_; }
+  // Whether most of the machines that were lately in reach are now out of it, or resuming.
+  [[nodiscard]] bool is_behind() const { return 2 * open_ < known_; }
   // The last time at which the machine is known to have been in reach, or 0.
   [[nodiscard]] Time reachable_at(MachineId machine, Time now) const;
 
@@ -45,6 +47,8 @@ class PeerModes {
   std::vector<Peer> peers_;
   std::vector<MachineId> resumed_;
   std::size_t resuming_ = 0;
+  std::size_t open_ = 0;
+  std::size_t known_ = 0;
 };
 
 }  // namespace hearsay

@@ -151,10 +151,14 @@ void SendStream::note_echo(const Acknowledgement::Echo& echo, Time now, SharedTi
   // Stalled hosts and dead relays also delay and lose segments, and sending less would not help.
   if (echo.met_queue) {
     window_.halve(sent_at, now, timing.tuning);
-  } else if (!resuming || !timing.is_strained()) {
-    window_.grow(resuming, sent_at, now, timing.tuning);
+  } else if (resuming) {
+    // It never stops growing, or it could stay below the live load.
+    window_.creep(timing.is_strained() ? 32 : 8, sent_at, now, timing.tuning);
+  } else {
+    window_.grow(sent_at, now, timing.tuning);
   }
-  timing.note_queueing(sample - round_trip_.least());
+  // A machine that is catching up answers slowly, which says nothing of the others.
+  if (!resuming) timing.note_queueing(sample - round_trip_.least());
   timeouts_ = 0;
 }
 

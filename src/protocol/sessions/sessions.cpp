@@ -20,7 +20,7 @@ std::uint64_t tag_of(const Identity& from, const Identity& to) {
 
 }  // namespace
 
-Sessions::Sessions(Context& context, const Routes& routes, Relay& relay, ExtraLinks& extra_links,
+Sessions::Sessions(Context& context, Routes& routes, Relay& relay, ExtraLinks& extra_links,
                    SessionUser& user)
     : context_(context),
       routes_(routes),
@@ -51,6 +51,7 @@ void Sessions::review_modes() {
   for (const MachineId machine : modes_.review(routes_.machine_limit(), hops, context_.now)) {
     if (Session* session = entry_for(peers_, machine).session.get()) restart_windows(*session);
   }
+  if (modes_.is_behind()) routes_.note_behind();
 }
 
 void Sessions::reset(MachineId machine, std::uint64_t generation) {

@@ -27,7 +27,7 @@ class SessionUser {
 
 class Sessions {
  public:
-  Sessions(Context& context, const Routes& routes, Relay& relay, ExtraLinks& extra_links,
+  Sessions(Context& context, Routes& routes, Relay& relay, ExtraLinks& extra_links,
            SessionUser& user);
 
   // Asks for `fill` to be called by this time, or as soon after as there is a route.
@@ -99,7 +99,7 @@ class Sessions {
   void keep_references_in_bound();
 
   Context& context_;
-  const Routes& routes_;
+  Routes& routes_;
   Relay& relay_;
   ExtraLinks& extra_links_;
   SessionUser& user_;

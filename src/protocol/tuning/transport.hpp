@@ -20,7 +20,8 @@ struct TransportTuning {
   // However full the way, a lane may have this much in flight.
   std::size_t least_window = 2 << 10;
   // A session that resumes after an interruption grows its windows gently until its backlog has
-  // gone, or for this long, and not at all while round trips are this much above twice the usual.
+  // gone, or for this long, and more gently still while other round trips are this much above twice
+  // the usual.
   Time longest_resumption = 4 * kSecond;
   Time resumption_delay = 10 * kMillisecond;
 
