@@ -313,7 +313,8 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
   const std::byte* const place = take_live_letter(letter, now);
   if (place == nullptr) return fail(Errc::empty);
   prefetch_letters();
-  if (head_ < tail_) prefetch_next_contact();
+  if (std::exchange(last_sender_, letter.sender) != letter.sender && head_ < tail_)
+    prefetch_next_contact();
   note_event(now);
   note_reading(letter);
   note_heard(letter.sender);

@@ -153,6 +153,7 @@ class Endpoint final : public Asker {
   std::optional<WorkerId> heard_;     // Marked by `take_ring`, whose fence it shares.
   std::uint64_t claim_;               // What `inbox_claim` holds, unless the agent has moved it.
   std::optional<MessageId> last_received_;
+  WorkerId last_sender_ = 0;
   Bytes last_payload_;
   std::vector<News::Entry> news_entries_;
   Unconfirmed unconfirmed_;

@@ -45,6 +45,11 @@ bool Outbound::can_send(const Resident& sender, const Channel& channel, WorkerId
   return departures_.may_leave(sender.outbox, channel) && !obstacle(channel, receiver);
 }
 
+void Outbound::hold(Resident& sender, WorkerId receiver) {
+  sender.outbox.set_held(receiver, true);
+  any_held_ = true;
+}
+
 void Outbound::schedule(Resident& sender, WorkerId receiver) {
   Channel& channel = sender.outbox.channel(receiver);
   if (channel.cursor == kNoMessage) return;
@@ -58,10 +63,7 @@ void Outbound::schedule(Resident& sender, WorkerId receiver) {
     ask(sender, receiver);
   }
   if (channel.scheduled_for == machine) return;
-  if (!can_send(sender, channel, receiver)) {
-    any_held_ = true;
-    return;
-  }
+  if (!can_send(sender, channel, receiver)) return hold(sender, receiver);
   channel.scheduled_for = machine;
   entry_for(work_, machine).ready.push_back({sender.id, receiver});
   sessions_.wake_for_channels(machine, context_.now);
@@ -113,7 +115,7 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
   if (!can_send(*sender, channel, name.receiver) ||
       machine_of(channel, name.receiver) != session.peer) {
     channel.scheduled_for = kNoMachine;
-    any_held_ = true;
+    hold(*sender, name.receiver);
     return false;
   }
   if (const LifeRecord& life = roster_.life(name.receiver); life.binding != channel.state.binding) {
@@ -136,7 +138,7 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
   note_no_obstacle(channel);
   if (can_send(*sender, channel, name.receiver)) return true;
   channel.scheduled_for = kNoMachine;
-  any_held_ = any_held_ || channel.cursor != kNoMessage;
+  if (channel.cursor != kNoMessage) hold(*sender, name.receiver);
   return false;
 }
 
@@ -430,13 +432,12 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   schedule(sender, receiver);
 }
 
-// Each look at a channel is a cache miss or two, and when a zone is down, thousands wait for it. So
-// the more there are, the rarer their turns. Between turns only those that may have come free are
-// looked at, which the roster says without a miss for each.
+// Each look at a channel is a cache miss or two. Most channels only wait for a tally, and rest
+// before their second turn. When a zone is down thousands wait for it, so the more there are, the
+// rarer their turns. Between turns only those that are held and may have come free are looked at.
 void Outbound::review(bool periodic) {
   if (periodic) ++reviews_;
-  const bool any_held = std::exchange(any_held_, false);
-  if (!any_held && !periodic) return;
+  if (!std::exchange(any_held_, false) && !periodic) return;
   std::size_t count = 0;
   for (const auto& sender : residents_) {
     sender->outbox.prune();
@@ -445,30 +446,23 @@ void Outbound::review(bool periodic) {
   const std::size_t many = context_.tuning.transport.many_channels;
   const std::size_t turns = count > 16 * many ? 16 : count > 8 * many ? 8 : 4;
   for (const auto& sender : residents_) {
+    Outbox& outbox = sender->outbox;
     due_.clear();
-    for (const WorkerId receiver : sender->outbox.listed()) {
-      if (has_turn(receiver, periodic, turns) ||
-          (any_held && (count <= many || roster_.can_be_sent_to(receiver)))) {
+    for (const WorkerId receiver : outbox.listed()) {
+      const bool has_turn = periodic && ((receiver + reviews_) & (turns - 1)) == 0;
+      if (outbox.is_held(receiver)) {
+        any_held_ = true;
+        if (has_turn || count <= many || roster_.can_be_sent_to(receiver)) due_.push_back(receiver);
+      } else if (has_turn && outbox.has_aged(receiver)) {
         due_.push_back(receiver);
-      } else {
-        any_held_ = any_held_ || any_held;
       }
     }
     for (std::size_t index = 0; index < due_.size(); ++index) {
       if (index + kMostExpected < due_.size())
-        prefetch(&sender->outbox.channel(due_[index + kMostExpected]));
+        prefetch(&outbox.channel(due_[index + kMostExpected]));
       const WorkerId receiver = due_[index];
-      const Channel& channel = sender->outbox.channel(receiver);
-      if (!channel.open()) {
-        rest(*sender, receiver);
-        continue;
-      }
-      // One that only waits to hear from its receiver, or for its session, is in no hurry.
-      const auto is_held = [&] {
-        return channel.cursor != kNoMessage && channel.scheduled_for == kNoMachine;
-      };
-      if (is_held() || has_turn(receiver, periodic, turns)) review(*sender, receiver);
-      any_held_ = any_held_ || is_held();
+      outbox.set_held(receiver, false);
+      outbox.channel(receiver).open() ? review(*sender, receiver) : rest(*sender, receiver);
     }
   }
 }

@@ -82,6 +82,7 @@ class Outbound final : Requester {
   [[nodiscard]] bool can_send(const Resident& sender, const Channel& channel,
                               WorkerId receiver) const;
   [[nodiscard]] bool awaits_room(const Resident& sender, const Channel& channel) const;
+  void hold(Resident& sender, WorkerId receiver);
   void schedule(Resident& sender, WorkerId receiver);
   bool send_some(Session& session, Work& work, ChannelName name, bool& wrote);
   void ask(Resident& sender, WorkerId receiver);
@@ -90,10 +91,6 @@ class Outbound final : Requester {
   void apply(Resident& sender, const ChannelStatus& status);
   void apply(const Delivered& delivered);
   void review(Resident& sender, WorkerId receiver);
-  // `turns` is a power of two.
-  [[nodiscard]] bool has_turn(WorkerId receiver, bool periodic, std::size_t turns) const {
-    return periodic && ((receiver + reviews_) & (turns - 1)) == 0;
-  }
   bool fail_expired(Resident& sender, WorkerId receiver);
   bool expire(Resident& sender, WorkerId receiver, Time since, bool unreachable);
 

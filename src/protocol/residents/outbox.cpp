@@ -45,14 +45,16 @@ Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh
     }
   }
   next_place_ = taken_ % ring_;
+  // So that the first review takes them up.
+  for (const WorkerId receiver : listed_) is_held_[receiver] = true;
   mailbox_.header->releases.store(++releases_);
   wake_reasons_ = kWakeAll;
 }
 
 void Outbox::grow() {
   places_.resize(context_.columns);
-  is_listed_.resize(context_.columns);
-  is_in_use_.resize(context_.columns);
+  for (std::vector<bool>* bits : {&is_listed_, &is_in_use_, &is_held_, &has_aged_})
+    bits->resize(context_.columns);
 }
 
 // The worker can change it, which must harm only its own messages.
@@ -82,6 +84,7 @@ bool Outbox::open_channel(WorkerId receiver) {
 
 void Outbox::list(WorkerId receiver) {
   is_in_use_[receiver] = true;
+  has_aged_[receiver] = false;
   channel(receiver).quiet_since = context_.now;
   if (is_listed_[receiver]) return;
   is_listed_[receiver] = true;
@@ -100,7 +103,7 @@ void Outbox::rest(WorkerId receiver, bool spares_a_row) {
   HEARSAY_ASSERT(places_[receiver] != 0 && !channel.open());
   channel.record_full = channel.granted = channel.refused = false;
   channel.stuck_since = 0;
-  is_in_use_[receiver] = false;
+  is_in_use_[receiver] = is_held_[receiver] = false;
   if (!spares_a_row && channel.scheduled_for == kNoMachine)
     free_places_.push_back(std::exchange(places_[receiver], 0));
 }

@@ -169,6 +169,15 @@ class Outbox {
   [[nodiscard]] const std::vector<WorkerId>& listed() const { return listed_; }
   // Takes the channels that rest off that list.
   void prune();
+  // Whether the channel may have a message that cannot leave. None of these touches its record.
+  [[nodiscard]] bool is_held(WorkerId receiver) const { return is_held_[receiver]; }
+  void set_held(WorkerId receiver, bool is_held) { is_held_[receiver] = is_held; }
+  // False the first time that it is asked since the channel came into use.
+  bool has_aged(WorkerId receiver) {
+    const bool had = has_aged_[receiver];
+    has_aged_[receiver] = true;
+    return had;
+  }
 
   // Gives every open message up to `last` this fate. False if the record is full, until the worker
   // has read it.
@@ -218,6 +227,8 @@ class Outbox {
   std::map<Mark, int> sharers_;
   std::vector<WorkerId> listed_;
   std::vector<bool> is_listed_;
+  std::vector<bool> is_held_;
+  std::vector<bool> has_aged_;
   std::vector<bool> is_in_use_;    // Since it last rested.
   std::vector<Waiting> messages_;  // By first block, so they lie in the same order as those.
   std::uint32_t ring_;
