@@ -125,3 +125,11 @@ With the copies deleted from four hosts between two runs of `hearsay-chaos host`
 
 "Out of reach" is always an honest answer, so a further rule requires a sure one by the end. That found that three retirements within a minute, each done by the manual, kept new machines from catching up.
 The first failures of the other rules were the checker's own: retiring a worker deletes its state, and an asker with the old fleet file is then rightly told `empty`.
+
+## Clones across a cut
+
+`clones` cuts a machine off and starts a copy of its agent, which the others accept. Its first two runs broke two rules: messages to the original's workers failed before
+`delivery_timeout`, and those workers were called crashed while they ran. Both are what a reboot looks like, and no machine can tell the two apart. So those two rules skip that machine
+while the clone stands in for it. The clone runs no workers, since the checker takes a worker's lives to follow one another. The simulator's clones do.
+
+One false alarm of the checker was once noted for `one` with seed 187008, without its rule. Three runs of that seed passed.
