@@ -22,6 +22,7 @@ Board::Board(const Plan& plan)
       slots_(plan.workers()),
       waits_(plan.workers() * plan.windows),
       losses_(plan.workers() * plan.windows),
+      longest_from_(plan.machines),
       timeline_(plan.total_seconds()),
       tenths_(tenth_count_),
       chains_(plan.chains.size()),

@@ -79,6 +79,15 @@ class Board {
     return losses_[std::size_t{receiver} * windows_ + window];
   }
 
+  // Of the healthy messages from that machine to this host, in the windows.
+  void note_wait_from(MachineId sender, Duration wait) const {
+    std::atomic<Duration>& longest = longest_from_[sender];
+    for (Duration known = longest.load(std::memory_order_relaxed);
+         wait > known && !longest.compare_exchange_weak(known, wait);) {
+    }
+  }
+  [[nodiscard]] Duration longest_wait_from(MachineId sender) const { return longest_from_[sender]; }
+
   void add(std::uint32_t second, Tally Second::*part, const Tally& tally);
   [[nodiscard]] const Second& second(std::uint32_t index) const { return timeline_[index]; }
   // Of the messages from or to failing machines.
@@ -119,6 +128,7 @@ class Board {
   SharedArray<WorkerSlot> slots_;
   SharedArray<FineHistogram> waits_;
   SharedArray<std::atomic<std::uint64_t>> losses_;
+  SharedArray<std::atomic<Duration>> longest_from_;
   SharedArray<Second> timeline_;
   SharedArray<Tally> tenths_;
   SharedArray<Tally> chains_;

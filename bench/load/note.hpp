@@ -5,6 +5,9 @@
 
 namespace hearsay::bench {
 
+// No `longest_wait` is noted that is shorter.
+inline constexpr std::chrono::milliseconds kLongWait{50};
+
 struct Note {
   enum class Kind : std::uint8_t {
     // By workers.
@@ -33,6 +36,7 @@ struct Note {
     snapshot_states,  // How many workers' states it had.
     copies_time,      // Nanoseconds from a `publish` by `who` until `wait_for_copies` succeeded.
     copies_missing,   // It had not by the end of the run.
+    longest_wait,     // Nanoseconds, from the machine `subject` to the host of the machine `who`.
     polls,            // The dashboard's calls of `silent`,
     usable_polls,     // and those that were reliable.
   };

@@ -23,7 +23,10 @@ void Recorder::waited(WorkerId sender, RunTime intended, Duration wait) {
   tally(path, intended).waits.record(wait);
   if (path == Path::stranded) stage_.board.add_to_tenth(intended, wait);
   const auto window = stage_.plan.window_of(second_of(intended));
-  if (window && !faulted(sender)) stage_.board.waits(self_, *window).record(wait);
+  if (!window || faulted(sender)) return;
+  stage_.board.waits(self_, *window).record(wait);
+  // Shorter ones would only cost each message a cache miss.
+  if (wait > kLongWait) stage_.board.note_wait_from(stage_.plan.machine_of[sender], wait);
 }
 
 void Recorder::flush() {

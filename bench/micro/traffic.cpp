@@ -62,7 +62,8 @@ std::vector<Session> simulate(const Traffic& traffic) {
     // Evenly spread starts keep short sessions from favouring one part of the interval.
     double now_ms =
         kWarmUpMs + 100 * static_cast<double>(index) / static_cast<double>(sessions.size());
-    double cut_ms = kWarmUpMs + kCutPhase * traffic.resolution_ms;
+    const double interval_ms = std::max(traffic.resolution_ms, 1.0);
+    double cut_ms = (std::floor(kWarmUpMs / interval_ms) + kCutPhase) * interval_ms;
     while (sessions[index].size() < traffic.rows_per_session) {
       now_ms += gap_ms(random);
       const std::size_t sender = first_sender + random() % traffic.session_senders;

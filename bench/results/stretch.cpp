@@ -1,5 +1,7 @@
 #include "bench/results/stretch.hpp"
 
+#include <set>
+
 #include "bench/load/roster.hpp"
 #include "fleet/create.hpp"
 
@@ -90,6 +92,25 @@ class Stretch {
     for (const auto& [name, field] : kHostRates) out[name] = ratio(usage.*field, usage.seconds);
     out["clock_error_ms"] = rounded(host.clock_error_ms);
     return out;
+  }
+
+  // Of the whole run, between hosts that lost under a tenth of their CPU to their hypervisors.
+  void add_steady_hosts(Summary& out) const {
+    std::set<MachineId> steady;
+    for (const HostRecord& host : report_.hosts) {
+      const Usage usage = usage_of(host);
+      if (usage.stolen < 0.1 * usage.seconds * host.cores)
+        steady.insert(host.machines.begin(), host.machines.end());
+    }
+    Duration longest = kLongWait;
+    for (const Note& note : report_.notes) {
+      if (note.kind == Note::Kind::longest_wait && steady.contains(note.who) &&
+          steady.contains(note.subject)) {
+        longest = std::max(longest, Duration(note.value));
+      }
+    }
+    out["steady_machines"] = steady.size();
+    out["steady_max_ms"] = rounded(to_ms(longest));
   }
 
   void add_messages(Summary& out) const {
@@ -244,6 +265,7 @@ void add_host_tables(Summary& summary, const Report& report, bool per_host) {
   std::ranges::sort(hosts, std::greater{}, [](const Summary& host) {
     return std::pair<double, MachineId>(host["p99_ms"], host["machine"]);
   });
+  stretch.add_steady_hosts(summary);
   summary["slowest_hosts"] = std::span(hosts).first(std::min(hosts.size(), kWorstNamed));
   if (per_host) summary["per_host"] = hosts;
 }

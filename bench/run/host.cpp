@@ -287,6 +287,12 @@ class Host {
     }
     for (const MachineId machine : all_machines(plan_)) {
       if (board_.absent(machine)) report.absent.push_back(machine);
+      if (const Duration wait = board_.longest_wait_from(machine); wait > Duration()) {
+        report.notes.push_back({.kind = Note::Kind::longest_wait,
+                                .who = record_.machines.front(),
+                                .subject = machine,
+                                .value = static_cast<std::uint64_t>(wait.count())});
+      }
     }
     for (const WorkerId worker : all_workers(plan_)) collect_worker(report, worker);
     return report;
