@@ -68,17 +68,37 @@ enough: messages time out only while there is none. The price is that a machine 
 ## Resuming
 
 Backlogs shared a pace of 3.5 MB a second, which is below the live load of a machine that was cut off. Retired machines counted as catching up for ever. A flat 14 MB a second
-was a little better (2.25 s), and as tied to one load. Now the sessions that resume together start by sharing one window, and grow while round trips do not.
+was a little better (2.25 s), and as tied to one load. So we had the sessions that resume together start by sharing one window, and grow it while round trips did not.
 
 | A third of 125 comes back after 4 s | Healthy pairs' worst p99 | The others' p99, second by second |
 |---|---|---|
 | Paced | 16 ms | 4.5, 4.8, 4.5 s, 11 ms |
 | Small windows | 20 ms | 4.2, 2.9 s, 23 ms |
 
+Real machines then missed badly. After a third of 125 came back, healthy pairs had a worst second of 780 ms, and all was normal only after 9.3 s. The simulator's
+counters showed nothing, so we had it charge the CPU time that the agents' code really takes (`fleet_waits measured=1`), with 32 workers a machine. There were four causes.
+
+- Each acknowledgement made the agent look at every channel that waited for the session, about a thousand. Small windows made that worse. It was 18% of all the simulator's time.
+- The slow answers of the returning machines counted as strain, so windows stayed at 2 KB, below the live load, and then all opened at once after 4 s. Only open sessions now count, and a window never stops growing.
+- After a cut, unlike after a start, a returning machine relayed like any other. And the highest handicap was one that many busy machines have anyway.
+- A window bounds bytes for each round trip, which on a short path is no bound. Even the least window, for 166 sessions, is three times a machine's whole load. A resuming lane now sends one window in 100 ms.
+  So there is a pace after all, but each session's grows to its own load.
+
+| Healthy pairs' worst p99, ms | Before | After |
+|---|---|---|
+| The first three, on 36 machines of 32 workers, after a fifth was cut off for 5 s | 42 | 12 |
+| The fourth, on 150 one-core machines, after a third was cut off | 139 | 102 |
+| The same, after it lost power | 151 | 120 |
+
 ## Slow relays
 
 A machine told the fleet when it lost CPU, but not when its packets were slow. Its neighbours avoided it only among equally cheap ways, and a handicap
 elsewhere often left it the cheapest. Its own links' median delay is now a handicap too, and the calm p99 of the others fell from 115 to 14 ms.
+
+## A machine with several dead links
+
+A segment could step round its last link only once. Where a machine had lost five links in silence, the step often led to another of them, and messages waited 186 ms for their source to
+try again. Two steps bring that under 150 ms. Traffic for dead machines wanders a little more: when a third of 150 is cut off, relays pass on 3,800 segments a second in place of 3,300, and the p99 is 132 ms against 126.
 
 ## A scattered minority
 
@@ -95,3 +115,11 @@ That made 20 links in place of 19, which is just past what one core affords in a
 | One zone | 7.0 | 12 | 5,000 |
 | Three, as 5 x 5 x 6 | 7.5 | 14 | 6,400 |
 | Three, as 7 x 6 x 3 | 6.5 | 13 | 4,900 |
+
+The simulator did not show the 30% that zones had added to a real p50, so the holes may not be all of that. Nor did it show the p99 of 12 s on 1,000 one-core machines: its first three
+seconds there had 150 to 170 ms, and each took minutes to run. On 150 such machines at 75% busy, the old transport's longest wait grew without end, to 5.7 s after 12 s, where this one's stayed under 0.4 s.
+
+## The shape at 500 machines
+
+On real machines with the whole job, a cube cost the agent 16.7 µs a message against 18.3 in four dimensions. Its p99 was 26.7 ms against 30.9, and its p50 11.3 against 10.3. So a cube now serves up to 512.
+At 1,000 it would have 27 links, and on one core slots of 7 ms. A bare prototype had a p50 of 20 ms that way and 17 in four dimensions, so larger fleets keep those.

@@ -68,16 +68,11 @@ TEST_F(Modes, ALostRouteOrANewAgentStartsItAgain) {
   EXPECT_EQ(modes.mode(0), PeerMode::resuming);
 }
 
-// A round trip takes 20 ms. Open sessions would have sent the whole backlog in the first two.
-TEST(Resuming, ManyBacklogsStartSlowlyAndStillArrive) {
-  constexpr WorkerId kMachines = 16;
+TEST(Resuming, ManyBacklogsArePacedAndStillArrive) {
+  constexpr WorkerId kMachines = 8;
   Rig rig{make_fleet(kMachines, kMachines)};
   Computer& sender = rig.computers[0];
-  for (Computer& other : rig.computers) {
-    other.busy_cores = other.cores;
-    rig.network.path(sender.station, other.station).delay = 10 * kMillisecond;
-    rig.network.path(other.station, sender.station).delay = 10 * kMillisecond;
-  }
+  for (Computer& computer : rig.computers) computer.busy_cores = computer.cores;
   ASSERT_TRUE(rig.boot());
   rig.run_for(2 * kSecond);
   for (WorkerId other = 1; other < kMachines; ++other) rig.cut(sender, rig.computers[other]);

@@ -12,6 +12,9 @@ constexpr std::size_t kManyEntries = 256;
 constexpr std::size_t kAckAtOnce = 64 << 10;
 // Up to here, sending it all again costs about as much as asking whether that is needed.
 constexpr std::size_t kAlwaysResent = 1500;
+// A resuming window grows by one part in so many each round.
+constexpr std::uint32_t kResumingGrowth = 6;
+constexpr std::uint32_t kStrainedGrowth = 20;
 
 }  // namespace
 
@@ -96,6 +99,8 @@ Piece SendStream::take_piece(MachineId via, Time now, const SharedTiming& timing
     }
     in_flight_ += length;
     window_.note_in_flight(in_flight_);
+    if (resuming) window_.note_paced(length);
+    if (window_.is_round_full()) round_due_ = window_.round_ends_at(timing.tuning);
     piece.data = rest.first(length);
   }
   if (end() > limit_) piece.wanted = asked_for_ = end();
@@ -151,10 +156,7 @@ void SendStream::note_echo(const Acknowledgement::Echo& echo, Time now, SharedTi
   // Stalled hosts and dead relays also delay and lose segments, and sending less would not help.
   if (echo.met_queue) {
     window_.halve(sent_at, now, timing.tuning);
-  } else if (resuming) {
-    // It never stops growing, or it could stay below the live load.
-    window_.creep(timing.is_strained() ? 32 : 8, sent_at, now, timing.tuning);
-  } else {
+  } else if (!resuming) {
     window_.grow(sent_at, now, timing.tuning);
   }
   // A machine that is catching up answers slowly, which says nothing of the others.
@@ -187,7 +189,14 @@ bool SendStream::update(Time now, const SharedTiming& timing) {
   // The memory budget allows a buffer twice what it holds.
   if (out.size() >= std::max(kPiecesInChunk * timing.tuning.largest_piece, out.capacity() / 2))
     earlier_.push(out);
-  if (acked_ == sent_ && !resuming) window_.recover(now);
+  if (!resuming) {
+    window_.end_pacing();
+    if (acked_ == sent_) window_.recover(now);
+  } else if (now >= window_.round_ends_at(timing.tuning)) {
+    // It never stops growing, or it could stay below the live load.
+    window_.end_round(timing.is_strained() ? kStrainedGrowth : kResumingGrowth, now, timing.tuning);
+  }
+  if (!window_.is_round_full()) round_due_ = kEndOfTime;
   // The receiver must hear that room is wanted, and again whenever it has granted all of that.
   if (next_offset() >= limit_ && end() > limit_ && asked_for_ <= limit_) owes_probe_ = true;
   if (now < timeout_at_) return false;

@@ -30,7 +30,7 @@ class SendStream {
   [[nodiscard]] std::size_t kept() const { return earlier_.size() + out.size(); }
   // It is given no further record while it keeps this much, whatever its window.
   std::uint32_t memory = ~0U;
-  bool resuming = false;  // Its window then grows gently.
+  bool resuming = false;  // It is then paced, and its window grows gently.
   // Somebody waits for the records appended so far, so their loss must be found soon.
   void expedite() { expedited_until_ = end(); }
   // They rely on the machine row.
@@ -40,7 +40,8 @@ class SendStream {
   }
 
   [[nodiscard]] bool has_piece() const {
-    return owes_probe_ || (in_flight_ < window_.bytes() && next_offset() < std::min(end(), limit_));
+    return owes_probe_ || (in_flight_ < window_.bytes() && !window_.is_round_full() &&
+                           next_offset() < std::min(end(), limit_));
   }
   // Whether the peer will hear from this stream even if the next piece is held back.
   [[nodiscard]] bool can_wait() const { return in_flight_ != 0 && !owes_probe_; }
@@ -56,7 +57,7 @@ class SendStream {
   // Call before `has_piece`, after records were appended and by `next_due`. Returns whether an
   // answer is overdue.
   bool update(Time now, const SharedTiming& timing);
-  [[nodiscard]] Time next_due() const { return timeout_at_; }
+  [[nodiscard]] Time next_due() const { return std::min(timeout_at_, round_due_); }
 
   // Takes what left through the neighbours that `is_gone` picks for lost.
   template <class IsGone>
@@ -67,8 +68,8 @@ class SendStream {
   }
   // A way may have opened, so the next try should not wait as long as the last.
   void end_backoff(Time now, const SharedTiming& timing);
-  void restart_window(std::size_t sharers, Time now, const TransportTuning& tuning) {
-    window_.restart(sharers, now, tuning);
+  void restart_window(double share, Time now, const TransportTuning& tuning) {
+    window_.restart(share, now, tuning);
   }
   void probe() { owes_probe_ = true; }
 
@@ -119,6 +120,7 @@ class SendStream {
   std::vector<Sent> flight_;
   Time stamped_at_ = 0;  // The last piece's timestamp.
   Time timeout_at_ = kEndOfTime;
+  Time round_due_ = kEndOfTime;  // Set while a full round holds pieces back.
   Delay round_trip_{30 * kMillisecond};
   LaneWindow window_;
   std::uint32_t in_flight_ = 0;  // The bytes of the entries in each state.

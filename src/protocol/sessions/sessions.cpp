@@ -5,7 +5,7 @@
 namespace hearsay {
 namespace {
 
-// So many may resume as freely as open ones. More start by sharing the window of one.
+// So many may resume as freely as open ones. More start by sharing as many windows.
 constexpr std::size_t kFewSessions = 4;
 constexpr std::size_t kLoopbackBytes = 128 << 10;
 constexpr std::size_t kIdleBufferBytes = 8 << 10;
@@ -42,13 +42,20 @@ Session& Sessions::open(MachineId machine) {
 }
 
 void Sessions::restart_windows(Session& session) {
-  const std::size_t sharers = modes_.resuming() > kFewSessions ? modes_.resuming() : 1;
-  for (Lane& lane : session.all_lanes()) lane.restart_window(sharers, context_.now, timing_.tuning);
+  const std::size_t sharers = paces_ ? modes_.resuming() : kFewSessions;
+  for (Lane& lane : session.all_lanes())
+    lane.restart_window(static_cast<double>(kFewSessions) / static_cast<double>(sharers),
+                        context_.now, timing_.tuning);
 }
 
 void Sessions::review_modes() {
   const auto hops = [&](MachineId machine) { return routes_.hops(machine); };
-  for (const MachineId machine : modes_.review(routes_.machine_limit(), hops, context_.now)) {
+  const std::vector<MachineId>& resumed =
+      modes_.review(routes_.machine_limit(), hops, context_.now);
+  const Policy& policy = context_.policy;
+  paces_ =
+      modes_.resuming() > kFewSessions && policy.affordable_frames <= 2 * policy.assured_frames;
+  for (const MachineId machine : resumed) {
     if (Session* session = entry_for(peers_, machine).session.get()) restart_windows(*session);
   }
   if (modes_.is_behind()) routes_.note_behind();
@@ -207,7 +214,7 @@ void Sessions::serve_peer(MachineId machine) {
   for (Lane& lane : session.active_lanes()) {
     count(lane);
     lane.memory = static_cast<std::uint32_t>(session.memory_for(lane));
-    lane.resuming = resuming && modes_.resuming() > kFewSessions;
+    lane.resuming = resuming && paces_;
     // Bulk may wait in queues for long, and the small lane shows that the machine is still there.
     if (lane.update(now, timing_) && &lane != &session.small()) session.small().probe();
   }

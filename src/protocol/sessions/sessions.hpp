@@ -106,6 +106,7 @@ class Sessions {
   SharedTiming timing_;
   Reassembly reassembly_;
   PeerModes modes_{context_.tuning.transport};
+  bool paces_ = false;  // Many sessions are resuming, and CPU is not ample.
   std::vector<Peer> peers_;
   std::vector<Due> due_;
   std::vector<MachineId> serving_;

@@ -82,7 +82,7 @@ struct PaceTuning {
 struct ShapeTuning {
   std::size_t largest_mesh = 16;
   std::size_t largest_square = 64;
-  std::size_t largest_cube = 216;
+  std::size_t largest_cube = 512;
 };
 
 // The bytes that a link may have sent and its peer not read.
@@ -118,9 +118,9 @@ struct RouteTuning {
   // How much of what a link has sent it keeps until the peer has read it, to send another way.
   std::size_t kept_bytes = 256 << 10;
   // What a segment may spend, up to 7, on copies and on steps round late links, which cost 1 each.
-  // A late last link has more often lost its machine than its wire, and then no way helps.
+  // A late last link has more often lost its machine than its wire, so a step round it costs more.
   unsigned detours = 7;
-  unsigned last_hop_detour = 7;
+  unsigned last_hop_detour = 3;
   // An agent that has just started has a backlog to work off, and relays only as a last resort.
   Time warm_up = 3 * kSecond;
   // A link with this round trip costs as much as four near ones, and so on by factors of four.

@@ -24,6 +24,8 @@ struct TransportTuning {
   // the usual.
   Time longest_resumption = 4 * kSecond;
   Time resumption_delay = 10 * kMillisecond;
+  // Meanwhile it sends one window in this time.
+  Time resumption_round = 100 * kMillisecond;
 
   // How long an acknowledgement waits for a segment that is going its way: one for messages, and
   // one for records that nobody is waiting for.
