@@ -49,7 +49,8 @@ void count_copies(const Status& status, bool is_retired, StopAdvice& advice) {
   advice.obstacles.emplace_back(
       is_retired
           ? "Not every machine has this fleet file and all copies of its published state yet."
-          : "It is still catching up on published state.");
+          : "It is still catching up on published state. If that does not end, start or retire the "
+            "machines that are down.");
 }
 
 void mention_backlog(const Status& status, StopAdvice& advice) {

@@ -6,6 +6,7 @@ namespace {
 
 class Saved : public Published {
  protected:
+  using Published::Published;
   const Metrics& metrics(std::size_t machine) { return rig.computers[machine].agent()->metrics(); }
   void boot(std::size_t machine) {
     rig.computers[machine].power_on();
@@ -128,6 +129,71 @@ TEST_F(Saved, CopiesFollowAWorkerThatMoves) {
   rig.run_for(5 * kSecond);
   EXPECT_EQ(keeping().size(), 3);
   EXPECT_EQ(fetch(target, 0).source, target);
+}
+
+TEST_F(Saved, ACutOffMachineVouchesForNoWorkerThatMayHaveMoved) {
+  const Stamp old = publish_and_wait(0, "old");
+  isolate(0);
+  rig.run_for(2 * kSecond);
+  const State state = fetch(0, 0);
+  EXPECT_EQ(state.stamp, old);
+  EXPECT_TRUE(state.out_of_reach);
+  EXPECT_EQ(require_version(fetch(0, kMachines)).error().code, Errc::out_of_reach);
+
+  for (std::size_t other = 1; other < kMachines; ++other)
+    rig.mend(rig.computers[0], rig.computers[other]);
+  rig.run_for(5 * kSecond);
+  for (const std::size_t machine : {1, 2}) cut_power(machine);
+  EXPECT_FALSE(fetch(0, 0).out_of_reach);
+}
+
+TEST_F(Saved, AnAgentCatchesUpWhileWorkersKeepPublishing) {
+  rig.computers[2].kill_agent();
+  ASSERT_TRUE(rig.computers[2].start_agent());
+  await_serving(2);
+  const auto publish_and_look = [&] {
+    for (WorkerId q = 0; q < rig.workers.size(); ++q) publish(q, "busy");
+    return metrics(2).copies_awaited == 0;
+  };
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_TRUE(rig.run_until(publish_and_look, 3 * kSecond, 50 * kMillisecond));
+    rig.computers[2].kill_agent();
+    ASSERT_TRUE(rig.computers[2].start_agent());
+    await_serving(2);
+  }
+}
+
+TEST_F(Saved, AMachineThatCannotCatchUpIsNotSafeToStop) {
+  for (const std::size_t machine : {4, 5}) cut_power(machine);
+  rig.run_for(5 * kSecond);
+  rig.computers[1].kill_agent();
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  EXPECT_FALSE(rig.run_until([&] { return is_safe_to_stop(1); }, 5 * kSecond));
+  for (const std::size_t machine : {4, 5}) boot(machine);
+  EXPECT_TRUE(rig.run_until([&] { return is_safe_to_stop(1); }, 10 * kSecond));
+}
+
+class SavedOnThree : public Saved {
+ protected:
+  SavedOnThree() : Saved(make_fleet(3, 3)) {}
+};
+
+TEST_F(SavedOnThree, AnOldDiskThatRefusesCopiesNeverCountsAsCaughtUp) {
+  publish_and_wait(0, "old");
+  const CopyFile::Image backup = rig.computers[2].disk.copies.synced();
+  const Stamp stamp = publish_and_wait(0, "new");
+  replace_disk(2, backup);
+  boot(2);
+  // The disk fails only now, or the agent could not start.
+  ASSERT_TRUE(
+      rig.run_until([&] { return rig.computers[2].serving(); }, 5 * kSecond, 100 * kMicrosecond));
+  rig.computers[2].disk.failing = 1;
+  rig.run_for(8 * kSecond);
+  for (const std::size_t machine : {0, 1}) cut_power(machine);
+  rig.run_for(2 * kSecond);
+  const State state = fetch(2, 0);
+  EXPECT_TRUE(state.stamp == stamp || state.out_of_reach);
+  EXPECT_NE(metrics(2).copies_awaited, 0U);
 }
 
 TEST_F(Saved, RetiredMachinesHandOnAllTheirCopies) {

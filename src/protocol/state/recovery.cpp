@@ -40,11 +40,15 @@ void Recovery::serve() {
     for (auto& [subject, own] : own_) own.is_whole = false;
     start_again();
   }
+  const Pulse& pulse = context_.view.header->pulse.live();
+  const bool is_cut_off = !pulse.hears_most;
+  may_be_replaced_ |= is_cut_off;
+  if (std::exchange(was_cut_off_, is_cut_off) && !is_cut_off) start_again();
   if (context_.now < ask_at_ || !store_.is_open()) return;
   ask_at_ = kEndOfTime;
   awaited_ = surveys_.request_debtors();
   for (const auto& [subject, own] : own_) {
-    if (!own.is_whole) surveys_.request(subject);
+    if (!own.is_whole || may_be_replaced_) surveys_.request(subject);
   }
 }
 
@@ -54,22 +58,30 @@ void Recovery::on_survey(const Survey& survey) {
   // Under another file, a worker of this machine may still be publishing on its last one.
   const bool is_final = survey.is_conclusive && survey.are_files_alike;
   std::size_t awaited = survey.debtors;
+  bool has_all_sighted = true;
   for (auto& [subject, own] : own_) {
-    if (own.is_whole) continue;
+    const auto sightings = survey.sightings.find(subject);
+    if (sightings == survey.sightings.end()) {
+      has_all_sighted = false;
+      continue;
+    }
     const auto is_here = [&, q = subject](const Survey::Sighting& sighting) {
       const Store::Version* version = store_.find(q, sighting.stamp.incarnation);
       return (version != nullptr && version->stamp >= sighting.stamp) ||
              store_.is_obsolete({q, sighting.stamp.incarnation});
     };
-    const bool has_all = std::ranges::all_of(survey.sightings.at(subject), is_here);
-    own.is_whole = has_all && is_final;
+    const bool has_all = std::ranges::all_of(sightings->second, is_here);
+    has_all_sighted &= has_all;
+    own.is_whole = has_all && (own.is_whole || is_final);
     awaited += has_all ? 0 : 1;
   }
   // Before a retired machine goes, it tells the others that they need not count it as missing.
   if (is_retired() && survey.is_conclusive && !survey.has_told_of_write_off) ++awaited;
-  context_.metrics.copies_awaited = awaited;
+  if (has_all_sighted && survey.have_most_answered && survey.are_files_alike && !was_cut_off_)
+    may_be_replaced_ = false;
   if (survey.is_conclusive && survey.debtors == 0) is_caught_up_ = true;
-  if (is_final && awaited == 0 && surveys_.are_retired_written_off()) return;
+  context_.metrics.copies_awaited = std::max<std::size_t>(awaited, is_caught_up_ ? 0 : 1);
+  if (is_final && awaited == 0 && !may_be_replaced_ && surveys_.are_retired_written_off()) return;
   ask_at_ = context_.now + context_.jitter(gap_);
   gap_ = std::min(2 * gap_, is_retired() ? kLongestGap / 8 : kLongestGap);
 }

@@ -20,6 +20,9 @@ class Recovery {
   void on_survey(const Survey& survey);
 
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
+  // While this machine heard few others, its workers may have been moved and have saved elsewhere.
+  // It then vouches for none of them, until most machines have shown that they were not.
+  [[nodiscard]] bool may_be_replaced() const { return may_be_replaced_; }
   // Whether the subject is a worker of this machine, and the store has all its saved versions.
   [[nodiscard]] bool has_all_of(WorkerId subject) const {
     const auto found = own_.find(subject);
@@ -40,6 +43,8 @@ class Recovery {
   Surveys& surveys_;
   std::map<WorkerId, Own> own_;
   bool is_caught_up_ = false;
+  bool may_be_replaced_ = true;
+  bool was_cut_off_ = false;  // At the last turn.
   std::uint64_t losses_ = 0;
   std::uint64_t awaited_ = 0;  // The number of a survey, or 0.
   Time ask_at_ = 0;

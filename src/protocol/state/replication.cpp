@@ -9,10 +9,12 @@ const Replication::Transfer* Replication::Progress::find(MachineId machine) cons
   return transfer != transfers.end() ? &*transfer : nullptr;
 }
 
-Placement::Machines Replication::place(Store::Key key, const Progress& progress) const {
+Placement::Machines Replication::place(Store::Key key, const Progress& progress,
+                                       std::optional<MachineId> assumed) const {
   const Store::Version& version = store_.versions().at(key);
   const bool has_routes = context_.now - context_.awake_since >= kHeardWithin;
   return placement_.of(key.first, [&](MachineId machine) {
+    if (machine == assumed) return true;
     if (machine == context_.self)
       return !is_leaving_ && (version.is_synced() || !store_.is_failing());
     const Transfer* transfer = progress.find(machine);
@@ -50,7 +52,7 @@ void Replication::send_next(Store::Key key, const Store::Version& version, Progr
                             MachineId machine) {
   auto transfer = std::ranges::find(progress.transfers, machine, &Transfer::machine);
   if (transfer == progress.transfers.end())
-    transfer = progress.transfers.insert(transfer, {.machine = machine});
+    transfer = progress.transfers.insert(transfer, {.machine = machine, .first = version.stamp});
   const Send next = next_for(version, progress, *transfer);
   if (next <= transfer->queued) return;
   if (std::exchange(transfer->queued, next) == Send::nothing) queues_[machine].push_back(key);
@@ -208,11 +210,17 @@ bool Replication::owes(MachineId machine) const {
   return std::ranges::any_of(store_.versions(), [&](const auto& entry) {
     const auto found = progress_.find(entry.first);
     const Progress& progress = found != progress_.end() ? found->second : kNone;
-    const Transfer* transfer = progress.find(machine);
-    if (transfer != nullptr && transfer->held.known() && transfer->held >= progress.goal)
-      return false;
-    const Placement::Machines machines = place(entry.first, progress);
-    return std::ranges::count(machines.span(), machine) != 0;
+    // A busy publisher's newest version is always on its way, so that is not what is asked for.
+    const auto has_it = [&](MachineId keeper) {
+      if (keeper == context_.self) return entry.second.synced.stamp.known();
+      const Transfer* transfer = progress.find(keeper);
+      return transfer != nullptr && transfer->held >= transfer->first;
+    };
+    const Placement::Machines meant = place(entry.first, progress, machine);
+    if (has_it(machine) || std::ranges::count(meant.span(), machine) == 0) return false;
+    // One that refuses copies, or is not heard yet, is let off only once a stand-in has them.
+    const Placement::Machines placed = place(entry.first, progress);
+    return placed.count < placement_.wanted() || !std::ranges::all_of(placed.span(), has_it);
   });
 }
 

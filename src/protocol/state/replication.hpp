@@ -36,7 +36,7 @@ class Replication {
 
   // The machines in reach that have this version synced.
   [[nodiscard]] Placement::Machines holders(Store::Key key, Stamp stamp) const;
-  // Whether that machine lacks a version that belongs there.
+  // Whether that machine lacks a version that it may have been counted on to keep.
   [[nodiscard]] bool owes(MachineId machine) const;
   // Whether, at the last review, no version here lacked a copy where it belongs.
   [[nodiscard]] bool has_all_copies() const { return has_all_copies_; }
@@ -55,6 +55,8 @@ class Replication {
   // What has passed between this agent and one other about one incarnation's state.
   struct Transfer {
     MachineId machine = 0;
+    // The newest here when their session began. That machine may have lost it, but no later one.
+    Stamp first;
     Send queued = Send::nothing;
     Send awaited = Send::nothing;  // What was sent and has no receipt yet.
     Time sent_at = kLongAgo;
@@ -72,7 +74,9 @@ class Replication {
     [[nodiscard]] const Transfer* find(MachineId machine) const;
   };
 
-  [[nodiscard]] Placement::Machines place(Store::Key key, const Progress& progress) const;
+  // `assumed` is taken to be usable, whatever is known of it.
+  [[nodiscard]] Placement::Machines place(Store::Key key, const Progress& progress,
+                                          std::optional<MachineId> assumed = {}) const;
   [[nodiscard]] Send next_for(const Store::Version& version, const Progress& progress,
                               const Transfer& transfer) const;
   void send_next(Store::Key key, const Store::Version& version, Progress& progress,

@@ -97,7 +97,8 @@ void Surveys::judge(Survey& survey) const {
   // copies, they may only have been cut off while they handed it on.
   survey.is_complete = (away == 0 && std::min(retired, just_retired) < kCopies) ||
                        away + retired + count(Standing::catching_up) < copies;
-  survey.is_conclusive = survey.is_complete && answers > away;
+  survey.have_most_answered = answers > away;
+  survey.is_conclusive = survey.is_complete && survey.have_most_answered;
 }
 
 void Surveys::finish() {

@@ -26,6 +26,7 @@ struct Survey {
   // It is complete, and most machines answered. Only then is "there is none" acted on, since a
   // machine that is cut off may have been replaced by a clone.
   bool is_conclusive = false;
+  bool have_most_answered = false;
   bool are_files_alike = true;         // Every machine that answered has this one's fleet file.
   bool has_told_of_write_off = false;  // Its questions said that no retired machine matters.
   std::size_t debtors = 0;  // Machines that have a version which this one should and does not.
