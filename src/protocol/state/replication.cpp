@@ -205,6 +205,20 @@ Placement::Machines Replication::holders(Store::Key key, Stamp stamp) const {
   return machines;
 }
 
+bool Replication::is_recounting(Store::Key key) const {
+  const auto found = progress_.find(key);
+  if (found == progress_.end()) return false;
+  const Placement::Machines placed = place(key, found->second);
+  return std::ranges::any_of(placed.span(), [&](MachineId machine) {
+    const auto reset = reset_at_.find(machine);
+    const Transfer* transfer = found->second.find(machine);
+    return machine != context_.self && reset != reset_at_.end() &&
+           context_.now - reset->second < tuning_.recount_timeout &&
+           placement_.has_route(machine) &&
+           (transfer == nullptr || transfer->held_as_of == kLongAgo);
+  });
+}
+
 bool Replication::owes(MachineId machine) const {
   static const Progress kNone;
   return std::ranges::any_of(store_.versions(), [&](const auto& entry) {
@@ -278,8 +292,11 @@ void Replication::on_receipt(MachineId machine, Reader& in) {
 
 void Replication::on_reset(MachineId machine) {
   queues_.erase(machine);
+  const auto is_with_it = [&](const Transfer& one) { return one.machine == machine; };
   for (auto& [key, progress] : progress_) {
-    std::erase_if(progress.transfers, [&](const Transfer& one) { return one.machine == machine; });
+    if (std::erase_if(progress.transfers, is_with_it) == 0) continue;
+    reset_at_[machine] = context_.now;
+    review_at_ = 0;
   }
 }
 

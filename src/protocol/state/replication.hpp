@@ -36,6 +36,8 @@ class Replication {
 
   // The machines in reach that have this version synced.
   [[nodiscard]] Placement::Machines holders(Store::Key key, Stamp stamp) const;
+  // Whether `holders` may leave one out, whose session has just begun again and been asked anew.
+  [[nodiscard]] bool is_recounting(Store::Key key) const;
   // Whether that machine lacks a version that it may have been counted on to keep.
   [[nodiscard]] bool owes(MachineId machine) const;
   // Whether, at the last review, no version here lacked a copy where it belongs.
@@ -95,6 +97,7 @@ class Replication {
   const Placement& placement_;
   std::map<Store::Key, Progress> progress_;
   std::map<MachineId, std::vector<Store::Key>> queues_;
+  std::map<MachineId, Time> reset_at_;
   Time review_at_ = 0;
   Time dropped_at_ = kLongAgo;
   bool has_all_copies_ = false;

@@ -8,7 +8,7 @@ void StateAnswers::on_question(MachineId machine, Reader& in) {
   const StateQuestion question = StateQuestion::take(in);
   if (!in.ok() || count_ == kMostOwedAnswers) return;
   ++count_;
-  owed_[machine].push_back({question, std::nullopt});
+  owed_[machine].push_back({question, std::nullopt, context_.now});
   sessions_.wake(machine, context_.now);
 }
 
@@ -29,6 +29,10 @@ std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
                    (recovery_.has_all_of(subject) || publications_.is_latest(subject, stamp));
   if (version == nullptr) return result;
   const Store::Key key{subject, stamp.incarnation};
+  if (context_.now - owed.asked_at < context_.tuning.state.recount_timeout &&
+      replication_.is_recounting(key)) {
+    return std::nullopt;
+  }
   const std::optional<Bytes> bytes = version->length <= most_bytes ? store_.read(key) : Bytes();
   if (!bytes) {
     if (!store_.is_hung()) return std::nullopt;

@@ -33,6 +33,7 @@ class StateAnswers {
     StateQuestion question;
     // What the worker had published, and the store not taken, when the question was first seen.
     std::optional<Stamp> awaited;
+    Time asked_at = 0;
   };
 
   std::optional<StateAnswer> answer(Owed& owed);

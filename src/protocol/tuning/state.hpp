@@ -28,6 +28,8 @@ struct StateTuning {
   // How long a question waits for a route to a machine that was heard a moment ago. Links that are
   // only being dialled again, as after a key is dropped, are back well within this.
   Time route_timeout = 200 * kMillisecond;
+  // How long a fetch waits to count copies whose receipts went with a session.
+  Time recount_timeout = 300 * kMillisecond;
   // A machine that is heard, but has not answered a survey by then, counts as out of reach.
   Time survey_timeout = 5 * kSecond;
   // A disk that takes longer over one job is passed over until it has finished.
