@@ -31,7 +31,7 @@ class Grain : public testing::Test {
 TEST_F(Grain, IsThereOnlyWhileTheMachineIsBusy) {
   EXPECT_EQ(grain(), 0);
   keep_busy(200 * kMillisecond);
-  EXPECT_EQ(grain(), 400 * kMicrosecond);  // Half of one core's slot for one link.
+  EXPECT_EQ(grain(), 800 * kMicrosecond);  // A whole slot, since no CPU is spare.
   rig.run_for(200 * kMillisecond);
   EXPECT_EQ(grain(), 0);
 }

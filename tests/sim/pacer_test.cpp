@@ -137,6 +137,8 @@ TEST_F(Pacing, ACapHoldsHoweverIdleTheMachine) {
 
 TEST_F(Pacing, TheGrainOfDeadlinesFollowsTheSlot) {
   run(2 * kSecond, 40'000, 4, 4);
+  EXPECT_EQ(pacer.deadline_grain(), 800 * kMicrosecond);
+  context->policy.has_spare_cpu = true;
   EXPECT_EQ(pacer.deadline_grain(), 400 * kMicrosecond);
   run(2 * kSecond, 40'000, 0.5, 0.5);
   EXPECT_EQ(pacer.deadline_grain(), 800 * kMicrosecond);
