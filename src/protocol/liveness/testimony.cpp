@@ -48,7 +48,8 @@ void Testimony::note_heard(Time after) {
 }
 
 void Testimony::note_saved(Stamp version) {
-  if (std::exchange(saved_, version).value_or(version) != version) note_heard(reviewed_at_);
+  // A new incarnation clears it, which is no news of either.
+  if (std::exchange(saved_, version).value_or(version) < version) note_heard(reviewed_at_);
 }
 
 void Testimony::note_event(Stamp newest) {
