@@ -221,9 +221,10 @@ std::size_t with_headroom(std::size_t columns) { return columns + columns / 8 + 
 // The roomiest geometry that fits, with headroom if that can be had.
 Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size_t columns) {
   constexpr std::uint32_t kFewBlocks = 256;
-  const Geometry modest = modest_geometry(costs.sizing(), columns);
-  const Geometry least =
-      costs.fits(modest, columns) ? modest : least_geometry(costs.sizing(), columns);
+  // As near to a modest send buffer as fits.
+  const std::uint32_t fewest_blocks = least_geometry(costs.sizing(), columns).send_blocks;
+  Geometry least = modest_geometry(costs.sizing(), columns);
+  while (least.send_blocks > fewest_blocks && !costs.fits(least, columns)) least.send_blocks -= 64;
   const std::size_t least_matrix = least_matrix_bytes(columns);
   const std::size_t ample_matrix =
       std::clamp(columns * 3 * kKiB,
