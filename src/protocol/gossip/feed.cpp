@@ -106,6 +106,11 @@ void Feed::show(MachineId machine, Time told_until) const {
     shown.store(told_until, std::memory_order_release);
 }
 
+bool Feed::is_shown_past(const Source& source) const {
+  return traits_.shown != nullptr &&
+         (context_.view.header->feeds[source.machine].*traits_.shown).load() > source.written_at;
+}
+
 void Feed::review(MachineId machine) {
   const Origin& origin = origins_[machine];
   lacks_any_[machine] = origin.whole < origin.head || origin.is_paging;
@@ -117,6 +122,9 @@ void Feed::take(const Source& source, Reader& in) {
   const Piece piece = take_piece(source.written_at, in);
   Origin* origin = in.ok() ? follow(source) : nullptr;
   if (origin == nullptr) return;
+  // The tables outlive an agent, and a neighbour may greet the next one with an old bulletin. That
+  // would put back claims which had ended by the time shown. It counts as missed.
+  if (origin->head == 0 && !traits_.only_rises && is_shown_past(source)) return;
   // A repair may have overtaken it.
   if ((traits_.only_rises || piece.to > origin->whole) && !apply(source, piece)) return in.fail();
   if (piece.from <= origin->whole && !origin->is_paging) {

@@ -85,6 +85,7 @@ class Feed : public BulletinPart, Repairable {
   static void skip_to(Origin& origin, std::uint64_t version);
   void extend_tail(Origin& origin, const Source& source, const Piece& piece) const;
   void join_tail(Origin& origin, Source source);
+  [[nodiscard]] bool is_shown_past(const Source& source) const;
   void review(MachineId machine);
   void show(MachineId machine, Time told_until) const;
   void ask(MachineId machine);

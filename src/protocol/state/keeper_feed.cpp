@@ -61,7 +61,7 @@ void KeeperFeed::touch(WorkerId keeper, WorkerId subject) {
   Standing& entry = standing(key);
   if (entry.is_news != 0) return;
   entry.is_news = 1;
-  news_.push_back({key, ticked_at_});
+  news_.push_back({key, polled_at_});
 }
 
 bool KeeperFeed::put_standing(FeedKey key, Buffer& out) {
@@ -91,7 +91,8 @@ void KeeperFeed::put_news(bool /*is_regular*/, Buffer& out) {
   offered_at_ = now;
   if (!budget_.allows(now) && now < share_earned_at_) return;
   double cost = kBulletinCost;
-  for (std::size_t left = tuning_.claims_at_once; left != 0 && !news_.empty(); --left, ++cost) {
+  for (std::size_t left = tuning_.claims_at_once; left != 0 && !news_.empty(); --left) {
+    ++cost;
     const Key key = news_.front().key;
     news_.pop_front();
     standing(key).is_news = 0;
@@ -106,7 +107,8 @@ void KeeperFeed::put_news(bool /*is_regular*/, Buffer& out) {
 
 void KeeperFeed::take_entries(const Source& source, Reader& in) {
   double cost = kBulletinCost;
-  for (; !in.empty(); ++cost) {
+  while (!in.empty()) {
+    ++cost;
     const KeeperClaim claim = take_claim(source, in);
     if (in.ok() && context_.grow_to_hold(std::max<std::size_t>(claim.subject, claim.kept.keeper)))
       tables_.place(claim);
@@ -131,7 +133,6 @@ void KeeperFeed::review_crowded(Key key) {
 }
 
 void KeeperFeed::tick() {
-  ticked_at_ = context_.now;
   repair();
   if (context_.now < review_at_) return;
   review_at_ = context_.now + context_.tuning.state.crowded_review_gap;

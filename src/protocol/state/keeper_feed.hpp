@@ -21,6 +21,8 @@ class KeeperFeed final : public Feed {
 
   // What that worker of this machine keeps of the subject has changed.
   void touch(WorkerId keeper, WorkerId subject);
+  // Every changed hold has been touched. Bulletins also leave between polls, and vouch only so far.
+  void note_polled() { polled_at_ = context_.now; }
   void tick();
   [[nodiscard]] Time urgent_at() const override;
 
@@ -41,7 +43,7 @@ class KeeperFeed final : public Feed {
 
   void put_news(bool is_regular, Buffer& out) override;
   [[nodiscard]] Time told_until() const override {
-    return news_.empty() ? context_.now : news_.front().since;
+    return news_.empty() ? polled_at_ : news_.front().since;
   }
   bool put_standing(FeedKey key, Buffer& out) override;
   void take_entries(const Source& source, Reader& in) override;
@@ -59,7 +61,7 @@ class KeeperFeed final : public Feed {
   Budget budget_{tuning_.claims_per_second, tuning_.claims_per_second / 4};
   Time offered_at_ = 0;
   Time share_earned_at_ = 0;  // When an equal share of the budget will have paid for the last news.
-  Time ticked_at_ = kLongAgo;  // Every hold before this has been noticed.
+  Time polled_at_ = kLongAgo;  // Every hold before this has been noticed.
   Time review_at_ = 0;
 };
 

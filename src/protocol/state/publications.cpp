@@ -70,6 +70,7 @@ void Publications::poll() {
     });
     take_versions(*resident);
   }
+  claims_.note_polled();
 }
 
 bool Publications::is_behind() const {
