@@ -57,7 +57,10 @@ class Channel {
   }
 
   void sleep() {
-    if (choice_.way == Way::futex) return os::futex_wait(posted_, taken_, os::now() + kSecond / 10);
+    if (choice_.way == Way::futex) {
+      os::futex_wait(posted_, taken_, os::now() + kSecond / 10);
+      return;
+    }
     std::array<epoll_event, 1> events{};
     require(poller_.wait(events, kSecond / 10).has_value(), "epoll_pwait2");
     eventfd_t count = 0;

@@ -16,7 +16,7 @@ std::vector<std::uint64_t> flipped(ConstMasks cells, ConstMasks which) {
 
 void write_base_row(const Base& base, const Base* from, Reference& spare, Buffer& out) {
   if (from != nullptr) {
-    spare = *from;
+    spare = static_cast<const Reference&>(*from);
   } else {
     spare.resize(0);
   }

@@ -70,8 +70,9 @@ void differences(Bytes input) {
   std::vector<Cell> cells;
   for (Reader script(input); !script.empty();) {
     const std::uint8_t how = script.byte();
-    if (how / 4 % 8 < 3 &&
-        cutter.wants_cut(std::array<const Row*, 1>{&honest}, now += kSecond, 1, 1))
+    const bool may_cut = how / 4 % 8 < 3;
+    if (may_cut) now += kSecond;
+    if (may_cut && cutter.wants_cut(std::array<const Row*, 1>{&honest}, now, 1, 1))
       hand_on(*cutter.cut(now), bases, script, how / 4 % 8 == 2);
     bases.set_in_use(how / 4 % 8 != 3);
     Buffer bytes;

@@ -170,7 +170,7 @@ class FakeFleet final : public Queries {
                               {Kind::machine_lost, 7, 1, 1h, 1h}}};
     if (is_slow)
       answer.slow = {{8, 1, Holdup::reader, 8, 69, 525ms}, {9, 2, Holdup::window, 2, 12, 810ms}};
-    for (WorkerId id = 0; id < old_incidents; ++id)
+    for (WorkerId id = 0; id < static_cast<WorkerId>(old_incidents); ++id)
       answer.history.push_back({Kind::closed, id, 1, 2h, 2h});
     return answer;
   }

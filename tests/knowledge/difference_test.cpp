@@ -206,7 +206,7 @@ TEST(Bases, EachIsNewOnlyOnceAndTheLowestAreDropped) {
   HighsPool pool;
   Bases bases(pool, 2);
   const auto make = [&](BaseRank rank) {
-    const auto base = std::make_shared<Base>(pool);
+    auto base = std::make_shared<Base>(pool);
     base->resize(1);
     base->rank = rank;
     return base;

@@ -125,7 +125,7 @@ TEST_F(Pacing, OneLinkMoreLengthensSlotsInProportion) {
   context->topology = Topology(make_fleet(150, 0), 0);
   ASSERT_EQ(context->topology.nominal_links(), 14);
   run(2 * kSecond, 40'000, 1, 1);
-  EXPECT_NEAR(slot(), 3200 * kMicrosecond * 14 / 12, 50 * kMicrosecond);
+  EXPECT_NEAR(slot(), 3200 * kMicrosecond * 14.0 / 12, 50 * kMicrosecond);
 }
 
 TEST_F(Pacing, ACapHoldsHoweverIdleTheMachine) {

@@ -27,10 +27,11 @@ class Saved : public Published {
     for (Computer& computer : rig.computers) computer.install(fleet);
   }
   void publish_all() {
-    for (WorkerId q = 0; q < rig.workers.size(); ++q) publish_and_wait(q, text_of(q, kLargest));
+    for (WorkerId q = 0; q < static_cast<WorkerId>(rig.workers.size()); ++q)
+      publish_and_wait(q, text_of(q, kLargest));
   }
   void expect_all(std::size_t asker) {
-    for (WorkerId q = 0; q < rig.workers.size(); ++q)
+    for (WorkerId q = 0; q < static_cast<WorkerId>(rig.workers.size()); ++q)
       EXPECT_TRUE(as_text(fetch(asker, q).bytes) == text_of(q, kLargest)) << "w" << q;
   }
 };

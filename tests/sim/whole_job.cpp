@@ -108,7 +108,8 @@ class Job {
       return true;
     });
     owed_ticks_ += options_.tick_rate * static_cast<double>(options_.workers) * seconds_in(kStride);
-    for (; owed_ticks_ >= 1; --owed_ticks_) {
+    while (owed_ticks_ >= 1) {
+      --owed_ticks_;
       const auto worker = static_cast<WorkerId>(rig_.timeline.random.below(options_.workers));
       rig_.endpoint(worker).tick(rig_.computer_of(worker).now());
     }
