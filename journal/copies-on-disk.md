@@ -88,3 +88,14 @@ In the simulator (`whole_job --workers 1000 --rate 1000 --zones 3 --publish 4096
   vouched for an older version. It now counts until some agent has found, by a complete survey, that no version lacks a copy. Surveys spread that finding, and
   a retired machine makes it itself before it is safe to stop. A first rule, a minute's doubt after any three retirements, kept moved workers from resuming in a chaos run.
 - **A retired machine should be shut out.** That is what lost its copies.
+
+## What an independent audit found
+
+A second driver, written from the promises alone, staged cases that the simulator's mix of faults had not reached. Four failed. `8366489` has the fixes.
+
+- **A home can vouch for its own workers.** Cut off with an old fleet file, it went on doing so while a worker was moved and saved later versions. A home that is cut off now says `out_of_reach`.
+- **A finished survey means caught up.** An old disk that refused the copies it had found still counted. It must hold them.
+- **Catching up means having the newest version.** A busy publisher always had a newer one, so it never ended. It needs only what the survey found.
+- **`--safe-to-stop` may say yes where catching up cannot end.** It now says no. That is only truthful: fetches stay unsure until the dead machines are started or retired.
+
+With scarce memory the simulator also showed a version counted as saved just after a session's reset, on receipts that no longer stood. Copies are now counted again before the answer (`9436414`).

@@ -50,3 +50,16 @@ request is written from the present state when its session has room, so a stale 
 Two of three upgrades stopped the whole fleet, since an unknown record closed its link. Giving each field a tag would let anything be added anywhere, but by
 estimate doubles a claim's bytes. So only records and sections have a type and a length, and [the rule](../docs/formats/wire.md#what-a-later-version-may-add) says where a later
 version may add. A missing section of a feed means that it is empty, which is also what an agent that does not know the topic has to say.
+
+## A bulletin from before the restart
+
+One seed in 1,000 named a keeper 34 ms after it had let go, by its `feed_age`. Our first guess was that a bulletin vouched for the present, though holds had last been polled a turn earlier.
+That was so, and is mended, but the seed failed just the same. The trace showed the asker's agent restarting. Its tables and their times live in shared memory, and its versions do not. A neighbour
+greets a new subscriber with the last bulletin that it kept, which can be older than the tables. Now a first bulletin that is older than the time shown counts as missed.
+
+Of 700 fresh seeds after that, one failed, with `short age` (8438). The answer was right: a version was saved in the very turn that granted its worker's successor, and the checker looks only between turns.
+The checker still has that blind spot.
+
+## Built and left out
+
+Sending keepers' claims only in regular bulletins, with a shorter roll, cut bulletins from 799 to 397 KB a second with holds in the simulator. It came too late to be checked on real machines, and is not merged.

@@ -13,7 +13,7 @@ main on them several times while it was being built, always in turn with 0.1.2. 
 | `99d4b0b` | Half the frames only with under 0.45 of a core idle | 30.3, 25.4, 32.4 | 43.8, 37.3, 44.7 |
 
 0.1.2 itself moved between 26 and 49, so only the ratios mean anything. The one-hop floor was 15.9 beside the first row, 9.1 to 10.7 beside the third and 12.0
-beside the last. So with a floor near 10 the third row missed 20 ms. The docs' two-core figures are from the last row, except those for answers, published state,
+beside the last. So with a floor near 10 the third row missed 20 ms. Version 0.2.0's two-core figures are from the last row, except those for answers, published state,
 the rolling restart, the split and the first of each pair of fault runs, which are from the third. Those on one and four cores are from `ff852e8`.
 
 ## Wrong guesses
@@ -50,7 +50,7 @@ and 197 with it switched off in the run after the 44. It costs the returning mac
 
 ## Version 0.1.1 at full size
 
-No later version has run on more than 216 real machines. For comparison with the next that does:
+For comparison:
 
 | Machines | Load | Length | p50, ms | p99, ms | Worst receiver's p99 | CPU a message, µs | Knowledge bytes a hop | Exact |
 |---|---|---|---|---|---|---|---|---|
@@ -62,3 +62,39 @@ No later version has run on more than 216 real machines. For comparison with the
 | 343 | `peers`, `--queries` | 3 × 60 s | 9.3 | 17.7, 18.0, 18.1 | 29, 32, 35 | 28 | 74 | 100.0% |
 | 343 | `skewed`, `event_resolution` 50 ms | 8 s | 9.6 | 20.0 | 48 | 31 | 148 | 100.0% |
 | 343 | `skewed`, `event_resolution` 0 | 8 s | 9.7 | 22.8 | 57 | 32 | 281 | 1.6% |
+
+## The whole job on 500 machines
+
+Trained builds, 4,000 workers, three zones. `6dff493` ran in turn with `d4d7cd7`, with the same seeds. Waits are in ms.
+
+| Seed | Build | p50 | p99 | Slowest | Agent, µs | Knowledge bytes a hop | Exact | `freshest` p99 | Stalest row | Slowest snapshot |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 11 | `6dff493` | 10.8 | 26.7 | 168 | 17.0 | 53 | 100.0% | 32 | 693 | 271 |
+| | `d4d7cd7` | 24.2 | 528 | 10,201 | 29.5 | 348 | 73.3% | 428 | 3,112 | 1,615 |
+| 12 | `6dff493` | 11.2 | 23.9 | 132 | 16.5 | 52 | 100.0% | 28 | 590 | 168 |
+| | `d4d7cd7` | 19.5 | 150 | 2,147 | 32.1 | 406 | 97.3% | 124 | 1,549 | 1,901 |
+| 13 | `6dff493` | 11.1 | 23.5 | 126 | 16.0 | 52 | 100.0% | 19 | 561 | 137 |
+| | `d4d7cd7` | 18.5 | 107 | 2,953 | 32.0 | 398 | 97.4% | 129 | 2,989 | 1,254 |
+
+The p99 is 0.05, 0.16 and 0.22 of the old one. The exact shares are not at one resolution: the new default had doubled to 400 ms, and the old stays at 100.
+On the same machines messages alone had a p50 of 10.0 and a p99 of 20.5, and the floor (seven groups of 64, slots of 2.5 ms) 8.5 and 17.3.
+
+An earlier set of 500 machines ran `9e79550`, once each. With the default grid of that time it had a p99 of 30.9 and 18.3 µs, beside `d4d7cd7`'s 130 and 32.4. As a cube it had 26.7 and 16.7, so the cube became the default up to 512 machines.
+There 1.5 times the load from a cold start gave 54 ms and 34,106 refusals. Raised 5 s after the start, at `6dff493`, it gave 25 ms and none. At 3 times the fleet carried 23.8 million messages a second, but its
+queues grew: the p99 passed 4 s and 701,440 sends were refused. The agent's cost a message falls with load (16.5, 12.2 and 10.0 µs), so much of it is for each frame and tick.
+
+On the stand-in (125 machines of 32 workers), untrained builds along the way had p99s of 66, 50, 52, 52 and 54, beside `d4d7cd7`'s 167 and 240. The last build has not run there.
+
+### What did not work
+
+**Pacing resuming lanes by rounds did not mend a third's return.** The healthy pairs' worst second went from 669 to 634 ms, within the noise, and all was normal after 4.0 s instead of 5.0. That is one run each,
+on different machines, and the cube came in between. The worst seconds are the first three after the return. A cold start of the whole fleet looks the same, so our next guess is the cost of new sessions and links, not the backlog.
+
+**Rows stay stale after a large return.** The stalest was 17 s after a fifth or a third, and 0.8 s after 4%. With 48 simulated machines it was 1.0 s, so we have no small reproduction.
+
+**Ticks can leave one machine behind.** Two of three runs with ticks had a slowest message of 9 and 12 s. In the second, one machine had a p99 of 9 s and the next worst 47 ms. It was not among the five that lost most CPU, and it logged nothing.
+
+### The recorded run
+
+On 125 machines, the first check failed eight rules. We had declared the last 25 s sound, but the faults had begun 35 s late, so that window held the split. Judged from 5 s after the last heal, the same record
+passed every rule, with 2,089 checks of `healthy_channels_move`. It predates the fixes that [the audit](copies-on-disk.md#what-an-independent-audit-found) led to.
