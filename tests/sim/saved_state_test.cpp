@@ -153,7 +153,7 @@ TEST_F(Saved, AnAgentCatchesUpWhileWorkersKeepPublishing) {
   ASSERT_TRUE(rig.computers[2].start_agent());
   await_serving(2);
   const auto publish_and_look = [&] {
-    for (WorkerId q = 0; q < rig.workers.size(); ++q) publish(q, "busy");
+    for (WorkerId q = 0; q < static_cast<WorkerId>(rig.workers.size()); ++q) publish(q, "busy");
     return metrics(2).copies_awaited == 0;
   };
   for (int round = 0; round < 2; ++round) {
