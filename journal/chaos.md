@@ -133,3 +133,8 @@ The first failures of the other rules were the checker's own: retiring a worker 
 while the clone stands in for it. The clone runs no workers, since the checker takes a worker's lives to follow one another. The simulator's clones do.
 
 One false alarm of the checker was once noted for `one` with seed 187008, without its rule. Three runs of that seed passed.
+
+## A heal that hung LeakSanitizer
+
+Under AddressSanitizer, `chaos.short` once failed `progress`: a worker closed 0.1 s before the heal and never started again. The heal sent SIGCONT to every process. That discards a pending SIGSTOP, and
+LeakSanitizer's check at exit waits for one. An empty program under a stream of SIGCONT hung in 23 of 25 runs, and in none without. The heal now wakes only the processes that were paused.

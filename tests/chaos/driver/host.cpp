@@ -95,7 +95,8 @@ void Service::pause(Duration duration) {
 }
 
 void Service::heal() {
-  signal(SIGCONT);
+  // SIGCONT discards a pending SIGSTOP, such as the one that LeakSanitizer waits for at exit.
+  if (wakes_at_ != kNever) signal(SIGCONT);
   wakes_at_ = kNever;
   down_for_ = {};
   starts_at_ = {};
