@@ -227,4 +227,4 @@ Three of 15,117 seeds from 4000001 failed, and seven of 4,106 scarce ones from 4
 | 4013502 | `no progress` | Probably state that cannot be handed on, which keeps a new worker's mailbox from fitting. Gone with the store in memory: see [copies on disk](copies-on-disk.md) |
 | 4001645 | `copies` | A claim that was left out of a full table is never repeated, so too few copies are counted. Gone with the claims: copies are now counted by receipts |
 | Scarce 4200945, 4200962, 4202048, 4202054, 4203648, 4203930 | `no outcome` | Two were still moving. In an earlier seed a very small lane allowed one message a round trip. It waited for a delayed acknowledgement each time: see [one verdict](one-verdict-for-a-link.md) |
-| Scarce 4201601 | `no outcome` | Not diagnosed |
+| Scarce 4201601 | `no outcome` | Not diagnosed. Of 600 scarce seeds at `fd429b0`, one has no outcome, and its flood is still moving |

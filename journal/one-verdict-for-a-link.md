@@ -31,6 +31,8 @@ a lane that was idle, so a 200 KB message took 160 to 200 ms in place of 60. A l
 
 A lane that was bound by memory and not by its window did not ask for a prompt acknowledgement, and so waited 25 ms for each. It asks now. That was
 what made the simulator's lanes of 6,000 bytes too slow, so they are back.
+One of 600 scarce seeds still misses its deadline for outcomes (4200226 at `fd429b0`). Nothing is stuck in it: such a lane holds one large message, a round trip takes 85 ms in the
+longest slots, and a flood of 332 outlasts the run.
 
 ## When a link is down
 
@@ -59,6 +61,8 @@ We spent a while on the lanes to win back the first seconds of the overload. A l
 links each changed nothing. The cause was that every pair opened a direct link as its rate rose, so that 169 connections shared a queue of 83 packets.
 
 At 4.8 Mbit/s nothing fails, and about 850 messages arrive in 4 s, as before. But the longest time for which a machine goes unheard is 9 s, against 5.7.
+At 256 kbit/s, the start of a large message still leaves its machine unheard for over a second in most runs. A first window of 16 KB, with pieces of half the link's window, did not help
+(three runs of three), and was not kept. Our guess is that any window that doubles overfills that link's queue once, and TCP then stalls.
 
 ## When messages fail
 

@@ -30,7 +30,7 @@ void AddressBook::take(Entry& entry, const Resolver::Answer& answer) {
 Time AddressBook::ready_at(const std::string& name) const {
   const Entry& entry = entries_.at(name);
   if (!entry.asked_at) return 0;
-  return entry.addresses.empty() ? kEndOfTime : *entry.asked_at + kPatience;
+  return entry.addresses.empty() ? kEndOfTime : *entry.asked_at + kLookupTimeout;
 }
 
 const SocketAddresses& AddressBook::addresses(const std::string& name) const {

@@ -13,7 +13,7 @@ namespace hearsay::agent {
 class AddressBook {
  public:
   // How long a dial waits for a lookup, if there is an earlier answer.
-  static constexpr Time kPatience = 50 * kMillisecond;
+  static constexpr Time kLookupTimeout = 50 * kMillisecond;
 
   AddressBook(Resolver& resolver, Log& log) : resolver_(resolver), log_(log) {}
 

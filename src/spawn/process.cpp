@@ -99,8 +99,8 @@ Process::~Process() {
   if (graceful_) {
     signal(SIGTERM);
     signal(SIGCONT);
-    const auto patience = std::chrono::steady_clock::now() + 5s;
-    while (!poll() && std::chrono::steady_clock::now() < patience) std::this_thread::sleep_for(2ms);
+    const auto deadline = std::chrono::steady_clock::now() + 5s;
+    while (!poll() && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(2ms);
   }
   signal(SIGKILL);
   wait();

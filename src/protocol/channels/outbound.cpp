@@ -395,7 +395,7 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   // A machine can be heard and still not answer, if the way there is broken.
   const Time unanswered = sessions_.unanswered_since(machine);
   const Time heard = roster_.is_reachable(machine) ? now : roster_.heard_at(machine);
-  const bool mute = unanswered != 0 && heard - unanswered > roster_.patience();
+  const bool mute = unanswered != 0 && heard - unanswered > roster_.unheard_timeout();
   if (mute && (channel.bound() || !found)) found = Obstacle::receiver_unreachable;
 
   const bool unreachable = found == Obstacle::receiver_unreachable;
@@ -420,13 +420,13 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   }
   // Statuses come unasked. Asking covers those that the receiver's side could not keep track of.
   // A worker with many channels open asks about no more than 250 a second.
-  const Time patience = context_.tuning.transport.ask_gap *
-                        static_cast<Time>(1 + sender.outbox.listed().size() / 250);
+  const Time ask_gap = context_.tuning.transport.ask_gap *
+                       static_cast<Time>(1 + sender.outbox.listed().size() / 250);
   if (unreachable) {
     extra_links_.note_missed(machine);
   } else if ((channel.bound() || full) &&
              now - channel.quiet_since >
-                 (found && !full && !channel.refused ? 4 * kTick : patience)) {
+                 (found && !full && !channel.refused ? 4 * kTick : ask_gap)) {
     ask(sender, receiver);
   }
   schedule(sender, receiver);

@@ -68,12 +68,12 @@ class Roster {
   }
   // Whether to send messages there.
   [[nodiscard]] bool is_reachable(MachineId machine) const {
-    return heard_at(machine) != 0 && context_.now - heard_at(machine) < patience();
+    return heard_at(machine) != 0 && context_.now - heard_at(machine) < unheard_timeout();
   }
   [[nodiscard]] bool can_be_sent_to(std::size_t worker) const {
     return lives_[worker].phase == Phase::running && is_reachable(lives_[worker].machine);
   }
-  [[nodiscard]] Time patience() const {
+  [[nodiscard]] Time unheard_timeout() const {
     return kHeardWithin + (context_.policy.messages.factor - 1) * kSecond / 4;
   }
   // The moment as of which silence is judged.

@@ -248,7 +248,7 @@ Time Resident::busy_until() const {
   return std::min(until, context_.now + Worker::kLongestBusy.count());
 }
 
-void Resident::wake(Time patience) {
+void Resident::wake(Time slack) {
   const std::uint32_t reasons = std::exchange(wake_reasons_, 0) | outbox.take_wake_reasons();
   if (reasons == 0) return;
   MailboxHeader& header = *mailbox.header;
@@ -257,7 +257,7 @@ void Resident::wake(Time patience) {
   const std::uint32_t wanted = header.worker_waits_for.load(std::memory_order_acquire) & either_way;
   if (wanted == 0) return;
   if (const Time until = header.sleeps_until.load(std::memory_order_relaxed);
-      wanted >> kWakeByBell == 0 && until > context_.now && until < context_.now + patience) {
+      wanted >> kWakeByBell == 0 && until > context_.now && until < context_.now + slack) {
     return;
   }
   const std::uint32_t taken = header.worker_waits_for.fetch_and(~either_way) & either_way;

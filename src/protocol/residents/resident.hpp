@@ -67,8 +67,8 @@ class Resident {
 
   void wake_for(std::uint32_t reasons) { wake_reasons_ |= reasons; }
   // Wakes the worker if it waits for anything that has happened, unless its own timer will within
-  // `patience`.
-  void wake(Time patience = 0);
+  // `slack`.
+  void wake(Time slack = 0);
 
   const WorkerId id;
   Contacts contacts;

@@ -91,7 +91,7 @@ void RoomGrants::end_leases(Time now) {
 
 void RoomGrants::follow_reader(const QueueLevel& level, Time now) {
   const bool unwatched =
-      now - std::exchange(followed_at_, now) > tuning_.room_lease + tuning_.reader_patience;
+      now - std::exchange(followed_at_, now) > tuning_.room_lease + tuning_.keep_up_time;
   if (unwatched || level.queued < level.ring / 4 || level.read - kept_up_to_ >= level.ring) {
     kept_up_at_ = now;
     kept_up_to_ = level.read;

@@ -45,9 +45,7 @@ class RoomGrants {
   [[nodiscard]] bool has_claims() const { return !claims_.empty(); }
   [[nodiscard]] bool has_waiters() const { return !waiting_.empty(); }
   // Whether the worker does, as of the last `serve`.
-  [[nodiscard]] bool keeps_up(Time now) const {
-    return now - kept_up_at_ <= tuning_.reader_patience;
-  }
+  [[nodiscard]] bool keeps_up(Time now) const { return now - kept_up_at_ <= tuning_.keep_up_time; }
   // What the sender may still send. Nothing if it has no claim.
   [[nodiscard]] std::optional<std::uint32_t> room_of(WorkerId sender) const;
   // The room that this sender must leave to others.

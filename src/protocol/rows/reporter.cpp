@@ -58,10 +58,10 @@ bool Reporter::is_due(const Resident& resident, const Progress& progress) {
   if (context_.now < progress.popular_until &&
       (progress.changing_for < kBusyCuts || behind > kPassingTime))
     return true;
-  if (progress.filling) return behind > tuning_.row_patience_while_filling;
+  if (progress.filling) return behind > tuning_.row_lag_limit_while_filling;
   return !uses_landmarks() || progress.incarnation != resident.grant().incarnation ||
-         behind > tuning_.row_patience ||
-         (behind > tuning_.row_patience_while_rare && progress.changing_for < kBusyCuts &&
+         behind > tuning_.row_lag_limit ||
+         (behind > tuning_.row_lag_limit_while_rare && progress.changing_for < kBusyCuts &&
           reports_.allowance().are_rare());
 }
 
@@ -134,7 +134,7 @@ bool Reporter::pass_landmark(const Resident& resident, Progress& progress) {
       sample.take(resident, context_.now);
       return true;
     }
-    if (context_.now - sample.taken.at < 2 * tuning_.row_patience) return false;
+    if (context_.now - sample.taken.at < 2 * tuning_.row_lag_limit) return false;
   }
   sample.take(resident, context_.now);
   if (!Row(context_.highs).covers(sample.row)) return false;
@@ -179,7 +179,7 @@ void Reporter::cut() {
     // Rows are dearest while they fill, and every machine's are due at once.
     if (context_.policy.rows.is_shed() && context_.now - filled_at_ < stretched(kSecond) &&
         context_.now - progress.reported_at <
-            context_.policy.claims.period(tuning_.row_patience_while_filling)) {
+            context_.policy.claims.period(tuning_.row_lag_limit_while_filling)) {
       continue;
     }
     if (should_offer(*resident, progress)) {

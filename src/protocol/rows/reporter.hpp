@@ -80,7 +80,7 @@ class Reporter {
   [[nodiscard]] RowOwner dated(const Resident& resident, std::uint64_t changes, Time as_of) const;
   [[nodiscard]] Time stretched(Time usual) const { return context_.policy.messages.period(usual); }
   [[nodiscard]] bool is_previewed(const Progress& progress) const {
-    return context_.now - progress.previewed_at < tuning_.row_patience;
+    return context_.now - progress.previewed_at < tuning_.row_lag_limit;
   }
   void join(RowReport::Form form, const Landmark* landmark, const RowOwner& owner);
   void take_inventory();

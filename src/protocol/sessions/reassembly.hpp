@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 
+#include "base/assert.hpp"
 #include "protocol/common/memory_plan.hpp"
 #include "protocol/sessions/receive_stream.hpp"
 
@@ -31,6 +32,7 @@ class Reassembly {
 
   // Call the one before a stream changes or ends, and the other after it has changed.
   void release(const ReceiveStream& stream) {
+    HEARSAY_ASSERT(granted_ >= stream.granted() && ungranted_ >= stream.ungranted());
     granted_ -= stream.granted();
     ungranted_ -= stream.ungranted();
   }

@@ -111,6 +111,7 @@ void Sessions::on_ways_found() {
 }
 
 void Sessions::count(Lane& lane) {
+  HEARSAY_ASSERT(stream_bytes_ >= lane.counted);
   stream_bytes_ += lane.kept() - std::exchange(lane.counted, lane.kept());
 }
 

@@ -31,7 +31,7 @@ class Placement {
   // Whether the machine is heard, or this agent has not listened for long enough to say.
   [[nodiscard]] bool is_present(MachineId machine) const {
     return context_.now - std::max(roster_.heard_at(machine), context_.awake_since) <
-           roster_.patience();
+           roster_.unheard_timeout();
   }
   [[nodiscard]] Time unheard_for(MachineId machine) const {
     return context_.now - (roster_.heard_at(machine) != 0 ? roster_.heard_at(machine) : kLongAgo);

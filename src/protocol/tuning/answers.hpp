@@ -61,9 +61,9 @@ struct AnswerTuning {
   std::size_t most_columns_unshared = 256;
   // How long a changed row waits for a landmark before it goes out whole: usually, while it is
   // hearing of many workers for the first time, and while hardly any rows are being sent.
-  Time row_patience = 2500 * kMillisecond;
-  Time row_patience_while_filling = 3 * kSecond;
-  Time row_patience_while_rare = 500 * kMillisecond;
+  Time row_lag_limit = 2500 * kMillisecond;
+  Time row_lag_limit_while_filling = 3 * kSecond;
+  Time row_lag_limit_while_rare = 500 * kMillisecond;
   double rare_rows_per_second = 100;
   // A row is written once for each link, so a turn takes only so many cells.
   std::size_t row_cells_per_turn = 4096;

@@ -43,7 +43,7 @@ struct TransportTuning {
   Time room_lease = 100 * kMillisecond;
   // A worker keeps up if it reads a ringful in this time. Senders wait for one that does, and its
   // queue spills to disk only if it does not.
-  Time reader_patience = 100 * kMillisecond;
+  Time keep_up_time = 100 * kMillisecond;
   // The pace at which a queue then grows.
   std::int64_t backlog_bytes_per_second = 200'000'000;
   // A sender that hears nothing about an open channel asks this often.
