@@ -1,4 +1,4 @@
-// Moves the published state that version 0.1 kept in shared memory to the disk.
+// Moves the published state that version 0.2 kept in shared memory to the disk.
 #pragma once
 
 #include "agent/machine_folders.hpp"
