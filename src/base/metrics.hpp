@@ -82,7 +82,8 @@
   X(slow_for_room, true, "Those over 250 ms, mostly for room in a queue")                          \
   X(slow_for_window, true, "Those over 250 ms, mostly for a window")                               \
   X(slow_for_route, true, "Those over 250 ms, mostly for a route")                                 \
-  X(slow_for_starved_machine, true, "Those over 250 ms, mostly for a starved machine")
+  X(slow_for_starved_machine, true, "Those over 250 ms, mostly for a starved machine")             \
+  X(pledges_awaited, false, "Machines yet to learn that no state here depends on absent ones")
 
 namespace hearsay {
 

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "base/metrics.hpp"
+#include "ipc/dealings.hpp"
 #include "ipc/health_records.hpp"
 #include "ipc/life.hpp"
 #include "ipc/mailbox.hpp"
@@ -281,6 +282,7 @@ struct ViewHeader {
   alignas(64) std::atomic<std::uint32_t> machines_behind;  // Heard, but with a feed that is.
   std::atomic<bool> lacks_previews;  // The fleet has them, but nobody here has asked lately.
   std::array<FeedTimes, kMaxMachines> feeds;
+  Dealings dealings;
 };
 
 // Finds the parts of a mapped view, whose header must be ready.

@@ -66,8 +66,9 @@ std::string describe_view() {
             AT(columns), AT(matrix_limit), AT(groups_limit), AT(superseded), AT(event_resolution),
             AT(clock_shift), AT(silence_threshold), AT(fleet_digest), AT(members), AT(optional),
             AT(deadline_grain), AT(hidden_time), AT(pulse), AT(changes_written), AT(residents),
-            AT(grants), AT(changes), AT(status), AT(machines_behind), AT(lacks_previews),
-            AT(feeds));
+            AT(grants), AT(changes), AT(status), AT(machines_behind), AT(lacks_previews), AT(feeds),
+            AT(dealings));
+  STRUCTURE(Dealings, AT(shunned), AT(met));
   STRUCTURE(Preview, AT(subject_incarnation), AT(holding));
   STRUCTURE(FeedTimes, AT(holders), AT(keepers));
   STRUCTURE(Identity, AT(epoch), AT(run), AT(copy));
