@@ -45,6 +45,11 @@ void count_copies(const Status& status, bool is_retired, StopAdvice& advice) {
         "It keeps {} of published state whose other copies are not all made and in reach.",
         counted(lacking, "version")));
   }
+  if (!is_retired && status.metric("pledges_awaited") != 0) {
+    advice.obstacles.emplace_back(
+        "Two or more machines are away, and it has not yet shown the rest that none of its "
+        "published state depends on them.");
+  }
   if (status.metric("copies_awaited") == 0) return;
   advice.obstacles.emplace_back(
       is_retired

@@ -19,7 +19,8 @@ def test_a_state_is_fetched_byte_for_byte_after_two_machines_are_lost(shell):
     shell.run("publish --as w0", stdin=state)
     lose(shell, "m0")
     lose(shell, "m1")
-    shell.run("fetch w0 -m m2")
+    # The others and a clone of m2 could be saving later versions.
+    shell.run("fetch w0 -m m2", 4)
     assert shell.last.stdout == state
 
 
@@ -53,7 +54,7 @@ def test_a_snapshot_lists_and_saves_every_state(shell):
     lines = {line["worker"]: line for line in map(json.loads, shell.last.stdout.splitlines())}
     assert bytes.fromhex(lines["w2"]["hex"]) == b"state of w2"
     assert lines["w1"]["stamp"] is None
-    saved = {file.name: file.read_text() for file in (shell.folder / "saved").iterdir()}
+    saved = {file.name: file.read_text() for file in (shell.folder / "saved").glob("[!.]*")}
     assert saved == {"w0": "state of w0", "w2": "state of w2"}
     assert "not empty" in shell.run("snapshot --out saved", 2)
     eventually(lambda: shell.run("snapshot").splitlines()[1].split()[-2:] == ["m0", "3"])
@@ -81,7 +82,7 @@ def test_the_largest_state_that_can_be_configured_is_kept(shell):
     state = bytes(range(256)) * 4096
     shell.run("publish --as w0", stdin=state)
     lose(shell, "m0")
-    shell.run("fetch w0 -m m1")
+    shell.run("fetch w0 -m m1", 4)
     assert shell.last.stdout == state
 
 

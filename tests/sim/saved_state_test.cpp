@@ -1,40 +1,8 @@
 // Promise 8, one fault at a time.
-#include "sim/published_fixture.hpp"
+#include "sim/saved_fixture.hpp"
 
 namespace hearsay::sim {
 namespace {
-
-class Saved : public Published {
- protected:
-  using Published::Published;
-  const Metrics& metrics(std::size_t machine) { return rig.computers[machine].agent()->metrics(); }
-  void boot(std::size_t machine) {
-    rig.computers[machine].power_on();
-    ASSERT_TRUE(rig.computers[machine].start_agent());
-  }
-  void await_serving(std::size_t machine) {
-    ASSERT_TRUE(rig.run_until([&] { return rig.computers[machine].serving(); }, 5 * kSecond));
-  }
-  void replace_disk(std::size_t machine, CopyFile::Image image = {}) {
-    cut_power(machine);
-    rig.computers[machine].disk.copies.replace(std::move(image));
-  }
-  bool is_safe_to_stop(std::size_t machine) {
-    return rig.computers[machine].serving() && metrics(machine).copies_lacking == 0 &&
-           metrics(machine).copies_awaited == 0;
-  }
-  void install(const Fleet& fleet) {
-    for (Computer& computer : rig.computers) computer.install(fleet);
-  }
-  void publish_all() {
-    for (WorkerId q = 0; q < static_cast<WorkerId>(rig.workers.size()); ++q)
-      publish_and_wait(q, text_of(q, kLargest));
-  }
-  void expect_all(std::size_t asker) {
-    for (WorkerId q = 0; q < static_cast<WorkerId>(rig.workers.size()); ++q)
-      EXPECT_TRUE(as_text(fetch(asker, q).bytes) == text_of(q, kLargest)) << "w" << q;
-  }
-};
 
 TEST_F(Saved, EveryVersionSurvivesAPowerLossOfAllMachinesTheMomentItIsSaved) {
   publish_all();
@@ -165,10 +133,9 @@ TEST_F(Saved, AnAgentCatchesUpWhileWorkersKeepPublishing) {
 }
 
 TEST_F(Saved, AMachineThatCannotCatchUpIsNotSafeToStop) {
-  for (const std::size_t machine : {4, 5}) cut_power(machine);
+  for (const std::size_t machine : {1, 4, 5}) cut_power(machine);
   rig.run_for(5 * kSecond);
-  rig.computers[1].kill_agent();
-  ASSERT_TRUE(rig.computers[1].start_agent());
+  boot(1);
   EXPECT_FALSE(rig.run_until([&] { return is_safe_to_stop(1); }, 5 * kSecond));
   for (const std::size_t machine : {4, 5}) boot(machine);
   EXPECT_TRUE(rig.run_until([&] { return is_safe_to_stop(1); }, 10 * kSecond));

@@ -46,6 +46,8 @@ enum class Record : std::uint8_t {
   offer = 52,
   survey_question = 53,
   survey_answer = 54,
+  pledge = 55,
+  pledge_taken = 56,
 };
 
 // The machines that a bulletin or a row report is for: all, or those where someone is asking.

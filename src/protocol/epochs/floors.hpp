@@ -26,11 +26,16 @@ class Floors {
   [[nodiscard]] Floor of(MachineId machine) const {
     return machine < floors_.size() ? floors_[machine] : Floor{};
   }
+  // How often that machine's floor has passed to another copy, since this table was made.
+  [[nodiscard]] std::uint64_t boots(MachineId machine) const {
+    return machine < boots_.size() ? boots_[machine] : 0;
+  }
   // Rises with every change.
   [[nodiscard]] std::uint64_t version() const { return version_; }
 
  private:
   std::vector<Floor> floors_;
+  std::vector<std::uint32_t> boots_;
   std::uint64_t version_ = 1;
 };
 

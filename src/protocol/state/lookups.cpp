@@ -116,7 +116,7 @@ void Lookups::on_survey(const Survey& survey) {
       lookup.candidates.push_back(one);
       lookup.newest = std::max(lookup.newest, one.stamp);
     }
-    lookup.is_complete |= lookup.candidates.empty() ? survey.is_conclusive : survey.is_complete;
+    lookup.is_complete |= survey.is_conclusive;
     go_on(lookup);
   }
 }

@@ -29,10 +29,12 @@ class Placement {
   [[nodiscard]] MachineId home_of(WorkerId subject) const;
 
   // Whether the machine is heard, or this agent has not listened for long enough to say.
-  [[nodiscard]] bool is_present(MachineId machine) const {
-    return context_.now - std::max(roster_.heard_at(machine), context_.awake_since) <
+  [[nodiscard]] bool is_present(MachineId machine) const { return absent_for(machine) < 0; }
+  [[nodiscard]] Time absent_for(MachineId machine) const {
+    return context_.now - std::max(roster_.heard_at(machine), context_.awake_since) -
            roster_.unheard_timeout();
   }
+  [[nodiscard]] bool is_reachable(MachineId machine) const { return roster_.is_reachable(machine); }
   [[nodiscard]] Time unheard_for(MachineId machine) const {
     return context_.now - (roster_.heard_at(machine) != 0 ? roster_.heard_at(machine) : kLongAgo);
   }

@@ -71,8 +71,11 @@ bool Receipts::fill(Session& session) {
   if (found == owed_.end()) return false;
   Lane& lane = session.small();
   count_ -= std::erase_if(found->second, [&](const Owed& owed) {
-    const std::optional<Receipt> receipt = answer(owed);
+    std::optional<Receipt> receipt = answer(owed);
     if (!receipt || !session.has_room(lane)) return false;
+    // Nothing may come to depend on this machine together with one that its pledge names.
+    if (context_.view.header->dealings.shunned.has(session.peer))
+      receipt = {receipt->subject, {receipt->held.incarnation, 0}, receipt->asked_at, false, true};
     on_given_({receipt->subject, receipt->held.incarnation});
     put_record(lane.out, Record::receipt, [&] { receipt->put(lane.out); });
     return true;

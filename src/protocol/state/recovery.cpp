@@ -34,14 +34,32 @@ void Recovery::follow_fleet() {
   }
 }
 
+std::vector<Stay> Recovery::whole() const {
+  std::vector<Stay> stays;
+  for (const auto& [subject, own] : own_) {
+    if (own.is_whole && stays.size() < kMaxResidents) stays.push_back({subject, own.moves});
+  }
+  return stays;
+}
+
+// In a fleet of two or four, the other half and a clone of this machine are enough to save.
+bool Recovery::hears_enough() const {
+  const Pulse& pulse = context_.view.header->pulse.live();
+  return pulse.hears_most &&
+         (pulse.machines_heard >= kCopies || 2 * pulse.machines_heard > pulse.machines);
+}
+
 void Recovery::serve() {
-  if (std::exchange(losses_, store_.losses()) != store_.losses()) {
+  // What a clone of this machine has been given is missing here, just as if the disk had lost it.
+  const std::uint64_t boots = floors_.boots(context_.self);
+  const bool has_clone_run = std::exchange(boots_, boots) != boots &&
+                             floors_.of(context_.self).copy != context_.identity.copy;
+  if (std::exchange(losses_, store_.losses()) != store_.losses() || has_clone_run) {
     is_caught_up_ = false;
     for (auto& [subject, own] : own_) own.is_whole = false;
     start_again();
   }
-  const Pulse& pulse = context_.view.header->pulse.live();
-  const bool is_cut_off = !pulse.hears_most;
+  const bool is_cut_off = !hears_enough();
   may_be_replaced_ |= is_cut_off;
   if (std::exchange(was_cut_off_, is_cut_off) && !is_cut_off) start_again();
   if (context_.now < ask_at_ || !store_.is_open()) return;
@@ -72,14 +90,16 @@ void Recovery::on_survey(const Survey& survey) {
     };
     const bool has_all = std::ranges::all_of(sightings->second, is_here);
     has_all_sighted &= has_all;
-    own.is_whole = has_all && (own.is_whole || is_final);
+    const bool is_pledged = survey.pledge && survey.are_files_alike &&
+                            std::ranges::count(survey.pledge->whole, Stay{subject, own.moves}) != 0;
+    own.is_whole = has_all && (own.is_whole || is_final || is_pledged);
     awaited += has_all ? 0 : 1;
   }
   // Before a retired machine goes, it tells the others that they need not count it as missing.
   if (is_retired() && survey.is_conclusive && !survey.has_told_of_write_off) ++awaited;
   if (has_all_sighted && survey.have_most_answered && survey.are_files_alike && !was_cut_off_)
     may_be_replaced_ = false;
-  if (survey.is_conclusive && survey.debtors == 0) is_caught_up_ = true;
+  if ((survey.is_conclusive || survey.pledge) && survey.debtors == 0) is_caught_up_ = true;
   context_.metrics.copies_awaited = std::max<std::size_t>(awaited, is_caught_up_ ? 0 : 1);
   if (is_final && awaited == 0 && !may_be_replaced_ && surveys_.are_retired_written_off()) return;
   ask_at_ = context_.now + context_.jitter(gap_);

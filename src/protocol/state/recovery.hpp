@@ -11,8 +11,8 @@ namespace hearsay {
 
 class Recovery {
  public:
-  Recovery(Context& context, const Store& store, Surveys& surveys)
-      : context_(context), store_(store), surveys_(surveys) {}
+  Recovery(Context& context, const Floors& floors, const Store& store, Surveys& surveys)
+      : context_(context), floors_(floors), store_(store), surveys_(surveys) {}
 
   void follow_fleet();
   // Call each turn, before any answer is given.
@@ -28,6 +28,7 @@ class Recovery {
     const auto found = own_.find(subject);
     return found != own_.end() && found->second.is_whole;
   }
+  [[nodiscard]] std::vector<Stay> whole() const;
 
  private:
   struct Own {
@@ -36,9 +37,11 @@ class Recovery {
   };
 
   void start_again();
+  [[nodiscard]] bool hears_enough() const;
   [[nodiscard]] bool is_retired() const { return context_.fleet.machine(context_.self)->retired; }
 
   Context& context_;
+  const Floors& floors_;
   const Store& store_;
   Surveys& surveys_;
   std::map<WorkerId, Own> own_;
@@ -46,6 +49,7 @@ class Recovery {
   bool may_be_replaced_ = true;
   bool was_cut_off_ = false;  // At the last turn.
   std::uint64_t losses_ = 0;
+  std::uint64_t boots_ = 0;
   std::uint64_t awaited_ = 0;  // The number of a survey, or 0.
   Time ask_at_ = 0;
   Time gap_ = 0;

@@ -18,7 +18,8 @@ Placement::Machines Replication::place(Store::Key key, const Progress& progress,
     if (machine == context_.self)
       return !is_leaving_ && (version.is_synced() || !store_.is_failing());
     const Transfer* transfer = progress.find(machine);
-    if (!placement_.is_present(machine)) return false;
+    if (!placement_.is_present(machine) || context_.view.header->dealings.shunned.has(machine))
+      return false;
     if (transfer != nullptr && transfer->held >= version.stamp) return true;
     // A publisher may be waiting, so it does not wait for a machine that has just gone.
     if (progress.is_published_here && has_routes && !placement_.has_route(machine)) return false;
@@ -38,7 +39,7 @@ Replication::Send Replication::next_for(const Store::Version& version, const Pro
   if (awaited == Send::offer) return Send::nothing;
   if (!is_behind) {
     const bool is_stale = context_.now - transfer.held_as_of >= tuning_.receipt_lifetime ||
-                          transfer.held_as_of < progress.needless_since;
+                          transfer.held_as_of < std::max(progress.needless_since, recounted_at_);
     return is_stale ? Send::offer : Send::nothing;
   }
   const bool has_said_so = transfer.held_as_of == transfer.sent_at && transfer.sent_at != kLongAgo;
@@ -188,6 +189,32 @@ bool Replication::hand_over() {
       is_done = is_done && progress.find(machine)->held >= version.stamp;
   }
   return is_done;
+}
+
+void Replication::recount() {
+  recounted_at_ = context_.now;
+  for (auto& [key, progress] : progress_) {
+    const Store::Version* version = store_.find(key.first, key.second);
+    for (Transfer& transfer : progress.transfers)
+      transfer.first = version != nullptr ? version->stamp : transfer.first;
+  }
+}
+
+bool Replication::is_recounted() const {
+  return store_.is_open() && std::ranges::all_of(store_.versions(), [&](const auto& entry) {
+           const auto found = progress_.find(entry.first);
+           if (found == progress_.end()) return false;
+           // A version that has only just come is still with its sender as well.
+           const bool is_new = context_.now - entry.second.stored_at < tuning_.copy_hold_down;
+           const auto has_it = [&](MachineId keeper) {
+             const Transfer* transfer = found->second.find(keeper);
+             return keeper == context_.self ||
+                    (transfer != nullptr && transfer->held_as_of >= recounted_at_ &&
+                     transfer->held >= (is_new ? transfer->first : entry.second.stamp));
+           };
+           const Placement::Machines placed = place(entry.first, found->second);
+           return placed.count == kCopies && std::ranges::all_of(placed.span(), has_it);
+         });
 }
 
 Placement::Machines Replication::holders(Store::Key key, Stamp stamp) const {

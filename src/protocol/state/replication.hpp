@@ -34,6 +34,11 @@ class Replication {
   // The agent is about to stop, so other machines must have every copy. Says whether they have.
   bool hand_over();
 
+  // Asks anew for the receipts of everything that is kept here.
+  void recount();
+  // Whether what was kept at `recount`, and has come since, is on three machines by such receipts.
+  [[nodiscard]] bool is_recounted() const;
+
   // The machines in reach that have this version synced.
   [[nodiscard]] Placement::Machines holders(Store::Key key, Stamp stamp) const;
   // Whether `holders` may leave one out, whose session has just begun again and been asked anew.
@@ -57,7 +62,8 @@ class Replication {
   // What has passed between this agent and one other about one incarnation's state.
   struct Transfer {
     MachineId machine = 0;
-    // The newest here when their session began. That machine may have lost it, but no later one.
+    // The newest here when their session began, or at `recount`. That machine may have lost it, but
+    // no later one.
     Stamp first;
     Send queued = Send::nothing;
     Send awaited = Send::nothing;  // What was sent and has no receipt yet.
@@ -99,6 +105,7 @@ class Replication {
   std::map<MachineId, std::vector<Store::Key>> queues_;
   std::map<MachineId, Time> reset_at_;
   Time review_at_ = 0;
+  Time recounted_at_ = kLongAgo;
   Time dropped_at_ = kLongAgo;
   bool has_all_copies_ = false;
   bool is_leaving_ = false;

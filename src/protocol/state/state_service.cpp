@@ -16,11 +16,19 @@ StateService::StateService(Context& context, const Routes& routes, const Floors&
       receipts_(context, sessions, store_,
                 [this](Store::Key key) { replication_.note_relied_on(key); }),
       publications_(context, residents, store_, replication_, claims_),
-      surveys_(context, sessions, requests, store_, placement_, replication_, *this),
-      recovery_(context, store_, surveys_),
+      held_pledges_(context, sessions, routes, floors, roster),
+      surveys_(context, sessions, requests, store_, placement_, replication_, held_pledges_, *this),
+      recovery_(context, floors, store_, surveys_),
       answers_(context, sessions, store_, placement_, replication_, publications_, recovery_),
       lookups_(context, requests, placement_, surveys_, fetches_),
-      fetches_(context, lookups_) {}
+      fetches_(context, lookups_),
+      own_pledge_(context, requests, placement_, replication_,
+                  [this](MachineId machine) { return may_have_copies(machine); }) {}
+
+bool StateService::may_have_copies(MachineId machine) const {
+  return context_.fleet.machine(machine)->retired ? !surveys_.are_retired_written_off()
+                                                  : has_ever_run(machine);
+}
 
 Result<> StateService::follow_fleet() {
   placement_.follow_fleet();
@@ -67,6 +75,9 @@ void StateService::tick() {
   receipts_.wake_askers();
   answers_.wake_askers();
   surveys_.tick();
+  // A new pledge takes the place of the one by which this machine may still be catching up.
+  own_pledge_.tick(recovery_.is_caught_up() && context_.metrics.copies_awaited == 0,
+                   [this] { return recovery_.whole(); });
   claims_.tick();
   fetches_.tick();
   lookups_.tick();
@@ -89,7 +100,8 @@ bool StateService::hand_over() {
 
 bool StateService::fill(Session& session) {
   const bool receipts_left = receipts_.fill(session);
-  return surveys_.fill(session) || receipts_left;
+  const bool pledges_left = held_pledges_.fill(session);
+  return surveys_.fill(session) || receipts_left || pledges_left;
 }
 
 bool StateService::fill_versions(Session& session) {
@@ -104,9 +116,15 @@ void StateService::on_record(Session& session, Record type, Reader& in) {
   switch (type) {
     case Record::copy:
     case Record::offer:
+      held_pledges_.note_dealing(session.peer);
       return receipts_.on_record(session.peer, type, in);
     case Record::receipt:
+      held_pledges_.note_dealing(session.peer);
       return replication_.on_receipt(session.peer, in);
+    case Record::pledge:
+      return held_pledges_.on_pledge(session.peer, in);
+    case Record::pledge_taken:
+      return own_pledge_.on_taken(session.peer, in);
     case Record::state_question:
       return answers_.on_question(session.peer, in);
     case Record::state_answer:
@@ -126,6 +144,8 @@ void StateService::on_reset(MachineId machine) {
   receipts_.on_reset(machine);
   surveys_.on_reset(machine);
   answers_.on_reset(machine);
+  held_pledges_.on_reset(machine);
+  own_pledge_.on_reset(machine);
 }
 
 }  // namespace hearsay

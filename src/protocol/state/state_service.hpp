@@ -43,6 +43,7 @@ class StateService final : SurveyUser {
   [[nodiscard]] bool has_ever_run(MachineId machine) const override {
     return floors_.of(machine).era != 0 || roster_.heard_at(machine) != 0;
   }
+  [[nodiscard]] bool may_have_copies(MachineId machine) const;
   void follow_store();
 
   Context& context_;
@@ -58,11 +59,13 @@ class StateService final : SurveyUser {
   Replication replication_;
   Receipts receipts_;
   Publications publications_;
+  HeldPledges held_pledges_;
   Surveys surveys_;
   Recovery recovery_;
   StateAnswers answers_;
   Lookups lookups_;
   Fetches fetches_;
+  OwnPledge own_pledge_;
 };
 
 }  // namespace hearsay

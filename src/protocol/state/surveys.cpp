@@ -16,6 +16,7 @@ enum Flag : std::uint8_t {
   kIsBlind = 4,  // It cannot tell what its disk holds.
   kOwes = 8,
   kLacksCopies = 16,  // Of some version that it keeps.
+  kIsPledgeInherited = 32,
 };
 
 void add_sighting(std::vector<Survey::Sighting>& all, const Survey::Sighting& fresh) {
@@ -56,6 +57,8 @@ void Surveys::begin() {
   has_copy_moved_ = is_any_copy_lacking_ = false;
   most_machines_ = context_.fleet.machines.size();
   retired_at_start_ = retired_machines();
+  pledge_.reset();
+  is_pledge_inherited_ = false;
   standings_.clear();
   // A retired machine may still be handing its copies on.
   for (const MachineEntry& machine : context_.fleet.machines) {
@@ -69,6 +72,38 @@ void Surveys::begin() {
 void Surveys::settle(MachineId machine, Standing standing) {
   standings_[machine] = standing;
   requests_.close(kind_, machine, {});
+}
+
+void Surveys::note_pledge(Pledge pledge, bool is_inherited) {
+  is_pledge_inherited_ |= is_inherited;
+  if (!pledge_) pledge_ = pledge;
+  std::erase_if(pledge_->absent, [&](MachineId machine) {
+    return std::ranges::count(pledge.absent, machine) == 0 ||
+           (is_inherited && context_.view.header->dealings.met.has(machine));
+  });
+}
+
+bool Surveys::does_pledge_cover(std::span<const MachineId> missing) const {
+  const auto is_named = [&](MachineId machine) {
+    return std::ranges::count(pledge_->absent, machine) != 0;
+  };
+  if (!pledge_ || most_machines_ > context_.fleet.machines.size() ||
+      !std::ranges::all_of(missing, is_named)) {
+    return false;
+  }
+  std::size_t members = 0;
+  std::size_t witnesses = 0;
+  std::size_t witnesses_heard = 0;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    const bool has_answered = machine.id != context_.self && machine.id < standings_.size() &&
+                              standings_[machine.id] != Standing::away;
+    if (machine.retired) continue;
+    members += has_answered ? 1 : 0;
+    witnesses += machine.witness ? 1 : 0;
+    witnesses_heard += machine.witness && has_answered ? 1 : 0;
+  }
+  // Otherwise this machine could have booted once more in between, with votes that nobody reports.
+  return members != 0 && (!is_pledge_inherited_ || 2 * witnesses_heard >= witnesses);
 }
 
 void Surveys::judge(Survey& survey) const {
@@ -90,15 +125,27 @@ void Surveys::judge(Survey& survey) const {
     }
   }
   // Among so many, one has a good disk and has met the witnesses, so it would remember a start.
-  if (answers < kCopies || answers <= away + never_started) away += never_started;
+  const bool are_starts_known = answers >= kCopies && answers > away + never_started;
+  if (!are_starts_known) away += never_started;
   retired = std::min(retired, retired_machines() - std::min(retired_machines(), written_off_));
   const std::size_t copies = std::min(kCopies, placement_.wanted() + retired);
   // Retired machines need not return. But if there are enough of them to have all of a version's
   // copies, they may only have been cut off while they handed it on.
-  survey.is_complete = (away == 0 && std::min(retired, just_retired) < kCopies) ||
-                       away + retired + count(Standing::catching_up) < copies;
+  const bool is_complete = (away == 0 && std::min(retired, just_retired) < kCopies) ||
+                           away + retired + count(Standing::catching_up) < copies;
   survey.have_most_answered = answers > away;
-  survey.is_conclusive = survey.is_complete && survey.have_most_answered;
+  survey.is_conclusive = is_complete && survey.have_most_answered;
+
+  std::vector<MachineId> missing;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    const bool is_away =
+        machine.id >= standings_.size() || standings_[machine.id] == Standing::away;
+    if (is_away &&
+        (machine.retired ? retired != 0 : !are_starts_known || user_.has_ever_run(machine.id))) {
+      missing.push_back(machine.id);
+    }
+  }
+  if (survey.have_most_answered && does_pledge_cover(missing)) survey.pledge = pledge_;
 }
 
 void Surveys::finish() {
@@ -148,6 +195,7 @@ bool Surveys::put_answer(Buffer& out, MachineId asker, Question& question) const
   out.varint(written_off_);
   out.fixed(context_.view.header->fleet_digest.load());
   put_age(out, context_.now - replication_.dropped_at());
+  (question.asks_for_debts ? pledges_.standing(asker) : Pledge{}).put(out);
   auto next = store_.versions().lower_bound(question.next);
   for (std::size_t count = 0; next != store_.versions().end() && count < kSightingsAtOnce; ++next) {
     const auto& [key, version] = *next;
@@ -165,7 +213,8 @@ bool Surveys::put_answer(Buffer& out, MachineId asker, Question& question) const
   out.patch(flags_at,
             static_cast<std::uint8_t>(kIsLast | (user_.is_caught_up() ? kIsCaughtUp : 0) |
                                       (store_.is_open() ? 0 : kIsBlind) | (owes ? kOwes : 0) |
-                                      (replication_.has_all_copies() ? 0 : kLacksCopies)));
+                                      (replication_.has_all_copies() ? 0 : kLacksCopies) |
+                                      (pledges_.is_inherited(asker) ? kIsPledgeInherited : 0)));
   return true;
 }
 
@@ -201,6 +250,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   const std::size_t written_off = in.below(kMaxMachines + 1);
   const auto digest = in.fixed<std::uint64_t>();
   const Time since_drop = take_age(in);
+  Pledge pledge = Pledge::take(in);
   const bool is_awaited = running_ && number == running_->number && machine < standings_.size() &&
                           standings_[machine] == Standing::asked;
   while (!in.empty()) {
@@ -223,6 +273,9 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   // longer can ask those too early and this one too late.
   const Time elapsed = context_.now - began_at_;
   has_copy_moved_ |= elapsed >= context_.tuning.state.drop_hold_down && since_drop <= elapsed;
+  // One that may have lost its own copies cannot give back this machine's.
+  if ((flags & kIsCaughtUp) == 0) pledge = {};
+  if (machine != context_.self) note_pledge(std::move(pledge), (flags & kIsPledgeInherited) != 0);
   const Standing standing =
       (flags & kIsCaughtUp) != 0 ? Standing::caught_up : Standing::catching_up;
   settle(machine, (flags & kIsBlind) != 0 ? Standing::away : standing);

@@ -5,8 +5,7 @@
 // is about, and one runs at a time, so those who ask meanwhile share the next.
 #pragma once
 
-#include "protocol/sessions/requests.hpp"
-#include "protocol/state/replication.hpp"
+#include "protocol/state/pledges.hpp"
 
 namespace hearsay {
 
@@ -21,11 +20,11 @@ struct Survey {
   std::uint64_t number = 0;
   std::map<WorkerId, std::vector<Sighting>> sightings;  // Of each subject, newest first.
   // No saved version can have been missed: either every machine answered, or fewer than a version
-  // has copies are unaccounted for. Those are out of reach, or may have lost what they had.
-  bool is_complete = false;
-  // It is complete, and most machines answered. Only then is "there is none" acted on, since a
-  // machine that is cut off may have been replaced by a clone.
+  // has copies are unaccounted for. Those are out of reach, or may have lost what they had. Most
+  // must have answered too, since a machine that is cut off may have been replaced by a clone.
   bool is_conclusive = false;
+  // Set if, by this machine's pledge, all that it may have lost is on machines that answered.
+  std::optional<Pledge> pledge;
   bool have_most_answered = false;
   bool are_files_alike = true;         // Every machine that answered has this one's fleet file.
   bool has_told_of_write_off = false;  // Its questions said that no retired machine matters.
@@ -45,7 +44,8 @@ class SurveyUser {
 class Surveys final : Requester {
  public:
   Surveys(Context& context, Sessions& sessions, Requests& requests, const Store& store,
-          const Placement& placement, const Replication& replication, SurveyUser& user)
+          const Placement& placement, const Replication& replication, const HeldPledges& pledges,
+          SurveyUser& user)
       : context_(context),
         sessions_(sessions),
         requests_(requests),
@@ -53,6 +53,7 @@ class Surveys final : Requester {
         store_(store),
         placement_(placement),
         replication_(replication),
+        pledges_(pledges),
         user_(user) {}
 
   // These return the number of a survey that has not yet begun. It, or a later one, will answer.
@@ -97,6 +98,8 @@ class Surveys final : Requester {
     return std::ranges::count(context_.fleet.machines, true, &MachineEntry::retired);
   }
   void judge(Survey& survey) const;
+  void note_pledge(Pledge pledge, bool is_inherited);
+  [[nodiscard]] bool does_pledge_cover(std::span<const MachineId> missing) const;
   bool put_answer(Buffer& out, MachineId asker, Question& question) const;
 
   Context& context_;
@@ -106,6 +109,7 @@ class Surveys final : Requester {
   const Store& store_;
   const Placement& placement_;
   const Replication& replication_;
+  const HeldPledges& pledges_;
   SurveyUser& user_;
 
   std::optional<Survey> next_;
@@ -117,6 +121,8 @@ class Surveys final : Requester {
   std::vector<Standing> standings_;  // By machine.
   std::size_t most_machines_ = 0;    // In any fleet file that an answer came from.
   std::size_t retired_at_start_ = 0;
+  std::optional<Pledge> pledge_;  // What every answer so far has of this machine's.
+  bool is_pledge_inherited_ = false;
   bool has_copy_moved_ = false;
   bool is_any_copy_lacking_ = false;
   // How many machines were retired when some agent last found every version to have its copies.

@@ -57,13 +57,6 @@ void States::check_nothing_missed(const Computer& asker, const Fetch& fetch, con
   if (asker.fleet.worker(subject) == nullptr ||
       std::ranges::any_of(site_.computers, has_retired_it))
     return;
-  // The last of three machines vouches for its copy. It cannot tell the loss of the other two from
-  // a cut, behind which they save later versions with its clone.
-  const bool is_one_of_three =
-      std::ranges::count(asker.fleet.machines, false, &MachineEntry::retired) <= 3;
-  const bool has_twin =
-      std::ranges::count(site_.computers, asker.machine(), &Computer::machine) > 1;
-  if (has_twin && state.stamp.known() && is_one_of_three) return;
   for (const auto& [stamp, version] : versions_[subject]) {
     if (stamp <= std::max(state.stamp, state.newer) || version.saved_at >= fetch.began_at ||
         !must_survive(version)) {

@@ -1,0 +1,183 @@
+#include "protocol/state/pledges.hpp"
+
+namespace hearsay {
+namespace {
+
+// With fewer away, a machine that starts can catch up as it is.
+constexpr std::size_t kFewestAbsent = kCopies - 1;
+// A pledge costs a record between every two machines, so a large fleet waits longer to make one.
+constexpr Time kPatiencePerMachine = 20 * kMillisecond;
+// One answer ends the shunning of a machine that is back.
+constexpr std::size_t kToldOfReturn = 3;
+
+}  // namespace
+
+void Pledge::put(Buffer& out) const {
+  out.varint(absent.size());
+  for (const MachineId machine : absent) out.varint(machine);
+  out.varint(whole.size());
+  for (const Stay& stay : whole) {
+    out.varint(stay.worker);
+    out.varint(stay.moves);
+  }
+}
+
+Pledge Pledge::take(Reader& in) {
+  Pledge pledge;
+  for (std::size_t left = in.below(kMaxMachines); left != 0 && in.ok(); --left)
+    pledge.absent.push_back(take_machine(in));
+  for (std::size_t left = in.below(kMaxResidents + 1); left != 0 && in.ok(); --left)
+    pledge.whole.push_back({take_worker(in), in.below<std::uint32_t>(std::uint64_t{1} << 32)});
+  return pledge;
+}
+
+void OwnPledge::revise() {
+  revised_in_ = ++number_;
+  holders_.clear();
+}
+
+void OwnPledge::name(const std::vector<MachineId>& absent) {
+  for (const MachineId machine : absent) {
+    shunned().add(machine);
+    returned_.erase(machine);
+    if (std::ranges::count(pledge_.absent, machine) == 0) pledge_.absent.push_back(machine);
+  }
+  replication_.recount();
+  revise();
+}
+
+void OwnPledge::note_return(MachineId machine) {
+  if (!returned_.try_emplace(machine, number_ + 1).second) return;
+  ++number_;
+  std::erase(pledge_.absent, machine);
+  for (const MachineEntry& other : context_.fleet.machines) requests_.close(kind_, other.id, {});
+}
+
+void OwnPledge::tick(bool is_caught_up, const std::function<std::vector<Stay>()>& whole) {
+  if (context_.now < review_at_) return;
+  review_at_ = context_.now + context_.tuning.state.copy_review_gap;
+  const Time patience = kPatiencePerMachine * std::ssize(context_.fleet.machines);
+  std::vector<MachineId> others;
+  std::vector<MachineId> absent;
+  bool is_all_named = true;
+  bool is_overdue = false;
+  bool can_be_held = false;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (machine.id == context_.self) continue;
+    const bool is_shunned = shunned().has(machine.id);
+    can_be_held |= !is_shunned && !machine.retired;
+    if (placement_.is_reachable(machine.id)) {
+      is_shunned ? note_return(machine.id) : others.push_back(machine.id);
+    } else if (!placement_.is_present(machine.id) && matters_(machine.id)) {
+      absent.push_back(machine.id);
+      if (std::ranges::count(pledge_.absent, machine.id) != 0) continue;
+      is_all_named = false;
+      is_overdue |= placement_.absent_for(machine.id) >= patience;
+    }
+  }
+  // A pledge stands only on the word of machines that are still in the fleet.
+  if (!can_be_held) {
+    for (const auto& [machine, number] : std::exchange(returned_, {})) shunned().remove(machine);
+  }
+  const bool is_needed = absent.size() >= kFewestAbsent;
+  if (is_needed && is_overdue && others.size() >= std::max(kCopies - 1, absent.size())) {
+    name(absent);
+    is_all_named = true;
+  }
+  if (is_needed && is_caught_up) {
+    if (std::vector<Stay> stays = whole(); stays != pledge_.whole) {
+      pledge_.whole = std::move(stays);
+      revise();
+    }
+  }
+
+  const auto lacks_it = [&](MachineId machine) { return !holders_.contains(machine); };
+  const auto lacking = static_cast<std::size_t>(std::ranges::count_if(others, lacks_it));
+  context_.metrics.pledges_awaited = !is_needed ? 0 : is_all_named ? lacking : others.size();
+  is_true_ = is_needed && is_all_named && is_caught_up && (lacking != 0 || !returned_.empty()) &&
+             replication_.is_recounted();
+  for (std::size_t index = 0; index < others.size(); ++index) {
+    if ((is_true_ && lacks_it(others[index])) || (!returned_.empty() && index < kToldOfReturn))
+      requests_.open(kind_, {others[index], {}}, context_.now + context_.tuning.state.resend_after);
+  }
+}
+
+// What is not known to be true goes as an empty pledge, which only ends the last.
+Requester::Written OwnPledge::write(const Request& /*request*/, Session& session) {
+  if (!is_true_ && returned_.empty()) return Written::finished;
+  Lane& lane = session.small();
+  if (!session.has_room(lane)) return Written::no_room;
+  put_record(lane.out, Record::pledge, [&] {
+    lane.out.varint(number_);
+    (is_true_ ? pledge_ : Pledge{}).put(lane.out);
+  });
+  return Written::awaits_answer;
+}
+
+void OwnPledge::on_taken(MachineId machine, Reader& in) {
+  const std::uint64_t number = in.varint();
+  const bool stands = in.byte() != 0;
+  // A pledge that names that machine could stand without its word.
+  if (!in.ok() || shunned().has(machine)) return;
+  const std::size_t lifted = std::erase_if(returned_, [&](const auto& entry) {
+    if (entry.second <= number) shunned().remove(entry.first);
+    return entry.second <= number;
+  });
+  holders_.erase(machine);
+  if (stands && number >= revised_in_) holders_.insert(machine);
+  // Otherwise it is asked again at the deadline.
+  if (stands || lifted != 0) requests_.close(kind_, machine, {});
+}
+
+void HeldPledges::note_dealing(MachineId machine) {
+  entry_for(dealt_at_, machine) = context_.now;
+  context_.view.header->dealings.met.add(machine);
+}
+
+bool HeldPledges::is_inherited(MachineId machine) const {
+  const auto held = held_.find(machine);
+  return held != held_.end() && held->second.boots != floors_.boots(machine);
+}
+
+Pledge HeldPledges::standing(MachineId machine) const {
+  const auto found = held_.find(machine);
+  // A boot between the maker's and the asker's was bound by nothing.
+  if (found == held_.end() || !is_latest_boot(machine) ||
+      floors_.boots(machine) > found->second.boots + 1) {
+    return {};
+  }
+  Pledge pledge = found->second.pledge;
+  // This machine may since have dropped a copy on the word of that one and the maker.
+  std::erase_if(pledge.absent, [&](MachineId absent) {
+    const Time dealt_at = absent < dealt_at_.size() ? dealt_at_[absent] : 0;
+    const Time last = std::max(dealt_at, roster_.heard_at(absent));
+    return last != 0 && last + kHeardWithin > found->second.taken_at;
+  });
+  return pledge;
+}
+
+void HeldPledges::on_pledge(MachineId machine, Reader& in) {
+  const std::uint64_t number = in.varint();
+  Pledge pledge = Pledge::take(in);
+  if (!in.ok()) return;
+  const std::size_t named = pledge.absent.size();
+  if (!is_latest_boot(machine)) pledge = {};
+  held_[machine] = {std::move(pledge), context_.now, floors_.boots(machine)};
+  owed_[machine] = {number, named != 0 && standing(machine).absent.size() == named};
+  sessions_.wake(machine, context_.now);
+}
+
+bool HeldPledges::fill(Session& session) {
+  const auto owed = owed_.find(session.peer);
+  if (owed == owed_.end()) return false;
+  Lane& lane = session.small();
+  if (!session.has_room(lane)) return true;
+  put_record(lane.out, Record::pledge_taken, [&] {
+    lane.out.varint(owed->second.first);
+    lane.out.byte(owed->second.second ? 1 : 0);
+  });
+  owed_.erase(owed);
+  return false;
+}
+
+}  // namespace hearsay

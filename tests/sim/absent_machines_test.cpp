@@ -1,0 +1,179 @@
+// Promise 8 while machines stay away: those that restart catch up wherever that can be known.
+#include "sim/saved_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class Absent : public Saved {
+ protected:
+  using Saved::Saved;
+  bool becomes_safe(std::size_t machine) {
+    return rig.run_until([&] { return is_safe_to_stop(machine); }, 10 * kSecond);
+  }
+  void restart_agent(std::size_t machine) {
+    rig.computers[machine].kill_agent();
+    ASSERT_TRUE(rig.computers[machine].start_agent());
+  }
+  void expect_sure(std::size_t asker, WorkerId q) {
+    const State state = fetch(asker, q);
+    EXPECT_FALSE(state.out_of_reach) << "w" << q;
+    EXPECT_TRUE(as_text(state.bytes) == text_of(q, kLargest)) << "w" << q;
+  }
+  void cut_between(const std::set<std::size_t>& some, const std::set<std::size_t>& others) {
+    for (const std::size_t one : some) {
+      for (const std::size_t other : others) rig.cut(rig.computers[one], rig.computers[other]);
+    }
+  }
+  void mend_between(const std::set<std::size_t>& some, const std::set<std::size_t>& others) {
+    for (const std::size_t one : some) {
+      for (const std::size_t other : others) rig.mend(rig.computers[one], rig.computers[other]);
+    }
+  }
+};
+
+TEST_F(Absent, EveryOtherMachineCanRestartInTurnWhateverBecomesOfItsDisk) {
+  publish_all();
+  for (const std::size_t machine : {4, 5}) cut_power(machine);
+  rig.run_for(1200 * kMillisecond);
+  for (int round = 0; round < 3; ++round) {
+    for (std::size_t machine = 0; machine < 4; ++machine) {
+      ASSERT_TRUE(becomes_safe(machine));
+      if (round == 0) {
+        restart_agent(machine);
+      } else {
+        round == 1 ? cut_power(machine) : replace_disk(machine);
+        rig.run_for(round * kSecond);
+        boot(machine);
+      }
+      ASSERT_TRUE(becomes_safe(machine)) << "m" << machine << " in round " << round;
+      for (WorkerId q = 0; q < kMachines; ++q) expect_sure(machine, q);
+    }
+  }
+}
+
+TEST_F(Absent, AMachineCatchesUpAfterACrashLoopWhileWorkersKeepPublishing) {
+  const auto publish_and_look = [&] {
+    for (WorkerId q = 0; q < 4; ++q) publish(q, "busy");
+    return is_safe_to_stop(1);
+  };
+  publish_all();
+  cut_between({4, 5}, {0, 1, 2, 3});
+  for (int count = 0; count < 40; ++count, rig.run_for(50 * kMillisecond)) publish_and_look();
+  ASSERT_TRUE(rig.run_until(publish_and_look, 5 * kSecond, 50 * kMillisecond));
+  for (int count = 0; count < 5; ++count, rig.run_for(20 * kMillisecond)) restart_agent(1);
+  ASSERT_TRUE(rig.run_until(publish_and_look, 10 * kSecond, 50 * kMillisecond));
+  expect_sure(1, 4);
+}
+
+TEST_F(Absent, AWorkerMovesAndItsNewMachineReboots) {
+  publish_all();
+  for (const std::size_t machine : {4, 5}) cut_power(machine);
+  Fleet fleet = rig.computers[0].fleet;
+  fleet.workers[4].machine = 1;
+  ++fleet.workers[4].moves;
+  install(fleet);
+  rig.run_for(3 * kSecond);
+  cut_power(1);
+  boot(1);
+  ASSERT_TRUE(becomes_safe(1));
+  expect_sure(1, 4);
+}
+
+TEST_F(Absent, TheyAreUsedAgainOnceTheyAreBack) {
+  cut_between({4, 5}, {0, 1, 2, 3});
+  rig.run_for(5 * kSecond);
+  mend_between({4, 5}, {0, 1, 2, 3});
+  rig.run_for(3 * kSecond);
+  for (const std::size_t machine : {1, 2, 3}) cut_power(machine);
+  for (const WorkerId q : {0, 4}) publish_and_wait(q, "with the last three");
+}
+
+// To the rest, this looks just like a power loss of m0. They must not be wrong to trust its pledge.
+TEST_F(Absent, NothingIsSavedWithThemBehindTheBackOfTheRest) {
+  publish_all();
+  cut_between({4, 5}, {0, 1, 2, 3});
+  rig.run_for(5 * kSecond);
+  cut_between({0}, {1, 2, 3});
+  mend_between({4, 5}, {0});
+  for (int round = 0; round < 2; ++round) {
+    for (const WorkerId q : {0, 4}) {
+      publish(q, "unseen");
+      EXPECT_FALSE(is_copied_within(q, 5 * kSecond));
+    }
+    restart_agent(0);
+  }
+  mend_between({0}, {1});
+  EXPECT_TRUE(is_copied_within(4, 5 * kSecond));
+}
+
+TEST_F(Absent, APledgeEndsWhenTheyHaveBeenBack) {
+  cut_between({4, 5}, {0, 1, 2, 3});
+  rig.run_for(5 * kSecond);
+  mend_between({4, 5}, {0, 1, 2, 3});
+  rig.run_for(3 * kSecond);
+  cut_between({0, 4, 5}, {1, 2, 3});
+  rig.run_for(2 * kSecond);
+  publish_and_wait(4, "unseen");
+  for (const std::size_t machine : {4, 5}) cut_power(machine);
+  replace_disk(0);
+  mend_between({0}, {1, 2, 3});
+  boot(0);
+  await_serving(0);
+  rig.run_for(10 * kSecond);
+  EXPECT_EQ(require_version(fetch(0, 4)).error().code, Errc::out_of_reach);
+}
+
+// m1, m3 and m4 are a majority of the witnesses.
+TEST_F(Absent, APledgeDoesNotReachOverABootThatTheRestCannotHaveSeen) {
+  cut_between({3, 4}, {0, 1, 2, 5});
+  rig.run_for(5 * kSecond);
+  cut_power(1);
+  cut_between({1}, {0, 2, 5});
+  mend_between({1}, {3, 4});
+  boot(1);
+  rig.run_for(10 * kSecond);
+  publish_and_wait(4, "unseen");
+  for (const std::size_t machine : {3, 4}) cut_power(machine);
+  replace_disk(1);
+  mend_between({1}, {0, 2, 5});
+  boot(1);
+  rig.run_for(15 * kSecond);
+  EXPECT_EQ(require_version(fetch(1, 4)).error().code, Errc::out_of_reach);
+}
+
+class ManyAbsent : public Absent {
+ protected:
+  ManyAbsent() : Absent(make_fleet(12, 12)) {}
+};
+
+TEST_F(ManyAbsent, AMachineStillAnswersForItsOwnWorkersAfterAReboot) {
+  publish_and_wait(0, text_of(0, kLargest));
+  for (const std::size_t machine : {8, 9, 10, 11}) cut_power(machine);
+  rig.run_for(3 * kSecond);
+  ASSERT_TRUE(becomes_safe(0));
+  replace_disk(0);
+  boot(0);
+  ASSERT_TRUE(becomes_safe(0));
+  expect_sure(1, 0);
+  EXPECT_EQ(require_version(fetch(0, 8)).error().code, Errc::out_of_reach);
+}
+
+class SmallFleet : public Absent, public testing::WithParamInterface<std::size_t> {
+ protected:
+  SmallFleet() : Absent(make_fleet(GetParam(), GetParam())) {}
+};
+
+// The others and a clone of it could be saving later versions.
+TEST_P(SmallFleet, AMachineThatHearsNoMajorityGivesItsVersionAndVouchesForNone) {
+  const auto last = static_cast<WorkerId>(GetParam() - 1);
+  const Stamp own = publish_and_wait(0, "own");
+  publish_and_wait(last, "other");
+  for (std::size_t machine = GetParam() / 2; machine <= last; ++machine) cut_power(machine);
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(fetch(0, 0).stamp, own);
+  for (const WorkerId q : {WorkerId{0}, last}) EXPECT_TRUE(fetch(0, q).out_of_reach) << "w" << q;
+}
+INSTANTIATE_TEST_SUITE_P(Of, SmallFleet, testing::Values(2, 3, 4));
+
+}  // namespace
+}  // namespace hearsay::sim
