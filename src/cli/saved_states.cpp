@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "cli/json.hpp"
+#include "cli/manifest.hpp"
 #include "cli/table.hpp"
 #include "fleet/files.hpp"
 #include "fleet/text.hpp"
@@ -34,12 +35,37 @@ std::optional<std::string> from_hex(std::string_view hex) {
   return bytes;
 }
 
+// Version 0.2 wrote none.
+std::optional<Manifest> read_manifest(const fs::path& folder) {
+  const fs::path file = folder / kManifestName;
+  if (!fs::exists(fs::symlink_status(file))) return std::nullopt;
+  std::optional<Manifest> manifest =
+      Manifest::parse(must_as_usage(read_config(file, Readers::anyone)));
+  if (!manifest) refuse(file, "this is cut short or damaged, or a later version wrote it");
+  if (!manifest->is_finished) refuse(folder, "the snapshot that wrote this did not finish");
+  return manifest;
+}
+
+// Takes the file off the list.
+void check_against(Manifest& manifest, const std::string& place, const std::string& name,
+                   std::string_view bytes) {
+  const auto listed = manifest.states.extract(name);
+  if (!listed) refuse(place, fmt::format("this is not in {}", kManifestName));
+  if (listed.mapped().bytes != bytes.size()) {
+    refuse(place, fmt::format("this is cut short or damaged: it has {}, but {} were saved",
+                              counted(bytes.size(), "byte"), listed.mapped().bytes));
+  }
+  if (listed.mapped() != Manifest::Entry::of(bytes))
+    refuse(place, "this is damaged: its checksum is not the one that was saved");
+}
+
 class SavedReader {
  public:
   SavedReader(const Fleet& fleet, const std::function<bool(WorkerId)>& wanted)
       : fleet_(fleet), wanted_(wanted) {}
 
   void read_folder(const fs::path& folder) {
+    std::optional<Manifest> manifest = read_manifest(folder);
     for (const fs::path& file : fs::directory_iterator(folder)) {
       const std::string name = file.filename();
       // No worker's name starts so, and file managers leave such files behind.
@@ -48,8 +74,15 @@ class SavedReader {
       const WorkerEntry& worker = worker_named(place, name);
       if (!fs::is_regular_file(file)) refuse(place, "this is not a file");
       check_size(place, fs::file_size(file));
-      add(place, worker, {.bytes = must_as_usage(read_config(file, Readers::anyone))});
+      std::string bytes = must_as_usage(read_config(file, Readers::anyone));
+      if (manifest) check_against(*manifest, place, name, bytes);
+      add(place, worker, {.bytes = std::move(bytes)});
     }
+    if (manifest && !manifest->states.empty())
+      refuse(one_line((folder / manifest->states.begin()->first).string()), "this file is missing");
+    if (!manifest && !states.empty())
+      warn(fmt::format("the folder has no {}, so damage to its files cannot be seen",
+                       kManifestName));
   }
 
   void read_lines(const fs::path& file) {

@@ -4,6 +4,7 @@
 
 #include "cli/command.hpp"
 #include "cli/json.hpp"
+#include "cli/manifest.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/table.hpp"
 #include "fleet/files.hpp"
@@ -134,18 +135,24 @@ Exit take_snapshot(const SnapshotQuery& options) {
   const auto observer = observe(names, options.machine);
   if (options.folder) make_empty_folder(*options.folder);
   const auto snapshot = must(observer->snapshot(deadline_after(options.timeout)));
+  Manifest manifest;
   std::map<WorkerId, std::vector<std::string>> rows;
   bool is_whole = true;
   while (const std::optional<State> state = must(snapshot->next())) {
     names.learn(state->worker);
     is_whole &= !state->out_of_reach && !state->newer.known();
     if (options.folder && state->stamp.known()) {
+      // First, or a folder that was left half written would pass for one of the last release.
+      if (manifest.states.empty()) manifest.save(*options.folder);
       must(write_config(std::filesystem::path(*options.folder) / names.worker(state->worker),
                         as_text(state->bytes), Readers::owner));
+      manifest.states[names.worker(state->worker)] = Manifest::Entry::of(as_text(state->bytes));
     }
     if (options.json) print_json(state_json(names, *state));
     if (!options.json) rows[state->worker] = state_row(names, *state);
   }
+  manifest.is_finished = true;
+  if (!manifest.states.empty()) manifest.save(*options.folder);
   Table table({"WORKER", "INCARNATION", "EVENT", "SIZE", "SOURCE", "COPIES", ""});
   for (auto& [id, row] : rows) table.add(std::move(row));
   if (!table.empty()) table.print();

@@ -104,3 +104,40 @@ def test_bad_input_is_named_and_restores_nothing(shell):
         assert cause in shell.run("restore bad", 2)
     assert "no such" in shell.run("restore missing", 2)
     shell.run("fetch w0", 1)
+
+
+def test_a_damaged_folder_is_named_and_restores_nothing(shell):
+    shell.boot("--machines 2 --workers 6")
+    shell.run("publish --as w0 'a whole state'")
+    shell.run("snapshot --out saved")
+    folder = shell.folder / "saved"
+    manifest = (folder / ".manifest.json").read_bytes()
+    # A state that the fleet lacks, so that restoring it would show.
+    (folder / "w0").rename(folder / "w1")
+    manifest = manifest.replace(b'"w0"', b'"w1"')
+    whole = {"w1": b"a whole state", ".manifest.json": manifest}
+
+    def lay_out(files):
+        for file in folder.iterdir():
+            file.unlink()
+        for name, content in files.items():
+            if content is not None:
+                (folder / name).write_bytes(content)
+
+    for name, content, cause in [
+        ("w1", b"a whole", "cut short"),
+        ("w1", b"", "cut short"),
+        ("w1", b"a whole stale", "checksum"),
+        ("w1", None, "missing"),
+        ("w2", b"stray", "not in .manifest.json"),
+        (".manifest.json", manifest[:-1], "cut short"),
+        (".manifest.json", b"", "cut short"),
+        (".manifest.json", manifest.replace(b"true", b"false"), "did not finish"),
+    ]:
+        lay_out(whole | {name: content})
+        output = shell.run("restore saved", 2)
+        assert cause in output and "Nothing was restored" in output
+    shell.run("fetch w1", 1)
+    lay_out(whole)
+    assert restore(shell, "saved") == {"w1": "restored"}
+    assert fetch(shell, "w1") == b"a whole state"
