@@ -556,12 +556,14 @@ int hearsay_watch_fd(const hearsay_watch* watch);
 typedef struct hearsay_state {
   hearsay_worker_id worker;
   hearsay_stamp stamp;
-  const void* bytes; /* May be null if `size` is 0. */
+  const void* bytes; /* May be null if `size` is 0. Null if they were not asked for. */
   size_t size;
   hearsay_machine_id source;
   uint32_t copies;
   hearsay_stamp newer;
   bool out_of_reach;
+  const hearsay_machine_id* kept_on; /* The machines that `copies` counts. */
+  size_t kept_on_count;
 } hearsay_state;
 
 /* A stamp of zeros lets go. */
@@ -578,6 +580,10 @@ hearsay_code hearsay_query_fetch(hearsay_queries* queries, hearsay_worker_id q,
 /* A `count` of 0 asks about every worker. It must not be read once `queries` is gone. */
 hearsay_code hearsay_snapshot_open(hearsay_queries* queries, const hearsay_worker_id* workers,
                                    size_t count, uint64_t incarnation, hearsay_snapshot** snapshot);
+/* The same, but gives only each version's stamp, size and machines. */
+hearsay_code hearsay_snapshot_open_without_bytes(hearsay_queries* queries,
+                                                 const hearsay_worker_id* workers, size_t count,
+                                                 uint64_t incarnation, hearsay_snapshot** snapshot);
 /* Fails with HEARSAY_EMPTY once each worker has had its turn. */
 hearsay_code hearsay_snapshot_next(hearsay_snapshot* snapshot, int64_t timeout_ns,
                                    const hearsay_state** state);

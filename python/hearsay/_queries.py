@@ -146,9 +146,13 @@ class Queries(Handle):
         *,
         workers: Iterable[int] | None = None,
         incarnation: int = 0,
+        with_bytes: bool = True,
     ) -> Snapshot:
-        """The newest published state in reach of these workers, or else of all."""
-        return Snapshot(self, workers, incarnation, timeout)
+        """The newest published state in reach of these workers, or else of all.
+
+        Without bytes, it gives only each version's stamp, size and machines.
+        """
+        return Snapshot(self, workers, incarnation, timeout, with_bytes)
 
     def members(self) -> list[Member]:
         """The workers that are not retired, in order of id."""

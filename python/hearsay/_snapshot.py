@@ -33,6 +33,7 @@ class Snapshot:
         workers: Iterable[int] | None,
         incarnation: int,
         timeout: float | None,
+        with_bytes: bool = True,
     ) -> None:
         self._queries = queries
         self._deadline = Deadline(timeout)
@@ -40,7 +41,9 @@ class Snapshot:
         ids = None if workers is None else list(workers)
         # To the native call, no ids means all of them.
         self._stream = (
-            None if ids == [] else _native.open_snapshot(queries._handle, ids or (), incarnation)
+            None
+            if ids == []
+            else _native.open_snapshot(queries._handle, ids or (), incarnation, with_bytes)
         )
 
     def _next(self, wait: float) -> State | None:

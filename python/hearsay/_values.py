@@ -220,6 +220,10 @@ class State(NamedTuple):
     copies: int
     newer: Stamp
     out_of_reach: bool
+    size: int = 0
+    """Of the version, even if its bytes were not asked for."""
+    kept_on: list[int] = []
+    """The machines that `copies` counts."""
 
 
 class Presence(NamedTuple):

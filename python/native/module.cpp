@@ -256,10 +256,10 @@ PyObject* wait_for_copies(hearsay_worker* worker, std::uint64_t incarnation, std
 }
 
 PyObject* open_snapshot(hearsay_queries* queries, const WorkerIds& workers,
-                        std::uint64_t incarnation) {
+                        std::uint64_t incarnation, bool with_bytes) {
   hearsay_snapshot* snapshot = nullptr;
-  const auto code =
-      hearsay_snapshot_open(queries, workers.data(), workers.size(), incarnation, &snapshot);
+  const auto open = with_bytes ? hearsay_snapshot_open : hearsay_snapshot_open_without_bytes;
+  const auto code = open(queries, workers.data(), workers.size(), incarnation, &snapshot);
   return capsule<hearsay_snapshot_destroy>(code, snapshot);
 }
 

@@ -381,11 +381,12 @@ PyObject* to_python(const hearsay_health& health) {
 
 PyObject* to_python(const hearsay_state& state) {
   const auto bytes = [&] {
-    return PyBytes_FromStringAndSize(static_cast<const char*>(state.bytes),
-                                     static_cast<Py_ssize_t>(state.size));
+    return PyBytes_FromStringAndSize(
+        static_cast<const char*>(state.bytes),
+        state.bytes != nullptr ? static_cast<Py_ssize_t>(state.size) : 0);
   };
   return record<"State">(state.worker, state.stamp, bytes, state.source, state.copies, state.newer,
-                         state.out_of_reach);
+                         state.out_of_reach, state.size, list(state.kept_on, state.kept_on_count));
 }
 
 PyObject* to_python(const hearsay_status& status) {

@@ -9,16 +9,20 @@ namespace {
 
 const hearsay_state* release(State state) {
   Answer memory;
-  const std::size_t size = state.bytes.size();
+  const bool has_bytes = !state.bytes.empty();
   return memory.release(hearsay_state{
       .worker = state.worker,
       .stamp = to_c(state.stamp),
-      .bytes = memory.list_in_place(std::move(state.bytes), [](std::byte one) { return one; }),
-      .size = size,
+      .bytes = has_bytes
+                   ? memory.list_in_place(std::move(state.bytes), [](std::byte one) { return one; })
+                   : nullptr,
+      .size = state.size,
       .source = state.source,
       .copies = state.copies,
       .newer = to_c(state.newer),
-      .out_of_reach = state.out_of_reach});
+      .out_of_reach = state.out_of_reach,
+      .kept_on = memory.list(state.kept_on, [](MachineId one) { return one; }),
+      .kept_on_count = state.kept_on.size()});
 }
 
 }  // namespace
@@ -57,6 +61,16 @@ hearsay_code hearsay_snapshot_open(hearsay_queries* queries, const hearsay_worke
                                    hearsay_snapshot** snapshot) {
   return guard([&] {
     return hand_over(object(queries)->snapshot(kNever, {{workers, count}, incarnation}), snapshot);
+  });
+}
+
+hearsay_code hearsay_snapshot_open_without_bytes(hearsay_queries* queries,
+                                                 const hearsay_worker_id* workers, size_t count,
+                                                 uint64_t incarnation,
+                                                 hearsay_snapshot** snapshot) {
+  return guard([&] {
+    const SnapshotOptions options{{workers, count}, incarnation, false};
+    return hand_over(object(queries)->snapshot(kNever, options), snapshot);
   });
 }
 

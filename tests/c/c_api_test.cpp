@@ -97,6 +97,17 @@ TEST_F(CApi, StateIsHeldPublishedAndFetched) {
     hearsay_free(state);
   hearsay_snapshot_destroy(snapshot);
   EXPECT_EQ(entries, 4);
+
+  const hearsay_worker_id publisher = 0;
+  ASSERT_OK(hearsay_snapshot_open_without_bytes(queries, &publisher, 1, 0, &snapshot));
+  ASSERT_OK(hearsay_snapshot_next(snapshot, kPatience, &state));
+  EXPECT_EQ(hearsay_stamp_compare(state->stamp, version), 0);
+  EXPECT_EQ(state->bytes, nullptr);
+  EXPECT_EQ(state->size, 3);
+  EXPECT_EQ(state->kept_on_count, state->copies);
+  EXPECT_EQ(std::count(state->kept_on, state->kept_on + state->kept_on_count, state->source), 1);
+  hearsay_free(state);
+  hearsay_snapshot_destroy(snapshot);
 }
 
 TEST_F(CApi, SingleMessagesAreConfirmedAndAnEventLoopCanClose) {

@@ -30,6 +30,9 @@ def test_a_dead_workers_state_is_fetched(fleet, w0, w1):
         states = {state.worker: state.bytes for state in observer.snapshot(PATIENCE)}
         assert states == {0: b"\0precious", 1: b"", 2: b"", 3: b""}
         assert list(observer.snapshot(PATIENCE, workers=[])) == []
+        (bare,) = observer.snapshot(PATIENCE, workers=[w0.id], with_bytes=False)
+        assert (bare.stamp, bare.bytes, bare.size) == (stamp, b"", state.size) == (stamp, b"", 9)
+        assert len(set(bare.kept_on)) == bare.copies > 0
         with pytest.raises(hearsay.Empty):
             observer.fetch(w0.id, PATIENCE, incarnation=stamp.incarnation + 1)
 
