@@ -38,19 +38,26 @@ void list_stuck(StatusBoard& board, const StuckChannel& channel) {
   if (queue != queues.end() && queue->worker == channel.sender) ++queue->stuck_channels;
 }
 
-// The channels that the worker itself refuses sends on. The agent may have no trouble with them.
-void list_refused(StatusBoard& board, Resident& sender, const Context& context) {
+// Lists each once, whether the agent has trouble with it, the worker itself refuses sends on it,
+// or both.
+void list_stuck_channels(StatusBoard& board, Resident& sender, const Context& context) {
   const RefusedChannels& refused = sender.mailbox.header->refused;
-  const Time since = refused.since();
-  if (since == 0 || sender.grant().phase != Phase::running) return;
-  for (std::size_t index = 0; index < context.columns; ++index) {
+  const Time refused_since = sender.grant().phase == Phase::running ? refused.since() : 0;
+  const auto list = [&](WorkerId receiver, Obstacle obstacle, Time since) {
+    list_stuck(board, {sender.id, receiver, obstacle,
+                       Duration(context.now - std::clamp<Time>(since, 0, context.now)),
+                       sender.outbox.channel(receiver).count});
+  };
+  for (std::size_t index = 0; refused_since != 0 && index < context.columns; ++index) {
     const auto receiver = static_cast<WorkerId>(index);
-    if (!refused.has(receiver)) continue;
+    if (refused.has(receiver) && sender.outbox.channel(receiver).stuck_since == 0)
+      list(receiver, Obstacle::outcomes_unread, refused_since);
+  }
+  for (const WorkerId receiver : sender.outbox.listed()) {
     const Channel& channel = sender.outbox.channel(receiver);
-    if (channel.stuck_since != 0 && channel.obstacle == Obstacle::outcomes_unread) continue;
-    list_stuck(board,
-               {sender.id, receiver, Obstacle::outcomes_unread,
-                Duration(context.now - std::clamp<Time>(since, 0, context.now)), channel.count});
+    if (channel.stuck_since == 0) continue;
+    const bool is_refused = refused_since != 0 && refused.has(receiver);
+    list(receiver, is_refused ? Obstacle::outcomes_unread : channel.obstacle, channel.stuck_since);
   }
 }
 
@@ -94,11 +101,9 @@ void publish_status(Context& context, const Network& network, const Exchange& ex
     board.fed_backlogs.count = board.version.count = 0;
     for (const char letter : std::string_view(version())) board.version.push(letter);
     for (const auto& resident : exchange.residents) {
-      list_refused(board, *resident, context);
+      list_stuck_channels(board, *resident, context);
       list_fed_backlogs(board, *resident, context.view);
     }
-    exchange.outbound.for_each_stuck(
-        [&](const StuckChannel& channel) { list_stuck(board, channel); });
   });
 }
 

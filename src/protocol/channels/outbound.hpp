@@ -47,18 +47,6 @@ class Outbound final : Requester {
   // Call each turn.
   void record_fates();
 
-  template <class Visit>
-  void for_each_stuck(Visit visit) const {
-    for (const auto& sender : residents_) {
-      for (const WorkerId receiver : sender->outbox.listed()) {
-        const Channel& channel = sender->outbox.channel(receiver);
-        if (channel.stuck_since == 0) continue;
-        visit(StuckChannel{sender->id, receiver, channel.obstacle,
-                           Duration(context_.now - channel.stuck_since), channel.count});
-      }
-    }
-  }
-
  private:
   struct alignas(kCacheLine) Work {
     ChannelList<4> ready;
