@@ -7,7 +7,7 @@ Version 0.1.2 was tuned to one load, and was two to three times slower under oth
 - **A chain is timed where it starts**, so its time has no clock error. Its starts are an open loop with their own random stream, and only the choice of the next
   worker depends on what arrives. Chains avoid failing machines: otherwise one in six hops would nearly always be lost, and the figure would say nothing about healthy workers.
 - **A split is real.** Stopping an agent leaves its kernel acknowledging, and a proxy would add a hop to every wait. `bench/split` takes a port
-  off a bridge between network namespaces, and the leader times the gap as it does on real machines. My first version put two hosts in one namespace, where they listened on the same ports.
+  off a bridge between network namespaces, and the leader times the gap as it does on real machines. Our first version put two hosts in one namespace, where they listened on the same ports.
 - **Messages that cross a failing machine are no longer counted apart.** That figure assumed one route for each pair. Each outage instead has the worst
   second after its end, since a heal was as bad as the cut.
 - **Peers run the same code on real machines.** NATS has a server on each host, all in one cluster, which gives it the fewest hops. ZeroMQ's queues are bounded in bytes,

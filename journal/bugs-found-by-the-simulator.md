@@ -47,9 +47,9 @@ Five checks were once relaxed further, and four of them hid real faults. They ar
 | A refusal on an idle channel, once 32 others were stuck | In a fleet of 2,000, refusals began at 38, 62 and 487 stuck channels, with a largest message of 1 KiB, 64 KiB and 1 MiB | The send buffer keeps a block for each worker id. The default buffer has room for those of 4,000 workers, and a smaller one grows into spare memory, so no bound that used to start is now too small |
 | Skipping workers whose incarnations came out of order, and any cause around a move or a clone | Nothing, in 3,848 seeds of only moves, clones, kills and closes | The highest incarnation is judged |
 
-An incarnation's row is taken to be what its mailbox holds while its grant is in force. So a
+An incarnation's row is taken to be what its mailbox holds while its permit is in force. So a
 process that has just died still "knows" what its agent merged before noticing, and a new one knows
-its predecessor's row from the moment of the grant.
+its predecessor's row from the moment of the permit.
 
 ## What the first version could not see
 

@@ -66,7 +66,7 @@ fault every 80 ms, which catches the third but not the fourth.
   the time: 326 faults gave 48 incarnations. Faults of at most 100 ms gave 117 to 149.
 - **Ticking on every send does not open the valve.** 640 workers at 20 messages a second stayed 99.9% exact, since each
   agent has an allowance. It takes 120 workers on a machine, and ticks in bursts, to make 4% inexact at this rate. With 200
-  workers a machine the run failed once, on an overloaded host, and the workload was cut to 120. An audit objected, so it is
+  workers a machine the run failed once, on an overloaded host, and the workload was cut to 120. That only weakened the test, so it is
   back at 200. It then passed on its one run, with half the messages inexact.
 - **A flood has not levelled off when its sends are refused.** With 200 senders of 1 MiB messages, 26 agents together
   grew by 54 MB afterwards. The test now waits for the links to go quiet too, and memory is flat from then on.

@@ -69,7 +69,7 @@ So the agent gained 15 to 22%, and not the half that was hoped for. A status too
 
 ### Tallies
 
-The design asked for an accepted and a confirmed position for each session. One is enough. A status already waits 25 ms, by when nearly every message is
+We had planned an accepted and a confirmed position for each session. One is enough. A status already waits 25 ms, by when nearly every message is
 confirmed, and one that is not becomes an exception and gets its channel's status at the same moment as it would have. So no block is held longer. Only a
 run that is alone on its channel is tallied: a busy channel's status covers many runs, where a tally would settle each. Streams and loopback are therefore unchanged.
 

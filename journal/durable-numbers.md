@@ -48,6 +48,6 @@ A scenario failed once, by a race: the worker returned before its first machine'
 file. That agent drew from the old count of moves, so the incarnation was below the one that had run elsewhere. We had
 assumed that an agent which hosts a worker has the worker's version of the file.
 
-Refusing the incarnation after it is granted needs no new field, but each retry would announce a start and a crash. So the
-grant now carries the agent's count of moves, and `open` waits until that is no lower than its own. It checks again after the
-grant, since the agent may have restarted with an older file in between.
+Refusing the incarnation after it is given needs no new field, but each retry would announce a start and a crash. So the
+permit now carries the agent's count of moves, and `open` waits until that is no lower than its own. It checks again after the
+permit, since the agent may have restarted with an older file in between.

@@ -5,7 +5,7 @@
 An agent chose the roomiest send buffers and matrix that fitted its bounds when it made its shared memory, and kept
 them until the next boot. `fleet check` assumed the smallest. So it passed files that running agents refused, and
 then could not restart with: 8 to 12 workers on one of 500 machines, 8 to 18 on one of 3, and 4,000 to 5,000 in all.
-A machine also ran out of grants once 1,024 workers had been on it, and each restart of its agent made a mailbox again
+A machine also ran out of permits once 1,024 workers had been on it, and each restart of its agent made a mailbox again
 for every worker that had left.
 
 ## Options

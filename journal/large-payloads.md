@@ -18,7 +18,7 @@ Nanoseconds to encrypt one record in cache, with AES-128-GCM, on B:
 | 16,384 | 4,099 | 3,655 | 876 | 191 |
 
 On A, the same four sizes take OpenSSL 320, 644, 1,182 and 4,205 ns, and ipsec-mb 86, 388, 977 and 3,966. Version 1.3 uses the vector
-instructions only with AVX-512, so there it gains on small records alone. I had measured on B, and expected its gain everywhere.
+instructions only with AVX-512, so there it gains on small records alone. We had measured on B, and expected its gain everywhere.
 
 OpenSSL 3.0 has no code for the vector AES instructions. At 4 GB a second, its cipher alone is as slow as all of ZeroMQ.
 The kernel's TLS was not an option, since these kernels are built without it.
@@ -60,7 +60,7 @@ from or to the mailbox and ZeroMQ's own, an agent would take about 155 µs, whic
 
 ## More cores
 
-So I built pumps: threads that take one direction of a heavy link off the loop while cores are spare. In b6f5558 one thread
+So we built pumps: threads that take one direction of a heavy link off the loop while cores are spare. In b6f5558 one thread
 sends, and one receives and decrypts. In 2b5fd30 two threads a direction take pieces in turn through both the cipher and the kernel.
 GB a second on A, and CPU a message in all processes, two runs each:
 
@@ -73,7 +73,7 @@ GB a second on A, and CPU a message in all processes, two runs each:
 | Two, with the inbox's ring at 5 MiB and twice the link's queue | 1.23, 1.37 | 651, 604 | 1.17, 1.36 | 3,222, 2,837 |
 | And with a lane of 4 MiB, and a loop that spins for 200 µs | 1.53, 1.77 | 628, 555 | 1.50, 1.37 | 3,133, 3,560 |
 
-I expected twice the rate, and was wrong for two reasons. Moving 200 KB between two of these cores takes about 30 µs at each end, so with
+We expected twice the rate, and were wrong for two reasons. Moving 200 KB between two of these cores takes about 30 µs at each end, so with
 pumps the sending loop's copies rose to 68 µs, and the receiver's decryption to 78. And each handoff is a wake-up, which in a virtual machine costs about as much
 again. With two more stages, the same windows also hold each byte for longer. The best row gains a third, for half as much CPU again and 3 MiB more for each worker, and is still half
 of ZeroMQ's rate. On B, where a copy between cores takes 6 µs, three runs in turn showed no gain either. The pumps were removed in 17c8fc2.

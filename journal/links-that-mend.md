@@ -28,7 +28,7 @@ Two machines in a network namespace, with `nft` dropping packets over 1,400 byte
 | 0.1.2 | None until the program gave up, after 30 s | Nothing |
 | With the padding, at an MTU of 1,500 and of 65,536 | `unknown` after 8.2 s | The cause, after about 1 s |
 
-I expected 5 s, the `delivery_timeout`. The other 3 were the stalled link's last: small frames kept coming the other way until it
+We expected 5 s, the `delivery_timeout`. The other 3 were the stalled link's last: small frames kept coming the other way until it
 was closed, and the timeout counted from when the machine was last heard. It now counts from when the machine stopped answering, and the same run took 5.1 s.
 
 ## A dead first address

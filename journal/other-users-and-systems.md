@@ -31,8 +31,8 @@ The units are checked with `systemd-analyze`, but have not been run under a real
 
 ## Programs that the tests need
 
-Debian's `prometheus`, `nats-server` and `serf` packages each start a server when installed. conda-forge has such programs,
-but a user's Debian has no client for it. So the package is downloaded and unpacked into the build folder, which needs no root.
+Debian's `prometheus`, `nats-server` and `serf` packages each start a server when installed. Other package managers have such programs,
+but a user's Debian has no client for those. So the package is downloaded and unpacked into the build folder, which needs no root.
 
 ## Building elsewhere
 
