@@ -47,8 +47,8 @@ Exit run(const Options& options) {
                                              : Purges::kAnySender;
   const Site site = Site::of(names.fleet(), *names.fleet().machine(worker.machine));
   const MappedView view = must(MappedView::open(site));
-  const Latch<Grant>* grant = view.view().grant(worker.id);
-  if (grant == nullptr || !grant->load().hosted)
+  const Latch<Grant>* permit = view.view().grant(worker.id);
+  if (permit == nullptr || !permit->load().hosted)
     throw Failure(site.no_agent("has no mailbox for worker " + worker.name).value());
   const auto memory = must(os::Mapping::open(site.folder.mailbox(worker.id),
                                              os::Mapping::Access::write, kMappingReserve));

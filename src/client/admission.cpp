@@ -58,14 +58,14 @@ Result<> check_agent(View view, const Applicant& applicant) {
     if (names.empty()) return site.no_agent("is waiting for its start to be recorded");
     return site.no_agent(fmt::format("is waiting for witnesses: {}", fmt::join(names, ", ")));
   }
-  const Latch<Grant>* grant = view.grant(applicant.id);
-  if (grant == nullptr || !grant->load().hosted) {
+  const Latch<Grant>* permit = view.grant(applicant.id);
+  if (permit == nullptr || !permit->load().hosted) {
     return site.no_agent(
         fmt::format("has no mailbox for {}: its fleet file may differ, or its log may say why",
                     applicant.title));
   }
   // It would draw an incarnation below those that the worker has had elsewhere.
-  if (grant->load().moves < applicant.moves) {
+  if (permit->load().moves < applicant.moves) {
     return site.no_agent(
         fmt::format("has not taken up the fleet file that moved {} back", applicant.title));
   }
@@ -91,9 +91,9 @@ Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
       os::Mapping::open(file, os::Mapping::Access::write, mailbox_reserve(view.header->geometry));
   if (!memory) return explain(memory.error());
   // The locked file still has the name, so it is the one that was mapped. While it is locked, the
-  // agent gives its place among the grants to no other worker.
-  const Latch<Grant>* grant = view.grant(applicant.id);
-  if (grant == nullptr || lock->is_unlinked() || memory->size() < needed ||
+  // agent gives its place among the permits to no other worker.
+  const Latch<Grant>* permit = view.grant(applicant.id);
+  if (permit == nullptr || lock->is_unlinked() || memory->size() < needed ||
       reinterpret_cast<const MailboxHeader*>(memory->data())->magic.load() != kMailboxMagic) {
     return unprepared();
   }
@@ -102,13 +102,13 @@ Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
   auto readiness = Readiness::open(folder.bell(applicant.id));
   if (!readiness) return fail(readiness.error());
   const Mailbox mailbox(memory->data(), view.header->geometry);
-  return Seat{std::move(*lock),       std::move(*memory),   mailbox, grant,
-              std::move(*agent_bell), std::move(*readiness)};
+  return Seat{std::move(*lock), std::move(*memory),     mailbox,
+              permit,           std::move(*agent_bell), std::move(*readiness)};
 }
 
 // The request stands through a restart of the agent, as long as the shared memory does.
-Result<> await_grant(MappedView& view, const Seat& seat, const Applicant& applicant,
-                     Time deadline) {
+Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& applicant,
+                      Time deadline) {
   MailboxHeader& header = *seat.mailbox.header;
   const std::uint64_t request =
       Endpoint::request(seat.mailbox, view.now(), applicant.news_subjects);
@@ -117,8 +117,8 @@ Result<> await_grant(MappedView& view, const Seat& seat, const Applicant& applic
     const std::uint32_t seen = header.futex.load();
     header.worker_waits_for.store(kWakeControl);
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    if (const Grant grant = seat.grant->load(); grant.request == request) {
-      if (grant.moves >= applicant.moves) return {};
+    if (const Grant permit = seat.permit->load(); permit.request == request) {
+      if (permit.moves >= applicant.moves) return {};
       break;
     }
     const Time now = os::now();
@@ -127,7 +127,7 @@ Result<> await_grant(MappedView& view, const Seat& seat, const Applicant& applic
     os::futex_wait(header.futex, seen, std::min(deadline, now + kLifeEvery));
   }
   return check_agent(view.view(), applicant).and_then([&]() -> Result<> {
-    return applicant.site.no_agent("has not granted an incarnation to " + applicant.title);
+    return applicant.site.no_agent("has not given an incarnation to " + applicant.title);
   });
 }
 
@@ -138,9 +138,9 @@ Result<Admission> attempt(Applicant& applicant, Time deadline) {
   auto seat = take_seat(view->view(), applicant, deadline);
   if (!seat) return fail(seat.error());
   // However short the timeout, an agent that is running gets the time to answer.
-  const auto granted =
-      await_grant(*view, *seat, applicant, std::max(deadline, os::now() + kSecond));
-  if (!granted) return fail(granted.error());
+  const auto permitted =
+      await_permit(*view, *seat, applicant, std::max(deadline, os::now() + kSecond));
+  if (!permitted) return fail(permitted.error());
   return Admission{std::move(*view), std::move(*seat), std::move(applicant.directory)};
 }
 

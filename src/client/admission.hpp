@@ -1,4 +1,4 @@
-// Opening a worker: finding its agent, taking its name and being granted an incarnation.
+// Opening a worker: finding its agent, taking its name and being given an incarnation.
 #pragma once
 
 #include "client/directory.hpp"
@@ -13,12 +13,12 @@ struct Seat {
   os::LockFile lock;
   os::Mapping memory;
   Mailbox mailbox;
-  const Latch<Grant>* grant;
+  const Latch<Grant>* permit;
   os::Bell agent_bell;
   Readiness readiness;
 };
 
-// The grant answers this process's request: an `Endpoint` can be made.
+// The permit answers this process's request: an `Endpoint` can be made.
 struct Admission {
   MappedView view;
   Seat seat;

@@ -28,21 +28,21 @@ std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now,
   return mailbox.header->request.fetch_add(1) + 1;
 }
 
-Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Grant>& grant, Confirm confirm, Time now,
-                   Heir heir, SpareMemory spare)
+Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Grant>& permit, Confirm confirm,
+                   Time now, Heir heir, SpareMemory spare)
     : view_(view),
       mailbox_(taken_over(mailbox, view.column_count())),
-      live_grant_(&grant),
-      grant_(grant.load()),
+      live_permit_(&permit),
+      permit_(permit.load()),
       confirm_(confirm),
       buffer_(mailbox, view.column_count(), std::move(spare)),
-      ledger_(mailbox, buffer_, grant_, heir, view.column_count()),
-      stamp_{grant_.incarnation, 0},
-      head_(grant_.inbox_start),
-      tail_(grant_.inbox_start),
-      claim_(grant_.inbox_start) {
+      ledger_(mailbox, buffer_, permit_, heir, view.column_count()),
+      stamp_{permit_.incarnation, 0},
+      head_(permit_.inbox_start),
+      tail_(permit_.inbox_start),
+      taken_(permit_.inbox_start) {
   mailbox_.header->refusals.store(0);
-  mailbox_.header->letters_taken.store(grant_.letters_start);
+  mailbox_.header->letters_taken.store(permit_.letters_start);
   mailbox_.header->inbox_head.store(head_);
   mailbox_.header->inbox_claim.store(head_);
   mailbox_.header->inbox_read.store(head_);
@@ -254,12 +254,12 @@ const std::byte* Endpoint::take_letter() {
     if (length_at(offset) == Letterhead::kWrap) end += capacity - std::exchange(offset, 0);
     const std::size_t size = letter_bytes(length_at(offset));
     end += size;
-    if (mailbox_.header->inbox_claim.compare_exchange_strong(claim_, end)) {
-      head_ = claim_ = end;
+    if (mailbox_.header->inbox_claim.compare_exchange_strong(taken_, end)) {
+      head_ = taken_ = end;
       head_offset_ = offset + size < capacity ? offset + size : 0;
       return mailbox_.inbox + offset;
     }
-    head_ = claim_ & ~kLettersWithdrawn;
+    head_ = taken_ & ~kLettersWithdrawn;
     head_offset_ = head_ % capacity;
     mailbox_.header->inbox_head.store(head_, std::memory_order_release);
     ring_reasons_ |= kRingForRest;
@@ -283,7 +283,7 @@ void Endpoint::note_reading(const Letterhead& letter) {
 }
 
 void Endpoint::pass_letter() {
-  mailbox_.header->letters_taken.store(grant_.letters_start + ++letters_passed_,
+  mailbox_.header->letters_taken.store(permit_.letters_start + ++letters_passed_,
                                        std::memory_order_release);
   mailbox_.header->inbox_read.store(head_, std::memory_order_release);
 }
@@ -364,7 +364,7 @@ void Endpoint::stop_receiving() {
 bool Endpoint::drained() const {
   // The agent queues nothing after it has seen the stop, so this order makes the count final.
   if (mailbox_.header->stop_seen.load() != incarnation()) return false;
-  return mailbox_.header->inbox.load().letters <= grant_.letters_start + letters_passed_;
+  return mailbox_.header->inbox.load().letters <= permit_.letters_start + letters_passed_;
 }
 
 std::optional<Bytes> Endpoint::payload_in_hand() const {
@@ -415,7 +415,7 @@ bool Endpoint::take_ring() {
 Stats Endpoint::stats() {
   Stats stats = stats_;
   const std::uint64_t taken =
-      grant_.letters_start + letters_passed_ + mailbox_.header->drops.void_letters.load();
+      permit_.letters_start + letters_passed_ + mailbox_.header->drops.void_letters.load();
   stats.unread = std::max(mailbox_.header->inbox.load().letters, taken) - taken;
   stats.send_buffer_bytes = buffer_.bytes_in_use();
   stats.send_buffer_capacity = buffer_.capacity();

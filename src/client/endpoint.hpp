@@ -18,15 +18,15 @@ inline bool lacks_room(const Result<MessageId>& result) {
 class Endpoint final : public Asker {
  public:
   // Opening takes three steps. With the worker's lock held and a `Grant` that is `hosted`, call
-  // `request` and ring the agent's bell. Wait (kWakeControl) until the grant names that request.
+  // `request` and ring the agent's bell. Wait (kWakeControl) until the permit names that request.
   // Then construct the endpoint.
   static std::uint64_t request(const Mailbox& mailbox, Time now,
                                const NewsSubjects& news_subjects = {});
-  Endpoint(View view, Mailbox mailbox, const Latch<Grant>& grant, Confirm confirm, Time now,
+  Endpoint(View view, Mailbox mailbox, const Latch<Grant>& permit, Confirm confirm, Time now,
            Heir heir = {}, SpareMemory spare = {});
 
-  [[nodiscard]] WorkerId id() const override { return grant_.worker; }
-  [[nodiscard]] Incarnation incarnation() const override { return grant_.incarnation; }
+  [[nodiscard]] WorkerId id() const override { return permit_.worker; }
+  [[nodiscard]] Incarnation incarnation() const override { return permit_.incarnation; }
   [[nodiscard]] Stamp knows(WorkerId q) const override;
   void learn(WorkerId q, Stamp stamp) override;
 
@@ -55,8 +55,8 @@ class Endpoint final : public Asker {
   // The agent has ended this incarnation, or the machine was superseded.
   [[nodiscard]] bool evicted() const {
     return view_.header->superseded.load(std::memory_order_relaxed) != 0 ||
-           live_grant_->read([&](const Grant& grant) {
-             return grant.incarnation != grant_.incarnation || grant.phase != Phase::running;
+           live_permit_->read([&](const Grant& permit) {
+             return permit.incarnation != permit_.incarnation || permit.phase != Phase::running;
            });
   }
 
@@ -126,12 +126,12 @@ class Endpoint final : public Asker {
 
   View view_;
   Mailbox mailbox_;
-  const Latch<Grant>* live_grant_;
-  Grant grant_;
+  const Latch<Grant>* live_permit_;
+  Grant permit_;
   Confirm confirm_;
   SendBuffer buffer_;
   Ledger ledger_;
-  StateWriter state_{mailbox_, grant_.incarnation};
+  StateWriter state_{mailbox_, permit_.incarnation};
 
   Stamp stamp_;
   Time interval_ends_ = 0;
@@ -151,7 +151,7 @@ class Endpoint final : public Asker {
   std::uint64_t tail_;
   std::uint64_t letters_passed_ = 0;  // Handed over or skipped.
   std::optional<WorkerId> heard_;     // Marked by `take_ring`, whose fence it shares.
-  std::uint64_t claim_;               // What `inbox_claim` holds, unless the agent has moved it.
+  std::uint64_t taken_;               // What `inbox_claim` holds, unless the agent has moved it.
   std::optional<MessageId> last_received_;
   WorkerId last_sender_ = 0;
   Bytes last_payload_;

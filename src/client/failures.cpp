@@ -4,10 +4,10 @@
 
 namespace hearsay {
 
-Failures::Failures(const Mailbox& mailbox, const Grant& grant, Heir heir, std::size_t columns)
+Failures::Failures(const Mailbox& mailbox, const Grant& permit, Heir heir, std::size_t columns)
     : log_(mailbox.header->failures),
       places_(mailbox.failures),
-      incarnation_(grant.incarnation),
+      incarnation_(permit.incarnation),
       heir_(heir) {
   const std::uint64_t collected_by = log_.collected_by.load();
   const auto is_left = [&](Incarnation holder) {
@@ -16,10 +16,10 @@ Failures::Failures(const Mailbox& mailbox, const Grant& grant, Heir heir, std::s
   // The first start on a machine cannot be told from the first after it was wiped. Each word is
   // written before the one that it replaces, in case this process dies in between.
   lost_ = log_.lost.load() != 0 || is_left(log_.overflowed.load()) ||
-          log_.records_from.load() != grant.first_binding;
+          log_.records_from.load() != permit.first_binding;
   if (lost_) log_.lost.store(incarnation_);
   log_.overflowed.store(0);
-  log_.records_from.store(grant.first_binding);
+  log_.records_from.store(permit.first_binding);
 
   const std::size_t used = std::min<std::uint64_t>(log_.used.load(), places_.size());
   for (LoggedFailure& place : places_.first(used)) {

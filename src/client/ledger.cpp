@@ -19,14 +19,14 @@ std::string describe(const MessageId& first, const MessageId& last) {
 
 }  // namespace
 
-Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant& grant, Heir heir,
+Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant& permit, Heir heir,
                std::size_t columns)
     : mailbox_(mailbox),
-      self_(grant.worker),
-      incarnation_(grant.incarnation),
-      first_recorded_(grant.first_binding),
+      self_(permit.worker),
+      incarnation_(permit.incarnation),
+      first_recorded_(permit.first_binding),
       jumps_(mailbox.header->jumps.load()),
-      failures_(mailbox, grant, heir, columns) {
+      failures_(mailbox, permit, heir, columns) {
   channels_.reserve(columns);
   unreported_.reserve(columns);
   inherited_.reserve(columns);

@@ -23,7 +23,7 @@ std::size_t blocks_to_keep(const Geometry& geometry, std::size_t total) {
 SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory spare)
     : mailbox_(mailbox),
       spare_(std::move(spare)),
-      claimed_(mailbox.send_extent()),
+      allocated_(mailbox.send_extent()),
       columns_(columns),
       submitted_(mailbox.header->submitted.load()),
       releases_seen_(mailbox.header->releases.load()),
@@ -35,7 +35,7 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory 
   busy_.reserve(columns);
   held_.reserve(total);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> inherited;
-  for (std::uint32_t block = 0; block < claimed_; ++block) {
+  for (std::uint32_t block = 0; block < allocated_; ++block) {
     const std::uint64_t ticket = mailbox.tickets[block].load();
     if (ticket > submitted_) {
       mailbox.tickets[block].store(0);
@@ -84,8 +84,8 @@ std::size_t SendBuffer::idle_blocks() const {
   return std::min(std::max(columns_, kSmallFleet), most_kept_);
 }
 
-// The blocks for idle channels are claimed too, so that a lower limit cannot take them away.
-std::uint32_t SendBuffer::claim_for(std::uint32_t extent) const {
+// The blocks for idle channels are allocated too, so that a lower limit cannot take them away.
+std::uint32_t SendBuffer::allocation_for(std::uint32_t extent) const {
   const std::size_t with_idle = extent == 0 ? 0 : extent + idle_blocks();
   return std::max(extent, static_cast<std::uint32_t>(std::min<std::size_t>(limit_, with_idle)));
 }
@@ -95,7 +95,7 @@ std::uint32_t SendBuffer::claim_for(std::uint32_t extent) const {
 void SendBuffer::spare_idle_channels(const std::vector<bool>& used) {
   const std::size_t needed = idle_blocks() - std::min(idle_blocks(), busy_.size());
   auto free = static_cast<std::size_t>(std::count(used.begin(), used.begin() + limit_, false));
-  for (; free < needed && limit_ < claimed_; ++limit_) free += used[limit_] ? 0 : 1;
+  for (; free < needed && limit_ < allocated_; ++limit_) free += used[limit_] ? 0 : 1;
   if (limit_ > target_) extent_ = std::max(extent_, limit_);
 }
 
@@ -121,9 +121,9 @@ void SendBuffer::spare_idle_channels(const std::vector<bool>& used) {
   }
   spare_idle_channels(used);
   stragglers_ = static_cast<std::size_t>(std::count(used.begin() + limit_, used.end(), true));
-  // Only `extend` may raise the claim, since it checks the agent's limit afterwards.
-  claimed_ = std::min(claimed_, claim_for(extent_));
-  mailbox_.header->send_extent.store(claimed_);
+  // Only `extend` may raise the allocation, since it checks the agent's limit afterwards.
+  allocated_ = std::min(allocated_, allocation_for(extent_));
+  mailbox_.header->send_extent.store(allocated_);
   if (const std::uint32_t kept = std::max({extent_, limit_, reserved()});
       kept < total && spare_.release) {
     std::ranges::for_each(mailbox_.send_memory(kept, total), spare_.release);
@@ -153,12 +153,12 @@ bool SendBuffer::extend(std::size_t blocks) {
   constexpr std::size_t kStep = 64;
   const auto wanted = static_cast<std::uint32_t>(
       std::min<std::size_t>(limit_, extent_ + std::max(kStep, blocks - free_.size())));
-  const std::uint32_t claim = claim_for(wanted);
+  const std::uint32_t allocation = allocation_for(wanted);
   MailboxHeader& header = *mailbox_.header;
-  header.send_growth.store(claim);
-  const bool is_allowed = header.send_limit.load() >= claim;
-  const bool is_allocated = is_allowed && allocate(claimed_, claim);
-  if (is_allocated) header.send_extent.store(claimed_ = claim);
+  header.send_growth.store(allocation);
+  const bool is_allowed = header.send_limit.load() >= allocation;
+  const bool is_allocated = is_allowed && allocate(allocated_, allocation);
+  if (is_allocated) header.send_extent.store(allocated_ = allocation);
   header.send_growth.store(0);
   if (!is_allowed) refit();
   if (!is_allocated) return false;

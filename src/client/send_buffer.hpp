@@ -82,7 +82,7 @@ class SendBuffer {
   void end_freeing();
   void reclaim();
   [[nodiscard]] std::size_t idle_blocks() const;
-  [[nodiscard]] std::uint32_t claim_for(std::uint32_t extent) const;
+  [[nodiscard]] std::uint32_t allocation_for(std::uint32_t extent) const;
   void spare_idle_channels(const std::vector<bool>& used);
   void refit();
   [[nodiscard]] bool allocate(std::uint32_t first, std::uint32_t end) const;
@@ -99,7 +99,7 @@ class SendBuffer {
   std::vector<WorkerId> busy_;  // The channels that hold blocks.
   std::uint32_t limit_ = 0;     // Of the blocks that may be used.
   std::uint32_t target_ = 0;    // The same, once stuck messages no longer keep it higher.
-  std::uint32_t claimed_;       // The blocks below this are allocated, and stay so.
+  std::uint32_t allocated_;     // The blocks below this are allocated, and stay so.
   std::size_t columns_;
   std::uint32_t with_spare_ = 0;  // The blocks allocated, if that is more than were reserved.
   std::uint32_t extent_ = 0;      // The blocks from here on are neither held nor in `free_`.

@@ -5,7 +5,7 @@
 
 namespace hearsay {
 
-// Call once the letter is claimed, and before its reading is recorded. If it has expired, or is
+// Call once the letter is taken, and before its reading is recorded. If it has expired, or is
 // purged or void, this records that and returns true. Otherwise it logs any gap before it. `place`
 // is where it lies in the inbox.
 bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std::byte* place,

@@ -26,7 +26,7 @@ std::uint64_t this_process() {
 SeatedWorker::SeatedWorker(Admission admission, const WorkerOptions& options)
     : Answering(std::move(admission.view), std::move(admission.directory)),
       seat_(std::move(admission.seat)),
-      endpoint_(view_.view(), seat_.mailbox, *seat_.grant, options.confirm, view_.now(),
+      endpoint_(view_.view(), seat_.mailbox, *seat_.permit, options.confirm, view_.now(),
                 {options.inherit, this_process()},
                 {[this](auto part) { return seat_.memory.allocate(part).has_value(); },
                  [this](auto part) { seat_.memory.release(part); },

@@ -106,7 +106,7 @@ struct InboxState {
   std::uint64_t written = 0;   // Overflow bytes up to here are in files or no longer needed.
   std::uint64_t refilled = 0;  // Overflow bytes up to here have moved on to the inbox.
   std::uint64_t letters = 0;
-  Binding binding = 0;  // Whose letters these are. If the grant names another, they are void.
+  Binding binding = 0;  // Whose letters these are. If the permit names another, they are void.
   // The newest acceptance is published by the same store as its letter. A new agent copies it to
   // the channel's entry, in case the old one died in between.
   Accepted last;
@@ -120,7 +120,7 @@ inline constexpr std::uint64_t kLettersWithdrawn = 1;
 
 // Reasons to wake a worker. The first three are the public `Interest` bits.
 inline constexpr std::uint32_t kWakeCopies = 64;    // `StateHeader::copied` rose.
-inline constexpr std::uint32_t kWakeControl = 128;  // Its grant changed, or its stop was seen.
+inline constexpr std::uint32_t kWakeControl = 128;  // Its permit changed, or its stop was seen.
 inline constexpr std::uint32_t kWakeAll =
     kMessages | kOutcomes | kRoom | kWakeCopies | kWakeControl;
 // Reasons shifted by this ask for the worker's bell instead of its futex.
@@ -193,7 +193,7 @@ struct MailboxHeader {
   NewsSubjects news_subjects;  // Worker, before it raises `request`.
   FailureLog failures;         // Worker.
   Drops drops;
-  Latch<NumberJumps> jumps;  // Agent, before the grant that makes one.
+  Latch<NumberJumps> jumps;  // Agent, before the permit that makes one.
 };
 
 // The layout of a machine's mailboxes and matrix, fixed when its shared memory is first made. Of

@@ -73,7 +73,7 @@ Result<> Exchange::follow_fleet() {
     if (entry.retired) matrix.forget(entry.id);
   }
   for (const auto& resident : residents) {
-    if (!resident->grant().hosted) inbound.tell_all(*resident);
+    if (!resident->permit().hosted) inbound.tell_all(*resident);
   }
   return {};
 }
@@ -144,7 +144,7 @@ void Exchange::tick(unsigned phase) {
     report_life(*resident);
     // Its successor has started elsewhere, under a fleet file that has not come here yet.
     const WorkerEntry* entry = context_.fleet.worker(resident->id);
-    if (resident->grant().hosted && entry != nullptr &&
+    if (resident->permit().hosted && entry != nullptr &&
         roster.life(resident->id).incarnation >> kMovesShift > entry->moves) {
       resident->evict();
       inbound.tell_all(*resident);
@@ -225,7 +225,7 @@ bool Exchange::has_told_lives() const {
 
 bool Exchange::has_unread() const {
   return std::ranges::any_of(residents, [](const auto& one) {
-    return one->grant().phase == Phase::running && one->inbox.unread() != 0;
+    return one->permit().phase == Phase::running && one->inbox.unread() != 0;
   });
 }
 

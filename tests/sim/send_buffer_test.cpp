@@ -94,7 +94,7 @@ TEST_P(StuckChannels, LeaveThatRoomPastALoweredLimitUntilTheyEnd) {
     }
   }
   const Mailbox& mailbox = sender->mailbox();
-  const std::uint32_t claimed = mailbox.send_extent();
+  const std::uint32_t allocated = mailbox.send_extent();
   const auto held = [&] { return sender->endpoint().stats().send_buffer_bytes / kSendBlockBytes; };
   const auto limit = static_cast<std::uint32_t>(held() - 100);
   mailbox.header->send_limit.store(limit);
@@ -103,7 +103,7 @@ TEST_P(StuckChannels, LeaveThatRoomPastALoweredLimitUntilTheyEnd) {
     ASSERT_TRUE(send(peer, 200)) << "with " << peer - 1 << " stuck";
     ASSERT_FALSE(send(peer, 8));
   }
-  EXPECT_LE(mailbox.send_extent(), claimed);
+  EXPECT_LE(mailbox.send_extent(), allocated);
 
   for (auto& ticket : std::span(mailbox.tickets, mailbox.send_extent())) ticket.store(0);
   mailbox.header->releases.fetch_add(1);

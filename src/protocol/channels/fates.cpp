@@ -36,7 +36,7 @@ std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settl
   };
   add(forgotten, Fate::unknown);
   // Only a sender that has lost its records asks about what an earlier reader took.
-  if (!has_ended && reading.reader != receiver.grant().incarnation)
+  if (!has_ended && reading.reader != receiver.permit().incarnation)
     add(reading.mark, Fate::unknown);
   for (const Gap& gap : gaps) {
     if (runs.size() + 4 > kMostRuns || !add_handed_over(gap.after)) return runs;

@@ -123,7 +123,7 @@ void Inbound::on_reset(MachineId machine) {
 // Null unless that is the receiver's present binding, and it has a contact for the sender.
 Resident* Inbound::addressee(ChannelName name, Binding binding) const {
   Resident* receiver = residents_.find(name.receiver);
-  if (receiver == nullptr || binding == 0 || binding != receiver->grant().binding) return nullptr;
+  if (receiver == nullptr || binding == 0 || binding != receiver->permit().binding) return nullptr;
   return receiver->meet(name.sender) ? receiver : nullptr;
 }
 
@@ -278,7 +278,7 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
   holders_.absorb(receiver);
   named_.list(receiver, sender, row, cells_);
   RoomGrants& grants = receiver.grants;
-  const std::size_t kept = grants.has_claims() ? grants.kept_from(sender) : 0;
+  const std::size_t kept = grants.has_accounts() ? grants.kept_from(sender) : 0;
   std::size_t used = 0;
   std::size_t refused = 0;
   Letterhead letter{.sender = sender, .mark = run.first, .arrived_at = context_.now};
@@ -318,7 +318,7 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
     used += granted;
     ++queued;
   }
-  if (queued != 0 && grants.has_claims()) grants.use(sender, used, context_.now);
+  if (queued != 0 && grants.has_accounts()) grants.use(sender, used, context_.now);
   if (refused != 0) {
     grants.refuse(sender, refused, session.round_trip(), context_.now);
   } else if (run.request) {
@@ -374,7 +374,7 @@ void Inbound::poll(Resident& resident) {
   resident.is_reading() ? resident.sweeper.advance(senders_) : resident.sweeper.stop();
   if (resident.gaps.advance(senders_)) resident.wake_for(kMessages);
   for (const WorkerId sender : senders_) owe_status(resident, sender);
-  if (resident.grants.has_claims() || resident.inbox.spilled_bytes() != 0) grant_room(resident);
+  if (resident.grants.has_accounts() || resident.inbox.spilled_bytes() != 0) grant_room(resident);
   if (resident.inbox.advance(resident.grants.keeps_up(context_.now))) resident.wake_for(kMessages);
 }
 

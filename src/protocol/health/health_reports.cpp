@@ -98,7 +98,7 @@ std::int32_t HealthReports::growth_of(const Local& local) {
 }
 
 BacklogRecord HealthReports::backlog_of(Resident& resident, const Local& local) const {
-  if (resident.grant().phase != Phase::running) return {};
+  if (resident.permit().phase != Phase::running) return {};
   const Time age = resident.inbox.oldest_age();
   if (Duration(age) < Backlog::kLeastAge) return {};
   BacklogRecord backlog{.oldest_at = context_.now - age, .growth = growth_of(local)};
@@ -126,23 +126,23 @@ void HealthReports::put_news(bool is_regular, Buffer& out) {
     std::erase_if(locals_, [&](const auto& one) { return residents_.find(one.first) == nullptr; });
   }
   for (const auto& resident : residents_) {
-    const Grant& grant = resident->grant();
-    if (!grant.hosted || (!is_due && grant.crashes.total == 0)) continue;
+    const Grant& permit = resident->permit();
+    if (!permit.hosted || (!is_due && permit.crashes.total == 0)) continue;
     Local& local = locals_[resident->id];
     const bool has_crashed =
-        std::exchange(local.crashes_told, grant.crashes.total) != grant.crashes.total;
+        std::exchange(local.crashes_told, permit.crashes.total) != permit.crashes.total;
     if (!is_due && !has_crashed) continue;
     std::shift_left(local.samples.begin(), local.samples.end(), 1);
     local.samples.back() = {now, resident->life().unread};
 
-    const HealthRecord report{.incarnation = grant.incarnation,
+    const HealthRecord report{.incarnation = permit.incarnation,
                               .reported_at = now,
                               .busy_until = resident->busy_until(),
                               .backlog = backlog_of(*resident, local),
-                              .crashes = grant.crashes,
+                              .crashes = permit.crashes,
                               .slowness = resident->slowness};
     const bool has_news = has_crashed || report.busy_until != 0 || report.backlog.senders != 0 ||
-                          report.slowness.percent != 0 || grant.crashes.is_loop(now);
+                          report.slowness.percent != 0 || permit.crashes.is_loop(now);
     // One more report after the last with news ends it at once.
     if (!std::exchange(local.had_news, has_news) && !has_news) continue;
     put_report(out, resident->id, report);

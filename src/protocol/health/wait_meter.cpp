@@ -31,7 +31,7 @@ void WaitMeter::on_trace(MachineId machine, Reader& in) {
   if (!in.ok() || sample.weight == 0 || sample.name.sender >= context_.columns ||
       receiver == nullptr || is_unknown(left_at))
     return;
-  sample.reader = receiver->grant().incarnation;
+  sample.reader = receiver->permit().incarnation;
   add_way(sample, left_at, is_sender_starved);
   unread_.add(sample);
 }
@@ -60,7 +60,7 @@ void WaitMeter::add_way(WaitSample& sample, Time left_at, bool is_sender_starved
 bool WaitMeter::follow(WaitSample& sample) {
   Resident* receiver = residents_.find(sample.name.receiver);
   if (receiver == nullptr || !receiver->is_reading() ||
-      receiver->grant().incarnation != sample.reader)
+      receiver->permit().incarnation != sample.reader)
     return true;
   const Contact contact = receiver->mailbox.contact(sample.name.sender);
   if (contact.drops.last() >= sample.mark) return true;

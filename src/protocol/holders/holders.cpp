@@ -162,7 +162,7 @@ void Holders::gather(WorkerId subject, bool with_readings, Stamp bar) {
   candidates_.clear();
   for (const auto& resident : residents_) {
     effort_ += with_readings ? 3 : 1;
-    const Incarnation incarnation = resident->grant().incarnation;
+    const Incarnation incarnation = resident->permit().incarnation;
     const Stamp known = resident->row.row().get(subject);
     if (!known.known() || resident->id == subject || !roster_.is_alive(resident->id, incarnation))
       continue;
@@ -298,7 +298,7 @@ bool Holders::is_my_turn(WorkerId subject) {
 bool Holders::have_all_read_current(WorkerId subject) const {
   return std::ranges::all_of(residents_, [&](const auto& resident) {
     return resident->id == subject ||
-           !roster_.is_alive(resident->id, resident->grant().incarnation) ||
+           !roster_.is_alive(resident->id, resident->permit().incarnation) ||
            resident->mailbox.contact(subject).read.load().mark.incarnation >=
                roster_.life(subject).incarnation;
   });

@@ -11,12 +11,12 @@ Contacts::Contacts(const Context& context, const Mailbox& mailbox)
     : context_(context), mailbox_(mailbox), version_(mailbox.header->contacts_version.load() + 1) {
   mailbox_.own_slots = &slots_;
   grow();
-  const std::size_t claimed =
+  const std::size_t used =
       std::min<std::size_t>(mailbox.header->contacts_used.load(), context.columns + 1);
   // All that was used is allocated already, unless the worker has changed the count.
-  owners_.assign(claimed > 1 && reserve(claimed) ? claimed : 1, kNobody);
+  owners_.assign(used > 1 && reserve(used) ? used : 1, kNobody);
   if (owners_.size() == 1) return;
-  for (const std::span<std::byte> part : mailbox.contact_memory(0, claimed))
+  for (const std::span<std::byte> part : mailbox.contact_memory(0, used))
     mailbox.header->agent_redo.finish(part);
   for (std::size_t index = 0; index < slots_.size(); ++index) {
     const auto worker = static_cast<WorkerId>(index);

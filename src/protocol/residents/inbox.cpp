@@ -25,38 +25,38 @@ void put_letterhead(const Letterhead& letter, std::byte* place) {
 
 }  // namespace
 
-Inbox::Inbox(Context& context, const Mailbox& mailbox, const Grant& grant)
+Inbox::Inbox(Context& context, const Mailbox& mailbox, const Grant& permit)
     : context_(context),
       tuning_(context.tuning.residents),
       mailbox_(mailbox),
-      worker_(grant.worker),
-      reader_(grant.incarnation),
+      worker_(permit.worker),
+      reader_(permit.incarnation),
       state_(mailbox.header->inbox.load()),
-      head_(grant.inbox_start),
+      head_(permit.inbox_start),
       // The last agent may have begun a write that it never recorded.
       has_files_(state_.overflow_tail != 0) {
   const std::uint64_t held = state_.overflow_tail - std::max(state_.written, state_.refilled);
   if (state_.tail % 8 != 0 || state_.tail < head_ || held > mailbox.geometry.overflow_bytes ||
       std::max(state_.tail, state_.overflow_tail) >> 62 != 0) {
     ++context_.metrics.malformed_input;
-    state_ = {.tail = head_, .binding = grant.binding, .last = {}};
+    state_ = {.tail = head_, .binding = permit.binding, .last = {}};
     state_.damaged = 1;
   }
   if (state_.last.binding != 0 && state_.last_sender < context.columns &&
       mailbox.slot(state_.last_sender) != 0) {
     mailbox_.contact(state_.last_sender).accepted.store(state_.last);
   }
-  if (state_.binding != grant.binding) restart(grant);
+  if (state_.binding != permit.binding) restart(permit);
 }
 
-void Inbox::restart(const Grant& grant) {
-  head_ = std::max(head_, grant.inbox_start);
-  reader_ = grant.incarnation;
-  state_.binding = grant.binding;
+void Inbox::restart(const Grant& permit) {
+  head_ = std::max(head_, permit.inbox_start);
+  reader_ = permit.incarnation;
+  state_.binding = permit.binding;
   state_.damaged = 0;
   state_.staged = Staged::none;
   state_.refilled = state_.overflow_tail;
-  state_.letters = std::max(grant.letters_start,
+  state_.letters = std::max(permit.letters_start,
                             std::min(state_.letters, mailbox_.header->letters_taken.load()));
   mailbox_.header->inbox.store(state_);
 }
@@ -219,14 +219,14 @@ void Inbox::note_damage() {
                 " cannot be read back: its messages fail back to their senders");
 }
 
-// The worker takes each letter by moving the claim, and moves `inbox_read` up to it once it has
+// The worker takes each letter by moving `inbox_claim`, and moves `inbox_read` up to it once it has
 // recorded the reading. So if this exchange succeeds, the channels' read marks are final.
 void Inbox::withdraw_ring() {
   MailboxHeader& header = *mailbox_.header;
   if (header.stamp.load().incarnation != reader_) return;  // It has yet to set both words.
-  std::uint64_t claim = header.inbox_claim.load();
-  if ((claim & kLettersWithdrawn) != 0 || claim == header.inbox_read.load()) {
-    header.inbox_claim.compare_exchange_strong(claim, state_.tail | kLettersWithdrawn);
+  std::uint64_t taken = header.inbox_claim.load();
+  if ((taken & kLettersWithdrawn) != 0 || taken == header.inbox_read.load()) {
+    header.inbox_claim.compare_exchange_strong(taken, state_.tail | kLettersWithdrawn);
   }
 }
 

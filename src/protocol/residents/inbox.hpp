@@ -10,7 +10,7 @@ namespace hearsay {
 class Inbox {
  public:
   // Carries on from the state that the mailbox holds.
-  Inbox(Context& context, const Mailbox& mailbox, const Grant& grant);
+  Inbox(Context& context, const Mailbox& mailbox, const Grant& permit);
 
   [[nodiscard]] bool has_room(std::size_t payload_bytes);
   [[nodiscard]] QueueLevel level();
@@ -31,8 +31,8 @@ class Inbox {
   void on_written(bool ok);
   void on_read(bool ok);
 
-  // Forgets what has not reached the worker's ring, and starts the queue that the grant names.
-  void restart(const Grant& grant);
+  // Forgets what has not reached the worker's ring, and starts the queue that the permit names.
+  void restart(const Grant& permit);
   // Letters were lost. The queue takes no more, and must be restarted once its ring is read.
   [[nodiscard]] bool damaged() const { return state_.damaged != 0; }
   // Or withdrawn, because the worker took too long over a damaged queue.
@@ -50,7 +50,7 @@ class Inbox {
   [[nodiscard]] std::uint64_t unread() const;
   [[nodiscard]] std::uint64_t unread_from(WorkerId sender) const;
   // Where the worker's next letter starts.
-  [[nodiscard]] std::uint64_t claimed();
+  [[nodiscard]] std::uint64_t taken();
   // The last message from the sender that the worker has taken, or is taking this moment.
   [[nodiscard]] Mark handed_over(WorkerId sender) const;
   // Reads and checks the head of a spilled letter. False if it is damaged, or has yet to be read

@@ -17,7 +17,7 @@ std::uint64_t Inbox::unread_from(WorkerId sender) const {
                                  accepted.letters - accepted.letters_before);
 }
 
-std::uint64_t Inbox::claimed() {
+std::uint64_t Inbox::taken() {
   return std::clamp(mailbox_.header->inbox_claim.load() / 8 * 8, head(), state_.tail);
 }
 
@@ -55,7 +55,7 @@ bool Inbox::read_staged(Letterhead& letter, std::vector<std::byte>& body) const 
 }
 
 Time Inbox::oldest_age() {
-  const std::uint64_t position = claimed();
+  const std::uint64_t position = taken();
   if (unread() == 0) return 0;
   if (position == state_.tail) {
     const Time since = mailbox_.header->spilled_since.load(std::memory_order_relaxed);
@@ -66,15 +66,15 @@ Time Inbox::oldest_age() {
   return context_.now - letter.arrived_at;
 }
 
-// The worker claims a letter, records it, and only then moves `inbox_read`. So at most the letter
-// between the two is unrecorded. Whatever it claims after this look sees all that was voided
+// The worker takes a letter, records it, and only then moves `inbox_read`. So at most the letter
+// between the two is unrecorded. Whatever it takes after this look sees all that was voided
 // before.
 Mark Inbox::handed_over(WorkerId sender) const {
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  const std::uint64_t claim = mailbox_.header->inbox_claim.load();
+  const std::uint64_t taken = mailbox_.header->inbox_claim.load();
   const std::uint64_t recorded = mailbox_.header->inbox_read.load() / 8 * 8;
   const Mark read = mailbox_.contact(sender).read.load().mark;
-  if (recorded >= claim || (claim & kLettersWithdrawn) != 0) return read;
+  if (recorded >= taken || (taken & kLettersWithdrawn) != 0) return read;
   Letterhead letter;
   look_in_ring(std::max(recorded, head_), letter);
   return letter.sender == sender ? std::max(read, letter.mark) : read;

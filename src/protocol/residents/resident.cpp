@@ -13,17 +13,17 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Grant>& latch,
       outbox(context, id, contacts, fresh),
       context_(context),
       latch_(latch),
-      grant_(latch.live()),
-      request_seen_(grant_.request) {
+      permit_(latch.live()),
+      request_seen_(permit_.request) {
   grow();
-  outbox.set_abandoned(!grant_.hosted);
+  outbox.set_abandoned(!permit_.hosted);
   if (fresh) return;
   for (std::size_t column = 0; column < context.columns; ++column) absorb_learnt(column);
   // The last agent may have told senders that these hold for good.
-  stopping_ = mailbox.header->stopping.load() == grant_.incarnation;
-  done_reading_ = mailbox.header->done_reading.load() == grant_.incarnation;
-  if (stopping_) mailbox.header->stop_seen.store(grant_.incarnation);
-  if (done_reading_ || grant_.phase != Phase::running) inbox.restart(grant_);
+  stopping_ = mailbox.header->stopping.load() == permit_.incarnation;
+  done_reading_ = mailbox.header->done_reading.load() == permit_.incarnation;
+  if (stopping_) mailbox.header->stop_seen.store(permit_.incarnation);
+  if (done_reading_ || permit_.phase != Phase::running) inbox.restart(permit_);
 }
 
 void Resident::grow() {
@@ -51,7 +51,7 @@ bool Resident::release_contact(WorkerId worker) {
   const Contact contact = mailbox.contact(worker);
   const Accepted accepted = contact.accepted.load();
   const Mark confirmed = contact.confirmed.load();
-  const bool all_handled = accepted.binding < grant_.incarnation || confirmed >= accepted.mark ||
+  const bool all_handled = accepted.binding < permit_.incarnation || confirmed >= accepted.mark ||
                            (inbox.letters_left() == 0 && confirmed >= contact.read.load().mark);
   if (!all_handled || correspondent(worker).owed || grants.room_of(worker) || gaps.uses_disk() ||
       !outbox.release_channel(worker)) {
@@ -64,7 +64,7 @@ bool Resident::release_contact(WorkerId worker) {
 }
 
 void Resident::take_back_contacts() {
-  contacts.take_back(grant_.phase == Phase::running,
+  contacts.take_back(permit_.phase == Phase::running,
                      [this](WorkerId worker) { return release_contact(worker); });
 }
 
@@ -73,9 +73,9 @@ bool Resident::absorb_learnt(std::size_t column) {
          row.raise(static_cast<WorkerId>(column), mailbox.learnt(column).load());
 }
 
-void Resident::save_grant() {
-  latch_.store(grant_);
-  outbox.set_abandoned(!grant_.hosted);
+void Resident::save_permit() {
+  latch_.store(permit_);
+  outbox.set_abandoned(!permit_.hosted);
   wake_for(kWakeAll);
 }
 
@@ -86,37 +86,37 @@ std::optional<std::uint64_t> Resident::draw_number() const {
   const SerialRange range = context_.view.header->tenure.live().range;
   if (entry == nullptr) return std::nullopt;
   const std::uint64_t number =
-      std::max(grant_.binding + 1, std::uint64_t{entry->moves} << kMovesShift | range.first);
+      std::max(permit_.binding + 1, std::uint64_t{entry->moves} << kMovesShift | range.first);
   return serial_of(number) < range.end ? std::optional(number) : std::nullopt;
 }
 
 bool Resident::wants_new_range() const {
   const SerialRange range = context_.view.header->tenure.live().range;
-  return std::max(range.first, serial_of(grant_.binding)) >= range.renew_at;
+  return std::max(range.first, serial_of(permit_.binding)) >= range.renew_at;
 }
 
 bool Resident::knows_of_clone(std::uint64_t floor) const {
   const Incarnation heard = row.row().get(id).incarnation;
-  return grant_.incarnation != 0 && heard >> kMovesShift == grant_.incarnation >> kMovesShift &&
+  return permit_.incarnation != 0 && heard >> kMovesShift == permit_.incarnation >> kMovesShift &&
          serial_of(heard) >= context_.view.header->tenure.live().range.end &&
          era_of(heard) <= floor;
 }
 
 void Resident::move_binding(Binding number) {
-  if (grant_.binding != 0 && number != grant_.binding + 1) {
+  if (permit_.binding != 0 && number != permit_.binding + 1) {
     NumberJumps jumps = mailbox.header->jumps.live();
-    jumps.add({grant_.binding, number});
+    jumps.add({permit_.binding, number});
     mailbox.header->jumps.store(jumps);
   }
-  grant_.binding = number;
+  permit_.binding = number;
 }
 
 void Resident::end(Phase phase) {
-  if (phase == Phase::crashed && grant_.phase == Phase::running)
-    grant_.crashes.add(grant_.incarnation, context_.now);
-  grant_.phase = phase;
-  save_grant();
-  inbox.restart(grant_);
+  if (phase == Phase::crashed && permit_.phase == Phase::running)
+    permit_.crashes.add(permit_.incarnation, context_.now);
+  permit_.phase = phase;
+  save_permit();
+  inbox.restart(permit_);
 }
 
 bool Resident::start(std::uint64_t request) {
@@ -124,32 +124,32 @@ bool Resident::start(std::uint64_t request) {
   if (!number || !context_.host.is_open(id)) return false;
   // A worker that has been on another machine meanwhile has left records there.
   const bool remembers =
-      grant_.first_binding != 0 && grant_.first_binding >> kMovesShift == *number >> kMovesShift;
-  if (grant_.incarnation != 0) ++grant_.restarts;
-  if (!remembers) grant_.first_binding = *number;
+      permit_.first_binding != 0 && permit_.first_binding >> kMovesShift == *number >> kMovesShift;
+  if (permit_.incarnation != 0) ++permit_.restarts;
+  if (!remembers) permit_.first_binding = *number;
   // One that was evicted may have had events since, which its unsent messages must carry.
   absorb([](WorkerId) {});
   // The last incarnation may have died between learning a stamp and flagging it.
-  for (std::size_t column = 0; grant_.incarnation != 0 && column < context_.columns; ++column)
+  for (std::size_t column = 0; permit_.incarnation != 0 && column < context_.columns; ++column)
     absorb_learnt(column);
-  grant_.request = request;
-  grant_.incarnation = *number;
+  permit_.request = request;
+  permit_.incarnation = *number;
   move_binding(*number);
-  grant_.phase = Phase::running;
-  grant_.inbox_start = inbox.state().tail;
-  grant_.letters_start = inbox.state().letters;
+  permit_.phase = Phase::running;
+  permit_.inbox_start = inbox.state().tail;
+  permit_.letters_start = inbox.state().letters;
   stopping_ = done_reading_ = false;
-  // The grant comes first: a new agent voids a queue that does not match it.
-  save_grant();
-  inbox.restart(grant_);
+  // The permit comes first: a new agent voids a queue that does not match it.
+  save_permit();
+  inbox.restart(permit_);
   return true;
 }
 
 bool Resident::life_changed() const {
   const MailboxHeader& header = *mailbox.header;
   if (header.request.load() != request_seen_) return true;
-  const Incarnation current = grant_.incarnation;
-  return grant_.phase == Phase::running &&
+  const Incarnation current = permit_.incarnation;
+  return permit_.phase == Phase::running &&
          (header.closed.load() == current || (!stopping_ && header.stopping.load() == current) ||
           (!done_reading_ && header.done_reading.load() == current));
 }
@@ -159,17 +159,17 @@ bool Resident::follow_life(bool look_for_death) {
   MailboxHeader& header = *mailbox.header;
   const Time shown = std::clamp<Time>(header.life.load(), 0, context_.now);
   request_seen_ = header.request.load();
-  const bool requested = request_seen_ != grant_.request;
-  const Reception before = reception(grant_.binding);
-  const Binding binding = grant_.binding;
-  const Phase phase = grant_.phase;
+  const bool requested = request_seen_ != permit_.request;
+  const Reception before = reception(permit_.binding);
+  const Binding binding = permit_.binding;
+  const Phase phase = permit_.phase;
 
   if (phase == Phase::running) {
     if (!requested) alive_at_ = std::max(alive_at_, shown);
     // The lock is exclusive, so a new request means that its last holder is gone.
     const bool gone = requested || (look_for_death && context_.now - shown > 5 * kMillisecond &&
                                     !context_.host.is_open(id));
-    if (const bool closed = header.closed.load() == grant_.incarnation; closed || gone) {
+    if (const bool closed = header.closed.load() == permit_.incarnation; closed || gone) {
       absorb([](WorkerId) {});
       end(closed ? Phase::closed : Phase::crashed);
     } else if (look_for_death) {
@@ -177,74 +177,74 @@ bool Resident::follow_life(bool look_for_death) {
       alive_at_ = std::max(alive_at_, std::min(header.busy_until.load(), context_.now));
     }
   }
-  if (grant_.phase == Phase::running) {
-    if (!stopping_ && header.stopping.load() == grant_.incarnation) {
+  if (permit_.phase == Phase::running) {
+    if (!stopping_ && header.stopping.load() == permit_.incarnation) {
       stopping_ = true;
-      header.stop_seen.store(grant_.incarnation);
+      header.stop_seen.store(permit_.incarnation);
       wake_for(kWakeAll);
     }
-    if (!done_reading_ && header.done_reading.load() == grant_.incarnation) {
+    if (!done_reading_ && header.done_reading.load() == permit_.incarnation) {
       done_reading_ = true;
-      inbox.restart(grant_);
+      inbox.restart(permit_);
     }
     // Ending the binding fails the lost letters back to their senders, as an exit would.
     if (const auto number = inbox.damaged() ? draw_number() : std::nullopt;
         number && inbox.ring_is_read()) {
       move_binding(*number);
-      save_grant();
-      inbox.restart(grant_);
+      save_permit();
+      inbox.restart(permit_);
     }
-  } else if (requested && grant_.hosted && start(request_seen_)) {
+  } else if (requested && permit_.hosted && start(request_seen_)) {
     alive_at_ = shown;
   }
-  return binding != grant_.binding || phase != grant_.phase || before != reception(binding);
+  return binding != permit_.binding || phase != permit_.phase || before != reception(binding);
 }
 
-// The process may still be running, and reading, so nothing more is claimed about its queue.
+// The process may still be running, and reading, so nothing more is said about its queue.
 void Resident::evict() {
   evicted_at = context_.now;
-  grant_.hosted = false;
-  if (grant_.phase == Phase::running) {
-    grant_.first_binding = 0;
-    grant_.phase = Phase::closed;
+  permit_.hosted = false;
+  if (permit_.phase == Phase::running) {
+    permit_.first_binding = 0;
+    permit_.phase = Phase::closed;
   }
-  end(grant_.phase);
+  end(permit_.phase);
 }
 
 void Resident::host(std::uint16_t moves) {
-  if (grant_.hosted && grant_.moves == moves) return;
-  grant_.hosted = true;
-  grant_.moves = moves;
-  save_grant();
+  if (permit_.hosted && permit_.moves == moves) return;
+  permit_.hosted = true;
+  permit_.moves = moves;
+  save_permit();
 }
 
 Reception Resident::reception(Binding binding) const {
-  if (grant_.first_binding == 0 || binding < grant_.first_binding || binding > grant_.binding) {
+  if (permit_.first_binding == 0 || binding < permit_.first_binding || binding > permit_.binding) {
     return Reception::forgotten;
   }
-  if (binding < grant_.binding || grant_.phase != Phase::running || done_reading_) {
+  if (binding < permit_.binding || permit_.phase != Phase::running || done_reading_) {
     return Reception::ended;
   }
   return stopping_ ? Reception::stopping : Reception::open;
 }
 
 Life Resident::life() const {
-  return {.incarnation = grant_.incarnation,
-          .binding = grant_.binding,
+  return {.incarnation = permit_.incarnation,
+          .binding = permit_.binding,
           .alive_at = alive_at_,
           .machine_heard_at = context_.now,
           .unread =
-              grant_.phase != Phase::running
+              permit_.phase != Phase::running
                   ? 0
                   : static_cast<std::uint32_t>(std::min<std::uint64_t>(inbox.unread(), 0xffffffff)),
-          .restarts = grant_.restarts,
+          .restarts = permit_.restarts,
           .machine = context_.self,
-          .phase = grant_.phase};
+          .phase = permit_.phase};
 }
 
 Time Resident::busy_until() const {
   const Time until = mailbox.header->busy_until.load(std::memory_order_relaxed);
-  if (grant_.phase != Phase::running || until <= context_.now) return 0;
+  if (permit_.phase != Phase::running || until <= context_.now) return 0;
   return std::min(until, context_.now + Worker::kLongestBusy.count());
 }
 

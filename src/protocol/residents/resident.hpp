@@ -21,7 +21,7 @@ class Resident {
   template <class OnRaise>
   void absorb(OnRaise on_raise) {
     if (const Stamp own = mailbox.header->stamp.load();
-        own.incarnation == grant_.incarnation && own != std::exchange(absorbed_, own)) {
+        own.incarnation == permit_.incarnation && own != std::exchange(absorbed_, own)) {
       row.raise(id, own);
     }
     mailbox.header->learnt.drain([&](std::size_t column) {
@@ -30,7 +30,7 @@ class Resident {
   }
 
   // Ends and starts incarnations and queues. `look_for_death` costs a system call if the worker is
-  // idle. Returns whether the grant or the reception changed.
+  // idle. Returns whether the permit or the reception changed.
   bool follow_life(bool look_for_death);
   // Whether `follow_life` has something new to see.
   [[nodiscard]] bool life_changed() const;
@@ -42,14 +42,17 @@ class Resident {
   // that this copy of the machine never had.
   [[nodiscard]] bool knows_of_clone(std::uint64_t floor) const;
 
-  [[nodiscard]] const Grant& grant() const { return grant_; }
+  [[nodiscard]] const Grant& permit() const { return permit_; }
+  [[nodiscard]] const Grant& grant() const { return permit_; }  // The same, by its former name.
   [[nodiscard]] Reception reception(Binding binding) const;
-  [[nodiscard]] bool is_reading() const { return grant_.phase == Phase::running && !done_reading_; }
+  [[nodiscard]] bool is_reading() const {
+    return permit_.phase == Phase::running && !done_reading_;
+  }
   [[nodiscard]] Life life() const;
   // Until when the worker has said that it is busy, or 0 if it is not.
   [[nodiscard]] Time busy_until() const;
   // One that was evicted before it ever started is another machine's to report.
-  [[nodiscard]] bool is_reported_here() const { return grant_.hosted || grant_.incarnation != 0; }
+  [[nodiscard]] bool is_reported_here() const { return permit_.hosted || permit_.incarnation != 0; }
 
   // Makes a contact for a sender if there is none, and says whether there now is.
   bool meet(WorkerId sender) {
@@ -94,11 +97,11 @@ class Resident {
   void move_binding(Binding number);
   void end(Phase phase);
   bool start(std::uint64_t request);
-  void save_grant();
+  void save_permit();
 
   Context& context_;
   Latch<Grant>& latch_;
-  Grant grant_;
+  Grant permit_;
   std::vector<Correspondent> correspondents_{1};  // By slot.
   bool lacked_contacts_ = false;
   Stamp absorbed_;

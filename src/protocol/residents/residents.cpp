@@ -9,8 +9,8 @@ bool Residents::belongs(WorkerId worker) const {
   return entry != nullptr && entry->machine == context_.self && !entry->retired;
 }
 
-// The worker's own place in the table of grants, or else a vacant one. The table must not be full.
-Latch<Grant>* Residents::grant_for(WorkerId worker) const {
+// The worker's own place in the table of permits, or else a vacant one. The table must not be full.
+Latch<Grant>* Residents::permit_for(WorkerId worker) const {
   if (Latch<Grant>* own = context_.view.grant(worker)) return own;
   ViewHeader& view = *context_.view.header;
   Latch<Grant>* vacant = context_.view.grant(kVacantGrant);
@@ -52,7 +52,7 @@ Result<> Residents::admit(WorkerId worker) {
   const Mailbox mailbox(*memory, geometry);
   const bool fresh = mailbox.header->magic.load() != kMailboxMagic;
   if (Result<> made = allocate(mailbox, fresh); !made) return made;
-  Latch<Grant>* latch = grant_for(worker);
+  Latch<Grant>* latch = permit_for(worker);
 
   if (fresh) {
     // Only the numbers that were drawn outlive a mailbox.
@@ -98,9 +98,9 @@ Result<> Residents::follow_fleet() {
   for (const auto& resident : all_) {
     // One that went away and came back while this machine was not told must start afresh.
     const bool moved =
-        belongs(resident->id) && resident->grant().phase == Phase::running &&
-        resident->grant().incarnation >> kMovesShift < context_.fleet.worker(resident->id)->moves;
-    if (resident->grant().hosted && (moved || !belongs(resident->id))) resident->evict();
+        belongs(resident->id) && resident->permit().phase == Phase::running &&
+        resident->permit().incarnation >> kMovesShift < context_.fleet.worker(resident->id)->moves;
+    if (resident->permit().hosted && (moved || !belongs(resident->id))) resident->evict();
     if (belongs(resident->id)) resident->host(context_.fleet.worker(resident->id)->moves);
   }
   return {};
@@ -179,7 +179,7 @@ Result<> Residents::grow(std::size_t columns) {
 // The worker may return under an older fleet file, and must then draw no number again.
 void Residents::forget(const Resident& resident) {
   Tenure tenure = context_.view.header->tenure.live();
-  tenure.range.first = std::max(tenure.range.first, serial_of(resident.grant().binding) + 1);
+  tenure.range.first = std::max(tenure.range.first, serial_of(resident.permit().binding) + 1);
   context_.view.header->tenure.store(tenure);
   by_id_[resident.id] = nullptr;
   send_limits_.forget(resident.id);
@@ -192,7 +192,7 @@ void Residents::forget(const Resident& resident) {
 void Residents::sweep() {
   std::erase_if(all_, [&](const std::unique_ptr<Resident>& resident) {
     const bool needed =
-        resident->grant().hosted || !resident->outbox.listed().empty() ||
+        resident->permit().hosted || !resident->outbox.listed().empty() ||
         resident->outbox.untaken() != 0 || resident->uses_disk() ||
         context_.now - resident->evicted_at < 2 * context_.fleet.settings.delivery_timeout.count();
     if (needed || context_.host.is_open(resident->id)) return false;

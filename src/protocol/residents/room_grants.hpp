@@ -28,13 +28,13 @@ struct RoomRequest {
   std::uint32_t all = 0;
 };
 
-// What a channel without a claim may have in flight behind its first message.
+// What a channel without an account may have in flight behind its first message.
 inline std::uint32_t ungranted_bytes(const TransportTuning& tuning, std::size_t ring) {
   return static_cast<std::uint32_t>(std::min(tuning.ungranted_bytes, ring / 8));
 }
 
 // A channel with little in flight needs no grant, and uses room that nobody was promised. Any other
-// has a claim here, and sends only what was granted.
+// has an account here, and sends only what was granted.
 //
 // While the worker keeps up, grants stay within its ring, so that senders wait for it and nothing
 // is spilled. When it does not, they go on to fill its quota on disk.
@@ -42,11 +42,11 @@ class RoomGrants {
  public:
   explicit RoomGrants(const TransportTuning& tuning) : tuning_(tuning) {}
 
-  [[nodiscard]] bool has_claims() const { return !claims_.empty(); }
+  [[nodiscard]] bool has_accounts() const { return !accounts_.empty(); }
   [[nodiscard]] bool has_waiters() const { return !waiting_.empty(); }
   // Whether the worker does, as of the last `serve`.
   [[nodiscard]] bool keeps_up(Time now) const { return now - kept_up_at_ <= tuning_.keep_up_time; }
-  // What the sender may still send. Nothing if it has no claim.
+  // What the sender may still send. Nothing if it has no account.
   [[nodiscard]] std::optional<std::uint32_t> room_of(WorkerId sender) const;
   // The room that this sender must leave to others.
   [[nodiscard]] std::size_t kept_from(WorkerId sender) const;
@@ -59,12 +59,12 @@ class RoomGrants {
   void refuse(WorkerId sender, std::size_t letter, Time round_trip, Time now);
 
   // Grants what it can, and adds those who must be told to `granted`. Call it each turn while
-  // there are claims or spilled letters.
+  // there are accounts or spilled letters.
   void serve(const QueueLevel& level, Time now, std::vector<WorkerId>& granted);
   void clear();
 
  private:
-  struct Claim {
+  struct Account {
     RoomRequest request;
     std::uint32_t granted = 0;
     std::uint32_t used = 0;  // In all. It saturates.
@@ -74,18 +74,19 @@ class RoomGrants {
     Time active_at = 0;
   };
 
-  void set_granted(Claim& claim, std::size_t bytes);
-  bool top_up(Claim& claim, std::size_t target, const QueueLevel& level, Time now);
+  void set_granted(Account& account, std::size_t bytes);
+  bool top_up(Account& account, std::size_t target, const QueueLevel& level, Time now);
   void end_leases(Time now);
-  [[nodiscard]] std::size_t headroom(const QueueLevel& level, const Claim& claim, Time now) const;
+  [[nodiscard]] std::size_t headroom(const QueueLevel& level, const Account& account,
+                                     Time now) const;
   void follow_reader(const QueueLevel& level, Time now);
 
   const TransportTuning& tuning_;
-  std::unordered_map<WorkerId, Claim> claims_;
+  std::unordered_map<WorkerId, Account> accounts_;
   std::deque<WorkerId> waiting_;
   std::size_t reserved_ = 0;  // The sum of the grants.
   // Room is reserved for a round trip and needed for an instant, so grants alone could be too slow
-  // for a load that needed none. While the queue is short, any claim allows this much. It grows
+  // for a load that needed none. While the queue is short, any account allows this much. It grows
   // slowly, and halves with each refusal.
   std::uint32_t at_own_risk_ = 0;
   bool is_short_ = false;

@@ -2,9 +2,9 @@
 
 namespace hearsay {
 
-// A worker that has gone cannot lower its extent. The next one reads it only after its grant.
+// A worker that has gone cannot lower its extent. The next one reads it only after its permit.
 bool SendLimits::is_abandoned(Resident& resident) const {
-  return resident.grant().phase != Phase::running && !host_.is_open(resident.id) &&
+  return resident.permit().phase != Phase::running && !host_.is_open(resident.id) &&
          resident.outbox.untaken() == 0 && resident.outbox.listed().empty();
 }
 
@@ -37,7 +37,7 @@ Result<> SendLimits::apply(Resident& resident, std::uint32_t limit, std::uint32_
   if (header.send_limit.load() != limit) header.send_limit.store(limit);
   const std::uint32_t in_use = extent(resident, limit);
   // Whoever takes the mailbox over reads the tickets below its extent, so those must stay.
-  if (in_use == 0 && resident.grant().phase != Phase::running && mailbox.send_extent() > limit)
+  if (in_use == 0 && resident.permit().phase != Phase::running && mailbox.send_extent() > limit)
     header.send_extent.store(limit);
   const std::uint32_t needed = std::max(limit, in_use);
   if (std::exchange(allocated.kept, needed) > needed || rises) {

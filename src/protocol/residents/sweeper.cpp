@@ -24,15 +24,15 @@ void Sweeper::begin_if_due() {
   // A letter may yet be queued with this turn's time.
   std::ranges::replace_if(
       purges, [&](Purges::Order order) { return Purges::time_of(order) > context_.now; }, 0);
-  const std::uint64_t claim = inbox_.claimed();
+  const std::uint64_t taken = inbox_.taken();
   if (purges == Purges::Orders{}) {
     if (drops_.may_expire.load(std::memory_order_relaxed) == 0 || context_.now < rests_until_)
       return;
     if (inbox_.letters_left() == 0) return drops_.may_expire.store(0);
     // A worker that has read on may have uncovered letters that were behind one that stayed.
-    if (context_.now < due_at_ && claim == claim_seen_) return;
+    if (context_.now < due_at_ && taken == taken_seen_) return;
   }
-  claim_seen_ = claim;
+  taken_seen_ = taken;
   due_at_ = kEndOfTime;
   sweep_ = {.purges = purges, .blocked = std::vector<std::uint64_t>(blocks_for(context_.columns))};
 }
@@ -79,7 +79,7 @@ void Sweeper::count_open_channels(Sweep& sweep) const {
 bool Sweeper::sweep_some(Sweep& sweep, std::vector<WorkerId>& voided) {
   const std::uint64_t limit = sweep.bytes + context_.tuning.residents.sweep_step;
   Letterhead letter;
-  sweep.ring_at = std::max(sweep.ring_at, inbox_.claimed());
+  sweep.ring_at = std::max(sweep.ring_at, inbox_.taken());
   while (sweep.ring_at < inbox_.state().tail) {
     can_advance_ = sweep.bytes >= limit;
     if (can_advance_) return false;

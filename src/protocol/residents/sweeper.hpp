@@ -47,7 +47,7 @@ class Sweeper {
   Time due_at_ = 0;  // When a letter that could be voided first expires.
   Time rests_until_ = 0;
   Time counted_at_ = 0;
-  std::uint64_t claim_seen_ = 0;  // At the start of the last sweep.
+  std::uint64_t taken_seen_ = 0;  // At the start of the last sweep.
   bool can_advance_ = false;
 };
 

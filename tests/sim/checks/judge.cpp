@@ -19,9 +19,9 @@ void Judge::watch(Computer& computer) {
 }
 
 void Judge::after_step(Computer& computer) {
-  lives.notice_grants(computer);
+  lives.notice_permits(computer);
   messages.notice_arrivals(computer);
-  lives.drop_ended_grants(computer);
+  lives.drop_ended_permits(computer);
   health.notice(computer);
   if (computer.now() != computer.system_time())
     violate("clock", "the agent on c{} has made up for a pause that its clock saw",

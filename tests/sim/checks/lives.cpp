@@ -30,41 +30,41 @@ const Lifetime* Lives::current(WorkerId worker) const {
   return lives.empty() ? nullptr : lives.back();
 }
 
-void Lives::notice_grants(Computer& computer) {
+void Lives::notice_permits(Computer& computer) {
   const std::optional<View> view = computer.view();
   if (!view) return;
   for (std::size_t index = 0; index < view->header->residents.load(); ++index) {
-    const Grant grant = view->header->grants[index].load();
-    const auto file = computer.mailbox_files.find(grant.worker);
-    if (grant.incarnation == 0 || file == computer.mailbox_files.end()) continue;
-    Lifetime* known = find(grant.worker, grant.incarnation);
+    const Grant permit = view->header->grants[index].load();
+    const auto file = computer.mailbox_files.find(permit.worker);
+    if (permit.incarnation == 0 || file == computer.mailbox_files.end()) continue;
+    Lifetime* known = find(permit.worker, permit.incarnation);
     if (known != nullptr && known->mailbox_file == file->second) {
       const Stamp saved = known->mailbox().header->state.copied.load();
-      if (std::exchange(known->saved, saved) != saved && saved.incarnation == grant.incarnation)
-        note_news(grant.worker, computer);
+      if (std::exchange(known->saved, saved) != saved && saved.incarnation == permit.incarnation)
+        note_news(permit.worker, computer);
     }
     if (known == nullptr) {
-      begin(computer, grant);
-    } else if (grant.phase == Phase::running &&
-               (known->mailbox_file != file->second || known->request != grant.request)) {
-      violate("reused", "{} was granted a second time, on c{}", known->label(), computer.index());
+      begin(computer, permit);
+    } else if (permit.phase == Phase::running &&
+               (known->mailbox_file != file->second || known->request != permit.request)) {
+      violate("reused", "{} was permitted a second time, on c{}", known->label(), computer.index());
     }
   }
 }
 
-void Lives::begin(Computer& computer, const Grant& grant) {
+void Lives::begin(Computer& computer, const Grant& permit) {
   Lifetime& life = storage_.emplace_back(Lifetime{
-      .worker = grant.worker,
-      .incarnation = grant.incarnation,
-      .request = grant.request,
+      .worker = permit.worker,
+      .incarnation = permit.incarnation,
+      .request = permit.request,
       .computer = &computer,
-      .mailbox_file = computer.mailbox_files.at(grant.worker),
+      .mailbox_file = computer.mailbox_files.at(permit.worker),
       .geometry = computer.view()->header->geometry,
       .row = PlainRow(lives_.size()),
-      .granted_at = timeline_.now(),
+      .permitted_at = timeline_.now(),
       .called_at = timeline_.now(),
   });
-  timeline_.trace("c{} grants {}", computer.index(), life.label());
+  timeline_.trace("c{} permits {}", computer.index(), life.label());
   ++tally_.incarnations;
   require_synced(computer, life);
   for (const Lifetime* earlier : of(life.worker)) {
@@ -82,19 +82,19 @@ void Lives::require_synced(const Computer& computer, const Lifetime& life) const
   Floors synced;
   if (!synced.load(computer.disk.backups().back(), computer.fleet.id) ||
       synced.of(computer.machine()).era < era_of(life.incarnation)) {
-    violate("unsynced", "{} was granted before a synced record covered it", life.label());
+    violate("unsynced", "{} was permitted before a synced record covered it", life.label());
   }
 }
 
-void Lives::drop_ended_grants(const Computer& computer) {
+void Lives::drop_ended_permits(const Computer& computer) {
   const std::optional<View> view = computer.view();
   std::erase_if(residents_[computer.index()], [&](const Lifetime* life) {
     const auto file = computer.mailbox_files.find(life->worker);
     if (!view || file == computer.mailbox_files.end() || file->second != life->mailbox_file) {
       return true;
     }
-    const Grant grant = view->grant(life->worker)->load();
-    return grant.incarnation != life->incarnation || grant.phase != Phase::running;
+    const Grant permit = view->grant(life->worker)->load();
+    return permit.incarnation != life->incarnation || permit.phase != Phase::running;
   });
 }
 
@@ -113,10 +113,10 @@ bool Lives::note_acceptance(Lifetime& life, WorkerId q) {
   const auto [entry, is_first] = life.accepted.try_emplace(q, accepted);
   if (!is_first && std::exchange(entry->second, accepted) == accepted) return false;
   hearings_[q].last_spread_at = timeline_.now();
-  return life.granted_at != timeline_.now();
+  return life.permitted_at != timeline_.now();
 }
 
-// A row lives in the mailbox, so an incarnation has one for as long as its grant is in force,
+// A row lives in the mailbox, so an incarnation has one for as long as its permit is in force,
 // whatever its process is doing.
 void Lives::refresh(Lifetime& life) {
   const Mailbox mailbox = life.mailbox();

@@ -23,7 +23,7 @@ using PlainRow = std::vector<Stamp>;  // By worker id.
 // No worker may be called stalled for a shorter gap between two calls.
 inline constexpr Time kLongPause = 500 * kMillisecond;
 
-// One incarnation, from the moment that its agent grants it.
+// One incarnation, from the moment that its agent permits it.
 struct Lifetime {
   WorkerId worker = 0;
   Incarnation incarnation = 0;
@@ -39,7 +39,7 @@ struct Lifetime {
   Stamp saved;                        // The newest of its versions that it was told is.
 
   // True times.
-  Time granted_at = 0;
+  Time permitted_at = 0;
   Time opened_at = kEndOfTime;
   Time called_at = 0;
   Time resumed_at = kLongAgo;      // Its last call after a `kLongPause` without one.
@@ -84,9 +84,9 @@ class Lives {
   Lives(Timeline& timeline, Tally& tally, std::vector<WorkerId> ids);
 
   [[nodiscard]] const std::vector<WorkerId>& ids() const { return ids_; }
-  // In the order in which they were granted.
+  // In the order in which they were permitted.
   [[nodiscard]] const std::vector<Lifetime*>& of(WorkerId worker) const { return lives_[worker]; }
-  // The last that is open, or else the last granted. Null if there is none.
+  // The last that is open, or else the last permitted. Null if there is none.
   [[nodiscard]] const Lifetime* current(WorkerId worker) const;
   // By incarnation. The order differs if one started on a computer that had been outranked.
   [[nodiscard]] const std::vector<Lifetime*>& ranked(WorkerId worker) const {
@@ -97,14 +97,14 @@ class Lives {
   [[nodiscard]] const PlainRow& best_row(WorkerId worker) const { return best_rows_[worker]; }
   [[nodiscard]] const Learning& last_learnt(WorkerId q) const { return learnings_[q]; }
   [[nodiscard]] const Hearing& hearing(WorkerId q) const { return hearings_[q]; }
-  // The incarnations whose grants are in force on the computer.
+  // The incarnations whose permits are in force on the computer.
   [[nodiscard]] const std::vector<Lifetime*>& residents(const Computer& computer) {
     return residents_[computer.index()];
   }
 
   // After each step of the computer's agent.
-  void notice_grants(Computer& computer);
-  void drop_ended_grants(const Computer& computer);
+  void notice_permits(Computer& computer);
+  void drop_ended_permits(const Computer& computer);
   // Reads and checks the row, after anything that may have changed it.
   void refresh(Lifetime& life);
 
@@ -121,7 +121,7 @@ class Lives {
   std::function<bool(const Computer&, const Lifetime& higher)> outranked;
 
  private:
-  void begin(Computer& computer, const Grant& grant);
+  void begin(Computer& computer, const Grant& permit);
   void note_news(WorkerId q, const Computer& where);
   bool note_acceptance(Lifetime& life, WorkerId q);
   void require_synced(const Computer& computer, const Lifetime& life) const;

@@ -78,7 +78,7 @@ void Messages::notice_arrivals(const Computer& computer) {
     if (std::exchange(life->last_letter, last) != last && drops)
       before = std::min(before, state.letters - std::min<std::uint64_t>(state.letters, 2));
     const bool newest = lives_.of(life->worker).back() == life;
-    if (state.letters > before && newest && life->granted_at != timeline_.now()) {
+    if (state.letters > before && newest && life->permitted_at != timeline_.now()) {
       arrivals.emplace_back(life, life->row, state.letters - before);
     }
     // A queue that is ended forgets the letters of the same step.
@@ -174,7 +174,7 @@ void Messages::check_wait(const SentMessage& message) {
 // across a sender's incarnations it is the agent that they shared that keeps it.
 void Messages::check_order(const Channel& way, const SentMessage& message) const {
   for (const SentMessage* last : way.reads | std::views::reverse) {
-    if (last->reader != message.reader && last->reader->ended_at > message.reader->granted_at) {
+    if (last->reader != message.reader && last->reader->ended_at > message.reader->permitted_at) {
       continue;
     }
     const bool comparable = last->reader == message.reader ||

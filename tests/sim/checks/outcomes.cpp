@@ -17,7 +17,7 @@ const Lifetime* Messages::due_reader(const SentMessage& message) {
                    health_.joined(*sender.computer, *reader.computer, message.sent_at) &&
                    health_.placement(sender.worker).since() <= calm_since &&
                    health_.placement(reader.worker).since() <= calm_since &&
-                   health_.spills(*reader.computer).since() <= reader.granted_at;
+                   health_.spills(*reader.computer).since() <= reader.permitted_at;
   return due ? &reader : nullptr;
 }
 
@@ -121,12 +121,12 @@ bool Messages::is_owed(const SentMessage& message, const Fleet& fleet) const {
     return life->endpoint != nullptr && life->mailbox_file == sender.mailbox_file;
   };
   if (std::ranges::none_of(lives, is_heir) &&
-      health_.records(sender.computer->machine()).since() >= sender.granted_at) {
+      health_.records(sender.computer->machine()).since() >= sender.permitted_at) {
     return false;
   }
   return std::ranges::none_of(lives, [&](const Lifetime* life) {
     return life->told_of_lost_outcomes &&
-           (life->granted_at > sender.granted_at || life->computer != sender.computer);
+           (life->permitted_at > sender.permitted_at || life->computer != sender.computer);
   });
 }
 

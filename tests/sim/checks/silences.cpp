@@ -163,7 +163,7 @@ bool Silences::may_be_called_closed(const Lifetime& life) const {
 bool Silences::may_be_called_crashed(const Lifetime& life) const {
   if (life.endpoint == nullptr && !life.closed) return true;
   return (life.closed && life.computer->booted_at >= life.ended_at) ||
-         health_.records(life.computer->machine()).since() >= life.granted_at;
+         health_.records(life.computer->machine()).since() >= life.permitted_at;
 }
 
 // It must really have stopped calling, and not have called again before the report.

@@ -20,7 +20,7 @@ s/const bool repeated = /&!PLANTED("no_dedup") \&\& /
 s/receiver\.row\.merge\(\*row\)/receiver.row.merge(PLANTED("no_merge") ? receiver.row.row() : *row)/
 s/if \(!is_read\)/if (!is_read \&\& !PLANTED("queued_without_base"))/
 s/\(!run\.leads/& \&\& !PLANTED("no_order_check")/
-s/binding != receiver->grant\(\)\.binding/(& \&\& !PLANTED("any_incarnation"))/
+s/binding != receiver->permit\(\)\.binding/(& \&\& !PLANTED("any_incarnation"))/
 s/receiver->reception\(binding\) == Reception::open/(& || PLANTED("any_incarnation"))/
 s/status\.confirmed = /&PLANTED("queued_is_delivered") ? status.accepted : /
 s/if \(!is_party\(cell\.column\)/& || PLANTED("news_of_sender")/

@@ -15,7 +15,7 @@ Cluster::Cluster(std::uint64_t seed, Scenario plan, bool tracing)
     // A start that waited for witnesses must be above all that came before it.
     const bool same_machine = higher.computer->machine() == computer.machine();
     return higher.computer != &computer &&
-           (!same_machine || computer.booted_at <= higher.granted_at);
+           (!same_machine || computer.booted_at <= higher.permitted_at);
   };
   for (const MachineEntry& machine : fleet.machines) {
     start_agent(add_computer(machine.id), site.timeline.random.spread(1, 300) * kMillisecond);
@@ -83,7 +83,7 @@ void Cluster::cut_power(Computer& computer) {
     if (&program.computer() == &computer) program.kill(0);
   }
   computer.power_off();
-  judge.lives.drop_ended_grants(computer);
+  judge.lives.drop_ended_permits(computer);
   judge.health.survey();
 }
 

@@ -11,9 +11,9 @@ WorkerProcess::WorkerProcess(Computer& computer, WorkerId worker, Confirm confir
 bool WorkerProcess::try_open() {
   if (endpoint_) return true;
   const std::optional<View> current = computer_.view();
-  const Latch<Grant>* grant = current ? current->grant(worker_) : nullptr;
+  const Latch<Grant>* permit = current ? current->grant(worker_) : nullptr;
   const auto file = computer_.mailbox_files.find(worker_);
-  if (grant == nullptr || !grant->load().hosted || file == computer_.mailbox_files.end()) {
+  if (permit == nullptr || !permit->load().hosted || file == computer_.mailbox_files.end()) {
     return false;
   }
   if (view_ != computer_.view_file || mailbox_ != file->second) {
@@ -22,12 +22,12 @@ bool WorkerProcess::try_open() {
     request_ = Endpoint::request(mailbox(), computer_.now(), news_subjects);
     computer_.wake_agent();
   }
-  if (grant->load().request != request_) {
+  if (permit->load().request != request_) {
     mailbox().header->worker_waits_for.fetch_or(kWakeControl);
     return false;
   }
-  endpoint_.emplace(view(), mailbox(), *grant, confirm_, computer_.now(),
-                    Heir{inherit, grant->load().incarnation * 0x9e3779b97f4a7c15},
+  endpoint_.emplace(view(), mailbox(), *permit, confirm_, computer_.now(),
+                    Heir{inherit, permit->load().incarnation * 0x9e3779b97f4a7c15},
                     SpareMemory{[this](auto part) {
                                   mailbox_->allocate(part);
                                   return true;
