@@ -64,6 +64,11 @@ class Buffer {
     std::memcpy(prepare(more.size()), more.data(), more.size());
     commit(more.size());
   }
+  // With its length in front.
+  void sized(Bytes more) {
+    varint(more.size());
+    append(more);
+  }
   template <class T>
   void fixed(T value) {
     std::memcpy(prepare(sizeof value), &value, sizeof value);
@@ -147,6 +152,7 @@ class Reader {
     rest_ = rest_.subspan(count);
     return taken;
   }
+  Bytes sized() { return take(varint()); }
   template <class T>
   T fixed() {
     T value{};

@@ -14,7 +14,7 @@ inline constexpr std::size_t kMostPrefetchBytes = 512;
 // How many messages ahead to ask.
 inline constexpr std::size_t kMostExpected = 8;
 
-inline void prefetch_line(const std::byte* place) {
+inline void prefetch_line(const void* place) {
   __builtin_prefetch(place);
   // g++ takes a function that only prefetches to have no effect, and removes the calls to it.
   asm volatile("");
@@ -34,7 +34,8 @@ inline void prefetch_to_read(const std::byte* start, std::size_t bytes) {
   }
 }
 
-inline void prefetch_to_write(const std::byte* start, std::size_t bytes) {
+inline void prefetch_to_write(const void* place, std::size_t bytes) {
+  const auto* start = static_cast<const std::byte*>(place);
   for (std::size_t at = 0; at < std::min(bytes, kMostPrefetchBytes); at += kCacheLine) {
 #ifdef __x86_64__
     // Without -mprfchw the builtin fetches a shared copy, and the write would still wait.

@@ -20,7 +20,9 @@ inline constexpr Time kEndOfTime = std::numeric_limits<Time>::max();
 inline constexpr Time kLongAgo = -(Time{1} << 40) * kMillisecond;
 constexpr bool is_unknown(Time instant) { return instant < kLongAgo / 2; }
 
-// The first multiple of `period` after `instant`.
-constexpr Time next_multiple(Time instant, Time period) { return (instant / period + 1) * period; }
+// The first instant after this one at which a clock that is `ahead` reads a multiple of `period`.
+constexpr Time next_multiple(Time instant, Time period, Time ahead = 0) {
+  return ((instant + ahead) / period + 1) * period - ahead;
+}
 
 }  // namespace hearsay

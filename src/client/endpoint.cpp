@@ -89,7 +89,7 @@ Stamp Endpoint::begin_event(std::uint64_t number, Time now) {
   // Intervals start on the fleet's clock, so that all counters tend to move together.
   const Time resolution = view_.header->event_resolution.load(std::memory_order_relaxed);
   const Time shift = view_.header->clock_shift.load(std::memory_order_relaxed);
-  interval_ends_ = resolution <= 0 ? 0 : next_multiple(now + shift, resolution) - shift;
+  interval_ends_ = resolution <= 0 ? 0 : next_multiple(now, resolution, shift);
   return stamp_;
 }
 

@@ -139,7 +139,7 @@ class Judge {
     prefetch(&view_.vitals(q));
     prefetch_to_read(reinterpret_cast<const std::byte*>(&view_.column(q)),
                      Column::kNewestBytes + sizeof(Incarnation));
-    prefetch_line(reinterpret_cast<const std::byte*>(&view_.keepers(q)));
+    prefetch_line(&view_.keepers(q));
   }
 
  private:
@@ -342,7 +342,7 @@ std::vector<Freshest> ViewReader::freshest_all(const FreshestOptions& options, T
     judge.expect(q + kLookAhead);
     if (q + kLookAhead < count) {
       const Freshest* ahead = answers.data() + answers.size() + kLookAhead;
-      prefetch_to_write(reinterpret_cast<const std::byte*>(ahead), sizeof(Freshest));
+      prefetch_to_write(ahead, sizeof(Freshest));
     }
     if (!view_.is_member(q)) continue;
     Freshest& answer = answers.emplace_back();

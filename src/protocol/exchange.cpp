@@ -247,11 +247,8 @@ bool Exchange::fill_messages(Session& session) {
 }
 
 bool Exchange::fill(Session& session, bool only_channels) {
-  if (only_channels) {
-    const bool statuses_left = inbound.fill(session);
-    return fill_messages(session) || statuses_left;
-  }
   const bool statuses_left = inbound.fill(session);
+  if (only_channels) return fill_messages(session) || statuses_left;
   const bool state_left = state.fill(session);
   // Ahead of messages, which would take all the room of a session that is overloaded.
   const bool requests_left = requests.fill(session);

@@ -65,8 +65,7 @@ void Inbound::load_expected() {
   for (const ChannelName name : expected_) {
     const Resident* receiver = residents_.find(name.receiver);
     if (receiver == nullptr) continue;
-    const auto* line = reinterpret_cast<const std::byte*>(
-        &receiver->mailbox.arrivals[receiver->contacts.slot(name.sender)]);
+    const auto* line = &receiver->mailbox.arrivals[receiver->contacts.slot(name.sender)];
     expected_fills_.empty() ? prefetch_to_write(line, 1) : prefetch_line(line);
   }
   expected_fills_.clear();

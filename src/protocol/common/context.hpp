@@ -58,6 +58,17 @@ struct Context : MachineContext {
     return row.blocks() == 0 || grow_to_hold(row.blocks() * kBlockCells - 1);
   }
   [[nodiscard]] std::size_t max_blocks() const { return plan.max_columns / kBlockCells; }
+  // Gives a table `columns` entries, and sets aside room for the most that it may get.
+  template <class T>
+  void grow_table(std::vector<T>& table, const T& value = T()) const {
+    table.reserve(plan.max_columns);
+    table.resize(columns, value);
+  }
 };
+
+// Whether the fleet is too large for every machine to take every claim and every report of a row.
+inline bool has_previews(const Context& context) {
+  return context.columns > context.tuning.answers.most_columns_in_full;
+}
 
 }  // namespace hearsay

@@ -54,7 +54,7 @@ struct MachineContext {
   // When, on this machine's clock, the fleet's next reaches a multiple of `period`. One within
   // `margin` is passed over.
   [[nodiscard]] Time next_aligned(Time period, Time margin = 0) const {
-    return next_multiple(fleet_time() + margin, period) - clock_shift;
+    return next_multiple(now + margin, period, clock_shift);
   }
 
   // Adds to one of the metrics that `knowledge_bytes` is the sum of.
@@ -65,6 +65,14 @@ struct MachineContext {
 
   // Between half of `span` and all of it.
   Time jitter(Time span) { return span / 2 + static_cast<Time>(random() % (span / 2 + 1)); }
+
+  // For something that many machines could say. About eight do at first, and twice as many each
+  // time that this one has `hesitated`, which it counts.
+  bool takes_turn(std::uint8_t& hesitated) {
+    if (random() % fleet.machines.size() < (8U << hesitated)) return true;
+    ++hesitated;
+    return false;
+  }
 
   [[nodiscard]] std::string machine_name(MachineId machine) const {
     const MachineEntry* entry = fleet.machine(machine);

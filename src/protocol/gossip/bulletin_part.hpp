@@ -13,8 +13,7 @@ constexpr std::size_t index_of(Topic topic) { return static_cast<std::size_t>(to
 
 inline void put_section(Buffer& out, std::uint64_t number, Bytes body) {
   out.varint(number);
-  out.varint(body.size());
-  out.append(body);
+  out.sized(body);
 }
 
 // Calls `visit(number, body)` on each of the sections that make up the rest.
@@ -22,7 +21,7 @@ template <class Visit>
 void for_each_section(Reader& in, Visit visit) {
   while (!in.empty()) {
     const std::uint64_t number = in.varint();
-    const Bytes body = in.take(in.varint());
+    const Bytes body = in.sized();
     if (in.ok()) visit(number, body);
   }
 }

@@ -13,9 +13,6 @@ struct Edition {
   static Edition of(const Identity& agent, std::uint64_t sequence) {
     return {agent.epoch, agent.run, sequence};
   }
-  [[nodiscard]] bool is_of_same_run(const Edition& other) const {
-    return epoch == other.epoch && run == other.run;
-  }
   auto operator<=>(const Edition&) const = default;
 
   void put(Buffer& out) const {

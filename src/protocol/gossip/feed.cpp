@@ -83,15 +83,14 @@ void Feed::extend_tail(Origin& origin, const Source& source, const Piece& piece)
   if (traits_.only_rises || piece.entries.empty()) return;
   origin.tail_pieces.varint(piece.to);
   origin.tail_pieces.fixed(source.written_at);
-  origin.tail_pieces.varint(piece.entries.size());
-  origin.tail_pieces.append(piece.entries);
+  origin.tail_pieces.sized(piece.entries);
 }
 
 void Feed::join_tail(Origin& origin, Source source) {
   for (Reader in(origin.tail_pieces.bytes()); !in.empty();) {
     const std::uint64_t to = in.varint();
     source.written_at = in.fixed<Time>();
-    const Bytes entries = in.take(in.varint());
+    const Bytes entries = in.sized();
     if (to > origin.whole) apply(source, {.entries = entries});
   }
   origin.whole = origin.head;

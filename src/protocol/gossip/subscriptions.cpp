@@ -1,7 +1,5 @@
 #include "protocol/gossip/subscriptions.hpp"
 
-#include "protocol/holders/cue.hpp"
-
 namespace hearsay {
 
 bool Subscriptions::is_overdue(const Origin& origin) const {

@@ -17,16 +17,12 @@ enum class Cue : std::uint8_t {
 };
 inline constexpr std::size_t kCues = 4;
 
-inline bool has_previews(const Context& context) {
-  return context.columns > context.tuning.answers.most_columns_in_full;
-}
-
 // Whether a period of this length has begun since `last`. Each `id` has its own phase, so that the
 // whole fleet does not speak at once.
 inline bool is_new_period(Time last, Time now, Time period, std::size_t id) {
   constexpr Time kPhases = 61;  // A prime, since ids often have a stride.
   const Time phase = static_cast<Time>(id) % kPhases * period / kPhases;
-  return now >= next_multiple(last + phase, period) - phase;
+  return now >= next_multiple(last, period, phase);
 }
 
 inline void put_cued(Buffer& out, WorkerId worker, Cue cue) {

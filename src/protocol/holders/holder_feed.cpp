@@ -89,7 +89,7 @@ Time HolderFeed::next_announcement() const {
   const Time period = context_.policy.claims.period(kTick);
   const Time shift =
       context_.clock_shift + context_.self % kAnnouncementShifts * period / kAnnouncementShifts;
-  return next_multiple(context_.now + shift, period) - shift;
+  return next_multiple(context_.now, period, shift);
 }
 
 void HolderFeed::update() {

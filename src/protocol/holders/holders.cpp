@@ -3,7 +3,6 @@
 namespace hearsay {
 namespace {
 
-constexpr std::uint64_t kAll = ~std::uint64_t{0};
 // Enough for the first one's table to have been fetched.
 constexpr std::size_t kOffersAtOnce = 16;
 constexpr Time kPass = 4 * kTick;  // What a review of all subjects usually takes.
@@ -11,8 +10,6 @@ constexpr Time kPass = 4 * kTick;  // What a review of all subjects usually take
 // longer than the second.
 constexpr Time kLongestPromptGap = 4 * kTick;
 constexpr Time kLongestPromptPasses = 6 * kPass;
-// A regular bulletin comes sooner, unless the machine is very short of CPU.
-constexpr Time kLongestDeferral = 5 * kTick;
 constexpr Time kReviewPause = kMillisecond;
 
 }  // namespace
@@ -20,52 +17,12 @@ constexpr Time kReviewPause = kMillisecond;
 void Holders::grow() {
   doubts_.grow();
   tables_.grow();
-  hesitations_.reserve(context_.plan.max_columns);
-  hesitations_.resize(context_.columns);
-  notices_.reserve(context_.plan.max_columns);
-  notices_.resize(context_.columns);
-  read_at_.reserve(context_.plan.max_columns);
-  read_at_.resize(context_.columns);
-  restarts_seen_.reserve(context_.plan.max_columns);
-  restarts_seen_.resize(context_.columns);
-  for (auto* set : {&straggling_, &earlier_, &to_restate_})
-    set->resize(blocks_for(context_.columns));
-  for (auto* set : {&touched_, &read_, &uninspected_})
-    set->resize(blocks_for(context_.columns), kAll);
-}
-
-void Holders::touch(const Raised& raised) {
-  if (raised.count == 0) return;
-  for (std::size_t block = 0; block < raised.masks.size(); ++block)
-    touched_[block] |= raised.masks[block];
-}
-
-void Holders::preview_own(const HolderClaim& claim) {
-  if (tables_.preview(claim)) previews_.push_back(claim);
-}
-
-// A preview goes at once. A claim for the tables waits, so that the message will have been read.
-void Holders::nominate(WorkerId subject, Cue cue) {
-  if (has_previews(context_)) {
-    gather(subject, false, tables_.best(subject));
-    if (!candidates_.empty()) preview_own(candidates_.front());
-  }
-  if (cue == Cue::preview) {
-    // The nomination that was for the tables may have been lost.
-    const Tables::Progress& progress = tables_.progress(subject);
-    if (progress.is_previewed && progress.is_wide &&
-        context_.now - progress.improved_at[0] <
-            context_.tuning.answers.claim_gap_for_all + kLongestDeferral) {
-      return;
-    }
-    cue = Cue::more;
-  }
-  const auto earlier = std::ranges::find(nominated_, subject, &std::pair<WorkerId, Cue>::first);
-  if (earlier == nominated_.end()) {
-    nominated_.emplace_back(subject, cue);
-  } else {
-    earlier->second = cue;
-  }
+  context_.grow_table(hesitations_);
+  context_.grow_table(notices_);
+  context_.grow_table(read_at_);
+  context_.grow_table(restarts_seen_);
+  for (WorkerSet* set : {&straggling_, &earlier_, &to_restate_}) set->grow(context_.columns);
+  for (WorkerSet* set : {&touched_, &read_, &uninspected_}) set->grow(context_.columns, true);
 }
 
 void Holders::offer(const HolderClaim& claim) {
@@ -119,7 +76,7 @@ Time Holders::runner_up_hold_off(WorkerId subject) const {
 // never come. Its signs of life are compared with other machines', so that lateness here does not
 // count. Hundreds of machines may have read more than the table shows, so the latest go first.
 bool Holders::has_stopped(WorkerId subject) const {
-  if ((read_[subject / 64] & bit_of(subject)) == 0) return false;
+  if (!read_.has(subject)) return false;
   const Time alive_at = roster_.alive_at(subject);
   const Time missed = typically_heard_at_ - alive_at;
   const Time least = context_.policy.life.period(6 * kTick);
@@ -200,19 +157,9 @@ void Holders::pay_to_volunteer() {
   context_.budgets.claims.spend(static_cast<double>(context_.fleet.machines.size()));
 }
 
-void Holders::claim(const HolderClaim& claim, Rank rank) {
-  tables_.place(claim);
-  announce(claim, rank);
-}
-
-void Holders::announce(const HolderClaim& claim, Rank rank) {
-  outgoing_.push_back(claim);
-  has_news_ |= rank == Rank::top;
-}
-
 void Holders::restate_later(WorkerId subject) {
-  if ((to_restate_[subject / 64] & bit_of(subject)) != 0) return;
-  to_restate_[subject / 64] |= bit_of(subject);
+  if (to_restate_.has(subject)) return;
+  to_restate_.add(subject);
   const Time delay = context_.policy.claims.period(context_.tuning.answers.restate_after);
   restatements_.emplace_back(context_.now + delay, subject);
 }
@@ -221,52 +168,11 @@ void Holders::restate_those_due() {
   while (!restatements_.empty() && restatements_.front().first <= context_.now && may_volunteer()) {
     const WorkerId subject = restatements_.front().second;
     restatements_.pop_front();
-    to_restate_[subject / 64] &= ~bit_of(subject);
+    to_restate_.remove(subject);
     const std::size_t before = outgoing_.size();
     list_standing(subject, outgoing_);
     for (std::size_t index = before; index < outgoing_.size(); ++index) pay_to_volunteer();
   }
-}
-
-void Holders::announce_nominated(HolderClaim claim, Cue cue) {
-  claim.cue = cue;
-  tables_.take_cue(claim);
-  outgoing_.push_back(claim);
-  if (has_previews(context_) &&
-      2 * outgoing_.size() < context_.tuning.answers.claims_per_bulletin) {
-    deferred_until_ =
-        std::min(deferred_until_, context_.now + context_.policy.claims.period(kLongestDeferral));
-  } else {
-    has_news_ = true;
-  }
-}
-
-void Holders::answer_nomination(WorkerId subject, Cue cue) {
-  gather(subject, true, tables_.best(subject));
-  if (candidates_.empty()) return;
-  const HolderClaim& first = candidates_.front();
-  if (has_previews(context_) && cue == Cue::last) preview_own(first);
-  if (!has_room()) return;
-  const auto is_beaten = [&](const HolderClaim& other) {
-    return other.subject_incarnation == first.subject_incarnation &&
-           other.holding.send_count <= first.holding.send_count;
-  };
-  if (std::ranges::all_of(candidates_, is_beaten) && tables_.place_in_lead(first))
-    return announce_nominated(first, cue);
-  tables_.settle(subject);
-  for (const HolderClaim& candidate : candidates_) {
-    const bool changes_cue =
-        &candidate == &first && tables_.progress(subject).is_previewed == (cue == Cue::last);
-    if (!has_room() || (!changes_cue && tables_.rank(candidate) != Rank::top)) continue;
-    tables_.place(candidate);
-    announce_nominated(candidate, cue);
-  }
-}
-
-void Holders::answer_nominations() {
-  place_offers();
-  for (const auto& [subject, cue] : nominated_) answer_nomination(subject, cue);
-  nominated_.clear();
 }
 
 // Whether the table has gone long enough without this claim.
@@ -283,15 +189,13 @@ bool Holders::is_ripe(const HolderClaim& claim, Rank rank) const {
   return still_for >= hold_off(claim.subject) || has_stopped(claim.subject);
 }
 
-// Many machines may have a runner-up. About eight speak at first, and twice as many each time.
+// Many machines may have a runner-up.
 bool Holders::is_my_turn(WorkerId subject) {
   const Tables::Progress& progress = tables_.progress(subject);
   const Time since = progress.narrow_since != 0 ? progress.narrow_since : progress.improved_at[0];
   Hesitation& hesitation = hesitations_[subject];
   if (std::exchange(hesitation.since, since) != since) hesitation.count = 0;
-  if (context_.random() % context_.fleet.machines.size() < (8U << hesitation.count)) return true;
-  ++hesitation.count;
-  return false;
+  return context_.takes_turn(hesitation.count);
 }
 
 // A channel keeps its order across incarnations, so none of them will then read an earlier one.
@@ -309,17 +213,14 @@ bool Holders::consider(WorkerId subject) {
   const Tables::Progress& progress = tables_.progress(subject);
   const bool is_busy =
       context_.now - progress.improved_at[0] < hold_off(subject) && !has_stopped(subject);
-  std::uint64_t& earlier = earlier_[subject / 64];
-  const bool for_earlier = (earlier & bit_of(subject)) != 0;
+  const bool for_earlier = earlier_.has(subject);
   if (is_busy && progress.narrow_since == 0 && !for_earlier) return true;
   tables_.settle(subject);
-  earlier &= ~bit_of(subject);
-  if (for_earlier && have_all_read_current(subject)) straggling_[subject / 64] &= ~bit_of(subject);
-  std::uint64_t& read = read_[subject / 64];
+  earlier_.remove(subject);
+  if (for_earlier && have_all_read_current(subject)) straggling_.remove(subject);
   const bool winners_only = progress.narrow_since == 0 &&
                             context_.now - progress.improved_at[0] < runner_up_hold_off(subject);
-  gather(subject, (read & bit_of(subject)) != 0,
-         winners_only ? tables_.best(subject) : tables_.bar(subject));
+  gather(subject, read_.has(subject), winners_only ? tables_.best(subject) : tables_.bar(subject));
   bool left = false;
   std::optional<bool> my_turn;
   for (const HolderClaim& candidate : candidates_) {
@@ -333,13 +234,15 @@ bool Holders::consider(WorkerId subject) {
     if (!ripe || (rank != Rank::top && !my_turn.value_or(false)) || !may_volunteer()) {
       left = true;
       if (for_earlier && candidate.subject_incarnation < roster_.life(subject).incarnation)
-        earlier |= bit_of(subject);
+        earlier_.add(subject);
       continue;
     }
-    claim(candidate, rank);
+    tables_.place(candidate);
+    outgoing_.push_back(candidate);
+    has_news_ |= rank == Rank::top;
     pay_to_volunteer();
   }
-  if (!left) read &= ~bit_of(subject);
+  if (!left) read_.remove(subject);
   return left || winners_only;
 }
 
@@ -348,16 +251,14 @@ void Holders::inspect(WorkerId subject) {
   const std::uint32_t restarts = roster_.life(subject).restarts;
   const bool restarted = std::exchange(restarts_seen_[subject], restarts) != restarts;
   const bool is_shaken = tables_.inspect(subject);
-  if (restarts != 0 && (restarted || is_shaken)) straggling_[subject / 64] |= bit_of(subject);
+  if (restarts != 0 && (restarted || is_shaken)) straggling_.add(subject);
   if (restarted || is_shaken) note_reading(subject);
   if (is_shaken) restate_later(subject);
 }
 
 void Holders::review(std::size_t word) {
-  for_each_bit(std::exchange(uninspected_[word], 0),
-               [&](std::size_t bit) { inspect(static_cast<WorkerId>(word * 64 + bit)); });
-  for_each_bit(std::exchange(touched_[word], 0), [&](std::size_t bit) {
-    const auto subject = static_cast<WorkerId>(word * 64 + bit);
+  uninspected_.drain(word, [&](WorkerId subject) { inspect(subject); });
+  touched_.drain(word, [&](WorkerId subject) {
     if (consider(subject)) touch(subject);
   });
 }
@@ -372,7 +273,7 @@ void Holders::update() {
       words_due_ = 0;
       return;
     }
-    next_word_ = (next_word_ + 1) % touched_.size();
+    next_word_ = (next_word_ + 1) % touched_.blocks();
     if (next_word_ == 0) passes_began_ = {context_.now, passes_began_[0]};
     review(next_word_);
   }
@@ -442,22 +343,22 @@ void Holders::follow_roster() {
   }
   roster_version_ = version;
   all_touched_at_ = context_.now;
-  std::ranges::fill(uninspected_, kAll);
+  uninspected_.add_all();
   const std::uint64_t revivals = roster_.revivals_here() + doubts_.cleared_here();
   if (std::exchange(revivals_, revivals) == revivals) return;
-  std::ranges::fill(touched_, kAll);
-  std::ranges::fill(read_, kAll);
+  touched_.add_all();
+  read_.add_all();
   std::ranges::fill(restarts_seen_, 0);
 }
 
 void Holders::tick() {
-  if (touched_.empty() || ++ticks_ % context_.policy.claims.factor != 0) return;
+  if (touched_.blocks() == 0 || ++ticks_ % context_.policy.claims.factor != 0) return;
   review_pace();
   if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) review_doubts();
   follow_roster();
   const std::size_t words =
-      std::max(std::min<std::size_t>(touched_.size(), 8), (touched_.size() + 3) / 4);
-  words_due_ = std::min(words_due_ + words, touched_.size());
+      std::max(std::min<std::size_t>(touched_.blocks(), 8), (touched_.blocks() + 3) / 4);
+  words_due_ = std::min(words_due_ + words, touched_.blocks());
   restate_those_due();
 }
 

@@ -29,8 +29,10 @@ class Holders {
   void grow();
 
   // What this machine's workers know of these subjects has changed.
-  void touch(std::size_t subject) { touched_[subject / 64] |= bit_of(subject); }
-  void touch(const Raised& raised);
+  void touch(std::size_t subject) { touched_.add(subject); }
+  void touch(const Raised& raised) {
+    if (raised.count != 0) touched_.add(raised.masks);
+  }
   // Takes in the worker's events and what its queries taught it. Those are dated now, since a
   // starved machine may review them seconds later.
   void absorb(Resident& resident) {
@@ -44,8 +46,8 @@ class Holders {
   void note_reading(std::size_t subject) {
     touch(subject);
     read_at_[subject] = static_cast<std::uint32_t>(context_.now / kMillisecond);
-    read_[subject / 64] |= bit_of(subject);
-    earlier_[subject / 64] |= straggling_[subject / 64] & bit_of(subject);
+    read_.add(subject);
+    if (straggling_.has(subject)) earlier_.add(subject);
   }
   void nominate(WorkerId subject, Cue cue);
   void preview(const HolderClaim& claim) const { tables_.preview(claim); }
@@ -115,8 +117,6 @@ class Holders {
   void answer_nomination(WorkerId subject, Cue cue);
   void announce_nominated(HolderClaim claim, Cue cue);
   [[nodiscard]] bool is_ripe(const HolderClaim& claim, Rank rank) const;
-  void announce(const HolderClaim& claim, Rank rank);
-  void claim(const HolderClaim& claim, Rank rank);
   [[nodiscard]] bool have_all_read_current(WorkerId subject) const;
   bool consider(WorkerId subject);
   void inspect(WorkerId subject);
@@ -144,14 +144,14 @@ class Holders {
   Doubts doubts_;
   Tables tables_;
   // Sets of subjects to review: all, those whose readings count, and those to inspect first.
-  std::vector<std::uint64_t> touched_;
-  std::vector<std::uint64_t> read_;
-  std::vector<std::uint64_t> uninspected_;
-  std::vector<std::uint64_t> to_restate_;  // Those in `restatements_`.
+  WorkerSet touched_;
+  WorkerSet read_;
+  WorkerSet uninspected_;
+  WorkerSet to_restate_;  // Those in `restatements_`.
   // Restarted subjects: those whose earlier incarnation's messages may yet be read here, and those
   // to review for that incarnation's sake, however busy the current one is.
-  std::vector<std::uint64_t> straggling_;
-  std::vector<std::uint64_t> earlier_;
+  WorkerSet straggling_;
+  WorkerSet earlier_;
   std::vector<std::uint32_t> restarts_seen_;
   std::vector<Hesitation> hesitations_;
   std::vector<Notice> notices_;

@@ -166,14 +166,12 @@ void Tables::expect_rivals(WorkerId subject) const {
 void Tables::expect_lead(const HolderClaim& claim) const {
   roster_.expect(claim.holding.worker);
   prefetch(&progress_[claim.subject]);
-  prefetch_to_write(reinterpret_cast<const std::byte*>(&context_.view.lead(claim.subject)),
-                    sizeof(Seqlock<Lead>));
+  prefetch_to_write(&context_.view.lead(claim.subject), sizeof(Seqlock<Lead>));
 }
 
 void Tables::expect_standings(WorkerId subject) const {
   roster_.expect(subject);
-  prefetch_to_write(reinterpret_cast<const std::byte*>(&context_.view.column(subject)),
-                    Column::kNewestBytes);
+  prefetch_to_write(&context_.view.column(subject), Column::kNewestBytes);
 }
 
 Tables::Placing Tables::plan(const HolderClaim& claim, bool settles_ties) const {

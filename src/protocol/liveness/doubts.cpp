@@ -3,30 +3,22 @@
 namespace hearsay {
 
 void Doubts::grow() {
-  for (auto* set : {&doubted_, &disputed_}) set->resize(blocks_for(context_.columns));
-  disputes_.reserve(context_.plan.max_columns);
-  disputes_.resize(context_.columns);
+  for (WorkerSet* set : {&doubted_, &disputed_}) set->grow(context_.columns);
+  context_.grow_table(disputes_);
 }
 
 void Doubts::note_objection(WorkerId worker) {
-  disputed_[worker / 64] |= bit_of(worker);
+  disputed_.add(worker);
   disputes_[worker] = {context_.now + context_.tuning.answers.objection_lasts,
                        context_.now + context_.tuning.answers.objection_gap};
 }
 
 void Doubts::set(WorkerId worker, bool doubted) {
   if (covers(worker) == doubted) return;
-  doubted_[worker / 64] ^= bit_of(worker);
+  doubted ? doubted_.add(worker) : doubted_.remove(worker);
   if (!roster_.shows_life(worker)) return;
   ++version_;
   if (!doubted && roster_.machine_of(worker) == context_.self) ++cleared_here_;
-}
-
-// Many machines may have the same objection. About eight speak at first, then twice as many.
-bool Doubts::is_my_turn() {
-  if (context_.random() % context_.fleet.machines.size() < (8U << hesitations_)) return true;
-  ++hesitations_;
-  return false;
 }
 
 void Doubts::review() {
@@ -39,20 +31,19 @@ void Doubts::review() {
   for (std::size_t index = 0; index < context_.columns; ++index) {
     const auto worker = static_cast<WorkerId>(index);
     const bool lives = roster_.shows_life(worker);
-    std::uint64_t& disputed = disputed_[worker / 64];
     if (!context_.view.is_member(worker)) {
       // Once it is added here, this lasts until the machines that lack it have objected.
-      disputed |= bit_of(worker);
+      disputed_.add(worker);
       disputes_[worker].until = now + context_.tuning.answers.objection_lasts;
       if (lives && now >= disputes_[worker].next_objection) objections_.push_back(worker);
-    } else if ((disputed & bit_of(worker)) != 0 && now >= disputes_[worker].until) {
-      disputed &= ~bit_of(worker);
+    } else if (disputed_.has(worker) && now >= disputes_[worker].until) {
+      disputed_.remove(worker);
     }
-    set(worker, (disputed & bit_of(worker)) != 0 || (lives && roster_.alive_at(worker) <= overdue));
+    set(worker, disputed_.has(worker) || (lives && roster_.alive_at(worker) <= overdue));
   }
   if (objections_.empty()) {
     hesitations_ = 0;
-  } else if (!is_my_turn()) {
+  } else if (!context_.takes_turn(hesitations_)) {
     objections_.clear();
   }
   std::ranges::sort(objections_, {}, [&](WorkerId worker) {

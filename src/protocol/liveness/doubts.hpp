@@ -4,6 +4,7 @@
 // leaves it out. Only that machine can know the second, so it says so: an objection.
 #pragma once
 
+#include "protocol/common/worker_set.hpp"
 #include "protocol/liveness/roster.hpp"
 
 namespace hearsay {
@@ -20,9 +21,7 @@ class Doubts {
   // The running workers that this machine should object to now, the longest unmentioned first.
   [[nodiscard]] std::span<const WorkerId> objections() const { return objections_; }
 
-  [[nodiscard]] bool covers(std::size_t worker) const {
-    return (doubted_[worker / 64] & bit_of(worker)) != 0;
-  }
+  [[nodiscard]] bool covers(std::size_t worker) const { return doubted_.has(worker); }
   // Rises when a living worker comes into doubt or out of it.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   // Rises when one of this machine's comes out of it.
@@ -36,15 +35,14 @@ class Doubts {
   };
 
   void set(WorkerId worker, bool doubted);
-  bool is_my_turn();
 
   Context& context_;
   const Roster& roster_;
-  std::vector<std::uint64_t> doubted_;
-  std::vector<std::uint64_t> disputed_;  // So that a review reads only those disputes.
+  WorkerSet doubted_;
+  WorkerSet disputed_;  // So that a review reads only those disputes.
   std::vector<Dispute> disputes_;
   std::vector<WorkerId> objections_;
-  unsigned hesitations_ = 0;
+  std::uint8_t hesitations_ = 0;
   std::uint64_t version_ = 0;
   std::uint64_t cleared_here_ = 0;
 };

@@ -9,8 +9,7 @@ void Roster::grow() {
   const bool starting = lives_.empty();
   lives_.reserve(context_.plan.max_columns);
   briefs_.reserve(context_.plan.max_columns);
-  listed_at_.reserve(context_.plan.max_columns);
-  listed_at_.resize(context_.columns, context_.now);
+  context_.grow_table(listed_at_, context_.now);
   while (lives_.size() < context_.columns) {
     const auto worker = static_cast<WorkerId>(lives_.size());
     lives_.emplace_back();

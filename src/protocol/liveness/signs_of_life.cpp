@@ -33,10 +33,8 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
     roll_.varint(life.binding - life.incarnation);
     roll_.varint(life.restarts);
   }
-  for (const Buffer* part : {&roll_, &signs_}) {
-    out.varint(part->size());
-    out.append(part->bytes());
-  }
+  out.sized(roll_.bytes());
+  out.sized(signs_.bytes());
 }
 
 // Returns whether the roster took all of it.
@@ -72,7 +70,7 @@ bool SignsOfLife::read_signs(const Life& heading, Reader signs) {
   for (Reader ahead = signs; !ahead.empty();) {
     const std::size_t worker = std::min<std::size_t>(take_signs(ahead, life), context_.columns - 1);
     roster_.expect(worker);
-    prefetch_to_write(reinterpret_cast<const std::byte*>(&context_.view.vitals(worker)), 1);
+    prefetch_to_write(&context_.view.vitals(worker), 1);
   }
   while (!signs.empty()) {
     const WorkerId worker = take_signs(signs, life);
@@ -85,8 +83,8 @@ bool SignsOfLife::read_signs(const Life& heading, Reader signs) {
 void SignsOfLife::take(const Source& source, Reader& in) {
   const auto& [machine, edition, written_at] = source;
   const Time clock = take_clock(in);
-  const Bytes roll = in.take(in.varint());
-  const Reader signs(in.take(in.varint()));
+  const Bytes roll = in.sized();
+  const Reader signs(in.sized());
   if (!in.ok()) return;
   const std::uint64_t epoch = edition.epoch;
   clocks_.note(machine, epoch, clock, written_at);

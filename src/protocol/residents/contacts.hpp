@@ -23,9 +23,7 @@ class Contacts {
 
   // 0 if there is none.
   [[nodiscard]] ContactSlot slot(std::size_t worker) const { return slots_[worker]; }
-  void expect_slot(std::size_t worker) const {
-    prefetch_line(reinterpret_cast<const std::byte*>(&slots_[worker]));
-  }
+  void expect_slot(std::size_t worker) const { prefetch_line(&slots_[worker]); }
   // By slot. `kNobody` for one that is not in use.
   [[nodiscard]] const std::vector<WorkerId>& owners() const { return owners_; }
   static constexpr WorkerId kNobody = 0xffff;

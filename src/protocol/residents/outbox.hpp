@@ -100,7 +100,7 @@ class Outbox {
   void expect_envelopes() const;
   // The second of these follows what the first has loaded.
   void expect_places(WorkerId receiver) const {
-    prefetch_line(reinterpret_cast<const std::byte*>(&places_[receiver]));
+    prefetch_line(&places_[receiver]);
     contacts_.expect_slot(receiver);
   }
   void expect_channel(WorkerId receiver) const {

@@ -93,7 +93,8 @@ struct AnswerTuning {
   unsigned pulls_worth_a_report = 64;
   // With no room for rows, those that nobody asks about are not repaired for this long.
   Time full_arena_hold_down = 2 * kSecond;
-  // A cap on the arena that the memory plan gives, for each 64 worker ids. 0 for none.
+  // A cap on the arena that the memory plan gives, for each 64 worker ids. It only lets tests fill
+  // the arena of a small fleet, so by default there is none (journal/answers-at-scale.md).
   std::size_t most_arena_bytes = 0;
 };
 

@@ -1,6 +1,6 @@
-// Every value that trades one cost for another, in one place. No promise may depend on any of them:
-// the simulator draws them by seed, so that a small fleet soon takes the paths that only large,
-// busy or old fleets take with the defaults. All machines of a fleet have the same values.
+// The main values that trade one cost for another. Lesser ones are constants beside their code.
+// The simulator draws many of these by seed, so that a small fleet soon takes the paths that
+// only large, busy or old fleets take with the defaults. All machines of a fleet have the same.
 #pragma once
 
 #include "protocol/tuning/answers.hpp"

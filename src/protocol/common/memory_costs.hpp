@@ -1,0 +1,210 @@
+// What a worker and an agent take for a given geometry. The memory plan searches with this.
+#pragma once
+
+#include <algorithm>
+
+#include "ipc/reserves.hpp"
+#include "knowledge/difference.hpp"
+#include "protocol/common/memory_plan.hpp"
+#include "protocol/common/state_plan.hpp"
+#include "protocol/common/topology.hpp"
+#include "protocol/common/wire.hpp"
+
+namespace hearsay::memory_costs {
+
+inline constexpr std::size_t kKiB = 1 << 10;
+inline constexpr std::size_t kMiB = 1 << 20;
+
+// Code, libraries and stacks, and in the agent the parsed fleet file.
+inline constexpr std::size_t kWorkerProcessBytes = 6 * kMiB;
+// A worker parses that file as it opens, before it maps anything.
+inline constexpr std::size_t kParsedEntryBytes = 256;
+inline constexpr std::size_t kAgentProcessBytes = 19 * kMiB;
+inline constexpr std::size_t kBytesPerLink = 512 * kKiB;
+// Heap for each worker id: in a worker, in the agent, and in the agent for each of its workers.
+inline constexpr std::size_t kWorkerColumnBytes = 112;
+inline constexpr std::size_t kAgentColumnBytes = 512;
+inline constexpr std::size_t kResidentColumnBytes = 16;
+// The agent's heap for each of a worker's contacts and send blocks, and the worker's for a block.
+inline constexpr std::size_t kResidentContactBytes = 160;
+inline constexpr std::size_t kResidentBlockBytes = 72;
+inline constexpr std::size_t kWorkerBlockBytes = 12;
+// A block, with its ticket, its place in the ring and its link.
+inline constexpr std::size_t kSharedBlockBytes = kSendBlockBytes + 16;
+// A worker's queries touch at least this much of the view before it unmaps what it has seen.
+inline constexpr std::size_t kLeastGroupsLimit = kMiB;
+// The rest of a mailbox must fit in `kMappingReserve` beside it.
+inline constexpr std::size_t kMostSpareBytes = 128 * kMiB;
+// The contacts lie in three arrays, whose ends are in pages that they do not fill. That counts
+// in an agent, which has many mailboxes.
+inline constexpr std::size_t kContactEdgeBytes = 12 * kKiB;
+// Of each of a compact mailbox's two logs.
+inline constexpr std::uint16_t kCompactLogPlaces = 16;
+
+// What a mailbox cannot give back, however the fleet grows.
+struct Sizing {
+  // `fixed` is of shared memory that already exists, or null.
+  Sizing(const Settings& settings, Mailboxes kind, const Geometry* fixed = nullptr)
+      : max_message_bytes(settings.max_message_bytes), compact(kind != Mailboxes::full) {
+    // All of a worker's senders together get a ringful in each round trip.
+    if (!compact) least_ring = std::min<std::size_t>(settings.agent_memory / 4096, 256 * kKiB);
+    if (fixed != nullptr) least_ring = fixed->inbox_bytes;
+  }
+
+  std::size_t max_message_bytes;
+  bool compact;
+  std::size_t least_ring = 8 * kKiB;
+};
+
+inline std::uint32_t pages(std::size_t bytes) {
+  return static_cast<std::uint32_t>((bytes + 4095) / 4096 * 4096);
+}
+
+inline std::size_t least_matrix_bytes(std::size_t columns) {
+  return 64 * kKiB + 2 * blocks_for(columns) * sizeof(Highs);
+}
+
+// `scale` is 1 for the smallest send buffer, and up to 5.
+inline Geometry geometry_for(const Sizing& sizing, std::size_t columns, std::size_t scale,
+                             std::size_t matrix_bytes) {
+  // Even a letter with the largest payload has room to name third parties, or in a compact
+  // mailbox to say that they were left out.
+  const std::size_t news_bytes =
+      sizing.compact ? sizeof(std::uint32_t)
+                     : std::min(columns * kNewsEntryBytes, sizing.max_message_bytes / 10);
+  const std::size_t largest = letter_bytes(sizing.max_message_bytes + news_bytes);
+  const std::size_t blocks = send_blocks_for(sizing.max_message_bytes);
+  const std::size_t margin = scale == 1 ? blocks * 3 / 16 : blocks / 4;
+  return {
+      .send_blocks = static_cast<std::uint32_t>((blocks * scale + margin + 127) / 64 * 64),
+      // A letter never wraps, so twice the largest always has room for one.
+      .inbox_bytes = pages(std::max(2 * largest + (sizing.compact ? 0 : 4096), sizing.least_ring)),
+      .overflow_bytes = pages(largest + (sizing.compact ? largest / 3 + 8 : largest / 2)),
+      .matrix_bytes = pages(matrix_bytes),
+      .max_message_bytes = static_cast<std::uint32_t>(sizing.max_message_bytes),
+      .failure_places = sizing.compact ? kCompactLogPlaces : FailureLog::kCapacity,
+      .gap_places = sizing.compact ? kCompactLogPlaces : GapLog::kCapacity};
+}
+
+inline Geometry least_geometry(const Sizing& sizing, std::size_t columns) {
+  return geometry_for(sizing, columns, 1, least_matrix_bytes(columns));
+}
+
+// One stuck channel then leaves room for the largest message. This comes before a larger matrix.
+inline Geometry modest_geometry(const Sizing& sizing, std::size_t columns) {
+  Geometry geometry = least_geometry(sizing, columns);
+  geometry.send_blocks =
+      std::max(geometry.send_blocks,
+               static_cast<std::uint32_t>(
+                   (ample_send_blocks(sizing.max_message_bytes) * 4 / 3 + 63) / 64 * 64));
+  return geometry;
+}
+
+// What a machine needs at most, if its shared memory has a given geometry.
+class Costs {
+ public:
+  Costs(const Fleet& fleet, MachineId machine, std::size_t residents, Mailboxes kind,
+        const Geometry* fixed = nullptr)
+      : settings_(fleet.settings),
+        sizing_(fleet.settings, kind, fixed),
+        residents_(residents),
+        state_(fleet, residents, kind != Mailboxes::bare,
+               fixed != nullptr ? &fixed->state : nullptr),
+        entries_(fleet.workers.size() + fleet.machines.size()),
+        retired_(retired_workers(fleet)),
+        machines_(fleet.machines.size()),
+        links_(Topology(fleet, machine).neighbours().size()) {}
+
+  // From now on, buffers must have room for rows of this many columns, however few there are yet.
+  void allow_rows_of(std::size_t columns) { row_columns_ = columns; }
+  void limit_groups(std::size_t bytes) { groups_limit_ = bytes; }
+  bool drop_desk() { return state_.drop_desk(); }
+  void commit(const Commitments& commitments) {
+    residents_ += commitments.departed;
+    extents_ = commitments.send_extents;
+    contacts_ = commitments.contacts;
+  }
+
+  [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
+    // It unmaps the blocks that it owes, but keeps their bookkeeping.
+    const std::size_t most_blocks = std::max<std::size_t>(
+        geometry.send_blocks, extents_.empty() ? 0 : std::ranges::max(extents_));
+    const std::size_t running =
+        state_.worker_bytes() + mailbox(geometry, columns) - geometry.overflow_bytes +
+        View::worker_bytes(geometry, columns, groups_limit_) + columns * kWorkerColumnBytes +
+        most_blocks * kWorkerBlockBytes +
+        (most_blocks - geometry.send_blocks) * (kSharedBlockBytes - kSendBlockBytes);
+    return kWorkerProcessBytes + std::max(running, entries_ * kParsedEntryBytes);
+  }
+  // With each of the four budgets at its least.
+  [[nodiscard]] std::size_t agent(const Geometry& geometry, std::size_t columns) const {
+    const std::size_t resident =
+        mailbox(geometry, columns) + geometry.read_window_bytes() +
+        (geometry.is_compact() ? 0 : kContactEdgeBytes) + columns * kResidentColumnBytes +
+        contacts(columns) * kResidentContactBytes + geometry.send_blocks * kResidentBlockBytes;
+    std::size_t blocks_owed = 0;
+    for (const std::uint32_t extent : extents_) {
+      blocks_owed += extent - std::min(extent, geometry.send_blocks);
+    }
+    return kAgentProcessBytes + state_.agent_bytes(columns) + links_ * kBytesPerLink +
+           View::bytes(geometry, columns) + columns * kAgentColumnBytes + residents_ * resident +
+           blocks_owed * (kSharedBlockBytes + kResidentBlockBytes) + least_references(columns) +
+           6 * least_buffer(columns);
+  }
+  // One row each way for each machine and link. Dropping sessions frees none of the highs that
+  // residents, their reports, landmarks and links hold, so there is room for all of those.
+  [[nodiscard]] std::size_t least_references(std::size_t columns) const {
+    const std::size_t blocks = blocks_for(columns);
+    return (2 * machines_ + 2 * links_ + 16 + Bases::kKept) * Reference::bytes_for(blocks) +
+           (8 * residents_ + 2 * links_ + 68) * blocks * sizeof(Highs) +
+           4 * machines_ * sizeof(Highs);
+  }
+  // Of each of the three buffer budgets. A buffer may hold twice the memory that it uses.
+  [[nodiscard]] std::size_t least_buffer(std::size_t columns) const {
+    return 2 * (settings_.max_message_bytes + max_row_bytes(std::max(columns, row_columns_))) +
+           256 * kKiB;
+  }
+  [[nodiscard]] bool fits(const Geometry& geometry, std::size_t columns) const {
+    return worker(geometry, columns) <= settings_.worker_memory &&
+           agent(geometry, columns) <= settings_.agent_memory;
+  }
+  [[nodiscard]] std::size_t contacts(std::size_t columns) const {
+    return std::max(contacts_, planned_contacts(retired_, columns));
+  }
+  // All that a worker has to spare, if the agent can give that to each with half of its own.
+  [[nodiscard]] std::uint32_t spare_blocks(const Geometry& geometry, std::size_t columns) const {
+    const auto left = [](std::size_t bound, std::size_t cost) {
+      return bound - std::min(bound, cost);
+    };
+    const std::size_t blocks = std::min(
+        {left(settings_.worker_memory, worker(geometry, columns)) /
+             (kSharedBlockBytes + kWorkerBlockBytes),
+         left(settings_.agent_memory, agent(geometry, columns)) / 2 /
+             std::max<std::size_t>(residents_, 1) / (kSharedBlockBytes + kResidentBlockBytes),
+         left(kMostSpareBytes / kSendBlockBytes, geometry.send_blocks)});
+    return static_cast<std::uint32_t>(blocks / 64 * 64);
+  }
+  [[nodiscard]] const StatePlan& state() const { return state_; }
+  [[nodiscard]] const Sizing& sizing() const { return sizing_; }
+
+ private:
+  [[nodiscard]] std::size_t mailbox(Geometry geometry, std::size_t columns) const {
+    geometry.state = {};
+    return Mailbox::memory(geometry, columns, contacts(columns)) + state_.mailbox_bytes();
+  }
+
+  const Settings& settings_;
+  Sizing sizing_;
+  std::size_t residents_;
+  StatePlan state_;
+  std::size_t entries_;
+  std::size_t retired_;
+  std::size_t contacts_ = 0;
+  std::size_t machines_;
+  std::size_t links_;
+  std::size_t row_columns_ = 0;
+  std::size_t groups_limit_ = kLeastGroupsLimit;
+  std::span<const std::uint32_t> extents_;
+};
+
+}  // namespace hearsay::memory_costs
