@@ -51,6 +51,9 @@ target_link_libraries(row_ages PRIVATE hearsay_sim_world)
 add_executable(answer_lags answer_lags.cpp)
 target_link_libraries(answer_lags PRIVATE hearsay_sim_world)
 
+add_executable(return_costs return_costs.cpp)
+target_link_libraries(return_costs PRIVATE hearsay_sim_world)
+
 add_executable(whole_job whole_job.cpp)
 target_link_libraries(whole_job PRIVATE hearsay_sim_world)
 
