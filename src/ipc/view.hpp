@@ -80,11 +80,13 @@ struct Preview {
 inline constexpr Time kUnpreviewedLag = 800 * kMillisecond;
 
 // One block of a row in the arena. Unknown cells are masked, not zeroed, so that rows which differ
-// only in whom they have heard of share their highs.
+// only in whom they have heard of share their highs. A block draws on two sets of highs, so that
+// rows which differ in whose restarts they have heard of share them too.
 struct MatrixBlock {
   std::array<std::uint16_t, kBlockCells> lows;
   std::uint64_t known;
-  std::uint64_t highs_offset;
+  std::uint64_t from_second;  // The known cells whose highs are in the second set.
+  std::array<std::uint32_t, 2> highs_offsets;
 };
 
 // Where a worker's row is in the arena. Its blocks, and the highs of their known cells, do not
@@ -389,7 +391,7 @@ class View {
       }
       if (q / kBlockCells >= entry.blocks || at + sizeof(MatrixBlock) > limit) return claim;
       const auto& block = *reinterpret_cast<const MatrixBlock*>(arena + at);
-      const std::uint64_t highs = block.highs_offset;
+      const std::uint64_t highs = block.highs_offsets[block.from_second >> cell & 1];
       if ((block.known >> cell & 1) == 0 || highs > limit - sizeof(Highs)) return claim;
       std::memcpy(&claim.stamp, arena + highs + cell * sizeof(Stamp), sizeof(Stamp));
       claim.stamp.event |= block.lows[cell];

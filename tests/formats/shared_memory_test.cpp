@@ -89,7 +89,7 @@ std::string describe_view() {
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(machine_epoch), AT(restarts), AT(machine),
             AT(phase), AT(last_end_at));
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks), AT(as_of));
-  STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(highs_offset));
+  STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(from_second), AT(highs_offsets));
   STRUCTURE(Generation, AT(incarnation), AT(best_event), AT(holders), AT(readers),
             AT(first_learnt_at));
   return text;

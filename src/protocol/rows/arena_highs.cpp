@@ -1,19 +1,23 @@
 #include "protocol/rows/arena_highs.hpp"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
+
+#include "knowledge/kernels.hpp"
 
 namespace hearsay {
 namespace {
 
 constexpr std::size_t kMostVariantsTried = 16;
+// A new set for more cells than this takes the whole block, and so can be the first of later rows.
+constexpr int kFewCells = kBlockCells / 4;
 
 }  // namespace
 
 void ArenaHighs::reset(std::span<Highs> memory, std::size_t blocks) {
   memory_ = memory;
   slots_.reset(memory.size());
+  filled_.assign(memory.size(), 0);
   variants_.assign(blocks, {});
   translations_.assign(blocks, {});
 }
@@ -22,42 +26,73 @@ bool ArenaHighs::attach(MatrixBlock& block, std::size_t index, const HighsRef& s
   const Translation& seen = translations_[index];
   if (seen.source != source && !translate(index, source)) return false;
   block.known = seen.known;
-  block.highs_offset = seen.slot * sizeof(Highs);
+  block.from_second = seen.from_second;
+  std::ranges::transform(seen.slots, block.highs_offsets.begin(),
+                         [](Slot slot) { return slot * std::uint32_t{sizeof(Highs)}; });
   return true;
+}
+
+void ArenaHighs::hold(const MatrixBlock& block) {
+  for (const std::uint32_t offset : block.highs_offsets) slots_.hold(offset / sizeof(Highs));
+}
+
+void ArenaHighs::drop(const MatrixBlock& block, std::size_t index) {
+  for (const std::uint32_t offset : block.highs_offsets) drop(offset / sizeof(Highs), index);
 }
 
 bool ArenaHighs::translate(std::size_t index, const HighsRef& source) {
-  drop(std::exchange(translations_[index], {}).slot, index);
+  for (const Slot slot : std::exchange(translations_[index], {}).slots) drop(slot, index);
   std::uint64_t known = 0;
   for (std::size_t cell = 0; cell < kBlockCells; ++cell)
     known |= source->cells[cell].known() ? bit_of(cell) : 0;
-  Slot slot = find(index, *source);
-  if (slot == kNoSlot) {
+  const Likeness first = most_like(index, *source);
+  std::uint64_t rest = known & ~first.cells;
+  Slot second = first.slot != kNoSlot && (filled_[first.slot] & rest) == 0
+                    ? first.slot
+                    : with_room_for(index, *source, rest);
+  if (second == kNoSlot) {
     if (slots_.unused() == 0) return false;
-    slot = slots_.take();
-    memory_[slot] = {};
-    variants_[index].push_back(slot);
+    second = slots_.take();
+    memory_[second] = {};
+    filled_[second] = 0;
+    variants_[index].push_back(second);
+    if (std::popcount(rest) > kFewCells) rest = known;
   }
   // No row that is stored looks at a cell that was empty.
-  Highs& stored = memory_[slot];
-  for_each_bit(known, [&](std::size_t cell) {
-    if (!stored.cells[cell].known()) stored.cells[cell] = source->cells[cell];
-  });
-  slots_.hold(slot);
-  translations_[index] = {source, known, slot};
+  for_each_bit(rest & ~filled_[second],
+               [&](std::size_t cell) { memory_[second].cells[cell] = source->cells[cell]; });
+  filled_[second] |= rest;
+  Translation& made = translations_[index];
+  made = shared(second, *source) == known ? Translation{source, known, 0, {second, second}}
+                                          : Translation{source, known, rest, {first.slot, second}};
+  for (const Slot slot : made.slots) slots_.hold(slot);
   return true;
 }
 
-// Recent highs of this block that agree with these wherever both know the worker.
-Slot ArenaHighs::find(std::size_t index, const Highs& highs) const {
-  const auto agree = [](const Stamp& a, const Stamp& b) {
-    return a == b || !a.known() || !b.known();
-  };
-  for (const Slot slot :
-       variants_[index] | std::views::reverse | std::views::take(kMostVariantsTried)) {
-    if (std::ranges::equal(memory_[slot].cells, highs.cells, agree)) return slot;
+std::span<const Slot> ArenaHighs::recent(std::size_t index) const {
+  return std::span(variants_[index]).last(std::min(variants_[index].size(), kMostVariantsTried));
+}
+
+std::uint64_t ArenaHighs::shared(Slot slot, const Highs& highs) const {
+  return filled_[slot] & ~kernels::differing(memory_[slot], highs);
+}
+
+ArenaHighs::Likeness ArenaHighs::most_like(std::size_t index, const Highs& highs) const {
+  Likeness best;
+  for (const Slot slot : recent(index)) {
+    const std::uint64_t cells = shared(slot, highs);
+    if (std::popcount(cells) >= std::popcount(best.cells)) best = {slot, cells};
   }
-  return kNoSlot;
+  return best;
+}
+
+// The newest set in which each of these cells is either right or empty.
+Slot ArenaHighs::with_room_for(std::size_t index, const Highs& highs, std::uint64_t cells) const {
+  const std::span<const Slot> slots = recent(index);
+  const auto found = std::find_if(slots.rbegin(), slots.rend(), [&](Slot slot) {
+    return (cells & filled_[slot] & ~shared(slot, highs)) == 0;
+  });
+  return found != slots.rend() ? *found : kNoSlot;
 }
 
 void ArenaHighs::drop(Slot slot, std::size_t index) {

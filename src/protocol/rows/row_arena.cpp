@@ -67,8 +67,9 @@ void RowArena::load(Slot slot, Row& row) const {
   row.resize(blocks_);
   for (std::size_t index = 0; index < blocks_; ++index) {
     const MatrixBlock& block = blocks_of(slot)[index];
-    Highs highs = highs_.of(block);
-    for_each_bit(~block.known, [&](std::size_t cell) { highs.cells[cell] = {}; });
+    Highs highs;
+    for_each_bit(block.known,
+                 [&](std::size_t cell) { highs.cells[cell] = highs_.of(block, cell); });
     if (highs.cells != row.highs(index)->cells) row.set_highs(index, highs);
     row.lows(index).cells = block.lows;
   }
@@ -86,7 +87,7 @@ Slot RowArena::find(std::uint64_t name) const {
 
 Stamp RowArena::cell_of(const MatrixBlock& block, std::size_t cell) const {
   if ((block.known >> cell & 1) == 0) return {};
-  const Stamp& high = highs_.of(block).cells[cell];
+  const Stamp high = highs_.of(block, cell);
   return {high.incarnation, high.event | block.lows[cell]};
 }
 
@@ -96,7 +97,7 @@ bool RowArena::covers(StoredRow high, StoredRow low) const {
     const MatrixBlock& lower = low[index];
     if ((lower.known & ~upper.known) != 0) return false;
     std::uint16_t shortfall = 0;
-    if (upper.highs_offset == lower.highs_offset) {
+    if (upper.highs_offsets == lower.highs_offsets && upper.from_second == lower.from_second) {
       for (std::size_t cell = 0; cell < kBlockCells; ++cell) {
         shortfall |= std::max(upper.lows[cell], lower.lows[cell]) ^ upper.lows[cell];
       }
