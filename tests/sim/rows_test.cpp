@@ -18,8 +18,15 @@ constexpr std::size_t kWorkers = 288;
 constexpr Time kStep = 10 * kMillisecond;
 constexpr Time kLookEvery = 100 * kMillisecond;
 
+Fleet fleet_of(std::size_t workers) {
+  Fleet fleet = make_fleet(kMachines, workers);
+  if (workers > kWorkers) fleet.settings = {.max_message_bytes = 1 << 10, .agent_memory = 1 << 30};
+  return fleet;
+}
+
 class Rows : public testing::Test {
  protected:
+  explicit Rows(std::size_t workers = kWorkers) : rig(fleet_of(workers)) {}
   void SetUp() override { ASSERT_TRUE(rig.boot()); }
 
   // Each of these workers sends this many messages a second, to any of them.
@@ -36,6 +43,7 @@ class Rows : public testing::Test {
         if (rig.workers[to]) std::ignore = rig.send(from, to, {});
       }
     }
+    on_step();
     if (ticking) rig.endpoint(*ticking).tick(rig.computer_of(*ticking).now());
     rig.run_for(kStep);
     for (std::size_t id = 0; id < rig.workers.size(); ++id) {
@@ -72,9 +80,10 @@ class Rows : public testing::Test {
     std::size_t rate;
   };
 
-  Rig rig{make_fleet(kMachines, kWorkers)};
+  Rig rig;
   std::vector<Group> groups;
   std::optional<WorkerId> ticking;
+  std::function<void()> on_step = [] {};
   std::vector<WorkerId> asked;  // Whose rows the observer keeps asking about.
 };
 
@@ -162,6 +171,38 @@ TEST(RowsOnCrowdedMachines, KeepTheirRoomWhenSendBuffersMustShrink) {
   const Geometry roomy = plan_memory(spread, 0, nullptr).value().geometry;
   ASSERT_LT(tight.send_blocks, roomy.send_blocks);
   EXPECT_EQ(tight.matrix_bytes, roomy.matrix_bytes);
+}
+
+// In each step one more worker restarts, a block further on than the last.
+class RowsAmidRestarts : public Rows {
+ protected:
+  static constexpr WorkerId kMany = 16 * kBlockCells;
+
+  RowsAmidRestarts() : Rows(kMany) {}
+
+  void begin_restarts() {
+    talk(0, kMany, 100);
+    stalest(2 * kSecond, {});
+    on_step = [this] {
+      const auto id = static_cast<WorkerId>(restarts_ % 16 * kBlockCells + 32 + restarts_ / 16);
+      ++restarts_;
+      rig.workers[id].reset();
+      starting_[id] = std::make_unique<WorkerProcess>(rig.computer_of(id), id, Confirm::automatic);
+      for (auto& [worker, process] : starting_) {
+        if (process && process->try_open()) rig.workers[worker] = std::move(process);
+      }
+    };
+  }
+
+ private:
+  std::size_t restarts_ = 0;
+  std::map<WorkerId, std::unique_ptr<WorkerProcess>> starting_;
+};
+
+TEST_F(RowsAmidRestarts, LandmarksGoOn) {
+  asked = {kUnwatched};
+  begin_restarts();
+  EXPECT_LT(stalest(3 * kSecond, {20, 150, 900}), kSecond);
 }
 
 class RowsInLittleMemory : public Rows {

@@ -46,7 +46,7 @@ bool Reporter::is_source(const Progress& progress) const {
 bool Reporter::should_offer(const Resident& resident, const Progress& progress) {
   const bool stands =
       progress.changing_for >= kBusyCuts && context_.now - progress.served_at > stretched(kSecond);
-  if (!uses_landmarks() || progress.filling || !(stands || is_source(progress))) return false;
+  if (!uses_landmarks() || !(stands || is_source(progress))) return false;
   const std::size_t odds = context_.fleet.machines.size() * residents_.size();
   return (is_source(progress) || context_.random() % odds < kNewSources) &&
          reports_.landmarks().has_room_for(resident.id) && reports_.allowance().allows_landmark();
