@@ -51,6 +51,8 @@ void Nominations::note_sent(Resident& sender, MachineId machine, const Envelope&
   trail.send_count = last.send_count;
   const bool is_busy = context_.now - std::exchange(trail.left_at, context_.now) < kGoneQuiet;
   trail.nominated = false;
+  // A resuming session may have a backlog, and a busy sender's next receiver will answer sooner.
+  if (is_busy && sessions_.mode(machine) == PeerMode::resuming) return;
   if (stamp != trail.nominated_stamp && context_.now - trail.nominated_at >= gap_of(context_)) {
     nominate(sender.id, trail, is_busy);
   }
