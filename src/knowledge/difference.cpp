@@ -46,6 +46,7 @@ bool CodedRow::update(const Row& row, std::uint64_t version, Bases& bases) {
   Buffer& out = bases.spare_bytes();
   out.clear();
   const bool is_near = write_near_row(row, *base, bases.spare(), out);
+  other_highs_ = row.blocks_with_other_highs(base->row());
   bytes_.reserve(most_near_bytes(row));
   bytes_.assign(out.bytes().begin(), out.bytes().end());
   return is_near;

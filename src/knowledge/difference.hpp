@@ -22,10 +22,12 @@ class CodedRow {
   // Whether the row is near the current base. `version` must rise whenever the row changes.
   bool update(const Row& row, std::uint64_t version, Bases& bases);
   [[nodiscard]] Bytes bytes() const { return bytes_; }
+  [[nodiscard]] std::size_t blocks_with_other_highs() const { return other_highs_; }
 
  private:
   std::uint64_t base_ = 0;
   std::uint64_t version_ = 0;
+  std::size_t other_highs_ = 0;
   std::vector<std::byte> bytes_;
 };
 

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "knowledge/difference_rows.hpp"
 #include "protocol/control/controller.hpp"
 #include "sim/world/lone_context.hpp"
 
@@ -60,6 +61,29 @@ class Valves : public testing::Test {
 
 TEST_F(Valves, FewRowsGoWhileEachKnowsOfOtherWorkers) {
   EXPECT_LT(count_sent([&] { return send(make_row(2), lane); }), 100);
+}
+
+// After many restarts, each row differs from the base in a few cells of every block.
+TEST_F(Valves, FewRowsGoOnABaseThatLacksManyStarts) {
+  const Row settled = make_row();
+  const std::shared_ptr<Base> base = context->bases.successor(1);
+  Buffer unused;
+  write_adopted_row(settled, *base, unused);
+  ASSERT_TRUE(context->bases.keep(base));
+  Row ahead = settled;
+  for (std::size_t column = 0; column < kColumns; column += kBlockCells / 2)
+    ahead.set(column, {1 << 30, 1});
+  const auto count_admitted = [&](const Row& row) {
+    CodedRow coded;
+    int admitted = 0;
+    for (int round = 0; round < 10'000; ++round, context->now += 100 * kMicrosecond)
+      admitted += valve.admits_on_base(row, 1, coded) ? 1 : 0;
+    return admitted;
+  };
+  const int admitted = count_admitted(ahead);
+  EXPECT_GT(admitted, 500);
+  EXPECT_LT(admitted, 1500);
+  EXPECT_EQ(count_admitted(settled), 10'000);
 }
 
 TEST_F(Valves, SparseTrafficStaysExactAllTheSame) {

@@ -42,9 +42,10 @@ Knowledge Departures::choose_knowledge(const Session& session, const Lane& lane,
   if (channel.row_version == row.version()) return Knowledge::unchanged;
   row.was_sent = true;
   if (row.changes_since(channel.row_version, changed_)) return Knowledge::cells;
-  const bool exact = session.hops == 0 ||
-                     (valve_.is_open() && ((!resent && row.is_near_base()) ||
-                                           valve_.admits_without_base(row.row(), lane.writer)));
+  if (session.hops == 0) return Knowledge::row;
+  const bool exact = valve_.is_open() &&
+                     ((!resent && valve_.admits_on_base(row.row(), row.version(), row.coded())) ||
+                      valve_.admits_without_base(row.row(), lane.writer));
   return exact ? Knowledge::row : Knowledge::machine_row;
 }
 

@@ -6,6 +6,8 @@ namespace {
 // So many blocks with other highs cost no more than the rest of a row.
 constexpr std::size_t kFreeBlocks = 4;
 constexpr std::size_t kBytesInACell = 3;
+// What it takes a reader to make one block's highs, and to merge them.
+constexpr std::size_t kCellsForABlock = 8;
 
 }  // namespace
 
@@ -22,10 +24,29 @@ bool Valve::is_open() {
   return now >= inexact_until_;
 }
 
-bool Valve::admits_without_base(const Row& row, const DifferenceWriter& writer) {
-  // What arrives counts too: it shows that rows disagree before this machine has added to that.
+// What arrives counts too: it shows that rows disagree before this machine has added to that.
+void Valve::spend_on_new_highs() {
   const std::uint64_t made = context_.highs.made();
   spend_cells((made - std::exchange(highs_made_, made)) * kBlockCells);
+}
+
+// A base is never told anything, so each message pays again for all the starts that it lacks.
+bool Valve::admits_on_base(const Row& row, std::uint64_t version, CodedRow& coded) {
+  const Base* base = context_.bases.current();
+  if (base == nullptr) return false;
+  spend_on_new_highs();
+  if (!cells_.is_ample() && !cells_.allows(context_.now) &&
+      row.blocks_with_other_highs(base->row()) > kFreeBlocks) {
+    return false;
+  }
+  if (!coded.update(row, version, context_.bases)) return false;
+  if (coded.blocks_with_other_highs() > kFreeBlocks)
+    spend_cells(coded.blocks_with_other_highs() * kCellsForABlock);
+  return true;
+}
+
+bool Valve::admits_without_base(const Row& row, const DifferenceWriter& writer) {
+  spend_on_new_highs();
   if (writer.blocks_with_other_highs(row) <= kFreeBlocks) return true;
   lists_cells_ = cells_.allows(context_.now);
   return lists_cells_;

@@ -14,7 +14,9 @@ class Valve {
 
   // Whether exact rows are within their budget of bytes.
   [[nodiscard]] bool is_open();
-  // Whether this one may also go against its stream's own reference. If so, it must be written.
+  // Whether this one may also go against the current base, which leaves it in `coded`, or against
+  // its stream's own reference. If so, it must be written.
+  [[nodiscard]] bool admits_on_base(const Row& row, std::uint64_t version, CodedRow& coded);
   [[nodiscard]] bool admits_without_base(const Row& row, const DifferenceWriter& writer);
   // Exact knowledge, of a row or of some cells, took these bytes.
   void spend(std::size_t bytes);
@@ -24,6 +26,7 @@ class Valve {
   static constexpr double kMostCells = 128'000;
 
   void spend_cells(std::size_t cells);
+  void spend_on_new_highs();
 
   Context& context_;
   Time inexact_until_ = 0;

@@ -29,7 +29,7 @@ class WorkerRow {
   }
   // The columns raised since that version, or false if there are too many to list.
   bool changes_since(std::uint64_t version, std::vector<WorkerId>& columns) const;
-  [[nodiscard]] bool is_near_base() { return coded_.update(row_, version_, context_.bases); }
+  [[nodiscard]] CodedRow& coded() { return coded_; }
   void write(DifferenceWriter& writer, bool may_use_base, Buffer& out) {
     may_use_base ? writer.write_row(row_, version_, coded_, out) : writer.write_next_row(row_, out);
   }
