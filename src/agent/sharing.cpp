@@ -40,7 +40,7 @@ Result<Sharing> Sharing::of(const Access& access) {
   return sharing;
 }
 
-Result<> Sharing::grant(const std::filesystem::path& path, const Rights& rights) const {
+Result<> Sharing::allow(const std::filesystem::path& path, const Rights& rights) const {
   std::string text = fmt::format("u::{},g::---,o::---", rights.owner);
   if (workers_) text += fmt::format(",g:{}:{}", *workers_, rights.workers);
   if (observers_) text += fmt::format(",g:{}:{}", *observers_, rights.observers);
@@ -59,10 +59,10 @@ Result<> Sharing::grant(const std::filesystem::path& path, const Rights& rights)
 
 Result<> Sharing::apply(const os::RunFolder& folder, const std::filesystem::path& file) const {
   // Whoever can read a file can lock it, and so keep the next agent from starting.
-  if (file == folder.agent_lock()) return grant(file, {"rw-", "---", "---"});
-  if (file == folder.view() || file == folder.listing()) return grant(file, {"rw-", "r--", "r--"});
-  if (file == folder.ask_board()) return grant(file, {"rw-", "rw-", "rw-"});
-  return grant(file, {"rw-", "rw-", "---"});
+  if (file == folder.agent_lock()) return allow(file, {"rw-", "---", "---"});
+  if (file == folder.view() || file == folder.listing()) return allow(file, {"rw-", "r--", "r--"});
+  if (file == folder.ask_board()) return allow(file, {"rw-", "rw-", "rw-"});
+  return allow(file, {"rw-", "rw-", "---"});
 }
 
 Result<> Sharing::apply(const os::RunFolder& folder) const {
@@ -78,9 +78,9 @@ Result<> Sharing::apply(const os::RunFolder& folder) const {
   struct stat status {};
   if ((workers_ || observers_) && stat(parent.c_str(), &status) == 0 &&
       status.st_uid == geteuid() && (status.st_mode & S_IXOTH) == 0) {
-    if (Result<> done = grant(parent, kEnter); !done) return done;
+    if (Result<> done = allow(parent, kEnter); !done) return done;
   }
-  return grant(folder.path, kEnter);
+  return allow(folder.path, kEnter);
 }
 
 }  // namespace hearsay::agent

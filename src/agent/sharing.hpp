@@ -33,7 +33,7 @@ class Sharing {
     std::string_view observers;
   };
 
-  [[nodiscard]] Result<> grant(const std::filesystem::path& path, const Rights& rights) const;
+  [[nodiscard]] Result<> allow(const std::filesystem::path& path, const Rights& rights) const;
 
   std::optional<gid_t> workers_;
   std::optional<gid_t> observers_;

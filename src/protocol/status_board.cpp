@@ -42,7 +42,7 @@ void list_stuck(StatusBoard& board, const StuckChannel& channel) {
 // or both.
 void list_stuck_channels(StatusBoard& board, Resident& sender, const Context& context) {
   const RefusedChannels& refused = sender.mailbox.header->refused;
-  const Time refused_since = sender.grant().phase == Phase::running ? refused.since() : 0;
+  const Time refused_since = sender.permit().phase == Phase::running ? refused.since() : 0;
   const auto list = [&](WorkerId receiver, Obstacle obstacle, Time since) {
     list_stuck(board, {sender.id, receiver, obstacle,
                        Duration(context.now - std::clamp<Time>(since, 0, context.now)),
@@ -83,8 +83,8 @@ void publish_status(Context& context, const Network& network, const Exchange& ex
       board.waiting_for.push(witness);
     list_machines(board, context, network, exchange.roster);
     for (const auto& resident : exchange.residents) {
-      if (!resident->grant().hosted) continue;
-      const bool running = resident->grant().phase == Phase::running;
+      if (!resident->permit().hosted) continue;
+      const bool running = resident->permit().phase == Phase::running;
       board.queues.push(
           {.worker = resident->id,
            .unread = running ? resident->inbox.unread() : 0,

@@ -72,6 +72,11 @@ struct alignas(kCacheLine) Channel {
     rewind();
     granted = false;
   }
+  // A refused channel tries again after each reset of its session. Its timeout runs on until that
+  // try succeeds, or frequent resets would put the timeout off for as long as they lasted.
+  void note_no_obstacle() {
+    if (obstacle != Obstacle::receiver_stopping) stuck_since = 0;
+  }
   // Forgets what the receiver has said of itself.
   void start_afresh() {
     granted = refused = false;

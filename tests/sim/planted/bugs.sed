@@ -31,6 +31,8 @@ s/return receiver->mailbox\.header->drops\.any\.load\(\) == 0/& || PLANTED("tall
 
 # in protocol/channels/outbound.cpp
 s/settle\(state\.accepted, Fate::not_delivered\)/(PLANTED("drop_outcome") || &)/
+
+# in protocol/channels/outbound_reviews.cpp
 s/envelope\.mark <= before\.left/!PLANTED("timeout_is_not_delivered") \&\& &/
 
 # in client/failures.cpp

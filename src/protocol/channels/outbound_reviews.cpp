@@ -1,0 +1,140 @@
+// The part of `Outbound` that looks over waiting channels, and fails messages by time.
+#include "protocol/channels/outbound.hpp"
+
+namespace hearsay {
+namespace {
+
+// After its own gap, an agent listens this long before it gives up on anybody.
+constexpr Time kCatchUp = kSecond;
+// A machine may have run for this long after its last bulletin.
+constexpr Time kRanUnheard = 9 * kTick;
+
+}  // namespace
+
+// Fails the messages at the front that have expired without leaving, and asks about those that
+// left. Returns false if the record of outcomes is full.
+bool Outbound::fail_expired(Resident& sender, WorkerId receiver) {
+  Outbox& outbox = sender.outbox;
+  Channel& channel = outbox.channel(receiver);
+  if (channel.state.settled < channel.state.accepted) return true;
+  const Mark last = outbox.last_expired(channel);
+  if (last == Mark{}) return true;
+  if (channel.bound()) {
+    fates_.ask({sender.id, receiver}, channel.state.machine);
+    return true;
+  }
+  if (!outbox.settle(receiver, last, Fate::not_delivered)) return false;
+  outbox.commit(receiver);
+  channel.give_up_flight();
+  return true;
+}
+
+// Outcomes are given in order, so what waits behind accepted messages waits for theirs. Returns
+// false if the record of outcomes is full.
+bool Outbound::expire(Resident& sender, WorkerId receiver, Time since, bool unreachable) {
+  Outbox& outbox = sender.outbox;
+  Channel& channel = outbox.channel(receiver);
+  const Time cutoff = context_.now - context_.fleet.settings.delivery_timeout.count();
+  if (since > cutoff || context_.now - context_.awake_since < kCatchUp) return true;
+  if (channel.bound() && !unreachable) return true;
+
+  const SendState before = channel.state;
+  bool recorded = outbox.settle(receiver, before.accepted, Fate::unknown);
+  for (std::uint32_t index = channel.head; recorded && index != kNoMessage;
+       index = outbox.message(index).next) {
+    const Envelope& envelope = outbox.message(index).envelope;
+    if (envelope.sent_at > cutoff) break;
+    recorded = outbox.settle(receiver, envelope.mark,
+                             envelope.mark <= before.left ? Fate::unknown : Fate::not_delivered);
+  }
+  if (channel.state.settled != before.settled) {
+    outbox.commit(receiver);
+    channel.give_up_flight();
+  }
+  return recorded;
+}
+
+void Outbound::review(Resident& sender, WorkerId receiver) {
+  const Time now = context_.now;
+  Channel& channel = sender.outbox.channel(receiver);
+  if (!fail_expired(sender, receiver)) channel.record_full = true;
+  const MachineId machine = machine_of(channel, receiver);
+  std::optional<Obstacle> found = obstacle(channel, receiver);
+  const bool full = awaits_room(sender, channel);
+  if (!found && full) found = Obstacle::receiver_full;
+  // A machine can be heard and still not answer, if the way there is broken.
+  const Time unanswered = sessions_.unanswered_since(machine);
+  const Time heard = roster_.is_reachable(machine) ? now : roster_.heard_at(machine);
+  const bool mute = unanswered != 0 && heard - unanswered > roster_.unheard_timeout();
+  if (mute && (channel.bound() || !found)) found = Obstacle::receiver_unreachable;
+
+  const bool unreachable = found == Obstacle::receiver_unreachable;
+  if (!found) {
+    channel.note_no_obstacle();
+  } else if (channel.stuck_since == 0 ||
+             (channel.obstacle == Obstacle::receiver_full && *found != channel.obstacle)) {
+    channel.stuck_since = now;
+  }
+  if (found) channel.obstacle = *found;
+  if (found && *found != Obstacle::receiver_full) {
+    // A message sent to a receiver that had long been gone waits its full time all the same.
+    const Time since = !unreachable ? channel.stuck_since
+                       : mute       ? unanswered
+                                    : std::max({roster_.heard_at(machine) + kRanUnheard,
+                                                context_.started_at, sessions_.excused_at(machine)});
+    if (!expire(sender, receiver, since, unreachable)) channel.record_full = true;
+  }
+  if (channel.record_full) {
+    channel.obstacle = Obstacle::outcomes_unread;
+    if (channel.stuck_since == 0) channel.stuck_since = now;
+  }
+  // Statuses come unasked. Asking covers those that the receiver's side could not keep track of.
+  // A worker with many channels open asks about no more than 250 a second.
+  const Time ask_gap = context_.tuning.transport.ask_gap *
+                       static_cast<Time>(1 + sender.outbox.listed().size() / 250);
+  if (unreachable) {
+    extra_links_.note_missed(machine);
+  } else if ((channel.bound() || full) &&
+             now - channel.quiet_since >
+                 (found && !full && !channel.refused ? 4 * kTick : ask_gap)) {
+    ask(sender, receiver);
+  }
+  schedule(sender, receiver);
+}
+
+// Each look at a channel is a cache miss or two. Most channels only wait for a tally, and rest
+// before their second turn. When a zone is down thousands wait for it, so the more there are, the
+// rarer their turns. Between turns only those that are held and may have come free are looked at.
+void Outbound::review(bool periodic) {
+  if (periodic) ++reviews_;
+  if (!std::exchange(any_held_, false) && !periodic) return;
+  std::size_t count = 0;
+  for (const auto& sender : residents_) {
+    sender->outbox.prune();
+    count += sender->outbox.listed().size();
+  }
+  const std::size_t many = context_.tuning.transport.many_channels;
+  const std::size_t turns = count > 16 * many ? 16 : count > 8 * many ? 8 : 4;
+  for (const auto& sender : residents_) {
+    Outbox& outbox = sender->outbox;
+    due_.clear();
+    for (const WorkerId receiver : outbox.listed()) {
+      const bool has_turn = periodic && ((receiver + reviews_) & (turns - 1)) == 0;
+      if (outbox.is_held(receiver)) {
+        any_held_ = true;
+        if (has_turn || count <= many || roster_.can_be_sent_to(receiver)) due_.push_back(receiver);
+      } else if (has_turn && outbox.has_aged(receiver)) {
+        due_.push_back(receiver);
+      }
+    }
+    for (std::size_t index = 0; index < due_.size(); ++index) {
+      if (index + kMostExpected < due_.size())
+        prefetch(&outbox.channel(due_[index + kMostExpected]));
+      const WorkerId receiver = due_[index];
+      outbox.set_held(receiver, false);
+      outbox.channel(receiver).open() ? review(*sender, receiver) : rest(*sender, receiver);
+    }
+  }
+}
+
+}  // namespace hearsay
