@@ -47,7 +47,7 @@ Exit run(const Options& options) {
                                              : Purges::kAnySender;
   const Site site = Site::of(names.fleet(), *names.fleet().machine(worker.machine));
   const MappedView view = must(MappedView::open(site));
-  const Latch<Grant>* permit = view.view().grant(worker.id);
+  const Latch<Permit>* permit = view.view().permit(worker.id);
   if (permit == nullptr || !permit->load().hosted)
     throw Failure(site.no_agent("has no mailbox for worker " + worker.name).value());
   const auto memory = must(os::Mapping::open(site.folder.mailbox(worker.id),

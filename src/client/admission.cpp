@@ -58,7 +58,7 @@ Result<> check_agent(View view, const Applicant& applicant) {
     if (names.empty()) return site.no_agent("is waiting for its start to be recorded");
     return site.no_agent(fmt::format("is waiting for witnesses: {}", fmt::join(names, ", ")));
   }
-  const Latch<Grant>* permit = view.grant(applicant.id);
+  const Latch<Permit>* permit = view.permit(applicant.id);
   if (permit == nullptr || !permit->load().hosted) {
     return site.no_agent(
         fmt::format("has no mailbox for {}: its fleet file may differ, or its log may say why",
@@ -92,7 +92,7 @@ Result<Seat> take_seat(View view, const Applicant& applicant, Time deadline) {
   if (!memory) return explain(memory.error());
   // The locked file still has the name, so it is the one that was mapped. While it is locked, the
   // agent gives its place among the permits to no other worker.
-  const Latch<Grant>* permit = view.grant(applicant.id);
+  const Latch<Permit>* permit = view.permit(applicant.id);
   if (permit == nullptr || lock->is_unlinked() || memory->size() < needed ||
       reinterpret_cast<const MailboxHeader*>(memory->data())->magic.load() != kMailboxMagic) {
     return unprepared();
@@ -117,7 +117,7 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& appli
     const std::uint32_t seen = header.futex.load();
     header.worker_waits_for.store(kWakeControl);
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    if (const Grant permit = seat.permit->load(); permit.request == request) {
+    if (const Permit permit = seat.permit->load(); permit.request == request) {
       if (permit.moves >= applicant.moves) return {};
       break;
     }

@@ -13,7 +13,7 @@ struct Seat {
   os::LockFile lock;
   os::Mapping memory;
   Mailbox mailbox;
-  const Latch<Grant>* permit;
+  const Latch<Permit>* permit;
   os::Bell agent_bell;
   Readiness readiness;
 };

@@ -28,7 +28,7 @@ std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now,
   return mailbox.header->request.fetch_add(1) + 1;
 }
 
-Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Grant>& permit, Confirm confirm,
+Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Confirm confirm,
                    Time now, Heir heir, SpareMemory spare)
     : view_(view),
       mailbox_(taken_over(mailbox, view.column_count())),
@@ -44,7 +44,7 @@ Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Grant>& permit, Confi
   mailbox_.header->refusals.store(0);
   mailbox_.header->letters_taken.store(permit_.letters_start);
   mailbox_.header->inbox_head.store(head_);
-  mailbox_.header->inbox_claim.store(head_);
+  mailbox_.header->inbox_taken.store(head_);
   mailbox_.header->inbox_read.store(head_);
   tick(now);
 }
@@ -254,7 +254,7 @@ const std::byte* Endpoint::take_letter() {
     if (length_at(offset) == Letterhead::kWrap) end += capacity - std::exchange(offset, 0);
     const std::size_t size = letter_bytes(length_at(offset));
     end += size;
-    if (mailbox_.header->inbox_claim.compare_exchange_strong(taken_, end)) {
+    if (mailbox_.header->inbox_taken.compare_exchange_strong(taken_, end)) {
       head_ = taken_ = end;
       head_offset_ = offset + size < capacity ? offset + size : 0;
       return mailbox_.inbox + offset;

@@ -17,12 +17,12 @@ inline bool lacks_room(const Result<MessageId>& result) {
 // The calls mean what they do in `Worker`.
 class Endpoint final : public Asker {
  public:
-  // Opening takes three steps. With the worker's lock held and a `Grant` that is `hosted`, call
+  // Opening takes three steps. With the worker's lock held and a `Permit` that is `hosted`, call
   // `request` and ring the agent's bell. Wait (kWakeControl) until the permit names that request.
   // Then construct the endpoint.
   static std::uint64_t request(const Mailbox& mailbox, Time now,
                                const NewsSubjects& news_subjects = {});
-  Endpoint(View view, Mailbox mailbox, const Latch<Grant>& permit, Confirm confirm, Time now,
+  Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Confirm confirm, Time now,
            Heir heir = {}, SpareMemory spare = {});
 
   [[nodiscard]] WorkerId id() const override { return permit_.worker; }
@@ -55,7 +55,7 @@ class Endpoint final : public Asker {
   // The agent has ended this incarnation, or the machine was superseded.
   [[nodiscard]] bool evicted() const {
     return view_.header->superseded.load(std::memory_order_relaxed) != 0 ||
-           live_permit_->read([&](const Grant& permit) {
+           live_permit_->read([&](const Permit& permit) {
              return permit.incarnation != permit_.incarnation || permit.phase != Phase::running;
            });
   }
@@ -126,8 +126,8 @@ class Endpoint final : public Asker {
 
   View view_;
   Mailbox mailbox_;
-  const Latch<Grant>* live_permit_;
-  Grant permit_;
+  const Latch<Permit>* live_permit_;
+  Permit permit_;
   Confirm confirm_;
   SendBuffer buffer_;
   Ledger ledger_;
@@ -151,7 +151,7 @@ class Endpoint final : public Asker {
   std::uint64_t tail_;
   std::uint64_t letters_passed_ = 0;  // Handed over or skipped.
   std::optional<WorkerId> heard_;     // Marked by `take_ring`, whose fence it shares.
-  std::uint64_t taken_;               // What `inbox_claim` holds, unless the agent has moved it.
+  std::uint64_t taken_;               // What `inbox_taken` holds, unless the agent has moved it.
   std::optional<MessageId> last_received_;
   WorkerId last_sender_ = 0;
   Bytes last_payload_;

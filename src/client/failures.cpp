@@ -4,7 +4,7 @@
 
 namespace hearsay {
 
-Failures::Failures(const Mailbox& mailbox, const Grant& permit, Heir heir, std::size_t columns)
+Failures::Failures(const Mailbox& mailbox, const Permit& permit, Heir heir, std::size_t columns)
     : log_(mailbox.header->failures),
       places_(mailbox.failures),
       incarnation_(permit.incarnation),

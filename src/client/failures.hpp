@@ -19,7 +19,7 @@ struct Heir {
 class Failures {
  public:
   // Takes over what earlier incarnations left in the log.
-  Failures(const Mailbox& mailbox, const Grant& permit, Heir heir, std::size_t columns);
+  Failures(const Mailbox& mailbox, const Permit& permit, Heir heir, std::size_t columns);
 
   // Logs a failure. Do so before the channel's `reported` mark passes it.
   void add(const Outcome& failure);

@@ -19,7 +19,7 @@ std::string describe(const MessageId& first, const MessageId& last) {
 
 }  // namespace
 
-Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant& permit, Heir heir,
+Ledger::Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit& permit, Heir heir,
                std::size_t columns)
     : mailbox_(mailbox),
       self_(permit.worker),

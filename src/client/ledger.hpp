@@ -19,7 +19,7 @@ class Ledger {
   };
 
   // Takes over the failures that earlier incarnations never acted on.
-  Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Grant& permit, Heir heir,
+  Ledger(const Mailbox& mailbox, const SendBuffer& inherited, const Permit& permit, Heir heir,
          std::size_t columns);
 
   // The next message's number, or 0 if the channel has too many unread failures.

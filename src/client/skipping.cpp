@@ -24,7 +24,7 @@ bool skip_if_dropped(const Mailbox& mailbox, const Letterhead& letter, const std
                      Time now) {
   Drops& drops = mailbox.header->drops;
   const Contact contact = mailbox.contact(letter.sender);
-  // The agent voids a channel and then looks at `inbox_claim`, which was moved before this. It
+  // The agent voids a channel and then looks at `inbox_taken`, which was moved before this. It
   // ends a purge only after voiding all that the purge covers.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   const auto purge = Purges::covering(drops.purges.load(), letter.sender, letter.arrived_at);

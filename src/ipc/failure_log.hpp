@@ -23,7 +23,7 @@ struct FailureLog {
   std::atomic<Incarnation> lost;
   // A failure found no free place. The successor takes that as `lost`.
   std::atomic<Incarnation> overflowed;
-  // The `Grant::first_binding` whose start of records has been noted in `lost`.
+  // The `Permit::first_binding` whose start of records has been noted in `lost`.
   std::atomic<std::uint64_t> records_from;
   // Names the process and incarnation that last took its outcomes after closing.
   std::atomic<std::uint64_t> collected_by;

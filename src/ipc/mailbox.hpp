@@ -115,7 +115,7 @@ struct InboxState {
   Staged staged = Staged::none;
 };
 
-// In `MailboxHeader::inbox_claim`: the letters before that position must not be handed over.
+// In `MailboxHeader::inbox_taken`: the letters before that position must not be handed over.
 inline constexpr std::uint64_t kLettersWithdrawn = 1;
 
 // Reasons to wake a worker. The first three are the public `Interest` bits.
@@ -152,7 +152,7 @@ struct MailboxHeader {
   std::atomic<std::uint64_t> letters_taken;
   // Both, by compare-and-swap. The worker moves it past a letter to take that letter, and then
   // records the reading and moves `inbox_read` up to it. The agent moves it to withdraw letters.
-  alignas(64) std::atomic<std::uint64_t> inbox_claim;
+  alignas(64) std::atomic<std::uint64_t> inbox_taken;
   std::atomic<std::uint64_t> inbox_read;
 
   // Agent.

@@ -147,7 +147,7 @@ struct ColumnGroup {
 };
 
 // The agent's record of a worker of this machine.
-struct Grant {
+struct Permit {
   std::uint64_t request = 0;  // The `MailboxHeader::request` that this answers.
   Incarnation incarnation = 0;
   Binding binding = 0;        // Also the highest number that the worker has drawn.
@@ -162,8 +162,8 @@ struct Grant {
   CrashRecord crashes;
 };
 inline constexpr std::size_t kMaxResidents = 1024;
-// As `Grant::worker`: the place is free, since its worker has left.
-inline constexpr WorkerId kVacantGrant = 0xffff;
+// As `Permit::worker`: the place is free, since its worker has left.
+inline constexpr WorkerId kVacantPermit = 0xffff;
 
 inline constexpr Time kAgentOverdue = 250 * kMillisecond;
 
@@ -277,7 +277,7 @@ struct ViewHeader {
   alignas(64) Latch<Pulse> pulse;
   std::atomic<std::uint64_t> changes_written;
   std::atomic<std::uint32_t> residents;
-  std::array<Latch<Grant>, kMaxResidents> grants;
+  std::array<Latch<Permit>, kMaxResidents> permits;
   std::array<Latch<ChangeEntry>, kChangeRing> changes;
   Seqlock<StatusBoard> status;
   IncidentRing incidents;
@@ -368,10 +368,10 @@ class View {
   }
 
   // Null unless the worker has a mailbox on this machine.
-  [[nodiscard]] Latch<Grant>* grant(WorkerId worker) const {
+  [[nodiscard]] Latch<Permit>* permit(WorkerId worker) const {
     const std::size_t count = header->residents.load(std::memory_order_acquire);
     for (std::size_t i = 0; i < std::min(count, kMaxResidents); ++i) {
-      if (header->grants[i].load().worker == worker) return &header->grants[i];
+      if (header->permits[i].load().worker == worker) return &header->permits[i];
     }
     return nullptr;
   }

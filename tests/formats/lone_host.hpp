@@ -19,7 +19,7 @@ class LoneHost final : Host {
     const Mailbox mailbox(mailbox_.get(), view().header->geometry);
     Endpoint::request(mailbox, now);
     step();
-    worker.emplace(view(), mailbox, *view().grant(0), Confirm::manual, now);
+    worker.emplace(view(), mailbox, *view().permit(0), Confirm::manual, now);
   }
 
   // A short time passes, and what the node asked for ends.

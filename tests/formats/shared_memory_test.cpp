@@ -31,7 +31,7 @@ std::string describe_mailbox() {
             AT(refusals), AT(send_extent), AT(send_growth), AT(contacts_seen), AT(send_reserved),
             AT(send_ring), AT(contacts_used), AT(contacts_version), AT(agent_redo), AT(worker_redo),
             AT(life), AT(spins_until), AT(submitted), AT(stamp), AT(wants_names), AT(news_subjects),
-            AT(inbox_head), AT(letters_taken), AT(inbox_claim), AT(inbox_read), AT(inbox),
+            AT(inbox_head), AT(letters_taken), AT(inbox_taken), AT(inbox_read), AT(inbox),
             AT(spilled_since), AT(failures_settled), AT(jumps), AT(releases), AT(stop_seen),
             AT(send_limit), AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for),
             AT(heard), AT(learnt), AT(state), AT(settled), AT(failures));
@@ -66,8 +66,8 @@ std::string describe_view() {
             AT(columns), AT(matrix_limit), AT(groups_limit), AT(superseded), AT(event_resolution),
             AT(clock_shift), AT(silence_threshold), AT(fleet_digest), AT(members), AT(optional),
             AT(deadline_grain), AT(hidden_time), AT(pulse), AT(changes_written), AT(residents),
-            AT(grants), AT(changes), AT(status), AT(machines_behind), AT(lacks_previews), AT(feeds),
-            AT(dealings));
+            AT(permits), AT(changes), AT(status), AT(machines_behind), AT(lacks_previews),
+            AT(feeds), AT(dealings));
   STRUCTURE(Dealings, AT(shunned), AT(met));
   STRUCTURE(Preview, AT(subject_incarnation), AT(holding));
   STRUCTURE(FeedTimes, AT(holders), AT(keepers));
@@ -76,7 +76,7 @@ std::string describe_view() {
   STRUCTURE(SerialRange, AT(first), AT(renew_at), AT(end));
   STRUCTURE(Pulse, AT(beat), AT(listened_until), AT(machines_heard), AT(machines), AT(pid),
             AT(state), AT(hears_most));
-  STRUCTURE(Grant, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(inbox_start),
+  STRUCTURE(Permit, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(inbox_start),
             AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
   STRUCTURE(ColumnGroup, AT(vitals), AT(heard), AT(leads), AT(previews), AT(rows), AT(columns),

@@ -5,8 +5,8 @@ namespace {
 
 // These bound an agent's memory. What does not fit is asked for again.
 constexpr std::size_t kMostRuns = 256;
-constexpr std::size_t kMostAnswers = 64;
-constexpr std::size_t kMostAsks = 1024;
+constexpr std::size_t kMostFateAnswers = 64;
+constexpr std::size_t kMostFateAsks = 1024;
 
 }  // namespace
 
@@ -87,7 +87,7 @@ void Fates::ask(ChannelName name, MachineId machine) {
 }
 
 void Fates::open_ask(ChannelName name, MachineId machine) {
-  if (requests_.count(kind_) < kMostAsks)
+  if (requests_.count(kind_) < kMostFateAsks)
     requests_.open(kind_, {machine, {name.sender, name.receiver}}, context_.now + kSecond);
 }
 
@@ -127,7 +127,7 @@ void Fates::on_fates(MachineId machine, Reader& in) {
   if (state.machine != machine || highest > state.left) return;
   std::erase_if(answers_, [&](const Answer& other) { return other.name == answer.name; });
   // The oldest gives way, so that senders which read no outcomes hold up no others.
-  if (answers_.size() == kMostAnswers) answers_.erase(answers_.begin());
+  if (answers_.size() == kMostFateAnswers) answers_.erase(answers_.begin());
   answers_.push_back(std::move(answer));
 }
 

@@ -71,8 +71,8 @@ void Nominations::fill(Session& session) {
 void Nominations::tick() {
   for (const auto& sender : residents_) {
     Trail& trail = sender->trail;
-    const bool has_ended = sender->grant().phase != Phase::running ||
-                           sender->grant().incarnation != trail.stamp.incarnation;
+    const bool has_ended = sender->permit().phase != Phase::running ||
+                           sender->permit().incarnation != trail.stamp.incarnation;
     const bool is_quiet = context_.now - trail.left_at >= (has_ended ? kTick : kGoneQuiet);
     const bool due = trail.stamp != trail.nominated_stamp
                          ? context_.now - trail.nominated_at >= gap_of(context_)

@@ -8,8 +8,8 @@
 namespace hearsay {
 namespace {
 
-constexpr std::uint64_t kMagic = 0x524f'4c46'5953'5248;  // "HRSYFLOR"
-constexpr std::uint32_t kFormat = 1;
+constexpr std::uint64_t kFloorsMagic = 0x524f'4c46'5953'5248;  // "HRSYFLOR"
+constexpr std::uint32_t kFloorsFormat = 1;
 
 }  // namespace
 
@@ -44,9 +44,9 @@ bool Floors::merge(Reader& in) {
 
 // | magic | checksum of the rest | format | fleet id | floors ... |
 void Floors::save(Buffer& out, std::uint64_t fleet_id) const {
-  out.fixed(kMagic);
+  out.fixed(kFloorsMagic);
   out.fixed(std::uint64_t{0});
-  out.fixed(kFormat);
+  out.fixed(kFloorsFormat);
   out.fixed(fleet_id);
   put(out);
   out.patch(8, std::uint64_t{XXH3_64bits(out.data() + 16, out.size() - 16)});
@@ -57,12 +57,13 @@ Result<> Floors::load(Bytes record, std::uint64_t fleet_id) {
   Reader in(record);
   const auto magic = in.fixed<std::uint64_t>();
   const auto checksum = in.fixed<std::uint64_t>();
-  if (magic != kMagic || checksum != XXH3_64bits(in.rest().data(), in.rest().size())) {
+  if (magic != kFloorsMagic || checksum != XXH3_64bits(in.rest().data(), in.rest().size())) {
     return fail(Errc::io, "the incarnation record is damaged");
   }
-  if (const auto format = in.fixed<std::uint32_t>(); format != kFormat) {
+  if (const auto format = in.fixed<std::uint32_t>(); format != kFloorsFormat) {
     return fail(Errc::incompatible, "the incarnation record has format " + std::to_string(format) +
-                                        ", and this version reads " + std::to_string(kFormat));
+                                        ", and this version reads " +
+                                        std::to_string(kFloorsFormat));
   }
   if (in.fixed<std::uint64_t>() != fleet_id) {
     return fail(Errc::io, "the incarnation record belongs to another fleet");

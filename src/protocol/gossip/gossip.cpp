@@ -7,7 +7,7 @@ namespace {
 constexpr unsigned kLivesPhase = 3;
 
 // An older one would only end the asker's search for a better source.
-constexpr Time kKeptFor = 8 * kTick;
+constexpr Time kBulletinKeptFor = 8 * kTick;
 // Enough for some hundred workers, or a few and many claims.
 constexpr std::size_t kLargestKept = 2 << 10;
 
@@ -42,7 +42,7 @@ void Gossip::on_subscription(Link& link, Reader& in) {
   for_each_column(subscriptions_.on_subscription(link, in), [&](std::size_t machine) {
     if (machine >= origins_.size()) return;
     const Origin& origin = origins_[machine];
-    if (origin.kept.empty() || context_.now - origin.kept_written_at > kKeptFor ||
+    if (origin.kept.empty() || context_.now - origin.kept_written_at > kBulletinKeptFor ||
         !Subscriptions::has_room(link) || !context_.budgets.life.allows(context_.now)) {
       return;
     }

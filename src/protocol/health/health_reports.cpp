@@ -126,7 +126,7 @@ void HealthReports::put_news(bool is_regular, Buffer& out) {
     std::erase_if(locals_, [&](const auto& one) { return residents_.find(one.first) == nullptr; });
   }
   for (const auto& resident : residents_) {
-    const Grant& permit = resident->permit();
+    const Permit& permit = resident->permit();
     if (!permit.hosted || (!is_due && permit.crashes.total == 0)) continue;
     Local& local = locals_[resident->id];
     const bool has_crashed =

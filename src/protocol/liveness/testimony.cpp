@@ -8,7 +8,7 @@ namespace {
 constexpr Time kNoticeLag = 400 * kMillisecond;
 constexpr Time kLagPastInterval = 300 * kMillisecond;
 // About a second of a worker that has a new event at every tick.
-constexpr std::size_t kMostSightings = 40;
+constexpr std::size_t kMostEventsSighted = 40;
 
 }  // namespace
 
@@ -54,7 +54,7 @@ void Testimony::note_saved(Stamp version) {
 
 void Testimony::note_event(Stamp newest) {
   if (!sightings_.empty() && newest <= sightings_.back().stamp) return;
-  if (sightings_.size() == kMostSightings) sightings_.erase(sightings_.begin());
+  if (sightings_.size() == kMostEventsSighted) sightings_.erase(sightings_.begin());
   sightings_.push_back({newest, reviewed_at_});
 }
 

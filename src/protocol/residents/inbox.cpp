@@ -25,7 +25,7 @@ void put_letterhead(const Letterhead& letter, std::byte* place) {
 
 }  // namespace
 
-Inbox::Inbox(Context& context, const Mailbox& mailbox, const Grant& permit)
+Inbox::Inbox(Context& context, const Mailbox& mailbox, const Permit& permit)
     : context_(context),
       tuning_(context.tuning.residents),
       mailbox_(mailbox),
@@ -49,7 +49,7 @@ Inbox::Inbox(Context& context, const Mailbox& mailbox, const Grant& permit)
   if (state_.binding != permit.binding) restart(permit);
 }
 
-void Inbox::restart(const Grant& permit) {
+void Inbox::restart(const Permit& permit) {
   head_ = std::max(head_, permit.inbox_start);
   reader_ = permit.incarnation;
   state_.binding = permit.binding;
@@ -77,7 +77,7 @@ std::uint64_t Inbox::unread() const {
 
 bool Inbox::ring_is_read() {
   return head() == state_.tail ||
-         mailbox_.header->inbox_claim.load() == (state_.tail | kLettersWithdrawn);
+         mailbox_.header->inbox_taken.load() == (state_.tail | kLettersWithdrawn);
 }
 
 bool Inbox::ring_has_room(std::size_t size) {
@@ -219,14 +219,14 @@ void Inbox::note_damage() {
                 " cannot be read back: its messages fail back to their senders");
 }
 
-// The worker takes each letter by moving `inbox_claim`, and moves `inbox_read` up to it once it has
+// The worker takes each letter by moving `inbox_taken`, and moves `inbox_read` up to it once it has
 // recorded the reading. So if this exchange succeeds, the channels' read marks are final.
 void Inbox::withdraw_ring() {
   MailboxHeader& header = *mailbox_.header;
   if (header.stamp.load().incarnation != reader_) return;  // It has yet to set both words.
-  std::uint64_t taken = header.inbox_claim.load();
+  std::uint64_t taken = header.inbox_taken.load();
   if ((taken & kLettersWithdrawn) != 0 || taken == header.inbox_read.load()) {
-    header.inbox_claim.compare_exchange_strong(taken, state_.tail | kLettersWithdrawn);
+    header.inbox_taken.compare_exchange_strong(taken, state_.tail | kLettersWithdrawn);
   }
 }
 

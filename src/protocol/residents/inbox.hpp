@@ -10,7 +10,7 @@ namespace hearsay {
 class Inbox {
  public:
   // Carries on from the state that the mailbox holds.
-  Inbox(Context& context, const Mailbox& mailbox, const Grant& permit);
+  Inbox(Context& context, const Mailbox& mailbox, const Permit& permit);
 
   [[nodiscard]] bool has_room(std::size_t payload_bytes);
   [[nodiscard]] QueueLevel level();
@@ -32,7 +32,7 @@ class Inbox {
   void on_read(bool ok);
 
   // Forgets what has not reached the worker's ring, and starts the queue that the permit names.
-  void restart(const Grant& permit);
+  void restart(const Permit& permit);
   // Letters were lost. The queue takes no more, and must be restarted once its ring is read.
   [[nodiscard]] bool damaged() const { return state_.damaged != 0; }
   // Or withdrawn, because the worker took too long over a damaged queue.

@@ -18,7 +18,7 @@ std::uint64_t Inbox::unread_from(WorkerId sender) const {
 }
 
 std::uint64_t Inbox::taken() {
-  return std::clamp(mailbox_.header->inbox_claim.load() / 8 * 8, head(), state_.tail);
+  return std::clamp(mailbox_.header->inbox_taken.load() / 8 * 8, head(), state_.tail);
 }
 
 // The worker can change the ring, so this stays inside it whatever it holds.
@@ -71,7 +71,7 @@ Time Inbox::oldest_age() {
 // before.
 Mark Inbox::handed_over(WorkerId sender) const {
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  const std::uint64_t taken = mailbox_.header->inbox_claim.load();
+  const std::uint64_t taken = mailbox_.header->inbox_taken.load();
   const std::uint64_t recorded = mailbox_.header->inbox_read.load() / 8 * 8;
   const Mark read = mailbox_.contact(sender).read.load().mark;
   if (recorded >= taken || (taken & kLettersWithdrawn) != 0) return read;

@@ -2,7 +2,7 @@
 
 namespace hearsay {
 
-Resident::Resident(Context& context, const Mailbox& memory, Latch<Grant>& latch, bool fresh)
+Resident::Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch, bool fresh)
     : id(latch.live().worker),
       contacts(context, memory),
       mailbox(contacts.mailbox()),

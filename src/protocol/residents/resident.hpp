@@ -14,7 +14,7 @@ namespace hearsay {
 
 class Resident {
  public:
-  Resident(Context& context, const Mailbox& memory, Latch<Grant>& latch, bool fresh);
+  Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch, bool fresh);
   void grow();
 
   // Takes in the worker's own events, and calls `on_raise(column)` for what its queries taught it.
@@ -42,8 +42,8 @@ class Resident {
   // that this copy of the machine never had.
   [[nodiscard]] bool knows_of_clone(std::uint64_t floor) const;
 
-  [[nodiscard]] const Grant& permit() const { return permit_; }
-  [[nodiscard]] const Grant& grant() const { return permit_; }  // The same, by its former name.
+  [[nodiscard]] const Permit& permit() const { return permit_; }
+  [[nodiscard]] const Permit& grant() const { return permit_; }  // The same, by its former name.
   [[nodiscard]] Reception reception(Binding binding) const;
   [[nodiscard]] bool is_reading() const {
     return permit_.phase == Phase::running && !done_reading_;
@@ -100,8 +100,8 @@ class Resident {
   void save_permit();
 
   Context& context_;
-  Latch<Grant>& latch_;
-  Grant permit_;
+  Latch<Permit>& latch_;
+  Permit permit_;
   std::vector<Correspondent> correspondents_{1};  // By slot.
   bool lacked_contacts_ = false;
   Stamp absorbed_;

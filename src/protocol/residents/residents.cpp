@@ -10,11 +10,11 @@ bool Residents::belongs(WorkerId worker) const {
 }
 
 // The worker's own place in the table of permits, or else a vacant one. The table must not be full.
-Latch<Grant>* Residents::permit_for(WorkerId worker) const {
-  if (Latch<Grant>* own = context_.view.grant(worker)) return own;
+Latch<Permit>* Residents::permit_for(WorkerId worker) const {
+  if (Latch<Permit>* own = context_.view.permit(worker)) return own;
   ViewHeader& view = *context_.view.header;
-  Latch<Grant>* vacant = context_.view.grant(kVacantGrant);
-  Latch<Grant>* place = vacant != nullptr ? vacant : &view.grants.at(view.residents.load());
+  Latch<Permit>* vacant = context_.view.permit(kVacantPermit);
+  Latch<Permit>* place = vacant != nullptr ? vacant : &view.permits.at(view.residents.load());
   place->store({.worker = worker});
   if (vacant == nullptr) view.residents.fetch_add(1);
   return place;
@@ -52,11 +52,11 @@ Result<> Residents::admit(WorkerId worker) {
   const Mailbox mailbox(*memory, geometry);
   const bool fresh = mailbox.header->magic.load() != kMailboxMagic;
   if (Result<> made = allocate(mailbox, fresh); !made) return made;
-  Latch<Grant>* latch = permit_for(worker);
+  Latch<Permit>* latch = permit_for(worker);
 
   if (fresh) {
     // Only the numbers that were drawn outlive a mailbox.
-    const Grant old = latch->live();
+    const Permit old = latch->live();
     latch->store({.incarnation = old.incarnation,
                   .binding = old.binding,
                   .restarts = old.restarts,
@@ -77,8 +77,8 @@ Result<> Residents::follow_fleet() {
   // A new agent takes over every mailbox. A worker that left meanwhile may have messages under way.
   const ViewHeader& view = *context_.view.header;
   for (std::size_t index = 0; index < view.residents.load(); ++index) {
-    const WorkerId worker = view.grants[index].load().worker;
-    if (worker == kVacantGrant || find(worker) != nullptr) continue;
+    const WorkerId worker = view.permits[index].load().worker;
+    if (worker == kVacantPermit || find(worker) != nullptr) continue;
     if (Result<> admitted = admit(worker); !admitted) return admitted;
   }
   if (Result<> named = context_.host.publish_names(context_.fleet); !named) return named;
@@ -186,7 +186,7 @@ void Residents::forget(const Resident& resident) {
   if (resident.mailbox.header->drops.any.load() != 0)
     context_.host.spill_discard(resident.id | kArchiveStream, 0, true);
   context_.host.remove_mailbox(resident.id);
-  context_.view.grant(resident.id)->store({.worker = kVacantGrant});
+  context_.view.permit(resident.id)->store({.worker = kVacantPermit});
 }
 
 void Residents::sweep() {

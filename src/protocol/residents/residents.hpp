@@ -29,7 +29,7 @@ class Residents {
  private:
   Result<> make_room(std::size_t columns);
   [[nodiscard]] bool belongs(WorkerId worker) const;
-  [[nodiscard]] Latch<Grant>* permit_for(WorkerId worker) const;
+  [[nodiscard]] Latch<Permit>* permit_for(WorkerId worker) const;
   Result<> allocate(const Mailbox& mailbox, bool fresh) const;
   Result<> fit_to_plan(Resident& resident);
   Result<> admit(WorkerId worker);

@@ -34,7 +34,7 @@ void Lives::notice_permits(Computer& computer) {
   const std::optional<View> view = computer.view();
   if (!view) return;
   for (std::size_t index = 0; index < view->header->residents.load(); ++index) {
-    const Grant permit = view->header->grants[index].load();
+    const Permit permit = view->header->permits[index].load();
     const auto file = computer.mailbox_files.find(permit.worker);
     if (permit.incarnation == 0 || file == computer.mailbox_files.end()) continue;
     Lifetime* known = find(permit.worker, permit.incarnation);
@@ -52,7 +52,7 @@ void Lives::notice_permits(Computer& computer) {
   }
 }
 
-void Lives::begin(Computer& computer, const Grant& permit) {
+void Lives::begin(Computer& computer, const Permit& permit) {
   Lifetime& life = storage_.emplace_back(Lifetime{
       .worker = permit.worker,
       .incarnation = permit.incarnation,
@@ -93,7 +93,7 @@ void Lives::drop_ended_permits(const Computer& computer) {
     if (!view || file == computer.mailbox_files.end() || file->second != life->mailbox_file) {
       return true;
     }
-    const Grant permit = view->grant(life->worker)->load();
+    const Permit permit = view->permit(life->worker)->load();
     return permit.incarnation != life->incarnation || permit.phase != Phase::running;
   });
 }

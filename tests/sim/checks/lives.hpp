@@ -121,7 +121,7 @@ class Lives {
   std::function<bool(const Computer&, const Lifetime& higher)> outranked;
 
  private:
-  void begin(Computer& computer, const Grant& permit);
+  void begin(Computer& computer, const Permit& permit);
   void note_news(WorkerId q, const Computer& where);
   bool note_acceptance(Lifetime& life, WorkerId q);
   void require_synced(const Computer& computer, const Lifetime& life) const;

@@ -11,7 +11,7 @@ WorkerProcess::WorkerProcess(Computer& computer, WorkerId worker, Confirm confir
 bool WorkerProcess::try_open() {
   if (endpoint_) return true;
   const std::optional<View> current = computer_.view();
-  const Latch<Grant>* permit = current ? current->grant(worker_) : nullptr;
+  const Latch<Permit>* permit = current ? current->permit(worker_) : nullptr;
   const auto file = computer_.mailbox_files.find(worker_);
   if (permit == nullptr || !permit->load().hosted || file == computer_.mailbox_files.end()) {
     return false;
