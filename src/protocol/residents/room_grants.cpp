@@ -12,7 +12,7 @@ constexpr Time kLeaseCheckGap = 10 * kMillisecond;
 // In all. A small ring at the end of a long path needs several ringfuls under way.
 constexpr std::size_t kMostAtRisk = 256 << 10;
 
-std::uint64_t left_of(std::uint64_t whole, std::uint64_t used) {
+std::uint64_t rest_of(std::uint64_t whole, std::uint64_t used) {
   return whole - std::min(whole, used);
 }
 
@@ -43,7 +43,7 @@ void RoomGrants::use(WorkerId sender, std::size_t bytes, Time now) {
   const auto found = accounts_.find(sender);
   if (found == accounts_.end()) return;
   Account& account = found->second;
-  set_granted(account, left_of(account.granted, bytes));
+  set_granted(account, rest_of(account.granted, bytes));
   account.used = static_cast<std::uint32_t>(std::min<std::size_t>(account.used + bytes, 1 << 30));
   account.active_at = now;
   account.refusals = 0;
@@ -97,26 +97,26 @@ void RoomGrants::follow_reader(const QueueLevel& level, Time now) {
     kept_up_to_ = level.read;
   }
   // A worker that is fast again works off its backlog, while senders get half of what it reads.
-  const std::uint64_t beyond_ring = left_of(level.queued, level.ring / 2);
+  const std::uint64_t beyond_ring = rest_of(level.queued, level.ring / 2);
   const std::uint64_t progress = level.read - std::exchange(read_, level.read);
-  backlog_ = !keeps_up(now) ? beyond_ring : std::min(left_of(backlog_, progress / 2), level.queued);
+  backlog_ = !keeps_up(now) ? beyond_ring : std::min(rest_of(backlog_, progress / 2), level.queued);
 }
 
 // How much more may be granted before messages would only wait in the queue.
 std::size_t RoomGrants::headroom(const QueueLevel& level, const Account& account, Time now) const {
-  if (keeps_up(now)) return left_of(level.ring / 8 * 7 + backlog_, level.queued + reserved_);
+  if (keeps_up(now)) return rest_of(level.ring / 8 * 7 + backlog_, level.queued + reserved_);
   // Sent any faster, they would fill the lanes and both agents' turns ahead of other messages.
   const auto in_a_round_trip = static_cast<std::size_t>(tuning_.backlog_bytes_per_second / 1000 *
                                                         account.round_trip / kMillisecond);
-  return left_of(std::max(in_a_round_trip, std::min<std::size_t>(level.ring, 128 << 10)),
+  return rest_of(std::max(in_a_round_trip, std::min<std::size_t>(level.ring, 128 << 10)),
                  reserved_);
 }
 
 // Returns whether it granted anything.
 bool RoomGrants::top_up(Account& account, std::size_t target, const QueueLevel& level, Time now) {
-  const std::size_t lacking = left_of(target, account.granted);
+  const std::size_t lacking = rest_of(target, account.granted);
   const std::size_t next = account.request.next;
-  const std::size_t room = left_of(level.room, reserved_);
+  const std::size_t room = rest_of(level.room, reserved_);
   const std::size_t free = std::min(headroom(level, account, now), room);
   // Waiting until a fair part is free keeps grants from growing ever smaller.
   const bool worthwhile =
