@@ -244,6 +244,20 @@ struct FeedTimes {
 };
 // A feed that is this old is behind.
 inline constexpr Time kFeedBehind = kSecond;
+// No reliable answer names a keeper by a feed that is this old.
+inline constexpr Time kFeedFarBehind = 2 * kSecond;
+
+// A neighbour's system clock minus this machine's clock was between these two, at that time.
+struct ClockOffset {
+  std::uint64_t copy = 0;  // Of the neighbour's identity, which is new at each boot.
+  Time least = 0;
+  Time most = 0;
+  Time at = 0;
+  MachineId machine = 0;
+  bool is_known = false;
+};
+// A prime, since the ids of neighbours in a grid differ by multiples of its sides.
+inline constexpr std::size_t kKeptOffsets = 31;
 
 // Clients name the workers whose rows they ask about, and this when they ask about holders.
 inline constexpr WorkerId kAskedAboutHolders = kMaxWorkers;
@@ -273,6 +287,9 @@ struct ViewHeader {
   // For how long the system's clock has stood still, as other machines have shown. Every instant in
   // shared memory and on the wire is on the system's clock plus this.
   std::atomic<Time> hidden_time;
+  // Rises after `matrix_limit` is stored, and before what lies past that is released.
+  std::atomic<std::uint32_t> arena_round;
+  Time namespace_offset;  // What the agent's time namespace adds to the system's clock.
 
   alignas(64) Latch<Pulse> pulse;
   std::atomic<std::uint64_t> changes_written;
@@ -285,6 +302,7 @@ struct ViewHeader {
   std::atomic<bool> lacks_previews;  // The fleet has them, but nobody here has asked lately.
   std::array<FeedTimes, kMaxMachines> feeds;
   Dealings dealings;
+  std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
 };
 
 // Finds the parts of a mapped view, whose header must be ready.
@@ -315,6 +333,10 @@ class View {
   }
   [[nodiscard]] std::size_t column_count() const {
     return header->columns.load(std::memory_order_acquire);
+  }
+
+  [[nodiscard]] std::span<std::byte> spare_arena() const {
+    return std::span(arena, header->geometry.matrix_bytes).subspan(header->matrix_limit.load());
   }
 
   [[nodiscard]] Vitals& vitals(std::size_t worker) const {

@@ -65,10 +65,11 @@ std::string describe_view() {
   STRUCTURE(ViewHeader, AT(magic), AT(fleet_id), AT(boot_id), AT(machine), AT(geometry), AT(tenure),
             AT(columns), AT(matrix_limit), AT(groups_limit), AT(superseded), AT(event_resolution),
             AT(clock_shift), AT(silence_threshold), AT(fleet_digest), AT(members), AT(optional),
-            AT(deadline_grain), AT(hidden_time), AT(pulse), AT(changes_written), AT(residents),
-            AT(permits), AT(changes), AT(status), AT(machines_behind), AT(lacks_previews),
-            AT(feeds), AT(dealings));
+            AT(deadline_grain), AT(hidden_time), AT(arena_round), AT(namespace_offset), AT(pulse),
+            AT(changes_written), AT(residents), AT(permits), AT(changes), AT(status),
+            AT(machines_behind), AT(lacks_previews), AT(feeds), AT(dealings), AT(offsets));
   STRUCTURE(Dealings, AT(shunned), AT(met));
+  STRUCTURE(ClockOffset, AT(copy), AT(least), AT(most), AT(at), AT(machine), AT(is_known));
   STRUCTURE(Preview, AT(subject_incarnation), AT(holding));
   STRUCTURE(FeedTimes, AT(holders), AT(keepers));
   STRUCTURE(Identity, AT(epoch), AT(run), AT(copy));

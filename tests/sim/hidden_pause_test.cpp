@@ -99,6 +99,18 @@ TEST_P(HiddenPause, OnlyItsOwnClockIsMovedAndANewAgentKeepsThat) {
   rig.require_delivery(GetParam(), 2);
 }
 
+TEST_P(HiddenPause, AnAgentThatStartsAfterItStillFindsIt) {
+  send_expiring(2, GetParam(), 5 * kSecond);
+  rig.run_for(100 * kMillisecond);
+  pause(10 * kSecond);
+  guest.kill_agent();
+  ASSERT_TRUE(guest.start_agent());
+  rig.run_for(kSecond);
+  EXPECT_GE(made_up(guest), 10 * kSecond);
+  EXPECT_LT(made_up(guest), 10 * kSecond + 50 * kMillisecond);
+  EXPECT_FALSE(receives(GetParam()));
+}
+
 INSTANTIATE_TEST_SUITE_P(Machines, HiddenPause, testing::Values(0, 1));
 
 }  // namespace

@@ -30,7 +30,10 @@ std::size_t whole_records(Bytes queue, std::size_t limit) {
 }  // namespace
 
 Links::Links(Context& context, LinkListener& listener)
-    : context_(context), listener_(listener), digest_(digest_of(context.fleet)) {}
+    : context_(context),
+      listener_(listener),
+      digest_(digest_of(context.fleet)),
+      pauses_(*context.view.header) {}
 
 Link* Links::find(LinkId id) const {
   const auto found = links_.find(id);

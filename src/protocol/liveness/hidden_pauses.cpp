@@ -6,6 +6,7 @@ namespace {
 // For bounds that were a few seconds old when they were told.
 constexpr Time kMargin = 5 * kMillisecond;
 constexpr Time kSettling = 2 * kSecond;
+constexpr Time kKeepEvery = 250 * kMillisecond;
 // Whatever a peer says, the clock stays within what the wire takes.
 constexpr Time kLatest = Time{1} << 58;
 
@@ -14,8 +15,15 @@ Time drift_in(Time span) { return span / 1000; }
 
 }  // namespace
 
+HiddenPauses::HiddenPauses(ViewHeader& view) : kept_(view.offsets) {
+  for (Latch<ClockOffset>& kept : kept_) {
+    if (const ClockOffset& offset = kept.live(); offset.is_known)
+      entry_for(offsets_, offset.machine) = offset;
+  }
+}
+
 Time HiddenPauses::observe(MachineId peer, const Identity& identity, Time sent_at, Time now) {
-  Offset& offset = entry_for(offsets_, peer);
+  ClockOffset& offset = entry_for(offsets_, peer);
   if (offset.copy != identity.copy) offset = {.copy = identity.copy};
   if (!offset.is_known) return 0;
   const Time ahead = sent_at - now;
@@ -33,7 +41,7 @@ Time HiddenPauses::observe(MachineId peer, const Identity& identity, Time sent_a
 }
 
 void HiddenPauses::bound(MachineId peer, Time least, Time most, Time now) {
-  Offset& offset = entry_for(offsets_, peer);
+  ClockOffset& offset = entry_for(offsets_, peer);
   if (offset.is_known && now < settling_until_) return;
   const Time drift = drift_in(now - offset.at);
   // Otherwise the peer's own clock has stood still.
@@ -41,7 +49,9 @@ void HiddenPauses::bound(MachineId peer, Time least, Time most, Time now) {
     least = std::max(least, offset.least - drift);
     most = std::min(most, offset.most + drift);
   }
-  offset = {offset.copy, true, std::min(least, most), most, now};
+  const bool is_due = !offset.is_known || now / kKeepEvery != offset.at / kKeepEvery;
+  offset = {offset.copy, std::min(least, most), most, now, peer, true};
+  if (is_due) kept_[peer % kKeptOffsets].store(offset);
 }
 
 }  // namespace hearsay

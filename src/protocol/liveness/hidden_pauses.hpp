@@ -12,6 +12,9 @@ namespace hearsay {
 
 class HiddenPauses {
  public:
+  // Starts from the offsets that the last agent kept, so that a pause is seen across a restart.
+  explicit HiddenPauses(ViewHeader& view);
+
   // A peer has read `sent_at` from its system clock, before `now`. Returns the time that this
   // machine has missed, which the caller must add to its clock.
   Time observe(MachineId peer, const Identity& identity, Time sent_at, Time now);
@@ -19,15 +22,8 @@ class HiddenPauses {
   void bound(MachineId peer, Time least, Time most, Time now);
 
  private:
-  struct Offset {
-    std::uint64_t copy = 0;  // Of the peer's identity, which is new at each boot.
-    bool is_known = false;
-    Time least = 0;
-    Time most = 0;
-    Time at = 0;
-  };
-
-  std::vector<Offset> offsets_;  // By machine. They outlast links, as a pause does.
+  std::span<Latch<ClockOffset>, kKeptOffsets> kept_;
+  std::vector<ClockOffset> offsets_;  // By machine. They outlast links, as a pause does.
   // The first word after a pause may have waited, and show only a part of it. So for a while the
   // offsets stay as they were, and any rise counts.
   Time settling_until_ = kLongAgo;
