@@ -73,7 +73,24 @@ Each link already bounds the difference of two clocks from both sides. A frame w
 before the link's own estimate sees that frame, or the peer would be told the new difference and place old expiries 10 s late. Corrections overshoot by
 up to a round trip, so that nothing is short. They could then chase each other, so machines compare their uncorrected clocks.
 
-It needs a neighbour that was not paused and that this agent knew before. A machine whose neighbours were all paused with it learns nothing.
+It needs a neighbour that was not paused and that this machine knew before. The bounds are kept in the view, since an agent that restarted after a pause never found it.
+
+| What else might show a pause | Finding |
+|---|---|
+| A step of the wall clock, or of the RTC | Not built. It looks the same as setting a wrong clock right, which would then fail every message that expires |
+| KVM's flag that the guest was stopped | Not built. The kernel clears it as soon as it sees it, and tells no program |
+| All links break at once | Not built. So they do in a cut, and a worker can run before its agent has looked |
+| A neighbour that was paused too has corrected its clock | Not built. Its correction may be for an earlier pause of its own, and a wrong guess would spread through the fleet |
+
+## Keepers that are far behind
+
+On six machines whose links of 2 Mbit/s were overfilled, 241 of 128,107 reliable answers named a claim that had ended over 3 s before. Each was marked `behind`, but a program written for 0.2 does not look at that.
+
+| For a keeper whose feed is 2 s behind | Finding |
+|---|---|
+| Leave it out | Not built. If it is the best, a reliable answer would offer an older state as the newest, or none |
+| Make the answer unreliable | Not built. One slow machine would spoil the answer for every subject that it keeps, however far down the list |
+| **Leave it out if another is as good. Otherwise name it, in an answer that is not reliable** | Chosen |
 
 ## Measured
 

@@ -47,7 +47,8 @@ struct Holder {
   /// This machine has all that the worker's had claimed this long ago. A keeper kept the stamp
   /// then, or later.
   Duration feed_age{};
-  /// That is a second or more, so a keeper may have let go long ago.
+  /// That is a second or more, so a keeper may have let go. From two seconds on, a keeper is named
+  /// only if it is better than all that are not so late, and the answer is then not reliable.
   bool behind = false;
 };
 

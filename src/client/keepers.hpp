@@ -5,16 +5,43 @@
 
 namespace hearsay {
 
+inline Duration feed_age(const View& view, MachineId machine, std::atomic<Time> FeedTimes::*feed,
+                         Time now) {
+  const Time time = (view.header->feeds[machine % kMaxMachines].*feed).load();
+  return time != 0 ? age_of(time, now) : kUnknownAge;
+}
+
 // Says how recent the feed is that the holder's claim came by.
 inline void date_by_feed(const View& view, MachineId machine, std::atomic<Time> FeedTimes::*feed,
                          Time now, Holder& holder) {
-  const Time time = (view.header->feeds[machine % kMaxMachines].*feed).load();
-  holder.feed_age = time != 0 ? age_of(time, now) : kUnknownAge;
+  holder.feed_age = feed_age(view, machine, feed, now);
   holder.behind = holder.feed_age >= Duration(kFeedBehind);
 }
 
+// A keeper whose feed is far behind may have let go long ago, so it is left out. But if it is
+// better than all the others it stays, or an older state would pass for the newest. Returns how
+// many are left at the front of `ranked`, and whether all of those are in date.
+inline std::pair<std::size_t, bool> drop_far_behind(const View& view, std::span<Keeping> ranked,
+                                                    Time now) {
+  std::size_t count = 0;
+  std::size_t late = 0;  // Those before the best that is in date.
+  for (const Keeping held : ranked) {
+    const bool is_late = feed_age(view, view.vitals(held.keeper).machine.load(),
+                                  &FeedTimes::keepers, now) >= Duration(kFeedFarBehind);
+    if (count == late) {
+      while (!is_late && late != 0 && ranked[late - 1].stamp == held.stamp) count = --late;
+      late += is_late ? 1 : 0;
+    } else if (is_late) {
+      continue;
+    }
+    ranked[count++] = held;
+  }
+  return {count, late == 0};
+}
+
 // `may_name(worker, incarnation)` leaves out those that are silent, restarted or excluded. An
-// `incarnation` of 0 takes the state of any. Returns false if a better keeper may be missing.
+// `incarnation` of 0 takes the state of any. Returns false if a better keeper may be missing, or
+// if the best is far behind.
 template <class MayName>
 bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, Time now,
                   MayName may_name, Ranking& out, Stamp& best_proven) {
@@ -33,6 +60,8 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
     }
   });
   if (!whole) return false;
+  bool is_in_date = false;
+  std::tie(count, is_in_date) = drop_far_behind(view, std::span(table).first(count), now);
   if (count > Ranking::kCapacity) {
     const std::size_t outsider =
         find_outsider(std::span(table).first(count), view.vitals(subject).machine.load(),
@@ -51,6 +80,7 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
     date_by_feed(view, view.vitals(held.keeper).machine.load(), &FeedTimes::keepers, now,
                  out.entries[out.count - 1]);
   }
+  if (!is_in_date) return false;
   if (incarnation > left_out.incarnation) return true;
   return (count != 0 ? table[0].stamp : Stamp{}) >= left_out ||
          (count != 0 && incarnation != 0 && incarnation < left_out.incarnation);

@@ -54,6 +54,35 @@ class Keepers : public testing::Test {
   Rig rig;
 };
 
+TEST_F(Keepers, OneThatIsFarBehindIsLeftOutOrIfItIsBestMakesTheAnswerUnreliable) {
+  hand_over(0, 1);
+  const Stamp newest = hand_over(0, 2);
+  rig.require_delivery(0, 3);
+  ASSERT_TRUE(hold(3, 0, newest));
+  rig.run_for(kSecond);
+  const Computer& asker = rig.computers[4];
+  const auto set_back = [&](WorkerId keeper, Time by) {
+    asker.view()->header->feeds[rig.computer_of(keeper).index()].keepers.store(asker.now() - by);
+  };
+  set_back(1, kFeedFarBehind - kMillisecond);
+  EXPECT_EQ(keepers(4, 0).size(), 3U);
+  set_back(1, kFeedFarBehind);
+  EXPECT_EQ(keepers(4, 0).size(), 2U);
+  for (const WorkerId late : {2, 3}) {
+    const auto other = static_cast<WorkerId>(5 - late);
+    set_back(late, kFeedFarBehind);
+    set_back(other, 0);
+    EXPECT_EQ(keepers(4, 0), Ids{other});
+    EXPECT_TRUE(freshest(4, 0).coverage.reliable);
+  }
+  set_back(1, 0);
+  set_back(2, kFeedFarBehind);
+  const Freshest answer = freshest(4, 0);
+  ASSERT_EQ(answer.keepers.size(), 3U);
+  EXPECT_TRUE(answer.keepers[0].behind && answer.keepers[0].stamp == newest);
+  EXPECT_FALSE(answer.coverage.reliable);
+}
+
 TEST_F(Keepers, AreRankedByTheStampHeldAndNotByWhatTheyKnow) {
   hand_over(0, 1);
   hand_over(0, 2);

@@ -103,7 +103,13 @@ void States::ask_keepers(const Questioner& asker, WorkerId q) {
   const Freshest answer = asker.queries.freshest(q, {}, asker.computer.now());
   const Ranking& keepers = answer.keepers;
   if (asker.life != nullptr) lives_.refresh(*asker.life);
-  for (const Holder& keeper : keepers) check_keeper(asker, q, keeper);
+  for (const Holder& keeper : keepers) {
+    check_keeper(asker, q, keeper);
+    if (answer.coverage.reliable && keeper.feed_age.count() > kKeepersDue + kDrift) {
+      violate("feed age", "c{} relies on a claim of w{} that is {:.3f} s behind",
+              asker.computer.index(), keeper.worker, seconds(keeper.feed_age.count()));
+    }
+  }
   if (!std::ranges::is_sorted(keepers, std::greater{}, &Holder::stamp))
     violate("freshest", "the keepers of w{} are out of order", q);
 
