@@ -55,6 +55,15 @@ record of what was allocated. The records parted when the agent lowered a limit 
 
 The simulator had let holes be read. They now fault there too.
 
+The view's arena had the same fault, for a reader that was stopped between loading its limit and reading below it, while the fleet grew or a bound fell.
+
+| Option | Finding |
+|---|---|
+| Never release the arena | Not built. The run folder could pass `agent_memory` by up to 16 MiB for good |
+| Release it after a while | Not built. A pause has no limit |
+| Say in the mailbox what is being read | Not built. Observers have none |
+| **A read lock that names the layout which the handle has seen** | Chosen. It needs no right to write, and ends with its process. A question costs one more load. A handle that makes no calls keeps the old part allocated, but only it still maps that |
+
 ## Messages that are never confirmed
 
 `Confirm::individual` kept an entry for each gap, so leaving every other one of 2 million messages unconfirmed took a worker to 83 MiB. A bit for each message

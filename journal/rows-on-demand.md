@@ -32,7 +32,17 @@ The view is read-only, and an observer has no mailbox.
 | A FIFO of worker ids | Our first choice, and wrong. Linux holds a pipe's mutex while `splice` waits for its source, and `read` waits for that mutex despite `O_NONBLOCK`. So an observer could stop the agent's loop, and its exit, for as long as it liked |
 | A datagram socket | Not built. A sender can pass it a lingering socket, whose last close then blocks the reader. And by default it queues only ten datagrams |
 | Read locks on bytes of the view | Not built. Listing them takes time in the square of their number |
-| **A plain file of cells, written by `pwrite` and read by `pread`** | Chosen. Reading takes no lock that a writer can hold, and a file that was cut short only reads short. A handle names each row once in 3 s, so most calls only test a bit. The price: an observer can fill the run folder's file system, as anyone can fill `/dev/shm` |
+| **A plain file of cells, written by `pwrite` and read by `pread`** | Chosen. Reading takes no lock that a writer can hold, and a file that was cut short only reads short. A handle names each row once in 3 s, so most calls only test a bit. |
+
+Whoever may write that file can also make it as long as the file system, which under `/run` an observer could not otherwise fill. So only the worker group may, and observers need another way.
+
+| Option | Finding |
+|---|---|
+| The agent cuts the file back | Not built. That waits for a lock which the writer can hold, and comes too late |
+| A `memfd` that is sealed against growth | Not built. It must be passed over a socket, with the trouble above. A named tmpfs file cannot be sealed |
+| **A name for each id, which the observer opens and inotify reports** | Chosen. The kernel bounds the queue, and reading it waits for nobody |
+
+It cannot serve workers too: a user has 128 inotify instances by default, and a benchmark runs 500 agents on one host. An agent takes one only if the fleet has an observer group.
 
 ## The age
 

@@ -35,6 +35,7 @@ Result<NodeOptions> describe_host() {
   const auto tuning = parse_tuning(overrides != nullptr ? overrides : "");
   if (!tuning) return fail(tuning.error());
   return NodeOptions{.boot_id = *boot,
+                     .namespace_offset = os::namespace_offset().value_or(0),
                      .seed = *seed,
                      .cores = os::core_count(),
                      .pid = getpid(),
@@ -142,6 +143,7 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
       file_watcher_->reread_fleet_file();
     }
     node.metrics().resident_bytes = file_watcher_->resident_bytes();
+    host_.tend(now);
     const Wait wait = node.turn(now);
     if (node.failure()) break;
     if (const auto taken = take_input(wait); !taken) failure_ = taken.error();

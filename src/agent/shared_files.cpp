@@ -6,6 +6,7 @@
 #include "ipc/desks.hpp"
 #include "ipc/reserves.hpp"
 #include "os/futex.hpp"
+#include "protocol/common/memory_plan.hpp"
 
 namespace hearsay::agent {
 namespace {
@@ -81,6 +82,38 @@ const os::Mapping& SharedFiles::mapping_of(std::span<std::byte> part) const {
   return *view_;
 }
 
+void SharedFiles::release(std::span<std::byte> part) {
+  if (part.empty()) return;
+  if (!view_ || !view_->contains(part.data())) return mapping_of(part).release(part);
+  View(view_->data()).header->arena_round.fetch_add(1);
+  view_->unmap_pages(part);
+  release_arena();
+}
+
+void SharedFiles::release_arena() {
+  release_arena_at_ = kEndOfTime;
+  if (!view_) return;
+  const View view(view_->data());
+  const Time start = os::now();
+  if (!view_->is_marked_below(view.header->arena_round.load()))
+    return view_->release(view.spare_arena());
+  // Whoever may read the view can slow that look down, with locks of its own.
+  release_arena_at_ = start + std::max(100 * kMillisecond, 100 * (os::now() - start));
+}
+
+Result<> SharedFiles::open_doors(const Fleet& fleet) {
+  if (fleet.access.observer_group.empty()) return {};
+  if (!ask_doors_) {
+    auto doors = os::AskDoors::watch(folder_.ask_doors());
+    if (!doors) return fail(doors.error());
+    if (Result<> added = doors->add(kAskedAboutHolders, kAskedAboutHolders + 1); !added)
+      return added;
+    ask_doors_.emplace(std::move(*doors));
+  }
+  const std::size_t columns = std::max(doors_, columns_of(fleet));
+  return ask_doors_->add(doors_, columns).map([&] { doors_ = columns; });
+}
+
 Result<> SharedFiles::publish_names(const Fleet& fleet) {
   // Looking a name up may wait for a directory server, so it is not repeated.
   if (fleet.access != access_) {
@@ -95,7 +128,7 @@ Result<> SharedFiles::publish_names(const Fleet& fleet) {
     if (Result<> written = write_config(folder_.listing(), listing, Readers::owner); !written)
       return written;
   }
-  return sharing_.apply(folder_);
+  return open_doors(fleet).and_then([&] { return sharing_.apply(folder_); });
 }
 
 std::shared_ptr<void> SharedFiles::remove_mailbox(WorkerId worker) {
@@ -133,7 +166,8 @@ void SharedFiles::ring_bell(WorkerId worker) const {
 }
 
 std::size_t SharedFiles::take_asked_rows(std::span<WorkerId> into) {
-  return ask_board_ ? ask_board_->take(into, os::now()) : 0;
+  const std::size_t count = ask_board_ ? ask_board_->take(into, os::now()) : 0;
+  return count + (ask_doors_ ? ask_doors_->take(into.subspan(count)) : 0);
 }
 
 void SharedFiles::wake_desks() const {

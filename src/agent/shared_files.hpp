@@ -8,6 +8,7 @@
 #include "agent/sharing.hpp"
 #include "ipc/view.hpp"
 #include "os/ask_board.hpp"
+#include "os/ask_doors.hpp"
 #include "os/bell.hpp"
 #include "os/folders.hpp"
 #include "os/lock.hpp"
@@ -25,6 +26,12 @@ class SharedFiles {
   Result<std::byte*> map_state(std::size_t bytes);
   // The mapping that a part of shared memory is in.
   [[nodiscard]] const os::Mapping& mapping_of(std::span<std::byte> part) const;
+  // A part of the view is released only once no client can be about to read it: see `ArenaHold`.
+  void release(std::span<std::byte> part);
+  // Call often.
+  void tend(Time now) {
+    if (now >= release_arena_at_) release_arena();
+  }
   [[nodiscard]] Result<> publish_names(const Fleet& fleet);
   // These return what keeps the memory mapped, since a spill may still be using it.
   [[nodiscard]] std::shared_ptr<void> remove_mailbox(WorkerId worker);
@@ -48,6 +55,8 @@ class SharedFiles {
   using Residents = std::map<WorkerId, Resident>;
 
   Result<Resident> open_resident(WorkerId worker) const;
+  void release_arena();
+  Result<> open_doors(const Fleet& fleet);
 
   os::RunFolder folder_;
   Access access_;
@@ -55,6 +64,9 @@ class SharedFiles {
   std::optional<os::Mapping> view_;
   std::optional<os::Mapping> state_;
   std::optional<os::AskBoard> ask_board_;
+  std::optional<os::AskDoors> ask_doors_;  // Only for a fleet that has an observer group.
+  std::size_t doors_ = 0;
+  Time release_arena_at_ = kEndOfTime;
   Residents residents_;
 };
 

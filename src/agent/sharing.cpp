@@ -61,7 +61,6 @@ Result<> Sharing::apply(const os::RunFolder& folder, const std::filesystem::path
   // Whoever can read a file can lock it, and so keep the next agent from starting.
   if (file == folder.agent_lock()) return allow(file, {"rw-", "---", "---"});
   if (file == folder.view() || file == folder.listing()) return allow(file, {"rw-", "r--", "r--"});
-  if (file == folder.ask_board()) return allow(file, {"rw-", "rw-", "rw-"});
   return allow(file, {"rw-", "rw-", "---"});
 }
 

@@ -40,7 +40,8 @@ class SystemHost final : public Host, public LinkEvents {
   Result<> allocate(std::span<std::byte> part) override {
     return files_.mapping_of(part).allocate(part);
   }
-  void release(std::span<std::byte> part) override { files_.mapping_of(part).release(part); }
+  void release(std::span<std::byte> part) override { files_.release(part); }
+  void tend(Time now) { files_.tend(now); }
   Result<> publish_names(const Fleet& fleet) override { return files_.publish_names(fleet); }
   void remove_mailbox(WorkerId worker) override;
   void remove_all() override;

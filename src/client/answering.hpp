@@ -1,6 +1,7 @@
 // The queries, written once for workers and observers.
 #pragma once
 
+#include "client/arena_hold.hpp"
 #include "client/directory.hpp"
 #include "client/fetcher.hpp"
 #include "client/row_interest.hpp"
@@ -114,18 +115,21 @@ class Answering : public Interface {
       : view_(std::move(view)),
         groups_(view_.view().groups),
         directory_(std::move(directory)),
-        interest_(view_.site().folder.ask_board()) {
+        interest_(view_.site().folder) {
     directory_->follow(view_.view().header->fleet_digest.load());
   }
 
   // Under the handle's lock: moves on to the view that has replaced a removed one.
   void follow_view(Time now) {
-    if (view_.follow(now)) groups_.store(view_.view().groups, std::memory_order_relaxed);
+    if (!view_.follow(now)) return;
+    groups_.store(view_.view().groups, std::memory_order_relaxed);
+    arena_hold_.let_go();
   }
 
   // A child has neither the shared memory nor a usable lock, so every call checks this first.
   os::Origin origin_;
-  MappedView view_;  // Guarded by the handle's lock.
+  MappedView view_;       // Guarded by the handle's lock.
+  ArenaHold arena_hold_;  // Likewise.
 
  private:
   Handle& handle() { return static_cast<Handle&>(*this); }

@@ -5,6 +5,7 @@
 #include "ipc/reserves.hpp"
 #include "os/clock.hpp"
 #include "os/lock.hpp"
+#include "os/procfs.hpp"
 
 namespace hearsay {
 namespace {
@@ -30,6 +31,9 @@ Result<> check_contents(const Site& site, const os::Mapping& mapping) {
   }
   if (header->fleet_id != site.fleet_id) return site.no_agent("belongs to another fleet");
   if (header->pulse.load().state == AgentState::stopped) return site.no_agent("is not running");
+  if (const auto own = os::namespace_offset(); own && *own != header->namespace_offset) {
+    return site.no_agent("is in a time namespace with another clock, so no age would be right");
+  }
   return {};
 }
 

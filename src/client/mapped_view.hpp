@@ -31,6 +31,7 @@ class MappedView {
 
   [[nodiscard]] const Site& site() const { return site_; }
   [[nodiscard]] View view() const { return view_; }
+  [[nodiscard]] const std::shared_ptr<const os::Mapping>& mapping() const { return mapping_; }
   // The time as the view counts it: see `View::time_at`.
   [[nodiscard]] Time now() const;
   // The same for a worker, which keeps within the agent's `groups_limit` by means of `budget`.

@@ -18,12 +18,14 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
     const std::lock_guard lock(mutex_);
     const Time now = os::now();
     follow_view(now);
+    arena_hold_.take(view_);
     return question(ViewReader(view_.view(), nullptr), view_.view().time_at(now));
   }
   template <class Question>
   auto glance(Question question) {
     const std::lock_guard lock(mutex_);
     if (kernel_tick_.has_passed()) follow_view(glanced_at_ = os::now());
+    arena_hold_.take(view_);
     return question(ViewReader(view_.view(), nullptr),
                     view_.view().time_at(glanced_at_) + os::KernelTick::kLongest);
   }

@@ -6,13 +6,16 @@
 
 #include "ipc/view.hpp"
 #include "os/ask_board.hpp"
+#include "os/ask_doors.hpp"
 #include "os/clock.hpp"
+#include "os/folders.hpp"
 
 namespace hearsay {
 
 class RowInterest {
  public:
-  explicit RowInterest(std::filesystem::path board) : path_(std::move(board)) {}
+  explicit RowInterest(const os::RunFolder& folder)
+      : board_path_(folder.ask_board()), doors_path_(folder.ask_doors()) {}
 
   // Makes a system call only for a row that it has not named lately. Word that is lost is made up
   // for in the next round.
@@ -27,6 +30,7 @@ class RowInterest {
     if (named_[id]) return;
     named_[id] = true;
     if (board_) board_->name(id, os::now());
+    if (doors_) os::AskDoors::name(doors_, id);
   }
 
   // Well within `AnswerTuning::interest_lasts`.
@@ -37,11 +41,18 @@ class RowInterest {
     next_round_ = now + kRound;
     named_.reset();
     board_.reset();
-    if (auto board = os::AskBoard::open(path_)) board_.emplace(std::move(*board));
+    doors_.close();
+    if (auto board = os::AskBoard::open(board_path_)) {
+      board_.emplace(std::move(*board));
+    } else if (auto doors = os::AskDoors::reach(doors_path_)) {
+      doors_ = std::move(*doors);
+    }
   }
 
-  std::filesystem::path path_;
+  std::filesystem::path board_path_;
+  std::filesystem::path doors_path_;
   std::optional<os::AskBoard> board_;
+  os::Descriptor doors_;  // For a user who may not write to the board.
   Time next_round_ = 0;
   std::bitset<kAskedAboutHolders + 1> named_;
 };

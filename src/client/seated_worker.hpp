@@ -145,6 +145,7 @@ class SeatedWorker::Call {
 
   void read_clock() {
     now = worker_.called_at_ = os::now();
+    worker_.arena_hold_.renew(worker_.view_);
     if (worker_.stage_ != Stage::closed) worker_.endpoint_.show_life(view_time());
   }
 
@@ -237,6 +238,7 @@ Result<> SeatedWorker::wait_for(Call& call, std::uint32_t reasons, Deadline dead
 
 // The view for a question. Before that touches new columns, the send buffer makes room for them.
 inline View SeatedWorker::bounded_view() {
+  arena_hold_.take(view_);
   const View view = view_.view_within(page_budget_);
   if (const std::size_t columns = view.column_count(); columns != columns_seen_) [[unlikely]] {
     columns_seen_ = columns;

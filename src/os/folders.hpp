@@ -17,8 +17,8 @@ Result<> check_own_folder(const std::filesystem::path& folder, uid_t owner = get
 // other users.
 Result<> make_private_folder(const std::filesystem::path& folder);
 
-// The agent's lock, the bells and the board are never removed: a process may be about to open them,
-// and two that opened different files of one name would not meet.
+// The agent's lock, the bells, the board and the doors are never removed: a process may be about to
+// open them, and two that opened different files of one name would not meet.
 struct RunFolder {
   static constexpr std::string_view kMailboxExtension = ".mailbox";
 
@@ -30,6 +30,7 @@ struct RunFolder {
   [[nodiscard]] std::filesystem::path agent_lock() const { return path / "agent.lock"; }
   [[nodiscard]] std::filesystem::path agent_bell() const { return path / "agent.bell"; }
   [[nodiscard]] std::filesystem::path ask_board() const { return path / "asked"; }
+  [[nodiscard]] std::filesystem::path ask_doors() const { return path / "doors"; }
   // A worker locks this very file, so whatever is deleted, no two handles ever share one.
   [[nodiscard]] std::filesystem::path mailbox(WorkerId id) const {
     return file_of(id, kMailboxExtension);

@@ -11,6 +11,16 @@
 #include "os/procfs.hpp"
 
 namespace hearsay::os {
+namespace {
+
+struct flock bytes_at(short type, std::uint64_t start, std::uint64_t length) {
+  return {.l_type = type,
+          .l_whence = SEEK_SET,
+          .l_start = static_cast<off_t>(start),
+          .l_len = static_cast<off_t>(length)};
+}
+
+}  // namespace
 
 Result<Mapping> Mapping::open(const std::filesystem::path& file, Access access,
                               std::size_t reserve) {
@@ -78,6 +88,21 @@ void Mapping::release(std::span<std::byte> part) const {
   // tmpfs never fails here. On a file system that cannot punch holes, the part stays allocated.
   fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, part.data() - data_,
             std::ssize(part));
+}
+
+void Mapping::mark(std::uint64_t number) const {
+  const struct flock byte = bytes_at(F_RDLCK, number, 1);
+  fcntl(file_.get(), F_OFD_SETLK, &byte);
+}
+
+void Mapping::unmark(std::uint64_t number) const {
+  const struct flock byte = bytes_at(F_UNLCK, number, 1);
+  if (!origin_.forked()) fcntl(file_.get(), F_OFD_SETLK, &byte);
+}
+
+bool Mapping::is_marked_below(std::uint64_t number) const {
+  struct flock probe = bytes_at(F_WRLCK, 0, number);
+  return fcntl(file_.get(), F_OFD_GETLK, &probe) == 0 && probe.l_type != F_UNLCK;
 }
 
 void Mapping::unmap_pages() const { madvise(data_, reserve_, MADV_DONTNEED); }

@@ -32,6 +32,11 @@ class Mapping {
   // Releasing a part punches a hole in the file, which frees it in every process that maps it.
   [[nodiscard]] Result<> allocate(std::span<std::byte> part) const;
   void release(std::span<std::byte> part) const;
+  // A mark is a read lock on that byte of the file, which the kernel drops when its process dies.
+  void mark(std::uint64_t number) const;
+  void unmark(std::uint64_t number) const;
+  // Whether another mapping has a mark below `number`, which is not 0.
+  [[nodiscard]] bool is_marked_below(std::uint64_t number) const;
   // Takes all its pages out of this process's resident memory. The file keeps their contents.
   void unmap_pages() const;
   // The same for those that lie wholly within `part`.

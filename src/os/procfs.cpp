@@ -43,6 +43,22 @@ Result<std::uint64_t> boot_id() {
   });
 }
 
+std::optional<Time> namespace_offset() {
+  const std::string text = read_line("/proc/self/timens_offsets").value_or("");
+  constexpr std::string_view kClock = "boottime";
+  std::size_t at = text.find(kClock);
+  if (at == std::string::npos) return std::nullopt;
+  at += kClock.size();
+  Time offset = 0;
+  for (const Time unit : {kSecond, Time{1}}) {
+    at = std::min(text.find_first_not_of(' ', at), text.size());
+    Time count = 0;
+    at = std::from_chars(text.data() + at, text.data() + text.size(), count).ptr - text.data();
+    offset += count * unit;
+  }
+  return offset;
+}
+
 std::uint64_t resident_bytes() { return statm_bytes(1); }
 
 std::string address_limit_hint(std::size_t bytes) {

@@ -18,6 +18,7 @@ struct NodeOptions {
   MachineId machine = 0;
   Bytes stored_record;        // What `Host::store` last left on the disk; empty if nothing.
   std::uint64_t boot_id = 0;  // Shared memory from another boot is thrown away.
+  Time namespace_offset = 0;  // Likewise, since every time in it would be off.
   std::uint64_t seed = 0;     // Truly random in a real agent: it tells clones apart.
   unsigned cores = 1;         // Until the first `on_cpu_sample`.
   std::int32_t pid = 0;

@@ -54,6 +54,7 @@ Result<SharedMemory> make(Host& host, const NodeOptions& options) {
   auto& header = *reinterpret_cast<ViewHeader*>(*memory);
   header.fleet_id = options.fleet.id;
   header.boot_id = options.boot_id;
+  header.namespace_offset = options.namespace_offset;
   header.machine = options.machine;
   header.geometry = plan->geometry;
   header.tenure.store({.identity = {.copy = options.seed | 1}});
@@ -76,7 +77,8 @@ Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options) 
                 "this machine's shared memory was made by another version: stop its workers and "
                 "remove its run folder");
   }
-  if (ours && header.machine == options.machine && header.superseded.load() == 0) {
+  if (ours && header.machine == options.machine && header.superseded.load() == 0 &&
+      header.namespace_offset == options.namespace_offset) {
     return take_over(*memory, options);
   }
   return make(host, options);

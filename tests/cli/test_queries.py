@@ -1,10 +1,12 @@
 """`knows`, `freshest`, `silent`, `watch` and `why`."""
 
 import json
+import shutil
 import signal
 import subprocess
 
-from conftest import eventually
+import pytest
+from conftest import BIN, eventually
 
 
 def test_knows_and_freshest_follow_a_message(shell):
@@ -161,3 +163,13 @@ def test_why_and_status_show_a_stuck_channel_and_a_backlog(shell):
     send_lines(b"d\ne\n")
     eventually(lambda: "It has 2 unread messages" in shell.run("why w1", None))
     assert "2 unread messages" in shell.run("status -m m1 --safe-to-stop", 1)
+
+
+def test_an_asker_whose_clock_is_not_the_agents_is_refused(shell):
+    if subprocess.run(["unshare", "-T", "true"], capture_output=True, check=False).returncode != 0:
+        pytest.skip("it needs a time namespace")
+    shell.boot("--machines 1 --workers 1")
+    ask = f"{BIN / 'hearsay'} silent -m m0"
+    assert "w0" in shell.run(f"-T {ask}", 1, program=shutil.which("unshare"))
+    refusal = shell.run(f"-T --boottime -5 {ask}", 4, program=shutil.which("unshare"))
+    assert "time namespace" in refusal

@@ -99,9 +99,10 @@ def test_one_group_runs_workers_and_another_only_asks(host):
     assert not host.may("stranger", "-r", host.run_folder / "view")
 
 
-# Holds on to every file that it may write, in each way that Linux offers, and spoils it.
+# Holds on to every file that it may write, in each way that Linux offers, and spoils it. Then it
+# asks without rest.
 MEDDLER = """
-import contextlib, fcntl, os, socket, sys, threading, time
+import contextlib, fcntl, os, socket, sys, threading
 idle = socket.socketpair()
 for name in sys.argv[1:]:
     with contextlib.suppress(OSError):
@@ -111,14 +112,18 @@ for name in sys.argv[1:]:
         os.write(file, os.urandom(1 << 20))
         os.ftruncate(file, 1)
 print("meddling", flush=True)
-time.sleep(600)
+while True:
+    with contextlib.suppress(OSError):
+        os.close(os.open(sys.argv[-1], os.O_RDONLY))
 """
 
 
 def test_a_user_who_only_asks_cannot_hold_up_the_agent(host):
     host.boot(ACCESS)
     files = [str(file) for file in host.run_folder.iterdir()]
-    assert any(host.may("asker", "-w", file) for file in files)
+    files.append(str(host.run_folder / "doors" / "0"))
+    # One file that it could write would let it fill the file system.
+    assert not any(host.may("asker", "-w", file) for file in files)
     line = shlex.join(["-c", MEDDLER, *files])
     host.shell.start(line, "/usr/bin/python3", **host.as_user("asker")).wait_for("meddling")
     host.exchange()

@@ -6,6 +6,7 @@
 #include "agent/log.hpp"
 #include "checks.hpp"
 #include "os/ask_board.hpp"
+#include "os/ask_doors.hpp"
 #include "os/bell.hpp"
 #include "os/clock.hpp"
 #include "os/folders.hpp"
@@ -166,6 +167,24 @@ TEST(AskBoard, GivesEachRecentIdOnceAndSurvivesBeingCutShort) {
   std::filesystem::resize_file(file, 1);
   writer.name(5000, 63 * kSecond);
   EXPECT_THAT(take(63 * kSecond), testing::ElementsAre(5000));
+}
+
+TEST(AskDoors, GiveEachIdThatWasNamedAlsoToTheNextReader) {
+  const TempFolder folder;
+  const auto path = folder.path() / "doors";
+  must(must(os::AskDoors::watch(path)).add(0, 10));
+  const auto reader = must(os::AskDoors::watch(path));
+  must(reader.add(5, 5001));
+  const auto take = [&] {
+    std::vector<std::uint16_t> ids(2);
+    ids.resize(reader.take(ids));
+    return ids;
+  };
+  const auto doors = must(os::AskDoors::reach(path));
+  for (const std::uint16_t id : {0, 65535, 5000, 7}) os::AskDoors::name(doors, id);
+  EXPECT_THAT(take(), testing::ElementsAre(0, 5000));
+  EXPECT_THAT(take(), testing::ElementsAre(7));
+  EXPECT_THAT(take(), testing::IsEmpty());
 }
 
 TEST(ReservedPort, LingersForNobodyButAServer) {

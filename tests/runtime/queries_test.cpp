@@ -1,6 +1,10 @@
 // The queries, through workers, observers and watches.
+#include <sys/stat.h>
+
 #include <future>
 
+#include "ipc/reserves.hpp"
+#include "os/mapping.hpp"
 #include "running_fleet.hpp"
 
 namespace hearsay::test {
@@ -153,6 +157,50 @@ TEST_F(Asking, AnObserverOutlivesTheAgentAndItsSharedMemory) {
   next_about(*watch, 0, Change::Kind::missed);
   const auto d = fleet.open(3);
   EXPECT_EQ(next_about(*watch, 3, Change::Kind::started).incarnation, d->incarnation());
+}
+
+// An observer of another user cannot open the board either.
+TEST(Doors, AnObserverThatCannotWriteStillTellsTheAgentWhatItAsksAbout) {
+  RunningFleet fleet({.machines = 8,
+                      .workers = 264,
+                      .settings = {.max_message_bytes = 1024, .max_state_bytes = 1024},
+                      .access = {.agent_user = std::to_string(geteuid()),
+                                 .observer_group = std::to_string(getegid())}});
+  const auto observer = fleet.observe(0);
+  std::filesystem::remove(fleet.run_folder(0) / "asked");
+  const auto mapping = must(
+      os::Mapping::open(fleet.run_folder(0) / "view", os::Mapping::Access::read, kViewReserve));
+  const std::atomic<bool>& is_unasked = View(mapping.data()).header->lacks_previews;
+  ASSERT_TRUE(eventually([&] { return is_unasked.load(); }));
+  EXPECT_TRUE(eventually([&] { return observer->freshest(1).holders.empty() && !is_unasked; }));
+}
+
+// Reading a hole would raise SIGBUS in a full tmpfs. To the agent, a handle that makes no call is
+// just like one that was stopped in the middle of a question.
+TEST(Arena, IsReleasedOnlyOnceNoQuestionCanBeReadingIt) {
+  RunningFleet fleet({.machines = 1, .workers = 2});
+  const auto observer = fleet.observe(0);
+  const auto worker = fleet.open(0);
+  const auto file = fleet.run_folder(0) / "view";
+  const auto mapping = must(os::Mapping::open(file, os::Mapping::Access::read, kViewReserve));
+  const View view(mapping.data());
+  const auto allocated = [&] {
+    struct stat status {};
+    EXPECT_EQ(stat(file.c_str(), &status), 0);
+    return status.st_blocks;
+  };
+  EXPECT_FALSE(observer->knows(1, 0).stamp.known());
+  EXPECT_FALSE(worker->knows(1, 0).stamp.known());
+  const auto before = allocated();
+  const std::uint32_t limit = view.header->matrix_limit.load();
+
+  fleet.edit([](Fleet& changed) { changed.settings.worker_memory = 14 << 20; });
+  ASSERT_TRUE(fleet.logs("took up the changed fleet file"));
+  ASSERT_LT(view.header->matrix_limit.load(), limit);
+  EXPECT_EQ(allocated(), before);
+  EXPECT_FALSE(observer->knows(1, 0).stamp.known());
+  EXPECT_FALSE(worker->try_receive());
+  EXPECT_TRUE(eventually([&] { return allocated() < before; }));
 }
 
 }  // namespace
