@@ -93,7 +93,8 @@ Time Holders::first_learnt(WorkerId subject, Stamp stamp) {
   if (stamp == best) return tables_.learnt_at(subject);
   if (stamp < best) return tables_.first_reported(subject, stamp);
   Notice& notice = notices_[subject];
-  if (stamp > notice.stamp) notice = {stamp, context_.now};
+  if (stamp.incarnation > notice.stamp.incarnation) notice.incarnation_at = context_.now;
+  if (stamp > notice.stamp) notice = {stamp, context_.now, notice.incarnation_at};
   return notice.at;
 }
 
@@ -181,12 +182,20 @@ bool Holders::is_ripe(const HolderClaim& claim, Rank rank) const {
   if (context_.now - context_.awake_since < earlier_hold_off_) return false;
   const Tables::Progress& progress = tables_.progress(claim.subject);
   const bool is_newest = claim.subject_incarnation >= tables_.of(claim.subject)[0].incarnation;
-  const Time still_for = context_.now - progress.improved_at[is_newest ? 0 : 1];
+  Time still_for = context_.now - progress.improved_at[is_newest ? 0 : 1];
+  // A table had no cause to move before its subject started. Messages tell a large fleet of that
+  // sooner than the nominated claim does, and every machine would speak up.
+  if (has_previews(context_) &&
+      claim.subject_incarnation > tables_.of(claim.subject)[0].incarnation)
+    still_for = std::min(still_for, context_.now - notices_[claim.subject].incarnation_at);
   if (rank == Rank::runner_up) return still_for >= runner_up_hold_off(claim.subject);
   if (!is_newest) return still_for >= earlier_hold_off_;
   if (rank == Rank::outsider)
     return std::max(still_for, context_.now - progress.narrow_since) >= hold_off_;
-  return still_for >= hold_off(claim.subject) || has_stopped(claim.subject);
+  // An earlier incarnation's signs of life say nothing of this one.
+  return still_for >= hold_off(claim.subject) ||
+         (claim.subject_incarnation <= roster_.life(claim.subject).incarnation &&
+          has_stopped(claim.subject));
 }
 
 // Many machines may have a runner-up.

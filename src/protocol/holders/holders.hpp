@@ -106,6 +106,7 @@ class Holders {
   struct Notice {
     Stamp stamp;
     Time at = 0;
+    Time incarnation_at = 0;  // When any stamp of that incarnation was first seen.
   };
 
   Time first_learnt(WorkerId subject, Stamp stamp);
