@@ -31,6 +31,15 @@ BaseCutter::Moves BaseCutter::moves_since(const Base& base) {
   return moves;
 }
 
+// After a loss of machines many cells never step, and each difference lists them until the next
+// cut.
+bool BaseCutter::has_spread(const Moves& moves) {
+  const std::size_t before = std::exchange(stepped_, moves.stepped);
+  const bool has_levelled = moves.stepped * 4 >= moves.moving && moves.stepped >= before &&
+                            (moves.stepped - before) * 64 < moves.moving;
+  return has_levelled || moves.stepped * 16 >= moves.moving * 15;
+}
+
 // Under sparse traffic no two rows are alike, and no base would be used.
 bool BaseCutter::suits(const Row& row) {
   Buffer bytes;
@@ -50,8 +59,7 @@ bool BaseCutter::wants_cut(std::span<const Row* const> rows, Time now, Time peri
   if (base == nullptr) return suits(*rows.front());
   const Moves moves = moves_since(*base);
   const Time age = std::abs(now - base->cut_at);
-  const bool is_settled = base->cut_at >= interval_began_ ||
-                          moves.stepped * 16 >= moves.moving * 15 ||
+  const bool is_settled = has_spread(moves) || base->cut_at >= interval_began_ ||
                           phase >= std::min(interval - period, kLongestSpreading);
   const bool has_news = moves.rose > moves.fell || (moves.fell != 0 && age > kOutdated);
   const bool is_due = moves.rose + moves.fell >= known_.blocks() / 4 || age >= kSmallNewsGap;

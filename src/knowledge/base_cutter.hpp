@@ -30,6 +30,7 @@ class BaseCutter {
   };
 
   [[nodiscard]] Moves moves_since(const Base& base);
+  [[nodiscard]] bool has_spread(const Moves& moves);
   [[nodiscard]] bool suits(const Row& row);
 
   Bases& bases_;
@@ -37,6 +38,7 @@ class BaseCutter {
   // The bases' rows as the last two intervals ended. A cell is still once it has missed two.
   Row last_;
   Row before_last_;
+  std::size_t stepped_ = 0;  // At the last call.
   Time now_ = 0;
   Time interval_began_ = 0;
   Raised raised_;

@@ -110,6 +110,14 @@ TEST_F(BaseCosts, WorkersThatGoQuietSoonCostNothing) {
   EXPECT_EQ(carry(kMostTick), kUnchanged + 1);
 }
 
+// As after a loss of machines. Waiting for the rest would make every message list them.
+TEST_F(BaseCosts, ABaseIsCutOnceNoMoreCellsStep) {
+  for (std::size_t column = 0; column < kColumns; ++column)
+    plain[column].event += column % 3 != 0 ? 1 : 0;
+  EXPECT_FALSE(agent.offer_next(plain, 1));
+  EXPECT_TRUE(agent.offer(plain));
+}
+
 TEST_F(BaseCosts, ASenderFarFromTheBasePaysOnce) {
   const PlainRow loner{plain[0]};
   CodedRow coded;
