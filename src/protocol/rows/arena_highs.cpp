@@ -40,6 +40,22 @@ void ArenaHighs::drop(const MatrixBlock& block, std::size_t index) {
   for (const std::uint32_t offset : block.highs_offsets) drop(offset / sizeof(Highs), index);
 }
 
+std::uint64_t ArenaHighs::unlike(const MatrixBlock& a, const MatrixBlock& b) const {
+  const auto cells_in = [](const MatrixBlock& block, std::size_t set) {
+    return block.known & (set == 0 ? ~block.from_second : block.from_second);
+  };
+  std::uint64_t found = 0;
+  for (const std::size_t ours : {0, 1}) {
+    for (const std::size_t theirs : {0, 1}) {
+      const std::uint64_t cells = cells_in(a, ours) & cells_in(b, theirs);
+      if (cells == 0 || a.highs_offsets[ours] == b.highs_offsets[theirs]) continue;
+      found |= cells & kernels::differing(memory_[a.highs_offsets[ours] / sizeof(Highs)],
+                                          memory_[b.highs_offsets[theirs] / sizeof(Highs)]);
+    }
+  }
+  return found;
+}
+
 bool ArenaHighs::translate(std::size_t index, const HighsRef& source) {
   for (const Slot slot : std::exchange(translations_[index], {}).slots) drop(slot, index);
   std::uint64_t known = 0;

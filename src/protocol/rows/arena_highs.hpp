@@ -28,6 +28,8 @@ class ArenaHighs {
     const std::uint32_t offset = block.highs_offsets[block.from_second >> cell & 1];
     return memory_[offset / sizeof(Highs)].cells[cell];
   }
+  // Of the cells that both know, those whose highs differ.
+  [[nodiscard]] std::uint64_t unlike(const MatrixBlock& a, const MatrixBlock& b) const;
 
  private:
   // The highs last seen in one block of a row, as they stand in the arena. It counts as a user.

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "knowledge/kernels.hpp"
+
 namespace hearsay {
 
 void RowArena::reset(std::size_t most_rows) {
@@ -85,28 +87,22 @@ Slot RowArena::find(std::uint64_t name) const {
   return found != by_key_.end() && contents_[found->second].name == name ? found->second : kNoSlot;
 }
 
-Stamp RowArena::cell_of(const MatrixBlock& block, std::size_t cell) const {
-  if ((block.known >> cell & 1) == 0) return {};
-  const Stamp high = highs_.of(block, cell);
-  return {high.incarnation, high.event | block.lows[cell]};
-}
-
 bool RowArena::covers(StoredRow high, StoredRow low) const {
   for (std::size_t index = 0; index < blocks_; ++index) {
     const MatrixBlock& upper = high[index];
     const MatrixBlock& lower = low[index];
     if ((lower.known & ~upper.known) != 0) return false;
-    std::uint16_t shortfall = 0;
-    if (upper.highs_offsets == lower.highs_offsets && upper.from_second == lower.from_second) {
-      for (std::size_t cell = 0; cell < kBlockCells; ++cell) {
-        shortfall |= std::max(upper.lows[cell], lower.lows[cell]) ^ upper.lows[cell];
-      }
-    } else {
-      for_each_bit(lower.known, [&](std::size_t cell) {
-        shortfall |= cell_of(upper, cell) < cell_of(lower, cell);
-      });
-    }
-    if (shortfall != 0) return false;
+    Lows lows = {upper.lows};
+    const Lows others = {lower.lows};
+    std::uint64_t short_cells = 0;
+    kernels::raise({&lows, 1}, {&others, 1}, {&short_cells, 1});
+    // Where the highs differ, they decide, whatever the lows said.
+    const std::uint64_t unlike = highs_.unlike(upper, lower);
+    short_cells &= ~unlike;
+    for_each_bit(unlike, [&](std::size_t cell) {
+      if (highs_.of(upper, cell) < highs_.of(lower, cell)) short_cells |= bit_of(cell);
+    });
+    if (short_cells != 0) return false;
   }
   return true;
 }

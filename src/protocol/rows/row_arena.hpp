@@ -59,7 +59,6 @@ class RowArena {
   [[nodiscard]] std::span<MatrixBlock> blocks_of(Slot slot) const {
     return {rows_ + slot * blocks_, blocks_};
   }
-  [[nodiscard]] Stamp cell_of(const MatrixBlock& block, std::size_t cell) const;
   [[nodiscard]] Slot find_lower(StoredRow row, std::size_t before) const;
   void erase_key(std::uint64_t key, Slot slot);
 
