@@ -28,6 +28,9 @@ class Landmarks {
   // had `spread_time` to get. Only sources below `source_limit` count.
   [[nodiscard]] const Landmark* between(const Row& earlier, const Row& present,
                                         std::size_t source_limit, Time spread_time) const;
+  [[nodiscard]] bool has_any_within(Time span) const {
+    return !all_.empty() && context_.now - all_.front().seen_at <= span;
+  }
   // Whether so few workers of lower ids are offering theirs that this one may too.
   [[nodiscard]] bool has_room_for(WorkerId source) const;
 

@@ -11,6 +11,8 @@ constexpr Time kPassingTime = 900 * kMillisecond;
 // By then a report has most likely reached every machine that it will.
 constexpr Time kReportSpread = 300 * kMillisecond;
 constexpr double kLongestDebt = 30;  // In seconds.
+// A little longer than the longest interval of events, in each of which a busy row changes.
+constexpr Time kDrySpell = 450 * kMillisecond;
 // About this many machines begin to offer landmarks in one cut.
 constexpr std::size_t kNewSources = 8;
 constexpr std::size_t kMostChangedHighs = 8;
@@ -44,8 +46,10 @@ bool Reporter::is_source(const Progress& progress) const {
 
 // Busy workers that no landmark serves offer their own, until one of a lower id does.
 bool Reporter::should_offer(const Resident& resident, const Progress& progress) {
-  const bool stands =
-      progress.changing_for >= kBusyCuts && context_.now - progress.served_at > stretched(kSecond);
+  // If none has come at all, their source has most likely gone.
+  const bool is_dry = !reports_.landmarks().has_any_within(stretched(kDrySpell));
+  const bool stands = progress.changing_for >= kBusyCuts &&
+                      (is_dry || context_.now - progress.served_at > stretched(kSecond));
   if (!uses_landmarks() || !(stands || is_source(progress))) return false;
   const std::size_t odds = context_.fleet.machines.size() * residents_.size();
   return (is_source(progress) || context_.random() % odds < kNewSources) &&
@@ -59,7 +63,7 @@ bool Reporter::is_due(const Resident& resident, const Progress& progress) {
       (progress.changing_for < kBusyCuts || behind > kPassingTime))
     return true;
   if (progress.filling) return behind > tuning_.row_lag_limit_while_filling;
-  return !uses_landmarks() || progress.incarnation != resident.grant().incarnation ||
+  return !uses_landmarks() || progress.incarnation != resident.permit().incarnation ||
          behind > tuning_.row_lag_limit ||
          (behind > tuning_.row_lag_limit_while_rare && progress.changing_for < kBusyCuts &&
           reports_.allowance().are_rare());
@@ -83,7 +87,7 @@ RowOwner Reporter::dated(const Resident& resident, std::uint64_t changes, Time a
 
 RowOwner Reporter::note_reported(const Resident& resident, Progress& progress,
                                  Sample::Moment covered) const {
-  progress.incarnation = resident.grant().incarnation;
+  progress.incarnation = resident.permit().incarnation;
   progress.reported_version = covered.version;
   progress.reported_at = covered.at;
   progress.sent_at = context_.now;
@@ -92,7 +96,7 @@ RowOwner Reporter::note_reported(const Resident& resident, Progress& progress,
 
 std::optional<RowOwner> Reporter::note_pull(WorkerId worker) {
   const Resident* resident = residents_.find(worker);
-  if (resident == nullptr || resident->grant().incarnation == 0) return std::nullopt;
+  if (resident == nullptr || resident->permit().incarnation == 0) return std::nullopt;
   if (const auto found = progress_.find(worker); found != progress_.end()) ++found->second.pulls;
   return dated(*resident, resident->row.version(), absorbed_at_);
 }
@@ -116,7 +120,7 @@ bool Reporter::pass_landmark(const Resident& resident, Progress& progress) {
     const std::size_t limit = is_source(progress) ? resident.id : kMaxWorkers;
     // All machines are told now and then, and when the row has stopped changing.
     const bool is_for_all = !has_previews(context_) ||
-                            progress.incarnation != resident.grant().incarnation ||
+                            progress.incarnation != resident.permit().incarnation ||
                             sample.taken.version == resident.row.version() ||
                             is_new_period(progress.sent_at, context_.now,
                                           stretched(tuning_.report_gap_for_all), context_.self);
@@ -160,7 +164,7 @@ void Reporter::cut() {
   std::erase_if(progress_,
                 [&](const auto& entry) { return residents_.find(entry.first) == nullptr; });
   for (const auto& resident : residents_) {
-    if (resident->grant().incarnation == 0) continue;
+    if (resident->permit().incarnation == 0) continue;
     Progress& progress =
         progress_.try_emplace(resident->id, context_.highs, context_.now).first->second;
     const std::uint64_t version = resident->row.version();
@@ -169,7 +173,7 @@ void Reporter::cut() {
     progress.filling =
         uses_landmarks() && take_highs(progress.highs, resident->row.row()) > kMostChangedHighs;
     if (progress.filling) filled_at_ = context_.now;
-    if (progress.incarnation == resident->grant().incarnation &&
+    if (progress.incarnation == resident->permit().incarnation &&
         progress.reported_version == version) {
       progress.reported_at = context_.now;
       if (!is_source(progress)) progress.sample.taken = {};
@@ -225,7 +229,7 @@ void Reporter::take_inventory() {
     if (std::exchange(progress.pulls, 0) * kSecond > tuning_.pulls_worth_a_report * gap)
       progress.popular_until = context_.now + tuning_.interest_lasts;
     const Resident& resident = *residents_.find(worker);
-    if (progress.incarnation == resident.grant().incarnation && !is_previewed(progress) &&
+    if (progress.incarnation == resident.permit().incarnation && !is_previewed(progress) &&
         context_.now - progress.sent_at > stretched(kReportSpread)) {
       owners.push_back(dated(resident, progress.reported_version, progress.reported_at));
     }

@@ -3,7 +3,7 @@
 namespace hearsay {
 
 RowOwner owner_of(const Resident& resident) {
-  const Incarnation incarnation = resident.grant().incarnation;
+  const Incarnation incarnation = resident.permit().incarnation;
   const Stamp own = resident.row.row().get(resident.id);
   return {resident.id, incarnation, own.incarnation == incarnation ? own.event : 0};
 }

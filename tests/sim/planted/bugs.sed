@@ -82,7 +82,7 @@ s/send_count = read\.send_count;/if (!PLANTED("no_last_reader")) &/
 s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
 
 # in protocol/rows/reporter.cpp
-s/if \(resident->grant\(\)\.incarnation == 0\) continue;/&\nif (PLANTED("agent_teaches")) resident->row.merge((*residents_.begin())->row.row());/
+s/if \(resident->permit\(\)\.incarnation == 0\) continue;/&\nif (PLANTED("agent_teaches")) resident->row.merge((*residents_.begin())->row.row());/
 
 # in protocol/liveness/roster.cpp
 s/signs\.alive_at = started \? .*/&\nif (PLANTED("news_revives") \&\& report.machine_heard_at - signs.alive_at > 3 * kSecond \/ 2) signs.alive_at = report.machine_heard_at;/
