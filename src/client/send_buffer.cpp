@@ -242,8 +242,13 @@ void SendBuffer::end_freeing() {
 }
 
 void SendBuffer::tend(Time now) {
-  if (std::exchange(submitted_seen_, submitted_) != submitted_) sent_at_ = now;
-  const bool is_idle = std::max(with_spare_, extent_) > reserved() && now - sent_at_ >= kSecond;
+  const bool has_spare = std::max(with_spare_, extent_) > reserved();
+  // A sender that carries on at a pace which the reserved part can bear has ended its burst too.
+  if (std::exchange(submitted_seen_, submitted_) != submitted_ &&
+      (!has_spare || bytes_in_use() > reserved() / 2 * kSendBlockBytes)) {
+    sent_at_ = now;
+  }
+  const bool is_idle = has_spare && now - sent_at_ >= kSecond;
   if (is_idle) with_spare_ = 0;
   if (is_idle || extent_ > agents_limit()) reclaim();
 }

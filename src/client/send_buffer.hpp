@@ -36,7 +36,8 @@ class SendBuffer {
   void submit(Bytes payload);
   // Call after the last copy. Until then the shared blocks stay, even if no message needs them.
   void end_copies();
-  // Gives blocks back if the agent has lowered the limit, or spare ones if nothing is being sent.
+  // Gives blocks back if the agent has lowered the limit, or spare ones after a second without
+  // need.
   void tend(Time now);
   [[nodiscard]] std::size_t capacity() const { return agents_limit() * kSendBlockBytes; }
   [[nodiscard]] std::size_t allocated_blocks() const { return limit_; }
@@ -112,7 +113,7 @@ class SendBuffer {
   std::uint32_t next_submission_;  // `submitted_`, as a place in the ring.
   Held shared_;                    // The blocks that the next copy would share.
   std::uint64_t submitted_seen_ = 0;
-  Time sent_at_ = 0;  // When that count was last seen to have risen.
+  Time sent_at_ = 0;  // When that count was last seen to have risen, with the buffer in heavy use.
 };
 
 }  // namespace hearsay

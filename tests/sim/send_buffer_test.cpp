@@ -124,9 +124,12 @@ TEST_P(StuckChannels, TakeSpareMemoryInABurstAndGiveItBack) {
     ASSERT_TRUE(rig.send(0, 1, Bytes(largest).first(960))) << count;
   EXPECT_GT(file.allocated(), at_rest);
   std::uint64_t received = 0;
+  std::uint64_t later = 0;
   const auto drained = [&] {
     while (rig.receive(1)) ++received;
-    return received == kCount && file.allocated() == at_rest;
+    // The sender never rests.
+    later += rig.send(0, 1, {}) ? 1 : 0;
+    return received >= kCount + later - 1 && file.allocated() == at_rest;
   };
   EXPECT_TRUE(rig.run_until(drained, 5 * kSecond));
 }
