@@ -320,6 +320,18 @@ TEST_F(ScriptedPeer, APiecePastAGapCountsAtOnceAndAnOlderRepairDoesNotUndoIt) {
   EXPECT_EQ(kept(), 3U);
 }
 
+TEST_F(ScriptedPeer, PagesThatReachTheTailMakeAFeedWholeThoughItKeepsGrowing) {
+  join(1, section(2, piece(0, 1, keeping(1))));
+  const auto keeper = [&] { return queries().freshest(0, {}, host.now).keepers[0]; };
+  for (const Time end = host.now + kSecond; host.now < end + 2 * kTick;)
+    say(bulletin(2, section(4, life()), section(0, piece(1, 1)), section(2, piece(2, 2))));
+  say_in_session(repair(fields(U8{2}, Var{0}, Var{1}), Var{3}, piece(1, 2)));
+  EXPECT_TRUE(keeper().behind) << "the page may have left out a key that moved to version 3";
+  say(bulletin(1, section(2, piece(2, 3, keeping(3)))));
+  EXPECT_FALSE(keeper().behind);
+  EXPECT_EQ(keeper().stamp.event, 3U);
+}
+
 TEST_F(ScriptedPeer, AKeeperIsMarkedWhileItsFeedHasAGap) {
   join(1, section(2, piece(0, 1, keeping(1))));
   const auto ask = [&] { return queries().freshest(0, {}, host.now); };

@@ -97,6 +97,17 @@ void Feed::join_tail(Origin& origin, Source source) {
   skip_to(origin, origin.head);
 }
 
+// A log can grow as fast as its pages come, and then none is ever the last. Entries that only rise
+// are not the whole standing of their key, so they cannot stand in for a page.
+void Feed::catch_up_with_tail(Origin& origin, const Source& source) {
+  if (!origin.is_paging || traits_.only_rises || origin.paged_as_of == 0 ||
+      origin.whole < origin.tail || origin.head < origin.paged_as_of) {
+    return;
+  }
+  origin.is_paging = false;
+  join_tail(origin, source);
+}
+
 void Feed::show(MachineId machine, Time told_until) const {
   if (traits_.shown == nullptr) return;
   std::atomic<Time>& shown = context_.view.header->feeds[machine].*traits_.shown;
@@ -133,6 +144,7 @@ void Feed::take(const Source& source, Reader& in) {
   }
   origin->head = std::max(origin->head, piece.to);
   origin->told_until = std::max(origin->told_until, piece.told_until);
+  catch_up_with_tail(*origin, source);
   review(source.machine);
 }
 
@@ -146,11 +158,13 @@ void Feed::take_repair(const Source& source, const Ask& /*ask*/, Lane& /*lane*/,
   if (!apply(source, piece)) return in.fail();
   origin->is_paging = piece.to < version;
   origin->whole = piece.to;
-  if (version > origin->head) skip_to(*origin, version);
-  origin->told_until = std::max(origin->told_until, piece.told_until);
   if (origin->is_paging) {
-    ask(source.machine);
+    origin->paged_as_of = version;
+    catch_up_with_tail(*origin, source);
+    if (origin->is_paging) ask(source.machine);
   } else {
+    if (version > origin->head) skip_to(*origin, version);
+    origin->told_until = std::max(origin->told_until, piece.told_until);
     show(source.machine, piece.told_until);
     if (origin->whole >= origin->tail) join_tail(*origin, source);
   }
@@ -162,6 +176,7 @@ void Feed::retake(MachineId machine) {
   Origin& origin = entry_for(origins_, machine);
   origin.whole = 0;
   origin.is_paging = true;
+  origin.paged_as_of = 0;
   skip_to(origin, origin.head);
   review(machine);
 }

@@ -70,8 +70,9 @@ class Feed : public BulletinPart, Repairable {
     Time told_until = kLongAgo;  // As of `head`.
     Time asked_at = 0;
     // A repair is under way. Its pages leave out the keys that later ones have, so only its last
-    // page makes the feed whole.
+    // page makes the feed whole, or else a tail that has all that the pages have left out.
     bool is_paging = false;
+    std::uint64_t paged_as_of = 0;  // The log's version when the latest page was written.
     // The tail's pieces, unless entries only rise. A repair may be older than they, and undo them.
     Buffer tail_pieces;
   };
@@ -86,6 +87,7 @@ class Feed : public BulletinPart, Repairable {
   void extend_tail(Origin& origin, const Source& source, const Piece& piece) const;
   void join_tail(Origin& origin, Source source);
   [[nodiscard]] bool is_shown_past(const Source& source) const;
+  void catch_up_with_tail(Origin& origin, const Source& source);
   void review(MachineId machine);
   void show(MachineId machine, Time told_until) const;
   void ask(MachineId machine);
