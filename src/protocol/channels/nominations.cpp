@@ -68,6 +68,13 @@ void Nominations::fill(Session& session) {
   if (list.empty()) --lists_in_use_;
 }
 
+void Nominations::on_reset(MachineId machine) {
+  for (const auto& sender : residents_) {
+    Trail& trail = sender->trail;
+    if (trail.machine == machine && trail.stamp.known()) trail.nominated = false;
+  }
+}
+
 void Nominations::tick() {
   for (const auto& sender : residents_) {
     Trail& trail = sender->trail;

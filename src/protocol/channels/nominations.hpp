@@ -18,6 +18,8 @@ class Nominations {
   void fill(Session& session);
   // Nominates the receivers of the last messages that senders sent before they went quiet.
   void tick();
+  // What that machine was sent may be lost.
+  void on_reset(MachineId machine);
 
  private:
   void nominate(WorkerId sender, Trail& trail, bool is_busy);

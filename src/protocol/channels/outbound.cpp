@@ -319,6 +319,7 @@ void Outbound::record_fates() {
 void Outbound::on_reset(MachineId machine) {
   apply_statuses();
   entry_for(work_, machine).tallied.clear();
+  nominations_.on_reset(machine);
   for (const auto& sender : residents_) {
     for (const WorkerId receiver : sender->outbox.listed()) {
       Channel& channel = sender->outbox.channel(receiver);
