@@ -134,6 +134,23 @@ TEST_F(Grounds, AWorkerThatOnlyPublishesIsHeard) {
   EXPECT_TRUE(is_listed_while([] {}, 1500 * kMillisecond));
 }
 
+TEST_F(Grounds, AHolderThatClaimsLateDoesNotShortenARebootedSubjectsAge) {
+  boot();
+  auto holder = std::move(rig->workers[1]);
+  rig->run_for(1500 * kMillisecond);
+  ASSERT_TRUE(rig->send(0, 1, as_bytes("x")));
+  rig->run_for(50 * kMillisecond);
+  const Time heard_by = rig->timeline.now();
+  rig->workers[0].reset();
+  rig->computers[0].power_off();
+  rig->computers[0].power_on();
+  ASSERT_TRUE(rig->computers[0].start_agent());
+  rig->run_for(2 * kSecond);
+  rig->workers[1] = std::move(holder);
+  rig->run_for(kSecond);
+  EXPECT_GE(asker().presence(0, now()).unheard_for.count(), rig->timeline.now() - heard_by);
+}
+
 TEST_F(Grounds, AWorkerWhoseMessagesReachNobodyIsUnheard) {
   boot();
   rig->require_delivery(0, 1);

@@ -243,6 +243,7 @@ News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
     holders_.touch(cell.column);
     if (!is_party(cell.column)) ++count;
   }
+  holders_.date(receiver, run.name.sender);
   // A row that covers the sender's proves that it knew nothing newer, but not that it did.
   const bool exact = !run.resent && run.knowledge != Knowledge::machine_row;
   // An agent may have died between merging a run and queueing it, so a resent one proves nothing.

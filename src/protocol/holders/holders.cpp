@@ -103,11 +103,13 @@ void Holders::note_gap(Time from) {
   from = std::max(from, updated_at_);
   for (const auto& resident : residents_) {
     resident->absorb([&](WorkerId column) { touch(column); });
+    // Nothing has been claimed for it since it went silent.
+    const Time since = std::min(from, roster_.alive_at(resident->id));
     for (std::size_t index = 0; index < notices_.size(); ++index) {
       const auto subject = static_cast<WorkerId>(index);
       const Stamp known = resident->row.row().get(subject);
       if (subject == resident->id || known <= tables_.best(subject)) continue;
-      if (known > notices_[subject].stamp) notices_[subject] = {known, from};
+      if (known > notices_[subject].stamp) notices_[subject] = {known, since};
       if (context_.now >= behind_until_) gap_began_ = from;
       behind_until_ = context_.now + hold_off(subject) + kPass;
     }

@@ -38,9 +38,14 @@ class Holders {
   void absorb(Resident& resident) {
     resident.absorb([&](WorkerId subject) {
       touch(subject);
-      if (const Stamp known = resident.row.row().get(subject); known > notices_[subject].stamp)
-        notices_[subject] = {known, context_.now};
+      date(resident, subject);
     });
+  }
+  // What it knows of the subject was learnt now, unless that is no news here. Call this as a
+  // subject's own message arrives too, since a receiver that is silent makes no claim until later.
+  void date(const Resident& resident, WorkerId subject) {
+    if (const Stamp known = resident.row.row().get(subject); known > notices_[subject].stamp)
+      notices_[subject] = {known, context_.now};
   }
   // One of them has read from this subject.
   void note_reading(std::size_t subject) {

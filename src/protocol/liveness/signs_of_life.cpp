@@ -24,6 +24,7 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
     Life signs = context_.view.life(resident->id);
     signs.phase = life.phase;
     signs.unread = life.unread;
+    resident->outbox.testimony.note_saved(resident->mailbox.header->state.copied.live());
     signs.heard_before = resident->outbox.testimony.heard_before();
     put_signs(signs_, resident->id, signs, context_.now);
     roll_.varint(resident->id);

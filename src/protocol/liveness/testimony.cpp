@@ -70,12 +70,14 @@ Time Testimony::made_after(Stamp event) const {
 // worker's claim to hold it shows this.
 void Testimony::heed_claims() {
   const Lead& lead = context_.view.lead(worker).peek();
-  if (is_unknown(lead.learnt_at) || lead.best < departed_ ||
-      (lead.best == departed_ && !is_unheard(departed_at_))) {
+  if (is_unknown(lead.learnt_at) || (lead.best == departed_ && !is_unheard(departed_at_))) return;
+  if (lead.best >= departed_) {
+    departed_ = lead.best;
+    departed_at_ = queried_at_ = std::max(queried_at_, lead.learnt_at);
+  } else if (made_after(lead.best) <= heard_after_) {
+    // Otherwise the later events that have left reached nobody, and this one is the last heard.
     return;
   }
-  departed_ = lead.best;
-  departed_at_ = queried_at_ = std::max(queried_at_, lead.learnt_at);
   const Time wait = context_.view.header->event_resolution.load() + kLagPastInterval;
   const bool has_waited = lead.learnt_at - heard_before_ < wait;
   const Time lag = has_waited ? std::max(wait, kNoticeLag) : kNoticeLag;
