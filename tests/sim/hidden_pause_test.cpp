@@ -72,7 +72,7 @@ TEST_P(HiddenPause, WhatItSentBeforeIsNotHandedOverLate) {
   for (const Time duration : {300 * kMillisecond, 10 * kSecond}) {
     pause(duration, [&] { send_expiring(GetParam(), 2, duration - 10 * kMillisecond); });
     EXPECT_FALSE(receives(2));
-    send_expiring(GetParam(), 2, 250 * kMillisecond);
+    send_expiring(GetParam(), 2, 100 * kMillisecond);
     EXPECT_TRUE(receives(2)) << duration;
   }
 }
@@ -83,7 +83,7 @@ TEST_P(HiddenPause, WhatWaitedInItsQueueExpires) {
   pause(10 * kSecond);
   rig.run_for(kSecond);
   EXPECT_FALSE(receives(GetParam()));
-  send_expiring(2, GetParam(), 250 * kMillisecond);
+  send_expiring(2, GetParam(), 100 * kMillisecond);
   EXPECT_TRUE(receives(GetParam()));
 }
 

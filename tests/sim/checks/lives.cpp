@@ -38,18 +38,24 @@ void Lives::notice_permits(Computer& computer) {
     const auto file = computer.mailbox_files.find(permit.worker);
     if (permit.incarnation == 0 || file == computer.mailbox_files.end()) continue;
     Lifetime* known = find(permit.worker, permit.incarnation);
-    if (known != nullptr && known->mailbox_file == file->second) {
-      const Stamp saved = known->mailbox().header->state.copied.load();
-      if (std::exchange(known->saved, saved) != saved && saved.incarnation == permit.incarnation)
-        note_news(permit.worker, computer);
-    }
+    if (known != nullptr && known->mailbox_file == file->second) notice_save(*known);
     if (known == nullptr) {
+      // A version can be saved in the very step that starts a successor.
+      for (Lifetime* earlier : of(file->first)) {
+        if (earlier->mailbox_file == file->second) notice_save(*earlier);
+      }
       begin(computer, permit);
     } else if (permit.phase == Phase::running &&
                (known->mailbox_file != file->second || known->request != permit.request)) {
       violate("reused", "{} was permitted a second time, on c{}", known->label(), computer.index());
     }
   }
+}
+
+void Lives::notice_save(Lifetime& life) {
+  const Stamp saved = life.mailbox().header->state.copied.load();
+  if (saved.incarnation == life.incarnation && std::exchange(life.saved, saved) != saved)
+    note_news(life.worker, *life.computer);
 }
 
 void Lives::begin(Computer& computer, const Permit& permit) {
@@ -127,8 +133,10 @@ void Lives::refresh(Lifetime& life) {
     if (Mailbox::bytes(life.geometry, q + std::size_t{1}) > mapped) break;
     const bool has_accepted = note_acceptance(life, q);
     if (const SendState sent = mailbox.contact(q).send.load();
-        q != life.worker && sent.left > sent.accepted)
+        q != life.worker && sent.left > sent.accepted) {
       hearings_[life.worker].in_flight_at = timeline_.now();
+      departures_[{life.worker, q}].try_emplace(sent.left, timeline_.now());
+    }
     Stamp stamp = life.row[q];
     if (life.endpoint != nullptr) {
       stamp = life.endpoint->knows(q);
@@ -146,7 +154,11 @@ void Lives::refresh(Lifetime& life) {
     hearings_[q].last_spread_at = timeline_.now();
     if (stamp <= learnings_[q].stamp) continue;
     learnings_[q] = {stamp, timeline_.now(), &life};
-    if (has_accepted) note_news(q, *life.computer);
+    if (!has_accepted) continue;
+    note_news(q, *life.computer);
+    const std::map<Mark, Time>& left = departures_[{q, life.worker}];
+    if (const auto run = left.lower_bound(life.accepted.at(q)); run != left.end())
+      learnings_[q].on_its_way = timeline_.now() - run->second;
   }
 }
 

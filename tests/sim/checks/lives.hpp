@@ -62,6 +62,7 @@ struct Learning {
   Stamp stamp;
   Time at = 0;
   const Lifetime* by = nullptr;
+  Time on_its_way = 0;  // For how long the message that brought it was, if one did.
 };
 
 // When a worker's state reached anyone else.
@@ -122,6 +123,7 @@ class Lives {
 
  private:
   void begin(Computer& computer, const Permit& permit);
+  void notice_save(Lifetime& life);
   void note_news(WorkerId q, const Computer& where);
   bool note_acceptance(Lifetime& life, WorkerId q);
   void require_synced(const Computer& computer, const Lifetime& life) const;
@@ -134,6 +136,8 @@ class Lives {
   std::vector<std::vector<Lifetime*>> ranked_;
   std::vector<PlainRow> best_rows_;
   std::vector<Learning> learnings_;
+  // For each channel, when the messages up to each mark had first left.
+  std::map<std::pair<WorkerId, WorkerId>, std::map<Mark, Time>> departures_;
   std::vector<Hearing> hearings_;
   std::map<std::size_t, std::vector<Lifetime*>> residents_;
 };

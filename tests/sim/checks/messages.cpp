@@ -113,7 +113,9 @@ void Messages::judge_last_arrival(const Lifetime& life, const PlainRow& before, 
     if (q == from || q == life.worker) continue;
     bounds.least += alone && (*message->row)[q] > before[q] ? 1 : 0;
     bounds.most += most[q] > before[q] ? 1 : 0;
-    bounds.learnt_beyond |= life.row[q] > std::max(before[q], most[q]);
+    // An agent that has died may have merged the next message too, and not queued it.
+    bounds.learnt_beyond |=
+        !life.computer->is_agent_dying && life.row[q] > std::max(before[q], most[q]);
   }
   message->news = bounds;
 }
@@ -121,6 +123,7 @@ void Messages::judge_last_arrival(const Lifetime& life, const PlainRow& before, 
 void Messages::received(Lifetime& reader, const Message& message) {
   const MessageId& id = message.id;
   timeline_.trace("{} receives {}", reader.label(), label(id));
+  last_received_at_ = timeline_.now();
   SentMessage* sent = id.receiver == reader.worker ? find(id) : nullptr;
   if (sent == nullptr) violate("invented", "{} was received but never sent", label(id));
   if (sent->reader != nullptr) violate("duplicate", "{} was received twice", label(id));

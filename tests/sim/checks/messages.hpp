@@ -53,6 +53,7 @@ class Messages {
   void reported(const Lifetime& life, const std::vector<Outcome>& outcomes);
   // When a sender last read as many runs of one channel's outcomes as its record holds.
   [[nodiscard]] Time full_record_read_at() const { return full_record_read_at_; }
+  [[nodiscard]] Time last_received_at() const { return last_received_at_; }
   // It has acted on the failures that it was given: all, or only its own.
   void lived_on(const Lifetime& life, Inherit inherit);
   void closed(const Lifetime& life);
@@ -107,6 +108,7 @@ class Messages {
   };
   std::map<std::pair<std::size_t, Time>, AgentRecord> agents_;  // By computer and start.
   Time full_record_read_at_ = 0;
+  Time last_received_at_ = 0;
 };
 
 inline std::string label(const MessageId& id) {

@@ -16,7 +16,9 @@ class AgentProcess final : public Host {
   // Hands the node all its input and runs a turn. Returns the true time of the next one, or
   // nothing if the agent has ended.
   std::optional<Time> step();
-  void sample_cpu(const CpuSample& sample) { node_->on_cpu_sample(sample, computer_.now()); }
+  void sample_cpu(const CpuSample& sample) {
+    node_->on_cpu_sample(sample, computer_.system_time());
+  }
   bool withdraw();
   void stop();
   // The operations under way have happened or not, and will never be reported.

@@ -161,6 +161,7 @@ void Computer::step() {
   processor.begin_turn();
   const std::optional<Time> next = agent_->step();
   processor.charge(before, agent_->metrics(), timeline.now());
+  is_agent_dying = !next;
   on_step();
   require_within_bounds(*this);
   if (next) {

@@ -60,6 +60,7 @@ class Computer {
   Tuning tuning;
 
   std::uint64_t boot_id = 0;
+  bool is_agent_dying = false;  // For `on_step`: it did not finish that step.
   std::shared_ptr<Mapping> view_file;
   std::shared_ptr<Mapping> state_file;
   mutable std::set<WorkerId> asked_rows;  // In the FIFO through which clients ask for rows.
