@@ -166,14 +166,14 @@ class Trial {
     };
     fmt::print(
         "KB/s {:.0f}: diff {:.0f} base {:.0f} machine {:.0f} rows {:.0f} bulletins {:.0f}; CPU "
-        "{:.0f}% asker {:.0f}%; p99 {} asker {}; exact {}%; freshest {}; row p50 {} max {}; "
+        "{:.0f}% asker {:.0f}%; p99 {} asker {} of {}; exact {}%; freshest {}; row p50 {} max {}; "
         "copies {} bases {} missed {} resent {} resyncs {} coarsened {}\n",
         kilobytes(&Metrics::bytes_sent), kilobytes(&Metrics::difference_bytes),
         kilobytes(&Metrics::base_bytes), kilobytes(&Metrics::machine_row_bytes),
         kilobytes(&Metrics::other_row_bytes), kilobytes(&Metrics::bulletin_bytes),
         100 * seconds_in(after.cpu - before.cpu) / options_.line / after.machines,
         100 * seconds_in(asker().processor.used - askers_cpu) / options_.line,
-        milliseconds_at(samples_.waits, 99), milliseconds_at(samples_.askers_waits, 99),
+        milliseconds_at(samples_.waits, 99), milliseconds_at(samples_.askers_waits, 99), samples_.askers_waits.size(),
         100 * rise(&Metrics::messages_exact) / std::max(rise(&Metrics::messages_accepted), 1UL),
         milliseconds_at(samples_.freshest_lags, 99), milliseconds_at(samples_.row_ages, 50),
         milliseconds_at(samples_.row_ages, 100), rise(&Metrics::copies_sent),
