@@ -1,6 +1,7 @@
 // Promise 7: overload costs time, not messages, and every sender gets a share.
 #include <gtest/gtest.h>
 
+#include "protocol/residents/room_grants.hpp"
 #include "sim/world/load.hpp"
 
 namespace hearsay::sim {
@@ -28,6 +29,19 @@ class Overload : public testing::Test {
   std::unique_ptr<Rig> rig;
   std::unique_ptr<Load> load;
 };
+
+TEST(RoomGrants, AmongThousandsOfSendersEachGrantTakesASmallBacklogWhole) {
+  constexpr std::size_t kRing = 2 << 20;
+  constexpr RoomRequest kRequest{.next = 300, .all = 6000};
+  const TransportTuning tuning;
+  RoomGrants grants(tuning);
+  for (WorkerId sender = 0; sender < 4000; ++sender)
+    grants.request(sender, kRequest, 30 * kMillisecond, kSecond);
+  std::vector<WorkerId> granted;
+  grants.serve({.room = kRing, .largest = kRing, .ring = kRing}, kSecond, granted);
+  ASSERT_GT(granted.size(), 100U);
+  EXPECT_EQ(grants.room_of(granted.front()), kRequest.all);
+}
 
 TEST_F(Overload, ALinkThatManyShareIsKeptFullAndNothingFails) {
   constexpr std::int64_t kRate = 2'500'000;

@@ -11,6 +11,9 @@ namespace {
 constexpr Time kLeaseCheckGap = 10 * kMillisecond;
 // In all. A small ring at the end of a long path needs several ringfuls under way.
 constexpr std::size_t kMostAtRisk = 256 << 10;
+// A grant costs a status, and the run that uses it a row. With a letter or two in each, a receiver
+// that thousands wait for would take in less than it did before it fell behind.
+constexpr std::size_t kLeastShare = 8 << 10;
 
 std::uint64_t rest_of(std::uint64_t whole, std::uint64_t used) {
   return whole - std::min(whole, used);
@@ -148,7 +151,8 @@ void RoomGrants::serve(const QueueLevel& level, Time now, std::vector<WorkerId>&
     Account& account = accounts_[sender];
     // A new account's share grows gradually, since others that began with it may not be heard yet.
     const auto share = [&](std::size_t sharers) {
-      return std::min(level.ring / sharers, level.ring / 32 + account.used);
+      return std::min(std::max(level.ring / sharers, std::min(level.ring / 32, kLeastShare)),
+                      level.ring / 32 + account.used);
     };
     const std::size_t due = std::max<std::size_t>(
         account.request.next, std::min<std::size_t>(account.request.all, share(waiting_.size())));
