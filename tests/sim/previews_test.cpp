@@ -86,6 +86,25 @@ TEST_P(Previews, AreNotNeededForTheLastReaderOfOneThatLosesPower) {
   EXPECT_EQ(answer().readers[0].send_count, last_send);
 }
 
+// Every machine soon reads the successor, and its table still has the predecessor. That is no
+// reason for each to tell all others: the first second should cost about as much as a later one.
+TEST_P(Previews, ARestartSetsOffNoFloodOfClaims) {
+  for (WorkerId id = 0; id < kWorkers / 3; ++id) rig.workers[id].reset();
+  rig.run_for(2 * kSecond);
+  for (WorkerId id = 0; id < kWorkers / 3; ++id)
+    rig.workers[id] = std::make_unique<WorkerProcess>(rig.computer_of(id), id, Confirm::automatic);
+  ASSERT_TRUE(rig.boot());
+  Load load(rig);
+  const auto bytes_of_a_second = [&] {
+    const std::uint64_t before = load.total(&Metrics::bulletin_bytes);
+    load.run({{{0, kWorkers}, {0, kWorkers}, 16, 200}}, kSecond, 2 * kMillisecond);
+    return load.total(&Metrics::bulletin_bytes) - before;
+  };
+  const std::uint64_t first = bytes_of_a_second();
+  const std::uint64_t later = bytes_of_a_second();
+  EXPECT_LT(first, later * 5 / 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(AtEachResolution, Previews,
                          testing::Values(100 * kMillisecond, 500 * kMillisecond));
 

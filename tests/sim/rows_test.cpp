@@ -132,6 +132,16 @@ TEST_F(Rows, OthersOfferLandmarksWhenTheSourcesDie) {
   EXPECT_LT(stalest(3 * kSecond, {80, 90, 99}), kWithLandmarks);
 }
 
+TEST_F(Rows, ALostSourceOfLandmarksIsSoonReplaced) {
+  asked = {kUnwatched};
+  talk(0, 100, 100);
+  stalest(3 * kSecond, {});
+  for (std::size_t id = 0; id < 50; ++id) rig.workers[id].reset();
+  groups.clear();
+  talk(50, 100, 100);
+  EXPECT_LT(stalest(3 * kSecond, {80, 90, 99}), 1100 * kMillisecond);
+}
+
 TEST_F(Rows, ARestartedAgentAsksForRowsThatNoLongerChange) {
   talk(0, kWorkers, 5);
   stalest(2 * kSecond, {});
