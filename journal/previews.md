@@ -43,4 +43,4 @@ With the view out of the cache, `freshest` went from 1.7 to 1.2 µs by fetching 
 
 ## Still open
 
-On real machines a row was 18 s stale after a third of the fleet lost power. With 48 simulated machines, of which 16 rebooted, none was over 1 s. Our guess is that the asker's arena was full of rows that had each been asked about once.
+Previews are lost with their relays, so answers lag [when many machines fail](knowledge-at-a-return.md#still-open).

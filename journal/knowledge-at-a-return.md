@@ -1,0 +1,48 @@
+# Knowledge when a third of the fleet goes and comes back
+
+On 500 real machines, after a third had lost power for 6 s, a busy row was 17 s stale, `freshest` lagged by 150 to 250 ms, and the healthy pairs' worst second had a p99 of 630 ms.
+On the stand-in, a machine that stayed up went from 0.32 cores to 0.58. Its differences rose from 2 MB a second to 13, at the loss as well as at the return, and its bulletins from 0.7 to 8.
+
+`return_costs` shows all but the waits, with 4,000 workers at 100 to 200 messages a second. Each figure below is from one run, and is the worst half second. Bytes are MB a second from each machine that stayed up.
+Its CPU times moved by half with the host's other work, so they are left out.
+
+## What each change gains
+
+| Cause | Change | Machines | Before | After |
+|---|---|---|---|---|
+| Each row had another mixture of old and new incarnations, and so its own 63 KB of highs. Some 25 rows filled the asker's arena, which then dropped rows altogether | A block draws on two sets of highs | 216 | Rows dropped | None, with the next change too |
+| No landmark was offered while rows took in new incarnations. Pulls cannot carry 4,000 rows | Sources go on, within their budget | 64 | Rows 2.0 s old | 1.0 |
+| A row with 300 incarnations that its base lacked was near it, and so was not rationed. Every message listed them again | Such rows count against the valve's budget of cells | 64 | Differences 11.0, 93% exact | 2.4, 56% exact |
+| A returning machine was nominated from behind its backlog | A busy sender nominates its next receiver | 216 | `freshest` 368 ms behind | 22 |
+| A dead worker's table had long stood still, so whoever heard of its successor spoke up | The hold-off starts when a machine hears of the incarnation | 216 | Bulletins 4.2 | 2.5 |
+| The predecessor's signs of life had stopped, with the same effect | They say nothing of a successor | 216 | 2.5 | 1.7 |
+| At the loss, a cut waited 250 ms for 15 of 16 cells to step, while each message listed the dead third | Cut once no more cells step | 48 | Differences 6.0 | 3.0 |
+| If the source of landmarks was lost, others waited a second | They offer after 450 ms without any | 48 | Rows 1.8 s old | 1.4 |
+
+The first three changes had raised the bulletins from 3.4 to 4.2, probably since machine rows spread a start faster. Comparing stored rows cell by cell took 0.02 cores on the stand-in, and is now done by block; that gain is not measured.
+The nomination has no test of its own. Copies rose only by half, from 0.26 MB a second, and were left alone.
+
+**The 17 s was most likely no age.** The benchmark scores an answer by the last time that the row was as low, and a dropped row by the start of the run. That is right, and is unchanged.
+It took 216 simulated machines to drop a row: with 64 there were too few mixtures. We had guessed that the arena was short of slots, but it was short of highs.
+
+## One receiver far behind
+
+With ticks, one machine of 500 fell 9 to 12 s behind. We stalled a simulated one for 2 s, which had 2,000 senders and no CPU to spare. Its real CPU time is charged, so runs differ. It is offered 24,600 messages a second.
+
+| | Taken in, thousands a second | p99 after 8 s |
+|---|---|---|
+| Before | 21 to 26 | 5.4 s, and rising |
+| A run that is sent again relies on the machine row | 22 to 31 | 4.7 s, and rising |
+| **A grant is at least 8 KB, if its sender has that much** | 27 to 38 | 2.0 s, and falling |
+| Both | 27 to 32 | 2.9 s, and falling |
+
+A ring shared by thousands gave each a letter or two. Every grant costs a status, and with ticks every run a difference, so a receiver that was behind did more work for each message than one that was not.
+With a third more CPU, both the old and the new rule drained within 4 s, and the new one had the longer worst wait (3.9 s against 2.4). Whether this was the real machine's trouble is not shown.
+
+We had suspected a loop of missed bases. They come in one burst after the stall and then end, even with 16 bases kept. Giving up exactness on lanes with a long round trip changed nothing, since the backlog waits in its senders' buffers.
+
+## Still open
+
+- At the loss, `freshest` lags by up to 380 ms for 0.8 s. A nominee or a relay of its preview is dead, and the next nomination is an interval later. A change of routes can lose previews in the same way.
+- At the loss rows are up to 1.4 s old, and at the return 1.2. A second source of landmarks that always stands by would help the first.
+- The few fetches that failed on real machines were not reproduced. A random third has all three copies of one version in 27.
