@@ -19,7 +19,8 @@ TEST(ArenaHighs, MixturesOfOldAndNewIncarnationsShareAFewSets) {
   for (Stamp& stamp : old.cells) stamp.incarnation = 1;
   std::vector<std::pair<MatrixBlock, Highs>> rows;
   for (Incarnation wave = 2; wave < 50; ++wave) {
-    const std::uint64_t restarted = random() & random();
+    const std::uint64_t half = random();
+    const std::uint64_t restarted = half & random();
     const auto earlier = std::exchange(rows, {});
     for (std::uint64_t row = 0; row <= 200; ++row) {
       Highs highs = old;

@@ -95,8 +95,9 @@ class Trial {
     if (name == "off") cut_power();
     if (name == "on") restore_power();
     asker().pause_agent(name == "stall");
-    for (double done = 0; done < std::stod(phase.substr(name.size() + 1)); done += options_.line) {
-      fmt::print("{:6} {:4.1f}: ", name, done + options_.line);
+    const long lines = std::lround(std::stod(phase.substr(name.size() + 1)) / options_.line);
+    for (long line = 1; line <= lines; ++line) {
+      fmt::print("{:6} {:4.1f}: ", name, static_cast<double>(line) * options_.line);
       run_line();
     }
   }
