@@ -2,6 +2,8 @@ hearsay_require(prometheus-cpp-core zlib)
 
 add_library(hearsay_http STATIC messages.cpp server.cpp)
 target_link_libraries(hearsay_http PUBLIC hearsay_net PRIVATE PkgConfig::zlib)
+# g++ lets a class have members of private types only in the file that it is asked to compile.
+set_target_properties(hearsay_http PROPERTIES UNITY_BUILD OFF)
 
 add_library(hearsay_http_metrics STATIC metrics_server.cpp worker_figures.cpp)
 target_link_libraries(hearsay_http_metrics PUBLIC hearsay_http PRIVATE PkgConfig::prometheus-cpp-core)
