@@ -9,6 +9,11 @@ namespace {
 
 constexpr MachineId kBrokenMachine = 1;
 constexpr std::size_t kWorkers = 4;
+constexpr std::array kLinkRecords{Record::hello,       Record::names,        Record::frame,
+                                  Record::link_state,  Record::subscription, Record::bulletin,
+                                  Record::machine_row, Record::segment,      Record::floors,
+                                  Record::reserve,     Record::verdict,      Record::row_report,
+                                  Record::base};
 
 class Editor {
  public:
@@ -36,9 +41,9 @@ class Editor {
   // Segments hold the most decoders, so half of the choices are for them.
   void choose_next() {
     const std::uint8_t choice = script_.byte();
-    constexpr auto kLast = static_cast<unsigned>(Record::verdict);
-    type_ = choice % 2 == 0 ? Record::segment : static_cast<Record>(1 + choice / 2 % kLast);
-    skip_ = script_.byte() % (type_ == Record::segment ? 32 : 4);
+    type_ = choice % 2 == 0 ? Record::segment : kLinkRecords.at(choice / 2 % kLinkRecords.size());
+    const bool is_frequent = type_ == Record::segment || type_ == Record::bulletin;
+    skip_ = script_.byte() % (is_frequent ? 32 : 4);
   }
 
   void rewrite(Bytes body, Buffer& out) {
@@ -57,7 +62,7 @@ class Editor {
         break;
       case 2:  // Followed by any record at all.
         put_copy();
-        put_record(out, static_cast<Record>(how / 8 % 16),
+        put_record(out, static_cast<Record>(how / 8),
                    [&] { out.append(script_.take(script_.byte() % 64)); });
         break;
       default:
@@ -88,6 +93,11 @@ void keep_busy(sim::Rig& rig, std::size_t round) {
     Endpoint& endpoint = rig.endpoint(worker);
     const auto subject = static_cast<WorkerId>((worker + round) % kWorkers);
     static_cast<void>(endpoint.hold(subject, endpoint.knows(subject), now));
+    // These expire, so that their senders have to ask for their fates.
+    if (round % 6 == 5)
+      static_cast<void>(
+          endpoint.try_send(subject, {payload.data(), 1}, now, now + 10 * kMillisecond));
+    if (round == 1) static_cast<void>(endpoint.busy_for(Duration(5 * kSecond), now));
     if (round % 4 == worker % 4) static_cast<void>(endpoint.publish({payload.data(), bytes}, now));
     static_cast<void>(queries.silent(Duration(kSecond), Silence::life, now));
   }
@@ -101,11 +111,18 @@ void links(Bytes input) {
   Fleet fleet = sim::make_fleet(3, kWorkers);
   fleet.settings.event_resolution = Duration((options & 1) * 100 * kMillisecond);
   sim::Rig rig(fleet);
+  // Only fleets with this many ids have landmarks and previews.
+  if ((options & 64) != 0) {
+    fleet.workers.push_back(sim::make_worker(300, 0));
+    for (sim::Computer& computer : rig.computers) computer.install(fleet);
+  }
   sim::Computer& broken = rig.computers[kBrokenMachine];
   if ((options & 2) != 0) {
     ++rig.network.path(rig.computers[0].station, rig.computers[2].station).cuts;
   }
-  if ((options & 4) != 0) broken.fleet.workers.push_back(sim::make_worker(200, kBrokenMachine));
+  if ((options & 4) != 0)
+    broken.fleet.workers.push_back(
+        sim::make_worker(broken.fleet.workers.back().id + 197, kBrokenMachine));
 
   Editor editor(input.subspan(1));
   bool editing = (options & 24) == 0;
@@ -121,7 +138,8 @@ void links(Bytes input) {
     static_cast<void>(
         sim::FetchProcess(rig.computers[round % 3], std::array{WorkerId(round / 3 % kWorkers)})
             .poll());
-    rig.run_for(15 * kMillisecond);
+    // Health and traces are sent about once a second.
+    rig.run_for(((options & 128) != 0 ? 60 : 15) * kMillisecond);
   }
 }
 
