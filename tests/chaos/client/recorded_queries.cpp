@@ -156,9 +156,12 @@ void RecordedWorker::ask_silent(Queries& asker, std::span<const WorkerId> subjec
   const Silent answer = asker.silent(std::chrono::microseconds(kSilence));
   const Micros answered = wall_now();
   note_coverage(asked, answer.coverage);
-  if (!answer.coverage.reliable) return;
   for (const WorkerId subject : subjects) {
     const Presence said = entry_for(subject, answer);
+    // Blame rests on the subject's own agent, so it must be right even in an unreliable answer.
+    const bool blames =
+        said.cause == Cause::crashed || said.cause == Cause::closed || said.cause == Cause::stalled;
+    if (!answer.coverage.reliable && !blames) continue;
     note(Judged{as_of(asked, answer.coverage), answered, subject, static_cast<Word>(said.cause),
                 said.incarnation});
   }
