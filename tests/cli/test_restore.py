@@ -66,6 +66,7 @@ def test_nothing_is_restored_over_a_version_that_may_be_out_of_reach(shell):
     for machine in ["m1", "m2"]:
         shell.agents[machine].kill()
         shell.agents[machine].wait()
+    assert set(restore(shell, RELEASED / "snapshot", 4).values()) == {"failed"}
     # Until it misses the others, m0 may still vouch for its own worker.
     shell.until("fetch w0", 4)
     assert set(restore(shell, RELEASED / "snapshot", 4).values()) == {"failed"}
