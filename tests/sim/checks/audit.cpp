@@ -140,10 +140,8 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   ++tally_.unheard;
   const Time truth = site_.timeline.now() - last.at;
   const Time said = observer.queries.presence(q, observer.computer.now()).unheard_for.count();
-  // Claims wait longer where an event interval is longer than 100 ms, as one left open can be.
-  const Time interval =
-      observer.computer.fleet.settings.event_resolution.value_or(std::chrono::milliseconds(500))
-          .count();
+  // Claims wait longer where an event interval is longer than 100 ms, or was when they were made.
+  const Time interval = lives_.longest_interval();
   const Time notice = kNoticeSlack + std::max<Time>(interval - 100 * kMillisecond, 0);
   if (said < truth + kAgeSlack + notice) return std::nullopt;
   return fmt::format("c{} has w{} unheard for {:.3f} s, and it is {:.3f} s",

@@ -97,6 +97,7 @@ class Lives {
   // The most that any incarnation of the worker has known.
   [[nodiscard]] const PlainRow& best_row(WorkerId worker) const { return best_rows_[worker]; }
   [[nodiscard]] const Learning& last_learnt(WorkerId q) const { return learnings_[q]; }
+  [[nodiscard]] Time longest_interval() const { return longest_interval_; }
   [[nodiscard]] const Hearing& hearing(WorkerId q) const { return hearings_[q]; }
   // The incarnations whose permits are in force on the computer.
   [[nodiscard]] const std::vector<Lifetime*>& residents(const Computer& computer) {
@@ -138,6 +139,7 @@ class Lives {
   std::vector<Learning> learnings_;
   // For each channel, when the messages up to each mark had first left.
   std::map<std::pair<WorkerId, WorkerId>, std::map<Mark, Time>> departures_;
+  Time longest_interval_ = 0;  // Of events, in any view so far.
   std::vector<Hearing> hearings_;
   std::map<std::size_t, std::vector<Lifetime*>> residents_;
 };
