@@ -32,6 +32,7 @@ Other work on differences and links landed between these runs. What is left of t
 - **The hold-off grew with the resolution,** so a dead worker's last reader could not be named in 500 ms. Now readers speak up once its signs of life are two rounds behind other machines', the latest first.
 - **A successor hid its predecessor's last nomination.** On 10 real agents that last reader took 518 ms, and now takes 105.
 - **Claims and reports for all came from the whole fleet at once.** On real machines the p99 alternated between 39 and 61 ms by the second, and this was the suspect. Each now has its own phase.
+- **A row that had stopped changing was left out of inventories** for 2.5 s after its last preview. One seed lost its last report meanwhile, and the row was over 5 s stale.
 
 ## What it costs
 

@@ -152,6 +152,16 @@ TEST_F(Rows, ARestartedAgentAsksForRowsThatNoLongerChange) {
   EXPECT_LT(stalest(6 * kSecond, {0, 100, 200, kWorkers - 1}), 5 * kSecond);
 }
 
+TEST_F(Rows, ARowThatWasPreviewedIsListedAsSoonAsItStopsChanging) {
+  talk(0, 100, 100);
+  stalest(3 * kSecond, {});
+  groups.clear();
+  stalest(kSecond / 2, {});
+  rig.computers.back().kill_agent();
+  ASSERT_TRUE(rig.computers.back().start_agent());
+  EXPECT_LT(stalest(4 * kSecond, {20, 50, 99}), 1200 * kMillisecond);
+}
+
 // A worker that learns nothing new passes the same landmark for ever, and each of its reports is
 // replaced before a second inventory can list it.
 TEST_F(Rows, ARestartedAgentAsksForABusyRowWhoseLandmarkItMissed) {

@@ -229,7 +229,9 @@ void Reporter::take_inventory() {
     if (std::exchange(progress.pulls, 0) * kSecond > tuning_.pulls_worth_a_report * gap)
       progress.popular_until = context_.now + tuning_.interest_lasts;
     const Resident& resident = *residents_.find(worker);
-    if (progress.incarnation == resident.permit().incarnation && !is_previewed(progress) &&
+    const bool is_busy =
+        is_previewed(progress) && progress.reported_version != resident.row.version();
+    if (progress.incarnation == resident.permit().incarnation && !is_busy &&
         context_.now - progress.sent_at > stretched(kReportSpread)) {
       owners.push_back(dated(resident, progress.reported_version, progress.reported_at));
     }
