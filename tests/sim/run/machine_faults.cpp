@@ -213,10 +213,13 @@ void Faults::rolling_reboot() {
 // Each machine goes when it and the one before it are safe, and may come back with no copies.
 void Faults::reboot_in_turn(std::size_t index, bool empties_disks) {
   auto& computers = cluster_.site.computers;
-  rolling_ = !healed_ && index < computers.size() && !cluster_.scrapped(computers[index]);
+  const bool none_is_left = index == computers.size() || cluster_.scrapped(computers[index]);
+  // The last one is awaited too, or the next round could start before it has been missed.
+  const bool last_is_back = index == 0 || is_safe_to_stop(computers[index - 1]);
+  rolling_ = !healed_ && !(none_is_left && last_is_back);
   if (!rolling_) return;
-  Computer& computer = computers[index];
-  if (is_safe_to_stop(computer) && (index == 0 || is_safe_to_stop(computers[index - 1]))) {
+  if (last_is_back && is_safe_to_stop(computers[index])) {
+    Computer& computer = computers[index];
     power_cycle(computer, random_.spread(kMillisecond, 500 * kMillisecond));
     if (empties_disks) {
       computer.disk.copies.replace({});
