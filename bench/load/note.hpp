@@ -24,6 +24,7 @@ struct Note {
     reader_answer,    // The last reader of `subject` is now `who`, with a stamp as in `read`.
     flagged,          // `subject` entered the list of the silent.
     blamed,           // The same, with a cause other than `machine_unheard`. That is the `value`.
+                      // The question was put `stamp.event` nanoseconds before `time`.
     unheard,          // It entered a reliable list as `machine_unheard`.
     // With a plain `value`.
     call_time,        // Nanoseconds for one call of the `Call` in `subject`.

@@ -111,11 +111,13 @@ class Judge {
     return began && flag.time >= *began - clock_margin_ && (!ended || flag.time <= *ended + 1s);
   }
 
-  // A stall is stated as of a report, which can be a second old.
+  // A stall is stated as of a report, which can be a second old when the question is put. The host
+  // may hold up the dashboard too, before it has noted the answer.
   bool was_held_up(const Note& flag) {
+    const RunTime asked_at = flag.time - Duration(flag.stamp.event);
     return flag.value == static_cast<std::uint64_t>(Cause::stalled) &&
            std::ranges::any_of(by_kind_[Kind::held_up], [&](const Note& held) {
-             return held.subject == flag.subject && flag.time <= held.time + 1s + clock_margin_ &&
+             return held.subject == flag.subject && asked_at <= held.time + 1s + clock_margin_ &&
                     flag.time >= held.time - Duration(held.value) - clock_margin_;
            });
   }

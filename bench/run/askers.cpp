@@ -195,15 +195,18 @@ void play_dashboard(Stage& stage, Queries& queries) {
   const std::chrono::milliseconds threshold(stage.plan.silence_ms);
   Board& board = stage.board;
   std::map<Note::Kind, std::set<WorkerId>> lists;
+  RunTime asked_at{};
   const auto note_newcomers = [&](Note::Kind kind, const Silent& silent, auto counts) {
     const std::set<WorkerId> before = std::exchange(lists[kind], {});
     for (const Presence& presence : silent.workers) {
       if (!counts(presence.cause)) continue;
       lists[kind].insert(presence.worker);
       if (before.contains(presence.worker)) continue;
+      const RunTime now = board.now();
       board.write({.kind = kind,
                    .subject = presence.worker,
-                   .time = board.now(),
+                   .time = now,
+                   .stamp = {0, static_cast<std::uint64_t>((now - asked_at).count())},
                    .value = static_cast<std::uint64_t>(presence.cause)});
     }
   };
@@ -213,6 +216,7 @@ void play_dashboard(Stage& stage, Queries& queries) {
     Silent silent;
     const Note timed =
         time_calls(board, Call::silent, 1, [&] { silent = queries.silent(threshold); });
+    asked_at = timed.time;
     if (count % (kTurnsInSecond / 10) == 0) board.write(timed);
 
     const auto blames = [](Cause cause) { return cause != Cause::machine_unheard; };

@@ -96,6 +96,21 @@ TEST_F(Scoring, OtherFlagsAreFalse) {
   EXPECT_EQ(score().false_flags, 3U);
 }
 
+TEST_F(Scoring, AStallIsJudgedAsOfTheQuestion) {
+  const auto blame = [&](RunTime noted, Duration since_asked) {
+    report_.notes.push_back({.kind = blamed,
+                             .subject = p_,
+                             .time = noted,
+                             .stamp = {0, static_cast<std::uint64_t>(since_asked.count())},
+                             .value = static_cast<std::uint64_t>(Cause::stalled)});
+  };
+  report_.notes.push_back({held_up, 0, p_, 4s, {}, 1'500'000'000});
+  blame(5500ms, 700ms);
+  EXPECT_EQ(score().false_flags, 0U);
+  blame(5500ms, 400ms);
+  EXPECT_EQ(score().false_flags, 1U);
+}
+
 TEST_F(Scoring, AnUnheardMachineBlamesNoWorkerButIsCounted) {
   note(flagged, 0, p_, 3s);
   note(unheard, 0, p_, 3s);
