@@ -35,12 +35,23 @@ std::vector<Incident> incidents_in(const IncidentRing& ring, Time now) {
   return incidents;
 }
 
+// Most workers have nothing to tell, and copying a report costs several times as much as this look.
+bool may_have_news(const View& view, std::size_t q, Time now) {
+  bool is_loop = false;
+  Incarnation incarnation = 0;
+  view.health(q).read([&](const HealthRecord& report) {
+    is_loop = report.crashes.is_loop(now);
+    incarnation = report.incarnation;
+  });
+  return is_loop || incarnation != 0;
+}
+
 }  // namespace
 
 Health ViewReader::health(Time now) const {
   Health answer{.history = incidents_in(view_.header->incidents, now), .coverage = coverage(now)};
   for (std::size_t q = 0, count = view_.column_count(); q < count; ++q) {
-    if (!view_.is_member(q)) continue;
+    if (!view_.is_member(q) || !may_have_news(view_, q, now)) continue;
     const auto worker = static_cast<WorkerId>(q);
     const HealthRecord report = view_.health(q).copy();
     if (const CrashRecord& crashes = report.crashes; crashes.is_loop(now)) {

@@ -6,6 +6,8 @@
 namespace hearsay {
 namespace {
 
+constexpr std::size_t kShortList = 64;
+
 // The newest event that any worker is known to hold.
 Stamp best_held(const View& view, WorkerId q) {
   Stamp best;
@@ -87,7 +89,7 @@ Coverage ViewReader::coverage(Time now) const {
   return coverage_of(view_.header->pulse.load(), now);
 }
 
-Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
+[[gnu::flatten]] Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
   const Pulse pulse = view_.header->pulse.load();
   Silent answer{.workers = {}, .coverage = coverage_of(pulse, now)};
   const Time as_of = pulse.as_of(now);
@@ -104,8 +106,11 @@ Silent ViewReader::silent(Duration threshold, Silence kind, Time now) const {
     if (threshold.count() >= -kLongAgo && cause != Cause::never_started) continue;
     if (!of_life) cause = cause_if_unheard(life, *cause, as_of, threshold.count());
     if (!cause || (of_life && cause == Cause::none && threshold.count() > 0)) continue;
-    const Presence entry = presence_of(view_, q, life, *cause, now);
-    if (!entry.is_excused()) answer.workers.push_back(entry);
+    // A long list that grew by doubling would take fresh pages at every call.
+    if (answer.workers.size() == kShortList) answer.workers.reserve(kShortList + count - index);
+    const Presence& entry = answer.workers.emplace_back() =
+        presence_of(view_, q, life, *cause, now);
+    if (entry.is_excused()) answer.workers.pop_back();
   }
   return answer;
 }
