@@ -1,6 +1,7 @@
 // How soon a sender hears what became of its messages, in a fleet that is large enough for relays.
 #include <gtest/gtest.h>
 
+#include "sim/world/agent_process.hpp"
 #include "sim/world/rig.hpp"
 
 namespace hearsay::sim {
@@ -73,6 +74,32 @@ TEST(Tallies, AReaderThatDoesNotConfirmHoldsUpNoOtherAndIsHeardAtOnceWhenItDoes)
   EXPECT_EQ(rig.endpoint(0).stats().send_buffer_bytes, 0U);
   reads({3});
   EXPECT_EQ(delivered, (std::vector<WorkerId>{1, 5, 7, 3}));
+}
+
+// Each worker confirms a message only after its reply has left.
+TEST(Tallies, APingPongNeedsNoFramesOfTheirOwn) {
+  Rig rig{make_fleet(2, 2)};
+  for (Computer& from : rig.computers) {
+    for (const Computer& to : rig.computers)
+      rig.network.path(from.station, to.station).delay = 40 * kMicrosecond;
+  }
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  const Metrics& metrics = rig.computers[0].agent()->metrics();
+  const Metrics before = metrics;
+  ASSERT_TRUE(rig.send(0, 1, {}));
+  Random random(1);
+  const auto answer = [&] {
+    for (const WorkerId worker : {0, 1}) {
+      if (!rig.receive(worker)) continue;
+      EXPECT_TRUE(rig.send(worker, 1 - worker, {}));
+      if (random.between(0, 1) == 0) std::ignore = rig.receive(worker);
+    }
+    return false;
+  };
+  rig.run_until(answer, kSecond, 50 * kMicrosecond);
+  const std::uint64_t sent = metrics.messages_sent - before.messages_sent;
+  EXPECT_LT(metrics.frames_sent - before.frames_sent, sent + sent / 50);
 }
 
 // Each restart resets the session, after which the sender tries again and is refused again.

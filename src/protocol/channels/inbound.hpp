@@ -63,6 +63,7 @@ class Inbound {
   }
   void list_tallied(ArrivedRun run, MachineId machine, Reader& in);
   void on_tallied_run(const RunHeader& run, const Row* row, Session& session, Reader& in);
+  [[nodiscard]] bool is_last_of_its_channel(const ArrivedRun& run) const;
   [[nodiscard]] bool is_delivered(const ArrivedRun& run) const;
   void hand_over(const ArrivedRun& run, MachineId machine);
   void put_tally(Session& session, Owed& owed);

@@ -25,6 +25,13 @@ void Inbound::on_tallied_run(const RunHeader& run, const Row* row, Session& sess
   list_tallied(arrived, session.peer, in);
 }
 
+bool Inbound::is_last_of_its_channel(const ArrivedRun& run) const {
+  const Resident* receiver = residents_.find(run.name.receiver);
+  if (receiver == nullptr || run.letters == 0) return false;
+  const Accepted accepted = receiver->mailbox.contact(run.name.sender).accepted.live();
+  return static_cast<std::uint32_t>(accepted.letters) == run.ordinal;
+}
+
 // Only while it is the channel's last run, so that the contact has its marks.
 bool Inbound::is_delivered(const ArrivedRun& run) const {
   const Resident* receiver = residents_.find(run.name.receiver);
@@ -54,12 +61,13 @@ void Inbound::hand_over(const ArrivedRun& run, MachineId machine) {
   }
 }
 
-// A run that is not confirmed holds up the later ones, but only until it is due.
+// A run that is not confirmed holds up the later ones, but only until it is due. One that its
+// channel has moved past never will be confirmed here, and waiting for it would cost a frame.
 void Inbound::put_tally(Session& session, Owed& owed) {
   Tally tally;
   for (const ArrivedRun& run : owed.tallied) {
     if (run.letters == 0 || !is_delivered(run)) {
-      if (const Time left = run.due_in(context_.now); run.letters != 0 && left != 0) {
+      if (const Time left = run.due_in(context_.now); left != 0 && is_last_of_its_channel(run)) {
         sessions_.wake_for_channels(session.peer, context_.now + left);
         break;
       }
