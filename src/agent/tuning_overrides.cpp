@@ -28,6 +28,7 @@ std::map<std::string_view, TuningField> fields_of(Tuning& all) {
           {"handicap_share", &tuning.cpu.handicap_share},
           {"handicap_delay", &tuning.cpu.handicap_delay},
           {"least_idle_cores", &tuning.cpu.least_idle_cores},
+          {"idle_cores_for_wake_ups", &tuning.cpu.idle_cores_for_wake_ups},
           {"frames_per_round_trip", &tuning.cpu.frames_per_round_trip},
           {"frame_share", &tuning.cpu.frame_share},
           {"cheapest_frame", &tuning.cpu.cheapest_frame},

@@ -138,10 +138,38 @@ TEST_F(Pacing, ACapHoldsHoweverIdleTheMachine) {
 TEST_F(Pacing, TheGrainOfDeadlinesFollowsTheSlot) {
   run(2 * kSecond, 40'000, 4, 4);
   EXPECT_EQ(pacer.deadline_grain(), 800 * kMicrosecond);
-  context->policy.has_spare_cpu = true;
+  context->policy.saves_wake_ups = false;
   EXPECT_EQ(pacer.deadline_grain(), 400 * kMicrosecond);
   run(2 * kSecond, 40'000, 0.5, 0.5);
   EXPECT_EQ(pacer.deadline_grain(), 800 * kMicrosecond);
+}
+
+TEST_F(Pacing, WorkersAreLeftAsleepForLongerOnlyWhereFewCoresAreIdle) {
+  run(5 * kSecond, 40'000, 32, 29);
+  EXPECT_FALSE(context->policy.has_spare_cpu);
+  EXPECT_EQ(pacer.wake_slack(), slot() / 2);
+  run(5 * kSecond, 40'000, 32, 31);
+  EXPECT_EQ(pacer.wake_slack(), 2 * slot());
+  run(5 * kSecond, 40'000, 2, 1.2);
+  EXPECT_EQ(pacer.wake_slack(), 2 * slot());
+}
+
+TEST_F(Pacing, ARequestsStatusBesideItsReplyIsNoReasonForSlots) {
+  run(2 * kSecond, 40'000, 16, 1, 20 * kMicrosecond);
+  ASSERT_TRUE(pacer.batching());
+  for (int turn = 0; turn < 1000 && pacer.batching(); ++turn) {
+    context->now = pacer.next_turn();
+    pacer.begin_turn(0);
+    if (turn % 2 == 0) {
+      pacer.note_demand(1);
+      pacer.note_frame(300);
+    } else {
+      pacer.note_arrival();
+      pacer.note_arrival();
+    }
+    pacer.end_turn();
+  }
+  EXPECT_FALSE(pacer.batching());
 }
 
 class PingPong : public testing::TestWithParam<std::tuple<unsigned, unsigned>> {};

@@ -25,7 +25,13 @@ void Controller::publish(Policy& policy, Time now) {
             .affordable_frames = affordable_frames(),
             .assured_frames = assured_frames(),
             .has_spare_cpu = has_spare_ && slowdown_ == 1,
+            .saves_wake_ups = saves_wake_ups(),
             .cycle = policy.cycle};
+}
+
+bool Controller::saves_wake_ups() const {
+  if (slowdown_ != 1 || is_at_cap_) return true;
+  return !has_spare_ && cores_ - busy_ - stolen_ <= tuning_.idle_cores_for_wake_ups;
 }
 
 double Controller::assured_frames() const {
@@ -71,7 +77,8 @@ void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
   by_machine_ = (std::min(by_machine_, 2 * room) + room) / 2;
   by_cap_ = std::nullopt;
   if (cap > 0) by_cap_ = std::max(rate * cap / std::max(sample.own, cap / 64), kFewestFrames);
-  has_spare_ = by_machine_ > assured_frames() && (cap == 0 || sample.own < cap);
+  is_at_cap_ = cap != 0 && sample.own >= cap;
+  has_spare_ = by_machine_ > assured_frames() && !is_at_cap_;
 }
 
 // One long stall says little, so each counts for only so much.

@@ -29,6 +29,7 @@ class Controller {
   void note_lateness(Time late);
 
  private:
+  [[nodiscard]] bool saves_wake_ups() const;
   [[nodiscard]] double assured_frames() const;
   [[nodiscard]] double affordable_frames() const;
   void review(Time now);
@@ -49,6 +50,7 @@ class Controller {
   Time round_trip_ = 0;
   Time added_delay_ = 0;
   bool has_spare_ = false;
+  bool is_at_cap_ = false;
   double by_machine_ = 0;         // The frames a second that the machine has room for,
   std::optional<double> by_cap_;  // and those that the agent's cap has.
 

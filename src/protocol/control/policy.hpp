@@ -37,6 +37,9 @@ struct Policy {
   // Those that it may send even if it cannot afford them.
   double assured_frames = 0;
   bool has_spare_cpu = false;
+  // A woken worker would take a core from another thread, or the agent is at its cap. A large
+  // machine has no CPU to spare for frames long before that.
+  bool saves_wake_ups = false;
   // The time between two frames of a busy link, or 0 while frames are sent at once. The pacer sets
   // it from the above, as the load changes.
   Time cycle = 0;

@@ -70,7 +70,10 @@ bool Pacer::gains_by_slots() const {
     return false;
   const double departures = per_second(window_.departures.total);
   const double arrivals = per_second(window_.arrivals.total);
-  if (!window_.departures.shares_turns(0.1) && !window_.arrivals.shares_turns(0.25)) return false;
+  // A request's status may come in the same turn as its reply, and is no sign of other traffic.
+  if (!window_.departures.shares_turns(0.1) &&
+      !window_.arrivals.shares_turns(0.25, window_.departures.total))
+    return false;
   return departures + kWakeUp * (departures + arrivals) > rate_at_once() / 2;
 }
 
@@ -174,21 +177,21 @@ bool Pacer::is_timing_links() const {
   return (cycle + context_.self) % kCyclesPerTiming == 0 && !context_.policy.starved;
 }
 
-// A wake-up costs more than a message. With CPU to spare the slack is little beside the wait for a
-// slot. Without, the CPU that a longer one saves is worth more than the wait that it adds.
+// A wake-up costs more than a message. Usually the slack is little beside the wait for a slot.
+// Where wake-ups are dear, the CPU that a longer one saves is worth the wait that it adds.
 Time Pacer::wake_slack() const {
   if (!batching()) return 0;
   const Policy& policy = context_.policy;
   const Time usual =
       std::min(std::max(slot_ / 2, tuning_.least_wake_slack), policy.claims.period(kMillisecond));
-  return policy.has_spare_cpu ? usual
-                              : std::max(usual, std::min(2 * slot_, tuning_.most_wake_slack));
+  return policy.saves_wake_ups ? std::max(usual, std::min(2 * slot_, tuning_.most_wake_slack))
+                               : usual;
 }
 
 // Grains are slots too, so the workers of several agents on one host share their timers.
 Time Pacer::deadline_grain() const {
   if (!batching()) return 0;
-  const Time wanted = context_.policy.has_spare_cpu ? slot_ / 2 : slot_;
+  const Time wanted = context_.policy.saves_wake_ups ? slot_ : slot_ / 2;
   return std::min(std::max(wanted, tuning_.finest_grain), tuning_.coarsest_grain);
 }
 

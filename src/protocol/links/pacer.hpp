@@ -52,7 +52,9 @@ class Pacer {
     }
     void end_turn() { shared += std::max(std::exchange(in_turn, 0) - 1, 0.0); }
     // Traffic that waits for its replies comes one at a time, however long the turns are apart.
-    [[nodiscard]] bool shares_turns(double least) const { return shared > least * total; }
+    [[nodiscard]] bool shares_turns(double least, double excused = 0) const {
+      return shared - excused > least * total;
+    }
 
     double total = 0;
     double shared = 0;  // Those that were not the first of their turn.

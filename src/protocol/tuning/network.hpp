@@ -43,6 +43,8 @@ struct CpuTuning {
   Time handicap_delay = 8 * kMillisecond;
   // A throttled machine that leaves fewer cores idle than this gets half of its assured frames.
   double least_idle_cores = 0.45;
+  // With more cores idle than this, workers are woken promptly even while frames are rationed.
+  double idle_cores_for_wake_ups = 2;
   // Frames beyond this many in a link's round trip take little off a wait. Where round trips are
   // long, packets also tend to be dear, and to queue in a tunnel or a hypervisor.
   double frames_per_round_trip = 6;
@@ -73,7 +75,7 @@ struct PaceTuning {
   Time coarsest_grain = 800 * kMicrosecond;
   // A worker whose own timer ends its sleep within half a slot, or this time, is not woken sooner.
   Time least_wake_slack = 50 * kMicrosecond;
-  // On a machine with no CPU to spare that is two slots, up to this.
+  // On a machine with hardly a core idle that is two slots, up to this.
   Time most_wake_slack = 3200 * kMicrosecond;
 };
 
