@@ -39,7 +39,7 @@ bool Inbound::is_delivered(const ArrivedRun& run) const {
   const Contact contact = receiver->mailbox.contact(run.name.sender);
   const Accepted accepted = contact.accepted.live();
   if (static_cast<std::uint32_t>(accepted.letters) != run.ordinal ||
-      receiver->grant().binding != accepted.binding || contact.confirmed.load() != accepted.mark) {
+      receiver->permit().binding != accepted.binding || contact.confirmed.load() != accepted.mark) {
     return false;
   }
   // After `confirmed`, so that it covers every gap below that.

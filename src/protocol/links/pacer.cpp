@@ -100,7 +100,7 @@ void Pacer::review_at_once() {
   tokens_ += rate_at_once() * seconds_in(now - std::exchange(refilled_at_, now));
   if (tokens_ < burst_ - tuning_.burst / 2) pressed_at_ = now;
   const bool reviews = now - window_.began >= kReviewGap;
-  // A long burst was granted to traffic that waits for its replies, and is not for any other.
+  // A long burst was allowed to traffic that waits for its replies, and is not for any other.
   if (now - pressed_at_ > kSecond || (reviews && window_.departures.shares_turns(0.25)))
     burst_ = tuning_.burst;
   tokens_ = std::min(tokens_, burst_);
