@@ -1,4 +1,4 @@
-// What an agent must remember, for as long as its machine is up, about who it saves state with.
+// What an agent must remember about saved state for as long as its machine is up.
 #pragma once
 
 #include <array>
@@ -8,25 +8,43 @@
 
 namespace hearsay {
 
-class MachineBits {
+// An index past the end is never in the set.
+template <std::size_t Size>
+class SharedBits {
  public:
-  [[nodiscard]] bool has(MachineId machine) const {
-    return (words_[machine / 64].load() & bit(machine)) != 0;
+  [[nodiscard]] bool has(std::size_t index) const {
+    return index < Size && (words_[index / 64].load() & bit(index)) != 0;
   }
-  void add(MachineId machine) {
-    if (!has(machine)) words_[machine / 64].fetch_or(bit(machine));
+  void add(std::size_t index) {
+    if (index < Size && !has(index)) words_[index / 64].fetch_or(bit(index));
   }
-  void remove(MachineId machine) { words_[machine / 64].fetch_and(~bit(machine)); }
+  void remove(std::size_t index) {
+    if (has(index)) words_[index / 64].fetch_and(~bit(index));
+  }
+  void clear() {
+    for (std::atomic<std::uint64_t>& word : words_) word.store(0);
+  }
 
  private:
-  static std::uint64_t bit(MachineId machine) { return std::uint64_t{1} << machine % 64; }
+  static std::uint64_t bit(std::size_t index) { return std::uint64_t{1} << index % 64; }
 
-  std::array<std::atomic<std::uint64_t>, kMaxMachines / 64> words_;
+  std::array<std::atomic<std::uint64_t>, Size / 64> words_;
+};
+using MachineBits = SharedBits<kMaxMachines>;
+
+// What the file of copies must hold. An agent that finds all of it there has lost nothing by
+// restarting. One that dies while it changes this only leaves its successor to catch up.
+struct Inventory {
+  SharedBits<65536> first_blocks;        // Of the synced versions, in a file of up to 256 MiB.
+  std::atomic<std::uint64_t> label_sum;  // Of their labels' hashes.
+  std::atomic<std::uint64_t> whole_sum;  // Of the workers of which it has every saved version.
+  std::atomic<bool> is_caught_up;
 };
 
 struct Dealings {
   MachineBits shunned;  // Named in a pledge that may still stand.
   MachineBits met;      // Has sent a copy, an offer or a receipt since this machine booted.
+  Inventory inventory;
 };
 
 }  // namespace hearsay

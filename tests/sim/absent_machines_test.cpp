@@ -60,9 +60,38 @@ TEST_F(Absent, AMachineCatchesUpAfterACrashLoopWhileWorkersKeepPublishing) {
   cut_between({4, 5}, {0, 1, 2, 3});
   for (int count = 0; count < 40; ++count, rig.run_for(50 * kMillisecond)) publish_and_look();
   ASSERT_TRUE(rig.run_until(publish_and_look, 5 * kSecond, 50 * kMillisecond));
-  for (int count = 0; count < 5; ++count, rig.run_for(20 * kMillisecond)) restart_agent(1);
+  for (int count = 0; count < 5; ++count, rig.run_for(20 * kMillisecond)) {
+    rig.computers[1].disk.copies.replace({});
+    restart_agent(1);
+  }
   ASSERT_TRUE(rig.run_until(publish_and_look, 10 * kSecond, 50 * kMillisecond));
   expect_sure(1, 4);
+}
+
+TEST_F(Absent, AgentsThatRestartOnIntactDisksHaveLostNothingWhoeverWentWithThem) {
+  publish_all();
+  for (const std::size_t machine : {4, 5}) cut_power(machine);
+  for (std::size_t machine = 0; machine < 4; ++machine) restart_agent(machine);
+  for (std::size_t machine = 0; machine < 4; ++machine) ASSERT_TRUE(becomes_safe(machine));
+  for (WorkerId q = 0; q < kMachines; ++q) expect_sure(0, q);
+}
+
+TEST_F(Absent, AnAgentThatRestartsOnAnOldOrDamagedFileIsNotTakenInByIt) {
+  publish_and_wait(0, "old");
+  const std::set<std::size_t> keepers = keeping();
+  const std::size_t last = *keepers.rbegin();
+  const CopyFile::Image backup = rig.computers[last].disk.copies.synced();
+  publish_and_wait(0, "new");
+  for (const std::size_t machine : keepers) {
+    if (machine != last) cut_power(machine);
+  }
+  for (const CopyFile::Image& image : {backup, backup, CopyFile::Image{}}) {
+    rig.computers[last].kill_agent();
+    rig.computers[last].disk.copies.replace(image);
+    ASSERT_TRUE(rig.computers[last].start_agent());
+    rig.run_for(5 * kSecond);
+    EXPECT_TRUE(fetch(last, 0).out_of_reach);
+  }
 }
 
 TEST_F(Absent, AWorkerMovesAndItsNewMachineReboots) {

@@ -46,6 +46,11 @@ CopyLabel CopyLabel::of(WorkerId subject, Stamp stamp, Bytes state) {
   return {subject, stamp, static_cast<std::uint32_t>(state.size()), checksum_of(state)};
 }
 
+std::uint64_t CopyLabel::hash() const {
+  const std::array<std::uint64_t, 4> all{subject, stamp.incarnation, stamp.event, checksum};
+  return XXH3_64bits(all.data(), sizeof all);
+}
+
 void put_copy(Buffer& out, std::uint64_t fleet_id, const CopyLabel& label, Bytes state) {
   for (std::uint32_t index = 0; index < copy_blocks_for(label.length); ++index) {
     const std::size_t start = out.size();
@@ -96,16 +101,20 @@ Result<> CopyScan::feed(Bytes blocks) {
   return {};
 }
 
-std::vector<CopyScan::Copy> CopyScan::finish() {
+std::vector<CopyScan::Copy> CopyScan::finish(
+    const std::function<void(const CopyLabel&, std::uint32_t)>& visit) {
   std::ranges::sort(pieces_);
   std::vector<Copy> copies;
   for (auto next = pieces_.begin(); next != pieces_.end();) {
     Copy copy{next->label, {}};
+    const auto first = next;
     // A version that was written twice has some pieces twice, and any one of them will do.
     for (; next != pieces_.end() && next->label == copy.label; ++next) {
       if (next->index == copy.blocks.size()) copy.blocks.push_back(next->block);
     }
     if (copy.blocks.size() != copy_blocks_for(copy.label.length)) continue;
+    for (auto piece = first; visit && piece != next && piece->index == 0; ++piece)
+      visit(piece->label, piece->block);
     if (!copies.empty() && copies.back().label.subject == copy.label.subject &&
         copies.back().label.stamp.incarnation == copy.label.stamp.incarnation) {
       copies.pop_back();

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <compare>
+#include <functional>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -30,6 +31,7 @@ struct CopyLabel {
   std::uint64_t checksum = 0;  // Of the whole version.
 
   static CopyLabel of(WorkerId subject, Stamp stamp, Bytes state);
+  [[nodiscard]] std::uint64_t hash() const;
   friend auto operator<=>(const CopyLabel&, const CopyLabel&) = default;
 };
 
@@ -51,8 +53,9 @@ class CopyScan {
   // The file's next blocks. Fails with `incompatible` at a block of another format.
   Result<> feed(Bytes blocks);
   [[nodiscard]] std::uint32_t blocks_fed() const { return fed_; }
-  // The last version of each incarnation, in rising order of subject and stamp.
-  std::vector<Copy> finish();
+  // The last version of each incarnation, in rising order of subject and stamp. `visit`, if
+  // any, is given each block that begins a whole version, even one that a later has replaced.
+  std::vector<Copy> finish(const std::function<void(const CopyLabel&, std::uint32_t)>& visit = {});
 
  private:
   struct Piece {

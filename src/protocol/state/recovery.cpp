@@ -1,5 +1,7 @@
 #include "protocol/state/recovery.hpp"
 
+#include <xxhash.h>
+
 namespace hearsay {
 namespace {
 
@@ -49,7 +51,33 @@ bool Recovery::hears_enough() const {
          (pulse.machines_heard >= kCopies || 2 * pulse.machines_heard > pulse.machines);
 }
 
+std::uint64_t Recovery::sum_of_own(bool only_whole) const {
+  std::uint64_t sum = 0;
+  for (const auto& [subject, own] : own_) {
+    const std::array<std::uint32_t, 2> stay{subject, own.moves};
+    if (own.is_whole || !only_whole) sum += XXH3_64bits(stay.data(), sizeof stay);
+  }
+  return sum;
+}
+
+void Recovery::inherit() {
+  const Inventory& inventory = context_.view.header->dealings.inventory;
+  is_caught_up_ =
+      inventory.is_caught_up && floors_.of(context_.self).copy == context_.identity.copy;
+  const bool are_whole = is_caught_up_ && inventory.whole_sum == sum_of_own(false);
+  for (auto& [subject, own] : own_) own.is_whole = are_whole;
+  remember();
+}
+
+void Recovery::remember() const {
+  if (!has_inherited_ || losses_ != store_.losses()) return;
+  Inventory& inventory = context_.view.header->dealings.inventory;
+  inventory.whole_sum.store(sum_of_own(true));
+  inventory.is_caught_up.store(is_caught_up_);
+}
+
 void Recovery::serve() {
+  if (store_.is_open() && !std::exchange(has_inherited_, true)) inherit();
   // What a clone of this machine has been given is missing here, just as if the disk had lost it.
   const std::uint64_t boots = floors_.boots(context_.self);
   const bool has_clone_run = std::exchange(boots_, boots) != boots &&
@@ -57,6 +85,7 @@ void Recovery::serve() {
   if (std::exchange(losses_, store_.losses()) != store_.losses() || has_clone_run) {
     is_caught_up_ = false;
     for (auto& [subject, own] : own_) own.is_whole = false;
+    remember();
     start_again();
   }
   const bool is_cut_off = !hears_enough();
@@ -100,6 +129,7 @@ void Recovery::on_survey(const Survey& survey) {
   if (has_all_sighted && survey.have_most_answered && survey.are_files_alike && !was_cut_off_)
     may_be_replaced_ = false;
   if ((survey.is_conclusive || survey.pledge) && survey.debtors == 0) is_caught_up_ = true;
+  remember();
   context_.metrics.copies_awaited = std::max<std::size_t>(awaited, is_caught_up_ ? 0 : 1);
   if (is_final && awaited == 0 && !may_be_replaced_ && surveys_.are_retired_written_off()) return;
   ask_at_ = context_.now + context_.jitter(gap_);

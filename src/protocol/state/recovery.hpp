@@ -1,8 +1,9 @@
 // Finds out when this machine has got back what it may have lost.
 //
-// An agent cannot tell an old disk from a good one, and a worker that moves here has its state
-// elsewhere. So each start, arrival and damaged copy begins a round of surveys, while the other
-// machines send what is lacking. Until that is over, this machine's "I have none" proves nothing.
+// After a boot, an agent cannot tell an old disk from a good one, and a worker that moves here has
+// its state elsewhere. So each start, arrival and damaged copy begins a round of surveys, while the
+// other machines send what is lacking. Until that is over, this machine's "I have none" proves
+// nothing, unless the disk holds all of the inventory that the last agent left in shared memory.
 #pragma once
 
 #include "protocol/state/surveys.hpp"
@@ -37,6 +38,9 @@ class Recovery {
   };
 
   void start_again();
+  void inherit();
+  void remember() const;
+  [[nodiscard]] std::uint64_t sum_of_own(bool only_whole) const;
   [[nodiscard]] bool hears_enough() const;
   [[nodiscard]] bool is_retired() const { return context_.fleet.machine(context_.self)->retired; }
 
@@ -45,6 +49,7 @@ class Recovery {
   const Store& store_;
   Surveys& surveys_;
   std::map<WorkerId, Own> own_;
+  bool has_inherited_ = false;
   bool is_caught_up_ = false;
   bool may_be_replaced_ = true;
   bool was_cut_off_ = false;  // At the last turn.

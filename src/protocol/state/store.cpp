@@ -71,7 +71,7 @@ void Store::erase(Key key) {
   const auto found = versions_.find(key);
   if (found == versions_.end()) return;
   uncache(found->second);
-  mark(found->second.blocks, false);
+  release(found->second);
   versions_.erase(found);
   std::erase(unsynced_, key);
   std::erase(evictable_, key);

@@ -82,6 +82,9 @@ class Store {
   void trim_cache(std::size_t room);
   void drop_obsolete(WorkerId subject);
   void mark(const BlockList& blocks, bool is_used);
+  [[nodiscard]] Inventory& inventory() const { return context_.view.header->dealings.inventory; }
+  // The version's synced copy no longer counts, and its blocks are free.
+  void release(Version& version);
 
   void begin(CopyJob::Kind kind);
   void begin_scan();

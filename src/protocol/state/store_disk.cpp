@@ -19,6 +19,14 @@ void Store::mark(const BlockList& blocks, bool is_used) {
   }
 }
 
+void Store::release(Version& version) {
+  if (version.blocks.empty()) return;
+  inventory().first_blocks.remove(version.blocks.front());
+  inventory().label_sum.fetch_sub(version.synced.hash());
+  version.synced = {};
+  mark(std::exchange(version.blocks, {}), false);
+}
+
 void Store::begin(CopyJob::Kind kind) {
   if (kind == CopyJob::Kind::read) {
     job_bytes_.prepare(job_blocks_.size() * kCopyBlockBytes);
@@ -85,8 +93,14 @@ void Store::end_scan() {
     return;
   }
   if (scan_->blocks_fed() < is_used_.size()) return;
-  std::vector<Copy> copies = scan_->finish();
+  std::uint64_t sum = 0;
+  std::vector<Copy> copies = scan_->finish([&](const CopyLabel& label, std::uint32_t block) {
+    sum += inventory().first_blocks.has(block) ? label.hash() : 0;
+  });
   scan_.reset();
+  const bool is_intact = inventory().is_caught_up.exchange(false) && sum == inventory().label_sum;
+  inventory().first_blocks.clear();
+  inventory().label_sum.store(0);
   WorkerId later = kMaxWorkers;
   for (Copy& copy : copies | std::views::reverse) {
     const CopyLabel label = copy.label;
@@ -102,6 +116,7 @@ void Store::end_scan() {
       return;
     }
   }
+  inventory().is_caught_up.store(is_intact);
   is_open_ = true;
   has_failed_ = false;
 }
@@ -115,7 +130,11 @@ void Store::adopt(Copy copy) {
     version.stamp = copy.label.stamp;
     version.length = copy.label.length;
   }
-  mark(std::exchange(version.blocks, std::move(copy.blocks)), false);
+  // Added before the last is taken out, so that no state in between looks whole without either.
+  inventory().label_sum.fetch_add(copy.label.hash());
+  inventory().first_blocks.add(copy.blocks.front());
+  release(version);
+  version.blocks = std::move(copy.blocks);
   version.synced = copy.label;
   if (version.is_synced()) std::erase(unsynced_, key);
   if (version.is_synced() && version.cached) {
@@ -203,14 +222,14 @@ void Store::lose(Key key) {
   Version& version = versions_.at(key);
   if (!version.synced.stamp.known()) return;
   ++losses_;
+  inventory().is_caught_up.store(false);
   ++context_.metrics.copies_damaged;
   if (!version.cached) return erase(key);
   if (version.is_synced()) {
     unsynced_bytes_ += version.length;
     unsynced_.push_back(key);
   }
-  version.synced = {};
-  mark(std::exchange(version.blocks, {}), false);
+  release(version);
   changed_.push_back(key);
 }
 
