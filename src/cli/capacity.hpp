@@ -19,8 +19,7 @@ inline Result<> check_capacity(const Fleet& fleet) {
     if (!machine.retired) fullest_first.emplace(workers_on[machine.id], &machine);
   }
   for (const auto& [workers, machine] : fullest_first) {
-    if (const Result<> fits = check_memory(fleet, machine->id, workers, Mailboxes::compact);
-        !fits) {
+    if (const Result<> fits = check_memory(fleet, machine->id, workers, Mailboxes::lean); !fits) {
       return fail(Errc::bad_config, "with " + counted(workers, "worker") + " on " + machine->name +
                                         ", " + fits.error().detail);
     }

@@ -47,5 +47,24 @@ TEST(OldFleets, FitTheLeastBoundsThatTheLastReleaseTook) {
   }
 }
 
+TEST(OldFleets, CanPublishAtTheLeastBoundsAtWhichTheLastReleaseCould) {
+  struct Case {
+    std::size_t machines, workers;
+    std::uint64_t max_message_kib, max_state_kib, worker_mib, agent_mib;
+  };
+  for (const Case& old : std::initializer_list<Case>{{3, 600, 64, 1, 9, 354},
+                                                     {10, 640, 64, 4, 9, 127},
+                                                     {125, 250, 8, 1, 8, 33},
+                                                     {500, 1000, 64, 4, 20, 47}}) {
+    Fleet fleet = make_fleet(old.machines, old.workers);
+    fleet.settings = {.max_message_bytes = old.max_message_kib << 10,
+                      .worker_memory = old.worker_mib << 20,
+                      .agent_memory = old.agent_mib << 20};
+    fleet.settings.max_state_bytes = old.max_state_kib << 10;
+    const Result<MemoryPlan> plan = plan_memory(fleet, 0, nullptr);
+    EXPECT_TRUE(plan && plan->geometry.state.has_buffers) << old.workers << " on " << old.machines;
+  }
+}
+
 }  // namespace
 }  // namespace hearsay::sim

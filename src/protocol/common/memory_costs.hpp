@@ -113,7 +113,10 @@ class Costs {
         entries_(fleet.workers.size() + fleet.machines.size()),
         retired_(retired_workers(fleet)),
         machines_(fleet.machines.size()),
-        links_(Topology(fleet, machine).neighbours().size()) {}
+        links_(Topology(fleet, machine).neighbours().size()) {
+    while (kind == Mailboxes::lean && fixed == nullptr && drop_desk()) {
+    }
+  }
 
   // From now on, buffers must have room for rows of this many columns, however few there are yet.
   void allow_rows_of(std::size_t columns) { row_columns_ = columns; }

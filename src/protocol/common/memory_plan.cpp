@@ -142,7 +142,7 @@ Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers
 }
 
 Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers) {
-  for (const Mailboxes kind : {Mailboxes::full, Mailboxes::compact}) {
+  for (const Mailboxes kind : {Mailboxes::full, Mailboxes::compact, Mailboxes::lean}) {
     if (check_memory(fleet, machine, workers, kind)) return kind;
   }
   return Mailboxes::bare;

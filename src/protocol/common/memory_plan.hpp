@@ -11,10 +11,11 @@
 namespace hearsay {
 
 // A machine makes compact mailboxes if its bounds have no room for full ones. They have the least
-// inbox that holds the largest message, and short logs of failures and gaps. Bare ones also lack
-// the buffers for `publish`. They are only for a file that an earlier release took with bounds too
-// small for those: `hearsay fleet` neither makes nor passes one.
-enum class Mailboxes : std::uint8_t { full, compact, bare };
+// inbox that holds the largest message, and short logs of failures and gaps. Lean ones are the
+// same, on a machine with a single desk for fetches. Bare ones also lack the buffers for `publish`.
+// They are only for a file that an earlier release took with bounds too small for those: `hearsay
+// fleet` neither makes nor passes one.
+enum class Mailboxes : std::uint8_t { full, compact, lean, bare };
 
 // Memory that a running machine cannot give back yet.
 struct Commitments {
