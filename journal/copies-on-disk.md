@@ -98,4 +98,37 @@ A second driver, written from the promises alone, staged cases that the simulato
 - **Catching up means having the newest version.** A busy publisher always had a newer one, so it never ended. It needs only what the survey found.
 - **`--safe-to-stop` may say yes where catching up cannot end.** It now says no. That is only truthful: fetches stay unsure until the dead machines are started or retired.
 
-With scarce memory the simulator also showed a version counted as saved just after a session's reset, on receipts that no longer stood. Copies are now counted again before the answer (`9436414`).
+With scarce memory the simulator also showed a fetch that reported one copy of a version that had three, since a session's reset forgets receipts. Nothing was wrongly called saved. Copies are now counted again before the answer (`9436414`).
+
+## Catching up while machines stay away
+
+Two dead machines and one that has restarted make three unaccounted for, so it never caught up, and a rolling restart stalled. The danger is real: a version on just those three, and an old disk.
+Even a machine that the rest last saw with all its copies elsewhere may since have met the two behind a cut.
+
+| Option | Why not, or why |
+|---|---|
+| Trust a disk that says it is whole | A backup says so too |
+| Peers remember how far each disk had got | Not built. It misses what was saved behind a cut, after their last word of it |
+| Save only while most machines are heard | Not built. Three machines that are cut off can save today |
+| The fleet writes absent machines off | Not built. A return needs a quorum that outlasts restarts, and a new agent knows nothing of it |
+| **An inventory in shared memory** | It outlives the agent and no backup brings it back, so a disk that matches it has lost nothing. That covers agents that restart, even all at once, but no boot |
+| **A pledge** | With two or more away, an agent shuns them, has its copies made on three others, and tells every machine in reach. That covers a boot, even with an empty disk, of one machine at a time |
+
+A pledge stands only if every machine that answers holds it and has not heard the absent ones since. So one answer ends the shunning, and no quorum is needed. The list of the shunned is in shared memory, or the next agent
+would not be bound by it. The next boot is not, so a pledge reaches over one boot only, and only if half of the witnesses are there to say that there was no other.
+
+It costs a record between every two machines when a further one goes, so an agent waits 20 ms for each machine of the fleet first. That was not measured on a large fleet. A machine that meets only those it shuns saves nothing with them.
+
+Still unsure: machines that boot together while others are away, and one that boots before it could pledge. The first is partly knowable, but a machine that has booted holds no pledge, and may have released one.
+
+## Clones
+
+The last of three machines used to vouch for its copy, though the other two could be saving with its clone. Now no version is vouched for without a majority. The price is `out_of_reach`, beside the right bytes, on the last of two or three machines and on two of four.
+In a larger fleet a clone with two other machines looks like two dead ones. To rule it out, a fetch would have to be unsure whenever two machines were down with a witness among them.
+
+## Backups and bounds
+
+A folder of `snapshot --out` had only the bytes, so a file that was cut short was restored. A header in each file would break those who read them, so the sizes and checksums are in a hidden file.
+
+Of 8,085 fleet files at or near the least bounds at which the last release could publish, 99 could no longer, and 3 did not start. Desks had grown. A machine now makes do with one before it gives up publishing, which mends the 99.
+The 3 remain: a worker's least memory has grown by 110 to 160 KiB, which matters where the bound was within that of the least.

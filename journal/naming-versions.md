@@ -35,3 +35,7 @@ refuse what was just fetched. A table of fetched versions would mend that, but n
 So a version is kept within 256 of its worker's event, and one that would go further is an event. That one bound does both jobs. A fetch teaches the
 version less 256, which was certainly reached and is never early. `hold` takes up to 256 above what the keeper knows, as a claim that is shown but never
 learnt, which already existed for earlier incarnations. The price is that `hold` no longer catches a stamp that is only a little too high.
+
+That cannot be closed without losing right answers. A version that came in a payload, or from a third party, leaves no trace in the keeper's row, so a true one and an invented one are the same to `hold`, which never waits.
+Holding the claim back until the subject's next event, or until agents find the version, would hide the best keeper of a worker that died just after it sent its state. Making the version known is the cost that this design removes.
+So a program that invents a stamp up to 256 too high sees it in `keepers`, where version 0.2 refused it. Nobody learns it.

@@ -44,7 +44,7 @@ KeeperClaim KeeperFeed::read(Key key) const {
   const Resident* resident = residents_.find(key.keeper);
   if (resident == nullptr) return claim;
   Keeping& kept = claim.kept;
-  kept.incarnation = resident->grant().incarnation;
+  kept.incarnation = resident->permit().incarnation;
   const Hold hold = resident->mailbox.hold(key.subject).load();
   if (hold.keeper != kept.incarnation || !hold.stamp.known()) return claim;
   kept.stamp = hold.stamp;

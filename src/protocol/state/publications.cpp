@@ -11,7 +11,7 @@ void Publications::take(Resident& resident, std::size_t index) {
   Seen& seen = entry_for(seen_, resident.id);
   Stamp& taken = seen.taken[index];
   if (!context_.plan.geometry.state.has_buffers || sequence % 2 != 0 || stamp <= taken ||
-      stamp.incarnation > resident.grant().incarnation || !stamp.known() ||
+      stamp.incarnation > resident.permit().incarnation || !stamp.known() ||
       length > context_.plan.geometry.state.max_state_bytes) {
     return;
   }
@@ -62,7 +62,7 @@ void Publications::poll() {
     // The last agent may have died with marks in hand.
     for (std::size_t subject = 0; !before && changes != 0 && subject < context_.columns;
          ++subject) {
-      if (resident->mailbox.hold(subject).load().keeper == resident->grant().incarnation)
+      if (resident->mailbox.hold(subject).load().keeper == resident->permit().incarnation)
         header.held.mark(subject);
     }
     header.held.drain([&](std::size_t subject) {
@@ -96,8 +96,8 @@ void Publications::retry() {
 
 bool Publications::is_latest(WorkerId subject, Stamp stamp) const {
   const Resident* resident = residents_.find(subject);
-  return resident != nullptr && resident->grant().hosted && stamp.known() &&
-         stamp.incarnation == resident->grant().incarnation && subject < seen_.size() &&
+  return resident != nullptr && resident->permit().hosted && stamp.known() &&
+         stamp.incarnation == resident->permit().incarnation && subject < seen_.size() &&
          stamp == std::ranges::max(seen_[subject].taken);
 }
 

@@ -62,7 +62,7 @@ void Replication::send_next(Store::Key key, const Store::Version& version, Progr
 
 void Replication::tell_publisher(WorkerId subject, Stamp copied) {
   Resident* publisher = residents_.find(subject);
-  if (publisher == nullptr || copied.incarnation != publisher->grant().incarnation) return;
+  if (publisher == nullptr || copied.incarnation != publisher->permit().incarnation) return;
   Latch<Stamp>& shown = publisher->mailbox.header->state.copied;
   if (copied <= shown.live()) return;
   shown.store(copied);
