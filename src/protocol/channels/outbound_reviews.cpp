@@ -92,11 +92,13 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   // A worker with many channels open asks about no more than 250 a second.
   const Time ask_gap = context_.tuning.transport.ask_gap *
                        static_cast<Time>(1 + sender.outbox.listed().size() / 250);
+  // A queue that has ended tells nothing unasked, not even that its gaps are back from the disk.
+  const bool has_ended = found == Obstacle::receiver_not_running && !channel.record_full;
   if (unreachable) {
     extra_links_.note_missed(machine);
   } else if ((channel.bound() || full) &&
              now - channel.quiet_since >
-                 (found && !full && !channel.refused ? 4 * kTick : ask_gap)) {
+                 (has_ended || (found && !full && !channel.refused) ? 4 * kTick : ask_gap)) {
     ask(sender, receiver);
   }
   schedule(sender, receiver);

@@ -13,7 +13,7 @@ constexpr std::size_t kLargestGapBytes = 2 * (1 + sizeof(Mark));
 constexpr std::size_t kMostMemory = 256 << 10;
 constexpr Time kWriteAgainAfter = 500 * kMillisecond;
 // A page that was read stays in memory this long for its sender's next question.
-constexpr Time kKeptFor = kSecond;
+constexpr Time kKeptFor = 4 * kSecond;
 
 void put_step(Buffer& out, Mark from, Mark to) {
   const std::uint64_t step = to.number - from.number;
