@@ -273,6 +273,15 @@ TEST_F(FarBehind, EveryOutcomeIsExact) {
   EXPECT_EQ(archive_bytes(), 0U);
 }
 
+TEST_F(FarBehind, TheGapsOfAQueueThatHasEndedComeBackFromTheDisk) {
+  leave_gaps();
+  rig.workers[kReader].reset();
+  rig.workers[kReader] =
+      std::make_unique<WorkerProcess>(rig.computer_of(kReader), kReader, Confirm::automatic);
+  ASSERT_TRUE(rig.boot());
+  EXPECT_EQ(expect_nothing_false(), 0U);
+}
+
 TEST_F(FarBehind, AFullDiskCostsNoOutcome) {
   leave_gaps(true);
   EXPECT_GT(rig.computers[0].agent()->metrics().spill_failures, 0U);

@@ -225,7 +225,14 @@ bool Holders::consider(WorkerId subject) {
   const bool is_busy =
       context_.now - progress.improved_at[0] < hold_off(subject) && !has_stopped(subject);
   const bool for_earlier = earlier_.has(subject);
-  if (is_busy && progress.narrow_since == 0 && !for_earlier) return true;
+  if (is_busy && progress.narrow_since == 0 && !for_earlier) {
+    // The next claim is overdue, so this machine may have to make it, and say since when it knows.
+    const Time usual = progress.is_previewed ? context_.tuning.answers.claim_gap_for_all : 0;
+    if (context_.now - progress.improved_at[0] > usual + 2 * kPass) {
+      for (const auto& resident : residents_) date(*resident, subject);
+    }
+    return true;
+  }
   tables_.settle(subject);
   earlier_.remove(subject);
   if (for_earlier && have_all_read_current(subject)) straggling_.remove(subject);

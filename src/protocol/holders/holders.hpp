@@ -44,6 +44,7 @@ class Holders {
   // What it knows of the subject was learnt now, unless that is no news here. Call this as a
   // subject's own message arrives too, since a receiver that is silent makes no claim until later.
   void date(const Resident& resident, WorkerId subject) {
+    if (subject == resident.id) return;
     if (const Stamp known = resident.row.row().get(subject); known > notices_[subject].stamp)
       notices_[subject] = {known, context_.now};
   }
