@@ -62,8 +62,9 @@ Result<MessageId> SeatedWorker::try_send(WorkerId peer, Bytes payload, const Sen
   Call call(*this, Call::RoughTime{});
   if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
   return [&] {
-    Result<MessageId> result = endpoint_.try_send(
-        peer, payload, call.view_time(), view_.view().time_at(os::to_time(options.expires)));
+    Result<MessageId> result =
+        endpoint_.try_send(peer, payload, call.view_time(),
+                           view_.view().time_at(os::to_time_no_later(options.expires)));
     count_send(call, result);
     return result;
   }();
@@ -75,7 +76,7 @@ Result<MessageId> SeatedWorker::send(WorkerId peer, Bytes payload, Deadline dead
   Call call(*this, Call::RoughTime{});
   if (const auto obstacle = call.obstacle(Stage::open)) return fail(*obstacle);
   return [&] {
-    const Time expires_at = view_.view().time_at(os::to_time(options.expires));
+    const Time expires_at = view_.view().time_at(os::to_time_no_later(options.expires));
     Result<MessageId> result =
         endpoint_.try_send(peer, payload, call.view_time(), expires_at, Spare::leave);
     if (lacks_room(result)) await_room(call, result, peer, payload, deadline, expires_at);
@@ -118,7 +119,7 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
     }
   };
   const Result<> called = while_open([&](Call& call) -> Result<> {
-    const Time expires_at = view_.view().time_at(os::to_time(options.expires));
+    const Time expires_at = view_.view().time_at(os::to_time_no_later(options.expires));
     const auto attempt = [&] {
       return endpoint_.try_send_to_all(peers, payload, call.view_time(), expires_at, results);
     };

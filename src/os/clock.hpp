@@ -33,6 +33,15 @@ inline Time to_time(Deadline deadline) {
   return monotonic >= kEndOfTime / 2 ? kEndOfTime : monotonic + time_suspended();
 }
 
+// The same for what must never be late, such as an expiry. Losing the core between the two readings
+// makes this one earlier.
+inline Time to_time_no_later(Deadline deadline) {
+  const Time monotonic = std::max<Time>(Duration(deadline.time_since_epoch()).count(), 0);
+  if (monotonic >= kEndOfTime / 2) return kEndOfTime;
+  const Time before = now();
+  return monotonic + std::max<Time>(before - read_clock(CLOCK_MONOTONIC), 0);
+}
+
 // Call once `until`, which came from `to_time`, is reached. If a suspend has moved the deadline
 // meanwhile, this moves `until` too.
 inline bool has_passed(Deadline deadline, Time& until) {
