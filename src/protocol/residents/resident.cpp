@@ -196,6 +196,8 @@ bool Resident::follow_life(bool look_for_death) {
     }
   } else if (requested && permit_.hosted && start(request_seen_)) {
     alive_at_ = shown;
+    // A request can outlast its process by any time, and that process has not stalled.
+    if (context_.now - shown > kLeastStall && !context_.host.is_open(id)) end(Phase::crashed);
   }
   return binding != permit_.binding || phase != permit_.phase || before != reception(binding);
 }
