@@ -21,7 +21,7 @@ const Mailbox& taken_over(const Mailbox& mailbox, std::size_t columns) {
 std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now,
                                 const NewsSubjects& news_subjects) {
   mailbox.header->news_subjects = news_subjects;
-  mailbox.header->wants_names.store(news_subjects != NewsSubjects{});
+  mailbox.header->wants_names.store(news_subjects != NewsSubjects{} ? 1 : 0);
   mailbox.header->life.store(now);
   mailbox.header->busy_until.store(0);
   mailbox.header->refused.clear();

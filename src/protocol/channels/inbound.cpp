@@ -190,7 +190,7 @@ void Inbound::grant_room(Resident& receiver) {
   senders_.clear();
   QueueLevel level = receiver.inbox.level();
   // Senders know only their payloads' sizes, so room is kept back for the entries.
-  if (receiver.mailbox.header->wants_names.load(std::memory_order_relaxed) &&
+  if (receiver.mailbox.header->wants_names.load(std::memory_order_relaxed) != 0 &&
       level.queued > level.ring / 2) {
     for (std::size_t* room : {&level.room, &level.largest})
       *room -= std::min<std::size_t>(

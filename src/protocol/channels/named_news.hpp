@@ -16,7 +16,7 @@ class NamedNews {
             std::span<const Cell> cells) {
     entries_.clear();
     is_cut_ = false;
-    if (!receiver.mailbox.header->wants_names.load(std::memory_order_relaxed)) return;
+    if (receiver.mailbox.header->wants_names.load(std::memory_order_relaxed) == 0) return;
     compare(receiver, sender, row, cells);
     if (receiver.inbox.state().staged != Staged::none) add_unnamed(receiver, sender);
   }
