@@ -273,13 +273,23 @@ TEST_F(FarBehind, EveryOutcomeIsExact) {
   EXPECT_EQ(archive_bytes(), 0U);
 }
 
-TEST_F(FarBehind, TheGapsOfAQueueThatHasEndedComeBackFromTheDisk) {
-  leave_gaps();
+TEST_F(Dropping, TheGapsOfAQueueThatHasEndedComeBackFromTheDisk) {
+  rig.computer_of(kReader).tuning.residents.gap_memory = 1;
+  for (int pair = 0; pair < 100; ++pair) {
+    send(kSender, 1);
+    send(kSender, 1, 0);
+  }
+  rig.run_for(3 * kSecond);
+  rig.computer_of(kSender).pause_agent(true);
+  EXPECT_EQ(read_all().size(), 100U);
   rig.workers[kReader].reset();
   rig.workers[kReader] =
       std::make_unique<WorkerProcess>(rig.computer_of(kReader), kReader, Confirm::automatic);
+  rig.run_for(100 * kMillisecond);
+  restart_agents();
+  rig.computer_of(kSender).pause_agent(false);
   ASSERT_TRUE(rig.boot());
-  EXPECT_EQ(expect_nothing_false(), 0U);
+  EXPECT_TRUE(settles(kSender, 200, 5 * kSecond));
 }
 
 TEST_F(FarBehind, AFullDiskCostsNoOutcome) {

@@ -143,7 +143,10 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   // Claims wait longer where an event interval is longer than 100 ms, or was when they were made.
   const Time interval = lives_.longest_interval();
   const Time notice = kNoticeSlack + std::max<Time>(interval - 100 * kMillisecond, 0);
-  if (said < truth + kAgeSlack + notice) return std::nullopt;
+  // A message is dated by its departure. What a query taught is dated by way of the subject's
+  // agent.
+  const Time early = std::max(notice + (last.on_its_way == 0 ? kAgeSlack : 0), last.on_its_way);
+  if (said < truth + kAgeSlack + early) return std::nullopt;
   return fmt::format("c{} has w{} unheard for {:.3f} s, and it is {:.3f} s",
                      observer.computer.index(), q, seconds(said), seconds(truth));
 }
