@@ -100,6 +100,26 @@ TEST_F(Saved, CopiesFollowAWorkerThatMoves) {
   EXPECT_EQ(fetch(target, 0).source, target);
 }
 
+TEST_F(Saved, AWorkerThatMovesBackIsNotAnsweredForByItsOldMailbox) {
+  publish_and_wait(0, "old");
+  const auto evicted = std::move(rig.workers[0]);
+  Fleet fleet = rig.computers[0].fleet;
+  const auto move_to = [&](MachineId machine) {
+    fleet.workers[0].machine = machine;
+    ++fleet.workers[0].moves;
+    install(fleet);
+  };
+  move_to(1);
+  rig.run_for(50 * kMillisecond);
+  rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[1], 0, Confirm::automatic);
+  ASSERT_TRUE(rig.boot());
+  const Stamp stamp = publish_and_wait(0, "new");
+  rig.workers[0].reset();
+  move_to(0);
+  rig.run_for(kMillisecond);
+  EXPECT_EQ(fetch(3, 0).stamp, stamp);
+}
+
 TEST_F(Saved, ACutOffMachineVouchesForNoWorkerThatMayHaveMoved) {
   const Stamp old = publish_and_wait(0, "old");
   isolate(0);

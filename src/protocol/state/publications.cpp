@@ -96,7 +96,9 @@ void Publications::retry() {
 
 bool Publications::is_latest(WorkerId subject, Stamp stamp) const {
   const Resident* resident = residents_.find(subject);
+  // A worker that has been away and come back finds its old mailbox, with the old incarnation.
   return resident != nullptr && resident->permit().hosted && stamp.known() &&
+         stamp.incarnation >> kMovesShift == resident->permit().moves &&
          stamp.incarnation == resident->permit().incarnation && subject < seen_.size() &&
          stamp == std::ranges::max(seen_[subject].taken);
 }
