@@ -43,7 +43,6 @@ class Resident {
   [[nodiscard]] bool knows_of_clone(std::uint64_t floor) const;
 
   [[nodiscard]] const Permit& permit() const { return permit_; }
-  [[nodiscard]] const Permit& grant() const { return permit_; }  // The same, by its former name.
   [[nodiscard]] Reception reception(Binding binding) const;
   [[nodiscard]] bool is_reading() const {
     return permit_.phase == Phase::running && !done_reading_;
