@@ -2,13 +2,17 @@
 #pragma once
 
 #include <cstdlib>
+#include <sstream>
 #include <string>
 
 // Whether HEARSAY_PLANT, a list with commas, has this name.
 inline bool is_planted(const std::string& name) {
   const char* list = std::getenv("HEARSAY_PLANT");
-  return list != nullptr &&
-         ("," + std::string(list) + ",").find("," + name + ",") != std::string::npos;
+  std::istringstream names(list != nullptr ? list : "");
+  for (std::string one; std::getline(names, one, ',');) {
+    if (one == name) return true;
+  }
+  return false;
 }
 
 #define PLANTED(name)                        \
