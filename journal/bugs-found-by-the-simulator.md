@@ -227,4 +227,40 @@ Three of 15,117 seeds from 4000001 failed, and seven of 4,106 scarce ones from 4
 | 4013502 | `no progress` | Probably state that cannot be handed on, which keeps a new worker's mailbox from fitting. Gone with the store in memory: see [copies on disk](copies-on-disk.md) |
 | 4001645 | `copies` | A claim that was left out of a full table is never repeated, so too few copies are counted. Gone with the claims: copies are now counted by receipts |
 | Scarce 4200945, 4200962, 4202048, 4202054, 4203648, 4203930 | `no outcome` | Two were still moving. In an earlier seed a very small lane allowed one message a round trip. It waited for a delayed acknowledgement each time: see [one verdict](one-verdict-for-a-link.md) |
-| Scarce 4201601 | `no outcome` | Not diagnosed. Of 600 scarce seeds at `fd429b0`, one has no outcome, and its flood is still moving |
+| Scarce 4201601 | `no outcome` | Not diagnosed. Of 600 scarce seeds at `fd429b0`, one has no outcome, and its flood is still moving. See below |
+
+## Seeds from 5,000,001
+
+About 18,000 plain seeds and 4,400 scarce ones ran on `2c5ecee`, and 43 failed. After the first fixes, 11 of 7,657 plain seeds and 2 of 1,987 scarce ones failed on `14295ec`.
+Those about saved state are in [copies on disk](copies-on-disk.md). Each fix was replayed on its seed's commit, but one that changes what is sent also changes the run.
+
+| Found by | What went wrong | Fix |
+|---|---|---|
+| `no outcome`, 5016240, 5017723 and 6007045 | Messages to a queue that had ended never got an outcome. Its gaps were on disk, and a page was kept for a second once read. Nothing told the sender, which asked every 1.1 s | It asks such a queue ten times a second, and a page is kept for 4 s |
+| `short age`, 5002663, scarce 5500529 and 5500779 | A holder dated a stamp when it first considered a claim, which for a silent worker was seconds late. A subject's new agent believed that | A stamp is dated when its subject's message arrives |
+| `short age`, 6004283 and scarce 6500246 | The same for a stamp that came second-hand, while the table was taken for busy | It is dated once the table's next claim is overdue |
+| `short age`, 6005871 | The same across a restart of the holder's agent | A new agent allows for a claim that was being held back |
+| `stale freshest`, 6002822 | The first of those fixes took a worker's message to itself for news, so an age was 1.1 s too long | It does not count |
+| `stale freshest`, 5011885 | An event that a query taught was ignored for good, since later ones had left. Those had reached nobody | It counts if it was made after the last that was heard |
+| `false state flag`, 5001048 and several more | A hurried bulletin lacked a save since the last tick | Each bulletin looks |
+| `feed age`, 5002087 | A keepers' log grew as fast as its pages came | [Pages are joined to the pieces](feeds.md) |
+| `stale freshest`, scarce 5501328 | A session's reset lost the last nomination, and a lesser claim then began the hold-off again | A reset nominates again |
+| `blamed`, 7711278 on `0783ddd` | An agent answered the request of a process that was long gone, and called it stalled until the next tick | It looks for the process first. Not replayed |
+
+Four checks were wrong, and so was the simulator.
+
+| Check | What it got wrong | Now |
+|---|---|---|
+| `short age`, 8438, 5003200 and 5005086 | It missed a save in the step that started a successor | It looks at the predecessor in that step |
+| `news`, scarce 5500757 | It put a merge down to the last letter, when the agent had died before queueing the next | That bound is left out for the step in which an agent dies |
+| `stale freshest`, 5002260 and 5007667 | An age may be too long by its message's time on the way. What a query taught crosses two ways, not one | It allows the time that the message really took, and 50 ms for each way |
+| `no outcome`, scarce 5500299 | A flood outlasts the run on a lane of 6,000 bytes | In scarce runs only, the deadline moves by up to 10 s while a message is received every 250 ms |
+| | A sample of the CPU passed the corrected clock for the system's. After a hidden pause an agent's time so went back and forth, and its links kept failing | It passes the system's |
+
+**Open.** None of these lost a message.
+
+| Seed | Check | What is known |
+|---|---|---|
+| 5017841 on `2c5ecee`, 6000717 on `14295ec` | `feed age` | A keeper was truly marked `behind`, for up to 1.4 s, after a relay fell silent. The repair was that late; why is not known |
+| 5017817 on `2c5ecee` | `false state flag` | A worker was listed 0.3 s after a backlog that had waited through a cut was accepted. Not diagnosed |
+| Scarce 5504289 on `2c5ecee` | `no outcome` | With the fixes, a flood is still moving, but all of it expires unread, so the deadline does not move |

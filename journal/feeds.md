@@ -37,7 +37,8 @@ new agent notices holds that are seconds old.
 
 Repairs come in pages, in the order of change, and leave out a key that a later page will have. Our first version joined a page to the pieces that had come
 meanwhile as soon as their versions met. But a piece of holders has only the new claim and not all that stands under its key, so a rebooted
-machine lost an earlier incarnation's last reader, in one seed of 300. Only the last page makes a feed whole now.
+machine lost an earlier incarnation's last reader, in one seed of 300. Only the last page makes that feed whole now.
+A piece of keepers does have all that stands under its key, and there the pages must be joined to the pieces: a log that grows as fast as its pages come has no last page.
 
 ## One table of requests
 

@@ -101,10 +101,12 @@ Time Holders::first_learnt(WorkerId subject, Stamp stamp) {
 void Holders::note_gap(Time from) {
   review_pace();
   from = std::max(from, updated_at_);
+  // The last agent's dates are lost, and it may have been holding a claim back.
+  const Time held_back = is_unknown(updated_at_) ? previewed_hold_off_ : 0;
   for (const auto& resident : residents_) {
     resident->absorb([&](WorkerId column) { touch(column); });
     // Nothing has been claimed for it since it went silent.
-    const Time since = std::min(from, roster_.alive_at(resident->id));
+    const Time since = std::min(from, roster_.alive_at(resident->id)) - held_back;
     for (std::size_t index = 0; index < notices_.size(); ++index) {
       const auto subject = static_cast<WorkerId>(index);
       const Stamp known = resident->row.row().get(subject);
