@@ -113,3 +113,6 @@ The asker's own agent is one of the starved, which is what the 54% shows. The ru
 We had put the 4 missed flags of every starved run down to the agents. They were the benchmark's: it took 12 s to read every thread's figures at the end of the warm-up,
 and then began and ended all its faults within 130 ms. Workers also record now when their host did not run them, since `stalled` is true of those. Two runs had
 3 false flags until that covered a successor's first moments too.
+
+With 4,000 workers on 500 agents and 32 cores, two runs had 265 and 59 false flags. In the second all were `stalled`, and the 24 that we read were of workers that the host had not run for 0.9 to 1.9 s, on reports under a second old. The dashboard
+had itself lost its core for 0.7 s between the answer and dating its note. A flag is now judged as of the question.

@@ -109,3 +109,27 @@ What costs is one timer for each Poisson send. Timer slack is the only lever, an
 | 1,000 | 17.7, 16.2 | 0.66, 0.54 |
 
 The default stays at 50, which is Linux's own, so that the load stays what it was.
+
+## The tail of a ping-pong
+
+The p99 of a round trip had gone from 67 to 99 µs in 0.2.0 to 98 to 204. There were two causes.
+
+- **A tally waited for a run that its channel had moved past.** Such a run can never count as confirmed, so its timer sent a frame of its own 1 ms later, and the runs behind it did the same. It is now an exception at once.
+  Frames a message fell from 1.16 to 1.002, and in the simulator from 1.17 to 1.01.
+- **A reply and a status in one turn looked like traffic that gains by slots.** The pacer then stayed in them for 20 ms at a time, and a quarter to three quarters of the slowest 2% of trips were there. Each departure now excuses one more arrival.
+
+| p99 in µs, on an idle host | |
+|---|---|
+| Before, 13 runs | 98 to 204 |
+| With slots forbidden, which stands in for the second change, 6 runs | 86 to 126 |
+| Both changes, 9 runs | 63 to 77 |
+| 0.2.0, in turn with those | 62 to 119 |
+
+The first change was not timed by itself.
+
+## Lists of the whole fleet
+
+At 3,000 workers `health` copied every worker's report to find that it was empty, and now looks first. The list of `silent` grew by doubling, which took fresh pages at every call. It is now sized once it passes 64, and
+the loop is compiled as one function. On a busy host `health` went from 36 to 10 µs, and the listing from 270 to 46, with no worker but the asker open. In the table's fleet they went from 140 to 53 and from 270 to 140; 0.2.0 had 41 and 88.
+
+An asyncio `receive` still takes about 1,000 ns, against 500 to 700 before each task's messages were confirmed apart. A `send` takes 660, against 950.

@@ -161,3 +161,32 @@ With 32 workers on 4 agents and 32 idle cores, the p99 is within 1.25 times Zero
 
 The last two save up to a fifth of the CPU, but would make a send and its `flush` take over ten times as long. We think that the rest is queueing: each wake-up costs the one loop
 tens of microseconds, so it is 13% busy at 100 a second, while ZeroMQ has a thread for each worker. An agent that never slept would avoid that, for a whole core.
+
+### Where that tail goes
+
+Each message was timed at six points. These are mean µs at 100 a second, from one run of 6,400 messages:
+
+| | The sender's timer | Waking its agent | That agent | To the other agent | That one | Waking the receiver |
+|---|---|---|---|---|---|---|
+| All | 103 | 22 | 17 | 43 | 17 | 49 |
+| The slowest 0.5 to 3% | 134 | 41 | 36 | 112 | 36 | 104 |
+
+No one step holds the tail, and the agents' own work up to the message is a sixth of it. We had suspected their ticks, but leaving out the messages near one took only 2 to 7% off the p99.
+
+Statuses and looks at readers that wait as in a grid, once a machine hears on more than four channels, took the p99 from 0.50 to 0.44 ms and the CPU from 229 to 163 µs a message.
+At 500 a second the p99 stayed (0.51 and 0.52), and the CPU fell from 141 to 122. That is one run each. It is still left out, since five workers that each send and `flush` would then wait over ten times as long.
+A sender that could say that it waits would remove that price.
+
+## The longer slack on a large host
+
+128 workers on 16 agents and 32 cores had a p99 of 5.9 to 13.9 ms, against 0.2.0's 1.2 to 3.7, and we suspected the slack of two slots. **That was mostly wrong.** The p99 follows what the hypervisor takes:
+
+| Cores stolen | Under 0.4 | 0.5 to 2 | 2.5 to 3.8 | 5.9 to 7.8 |
+|---|---|---|---|---|
+| 0.2.0 | 1.2 to 1.3 | 2.3 to 2.5 | 3.2, 3.6 | Not seen |
+| With the slack wherever no CPU is spare | Not seen | 2.0 to 2.3 | 5.0 | 5.8, 8.6 |
+| With no longer slack | 1.7, 1.9 | 2.6 | 4.9 | 5.6, 6.7 |
+| **With it only where at most two cores are idle** | 1.1 to 1.7 | 2.8 | 3.0 | Not seen |
+
+Sixteen busy loops at the lowest priority beside the load give 9 to 14 ms at will. The agents then see no room, and send a third of the frames. There the last rule gave 9.1, 9.4 and 13.8 (the last with 3.7 cores stolen) against
+9.5, 9.6 and 9.6. So it gains about 3%, which is near the noise. With the load held to 16 or 20 cores it gained nothing. It changes nothing on two cores.
