@@ -264,3 +264,7 @@ Four checks were wrong, and so was the simulator.
 | 5017841 on `2c5ecee`, 6000717 on `14295ec` | `feed age` | A keeper was truly marked `behind`, for up to 1.4 s, after a relay fell silent. The repair was that late; why is not known |
 | 5017817 on `2c5ecee` | `false state flag` | A worker was listed 0.3 s after a backlog that had waited through a cut was accepted. Not diagnosed |
 | Scarce 5504289 on `2c5ecee` | `no outcome` | With the fixes, a flood is still moving, but all of it expires unread, so the deadline does not move |
+| 7001612 | `no outcome` | A flood is still moving. The seed drew lanes of 14,087 bytes, which hold one of its messages a round trip |
+| 8000837 and 8001026 on `60ef192` | `false state flag`, `feed age` | Not diagnosed. In the first, the fleet file changed just after the worker's last message was queued |
+
+A core runs about 85 seeds a minute on a loaded host.

@@ -90,7 +90,7 @@ On six machines whose links of 2 Mbit/s were overfilled, 241 of 128,107 reliable
 |---|---|
 | Leave it out | Not built. If it is the best, a reliable answer would offer an older state as the newest, or none |
 | Make the answer unreliable | Not built. One slow machine would spoil the answer for every subject that it keeps, however far down the list |
-| **Leave it out if another is as good. Otherwise name it, in an answer that is not reliable** | Chosen |
+| **Leave it out if another is as good. Otherwise name it, in an answer that is not reliable** | Chosen. In five runs no reliable answer named a claim that had ended over 2 s before. But in that overload only 36% of answers are reliable, where 93% would be otherwise |
 
 ## Measured
 
