@@ -625,6 +625,11 @@ TEST_F(Freshness, AWorkerIsListedThoughANewEventWasLearnt) {
   expect_violations({Rule::new_state_is_not_listed});
 }
 
+TEST_F(Freshness, AWorkerIsListedWithAnUnknownAgeThoughANewEventWasLearnt) {
+  c.emplace_back(Unheard{at(2000), at(2000), kA, std::numeric_limits<std::int64_t>::max() / 1000});
+  expect_violations({Rule::new_state_is_not_listed});
+}
+
 TEST_F(Checker, AProcessPassesItsMemoryBound) {
   nth<Resident>(supervisor).peak_bytes = 101;
   expect_violations({Rule::memory_bound});

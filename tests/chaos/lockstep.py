@@ -112,6 +112,7 @@ class Run:
         self.rows = [self.row_of(q) for q in range(MODELLED)]
         self.restarts = [0] * MODELLED
         self.quiet = None
+        self.awaited = None
         self.calling = threading.Lock()
         threading.Thread(target=self.show_life, daemon=True).start()
 
@@ -125,7 +126,7 @@ class Run:
         while True:
             with self.calling:
                 for worker in self.workers:
-                    if worker.id != self.quiet:
+                    if worker.id not in (self.quiet, self.awaited):
                         worker.knows(0)
             time.sleep(0.02)
 
@@ -156,11 +157,14 @@ class Run:
 
     def wait_on_descriptor(self, worker, interest, take):
         """As an event loop would, which must be asked for calls even while its agent is down."""
+        # The descriptor asks only an idle worker for calls, so the other thread must make none.
+        self.awaited = worker.id
         heal_at = time.monotonic() + self.random.uniform(0, 0.4)
         while time.monotonic() < heal_at + PATIENCE:
             readable, _, _ = select.select([worker.fileno(interest)], [], [], SILENCE)
             self.findings.expect("fd_turns_readable", bool(readable), True, f"w{worker.id}")
             if result := take():
+                self.awaited = None
                 return result
             if time.monotonic() > heal_at:
                 self.agents.heal()

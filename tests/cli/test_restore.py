@@ -61,12 +61,25 @@ def test_a_version_that_is_older_by_its_stamp_is_replaced(shell):
     assert restore(shell, "foreign") == {"w0": "kept"}
 
 
-def test_nothing_is_restored_over_a_version_that_may_be_out_of_reach(shell):
-    shell.boot("--machines 3 --workers 6")
+def kill_all_but_the_first(shell):
     for machine in ["m1", "m2"]:
         shell.agents[machine].kill()
         shell.agents[machine].wait()
-    assert set(restore(shell, RELEASED / "snapshot", 4).values()) == {"failed"}
+
+
+def test_no_version_is_replaced_before_the_other_machines_are_missed(shell):
+    shell.boot("--machines 3 --workers 6")
+    shell.run("publish --as w0 new")
+    kill_all_but_the_first(shell)
+    expected = dict.fromkeys(STATES, "failed") | {"w0": "kept"}
+    assert restore(shell, RELEASED / "snapshot", 4) == expected
+    shell.until("fetch w0", 4)
+    assert shell.last.stdout == b"new"
+
+
+def test_nothing_is_restored_over_a_version_that_may_be_out_of_reach(shell):
+    shell.boot("--machines 3 --workers 6")
+    kill_all_but_the_first(shell)
     # Until it misses the others, m0 may still vouch for its own worker.
     shell.until("fetch w0", 4)
     assert set(restore(shell, RELEASED / "snapshot", 4).values()) == {"failed"}

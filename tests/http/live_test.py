@@ -105,11 +105,13 @@ def test_a_machine_that_is_scaled_in_is_excused_but_one_that_is_lost_is_not(page
         machines = tomllib.loads(fleet.file.read_text())["machines"]
         spare = [n for n in range(6) if not machines[f"m{n}"].get("witness")][-1]
         mark = [os.environ["HEARSAY"], "fleet", "mark", "optional", f"w{spare}", "-f", fleet.file]
-        subprocess.run(mark, check=True)
 
         def sees(*lines):
             page.until(lambda: all(one in scrape(fleet, "/metrics") for one in lines), str(lines))
 
+        # An agent that started after the change would have nothing to reload.
+        sees("\nhearsay_machines_heard 6\n")
+        subprocess.run(mark, check=True)
         worker = fleet.hearsay("receive", "--as", f"w{spare}")
         sees("\nhearsay_fleet_reloads_total 1\n")
         own = f'machine="m{spare}",cause="none"'

@@ -99,11 +99,15 @@ class FreshnessCheck {
 
   // An event that came well within the time listed must not have been learnt.
   void check_not_newer(const Life& asker, const Unheard& answer, const Life& subject) {
-    if (!history_.sound(answer.as_of - answer.listed_for, asker.summary.worker, answer.subject)) {
+    // An unknown age has no beginning, so it is judged by when it was given.
+    const bool is_unknown = answer.listed_for >= answer.as_of;
+    if (!history_.sound(answer.as_of - (is_unknown ? 0 : answer.listed_for), asker.summary.worker,
+                        answer.subject)) {
       return;
     }
     const Micros since =
-        convert(answer.answered - answer.listed_for, asker, subject).to + kAgeError;
+        is_unknown ? 0
+                   : convert(answer.answered - answer.listed_for, asker, subject).to + kAgeError;
     const Micros until = convert(answer.as_of, asker, subject).from - kSpreadTime;
     const std::span<const Knows> own = subject.readings_of(answer.subject);
     const auto before = std::ranges::lower_bound(own, since, {}, &Knows::asked);
