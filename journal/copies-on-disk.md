@@ -87,6 +87,8 @@ In the simulator (`whole_job --workers 1000 --rate 1000 --zones 3 --publish 4096
 - **A retired machine that has gone need not be counted.** Two seeds in 3,000 saved a version on three machines, retired one, and cut off the other two. The rest counted two away, and
   vouched for an older version. It now counts until some agent has found, by a complete survey, that no version lacks a copy. Surveys spread that finding, and
   a retired machine makes it itself before it is safe to stop. A first rule, a minute's doubt after any three retirements, kept moved workers from resuming in a chaos run.
+- **A machine that is owed nothing has caught up.** A fleet of one or two that had not yet read the larger file owed the added machines nothing, and kept two copies at most. When its machines then stopped,
+  the added ones counted fewer than three away, and said `empty`. An agent of so small a fleet now owes every machine that its file does not name.
 - **A retired machine should be shut out.** That is what lost its copies.
 
 ## What an independent audit found

@@ -184,6 +184,35 @@ TEST_F(SavedOnThree, AnOldDiskThatRefusesCopiesNeverCountsAsCaughtUp) {
   EXPECT_NE(metrics(2).copies_awaited, 0U);
 }
 
+class SavedOnTwo : public Saved {
+ protected:
+  SavedOnTwo() : Saved(make_fleet(2, 2)) {}
+};
+
+TEST_F(SavedOnTwo, AddedMachinesDoNotCatchUpBeforeTheFirstTwoKnowOfThem) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  Fleet fleet = rig.computers[0].fleet;
+  rig.workers.clear();
+  while (fleet.machines.size() < 5) fleet.machines.push_back(make_machine(fleet.machines.size()));
+  for (MachineId added = 2; added < 5; ++added)
+    ASSERT_TRUE(rig.add_computer(added, fleet).start_agent());
+  for (std::size_t added = 2; added < 5; ++added) await_serving(added);
+  rig.run_for(10 * kSecond);
+  cut_power(0);
+  cut_power(1);
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(require_version(fetch(2, 0)).error().code, Errc::out_of_reach);
+
+  install(fleet);
+  boot(0);
+  boot(1);
+  for (std::size_t machine = 0; machine < 5; ++machine)
+    ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(machine); }, 10 * kSecond));
+  cut_power(0);
+  cut_power(1);
+  EXPECT_EQ(fetch(2, 0).stamp, stamp);
+}
+
 TEST_F(Saved, RetiredMachinesHandOnAllTheirCopies) {
   const Stamp stamp = publish_and_wait(0, "precious");
   const std::set<std::size_t> retired = keeping();
@@ -237,6 +266,28 @@ TEST_F(Saved, RetiringOneOfThreeMissingKeepersDoesNotMakeTheirStateEmpty) {
   rig.run_for(15 * kSecond);
   for (const std::size_t machine : machines) cut_power(machine);
   EXPECT_EQ(require_version(fetch(asker, kMachines)).error().code, Errc::empty);
+}
+
+TEST_F(Saved, ThreeRetiredMachinesThatGoTooSoonAreMissedForAMinute) {
+  publish_and_wait(0, "precious");
+  const std::set<std::size_t> retired = keeping();
+  const std::size_t heir = a_machine_outside(retired);
+  Fleet fleet = rig.computers[0].fleet;
+  for (MachineEntry& machine : fleet.machines) {
+    machine.retired = retired.contains(machine.id);
+    machine.witness = !machine.retired;
+  }
+  for (WorkerEntry& worker : fleet.workers) {
+    if (!retired.contains(worker.machine)) continue;
+    worker.machine = static_cast<MachineId>(heir);
+    ++worker.moves;
+  }
+  for (const std::size_t machine : retired) cut_power(machine);
+  install(fleet);
+  rig.run_for(55 * kSecond);
+  EXPECT_EQ(require_version(fetch(heir, 0)).error().code, Errc::out_of_reach);
+  rig.run_for(6 * kSecond);
+  EXPECT_EQ(require_version(fetch(heir, 0)).error().code, Errc::empty);
 }
 
 TEST_F(Saved, AStoppingAgentHandsOnAVersionThatWasPublishedJustBefore) {

@@ -248,6 +248,8 @@ bool Replication::is_recounting(Store::Key key) const {
 
 bool Replication::owes(MachineId machine) const {
   static const Progress kNone;
+  // Under this fleet file, versions are saved with fewer copies than that machine would count on.
+  if (placement_.wanted() < kCopies && context_.fleet.machine(machine) == nullptr) return true;
   return std::ranges::any_of(store_.versions(), [&](const auto& entry) {
     const auto found = progress_.find(entry.first);
     const Progress& progress = found != progress_.end() ? found->second : kNone;
