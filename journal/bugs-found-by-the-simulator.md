@@ -257,12 +257,23 @@ Four checks were wrong, and so was the simulator.
 | `no outcome`, scarce 5500299 | A flood outlasts the run on a lane of 6,000 bytes | In scarce runs only, the deadline moves by up to 10 s while a message is received every 250 ms |
 | | A sample of the CPU passed the corrected clock for the system's. After a hidden pause an agent's time so went back and forth, and its links kept failing | It passes the system's |
 
+Of the failures about saved state, two were wrong answers. None was a loss that promise 8 rules out.
+
+| Found by | What went wrong | Fix |
+|---|---|---|
+| `missed state`, 5001767 on `2c5ecee` | A machine that was added to a fleet of two counted as caught up before the two had read of it. Three such machines could say `empty` of a saved state | It is owed copies until they have |
+| `missed state`, scarce 6500259 on `14295ec` | A worker moved away and back, and its old mailbox answered for it | `de59bba` |
+| `lost state`, 6004030 and 7001579 | The check was wrong. Three or more retired machines went before they were safe to stop, so the rest were rightly unsure for a minute | It then checks the versions at once, and everything after that minute |
+| `missed state`, 8000494 on `60ef192` | The check was wrong. A fleet of three shrank to two, the retired machine handed its copies on, and both disks were then lost | That is a fleet of two from the retirement, not only once the machine has gone |
+| `unsynced state`, 6004708 and 7001322 | The check was wrong. It expected a further copy before the agent had read the larger fleet file | It goes by the agent's own count |
+
 **Open.** None of these lost a message.
 
 | Seed | Check | What is known |
 |---|---|---|
 | 5017841 on `2c5ecee`, 6000717 on `14295ec` | `feed age` | A keeper was truly marked `behind`, for up to 1.4 s, after a relay fell silent. The repair was that late; why is not known |
 | 5017817 on `2c5ecee` | `false state flag` | A worker was listed 0.3 s after a backlog that had waited through a cut was accepted. Not diagnosed |
+| Scarce 5501192 on `2c5ecee` | `missed state` | Two disks were damaged, and a retired machine stopped before it had handed its copies on. Promise 8 counts three losses, but the check counts the last only once the machine has gone for good |
 | Scarce 5504289 on `2c5ecee` | `no outcome` | With the fixes, a flood is still moving, but all of it expires unread, so the deadline does not move |
 | 7001612 | `no outcome` | A flood is still moving. The seed drew lanes of 14,087 bytes, which hold one of its messages a round trip |
 | 8000837 and 8001026 on `60ef192` | `false state flag`, `feed age` | Not diagnosed. In the first, the fleet file changed just after the worker's last message was queued |

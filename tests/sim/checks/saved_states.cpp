@@ -5,6 +5,9 @@
 namespace hearsay::sim {
 namespace {
 
+// Retired machines that may have all of a version's copies are missed for this long.
+constexpr Time kRetiredAreMissed = 60 * kSecond;
+
 // Whether a power loss now would leave that version, or a later one, on the computer.
 bool has_synced(const Computer& computer, WorkerId subject, Stamp stamp) {
   constexpr std::size_t kSubjectAt = 20;
@@ -26,7 +29,18 @@ std::size_t States::disks_lost_since(Time instant) const {
 }
 
 bool States::must_survive(const Version& version) const {
-  return disks_lost_since(version.published_at) < version.copies;
+  const std::size_t lost = disks_lost_since(version.published_at);
+  // A machine that is retired from a fleet of three hands its copy on to the other two alone.
+  const auto has_left_it_to_the_lost = [&](const Computer& one) {
+    const auto own_loss = disks_lost_at_.find(one.index());
+    const bool is_counted =
+        own_loss != disks_lost_at_.end() && own_loss->second >= version.published_at;
+    return !is_counted && one.fleet.machine(one.machine())->retired &&
+           std::cmp_greater_equal(
+               lost, std::ranges::count(one.fleet.machines, false, &MachineEntry::retired));
+  };
+  return lost < version.copies &&
+         (lost == 0 || std::ranges::none_of(site_.computers, has_left_it_to_the_lost));
 }
 
 void States::copied(const Lifetime& life, Stamp stamp) {
@@ -70,6 +84,15 @@ void States::check_nothing_missed(const Computer& asker, const Fetch& fetch, con
 }
 
 void States::require_survivors(const Fleet& fleet) {
+  if (left_early_at_.size() >= kCopies) {
+    check_snapshot(fleet, true);
+    const Time due = left_early_at_.back() + kRetiredAreMissed + kSilence;
+    timeline_.run_for(std::max<Time>(0, due - timeline_.now()));
+  }
+  check_snapshot(fleet, false);
+}
+
+void States::check_snapshot(const Fleet& fleet, bool may_be_unsure) {
   const auto is_member = [&](const Computer& computer) {
     return computer.serving() && !fleet.machine(computer.machine())->retired;
   };
@@ -83,7 +106,8 @@ void States::require_survivors(const Fleet& fleet) {
   Fetch fetch{{*asker, subjects}, 0, timeline_.now()};
   const auto check = [&](const State& state) {
     check_fetched(*asker, fetch, state);
-    if (state.out_of_reach) violate("lost state", "w{} is out of reach at peace", state.worker);
+    if (state.out_of_reach && !may_be_unsure)
+      violate("lost state", "w{} is out of reach at peace", state.worker);
     if (state.stamp.known() && state.copies < wanted)
       violate("copies", "w{} at {} has {} copies", state.worker, state.stamp, state.copies);
     for (const auto& [stamp, version] : versions_[state.worker]) {

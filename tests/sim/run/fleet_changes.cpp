@@ -144,6 +144,7 @@ void Faults::scrap_by(Computer& computer, Time deadline, const std::function<voi
   // A smaller fleet than that keeps fewer copies.
   const bool are_all_kept = is_safe && active_machines().size() >= 3;
   if (!are_all_kept) cluster_.judge.states.disk_lost(computer);
+  if (!is_safe) cluster_.judge.states.left_early();
   cluster_.scrap(computer);
   then();
 }
