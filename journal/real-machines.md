@@ -83,14 +83,14 @@ An earlier set of 500 machines ran `9e79550`, once each. With the default grid o
 There 1.5 times the load from a cold start gave 54 ms and 34,106 refusals. Raised 5 s after the start, at `6dff493`, it gave 25 ms and none. At 3 times the fleet carried 23.8 million messages a second, but its
 queues grew: the p99 passed 4 s and 701,440 sends were refused. The agent's cost a message falls with load (16.5, 12.2 and 10.0 µs), so much of it is for each frame and tick.
 
-On the stand-in (125 machines of 32 workers), untrained builds along the way had p99s of 66, 50, 52, 52 and 54, beside `d4d7cd7`'s 167 and 240. The last build has not run there.
+On the stand-in (125 machines of 32 workers), untrained builds along the way had p99s of 66, 50, 52, 52 and 54, beside `d4d7cd7`'s 167 and 240.
 
 ### What did not work
 
 **Pacing resuming lanes by rounds did not mend a third's return.** The healthy pairs' worst second went from 669 to 634 ms, within the noise, and all was normal after 4.0 s instead of 5.0. That is one run each,
-on different machines, and the cube came in between. The worst seconds are the first three after the return. A cold start of the whole fleet looks the same, so our next guess is the cost of new sessions and links, not the backlog.
+on different machines, and the cube came in between. The worst seconds are the first three after the return. A cold start of the whole fleet looks the same, so our next guess was the cost of new sessions and links. [That was wrong too](#a-return-on-the-stand-in).
 
-**Rows stay stale after a large return.** The stalest was 17 s after a fifth or a third, and 0.8 s after 4%. With 48 simulated machines it was 1.0 s, so we have no small reproduction.
+**Rows stay stale after a large return.** The stalest was 17 s after a fifth or a third, and 0.8 s after 4%. With 48 simulated machines it was 1.0 s. It took [216 to find the cause](knowledge-at-a-return.md).
 
 **Ticks can leave one machine behind.** Two of three runs with ticks had a slowest message of 9 and 12 s. In the second, one machine had a p99 of 9 s and the next worst 47 ms. It was not among the five that lost most CPU, and it logged nothing.
 
@@ -98,3 +98,49 @@ on different machines, and the cube came in between. The worst seconds are the f
 
 On 125 machines, the first check failed eight rules. We had declared the last 25 s sound, but the faults had begun 35 s late, so that window held the split. Judged from 5 s after the last heal, the same record
 passed every rule, with 2,089 checks of `healthy_channels_move`. It predates the fixes that [the audit](copies-on-disk.md#what-an-independent-audit-found) led to.
+
+## The stand-in, in turn
+
+Trained `2c5ecee` against `d4d7cd7`, with the same seeds. Messages alone, in one zone, had a p99 of 44.7, so the whole job is 1.06 to 1.21 times that.
+
+| Seed | p99, ms | `d4d7cd7` | Ratio | Slowest | `d4d7cd7` | Agent, µs | `d4d7cd7` |
+|---|---|---|---|---|---|---|---|
+| 21 | 47.4 | 156 | 0.30 | 185 | 3,423 | 20.1 | 31.1 |
+| 22 | 50.4 | 192 | 0.26 | 206 | 7,785 | 20.4 | 32.1 |
+| 23 | 54.3 | 157 | 0.35 | 327 | 4,832 | 20.4 | 32.6 |
+
+The p99 of single seconds alternates between about 35 and 55 ms, also for messages alone, and so does the p99.99. Seconds hold two and three starts of an interval in turn, which may be all of it. A profile folded on two seconds showed nothing else.
+
+## A return on the stand-in
+
+We profiled three machines that stayed up, by half seconds, while a third lost power and came back. Sessions, links and routes were small. Each restart makes the agent look at every open channel, which we had blamed: that is 11 ms in all.
+Scheduling the 43,000 channels that had waited is 46 ms. But differences had risen sixfold and bulletins tenfold, [which was then mended](knowledge-at-a-return.md).
+
+| Build | Worst second during, ms | After | Back to normal, s | Stalest row, s |
+|---|---|---|---|---|
+| `2c5ecee`, with the profiler on three machines and `status` polled on thirteen | 200 | 358 | 3.6 | 16.4 |
+| `239121f`, on other machines | 246, 414, 1,322 | 248, 263, 418 | 4.8, 3.6, 4.0 | 0.9, 0.9, 0.9 |
+
+The rows are clearly mended. The gain after the return is likely, but within the noise of different hosts. The loss did not get better, though the simulator had halved its differences.
+In the third run one receiver was seconds behind from 4 s before the loss, with no fault and no ticks. So larger grants of room have not ended that.
+
+## On 1,000 one-core machines
+
+`239121f`, in three zones. `d4d7cd7` had a p99 of 12 s there under another driver, and 78,000 healthy messages failed. It did not run in turn. Now the p99 is 72 ms, the median machine is 44% busy, and none failed.
+A cycle of slots takes 30 ms, which is most of the p50 of 33. So the goal of 40 needs shorter cycles, and not less work.
+
+A scattered cut is the worst fault here. Nine seconds after the heal, the p99 of single seconds was still between 170 and 410 ms, with cycles of up to 60 ms. Our guess is that machines which were throttled keep their halved frames for too long.
+
+**The recorded run failed.** Of the 8,671 stalls that it listed, half were at twelve receivers, and every `unknown` was at one of five. The load gives 40 workers 15 times the usual traffic, which is 20,000 messages a second, and we take those for the slow ones.
+With ticks and a journal to write, one core has little left to work off 7 s of backlog. The same script passed on 64 machines, where rows are a twelfth as long. We had no counters from those agents, and no small reproduction.
+The next step is one such receiver on one core, with 4,000 ids and ticks, profiled while it is behind.
+
+The checker first failed a third rule, `new_state_is_not_listed`, 117 times. The cases that it printed were agents 2 s after their boot, which had yet to hear 286 machines and gave those workers an unknown age. That age wrapped an unsigned time, so the rule
+was applied 40 s before its window. Mended, it finds nothing to judge. The record has no causes for those entries, so that they said `machine_unheard` is only inferred from the agents' logs.
+
+`keepers_keep_up` compares every answer with every keeper, 166 million times here. One process had not finished after ten minutes, so we split the askers among twelve.
+
+## One swamped host
+
+With 4,000 workers and 500 agents on 32 cores, at 50 messages a second, `d4d7cd7` had a p50 of 0.12 s, a p99 of 2.0 s and 7,134 false flags, in one run. This version has 0 to 2 false flags, but a p50 of 0.15 to 0.85 s and a p99 of 3 to 11 s in its last four runs.
+Three earlier ones had a p50 of 4.5 to 10.8 s. Both profiles missed the measured window, so the cause is not known.
