@@ -15,13 +15,6 @@ void demand(Timeline& timeline, std::string_view check, Time limit,
   violate(check, "{}", *complaint());
 }
 
-constexpr Time kScarceRoundTrip = 250 * kMillisecond;
-
-bool has_scarce_lanes() {
-  const char* planted = secure_getenv("HEARSAY_PLANT");
-  return planted != nullptr && std::string_view(planted) == "scarce";
-}
-
 void run(Cluster& cluster, Faults& faults) {
   Timeline& timeline = cluster.site.timeline;
   Judge& judge = cluster.judge;
@@ -61,15 +54,12 @@ void run(Cluster& cluster, Faults& faults) {
   judge.states.stop_fetching();
   const auto unsettled = [&] { return judge.messages.unsettled(cluster.fleet); };
   timeline.run_until([&] { return !unsettled(); }, timeout + kSecond, kStride);
-  // Outcomes can come no faster than their sender empties its record, or than a scarce lane, which
-  // holds one large message a round trip, carries a flood. Even so they must end.
-  const auto is_moving = [&] {
-    return timeline.now() - judge.messages.full_record_read_at() <= 2 * kStride ||
-           (has_scarce_lanes() &&
-            timeline.now() - judge.messages.last_received_at() <= kScarceRoundTrip);
-  };
+  // Outcomes can come no faster than their sender empties its record. Even so they must end.
   const Time last_chance = timeline.now() + 10 * kSecond;
-  while (unsettled() && timeline.now() < last_chance && is_moving()) timeline.run_for(kStride);
+  while (unsettled() && timeline.now() < last_chance &&
+         timeline.now() - judge.messages.full_record_read_at() <= 2 * kStride) {
+    timeline.run_for(kStride);
+  }
   demand(timeline, "no outcome", 0, unsettled);
   demand(timeline, "no outcome", timeout + kSecond, [&] { return cluster.leftover(); });
   Audit audit = judge.start_audit();
