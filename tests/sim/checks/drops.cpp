@@ -18,10 +18,11 @@ void Messages::expires(const MessageId& id, Time lifetime) {
 
 void Messages::purged(const Lifetime& reader, WorkerId sender, Time before) {
   timeline_.trace("{} is purged of w{} up to {:.6f}", reader.label(), sender, seconds(before));
+  Time& until = purged_before_[{sender, reader.worker}];
+  until = std::max(until, before + kMillisecond);
   for (auto& [ends, way] : channels_) {
     if (ends.second != reader.worker || (sender != Purges::kAnySender && sender != ends.first))
       continue;
-    way.purged_before = std::max(way.purged_before, before + kMillisecond);
     if (before < timeline_.now()) continue;
     // The reader's machine may not have heard of a sender that was just added.
     if (reader.mailbox_file->size() < Mailbox::bytes(reader.geometry, ends.first + 1U)) continue;
@@ -45,11 +46,12 @@ void Messages::check_not_dropped(const SentMessage& message) {
 
 // Whether expiry or a purge explains the failure.
 bool Messages::was_dropped(const SentMessage& message, Fate fate) {
-  const Channel& way = channel(message.id);
   if (fate == Fate::unknown) return false;
+  const Time purged_before = std::max(purged_before_[{message.id.sender, message.id.receiver}],
+                                      purged_before_[{Purges::kAnySender, message.id.receiver}]);
   const Time early = kMostEarly + (message.expires_at - message.sent_at) / 500;
   const bool dropped =
-      timeline_.now() >= message.expires_at - early || message.sent_at < way.purged_before;
+      timeline_.now() >= message.expires_at - early || message.sent_at < purged_before;
   tally_.dropped += dropped ? 1 : 0;
   return dropped;
 }

@@ -123,7 +123,6 @@ void Messages::judge_last_arrival(const Lifetime& life, const PlainRow& before, 
 void Messages::received(Lifetime& reader, const Message& message) {
   const MessageId& id = message.id;
   timeline_.trace("{} receives {}", reader.label(), label(id));
-  last_received_at_ = timeline_.now();
   SentMessage* sent = id.receiver == reader.worker ? find(id) : nullptr;
   if (sent == nullptr) violate("invented", "{} was received but never sent", label(id));
   if (sent->reader != nullptr) violate("duplicate", "{} was received twice", label(id));

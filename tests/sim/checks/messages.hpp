@@ -53,7 +53,6 @@ class Messages {
   void reported(const Lifetime& life, const std::vector<Outcome>& outcomes);
   // When a sender last read as many runs of one channel's outcomes as its record holds.
   [[nodiscard]] Time full_record_read_at() const { return full_record_read_at_; }
-  [[nodiscard]] Time last_received_at() const { return last_received_at_; }
   // It has acted on the failures that it was given: all, or only its own.
   void lived_on(const Lifetime& life, Inherit inherit);
   void closed(const Lifetime& life);
@@ -70,7 +69,6 @@ class Messages {
     std::map<Incarnation, std::deque<SentMessage>> sent;
     std::vector<SentMessage*> reads;  // In the order in which they were received.
     std::vector<SentMessage*> unconfirmed;
-    Time purged_before = 0;
     std::map<const Lifetime*, Mark> purged_through;  // By reader.
 
     [[nodiscard]] bool idle() const {
@@ -102,13 +100,14 @@ class Messages {
   Lives& lives_;
   Health& health_;
   std::map<std::pair<WorkerId, WorkerId>, Channel> channels_;
+  // By sender, or any, and receiver. An order also covers a channel that is first used just after.
+  std::map<std::pair<WorkerId, WorkerId>, Time> purged_before_;
   std::map<const Lifetime*, Sender> senders_;
   struct AgentRecord {
     Complaint taught;
   };
   std::map<std::pair<std::size_t, Time>, AgentRecord> agents_;  // By computer and start.
   Time full_record_read_at_ = 0;
-  Time last_received_at_ = 0;
 };
 
 inline std::string label(const MessageId& id) {
