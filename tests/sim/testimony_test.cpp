@@ -122,6 +122,24 @@ TEST_F(Grounds, AWorkerThatSendsIsHeardAtAnyResolution) {
   }
 }
 
+// Its sender is told `unknown`, often before the agent's next look at what is in flight.
+TEST_F(Grounds, AMessageIsHeardThoughItsReceiverIsRetiredBeforeWordGoesBack) {
+  for (Time phase = 0; phase < 25 * kMillisecond; phase += 6 * kMillisecond) {
+    boot();
+    rig->run_for(phase);
+    ASSERT_TRUE(rig->send(0, 1, as_bytes("x")));
+    ASSERT_TRUE(
+        rig->run_until([&] { return rig->endpoint(1).knows(0).known(); }, kSecond, kStep / 200));
+    Fleet fleet = rig->computers[1].fleet;
+    fleet.workers[1].retired = true;
+    rig->workers[1].reset();
+    rig->computers[1].install(fleet);
+    rig->run_for(300 * kMillisecond);
+    EXPECT_FALSE(rig->run_until([&] { return entry(Silence::state).has_value(); }, kSecond / 2))
+        << phase;
+  }
+}
+
 TEST_F(Grounds, AWorkerThatOnlyPublishesIsHeard) {
   boot();
   const auto publish = [&] {

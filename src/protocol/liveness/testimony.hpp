@@ -20,6 +20,9 @@ class Testimony {
   bool note_departure(Stamp stamp, Time sent_at);
   // Its state was heard, no earlier than `after` and no later than now.
   void note_heard(Time after);
+  // Messages in flight were given up with no word of whether they were accepted. The next look at
+  // its channels will not find them, and may be the first since they left.
+  void note_given_up() { heard_before_ = heard_before(); }
   // The newest of its versions that is saved.
   void note_saved(Stamp version);
 
