@@ -156,6 +156,22 @@ TEST_F(Keepers, OneThatATableLeftOutReturnsWhenTheBetterOnesDie) {
   EXPECT_TRUE(freshest(4, 0).coverage.reliable);
 }
 
+// Only machine 4 hears of the seventh keeper before it hears that another has let go.
+TEST_F(Keepers, OneReturnsThoughItsOwnMachineNeverLeftItOut) {
+  for (const WorkerId keeper : {1, 2, 3, 6, 7, 8}) hand_over(0, keeper);
+  rig.require_delivery(0, 9);
+  rig.run_for(kDeadDue);
+  for (std::size_t other = 0; other < 4; ++other) rig.cut(rig.computers[4], rig.computers[other]);
+  ASSERT_TRUE(hold(8, 0, {}));
+  ASSERT_TRUE(hold(9, 0, rig.endpoint(9).knows(0)));
+  rig.run_for(kLiveDue);
+  for (std::size_t other = 0; other < 4; ++other) rig.mend(rig.computers[4], rig.computers[other]);
+  rig.run_for(2 * kSecond);
+  for (const WorkerId keeper : {2, 3, 6, 7, 9}) ASSERT_TRUE(hold(keeper, 0, {}));
+  rig.run_for(kDeadDue);
+  EXPECT_EQ(keepers(4, 0), Ids{1});
+}
+
 TEST_F(Keepers, ARunnerUpIsOffTheMachinesOfTheSubjectAndTheWinner) {
   for (const WorkerId keeper : {2, 5, 10, 15, 1, 6, 11, 16}) hand_over(0, keeper);
   rig.run_for(kDeadDue);

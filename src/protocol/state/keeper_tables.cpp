@@ -5,13 +5,14 @@ namespace {
 
 // For the keepers that a table left out to see that there is room, and to be heard.
 constexpr Time kRefillTime = 3 * kSecond / 2;
+// One for each claim that can overtake a release. With more keepers, every table is crowded.
+constexpr std::size_t kMostSpares = 2;
 
-// Adds to a table that is in order, and returns the stamp of any keeper that this leaves out. The
-// first to go is one that cannot be asked now. The best for each incarnation and the best outsider
-// go last.
+// Adds to a table that is in order, and returns any keeper that this leaves out. The first to go is
+// one that cannot be asked now. The best for each incarnation and the best outsider go last.
 template <class IsLive, class MachineOf>
-Stamp insert_keeping(std::vector<Keeping>& table, std::size_t capacity, const Keeping& fresh,
-                     MachineId home, IsLive is_live, MachineOf machine_of) {
+Keeping insert_keeping(std::vector<Keeping>& table, std::size_t capacity, const Keeping& fresh,
+                       MachineId home, IsLive is_live, MachineOf machine_of) {
   table.reserve(table.size() + 1);
   table.insert(std::ranges::find_if(table, [&](const Keeping& one) { return fresh.beats(one); }),
                fresh);
@@ -27,7 +28,7 @@ Stamp insert_keeping(std::vector<Keeping>& table, std::size_t capacity, const Ke
   for (std::size_t place = 1; place < table.size(); ++place) {
     if (worth(place) <= worth(loser)) loser = place;
   }
-  const Stamp left_out = table[loser].stamp;
+  const Keeping left_out = table[loser];
   table.erase(table.begin() + static_cast<std::ptrdiff_t>(loser));
   return left_out;
 }
@@ -50,7 +51,37 @@ bool KeeperTables::has_ended(const Keeping& held) const {
          (held.incarnation == life.incarnation && life.phase != Phase::running);
 }
 
+// Claims of this machine's workers are not set aside: `KeeperFeed` must see them return.
+void KeeperTables::set_aside(WorkerId subject, const Keeping& held) {
+  if (!held.stamp.known() || roster_.machine_of(held.keeper) == context_.self) return;
+  std::vector<Keeping>& spares = spares_[subject];
+  if (spares.size() < kMostSpares) return spares.push_back(held);
+  Keeping& worst = *std::ranges::max_element(spares, &Keeping::beats);
+  if (held.beats(worst)) worst = held;
+}
+
+void KeeperTables::bring_back(WorkerId subject) {
+  const auto found = spares_.find(subject);
+  if (found == spares_.end()) return;
+  const auto is_free = [&](const Keeping& one) { return !one.stamp.known() || has_ended(one); };
+  std::vector<Keeping>& spares = found->second;
+  while (!spares.empty() &&
+         std::ranges::any_of(context_.view.keepers(subject).peek().ranked, is_free)) {
+    const auto best = std::ranges::min_element(spares, &Keeping::beats);
+    const KeeperClaim claim{subject, *best};
+    spares.erase(best);
+    place(claim);
+  }
+  if (spares.empty()) spares_.erase(found);
+}
+
 void KeeperTables::place(const KeeperClaim& claim) {
+  if (const auto found = spares_.find(claim.subject); found != spares_.end()) {
+    std::erase_if(found->second, [&](const Keeping& held) {
+      return has_ended(held) ||
+             (held.keeper == claim.kept.keeper && held.incarnation <= claim.kept.incarnation);
+    });
+  }
   Seqlock<KeeperTable>& table = context_.view.keepers(claim.subject);
   scratch_.clear();
   for (const Keeping& held : table.peek().ranked) {
@@ -61,10 +92,12 @@ void KeeperTables::place(const KeeperClaim& claim) {
   }
   Stamp left_out;
   if (claim.kept.stamp.known() && !has_ended(claim.kept)) {
-    left_out = insert_keeping(
+    const Keeping loser = insert_keeping(
         scratch_, KeeperTable::kCapacity, claim.kept, placement_.home_of(claim.subject),
         [&](const Keeping& one) { return roster_.is_alive(one.keeper, one.incarnation); },
         [&](const Keeping& one) { return roster_.machine_of(one.keeper); });
+    left_out = loser.stamp;
+    set_aside(claim.subject, loser);
     if (left_out.known() && !is_crowded_[claim.subject]) {
       is_crowded_[claim.subject] = true;
       crowded_.push_back(claim.subject);
@@ -81,6 +114,7 @@ void KeeperTables::place(const KeeperClaim& claim) {
 // The wait for a refill begins only once the table is worse than what it left out.
 void KeeperTables::review_crowded() {
   for (const WorkerId subject : crowded_) {
+    bring_back(subject);
     Seqlock<KeeperTable>& table = context_.view.keepers(subject);
     const auto is_good_enough = [&](const Keeping& one) {
       return one.stamp >= table.peek().left_out && roster_.is_alive(one.keeper, one.incarnation);

@@ -2,6 +2,8 @@
 // in the view, for `freshest`.
 #pragma once
 
+#include <unordered_map>
+
 #include "protocol/state/placement.hpp"
 
 namespace hearsay {
@@ -28,6 +30,8 @@ class KeeperTables {
   [[nodiscard]] std::span<const WorkerId> crowded() const { return crowded_; }
 
  private:
+  void set_aside(WorkerId subject, const Keeping& held);
+  void bring_back(WorkerId subject);
   [[nodiscard]] bool has_ended(const Keeping& held) const;
 
   Context& context_;
@@ -36,6 +40,9 @@ class KeeperTables {
   std::vector<WorkerId> crowded_;
   std::vector<bool> is_crowded_;
   std::vector<Keeping> scratch_;
+  // By subject, the best claims that were left out. A keeper's machine repeats a claim only if its
+  // own table was crowded, and it may have heard of a release before the claim that crowded this.
+  std::unordered_map<WorkerId, std::vector<Keeping>> spares_;
 };
 
 }  // namespace hearsay
