@@ -246,6 +246,8 @@ Those about saved state are in [copies on disk](copies-on-disk.md). Each fix was
 | `feed age`, 5002087 | A keepers' log grew as fast as its pages came | [Pages are joined to the pieces](feeds.md) |
 | `stale freshest`, scarce 5501328 | A session's reset lost the last nomination, and a lesser claim then began the hold-off again | A reset nominates again |
 | `blamed`, 7711278 on `0783ddd` | An agent answered the request of a process that was long gone, and called it stalled until the next tick | It looks for the process first. Not replayed |
+| `false state flag`, 8000837 on `60ef192` | A receiver was retired just after accepting a message. The message ended as `unknown` before its agent's next look at what was in flight, so its sender counted as unheard | Giving up counts as that look |
+| `stale keeper`, 7710260 on `2c5ecee` | One machine heard of a seventh keeper 2 ms before a release, and left the worst out for good. That keeper's own machine had seen no crowd, so it never claimed again | [A table keeps two spares](kept-state.md#what-was-wrong-at-first) |
 
 Four checks were wrong, and so was the simulator.
 
@@ -254,7 +256,7 @@ Four checks were wrong, and so was the simulator.
 | `short age`, 8438, 5003200 and 5005086 | It missed a save in the step that started a successor | It looks at the predecessor in that step |
 | `news`, scarce 5500757 | It put a merge down to the last letter, when the agent had died before queueing the next | That bound is left out for the step in which an agent dies |
 | `stale freshest`, 5002260 and 5007667 | An age may be too long by its message's time on the way. What a query taught crosses two ways, not one | It allows the time that the message really took, and 50 ms for each way |
-| `no outcome`, scarce 5500299 | A flood outlasts the run on a lane of 6,000 bytes | In scarce runs only, the deadline moves by up to 10 s while a message is received every 250 ms |
+| `needless failure`, 8004637 on `60ef192` | It noted a purge only on channels that had been used. A channel's first message arrived within the order's last millisecond | It notes the order itself, with the same bound |
 | | A sample of the CPU passed the corrected clock for the system's. After a hidden pause an agent's time so went back and forth, and its links kept failing | It passes the system's |
 
 Of the failures about saved state, two were wrong answers. None was a loss that promise 8 rules out.
@@ -274,8 +276,9 @@ Of the failures about saved state, two were wrong answers. None was a loss that 
 | 5017841 on `2c5ecee`, 6000717 on `14295ec` | `feed age` | A keeper was truly marked `behind`, for up to 1.4 s, after a relay fell silent. The repair was that late; why is not known |
 | 5017817 on `2c5ecee` | `false state flag` | A worker was listed 0.3 s after a backlog that had waited through a cut was accepted. Not diagnosed |
 | Scarce 5501192 on `2c5ecee` | `missed state` | Two disks were damaged, and a retired machine stopped before it had handed its copies on. Promise 8 counts three losses, but the check counts the last only once the machine has gone for good |
-| Scarce 5504289 on `2c5ecee` | `no outcome` | With the fixes, a flood is still moving, but all of it expires unread, so the deadline does not move |
+| Scarce 5500299 and 5504289 on `2c5ecee` | `no outcome` | A flood is still moving, on a lane of 6,000 bytes. For a while the deadline moved by up to 10 s in scarce runs. That only loosened the check, and was taken back |
 | 7001612 | `no outcome` | A flood is still moving. The seed drew lanes of 14,087 bytes, which hold one of its messages a round trip |
-| 8000837 and 8001026 on `60ef192` | `false state flag`, `feed age` | Not diagnosed. In the first, the fleet file changed just after the worker's last message was queued |
+| 8001026 on `60ef192` | `feed age` | Four machines form a square, and one link is cut. For over a second, the far corner's routes offered only the relay beside the cut, so each resend of the repair went there. That relay suspected its link after 0.3 s, but had no way on except back. Why the routes did not change is not known |
+| 8004875 on `60ef192` | `stale row` | A machine lacked the landmark of a busy row's report. It did not ask, since its row was only 2.4 s older, and the next report for all came 2.8 s later. So the row was 5.2 s old, and said so. Asking once such a row is 4.5 s old should mend it, but what that costs a large fleet is not measured |
 
 A core runs about 85 seeds a minute on a loaded host.

@@ -31,7 +31,7 @@ a lane that was idle, so a 200 KB message took 160 to 200 ms in place of 60. A l
 
 A lane that was bound by memory and not by its window did not ask for a prompt acknowledgement, and so waited 25 ms for each. It asks now. That was
 what made the simulator's lanes of 6,000 bytes too slow, so they are back.
-One of 600 scarce seeds missed its deadline for outcomes (4200226 at `fd429b0`), which now moves by up to 10 s while such lanes carry messages. Nothing was stuck in it: such a lane holds one large message, a round trip takes 85 ms in the
+One of 600 scarce seeds still misses its deadline for outcomes (4200226 at `fd429b0`). Nothing is stuck in it: such a lane holds one large message, a round trip takes 85 ms in the
 longest slots, and a flood of 332 outlasts the run.
 
 ## When a link is down
