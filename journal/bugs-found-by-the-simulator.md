@@ -267,7 +267,7 @@ Of the failures about saved state, two were wrong answers. None was a loss that 
 | `missed state`, scarce 6500259 on `14295ec` | A worker moved away and back, and its old mailbox answered for it | `de59bba` |
 | `lost state`, 6004030 and 7001579 | The check was wrong. Three or more retired machines went before they were safe to stop, so the rest were rightly unsure for a minute | It then checks the versions at once, and everything after that minute |
 | `missed state`, 8000494 on `60ef192` | The check was wrong. A fleet of three shrank to two, the retired machine handed its copies on, and both disks were then lost | That is a fleet of two from the retirement, not only once the machine has gone |
-| `unsynced state`, 6004708 and 7001322 | The check was wrong. It expected a further copy before the agent had read the larger fleet file | It goes by the agent's own count |
+| `unsynced state`, 6004708 and 7001322 | The check was wrong. It expected a further copy before the agent had read the larger fleet file | The simulator notes whether any agent has read it |
 
 **Open.** None of these lost a message.
 

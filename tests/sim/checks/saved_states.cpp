@@ -47,10 +47,8 @@ void States::copied(const Lifetime& life, Stamp stamp) {
   Version& version = versions_[life.worker][stamp];
   const auto machines =
       std::ranges::count(life.computer->fleet.machines, false, &MachineEntry::retired);
-  // Its agent may not have read the newest fleet file yet.
-  const bool has_old_file =
-      std::cmp_less(life.computer->view()->header->pulse.load().machines, machines);
-  const bool may_be_fewer = has_old_file || life.computer->fleet_read_at > version.published_at ||
+  const bool may_be_fewer = life.computer->has_unread_fleet ||
+                            life.computer->fleet_read_at > version.published_at ||
                             health_.standing(*life.computer).since() > timeline_.now() - kRecovery;
   version.copies = std::min<std::size_t>(kCopies, may_be_fewer ? 1 : machines);
   version.saved_at = timeline_.now();

@@ -89,6 +89,7 @@ Result<> AgentProcess::offer(const Fleet& fleet) {
 void AgentProcess::take_up_fleet() {
   if (!std::exchange(fleet_changed_, false)) return;
   computer_.fleet_read_at = timeline_.now();
+  computer_.has_unread_fleet = false;
   const Result<> taken = offer(computer_.fleet);
   if (!taken) {
     timeline_.trace("c{} refuses its fleet file: {}", computer_.index(), taken.error().message());

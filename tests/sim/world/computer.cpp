@@ -89,6 +89,7 @@ Result<> Computer::start_agent() {
   timeline.trace("c{} starts the agent of m{}", index(), machine());
   agent_ = std::make_unique<AgentProcess>(*this);
   agent_started_at = fleet_read_at = timeline.now();
+  has_unread_fleet = false;
   Result<> started = agent_->start();
   if (!started) {
     agent_.reset();
@@ -129,6 +130,7 @@ void Computer::pause_agent(bool paused) {
 
 void Computer::install(Fleet fleet_file) {
   fleet = std::move(fleet_file);
+  has_unread_fleet = true;
   if (agent_) agent_->note_new_fleet();
   wake_agent();
 }

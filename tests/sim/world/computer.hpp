@@ -72,6 +72,8 @@ class Computer {
   Time booted_at = 0;
   Time agent_started_at = 0;
   Time fleet_read_at = 0;  // By its agent.
+  // No agent has read the file since it was installed.
+  bool has_unread_fleet = false;
 
   // After each batch of calls into the node, also one that the agent did not survive.
   std::function<void()> on_step = [] {};
