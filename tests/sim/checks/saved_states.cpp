@@ -31,13 +31,19 @@ std::size_t States::disks_lost_since(Time instant) const {
 bool States::must_survive(const Version& version) const {
   const std::size_t lost = disks_lost_since(version.published_at);
   // A machine that is retired from a fleet of three hands its copy on to the other two alone.
+  const auto is_lost = [&](const Computer& one) {
+    const auto loss = disks_lost_at_.find(one.index());
+    return loss != disks_lost_at_.end() && loss->second >= version.published_at;
+  };
   const auto has_left_it_to_the_lost = [&](const Computer& one) {
-    const auto own_loss = disks_lost_at_.find(one.index());
-    const bool is_counted =
-        own_loss != disks_lost_at_.end() && own_loss->second >= version.published_at;
-    return !is_counted && one.fleet.machine(one.machine())->retired &&
-           std::cmp_greater_equal(
-               lost, std::ranges::count(one.fleet.machines, false, &MachineEntry::retired));
+    if (is_lost(one) || !one.fleet.machine(one.machine())->retired) return false;
+    const auto is_lost_member = [&](const Computer& other) {
+      const MachineEntry* entry = one.fleet.machine(other.machine());
+      return entry != nullptr && !entry->retired && is_lost(other);
+    };
+    const auto lost_members = std::ranges::count_if(site_.computers, is_lost_member) +
+                              (safely_emptied_at_ >= version.published_at ? 1 : 0);
+    return lost_members >= std::ranges::count(one.fleet.machines, false, &MachineEntry::retired);
   };
   return lost < version.copies &&
          (lost == 0 || std::ranges::none_of(site_.computers, has_left_it_to_the_lost));

@@ -16,6 +16,7 @@ class WorkerProcess {
 
   // Takes opening as far as it can go now, and says whether it is done.
   bool try_open();
+  [[nodiscard]] bool has_endpoint() const { return endpoint_.has_value(); }
   [[nodiscard]] Endpoint& endpoint() { return *endpoint_; }
   [[nodiscard]] ViewReader queries() { return {view(), &*endpoint_}; }
   [[nodiscard]] Mailbox mailbox() const { return {mailbox_->base(), view().header->geometry}; }
