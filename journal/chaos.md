@@ -138,3 +138,8 @@ One false alarm of the checker was once noted for `one` with seed 187008, withou
 
 Under AddressSanitizer, `chaos.short` once failed `progress`: a worker closed 0.1 s before the heal and never started again. The heal sent SIGCONT to every process. That discards a pending SIGSTOP, and
 LeakSanitizer's check at exit waits for one. An empty program under a stream of SIGCONT hung in 23 of 25 runs, and in none without. The heal now wakes only the processes that were paused.
+
+## Open: `grid-changes` on a loaded host
+
+At `0811833`, with a load of 19 to 72 on 32 cores, 26 of 27 variants passed. `grid-changes` held 23 messages for over a second, and listed living workers 1,397 times, always as `machine_unheard`. The proxy had stalled for 746 ms, and
+two agents took 2.4 and 2.6 s to restart. Alone, the same seed passed. But the variant has missed a limit in four of five runs on a loaded host, and we do not know where those restarts spent their time.
