@@ -280,6 +280,6 @@ Of the failures about saved state, two were wrong answers. None was a loss that 
 | 7001612 | `no outcome` | A flood is still moving. The seed drew lanes of 14,087 bytes, which hold one of its messages a round trip |
 | 8001026 on `60ef192` | `feed age` | Four machines form a square, and one link is cut. For over a second, the far corner's routes offered only the relay beside the cut, so each resend of the repair went there. That relay suspected its link after 0.3 s, but had no way on except back. Why the routes did not change is not known |
 | 8004875 on `60ef192` | `stale row` | A machine lacked the landmark of a busy row's report. It did not ask, since its row was only 2.4 s older, and the next report for all came 2.8 s later. So the row was 5.2 s old, and said so. Asking once such a row is 4.5 s old should mend it, but what that costs a large fleet is not measured |
-| 9004138 on `0811833` | `false state flag` | A worker was listed 0.989 s after another machine had heard of it. Not diagnosed. It was the only failure in about 4,000 seeds |
+| 9004138 on `0811833` | `false state flag` | A worker was listed 0.989 s after another machine had heard of it. Not diagnosed. It was the only failure in 6,686 seeds |
 
 A core runs about 85 seeds a minute on a loaded host.
