@@ -6,7 +6,7 @@ namespace {
 // With fewer away, a machine that starts can catch up as it is.
 constexpr std::size_t kFewestAbsent = kCopies - 1;
 // A pledge costs a record between every two machines, so a large fleet waits longer to make one.
-constexpr Time kPatiencePerMachine = 20 * kMillisecond;
+constexpr Time kWaitPerMachine = 20 * kMillisecond;
 // One answer ends the shunning of a machine that is back.
 constexpr std::size_t kToldOfReturn = 3;
 
@@ -56,7 +56,7 @@ void OwnPledge::note_return(MachineId machine) {
 void OwnPledge::tick(bool is_caught_up, const std::function<std::vector<Stay>()>& whole) {
   if (context_.now < review_at_) return;
   review_at_ = context_.now + context_.tuning.state.copy_review_gap;
-  const Time patience = kPatiencePerMachine * std::ssize(context_.fleet.machines);
+  const Time wait = kWaitPerMachine * std::ssize(context_.fleet.machines);
   std::vector<MachineId> others;
   std::vector<MachineId> absent;
   bool is_all_named = true;
@@ -72,7 +72,7 @@ void OwnPledge::tick(bool is_caught_up, const std::function<std::vector<Stay>()>
       absent.push_back(machine.id);
       if (std::ranges::count(pledge_.absent, machine.id) != 0) continue;
       is_all_named = false;
-      is_overdue |= placement_.absent_for(machine.id) >= patience;
+      is_overdue |= placement_.absent_for(machine.id) >= wait;
     }
   }
   // A pledge stands only on the word of machines that are still in the fleet.
