@@ -213,21 +213,28 @@ TEST_F(SavedOnTwo, AddedMachinesDoNotCatchUpBeforeTheFirstTwoKnowOfThem) {
   EXPECT_EQ(fetch(2, 0).stamp, stamp);
 }
 
-TEST_F(Saved, RetiredMachinesHandOnAllTheirCopies) {
-  const Stamp stamp = publish_and_wait(0, "precious");
-  const std::set<std::size_t> retired = keeping();
-  const std::size_t heir = a_machine_outside(retired);
-  Fleet fleet = rig.computers[0].fleet;
+// Their workers move to the heir, and every other machine is a witness.
+Fleet with_retired(Fleet fleet, const std::set<std::size_t>& retired, std::size_t heir) {
   for (MachineEntry& machine : fleet.machines) {
     machine.retired = retired.contains(machine.id);
     machine.witness = !machine.retired;
   }
   for (WorkerEntry& worker : fleet.workers) {
     if (!retired.contains(worker.machine)) continue;
-    rig.workers[worker.id].reset();
     worker.machine = static_cast<MachineId>(heir);
     ++worker.moves;
   }
+  return fleet;
+}
+
+TEST_F(Saved, RetiredMachinesHandOnAllTheirCopies) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  const std::set<std::size_t> retired = keeping();
+  const std::size_t heir = a_machine_outside(retired);
+  for (const WorkerEntry& worker : rig.computers[0].fleet.workers) {
+    if (retired.contains(worker.machine)) rig.workers[worker.id].reset();
+  }
+  const Fleet fleet = with_retired(rig.computers[0].fleet, retired, heir);
   install(fleet);
   EXPECT_EQ(fetch(heir, 0).stamp, stamp);
   for (const std::size_t machine : retired) {
@@ -272,16 +279,7 @@ TEST_F(Saved, ThreeRetiredMachinesThatGoTooSoonAreMissedForAMinute) {
   publish_and_wait(0, "precious");
   const std::set<std::size_t> retired = keeping();
   const std::size_t heir = a_machine_outside(retired);
-  Fleet fleet = rig.computers[0].fleet;
-  for (MachineEntry& machine : fleet.machines) {
-    machine.retired = retired.contains(machine.id);
-    machine.witness = !machine.retired;
-  }
-  for (WorkerEntry& worker : fleet.workers) {
-    if (!retired.contains(worker.machine)) continue;
-    worker.machine = static_cast<MachineId>(heir);
-    ++worker.moves;
-  }
+  const Fleet fleet = with_retired(rig.computers[0].fleet, retired, heir);
   for (const std::size_t machine : retired) cut_power(machine);
   install(fleet);
   rig.run_for(55 * kSecond);
