@@ -15,17 +15,20 @@ struct Note {
     cell_known,  // `who` knew `stamp` of `subject`, read just after `time`.
     read,        // `who` read the message of `subject` with `stamp`'s incarnation and send count.
     held_up,     // `subject` had not run for the `value` in nanoseconds before `time`.
+    reopened,    // `open` had returned to the successor of `subject`, with `stamp`'s incarnation.
     // By the hosts.
-    fault_began,  // To `subject`.
-    fault_ended,
+    fault_began,  // To `subject`, between `time` and `value` nanoseconds later.
+    fault_ended,  // Likewise it was resumed, or its successor was spawned.
     // By the coordinator and the dashboard, just after each answer.
     freshest_answer,  // The holder `who` has `stamp` of `subject`.
     cell_answer,      // knows(`who`, `subject`) is `stamp`.
     reader_answer,    // The last reader of `subject` is now `who`, with a stamp as in `read`.
-    flagged,          // `subject` entered the list of the silent.
-    blamed,           // The same, with a cause other than `machine_unheard`. That is the `value`.
-                      // The question was put `stamp.event` nanoseconds before `time`.
-    unheard,          // It entered a reliable list as `machine_unheard`.
+    omitted,  // A reliable `silent`, asked `value` nanoseconds before `time`, left out `subject`.
+    // By the dashboard, for a run of answers that began at `time` and named `stamp`'s incarnation
+    // of `subject`. The last of them is as of `as_of()`.
+    flagged,  // They listed it as silent.
+    blamed,   // With the cause in `value`, which is not `machine_unheard`.
+    unheard,  // They were reliable, and listed it as `machine_unheard`.
     // With a plain `value`.
     call_time,        // Nanoseconds for one call of the `Call` in `subject`.
     streamed,         // Messages that reached the stream's sink during the windows.
@@ -41,6 +44,10 @@ struct Note {
     polls,            // The dashboard's calls of `silent`,
     usable_polls,     // and those that were reliable.
   };
+
+  [[nodiscard]] RunTime as_of() const { return RunTime(static_cast<RunTime::rep>(stamp.event)); }
+  void set_as_of(RunTime moment) { stamp.event = static_cast<std::uint64_t>(moment.count()); }
+  [[nodiscard]] Duration span() const { return Duration(value); }
 
   Kind kind = Kind::stamp_sent;
   WorkerId who = 0;

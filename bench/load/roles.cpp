@@ -244,7 +244,12 @@ void play_role(Stage& stage, Endpoint& endpoint, WorkerId self) {
   const auto slack_ns = std::max(1UL, stage.plan.send_slack_us * 1000UL);
   if (prctl(PR_SET_TIMERSLACK, slack_ns) < 0) throw_errno("cannot set the timer slack");
 
-  stage.board.slot(self).opened = true;
+  if (stage.board.slot(self).opened.exchange(true)) {
+    stage.board.write({.kind = Note::Kind::reopened,
+                       .subject = self,
+                       .time = stage.board.now(),
+                       .stamp = endpoint.knows(self)});
+  }
   while (!stage.board.started()) {
     if (stage.board.finished()) return;
     endpoint.outcomes();  // Shows life.

@@ -9,7 +9,7 @@ namespace hearsay::bench {
 
 using nlohmann::json;
 
-constexpr int kFormat = 1;
+constexpr int kFormat = 2;
 
 // The first bucket that is used, then the counts up to the last.
 template <unsigned Bits>

@@ -11,6 +11,9 @@ using namespace std::chrono_literals;
 using Kind = Note::Kind;
 using Notes = std::vector<Note>;
 
+// An agent looks at its workers once a tick, and may write a report just before the next.
+constexpr Duration kTick = 25ms;
+
 class Judge {
  public:
   explicit Judge(const Report& report) : report_(report), roster_(report.plan) {
@@ -30,8 +33,7 @@ class Judge {
   Score judge() {
     for (const Note& answer : by_kind_[Kind::freshest_answer]) judge_freshest(answer);
     for (const Note& answer : by_kind_[Kind::cell_answer]) judge_cell(answer);
-    for (const Note& flag : by_kind_[Kind::blamed])
-      score_.false_flags += excused(flag) || was_held_up(flag) ? 0 : 1;
+    for (const Note& flag : by_kind_[Kind::blamed]) score_.false_flags += is_true(flag) ? 0 : 1;
     for (const Note& flag : by_kind_[Kind::unheard]) score_.unheard_flags += excused(flag) ? 0 : 1;
     for (const Note& began : by_kind_[Kind::fault_began]) {
       const Fault* fault = roster_.fault_of(began.subject);
@@ -60,12 +62,17 @@ class Judge {
     return report_.plan.fails(machine) || std::ranges::count(report_.absent, machine) > 0;
   }
 
-  // The first note of this kind about this subject at or after `from`.
-  std::optional<RunTime> time_of(Kind kind, WorkerId subject, RunTime from = RunTime::min()) {
-    for (const Note& note : by_kind_[kind]) {
-      if (note.subject == subject && note.time >= from) return note.time;
-    }
-    return std::nullopt;
+  // The first note of this kind about this subject, or null.
+  const Note* first(Kind kind, WorkerId subject) {
+    const auto found = std::ranges::find(by_kind_[kind], subject, &Note::subject);
+    return found != by_kind_[kind].end() ? &*found : nullptr;
+  }
+
+  // The latest that its subject's fault can have lasted until.
+  RunTime end_of(const Fault& fault) {
+    const bool killed = fault.kind == Fault::Kind::kill;
+    const Note* end = first(killed ? Kind::reopened : Kind::fault_ended, fault.victim);
+    return end != nullptr ? end->time + end->span() + clock_margin_ : RunTime::max();
   }
 
   // What `owner` knew of `subject` is never lower later, so its next record is a ceiling.
@@ -100,40 +107,63 @@ class Judge {
     freshness.stalest_row_ms = std::max(freshness.stalest_row_ms, to_ms(answer.time - rose));
   }
 
-  bool excused(const Note& flag) {
-    if (machine_in_trouble(flag.subject)) return true;
+  // The fault that had befallen the flag's subject by then, if it was to be listed for that.
+  const Fault* fault_behind(const Note& flag) {
     const Fault* fault = roster_.fault_of(flag.subject);
-    if (fault == nullptr || (fault->kind == Fault::Kind::pause && fault->lasts < silence())) {
-      return false;
-    }
-    const auto began = time_of(Kind::fault_began, flag.subject);
-    const auto ended = time_of(Kind::fault_ended, flag.subject);
-    return began && flag.time >= *began - clock_margin_ && (!ended || flag.time <= *ended + 1s);
+    const Note* began = first(Kind::fault_began, flag.subject);
+    if (fault == nullptr || began == nullptr || flag.time < began->time - clock_margin_)
+      return nullptr;
+    return fault->kind == Fault::Kind::kill || fault->lasts >= silence() ? fault : nullptr;
   }
 
-  // A stall is stated as of a report, which can be a second old when the question is put. The host
-  // may hold up the dashboard too, before it has noted the answer.
+  bool excused(const Note& flag) {
+    const Fault* fault = fault_behind(flag);
+    return machine_in_trouble(flag.subject) ||
+           (fault != nullptr && flag.time - 1s <= end_of(*fault));
+  }
+
+  // An entry says what its worker's agent saw at a stated time, so it is judged as of then.
+  bool is_true(const Note& flag) {
+    if (machine_in_trouble(flag.subject)) return true;
+    const auto cause = static_cast<Cause>(flag.value);
+    const Fault* fault = fault_behind(flag);
+    const bool in_fault = fault != nullptr && flag.as_of() - kTick <= end_of(*fault);
+    if (cause == Cause::stalled) return in_fault || was_held_up(flag);
+    const Note* successor = first(Kind::reopened, flag.subject);
+    return cause == Cause::crashed && in_fault && fault->kind == Fault::Kind::kill &&
+           (successor == nullptr || flag.stamp.incarnation < successor->stamp.incarnation);
+  }
+
   bool was_held_up(const Note& flag) {
-    const RunTime asked_at = flag.time - Duration(flag.stamp.event);
-    return flag.value == static_cast<std::uint64_t>(Cause::stalled) &&
-           std::ranges::any_of(by_kind_[Kind::held_up], [&](const Note& held) {
-             return held.subject == flag.subject && asked_at <= held.time + 1s + clock_margin_ &&
-                    flag.time >= held.time - Duration(held.value) - clock_margin_;
-           });
+    return std::ranges::any_of(by_kind_[Kind::held_up], [&](const Note& held) {
+      return held.subject == flag.subject && flag.as_of() - kTick <= held.time + clock_margin_ &&
+             flag.time >= held.time - held.span() - clock_margin_;
+    });
   }
 
+  // Only a reliable answer must list a worker, and then each one must.
   void judge_flag(const Note& began) {
+    const Note* ended = first(Kind::fault_ended, began.subject);
+    const RunTime from = began.time + began.span() + silence() + clock_margin_;
+    const RunTime until = ended != nullptr ? ended->time - clock_margin_ : RunTime::max();
+    const bool missed = std::ranges::any_of(by_kind_[Kind::omitted], [&](const Note& answer) {
+      return answer.subject == began.subject && answer.time - answer.span() >= from &&
+             answer.time <= until;
+    });
     const double delay_ms = flag_delay_ms(began.subject, began.time, RunTime::max());
+    score_.missed_flags += missed ? 1 : 0;
+    score_.unseen_faults += !missed && delay_ms == kNeverMs ? 1 : 0;
     score_.flag_delay_max_ms = std::max(score_.flag_delay_max_ms, delay_ms);
   }
 
   double flag_delay_ms(WorkerId subject, RunTime from, RunTime until) {
-    // It may have been in the list already, for its machine's sake.
-    auto flagged = time_of(Kind::flagged, subject, from - clock_margin_);
-    if (const auto blamed = time_of(Kind::blamed, subject, from - clock_margin_))
-      flagged = std::min(flagged.value_or(*blamed), *blamed);
-    if (flagged && *flagged <= until) return to_ms(*flagged - from);
-    ++score_.missed_flags;
+    for (const Note& flag : by_kind_[Kind::flagged]) {
+      // It may have been in the list already, for its machine's sake.
+      if (flag.subject == subject && std::max(flag.time, flag.as_of()) >= from - clock_margin_ &&
+          flag.time <= until) {
+        return to_ms(std::max(flag.time, from) - from);
+      }
+    }
     return kNeverMs;
   }
 
@@ -148,8 +178,9 @@ class Judge {
     score.last_readers = last_readers_.judge_outage(index);
     if (outage.ended < outage.began + silence() + 1s) return;
     for (const WorkerId worker : roster_.stranded) {
-      score.flag_delay_max_ms = std::max(score.flag_delay_max_ms.value_or(0),
-                                         flag_delay_ms(worker, outage.began, outage.ended));
+      const double delay_ms = flag_delay_ms(worker, outage.began, outage.ended);
+      score_.missed_flags += delay_ms == kNeverMs ? 1 : 0;
+      score.flag_delay_max_ms = std::max(score.flag_delay_max_ms.value_or(0), delay_ms);
     }
   }
 

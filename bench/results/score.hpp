@@ -28,7 +28,8 @@ struct Score {
   std::vector<OutageScore> outages;
 
   double flag_delay_max_ms = 0;
-  std::uint32_t missed_flags = 0;
+  std::uint32_t missed_flags = 0;   // Silent workers that a reliable answer left out.
+  std::uint32_t unseen_faults = 0;  // Those never listed, while no answer was reliable.
   std::uint32_t false_flags = 0;    // Running workers that were blamed, in any answer.
   std::uint32_t unheard_flags = 0;  // Those listed for their machines' sake, in reliable answers.
 

@@ -106,6 +106,7 @@ void add_score(Summary& out, const Score& score, const Plan& plan) {
   out["false_flags"] = score.false_flags;
   out["unheard_flags"] = score.unheard_flags;
   out["missed_flags"] = score.missed_flags;
+  out["unseen_faults"] = score.unseen_faults;
   for (std::size_t index = 0; const auto& [last_readers, flag_delay_ms] : score.outages) {
     Summary& outage = out["outages"][index++];
     if (last_readers.asked > 0) add_last_readers(outage, last_readers);

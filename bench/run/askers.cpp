@@ -1,7 +1,6 @@
 #include "bench/run/askers.hpp"
 
 #include <map>
-#include <set>
 #include <thread>
 
 #include "bench/load/failure.hpp"
@@ -146,6 +145,54 @@ class Coordinator {
   std::vector<Note> notes_;
 };
 
+// Makes one note of each run of answers that say the same of a worker.
+class Spells {
+ public:
+  Spells(const Board& board, Note::Kind kind) : board_(board), kind_(kind) {}
+
+  void add(const Presence& entry, RunTime answered_at, RunTime as_of) {
+    Spell spell{.note = {.kind = kind_,
+                         .subject = entry.worker,
+                         .time = answered_at,
+                         .stamp = {.incarnation = entry.incarnation}}};
+    spell.note.set_as_of(as_of);
+    if (kind_ == Note::Kind::blamed) spell.note.value = static_cast<std::uint64_t>(entry.cause);
+    if (entry.cause == Cause::stalled) spell.stalled_at = answered_at - entry.silent_for;
+    if (const auto last = before_.find(entry.worker);
+        last != before_.end() && spell.continues(last->second)) {
+      spell.note.time = before_.extract(last).mapped().note.time;
+    }
+    current_[entry.worker] = spell;
+  }
+  [[nodiscard]] bool has(WorkerId worker) const { return current_.contains(worker); }
+
+  // Notes the runs to which nothing was added since the last call.
+  void end_answer() {
+    std::vector<Note> ended;
+    for (const auto& [worker, spell] : before_) ended.push_back(spell.note);
+    if (!ended.empty()) board_.write(ended);
+    before_ = std::exchange(current_, {});
+  }
+
+ private:
+  struct Spell {
+    // A worker can run between two answers, and then stall again.
+    [[nodiscard]] bool continues(const Spell& last) const {
+      return note.value == last.note.value &&
+             note.stamp.incarnation == last.note.stamp.incarnation &&
+             std::chrono::abs(stalled_at - last.stalled_at) < 250ms;
+    }
+
+    Note note;
+    RunTime stalled_at{};
+  };
+
+  const Board& board_;
+  Note::Kind kind_;
+  std::map<WorkerId, Spell> before_;
+  std::map<WorkerId, Spell> current_;
+};
+
 }  // namespace
 
 void play_coordinator(Stage& stage, Queries& queries) {
@@ -194,38 +241,40 @@ void play_collector(Stage& stage, Queries& queries) {
 void play_dashboard(Stage& stage, Queries& queries) {
   const std::chrono::milliseconds threshold(stage.plan.silence_ms);
   Board& board = stage.board;
-  std::map<Note::Kind, std::set<WorkerId>> lists;
-  RunTime asked_at{};
-  const auto note_newcomers = [&](Note::Kind kind, const Silent& silent, auto counts) {
-    const std::set<WorkerId> before = std::exchange(lists[kind], {});
-    for (const Presence& presence : silent.workers) {
-      if (!counts(presence.cause)) continue;
-      lists[kind].insert(presence.worker);
-      if (before.contains(presence.worker)) continue;
-      const RunTime now = board.now();
-      board.write({.kind = kind,
-                   .subject = presence.worker,
-                   .time = now,
-                   .stamp = {0, static_cast<std::uint64_t>((now - asked_at).count())},
-                   .value = static_cast<std::uint64_t>(presence.cause)});
-    }
-  };
+  Spells flagged(board, Note::Kind::flagged);
+  Spells blamed(board, Note::Kind::blamed);
+  Spells unheard(board, Note::Kind::unheard);
   Note polls{.kind = Note::Kind::polls};
   Note usable{.kind = Note::Kind::usable_polls};
   take_turns(stage, [&](std::uint64_t count) {
     Silent silent;
     const Note timed =
         time_calls(board, Call::silent, 1, [&] { silent = queries.silent(threshold); });
-    asked_at = timed.time;
     if (count % (kTurnsInSecond / 10) == 0) board.write(timed);
+    const RunTime asked_at = timed.time;
+    const RunTime answered_at = asked_at + timed.span();
+    const bool reliable = silent.coverage.reliable;
 
-    const auto blames = [](Cause cause) { return cause != Cause::machine_unheard; };
-    note_newcomers(Note::Kind::flagged, silent, [](Cause) { return true; });
-    note_newcomers(Note::Kind::blamed, silent, blames);
-    if (silent.coverage.reliable) note_newcomers(Note::Kind::unheard, silent, std::not_fn(blames));
+    for (const Presence& entry : silent.workers) {
+      flagged.add(entry, answered_at, asked_at);
+      if (entry.cause != Cause::machine_unheard) {
+        const Duration age = entry.report_age != kUnknownAge ? entry.report_age : 0s;
+        blamed.add(entry, answered_at, asked_at - age);
+      } else if (reliable) {
+        unheard.add(entry, answered_at, asked_at);
+      }
+    }
+    for (const Fault& fault : stage.roster.faults) {
+      if (reliable && fault.lasts > threshold && asked_at > fault.at && !flagged.has(fault.victim))
+        board.write({Note::Kind::omitted, 0, fault.victim, answered_at, {}, timed.value});
+    }
+    flagged.end_answer();
+    blamed.end_answer();
+    if (reliable) unheard.end_answer();
     ++polls.value;
-    usable.value += silent.coverage.reliable ? 1 : 0;
+    usable.value += reliable ? 1 : 0;
   });
+  for (Spells* spells : {&flagged, &blamed, &unheard}) spells->end_answer();
   board.write(std::array{polls, usable});
 }
 

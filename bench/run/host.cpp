@@ -164,20 +164,30 @@ class Host {
       faults_.extract(faults_.begin()).mapped()();
   }
 
+  // This process can lose its core at any point, so a step is dated by both of its ends.
+  void note_step(Note::Kind kind, const Fault& fault, RunTime from) {
+    board_.write({.kind = kind,
+                  .subject = fault.victim,
+                  .time = from,
+                  .value = static_cast<std::uint64_t>((board_.now() - from).count())});
+  }
+
   void begin_fault(const Fault& fault) {
-    board_.write({.kind = Note::Kind::fault_began, .subject = fault.victim, .time = board_.now()});
+    const RunTime from = board_.now();
     children_.signal(workers_[fault.victim], fault.kind == Fault::Kind::kill ? SIGKILL : SIGSTOP);
+    note_step(Note::Kind::fault_began, fault, from);
   }
 
   void end_fault(const Fault& fault) {
+    // Like a supervisor, it starts the successor only once the victim has gone.
+    if (fault.kind == Fault::Kind::kill) children_.await(workers_[fault.victim]);
+    const RunTime from = board_.now();
     if (fault.kind == Fault::Kind::kill) {
-      // Like a supervisor, it starts the successor only once the victim has gone.
-      children_.await(workers_[fault.victim]);
       spawn_worker(fault.victim);
     } else {
       children_.signal(workers_[fault.victim], SIGCONT);
     }
-    board_.write({.kind = Note::Kind::fault_ended, .subject = fault.victim, .time = board_.now()});
+    note_step(Note::Kind::fault_ended, fault, from);
   }
 
   // The agents come first, so that none sees its workers die.

@@ -47,9 +47,10 @@ Usage Meter::take(const std::function<void()>& meanwhile) {
   now.agents = children_.cpu_seconds(Role::agent);
   now.workers = children_.cpu_seconds(Role::worker);
   now.askers = children_.cpu_seconds(Role::asker);
+  Usage spent{.figures = system_.take_figures()};
+  // Last, since on a swamped host reading every thread's figures can take as long as the window.
   now.agents_queued = children_.queued_seconds(Role::agent, meanwhile);
   now.workers_queued = children_.queued_seconds(Role::worker, meanwhile);
-  Usage spent{.figures = system_.take_figures()};
   // A total falls when a process ends that it counted.
   for (const auto field : Usage::kAmounts) spent.*field = std::max(0.0, now.*field - last_.*field);
   last_ = now;

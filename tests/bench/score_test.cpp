@@ -20,6 +20,14 @@ class Scoring : public testing::Test {
             std::uint64_t event = 0) {
     report_.notes.push_back({kind, who, subject, time, {1, event}});
   }
+  // The first such answer came at `time`, and the last was as of `as_of`.
+  void blame(WorkerId worker, Cause cause, RunTime time, RunTime as_of, Incarnation named = 1) {
+    report_.notes.push_back({blamed, 0, worker, time, {named}, static_cast<std::uint64_t>(cause)});
+    report_.notes.back().set_as_of(as_of);
+  }
+  void note_span(Note::Kind kind, WorkerId subject, RunTime time, Duration span) {
+    report_.notes.push_back({kind, 0, subject, time, {}, static_cast<std::uint64_t>(span.count())});
+  }
   [[nodiscard]] Score score() const { return score_answers(report_); }
   [[nodiscard]] WorkerId victim(Fault::Kind kind, bool outlasts_silence) const {
     return std::ranges::find_if(roster_.faults,
@@ -79,35 +87,74 @@ TEST_F(Scoring, TheLastReaderMustBeNamedWithinASecond) {
 
 TEST_F(Scoring, ADeadWorkerMustBeFlagged) {
   note(fault_began, 0, killed_, 3s);
-  EXPECT_EQ(score().missed_flags, 1U);
+  EXPECT_EQ(score().unseen_faults, 1U);
+  EXPECT_TRUE(std::isinf(score().flag_delay_max_ms));
   note(flagged, 0, killed_, 4050ms);
+  EXPECT_EQ(score().unseen_faults, 0U);
   EXPECT_EQ(score().missed_flags, 0U);
   EXPECT_EQ(score().false_flags, 0U);
   EXPECT_EQ(score().flag_delay_max_ms, 1050);
 }
 
+TEST_F(Scoring, EveryReliableAnswerMustListAWorkerThatIsSurelySilent) {
+  note_span(fault_began, killed_, 3s, 200ms);
+  note_span(fault_ended, killed_, 5500ms, 300ms);
+  note(flagged, 0, killed_, 4300ms);
+  note_span(omitted, killed_, 4150ms, 0ms);
+  note_span(omitted, killed_, 4250ms, 100ms);
+  note_span(omitted, killed_, 5600ms, 200ms);
+  EXPECT_EQ(score().missed_flags, 0U);
+  note_span(omitted, killed_, 5s, 0ms);
+  EXPECT_EQ(score().missed_flags, 1U);
+}
+
+TEST_F(Scoring, AWorkerMayBeListedAlreadyWhenItDies) {
+  note(flagged, 0, killed_, 1s, Duration(2s).count());
+  note(fault_began, 0, killed_, 3s);
+  EXPECT_EQ(score().unseen_faults, 1U);
+  note(flagged, 0, killed_, 2500ms, Duration(5s).count());
+  EXPECT_EQ(score().unseen_faults, 0U);
+}
+
 TEST_F(Scoring, OtherFlagsAreFalse) {
   const WorkerId briefly_paused = victim(Fault::Kind::pause, false);
   note(fault_began, 0, briefly_paused, 3s);
-  note(blamed, 0, briefly_paused, 3200ms);
-  note(blamed, 0, p_, 3s);
-  note(blamed, 0, killed_, 2s);
+  blame(briefly_paused, Cause::stalled, 3200ms, 3200ms);
+  blame(p_, Cause::crashed, 3s, 3s);
+  blame(killed_, Cause::crashed, 2s, 4s);
   note(fault_began, 0, killed_, 3s);
   EXPECT_EQ(score().false_flags, 3U);
 }
 
-TEST_F(Scoring, AStallIsJudgedAsOfTheQuestion) {
-  const auto blame = [&](RunTime noted, Duration since_asked) {
-    report_.notes.push_back({.kind = blamed,
-                             .subject = p_,
-                             .time = noted,
-                             .stamp = {0, static_cast<std::uint64_t>(since_asked.count())},
-                             .value = static_cast<std::uint64_t>(Cause::stalled)});
-  };
-  report_.notes.push_back({held_up, 0, p_, 4s, {}, 1'500'000'000});
-  blame(5500ms, 700ms);
+TEST_F(Scoring, ACrashIsTrueOfTheVictimUntilItsSuccessorHasOpened) {
+  note(fault_began, 0, killed_, 3s);
+  note(fault_ended, 0, killed_, 3s);
+  report_.notes.push_back({reopened, 0, killed_, 5s, {2}});
+  blame(killed_, Cause::crashed, 4500ms, 4900ms);
+  blame(killed_, Cause::crashed, 5400ms, 4900ms);
   EXPECT_EQ(score().false_flags, 0U);
-  blame(5500ms, 400ms);
+  blame(killed_, Cause::crashed, 4s, 5100ms);
+  blame(killed_, Cause::crashed, 4s, 4s, 2);
+  blame(killed_, Cause::closed, 4s, 4s);
+  EXPECT_EQ(score().false_flags, 3U);
+}
+
+TEST_F(Scoring, APausedWorkerIsOnlyStalledAndOnlyUntilItIsResumed) {
+  const WorkerId paused = victim(Fault::Kind::pause, true);
+  note(fault_began, 0, paused, 3s);
+  note_span(fault_ended, paused, 5s, 100ms);
+  blame(paused, Cause::stalled, 4s, 5100ms);
+  EXPECT_EQ(score().false_flags, 0U);
+  blame(paused, Cause::stalled, 4s, 5200ms);
+  blame(paused, Cause::crashed, 4s, 4s);
+  EXPECT_EQ(score().false_flags, 2U);
+}
+
+TEST_F(Scoring, AStallIsJudgedAsOfItsReport) {
+  note_span(held_up, p_, 4s, 1500ms);
+  blame(p_, Cause::stalled, 5500ms, 4s);
+  EXPECT_EQ(score().false_flags, 0U);
+  blame(p_, Cause::stalled, 4200ms, 4100ms);
   EXPECT_EQ(score().false_flags, 1U);
 }
 
@@ -119,15 +166,12 @@ TEST_F(Scoring, AnUnheardMachineBlamesNoWorkerButIsCounted) {
 }
 
 TEST_F(Scoring, OnlyAStallIsTrueOfAWorkerThatItsHostDidNotRun) {
-  const auto blame = [&](Cause cause, RunTime time) {
-    report_.notes.push_back({blamed, 0, p_, time, {}, static_cast<std::uint64_t>(cause)});
-  };
-  report_.notes.push_back({held_up, 0, p_, 4s, {}, 1'500'000'000});
-  blame(Cause::stalled, 3600ms);
+  note_span(held_up, p_, 4s, 1500ms);
+  blame(p_, Cause::stalled, 3600ms, 3600ms);
   EXPECT_EQ(score().false_flags, 0U);
-  blame(Cause::crashed, 3600ms);
-  blame(Cause::stalled, 2s);
-  blame(Cause::stalled, 6s);
+  blame(p_, Cause::crashed, 3600ms, 3600ms);
+  blame(p_, Cause::stalled, 2s, 2s);
+  blame(p_, Cause::stalled, 6s, 6s);
   EXPECT_EQ(score().false_flags, 3U);
 }
 
