@@ -57,6 +57,20 @@ TEST_F(SlowLink, ALargeMessageCrossesANarrowOne) {
   expect_all_delivered(sent, 60 * kSecond);
 }
 
+// Signs of life must pass them: the first, before the link is known to be narrow, and one after a
+// rest. A worker's can be 300 ms old when they leave, and it is listed at a second.
+TEST_F(SlowLink, LargeMessagesOnANarrowOneLeaveItsWorkersHeard) {
+  set_round_trip(40 * kMillisecond);
+  narrow_to(32'000, 500 * kMillisecond);
+  ASSERT_NO_FATAL_FAILURE(start());
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(rig.send(0, 1, std::vector<std::byte>(300'000)));
+    const Load::Result result = load.run({}, 25 * kSecond, 10 * kMillisecond);
+    EXPECT_EQ(result.received, 1);
+    EXPECT_LT(result.longest_silence, 700 * kMillisecond);
+  }
+}
+
 // What is already in its buffers then takes far longer than `delivery_timeout`.
 TEST_F(SlowLink, OneThatNarrowsSuddenlyFailsNothing) {
   ASSERT_NO_FATAL_FAILURE(start());

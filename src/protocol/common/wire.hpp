@@ -26,6 +26,7 @@ enum class Record : std::uint8_t {
   verdict = 11,
   superseded = 12,
   row_report = 13,
+  slice = 14,
   base = 20,
   // End to end, inside a session.
   run = 32,

@@ -67,7 +67,11 @@ struct Link {
 
   // Asks for a frame by this time.
   void send_by(Time time) { due = std::min(due, time); }
-  [[nodiscard]] std::size_t queued() const { return control.size() + small.size() + bulk.size(); }
+  // A neighbour hears back in good time, so that it can tell quickly when it does not.
+  void answer(Time now, Time within) { send_by(now + (peer_presses ? 0 : within)); }
+  [[nodiscard]] std::size_t queued() const {
+    return control.size() + small.size() + bulk.size() + sliced.size();
+  }
   [[nodiscard]] bool answers() const { return verdict < LinkVerdict::late; }
   // For show.
   [[nodiscard]] LinkState state() const {
@@ -92,6 +96,7 @@ struct Link {
   LinkVerdict recalled_in = LinkVerdict::clear;  // The verdict when the relay last looked.
 
   RecordStream in;
+  RecordStream slices;  // The segments that come in them.
   std::uint64_t bytes_read = 0;
   LinkClock clock;
   LinkHealth health;
@@ -110,6 +115,8 @@ struct Link {
   Buffer control;
   SegmentQueue small;
   Buffer bulk;
+  // Segments that were too much for one frame. They go in slices, ahead of those still queued.
+  Buffer sliced;
   Time due = kEndOfTime;
   Time sent_at = 0;
   bool kernel_full = false;  // The system had not taken the last frames.

@@ -1,18 +1,27 @@
 #include "protocol/links/link_window.hpp"
 
+#include <utility>
+
 namespace hearsay {
+namespace {
+
+// An empty frame and its answer, with the headers of their packets. A short round trip thus shows
+// that a link is not narrow, and how much it carries at least while a sign of life can wait.
+constexpr Time kEmptyFrameBytes = 300;
+constexpr Time kLongestWait = 500 * kMillisecond;
+
+}  // namespace
 
 // Once a round trip, the window moves towards the size at which the delay would be on target.
 void LinkWindow::note_round_trip(Time round_trip, Time sent_at, Time path, Time now) {
   // Sending less cannot shorten the round trip of a link that is nearly empty, so the target lies
   // above that. A far quicker frame shows that the delay has gone, whatever the load.
-  if (std::min(in_flight_, bytes_) <= tuning_.unloaded_bytes ||
+  if (std::min(in_flight_, bytes_) <= std::min(tuning_.unloaded_bytes, capacity_ / 4) ||
       round_trip < unloaded_.smoothed() / 2) {
     unloaded_.note(std::min(round_trip, tuning_.longest_unloaded));
   }
   if (sent_at < changed_at_) return;
-  const Time unloaded = std::max(path, unloaded_.smoothed() + unloaded_.deviation());
-  const Time target = unloaded * 3 / 2 + tuning_.queueing_target;
+  const Time target = unloaded(path) * 3 / 2 + tuning_.queueing_target;
   const auto scaled = [&](std::size_t bytes) {
     return static_cast<std::size_t>(static_cast<Time>(bytes) * std::min(target, 3 * round_trip) /
                                     round_trip);
@@ -31,6 +40,18 @@ void LinkWindow::note_round_trip(Time round_trip, Time sent_at, Time path, Time 
   bytes_ = std::clamp(next, tuning_.least_window, tuning_.most_window);
   changed_at_ = now;
   peak_ = 0;
+}
+
+// Only time that the bytes spent in the network counts, so a slow agent does not look like a narrow
+// link. Over two round trips and more, a link that keeps up is allowed more with each.
+void LinkWindow::note_read(std::size_t count, Time round_trip, Time path, Time now) {
+  const Time span = 2 * unloaded(path) + tuning_.queueing_target;
+  const Time taken = std::min({round_trip, now - std::exchange(read_at_, now), span});
+  carried_ = static_cast<std::size_t>(static_cast<Time>(carried_) * (span - taken) / span) + count;
+  carried_ = std::min(carried_, 2 * tuning_.most_window);
+  const auto shown =
+      static_cast<std::size_t>(kEmptyFrameBytes * kLongestWait / std::max(path, kMicrosecond));
+  capacity_ = std::max({capacity_, carried_, std::min(shown, 2 * tuning_.first_window)});
 }
 
 }  // namespace hearsay

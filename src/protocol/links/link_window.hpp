@@ -11,14 +11,19 @@ namespace hearsay {
 // agent. So a slow network shrinks it, and a slow or sleeping agent does not.
 class LinkWindow {
  public:
-  explicit LinkWindow(const LinkTuning& tuning) : tuning_(tuning), bytes_(tuning.first_window) {}
+  explicit LinkWindow(const LinkTuning& tuning)
+      : tuning_(tuning), bytes_(tuning.first_window), capacity_(tuning.first_capacity) {}
 
-  // For segments, in the next frame. The records that go ahead of them cannot take all of it.
-  [[nodiscard]] std::size_t room() const {
-    return bytes_ - std::min(bytes_, has_segments_ ? in_flight_ : 0);
+  // For segments, in the next frame. The last of them may overrun it.
+  [[nodiscard]] std::size_t room() const { return left_of(bytes()); }
+  // What no frame's segments may overrun. Half is left for the next frame, so that the link does
+  // not idle while this one is answered.
+  [[nodiscard]] std::size_t limit() const {
+    const std::size_t most = std::min(capacity_, 4 * bytes_);
+    return std::min(left_of(most), most / 2);
   }
   // Whether the peer must answer at once, if so many more bytes are sent.
-  [[nodiscard]] bool presses(std::size_t more) const { return in_flight_ + more >= bytes_ / 2; }
+  [[nodiscard]] bool presses(std::size_t more) const { return in_flight_ + more >= bytes() / 2; }
   void note_in_flight(std::size_t bytes, bool has_segments) {
     in_flight_ = bytes;
     has_segments_ = has_segments;
@@ -26,8 +31,19 @@ class LinkWindow {
   }
   // The round trip must be above 0. `path` is the least that the link has ever had.
   void note_round_trip(Time round_trip, Time sent_at, Time path, Time now);
+  // The peer has read so many more bytes, the last of them within that round trip.
+  void note_read(std::size_t count, Time round_trip, Time path, Time now);
 
  private:
+  [[nodiscard]] std::size_t bytes() const { return std::min(bytes_, capacity_); }
+  // The records that go ahead of segments cannot take all of it.
+  [[nodiscard]] std::size_t left_of(std::size_t bound) const {
+    return bound - std::min(bound, has_segments_ ? in_flight_ : 0);
+  }
+  [[nodiscard]] Time unloaded(Time path) const {
+    return std::max(path, unloaded_.smoothed() + unloaded_.deviation());
+  }
+
   const LinkTuning& tuning_;
   std::size_t bytes_;
   std::size_t in_flight_ = 0;
@@ -35,6 +51,11 @@ class LinkWindow {
   Time changed_at_ = 0;   // What was sent earlier says nothing of the present window.
   std::size_t peak_ = 0;  // The most that was in flight since then.
   Delay unloaded_{0};     // The round trip with little in flight.
+  // A window learns of a narrow link only by overfilling it, and forgets while it is unused. So it
+  // is bounded by the most that `carried_` has ever been.
+  std::size_t capacity_;
+  std::size_t carried_ = 0;  // What the peer has read within about the target round trip.
+  Time read_at_ = 0;
 };
 
 }  // namespace hearsay

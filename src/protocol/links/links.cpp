@@ -18,6 +18,7 @@ constexpr std::size_t kMaxUnsent = 64 << 10;
 constexpr std::size_t kLeastBulkFrame = 96 << 10;
 constexpr std::size_t kMostBulkFrame = 224 << 10;
 constexpr std::size_t kSmallPerFrame = 256 << 10;
+constexpr std::size_t kLargestRecord = 96 << 10;  // Not counting a row in it.
 
 // The length of the whole records at the front of `queue` that first reach `limit`.
 std::size_t whole_records(Bytes queue, std::size_t limit) {
@@ -127,23 +128,28 @@ void Links::greet(Link& link) {
   context_.host.flush(link.id);
 }
 
+template <class Handle>
+bool Links::feed(Link& link, RecordStream& stream, Bytes bytes, Handle handle) {
+  const auto admit = [&](std::size_t size) {
+    if (link.stage == Link::Stage::greeting) return size <= 1024;
+    return size <= kLargestRecord + max_row_bytes(context_.plan.max_columns);
+  };
+  bool malformed = false;
+  const std::size_t used = stream.feed(bytes, admit, [&](Record type, Bytes body) {
+    Reader in(body);
+    handle(type, in);
+    malformed = !in.ok();
+    return !malformed && link.stage != Link::Stage::closed;
+  });
+  return link.stage == Link::Stage::closed || (!malformed && used == bytes.size());
+}
+
 void Links::on_bytes(LinkId id, Bytes bytes) {
   Link* link = find(id);
   if (link == nullptr) return;
   link->health.note_heard(context_.now);
   link->bytes_read += bytes.size();
-  const auto admit = [&](std::size_t size) {
-    if (link->stage == Link::Stage::greeting) return size <= 1024;
-    return size <= (96 << 10) + max_row_bytes(context_.plan.max_columns);
-  };
-  bool malformed = false;
-  const std::size_t used = link->in.feed(bytes, admit, [&](Record type, Bytes body) {
-    Reader in(body);
-    handle(*link, type, in);
-    malformed = !in.ok();
-    return !malformed && link->stage != Link::Stage::closed;
-  });
-  if (link->stage != Link::Stage::closed && (malformed || used != bytes.size())) {
+  if (!feed(*link, link->in, bytes, [&](Record type, Reader& in) { handle(*link, type, in); })) {
     ++context_.metrics.malformed_input;
     context_.warn("closed the link to " + context_.machine_name(link->peer) +
                   ": it sent a malformed record, or its fleet is too large for the memory bounds");
@@ -220,11 +226,20 @@ void Links::handle_frame(Link& link, Reader& in) {
     const Time left_at = context_.policy.starved ? looked_at : std::min(echo, looked_at);
     const Time round_trip = std::clamp(looked_at - left_at, kMicrosecond, 60 * kSecond);
     link.health.note_round_trip(round_trip);
-    link.window.note_round_trip(round_trip, left_at,
-                                std::min(link.clock.least_round_trip(), kSecond), context_.now);
+    const Time path = std::min(link.clock.least_round_trip(), kSecond);
+    link.window.note_round_trip(round_trip, left_at, path, context_.now);
+    link.window.note_read(unread - link.health.unread(), round_trip, path, context_.now);
   }
   link.window.note_in_flight(link.health.unread(), link.health.awaits_answer());
   if (link.queued() != 0 && link.window.room() != 0) link.send_by(context_.now);
+}
+
+void Links::handle_slice(Link& link, Reader& in) {
+  link.answer(context_.now, context_.tuning.network.routes.answer_within);
+  const auto handle = [&](Record type, Reader& body) {
+    type == Record::segment ? listener_.on_record(link, type, body) : body.fail();
+  };
+  if (!feed(link, link.slices, in.rest(), handle)) in.fail();
 }
 
 void Links::handle(Link& link, Record type, Reader& in) {
@@ -240,6 +255,7 @@ void Links::handle(Link& link, Record type, Reader& in) {
     return;
   }
   if (link.stage != Link::Stage::open) return in.fail();
+  if (type == Record::slice && !link.errand) return handle_slice(link, in);
   listener_.on_record(link, type, in);
 }
 
@@ -310,10 +326,30 @@ void Links::tick() {
     const bool sweep = (now / kTick + id) % 16 == 0;
     if (!sweep && !link->errand) continue;
     const std::size_t keep = link->errand ? 0 : 32 << 10;
-    for (Buffer* queue : {&link->control, &link->bulk}) queue->trim(keep);
+    for (Buffer* queue : {&link->control, &link->bulk, &link->sliced}) queue->trim(keep);
     link->small.trim(2 * keep);
-    link->in.trim(keep);
+    for (RecordStream* stream : {&link->in, &link->slices}) stream->trim(keep);
   }
+}
+
+Links::Load Links::choose_load(Link& link) const {
+  const std::size_t room = link.window.room();
+  if (room == 0) return {};
+  if (link.sliced.empty()) {
+    // Bulk gets a segment into every frame that has any, so that neither kind starves the other.
+    const std::size_t small = whole_records(link.small.unsent(), std::min(room, kSmallPerFrame));
+    const std::size_t bulk_frame = std::clamp(room / 8, kLeastBulkFrame, kMostBulkFrame);
+    const std::size_t bulk =
+        whole_records(link.bulk.bytes(), std::min(room - std::min(small, room - 1), bulk_frame));
+    if (small + bulk <= link.window.limit()) return {.small = small, .bulk = bulk};
+    // On a narrow link one segment can take seconds, and signs of life must not wait that long.
+    link.sliced.append(link.small.unsent().first(small));
+    link.sliced.append(link.bulk.bytes().first(bulk));
+    link.small.note_sent(small, link.health.sent() + small,
+                         context_.tuning.network.routes.kept_bytes);
+    link.bulk.drop_front(bulk);
+  }
+  return {.sliced = std::min({link.sliced.size(), room, link.window.limit(), kLargestRecord})};
 }
 
 std::size_t Links::send_frame(Link& link) {
@@ -328,12 +364,7 @@ std::size_t Links::send_frame(Link& link) {
   }
   if (link.stage == Link::Stage::open && !link.errand) listener_.on_frame(link);
 
-  // Bulk gets a segment into every frame that has any, so that neither kind starves the other.
-  const std::size_t room = link.window.room();
-  const std::size_t small = whole_records(link.small.unsent(), std::min(room, kSmallPerFrame));
-  const std::size_t bulk_frame = std::clamp(room / 8, kLeastBulkFrame, kMostBulkFrame);
-  const std::size_t bulk = whole_records(
-      link.bulk.bytes(), room == 0 ? 0 : std::min(room - std::min(small, room - 1), bulk_frame));
+  const Load load = choose_load(link);
   put_record(preface_, Record::frame, [&] {
     preface_.fixed(context_.now);
     preface_.varint(static_cast<std::uint64_t>(context_.hidden_time()));
@@ -342,18 +373,23 @@ std::size_t Links::send_frame(Link& link) {
     preface_.varint(link.bytes_read);
     preface_.varint(context_.policy.has_spare_cpu ? 0 : context_.policy.cycle / kMicrosecond);
     preface_.fixed(link.clock.is_known() ? context_.now + link.echo_shift : 0);
-    preface_.byte(link.window.presses(small + bulk) ? 1 : 0);
+    preface_.byte(link.window.presses(load.total()) ? 1 : 0);
     preface_.varint(
         std::min<std::uint64_t>(link.health.deaf_for(context_.now) / kMillisecond, 60'000));
   });
-  const std::size_t size = preface_.size() + link.control.size() + small + bulk;
-  link.health.note_sent(size, small + bulk != 0, context_.now);
+  if (load.sliced != 0) {
+    put_record(link.control, Record::slice,
+               [&] { link.control.append(link.sliced.bytes().first(load.sliced)); });
+    link.sliced.drop_front(load.sliced);
+  }
+  const std::size_t size = preface_.size() + link.control.size() + load.small + load.bulk;
+  link.health.note_sent(size, load.total() != 0, context_.now);
   link.window.note_in_flight(link.health.unread(), link.health.awaits_answer());
   write(link, preface_, preface_.size());
   write(link, link.control, link.control.size());
-  write(link, link.small.unsent().first(small));
-  link.small.note_sent(small, link.health.sent(), context_.tuning.network.routes.kept_bytes);
-  write(link, link.bulk, bulk);
+  write(link, link.small.unsent().first(load.small));
+  link.small.note_sent(load.small, link.health.sent(), context_.tuning.network.routes.kept_bytes);
+  write(link, link.bulk, load.bulk);
   context_.host.flush(link.id);
 
   ++context_.metrics.frames_sent;

@@ -56,14 +56,26 @@ class Links {
 
  private:
   void greet(Link& link);
+  // Handles the records that these bytes complete. False if any is malformed or too large.
+  template <class Handle>
+  bool feed(Link& link, RecordStream& stream, Bytes bytes, Handle handle);
   void handle(Link& link, Record type, Reader& in);
   void observe_clock(Link& link, Time sent_at, Time hidden_time);
   void handle_hello(Link& link, Reader& in);
   void handle_frame(Link& link, Reader& in);
+  void handle_slice(Link& link, Reader& in);
   void refuse(Link& link, const Error& error);
   void open(Link& link);
   [[nodiscard]] bool has_place_for(MachineId machine) const;
   bool displaces(const Link& fresh, const Link& old) const;
+  // The bytes that the next frame takes from each of the link's queues of segments.
+  struct Load {
+    [[nodiscard]] std::size_t total() const { return small + bulk + sliced; }
+    std::size_t small = 0;
+    std::size_t bulk = 0;
+    std::size_t sliced = 0;
+  };
+  Load choose_load(Link& link) const;
   void write(Link& link, Bytes bytes);
   void write(Link& link, Buffer& queue, std::size_t count);
 

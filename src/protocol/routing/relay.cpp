@@ -156,9 +156,7 @@ bool Relay::on_segment(Link& link, Reader& in) {
   auto header = in.fixed<SegmentHeader>();
   if (std::max(header.source, header.destination) >= kMaxMachines) in.fail();
   if (!in.ok()) return false;
-  // A neighbour hears back in good time, so that it can tell quickly when it does not.
-  link.send_by(context_.now +
-               (link.peer_presses ? 0 : context_.tuning.network.routes.answer_within));
+  link.answer(context_.now, context_.tuning.network.routes.answer_within);
   link.used_at = context_.now;
   if (header.destination == context_.self) return header.source != context_.self;
   Link* onward = choose(header, link.bit, 0);

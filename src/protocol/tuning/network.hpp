@@ -92,6 +92,8 @@ struct LinkTuning {
   std::size_t first_window = 64 << 10;
   std::size_t least_window = 2 << 10;
   std::size_t most_window = 8 << 20;
+  // Whatever its window, it has no more than it has ever carried in good time, or this much.
+  std::size_t first_capacity = 8 << 10;
   // The window shrinks once frames wait longer than this in the kernel and the network.
   // It is above a router's usual queue, so that the link still gets its share beside other TCP.
   Time queueing_target = 100 * kMillisecond;
