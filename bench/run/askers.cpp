@@ -169,6 +169,7 @@ class Spells {
   // Notes the runs to which nothing was added since the last call.
   void end_answer() {
     std::vector<Note> ended;
+    ended.reserve(before_.size());
     for (const auto& [worker, spell] : before_) ended.push_back(spell.note);
     if (!ended.empty()) board_.write(ended);
     before_ = std::exchange(current_, {});
