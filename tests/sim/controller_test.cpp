@@ -61,5 +61,42 @@ TEST_F(Shedding, AMachineThatLosesHalfOfItsTimeToItsHostIsHandicappedAndShedsNot
   EXPECT_EQ(policy.handicap, 0);
 }
 
+class Throttled : public Shedding {
+ protected:
+  // Its one core is so busy. Returns how often its assured frames changed.
+  int load(Time duration, const std::function<double()>& busy) {
+    int changes = 0;
+    for (const Time end = now + duration; now < end;) {
+      const double before = policy.assured_frames;
+      cpu.note_sample({.cores = 1, .busy = busy()}, 0, now);
+      run(200 * kMillisecond, 0);
+      changes += policy.assured_frames != before ? 1 : 0;
+    }
+    return changes;
+  }
+  void stall() {
+    cpu.note_lateness(100 * kMillisecond);
+    cpu.note_sample({.cores = 1, .busy = 0.5, .stolen = 0.5}, 0, now);
+  }
+
+  const double usual_frames = policy.assured_frames;
+};
+
+TEST_F(Throttled, AMachineHasItsFramesBackAndRelaysSoonAfterASurge) {
+  stall();
+  load(3 * kSecond, [] { return 0.9; });
+  EXPECT_EQ(policy.assured_frames, usual_frames / 2);
+  load(2400 * kMillisecond, [] { return 0.48; });
+  EXPECT_EQ(policy.assured_frames, usual_frames);
+  EXPECT_EQ(policy.handicap, 0);
+}
+
+TEST_F(Throttled, OneThatIsOverloadedOnlyWithAllItsFramesSeldomTriesThem) {
+  stall();
+  const auto busy = [&] { return policy.assured_frames == usual_frames ? 0.6 : 0.52; };
+  load(15 * kSecond, busy);
+  EXPECT_LE(load(30 * kSecond, busy), 6);
+}
+
 }  // namespace
 }  // namespace hearsay::sim

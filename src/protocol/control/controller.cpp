@@ -21,7 +21,7 @@ void Controller::publish(Policy& policy, Time now) {
             .life = {slowdown_ >= 8 ? 2 : 1},
             .starved = slowdown_ != 1,
             .pressure = std::min(1.0, (busy_ + stolen_) / cores_),
-            .handicap = handicap_,
+            .handicap = handicap_.level(),
             .affordable_frames = affordable_frames(),
             .assured_frames = assured_frames(),
             .has_spare_cpu = has_spare_ && slowdown_ == 1,
@@ -36,9 +36,9 @@ bool Controller::saves_wake_ups() const {
 
 double Controller::assured_frames() const {
   // A slow relay delays everybody, so frames are saved only where stalls would delay them more.
-  const double cores = overloaded_     ? cores_ / 2
-                       : handicap_ > 1 ? std::max(cores_ - stolen_, cores_ / 2)
-                                       : cores_;
+  const double cores = overload_.level() != 0  ? cores_ / 2
+                       : handicap_.level() > 1 ? std::max(cores_ - stolen_, cores_ / 2)
+                                               : cores_;
   const double usual = std::min(tuning_.frames_per_core * cores, tuning_.most_assured_frames);
   return std::min(usual / static_cast<double>(slowdown_), by_cap_.value_or(usual));
 }
@@ -65,9 +65,8 @@ void Controller::note_sample(const CpuSample& sample, double cap, Time now) {
   }
   // Halving the frames saves about a seventh of the busy time. It adds half to every wait, so one
   // busy sample is not reason enough.
-  const double overload = (cores_ - tuning_.least_idle_cores) * (overloaded_ ? 0.85 : 1);
-  if (now < throttled_until_ && busy_ > overload) overloaded_until_ = now + tuning_.handicap_memory;
-  overloaded_ = now < overloaded_until_;
+  const bool overloaded = now < throttled_until_ && busy_ > cores_ - tuning_.least_idle_cores;
+  overload_.follow(overloaded ? 1 : 0, now, tuning_);
   const double share = now < throttled_until_ ? tuning_.throttled_busy_share : tuning_.busy_share;
   const double limit = std::min(share * cores_, cores_ - 1) - share * sample.stolen;
   const double cost = std::max(tuning_.frame_share * sample.busy / std::max(rate, assured_frames()),
@@ -94,9 +93,7 @@ void Controller::review_handicap(double late_share, Time now) {
                                   seconds_in(added_delay_) / seconds_in(tuning_.handicap_delay));
   unsigned level = 0;
   while (level < kMostHandicap && trouble >= (1U << level)) ++level;
-  if (level < handicap_ && now < handicapped_until_) return;
-  handicap_ = level;
-  handicapped_until_ = now + tuning_.handicap_memory;
+  handicap_.follow(level, now, tuning_);
 }
 
 // Only a machine that is late most of the time sheds work: a slow relay delays everybody.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/control/cpu_sample.hpp"
+#include "protocol/control/held_level.hpp"
 #include "protocol/control/policy.hpp"
 
 namespace hearsay {
@@ -45,8 +46,7 @@ class Controller {
   Time longest_stall_ = 0;
   Time sampled_at_ = 0;
   Time throttled_until_ = 0;
-  Time overloaded_until_ = 0;
-  bool overloaded_ = false;
+  HeldLevel overload_;  // 1 while frames are halved.
   Time round_trip_ = 0;
   Time added_delay_ = 0;
   bool has_spare_ = false;
@@ -55,8 +55,7 @@ class Controller {
   std::optional<double> by_cap_;  // and those that the agent's cap has.
 
   double late_share_ = 0;  // Over about a second.
-  unsigned handicap_ = 0;
-  Time handicapped_until_ = 0;
+  HeldLevel handicap_;
 
   Time window_began_ = 0;
   Time window_lateness_ = 0;

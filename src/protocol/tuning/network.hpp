@@ -36,13 +36,15 @@ struct CpuTuning {
   double throttled_busy_share = 0.5;
   Time throttle_memory = 60 * kSecond;
   // A machine's handicap is 1 if this share of its time is stolen or late, and one more for each
-  // doubling. It falls only after `handicap_memory`, since the whole fleet is told of each change.
+  // doubling.
   double handicap_share = 0.08;
-  Time handicap_memory = 10 * kSecond;
   // So it is if its typical link is this much slower than its best, as behind a busy tunnel.
   Time handicap_delay = 8 * kMillisecond;
   // A throttled machine that leaves fewer cores idle than this gets half of its assured frames.
   double least_idle_cores = 0.45;
+  // How long that and a handicap outlast their causes: at first, and if those keep coming back.
+  Time shortest_hold = 250 * kMillisecond;
+  Time longest_hold = 10 * kSecond;
   // With more cores idle than this, workers are woken promptly even while frames are rationed.
   double idle_cores_for_wake_ups = 2;
   // Frames beyond this many in a link's round trip take little off a wait. Where round trips are
