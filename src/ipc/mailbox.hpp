@@ -275,6 +275,12 @@ class Mailbox {
     return {sendings[place], arrivals[place], rarities[place], header->agent_redo,
             header->worker_redo};
   }
+  // Starts loading what the owner has read from that worker.
+  void expect_readings(std::size_t worker) const {
+    const ContactSlot place = slot(worker);
+    prefetch(&arrivals[place].read);
+    prefetch(&rarities[place].read_earlier);
+  }
   [[nodiscard]] Register<Stamp>::Ref learnt(std::size_t worker) const {
     return {groups[worker / kBlockCells].learnt[worker % kBlockCells], header->worker_redo};
   }

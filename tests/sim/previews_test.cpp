@@ -32,7 +32,9 @@ class Previews : public testing::TestWithParam<Time> {
       const auto receiver = static_cast<WorkerId>(rig.timeline.random.below(kWorkers) | 1);
       if (is_sending) std::ignore = rig.send(kSubject, receiver, {});
       rig.run_for(kStep);
+      if (reaches_asker) std::ignore = rig.send(kSubject, asker().index(), {});
       for (WorkerId reader = 1; reader < kWorkers; reader += 2) {
+        if (!rig.workers[reader]) continue;
         while (const auto message = rig.receive(reader)) {
           first_read.emplace(message->stamp, rig.timeline.now());
           last_send = std::max(last_send, message->send_count);
@@ -55,6 +57,7 @@ class Previews : public testing::TestWithParam<Time> {
 
   Rig rig{fleet_with(GetParam())};
   bool is_sending = true;
+  bool reaches_asker = false;  // The subject also sends to a worker there.
   std::map<Stamp, Time> first_read;
   std::uint64_t last_send = 0;
 };
@@ -69,6 +72,17 @@ TEST_P(Previews, ComeOnlyWhileSomeoneAsks) {
   EXPECT_LT(answer().holders[0].feed_age.count(), 250 * kMillisecond);
   run(AnswerTuning().interest_lasts);
   EXPECT_GT(run(2 * kSecond), unasked_lag);
+}
+
+TEST_P(Previews, ThatAreLostWithTheirNomineesDelayNoAnswerThatIsKnownHere) {
+  asker().asked_rows.insert(kAskedAboutHolders);
+  reaches_asker = true;
+  run(1200 * kMillisecond);
+  for (std::size_t machine = 1; machine < asker().index(); machine += 2) {
+    for (std::size_t id = machine; id < kWorkers; id += 24) rig.workers[id].reset();
+    rig.computers[machine].power_off();
+  }
+  EXPECT_LT(run(kSecond), 75 * kMillisecond);
 }
 
 TEST_P(Previews, AreNotNeededForTheLastReaderOfOneThatPauses) {

@@ -21,7 +21,8 @@ void Holders::grow() {
   context_.grow_table(notices_);
   context_.grow_table(read_at_);
   context_.grow_table(restarts_seen_);
-  for (WorkerSet* set : {&straggling_, &earlier_, &to_restate_}) set->grow(context_.columns);
+  for (WorkerSet* set : {&straggling_, &earlier_, &to_restate_, &risen_})
+    set->grow(context_.columns);
   for (WorkerSet* set : {&touched_, &read_, &uninspected_}) set->grow(context_.columns, true);
 }
 
@@ -122,6 +123,9 @@ void Holders::note_gap(Time from) {
 // has read nothing is left out if it knows the bar's incarnation, and no more than the bar.
 void Holders::gather(WorkerId subject, bool with_readings, Stamp bar) {
   candidates_.clear();
+  for (const auto& resident : residents_) {
+    if (with_readings) resident->mailbox.expect_readings(subject);
+  }
   for (const auto& resident : residents_) {
     effort_ += with_readings ? 3 : 1;
     const Incarnation incarnation = resident->permit().incarnation;
@@ -279,7 +283,7 @@ void Holders::inspect(WorkerId subject) {
 void Holders::review(std::size_t word) {
   uninspected_.drain(word, [&](WorkerId subject) { inspect(subject); });
   touched_.drain(word, [&](WorkerId subject) {
-    if (consider(subject)) touch(subject);
+    if (consider(subject)) touched_.add(subject);
   });
 }
 
@@ -374,6 +378,7 @@ void Holders::follow_roster() {
 void Holders::tick() {
   if (touched_.blocks() == 0 || ++ticks_ % context_.policy.claims.factor != 0) return;
   review_pace();
+  stand_in_for_previews();
   if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) review_doubts();
   follow_roster();
   const std::size_t words =

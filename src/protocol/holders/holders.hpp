@@ -29,9 +29,14 @@ class Holders {
   void grow();
 
   // What this machine's workers know of these subjects has changed.
-  void touch(std::size_t subject) { touched_.add(subject); }
+  void touch(std::size_t subject) {
+    touched_.add(subject);
+    risen_.add(subject);
+  }
   void touch(const Raised& raised) {
-    if (raised.count != 0) touched_.add(raised.masks);
+    if (raised.count == 0) return;
+    touched_.add(raised.masks);
+    if (takes_previews_) risen_.add(raised.masks);
   }
   // Takes in the worker's events and what its queries taught it. Those are dated now, since a
   // starved machine may review them seconds later.
@@ -121,6 +126,7 @@ class Holders {
   bool is_my_turn(WorkerId subject);
   [[nodiscard]] bool has_stopped(WorkerId subject) const;
   void preview_own(const HolderClaim& claim);
+  void stand_in_for_previews();
   void answer_nomination(WorkerId subject, Cue cue);
   void announce_nominated(HolderClaim claim, Cue cue);
   [[nodiscard]] bool is_ripe(const HolderClaim& claim, Rank rank) const;
@@ -155,6 +161,9 @@ class Holders {
   WorkerSet read_;
   WorkerSet uninspected_;
   WorkerSet to_restate_;  // Those in `restatements_`.
+  // The subjects of which its workers have learnt more. It is kept up only while previews come.
+  WorkerSet risen_;
+  bool takes_previews_ = false;
   // Restarted subjects: those whose earlier incarnation's messages may yet be read here, and those
   // to review for that incarnation's sake, however busy the current one is.
   WorkerSet straggling_;

@@ -13,6 +13,28 @@ void Holders::preview_own(const HolderClaim& claim) {
   if (tables_.preview(claim)) previews_.push_back(claim);
 }
 
+// A preview is lost with its nominee or any relay, and the next comes only with the next event. But
+// messages bring that knowledge here by all ways at once, so a worker here can be named meanwhile.
+void Holders::stand_in_for_previews() {
+  const ViewHeader& view = *context_.view.header;
+  takes_previews_ = has_previews(context_) && !view.lacks_previews.load(std::memory_order_relaxed);
+  if (!takes_previews_) return;
+  // Until then, what rises is most likely the event that is shown.
+  const Time spreading = std::max(view.event_resolution.load() / 2, 2 * announcement_gap(context_));
+  for (std::size_t word = 0; word < risen_.blocks(); ++word) {
+    risen_.drain(word, [&](WorkerId subject) {
+      const Preview& preview = context_.view.preview(subject).peek();
+      if (context_.now - preview.holding.since() < spreading) return;
+      const Stamp shown = std::max(tables_.best(subject),
+                                   Stamp{preview.subject_incarnation, preview.holding.event});
+      gather(subject, false, shown);
+      if (candidates_.empty()) return;
+      const HolderClaim& first = candidates_.front();
+      if (Stamp{first.subject_incarnation, first.holding.event} > shown) tables_.preview(first);
+    });
+  }
+}
+
 // A preview goes at once. A claim for the tables waits, so that the message will have been read.
 void Holders::nominate(WorkerId subject, Cue cue) {
   if (has_previews(context_)) {

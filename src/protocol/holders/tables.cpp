@@ -256,12 +256,13 @@ void Tables::correct_age(const HolderClaim& claim) {
   context_.view.lead(claim.subject).edit([&](Lead& lead) { lead.learnt_at = since; });
 }
 
+// A tie goes to the later, so that a nominee replaces a worker that stood in for it.
 bool Tables::preview(const HolderClaim& claim) const {
   Seqlock<Preview>& shown = context_.view.preview(claim.subject);
   const Preview& old = shown.peek();
   const Holding& fresh = claim.holding;
   if (fresh.worker != claim.subject && Stamp{claim.subject_incarnation, fresh.event}.known() &&
-      std::tuple(claim.subject_incarnation, fresh.event, fresh.send_count) >
+      std::tuple(claim.subject_incarnation, fresh.event, fresh.send_count) >=
           std::tuple(old.subject_incarnation, old.holding.event, old.holding.send_count)) {
     shown.edit([&](Preview& live) { live = {claim.subject_incarnation, fresh}; });
     return true;
