@@ -118,6 +118,60 @@ TEST_F(Overload, ChannelsThatOnceNeededGrantsAreAsQuickAsBefore) {
   EXPECT_LE(load->run({calm}, kSecond).wait_at(99), before + 2 * kMillisecond);
 }
 
+// Worker 0 is a second behind with a message from worker 1.
+class Gathering : public Overload {
+ protected:
+  void fall_behind(double busy_share) {
+    start(2, 2, {});
+    rig->computers[0].busy_cores = busy_share * static_cast<double>(rig->computers[0].cores);
+    rig->run_for(4 * kSecond);
+    send(100);
+    rig->run_for(kSecond);
+    // Its status tells the sender of the wait.
+    send(100);
+    ASSERT_EQ(arrivals_in(kPromptly), 1);
+  }
+  void send(std::size_t bytes) { ASSERT_TRUE(rig->send(1, 0, std::vector<std::byte>(bytes))); }
+  std::uint64_t arrivals_in(Time span) {
+    const std::uint64_t before = load->total(&Metrics::messages_accepted);
+    rig->run_for(span);
+    return load->total(&Metrics::messages_accepted) - before;
+  }
+
+  static constexpr Time kPromptly = 50 * kMillisecond;
+};
+
+TEST_F(Gathering, MessagesForAReaderThatIsShortOfCpuComeTogether) {
+  fall_behind(1);
+  for (int count = 0; count < 7; ++count) {
+    send(100);
+    EXPECT_EQ(arrivals_in(kPromptly), 0);
+  }
+  EXPECT_EQ(arrivals_in(2 * kPromptly), 7);
+}
+
+TEST_F(Gathering, NothingWaitsWhileTheMachineHasCpuToSpare) {
+  fall_behind(0.5);
+  send(100);
+  EXPECT_EQ(arrivals_in(kPromptly), 1);
+}
+
+TEST_F(Gathering, EnoughForARunGoesAtOnce) {
+  fall_behind(1);
+  send(100);
+  send(4000);
+  EXPECT_EQ(arrivals_in(kPromptly), 2);
+}
+
+TEST_F(Gathering, ItEndsOnceTheReaderHasCaughtUp) {
+  fall_behind(1);
+  send(100);
+  EXPECT_EQ(arrivals_in(kPromptly), 0);
+  while (rig->receive(0)) {
+  }
+  EXPECT_EQ(arrivals_in(kPromptly), 1);
+}
+
 TEST_F(Overload, RoomThatADeadMachineWasGrantedGoesToOthers) {
   start(3, 3, {});
   load->run({{{1, 2}, {0, 1}, 1 << 20}}, 50 * kMillisecond);

@@ -79,6 +79,7 @@ inline Mark take_mark(Reader& in, Mark from) {
 // The receiver's side of a channel. confirmed <= read <= accepted.
 struct ChannelStatus {
   static constexpr unsigned kHasDropped = 16;
+  static constexpr unsigned kGathers = 32;
 
   ChannelName name;
   Binding binding = 0;
@@ -89,13 +90,16 @@ struct ChannelStatus {
   // If the channel needs grants: the bytes of letters after `accepted` that it may send.
   std::optional<std::uint32_t> room = {};
   Mark dropped = {};  // Messages up to here may have expired or been purged: see `Fates`.
+  // For so long the sender should gather messages, so that they come in one run.
+  std::uint16_t gather_ms = 0;
 
   void put(Buffer& out) const {
     out.fixed(name);
     out.fixed(binding);
     out.byte(static_cast<unsigned>(reception) << 1 | (room ? 1U : 0U) |
-             (dropped != Mark{} ? kHasDropped : 0U));
+             (dropped != Mark{} ? kHasDropped : 0U) | (gather_ms != 0 ? kGathers : 0U));
     if (room) out.varint(*room);
+    if (gather_ms != 0) out.varint(gather_ms);
     put_mark(out, accepted, {binding, 0});
     put_mark(out, confirmed, accepted);
     if (dropped != Mark{}) put_mark(out, dropped, accepted);
@@ -105,10 +109,11 @@ struct ChannelStatus {
     ChannelStatus status;
     status.name = in.fixed<ChannelName>();
     status.binding = in.fixed<Binding>();
-    const auto bits = in.below<unsigned>(2 * kHasDropped);
+    const auto bits = in.below<unsigned>(2 * kGathers);
     status.reception = static_cast<Reception>(bits % kHasDropped >> 1);
     if (status.reception > Reception::forgotten) in.fail();
     if ((bits & 1) != 0) status.room = in.below<std::uint32_t>(std::uint64_t{1} << 32);
+    if ((bits & kGathers) != 0) status.gather_ms = in.below<std::uint16_t>(1000);
     status.accepted = take_mark(in, {status.binding, 0});
     status.confirmed = take_mark(in, status.accepted);
     if ((bits & kHasDropped) != 0) status.dropped = take_mark(in, status.accepted);

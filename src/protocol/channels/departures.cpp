@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kLargestSmall = 8 << 10;
 constexpr std::size_t kRunBytes = 16 << 10;
+// Beside so many bytes of messages, a run's own cost is small.
+constexpr std::size_t kLeastRunBytes = 4 << 10;
 
 bool is_large(const Waiting& message) { return message.envelope.length > kLargestSmall; }
 
@@ -28,6 +30,14 @@ bool Departures::may_leave(const Outbox& outbox, const Channel& channel) const {
   if (channel.cursor == kNoMessage || !has_room(outbox, channel)) return false;
   const Waiting& message = outbox.message(channel.cursor);
   return !channel.in_flight() || (message.follows && (channel.lane == 1 || !is_large(message)));
+}
+
+// Once all that left is confirmed, nothing says that the reader is still behind.
+bool Departures::gathers(const Outbox& outbox, const Channel& channel) const {
+  return channel.gather_ms != 0 && channel.cursor != kNoMessage && channel.bound() &&
+         channel.bytes - channel.flight_bytes < kLeastRunBytes &&
+         context_.now - outbox.message(channel.cursor).envelope.sent_at <
+             channel.gather_ms * kMillisecond;
 }
 
 RoomRequest Departures::request_of(const Outbox& outbox, const Channel& channel) {
@@ -105,7 +115,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
     knowledge_bytes = put_knowledge(session, lane, sender, run);
     std::uint32_t ahead = message->next;
     for (std::size_t step = 0; step < kMostExpected; ++step) ahead = outbox.expect_payload(ahead);
-    const std::size_t limit = lane.out.size() + std::clamp(session.room, kRunBytes / 4, kRunBytes);
+    const std::size_t limit = lane.out.size() + std::clamp(session.room, kLeastRunBytes, kRunBytes);
     while (lane.out.size() < limit) {
       ahead = outbox.expect_payload(ahead);
       lane.out.step(last->event, message->envelope.event);

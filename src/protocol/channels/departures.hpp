@@ -24,6 +24,8 @@ class Departures {
   [[nodiscard]] bool has_room(const Outbox& outbox, const Channel& channel) const;
   // Whether that message can go now. If not, it waits until those in flight are accepted.
   [[nodiscard]] bool may_leave(const Outbox& outbox, const Channel& channel) const;
+  // Whether it should first wait for more messages, to go in the same run.
+  [[nodiscard]] bool gathers(const Outbox& outbox, const Channel& channel) const;
   static RoomRequest request_of(const Outbox& outbox, const Channel& channel);
   // Sends some messages from the channel's cursor, unless their lane has no room. Clears `tallied`
   // if the run cannot be.

@@ -79,6 +79,16 @@ void Inbound::owe_status(Resident& receiver, WorkerId sender) {
   sessions_.wake_for_channels(other.machine, context_.now + delay_for(other.machine));
 }
 
+// The agent outranks its workers. On a machine with no CPU left, it would spend what a reader needs
+// on taking in messages one by one, only for them to wait, and the queue would grow for ever. They
+// may as well wait at their senders, and come in runs that share a difference and a status.
+Time Inbound::gathering_time(Resident& receiver) const {
+  const TransportTuning& tuning = context_.tuning.transport;
+  if (context_.policy.pressure < tuning.gathering_pressure) return 0;
+  const Time behind = receiver.inbox.oldest_age();
+  return behind > tuning.keep_up_time ? std::min(behind, tuning.longest_gathering) : 0;
+}
+
 bool Inbound::fill(Session& session) {
   if (!expected_fills_.empty()) load_expected();
   Owed& all = entry_for(owed_, session.peer);
@@ -97,6 +107,7 @@ bool Inbound::fill(Session& session) {
       ChannelStatus status = status_of(receiver, name, other.binding);
       if (status.reception == Reception::open) {
         status.room = receiver->grants.room_of(name.sender);
+        status.gather_ms = static_cast<std::uint16_t>(gathering_time(*receiver) / kMillisecond);
         if (std::exchange(other.turned_away, false)) status.reception = Reception::retry;
         if (status.room) session.small().expedite();
       }

@@ -80,6 +80,7 @@ class Inbound {
   [[nodiscard]] static bool has_room(Resident& receiver, std::size_t kept,
                                      std::size_t payload_bytes);
   void grant_room(Resident& receiver);
+  [[nodiscard]] Time gathering_time(Resident& receiver) const;
   [[nodiscard]] ChannelStatus status_of(Resident* receiver, ChannelName name,
                                         Binding binding) const;
 

@@ -32,7 +32,8 @@ bool Outbound::awaits_room(const Resident& sender, const Channel& channel) const
 }
 
 bool Outbound::can_send(const Resident& sender, const Channel& channel, WorkerId receiver) const {
-  return departures_.may_leave(sender.outbox, channel) && !obstacle(channel, receiver);
+  return departures_.may_leave(sender.outbox, channel) &&
+         !departures_.gathers(sender.outbox, channel) && !obstacle(channel, receiver);
 }
 
 void Outbound::hold(Resident& sender, WorkerId receiver) {
@@ -232,6 +233,7 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
   if (!channel.refused && channel.obstacle == Obstacle::receiver_stopping) channel.stuck_since = 0;
   channel.granted = status.room.has_value();
   channel.room = status.room.value_or(0);
+  channel.gather_ms = status.gather_ms;
   // A grant that is too small was for a message that has since been given up.
   if (channel.room != 0) channel.requested = false;
   channel.record_full = !recorded;

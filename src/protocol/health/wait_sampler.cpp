@@ -47,6 +47,7 @@ Holdup WaitSampler::holdup_of(const Outbox& outbox, const Channel& channel,
   const bool is_mute =
       unanswered != 0 && Duration(context_.now - unanswered) > Slowness::kLeastWait;
   if (!is_mute && lacks_room(outbox, channel)) return Holdup::room;
+  if (!is_mute && departures_.gathers(outbox, channel)) return Holdup::reader;
   if (context_.policy.starved) return Holdup::starved_machine;
   return machine != context_.self && (is_mute || routes_.hops(machine) == 0) ? Holdup::route
                                                                              : Holdup::window;

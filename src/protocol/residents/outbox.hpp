@@ -51,10 +51,11 @@ struct alignas(kCacheLine) Channel {
   Time quiet_since = 0;                                // Of the last question or answer.
   Obstacle obstacle = Obstacle::receiver_not_running;  // While it is stuck.
   std::uint8_t lane = 0;
-  bool granted = false;      // The receiver grants it room.
-  bool requested = false;    // It knows that the message at the cursor waits.
-  bool refused = false;      // `state.binding` has said that it takes nothing more.
-  bool record_full = false;  // An outcome waits until the worker has read the earlier ones.
+  bool granted : 1 = false;      // The receiver grants it room.
+  bool requested : 1 = false;    // It knows that the message at the cursor waits.
+  bool refused : 1 = false;      // `state.binding` has said that it takes nothing more.
+  bool record_full : 1 = false;  // An outcome waits until the worker has read the earlier ones.
+  std::uint16_t gather_ms = 0;   // As the last status asked.
   ContactSlot slot = 0;
 
   [[nodiscard]] bool in_flight() const { return cursor != head; }
@@ -80,6 +81,7 @@ struct alignas(kCacheLine) Channel {
   // Forgets what the receiver has said of itself.
   void start_afresh() {
     granted = refused = false;
+    gather_ms = 0;
     rewind();
   }
 };

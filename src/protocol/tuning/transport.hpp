@@ -46,6 +46,10 @@ struct TransportTuning {
   Time keep_up_time = 100 * kMillisecond;
   // The pace at which a queue then grows.
   std::int64_t backlog_bytes_per_second = 200'000'000;
+  // While this share of a machine's CPU is busy or withheld, senders to a worker that is more than
+  // `keep_up_time` behind gather their messages for as long, up to a limit.
+  double gathering_pressure = 0.9;
+  Time longest_gathering = 400 * kMillisecond;
   // A sender that hears nothing about an open channel asks this often.
   Time ask_gap = kSecond;
   // With more open channels than this, an agent's are not all looked at on each change of the

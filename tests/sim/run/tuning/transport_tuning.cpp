@@ -15,6 +15,7 @@ void vary(TransportTuning& tuning, Random& random) {
   if (random.one_in(2)) tuning.ungranted_bytes = 0;
   if (random.one_in(2)) tuning.room_lease = 0;
   if (random.one_in(2)) tuning.keep_up_time = random.spread(kMillisecond, 100 * kMillisecond);
+  if (random.one_in(3)) tuning.gathering_pressure = 0;
   if (random.one_in(2)) tuning.many_channels = 0;
   // Many messages rely on the machine row.
   if (random.one_in(2)) tuning.exact_bytes_per_message = -random.spread(10'000, 300'000);
