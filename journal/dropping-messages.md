@@ -51,6 +51,10 @@ expiry is for, and the first design failed it in four ways with no fault at all.
 | When the log is full, stop the reader, or drop the rest of that channel | The first holds up other senders, and the second fails live messages |
 | **In the agent, at two bytes each, and past 32 KB on disk** | Chosen. A sender that keeps up never causes a write. The index is in memory, so a restart of the agent turns what is not in the log into `unknown`, as does a damaged page. A full disk did too, until the simulator objected: up to 256 KB now wait in memory |
 
+Past those 256 KB, a full disk still turned the oldest gaps `unknown`: about 130,000 of them. Refusing sends cannot help, since the letters are already queued, and a sender so far behind is refused anyway.
+Stopping the reader could last for good, if its unread letters are what fills the disk. So at 224 KB the agent purges the channel of any sender that adds a gap and has over a page of them. That fails its live messages too, but truly, and holds up nobody else.
+Only when small senders take the last 32 KB as well does the reader wait.
+
 ## Counting a purge
 
 `purge` printed what the agent had voided, but a running reader skips letters too, and got to most of a backlog first. Adding a count

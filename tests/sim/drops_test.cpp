@@ -298,6 +298,28 @@ TEST_F(FarBehind, AFullDiskCostsNoOutcome) {
   EXPECT_EQ(expect_nothing_false(), 0U);
 }
 
+TEST_F(FarBehind, MoreGapsThanFitInMemoryOnAFullDiskCostNoOutcomeAndHoldUpNoOtherSender) {
+  constexpr std::size_t kMany = 150'000;
+  for (std::size_t pair = 0; pair < kMany; ++pair) {
+    send(kSender, 1);
+    send(kSender, 1, 0);
+  }
+  rig.run_for(kSecond);
+  send(kOther, 100);
+  rig.run_for(kSecond);
+  rig.computers[0].disk.full = 1;
+  const std::vector<MessageId> read = read_all();
+  EXPECT_EQ(std::ranges::count(read, kOther, &MessageId::sender), 100);
+  ASSERT_TRUE(settles(kSender, 2 * kMany, 120 * kSecond));
+  EXPECT_EQ(count(kSender, Fate::unknown), 0U);
+  const std::size_t delivered = count(kSender, Fate::delivered);
+  EXPECT_EQ(delivered, read.size() - 100);
+  EXPECT_GT(delivered, 100'000U);
+  for (std::size_t index = 0; index < delivered; ++index)
+    ASSERT_EQ(fates[kSender][2 * index], Fate::delivered) << index;
+  rig.require_delivery(kSender, kReader);
+}
+
 TEST_F(FarBehind, ANewAgentCallsTheOlderOnesUnknown) {
   leave_gaps();
   restart_agents();

@@ -11,6 +11,8 @@ constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kLargestGapBytes = 2 * (1 + sizeof(Mark));
 // While the disk is full or slow, the gaps may take this much.
 constexpr std::size_t kMostMemory = 256 << 10;
+// Past this on a full disk, a sender that is far behind may leave no more gaps.
+constexpr std::size_t kCrowdedMemory = kMostMemory / 8 * 7;
 constexpr Time kWriteAgainAfter = 500 * kMillisecond;
 // A page that was read stays in memory this long for its sender's next question.
 constexpr Time kKeptFor = 4 * kSecond;
@@ -80,6 +82,15 @@ void GapArchive::add(const Gap& gap) {
   page.tail.insert(page.tail.end(), coded_.bytes().begin(), coded_.bytes().end());
   page.last = gap.through;
   memory_ += coded_.size();
+  if (is_disk_failing_ && memory_ > kCrowdedMemory && pages.size() > 1) purge(gap.sender);
+}
+
+// The rest of its channel is then one gap. To stop the reader instead would hold up all others, and
+// perhaps for good, since their unread letters may be what fills the disk.
+void GapArchive::purge(WorkerId sender) {
+  Drops& drops = mailbox_.header->drops;
+  if (!Purges::covering(drops.purges.load(), sender, 0))
+    drops.purge(Purges::order(sender, context_.now));
 }
 
 void GapArchive::set_tail(Page& page, std::vector<std::byte> tail) {
@@ -153,9 +164,9 @@ GapArchive::Found GapArchive::after(WorkerId sender, Mark settled, std::size_t m
 // Reads a page that was asked for, while those that wait for their senders leave room. Otherwise
 // writes the longest tail, if the tails take too much.
 void GapArchive::start_transfer() {
-  const std::size_t limit =
-      context_.now < write_again_at_ ? kMostMemory : context_.tuning.residents.gap_memory;
-  if (!any_wanted_ && memory_ <= limit) return;
+  const bool may_write = context_.now >= write_again_at_;
+  const std::size_t limit = may_write ? context_.tuning.residents.gap_memory : kMostMemory;
+  if (!any_wanted_ && (memory_ <= limit || !may_write)) return;
   std::optional<Transfer> read;
   std::optional<Transfer> write;
   std::size_t awaited = 0;
@@ -164,7 +175,7 @@ void GapArchive::start_transfer() {
       if (page->wanted_until == kEndOfTime && !read) read = {sender, page, true};
       if (page->wanted_until > context_.now && page->stored == 0) {
         awaited += page->tail.size();
-      } else if (page->tail.size() > (write ? write->page->tail.size() : 0)) {
+      } else if (may_write && page->tail.size() > (write ? write->page->tail.size() : 0)) {
         write = {sender, page, false};
       }
     }
@@ -197,6 +208,7 @@ void GapArchive::lose_through(WorkerId sender, Mark last) {
 void GapArchive::on_disk_done(bool ok) {
   HEARSAY_ASSERT(transfer_);
   const auto [sender, page, is_read] = *std::exchange(transfer_, std::nullopt);
+  if (!is_read) is_disk_failing_ = !ok;
   if (ok && !is_read) {
     page->checksum = sum_on(page->checksum, moving_);
     page->stored += static_cast<std::uint32_t>(moving_.size());
@@ -208,8 +220,6 @@ void GapArchive::on_disk_done(bool ok) {
     ++context_.metrics.spill_failures;
     write_again_at_ = context_.now + kWriteAgainAfter;
     if (page->stored == 0) free_places_.push_back(page->offset);
-    // Waiting for a disk that is full would stop the reader for the sake of one sender.
-    if (memory_ > kMostMemory) lose_through(sender, page->last);
     return;
   }
   loaded_.push_back(sender);
@@ -234,11 +244,10 @@ bool GapArchive::work(std::vector<WorkerId>& loaded) {
     file_end_ = 0;
     free_places_ = {};
   }
-  // While the disk catches up, the worker waits.
+  // While the disk or the senders catch up, the worker waits.
+  const bool is_full = memory_ > kMostMemory && (transfer_ || is_disk_failing_);
   std::atomic<std::uint64_t>& archived = mailbox_.header->drops.log.archived;
-  if (archived.load(std::memory_order_relaxed) == taken_ || (transfer_ && memory_ > kMostMemory)) {
-    return false;
-  }
+  if (archived.load(std::memory_order_relaxed) == taken_ || is_full) return false;
   archived.store(taken_, std::memory_order_release);
   return true;
 }

@@ -65,6 +65,7 @@ class GapArchive {
   bool work(std::vector<WorkerId>& loaded);
   void take_logged();
   void add(const Gap& gap);
+  void purge(WorkerId sender);
   [[nodiscard]] bool is_in_transfer(const Page& page) const {
     return transfer_ && &*transfer_->page == &page;
   }
@@ -88,6 +89,7 @@ class GapArchive {
   std::optional<Transfer> transfer_;
   std::vector<std::byte> moving_;
   Time write_again_at_ = 0;
+  bool is_disk_failing_ = false;
   std::uint64_t file_end_ = 0;
   std::vector<std::uint64_t> free_places_;
 };
