@@ -33,21 +33,25 @@ TEST(Outage, AMachineThatReturnsLeadsToNoneThatAreStillDown) {
     rig.computers[far].kill_agent();
   }
   rig.run_for(5 * kSecond);
-  const auto count = [&] {
+  const auto count = [&](std::uint64_t Metrics::*metric) {
     std::uint64_t sum = 0;
-    for (std::size_t index = 0; index < kFirstDown; ++index) {
-      const Metrics& metrics = rig.computers[index].agent()->metrics();
-      sum += metrics.resyncs + metrics.segments_dropped;
-    }
+    for (std::size_t index = 0; index < kFirstDown; ++index)
+      sum += rig.computers[index].agent()->metrics().*metric;
     return sum;
   };
 
-  const std::uint64_t before = count();
+  const std::uint64_t resyncs = count(&Metrics::resyncs);
   for (std::size_t index = kFirstDown; index < kFirstDown + 6; ++index) {
     ASSERT_TRUE(rig.computers[index].start_agent());
-    rig.run_for(500 * kMillisecond);
+    // A side step may reach a relay that has not yet found a way to that machine itself.
+    rig.run_for(150 * kMillisecond);
+    const std::uint64_t dropped = count(&Metrics::segments_dropped);
+    rig.run_for(350 * kMillisecond);
+    EXPECT_EQ(count(&Metrics::segments_dropped), dropped);
   }
-  EXPECT_EQ(count(), before);
+  // A session that was opened to a machine which is down is given up by then.
+  rig.run_for(4 * kSecond);
+  EXPECT_EQ(count(&Metrics::resyncs), resyncs);
 }
 
 // Many machines dial one that they have lost, and their links all open when it runs again.
