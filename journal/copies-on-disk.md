@@ -126,7 +126,28 @@ Still unsure: machines that boot together while others are away, and one that bo
 ## Clones
 
 The last of three machines used to vouch for its copy, though the other two could be saving with its clone. Now no version is vouched for without a majority. The price is `out_of_reach`, beside the right bytes, on the last of two or three machines and on two of four.
-In a larger fleet a clone with two other machines looks like two dead ones. To rule it out, a fetch would have to be unsure whenever two machines were down with a witness among them.
+
+In a larger fleet, a clone behind a cut with two others and most witnesses looked to the rest like two dead machines, so they vouched for an older version. A worker that moved by a file which only three cut-off machines had did the same to its old home.
+The simulator's clones had always cut the original off, or booted it. With this cut added, 3 of 60 seeds of six machines failed, and none of 200 do now.
+
+| Option | Why not, or why |
+|---|---|
+| A fetch is unsure whenever two machines are down with a witness among them | Not built. Among five machines, any two deaths would stop every resume |
+| The newcomer waits for three others | Enough against a survey, which counts three away. But a home vouches for its own workers however many are away, if it hears a majority |
+| Every save waits for a majority | Not built. Each save would pay for what only a boot or a move can cause |
+| **The newcomer gives notice, and waits until those who have not taken it are no majority** | Any majority that the original hears then has a machine that knows. It costs two small records for each other machine and one sync there, once |
+
+The original counts on its own side, so a boot needs more than half of the *other* machines: three among five or six, and four among seven or eight. A move needs only half of all, so workers can still be moved off two dead machines of five.
+The price is that a machine which boots into the barest majority of an odd fleet waits for one more. Nothing can tell that from the case above. A home now needs a true majority too, where half used to do.
+
+What else had to hold:
+
+- **The notice must outlast its taker's agent,** so it is taken only once the boot is in the synced floors. It must also outlast the original's memory of hearing that machine, so not within a second of the last word from the earlier boot.
+- **A taker can lose its disk,** and then go over to the original. So a machine that has heard no majority counts only those that have not booted since, or have caught up. Until then it is unaccounted for in surveys, and a fetch gives it 300 ms to settle that.
+  This alone made one reboot among four machines, with another dead, leave every fetch unsure. A fleet of four therefore pledges for a single absence. Among three nothing can help, but nothing can be saved then either.
+- **A pledge lets a machine catch up without meeting those it shuns,** who may be the only others to know. So it takes no notice while it hears only them.
+- **A floor does not say whether that copy ran.** A machine that finds a later one of its own gives notice again, and vouches only while at most one other is away.
+- **An old home may never be cut off.** The notice of a move goes to it too, and it stops vouching until it has the file.
 
 ## Backups and bounds
 

@@ -100,6 +100,7 @@ class RunningNode final : public Node, NetworkUser {
          .machine_epoch = network_.link_states.identity(machine).epoch,
          .machine = machine});
     exchange_.sessions.on_restart(machine);
+    exchange_.state.on_restart(machine);
   }
   void on_way_lost(MachineId neighbour) override {
     exchange_.sessions.on_ways_lost([&](MachineId via, MachineId) { return via == neighbour; });

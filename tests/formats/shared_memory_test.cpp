@@ -68,7 +68,7 @@ std::string describe_view() {
             AT(deadline_grain), AT(hidden_time), AT(arena_round), AT(namespace_offset), AT(pulse),
             AT(changes_written), AT(residents), AT(permits), AT(changes), AT(status),
             AT(machines_behind), AT(lacks_previews), AT(feeds), AT(dealings), AT(offsets));
-  STRUCTURE(Dealings, AT(shunned), AT(met), AT(inventory));
+  STRUCTURE(Dealings, AT(shunned), AT(met), AT(inventory), AT(is_boot_known), AT(known_moves));
   STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(whole_sum), AT(is_caught_up));
   STRUCTURE(ClockOffset, AT(copy), AT(least), AT(most), AT(at), AT(machine), AT(is_known));
   STRUCTURE(Preview, AT(subject_incarnation), AT(holding));

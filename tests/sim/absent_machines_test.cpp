@@ -161,7 +161,8 @@ TEST_F(Absent, APledgeDoesNotReachOverABootThatTheRestCannotHaveSeen) {
   mend_between({1}, {3, 4});
   boot(1);
   rig.run_for(10 * kSecond);
-  publish_and_wait(4, "unseen");
+  publish(4, "unseen");
+  EXPECT_FALSE(is_copied_within(4, 5 * kSecond));
   for (const std::size_t machine : {3, 4}) cut_power(machine);
   replace_disk(1);
   mend_between({1}, {0, 2, 5});
@@ -185,6 +186,181 @@ TEST_F(ManyAbsent, AMachineStillAnswersForItsOwnWorkersAfterAReboot) {
   ASSERT_TRUE(becomes_safe(0));
   expect_sure(1, 0);
   EXPECT_EQ(require_version(fetch(0, 8)).error().code, Errc::out_of_reach);
+}
+
+// A clone of m0, or a worker that moves, behind a cut that has three of the five witnesses.
+class Newcomer : public Absent, public testing::WithParamInterface<std::size_t> {
+ protected:
+  Newcomer() : Absent(fleet_with_witnesses(GetParam())) {
+    for (std::size_t machine = 3; machine < GetParam(); ++machine) rest.insert(machine);
+  }
+  static Fleet fleet_with_witnesses(std::size_t machines) {
+    Fleet fleet = make_fleet(machines, machines);
+    for (MachineEntry& machine : fleet.machines) machine.witness = machine.id < 5;
+    return fleet;
+  }
+  // The worker runs on that computer besides, and publishes.
+  std::unique_ptr<WorkerProcess> publish_on(Computer& computer, WorkerId id) {
+    auto worker = std::make_unique<WorkerProcess>(computer, id, Confirm::automatic);
+    EXPECT_TRUE(rig.run_until([&] { return worker->try_open(); }, 15 * kSecond));
+    EXPECT_TRUE(worker->endpoint().publish(as_bytes("unseen"), computer.now()));
+    worker->ring_if_needed();
+    return worker;
+  }
+  Computer& start_clone() {
+    cut_between({1, 2}, rest);
+    rig.cut(rig.computers[0], rig.computers[1]);
+    rig.cut(rig.computers[0], rig.computers[2]);
+    Computer& clone = rig.add_computer(0, rig.computers[0].fleet);
+    clone.disk.restore(rig.computers[0].disk.record());
+    cut_between({clone.index()}, rest);
+    EXPECT_TRUE(clone.start_agent());
+    return clone;
+  }
+  // On every machine of the far side, a fetch has what was saved or is unsure.
+  void expect_not_missed(WorkerProcess& worker, WorkerId q) {
+    const StateWriter& state = worker.endpoint().state();
+    if (!state.is_copied(state.published())) return;
+    for (const std::size_t machine : rest) {
+      if (!rig.computers[machine].serving()) continue;
+      const State found = fetch(machine, q);
+      EXPECT_TRUE(found.out_of_reach || found.stamp >= state.published())
+          << "w" << q << " on m" << machine;
+    }
+  }
+
+  std::set<std::size_t> rest{0};
+};
+
+TEST_P(Newcomer, ACloneSavesNothingThatTheRestWouldNotKnowToMiss) {
+  publish_and_wait(0, "old");
+  const auto worker = publish_on(start_clone(), 0);
+  publish(1, "unseen");
+  rig.run_for(10 * kSecond);
+  expect_not_missed(*worker, 0);
+  expect_not_missed(*rig.workers[1], 1);
+  EXPECT_FALSE(fetch(3, 0).out_of_reach);
+
+  mend_between({1, 2, GetParam()}, rest);
+  EXPECT_TRUE(is_copied_within(1, 10 * kSecond));
+  const StateWriter& state = worker->endpoint().state();
+  EXPECT_TRUE(rig.run_until([&] { return state.is_copied(state.published()); }, 10 * kSecond));
+}
+
+// Just enough machines meet the clone. They then go over to the original with little memory of it.
+TEST_P(Newcomer, TheOriginalIsNotTakenInByMachinesThatHaveRestarted) {
+  publish_and_wait(0, "old");
+  Computer& clone = start_clone();
+  const auto worker = publish_on(clone, 0);
+  std::set<std::size_t> movers;
+  for (std::size_t machine = 3; machine <= (GetParam() + 1) / 2; ++machine) movers.insert(machine);
+  for (const std::size_t machine : movers) rest.erase(machine);
+  const std::set<std::size_t> near{1, 2, clone.index()};
+  cut_between(movers, rest);
+  mend_between(movers, near);
+  const StateWriter& state = worker->endpoint().state();
+  ASSERT_TRUE(rig.run_until([&] { return state.is_copied(state.published()); }, 10 * kSecond));
+  expect_not_missed(*worker, 0);
+
+  cut_between(movers, near);
+  for (const std::size_t machine : movers) restart_agent(machine);
+  mend_between(movers, rest);
+  for (int count = 0; count < 20; ++count, rig.run_for(200 * kMillisecond))
+    expect_not_missed(*worker, 0);
+}
+
+// In a larger fleet this takes more lost disks than promise 8 allows.
+class NewcomerAmongFew : public Newcomer {};
+INSTANTIATE_TEST_SUITE_P(Of, NewcomerAmongFew, testing::Values(5, 6));
+
+TEST_P(NewcomerAmongFew, TheOriginalIsNotTakenInByAMachineThatHasLostItsDisk) {
+  publish_and_wait(0, "old");
+  Computer& clone = start_clone();
+  const auto worker = publish_on(clone, 0);
+  rest.erase(3);
+  const std::set<std::size_t> near{1, 2, clone.index()};
+  cut_between({3}, rest);
+  mend_between({3}, near);
+  const StateWriter& state = worker->endpoint().state();
+  ASSERT_TRUE(rig.run_until([&] { return state.is_copied(state.published()); }, 10 * kSecond));
+
+  cut_between({3}, near);
+  replace_disk(3);
+  rig.computers[3].disk.restore({});
+  mend_between({3}, rest);
+  boot(3);
+  for (int count = 0; count < 20; ++count, rig.run_for(500 * kMillisecond))
+    expect_not_missed(*worker, 0);
+}
+
+TEST_P(Newcomer, AMovedWorkerSavesNothingThatItsOldHomeWouldNotKnowToMiss) {
+  publish_and_wait(0, "old");
+  const std::size_t last = GetParam() - 1;
+  rest.erase(last);
+  cut_between({1, 2, last}, rest);
+  Fleet fleet = rig.computers[0].fleet;
+  fleet.workers[0].machine = 1;
+  ++fleet.workers[0].moves;
+  for (const std::size_t machine : {1UL, 2UL, last}) rig.computers[machine].install(fleet);
+  rig.run_for(2 * kSecond);
+  const auto worker = publish_on(rig.computers[1], 0);
+  rig.run_for(5 * kSecond);
+  expect_not_missed(*worker, 0);
+
+  mend_between({1, 2, last}, rest);
+  install(fleet);
+  const StateWriter& state = worker->endpoint().state();
+  EXPECT_TRUE(rig.run_until([&] { return state.is_copied(state.published()); }, 10 * kSecond));
+}
+
+TEST_P(Newcomer, AnOldHomeThatLacksTheFileStopsVouchingOnceTheOthersHaveIt) {
+  publish_and_wait(0, "old");
+  Fleet fleet = rig.computers[0].fleet;
+  fleet.workers[0].machine = 1;
+  ++fleet.workers[0].moves;
+  for (std::size_t machine = 1; machine < GetParam(); ++machine)
+    rig.computers[machine].install(fleet);
+  rig.run_for(2 * kSecond);
+  const std::size_t last = GetParam() - 1;
+  rest.erase(last);
+  cut_between({1, 2, last}, rest);
+  const auto worker = publish_on(rig.computers[1], 0);
+  const StateWriter& state = worker->endpoint().state();
+  ASSERT_TRUE(rig.run_until([&] { return state.is_copied(state.published()); }, 10 * kSecond));
+  expect_not_missed(*worker, 0);
+}
+INSTANTIATE_TEST_SUITE_P(Among, Newcomer, testing::Values(5, 6, 7, 12));
+
+class FourMachines : public Absent {
+ protected:
+  FourMachines() : Absent(make_fleet(4, 4)) {}
+};
+
+TEST_F(FourMachines, OneCanRebootAndSaveWhileAnotherIsAway) {
+  publish_all();
+  cut_power(3);
+  rig.run_for(2 * kSecond);
+  ASSERT_TRUE(becomes_safe(1));
+  replace_disk(1);
+  rig.run_for(2 * kSecond);
+  boot(1);
+  ASSERT_TRUE(becomes_safe(1));
+  rig.run_for(5 * kSecond);
+  for (WorkerId q = 0; q < 4; ++q) expect_sure(0, q);
+  publish_and_wait(0, "with the three that are left");
+}
+
+TEST(Notice, MachinesThatHaveNeverStartedAreNotWaitedFor) {
+  Fleet fleet = make_fleet(12, 1);
+  for (MachineEntry& machine : fleet.machines) machine.witness = machine.id < 5;
+  Rig rig(fleet);
+  for (std::size_t machine = 0; machine < 4; ++machine)
+    ASSERT_TRUE(rig.computers[machine].start_agent());
+  ASSERT_TRUE(rig.run_until([&] { return rig.workers[0]->try_open(); }, 10 * kSecond));
+  const Stamp version = rig.endpoint(0).publish(as_bytes("early"), rig.computers[0].now()).value();
+  rig.workers[0]->ring_if_needed();
+  EXPECT_TRUE(
+      rig.run_until([&] { return rig.endpoint(0).state().is_copied(version); }, 5 * kSecond));
 }
 
 class SmallFleet : public Absent, public testing::WithParamInterface<std::size_t> {

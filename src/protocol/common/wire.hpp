@@ -49,6 +49,8 @@ enum class Record : std::uint8_t {
   survey_answer = 54,
   pledge = 55,
   pledge_taken = 56,
+  notice = 57,
+  notice_taken = 58,
 };
 
 // The machines that a bulletin or a row report is for: all, or those where someone is asking.

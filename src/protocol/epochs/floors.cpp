@@ -18,8 +18,11 @@ bool Floors::raise(MachineId machine, Floor floor) {
   const bool contested = floor.era == old.era && old.copy != 0 && floor.copy != old.copy;
   if (floor.era <= old.era && !contested) return false;
   entry_for(floors_, machine) = {floor.era, contested ? 0 : floor.copy};
-  if (contested || floor.copy != old.copy) ++entry_for(boots_, machine);
   ++version_;
+  if (contested || floor.copy != old.copy) {
+    ++entry_for(boots_, machine);
+    version_of_boots_ = version_;
+  }
   return true;
 }
 

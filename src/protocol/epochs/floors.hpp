@@ -32,11 +32,18 @@ class Floors {
   }
   // Rises with every change.
   [[nodiscard]] std::uint64_t version() const { return version_; }
+  // The first version that has every boot.
+  [[nodiscard]] std::uint64_t version_of_boots() const { return version_of_boots_; }
+  // The last that is synced.
+  [[nodiscard]] std::uint64_t saved_version() const { return saved_version_; }
+  void note_saved(std::uint64_t version) { saved_version_ = version; }
 
  private:
   std::vector<Floor> floors_;
   std::vector<std::uint32_t> boots_;
   std::uint64_t version_ = 1;
+  std::uint64_t version_of_boots_ = 1;
+  std::uint64_t saved_version_ = 0;
 };
 
 }  // namespace hearsay

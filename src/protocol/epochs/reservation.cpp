@@ -190,7 +190,7 @@ void Reservation::propose() {
 
 void Reservation::store() {
   if (storing_version_ != 0) return;
-  storing_version_ = floors_.version();
+  storing_version_ = tried_version_ = floors_.version();
   stored_at_ = context_.now;
   Buffer record;
   floors_.save(record, context_.fleet.id);
@@ -208,6 +208,7 @@ void Reservation::on_stored(const Result<>& result) {
     return;
   }
   stored_version_ = version;
+  floors_.note_saved(version);
   std::erase_if(pending_votes_, [&](const PendingVote& pending) {
     Link* link = links_.find(pending.link);
     if (link == nullptr) return true;
@@ -285,8 +286,12 @@ void Reservation::tick() {
   if (step_ == Step::idle && !has_gathered_ && is_witness(context_.self)) start_gathering();
   if (step_ != Step::idle) contact_peers();
   advance();
-  if (stored_version_ != floors_.version() && context_.now - stored_at_ > kBackgroundStoreInterval)
+  // A machine that has booted saves no state until others have that on their disks.
+  const bool is_urgent = context_.ready() && tried_version_ < floors_.version_of_boots();
+  if (stored_version_ != floors_.version() &&
+      (is_urgent || context_.now - stored_at_ > kBackgroundStoreInterval)) {
     store();
+  }
   if (floors_rose_ && context_.now - floors_spread_at_ > kSecond) {
     for (Link* link : links_.neighbours()) link->floors_owed = true;
     floors_rose_ = false;

@@ -3,6 +3,14 @@
 #include "protocol/state/state_wire.hpp"
 
 namespace hearsay {
+namespace {
+
+// Machines that may have a clone mostly rule that out once they are asked, so a lookup waits a
+// little.
+constexpr Time kSurveyGap = 100 * kMillisecond;
+constexpr unsigned kMostSurveys = 4;
+
+}  // namespace
 
 void StateQuestion::put(Buffer& out) const {
   out.varint(number);
@@ -104,12 +112,17 @@ void Lookups::finish(Lookup& lookup, Found found) {
 void Lookups::on_survey(const Survey& survey) {
   std::vector<std::uint64_t> numbers;
   for (const auto& [number, lookup] : lookups_) {
-    if (lookup.survey != 0 && lookup.survey <= survey.number && !lookup.asked)
+    if (lookup.survey != 0 && lookup.survey <= survey.number && !lookup.asked &&
+        !lookup.survey_again_at)
       numbers.push_back(number);
   }
   for (const std::uint64_t number : numbers) {
     if (!lookups_.contains(number)) continue;
     Lookup& lookup = lookups_.at(number);
+    if (survey.is_nearly_conclusive && ++lookup.surveys_had < kMostSurveys) {
+      lookup.survey_again_at = context_.now + kSurveyGap;
+      continue;
+    }
     const Incarnation wanted = lookup.question.incarnation;
     for (const Survey::Sighting& one : survey.sightings.at(lookup.question.subject)) {
       if (wanted != 0 && one.stamp.incarnation != wanted) continue;
@@ -126,6 +139,10 @@ void Lookups::tick() {
   for (auto& [number, lookup] : lookups_) {
     if (lookup.asked && !placement_.may_answer(*lookup.asked, lookup.asked_at))
       given_up.push_back(number);
+    if (context_.now >= lookup.survey_again_at.value_or(kEndOfTime)) {
+      lookup.survey_again_at.reset();
+      lookup.survey = surveys_.request(lookup.question.subject);
+    }
   }
   for (const std::uint64_t number : given_up) {
     if (lookups_.contains(number)) go_on(lookups_.at(number));

@@ -68,6 +68,8 @@ class Lookups final : Requester {
   struct Lookup {
     StateQuestion question;
     std::uint64_t survey = 0;  // The one that it waits for or has had; 0 before that.
+    std::optional<Time> survey_again_at;
+    unsigned surveys_had = 0;
     std::optional<MachineId> asked;
     Time asked_at = 0;
     std::vector<Survey::Sighting> candidates;  // Best first. The first is being asked.

@@ -1,5 +1,7 @@
 #include "protocol/state/pledges.hpp"
 
+#include <xxhash.h>
+
 namespace hearsay {
 namespace {
 
@@ -12,22 +14,41 @@ constexpr std::size_t kToldOfReturn = 3;
 
 }  // namespace
 
-void Pledge::put(Buffer& out) const {
-  out.varint(absent.size());
-  for (const MachineId machine : absent) out.varint(machine);
-  out.varint(whole.size());
-  for (const Stay& stay : whole) {
+void put_stays(Buffer& out, std::span<const Stay> stays) {
+  out.varint(stays.size());
+  for (const Stay& stay : stays) {
     out.varint(stay.worker);
     out.varint(stay.moves);
   }
+}
+
+std::vector<Stay> take_stays(Reader& in) {
+  std::vector<Stay> stays;
+  for (std::size_t left = in.below(kMaxResidents + 1); left != 0 && in.ok(); --left)
+    stays.push_back({take_worker(in), in.below<std::uint32_t>(std::uint64_t{1} << 32)});
+  return stays;
+}
+
+std::uint64_t sum_of(std::span<const Stay> stays) {
+  std::uint64_t sum = 0;
+  for (const Stay& stay : stays) {
+    const std::array<std::uint32_t, 2> words{stay.worker, stay.moves};
+    sum += XXH3_64bits(words.data(), sizeof words);
+  }
+  return sum;
+}
+
+void Pledge::put(Buffer& out) const {
+  out.varint(absent.size());
+  for (const MachineId machine : absent) out.varint(machine);
+  put_stays(out, whole);
 }
 
 Pledge Pledge::take(Reader& in) {
   Pledge pledge;
   for (std::size_t left = in.below(kMaxMachines); left != 0 && in.ok(); --left)
     pledge.absent.push_back(take_machine(in));
-  for (std::size_t left = in.below(kMaxResidents + 1); left != 0 && in.ok(); --left)
-    pledge.whole.push_back({take_worker(in), in.below<std::uint32_t>(std::uint64_t{1} << 32)});
+  pledge.whole = take_stays(in);
   return pledge;
 }
 
@@ -79,7 +100,9 @@ void OwnPledge::tick(bool is_caught_up, const std::function<std::vector<Stay>()>
   if (!can_be_held) {
     for (const auto& [machine, number] : std::exchange(returned_, {})) shunned().remove(machine);
   }
-  const bool is_needed = absent.size() >= kFewestAbsent;
+  // In a fleet of four, the two that would be left are no majority, so each could have a clone.
+  const bool is_needed =
+      absent.size() >= kFewestAbsent || (!absent.empty() && others.size() == kCopies - 1);
   if (is_needed && is_overdue && others.size() >= std::max(kCopies - 1, absent.size())) {
     name(absent);
     is_all_named = true;

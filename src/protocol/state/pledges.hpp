@@ -25,6 +25,11 @@ struct Stay {
   friend bool operator==(const Stay&, const Stay&) = default;
 };
 
+void put_stays(Buffer& out, std::span<const Stay> stays);
+std::vector<Stay> take_stays(Reader& in);
+// A hash that does not depend on their order, and is 0 for none.
+std::uint64_t sum_of(std::span<const Stay> stays);
+
 struct Pledge {
   std::vector<MachineId> absent;
   std::vector<Stay> whole;  // Its own workers of which the machine had every saved version.
@@ -88,6 +93,11 @@ class HeldPledges {
   // Whether it was made before that machine last booted.
   [[nodiscard]] bool is_inherited(MachineId machine) const;
 
+  // Whether no other copy of that machine is known to have tried to boot since the one now heard.
+  [[nodiscard]] bool is_latest_boot(MachineId machine) const {
+    return floors_.of(machine).copy == routes_.identity(machine).copy;
+  }
+
   // As in `SessionUser`.
   void on_pledge(MachineId machine, Reader& in);
   bool fill(Session& session);
@@ -99,10 +109,6 @@ class HeldPledges {
     Time taken_at = 0;
     std::uint64_t boots = 0;  // `Floors::boots` of its maker.
   };
-
-  [[nodiscard]] bool is_latest_boot(MachineId machine) const {
-    return floors_.of(machine).copy == routes_.identity(machine).copy;
-  }
 
   Context& context_;
   Sessions& sessions_;

@@ -3,6 +3,12 @@
 #include "protocol/state/state_wire.hpp"
 
 namespace hearsay {
+namespace {
+
+// Notice of a boot is mostly taken within this. A refusal sends the copy to a stand-in.
+constexpr Time kNoticeTime = 100 * kMillisecond;
+
+}  // namespace
 
 void Offer::put(Buffer& out) const {
   out.varint(subject);
@@ -24,7 +30,7 @@ Receipt Receipt::take(Reader& in) {
 }
 
 void Receipts::on_record(MachineId machine, Record type, Reader& in) {
-  Owed owed{Offer::take(in), Store::Verdict::kept, store_.jobs_done()};
+  Owed owed{Offer::take(in), Store::Verdict::kept, store_.jobs_done(), context_.now};
   const Offer& offer = owed.offer;
   const Bytes bytes = in.take(in.rest().size());
   if (!in.ok() || !offer.stamp.known() ||
@@ -73,8 +79,11 @@ bool Receipts::fill(Session& session) {
   count_ -= std::erase_if(found->second, [&](const Owed& owed) {
     std::optional<Receipt> receipt = answer(owed);
     if (!receipt || !session.has_room(lane)) return false;
-    // Nothing may come to depend on this machine together with one that its pledge names.
-    if (context_.view.header->dealings.shunned.has(session.peer))
+    // Nothing may come to depend on this machine while it may be a clone that most have not heard
+    // of, nor together with one that its pledge names.
+    const Dealings& dealings = context_.view.header->dealings;
+    if (!dealings.is_boot_known && context_.now - owed.came_at < kNoticeTime) return false;
+    if (!dealings.is_boot_known || dealings.shunned.has(session.peer))
       receipt = {receipt->subject, {receipt->held.incarnation, 0}, receipt->asked_at, false, true};
     on_given_({receipt->subject, receipt->held.incarnation});
     put_record(lane.out, Record::receipt, [&] { receipt->put(lane.out); });

@@ -47,6 +47,7 @@ class Receipts {
     Offer offer;
     Store::Verdict verdict = Store::Verdict::kept;
     std::uint64_t jobs = 0;  // `Store::jobs_done` when it came.
+    Time came_at = 0;
   };
 
   [[nodiscard]] std::optional<Receipt> answer(const Owed& owed) const;

@@ -1,7 +1,5 @@
 #include "protocol/state/recovery.hpp"
 
-#include <xxhash.h>
-
 namespace hearsay {
 namespace {
 
@@ -9,6 +7,12 @@ constexpr Time kShortestGap = 100 * kMillisecond;
 constexpr Time kLongestGap = 4 * kSecond;
 
 }  // namespace
+
+Recovery::Recovery(Context& context, const Floors& floors, const Store& store, Surveys& surveys,
+                   OwnNotice& notice)
+    : context_(context), floors_(floors), store_(store), surveys_(surveys), notice_(notice) {
+  if (context.view.header->dealings.is_boot_known) note_boots();
+}
 
 void Recovery::start_again() {
   awaited_ = 0;
@@ -36,35 +40,60 @@ void Recovery::follow_fleet() {
   }
 }
 
-std::vector<Stay> Recovery::whole() const {
-  std::vector<Stay> stays;
+std::vector<Stay> Recovery::stays(bool only_whole) const {
+  std::vector<Stay> found;
   for (const auto& [subject, own] : own_) {
-    if (own.is_whole && stays.size() < kMaxResidents) stays.push_back({subject, own.moves});
+    if (own.is_whole || !only_whole) found.push_back({subject, own.moves});
   }
-  return stays;
+  return found;
 }
 
-// In a fleet of two or four, the other half and a clone of this machine are enough to save.
+// Any majority has a machine that a clone must have given notice to. Once one may have done so, it
+// needs only two others to save.
 bool Recovery::hears_enough() const {
   const Pulse& pulse = context_.view.header->pulse.live();
-  return pulse.hears_most &&
-         (pulse.machines_heard >= kCopies || 2 * pulse.machines_heard > pulse.machines);
+  return pulse.hears_most && 2 * pulse.machines_heard > pulse.machines &&
+         (!has_clone_tried() || pulse.machines - pulse.machines_heard < kCopies - 1);
 }
 
-std::uint64_t Recovery::sum_of_own(bool only_whole) const {
-  std::uint64_t sum = 0;
-  for (const auto& [subject, own] : own_) {
-    const std::array<std::uint32_t, 2> stay{subject, own.moves};
-    if (own.is_whole || !only_whole) sum += XXH3_64bits(stay.data(), sizeof stay);
-  }
-  return sum;
+void Recovery::note_boots() {
+  boots_before_.clear();
+  for (const MachineEntry& machine : context_.fleet.machines)
+    entry_for(boots_before_, machine.id) = floors_.boots(machine.id);
+}
+
+void Recovery::suspect_clone() {
+  if (!std::exchange(may_have_clone_, true)) note_boots();
+}
+
+// A machine that has booted since the doubt began may have lost a clone's notice with its disk. One
+// that has caught up has met those who remember.
+bool Recovery::rules_out_clone(const Survey& survey) const {
+  if (was_cut_off_ || (survey.knows_of_clone && !has_clone_tried())) return false;
+  const auto remembers = [&](MachineId machine) {
+    if (boots_before_.empty()) return context_.view.header->dealings.is_boot_known.load();
+    return machine < boots_before_.size() && boots_before_[machine] == floors_.boots(machine);
+  };
+  const auto members = static_cast<std::size_t>(
+      std::ranges::count(context_.fleet.machines, false, &MachineEntry::retired));
+  const std::size_t sure = survey.caught_up + (is_retired() ? 0 : 1);
+  return sure + survey.catching_up.size() == members ||
+         2 * (sure + std::ranges::count_if(survey.catching_up, remembers)) > members;
+}
+
+void Recovery::on_asked() {
+  if (may_have_clone_ && !was_cut_off_ && awaited_ == 0)
+    ask_at_ = std::min(ask_at_, answered_at_ + kShortestGap);
+}
+
+void Recovery::on_outdated() {
+  if (!std::exchange(may_be_replaced_, true)) start_again();
 }
 
 void Recovery::inherit() {
   const Inventory& inventory = context_.view.header->dealings.inventory;
-  is_caught_up_ =
-      inventory.is_caught_up && floors_.of(context_.self).copy == context_.identity.copy;
-  const bool are_whole = is_caught_up_ && inventory.whole_sum == sum_of_own(false);
+  is_caught_up_ = inventory.is_caught_up && !has_clone_tried();
+  const bool are_whole = is_caught_up_ && inventory.whole_sum == sum_of(stays(false));
   for (auto& [subject, own] : own_) own.is_whole = are_whole;
   remember();
 }
@@ -72,7 +101,7 @@ void Recovery::inherit() {
 void Recovery::remember() const {
   if (!has_inherited_ || losses_ != store_.losses()) return;
   Inventory& inventory = context_.view.header->dealings.inventory;
-  inventory.whole_sum.store(sum_of_own(true));
+  inventory.whole_sum.store(sum_of(whole()));
   inventory.is_caught_up.store(is_caught_up_);
 }
 
@@ -80,8 +109,11 @@ void Recovery::serve() {
   if (store_.is_open() && !std::exchange(has_inherited_, true)) inherit();
   // What a clone of this machine has been given is missing here, just as if the disk had lost it.
   const std::uint64_t boots = floors_.boots(context_.self);
-  const bool has_clone_run = std::exchange(boots_, boots) != boots &&
-                             floors_.of(context_.self).copy != context_.identity.copy;
+  const bool has_clone_run = std::exchange(boots_, boots) != boots && has_clone_tried();
+  if (has_clone_run) {
+    suspect_clone();
+    notice_.give_again();
+  }
   if (std::exchange(losses_, store_.losses()) != store_.losses() || has_clone_run) {
     is_caught_up_ = false;
     for (auto& [subject, own] : own_) own.is_whole = false;
@@ -90,6 +122,7 @@ void Recovery::serve() {
   }
   const bool is_cut_off = !hears_enough();
   may_be_replaced_ |= is_cut_off;
+  if (is_cut_off) suspect_clone();
   if (std::exchange(was_cut_off_, is_cut_off) && !is_cut_off) start_again();
   if (context_.now < ask_at_ || !store_.is_open()) return;
   ask_at_ = kEndOfTime;
@@ -102,6 +135,7 @@ void Recovery::serve() {
 void Recovery::on_survey(const Survey& survey) {
   if (awaited_ == 0 || survey.number < awaited_) return;
   awaited_ = 0;
+  answered_at_ = context_.now;
   // Under another file, a worker of this machine may still be publishing on its last one.
   const bool is_final = survey.is_conclusive && survey.are_files_alike;
   std::size_t awaited = survey.debtors;
@@ -128,10 +162,11 @@ void Recovery::on_survey(const Survey& survey) {
   if (is_retired() && survey.is_conclusive && !survey.has_told_of_write_off) ++awaited;
   if (has_all_sighted && survey.have_most_answered && survey.are_files_alike && !was_cut_off_)
     may_be_replaced_ = false;
+  if (rules_out_clone(survey)) may_have_clone_ = false;
   if ((survey.is_conclusive || survey.pledge) && survey.debtors == 0) is_caught_up_ = true;
   remember();
   context_.metrics.copies_awaited = std::max<std::size_t>(awaited, is_caught_up_ ? 0 : 1);
-  if (is_final && awaited == 0 && !may_be_replaced_ && surveys_.are_retired_written_off()) return;
+  if (is_final && awaited == 0 && !may_be_replaced() && surveys_.are_retired_written_off()) return;
   ask_at_ = context_.now + context_.jitter(gap_);
   gap_ = std::min(2 * gap_, is_retired() ? kLongestGap / 8 : kLongestGap);
 }

@@ -6,30 +6,37 @@
 // nothing, unless the disk holds all of the inventory that the last agent left in shared memory.
 #pragma once
 
+#include "protocol/state/notices.hpp"
 #include "protocol/state/surveys.hpp"
 
 namespace hearsay {
 
 class Recovery {
  public:
-  Recovery(Context& context, const Floors& floors, const Store& store, Surveys& surveys)
-      : context_(context), floors_(floors), store_(store), surveys_(surveys) {}
+  Recovery(Context& context, const Floors& floors, const Store& store, Surveys& surveys,
+           OwnNotice& notice);
 
   void follow_fleet();
   // Call each turn, before any answer is given.
   void serve();
   void on_survey(const Survey& survey);
+  // A worker of this machine has moved, by a fleet file that has not come here.
+  void on_outdated();
+  // A fetch may be waiting for this machine to rule out a clone.
+  void on_asked();
 
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
   // While this machine heard few others, its workers may have been moved and have saved elsewhere.
   // It then vouches for none of them, until most machines have shown that they were not.
-  [[nodiscard]] bool may_be_replaced() const { return may_be_replaced_; }
+  [[nodiscard]] bool may_be_replaced() const { return may_be_replaced_ || may_have_clone_; }
+  // The same for a clone of the machine, which would have its share of all workers' copies too.
+  [[nodiscard]] bool may_have_clone() const { return may_have_clone_; }
   // Whether the subject is a worker of this machine, and the store has all its saved versions.
   [[nodiscard]] bool has_all_of(WorkerId subject) const {
     const auto found = own_.find(subject);
     return found != own_.end() && found->second.is_whole;
   }
-  [[nodiscard]] std::vector<Stay> whole() const;
+  [[nodiscard]] std::vector<Stay> whole() const { return stays(true); }
 
  private:
   struct Own {
@@ -40,7 +47,13 @@ class Recovery {
   void start_again();
   void inherit();
   void remember() const;
-  [[nodiscard]] std::uint64_t sum_of_own(bool only_whole) const;
+  void suspect_clone();
+  void note_boots();
+  [[nodiscard]] bool rules_out_clone(const Survey& survey) const;
+  [[nodiscard]] bool has_clone_tried() const {
+    return floors_.of(context_.self).copy != context_.identity.copy;
+  }
+  [[nodiscard]] std::vector<Stay> stays(bool only_whole) const;
   [[nodiscard]] bool hears_enough() const;
   [[nodiscard]] bool is_retired() const { return context_.fleet.machine(context_.self)->retired; }
 
@@ -48,15 +61,20 @@ class Recovery {
   const Floors& floors_;
   const Store& store_;
   Surveys& surveys_;
+  OwnNotice& notice_;
   std::map<WorkerId, Own> own_;
   bool has_inherited_ = false;
   bool is_caught_up_ = false;
   bool may_be_replaced_ = true;
+  bool may_have_clone_ = true;
+  // Each machine's `Floors::boots` when that doubt began. Empty if it began with this one's boot.
+  std::vector<std::uint64_t> boots_before_;
   bool was_cut_off_ = false;  // At the last turn.
   std::uint64_t losses_ = 0;
   std::uint64_t boots_ = 0;
   std::uint64_t awaited_ = 0;  // The number of a survey, or 0.
   Time ask_at_ = 0;
+  Time answered_at_ = 0;
   Time gap_ = 0;
 };
 

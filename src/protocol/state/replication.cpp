@@ -63,6 +63,7 @@ void Replication::send_next(Store::Key key, const Store::Version& version, Progr
 void Replication::tell_publisher(WorkerId subject, Stamp copied) {
   Resident* publisher = residents_.find(subject);
   if (publisher == nullptr || copied.incarnation != publisher->permit().incarnation) return;
+  if (!context_.view.header->dealings.is_boot_known || withheld_.contains(subject)) return;
   Latch<Stamp>& shown = publisher->mailbox.header->state.copied;
   if (copied <= shown.live()) return;
   shown.store(copied);

@@ -7,6 +7,8 @@
 // to a machine, so a fast publisher costs no more than the network and the disks carry.
 #pragma once
 
+#include <set>
+
 #include "protocol/residents/residents.hpp"
 #include "protocol/sessions/sessions.hpp"
 #include "protocol/state/placement.hpp"
@@ -33,6 +35,10 @@ class Replication {
   void follow_fleet() { has_all_copies_ = false; }
   // The agent is about to stop, so other machines must have every copy. Says whether they have.
   bool hand_over();
+
+  // The worker is not told of its copies, until `withhold_none`.
+  void withhold(WorkerId worker) { withheld_.insert(worker); }
+  void withhold_none() { withheld_.clear(); }
 
   // Asks anew for the receipts of everything that is kept here.
   void recount();
@@ -104,6 +110,7 @@ class Replication {
   std::map<Store::Key, Progress> progress_;
   std::map<MachineId, std::vector<Store::Key>> queues_;
   std::map<MachineId, Time> reset_at_;
+  std::set<WorkerId> withheld_;
   Time review_at_ = 0;
   Time recounted_at_ = kLongAgo;
   Time dropped_at_ = kLongAgo;

@@ -17,8 +17,12 @@ StateService::StateService(Context& context, const Routes& routes, const Floors&
                 [this](Store::Key key) { replication_.note_relied_on(key); }),
       publications_(context, residents, store_, replication_, claims_),
       held_pledges_(context, sessions, routes, floors, roster),
+      own_notice_(context, requests, placement_, replication_,
+                  [this](MachineId machine) { return has_ever_run(machine); }),
+      taken_notices_(context, sessions, routes, floors, roster,
+                     [this] { recovery_.on_outdated(); }),
       surveys_(context, sessions, requests, store_, placement_, replication_, held_pledges_, *this),
-      recovery_(context, floors, store_, surveys_),
+      recovery_(context, floors, store_, surveys_, own_notice_),
       answers_(context, sessions, store_, placement_, replication_, publications_, recovery_),
       lookups_(context, requests, placement_, surveys_, fetches_),
       fetches_(context, lookups_),
@@ -33,6 +37,7 @@ bool StateService::may_have_copies(MachineId machine) const {
 Result<> StateService::follow_fleet() {
   placement_.follow_fleet();
   replication_.follow_fleet();
+  own_notice_.follow_fleet();
   recovery_.follow_fleet();
   if (is_open_) return {};
   if (Result<> opened = fetches_.open(); !opened) return opened;
@@ -71,6 +76,8 @@ void StateService::serve() {
 
 void StateService::tick() {
   publications_.tick();
+  own_notice_.tick();
+  taken_notices_.tick();
   replication_.tick();
   receipts_.wake_askers();
   answers_.wake_askers();
@@ -101,7 +108,8 @@ bool StateService::hand_over() {
 bool StateService::fill(Session& session) {
   const bool receipts_left = receipts_.fill(session);
   const bool pledges_left = held_pledges_.fill(session);
-  return surveys_.fill(session) || receipts_left || pledges_left;
+  const bool notices_left = taken_notices_.fill(session);
+  return surveys_.fill(session) || receipts_left || pledges_left || notices_left;
 }
 
 bool StateService::fill_versions(Session& session) {
@@ -125,6 +133,10 @@ void StateService::on_record(Session& session, Record type, Reader& in) {
       return held_pledges_.on_pledge(session.peer, in);
     case Record::pledge_taken:
       return own_pledge_.on_taken(session.peer, in);
+    case Record::notice:
+      return taken_notices_.on_notice(session.peer, in);
+    case Record::notice_taken:
+      return own_notice_.on_taken(session.peer, in);
     case Record::state_question:
       return answers_.on_question(session.peer, in);
     case Record::state_answer:
@@ -146,6 +158,8 @@ void StateService::on_reset(MachineId machine) {
   answers_.on_reset(machine);
   held_pledges_.on_reset(machine);
   own_pledge_.on_reset(machine);
+  own_notice_.on_reset(machine);
+  taken_notices_.on_reset(machine);
 }
 
 }  // namespace hearsay

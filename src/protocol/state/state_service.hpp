@@ -36,10 +36,13 @@ class StateService final : SurveyUser {
   bool fill_versions(Session& session);
   void on_record(Session& session, Record type, Reader& in);
   void on_reset(MachineId machine);
+  void on_restart(MachineId machine) { taken_notices_.on_restart(machine); }
 
  private:
   void on_survey(const Survey& survey) override;
+  void on_asked() override { recovery_.on_asked(); }
   [[nodiscard]] bool is_caught_up() const override { return recovery_.is_caught_up(); }
+  [[nodiscard]] bool may_have_clone() const override { return recovery_.may_have_clone(); }
   [[nodiscard]] bool has_ever_run(MachineId machine) const override {
     return floors_.of(machine).era != 0 || roster_.heard_at(machine) != 0;
   }
@@ -60,6 +63,8 @@ class StateService final : SurveyUser {
   Receipts receipts_;
   Publications publications_;
   HeldPledges held_pledges_;
+  OwnNotice own_notice_;
+  TakenNotices taken_notices_;
   Surveys surveys_;
   Recovery recovery_;
   StateAnswers answers_;

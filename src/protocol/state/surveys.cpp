@@ -17,6 +17,8 @@ enum Flag : std::uint8_t {
   kOwes = 8,
   kLacksCopies = 16,  // Of some version that it keeps.
   kIsPledgeInherited = 32,
+  kMayHaveClone = 64,
+  kKnowsOfClone = 128,  // Of the asker.
 };
 
 void add_sighting(std::vector<Survey::Sighting>& all, const Survey::Sighting& fresh) {
@@ -110,7 +112,8 @@ void Surveys::judge(Survey& survey) const {
   const auto count = [&](Standing standing) {
     return static_cast<std::size_t>(std::ranges::count(standings_, standing));
   };
-  const std::size_t answers = count(Standing::caught_up) + count(Standing::catching_up);
+  const std::size_t answers =
+      count(Standing::caught_up) + count(Standing::in_doubt) + count(Standing::catching_up);
   std::size_t away = most_machines_ - std::min(most_machines_, context_.fleet.machines.size());
   std::size_t never_started = 0;
   std::size_t retired = 0;
@@ -131,10 +134,14 @@ void Surveys::judge(Survey& survey) const {
   const std::size_t copies = std::min(kCopies, placement_.wanted() + retired);
   // Retired machines need not return. But if there are enough of them to have all of a version's
   // copies, they may only have been cut off while they handed it on.
-  const bool is_complete = (away == 0 && std::min(retired, just_retired) < kCopies) ||
-                           away + retired + count(Standing::catching_up) < copies;
+  const auto is_complete = [&](std::size_t in_doubt) {
+    return (away == 0 && std::min(retired, just_retired) < kCopies) ||
+           away + retired + count(Standing::catching_up) + in_doubt < copies;
+  };
   survey.have_most_answered = answers > away;
-  survey.is_conclusive = is_complete && survey.have_most_answered;
+  survey.is_conclusive = is_complete(count(Standing::in_doubt)) && survey.have_most_answered;
+  survey.is_nearly_conclusive =
+      !survey.is_conclusive && is_complete(0) && survey.have_most_answered;
 
   std::vector<MachineId> missing;
   for (const MachineEntry& machine : context_.fleet.machines) {
@@ -210,11 +217,14 @@ bool Surveys::put_answer(Buffer& out, MachineId asker, Question& question) const
     return false;
   }
   const bool owes = question.asks_for_debts && asker != context_.self && replication_.owes(asker);
-  out.patch(flags_at,
-            static_cast<std::uint8_t>(kIsLast | (user_.is_caught_up() ? kIsCaughtUp : 0) |
-                                      (store_.is_open() ? 0 : kIsBlind) | (owes ? kOwes : 0) |
-                                      (replication_.has_all_copies() ? 0 : kLacksCopies) |
-                                      (pledges_.is_inherited(asker) ? kIsPledgeInherited : 0)));
+  out.patch(
+      flags_at,
+      static_cast<std::uint8_t>(
+          kIsLast | (user_.is_caught_up() ? kIsCaughtUp : 0) | (store_.is_open() ? 0 : kIsBlind) |
+          (owes ? kOwes : 0) | (replication_.has_all_copies() ? 0 : kLacksCopies) |
+          (pledges_.is_inherited(asker) ? kIsPledgeInherited : 0) |
+          (user_.may_have_clone() ? kMayHaveClone : 0) |
+          (asker == context_.self || pledges_.is_latest_boot(asker) ? 0 : kKnowsOfClone)));
   return true;
 }
 
@@ -240,6 +250,7 @@ void Surveys::on_question(MachineId machine, Reader& in) {
   if (!in.ok()) return;
   written_off_ = std::max(written_off_, written_off);
   owed_[machine] = question;
+  if (!question.asks_for_debts) user_.on_asked();
   sessions_.wake(machine, context_.now);
 }
 
@@ -276,8 +287,14 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   // One that may have lost its own copies cannot give back this machine's.
   if ((flags & kIsCaughtUp) == 0) pledge = {};
   if (machine != context_.self) note_pledge(std::move(pledge), (flags & kIsPledgeInherited) != 0);
-  const Standing standing =
-      (flags & kIsCaughtUp) != 0 ? Standing::caught_up : Standing::catching_up;
+  running_->knows_of_clone |= (flags & kKnowsOfClone) != 0;
+  const MachineEntry* entry = context_.fleet.machine(machine);
+  if (machine != context_.self && entry != nullptr && !entry->retired && (flags & kIsBlind) == 0) {
+    if ((flags & kIsCaughtUp) == 0) running_->catching_up.push_back(machine);
+    running_->caught_up += (flags & kIsCaughtUp) != 0 ? 1 : 0;
+  }
+  Standing standing = (flags & kMayHaveClone) != 0 ? Standing::in_doubt : Standing::caught_up;
+  if ((flags & kIsCaughtUp) == 0) standing = Standing::catching_up;
   settle(machine, (flags & kIsBlind) != 0 ? Standing::away : standing);
 }
 

@@ -23,9 +23,15 @@ struct Survey {
   // has copies are unaccounted for. Those are out of reach, or may have lost what they had. Most
   // must have answered too, since a machine that is cut off may have been replaced by a clone.
   bool is_conclusive = false;
+  // It would be, but for machines that have yet to rule out a clone of theirs.
+  bool is_nearly_conclusive = false;
   // Set if, by this machine's pledge, all that it may have lost is on machines that answered.
   std::optional<Pledge> pledge;
   bool have_most_answered = false;
+  bool knows_of_clone = false;  // Some machine knows of a later boot of this one.
+  // The other members that answered.
+  std::size_t caught_up = 0;
+  std::vector<MachineId> catching_up;
   bool are_files_alike = true;         // Every machine that answered has this one's fleet file.
   bool has_told_of_write_off = false;  // Its questions said that no retired machine matters.
   std::size_t debtors = 0;  // Machines that have a version which this one should and does not.
@@ -35,8 +41,12 @@ class SurveyUser {
  public:
   virtual ~SurveyUser() = default;
   virtual void on_survey(const Survey& survey) = 0;
+  // Some machine is looking for a version.
+  virtual void on_asked() = 0;
   // Whether this machine has got back all that it may have lost.
   [[nodiscard]] virtual bool is_caught_up() const = 0;
+  // Whether a clone of this machine may be saving state in its place.
+  [[nodiscard]] virtual bool may_have_clone() const = 0;
   // False only if no witness has been heard to remember a start of that machine.
   [[nodiscard]] virtual bool has_ever_run(MachineId machine) const = 0;
 };
@@ -87,7 +97,7 @@ class Surveys final : Requester {
     Filter filter;
     Store::Key next;  // Where the next part of the answer starts.
   };
-  enum class Standing : std::uint8_t { unasked, asked, caught_up, catching_up, away };
+  enum class Standing : std::uint8_t { unasked, asked, caught_up, in_doubt, catching_up, away };
 
   Written write(const Request& request, Session& session) override;
   void on_timeout(const Request& request) override { settle(request.machine, Standing::away); }

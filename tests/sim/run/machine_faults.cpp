@@ -133,6 +133,20 @@ void Faults::clone_machine() {
       cut(original, other, cut_for);
       cut(other, original, cut_for);
     }
+  } else if (random_.one_in(2)) {
+    // The original runs on with most. The copy has the first few others, and so many witnesses.
+    std::vector<const Computer*> near{&copy};
+    std::vector<const Computer*> far{&original};
+    const auto wanted = static_cast<std::size_t>(random_.between(3, 4));
+    for (const Computer& other : cluster_.site.computers) {
+      if (other.machine() != copy.machine()) (near.size() < wanted ? near : far).push_back(&other);
+    }
+    for (const Computer* one : near) {
+      for (const Computer* other : far) {
+        cut(*one, *other, duration);
+        cut(*other, *one, duration);
+      }
+    }
   }
   spoil(health_.records(copy.machine()), duration);
   for (const Computer* twin : {&original, &copy}) spoil(health_.standing(*twin), duration);

@@ -1,0 +1,178 @@
+#include "protocol/state/notices.hpp"
+
+#include "protocol/epochs/numbers.hpp"
+
+namespace hearsay {
+namespace {
+
+// A machine that lacks the fleet file is asked again this often.
+constexpr Time kAskAgainAfter = 500 * kMillisecond;
+
+}  // namespace
+
+void OwnNotice::start() {
+  ++number_;
+  taken_.clear();
+  is_count_due_ = true;
+  for (const MachineEntry& machine : context_.fleet.machines)
+    requests_.close(kind_, machine.id, {});
+}
+
+void OwnNotice::follow_fleet() {
+  const bool were_known = are_moves_known();
+  const std::vector<Stay> before = std::exchange(moved_, {});
+  for (const WorkerEntry& worker : context_.fleet.workers) {
+    if (worker.machine == context_.self && !worker.retired && worker.moves != 0)
+      moved_.push_back({worker.id, worker.moves});
+  }
+  is_count_due_ = true;
+  if (are_moves_known()) return;
+  bool has_any_come = false;
+  for (const Stay& stay : moved_) {
+    if (std::ranges::count(before, stay) != 0) continue;
+    replication_.withhold(stay.worker);
+    has_any_come = true;
+  }
+  if (has_any_come) return start();
+  if (were_known || moved_.empty()) dealings().known_moves.store(sum_of(moved_));
+}
+
+void OwnNotice::give_again() {
+  dealings().is_boot_known.store(false);
+  start();
+}
+
+void OwnNotice::count() {
+  std::size_t members = 0;
+  std::size_t witnesses = 0;
+  std::size_t other_witnesses = 0;  // That know of the boot.
+  std::size_t lack_boot = 0;
+  std::size_t lack_moves = 0;
+  std::size_t never_started = 0;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (machine.retired) continue;
+    ++members;
+    witnesses += machine.witness ? 1 : 0;
+    if (machine.id == context_.self) continue;
+    // All at one time, or they could have forgotten it in turn.
+    const Taken taken = placement_.has_route(machine.id) ? entry_for(taken_, machine.id) : Taken{};
+    other_witnesses += machine.witness && taken.boot ? 1 : 0;
+    lack_boot += taken.boot ? 0 : 1;
+    lack_moves += taken.moves ? 0 : 1;
+    never_started += taken.boot || has_ever_run_(machine.id) ? 0 : 1;
+  }
+  // No machine can start without one of those witnesses, which tells it of this boot.
+  if (2 * other_witnesses < witnesses) never_started = 0;
+  lack_boot -= never_started;
+  // The original is one more on the far side.
+  if (lack_boot == 0 || 2 * (lack_boot + 1) <= members) dealings().is_boot_known.store(true);
+  if (lack_moves == never_started || 2 * lack_moves <= members) {
+    dealings().known_moves.store(sum_of(moved_));
+    replication_.withhold_none();
+  }
+}
+
+void OwnNotice::tick() {
+  if (dealings().is_boot_known && are_moves_known() && !is_count_due_) return;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    const Taken taken = entry_for(taken_, machine.id);
+    const bool is_wanted =
+        (!dealings().is_boot_known && !taken.boot) || (!are_moves_known() && !taken.moves);
+    if (is_wanted && machine.id != context_.self && placement_.has_route(machine.id)) {
+      requests_.open(
+          kind_, {machine.id, {}},
+          context_.now + (taken.boot ? kAskAgainAfter : context_.tuning.state.resend_after));
+    }
+  }
+  is_count_due_ = false;
+  count();
+}
+
+// It is written even if enough others have answered, since this may be a moved worker's old home.
+Requester::Written OwnNotice::write(const Request& /*request*/, Session& session) {
+  Lane& lane = session.small();
+  if (!session.has_room(lane)) return Written::no_room;
+  put_record(lane.out, Record::notice, [&] {
+    lane.out.varint(number_);
+    lane.out.varint(dealings().is_boot_known ? 0 : context_.identity.epoch);
+    put_stays(lane.out, moved_);
+  });
+  return Written::awaits_answer;
+}
+
+void OwnNotice::on_taken(MachineId machine, Reader& in) {
+  const std::uint64_t number = in.varint();
+  const bool has_moves = in.byte() != 0;
+  if (!in.ok() || number != number_) return;
+  entry_for(taken_, machine) = {true, has_moves};
+  // Otherwise it is asked again at the deadline.
+  if (has_moves) requests_.close(kind_, machine, {});
+}
+
+void OwnNotice::on_reset(MachineId machine) {
+  if (machine < taken_.size()) taken_[machine] = {};
+}
+
+void TakenNotices::on_notice(MachineId machine, Reader& in) {
+  Owed owed{.number = in.varint(), .epoch = in.varint(), .has_moves = true};
+  const std::vector<Stay> moved = take_stays(in);
+  if (!in.ok()) return;
+  for (const Stay& stay : moved) {
+    const WorkerEntry* entry = context_.fleet.worker(stay.worker);
+    if (entry != nullptr && entry->moves >= stay.moves) continue;
+    owed.has_moves = false;
+    if (entry != nullptr && entry->machine == context_.self) on_outdated_();
+  }
+  owed_[machine] = owed;
+  sessions_.wake(machine, context_.now);
+}
+
+// With a pledge, this machine's successor can catch up without meeting those that it shuns. So some
+// other machine must hear of the boot too.
+bool TakenNotices::would_be_remembered(MachineId machine) const {
+  const MachineBits& shunned = context_.view.header->dealings.shunned;
+  bool shuns_any = false;
+  for (const MachineEntry& other : context_.fleet.machines) {
+    if (other.retired || other.id == context_.self || other.id == machine) continue;
+    if (!shunned.has(other.id) && routes_.hops(other.id) != 0) return true;
+    shuns_any |= shunned.has(other.id);
+  }
+  return !shuns_any;
+}
+
+bool TakenNotices::is_ready(MachineId machine, Owed& owed) {
+  if (owed.epoch == 0) return true;
+  if (owed.floors_version == 0) {
+    if (routes_.identity(machine).epoch != owed.epoch ||
+        floors_.of(machine).era < era_of(owed.epoch)) {
+      return false;
+    }
+    owed.floors_version = floors_.version_of_boots();
+  }
+  // The original counts this machine as heard for a while after they have parted.
+  const Time parted_at = std::max(entry_for(last_agent_heard_at_, machine),
+                                  floors_.boots(machine) > 1 ? context_.started_at : 0);
+  return floors_.saved_version() >= owed.floors_version && would_be_remembered(machine) &&
+         (parted_at == 0 || context_.now - parted_at >= kHeardWithin);
+}
+
+void TakenNotices::tick() {
+  for (auto& [machine, owed] : owed_) {
+    if (is_ready(machine, owed)) sessions_.wake(machine, context_.now);
+  }
+}
+
+bool TakenNotices::fill(Session& session) {
+  const auto owed = owed_.find(session.peer);
+  if (owed == owed_.end() || !is_ready(session.peer, owed->second)) return false;
+  Lane& lane = session.small();
+  if (!session.has_room(lane)) return true;
+  put_record(lane.out, Record::notice_taken, [&] {
+    lane.out.varint(owed->second.number);
+    lane.out.byte(owed->second.has_moves ? 1 : 0);
+  });
+  owed_.erase(owed);
+  return false;
+}
+
+}  // namespace hearsay

@@ -1,0 +1,102 @@
+// Keeps a machine from saving anything that the rest of the fleet would not know to miss.
+//
+// A machine that has booted may be a clone, and a worker that has moved may still have a home under
+// an older fleet file. That home, or the original, vouches for what it has only while it hears a
+// majority. So the newcomer gives notice, and saves only once those that have not taken it are too
+// few to be that majority. See journal/copies-on-disk.md.
+#pragma once
+
+#include "protocol/state/pledges.hpp"
+
+namespace hearsay {
+
+// This machine's.
+class OwnNotice final : Requester {
+ public:
+  OwnNotice(Context& context, Requests& requests, const Placement& placement,
+            Replication& replication, std::function<bool(MachineId)> has_ever_run)
+      : context_(context),
+        requests_(requests),
+        kind_(requests.enrol(*this)),
+        placement_(placement),
+        replication_(replication),
+        has_ever_run_(std::move(has_ever_run)) {}
+
+  void follow_fleet();
+  // Another copy of this machine may have given notice since this one did.
+  void give_again();
+  void tick();
+  void on_taken(MachineId machine, Reader& in);
+  void on_reset(MachineId machine);
+
+ private:
+  struct Taken {
+    bool boot = false;
+    bool moves = false;
+  };
+
+  Written write(const Request& request, Session& session) override;
+  [[nodiscard]] Dealings& dealings() const { return context_.view.header->dealings; }
+  [[nodiscard]] bool are_moves_known() const { return dealings().known_moves == sum_of(moved_); }
+  void start();
+  void count();
+
+  Context& context_;
+  Requests& requests_;
+  Requests::Kind kind_;
+  const Placement& placement_;
+  Replication& replication_;
+  std::function<bool(MachineId)> has_ever_run_;
+
+  std::vector<Stay> moved_;  // The workers here that have ever moved.
+  std::uint64_t number_ = 0;
+  std::vector<Taken> taken_;  // By machine, within its present session.
+  bool is_count_due_ = false;
+};
+
+// Those of the other machines.
+class TakenNotices {
+ public:
+  // `on_outdated` is called when a worker that this machine takes for its own has moved.
+  TakenNotices(Context& context, Sessions& sessions, const Routes& routes, const Floors& floors,
+               const Roster& roster, std::function<void()> on_outdated)
+      : context_(context),
+        sessions_(sessions),
+        routes_(routes),
+        floors_(floors),
+        roster_(roster),
+        on_outdated_(std::move(on_outdated)) {}
+
+  // Call before the new agent is heard.
+  void on_restart(MachineId machine) {
+    entry_for(last_agent_heard_at_, machine) = roster_.heard_at(machine);
+  }
+  void tick();
+
+  // As in `SessionUser`.
+  void on_notice(MachineId machine, Reader& in);
+  bool fill(Session& session);
+  void on_reset(MachineId machine) { owed_.erase(machine); }
+
+ private:
+  struct Owed {
+    std::uint64_t number = 0;
+    std::uint64_t epoch = 0;  // 0 if the boot is known already.
+    bool has_moves = false;
+    std::uint64_t floors_version = 0;  // One that has the boot; 0 until there is one.
+  };
+
+  [[nodiscard]] bool would_be_remembered(MachineId machine) const;
+  bool is_ready(MachineId machine, Owed& owed);
+
+  Context& context_;
+  Sessions& sessions_;
+  const Routes& routes_;
+  const Floors& floors_;
+  const Roster& roster_;
+  std::function<void()> on_outdated_;
+  std::vector<Time> last_agent_heard_at_;  // By machine.
+  std::map<MachineId, Owed> owed_;
+};
+
+}  // namespace hearsay
