@@ -29,7 +29,7 @@ A message for a reader that is behind gains nothing by arriving sooner. So a sta
 | 16 µs a message | Rose to 3.2 s; 1.9 s at the end | 0.2 to 0.8 s | 30%, then 25% |
 | 20 µs | Rose to 3.8 s; 3.1 s at the end | Rose to 2.0 s; 0.7 s at the end | 26%, then 20% |
 
-Each is one run of 18 s, without the first three seconds. In the simulator, with the reader given what its agent left, the agent went from about 53% to 40%. A backlog that grew by 0.2 s a second then drained, and one that grew by 0.4 grew by 0.25.
+Each is one run of 18 s, without the first three seconds. In a scratch simulation that gave the reader what its agent left (as `return_costs --read-us` now does), the agent went from about 53% to 40%. A backlog that grew by 0.2 s a second then drained, and one that grew by 0.4 grew by 0.25.
 So this ends the livelock, but a reader that needs more than the machine has still falls behind. It has not been run on 1,000 machines.
 
 | Not chosen | Why |

@@ -27,6 +27,7 @@ struct Options {
   double delay_ms = 3;
   Time slowness = 0;
   Time askers_slowness = 0;
+  Time read_us = 0;
   double spread = 1;
   double line = 0.5;
   std::string resolution;
@@ -203,8 +204,19 @@ class Trial {
     }
   }
 
+  // The agent outranks the hot worker, which gets what is left of their core.
+  std::int64_t affordable_reads() {
+    const Time used = asker().processor.used;
+    unspent_ = std::min<Time>(unspent_, 0) + kStep - (used - std::exchange(askers_cpu_, used));
+    return unspent_ / (options_.read_us * kMicrosecond) + (unspent_ > 0 ? 1 : 0);
+  }
+
   void read(WorkerId id) {
-    while (const auto message = rig_.receive(id)) {
+    const bool is_rationed = options_.read_us != 0 && id == asker().index();
+    for (std::int64_t left = is_rationed ? affordable_reads() : INT64_MAX; left > 0; --left) {
+      const auto message = rig_.receive(id);
+      if (!message) break;
+      if (is_rationed) unspent_ -= options_.read_us * kMicrosecond;
       const WorkerId sender = message->sender;
       const Time now = rig_.timeline.now();
       if (sender == id || !stays(id) || !stays(sender)) continue;
@@ -253,6 +265,8 @@ class Trial {
   std::map<WorkerId, std::map<Stamp, Time>> first_read_;
   Samples samples_;
   Time steps_ = 0;
+  Time askers_cpu_ = 0;
+  Time unspent_ = 0;
 };
 
 }  // namespace
@@ -276,6 +290,8 @@ int main(int argc, char** argv) {
   app.add_option("--slowness", options.slowness,
                  "Turns take this percentage of their real CPU time, so runs differ");
   app.add_option("--askers-slowness", options.askers_slowness, "The same for the last machine");
+  app.add_option("--read-us", options.read_us, "The hot worker's CPU time for each message")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--spread", options.spread, "Seconds over which the machines come back");
   app.add_option("--line", options.line, "Seconds in each line of figures");
   app.add_option("--event-resolution", options.resolution, "Such as 250ms");
