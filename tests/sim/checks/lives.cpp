@@ -67,6 +67,8 @@ void Lives::begin(Computer& computer, const Permit& permit) {
       .mailbox_file = computer.mailbox_files.at(permit.worker),
       .geometry = computer.view()->header->geometry,
       .row = PlainRow(lives_.size()),
+      .accepted = std::vector<Mark>(lives_.size()),
+      .released = std::vector<Mark>(lives_.size()),
       .permitted_at = timeline_.now(),
       .called_at = timeline_.now(),
   });
@@ -112,12 +114,30 @@ void Lives::note_news(WorkerId q, const Computer& where) {
   while (now - hearing.recent.front().at > kSecond) hearing.recent.pop_front();
 }
 
+void Lives::note_flights(Lifetime& life, WorkerId q, const SendState& sent) {
+  const Time now = timeline_.now();
+  if (std::exchange(life.released[q], sent.accepted) != sent.accepted)
+    releases_[{life.worker, q}].try_emplace(sent.accepted, now);
+  if (sent.left <= sent.accepted) return;
+  Hearing& hearing = hearings_[life.worker];
+  if (now - std::exchange(hearing.in_flight_at, now) > kLongestLull) hearing.flights_began_at = now;
+  departures_[{life.worker, q}].try_emplace(sent.left, now);
+}
+
+std::optional<Flight> Lives::flight_of(const MessageId& id) {
+  const std::map<Mark, Time>& left = departures_[{id.sender, id.receiver}];
+  const std::map<Mark, Time>& released = releases_[{id.sender, id.receiver}];
+  const auto began = left.lower_bound({id.incarnation, id.number});
+  const auto ended = released.lower_bound({id.incarnation, id.number});
+  if (began == left.end() || ended == released.end()) return std::nullopt;
+  return Flight{began->second, ended->second};
+}
+
 // Returns whether it has accepted a message from `q` since the last call.
 bool Lives::note_acceptance(Lifetime& life, WorkerId q) {
   const Mark accepted = life.mailbox().contact(q).accepted.load().mark;
   if (q == life.worker || accepted == Mark{}) return false;
-  const auto [entry, is_first] = life.accepted.try_emplace(q, accepted);
-  if (!is_first && std::exchange(entry->second, accepted) == accepted) return false;
+  if (std::exchange(life.accepted[q], accepted) == accepted) return false;
   hearings_[q].last_spread_at = timeline_.now();
   return life.permitted_at != timeline_.now();
 }
@@ -134,11 +154,7 @@ void Lives::refresh(Lifetime& life) {
   for (const WorkerId q : ids_) {
     if (Mailbox::bytes(life.geometry, q + std::size_t{1}) > mapped) break;
     const bool has_accepted = note_acceptance(life, q);
-    if (const SendState sent = mailbox.contact(q).send.load();
-        q != life.worker && sent.left > sent.accepted) {
-      hearings_[life.worker].in_flight_at = timeline_.now();
-      departures_[{life.worker, q}].try_emplace(sent.left, timeline_.now());
-    }
+    if (q != life.worker) note_flights(life, q, mailbox.contact(q).send.load());
     Stamp stamp = life.row[q];
     if (life.endpoint != nullptr) {
       stamp = life.endpoint->knows(q);

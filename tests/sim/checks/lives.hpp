@@ -23,6 +23,9 @@ using PlainRow = std::vector<Stamp>;  // By worker id.
 // No worker may be called stalled for a shorter gap between two calls.
 inline constexpr Time kLongPause = 500 * kMillisecond;
 
+// Long enough for every machine to list a worker whose state is not heard.
+inline constexpr Time kLongestLull = 1600 * kMillisecond;
+
 // One incarnation, from the moment that its agent permits it.
 struct Lifetime {
   WorkerId worker = 0;
@@ -35,8 +38,9 @@ struct Lifetime {
   PlainRow row;
   std::uint64_t letters = 0;  // Ever put in its mailbox.
   std::pair<std::uint32_t, Mark> last_letter;
-  std::map<WorkerId, Mark> accepted;  // By sender.
-  Stamp saved;                        // The newest of its versions that it was told is.
+  std::vector<Mark> accepted;  // By sender.
+  std::vector<Mark> released;  // By receiver: how far its agent knows its messages to be accepted.
+  Stamp saved;                 // The newest of its versions that it was told is.
 
   // True times.
   Time permitted_at = 0;
@@ -75,8 +79,15 @@ struct Hearing {
   // saved.
   Time last_spread_at = 0;
   Time in_flight_at = 0;  // It last had a message that had left and was not known to be accepted.
+  Time flights_began_at = 0;  // When it first had one after `kLongestLull` without.
   // Of the last second: a message brought an event that no other knew, or a version was saved.
   std::deque<Moment> recent;
+};
+
+// From a message's first departure until its sender's agent knew that it was accepted.
+struct Flight {
+  Time began_at = 0;
+  Time ended_at = 0;
 };
 
 class Lives {
@@ -99,6 +110,7 @@ class Lives {
   [[nodiscard]] const Learning& last_learnt(WorkerId q) const { return learnings_[q]; }
   [[nodiscard]] Time longest_interval() const { return longest_interval_; }
   [[nodiscard]] const Hearing& hearing(WorkerId q) const { return hearings_[q]; }
+  [[nodiscard]] std::optional<Flight> flight_of(const MessageId& id);
   // The incarnations whose permits are in force on the computer.
   [[nodiscard]] const std::vector<Lifetime*>& residents(const Computer& computer) {
     return residents_[computer.index()];
@@ -126,6 +138,7 @@ class Lives {
   void begin(Computer& computer, const Permit& permit);
   void notice_save(Lifetime& life);
   void note_news(WorkerId q, const Computer& where);
+  void note_flights(Lifetime& life, WorkerId q, const SendState& sent);
   bool note_acceptance(Lifetime& life, WorkerId q);
   void require_synced(const Computer& computer, const Lifetime& life) const;
 
@@ -137,8 +150,10 @@ class Lives {
   std::vector<std::vector<Lifetime*>> ranked_;
   std::vector<PlainRow> best_rows_;
   std::vector<Learning> learnings_;
-  // For each channel, when the messages up to each mark had first left.
+  // For each channel, when the messages up to each mark had first left, and were known to be
+  // accepted.
   std::map<std::pair<WorkerId, WorkerId>, std::map<Mark, Time>> departures_;
+  std::map<std::pair<WorkerId, WorkerId>, std::map<Mark, Time>> releases_;
   Time longest_interval_ = 0;  // Of events, in any view so far.
   std::vector<Hearing> hearings_;
   std::map<std::size_t, std::vector<Lifetime*>> residents_;

@@ -63,6 +63,9 @@ class Messages {
 
   // Describes a message that still lacks the outcome that is due for it.
   [[nodiscard]] Complaint unsettled(const Fleet& fleet);
+  // The same, but it leaves out one that is `late` by less than its receiver's machine has needed
+  // for its backlog since `quiet_at`.
+  [[nodiscard]] Complaint overdue(const Fleet& fleet, Time quiet_at, Time late);
 
  private:
   struct Channel {
@@ -93,6 +96,8 @@ class Messages {
   void check_news(const SentMessage& sent, const News& news);
   void settle(const Lifetime& told, SentMessage& message, Fate fate);
   [[nodiscard]] const Lifetime* due_reader(const SentMessage& message);
+  [[nodiscard]] std::map<MachineId, Time> backlog_times(Time since);
+  [[nodiscard]] Complaint first_owed(const Fleet& fleet, const std::set<MachineId>& excused);
   [[nodiscard]] bool is_owed(const SentMessage& message, const Fleet& fleet) const;
 
   Timeline& timeline_;

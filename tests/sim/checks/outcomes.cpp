@@ -1,7 +1,21 @@
 // What senders are told.
 #include "sim/checks/messages.hpp"
+#include "sim/planted/planted.hpp"
 
 namespace hearsay::sim {
+namespace {
+
+// A longer one has waited for something other than the way.
+constexpr Time kLongestRoundTrip = 400 * kMillisecond;
+
+// What the limits that the seed has drawn let a channel have in flight.
+std::size_t bytes_per_round_trip(const Lifetime& sender, const Lifetime& reader) {
+  const std::size_t lane =
+      PLANTED("scarce") ? kScarceLaneBytes : sender.computer->tuning.transport.lane_bytes;
+  return std::min<std::size_t>(lane, reader.geometry.inbox_bytes / 2);
+}
+
+}  // namespace
 
 // The receiver that must get the message, since nothing has happened that could excuse a failure.
 // Other workers' troubles, broken links, and cuts that leave a way round are no excuse.
@@ -130,8 +144,43 @@ bool Messages::is_owed(const SentMessage& message, const Fleet& fleet) const {
   });
 }
 
-Complaint Messages::unsettled(const Fleet& fleet) {
+// By receiving machine: what the messages that have arrived since then would have taken at half the
+// speed that those limits allow. Time in which nothing is on its way earns nothing.
+std::map<MachineId, Time> Messages::backlog_times(Time since) {
+  std::map<MachineId, Time> times;
   for (const auto& [ends, way] : channels_) {
+    const Lifetime* reader = lives_.current(ends.second);
+    for (const auto& [incarnation, list] : way.sent) {
+      for (const SentMessage& message : list) {
+        const std::optional<Flight> flight = lives_.flight_of(message.id);
+        if (reader == nullptr || !flight || flight->ended_at < since) continue;
+        const Time trip =
+            std::clamp<Time>(flight->ended_at - flight->began_at, 0, kLongestRoundTrip);
+        const auto most = static_cast<Time>(bytes_per_round_trip(*message.sender, *reader));
+        times[reader->computer->machine()] +=
+            2 * trip * std::min(std::ssize(message.payload), most) / most;
+      }
+    }
+  }
+  return times;
+}
+
+Complaint Messages::unsettled(const Fleet& fleet) { return first_owed(fleet, {}); }
+
+Complaint Messages::overdue(const Fleet& fleet, Time quiet_at, Time late) {
+  std::set<MachineId> excused;
+  for (const auto& [machine, time] : backlog_times(quiet_at)) {
+    if (late < time) excused.insert(machine);
+  }
+  return first_owed(fleet, excused);
+}
+
+Complaint Messages::first_owed(const Fleet& fleet, const std::set<MachineId>& excused) {
+  for (const auto& [ends, way] : channels_) {
+    if (const WorkerEntry* receiver = fleet.worker(ends.second);
+        receiver != nullptr && excused.contains(receiver->machine)) {
+      continue;
+    }
     for (const auto& [incarnation, list] : way.sent) {
       for (const SentMessage& message : list) {
         if (!is_owed(message, fleet)) continue;

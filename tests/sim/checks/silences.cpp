@@ -8,7 +8,7 @@ constexpr Time kSlack = 10 * kMillisecond;
 // An answer can be newer than the changes, which the agent writes.
 constexpr Time kWatchLag = 200 * kMillisecond;
 // For word of the last acceptance to reach the subject's agent, and its report the asker.
-constexpr Time kStateLag = 600 * kMillisecond;
+constexpr Time kStateLag = kLongestLull - kSilence;
 constexpr Time kLongestFlight = 2 * kSecond;
 // While routes mend, most machines can be heard late for a moment.
 constexpr Time kLongestUnusable = 300 * kMillisecond;
@@ -100,7 +100,8 @@ void Silences::check_state_flag(const Questioner& asker, WorkerId q, const Prese
     const Time long_ago = since - kLongestFlight;
     const bool may_be_in_flight =
         hearing.in_flight_at > since &&
-        (hearing.last_spread_at > long_ago || !health_.joined_to_all(*life->computer, long_ago));
+        (std::max(hearing.last_spread_at, hearing.flights_began_at) > long_ago ||
+         !health_.joined_to_all(*life->computer, long_ago));
     if (!reliable || hearing.last_spread_at > since || may_be_in_flight ||
         !asker.computer.view()->is_member(q) || !health_.joined_to_all(*life->computer, since)) {
       return;

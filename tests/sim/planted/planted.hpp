@@ -5,6 +5,8 @@
 #include <sstream>
 #include <string>
 
+inline constexpr std::size_t kScarceLaneBytes = 6000;
+
 // Whether HEARSAY_PLANT, a list with commas, has this name.
 inline bool is_planted(const std::string& name) {
   const char* list = std::getenv("HEARSAY_PLANT");

@@ -6,7 +6,7 @@
 s/context_\.plan\.reference_bytes/(PLANTED("scarce") \&\& context_.random() % 100 == 0 ? 0 : &)/
 
 # Lanes fill.
-s/std::min\(timing_\.tuning\.lane_bytes/std::min(PLANTED("scarce") ? 6000 : timing_.tuning.lane_bytes/
+s/std::min\(timing_\.tuning\.lane_bytes/std::min(PLANTED("scarce") ? kScarceLaneBytes : timing_.tuning.lane_bytes/
 
 # An agent is killed only where it calls its host. This lets it die between a merge and its letter.
 # in protocol/channels/inbound.cpp

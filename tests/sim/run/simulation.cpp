@@ -50,6 +50,7 @@ void run(Cluster& cluster, Faults& faults) {
   timeline.run_for(2 * kStride);
 
   timeline.trace("QUIET");
+  const Time quiet_at = timeline.now();
   cluster.orders.sending = cluster.orders.asking = false;
   judge.states.stop_fetching();
   const auto unsettled = [&] { return judge.messages.unsettled(cluster.fleet); };
@@ -60,7 +61,12 @@ void run(Cluster& cluster, Faults& faults) {
          timeline.now() - judge.messages.full_record_read_at() <= 2 * kStride) {
     timeline.run_for(kStride);
   }
-  demand(timeline, "no outcome", 0, unsettled);
+  // Nor can a backlog come faster than a small lane or ring carries it.
+  for (const Time due = timeline.now(); unsettled(); timeline.run_for(kStride)) {
+    timeline.trace("outcomes are {:.1f} s late", seconds(timeline.now() - due));
+    demand(timeline, "no outcome", 0,
+           [&] { return judge.messages.overdue(cluster.fleet, quiet_at, timeline.now() - due); });
+  }
   demand(timeline, "no outcome", timeout + kSecond, [&] { return cluster.leftover(); });
   Audit audit = judge.start_audit();
   timeline.run_for(kFreshestDue);
