@@ -49,6 +49,17 @@ The simulator found three mistakes in the first version. A new agent took a work
 dropped with its outdated roll. And a hurried bulletin carried the last tick's bounds under its own time. A run on real processes then
 listed a dead worker late. We took the cause to be an old message that reached a receiver's successor, which no longer counts.
 
+Four more ways were found in which a worker that had just been heard was listed. In each, the agent vouched for more than it had seen.
+
+| The agent | Now |
+|---|---|
+| Went on reporting a worker that had moved away, for twice `delivery_timeout`. A machine that did not hear the new home had it as closed and unheard, on a report milliseconds old | The report of its end is the last. Later bulletins repeat it with its age, which takes a flag on the wire |
+| Moved the later bound only at a look that found messages in flight, or when a status dated one. A second copy of an old message brings a new stamp, and could come and go between two looks | The look that finds nothing moves it too. That also replaced the special case for messages that are given up. It lists a worker up to 50 ms later |
+| Stopped looking once the receiver's machine was out of reach, though the session sends the same bytes when a route returns | It keeps looking while anything is in flight |
+| Died between an acceptance and its next report | A departure is written to the view at once |
+
+A new agent could instead assume that something had just been heard. But each restart would then hide every quiet worker for a whole threshold.
+
 ## The asker's own troubles
 
 Hearing half of the machines "within a second" was too lax once lateness elsewhere stopped counting. An asker that is cut off would list idle workers from
@@ -81,6 +92,10 @@ It needs a neighbour that was not paused and that this machine knew before. The 
 | KVM's flag that the guest was stopped | Not built. The kernel clears it as soon as it sees it, and tells no program |
 | All links break at once | Not built. So they do in a cut, and a worker can run before its agent has looked |
 | A neighbour that was paused too has corrected its clock | Not built. Its correction may be for an earlier pause of its own, and a wrong guess would spread through the fleet |
+
+So between waking and a neighbour's first frame, a reliable answer can have ages that are short by the pause. With no such frame, a machine in a fleet of three or more turns unreliable after 0.7 s by its own clock.
+Nothing local can close that window. Every clock that a worker can read has stood still, and it may run before its agent does. The host's clock (`ptp_kvm`, the RTC) is a privileged device that many guests lack.
+Even an answer that was checked against it, or against a neighbour, would be as stale if the pause came just before the call returned.
 
 ## Keepers that are far behind
 

@@ -81,17 +81,22 @@ Result<> Exchange::follow_fleet() {
 void Exchange::report_life(Resident& resident) {
   if (!resident.is_reported_here()) return;
   Outbox& outbox = resident.outbox;
-  const auto may_have_accepted = [&](WorkerId receiver) {
-    const Channel& channel = outbox.channel(receiver);
-    const MachineId machine = channel.state.machine;
-    return receiver != resident.id && channel.in_flight() &&
-           (roster.is_reachable(machine) || network_.routes.hops(machine) != 0);
+  const auto look = [&] {
+    using enum Testimony::Flight;
+    Testimony::Flight flight = none;
+    for (const WorkerId receiver : outbox.listed()) {
+      const Channel& channel = outbox.channel(receiver);
+      if (receiver == resident.id || !channel.in_flight()) continue;
+      const MachineId machine = channel.state.machine;
+      if (roster.is_reachable(machine) || network_.routes.hops(machine) != 0) return may_arrive;
+      flight = cut_off;
+    }
+    return flight;
   };
   Life report = resident.life();
   outbox.testimony.note_saved(resident.mailbox.header->state.copied.live());
-  outbox.testimony.complete(report, resident.mailbox.header->stamp.load(), [&] {
-    return std::ranges::any_of(outbox.listed(), may_have_accepted);
-  });
+  outbox.testimony.complete(report, resident.mailbox.header->stamp.load(), resident.permit().hosted,
+                            look);
   // It is about to be listed, or has been, so word of its return must not wait.
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   if (report.phase == Phase::running && !report.has_stalled(threshold) &&

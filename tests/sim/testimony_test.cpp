@@ -47,6 +47,23 @@ class Grounds : public testing::Test {
     }
     return listed;
   }
+  // Whether its own agent lists worker 0 in a report that it writes in the next half second.
+  bool is_listed_afresh() {
+    const Computer& home = rig->computers[0];
+    const Time from = home.now();
+    const auto is_listed = [&] {
+      const Silent answer =
+          ViewReader(*home.view(), nullptr).silent(Duration(kSecond), Silence::state, home.now());
+      return !answer.workers.empty() && answer.workers[0].worker == 0 &&
+             home.now() - answer.workers[0].report_age.count() > from;
+    };
+    return rig->run_until(is_listed, kSecond / 2);
+  }
+  bool becomes_known_to(WorkerId receiver) {
+    const Stamp newest = rig->endpoint(0).knows(0);
+    return rig->run_until([&] { return rig->endpoint(receiver).knows(0) == newest; }, 2 * kSecond,
+                          kStep / 200);
+  }
   void send_one() {
     (void)rig->send(0, 1, as_bytes("x"));
     while (rig->receive(1)) {
@@ -196,6 +213,68 @@ TEST_F(Grounds, AnOldMessageThatArrivesLateIsNoNews) {
   rig->run_for(500 * kMillisecond);
   ASSERT_TRUE(rig->receive(2));
   EXPECT_TRUE(entry(Silence::state).has_value());
+}
+
+// Its second copy leaves with the sender's row as it is by then.
+TEST_F(Grounds, AnOldMessageThatBringsALaterEventIsNews) {
+  for (Time phase = 0; phase < 25 * kMillisecond; phase += 6 * kMillisecond) {
+    boot();
+    rig->computers[2].kill_agent();
+    ASSERT_TRUE(rig->send(0, 2, as_bytes("early")));
+    rig->run_for(100 * kMillisecond);
+    rig->require_delivery(0, 1);
+    rig->run_for(2500 * kMillisecond + phase);
+    rig->endpoint(0).tick(rig->computers[0].now());
+    ASSERT_TRUE(rig->computers[2].start_agent());
+    ASSERT_TRUE(becomes_known_to(2));
+    // Its status has left, but not its claim.
+    rig->run_for(3 * kMillisecond);
+    rig->computers[2].pause_agent(true);
+    EXPECT_FALSE(is_listed_afresh()) << phase;
+  }
+}
+
+TEST_F(Grounds, AMessageThatWaitedThroughACutIsHeardBeforeWordComesBack) {
+  boot();
+  for (const Computer& other : rig->computers) rig->cut(rig->computers[1], other);
+  ASSERT_TRUE(rig->send(0, 1, as_bytes("x")));
+  rig->run_for(2500 * kMillisecond);
+  ASSERT_TRUE(entry(Silence::state).has_value());
+  for (const Computer& other : rig->computers) rig->mend(rig->computers[1], other);
+  ASSERT_TRUE(becomes_known_to(1));
+  rig->computers[1].pause_agent(true);
+  EXPECT_FALSE(is_listed_afresh());
+}
+
+TEST_F(Grounds, AMessageIsHeardThoughItsAgentDiesBeforeItsNextReport) {
+  for (Time phase = 0; phase < 25 * kMillisecond; phase += 6 * kMillisecond) {
+    boot();
+    rig->run_for(phase);
+    rig->require_delivery(0, 1);
+    rig->computers[1].pause_agent(true);
+    rig->computers[0].kill_agent();
+    ASSERT_TRUE(rig->computers[0].start_agent());
+    EXPECT_FALSE(is_listed_afresh()) << phase;
+  }
+}
+
+// It may be running, and be heard, on a machine that the asker does not hear.
+TEST_F(Grounds, AnAgentDoesNotVouchForAWorkerSinceItMovedAway) {
+  boot();
+  for (const Computer& other : rig->computers) rig->cut(rig->computers[1], other);
+  Fleet fleet = rig->computers[0].fleet;
+  fleet.workers[0].machine = 1;
+  ++fleet.workers[0].moves;
+  for (Computer& computer : rig->computers) computer.install(fleet);
+  const Time moved_at = rig->timeline.now();
+  for (int agents = 0; agents < 2; ++agents) {
+    rig->run_for(2 * kSecond);
+    EXPECT_EQ(entry(Silence::state).value().cause, Cause::closed);
+    const Time age = entry(Silence::state)->report_age.count();
+    EXPECT_LT(std::abs(rig->timeline.now() - moved_at - age), 50 * kMillisecond) << agents;
+    rig->computers[0].kill_agent();
+    ASSERT_TRUE(rig->computers[0].start_agent());
+  }
 }
 
 TEST_F(Grounds, AnEventThatOnlyAQueryTaughtCountsFromWhenItWasMade) {

@@ -13,24 +13,26 @@ inline void put_signs(Buffer& out, WorkerId worker, const Life& life, Time now) 
   const bool was_heard = !is_unknown(life.heard_after);
   const bool may_have_been_heard = !is_unknown(life.heard_before);
   const bool is_quiet = life.quiet_for >= kLeastStall;
+  const bool is_older = life.machine_heard_at < now;
   out.varint(worker);
   put_age(out, life.phase != Phase::never_started ? now - life.alive_at : 0);
-  out.varint(std::uint64_t{life.unread} << 3 | (was_heard ? 1 : 0) | (may_have_been_heard ? 2 : 0) |
-             (is_quiet ? 4 : 0));
+  out.varint(std::uint64_t{life.unread} << 4 | (was_heard ? 1 : 0) | (may_have_been_heard ? 2 : 0) |
+             (is_quiet ? 4 : 0) | (is_older ? 8 : 0));
   if (was_heard) put_age(out, now - life.heard_after);
   if (may_have_been_heard) out.varint(in_ms(now - life.heard_before));
   if (is_quiet) out.varint(in_ms(life.quiet_for));
+  if (is_older) put_age(out, now - life.machine_heard_at);
 }
 
-// Reads them into `life`, whose `machine_heard_at` must say when they were written.
-inline WorkerId take_signs(Reader& in, Life& life) {
+inline WorkerId take_signs(Reader& in, Time written_at, Life& life) {
   const WorkerId worker = take_worker(in);
-  life.alive_at = life.machine_heard_at - take_age(in);
-  const std::uint64_t head = in.below(std::uint64_t{1} << 35);
-  life.unread = static_cast<std::uint32_t>(head >> 3);
-  life.heard_after = (head & 1) != 0 ? life.machine_heard_at - take_age(in) : kLongAgo;
-  life.heard_before = (head & 2) != 0 ? life.machine_heard_at - take_age(in) : kLongAgo;
+  life.alive_at = written_at - take_age(in);
+  const std::uint64_t head = in.below(std::uint64_t{1} << 36);
+  life.unread = static_cast<std::uint32_t>(head >> 4);
+  life.heard_after = (head & 1) != 0 ? written_at - take_age(in) : kLongAgo;
+  life.heard_before = (head & 2) != 0 ? written_at - take_age(in) : kLongAgo;
   life.quiet_for = (head & 4) != 0 ? std::min(take_age(in), kSureStall) : 0;
+  life.machine_heard_at = written_at - ((head & 8) != 0 ? take_age(in) : 0);
   return worker;
 }
 

@@ -26,6 +26,7 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
     signs.unread = life.unread;
     resident->outbox.testimony.note_saved(resident->mailbox.header->state.copied.live());
     signs.heard_before = resident->outbox.testimony.heard_before();
+    signs.machine_heard_at = resident->outbox.testimony.vouched_until();
     put_signs(signs_, resident->id, signs, context_.now);
     roll_.varint(resident->id);
     roll_.byte(static_cast<unsigned>(life.phase));
@@ -43,7 +44,7 @@ bool SignsOfLife::read_roll(const Life& heading, Reader roll, Reader signs) {
   bool taken = true;
   while (!signs.empty()) {
     Life life = heading;
-    const WorkerId worker = take_signs(signs, life);
+    const WorkerId worker = take_signs(signs, heading.machine_heard_at, life);
     if (take_worker(roll) != worker) roll.fail();
     life.phase = static_cast<Phase>(roll.below(4));
     if (life.phase != Phase::never_started) {
@@ -69,12 +70,13 @@ bool SignsOfLife::read_roll(const Life& heading, Reader roll, Reader signs) {
 bool SignsOfLife::read_signs(const Life& heading, Reader signs) {
   Life life = heading;
   for (Reader ahead = signs; !ahead.empty();) {
-    const std::size_t worker = std::min<std::size_t>(take_signs(ahead, life), context_.columns - 1);
+    const std::size_t worker = std::min<std::size_t>(
+        take_signs(ahead, heading.machine_heard_at, life), context_.columns - 1);
     roster_.expect(worker);
     prefetch_to_write(&context_.view.vitals(worker), 1);
   }
   while (!signs.empty()) {
-    const WorkerId worker = take_signs(signs, life);
+    const WorkerId worker = take_signs(signs, heading.machine_heard_at, life);
     if (!signs.ok() || worker >= context_.columns || !roster_.renew(worker, life)) return false;
   }
   return true;

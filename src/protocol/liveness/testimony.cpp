@@ -13,7 +13,7 @@ constexpr std::size_t kMostEventsSighted = 40;
 }  // namespace
 
 // Carries on from what the last agent left in the view.
-void Testimony::resume() {
+void Testimony::resume(const Life& report) {
   const Life last = context_.view.life(worker);
   alive_at_ = last.alive_at;
   quiet_for_ = last.quiet_for;
@@ -21,7 +21,10 @@ void Testimony::resume() {
   heard_before_ = std::max(heard_before_, last.heard_before);
   departed_ = std::max(departed_, context_.view.lead(worker).peek().best);
   // It may have died with messages in flight.
-  is_news_under_way_ = true;
+  if (news_ == Flight::none) news_ = Flight::cut_off;
+  const bool is_replaced = last.incarnation > report.incarnation;
+  has_left_ = is_replaced || last.phase != Phase::running;
+  if (!is_replaced) reported_at_ = last.machine_heard_at;
 }
 
 // Whether what the worker did at that time has yet to be heard. Departures are dated in whole
@@ -36,7 +39,9 @@ bool Testimony::note_departure(Stamp stamp, Time sent_at) {
     departed_at_ = context_.now;
   }
   const bool is_news = is_unheard(std::max(departed_at_, sent_at));
-  is_news_under_way_ |= is_news;
+  // The next agent must know of this, if there is no further report.
+  if (is_news && std::exchange(news_, Flight::may_arrive) != Flight::may_arrive)
+    context_.view.heard(worker).before.store(context_.now, std::memory_order_release);
   return is_news;
 }
 
@@ -94,16 +99,25 @@ void Testimony::watch(Time alive_at) {
   quiet_for_ = std::min({quiet_for_ + watched, context_.now - alive_at_, kSureStall});
 }
 
-void Testimony::complete(Life& report, Stamp newest, const std::function<bool()>& may_be_heard) {
-  if (!std::exchange(has_resumed_, true)) resume();
+// News may have arrived at any time up to the look that no longer finds it on its way. Its sender
+// need never be told: it may be given up, or ride on a second copy of an old message.
+void Testimony::follow_news(const std::function<Flight()>& look) {
   // The channels of a worker that was heard just now need no look.
-  if (is_news_under_way_ && context_.now - heard_before_ > kTick) {
-    is_news_under_way_ = may_be_heard();
-    if (is_news_under_way_) heard_before_ = context_.now;
-  }
+  if (news_ == Flight::none || context_.now - heard_before_ <= kTick) return;
+  const Flight before = std::exchange(news_, look());
+  if (before == Flight::may_arrive || news_ == Flight::may_arrive) heard_before_ = context_.now;
+}
+
+void Testimony::complete(Life& report, Stamp newest, bool is_hosted,
+                         const std::function<Flight()>& look) {
+  if (!std::exchange(has_resumed_, true)) resume(report);
+  follow_news(look);
   note_event(newest);
-  if (!is_news_under_way_) heed_claims();
+  if (news_ != Flight::may_arrive) heed_claims();
   watch(report.alive_at);
+  if (is_hosted || !has_left_) reported_at_ = context_.now;
+  has_left_ = !is_hosted;
+  report.machine_heard_at = reported_at_;
   report.quiet_for = quiet_for_;
   report.heard_after = heard_after_;
   report.heard_before = heard_before_;

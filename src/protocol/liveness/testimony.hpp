@@ -12,6 +12,9 @@ namespace hearsay {
 
 class Testimony {
  public:
+  // What may have become of the messages that a worker has in flight.
+  enum class Flight : std::uint8_t { none, cut_off, may_arrive };
+
   Testimony(const Context& context, WorkerId id) : worker(id), context_(context) {}
 
   // A run of the worker's messages leaves for another worker, with its row at `stamp`. The newest
@@ -20,19 +23,20 @@ class Testimony {
   bool note_departure(Stamp stamp, Time sent_at);
   // Its state was heard, no earlier than `after` and no later than now.
   void note_heard(Time after);
-  // Messages in flight were given up with no word of whether they were accepted. The next look at
-  // its channels will not find them, and may be the first since they left.
-  void note_given_up() { heard_before_ = heard_before(); }
   // The newest of its versions that is saved.
   void note_saved(Stamp version);
 
   // Completes a report on the worker, whose `newest` event that is. Call each tick at least.
-  // `may_be_heard()` says whether it has messages in flight that another machine may have accepted
-  // by now.
-  void complete(Life& report, Stamp newest, const std::function<bool()>& may_be_heard);
+  // `look()` goes over its channels.
+  void complete(Life& report, Stamp newest, bool is_hosted, const std::function<Flight()>& look);
   // The latest that its state may have been heard, without another look at its channels.
   [[nodiscard]] Time heard_before() const {
-    return is_news_under_way_ ? context_.now : heard_before_;
+    return news_ == Flight::may_arrive ? context_.now : heard_before_;
+  }
+  // The moment that this bound speaks for. A cut may have healed since the last report, and a
+  // worker that has left this machine may be running on another.
+  [[nodiscard]] Time vouched_until() const {
+    return has_left_ || news_ == Flight::cut_off ? reported_at_ : context_.now;
   }
 
   const WorkerId worker;
@@ -47,7 +51,8 @@ class Testimony {
   void note_event(Stamp newest);
   [[nodiscard]] Time made_after(Stamp event) const;
   [[nodiscard]] bool is_unheard(Time deed) const;
-  void resume();
+  void resume(const Life& report);
+  void follow_news(const std::function<Flight()>& look);
   void heed_claims();
   void watch(Time alive_at);
 
@@ -63,7 +68,9 @@ class Testimony {
   Time queried_at_ = kLongAgo;       // When a query last taught its newest event.
   std::vector<Sighting> sightings_;  // The latest, oldest first.
   std::optional<Stamp> saved_;
-  bool is_news_under_way_ = false;
+  Flight news_ = Flight::none;
+  Time reported_at_ = kLongAgo;
+  bool has_left_ = false;  // And its end here has been reported.
 };
 
 }  // namespace hearsay

@@ -274,7 +274,6 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
    : fate == Fate::not_delivered ? metrics.outcomes_not_delivered
                                  : metrics.outcomes_unknown) +=
       last.number - (last.incarnation == state.settled.incarnation ? state.settled.number : 0);
-  if (fate == Fate::unknown && last > state.accepted) testimony.note_given_up();
   // `commit` takes the messages that it releases for accepted.
   for (std::uint32_t index = channel.head;
        fate != Fate::delivered && index != kNoMessage && messages_[index].envelope.mark <= last;

@@ -65,9 +65,9 @@ s/link\.needs_machine_row = true/link.needs_machine_row = !PLANTED("no_machine_r
 
 # in protocol/liveness/testimony.cpp
 s/report\.quiet_for = quiet_for_/report.quiet_for = PLANTED("stall_unwatched") ? kSureStall : quiet_for_/
-s/is_news_under_way_ \|= is_news;/& if (PLANTED("sent_is_heard")) note_heard(context_.now);/
+s/const bool is_news = is_unheard.*/& if (PLANTED("sent_is_heard")) note_heard(context_.now);/
 s/void Testimony::note_heard\(Time after\) \{/& if (PLANTED("acceptance_ignored")) return;/
-s/is_news_under_way_ = may_be_heard\(\)/& || PLANTED("always_in_doubt")/
+s/std::exchange\(news_, look\(\)\)/std::exchange(news_, PLANTED("always_in_doubt") ? Flight::may_arrive : look())/
 
 # in protocol/liveness/hidden_pauses.cpp
 s/ahead > offset\.most \+ drift \+ kMargin/(PLANTED("delay_is_a_pause") ? ahead > offset.least : &)/
