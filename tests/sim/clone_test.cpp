@@ -66,5 +66,16 @@ TEST_F(OutdatedClone, ItsRefusalDoesNotFailLaterMessagesOnAChannelThatWentIdle) 
   EXPECT_NO_THROW(rig.require_delivery(0, 1));
 }
 
+TEST_F(OutdatedClone, ItDoesNotVouchForTheOtherCopysClaims) {
+  const Time cut_at = sender.now();
+  rig.cut(current, sender);
+  rig.run_for(kSecond);
+  rig.mend(outdated, sender);
+  ASSERT_TRUE(sender.start_agent());
+  rig.run_for(kSecond);
+  const FeedTimes& times = sender.view()->header->feeds[current.machine()];
+  EXPECT_LE(std::max(times.holders.load(), times.keepers.load()), cut_at);
+}
+
 }  // namespace
 }  // namespace hearsay::sim

@@ -85,6 +85,25 @@ TEST_F(Reliability, AnAgentThatReturnsHasWhatItMissedBeforeItIsReliable) {
   EXPECT_FALSE(lists(silent(Silence::state), 0));
 }
 
+// An agent that wakes hears the others before it claims what its workers learnt meanwhile.
+TEST_F(Reliability, AnAgentsOwnClaimsAreAsOldAsWhatItHasYetToClaim) {
+  rig.require_delivery(0, kAsker);
+  rig.run_for(kSecond);
+  rig.computers[kAsker].pause_agent(true);
+  const Stamp later = rig.endpoint(0).tick(rig.computers[0].now());
+  rig.endpoint(kAsker).learn(0, later);
+  rig.run_for(2 * kSecond);
+  rig.computers[kAsker].pause_agent(false);
+  const auto is_claimed = [&] {
+    const Freshest answer = asker().freshest(0, {}, now());
+    if (answer.holders.empty()) return false;
+    if (answer.holders[0].stamp == later) return true;
+    EXPECT_GE(answer.holders[0].feed_age.count(), 2 * kSecond);
+    return false;
+  };
+  EXPECT_TRUE(rig.run_until(is_claimed, kSecond, 20 * kMillisecond));
+}
+
 TEST_F(Reliability, ADeadMachineLeavesTheOthersReliable) {
   rig.computers[3].kill_agent();
   const auto is_unreliable = [&] { return !silent(Silence::state).coverage.reliable; };

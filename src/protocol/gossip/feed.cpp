@@ -53,8 +53,14 @@ void Feed::put_repair(const Ask& ask, const Session& /*session*/, Lane& lane) {
 
 // ---- Other machines' feeds.
 
+// The tables outlive an agent, and may have the entries of a later copy of that machine.
+bool Feed::is_superseded(const Source& source) const {
+  return source.edition.epoch < roster_.latest_epoch(source.machine);
+}
+
 // Null if the source is an earlier agent than the one now followed.
 Feed::Origin* Feed::follow(const Source& source) {
+  if (is_superseded(source)) return nullptr;
   Origin& origin = entry_for(origins_, source.machine);
   const std::pair agent{source.edition.epoch, source.edition.run};
   if (agent < std::pair{origin.epoch, origin.run}) return nullptr;
@@ -128,7 +134,10 @@ void Feed::review(MachineId machine) {
 }
 
 void Feed::take(const Source& source, Reader& in) {
-  if (in.empty()) return show(source.machine, source.written_at);
+  if (in.empty()) {
+    if (!is_superseded(source)) show(source.machine, source.written_at);
+    return;
+  }
   const Piece piece = take_piece(source.written_at, in);
   Origin* origin = in.ok() ? follow(source) : nullptr;
   if (origin == nullptr) return;
@@ -187,7 +196,7 @@ void Feed::ask(MachineId machine) {
 }
 
 void Feed::repair() {
-  show(context_.self, context_.now);
+  show(context_.self, placed_until());
   if (lacks_any_.none()) return;
   // A starved fleet misses bulletins all the time, and repairs would starve it further.
   const Time asked_before = context_.now - (context_.policy.rows.period(kTick) - kTick);

@@ -39,6 +39,8 @@ class Feed : public BulletinPart, Repairable {
   virtual void put_news(bool is_regular, Buffer& out) = 0;
   // Every change up to this moment has been logged.
   [[nodiscard]] virtual Time told_until() const { return context_.now; }
+  // The same for this machine's own tables, which need not wait for a bulletin.
+  [[nodiscard]] virtual Time placed_until() const { return told_until(); }
   // Appends the entries now under the key. False if nobody need hear of it until it changes.
   virtual bool put_standing(FeedKey key, Buffer& out) = 0;
   // Appends any entries that have no key, and that every repair should have.
@@ -81,6 +83,7 @@ class Feed : public BulletinPart, Repairable {
   static Piece take_piece(Time written_at, Reader& in);
   void put_repair(const Ask& ask, const Session& session, Lane& lane) final;
   void take_repair(const Source& source, const Ask& ask, Lane& lane, Reader& in) final;
+  [[nodiscard]] bool is_superseded(const Source& source) const;
   Origin* follow(const Source& source);
   bool apply(const Source& source, const Piece& piece);
   static void skip_to(Origin& origin, std::uint64_t version);

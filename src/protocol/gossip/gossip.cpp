@@ -168,8 +168,8 @@ void Gossip::count_feeds_behind() const {
     const FeedTimes& times = view.feeds[index];
     const Time oldest = std::min(times.holders.load(std::memory_order_relaxed),
                                  times.keepers.load(std::memory_order_relaxed));
-    behind += context_.now - oldest >= kFeedBehind && index != context_.self &&
-              roster_.is_heard(static_cast<MachineId>(index));
+    behind +=
+        context_.now - oldest >= kFeedBehind && roster_.is_heard(static_cast<MachineId>(index));
   }
   view.machines_behind.store(behind, std::memory_order_relaxed);
 }

@@ -35,8 +35,15 @@ void Roster::resume_changes() {
   }
 }
 
+void Roster::note_epoch(const LifeRecord& life) {
+  if (life.incarnation != 0 && life.machine_epoch > latest_epoch(life.machine))
+    entry_for(epochs_, life.machine) = life.machine_epoch;
+}
+
 void Roster::follow_fleet() {
+  epochs_.clear();
   for (const WorkerEntry& entry : context_.fleet.workers) {
+    if (!entry.retired && lives_[entry.id].machine == entry.machine) note_epoch(lives_[entry.id]);
     if (lives_[entry.id].incarnation == 0) {
       Life life = context_.view.life(entry.id);
       if (!context_.view.is_member(entry.id)) listed_at_[entry.id] = context_.now;
@@ -108,6 +115,7 @@ void Roster::publish(WorkerId worker, const Life& life) {
             has_ended ? context_.now : record.last_end_at};
   context_.view.column(worker).life.store(lives_[worker]);
   briefs_[worker].machine = life.machine;
+  note_epoch(record);
 }
 
 void Roster::record(Change::Kind kind, WorkerId worker, Cause cause) {

@@ -63,6 +63,11 @@ class Roster {
     if (machine == context_.self) return context_.now;
     return machine < heard_at_.size() ? heard_at_[machine] : 0;
   }
+  // The latest boot of the machine that has reported one of its workers, also to an earlier agent
+  // here. A copy that booted before it is stopped as soon as it names such a worker.
+  [[nodiscard]] std::uint64_t latest_epoch(MachineId machine) const {
+    return machine < epochs_.size() ? epochs_[machine] : 0;
+  }
   [[nodiscard]] bool is_heard(MachineId machine) const {
     return heard_at(machine) != 0 && context_.now - heard_at(machine) < kHeardWithin;
   }
@@ -95,6 +100,7 @@ class Roster {
   };
 
   void resume_changes();
+  void note_epoch(const LifeRecord& life);
   void set_flag(WorkerId worker, Flag flag);
   void publish_signs(WorkerId worker, const Life& life) const;
   void publish(WorkerId worker, const Life& life);
@@ -108,6 +114,7 @@ class Roster {
   std::vector<Brief> briefs_;
   std::vector<MachineId> machines_;  // Those that are not retired.
   std::vector<Time> heard_at_;
+  std::vector<std::uint64_t> epochs_;
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
   std::vector<Revival> revivals_;
   bool are_claims_late_ = false;

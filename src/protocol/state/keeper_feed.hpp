@@ -45,6 +45,7 @@ class KeeperFeed final : public Feed {
   [[nodiscard]] Time told_until() const override {
     return news_.empty() ? polled_at_ : news_.front().since;
   }
+  [[nodiscard]] Time placed_until() const override { return polled_at_; }
   bool put_standing(FeedKey key, Buffer& out) override;
   void take_entries(const Source& source, Reader& in) override;
 
