@@ -31,8 +31,8 @@ a lane that was idle, so a 200 KB message took 160 to 200 ms in place of 60. A l
 
 A lane that was bound by memory and not by its window did not ask for a prompt acknowledgement, and so waited 25 ms for each. It asks now. That was
 what made the simulator's lanes of 6,000 bytes too slow, so they are back.
-One of 600 scarce seeds still misses its deadline for outcomes (4200226 at `fd429b0`). Nothing is stuck in it: such a lane holds one large message, a round trip takes 85 ms in the
-longest slots, and a flood of 332 outlasts the run.
+Such a lane holds one large message, and a round trip takes 85 ms in the longest slots, so a flood can outlast a fixed deadline with nothing stuck.
+The deadline now [follows what the lane can carry](bugs-found-by-the-simulator.md#the-deadline-for-outcomes).
 
 ## When a link is down
 
@@ -56,6 +56,17 @@ its capacity, which carries about 8,000 messages in 4 s.
 
 Excusing mere delay was the cause of the long waits under faults. A machine behind a slow tunnel kept its links to the dead for 3 s. It was then the
 only way to all of them, so everything that the fleet sent or resent there gathered at it: it relayed 62,000 segments a second, in place of 4,400.
+
+A link that had stalled once and was then cut stayed on the cheapest routes for up to 3.8 s. A relay usually steps round it, but one with no other neighbour cannot, so a repair took over a second.
+Such a link now has the highest cost from the moment that any other would be down. It stays a route, so nothing times out. These are the messages received in `overloads`, one run each:
+
+| The cost rises | `link` | `thin` | `bulk` |
+|---|---|---|---|
+| Never | 75,929 | 8,623 | 17,820 |
+| On any link that is given longer | 76,002 | 6,946 | 18,105 |
+| **Unless its round trip shows a queue** | 76,592 | 9,202 | 17,908 |
+
+Letting a relay hand the segment back was not built: it spends all its detours where there is no other way.
 
 We spent a while on the lanes to win back the first seconds of the overload. A longer time for reordering, quartering the window, earlier marks and a shorter target for
 links each changed nothing. The cause was that every pair opened a direct link as its rate rose, so that 169 connections shared a queue of 83 packets.

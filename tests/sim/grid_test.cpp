@@ -92,5 +92,25 @@ TEST_F(Grid, AWorkerIsHeardOverOneLongWayWhileTheOthersAreCutInTurn) {
   }
 }
 
+// A link that has lately stalled is not down for seconds, and its relay has no way on except back.
+TEST(Ring, ALinkThatStalledAndIsThenCutIsRoutedRoundAsSoonAsAnyOther) {
+  constexpr std::size_t kSize = 9;
+  Rig rig(make_fleet(kSize, kSize));
+  ASSERT_TRUE(rig.boot());
+  for (std::size_t one = 0; one < kSize; ++one) {
+    for (std::size_t step = 2; step <= kSize / 2; ++step)
+      rig.cut(rig.computers[one], rig.computers[(one + step) % kSize]);
+  }
+  rig.run_for(10 * kSecond);
+  rig.cut(rig.computers[1], rig.computers[2]);
+  rig.run_for(150 * kMillisecond);
+  rig.mend(rig.computers[1], rig.computers[2]);
+  rig.run_for(kSecond);
+  rig.cut(rig.computers[1], rig.computers[2]);
+  rig.run_for(600 * kMillisecond);
+  ASSERT_TRUE(rig.send(0, 2, {}));
+  EXPECT_TRUE(rig.run_until([&] { return rig.receive(2).has_value(); }, 100 * kMillisecond));
+}
+
 }  // namespace
 }  // namespace hearsay::sim

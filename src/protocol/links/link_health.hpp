@@ -42,6 +42,10 @@ class LinkHealth {
   [[nodiscard]] LinkVerdict judge(Time now, Time answer_within) const;
   // How long it has been down, or less than 0.
   [[nodiscard]] Time down_for(Time now) const { return silent_for(now) - silence_timeout(); }
+  // It would be down by now if it had not lately stalled and recovered, and no queue explains that.
+  [[nodiscard]] bool is_reprieved(Time now) const {
+    return down_for(now) + expected_stall() > 0 && !is_delayed();
+  }
   [[nodiscard]] Time deaf_for(Time now) const { return now - heard_at_; }
   [[nodiscard]] std::uint64_t sent() const { return sent_; }
   [[nodiscard]] std::uint64_t unread() const { return sent_ - peer_read_; }

@@ -10,9 +10,12 @@ constexpr std::size_t kLongQueue = 128 << 10;
 constexpr Time kTimedAfter = 500 * kMillisecond;
 constexpr unsigned kCostStep = 4;
 constexpr unsigned kHighestCost = 64;
+constexpr unsigned kLastResortCost = 255;
 
 // Costs are coarse, so that links which are much alike tie, and share the traffic.
 unsigned cost_of(const MachineContext& context, const Link& link) {
+  // It may stay a route for seconds, and a relay cannot always step round it.
+  if (link.health.is_reprieved(context.now) && !context.policy.starved) return kLastResortCost;
   unsigned by_delay = 1;
   if (context.now - link.since >= kTimedAfter) {
     for (Time far = context.tuning.network.routes.far_round_trip;
