@@ -13,8 +13,10 @@ namespace hearsay::test {
 // Runs machine 0 of the sample fleet, with worker 0 open. Every dial fails.
 class LoneHost final : Host {
  public:
-  LoneHost() {
-    node = Node::start(*this, {.fleet = sample_fleet(), .boot_id = 1, .seed = 0x51}, now).value();
+  explicit LoneHost(const Tuning& tuning = {}) {
+    node = Node::start(*this,
+                       {.fleet = sample_fleet(), .boot_id = 1, .seed = 0x51, .tuning = tuning}, now)
+               .value();
     for (int tries = 0; tries < 100 && identity().epoch == 0; ++tries) step();
     const Mailbox mailbox(mailbox_.get(), view().header->geometry);
     Endpoint::request(mailbox, now);

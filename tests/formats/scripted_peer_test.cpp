@@ -58,6 +58,7 @@ class ScriptedPeer : public testing::Test {
  protected:
   static constexpr LinkId kLink = 1;
 
+  explicit ScriptedPeer(const Tuning& tuning = {}) : host(tuning) {}
   void TearDown() override {
     EXPECT_EQ(host.node->metrics().malformed_input, meant_to_be_malformed);
   }
@@ -297,6 +298,29 @@ TEST_F(ScriptedPeer, ReportsGiveRowsAndOneThatIsLostIsAskedFor) {
   say_in_session(record(38, ask, Var{kEpoch}, Var{kRun}, Var{0}, clock(), owner(14, 23),
                         difference(lane, 0, {local(), 3})));
   EXPECT_EQ(queries().knows(1, 0, host.now).stamp, (Stamp{local(), 3}));
+}
+
+class ScriptedPeerOfMany : public ScriptedPeer {
+ protected:
+  ScriptedPeerOfMany() : ScriptedPeer({.answers = {.most_columns_in_full = 0}}) {}
+};
+
+// In a large fleet, the next report usually makes that needless.
+TEST_F(ScriptedPeerOfMany, ARowWhoseLandmarkWasMissedIsAskedForOnceItIsOld) {
+  join();
+  DifferenceWriter link(bases);
+  report(1, 2, owner(14, 22), difference(link, 0, {local(), 2}));
+  const Time reported_at = host.now;
+  const auto wait_until = [&](Time age) {
+    while (host.now - reported_at < age) say(bulletin(2, section(4, life())));
+  };
+  const Buffer ask = fields(U8{1}, Var{1}, Var{(kRun << 44) + 22});
+  wait_until(2400 * kMillisecond);
+  report(2, 4, owner(15, 23), std::uint64_t{77});
+  wait_until(4 * kSecond);
+  EXPECT_FALSE(heard(ask));
+  wait_until(4400 * kMillisecond);
+  EXPECT_TRUE(heard(ask));
 }
 
 TEST_F(ScriptedPeer, ClaimsThatWereMissedAreAskedFor) {

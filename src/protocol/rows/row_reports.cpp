@@ -73,26 +73,31 @@ void RowReports::publish_inventory(std::span<const RowOwner> owners) {
   take_versions(owners);
 }
 
+void RowReports::take_version(const RowOwner& owner, Time ask_at) {
+  if (!matrix_.renew(owner) && matrix_.is_wanted(owner))
+    missed_[owner.worker] = {{owner.incarnation, owner.version}, ask_at};
+}
+
 void RowReports::take_versions(std::span<const RowOwner> owners) {
-  for (const RowOwner& owner : owners) {
-    if (!matrix_.renew(owner) && matrix_.is_wanted(owner))
-      missed_[owner.worker] = {owner.incarnation, owner.version};
-  }
+  for (const RowOwner& owner : owners) take_version(owner, context_.now);
 }
 
 std::optional<WorkerId> RowReports::take_missed() {
-  while (!missed_.empty()) {
+  for (std::size_t left = missed_.size(); left != 0; --left) {
     const auto next = missed_.upper_bound(last_missed_);
     const auto [worker, wanted] = *(next != missed_.end() ? next : missed_.begin());
-    missed_.erase(last_missed_ = worker);
+    last_missed_ = worker;
+    if (context_.now < wanted.ask_at) continue;
+    missed_.erase(worker);
     const RowOwner& held = matrix_.owner(worker);
-    if (Version{held.incarnation, held.version} < wanted) return worker;
+    if (Version{held.incarnation, held.version} < wanted.version) return worker;
   }
   return std::nullopt;
 }
 
 // One relay's loss must not make hundreds of machines ask for thousands of rows, since busy workers
-// soon pass the next landmark. So they are asked for only if they are old, or no next one comes.
+// soon pass the next landmark. So they are asked for only once they are old, or if no next one
+// comes.
 void RowReports::miss_landmark(std::uint64_t name) {
   const Time gap = context_.tuning.answers.report_gap_for_all;
   auto missed = std::ranges::find(missed_landmarks_, name, &std::pair<std::uint64_t, Time>::first);
@@ -101,12 +106,13 @@ void RowReports::miss_landmark(std::uint64_t name) {
         std::ranges::min_element(missed_landmarks_, {}, &std::pair<std::uint64_t, Time>::second);
     *missed = {name, context_.now};
   }
-  if (has_previews(context_) && context_.now - missed->second < gap / 2) {
-    std::erase_if(owners_, [&](const RowOwner& owner) {
-      return owner.as_of - matrix_.owner(owner.worker).as_of < gap * 3 / 2;
-    });
+  if (!has_previews(context_) || context_.now - missed->second >= gap / 2)
+    return take_versions(owners_);
+  for (const RowOwner& owner : owners_) {
+    const Time held_as_of = matrix_.owner(owner.worker).as_of;
+    const bool can_wait = owner.as_of - held_as_of < gap * 3 / 2;
+    take_version(owner, can_wait ? held_as_of + context_.tuning.answers.missed_row_age : 0);
   }
-  take_versions(owners_);
 }
 
 void RowReports::take_report(Form form, std::uint64_t landmark, const Row* row) {

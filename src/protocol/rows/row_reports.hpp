@@ -38,6 +38,10 @@ class RowReports {
     std::uint64_t version = 0;
     auto operator<=>(const Version&) const = default;
   };
+  struct Missed {
+    Version version;
+    Time ask_at = 0;
+  };
 
   void start_head(RowReport::Form form, std::span<const RowOwner> owners);
   std::size_t pass_on(RowReport::Form form, MachineId origin, Bytes head, const Row* row,
@@ -46,6 +50,7 @@ class RowReports {
   bool spend(RowReport::Form form, std::size_t bytes);
   void take_report(RowReport::Form form, std::uint64_t landmark, const Row* row);
   void miss_landmark(std::uint64_t name);
+  void take_version(const RowOwner& owner, Time ask_at);
   void take_versions(std::span<const RowOwner> owners);
   void store(RowReport::Form form, std::span<const RowOwner> owners, std::uint64_t landmark,
              const Row* row);
@@ -58,7 +63,7 @@ class RowReports {
   Landmarks landmarks_;
   std::uint64_t sequence_ = 0;
   std::vector<Edition> newest_;  // Of each machine's reports.
-  std::map<WorkerId, Version> missed_;
+  std::map<WorkerId, Missed> missed_;
   std::array<std::pair<std::uint64_t, Time>, 8> missed_landmarks_{};  // When each was first named.
   WorkerId last_missed_ = 0;
   std::vector<RowOwner> owners_;

@@ -80,6 +80,8 @@ struct AnswerTuning {
   Time preview_spread_time = 25 * kMillisecond;
   // The time between a busy worker's reports that all machines take, where there are previews.
   Time report_gap_for_all = 2 * kSecond;
+  // A row whose landmark was missed is asked for at this age, if no later report has replaced it.
+  Time missed_row_age = 4400 * kMillisecond;
   // How often a machine lists the versions of its workers' rows.
   Time inventory_gap = 750 * kMillisecond;
   // A row, or `freshest`, counts as asked about for this long after the last question.
