@@ -433,5 +433,31 @@ TEST_F(LastReader, DoesNotWaitAgainForEachEarlierReader) {
   EXPECT_LT(now() - began, 300 * kMillisecond);
 }
 
+// With events so far apart, a receiver that is not nominated waits seconds before it speaks up.
+TEST(Nominations, OneThatOvertakesItsLargeMessageIsMadeAgain) {
+  Fleet fleet = make_fleet(3, 3);
+  fleet.settings.max_message_bytes = 1 << 20;
+  fleet.settings.worker_memory = 64 << 20;
+  fleet.settings.event_resolution = Duration(2 * kSecond);
+  Rig rig(fleet);
+  for (Computer& a : rig.computers) {
+    for (Computer& b : rig.computers)
+      rig.network.path(a.station, b.station).delay = 60 * kMillisecond;
+  }
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(2 * kSecond);
+  rig.require_delivery(kSubject, 1);
+  rig.run_for(300 * kMillisecond);
+  const Stamp later = rig.endpoint(kSubject).tick(rig.computers[0].now());
+  ASSERT_TRUE(rig.send(kSubject, 2, std::vector<std::byte>(200'000)));
+  ASSERT_TRUE(rig.run_until([&] { return rig.receive(2).has_value(); }, kSecond));
+  const auto is_claimed = [&] {
+    const Freshest answer =
+        rig.workers[kSubject]->queries().freshest(kSubject, {}, rig.computers[0].now());
+    return answer.holders[0].stamp >= later;
+  };
+  EXPECT_TRUE(rig.run_until(is_claimed, 400 * kMillisecond));
+}
+
 }  // namespace
 }  // namespace hearsay::sim

@@ -49,6 +49,8 @@ void Nominations::note_sent(Resident& sender, MachineId machine, const Envelope&
   trail.machine = machine;
   trail.stamp = stamp;
   trail.send_count = last.send_count;
+  const bool is_bulk = sender.outbox.channel(last.receiver).lane != 0;
+  trail.bulk_for = is_bulk ? std::optional(last.receiver) : std::nullopt;
   const bool is_busy = context_.now - std::exchange(trail.left_at, context_.now) < kGoneQuiet;
   trail.nominated = false;
   // A resuming session may have a backlog, and a busy sender's next receiver will answer sooner.
@@ -78,6 +80,10 @@ void Nominations::on_reset(MachineId machine) {
 void Nominations::tick() {
   for (const auto& sender : residents_) {
     Trail& trail = sender->trail;
+    if (trail.bulk_for && !sender->outbox.channel(*trail.bulk_for).in_flight()) {
+      trail.bulk_for.reset();
+      trail.nominated = false;
+    }
     const bool has_ended = sender->permit().phase != Phase::running ||
                            sender->permit().incarnation != trail.stamp.incarnation;
     const bool is_quiet = context_.now - trail.left_at >= (has_ended ? kTick : kGoneQuiet);

@@ -33,6 +33,8 @@ struct Trail {
   Time for_all_at = 0;  // When a nomination was last for every machine's tables.
   bool nominated = true;
   bool is_previewed = false;  // Its last cue promised more.
+  // Its receiver, while it is on its way in the bulk lane. Nominations can overtake it there.
+  std::optional<WorkerId> bulk_for;
 };
 
 }  // namespace hearsay
