@@ -1,6 +1,8 @@
 #include "bench/run/host.hpp"
 
 #include <fmt/format.h>
+#include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -19,6 +21,16 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTick = 100ms;
+
+// Agents raise their own priority where they may. On a swamped host, faults and meters would then
+// wait for seconds behind them. Children start at the usual priority all the same.
+void keep_up_with_agents() {
+  const sched_param none{};
+  if (getpriority(PRIO_PROCESS, 0) == 0 && sched_getscheduler(0) == SCHED_OTHER &&
+      sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &none) == 0) {
+    setpriority(PRIO_PROCESS, 0, -20);
+  }
+}
 
 class Host {
  public:
@@ -342,6 +354,7 @@ class Host {
 
 Report run_host(const Plan& plan, std::span<const MachineId> machines, System& system, Link& link) {
   os::allow_many_descriptors();  // A host may observe hundreds of agents.
+  keep_up_with_agents();
   return Host(plan, machines, system, link).run();
 }
 
