@@ -49,7 +49,7 @@ expiry is for, and the first design failed it in four ways with no fault at all.
 | At the sender | A reader can make gaps faster than a round trip fetches them, so the receiver needs a buffer anyway |
 | Accept only as many expiring letters as there is memory for their gaps | At 1.5 bits a letter and 256 KB, such a queue would hold 1.4 million |
 | When the log is full, stop the reader, or drop the rest of that channel | The first holds up other senders, and the second fails live messages |
-| **In the agent, at two bytes each, and past 32 KB on disk** | Chosen. A sender that keeps up never causes a write. The index is in memory, so a restart of the agent turns what is not in the log into `unknown`, as does a damaged page. A full disk did too, until the simulator objected: up to 256 KB now wait in memory |
+| **In the agent, at two bytes each, and past 32 KB on disk** | Chosen. A sender that keeps up never causes a write. The index is in memory, so a restart of the agent turns what is not in the log into `unknown`, as does a damaged page. That page used to take its newer gaps with it, though the log still had them. A full disk did too, until the simulator objected: up to 256 KB now wait in memory |
 
 Past those 256 KB, a full disk still turned the oldest gaps `unknown`: about 130,000 of them. Refusing sends cannot help, since the letters are already queued, and a sender so far behind is refused anyway.
 Stopping the reader could last for good, if its unread letters are what fills the disk. So at 224 KB the agent purges the channel of any sender that adds a gap and has over a page of them. That fails its live messages too, but truly, and holds up nobody else.

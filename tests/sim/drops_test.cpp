@@ -334,6 +334,23 @@ TEST_F(FarBehind, ADamagedArchiveGivesUnknown) {
   EXPECT_GT(expect_nothing_false(), 0U);
 }
 
+TEST_F(Dropping, ADamagedArchiveCostsNoOutcomeThatTheLogStillHas) {
+  rig.computers[0].tuning.residents.gap_memory = 0;
+  restart_agents();
+  rig.run_for(2 * kSecond);
+  send(kSender, 1, 100 * kMillisecond);
+  send(kSender, 1);
+  rig.run_for(50 * kMillisecond);
+  rig.computer_of(kSender).pause_agent(true);
+  rig.run_for(100 * kMillisecond);
+  ASSERT_EQ(read_all().size(), 1U);
+  rig.computers[0].disk.spill_of(kReader | kArchiveStream).data()[0] ^= std::byte{1};
+  rig.computer_of(kSender).pause_agent(false);
+  ASSERT_TRUE(settles(kSender, 2, 3 * kSecond));
+  EXPECT_EQ(rig.computers[0].agent()->metrics().spills_damaged, 1U);
+  EXPECT_EQ(fates[kSender], (std::vector{Fate::not_delivered, Fate::delivered}));
+}
+
 // Its inbox holds more letters than its log does gaps.
 class LargeInbox : public Dropping {
  protected:

@@ -55,17 +55,22 @@ void GapArchive::forget_through(WorkerId sender, Mark mark) {
   if (mark > forgotten.live()) forgotten.store(mark);
 }
 
-// Only a new agent can find entries being overwritten: those that the last one had taken.
 void GapArchive::take_logged() {
+  const std::uint64_t end = mailbox_.header->drops.log.written.load(std::memory_order_acquire);
+  read_log(std::exchange(taken_, end), std::nullopt);
+}
+
+// Adds the entries from there to `taken_`, of one sender or of all. Only those that have been taken
+// before can be found being overwritten.
+void GapArchive::read_log(std::uint64_t from, std::optional<WorkerId> sender) {
   const GapLog& log = mailbox_.header->drops.log;
   const std::size_t places = mailbox_.gaps.size();
-  const std::uint64_t end = log.written.load(std::memory_order_acquire);
-  for (std::uint64_t back = std::min(end - taken_, places - 1); back != 0; --back) {
-    const Gap gap = mailbox_.gaps[(end - back) % places];
+  for (std::uint64_t back = std::min(taken_ - from, places - 1); back != 0; --back) {
+    const Gap gap = mailbox_.gaps[(taken_ - back) % places];
     std::atomic_thread_fence(std::memory_order_acquire);
-    if (log.written.load() - (end - back) < places) add(gap);
+    if (log.written.load() - (taken_ - back) < places && gap.sender == sender.value_or(gap.sender))
+      add(gap);
   }
-  taken_ = end;
 }
 
 void GapArchive::add(const Gap& gap) {
@@ -205,6 +210,16 @@ void GapArchive::lose_through(WorkerId sender, Mark last) {
   while (!pages.empty() && pages.front().last <= last) erase_first(pages);
 }
 
+// A page that ends there is damaged, but the worker's ring may still have its later gaps.
+void GapArchive::make_up_for(WorkerId sender, Mark last) {
+  const auto unlogged = mailbox_.contact(sender).drops.unlogged;
+  if (unlogged.load() >= last) return lose_through(sender, last);
+  forget(sender);
+  read_log(0, sender);
+  forget_through(sender, unlogged.load());
+  for (Page& page : channels_[sender]) page.wanted_until = context_.now + kKeptFor;
+}
+
 void GapArchive::on_disk_done(bool ok) {
   HEARSAY_ASSERT(transfer_);
   const auto [sender, page, is_read] = *std::exchange(transfer_, std::nullopt);
@@ -231,7 +246,7 @@ void GapArchive::on_disk_done(bool ok) {
     return;
   }
   ++context_.metrics.spills_damaged;
-  lose_through(sender, page->last);
+  make_up_for(sender, page->last);
 }
 
 bool GapArchive::work(std::vector<WorkerId>& loaded) {

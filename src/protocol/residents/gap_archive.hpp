@@ -64,6 +64,7 @@ class GapArchive {
 
   bool work(std::vector<WorkerId>& loaded);
   void take_logged();
+  void read_log(std::uint64_t from, std::optional<WorkerId> sender);
   void add(const Gap& gap);
   void purge(WorkerId sender);
   [[nodiscard]] bool is_in_transfer(const Page& page) const {
@@ -71,6 +72,7 @@ class GapArchive {
   }
   void forget_through(WorkerId sender, Mark mark);
   void lose_through(WorkerId sender, Mark last);
+  void make_up_for(WorkerId sender, Mark last);
   void erase_first(Pages& pages);
   void set_tail(Page& page, std::vector<std::byte> tail);
   void free_place(Page& page);
