@@ -449,7 +449,9 @@ TEST(Nominations, OneThatOvertakesItsLargeMessageIsMadeAgain) {
   rig.require_delivery(kSubject, 1);
   rig.run_for(300 * kMillisecond);
   const Stamp later = rig.endpoint(kSubject).tick(rig.computers[0].now());
-  ASSERT_TRUE(rig.send(kSubject, 2, std::vector<std::byte>(200'000)));
+  // The channel stays busy after the first has arrived.
+  while (rig.send(kSubject, 2, std::vector<std::byte>(200'000))) {
+  }
   ASSERT_TRUE(rig.run_until([&] { return rig.receive(2).has_value(); }, kSecond));
   const auto is_claimed = [&] {
     const Freshest answer =

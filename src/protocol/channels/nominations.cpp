@@ -27,6 +27,7 @@ void Nominations::nominate(WorkerId sender, Trail& trail, bool is_busy) {
   trail.nominated = true;
   trail.nominated_stamp = trail.stamp;
   trail.nominated_at = now;
+  trail.overtaken = trail.bulk;
   auto& list = entry_for(owed_, trail.machine);
   if (list.empty()) ++lists_in_use_;
   const auto earlier = std::ranges::find(list, sender, &std::pair<WorkerId, Cue>::first);
@@ -50,7 +51,7 @@ void Nominations::note_sent(Resident& sender, MachineId machine, const Envelope&
   trail.stamp = stamp;
   trail.send_count = last.send_count;
   const bool is_bulk = sender.outbox.channel(last.receiver).lane != 0;
-  trail.bulk_for = is_bulk ? std::optional(last.receiver) : std::nullopt;
+  trail.bulk = is_bulk ? std::optional(Trail::Bulk{last.receiver, last.mark}) : std::nullopt;
   const bool is_busy = context_.now - std::exchange(trail.left_at, context_.now) < kGoneQuiet;
   trail.nominated = false;
   // A resuming session may have a backlog, and a busy sender's next receiver will answer sooner.
@@ -80,9 +81,13 @@ void Nominations::on_reset(MachineId machine) {
 void Nominations::tick() {
   for (const auto& sender : residents_) {
     Trail& trail = sender->trail;
-    if (trail.bulk_for && !sender->outbox.channel(*trail.bulk_for).in_flight()) {
-      trail.bulk_for.reset();
-      trail.nominated = false;
+    const auto has_arrived = [&](const std::optional<Trail::Bulk>& message) {
+      return message && sender->outbox.state_of(message->receiver).accepted >= message->mark;
+    };
+    if (has_arrived(trail.bulk)) trail.bulk.reset();
+    if (has_arrived(trail.overtaken)) {
+      trail.overtaken.reset();
+      trail.nominated_stamp = {};
     }
     const bool has_ended = sender->permit().phase != Phase::running ||
                            sender->permit().incarnation != trail.stamp.incarnation;

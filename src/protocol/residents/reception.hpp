@@ -33,8 +33,13 @@ struct Trail {
   Time for_all_at = 0;  // When a nomination was last for every machine's tables.
   bool nominated = true;
   bool is_previewed = false;  // Its last cue promised more.
-  // Its receiver, while it is on its way in the bulk lane. Nominations can overtake it there.
-  std::optional<WorkerId> bulk_for;
+  // A message on its way in the bulk lane, where a nomination can overtake it.
+  struct Bulk {
+    WorkerId receiver = 0;
+    Mark mark;
+  };
+  std::optional<Bulk> bulk;       // The last message, if it is one,
+  std::optional<Bulk> overtaken;  // and the same as of the last nomination.
 };
 
 }  // namespace hearsay
