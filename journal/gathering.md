@@ -24,6 +24,9 @@ So it needs more CPU once the reader is behind than it did before, and the reade
 
 A message for a reader that is behind gains nothing by arriving sooner. So a status can ask its sender to wait as long as the reader's oldest message has, up to 400 ms or 4 KiB. The reader never runs dry, since the request ends with its backlog.
 
+At first only a later status ended the request. But a reader that has caught up answers by tallies, so a sender whose last status had asked it to gather waited for each run's tally from then on:
+a p99 of 25 ms for 3, on a round trip of 20 ms. Now the request also ends when a run leaves a channel that has nothing unsettled.
+
 | The same machines, in turn | Without: p99 by second | With | The agent's share of the core |
 |---|---|---|---|
 | 16 µs a message | Rose to 3.2 s; 1.9 s at the end | 0.2 to 0.8 s | 30%, then 25% |

@@ -172,6 +172,28 @@ TEST_F(Gathering, ItEndsOnceTheReaderHasCaughtUp) {
   EXPECT_EQ(arrivals_in(kPromptly), 1);
 }
 
+// A sender's last status can ask it to gather, for the sake of other senders' messages. A reader
+// that has caught up then answers it only by tallies.
+TEST_F(Gathering, ItEndsForASenderWhoseMessagesWereReadBeforeTheRest) {
+  start(3, 3, {});
+  Computer& busy = rig->computers[0];
+  busy.busy_cores = static_cast<double>(busy.cores);
+  rig->network.path(busy.station, rig->computers[1].station).delay = 20 * kMillisecond;
+  rig->run_for(4 * kSecond);
+  const Load::Flow calm{{1, 2}, {0, 1}, 100, 200};
+  const Time before = load->run({calm}, kSecond).wait_at(99);
+  load->run({}, kSecond);
+
+  send(100);
+  rig->run_for(kPromptly);
+  ASSERT_TRUE(rig->send(2, 0, std::vector<std::byte>(100)));
+  rig->run_for(kSecond);
+  ASSERT_TRUE(rig->endpoint(0).confirm(rig->receive(0).value().id));
+  rig->run_for(kPromptly);
+  load->run({}, kSecond);
+  EXPECT_LE(load->run({calm}, kSecond).wait_at(99), before + 2 * kMillisecond);
+}
+
 TEST_F(Overload, RoomThatADeadMachineWasGrantedGoesToOthers) {
   start(3, 3, {});
   load->run({{{1, 2}, {0, 1}, 1 << 20}}, 50 * kMillisecond);

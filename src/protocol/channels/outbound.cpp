@@ -115,7 +115,11 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
     channel.start_afresh();
   }
   channel.state.machine = session.peer;
-  if (!channel.bound()) channel.tallied = 0;
+  if (!channel.bound()) {
+    channel.tallied = 0;
+    // A reader that has caught up answers by tallies, which would never end a request to gather.
+    channel.gather_ms = 0;
+  }
   bool tallied =
       !channel.bound() && session.peer != context_.self && work.tallied.size() < kMostTallied;
   const std::uint64_t first = sender->outbox.message(channel.cursor).envelope.mark.number;
