@@ -1,7 +1,6 @@
 // Core NATS: a server on each host, all in one cluster, and a subject for each worker.
-// The client runs on the worker's own
-// thread, through the library's hooks for event loops, which spares it two thread wake-ups a
-// message.
+// The client runs on the worker's own thread, through the library's hooks for event loops, which
+// spares it two thread wake-ups a message.
 #include <fmt/format.h>
 #include <nats/nats.h>
 #include <poll.h>

@@ -103,8 +103,6 @@ void cast_for_queries(const Plan& plan, std::vector<WorkerId> candidates, Roster
   candidates = roster.quiet;
   std::erase_if(candidates, is_faulted);
   watch_some(candidates, kWatched / 2, roster);
-
-  // The last healthy machine, since the first has the leader's work to do.
 }
 
 }  // namespace
@@ -124,6 +122,7 @@ Roster::Roster(const Plan& plan) : weight(plan.workers()), sink(choose_sink(plan
   if (plan.fan_in > 0) collectors = choose_collectors(plan, active);
 
   for (const MachineId machine : plan.machine_of) faulted.push_back(plan.fails(machine));
+  // The last healthy machine, since the first has the leader's work to do.
   asking_machine = static_cast<MachineId>(plan.machines - 1);
   while (asking_machine > 0 && plan.fails(asking_machine)) --asking_machine;
   if (plan.queries) cast_for_queries(plan, active, *this);

@@ -77,8 +77,8 @@ struct Report {
   std::vector<Loss> losses;
   std::vector<Second> timeline;  // From the start of the warm-up.
   std::vector<Tally> tenths;     // The same, of just the messages from or to failing machines.
-  std::vector<Tally>
-      chains;  // For each kind, those started in the windows, as if they were messages.
+  // For each kind, those started in the windows, as if they were messages.
+  std::vector<Tally> chains;
   std::vector<Outage> outages;  // The plan's, or those that the leader noticed.
   ViolationCounts violations{};
   Books books;

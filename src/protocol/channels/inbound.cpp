@@ -340,7 +340,7 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
   receiver.wake_for(kMessages);
   status_delay.note_arrival(run.name);
   context_.metrics.messages_accepted += queued;
-  queued_ |= queued != 0;
+  queued_ = true;
   context_.metrics.messages_exact += letter.exact * queued;
   context_.metrics.message_hops += std::max(session.hops, 1U) * queued;
   return refused == 0 && run.first > before ? static_cast<std::uint32_t>(queued) : 0;

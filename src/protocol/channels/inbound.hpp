@@ -63,9 +63,8 @@ class Inbound {
   }
   void list_tallied(ArrivedRun run, MachineId machine, Reader& in);
   void on_tallied_run(const RunHeader& run, const Row* row, Session& session, Reader& in);
-  [[nodiscard]] bool is_last_of_its_channel(const ArrivedRun& run) const;
-  [[nodiscard]] bool is_delivered(const ArrivedRun& run) const;
-  void hand_over(const ArrivedRun& run, MachineId machine);
+  [[nodiscard]] Resident* receiver_if_last(const ArrivedRun& run) const;
+  void hand_over(Resident& receiver, WorkerId sender, MachineId machine);
   void put_tally(Session& session, Owed& owed);
   void follow(Resident& receiver, WorkerId sender, MachineId machine, Binding binding);
   bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const Row*& row);

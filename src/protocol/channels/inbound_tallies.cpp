@@ -2,6 +2,21 @@
 #include "protocol/channels/inbound.hpp"
 
 namespace hearsay {
+namespace {
+
+// The run must be its channel's last, so that the contact has its marks.
+bool is_delivered(const Resident& receiver, const ArrivedRun& run) {
+  const Contact contact = receiver.mailbox.contact(run.name.sender);
+  const Accepted accepted = contact.accepted.live();
+  if (receiver.permit().binding != accepted.binding || contact.confirmed.load() != accepted.mark)
+    return false;
+  // After `confirmed`, so that it covers every gap below that.
+  return receiver.mailbox.header->drops.any.load() == 0 ||
+         contact.drops.last() <=
+             Mark{accepted.mark.incarnation, accepted.mark.number - run.letters};
+}
+
+}  // namespace
 
 void Inbound::list_tallied(ArrivedRun run, MachineId machine, Reader& in) {
   auto& runs = entry_for(owed_, machine).tallied;
@@ -25,40 +40,21 @@ void Inbound::on_tallied_run(const RunHeader& run, const Row* row, Session& sess
   list_tallied(arrived, session.peer, in);
 }
 
-bool Inbound::is_last_of_its_channel(const ArrivedRun& run) const {
-  const Resident* receiver = residents_.find(run.name.receiver);
-  if (receiver == nullptr || run.letters == 0) return false;
-  const Accepted accepted = receiver->mailbox.contact(run.name.sender).accepted.live();
-  return static_cast<std::uint32_t>(accepted.letters) == run.ordinal;
-}
-
-// Only while it is the channel's last run, so that the contact has its marks.
-bool Inbound::is_delivered(const ArrivedRun& run) const {
-  const Resident* receiver = residents_.find(run.name.receiver);
-  if (receiver == nullptr) return false;
-  const Contact contact = receiver->mailbox.contact(run.name.sender);
-  const Accepted accepted = contact.accepted.live();
-  if (static_cast<std::uint32_t>(accepted.letters) != run.ordinal ||
-      receiver->permit().binding != accepted.binding || contact.confirmed.load() != accepted.mark) {
-    return false;
-  }
-  // After `confirmed`, so that it covers every gap below that.
-  return receiver->mailbox.header->drops.any.load() == 0 ||
-         contact.drops.last() <=
-             Mark{accepted.mark.incarnation, accepted.mark.number - run.letters};
-}
-
-// A later run of the same channel has either done this already, or comes from a sender that no
-// longer waits for this one, or from its successor on another machine. Then the sender will ask.
-void Inbound::hand_over(const ArrivedRun& run, MachineId machine) {
+// Null unless all of the run was queued, and its channel has accepted nothing since. A later run
+// has either made the channel's statuses follow it already, or comes from a sender that no longer
+// waits for this one, or from its successor on another machine. Then the sender will ask.
+Resident* Inbound::receiver_if_last(const ArrivedRun& run) const {
   Resident* receiver = residents_.find(run.name.receiver);
-  if (receiver == nullptr) return;
+  if (receiver == nullptr || run.letters == 0) return nullptr;
   const Accepted accepted = receiver->mailbox.contact(run.name.sender).accepted.live();
-  if (static_cast<std::uint32_t>(accepted.letters) == run.ordinal &&
-      receiver->contacts.slot(run.name.sender) != 0 &&
-      receiver->correspondent(run.name.sender).binding <= accepted.binding) {
-    follow(*receiver, run.name.sender, machine, accepted.binding);
-  }
+  return static_cast<std::uint32_t>(accepted.letters) == run.ordinal ? receiver : nullptr;
+}
+
+// Leaves the channel's last run to statuses.
+void Inbound::hand_over(Resident& receiver, WorkerId sender, MachineId machine) {
+  const Binding binding = receiver.mailbox.contact(sender).accepted.live().binding;
+  if (receiver.contacts.slot(sender) != 0 && receiver.correspondent(sender).binding <= binding)
+    follow(receiver, sender, machine, binding);
 }
 
 // A run that is not confirmed holds up the later ones, but only until it is due. One that its
@@ -66,12 +62,13 @@ void Inbound::hand_over(const ArrivedRun& run, MachineId machine) {
 void Inbound::put_tally(Session& session, Owed& owed) {
   Tally tally;
   for (const ArrivedRun& run : owed.tallied) {
-    if (run.letters == 0 || !is_delivered(run)) {
-      if (const Time left = run.due_in(context_.now); left != 0 && is_last_of_its_channel(run)) {
+    Resident* receiver = receiver_if_last(run);
+    if (receiver == nullptr || !is_delivered(*receiver, run)) {
+      if (const Time left = run.due_in(context_.now); left != 0 && receiver != nullptr) {
         sessions_.wake_for_channels(session.peer, context_.now + left);
         break;
       }
-      if (run.letters != 0) hand_over(run, session.peer);
+      if (receiver != nullptr) hand_over(*receiver, run.name.sender, session.peer);
       tally.exceptions |= std::uint64_t{1} << tally.count;
     }
     ++tally.count;

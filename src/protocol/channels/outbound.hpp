@@ -93,8 +93,8 @@ class Outbound final : Requester {
   Nominations& nominations_;
   Fates& fates_;
   std::uint64_t reviews_ = 0;
-  bool any_held_ =
-      true;  // Some channel has had a message that could not leave, since the last review.
+  // Some channel has had a message that could not leave, since the last review.
+  bool any_held_ = true;
   std::vector<WorkerId> due_;
   std::vector<std::pair<const Outbox*, WorkerId>> expected_;
   std::vector<Noted> noted_;

@@ -13,8 +13,9 @@ constexpr std::size_t kCellsForABlock = 8;
 
 // The debt is bounded, since rows agree again as soon as the machine row has gone round.
 void Valve::spend_cells(std::size_t cells) {
-  if (cells == 0 || !cells_.allows(context_.now)) return;
-  cells_.spend(std::min(static_cast<double>(cells * context_.policy.rows.factor), 4 * kMostCells));
+  if (cells == 0) return;
+  const auto cost = static_cast<double>(cells * context_.policy.rows.factor);
+  cells_.spend_if_allowed(std::min(cost, 4 * kMostCells), context_.now);
 }
 
 bool Valve::is_open() {

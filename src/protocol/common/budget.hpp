@@ -20,6 +20,13 @@ class Budget {
   // Whether there is enough for what is not urgent.
   [[nodiscard]] bool is_ample() const { return left_ > most_ / 2; }
   void spend(double amount) { left_ -= amount; }
+  // For a cost that cannot be refused. While overdrawn it is forgotten, or a burst would hold
+  // everything up long after it. Returns whether it was allowed.
+  bool spend_if_allowed(double amount, Time now) {
+    if (!allows(now)) return false;
+    spend(amount);
+    return true;
+  }
   void earn(double amount) { left_ = std::min(most_, left_ + amount); }
 
  private:

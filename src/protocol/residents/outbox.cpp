@@ -214,12 +214,11 @@ WorkerId Outbox::enqueue(std::uint32_t block) {
   message.follows =
       channel->head != kNoMessage && messages_[channel->tail].envelope.mark ==
                                          Mark{envelope.mark.incarnation, envelope.mark.number - 1};
-  const std::uint32_t index = block;
   message.next = kNoMessage;
   message.queued = true;
-  (channel->head == kNoMessage ? channel->head : messages_[channel->tail].next) = index;
-  channel->tail = index;
-  if (channel->cursor == kNoMessage) channel->cursor = index;
+  (channel->head == kNoMessage ? channel->head : messages_[channel->tail].next) = block;
+  channel->tail = block;
+  if (channel->cursor == kNoMessage) channel->cursor = block;
   ++channel->count;
   channel->bytes += message.letter();
   blocks_held_ += own_blocks(envelope, 1);

@@ -23,7 +23,8 @@ struct alignas(kCacheLine) Waiting {
   // From `envelope.sent_at`, which can be a little late, to no later than its first departure.
   std::int16_t left_after_ms = kUndated;
   static constexpr std::int16_t kUndated = -10;
-  static constexpr std::int16_t kNoNews = -0x8000;  // As that: see `Testimony::note_departure`.
+  // In place of a time, if its acceptance will not show that its sender was heard.
+  static constexpr std::int16_t kNoNews = -0x8000;
 
   [[nodiscard]] std::uint32_t letter() const {
     return static_cast<std::uint32_t>(letter_bytes(envelope.length));
@@ -55,7 +56,7 @@ struct alignas(kCacheLine) Channel {
   bool requested : 1 = false;    // It knows that the message at the cursor waits.
   bool refused : 1 = false;      // `state.binding` has said that it takes nothing more.
   bool record_full : 1 = false;  // An outcome waits until the worker has read the earlier ones.
-  std::uint16_t gather_ms = 0;   // As the last status asked.
+  std::uint16_t gather_ms = 0;   // As the last status asked, while anything is unsettled.
   ContactSlot slot = 0;
 
   [[nodiscard]] bool in_flight() const { return cursor != head; }

@@ -34,22 +34,22 @@ void Sweeper::begin_if_due() {
   }
   taken_seen_ = taken;
   due_at_ = kEndOfTime;
-  sweep_ = {.purges = purges, .blocked = std::vector<std::uint64_t>(blocks_for(context_.columns))};
+  sweep_ = {.purges = purges, .blocked = {}};
+  sweep_->blocked.grow(context_.columns);
 }
 
 // Returns whether the letter is void. `in_ring` is its place, if the worker can reach it.
 bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::byte* in_ring,
                     std::vector<WorkerId>& voided) {
   const WorkerId sender = letter.sender;
-  if (sender / kBlockCells >= sweep.blocked.size() || mailbox_.slot(sender) == 0) return false;
+  if (sender / kBlockCells >= sweep.blocked.blocks() || mailbox_.slot(sender) == 0) return false;
   const auto mark = mailbox_.contact(sender).drops.voided;
   if (letter.mark <= mark.live().mark) return true;
-  std::uint64_t& blocked = sweep.blocked[sender / kBlockCells];
-  if ((blocked & bit_of(sender)) != 0) return false;
+  if (sweep.blocked.has(sender)) return false;
 
   const auto purge = Purges::covering(sweep.purges, sender, letter.arrived_at);
   if (!purge && letter.expires_at() > context_.now) {
-    blocked |= bit_of(sender);
+    sweep.blocked.add(sender);
     if (sweep.open) --*sweep.open;
     due_at_ = std::min(due_at_, letter.expires_at());
     return false;
@@ -67,10 +67,9 @@ bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::byte* in_ring,
 // later in this sweep is left to the next.
 void Sweeper::count_open_channels(Sweep& sweep) const {
   sweep.open = 0;
-  for (std::size_t sender = 0; sender < sweep.blocked.size() * kBlockCells; ++sender) {
-    std::uint64_t& blocked = sweep.blocked[sender / kBlockCells];
-    if (inbox_.unread_from(static_cast<WorkerId>(sender)) == 0) blocked |= bit_of(sender);
-    if ((blocked & bit_of(sender)) == 0) ++*sweep.open;
+  for (std::size_t sender = 0; sender < sweep.blocked.blocks() * kBlockCells; ++sender) {
+    if (inbox_.unread_from(static_cast<WorkerId>(sender)) == 0) sweep.blocked.add(sender);
+    if (!sweep.blocked.has(sender)) ++*sweep.open;
   }
 }
 

@@ -4,6 +4,7 @@
 // through the queue, on disk too, until every channel has shown a letter that must stay.
 #pragma once
 
+#include "protocol/common/worker_set.hpp"
 #include "protocol/residents/inbox.hpp"
 
 namespace hearsay {
@@ -24,8 +25,8 @@ class Sweeper {
  private:
   struct Sweep {
     Purges::Orders purges{};
-    std::vector<std::uint64_t> blocked;  // A bit for each sender.
-    std::optional<std::size_t> open;     // Channels not yet blocked, once the spill is reached.
+    WorkerSet blocked;                // Senders that have shown a letter which must stay.
+    std::optional<std::size_t> open;  // Channels not yet blocked, once the spill is reached.
     std::uint64_t ring_at = 0;
     std::uint64_t spill_at = 0;
     std::uint64_t bytes = 0;

@@ -60,7 +60,7 @@ const Raised& WorkerRow::merge(const Row& other) {
 }
 
 bool WorkerRow::changes_since(std::uint64_t version, std::vector<WorkerId>& columns) const {
-  if (version_ - version > kLogLength) return false;
+  if (!can_list_changes_since(version)) return false;
   columns.clear();
   for (; version < version_; ++version) columns.push_back(log_[version % kLogLength]);
   std::ranges::sort(columns);

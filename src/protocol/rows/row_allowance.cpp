@@ -10,13 +10,6 @@ constexpr std::size_t kAbsoluteWeight = 4;
 // No row holds the others up for longer than this.
 constexpr double kLongestDebtSeconds = 2;
 
-// What is overspent is forgotten, or a burst would hold everything up long after it.
-bool spend(Budget& budget, double amount, Time now) {
-  if (!budget.allows(now)) return false;
-  budget.spend(amount);
-  return true;
-}
-
 }  // namespace
 
 // Rows yield to messages: a machine that is starved of CPU handles a hundredth as many.
@@ -30,19 +23,18 @@ double RowAllowance::cost(std::size_t bytes) const {
 
 bool RowAllowance::spend_on_row(std::size_t bytes) {
   const double amount = std::min(cost(bytes), kLongestDebtSeconds * bytes_per_second());
-  spend(rare_, static_cast<double>(context_.policy.claims.factor), context_.now);
-  // The controller applies the stretch itself.
+  rare_.spend_if_allowed(static_cast<double>(context_.policy.claims.factor), context_.now);
+  // This budget multiplies by that factor itself.
   if (allows_row())
     context_.budgets.rows.spend(amount / static_cast<double>(context_.policy.rows.factor));
-  return spend(relayed_, amount, context_.now);
+  return relayed_.spend_if_allowed(amount, context_.now);
 }
 
 // A landmark serves the whole fleet's busy workers, so a starved relay is slower to drop it.
 bool RowAllowance::spend_on_landmark(std::size_t bytes) {
   const double amount = cost(bytes) / static_cast<double>(context_.policy.claims.factor);
-  return spend(landmarks_,
-               std::min(amount, kLongestDebtSeconds * tuning().landmark_bytes_per_second),
-               context_.now);
+  return landmarks_.spend_if_allowed(
+      std::min(amount, kLongestDebtSeconds * tuning().landmark_bytes_per_second), context_.now);
 }
 
 }  // namespace hearsay

@@ -52,8 +52,7 @@ void RowPulls::take_repair(const Source& source, const Ask& /*ask*/, Lane& lane,
     for (const RowOwner& owner : owners_) matrix_.renew(owner);
     return;
   }
-  // What is overspent is forgotten, or a burst would hold up the next pulls long after it.
-  if (pulling_.allows(context_.now)) pulling_.spend(reports_.allowance().cost(size));
+  pulling_.spend_if_allowed(reports_.allowance().cost(size), context_.now);
   matrix_.store(owners_, row);
 }
 

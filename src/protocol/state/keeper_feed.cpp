@@ -114,7 +114,7 @@ void KeeperFeed::take_entries(const Source& source, Reader& in) {
       tables_.place(claim);
   }
   // Repairs cost only this machine.
-  if (source.edition.sequence != 0 && budget_.allows(context_.now)) budget_.spend(cost);
+  if (source.edition.sequence != 0) budget_.spend_if_allowed(cost, context_.now);
 }
 
 // A claim that a table had no room for is made again when it has.

@@ -27,7 +27,7 @@ s/if \(!is_party\(cell\.column\)/& || PLANTED("news_of_sender")/
 
 # in protocol/channels/inbound_tallies.cpp
 s/contact\.confirmed\.load\(\) != accepted\.mark/(& \&\& !PLANTED("tally_of_queued"))/
-s/return receiver->mailbox\.header->drops\.any\.load\(\) == 0/& || PLANTED("tally_of_dropped")/
+s/return receiver\.mailbox\.header->drops\.any\.load\(\) == 0/& || PLANTED("tally_of_dropped")/
 
 # in protocol/channels/outbound.cpp
 s/settle\(state\.accepted, Fate::not_delivered\)/(PLANTED("drop_outcome") || &)/
