@@ -1,9 +1,9 @@
 #include "bench/load/board.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 #include <unistd.h>
+
+#include <utility>
 
 namespace hearsay::bench {
 namespace {
@@ -25,16 +25,9 @@ Board::Board(const Plan& plan)
       longest_from_(plan.machines),
       timeline_(plan.total_seconds()),
       tenths_(tenth_count_),
-      chains_(plan.chains.size()),
-      notes_fd_(memfd_create("hearsay-bench-notes", MFD_CLOEXEC)) {
-  // O_APPEND keeps the writes of different processes apart.
-  if (notes_fd_ < 0 || fcntl(notes_fd_, F_SETFL, O_APPEND) < 0) {
-    throw_errno("cannot make the benchmark's notes");
-  }
+      chains_(plan.chains.size()) {
   control_->end = std::chrono::seconds(plan.total_seconds());
 }
-
-Board::~Board() { close(notes_fd_); }
 
 void Board::end_soon() {
   // Far enough ahead that no worker has already sent past it.
@@ -72,6 +65,7 @@ void Board::drop_record_pages() const {
   waits_.drop_pages();
   timeline_.drop_pages();
   tenths_.drop_pages();
+  if (note_page_ != nullptr) note_pages_.drop_pages();
 }
 
 void Board::violation(Violation kind, const std::string& description) {
@@ -89,17 +83,24 @@ ViolationCounts Board::violations() const {
 }
 
 void Board::write(std::span<const Note> notes) const {
-  const auto written = ::write(notes_fd_, notes.data(), notes.size_bytes());
-  if (written != static_cast<ssize_t>(notes.size_bytes())) throw_errno("cannot write a note");
+  if (const pid_t self = getpid(); std::exchange(note_writer_, self) != self) note_page_ = nullptr;
+  for (const Note& note : notes) {
+    if (note_page_ == nullptr || note_page_->count == note_page_->notes.size()) {
+      const std::size_t index = control_->note_pages++;
+      if (index >= kMostNotePages) throw Failure("the run has too many notes");
+      note_page_ = &note_pages_[index];
+    }
+    note_page_->notes[note_page_->count] = note;
+    ++note_page_->count;
+  }
 }
 
 std::vector<Note> Board::notes() const {
-  struct stat status {};
-  if (fstat(notes_fd_, &status) < 0) throw_errno("cannot read the notes");
-  std::vector<Note> notes(static_cast<std::size_t>(status.st_size) / sizeof(Note));
-  const std::size_t bytes = notes.size() * sizeof(Note);
-  if (pread(notes_fd_, notes.data(), bytes, 0) != static_cast<ssize_t>(bytes)) {
-    throw_errno("cannot read the notes");
+  std::vector<Note> notes;
+  const std::size_t pages = std::min(control_->note_pages.load(), kMostNotePages);
+  for (std::size_t index = 0; index < pages; ++index) {
+    const NotePage& page = note_pages_[index];
+    notes.insert(notes.end(), page.notes.begin(), page.notes.begin() + page.count);
   }
   return notes;
 }

@@ -50,9 +50,6 @@ struct alignas(64) WorkerSlot {
 class Board {
  public:
   explicit Board(const Plan& plan);
-  Board(const Board&) = delete;
-  Board& operator=(const Board&) = delete;
-  ~Board();
 
   // Also corrects the clock of a run that has started.
   void start(Clock::time_point epoch) { control_->epoch = epoch; }
@@ -105,7 +102,8 @@ class Board {
   void violation(Violation kind, const std::string& description);
   [[nodiscard]] ViolationCounts violations() const;
 
-  // One system call for all of them.
+  // Never waits for another process. On a swamped host each turn at a lock costs a wait for a core,
+  // so thousands of workers would queue at it for seconds.
   void write(std::span<const Note> notes) const;
   void write(const Note& note) const { write({&note, 1}); }
   [[nodiscard]] std::vector<Note> notes() const;
@@ -116,7 +114,14 @@ class Board {
     std::atomic<RunTime> end;
     std::atomic<bool> finished;
     alignas(64) std::array<std::atomic<std::uint64_t>, kViolationNames.size()> violations;
+    std::atomic<std::size_t> note_pages;  // Taken so far.
   };
+  // Only the process that took it writes to it.
+  struct alignas(4096) NotePage {
+    std::atomic<std::uint32_t> count;
+    std::array<Note, 4088 / sizeof(Note)> notes;
+  };
+  static constexpr std::size_t kMostNotePages = 1 << 20;
 
   [[nodiscard]] Clock::time_point epoch() const { return control_->epoch; }
 
@@ -132,7 +137,9 @@ class Board {
   SharedArray<Second> timeline_;
   SharedArray<Tally> tenths_;
   SharedArray<Tally> chains_;
-  int notes_fd_;
+  SharedArray<NotePage> note_pages_{kMostNotePages};
+  mutable NotePage* note_page_ = nullptr;  // This process's latest, or else its parent's.
+  mutable pid_t note_writer_ = 0;
 };
 
 }  // namespace hearsay::bench

@@ -1,11 +1,15 @@
 // The load is the one that the docs describe.
 #include <gtest/gtest.h>
 
+#include <csignal>
+#include <list>
 #include <set>
 
+#include "bench/load/board.hpp"
 #include "bench/load/failure.hpp"
 #include "bench/load/traffic.hpp"
 #include "sample.hpp"
+#include "spawn/process.hpp"
 
 namespace hearsay::bench {
 namespace {
@@ -140,6 +144,28 @@ TEST(Plan, RefusesWhatCannotBeRun) {
   EXPECT_THROW(validate(sample_plan(8, 2, {.payload = 16, .chains = {2}})), BadUsage);
   EXPECT_THROW(validate(sample_plan(8, 2, {.payload = 64, .threads = 2})), BadUsage);
   EXPECT_NO_THROW(validate(sample_plan(2, 2, {.test = Workload::stream, .payload = 0})));
+}
+
+TEST(Board, KeepsTheNotesOfEveryProcessEvenIfItIsKilled) {
+  constexpr std::uint64_t kEach = 1000;
+  const Board board(sample_plan(8, 2));
+  const auto write = [&](WorkerId who) {
+    for (std::uint64_t value = 0; value < kEach; ++value) board.write({.who = who, .value = value});
+  };
+  write(0);
+  std::list<Process> writers;
+  for (WorkerId who = 1; who < 4; ++who) {
+    writers.emplace_back([&] {
+      write(who);
+      return raise(SIGKILL);
+    });
+  }
+  write(4);
+  for (Process& writer : writers) writer.wait();
+
+  std::array<std::uint64_t, 5> counts{};
+  for (const Note& note : board.notes()) ASSERT_EQ(note.value, counts.at(note.who)++);
+  for (const std::uint64_t count : counts) EXPECT_EQ(count, kEach);
 }
 
 }  // namespace
