@@ -14,10 +14,10 @@ class Modes : public testing::Test {
   std::size_t run(Time duration, bool has_backlog = false) {
     std::size_t resumed = 0;
     for (const Time end = now + duration; now < end;) {
-      resumed += modes
-                     .review(
-                         1, [&](MachineId) { return hops; }, now += kTick)
-                     .size();
+      const bool was_resuming = modes.mode(0) == PeerMode::resuming;
+      modes.review(
+          1, [&](MachineId) { return hops; }, now += kTick);
+      resumed += !was_resuming && modes.mode(0) == PeerMode::resuming ? 1 : 0;
       if (has_backlog) modes.note_backlog(0, now);
     }
     return resumed;
@@ -66,6 +66,34 @@ TEST_F(Modes, ALostRouteOrANewAgentStartsItAgain) {
   modes.note_restart(0);
   EXPECT_EQ(run(kTick), 1);
   EXPECT_EQ(modes.mode(0), PeerMode::resuming);
+}
+
+// Five come back, and a moment later ten more. Alone, the five would soon have had all of theirs.
+TEST(Resuming, ThoseThatCameFirstShareThePaceWithTheRest) {
+  constexpr WorkerId kMachines = 16;
+  constexpr WorkerId kEarly = 5;
+  Rig rig{make_fleet(kMachines, kMachines)};
+  for (Computer& computer : rig.computers) computer.busy_cores = computer.cores;
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(4 * kSecond);
+  for (WorkerId id = 1; id < kMachines; ++id) rig.computers[id].kill_agent();
+  rig.run_for(100 * kMillisecond);
+  for (WorkerId id = 1; id < kMachines; ++id) {
+    for (int count = 0; count < 200; ++count)
+      ASSERT_TRUE(rig.send(0, id, std::vector<std::byte>(1000)));
+  }
+  for (WorkerId id = 1; id < kMachines; ++id) {
+    ASSERT_TRUE(rig.computers[id].start_agent());
+    if (id == kEarly) rig.run_for(50 * kMillisecond);
+  }
+  std::array<int, kMachines> received{};
+  for (Time done = 0; done < 300 * kMillisecond; done += kMillisecond) {
+    rig.run_for(kMillisecond);
+    for (WorkerId id = 1; id < kMachines; ++id) {
+      while (rig.receive(id)) ++received[id];
+    }
+  }
+  EXPECT_LT(received[1], 2 * received.back());
 }
 
 TEST(Resuming, ManyBacklogsArePacedAndStillArrive) {

@@ -16,13 +16,9 @@ class LaneWindow {
       : usual_(static_cast<std::uint32_t>(usual)), bytes_(usual_), step_(usual_) {}
 
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
+  [[nodiscard]] std::size_t usual() const { return usual_; }
   void note_in_flight(std::uint32_t bytes) { peak_ = std::max(peak_, bytes); }
 
-  // Starts again from this share of its usual size.
-  void restart(double share, Time now, const TransportTuning& tuning) {
-    step_ = first_step(tuning);
-    change(static_cast<std::size_t>(usual_ * share), now, tuning);
-  }
   // A lane that has rested has no news of any queue, so its next burst gets the usual window.
   void recover(Time now) {
     if (bytes_ < usual_ && now - changed_at_ > kRest) bytes_ = step_ = usual_;
@@ -41,19 +37,6 @@ class LaneWindow {
     step_ = std::min(2 * step_, bytes_);
   }
 
-  // While a session resumes, its window also bounds what leaves in each round of a fixed length.
-  // Otherwise a short round trip would let a whole backlog through at once.
-  void note_paced(std::size_t bytes) { paced_ += static_cast<std::uint32_t>(bytes); }
-  [[nodiscard]] bool is_round_full() const { return paced_ >= bytes_; }
-  [[nodiscard]] Time round_ends_at(const TransportTuning& tuning) const {
-    return changed_at_ + tuning.resumption_round;
-  }
-  // It grows by one part in so many if the round was full.
-  void end_round(std::uint32_t parts, Time now, const TransportTuning& tuning) {
-    change(is_round_full() ? bytes_ + bytes_ / parts : bytes_, now, tuning);
-  }
-  void end_pacing() { paced_ = 0; }
-
  private:
   static constexpr Time kRest = 500 * kMillisecond;
 
@@ -65,15 +48,14 @@ class LaneWindow {
     bytes_ =
         static_cast<std::uint32_t>(std::clamp(bytes, tuning.least_window, tuning.largest_window));
     changed_at_ = now;
-    peak_ = paced_ = 0;
+    peak_ = 0;
   }
 
   Time changed_at_ = 0;  // What was sent earlier says nothing of the present window.
   std::uint32_t usual_;
   std::uint32_t bytes_;
   std::uint32_t step_;
-  std::uint32_t peak_ = 0;   // The most that was in flight since the last change,
-  std::uint32_t paced_ = 0;  // and all that has left since then in a resuming session.
+  std::uint32_t peak_ = 0;  // The most that was in flight since the last change.
 };
 
 }  // namespace hearsay

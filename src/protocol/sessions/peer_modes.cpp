@@ -12,11 +12,9 @@ constexpr Time kMissedFor = 60 * kSecond;
 
 }  // namespace
 
-const std::vector<MachineId>& PeerModes::review(std::size_t machines,
-                                                const std::function<unsigned(MachineId)>& hops,
-                                                Time now) {
+void PeerModes::review(std::size_t machines, const std::function<unsigned(MachineId)>& hops,
+                       Time now) {
   peers_.resize(std::max(peers_.size(), machines));
-  resumed_.clear();
   resuming_ = open_ = known_ = 0;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     const auto machine = static_cast<MachineId>(index);
@@ -31,14 +29,12 @@ const std::vector<MachineId>& PeerModes::review(std::size_t machines,
     if (peer.mode == PeerMode::unreachable) {
       peer.mode = PeerMode::resuming;
       peer.resumed_at = peer.backlog_at = now;
-      resumed_.push_back(machine);
     } else if (now - peer.backlog_at > kBacklogShowsWithin ||
                now - peer.resumed_at > tuning_.longest_resumption) {
       peer.mode = PeerMode::open;
     }
     ++(peer.mode == PeerMode::resuming ? resuming_ : open_);
   }
-  return resumed_;
 }
 
 Time PeerModes::reachable_at(MachineId machine, Time now) const {

@@ -19,9 +19,7 @@ class PeerModes {
   explicit PeerModes(const TransportTuning& tuning) : tuning_(tuning) {}
 
   // Call when routes have changed, and each tick. `hops` gives 0 for a machine with no route.
-  // Returns those that have begun to resume.
-  const std::vector<MachineId>& review(std::size_t machines,
-                                       const std::function<unsigned(MachineId)>& hops, Time now);
+  void review(std::size_t machines, const std::function<unsigned(MachineId)>& hops, Time now);
   void note_restart(MachineId machine) { entry_for(peers_, machine).mode = PeerMode::unreachable; }
   // More waits for the machine than its session could take.
   void note_backlog(MachineId machine, Time now) { peers_[machine].backlog_at = now; }
@@ -45,7 +43,6 @@ class PeerModes {
 
   const TransportTuning& tuning_;
   std::vector<Peer> peers_;
-  std::vector<MachineId> resumed_;
   std::size_t resuming_ = 0;
   std::size_t open_ = 0;
   std::size_t known_ = 0;

@@ -12,9 +12,6 @@ constexpr std::size_t kManyEntries = 256;
 constexpr std::size_t kAckAtOnce = 64 << 10;
 // Up to here, sending it all again costs about as much as asking whether that is needed.
 constexpr std::size_t kAlwaysResent = 1500;
-// A resuming window grows by one part in so many each round.
-constexpr std::uint32_t kResumingGrowth = 6;
-constexpr std::uint32_t kStrainedGrowth = 20;
 
 }  // namespace
 
@@ -90,8 +87,8 @@ Piece SendStream::take_piece(MachineId via, Time now, const SharedTiming& timing
     const Bytes rest = skipped < earlier_.size() ? earlier_.from(skipped)
                                                  : out.bytes().subspan(skipped - earlier_.size());
     // A piece holds up its links for as long as it takes, so a small window has small pieces.
-    std::size_t length = std::min(
-        {rest.size(), limit_ - piece.offset, window_.bytes() / 2, timing.tuning.largest_piece});
+    std::size_t length =
+        std::min({rest.size(), limit_ - piece.offset, window() / 2, timing.tuning.largest_piece});
     if (lost_ != 0) {
       length = resend(length, via);
     } else {
@@ -99,8 +96,12 @@ Piece SendStream::take_piece(MachineId via, Time now, const SharedTiming& timing
     }
     in_flight_ += length;
     window_.note_in_flight(in_flight_);
-    if (resuming) window_.note_paced(length);
-    if (window_.is_round_full()) round_due_ = window_.round_ends_at(timing.tuning);
+    if (pace != 0) {
+      const Time round = timing.tuning.resumption_round;
+      paced_until_ =
+          std::max(paced_until_, now - round / 2) + static_cast<Time>(length) * round / pace;
+      paused_ = paced_until_ > now;
+    }
     piece.data = rest.first(length);
   }
   if (end() > limit_) piece.wanted = asked_for_ = end();
@@ -156,11 +157,11 @@ void SendStream::note_echo(const Acknowledgement::Echo& echo, Time now, SharedTi
   // Stalled hosts and dead relays also delay and lose segments, and sending less would not help.
   if (echo.met_queue) {
     window_.halve(sent_at, now, timing.tuning);
-  } else if (!resuming) {
+  } else {
     window_.grow(sent_at, now, timing.tuning);
   }
   // A machine that is catching up answers slowly, which says nothing of the others.
-  if (!resuming) timing.note_queueing(sample - round_trip_.least());
+  if (pace == 0) timing.note_queueing(sample - round_trip_.least());
   timeouts_ = 0;
 }
 
@@ -189,14 +190,10 @@ bool SendStream::update(Time now, const SharedTiming& timing) {
   // The memory budget allows a buffer twice what it holds.
   if (out.size() >= std::max(kPiecesInChunk * timing.tuning.largest_piece, out.capacity() / 2))
     earlier_.push(out);
-  if (!resuming) {
-    window_.end_pacing();
-    if (acked_ == sent_) window_.recover(now);
-  } else if (now >= window_.round_ends_at(timing.tuning)) {
-    // It never stops growing, or it could stay below the live load.
-    window_.end_round(timing.is_strained() ? kStrainedGrowth : kResumingGrowth, now, timing.tuning);
-  }
-  if (!window_.is_round_full()) round_due_ = kEndOfTime;
+  if (acked_ == sent_) window_.recover(now);
+  paused_ = paused_ && pace != 0 && now < paced_until_;
+  // With nothing in flight no answer is due, and probes would outnumber the pieces.
+  if (paused_ && acked_ == sent_ && kept() != 0) timeout_at_ = paced_until_ + timeout(timing);
   // The receiver must hear that room is wanted, and again whenever it has granted all of that.
   if (next_offset() >= limit_ && end() > limit_ && asked_for_ <= limit_) owes_probe_ = true;
   if (now < timeout_at_) return false;

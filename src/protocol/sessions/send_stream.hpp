@@ -30,7 +30,9 @@ class SendStream {
   [[nodiscard]] std::size_t kept() const { return earlier_.size() + out.size(); }
   // It is given no further record while it keeps this much, whatever its window.
   std::uint32_t memory = ~0U;
-  bool resuming = false;  // It is then paced, and its window grows gently.
+  // While its session resumes, the bytes that may leave in a round of fixed length, and otherwise
+  // 0. A window alone would let a whole backlog through at once on a short path.
+  std::uint32_t pace = 0;
   // Somebody waits for the records appended so far, so their loss must be found soon.
   void expedite() { expedited_until_ = end(); }
   // They rely on the machine row.
@@ -40,8 +42,8 @@ class SendStream {
   }
 
   [[nodiscard]] bool has_piece() const {
-    return owes_probe_ || (in_flight_ < window_.bytes() && !window_.is_round_full() &&
-                           next_offset() < std::min(end(), limit_));
+    return owes_probe_ ||
+           (in_flight_ < window_.bytes() && !paused_ && next_offset() < std::min(end(), limit_));
   }
   // Whether the peer will hear from this stream even if the next piece is held back.
   [[nodiscard]] bool can_wait() const { return in_flight_ != 0 && !owes_probe_; }
@@ -57,7 +59,10 @@ class SendStream {
   // Call before `has_piece`, after records were appended and by `next_due`. Returns whether an
   // answer is overdue.
   bool update(Time now, const SharedTiming& timing);
-  [[nodiscard]] Time next_due() const { return std::min(timeout_at_, round_due_); }
+  [[nodiscard]] Time next_due() const {
+    return paused_ ? std::min(timeout_at_, paced_until_) : timeout_at_;
+  }
+  [[nodiscard]] bool is_paused() const { return paused_; }
 
   // Takes what left through the neighbours that `is_gone` picks for lost.
   template <class IsGone>
@@ -68,12 +73,14 @@ class SendStream {
   }
   // A way may have opened, so the next try should not wait as long as the last.
   void end_backoff(Time now, const SharedTiming& timing);
-  void restart_window(double share, Time now, const TransportTuning& tuning) {
-    window_.restart(share, now, tuning);
-  }
   void probe() { owes_probe_ = true; }
 
-  [[nodiscard]] std::size_t window() const { return window_.bytes(); }
+  // As far as its pace lets it use it.
+  [[nodiscard]] std::size_t window() const {
+    return pace == 0 ? window_.bytes()
+                     : std::min(window_.bytes(), std::max<std::size_t>(pace, kLeastPacedWindow));
+  }
+  [[nodiscard]] std::size_t usual_window() const { return window_.usual(); }
   [[nodiscard]] Time round_trip() const { return round_trip_.smoothed(); }
   // Starts loading the places of the next record and the next entry in flight.
   void expect_sending() const {
@@ -84,6 +91,9 @@ class SendStream {
   void trim(std::size_t keep);
 
  private:
+  // A slower pace sends pieces less often, since smaller ones would cost as much.
+  static constexpr std::size_t kLeastPacedWindow = 2 << 10;
+
   // The entries of `flight_` are in order, and cover `acked_` to `sent_` without a gap.
   struct Sent {
     enum class State : std::uint8_t { flying, lost, arrived };
@@ -120,13 +130,14 @@ class SendStream {
   std::vector<Sent> flight_;
   Time stamped_at_ = 0;  // The last piece's timestamp.
   Time timeout_at_ = kEndOfTime;
-  Time round_due_ = kEndOfTime;  // Set while a full round holds pieces back.
+  Time paced_until_ = 0;  // When its pace will have paid for what has left.
   Delay round_trip_{30 * kMillisecond};
   LaneWindow window_;
   std::uint32_t in_flight_ = 0;  // The bytes of the entries in each state.
   std::uint32_t lost_ = 0;
   MachineId last_via_ = kMaxMachines;
   std::uint8_t timeouts_ = 0;  // Since the last answer.
+  bool paused_ = false;        // Until `paced_until_`.
   bool overdue_ = false;
   bool owes_probe_ = false;
 };

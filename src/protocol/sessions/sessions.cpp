@@ -5,8 +5,6 @@
 namespace hearsay {
 namespace {
 
-// So many may resume as freely as open ones. More start by sharing as many windows.
-constexpr std::size_t kFewSessions = 4;
 constexpr std::size_t kLoopbackBytes = 128 << 10;
 constexpr std::size_t kIdleBufferBytes = 8 << 10;
 // How soon a session looks again for room on its link, at first and at last.
@@ -34,30 +32,18 @@ Sessions::Sessions(Context& context, Routes& routes, Relay& relay, ExtraLinks& e
 
 Session& Sessions::open(MachineId machine) {
   Peer& peer = entry_for(peers_, machine);
-  if (!peer.session) {
+  if (!peer.session)
     peer.session = std::make_unique<Session>(machine, timing_.tuning, context_.bases);
-    if (modes_.mode(machine) == PeerMode::resuming) restart_windows(*peer.session);
-  }
   return *peer.session;
-}
-
-void Sessions::restart_windows(Session& session) {
-  const std::size_t sharers = paces_ ? modes_.resuming() : kFewSessions;
-  for (Lane& lane : session.all_lanes())
-    lane.restart_window(static_cast<double>(kFewSessions) / static_cast<double>(sharers),
-                        context_.now, timing_.tuning);
 }
 
 void Sessions::review_modes() {
   const auto hops = [&](MachineId machine) { return routes_.hops(machine); };
-  const std::vector<MachineId>& resumed =
-      modes_.review(routes_.machine_limit(), hops, context_.now);
-  const Policy& policy = context_.policy;
-  paces_ =
-      modes_.resuming() > kFewSessions && policy.affordable_frames <= 2 * policy.assured_frames;
-  for (const MachineId machine : resumed) {
-    if (Session* session = entry_for(peers_, machine).session.get()) restart_windows(*session);
-  }
+  modes_.review(routes_.machine_limit(), hops, context_.now);
+  const bool is_cpu_ample = context_.policy.affordable_frames > 2 * context_.policy.assured_frames;
+  // A machine that is catching up is strained by that alone, and relays for nobody.
+  pace_.review(is_cpu_ample ? 0 : modes_.resuming(), timing_.is_strained() && !modes_.is_behind(),
+               context_.now, timing_.tuning);
   if (modes_.is_behind()) routes_.note_behind();
 }
 
@@ -208,20 +194,25 @@ void Sessions::serve_peer(MachineId machine) {
   const std::size_t left =
       context_.plan.stream_bytes - std::min(context_.plan.stream_bytes, stream_bytes_);
   session.room = std::min(timing_.tuning.lane_bytes, left / 4 + held / 4);
+  const bool resuming = modes_.mode(machine) == PeerMode::resuming;
+  if (resuming || session.small().pace != 0) {
+    for (Lane& lane : session.all_lanes())
+      lane.pace = resuming ? pace_.share_of(lane.usual_window()) : 0;
+  }
   session.user_waits_for_room = user_.fill(session, std::exchange(peer.only_channels, true));
   if (session.user_waits_for_room) wake(machine, now + kTick);
-  const bool resuming = modes_.mode(machine) == PeerMode::resuming;
   if (resuming && session.user_waits_for_room) modes_.note_backlog(machine, now);
   for (Lane& lane : session.active_lanes()) {
     count(lane);
     lane.memory = static_cast<std::uint32_t>(session.memory_for(lane));
-    lane.resuming = resuming && paces_;
     // Bulk may wait in queues for long, and the small lane shows that the machine is still there.
     if (lane.update(now, timing_) && &lane != &session.small()) session.small().probe();
   }
   bool done = true;
   for (std::size_t index = 0; index < session.active_lanes().size(); ++index)
     done &= transmit(peer, index);
+  if (resuming && std::ranges::any_of(session.active_lanes(), &Lane::is_paused))
+    pace_.note_held_back();
   if (!done) session.retry_gap = std::clamp(2 * session.retry_gap, kFirstRetry, kLastRetry);
   set_timer(session, done ? 0 : now + session.retry_gap);
   session.rest_bulk();

@@ -7,6 +7,7 @@
 #include "protocol/routing/relay.hpp"
 #include "protocol/sessions/peer_modes.hpp"
 #include "protocol/sessions/reassembly.hpp"
+#include "protocol/sessions/resumption_pace.hpp"
 #include "protocol/sessions/session.hpp"
 
 namespace hearsay {
@@ -91,7 +92,6 @@ class Sessions {
   bool deliver(Session& session, Lane& lane, Record type, Bytes body);
   void serve_self();
   void review_modes();
-  void restart_windows(Session& session);
   void serve_peer(MachineId machine);
   bool transmit(Peer& peer, std::size_t lane_index);
   bool receive(Session& session, std::size_t lane_index, const Piece& piece);
@@ -106,7 +106,7 @@ class Sessions {
   SharedTiming timing_;
   Reassembly reassembly_;
   PeerModes modes_{context_.tuning.transport};
-  bool paces_ = false;  // Many sessions are resuming, and CPU is not ample.
+  ResumptionPace pace_;
   std::vector<Peer> peers_;
   std::vector<Due> due_;
   std::vector<MachineId> serving_;
