@@ -134,9 +134,12 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
   Node& node = host_.node();
   sampled_at_ = os::now();
   cpu_time_ = os::thread_cpu_time();
+  bool has_withdrawn = false;
   while (!failure_ && !node.failure()) {
     const Time now = os::now();
-    if (stopping.load() && node.withdraw(now)) break;
+    // No successor can start before a sync has ended, so the machine is served meanwhile.
+    has_withdrawn = has_withdrawn || (stopping.load() && node.withdraw(now));
+    if (has_withdrawn && host_.wind_down()) break;
     if (now >= move_listener_at_) move_listener();
     if (now >= reload_at_) {
       reload_at_ = kEndOfTime;

@@ -125,7 +125,9 @@ Result<> SharedFiles::publish_names(const Fleet& fleet) {
   // Replacing the file takes a free page, which the run folder may not have.
   const std::string listing = format_listing(fleet);
   if (read_config(folder_.listing(), Readers::anyone) != listing) {
-    if (Result<> written = write_config(folder_.listing(), listing, Readers::owner); !written)
+    if (Result<> written =
+            write_config(folder_.listing(), listing, Readers::owner, Outlasts::process);
+        !written)
       return written;
   }
   return open_doors(fleet).and_then([&] { return sharing_.apply(folder_); });

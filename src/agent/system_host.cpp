@@ -22,6 +22,13 @@ Result<> SystemHost::start_node(NodeOptions options) {
   return {};
 }
 
+bool SystemHost::wind_down() {
+  bool is_done = true;
+  for (TaskThread* thread : {&record_thread_, &copies_thread_, &spill_thread_})
+    is_done &= thread->wind_down();
+  return is_done;
+}
+
 void SystemHost::on_connected(LinkId link) { node_->on_connected(link, os::now()); }
 
 void SystemHost::on_bytes(LinkId link, Bytes bytes) { node_->on_bytes(link, bytes, os::now()); }

@@ -21,6 +21,8 @@ class SystemHost final : public Host, public LinkEvents {
   [[nodiscard]] Node& node() const { return *node_; }
   [[nodiscard]] Connections& connections() { return connections_; }
   [[nodiscard]] const SharedFiles& files() const { return files_; }
+  // Begins no more work on the disk. Returns whether none is under way.
+  [[nodiscard]] bool wind_down();
 
   LinkId dial(const MachineEntry& machine) override { return connections_.dial(machine); }
   void write(LinkId link, Bytes bytes) override { connections_.write(link, bytes); }

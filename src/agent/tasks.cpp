@@ -40,24 +40,34 @@ void LoopQueue::run() {
 TaskThread::TaskThread(const char* name) : thread_(os::start_thread(name, [this] { serve(); })) {}
 
 TaskThread::~TaskThread() {
-  post([this] { ending_ = true; });
+  wind_down();
   thread_.join();
 }
 
 void TaskThread::post(Task task) {
   {
     const std::lock_guard lock(mutex_);
-    tasks_.push_back(std::move(task));
+    if (!ending_) tasks_.push_back(std::move(task));
   }
   changed_.notify_one();
 }
 
+bool TaskThread::wind_down() {
+  const std::lock_guard lock(mutex_);
+  ending_ = true;
+  changed_.notify_one();
+  return tasks_.empty() && !is_working_;
+}
+
 void TaskThread::serve() {
-  while (!ending_) {
+  for (;;) {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return !tasks_.empty(); });
+    is_working_ = false;
+    changed_.wait(lock, [&] { return ending_ || !tasks_.empty(); });
+    if (tasks_.empty()) return;
     const Task task = std::move(tasks_.front());
     tasks_.pop_front();
+    is_working_ = true;
     lock.unlock();
     task();
   }

@@ -42,6 +42,8 @@ class TaskThread {
   ~TaskThread();
 
   void post(Task task);
+  // From now on it ignores new tasks. Returns whether it has finished the earlier ones.
+  bool wind_down();
 
  private:
   void serve();
@@ -49,6 +51,7 @@ class TaskThread {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Task> tasks_;
+  bool is_working_ = false;
   bool ending_ = false;
   std::thread thread_;
 };

@@ -81,7 +81,8 @@ Result<std::string> read_config(const std::filesystem::path& file, Readers reade
   return text;
 }
 
-Result<> write_config(const std::filesystem::path& file, std::string_view text, Readers readers) {
+Result<> write_config(const std::filesystem::path& file, std::string_view text, Readers readers,
+                      Outlasts outlasts) {
   std::error_code error;
   const auto target = std::filesystem::weakly_canonical(std::filesystem::path(".") / file, error);
   if (error) return fail(Errc::io, "cannot write " + file.string() + ": " + error.message());
@@ -89,9 +90,10 @@ Result<> write_config(const std::filesystem::path& file, std::string_view text, 
   std::string temporary = target.string() + ".XXXXXX";
   const os::Descriptor made([&] { return mkostemp(temporary.data(), O_CLOEXEC); });
   if (!made) return refused(Errc::io, "write", file);
+  const bool syncs = outlasts == Outlasts::power_loss;
   if (write_whole(made, text) && copy_access(made.get(), target, readers) &&
-      fsync(made.get()) == 0 && std::rename(temporary.c_str(), target.c_str()) == 0 &&
-      sync_folder(target.parent_path())) {
+      (!syncs || fsync(made.get()) == 0) && std::rename(temporary.c_str(), target.c_str()) == 0 &&
+      (!syncs || sync_folder(target.parent_path()))) {
     return {};
   }
   auto failure = refused(Errc::io, "write", file);

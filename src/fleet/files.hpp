@@ -12,8 +12,12 @@ enum class Readers : std::uint8_t { anyone, owner };
 // a file that root owns may read it. Fails with `bad_config`.
 Result<std::string> read_config(const std::filesystem::path& file, Readers readers);
 
-// Readers see the old contents or the new, also after a power loss. An existing file keeps its
-// owner and mode, and a link to it stays a link. Fails with `io`.
-Result<> write_config(const std::filesystem::path& file, std::string_view text, Readers readers);
+// A sync can take seconds on a busy disk, so a file that is void after a boot should have none.
+enum class Outlasts : std::uint8_t { power_loss, process };
+
+// Readers see the old contents or the new, also after what the file outlasts. An existing file
+// keeps its owner and mode, and a link to it stays a link. Fails with `io`.
+Result<> write_config(const std::filesystem::path& file, std::string_view text, Readers readers,
+                      Outlasts outlasts = Outlasts::power_loss);
 
 }  // namespace hearsay

@@ -6,6 +6,8 @@
 #include <hearsay/types.hpp>
 #include <vector>
 
+#include "fleet/files.hpp"
+
 namespace hearsay {
 
 using Key = std::array<std::uint8_t, 32>;
@@ -19,7 +21,7 @@ Result<std::vector<Key>> load_keys(const std::filesystem::path& file);
 // Atomically, and private to the owner. `comment` is a first line that starts with #. Fails with
 // `io`.
 Result<> save_keys(const std::filesystem::path& file, std::span<const Key> keys,
-                   std::string_view comment = {});
+                   std::string_view comment = {}, Outlasts outlasts = Outlasts::power_loss);
 
 // From the kernel's generator. Both fail with `io`.
 Result<Key> random_key();

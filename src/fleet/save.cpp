@@ -119,10 +119,10 @@ std::string format_fleet(const Fleet& fleet, const std::filesystem::path& file) 
   return text;
 }
 
-Result<> save_fleet(const Fleet& fleet, const std::filesystem::path& file) {
+Result<> save_fleet(const Fleet& fleet, const std::filesystem::path& file, Outlasts outlasts) {
   const std::string text = format_fleet(fleet, file);
   if (const auto loaded = parse_fleet(text, file); !loaded) return fail(loaded.error());
-  return write_config(file, text, Readers::anyone);
+  return write_config(file, text, Readers::anyone, outlasts);
 }
 
 std::optional<std::string> patch_fleet(std::string_view text, const Fleet& next,

@@ -1,6 +1,7 @@
 // Writing the fleet file.
 #pragma once
 
+#include "fleet/files.hpp"
 #include "fleet/fleet.hpp"
 
 namespace hearsay {
@@ -10,7 +11,8 @@ namespace hearsay {
 std::string format_fleet(const Fleet& fleet, const std::filesystem::path& file);
 
 // Writes the whole file atomically, unless loading it would fail. Fails with `bad_config` or `io`.
-Result<> save_fleet(const Fleet& fleet, const std::filesystem::path& file);
+Result<> save_fleet(const Fleet& fleet, const std::filesystem::path& file,
+                    Outlasts outlasts = Outlasts::power_loss);
 
 // `text`, the contents of `file`, with only the entries changed that differ in `next`, so that
 // comments and order survive. Nothing if more than entries differ, or if the text does not keep

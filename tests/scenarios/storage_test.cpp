@@ -195,6 +195,28 @@ TEST_F(SmallFileSystem, AFullDiskRefusesSendsAndLosesNothing) {
             }));
 }
 
+using SlowDisk = Scenario;
+
+TEST_F(SlowDisk, AnAgentThatIsStoppedDuringASyncServesUntilThatHasEnded) {
+  start({.plan = {.machines = 2, .workers = 2}});
+  const fs::path hangs = fleet().folder() / "hangs";
+  Service& agent = fleet().host(0).agent();
+  agent.environment = {"LD_PRELOAD=" MOCK_DISK, "MOCK_DISK_HANGS=" + hangs.string()};
+  agent.end(SIGKILL);
+  fleet().tend();
+  RecordedWorker& near = open(0);
+  RecordedWorker& far = open(1);
+  std::ofstream(hangs).close();
+  must(near.publish(100));
+  ASSERT_TRUE(until([&] { return fs::exists(hangs.string() + ".waiting"); }));
+  agent.end(SIGTERM, kForever);
+  wait(1s);
+  exchange(near, far, 10);
+  fs::remove(hangs);
+  EXPECT_TRUE(until([&] { return !agent.running(); }));
+  agent.heal();
+}
+
 // Worker 0 has sent worker 1 so much that most of it is on disk.
 class Backlog : public Scenario {
  protected:

@@ -40,7 +40,7 @@ std::string TempFleet::reserve_address() {
 void TempFleet::edit(const std::function<void(Fleet&)>& change) {
   Fleet next = fleet_;
   change(next);
-  must(save_fleet(next, file()));
+  must(save_fleet(next, file(), Outlasts::process));
   fleet_ = must(load_fleet(file()));
 }
 

@@ -50,7 +50,7 @@ void Faults::rotate_key() {
   if (std::exchange(rotating_, true)) return;
   log("rotate the key");
   const Key old_key = std::exchange(key_, test::must(random_key()));
-  test::must(save_keys(fleet_.fleet().key_file, std::span(&key_, 1)));
+  test::must(save_keys(fleet_.fleet().key_file, std::span(&key_, 1), {}, Outlasts::process));
   hand_out_keys({{old_key, key_}, {key_, old_key}, {key_}});
 }
 
@@ -59,7 +59,7 @@ void Faults::hand_out_keys(std::vector<std::vector<Key>> steps) {
   rotating_ = !steps.empty();
   if (steps.empty()) return;
   stagger(0ms, 500ms, [this, keys = steps.front()](MachineId machine) {
-    test::must(save_keys(fleet_.key_file_of(machine), keys));
+    test::must(save_keys(fleet_.key_file_of(machine), keys, {}, Outlasts::process));
   });
   steps.erase(steps.begin());
   planned_.emplace(Clock::now() + 500ms, [this, steps] {

@@ -44,7 +44,8 @@ void LocalFleet::publish(MachineId machine) {
     }
     other.address = other.listen = links_[pair].address;
   }
-  test::must(save_fleet(copy, file_of(machine)));
+  // While the driver waited for a sync, it would restart no agent.
+  test::must(save_fleet(copy, file_of(machine), Outlasts::process));
 
   const HostOptions options{
       file_of(machine),  fleet().machine(machine)->name, options_.record,    options_.load,

@@ -45,7 +45,7 @@ void Faults::run_clone(MachineId machine, Duration duration) {
   fs::copy_file(fleet_.host(machine).state_folder() / "incarnations",
                 copy.state_dir_of(entry) / "incarnations");
   const fs::path file = copy.state_dir / "fleet.toml";
-  test::must(save_fleet(copy, file));
+  test::must(save_fleet(copy, file, Outlasts::process));
   clone_.emplace(
       std::vector<std::string>{sibling_program("hearsay"), "agent", "-f", file, "-m", entry.name},
       ProcessOptions{.log = fleet_.record() / "clones.log"});
@@ -65,7 +65,8 @@ void Faults::ship_bad_file() {
                          good.substr(0, good.rfind('\n', good.size() - 2)), good + good};
   const std::size_t kind = below(files.size());
   log(fmt::format("give machine {} bad fleet file {}", machine, kind));
-  test::must(write_config(fleet_.file_of(machine), files.at(kind), Readers::anyone));
+  test::must(
+      write_config(fleet_.file_of(machine), files.at(kind), Readers::anyone, Outlasts::process));
   planned_.emplace(Clock::now() + any_duration(), [this, machine] { fleet_.publish(machine); });
 }
 
