@@ -6,6 +6,7 @@
 #include "fleet/keys.hpp"
 #include "fleet/save.hpp"
 #include "net/socket.hpp"
+#include "os/folders.hpp"
 #include "running_fleet.hpp"
 
 namespace hearsay::test {
@@ -146,6 +147,26 @@ TEST(Reloading, EvictsRetiredAndMovedWorkers) {
   const auto moved = fleet.open(1);
   EXPECT_GT(moved->incarnation(), b->incarnation());
   pass(*a, *moved);
+}
+
+// The new mailbox is often mapped where the last one was.
+TEST(Reloading, AWorkerThatComesBackToANewMailboxCanPublish) {
+  RunningFleet fleet({.machines = 2, .workers = 2, .settings = {.delivery_timeout = 1ms}});
+  const auto mailbox = os::RunFolder{fleet.run_folder(0)}.mailbox(0);
+  const auto move_to = [&](MachineId machine) {
+    fleet.edit([&](Fleet& next) {
+      next.workers[0].machine = machine;
+      ++next.workers[0].moves;
+    });
+  };
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_TRUE(fleet.open(0)->publish(as_bytes("state")));
+    fleet.stop(1);
+    move_to(1);
+    ASSERT_TRUE(eventually([&] { return !std::filesystem::exists(mailbox); }));
+    move_to(0);
+  }
+  EXPECT_TRUE(fleet.open(0)->publish(as_bytes("state")));
 }
 
 TEST(Reloading, MovesTheListenerAndTheMetricsServer) {

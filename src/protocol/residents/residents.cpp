@@ -62,6 +62,9 @@ Result<> Residents::admit(WorkerId worker) {
                   .restarts = old.restarts,
                   .worker = worker,
                   .phase = old.phase == Phase::running ? Phase::crashed : old.phase});
+    mailbox.header->state.has_buffers.store(geometry.state.has_buffers);
+    if (!geometry.state.has_buffers)
+      context_.host.release({mailbox.published(0), mailbox.published(2)});
     mailbox.header->magic.store(kMailboxMagic);
   }
   const auto place =
