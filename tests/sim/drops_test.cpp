@@ -351,6 +351,37 @@ TEST_F(Dropping, ADamagedArchiveCostsNoOutcomeThatTheLogStillHas) {
   EXPECT_EQ(fates[kSender], (std::vector{Fate::not_delivered, Fate::delivered}));
 }
 
+class SendersApart : public Dropping {
+ protected:
+  SendersApart() : Dropping(make_fleet(4, 4)) {}
+};
+
+TEST_F(SendersApart, APageThatWaitsForAnAbsentSenderHoldsUpNoOther) {
+  Computer& reader = rig.computers[0];
+  reader.tuning.residents.gap_memory = 0;
+  reader.kill_agent();
+  ASSERT_TRUE(reader.start_agent());
+  rig.run_for(2 * kSecond);
+  for (const WorkerId sender : {kSender, kOther}) {
+    send(sender, 1, 100 * kMillisecond);
+    send(sender, 1);
+  }
+  rig.run_for(50 * kMillisecond);
+  for (const WorkerId sender : {kSender, kOther}) rig.computer_of(sender).pause_agent(true);
+  rig.run_for(100 * kMillisecond);
+  ASSERT_EQ(read_all().size(), 2U);
+
+  // One asks, and is gone before its page has been read.
+  const Time latency = std::exchange(reader.disk.latency, 7 * kSecond);
+  rig.computer_of(kSender).pause_agent(false);
+  rig.run_for(90 * kMillisecond);
+  rig.computer_of(kSender).pause_agent(true);
+  reader.disk.latency = latency;
+  rig.run_for(kSecond);
+  rig.computer_of(kOther).pause_agent(false);
+  EXPECT_TRUE(settles(kOther, 2, 1500 * kMillisecond));
+}
+
 // Its inbox holds more letters than its log does gaps.
 class LargeInbox : public Dropping {
  protected:

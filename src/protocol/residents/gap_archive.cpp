@@ -16,6 +16,8 @@ constexpr std::size_t kCrowdedMemory = kMostMemory / 8 * 7;
 constexpr Time kWriteAgainAfter = 500 * kMillisecond;
 // A page that was read stays in memory this long for its sender's next question.
 constexpr Time kKeptFor = 4 * kSecond;
+// Such pages may take this much. Their senders may be gone, and other reads wait behind them.
+constexpr std::size_t kMostAwaited = kMostMemory / 4;
 
 void put_step(Buffer& out, Mark from, Mark to) {
   const std::uint64_t step = to.number - from.number;
@@ -186,7 +188,7 @@ void GapArchive::start_transfer() {
     }
   }
   any_wanted_ = read.has_value();
-  if (read && awaited <= limit / 2 && (memory_ <= limit || !write)) {
+  if (read && awaited <= kMostAwaited && (memory_ <= limit || !write)) {
     transfer_ = read;
     moving_.resize(read->page->stored);
     context_.host.spill_read(stream_, read->page->offset, moving_);
