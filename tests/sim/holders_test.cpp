@@ -433,6 +433,54 @@ TEST_F(LastReader, DoesNotWaitAgainForEachEarlierReader) {
   EXPECT_LT(now() - began, 300 * kMillisecond);
 }
 
+// Its claims for all come twice a second, and the word that there will be no more is lost.
+class LapsedSubject : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (Computer& computer : rig.computers) computer.tuning.answers.most_columns_in_full = 0;
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(2 * kSecond);
+    for (int claims = 0; claims < 3; ++claims) {
+      const Stamp before = answer().holders[0].stamp;
+      while (answer().holders[0].stamp == before) {
+        rig.require_delivery(kSubject, 1);
+        rig.require_delivery(kSubject, 4);
+      }
+    }
+  }
+  [[nodiscard]] Freshest answer(const FreshestOptions& options = {}) const {
+    const Computer& asker = rig.computers.back();
+    return ViewReader(*asker.view(), nullptr).freshest(kSubject, options, asker.now());
+  }
+
+  Rig rig{make_fleet(6, 6)};
+};
+
+// The subject's agent takes this much off the time of a claim, and no more.
+TEST_F(LapsedSubject, ASecondHandHolderDatesItsStampWithin400Ms) {
+  rig.computers[0].kill_agent();
+  const Stamp later = rig.endpoint(kSubject).tick(rig.computers[0].now());
+  rig.endpoint(2).learn(kSubject, later);
+  rig.require_delivery(2, 3);
+  rig.workers[2].reset();
+  const Time learnt_at = rig.timeline.now();
+  ASSERT_TRUE(rig.run_until([&] { return answer().holders[0].stamp == later; }, kSecond));
+  EXPECT_GT(answer().holders[0].age.count(), rig.timeline.now() - learnt_at - 400 * kMillisecond);
+}
+
+TEST_F(LapsedSubject, ItsLastReaderDoesNotWaitForMoreOnceItHasASuccessor) {
+  rig.require_delivery(kSubject, 2);
+  rig.computers[0].kill_agent();
+  rig.workers[kSubject].reset();
+  rig.workers[kSubject] =
+      std::make_unique<WorkerProcess>(rig.computers[0], kSubject, Confirm::automatic);
+  const auto is_named = [&] {
+    return answer({.previous_incarnation = true}).readers[0].worker == 2;
+  };
+  ASSERT_TRUE(rig.boot());
+  EXPECT_TRUE(rig.run_until(is_named, 400 * kMillisecond));
+}
+
 // With events so far apart, a receiver that is not nominated waits seconds before it speaks up.
 TEST(Nominations, OneThatOvertakesItsLargeMessageIsMadeAgain) {
   Fleet fleet = make_fleet(3, 3);

@@ -93,10 +93,14 @@ Time Holders::first_learnt(WorkerId subject, Stamp stamp) {
   const Stamp best = tables_.best(subject);
   if (stamp == best) return tables_.learnt_at(subject);
   if (stamp < best) return tables_.first_reported(subject, stamp);
-  Notice& notice = notices_[subject];
-  if (stamp.incarnation > notice.stamp.incarnation) notice.incarnation_at = context_.now;
-  if (stamp > notice.stamp) notice = {stamp, context_.now, notice.incarnation_at};
-  return notice.at;
+  return notice(subject, stamp);
+}
+
+Time Holders::notice(WorkerId subject, Stamp stamp) {
+  Notice& last = notices_[subject];
+  if (stamp.incarnation > last.stamp.incarnation) last.incarnation_at = context_.now;
+  if (stamp > last.stamp) last = {stamp, context_.now, last.incarnation_at};
+  return last.at;
 }
 
 void Holders::note_gap(Time from) {
@@ -197,7 +201,8 @@ bool Holders::is_ripe(const HolderClaim& claim, Rank rank) const {
       claim.subject_incarnation > tables_.of(claim.subject)[0].incarnation)
     still_for = std::min(still_for, context_.now - notices_[claim.subject].incarnation_at);
   if (rank == Rank::runner_up) return still_for >= runner_up_hold_off(claim.subject);
-  if (!is_newest) return still_for >= earlier_hold_off_;
+  if (!is_newest || claim.subject_incarnation < roster_.life(claim.subject).incarnation)
+    return still_for >= earlier_hold_off_;
   if (rank == Rank::outsider)
     return std::max(still_for, context_.now - progress.narrow_since) >= hold_off_;
   // An earlier incarnation's signs of life say nothing of this one.
@@ -232,10 +237,11 @@ bool Holders::consider(WorkerId subject) {
       context_.now - progress.improved_at[0] < hold_off(subject) && !has_stopped(subject);
   const bool for_earlier = earlier_.has(subject);
   if (is_busy && progress.narrow_since == 0 && !for_earlier) {
-    // The next claim is overdue, so this machine may have to make it, and say since when it knows.
-    const Time usual = progress.is_previewed ? context_.tuning.answers.claim_gap_for_all : 0;
-    if (context_.now - progress.improved_at[0] > usual + 2 * kPass) {
-      for (const auto& resident : residents_) date(*resident, subject);
+    // This machine may have to make the next claim, and say since when it knows. The subject's
+    // agent allows for no longer a delay than this, however far apart claims usually are.
+    if (context_.now - progress.improved_at[0] <= 2 * kPass) return true;
+    for (const auto& resident : residents_) {
+      if (resident->id != subject) notice(subject, resident->row.row().get(subject));
     }
     return true;
   }

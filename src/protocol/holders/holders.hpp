@@ -121,6 +121,7 @@ class Holders {
   };
 
   Time first_learnt(WorkerId subject, Stamp stamp);
+  Time notice(WorkerId subject, Stamp stamp);
   void place_offers();
   void gather(WorkerId subject, bool with_readings, Stamp bar);
   bool is_my_turn(WorkerId subject);
