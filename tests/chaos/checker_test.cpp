@@ -141,7 +141,8 @@ class KeptState : public Checker {
     circumstances.sound = 3500 * kMillisecond;
     append(a1, {Publishing{71}, Published{at(300), {10, 2}, 71}, Copied{at(400), {10, 2}},
                 Publishing{72}});
-    append(a2, {Resuming{1}, Publishing{73}, Published{at(7000), {11, 1}, 73}});
+    append(a2, {Resuming{1}, Publishing{73}, Published{at(7000), {11, 1}, 73},
+                Copied{at(9500), {11, 1}}});
     append(c, {Fetched{at(6000), at(6010), kA, {10, 2}, 71}, HoldCalled{at(5600), kA, {11, 1}},
                Fetched{at(7100), at(7110), kA, {11, 1}, 73}});
     append(b2,
@@ -243,6 +244,15 @@ TEST_F(KeptState, AMovedWorkersSavedVersionIsStillOutOfReachAtTheEnd) {
 TEST_F(KeptState, AWorkerNeverGetsASureAnswerAboutItsOwnState) {
   nth<Resuming>(a2).is_done = 0;
   expect_violations({Rule::saved_state_is_resumed});
+}
+
+TEST_F(KeptState, AWorkerHasNothingMoreSaved) {
+  append(a2, {Publishing{74}, Published{at(8000), {11, 2}, 74}});
+  expect_violations({});
+  nth<Copied>(a2).time = at(7500);
+  expect_violations({Rule::saving_goes_on});
+  erase_all<Copied>(a2);
+  expect_violations({Rule::saving_goes_on});
 }
 
 TEST_F(Checker, AnEmptyRecordFails) {

@@ -55,6 +55,7 @@
   X(fetch_is_the_newest)         \
   X(saved_state_is_never_denied) \
   X(saved_state_is_resumed)      \
+  X(saving_goes_on)              \
   X(copied_state_survives)       \
   X(never_times_out_early)       \
   X(idle_channel_has_room)       \

@@ -24,6 +24,7 @@ class SavedStateCheck {
         for (const Fetched& fetched : life->fetched) check_fetched(*life, fetched);
       }
       check_resumed(*lives.back());
+      check_saving(*lives.back());
     }
   }
 
@@ -90,6 +91,22 @@ class SavedStateCheck {
     findings_.expect(summary.has_resumed != 0, Rule::saved_state_is_resumed,
                      "worker {} ({}) never got a sure answer about its own state", summary.worker,
                      summary.incarnation);
+  }
+
+  // A machine saves nothing for a while after a boot or a move. One that never did again would keep
+  // promise 8 by never making it.
+  void check_saving(const Life& last) {
+    const LifeSummary& summary = last.summary;
+    if (summary.closed_at == 0 || !history_.settled(summary.load_ended_at) ||
+        history_.circumstances().retired_at.contains(summary.worker)) {
+      return;
+    }
+    const auto later =
+        std::ranges::upper_bound(last.published, summary.load_ended_at, {}, &Published::time);
+    if (later == last.published.begin()) return;
+    findings_.expect(!last.copied.empty() && last.copied.back().time >= later[-1].time,
+                     Rule::saving_goes_on, "worker {} ({}) had nothing saved after {}",
+                     summary.worker, summary.incarnation, later[-1].time);
   }
 
   const History& history_;
