@@ -40,6 +40,8 @@ TEST(Outage, AMachineThatReturnsLeadsToNoneThatAreStillDown) {
     return sum;
   };
 
+  // A false route, however brief, would take these away or put off their failure.
+  for (WorkerId near = 0; near < kFirstDown; ++near) ASSERT_TRUE(rig.send(near, kMachines - 1, {}));
   const std::uint64_t resyncs = count(&Metrics::resyncs);
   for (std::size_t index = kFirstDown; index < kFirstDown + 6; ++index) {
     ASSERT_TRUE(rig.computers[index].start_agent());
@@ -50,8 +52,15 @@ TEST(Outage, AMachineThatReturnsLeadsToNoneThatAreStillDown) {
     EXPECT_EQ(count(&Metrics::segments_dropped), dropped);
   }
   // A session that was opened to a machine which is down is given up by then.
+  const std::uint64_t dropped = count(&Metrics::segments_dropped);
   rig.run_for(4 * kSecond);
   EXPECT_EQ(count(&Metrics::resyncs), resyncs);
+  EXPECT_EQ(count(&Metrics::segments_dropped), dropped);
+  for (WorkerId near = 0; near < kFirstDown; ++near) {
+    const std::vector<Outcome> outcomes = rig.endpoint(near).ledger().outcomes();
+    ASSERT_FALSE(outcomes.empty());
+    EXPECT_EQ(outcomes.back().fate, Fate::not_delivered) << "w" << near;
+  }
 }
 
 // Many machines dial one that they have lost, and their links all open when it runs again.
