@@ -86,7 +86,7 @@ A snapshot of 4,000 has been timed only in the simulator.
   claimed again. The chaos checker found it. The table now remembers the best stamp that it left out.
 - **Only one machine's table was crowded.** A claim is made again only by a machine whose own table left somebody out, but claims and releases reach machines in
   different orders. So a keeper could be missing from one machine's answers for good. Each agent now sets aside the best two claims that a table leaves out, keeps them
-  current from the feeds, and puts them back when there is room. That sends nothing, and takes about 150 bytes for each crowded subject, which the memory plan does not count.
+  current from the feeds, and puts them back when there is room. That sends nothing, and takes 80 bytes for each worker id. The memory plan counts them. A machine with bare mailboxes has them only where its bound has room, or files at the least bounds of the last release would be refused for them.
   Repeating every claim would cost traffic for ever, and taking a feed again fetches all of a machine's claims for one. It still takes the keeper's machine to bring back a third.
 - **"Never above what the keeper knows" is not "reached".** Any event of an earlier incarnation is below a stamp of a later one. The simulator's
   programs claim such events on purpose, and one seed in a thousand saw an asker take one into its row. Refusing them would refuse honest keepers who got

@@ -33,9 +33,25 @@ A worker that learnt 4,000 versions from a snapshot would pass the early ones to
 refuse what was just fetched. A table of fetched versions would mend that, but not a version that came in a payload or from a third party.
 
 So a version is kept within 256 of its worker's event, and one that would go further is an event. That one bound does both jobs. A fetch teaches the
-version less 256, which was certainly reached and is never early. `hold` takes up to 256 above what the keeper knows, as a claim that is shown but never
-learnt, which already existed for earlier incarnations. The price is that `hold` no longer catches a stamp that is only a little too high.
+version less 256, which was certainly reached and is never early. `hold` takes up to 256 above what the keeper knows, as a claim that is never
+learnt.
 
-That cannot be closed without losing right answers. A version that came in a payload, or from a third party, leaves no trace in the keeper's row, so a true one and an invented one are the same to `hold`, which never waits.
-Holding the claim back until the subject's next event, or until agents find the version, would hide the best keeper of a worker that died just after it sent its state. Making the version known is the cost that this design removes.
-So a program that invents a stamp up to 256 too high sees it in `keepers`, where version 0.2 refused it. Nobody learns it.
+## Vetting a stamp
+
+A version that came in a payload, or from a third party, leaves no trace in the keeper's row. So a true one and an invented one are the same to `hold`, which never waits, and `freshest` named a stamp up to 256 too high ahead of true keepers.
+Any event of an earlier incarnation got through too. With the check added, 7 of 20 seeds showed it.
+
+| Option | Why not, or why |
+|---|---|
+| Make versions known to rows | That is the cost which this design removes |
+| Carry the sender's last version in each message | Not built. Every letter pays, and it covers no third party |
+| Carry it in bulletins | Not built. Every machine pays for every worker, a claim waits for the next regular one, and earlier incarnations are not covered |
+| Name the keeper with the highest stamp that is known | It would be a stamp that the keeper never held |
+| Hide the claim until it is proved | That hides the best keeper of a worker whose machine died just after it sent its state |
+| **The keeper's agent vets it, and says so when it cannot** | Chosen. A keeper that knows its stamp costs nothing |
+
+Events and versions take their numbers in turn, so any later one of that incarnation is proof. The agent first looks at what it has: holders, other keepers, its own copies, and what fetches found. Otherwise it makes a lookup for no bytes, one for each subject at a time.
+The subject's machine answers with the last number in its mailbox, which can also refute the claim. If it is gone, the copies answer.
+
+Meanwhile the keeper's last claim stands, and its machine's feed vouches for nothing later. To tell the claim as unchecked at once would leave a busy replica nearly always without a stamp. After 300 ms it is told that way,
+since a feed that is a second late is `behind`. The keeper is then named last with no stamp, so a program can still ask it, and the answer is not reliable if it might have been the best.

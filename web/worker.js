@@ -67,7 +67,8 @@ function ranking(title, explanation, holders, column, figure) {
 
 // Unlike a holder, a keeper may well have the state of an earlier incarnation.
 function keepersOf({ freshest: { keepers }, presence }) {
-  const event = ({ stamp }) => (stamp.incarnation < presence.incarnation ? "earlier, " : "") + count(stamp.event);
+  const event = ({ stamp }) => (stamp === null ? "unchecked"
+    : (stamp.incarnation < presence.incarnation ? "earlier, " : "") + count(stamp.event));
   return keepers.length > 0 ? ranking("Keepers", "say that they keep its state", keepers, "Event", event) : [];
 }
 

@@ -71,7 +71,8 @@ struct Freshest {
   Ranking holders;  ///< By stamp. A tie goes to the last reader. Empty if none is known.
   Ranking readers;  ///< By the send count of the message read. Empty if none is known.
   /// Those that `hold` the subject's state, by the stamp held, whatever its incarnation. The asker
-  /// is not left out. `age` counts from the call of `hold`.
+  /// is not left out. `age` counts from the call of `hold`. One whose stamp cannot be checked comes
+  /// last, with an unknown stamp. If it claims more than the first, the answer is not reliable.
   Ranking keepers = {};
   /// Also not reliable for a second after the best holder was lost, unless an equal one is named.
   Coverage coverage;

@@ -166,7 +166,7 @@ class Worker : public Queries {
   /// last claim about `q`, and ends with this incarnation. An unknown stamp lets go. Where sends
   /// share a stamp, call it before the next receive from `q`, and the later message wins the tie.
   /// Fails with `unknown_worker`, or `invalid_argument` for itself or for a stamp that is above
-  /// `knows(q)` and cannot be a published version.
+  /// `knows(q)` and cannot be a published version. One that `q` has not reached is never shown.
   [[nodiscard]] virtual Result<> hold(WorkerId q, Stamp stamp) = 0;
   /// "This is my state now." Never waits. The version's stamp is above this worker's earlier
   /// events and versions, and below its next `tick`; only at an `event_resolution` of 0 is it an

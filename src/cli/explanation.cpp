@@ -67,7 +67,7 @@ void describe_hearers(const Names& names, const Freshest& answer, std::string_vi
                                 who(names, answer.readers[0]), subject,
                                 answer.readers[0].send_count));
   }
-  if (!answer.keepers.empty()) {
+  if (!answer.keepers.empty() && answer.keepers[0].stamp.known()) {
     lines.push_back(fmt::format("{} keeps its state as of {}.", who(names, answer.keepers[0]),
                                 describe(answer.keepers[0].stamp)));
   }
@@ -89,7 +89,11 @@ void describe_knowledge(const Names& names, const Explanation& explanation,
     lines.emplace_back("No running worker is known to have heard of its current incarnation.");
     describe_hearers(names, explanation.previous, "an earlier incarnation", lines);
   }
-  if (const Ranking& keepers = explanation.current.keepers; !keepers.empty()) {
+  if (const Ranking& keepers = explanation.current.keepers;
+      !keepers.empty() && !keepers[0].stamp.known()) {
+    lines.push_back(fmt::format("{} says that it keeps its state, but that cannot be checked.",
+                                who(names, keepers[0])));
+  } else if (!keepers.empty()) {
     const bool is_earlier = keepers[0].stamp.incarnation < explanation.presence.incarnation;
     lines.push_back(fmt::format("{} keeps its newest state: {}{}.", who(names, keepers[0]),
                                 describe(keepers[0].stamp), is_earlier ? ", an earlier one" : ""));

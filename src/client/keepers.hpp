@@ -41,7 +41,7 @@ inline std::pair<std::size_t, bool> drop_far_behind(const View& view, std::span<
 
 // `may_name(worker, incarnation)` leaves out those that are silent, restarted or excluded. An
 // `incarnation` of 0 takes the state of any. Returns false if a better keeper may be missing, or
-// if the best is far behind.
+// if the best is far behind. Keepers whose stamps could not be checked come last, with none.
 template <class MayName>
 bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, Time now,
                   MayName may_name, Ranking& out, Stamp& best_proven) {
@@ -60,6 +60,13 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
     }
   });
   if (!whole) return false;
+  Stamp unchecked;
+  for (std::size_t place = count; place-- != 0;) {
+    if (table[place].is_reached != 0) continue;
+    unchecked = std::exchange(table[place].stamp, {});
+    const std::span rest = std::span(table).first(count).subspan(place);
+    std::ranges::rotate(rest, rest.begin() + 1);
+  }
   bool is_in_date = false;
   std::tie(count, is_in_date) = drop_far_behind(view, std::span(table).first(count), now);
   if (count > Ranking::kCapacity) {
@@ -80,7 +87,7 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
     date_by_feed(view, view.vitals(held.keeper).machine.load(), &FeedTimes::keepers, now,
                  out.entries[out.count - 1]);
   }
-  if (!is_in_date) return false;
+  if (!is_in_date || (count != 0 && unchecked > table[0].stamp)) return false;
   if (incarnation > left_out.incarnation) return true;
   return (count != 0 ? table[0].stamp : Stamp{}) >= left_out ||
          (count != 0 && incarnation != 0 && incarnation < left_out.incarnation);

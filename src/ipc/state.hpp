@@ -63,10 +63,12 @@ struct Keeping {
   Incarnation incarnation = 0;    // The keeper's, if it is a worker.
   std::uint64_t detail = 0;       // A worker's `Hold::send_count`, or the size of an agent's copy.
   std::uint64_t keeper : 16 = 0;  // A worker's id, or an agent's machine.
-  std::uint64_t since_ms : 47 = 0;
-  // The subject is known to have reached the stamp. Any event of an incarnation before the one that
-  // the keeper knows is below what it knows, so such a stamp may be only the program's word.
+  std::uint64_t since_ms : 46 = 0;
+  // The keeper knew of that very event, so askers may learn it.
   std::uint64_t is_proven : 1 = 0;
+  // Otherwise its agent has seen that the subject got so far. Without that, the stamp may be only
+  // the program's word, and no answer shows it.
+  std::uint64_t is_reached : 1 = 0;
 
   // A total order, so that tables which have heard the same claims keep the same ones.
   [[nodiscard]] bool beats(const Keeping& other) const {

@@ -105,7 +105,7 @@ class ScriptedPeer : public testing::Test {
   }
   // Worker 1 keeps worker 0's state as of this event.
   [[nodiscard]] Buffer keeping(std::uint64_t event) const {
-    return fields(Var{0}, Var{1}, step(kEpoch, kRemote), U8{1}, step(kEpoch, local()), Var{event},
+    return fields(Var{0}, Var{1}, step(kEpoch, kRemote), U8{5}, step(kEpoch, local()), Var{event},
                   Var{0}, Var{30});
   }
   Buffer repair(const Buffer& ask, const auto&... body) {

@@ -273,6 +273,27 @@ TEST_P(Newcomer, TheOriginalIsNotTakenInByMachinesThatHaveRestarted) {
 class NewcomerAmongFew : public Newcomer {};
 INSTANTIATE_TEST_SUITE_P(Of, NewcomerAmongFew, testing::Values(5, 6));
 
+// That machine has pledged, so its successor can catch up without meeting the clone's side.
+TEST_P(NewcomerAmongFew, TheOriginalIsNotTakenInByAMachineThatHasCaughtUpByAPledge) {
+  publish_and_wait(0, "old");
+  Computer& clone = start_clone();
+  const auto worker = publish_on(clone, 0);
+  rig.run_for(5 * kSecond);
+  rest.erase(3);
+  const std::set<std::size_t> near{1, 2, clone.index()};
+  cut_between({3}, rest);
+  mend_between({3}, near);
+  rig.run_for(8 * kSecond);
+
+  cut_between({3}, near);
+  replace_disk(3);
+  rig.computers[3].disk.restore({});
+  mend_between({3}, rest);
+  boot(3);
+  for (int count = 0; count < 40; ++count, rig.run_for(500 * kMillisecond))
+    expect_not_missed(*worker, 0);
+}
+
 TEST_P(NewcomerAmongFew, TheOriginalIsNotTakenInByAMachineThatHasLostItsDisk) {
   publish_and_wait(0, "old");
   Computer& clone = start_clone();

@@ -106,16 +106,109 @@ TEST_F(Keepers, CannotClaimWhatTheyDoNotKnow) {
   EXPECT_EQ(freshest(4, 0).keepers[0].stamp, stamp);
 }
 
-TEST_F(Keepers, AnEventThatOnlyAKeeperVouchesForIsNeverLearnt) {
-  const Stamp real = hand_over(0, 1);
+TEST_F(Keepers, AnEventThatOnlyAKeeperVouchesForIsNeitherShownNorLearnt) {
+  const Stamp real = hand_over(0, 3);
   restart(0);
   rig.require_delivery(0, 1);
   ASSERT_TRUE(hold(1, 0, {real.incarnation, real.event + 1000}));
   rig.run_for(kSecond);
   const Freshest answer = rig.workers[2]->queries().freshest(0, {.incarnation = real.incarnation},
                                                              rig.computer_of(2).now());
-  ASSERT_EQ(answer.keepers.size(), 1);
-  EXPECT_NE(rig.endpoint(2).knows(0), answer.keepers[0].stamp);
+  ASSERT_EQ(answer.keepers.size(), 2);
+  EXPECT_EQ(answer.keepers[0].stamp, real);
+  EXPECT_EQ(answer.keepers[1].worker, 1);
+  EXPECT_FALSE(answer.keepers[1].stamp.known() || answer.coverage.reliable);
+  EXPECT_NE(rig.endpoint(2).knows(0), (Stamp{real.incarnation, real.event + 1000}));
+
+  // The true stamp, had at second hand.
+  ASSERT_TRUE(hold(1, 0, real));
+  rig.run_for(kLiveDue);
+  EXPECT_EQ(freshest(4, 0).keepers[1].stamp, real);
+  EXPECT_TRUE(freshest(4, 0).coverage.reliable);
+}
+
+// Above a resolution of 0, where a version is no event.
+class KeepersOfVersions : public Keepers {
+ protected:
+  static Fleet fleet() {
+    Fleet fleet = make_fleet(8, 8);
+    fleet.settings.event_resolution = std::chrono::milliseconds(100);
+    return fleet;
+  }
+  KeepersOfVersions() : Keepers(fleet()) {}
+  Stamp publish() {
+    const Stamp version = rig.endpoint(0).publish({}, rig.computers[0].now()).value();
+    rig.workers[0]->ring_if_needed();
+    return version;
+  }
+  void cut_power(std::size_t machine) {
+    rig.workers[machine].reset();
+    rig.computers[machine].power_off();
+  }
+};
+
+TEST_F(KeepersOfVersions, AnInventedOneIsNeverNamed) {
+  const Stamp real = hand_over(0, 1);
+  hand_over(0, 2);
+  const Stamp invented{real.incarnation, real.event + 100};
+  ASSERT_TRUE(hold(2, 0, invented));
+  for (int count = 0; count < 1000; ++count, rig.run_for(kMillisecond)) {
+    for (const std::size_t machine : {2, 4}) {
+      for (const Holder& keeper : freshest(machine, 0).keepers) ASSERT_LT(keeper.stamp, invented);
+    }
+  }
+  // Nor does it become true when the subject gets that far.
+  while (publish() < invented) rig.run_for(kMillisecond);
+  rig.run_for(kSecond);
+  EXPECT_EQ(keepers(4, 0), Ids{1});
+  EXPECT_TRUE(freshest(4, 0).coverage.reliable);
+}
+
+TEST_F(KeepersOfVersions, ThoseWhoHoldEachInTurnAreAlwaysNamedWithARecentOne) {
+  for (WorkerId keeper = 1; keeper < 8; ++keeper) rig.require_delivery(0, keeper);
+  std::vector<Stamp> versions;
+  for (int count = 0; count < 2000; ++count, rig.run_for(kMillisecond)) {
+    versions.push_back(publish());
+    if (count % 100 == 0) {
+      for (WorkerId keeper = 1; keeper < 5; ++keeper) rig.require_delivery(0, keeper);
+    }
+    for (WorkerId keeper = 1; keeper < 5; ++keeper) ASSERT_TRUE(hold(keeper, 0, versions.back()));
+    if (count < kLiveDue / kMillisecond) continue;
+    const Freshest answer = freshest(7, 0);
+    ASSERT_TRUE(answer.coverage.reliable && answer.keepers.size() == 4) << count;
+    ASSERT_GE(answer.keepers[3].stamp, versions[count - kLiveDue / kMillisecond]) << count;
+  }
+}
+
+TEST_F(KeepersOfVersions, OneIsVouchedForByItsCopiesOnceItsMachineIsGone) {
+  for (WorkerId keeper = 1; keeper < 5; ++keeper) hand_over(0, keeper);
+  const Stamp version = publish();
+  rig.run_for(10 * kMillisecond);
+  cut_power(0);
+  for (WorkerId keeper = 1; keeper < 5; ++keeper) ASSERT_TRUE(hold(keeper, 0, version));
+  rig.run_for(2 * kSecond);
+  const Freshest answer = freshest(7, 0);
+  ASSERT_EQ(answer.keepers.size(), 4U);
+  EXPECT_EQ(answer.keepers[3].stamp, version);
+  EXPECT_TRUE(answer.coverage.reliable);
+}
+
+TEST_F(KeepersOfVersions, OneThatNobodyCanVouchForLeavesItsKeeperLastAndTheAnswerUnreliable) {
+  hand_over(0, 2);
+  const Stamp real = hand_over(0, 1);
+  for (std::size_t other = 1; other < 8; ++other) rig.cut(rig.computers[0], rig.computers[other]);
+  const Stamp version = publish();
+  ASSERT_TRUE(hold(2, 0, version));
+  rig.run_for(3 * kSecond);
+  const Freshest answer = freshest(7, 0);
+  ASSERT_EQ(keepers(7, 0), (Ids{1, 2}));
+  EXPECT_EQ(answer.keepers[0].stamp, real);
+  EXPECT_FALSE(answer.keepers[1].stamp.known() || answer.keepers[1].behind);
+  EXPECT_FALSE(answer.coverage.reliable);
+
+  for (std::size_t other = 1; other < 8; ++other) rig.mend(rig.computers[0], rig.computers[other]);
+  EXPECT_TRUE(
+      rig.run_until([&] { return freshest(7, 0).keepers[0].stamp == version; }, 10 * kSecond));
 }
 
 TEST_F(Keepers, AClaimEndsWithItsIncarnationOrWhenItLetsGo) {

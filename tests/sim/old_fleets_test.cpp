@@ -66,5 +66,20 @@ TEST(OldFleets, CanPublishAtTheLeastBoundsAtWhichTheLastReleaseCould) {
   }
 }
 
+TEST(OldFleets, HaveSpareKeepersOnlyWhereTheBoundHasRoomForThem) {
+  Fleet fleet = make_fleet(500, 4000);
+  const auto plan_for = [&](std::uint64_t kib) {
+    fleet.settings.agent_memory = kib << 10;
+    return plan_memory(fleet, 0, nullptr);
+  };
+  fleet.settings = {};
+  std::uint64_t kib = 200 << 10;
+  for (const std::uint64_t step : {4096, 64}) {
+    while (plan_for(kib - step)) kib -= step;
+  }
+  EXPECT_FALSE(plan_for(kib)->has_subject_notes);
+  EXPECT_TRUE(plan_for(kib + 4096)->has_subject_notes);
+}
+
 }  // namespace
 }  // namespace hearsay::sim

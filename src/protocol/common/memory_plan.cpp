@@ -96,6 +96,10 @@ void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& cos
                     const Geometry& used, std::size_t columns) {
   std::size_t extra = settings.agent_memory -
                       std::min<std::size_t>(settings.agent_memory, costs.agent(used, columns));
+  if (!used.state.has_buffers) {
+    plan.has_subject_notes = extra >= columns * kSubjectNoteBytes;
+    if (plan.has_subject_notes) extra -= columns * kSubjectNoteBytes;
+  }
   const std::size_t cache = std::min<std::size_t>(extra / 8, settings.agent_memory / 32);
   plan.store_bytes = costs.state().store_bytes() + cache;
   extra -= cache * 5 / 4;

@@ -40,6 +40,7 @@ struct MemoryPlan {
   bool has_room = true;
   std::size_t max_columns = 0;  // How far the fleet can grow within the bounds.
   // The agent's heap.
+  bool has_subject_notes = true;    // Only a machine with bare mailboxes can lack room for them.
   std::size_t reference_bytes = 0;  // Rows that differences are made from, and their highs.
   std::size_t stream_bytes = 0;     // Sessions' unacknowledged bytes.
   std::size_t reassembly_bytes = 0;

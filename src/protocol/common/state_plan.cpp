@@ -63,7 +63,8 @@ std::size_t StatePlan::agent_bytes(std::size_t columns) const {
   const std::size_t claims = columns * residents_ * kOwnClaimBytes;
   if (!geometry_.has_buffers) return claims;
   // Besides the store: a group that is being written, and a version each being taken and read.
-  return claims + (geometry_.desks - 1U) * geometry_.desk_bytes() +
+  return claims + columns * kSubjectNoteBytes + kMostVettings * kLookupBytes +
+         (geometry_.desks - 1U) * geometry_.desk_bytes() +
          std::min((geometry_.desks - 1U) * kDeskPlaces, kMostLookups) * kLookupBytes +
          machines_ * kPeerBytes + store_bytes() * 5 / 4 + 4 * geometry_.area_bytes();
 }

@@ -4,6 +4,7 @@
 
 #include "fleet/fleet.hpp"
 #include "ipc/desks.hpp"
+#include "ipc/state.hpp"
 
 namespace hearsay {
 
@@ -11,6 +12,15 @@ namespace hearsay {
 constexpr std::size_t version_index_bytes(const StateGeometry& geometry) {
   return 1024 + geometry.max_state_bytes / 512;
 }
+
+// Lookups at one time for the stamps that keepers hold.
+inline constexpr std::size_t kMostVettings = 32;
+// The keepers that an agent sets aside for each subject whose table is full.
+inline constexpr std::size_t kMostSpareKeepers = 2;
+
+// The agent's heap for each subject: those keepers, and what lookups have seen of it.
+inline constexpr std::size_t kSubjectNoteBytes =
+    kMostSpareKeepers * sizeof(Keeping) + sizeof(Stamp);
 
 class StatePlan {
  public:

@@ -42,7 +42,7 @@ void Fetches::take_requests(std::size_t index) {
     if (posted.answered.load() == request || !stands(slot)) continue;
     taken.lookup = ++lookups_begun_ * taken_.size() + slot;
     ++under_way_;
-    lookups_.begin(taken.lookup, static_cast<WorkerId>(request.subject), taken.incarnation,
+    lookups_.begin(*this, taken.lookup, static_cast<WorkerId>(request.subject), taken.incarnation,
                    desks_.room(index, place, request).size());
   }
 }

@@ -5,8 +5,6 @@ namespace {
 
 // For the keepers that a table left out to see that there is room, and to be heard.
 constexpr Time kRefillTime = 3 * kSecond / 2;
-// One for each claim that can overtake a release. With more keepers, every table is crowded.
-constexpr std::size_t kMostSpares = 2;
 
 // Adds to a table that is in order, and returns any keeper that this leaves out. The first to go is
 // one that cannot be asked now. The best for each incarnation and the best outsider go last.
@@ -54,34 +52,32 @@ bool KeeperTables::has_ended(const Keeping& held) const {
 // Claims of this machine's workers are not set aside: `KeeperFeed` must see them return.
 void KeeperTables::set_aside(WorkerId subject, const Keeping& held) {
   if (!held.stamp.known() || roster_.machine_of(held.keeper) == context_.self) return;
-  std::vector<Keeping>& spares = spares_[subject];
-  if (spares.size() < kMostSpares) return spares.push_back(held);
-  Keeping& worst = *std::ranges::max_element(spares, &Keeping::beats);
+  if (subject >= spares_.size()) {
+    if (!context_.plan.has_subject_notes) return;
+    spares_.reserve(context_.columns);
+    spares_.resize(context_.columns);
+  }
+  Keeping& worst = *std::ranges::max_element(spares_[subject], &Keeping::beats);
   if (held.beats(worst)) worst = held;
 }
 
 void KeeperTables::bring_back(WorkerId subject) {
-  const auto found = spares_.find(subject);
-  if (found == spares_.end()) return;
   const auto is_free = [&](const Keeping& one) { return !one.stamp.known() || has_ended(one); };
-  std::vector<Keeping>& spares = found->second;
-  while (!spares.empty() &&
+  while (subject < spares_.size() &&
          std::ranges::any_of(context_.view.keepers(subject).peek().ranked, is_free)) {
-    const auto best = std::ranges::min_element(spares, &Keeping::beats);
-    const KeeperClaim claim{subject, *best};
-    spares.erase(best);
-    place(claim);
+    Keeping& best = *std::ranges::min_element(spares_[subject], &Keeping::beats);
+    if (!best.stamp.known()) return;
+    place({subject, std::exchange(best, {})});
   }
-  if (spares.empty()) spares_.erase(found);
 }
 
 void KeeperTables::place(const KeeperClaim& claim) {
-  if (const auto found = spares_.find(claim.subject); found != spares_.end()) {
-    std::erase_if(found->second, [&](const Keeping& held) {
-      return has_ended(held) ||
-             (held.keeper == claim.kept.keeper && held.incarnation <= claim.kept.incarnation);
-    });
-  }
+  const auto is_over = [&](const Keeping& held) {
+    return held.stamp.known() && (has_ended(held) || (held.keeper == claim.kept.keeper &&
+                                                      held.incarnation <= claim.kept.incarnation));
+  };
+  if (claim.subject < spares_.size())
+    std::ranges::replace_if(spares_[claim.subject], is_over, Keeping{});
   Seqlock<KeeperTable>& table = context_.view.keepers(claim.subject);
   scratch_.clear();
   for (const Keeping& held : table.peek().ranked) {
@@ -124,12 +120,14 @@ void KeeperTables::review_crowded() {
   }
 }
 
-bool KeeperTables::lists(const KeeperClaim& claim) const {
-  return std::ranges::any_of(context_.view.keepers(claim.subject).peek().ranked,
-                             [&](const Keeping& one) {
-                               return one.stamp.known() && one.keeper == claim.kept.keeper &&
-                                      one.incarnation == claim.kept.incarnation;
-                             });
+const Keeping* KeeperTables::listed(const KeeperClaim& claim) const {
+  for (const Keeping& one : context_.view.keepers(claim.subject).peek().ranked) {
+    if (one.stamp.known() && one.keeper == claim.kept.keeper &&
+        one.incarnation == claim.kept.incarnation) {
+      return &one;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace hearsay

@@ -2,8 +2,7 @@
 // in the view, for `freshest`.
 #pragma once
 
-#include <unordered_map>
-
+#include "protocol/common/state_plan.hpp"
 #include "protocol/state/placement.hpp"
 
 namespace hearsay {
@@ -25,7 +24,8 @@ class KeeperTables {
   // Call ten times a second or so.
   void review_crowded();
 
-  [[nodiscard]] bool lists(const KeeperClaim& claim) const;
+  // What the table has from that incarnation of the keeper, or null.
+  [[nodiscard]] const Keeping* listed(const KeeperClaim& claim) const;
   // The subjects whose table has had to leave a worker out.
   [[nodiscard]] std::span<const WorkerId> crowded() const { return crowded_; }
 
@@ -42,7 +42,8 @@ class KeeperTables {
   std::vector<Keeping> scratch_;
   // By subject, the best claims that were left out. A keeper's machine repeats a claim only if its
   // own table was crowded, and it may have heard of a release before the claim that crowded this.
-  std::unordered_map<WorkerId, std::vector<Keeping>> spares_;
+  // There is one for each claim that can overtake a release. With more, every table is crowded.
+  std::vector<std::array<Keeping, kMostSpareKeepers>> spares_;
 };
 
 }  // namespace hearsay

@@ -28,6 +28,7 @@ void StateAnswer::put(Buffer& out) const {
   out.byte(is_sure ? 1 : 0);
   put_stamp(out, found.stamp);
   put_stamp(out, found.newer);
+  put_stamp(out, found.last);
   out.varint(found.length);
   out.varint(found.copies.count);
   for (const MachineId machine : found.copies.span()) out.varint(machine);
@@ -35,7 +36,7 @@ void StateAnswer::put(Buffer& out) const {
 }
 
 StateAnswer StateAnswer::take(Reader& in, const StateGeometry& geometry) {
-  StateAnswer answer{in.varint(), in.byte() != 0, {take_stamp(in), take_stamp(in)}};
+  StateAnswer answer{in.varint(), in.byte() != 0, {take_stamp(in), take_stamp(in), take_stamp(in)}};
   Found& found = answer.found;
   found.length = in.below<std::uint32_t>(std::uint64_t{geometry.max_state_bytes} + 1);
   for (std::size_t left = in.below(kCopies + 1); left != 0; --left)
@@ -75,9 +76,10 @@ void Lookups::cancel(std::uint64_t number) {
   if (auto lookup = lookups_.extract(number)) stop_asking(lookup.mapped());
 }
 
-void Lookups::begin(std::uint64_t number, WorkerId subject, Incarnation incarnation,
-                    std::size_t most_bytes) {
+void Lookups::begin(LookupUser& user, std::uint64_t number, WorkerId subject,
+                    Incarnation incarnation, std::size_t most_bytes) {
   Lookup& lookup = lookups_[number];
+  lookup.user = &user;
   lookup.question = {number, subject, incarnation, most_bytes};
   const MachineId home = placement_.home_of(subject);
   placement_.may_answer(home, context_.now) ? ask(lookup, home) : go_on(lookup);
@@ -95,7 +97,20 @@ void Lookups::go_on(Lookup& lookup) {
   finish(lookup, {});
 }
 
+void Lookups::note_seen(WorkerId subject, Stamp stamp) {
+  if (!stamp.known() || subject >= context_.columns) return;
+  if (subject >= last_seen_.size()) {
+    if (!context_.plan.has_subject_notes) return;
+    last_seen_.reserve(context_.columns);
+    last_seen_.resize(context_.columns);
+  }
+  Stamp& seen = last_seen_[subject];
+  if (stamp.incarnation != seen.incarnation || stamp > seen) seen = stamp;
+}
+
 void Lookups::finish(Lookup& lookup, Found found) {
+  found.last = lookup.last;
+  note_seen(lookup.question.subject, std::max({found.stamp, found.last, lookup.newest}));
   if (lookup.newest > found.stamp) found.newer = lookup.newest;
   found.out_of_reach = !lookup.is_complete || (!found.stamp.known() && found.newer.known());
   // What machines have just said of themselves is better than the source's receipts.
@@ -105,8 +120,9 @@ void Lookups::finish(Lookup& lookup, Found found) {
   }
   if (sighted.count != 0) found.copies = sighted;
   const std::uint64_t number = lookup.question.number;
+  LookupUser& user = *lookup.user;
   cancel(number);
-  user_.on_found(number, found);
+  user.on_found(number, found);
 }
 
 void Lookups::on_survey(const Survey& survey) {
@@ -162,6 +178,8 @@ void Lookups::on_answer(MachineId machine, Reader& in) {
     return in.fail();
   }
   found.source = machine;
+  if (found.last.incarnation == question.incarnation)
+    lookup.last = std::max(lookup.last, found.last);
   lookup.newest = std::max(lookup.newest, found.newer);
   lookup.is_complete |= answer.is_sure;
   const bool is_best = lookup.survey == 0 ? answer.is_sure && !found.newer.known()

@@ -9,8 +9,9 @@
 namespace hearsay {
 
 struct Found {
-  Stamp stamp;  // Unknown if no version was found.
-  Stamp newer;  // A later version that is known to exist, and could not be had.
+  Stamp stamp;      // Unknown if no version was found.
+  Stamp newer;      // A later version that is known to exist, and could not be had.
+  Stamp last = {};  // The last event or version of the incarnation wanted, if its machine has said.
   MachineId source = 0;
   std::uint32_t length = 0;
   Bytes bytes;                   // Empty if `length` is over what was asked for.
@@ -47,25 +48,28 @@ class LookupUser {
 
 class Lookups final : Requester {
  public:
-  Lookups(Context& context, Requests& requests, const Placement& placement, Surveys& surveys,
-          LookupUser& user)
+  Lookups(Context& context, Requests& requests, const Placement& placement, Surveys& surveys)
       : context_(context),
         requests_(requests),
         kind_(requests.enrol(*this)),
         placement_(placement),
-        surveys_(surveys),
-        user_(user) {}
+        surveys_(surveys) {}
 
   // Ends in one later call of `on_found`, unless it is cancelled. Numbers must not be used twice.
-  void begin(std::uint64_t number, WorkerId subject, Incarnation incarnation,
+  void begin(LookupUser& user, std::uint64_t number, WorkerId subject, Incarnation incarnation,
              std::size_t most_bytes);
   void cancel(std::uint64_t number);
   void tick();
   void on_survey(const Survey& survey);
   void on_answer(MachineId machine, Reader& in);
+  // The most that lookups have shown of the incarnation that the subject's last one found.
+  [[nodiscard]] Stamp last_seen(WorkerId subject) const {
+    return subject < last_seen_.size() ? last_seen_[subject] : Stamp{};
+  }
 
  private:
   struct Lookup {
+    LookupUser* user = nullptr;
     StateQuestion question;
     std::uint64_t survey = 0;  // The one that it waits for or has had; 0 before that.
     std::optional<Time> survey_again_at;
@@ -75,6 +79,7 @@ class Lookups final : Requester {
     std::vector<Survey::Sighting> candidates;  // Best first. The first is being asked.
     bool is_complete = false;  // No saved version is later than `newest` or the candidates.
     Stamp newest;              // That anyone has spoken of.
+    Stamp last;                // As in `Found`.
   };
 
   Written write(const Request& request, Session& session) override;
@@ -82,6 +87,7 @@ class Lookups final : Requester {
   void ask(Lookup& lookup, MachineId machine);
   bool stop_asking(Lookup& lookup);
   void go_on(Lookup& lookup);
+  void note_seen(WorkerId subject, Stamp stamp);
   void finish(Lookup& lookup, Found found);
 
   Context& context_;
@@ -89,8 +95,8 @@ class Lookups final : Requester {
   Requests::Kind kind_;
   const Placement& placement_;
   Surveys& surveys_;
-  LookupUser& user_;
   std::map<std::uint64_t, Lookup> lookups_;
+  std::vector<Stamp> last_seen_;  // By subject.
 };
 
 }  // namespace hearsay

@@ -94,6 +94,18 @@ void Publications::retry() {
   }
 }
 
+Stamp Publications::last_of(WorkerId subject, Incarnation incarnation) const {
+  const Resident* resident = residents_.find(subject);
+  if (resident == nullptr || resident->permit().incarnation != incarnation) return {};
+  Stamp last = resident->mailbox.header->stamp.load();
+  // A version that is being written has not been returned to anyone, and replaces the older one.
+  for (const Publication& one : resident->mailbox.header->state.publications) {
+    if (const Stamp stamp = one.stamp; stamp.incarnation == incarnation)
+      last = std::max(last, stamp);
+  }
+  return last.incarnation == incarnation ? last : Stamp{};
+}
+
 bool Publications::is_latest(WorkerId subject, Stamp stamp) const {
   const Resident* resident = residents_.find(subject);
   // A worker that has been away and come back finds its old mailbox, with the old incarnation.

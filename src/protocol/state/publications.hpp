@@ -32,6 +32,8 @@ class Publications {
   }
   // Whether the subject's last incarnation ran here, and published no version after this one.
   [[nodiscard]] bool is_latest(WorkerId subject, Stamp stamp) const;
+  // The last event or version of that incarnation, if the mailbox is still its own.
+  [[nodiscard]] Stamp last_of(WorkerId subject, Incarnation incarnation) const;
 
  private:
   struct Seen {

@@ -25,6 +25,7 @@ std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
   if ((is_behind || !store_.is_open()) && !store_.is_failing()) return std::nullopt;
 
   StateAnswer result{number, false, {.newer = is_behind ? untaken : Stamp{}}};
+  result.found.last = publications_.last_of(subject, incarnation);
   result.is_sure = placement_.home_of(subject) == context_.self && !recovery_.may_be_replaced() &&
                    (recovery_.has_all_of(subject) || publications_.is_latest(subject, stamp));
   if (version == nullptr) return result;

@@ -11,7 +11,8 @@ StateService::StateService(Context& context, const Routes& routes, const Floors&
       store_(context),
       placement_(context, roster, routes),
       tables_(context, roster, placement_),
-      claims_(context, residents, roster, repairs, tables_),
+      vetting_(context, store_, lookups_),
+      claims_(context, residents, roster, repairs, tables_, vetting_),
       replication_(context, residents, sessions, store_, placement_),
       receipts_(context, sessions, store_,
                 [this](Store::Key key) { replication_.note_relied_on(key); }),
@@ -24,7 +25,7 @@ StateService::StateService(Context& context, const Routes& routes, const Floors&
       surveys_(context, sessions, requests, store_, placement_, replication_, held_pledges_, *this),
       recovery_(context, floors, store_, surveys_, own_notice_),
       answers_(context, sessions, store_, placement_, replication_, publications_, recovery_),
-      lookups_(context, requests, placement_, surveys_, fetches_),
+      lookups_(context, requests, placement_, surveys_),
       fetches_(context, lookups_),
       own_pledge_(context, requests, placement_, replication_,
                   [this](MachineId machine) { return may_have_copies(machine); }) {}
@@ -70,6 +71,7 @@ void StateService::follow_store() {
 void StateService::serve() {
   follow_store();
   recovery_.serve();
+  claims_.serve();
   surveys_.serve();
   store_.serve();
 }

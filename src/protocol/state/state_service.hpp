@@ -58,6 +58,7 @@ class StateService final : SurveyUser {
   Store store_;
   Placement placement_;
   KeeperTables tables_;
+  Vetting vetting_;
   KeeperFeed claims_;
   Replication replication_;
   Receipts receipts_;

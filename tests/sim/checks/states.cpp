@@ -12,6 +12,13 @@ constexpr Time kDrift = 10 * kMillisecond;
 
 }  // namespace
 
+bool States::is_reached(WorkerId q, Stamp stamp) {
+  const Lifetime* life = lives_.find(q, stamp.incarnation);
+  const auto version = versions_[q].lower_bound(stamp);
+  return (life != nullptr && stamp <= life->stamp()) ||
+         (version != versions_[q].end() && version->first.incarnation == stamp.incarnation);
+}
+
 void States::held(const Lifetime& keeper, WorkerId q, Stamp stamp) {
   // Above a resolution of 0, a published version may be this far ahead of its worker's events.
   const std::uint64_t lead = keeper.computer->view()->header->event_resolution.load() > 0 ? 256 : 0;
@@ -20,8 +27,9 @@ void States::held(const Lifetime& keeper, WorkerId q, Stamp stamp) {
     violate("overstated", "{} holds w{} at {}, which it does not know", keeper.label(), q, stamp);
   std::vector<Held>& history = holds_[q][{keeper.worker, keeper.incarnation}];
   if (!history.empty()) history.back().until = timeline_.now();
-  history.push_back(
-      {stamp, timeline_.now(), stamp.incarnation == known.incarnation && stamp <= known});
+  history.push_back({stamp, timeline_.now(),
+                     stamp.incarnation == known.incarnation && stamp <= known,
+                     is_reached(q, stamp)});
 }
 
 void States::published(const Lifetime& life, Stamp stamp, Bytes bytes) {
@@ -66,7 +74,14 @@ void States::check_entries(const Lifetime& reader, const Message& message,
 
 void States::check_keeper(const Questioner& asker, WorkerId q, const Holder& keeper) {
   const std::vector<Held>& history = holds_[q][{keeper.worker, keeper.incarnation}];
-  const auto held = std::ranges::find(history.rbegin(), history.rend(), keeper.stamp, &Held::stamp);
+  // Only a stamp that the keeper did not know may be left out.
+  const auto held = std::find_if(history.rbegin(), history.rend(), [&](const Held& one) {
+    return keeper.stamp.known() ? one.stamp == keeper.stamp
+                                : one.stamp.known() && !one.of_newest_known;
+  });
+  if (keeper.stamp.known() && !is_reached(q, keeper.stamp))
+    violate("overstated", "w{} is said to keep w{} at {}, which it never reached", keeper.worker, q,
+            keeper.stamp);
   if (held == history.rend()) {
     violate("overstated", "w{}/{:x} never held w{} at {}", keeper.worker, keeper.incarnation, q,
             keeper.stamp);
@@ -117,6 +132,7 @@ void States::ask_keepers(const Questioner& asker, WorkerId q) {
   if (health_.placement(q).since() > due - kRecovery) return;
   for (const auto& [name, history] : holds_[q]) {
     if (history.empty() || !history.back().stamp.known() || history.back().since > due) continue;
+    if (!history.back().was_reached) continue;
     const Lifetime& life = *lives_.find(name.first, name.second);
     // Whatever is slow, an answer that admits to no gap has every keeper that it shows to be alive.
     const Presence seen = asker.queries.presence(life.worker, asker.computer.now());
@@ -131,6 +147,13 @@ void States::ask_keepers(const Questioner& asker, WorkerId q) {
     if (!keepers.empty() && keepers[0].stamp >= history.back().stamp) continue;
     // A table whose keepers have all just gone takes a moment to fill again, and says so.
     if (!answer.coverage.reliable && holds_[q].size() > KeeperTable::kCapacity) continue;
+    // So does one with a stamp that cannot be checked, which the subject's own agent always can.
+    const Held& held = history.back();
+    const Lifetime& subject = *lives_.find(q, held.stamp.incarnation);
+    if (!answer.coverage.reliable && !held.of_newest_known &&
+        (subject.ended_at != kEndOfTime || !health_.in_view(subject, *life.computer, held.since))) {
+      continue;
+    }
     violate(is_in_view ? "stale keeper" : "feed age",
             "c{} does not know that {} has kept w{} at {} since {:.3f}", asker.computer.index(),
             life.label(), q, history.back().stamp, seconds(history.back().since));

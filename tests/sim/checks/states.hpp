@@ -17,6 +17,10 @@ class States {
   void held(const Lifetime& keeper, WorkerId q, Stamp stamp);
   void published(const Lifetime& life, Stamp stamp, Bytes bytes);
   void copied(const Lifetime& life, Stamp stamp);
+  // Unknown if there is none.
+  [[nodiscard]] Stamp last_version(WorkerId q) {
+    return versions_[q].empty() ? Stamp{} : versions_[q].rbegin()->first;
+  }
   void check_entries(const Lifetime& reader, const Message& message, const NewsSubjects& wanted);
 
   // The disk has lost some or all of its copies.
@@ -40,6 +44,7 @@ class States {
     Stamp stamp;
     Time since = 0;
     bool of_newest_known = false;  // Of the subject's incarnations.
+    bool was_reached = false;      // When it was held.
     Time until = kEndOfTime;
   };
   struct Version {
@@ -55,6 +60,7 @@ class States {
     Time began_at = 0;
   };
 
+  [[nodiscard]] bool is_reached(WorkerId q, Stamp stamp);
   void check_keeper(const Questioner& asker, WorkerId q, const Holder& keeper);
   void begin_fetch(Computer& computer);
   void check_fetched(const Computer& computer, const Fetch& fetch, const State& state);

@@ -28,9 +28,15 @@ void StateHabits::hold(WorkerId q, Stamp stamp) {
 void StateHabits::on_message(const Message& message) {
   if (!random_.one_in(hold_rarity_)) return;
   // Now and then it claims more than it can know, or lets go. That must be refused, unless it is
-  // so little that it may be a published version: then nobody must learn it.
+  // so little that it may be a published version: then no answer must show it.
   const std::uint64_t excess = !random_.one_in(20) ? 0 : message.send_count % 2 == 0 ? 1000 : 100;
   hold(message.sender, {message.stamp.incarnation, message.stamp.event + excess});
+  // As if the sender had passed on some worker's version.
+  if (message.send_count % 7 == 0) {
+    const WorkerId q =
+        message.send_count % 2 == 0 ? message.sender : random_.pick(judge_.lives.ids());
+    hold(q, judge_.states.last_version(q));
+  }
   if (random_.one_in(5)) hold(random_.pick(judge_.lives.ids()), {});
 }
 

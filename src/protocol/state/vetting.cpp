@@ -1,0 +1,45 @@
+#include "protocol/state/vetting.hpp"
+
+#include "protocol/common/state_plan.hpp"
+
+namespace hearsay {
+
+// Events and versions take the numbers in turn, so each vouches for all below it.
+bool Vetting::is_reached(WorkerId subject, Stamp stamp) const {
+  const auto covers = [&](Stamp seen) {
+    return seen.incarnation == stamp.incarnation && seen.event >= stamp.event;
+  };
+  const auto lists_it = [&](const Keeping& one) {
+    return one.is_reached != 0 && covers(one.stamp);
+  };
+  const auto has_learnt_it = [&](const Generation& one) {
+    return covers({one.incarnation, one.best_event});
+  };
+  const auto has_found_it = [&](const Result& one) {
+    return one.subject == subject && covers(one.seen);
+  };
+  const Store::Version* version = store_.find(subject, stamp.incarnation);
+  return covers(lookups_.last_seen(subject)) || (version != nullptr && covers(version->stamp)) ||
+         std::ranges::any_of(context_.view.keepers(subject).peek().ranked, lists_it) ||
+         covers(context_.view.lead(subject).peek().best) ||
+         std::ranges::any_of(context_.view.column(subject).standings.peek(), has_learnt_it) ||
+         std::ranges::any_of(taken_, has_found_it);
+}
+
+bool Vetting::ask(WorkerId subject, Incarnation incarnation) {
+  const auto is_the_same = [&](const auto& entry) {
+    return entry.second.subject == subject && entry.second.incarnation == incarnation;
+  };
+  if (asked_.size() == kMostVettings || std::ranges::any_of(asked_, is_the_same)) return false;
+  asked_[next_number_] = {subject, incarnation, context_.now, {}, {}};
+  lookups_.begin(*this, next_number_++, subject, incarnation, 0);
+  return true;
+}
+
+void Vetting::on_found(std::uint64_t number, const Found& found) {
+  Result& result = results_.emplace_back(asked_.extract(number).mapped());
+  result.seen = std::max({found.stamp, found.newer, found.last});
+  result.last = found.last;
+}
+
+}  // namespace hearsay
