@@ -207,10 +207,11 @@ class Newcomer : public Absent, public testing::WithParamInterface<std::size_t> 
     worker->ring_if_needed();
     return worker;
   }
-  Computer& start_clone() {
-    cut_between({1, 2}, rest);
-    rig.cut(rig.computers[0], rig.computers[1]);
-    rig.cut(rig.computers[0], rig.computers[2]);
+  // With m1, m2 and these.
+  Computer& start_clone(std::set<std::size_t> others = {}) {
+    others.insert({1, 2});
+    for (const std::size_t machine : others) rest.erase(machine);
+    cut_between(others, rest);
     Computer& clone = rig.add_computer(0, rig.computers[0].fleet);
     clone.disk.restore(rig.computers[0].disk.record());
     cut_between({clone.index()}, rest);
@@ -250,14 +251,11 @@ TEST_P(Newcomer, ACloneSavesNothingThatTheRestWouldNotKnowToMiss) {
 // Just enough machines meet the clone. They then go over to the original with little memory of it.
 TEST_P(Newcomer, TheOriginalIsNotTakenInByMachinesThatHaveRestarted) {
   publish_and_wait(0, "old");
-  Computer& clone = start_clone();
-  const auto worker = publish_on(clone, 0);
   std::set<std::size_t> movers;
   for (std::size_t machine = 3; machine <= (GetParam() + 1) / 2; ++machine) movers.insert(machine);
-  for (const std::size_t machine : movers) rest.erase(machine);
+  Computer& clone = start_clone(movers);
+  const auto worker = publish_on(clone, 0);
   const std::set<std::size_t> near{1, 2, clone.index()};
-  cut_between(movers, rest);
-  mend_between(movers, near);
   const StateWriter& state = worker->endpoint().state();
   ASSERT_TRUE(rig.run_until([&] { return state.is_copied(state.published()); }, 10 * kSecond));
   expect_not_missed(*worker, 0);
@@ -279,29 +277,27 @@ TEST_P(NewcomerAmongFew, TheOriginalIsNotTakenInByAMachineThatHasCaughtUpByAPled
   Computer& clone = start_clone();
   const auto worker = publish_on(clone, 0);
   rig.run_for(5 * kSecond);
-  rest.erase(3);
+  const std::size_t last = GetParam() - 1;
+  rest.erase(last);
   const std::set<std::size_t> near{1, 2, clone.index()};
-  cut_between({3}, rest);
-  mend_between({3}, near);
+  cut_between({last}, rest);
+  mend_between({last}, near);
   rig.run_for(8 * kSecond);
 
-  cut_between({3}, near);
-  replace_disk(3);
-  rig.computers[3].disk.restore({});
-  mend_between({3}, rest);
-  boot(3);
+  cut_between({last}, near);
+  replace_disk(last);
+  rig.computers[last].disk.restore({});
+  mend_between({last}, rest);
+  boot(last);
   for (int count = 0; count < 40; ++count, rig.run_for(500 * kMillisecond))
     expect_not_missed(*worker, 0);
 }
 
 TEST_P(NewcomerAmongFew, TheOriginalIsNotTakenInByAMachineThatHasLostItsDisk) {
   publish_and_wait(0, "old");
-  Computer& clone = start_clone();
+  Computer& clone = start_clone({3});
   const auto worker = publish_on(clone, 0);
-  rest.erase(3);
   const std::set<std::size_t> near{1, 2, clone.index()};
-  cut_between({3}, rest);
-  mend_between({3}, near);
   const StateWriter& state = worker->endpoint().state();
   ASSERT_TRUE(rig.run_until([&] { return state.is_copied(state.published()); }, 10 * kSecond));
 

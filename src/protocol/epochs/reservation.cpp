@@ -134,7 +134,7 @@ void Reservation::vote(Link& link, std::uint64_t era) {
   if (const Floor floor = floors_.of(link.peer); floor.era != era || floor.copy != copy) {
     return answer(link, era, Verdict::too_low);
   }
-  if (stored_version_ == floors_.version()) return answer(link, era, Verdict::recorded);
+  if (floors_.saved_version() == floors_.version()) return answer(link, era, Verdict::recorded);
   const auto earlier = std::ranges::find(pending_votes_, link.id, &PendingVote::link);
   if (earlier == pending_votes_.end()) {
     pending_votes_.push_back({link.id, era, floors_.version()});
@@ -207,7 +207,6 @@ void Reservation::on_stored(const Result<>& result) {
     context_.warn(result.error().message());
     return;
   }
-  stored_version_ = version;
   floors_.note_saved(version);
   std::erase_if(pending_votes_, [&](const PendingVote& pending) {
     Link* link = links_.find(pending.link);
@@ -259,7 +258,7 @@ void Reservation::advance() {
     has_gathered_ = true;
     wanted_ ? propose() : finish();
   }
-  if (step_ == Step::storing && stored_version_ >= proposal_version_) {
+  if (step_ == Step::storing && floors_.saved_version() >= proposal_version_) {
     step_ = Step::asking;
     contact_peers();
   }
@@ -288,7 +287,7 @@ void Reservation::tick() {
   advance();
   // A machine that has booted saves no state until others have that on their disks.
   const bool is_urgent = context_.ready() && tried_version_ < floors_.version_of_boots();
-  if (stored_version_ != floors_.version() &&
+  if (floors_.saved_version() != floors_.version() &&
       (is_urgent || context_.now - stored_at_ > kBackgroundStoreInterval)) {
     store();
   }

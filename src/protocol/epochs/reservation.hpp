@@ -90,7 +90,6 @@ class Reservation {
   std::vector<PendingVote> pending_votes_;
   std::uint64_t storing_version_ = 0;  // 0 while the disk is idle.
   std::uint64_t tried_version_ = 0;
-  std::uint64_t stored_version_ = 0;
   Time stored_at_ = 0;
   bool floors_rose_ = false;
   Time floors_spread_at_ = 0;

@@ -7,6 +7,8 @@ namespace {
 
 // A machine that lacks the fleet file is asked again this often.
 constexpr Time kAskAgainAfter = 500 * kMillisecond;
+// A machine that is still heard this long after a boot was noted here has heard of it too.
+constexpr Time kSpreadTime = 100 * kMillisecond;
 
 }  // namespace
 
@@ -129,12 +131,12 @@ void TakenNotices::on_notice(MachineId machine, Reader& in) {
 
 // With a pledge, this machine's successor can catch up without meeting those that it shuns. So some
 // other machine must hear of the boot too.
-bool TakenNotices::would_be_remembered(MachineId machine) const {
+bool TakenNotices::would_be_remembered(MachineId machine, Time noted_at) const {
   const MachineBits& shunned = context_.view.header->dealings.shunned;
   bool shuns_any = false;
   for (const MachineEntry& other : context_.fleet.machines) {
     if (other.retired || other.id == context_.self || other.id == machine) continue;
-    if (!shunned.has(other.id) && routes_.hops(other.id) != 0) return true;
+    if (!shunned.has(other.id) && roster_.heard_at(other.id) >= noted_at + kSpreadTime) return true;
     shuns_any |= shunned.has(other.id);
   }
   return !shuns_any;
@@ -148,11 +150,13 @@ bool TakenNotices::is_ready(MachineId machine, Owed& owed) {
       return false;
     }
     owed.floors_version = floors_.version_of_boots();
+    owed.noted_at = context_.now;
   }
   // The original counts this machine as heard for a while after they have parted.
   const Time parted_at = std::max(entry_for(last_agent_heard_at_, machine),
                                   floors_.boots(machine) > 1 ? context_.started_at : 0);
-  return floors_.saved_version() >= owed.floors_version && would_be_remembered(machine) &&
+  return floors_.saved_version() >= owed.floors_version &&
+         would_be_remembered(machine, owed.noted_at) &&
          (parted_at == 0 || context_.now - parted_at >= kHeardWithin);
 }
 

@@ -84,9 +84,10 @@ class TakenNotices {
     std::uint64_t epoch = 0;  // 0 if the boot is known already.
     bool has_moves = false;
     std::uint64_t floors_version = 0;  // One that has the boot; 0 until there is one.
+    Time noted_at = 0;
   };
 
-  [[nodiscard]] bool would_be_remembered(MachineId machine) const;
+  [[nodiscard]] bool would_be_remembered(MachineId machine, Time noted_at) const;
   bool is_ready(MachineId machine, Owed& owed);
 
   Context& context_;

@@ -12,6 +12,10 @@ constexpr Time kWaitPerMachine = 20 * kMillisecond;
 // One answer ends the shunning of a machine that is back.
 constexpr std::size_t kToldOfReturn = 3;
 
+constexpr unsigned kStands = 1;
+// Its word ends no pledge, since the original could still hold that.
+constexpr unsigned kMayBeClone = 2;
+
 }  // namespace
 
 void put_stays(Buffer& out, std::span<const Stay> stays) {
@@ -139,12 +143,14 @@ Requester::Written OwnPledge::write(const Request& /*request*/, Session& session
 
 void OwnPledge::on_taken(MachineId machine, Reader& in) {
   const std::uint64_t number = in.varint();
-  const bool stands = in.byte() != 0;
+  const unsigned flags = in.byte();
+  const bool stands = (flags & kStands) != 0;
   // A pledge that names that machine could stand without its word.
   if (!in.ok() || shunned().has(machine)) return;
   const std::size_t lifted = std::erase_if(returned_, [&](const auto& entry) {
-    if (entry.second <= number) shunned().remove(entry.first);
-    return entry.second <= number;
+    const bool is_lifted = entry.second <= number && (flags & kMayBeClone) == 0;
+    if (is_lifted) shunned().remove(entry.first);
+    return is_lifted;
   });
   holders_.erase(machine);
   if (stands && number >= revised_in_) holders_.insert(machine);
@@ -197,7 +203,8 @@ bool HeldPledges::fill(Session& session) {
   if (!session.has_room(lane)) return true;
   put_record(lane.out, Record::pledge_taken, [&] {
     lane.out.varint(owed->second.first);
-    lane.out.byte(owed->second.second ? 1 : 0);
+    lane.out.byte((owed->second.second ? kStands : 0) |
+                  (context_.view.header->dealings.is_boot_known ? 0 : kMayBeClone));
   });
   owed_.erase(owed);
   return false;

@@ -10,7 +10,7 @@ s/name\.base == last_base_/(& || PLANTED("skip_from_any_base"))/
 s/timestamp_ = piece\.timestamp;/if (PLANTED("no_offset_check") \&\& held_.empty() \&\& piece.offset > received_) start_ = received_ = piece.offset;\n&/
 
 # in protocol/epochs/reservation.cpp
-s/stored_version_ >= proposal_version_/(& || PLANTED("number_before_sync"))/
+s/floors_\.saved_version\(\) >= proposal_version_/(& || PLANTED("number_before_sync"))/
 s/if \(wall_clock < kEraZero/& || PLANTED("no_clock_floor")/
 
 # in protocol/channels/inbound.cpp
@@ -107,6 +107,12 @@ s/exchange_\.roster\.end_earlier_boots/if (!PLANTED("boot_unnoticed")) &/
 
 # in protocol/state/keeper_feed.cpp
 s/if \(keeper == subject\) return;/if (keeper == subject || (PLANTED("never_lets_go") \&\& !read({keeper, subject}).kept.stamp.known())) return;/
+
+# in protocol/state/vetting.cpp
+s/return covers\(lookups_/return PLANTED("no_vetting") || covers(lookups_/
+
+# in protocol/state/notices.cpp
+s/if \(lack_boot == 0/& || PLANTED("no_notice")/
 
 # in protocol/state/publications.cpp
 s/stamp <= taken \|\|/stamp <= taken || (PLANTED("first_version_only") \&\& taken.known()) ||/
