@@ -41,9 +41,8 @@ void Sessions::review_modes() {
   const auto hops = [&](MachineId machine) { return routes_.hops(machine); };
   modes_.review(routes_.machine_limit(), hops, context_.now);
   const bool is_cpu_ample = context_.policy.affordable_frames > 2 * context_.policy.assured_frames;
-  // A machine that is catching up is strained by that alone, and relays for nobody.
-  pace_.review(is_cpu_ample ? 0 : modes_.resuming(), timing_.is_strained() && !modes_.is_behind(),
-               context_.now, timing_.tuning);
+  pace_.review(is_cpu_ample ? 0 : modes_.resuming(), timing_.is_strained(), context_.now,
+               timing_.tuning);
   if (modes_.is_behind()) routes_.note_behind();
 }
 
