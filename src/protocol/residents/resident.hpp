@@ -12,6 +12,13 @@
 
 namespace hearsay {
 
+// How far the agent has taken in what a worker holds and publishes.
+struct SeenState {
+  std::optional<std::uint64_t> changes;  // Empty until this agent has looked at every hold.
+  std::array<Stamp, 2> taken;            // From each buffer.
+  Stamp untaken;                         // The newest version that found no room in the store.
+};
+
 class Resident {
  public:
   Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch, bool fresh);
@@ -87,6 +94,8 @@ class Resident {
   // Kept by `SlowMessages`.
   double lately_read = 0;
   SlownessRecord slowness;
+  // Kept by `Publications`.
+  SeenState seen;
 
  private:
   bool add_contact(WorkerId sender);

@@ -8,7 +8,7 @@ void Publications::take(Resident& resident, std::size_t index) {
   const Stamp stamp = publication.stamp;
   const std::uint64_t length = publication.length;
   const std::uint64_t checksum = publication.checksum;
-  Seen& seen = entry_for(seen_, resident.id);
+  SeenState& seen = resident.seen;
   Stamp& taken = seen.taken[index];
   if (!context_.plan.geometry.state.has_buffers || sequence % 2 != 0 || stamp <= taken ||
       stamp.incarnation > resident.permit().incarnation || !stamp.known() ||
@@ -44,20 +44,11 @@ void Publications::take_versions(Resident& resident) {
   take(resident, 1 - first);
 }
 
-void Publications::adopt(Resident& resident) {
-  const Mailbox& mailbox = resident.mailbox;
-  const bool has_buffers = context_.plan.geometry.state.has_buffers;
-  entry_for(seen_, resident.id) = {.mailbox = mailbox.header};
-  mailbox.header->state.has_buffers.store(has_buffers);
-  if (!has_buffers) context_.host.release({mailbox.published(0), mailbox.published(2)});
-}
-
 void Publications::poll() {
   for (const auto& resident : residents_) {
-    if (entry_for(seen_, resident->id).mailbox != resident->mailbox.header) adopt(*resident);
     StateHeader& header = resident->mailbox.header->state;
     const std::uint64_t changes = header.changes.load(std::memory_order_acquire);
-    const auto before = std::exchange(entry_for(seen_, resident->id).changes, changes);
+    const auto before = std::exchange(resident->seen.changes, changes);
     if (before == changes) continue;
     // The last agent may have died with marks in hand.
     for (std::size_t subject = 0; !before && changes != 0 && subject < context_.columns;
@@ -75,8 +66,7 @@ void Publications::poll() {
 
 bool Publications::is_behind() const {
   return std::ranges::any_of(residents_, [&](const auto& resident) {
-    return resident->id >= seen_.size() ||
-           seen_[resident->id].changes != resident->mailbox.header->state.changes.load();
+    return resident->seen.changes != resident->mailbox.header->state.changes.load();
   });
 }
 
@@ -88,7 +78,7 @@ void Publications::retry() {
   // The mailboxes may still have what the disk has lost.
   const bool has_lost = std::exchange(losses_, store_.losses()) != store_.losses();
   for (const auto& resident : residents_) {
-    Seen& seen = entry_for(seen_, resident->id);
+    SeenState& seen = resident->seen;
     if (has_lost) seen.taken = {};
     if (has_lost || seen.untaken.known()) take_versions(*resident);
   }
@@ -111,8 +101,8 @@ bool Publications::is_latest(WorkerId subject, Stamp stamp) const {
   // A worker that has been away and come back finds its old mailbox, with the old incarnation.
   return resident != nullptr && resident->permit().hosted && stamp.known() &&
          stamp.incarnation >> kMovesShift == resident->permit().moves &&
-         stamp.incarnation == resident->permit().incarnation && subject < seen_.size() &&
-         stamp == std::ranges::max(seen_[subject].taken);
+         stamp.incarnation == resident->permit().incarnation &&
+         stamp == std::ranges::max(resident->seen.taken);
 }
 
 }  // namespace hearsay

@@ -27,8 +27,8 @@ class Publications {
 
   // The subject's newest version that waits in its mailbox for room in the store, if any.
   [[nodiscard]] Stamp untaken(WorkerId subject) const {
-    const bool is_here = subject < seen_.size() && residents_.find(subject) != nullptr;
-    return is_here ? seen_[subject].untaken : Stamp{};
+    const Resident* resident = residents_.find(subject);
+    return resident != nullptr ? resident->seen.untaken : Stamp{};
   }
   // Whether the subject's last incarnation ran here, and published no version after this one.
   [[nodiscard]] bool is_latest(WorkerId subject, Stamp stamp) const;
@@ -36,14 +36,6 @@ class Publications {
   [[nodiscard]] Stamp last_of(WorkerId subject, Incarnation incarnation) const;
 
  private:
-  struct Seen {
-    std::optional<std::uint64_t> changes;  // Empty until this agent has looked at every hold.
-    std::array<Stamp, 2> taken;            // From each buffer.
-    Stamp untaken;
-    const MailboxHeader* mailbox = nullptr;
-  };
-
-  void adopt(Resident& resident);
   void take(Resident& resident, std::size_t index);
   void take_versions(Resident& resident);
 
@@ -52,7 +44,6 @@ class Publications {
   Store& store_;
   Replication& replication_;
   KeeperFeed& claims_;
-  std::vector<Seen> seen_;  // By worker id.
   std::uint64_t losses_ = 0;
   std::vector<std::byte> scratch_;
 };
