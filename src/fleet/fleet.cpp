@@ -13,6 +13,8 @@ constexpr std::size_t kMaxNameLength = 63;
 
 template <class Entry>
 const Entry* find_by_id(const std::vector<Entry>& entries, std::uint16_t id) {
+  // Ids seldom have gaps, and a search among thousands misses the cache at most of its steps.
+  if (id < entries.size() && entries[id].id == id) return &entries[id];
   const auto found = std::ranges::lower_bound(entries, id, {}, &Entry::id);
   return found != entries.end() && found->id == id ? &*found : nullptr;
 }

@@ -1,5 +1,7 @@
 #include "protocol/gossip/feed.hpp"
 
+#include "base/prefetch.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -131,6 +133,11 @@ void Feed::review(MachineId machine) {
   const Origin& origin = origins_[machine];
   lacks_any_[machine] = origin.whole < origin.head || origin.is_paging;
   if (!lacks_any_[machine]) show(machine, origin.told_until);
+}
+
+void Feed::expect(MachineId machine) const {
+  if (machine < origins_.size()) prefetch(&origins_[machine]);
+  prefetch_to_write(&context_.view.header->feeds[machine], 1);
 }
 
 void Feed::take(const Source& source, Reader& in) {

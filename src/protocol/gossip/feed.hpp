@@ -20,6 +20,7 @@ namespace hearsay {
 class Feed : public BulletinPart, Repairable {
  public:
   void put(bool is_regular, Buffer& out) final;
+  void expect(MachineId machine) const final;
   void take(const Source& source, Reader& in) final;
   // Asks for what is lacking. Call each tick.
   void repair();

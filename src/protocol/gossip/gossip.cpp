@@ -120,6 +120,8 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
   const unsigned flags = in.byte();
   if (source.edition.sequence == 0) in.fail();
   if (!in.ok() || source.machine == context_.self) return;
+  // A machine's entries in every table have left the cache since its last bulletin.
+  for (const Topic topic : kOrder) parts_[index_of(topic)]->expect(source.machine);
   // An audience that only a later version knows has no subscribers here, so all must get it.
   const std::size_t number = flags >> kAudienceShift;
   const auto audience = static_cast<Audience>(number < kAudiences ? number : 0);

@@ -4,6 +4,7 @@
 // one. Their difference serves for all else that the origin says, by whatever way it comes.
 #pragma once
 
+#include "base/prefetch.hpp"
 #include "protocol/common/context.hpp"
 
 namespace hearsay {
@@ -16,6 +17,9 @@ inline Time take_clock(Reader& in) { return take_age(in); }
 
 class OriginClocks {
  public:
+  void expect(MachineId machine) const {
+    if (machine < clocks_.size()) prefetch(&clocks_[machine]);
+  }
   void note(MachineId machine, std::uint64_t epoch, Time there, Time here) {
     entry_for(clocks_, machine) = {epoch, here - there - kMillisecond};
   }

@@ -74,12 +74,18 @@ bool SignsOfLife::read_signs(const Life& heading, Reader signs) {
         take_signs(ahead, heading.machine_heard_at, life), context_.columns - 1);
     roster_.expect(worker);
     prefetch_to_write(&context_.view.vitals(worker), 1);
+    prefetch_to_write(&context_.view.heard(worker), 1);
   }
   while (!signs.empty()) {
     const WorkerId worker = take_signs(signs, heading.machine_heard_at, life);
     if (!signs.ok() || worker >= context_.columns || !roster_.renew(worker, life)) return false;
   }
   return true;
+}
+
+void SignsOfLife::expect(MachineId machine) const {
+  if (machine < origins_.size()) prefetch(&origins_[machine]);
+  clocks_.expect(machine);
 }
 
 // A machine counts as heard only once it has said who lives, or answers turn reliable too soon.

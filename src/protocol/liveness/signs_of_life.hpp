@@ -23,6 +23,7 @@ class SignsOfLife final : public BulletinPart {
         clocks_(clocks) {}
 
   void put(bool is_regular, Buffer& out) override;
+  void expect(MachineId machine) const override;
   void take(const Source& source, Reader& in) override;
 
  private:
