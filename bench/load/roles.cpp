@@ -120,6 +120,8 @@ class Player {
 
   void carry_load() {
     while ((running() || send_is_due()) && !board_.finished()) take_turn(board_.end());
+    courier_.read_clock();
+    note_if_held_up(0s);  // The run may have finished meanwhile.
     // A worker that never caught up must not look better for it.
     while (next_time() < board_.end()) {
       const Send send = take_send();
