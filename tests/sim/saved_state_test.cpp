@@ -213,6 +213,29 @@ TEST_F(SavedOnTwo, AddedMachinesDoNotCatchUpBeforeTheFirstTwoKnowOfThem) {
   EXPECT_EQ(fetch(2, 0).stamp, stamp);
 }
 
+TEST_F(Saved, AMachineThatIsAddedDuringASurveyIsNotTakenToHaveAnswered) {
+  constexpr std::size_t kAsker = 3;
+  Fleet fleet = rig.computers[0].fleet;
+  fleet.machines.push_back(make_machine(kMachines));
+  fleet.machines.back().zone = "z3";
+  ASSERT_TRUE(rig.add_computer(kMachines, fleet).start_agent());
+  for (Computer& computer : rig.computers) {
+    if (computer.index() != kAsker) computer.install(fleet);
+  }
+  rig.run_for(5 * kSecond);
+  publish_and_wait(5, "precious");
+  const std::set<std::size_t> keepers = keeping();
+  ASSERT_TRUE(keepers.contains(kMachines) && !keepers.contains(kAsker) && !keepers.contains(2));
+  for (const std::size_t machine : keepers) rig.computers[machine].kill_agent();
+  rig.run_for(2 * kSecond);
+  rig.computers[2].pause_agent(true);
+  FetchProcess process(rig.computers[kAsker], std::array{WorkerId{5}}, 0);
+  ASSERT_FALSE(rig.run_until([&] { return process.poll().has_value(); }, 100 * kMillisecond));
+  rig.computers[kAsker].install(fleet);
+  rig.computers[2].pause_agent(false);
+  EXPECT_TRUE(drain(process).at(0).out_of_reach);
+}
+
 // Their workers move to the heir, and every other machine is a witness.
 Fleet with_retired(Fleet fleet, const std::set<std::size_t>& retired, std::size_t heir) {
   for (MachineEntry& machine : fleet.machines) {

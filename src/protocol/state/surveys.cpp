@@ -157,7 +157,11 @@ void Surveys::judge(Survey& survey) const {
 
 void Surveys::finish() {
   Survey survey = *std::exchange(running_, std::nullopt);
-  if (!has_copy_moved_) {
+  // A machine that was added meanwhile has not been asked.
+  const auto is_unasked = [&](const MachineEntry& machine) {
+    return machine.id >= standings_.size() || standings_[machine.id] == Standing::unasked;
+  };
+  if (!has_copy_moved_ && std::ranges::none_of(context_.fleet.machines, is_unasked)) {
     judge(survey);
     if (survey.is_conclusive && survey.are_files_alike && !is_any_copy_lacking_)
       written_off_ = std::max(written_off_, retired_at_start_);
