@@ -1,6 +1,7 @@
 // Promise 8: a version whose publisher was told that it has its copies is not lost.
 #include "protocol/state/placement.hpp"
 #include "sim/checks/states.hpp"
+#include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -96,7 +97,16 @@ void States::require_survivors(const Fleet& fleet) {
   check_snapshot(fleet, false);
 }
 
-void States::check_snapshot(const Fleet& fleet, bool may_be_unsure) {
+void States::notice_damage(const Computer& computer) {
+  const std::uint64_t count = computer.agent()->metrics().copies_damaged;
+  if (count != 0 && std::exchange(damaged_[computer.index()], count) != count)
+    damage_found_at_ = timeline_.now();
+}
+
+// Damage shows only when a copy is read, which this snapshot may be the first to do. That copy must
+// then be made again within a second.
+void States::check_snapshot(const Fleet& fleet, bool may_be_unsure, int repeats) {
+  bool is_mending = false;
   const auto is_member = [&](const Computer& computer) {
     return computer.serving() && !fleet.machine(computer.machine())->retired;
   };
@@ -112,8 +122,11 @@ void States::check_snapshot(const Fleet& fleet, bool may_be_unsure) {
     check_fetched(*asker, fetch, state);
     if (state.out_of_reach && !may_be_unsure)
       violate("lost state", "w{} is out of reach at peace", state.worker);
-    if (state.stamp.known() && state.copies < wanted)
-      violate("copies", "w{} at {} has {} copies", state.worker, state.stamp, state.copies);
+    if (state.stamp.known() && state.copies < wanted) {
+      is_mending = repeats != 0 && timeline_.now() - damage_found_at_ < kSecond;
+      if (!is_mending)
+        violate("copies", "w{} at {} has {} copies", state.worker, state.stamp, state.copies);
+    }
     for (const auto& [stamp, version] : versions_[state.worker]) {
       if (!must_survive(version)) continue;
       ++tally_.survivors;
@@ -128,6 +141,9 @@ void States::check_snapshot(const Fleet& fleet, bool may_be_unsure) {
   };
   if (!timeline_.run_until(is_done, kRecovery, 5 * kMillisecond))
     violate("no progress", "a snapshot on c{} does not end", asker->index());
+  if (!is_mending) return;
+  timeline_.run_for(kSecond);
+  check_snapshot(fleet, may_be_unsure, repeats - 1);
 }
 
 }  // namespace hearsay::sim

@@ -36,6 +36,8 @@ class States {
   // From now on, observers fetch and ask for keepers, until `stop_fetching`.
   void keep_fetching();
   void stop_fetching() { stopped_ = true; }
+  // After each step of its agent.
+  void notice_damage(const Computer& computer);
   // Takes a snapshot of a fleet that has been at peace, and requires all that must have survived.
   void require_survivors(const Fleet& fleet);
 
@@ -65,7 +67,7 @@ class States {
   void begin_fetch(Computer& computer);
   void check_fetched(const Computer& computer, const Fetch& fetch, const State& state);
   void check_nothing_missed(const Computer& asker, const Fetch& fetch, const State& state);
-  void check_snapshot(const Fleet& fleet, bool may_be_unsure);
+  void check_snapshot(const Fleet& fleet, bool may_be_unsure, int repeats = 3);
   [[nodiscard]] std::size_t disks_lost_since(Time instant) const;
   [[nodiscard]] bool must_survive(const Version& version) const;
 
@@ -84,6 +86,9 @@ class States {
       named_;  // The last rise that each was told of.
   std::set<const Lifetime*> told_of_cuts_;
   bool stopped_ = false;
+  std::map<std::size_t, std::uint64_t>
+      damaged_;  // By computer: the copies that its agent found so.
+  Time damage_found_at_ = kLongAgo;
 };
 
 }  // namespace hearsay::sim
