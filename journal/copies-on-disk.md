@@ -146,6 +146,7 @@ What else had to hold:
 - **A taker can lose its disk,** and then go over to the original. So a machine that has heard no majority counts only those that have not booted since, or have caught up. Until then it is unaccounted for in surveys, and a fetch gives it 300 ms to settle that.
   This alone made one reboot among four machines, with another dead, leave every fetch unsure. A fleet of four therefore pledges for a single absence. Among three nothing can help, but nothing can be saved then either.
 - **A pledge lets a machine catch up without meeting those it shuns,** who may be the only others to know. So it takes no notice while it hears only them. A test of that found that the clone's word could end the pledge while the original still held it, so a machine's word now counts only once its boot is known.
+  That deadlocked three machines that were left after a retirement, in 7 of 500 seeds, so a pledge now needs two holders. A machine that hears only those it shuns and one that has booted still waits, until another is back or retired.
 - **A floor does not say whether that copy ran.** A machine that finds a later one of its own gives notice again, and vouches only while at most one other is away.
 - **An old home may never be cut off.** The notice of a move goes to it too, and it stops vouching until it has the file.
 

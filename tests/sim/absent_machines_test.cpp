@@ -367,6 +367,21 @@ TEST_F(FourMachines, OneCanRebootAndSaveWhileAnotherIsAway) {
   publish_and_wait(0, "with the three that are left");
 }
 
+// m2 shuns m3, and only m1 is left to hold that pledge, whose boot m2 cannot yet take notice of.
+TEST_F(FourMachines, ThoseLeftAfterARetirementSaveAgainThoughTheyHadPledged) {
+  cut_power(3);
+  rig.run_for(3 * kSecond);
+  for (const std::size_t machine : {0, 1}) cut_power(machine);
+  Fleet fleet = rig.computers[2].fleet;
+  fleet.machines[0].retired = fleet.workers[0].retired = true;
+  fleet.machines[0].witness = false;
+  fleet.machines[3].witness = true;
+  install(fleet);
+  for (const std::size_t machine : {1, 3}) boot(machine);
+  publish(2, "with the three that are left");
+  EXPECT_TRUE(is_copied_within(2, 15 * kSecond));
+}
+
 TEST(Notice, MachinesThatHaveNeverStartedAreNotWaitedFor) {
   Fleet fleet = make_fleet(12, 1);
   for (MachineEntry& machine : fleet.machines) machine.witness = machine.id < 5;

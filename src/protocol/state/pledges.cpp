@@ -86,11 +86,11 @@ void OwnPledge::tick(bool is_caught_up, const std::function<std::vector<Stay>()>
   std::vector<MachineId> absent;
   bool is_all_named = true;
   bool is_overdue = false;
-  bool can_be_held = false;
+  std::size_t may_hold = 0;
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (machine.id == context_.self) continue;
     const bool is_shunned = shunned().has(machine.id);
-    can_be_held |= !is_shunned && !machine.retired;
+    may_hold += is_shunned || machine.retired ? 0 : 1;
     if (placement_.is_reachable(machine.id)) {
       is_shunned ? note_return(machine.id) : others.push_back(machine.id);
     } else if (!placement_.is_present(machine.id) && matters_(machine.id)) {
@@ -100,8 +100,7 @@ void OwnPledge::tick(bool is_caught_up, const std::function<std::vector<Stay>()>
       is_overdue |= placement_.absent_for(machine.id) >= wait;
     }
   }
-  // A pledge stands only on the word of machines that are still in the fleet.
-  if (!can_be_held) {
+  if (may_hold < kFewestHolders) {
     for (const auto& [machine, number] : std::exchange(returned_, {})) shunned().remove(machine);
   }
   // In a fleet of four, the two that would be left are no majority, so each could have a clone.

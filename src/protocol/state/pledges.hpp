@@ -30,6 +30,10 @@ std::vector<Stay> take_stays(Reader& in);
 // A hash that does not depend on their order, and is 0 for none.
 std::uint64_t sum_of(std::span<const Stay> stays);
 
+// A pledge stands only on the word of so many machines that are still in the fleet. One alone might
+// have a clone, whose word could never end it.
+inline constexpr std::size_t kFewestHolders = 2;
+
 struct Pledge {
   std::vector<MachineId> absent;
   std::vector<Stay> whole;  // Its own workers of which the machine had every saved version.

@@ -105,7 +105,7 @@ bool Surveys::does_pledge_cover(std::span<const MachineId> missing) const {
     witnesses_heard += machine.witness && has_answered ? 1 : 0;
   }
   // Otherwise this machine could have booted once more in between, with votes that nobody reports.
-  return members != 0 && (!is_pledge_inherited_ || 2 * witnesses_heard >= witnesses);
+  return members >= kFewestHolders && (!is_pledge_inherited_ || 2 * witnesses_heard >= witnesses);
 }
 
 void Surveys::judge(Survey& survey) const {
