@@ -121,14 +121,14 @@ class ScriptedPeer : public testing::Test {
     say(record(13, Var{1}, Var{kEpoch}, Var{kRun}, Var{sequence}, clock(), form, rest...));
   }
 
-  void say_in_session(const Buffer& records, U8 flags = 0) {
+  Buffer segment(const Buffer& records, U8 flags = 0) {
     const Identity own = host.identity();
     const Buffer ends = fields(kEpoch, kRun, kCopy, own.epoch, own.run, own.copy);
     const std::uint64_t tag = XXH3_64bits(ends.bytes().data(), ends.size());
-    say(record(8, U16{1}, U16{0}, U8{1}, flags, tag, Var{generation_}, U8{2 * 2}, Var{0}, Var{8},
-               std::uint32_t{77}, Var{offset}, records));
-    offset += records.size();
+    return record(8, U16{1}, U16{0}, U8{1}, flags, tag, Var{generation_}, U8{2 * 2}, Var{0}, Var{8},
+                  std::uint32_t{77}, Var{std::exchange(offset, offset + records.size())}, records);
   }
+  void say_in_session(const Buffer& records, U8 flags = 0) { say(segment(records, flags)); }
 
   void start_session_again() {
     ++generation_;
@@ -217,6 +217,18 @@ TEST_F(ScriptedPeer, AnEarlyPieceIsKeptAndAcknowledgedAsARange) {
   say_in_session(first);
   for (const std::uint64_t number : {1, 2})
     EXPECT_EQ(host.worker->try_receive(host.now).value().id.number, number);
+}
+
+TEST_F(ScriptedPeer, SlicesMakeUpSegmentsAndNothingElse) {
+  join();
+  const Buffer whole = segment(run(1, 4, step(0, 1), step(0, 1), Var{2}, "hi"));
+  say(record(14, as_text(whole.bytes().first(10))));
+  say(bulletin(2, section(4, life())));
+  EXPECT_FALSE(host.worker->try_receive(host.now));
+  say(record(14, as_text(whole.bytes().subspan(10))));
+  EXPECT_EQ(as_text(host.worker->try_receive(host.now).value().payload), "hi");
+  say(record(14, record(14)));
+  meant_to_be_malformed = 1;
 }
 
 TEST_F(ScriptedPeer, AMachineRowStandsInForADifference) {
