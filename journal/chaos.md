@@ -139,7 +139,14 @@ One false alarm of the checker was once noted for `one` with seed 187008, withou
 Under AddressSanitizer, `chaos.short` once failed `progress`: a worker closed 0.1 s before the heal and never started again. The heal sent SIGCONT to every process. That discards a pending SIGSTOP, and
 LeakSanitizer's check at exit waits for one. An empty program under a stream of SIGCONT hung in 23 of 25 runs, and in none without. The heal now wakes only the processes that were paused.
 
-## Open: `grid-changes` on a loaded host
+## Slow restarts on a loaded host
 
-At `0811833`, with a load of 19 to 72 on 32 cores, 26 of 27 variants passed. `grid-changes` held 23 messages for over a second, and listed living workers 1,397 times, always as `machine_unheard`. The proxy had stalled for 746 ms, and
-two agents took 2.4 and 2.6 s to restart. Alone, the same seed passed. But the variant has missed a limit in four of five runs on a loaded host, and we do not know where those restarts spent their time.
+On a host that was also building, `grid-changes` listed living workers as `machine_unheard` in four runs of five, and two agents took 2.4 and 2.6 s to restart. We had blamed the CPU. But with a load of over 1,000,
+no restart took 0.9 s: 0.25 to stop, up to 0.4 before the driver started it, and up to 0.25 to listen. Slow syncs, from a preloaded library, showed two causes.
+
+| Slowed | Before | Change | Now |
+|---|---|---|---|
+| The driver's syncs, by 50 ms | Restarts of up to 4.2 s, and 1,539 false listings | It synced every machine's fleet and key files in the loop that restarts agents, and no longer does | 0.5 s, and none |
+| The agents', by 700 ms | 435 false listings | A stopping agent fell silent, and then waited for its last sync with the locks held. It now begins no more work on the disk, and serves until that has ended | None |
+
+Which of the two struck in the first runs is not known. The agent also synced the list of names in its run folder, on its loop, which matters only if that folder is on a disk.

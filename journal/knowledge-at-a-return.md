@@ -25,6 +25,20 @@ The nomination has no test of its own. Copies rose only by half, from 0.26 MB a 
 **The 17 s was most likely no age.** The benchmark scores an answer by the last time that the row was as low, and a dropped row by the start of the run. That is right, and is unchanged.
 It took 216 simulated machines to drop a row: with 64 there were too few mixtures. We had guessed that the arena was short of slots, but it was short of highs.
 
+## Where the CPU goes
+
+We sampled the agents that stayed up in `fleet_waits measured=1`, with 125 machines of 32 workers, by half seconds. When a third came back at one instant, the first took 2.4 times the calm CPU, and the next three 1.5 to 2.
+
+| Work | Share of that first half second |
+|---|---|
+| Rows and their highs, as 1,300 incarnations change | About a fifth |
+| Scans of the 43,000 waiting channels: reviews, each restart, and the status after each change of links | 13% |
+| Gathering the readers of restarted subjects | 7%, and 17% two seconds later |
+| Scheduling and writing backlogs, beyond the calm cost | Under 5% |
+
+Gathering looks at three records for each resident, all out of the cache. It also runs at the loss. With those loads overlapped, its share fell from 12 to 20% to 7 to 10%, on 66 machines.
+It goes on until every resident has read the successor, which takes half a minute. Looking only at the resident that has just read would end most of the rest.
+
 ## One receiver far behind
 
 With ticks, one machine of 500 fell 9 to 12 s behind. We stalled a simulated one for 2 s, which had 2,000 senders and no CPU to spare. Its real CPU time is charged, so runs differ. It is offered 24,600 messages a second.
@@ -43,6 +57,6 @@ We had suspected a loop of missed bases. They come in one burst after the stall 
 
 ## Still open
 
-- At the loss, `freshest` lags by up to 380 ms for 0.8 s. A nominee or a relay of its preview is dead, and the next nomination is an interval later. A change of routes can lose previews in the same way.
+- The scans of waiting channels, above.
 - At the loss rows are up to 1.4 s old, and at the return 1.2. A second source of landmarks that always stands by would help the first.
 - The few fetches that failed on real machines were not reproduced. A random third has all three copies of one version in 27.

@@ -72,8 +72,27 @@ We spent a while on the lanes to win back the first seconds of the overload. A l
 links each changed nothing. The cause was that every pair opened a direct link as its rate rose, so that 169 connections shared a queue of 83 packets.
 
 At 4.8 Mbit/s nothing fails, and about 850 messages arrive in 4 s, as before. But the longest time for which a machine goes unheard is 9 s, against 5.7.
-At 256 kbit/s, the start of a large message still leaves its machine unheard for over a second in most runs. A first window of 16 KB, with pieces of half the link's window, did not help
-(three runs of three), and was not kept. Our guess is that any window that doubles overfills that link's queue once, and TCP then stalls.
+
+## Signs of life behind a large message
+
+While 1 MB crossed 256 kbit/s, the far side's workers went unheard for up to 4.4 s. A first window of 16 KB, with pieces of half the link's window, had not helped. We had guessed that TCP
+overfilled the link's queue and stalled. That was wrong: `ss` showed no loss and about five packets in flight, with up to 120 KB unsent in the kernel. There were three causes.
+
+- A window starts at 64 KB and doubled on the first answer, which a token bucket had let through at once. It also grows back to 64 KB while unused.
+- No segment could be interrupted, and one of 32 KB takes a second. So even with a settled window the silence was 1.4 to 1.7 s.
+- Up to 16 KB in flight counted as nearly empty, which is half a second here, and that raised the window's own target.
+
+| Option | Verdict |
+|---|---|
+| Ask the kernel what it has not sent, and write in small steps | Not built. TCP's pacing leaves bytes unsent on fast links too, and each step costs system calls |
+| Smaller pieces at the source | A source does not know its relays' links |
+| A **capacity** beside the window: the most that the link has carried in two round trips and 100 ms, from 8 KB | Cured this. But where heavy load and 10 to 200 ms of jitter began together, the 90th percentile was 2.1 and 2.4 s, against a limit of 0.4 |
+| **The same, but a short round trip is itself proof of capacity** | Kept. Up to a round trip of 2.3 ms it starts at 64 KB or more |
+
+Segments that exceed the capacity, or twice the window, go in slices, and other records pass between those. The longest silence is now 0.57 s on real agents, and mostly under 0.3.
+In `overloads bulk` it fell from 0.6, 1.0 and 2.0 s to 0.3, 0.5 and 0.7, and the other cases moved within their noise. We did not measure the capacity and the slices apart.
+
+A far link pays about three more round trips for its first large message. A link that is narrow behind a token bucket, with a round trip of 1 ms, would still be overfilled once.
 
 ## When messages fail
 
@@ -104,6 +123,26 @@ counters showed nothing, so we had it charge the CPU time that the agents' code 
 | The first three, on 36 machines of 32 workers, after a fifth was cut off for 5 s | 42 | 12 |
 | The fourth, on 150 one-core machines, after a third was cut off | 139 | 102 |
 | The same, after it lost power | 151 | 120 |
+
+### One pace for all
+
+Each lane's first window was a share by how many sessions were resuming when it began. Routes come back one by one, so the first few had whole windows, and the last had a twenty-fifth of one.
+All now take equal shares of one allowance, and a lane's congestion window is left alone. With the least window of 2 KB, 800 sessions had sent 16 MB a second, so a small share now waits longer between pieces.
+
+| `fleet_waits`, 125 machines at 16,000 messages a second, 6 s of fault | Normal after, s | The busiest healthy machine's first half second, MB |
+|---|---|---|
+| A fifth was cut off one way: a window each | 3.5 | 29 |
+| One pace | 3.5 | 17 |
+| A third had lost power: a window each | 3.5 | 22 |
+| One pace | 3.0 | 18 |
+
+So it mainly flattens the first burst. In the last two runs a few machines started over 2 s late, since a boot waits that long for a neighbour that does not answer.
+
+A machine that was cut off is strained by its own backlog, so we let it ignore its strain. On 66 machines that were 60% busy when calm, all was then normal after 5.0 s in place of 5.5.
+But the healthy pairs' worst p99 was 104 ms in place of 38, so we took that back.
+
+We had meant to give backlogs only the CPU that live traffic leaves. But [the profile of a return](knowledge-at-a-return.md#where-the-cpu-goes) has little of backlogs in it, and no simulated fleet showed the real ones' worst second of 250 to 600 ms.
+Even with agents that were 85% busy when calm, it was 118 ms. So that was not built, and the cause of the real figure is not known.
 
 ## Slow relays
 

@@ -42,6 +42,15 @@ The first answers about a busy worker lag by up to 0.6 s for the first quarter o
 
 With the view out of the cache, `freshest` went from 1.7 to 1.2 µs by fetching the keepers' table and the holders' lives ahead. Warm, it stayed at 0.3 to 0.4 µs. Skipping readers that are also holders, by comparing them first, was no faster.
 
-## Still open
+## Previews that are lost
 
-Previews are lost with their relays, so answers lag [when many machines fail](knowledge-at-a-return.md#still-open).
+A preview dies with its nominee or with any relay, and the next comes an interval later. So when a third of the fleet lost power, `freshest` lagged by up to 400 ms.
+
+| Option | Verdict |
+|---|---|
+| Nominate again if the nominee does not answer | Not built. It does nothing about relays |
+| Several nominees for each event, or several ways | Not built. It multiplies the claims, and is needed just when CPU is short |
+| **An asking machine names a worker of its own that knows a later event** | Chosen. Messages spread each event by all ways at once, so it costs no bytes |
+
+In `return_costs`, with 1,000 workers on 48 machines at 500 messages a second and intervals of 400 ms, the worst half second fell from 384 ms to 26. With 4,000 on 125 it is 38.
+Such a preview is not passed on, since every asker would send its own. It helps only as fast as knowledge spreads, and not on a machine with no busy workers.

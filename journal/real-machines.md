@@ -129,7 +129,7 @@ In the third run one receiver was seconds behind from 4 s before the loss, with 
 `239121f`, in three zones. `d4d7cd7` had a p99 of 12 s there under another driver, and 78,000 healthy messages failed. It did not run in turn. Now the p99 is 72 ms, the median machine is 44% busy, and none failed.
 A cycle of slots takes 30 ms, which is most of the p50 of 33. So the goal of 40 needs shorter cycles, and not less work.
 
-A scattered cut is the worst fault here. Nine seconds after the heal, the p99 of single seconds was still between 170 and 410 ms, with cycles of up to 60 ms. Our guess is that machines which were throttled keep their halved frames for too long.
+A scattered cut is the worst fault here. Nine seconds after the heal, the p99 of single seconds was still between 170 and 410 ms, with cycles of up to 60 ms. Machines that had been throttled [kept their halved frames](spending-cpu.md#how-long-caution-lasts).
 
 **The recorded run failed.** Of the 8,671 stalls that it listed, half were at twelve receivers, and every `unknown` was at one of five. The load gives 40 workers 15 times the usual traffic, which is 20,000 messages a second, and we take those for the slow ones.
 With ticks and a journal to write, one core has little left to work off 7 s of backlog. The same script passed on 64 machines, where rows are a twelfth as long. We had no counters from those agents, and no small reproduction.

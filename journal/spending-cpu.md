@@ -88,6 +88,21 @@ On 125 one-core machines with 8 workers, 0.1.2 had a p99 of 127, slots of 3.2 ms
 slots tied (48 and 47, against 56), and the shorter had the better p50. So a throttled machine halves its frames only above 55% busy.
 On two cores [that was a mistake](real-machines.md#wrong-guesses), and the rule now counts what is left idle.
 
+## How long caution lasts
+
+Halved frames and handicaps outlasted their causes by 10 s. Halving also began at 55% busy and ended only below 47%, on the assumption that it saves a seventh. So a machine that was half busy when calm, and had once been
+throttled during a surge, never got its frames back. On 1,000 real machines, cycles were still doubled 9 s after a heal.
+
+Both now last 250 ms longer than their cause, and four times as long with each relapse, up to 10 s. That bounds how often they change, so the second threshold is gone.
+These are 150 simulated one-core machines, 51% busy when calm, after a fifth was cut off one way. One run each.
+
+| Seconds after the heal | 2 | 3 | 4 | 10 |
+|---|---|---|---|---|
+| Machines with doubled cycles, before | 25 | 28 | 28 | 29 |
+| Now | 24 | 10 | 3 | 1 |
+
+From the fifth second on, the p99 of a typical half second is 20 ms in place of 34. It has not run on real machines.
+
 ## A fourth dimension
 
 It halves the slot for the same frames, at 0.5 to 0.6 more hops. It is used above 216 machines on the strength of that and of a bare prototype;
