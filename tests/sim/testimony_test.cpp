@@ -258,6 +258,55 @@ TEST_F(Grounds, AMessageIsHeardThoughItsAgentDiesBeforeItsNextReport) {
   }
 }
 
+// Above a resolution of 0, a version says nothing of the events before it.
+TEST_F(Grounds, AnEventIsNewsThoughALaterVersionHasBeenSaved) {
+  boot([](Settings& settings) { settings.event_resolution = Duration(100 * kMillisecond); });
+  rig->endpoint(3).stop_receiving();
+  rig->workers[2].reset();
+  rig->run_for(200 * kMillisecond);
+  for (const WorkerId receiver : {2, 3}) ASSERT_TRUE(rig->send(0, receiver, as_bytes("x")));
+  rig->run_for(kSecond / 2);
+  ASSERT_TRUE(rig->endpoint(0).publish(as_bytes("state"), rig->computers[0].now()));
+  rig->workers[0]->ring_if_needed();
+  rig->run_for(3 * kSecond);
+  ASSERT_TRUE(entry(Silence::state).has_value());
+  rig->workers[2] = std::make_unique<WorkerProcess>(rig->computers[2], 2, Confirm::automatic);
+  ASSERT_TRUE(rig->timeline.run_until([&] { return rig->workers[2]->try_open(); }, kSecond, 1000));
+  ASSERT_TRUE(becomes_known_to(2));
+  rig->computers[2].pause_agent(true);
+  EXPECT_FALSE(is_listed_afresh());
+}
+
+TEST_F(Grounds, ASuccessorThatWaitedForItsPermitHasNotStalled) {
+  boot();
+  Computer& home = rig->computers[0];
+  Fleet fleet = home.fleet;
+  const auto move_to = [&](MachineId machine) {
+    fleet.workers[0].machine = machine;
+    ++fleet.workers[0].moves;
+    for (Computer& computer : rig->computers) computer.install(fleet);
+  };
+  home.pause_agent(true);
+  rig->workers[0].reset();
+  WorkerProcess waiting(home, 0, Confirm::automatic);
+  ASSERT_FALSE(waiting.try_open());
+  move_to(1);
+  home.pause_agent(false);
+  rig->run_for(kSecond);
+  {
+    WorkerProcess between(rig->computers[1], 0, Confirm::automatic);
+    ASSERT_TRUE(rig->run_until([&] { return between.try_open(); }, kSecond));
+  }
+  rig->run_for(kSecond);
+  home.kill_agent();
+  ASSERT_TRUE(home.start_agent());
+  rig->run_for(kSecond);
+  move_to(0);
+  const auto is_blamed = [&] { return asker().presence(0, now()).cause == Cause::stalled; };
+  EXPECT_FALSE(rig->run_until(is_blamed, 300 * kMillisecond));
+  EXPECT_TRUE(waiting.try_open());
+}
+
 // It may be running, and be heard, on a machine that the asker does not hear.
 TEST_F(Grounds, AnAgentDoesNotVouchForAWorkerSinceItMovedAway) {
   boot();

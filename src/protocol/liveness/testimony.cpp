@@ -15,6 +15,7 @@ constexpr std::size_t kMostEventsSighted = 40;
 // Carries on from what the last agent left in the view.
 void Testimony::resume(const Life& report) {
   const Life last = context_.view.life(worker);
+  watched_ = last.incarnation;
   alive_at_ = last.alive_at;
   quiet_for_ = last.quiet_for;
   heard_after_ = std::max(heard_after_, last.heard_after);
@@ -54,7 +55,9 @@ void Testimony::note_heard(Time after) {
 
 void Testimony::note_saved(Stamp version) {
   // A new incarnation clears it, which is no news of either.
-  if (std::exchange(saved_, version).value_or(version) < version) note_heard(reviewed_at_);
+  if (std::exchange(saved_, version).value_or(version) >= version) return;
+  saved_after_ = reviewed_at_;
+  heard_before_ = context_.now;
 }
 
 void Testimony::note_event(Stamp newest) {
@@ -91,11 +94,12 @@ void Testimony::heed_claims() {
 }
 
 // Whatever kept the agent from running may have kept the worker too, so that time does not count.
-void Testimony::watch(Time alive_at) {
+void Testimony::watch(const Life& report) {
   const Time watched =
       std::min(context_.now - std::exchange(reviewed_at_, context_.now), 2 * kTick);
-  if (alive_at > alive_at_) quiet_for_ = 0;
-  alive_at_ = std::max(alive_at_, alive_at);
+  const bool is_new = std::exchange(watched_, report.incarnation) != report.incarnation;
+  if (is_new || report.alive_at > alive_at_) quiet_for_ = 0;
+  alive_at_ = std::max(alive_at_, report.alive_at);
   quiet_for_ = std::min({quiet_for_ + watched, context_.now - alive_at_, kSureStall});
 }
 
@@ -114,12 +118,12 @@ void Testimony::complete(Life& report, Stamp newest, bool is_hosted,
   follow_news(look);
   note_event(newest);
   if (news_ != Flight::may_arrive) heed_claims();
-  watch(report.alive_at);
+  watch(report);
   if (is_hosted || !has_left_) reported_at_ = context_.now;
   has_left_ = !is_hosted;
   report.machine_heard_at = reported_at_;
   report.quiet_for = quiet_for_;
-  report.heard_after = heard_after_;
+  report.heard_after = std::max(heard_after_, saved_after_);
   report.heard_before = heard_before_;
 }
 

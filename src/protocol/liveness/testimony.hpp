@@ -54,14 +54,16 @@ class Testimony {
   void resume(const Life& report);
   void follow_news(const std::function<Flight()>& look);
   void heed_claims();
-  void watch(Time alive_at);
+  void watch(const Life& report);
 
   const Context& context_;
   bool has_resumed_ = false;
   Time reviewed_at_ = context_.now;
+  Incarnation watched_ = 0;
   Time alive_at_ = 0;
   Time quiet_for_ = 0;
-  Time heard_after_ = kLongAgo;
+  Time heard_after_ = kLongAgo;  // By a worker. A version tells nobody of the events before it.
+  Time saved_after_ = kLongAgo;
   Time heard_before_ = kLongAgo;
   Stamp departed_;                   // The newest of its stamps that is out,
   Time departed_at_ = kLongAgo;      // and since when.
