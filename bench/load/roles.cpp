@@ -21,7 +21,7 @@ constexpr std::uint64_t kTickStream = 1U << 23;
 
 class Player {
  public:
-  Player(Stage& stage, Endpoint& endpoint, WorkerId self, RunTime from)
+  Player(Stage& stage, Endpoint& endpoint, WorkerId self, RunTime from, RunTime called_at)
       : stage_(stage),
         board_(stage.board),
         endpoint_(endpoint),
@@ -31,11 +31,13 @@ class Player {
         chains_(stage, self),
         tick_random_(stage.plan.seed, kTickStream + self),
         next_tick_(from + poisson_gap(tick_random_, stage.plan.tick_rate)),
-        received_at_(from) {}
+        received_at_(called_at) {}
 
   void play() {
     const bool source = self_ == stage_.roster.source;
     const bool sink = self_ == stage_.roster.sink;
+    // Once it has made up the sends that it owes, nothing would show that it began late.
+    note_if_held_up();
     switch (stage_.plan.test) {
       case Workload::load:
         carry_load();
@@ -91,6 +93,11 @@ class Player {
                   .value = static_cast<std::uint64_t>(Duration(now - due).count())});
   }
 
+  void note_if_held_up() {
+    courier_.read_clock();
+    note_if_held_up(RunTime::min());
+  }
+
   std::optional<Arrival> receive(RunTime until) {
     courier_.do_chores();
     const auto arrival = courier_.receive(until);
@@ -120,8 +127,7 @@ class Player {
 
   void carry_load() {
     while ((running() || send_is_due()) && !board_.finished()) take_turn(board_.end());
-    courier_.read_clock();
-    note_if_held_up(0s);  // The run may have finished meanwhile.
+    note_if_held_up();  // The run may have finished meanwhile.
     // A worker that never caught up must not look better for it.
     while (next_time() < board_.end()) {
       const Send send = take_send();
@@ -236,7 +242,7 @@ class Player {
   Chains chains_;
   Random tick_random_;
   RunTime next_tick_;
-  RunTime received_at_;  // When `receive` last returned, or the worker began.
+  RunTime received_at_;  // When `receive` last returned, or the last call before the start.
 };
 
 }  // namespace
@@ -252,14 +258,16 @@ void play_role(Stage& stage, Endpoint& endpoint, WorkerId self) {
                        .time = stage.board.now(),
                        .stamp = endpoint.knows(self)});
   }
+  Clock::time_point called_at = Clock::now();
   while (!stage.board.started()) {
     if (stage.board.finished()) return;
+    called_at = Clock::now();
     endpoint.outcomes();  // Shows life.
     std::this_thread::sleep_for(100ms);
   }
   // A worker that joins late, or is started again, does not owe the sends that it missed.
   const RunTime from = stage.faulted(self) ? std::max(stage.board.now(), RunTime(0)) : 0s;
-  Player(stage, endpoint, self, from).play();
+  Player(stage, endpoint, self, from, called_at - stage.board.deadline(0s)).play();
 }
 
 }  // namespace hearsay::bench
