@@ -92,6 +92,27 @@ TEST_F(Grounds, AWorkerThatWakesAfterItsAgentIsNotBlamedForTheMachinesPause) {
   EXPECT_TRUE(pause_until(is_blamed, 500 * kMillisecond));
 }
 
+// A neighbour's start or end sets off a bulletin between two looks at the worker.
+TEST_F(Grounds, AHurriedBulletinDoesNotRenewAStallThatHasEnded) {
+  for (Time phase = 0; phase < 25 * kMillisecond; phase += 6 * kMillisecond) {
+    rig.emplace(make_fleet(2, 3));
+    ASSERT_TRUE(rig->boot());
+    pause_until([] { return false; }, 2 * kSecond + phase);
+    const Time woke_at = rig->computers[1].now();
+    rig->run_for(5 * kMillisecond);
+    rig->endpoint(2).begin_close();
+    rig->endpoint(2).finish_close();
+    rig->workers[2].reset();
+    rig->computers[0].wake_agent();
+    const auto is_blamed_since = [&] {
+      const Time now = rig->computers[1].now();
+      const Presence seen = rig->workers[1]->queries().presence(0, now);
+      return seen.cause == Cause::stalled && now - seen.report_age.count() > woke_at;
+    };
+    EXPECT_FALSE(rig->run_until(is_blamed_since, 100 * kMillisecond)) << phase;
+  }
+}
+
 TEST_F(Grounds, AShortPauseIsNotBlamedWhenWordOfItsEndIsLate) {
   boot();
   pause_until([] { return false; }, 400 * kMillisecond);

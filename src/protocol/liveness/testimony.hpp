@@ -33,10 +33,12 @@ class Testimony {
   [[nodiscard]] Time heard_before() const {
     return news_ == Flight::may_arrive ? context_.now : heard_before_;
   }
-  // The moment that this bound speaks for. A cut may have healed since the last report, and a
-  // worker that has left this machine may be running on another.
+  // The moment that a bulletin between reports speaks for. A cut or a stall may have ended since,
+  // and a worker that has left this machine may be running on another.
   [[nodiscard]] Time vouched_until() const {
-    return has_left_ || news_ == Flight::cut_off ? reported_at_ : context_.now;
+    const bool may_have_changed =
+        has_left_ || news_ == Flight::cut_off || quiet_for_ >= kLeastStall;
+    return may_have_changed ? reported_at_ : context_.now;
   }
 
   const WorkerId worker;
