@@ -11,6 +11,13 @@ constexpr Time kAgeSlack = 50 * kMillisecond;
 constexpr Time kNoticeSlack = 400 * kMillisecond;
 constexpr Time kDrift = 2 * kMillisecond;
 
+// A machine's copy of the rows starts empty when this changes.
+Audit::Shape shape_of_rows(const Computer& computer) {
+  const std::optional<View> view = computer.view();
+  return view ? Audit::Shape(view->column_count(), view->header->matrix_limit.load())
+              : Audit::Shape();
+}
+
 }  // namespace
 
 Audit::Audit(Site& site, Tally& tally, Lives& lives, Health& health, Answers& answers)
@@ -23,6 +30,7 @@ Audit::Audit(Site& site, Tally& tally, Lives& lives, Health& health, Answers& an
   for (const Computer& computer : site.computers)
     coarsened_.push_back(computer.agent() != nullptr ? computer.agent()->metrics().rows_coarsened
                                                      : 0);
+  for (const Computer& computer : site.computers) shapes_.push_back(shape_of_rows(computer));
   for (const WorkerId worker : lives.ids()) {
     for (const Lifetime* life : lives.of(worker)) {
       if (life->endpoint != nullptr) notes_.push_back({life, life->row, life->read});
@@ -190,6 +198,8 @@ Complaint Audit::stale_row() {
           }
           // A row may lag only while rows are still being turned away for want of memory.
           if (is_short_of_memory) continue;
+          // The audits that began after the fleet grew demand it.
+          if (shapes_.at(observer.computer.index()) != shape_of_rows(observer.computer)) continue;
           return fmt::format("c{} has w{}/{:x} knowing w{} at {}, though {} knew {} at {:.3f}",
                              observer.computer.index(), p, claim.incarnation, q, claim.stamp,
                              note->life->label(), note->row[q], seconds(started_at_));
