@@ -153,7 +153,9 @@ void Silences::check_flag(const Questioner& asker, WorkerId q, const Presence* f
     violate("missed flag", "c{} does not list w{}, silent for {:.3f} s", here.index(), q,
             seconds(true_silence(q)));
   }
-  if (watched && !seen_to_go &&
+  // A machine that has just woken may have been paused for all of that lag.
+  const bool has_run = asker.queries.coverage(here.now()).agent_age.count() < kWatchLag * 7 / 8;
+  if (watched && !seen_to_go && has_run &&
       std::min(silence - kSilence, now - watcher.seen_at.at(q)) > kWatchLag) {
     violate("watch", "c{} never saw w{} go silent", here.index(), q);
   }
