@@ -168,6 +168,14 @@ TEST_F(KeptState, ATickIsNotAboveTheLastVersion) {
   expect_violations({Rule::events_rise});
 }
 
+TEST_F(KeptState, OnlyAMadeUpStampMayBeWithheld) {
+  c.emplace_back(HoldCalled{at(8800), kA, {}});
+  b2.emplace_back(KeeperNamed{kA, kC, 30, {}, at(8900)});
+  expect_violations({Rule::keeper_held});
+  nth<HoldCalled>(c, 1) = {at(8800), kA, {11, 201}, 1};
+  expect_violations({});
+}
+
 TEST_F(KeptState, AKeeperOfWhatItNeverHeld) {
   nth<KeeperNamed>(b2).stamp.event = 2;
   expect_violations({Rule::keeper_held});

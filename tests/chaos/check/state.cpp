@@ -44,12 +44,15 @@ class StateCheck {
   void check_keeper(const Life& asker, const KeeperNamed& named) {
     if (history_.lost(named.keeper, named.incarnation)) return;
     const Life* keeper = history_.find(named.keeper, named.incarnation);
-    const bool held = keeper != nullptr && std::ranges::count(holds_[named.subject][keeper],
-                                                              named.stamp, &HoldCalled::stamp) != 0;
+    const auto explains = [&](const HoldCalled& hold) {
+      return named.stamp.known() ? hold.stamp == named.stamp : hold.is_boast != 0;
+    };
+    const bool held =
+        keeper != nullptr && std::ranges::any_of(holds_[named.subject][keeper], explains);
     findings_.expect(held, Rule::keeper_held, "worker {} was told that {} ({}) keeps {} of {}",
                      asker.summary.worker, named.keeper, named.incarnation, named.stamp,
                      named.subject);
-    if (held) check_feed_age(asker, *keeper, named);
+    if (held && named.stamp.known()) check_feed_age(asker, *keeper, named);
   }
 
   // A hold has ended by the time that a later one has been made.
@@ -85,9 +88,12 @@ class StateCheck {
           !history_.sound(since, asker.summary.worker, keeper->summary.worker)) {
         continue;
       }
-      Stamp least = later[-1].stamp;
+      const auto owed = [](const HoldCalled& hold) {
+        return hold.is_boast != 0 ? Stamp{} : hold.stamp;
+      };
+      Stamp least = owed(later[-1]);
       for (auto next = later; next != holds.end() && next->time <= span.to; ++next)
-        least = std::min(least, next->stamp);
+        least = std::min(least, owed(*next));
       findings_.expect(answer.stamp >= least, Rule::keepers_keep_up,
                        "worker {} was told at {} that the best kept of {} is {}, and {} kept {}",
                        asker.summary.worker, answer.answered, answer.subject, answer.stamp,

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kLargestUsualPayload = 440;
 constexpr std::size_t kLargePayload = 200'000;
 constexpr std::size_t kLargestState = 64 << 10;
+// Above an `event_resolution` of 0, `hold` takes a stamp so far ahead for a published version.
+constexpr std::uint64_t kBoast = 200;
 constexpr Duration kChoreInterval = 25ms;
 constexpr Duration kTimeOverFailure = 100ms;
 constexpr unsigned kFlushOneIn = 20;
@@ -173,6 +175,10 @@ class Load {
     if (!message || !one_in(options_.hold_one_in) || !is_watched(message->sender) ||
         message->sender == worker_.worker().id()) {
       return unless_expected(message);
+    }
+    if (one_in(options_.boast_one_in)) {
+      const Stamp later{message->stamp.incarnation, message->stamp.event + kBoast};
+      return unless_expected(worker_.hold(message->sender, later, true));
     }
     return unless_expected(worker_.hold(message->sender, one_in(8) ? Stamp{} : message->stamp));
   }

@@ -30,6 +30,7 @@ namespace hearsay::chaos {
   X(unsigned, resume, 0, "--resume", "With 1, all fetch their own state, and then publish")        \
   X(unsigned, settled_one_in, 0, "--settled-one-in", "Of those, one in this many saves only once") \
   X(unsigned, hold_one_in, 100, "--hold-one-in", "Hold one in this many watched messages")         \
+  X(unsigned, boast_one_in, 0, "--boast-one-in", "Of those, one in this many with a later stamp")  \
   X(double, until, 0, "--until", "When sending ends, in seconds since 1970; 0 is never")           \
   X(double, linger, 4, "--linger", "Seconds of receiving after that, before the workers close")
 

@@ -23,8 +23,8 @@ Fetched entry_for(const State& state, Micros asked) {
 
 }  // namespace
 
-Result<> RecordedWorker::hold(WorkerId subject, Stamp stamp) {
-  note(HoldCalled{wall_now(), subject, stamp});
+Result<> RecordedWorker::hold(WorkerId subject, Stamp stamp, bool is_boast) {
+  note(HoldCalled{wall_now(), subject, stamp, is_boast ? 1U : 0U});
   Result<> held = worker_->hold(subject, stamp);
   if (held) note(HoldMade{wall_now(), subject});
   return held;

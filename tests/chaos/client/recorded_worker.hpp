@@ -51,7 +51,7 @@ class RecordedWorker {
   void ask_observer(Observer& observer, WorkerId subject);
   // Records the changes that a `Watch` has for `subjects`.
   void read_changes(std::span<const WorkerId> subjects);
-  Result<> hold(WorkerId subject, Stamp stamp);
+  Result<> hold(WorkerId subject, Stamp stamp, bool is_boast = false);
   void ask_keepers(WorkerId subject);
   // Publishes noise.
   Result<> publish(std::size_t bytes);

@@ -187,6 +187,8 @@ struct HoldCalled {
   Micros time;
   Word subject;
   Stamp stamp;
+  Word is_boast =
+      0;  // The stamp is made up, so answers may show the claim without it, or not at all.
 };
 // That call has succeeded.
 struct HoldMade {
