@@ -133,4 +133,4 @@ With 4,000 workers on 500 agents and 32 cores, two runs had 265 and 59 false fla
 had itself lost its core for 0.7 s between the answer and dating its note. A flag is now judged as of the question.
 
 Five runs since had 0, 2, 0, 1 and 2. The last three flags said `crashed`, on reports under 0.6 s old, of workers that the benchmark had killed. They came 1.1 to 1.5 s after it had started the successors, and it excuses 1 s.
-We think that those had not yet opened, but the benchmark does not record that, so they still count.
+Once it recorded when they opened, [every such flag proved true](one-swamped-host.md#the-flags-were-the-scorers).

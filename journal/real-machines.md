@@ -139,8 +139,3 @@ The checker first failed a third rule, `new_state_is_not_listed`, 117 times. The
 was applied 40 s before its window. Mended, it finds nothing to judge. The record has no causes for those entries, so that they said `machine_unheard` is only inferred from the agents' logs.
 
 `keepers_keep_up` compares every answer with every keeper, 166 million times here. One process had not finished after ten minutes, so we split the askers among twelve.
-
-## One swamped host
-
-With 4,000 workers and 500 agents on 32 cores, at 50 messages a second, `d4d7cd7` had a p50 of 0.12 s, a p99 of 2.0 s and 7,134 false flags, in one run. This version has 0 to 2 false flags, but a p50 of 0.15 to 0.85 s and a p99 of 3 to 11 s in its last four runs.
-Three earlier ones had a p50 of 4.5 to 10.8 s. Both profiles missed the measured window, so the cause is not known.

@@ -2,8 +2,10 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <thread>
 
 #include "bench/load/courier.hpp"
+#include "bench/load/roles.hpp"
 #include "sample.hpp"
 
 namespace hearsay::bench {
@@ -51,6 +53,26 @@ class ScriptedEndpoint : public Endpoint {
   std::uint64_t sent_ = 0;
   Parcel held_;
 };
+
+TEST(Holds, OneThatLastsAcrossTheStartIsNoted) {
+  struct HeldUp : ScriptedEndpoint {
+    explicit HeldUp(Board& shared) : ScriptedEndpoint(0), board(shared) {}
+    std::vector<Outcome> outcomes() override {
+      if (board.started()) return {};
+      std::this_thread::sleep_for(400ms);
+      board.start(Clock::now());
+      board.finish();
+      return {};
+    }
+    Board& board;
+  };
+  Stage stage(sample_plan(kWorkers, 2, {.seconds = 1}), false);
+  HeldUp endpoint(stage.board);
+  play_role(stage, endpoint, 0);
+  EXPECT_TRUE(std::ranges::any_of(stage.board.notes(), [](const Note& note) {
+    return note.kind == Note::Kind::held_up && note.time - note.span() <= -400ms;
+  }));
+}
 
 class Checks : public testing::Test {
  protected:
