@@ -269,17 +269,57 @@ Of the failures about saved state, two were wrong answers. None was a loss that 
 | `missed state`, 8000494 on `60ef192` | The check was wrong. A fleet of three shrank to two, the retired machine handed its copies on, and both disks were then lost | That is a fleet of two from the retirement, not only once the machine has gone |
 | `unsynced state`, 6004708 and 7001322 | The check was wrong. It expected a further copy before the agent had read the larger fleet file | The simulator notes whether any agent has read it |
 
-**Open.** None of these lost a message.
+## Seeds from 10,000,001
+
+On `1a98986`, 12 of 32,380 plain seeds and 13 of 11,920 scarce ones failed. Twelve of those had no outcome in time, and the nine that we replayed were floods that were still moving. Sweeps then ran on three later states of the code, as the fixes came:
+9 of 34,780 plain seeds and 10 of 17,620 scarce ones failed. Those states were never commits, so their seeds, marked *, cannot be replayed.
+
+| Found by | What went wrong | Fix |
+|---|---|---|
+| `false state flag`, 9004138, 5017817 and two more | A worker's old machine kept vouching for it after a move | [The report of its end is the last](certainty-for-each-entry.md#state) |
+| `false state flag`, 10000385 | A second copy of an old message brought a new event between two looks | The same page |
+| `false state flag`, scarce 10900750* | A saved version made an older event count as heard, though no worker had it | Saves have a bound of their own |
+| `blamed`, 10402521* | A successor that had waited for its permit inherited its predecessor's stall | Each incarnation is watched afresh |
+| `blamed`, 10409418* | A hurried bulletin repeated a stall that had just ended, under its own time | It carries the time of the look |
+| `short age`, 10027159 | While previews were expected, a second-hand stamp was dated after 0.7 s. The subject's agent allows for 0.4 s | After 0.2 s, as for any other. The cost at 4,000 workers is not measured |
+| `missed state`, 10026153 | A machine that was added during a survey counted neither as asked nor as away | The survey is made again |
+| `feed age`, 10101590* and scarce 10600447* | After a restart, an outdated copy of a machine vouched for its clone's claims | Its feeds are ignored |
+| Reading the code | A machine's own claims were dated now while its agent was behind with them | They have the date that others are told |
+| `needless failure`, 10005426 and two more | A damaged page of gaps took the newest with it, so an expired message ended as `unknown` | They are taken from the log again |
+| `no outcome`, scarce 10705125* | A page that was kept for a sender who never asked again held up other reads for 4 s | Such pages may take 64 KB, and no longer half of `gap_memory`. Sixteen full ones can still do it |
+| `feed age`, 8001026, 5017841 and 10029196 | A link that had lately stalled stayed on the routes for seconds after a cut | [Its cost rises](one-verdict-for-a-link.md#when-a-link-is-down) |
+| `stale row`, 8004875 and 10017793 | A row whose landmark was missed waited for the next report | It is asked for at 4.4 s, within the budget for pulls. The cost in a large fleet is not measured |
+| `stale freshest`, scarce 10502208 and 10701865* | A nomination overtook its large message, so the receiver claimed an older event | It is made again once that message is accepted. Waiting for an idle channel failed on a stream |
+| `stale freshest`, scarce 10602271* | A last reader waited for previews of an incarnation that had a successor | It waits as for any earlier one |
+
+Five checks asked for what cannot be had.
+
+| Check | What it got wrong | Now |
+|---|---|---|
+| `missed state flag`, 10021596 and two more | It bounded a flight from the last hearing, so a quiet worker's message was overdue as it left | From the later of that and the start of its flights |
+| `copies`, 10105520* | The last snapshot's own read found a damaged copy, and counted truly | After fresh damage it looks again a second later |
+| `stale row`, 10404109* and 10408516* | It demanded rows that a growing fleet had just emptied | Only audits that began after the growth do |
+| `watch`, 10411066* | It asked in the instant in which a paused machine woke | Not if the agent has not run for nearly all of the lag |
+| `missed state`, scarce 5501192 | It counted a retired machine's disk as lost only once the machine had gone for good | From when promise 8 does |
+
+### The deadline for outcomes
+
+About one seed in 3,700 ended with a flood still moving. In the six traces that we read, each round trip carried a full lane or a good part of the ring: 6 to 40 KB, in 15 to 230 ms. A backlog of megabytes then takes up to 27 s longer than the deadline.
+
+| Option | Finding |
+|---|---|
+| Smaller floods, or larger lanes | Not built. Small lanes found the wait for a lazy acknowledgement |
+| Up to 10 s more while anything moves | Taken back. It would have excused that wait too |
+| **Each message that arrives earns twice its own round trip, times its share of a lane or of half a ring** | Chosen. Time with nothing in flight earns nothing, and a trip counts for at most 0.4 s. None of the 66,000 later seeds failed so |
+
+**Open.** On `3280a67`, 2 of 11,600 plain seeds from 11,000,001 failed, and none of 2,380 scarce ones. None of these gave a wrong answer.
 
 | Seed | Check | What is known |
 |---|---|---|
-| 5017841 on `2c5ecee`, 6000717 on `14295ec` | `feed age` | A keeper was truly marked `behind`, for up to 1.4 s, after a relay fell silent. The repair was that late; why is not known |
-| 5017817 on `2c5ecee` | `false state flag` | A worker was listed 0.3 s after a backlog that had waited through a cut was accepted. Not diagnosed |
-| Scarce 5501192 on `2c5ecee` | `missed state` | Two disks were damaged, and a retired machine stopped before it had handed its copies on. Promise 8 counts three losses, but the check counts the last only once the machine has gone for good |
-| Scarce 5500299 and 5504289 on `2c5ecee` | `no outcome` | A flood is still moving, on a lane of 6,000 bytes. For a while the deadline moved by up to 10 s in scarce runs. That only loosened the check, and was taken back |
-| 7001612 | `no outcome` | A flood is still moving. The seed drew lanes of 14,087 bytes, which hold one of its messages a round trip |
-| 8001026 on `60ef192` | `feed age` | Four machines form a square, and one link is cut. For over a second, the far corner's routes offered only the relay beside the cut, so each resend of the repair went there. That relay suspected its link after 0.3 s, but had no way on except back. Why the routes did not change is not known |
-| 8004875 on `60ef192` | `stale row` | A machine lacked the landmark of a busy row's report. It did not ask, since its row was only 2.4 s older, and the next report for all came 2.8 s later. So the row was 5.2 s old, and said so. Asking once such a row is 4.5 s old should mend it, but what that costs a large fleet is not measured |
-| 9004138 on `0811833` | `false state flag` | A worker was listed 0.989 s after another machine had heard of it. Not diagnosed. It was the only failure in 6,686 seeds |
+| 11002122 on `3280a67`, 10409011*, scarce 10801345* and 10902071* | `feed age` | A keeper was truly `behind`, for just over a second, in grids of 33 to 81 machines with links of 9 ms. In the two that we traced, a cut or a lost relay took a bulletin and then the repair, whose round trip was 150 to 270 ms. The check allows 1 s here, and 2 s for the claim itself |
+| Scarce 10901757* | `stale row` | For over a second a machine could not decode one machine's rows, reported or pulled, most likely for want of their base. Why it lacked that is not known |
+| 11005354 on `3280a67` | `lost state` | Three machines were retired within 2 s, and only the last stopped before that was safe. The other two had not been written off, so fetches said `out_of_reach` for longer than the check allows |
+| Scarce 10903318* | `missed state flag` | The check does not see the flights of a worker that has closed. Noting them passes the seed |
+| 6000717 on `14295ec` | `feed age` | Like 5017841, but not replayed |
 
-A core runs about 85 seeds a minute on a loaded host.
+A core runs 100 to 140 seeds a minute. A build with a profile and link-time optimisation gives the same runs for a fifth less CPU. No check takes over a tenth of the time.
