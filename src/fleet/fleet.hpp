@@ -49,6 +49,7 @@ struct MachineEntry {
   std::string zone;
   bool witness = false;  // If the file marks none, loading chooses them.
   bool retired = false;
+  bool written_off = false;  // It is retired, and nobody is to wait for what its disk had.
 
   friend bool operator==(const MachineEntry&, const MachineEntry&) = default;
 };
@@ -80,6 +81,8 @@ struct Fleet {
   [[nodiscard]] const MachineEntry* machine(std::string_view name) const;
   [[nodiscard]] const WorkerEntry* worker(WorkerId worker_id) const;
   [[nodiscard]] const WorkerEntry* worker(std::string_view name) const;
+
+  [[nodiscard]] std::size_t retired_machines() const;
 
   [[nodiscard]] std::filesystem::path state_dir_of(const MachineEntry& entry) const;
   [[nodiscard]] std::filesystem::path run_dir_of(const MachineEntry& entry) const;

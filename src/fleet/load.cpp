@@ -204,12 +204,13 @@ Address read_address(const Section& entry, std::string_view key) {
 
 MachineEntry read_machine(const Section& entry) {
   static constexpr auto kKeys = std::to_array<std::string_view>(
-      {"id", "address", "listen", "metrics", "zone", "witness", "retired"});
+      {"id", "address", "listen", "metrics", "zone", "witness", "retired", "written_off"});
   entry.allow_only(kKeys);
   MachineEntry machine{.id = entry.number<MachineId>("id", kMaxMachines - 1),
                        .name = std::string(entry.name()),
                        .witness = entry.flag("witness"),
-                       .retired = entry.flag("retired")};
+                       .retired = entry.flag("retired"),
+                       .written_off = entry.flag("written_off")};
   const Address address = read_address(entry, "address");
   if (address.is_wildcard()) {
     entry.refuse_key("address",
@@ -225,6 +226,8 @@ MachineEntry read_machine(const Section& entry) {
     entry.check("zone", check_name(machine.zone));
   }
   if (machine.witness && machine.retired) entry.refuse("a retired machine cannot be a witness");
+  if (machine.written_off && !machine.retired)
+    entry.refuse("only a retired machine can be written off");
   return machine;
 }
 

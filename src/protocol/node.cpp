@@ -299,7 +299,7 @@ Wait RunningNode::turn(Time now) {
 
 Result<std::unique_ptr<Node>> Node::start(Host& host, NodeOptions options, Time now) {
   Floors floors;
-  if (const Result<> loaded = floors.load(options.stored_record, options.fleet.id); !loaded) {
+  if (const Result<> loaded = floors.load(options.stored_record, options.fleet); !loaded) {
     if (loaded.error().code == Errc::incompatible) return fail(loaded.error());
     host.log(LogLevel::warning, loaded.error().detail + ": starting as with an empty disk");
   }

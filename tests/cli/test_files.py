@@ -99,8 +99,11 @@ def test_edits_keep_comments_and_are_valid_successors(shell):
         "add witness extra",
         "retire witness m0",
         "retire machine m0 --with-workers",
+        "write-off",
     ]:
         shell.run("fleet " + line)
+    machines = shell.fleet()["machines"]
+    assert [name for name in machines if machines[name].get("written_off")] == ["m0"]
     assert 'w1 = { id = 1, machine = "extra", moves = 1 }  # the slow one' in file.read_text()
     first, extra = shell.json("fleet check --after before.toml")["machines"]
     assert (first["name"], first["workers"]) == ("m1", [])
@@ -132,6 +135,7 @@ def test_refused_edits_change_nothing(shell):
         ("add worker fine w1 --on m0", "names are not reused"),
         ("add worker x --on m9", 'no machine named "m9"'),
         ("add machine m2 192.0.2.1", "already taken"),
+        ("write-off", "no retired machine"),
         ("move worker w0 --to m0", "already on m0"),
         ("move worker w1 --to m1", "is retired"),
         ("retire machine m0", "is a witness"),

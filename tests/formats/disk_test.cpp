@@ -12,16 +12,35 @@ TEST(DiskFormat, TheIncarnationRecordIsUnchanged) {
   Floors floors;
   floors.raise(0, {.era = 6'431'040'000, .copy = 0xa1a2'a3a4'a5a6'a7a9});
   floors.raise(300, {.era = 5, .copy = 0});
+  floors.account_for(130);
   Buffer record;
   floors.save(record, sample_fleet().id);
-  expect_golden("disk.txt", dump("machine 0 at epoch 6431040000, and machine 300 at 5, contested",
-                                 record.bytes()));
+  expect_golden("disk.txt",
+                dump("machine 0 at epoch 6431040000, and machine 300 at 5, contested; 130 retired",
+                     record.bytes()));
 
   Floors loaded;
-  ASSERT_TRUE(loaded.load(record.bytes(), sample_fleet().id));
+  ASSERT_TRUE(loaded.load(record.bytes(), sample_fleet()));
   EXPECT_EQ(loaded.of(0).era, floors.of(0).era);
   EXPECT_EQ(loaded.of(0).copy, floors.of(0).copy);
   EXPECT_EQ(loaded.of(300).era, 5U);
+  EXPECT_EQ(loaded.accounted_for(), 130U);
+}
+
+TEST(DiskFormat, AnIncarnationRecordOfFormatOneOpensWhole) {
+  constexpr auto kRecord = std::to_array<std::uint8_t>(
+      {0x48, 0x52, 0x53, 0x59, 0x46, 0x4c, 0x4f, 0x52, 0xdd, 0x7f, 0x57, 0xc7, 0x2a, 0x71,
+       0xd5, 0xc1, 0x01, 0x00, 0x00, 0x00, 0x88, 0x77, 0x66, 0x55, 0x44, 0x33, 0x22, 0x11,
+       0x00, 0x80, 0xc4, 0xc7, 0xfa, 0x17, 0xa9, 0xa7, 0xa6, 0xa5, 0xa4, 0xa3, 0xa2, 0xa1,
+       0xac, 0x02, 0x05, 0x00, 0x00, 0x00, 0x00, 0x00, 0x00, 0x00, 0x00});
+  Fleet fleet = sample_fleet();
+  fleet.machines.back().retired = true;
+  Floors loaded;
+  ASSERT_TRUE(loaded.load(std::as_bytes(std::span(kRecord)), fleet));
+  EXPECT_EQ(loaded.of(0).era, 6'431'040'000U);
+  EXPECT_EQ(loaded.of(0).copy, 0xa1a2'a3a4'a5a6'a7a9);
+  EXPECT_EQ(loaded.of(300).era, 5U);
+  EXPECT_EQ(loaded.accounted_for(), 1U);
 }
 
 constexpr Stamp kStamp{0x0001'7f51'e501'018e, 7};

@@ -70,7 +70,7 @@ void record(Bytes input) {
     bytes.patch(kChecksumAt, std::uint64_t{XXH3_64bits(checked.data(), checked.size())});
   }
   Floors floors;
-  const bool readable = floors.load(bytes.bytes(), fleet.id).has_value();
+  const bool readable = floors.load(bytes.bytes(), fleet).has_value();
 
   sim::Rig rig(fleet);
   rig.computers[0].disk.restore({bytes.bytes().begin(), bytes.bytes().end()});

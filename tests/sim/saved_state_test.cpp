@@ -289,26 +289,83 @@ TEST_F(Saved, RetiringOneOfThreeMissingKeepersDoesNotMakeTheirStateEmpty) {
   rig.run_for(10 * kSecond);
   EXPECT_EQ(require_version(fetch(asker, 0)).error().code, Errc::out_of_reach);
 
-  // Once the copies are made again, it is forgotten.
+  // The two that return may have old disks, so the third is missed until it is written off.
   for (const std::size_t machine : machines) {
     if (machine != gone) boot(machine);
   }
+  rig.run_for(15 * kSecond);
+  EXPECT_EQ(require_version(fetch(asker, kMachines)).error().code, Errc::out_of_reach);
+  fleet.machines[gone].written_off = true;
+  install(fleet);
   rig.run_for(15 * kSecond);
   for (const std::size_t machine : machines) cut_power(machine);
   EXPECT_EQ(require_version(fetch(asker, kMachines)).error().code, Errc::empty);
 }
 
-TEST_F(Saved, ThreeRetiredMachinesThatGoTooSoonAreMissedForAMinute) {
-  publish_and_wait(0, "precious");
-  const std::set<std::size_t> retired = keeping();
-  const std::size_t heir = a_machine_outside(retired);
-  const Fleet fleet = with_retired(rig.computers[0].fleet, retired, heir);
-  for (const std::size_t machine : retired) cut_power(machine);
-  install(fleet);
-  rig.run_for(55 * kSecond);
+// Three machines have the only copies of worker 0's state, and are retired while they are down.
+class RetiredAway : public Saved {
+ protected:
+  void retire_keepers() {
+    stamp = publish_and_wait(0, "precious");
+    retired = keeping();
+    heir = a_machine_outside(retired);
+    fleet = with_retired(rig.computers[0].fleet, retired, heir);
+    for (const std::size_t machine : retired) cut_power(machine);
+    install(fleet);
+    rig.run_for(200 * kSecond);
+    ASSERT_EQ(require_version(fetch(heir, 0)).error().code, Errc::out_of_reach);
+  }
+  void reboot_the_rest() {
+    for (std::size_t machine = 0; machine < kMachines; ++machine) {
+      if (!retired.contains(machine)) cut_power(machine);
+    }
+    for (std::size_t machine = 0; machine < kMachines; ++machine) {
+      if (!retired.contains(machine)) boot(machine);
+    }
+    rig.run_for(10 * kSecond);
+  }
+
+  Stamp stamp;
+  std::set<std::size_t> retired;
+  std::size_t heir = 0;
+  Fleet fleet;
+};
+
+TEST_F(RetiredAway, TheyAreMissedUntilTheyAreWrittenOff) {
+  retire_keepers();
+  reboot_the_rest();
   EXPECT_EQ(require_version(fetch(heir, 0)).error().code, Errc::out_of_reach);
-  rig.run_for(6 * kSecond);
+  for (MachineEntry& machine : fleet.machines) machine.written_off = machine.retired;
+  install(fleet);
+  rig.run_for(5 * kSecond);
   EXPECT_EQ(require_version(fetch(heir, 0)).error().code, Errc::empty);
+}
+
+TEST_F(RetiredAway, OnceTheyHaveHandedOnNotEvenABlackoutMakesThemMissed) {
+  retire_keepers();
+  for (const std::size_t machine : retired) boot(machine);
+  rig.run_for(15 * kSecond);
+  for (const std::size_t machine : retired) {
+    ASSERT_TRUE(is_safe_to_stop(machine));
+    cut_power(machine);
+  }
+  reboot_the_rest();
+  const State state = fetch(heir, 0);
+  EXPECT_EQ(state.stamp, stamp);
+  EXPECT_FALSE(state.out_of_reach);
+}
+
+TEST_F(Saved, TwoRetiredMachinesThatAreAwayAndOneLostDiskDoNotMakeAStateEmpty) {
+  publish_and_wait(0, "precious");
+  std::set<std::size_t> retired = keeping();
+  const std::size_t emptied = retired.extract(*retired.rbegin()).value();
+  const Fleet fleet = with_retired(rig.computers[0].fleet, retired, emptied);
+  for (const std::size_t machine : retired) cut_power(machine);
+  replace_disk(emptied);
+  install(fleet);
+  boot(emptied);
+  rig.run_for(100 * kSecond);
+  EXPECT_EQ(require_version(fetch(emptied, 0)).error().code, Errc::out_of_reach);
 }
 
 TEST_F(Saved, AStoppingAgentHandsOnAVersionThatWasPublishedJustBefore) {

@@ -9,7 +9,7 @@ namespace hearsay {
 namespace {
 
 constexpr std::uint64_t kFloorsMagic = 0x524f'4c46'5953'5248;  // "HRSYFLOR"
-constexpr std::uint32_t kFloorsFormat = 1;
+constexpr std::uint32_t kFloorsFormat = 2;
 
 }  // namespace
 
@@ -24,6 +24,12 @@ bool Floors::raise(MachineId machine, Floor floor) {
     version_of_boots_ = version_;
   }
   return true;
+}
+
+void Floors::account_for(std::size_t retired_machines) {
+  if (retired_machines <= accounted_for_) return;
+  accounted_for_ = retired_machines;
+  ++version_;
 }
 
 void Floors::put(Buffer& out) const {
@@ -45,17 +51,18 @@ bool Floors::merge(Reader& in) {
   return rose;
 }
 
-// | magic | checksum of the rest | format | fleet id | floors ... |
+// | magic | checksum of the rest | format | fleet id | retired machines | floors ... |
 void Floors::save(Buffer& out, std::uint64_t fleet_id) const {
   out.fixed(kFloorsMagic);
   out.fixed(std::uint64_t{0});
   out.fixed(kFloorsFormat);
   out.fixed(fleet_id);
+  out.varint(accounted_for_);
   put(out);
   out.patch(8, std::uint64_t{XXH3_64bits(out.data() + 16, out.size() - 16)});
 }
 
-Result<> Floors::load(Bytes record, std::uint64_t fleet_id) {
+Result<> Floors::load(Bytes record, const Fleet& fleet) {
   if (record.empty()) return {};
   Reader in(record);
   const auto magic = in.fixed<std::uint64_t>();
@@ -63,14 +70,17 @@ Result<> Floors::load(Bytes record, std::uint64_t fleet_id) {
   if (magic != kFloorsMagic || checksum != XXH3_64bits(in.rest().data(), in.rest().size())) {
     return fail(Errc::io, "the incarnation record is damaged");
   }
-  if (const auto format = in.fixed<std::uint32_t>(); format != kFloorsFormat) {
+  const auto format = in.fixed<std::uint32_t>();
+  if (format == 0 || format > kFloorsFormat) {
     return fail(Errc::incompatible, "the incarnation record has format " + std::to_string(format) +
-                                        ", and this version reads " +
+                                        ", and this version reads up to " +
                                         std::to_string(kFloorsFormat));
   }
-  if (in.fixed<std::uint64_t>() != fleet_id) {
+  if (in.fixed<std::uint64_t>() != fleet.id) {
     return fail(Errc::io, "the incarnation record belongs to another fleet");
   }
+  // Format 1 is older than copies on disk, so no machine that was retired then can have one.
+  account_for(format == 1 ? fleet.retired_machines() : in.below(kMaxMachines + 1));
   merge(in);
   return {};
 }

@@ -1,8 +1,9 @@
 // A machine's floor is the highest era that it is known to have proposed, so its next must be
-// higher. This table has one for each machine, this one included, and is all that an agent keeps on
-// its disk.
+// higher. This table has one for each machine, this one included. With a count of the retired
+// machines that no longer matter, it is the incarnation record.
 #pragma once
 
+#include "fleet/fleet.hpp"
 #include "protocol/common/wire.hpp"
 
 namespace hearsay {
@@ -15,7 +16,7 @@ struct Floor {
 class Floors {
  public:
   // A damaged record, or another fleet's, gives `io`; one of a later format gives `incompatible`.
-  Result<> load(Bytes record, std::uint64_t fleet_id);
+  Result<> load(Bytes record, const Fleet& fleet);
   void save(Buffer& out, std::uint64_t fleet_id) const;
 
   void put(Buffer& out) const;
@@ -30,6 +31,10 @@ class Floors {
   [[nodiscard]] std::uint64_t boots(MachineId machine) const {
     return machine < boots_.size() ? boots_[machine] : 0;
   }
+  // How many machines were retired when some agent last found every version of published state to
+  // have its copies on the others.
+  [[nodiscard]] std::size_t accounted_for() const { return accounted_for_; }
+  void account_for(std::size_t retired_machines);
   // Rises with every change.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   // The first version that has every boot.
@@ -41,6 +46,7 @@ class Floors {
  private:
   std::vector<Floor> floors_;
   std::vector<std::uint32_t> boots_;
+  std::size_t accounted_for_ = 0;
   std::uint64_t version_ = 1;
   std::uint64_t version_of_boots_ = 1;
   std::uint64_t saved_version_ = 0;

@@ -26,6 +26,8 @@ class Reservation {
   void begin();
   // The numbers that were reserved, once, when they may be used.
   std::optional<SerialRange> take_range();
+  // Whatever changes in it is stored within seconds.
+  [[nodiscard]] Floors& floors() { return floors_; }
   [[nodiscard]] const Floors& floors() const { return floors_; }
   [[nodiscard]] std::uint64_t own_floor() const { return floors_.of(context_.self).era; }
   [[nodiscard]] std::vector<MachineId> waiting_for() const;

@@ -33,7 +33,7 @@ void Recovery::follow_fleet() {
   own_ = std::move(own);
   if (is_any_missing) {
     start_again();
-  } else if (!surveys_.are_retired_written_off() && awaited_ == 0) {
+  } else if (!surveys_.are_retired_accounted_for() && awaited_ == 0) {
     // In case its agent does not run. One finding does for all, so they do not all ask at once.
     gap_ = kLongestGap;
     ask_at_ = context_.now + static_cast<Time>(context_.random() % kLongestGap);
@@ -159,14 +159,21 @@ void Recovery::on_survey(const Survey& survey) {
     awaited += has_all ? 0 : 1;
   }
   // Before a retired machine goes, it tells the others that they need not count it as missing.
-  if (is_retired() && survey.is_conclusive && !survey.has_told_of_write_off) ++awaited;
+  if (is_retired() && survey.is_conclusive && !survey.has_accounted_for_retired) ++awaited;
   if (has_all_sighted && survey.have_most_answered && survey.are_files_alike && !was_cut_off_)
     may_be_replaced_ = false;
   if (rules_out_clone(survey)) may_have_clone_ = false;
   if ((survey.is_conclusive || survey.pledge) && survey.debtors == 0) is_caught_up_ = true;
+  // By now a survey that only came at a bad moment would have been followed by a better one.
+  if (survey.waits_for_retired && gap_ == kLongestGap) {
+    context_.warn(
+        "retired machines that do not answer may have the only copies of some published state, so "
+        "fetches can be out of reach: start their agents, or run `hearsay fleet write-off`");
+  }
   remember();
   context_.metrics.copies_awaited = std::max<std::size_t>(awaited, is_caught_up_ ? 0 : 1);
-  if (is_final && awaited == 0 && !may_be_replaced() && surveys_.are_retired_written_off()) return;
+  if (is_final && awaited == 0 && !may_be_replaced() && surveys_.are_retired_accounted_for())
+    return;
   ask_at_ = context_.now + context_.jitter(gap_);
   gap_ = std::min(2 * gap_, is_retired() ? kLongestGap / 8 : kLongestGap);
 }

@@ -2,7 +2,7 @@
 
 namespace hearsay {
 
-StateService::StateService(Context& context, const Routes& routes, const Floors& floors,
+StateService::StateService(Context& context, const Routes& routes, Floors& floors,
                            Residents& residents, const Roster& roster, Sessions& sessions,
                            Requests& requests, Repairs& repairs)
     : context_(context),
@@ -22,7 +22,8 @@ StateService::StateService(Context& context, const Routes& routes, const Floors&
                   [this](MachineId machine) { return has_ever_run(machine); }),
       taken_notices_(context, sessions, routes, floors, roster,
                      [this] { recovery_.on_outdated(); }),
-      surveys_(context, sessions, requests, store_, placement_, replication_, held_pledges_, *this),
+      surveys_(context, sessions, requests, store_, placement_, replication_, held_pledges_, floors,
+               *this),
       recovery_(context, floors, store_, surveys_, own_notice_),
       answers_(context, sessions, store_, placement_, replication_, publications_, recovery_),
       lookups_(context, requests, placement_, surveys_),
@@ -31,7 +32,7 @@ StateService::StateService(Context& context, const Routes& routes, const Floors&
                   [this](MachineId machine) { return may_have_copies(machine); }) {}
 
 bool StateService::may_have_copies(MachineId machine) const {
-  return context_.fleet.machine(machine)->retired ? !surveys_.are_retired_written_off()
+  return context_.fleet.machine(machine)->retired ? !surveys_.are_retired_accounted_for()
                                                   : has_ever_run(machine);
 }
 

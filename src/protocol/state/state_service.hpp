@@ -10,7 +10,7 @@ namespace hearsay {
 
 class StateService final : SurveyUser {
  public:
-  StateService(Context& context, const Routes& routes, const Floors& floors, Residents& residents,
+  StateService(Context& context, const Routes& routes, Floors& floors, Residents& residents,
                const Roster& roster, Sessions& sessions, Requests& requests, Repairs& repairs);
 
   void grow() { tables_.grow(); }

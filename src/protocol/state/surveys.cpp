@@ -8,7 +8,6 @@ namespace {
 constexpr std::size_t kSightingsAtOnce = 128;
 // Of one subject. Those of the oldest versions are left out.
 constexpr std::size_t kMostSightings = (kCopies + 1) * kKeptIncarnations;
-constexpr Time kRetiredHoldDown = 60 * kSecond;
 
 enum Flag : std::uint8_t {
   kIsLast = 1,
@@ -52,13 +51,13 @@ std::uint64_t Surveys::request_debtors() {
 void Surveys::begin() {
   running_ = std::exchange(next_, std::nullopt);
   running_->number = ++numbers_;
-  running_->has_told_of_write_off = are_retired_written_off();
+  running_->has_accounted_for_retired = are_retired_accounted_for();
   question_ = {.number = numbers_, .asks_for_debts = std::exchange(next_asks_for_debts_, false)};
   for (const auto& [subject, sightings] : running_->sightings) question_.filter.add(subject);
   began_at_ = context_.now;
   has_copy_moved_ = is_any_copy_lacking_ = false;
   most_machines_ = context_.fleet.machines.size();
-  retired_at_start_ = retired_machines();
+  retired_at_start_ = context_.fleet.retired_machines();
   pledge_.reset();
   is_pledge_inherited_ = false;
   standings_.clear();
@@ -112,46 +111,44 @@ void Surveys::judge(Survey& survey) const {
   const auto count = [&](Standing standing) {
     return static_cast<std::size_t>(std::ranges::count(standings_, standing));
   };
+  const auto is_away = [&](MachineId machine) {
+    return machine >= standings_.size() || standings_[machine] == Standing::away;
+  };
   const std::size_t answers =
       count(Standing::caught_up) + count(Standing::in_doubt) + count(Standing::catching_up);
   std::size_t away = most_machines_ - std::min(most_machines_, context_.fleet.machines.size());
   std::size_t never_started = 0;
-  std::size_t retired = 0;
-  std::size_t just_retired = 0;
   for (const MachineEntry& machine : context_.fleet.machines) {
-    if (machine.id >= standings_.size() || standings_[machine.id] != Standing::away) continue;
-    if (machine.retired) {
-      ++retired;
-      just_retired += placement_.unheard_for(machine.id) < kRetiredHoldDown ? 1 : 0;
-    } else {
+    if (machine.id < standings_.size() && is_away(machine.id) && !machine.retired)
       ++(user_.has_ever_run(machine.id) ? away : never_started);
-    }
   }
   // Among so many, one has a good disk and has met the witnesses, so it would remember a start.
   const bool are_starts_known = answers >= kCopies && answers > away + never_started;
   if (!are_starts_known) away += never_started;
-  retired = std::min(retired, retired_machines() - std::min(retired_machines(), written_off_));
+
+  // A retired machine may only have been cut off while it handed its copies on, however long ago.
+  std::vector<MachineId> missing;
+  std::size_t retired = 0;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (!is_away(machine.id) || machine.written_off ||
+        (machine.retired && are_retired_accounted_for()) ||
+        (are_starts_known && !user_.has_ever_run(machine.id))) {
+      continue;
+    }
+    missing.push_back(machine.id);
+    retired += machine.retired ? 1 : 0;
+  }
+  if (retired != 0)
+    retired = std::min(retired, context_.fleet.retired_machines() - floors_.accounted_for());
   const std::size_t copies = std::min(kCopies, placement_.wanted() + retired);
-  // Retired machines need not return. But if there are enough of them to have all of a version's
-  // copies, they may only have been cut off while they handed it on.
   const auto is_complete = [&](std::size_t in_doubt) {
-    return (away == 0 && std::min(retired, just_retired) < kCopies) ||
-           away + retired + count(Standing::catching_up) + in_doubt < copies;
+    return away + retired == 0 || away + retired + count(Standing::catching_up) + in_doubt < copies;
   };
   survey.have_most_answered = answers > away;
   survey.is_conclusive = is_complete(count(Standing::in_doubt)) && survey.have_most_answered;
   survey.is_nearly_conclusive =
       !survey.is_conclusive && is_complete(0) && survey.have_most_answered;
-
-  std::vector<MachineId> missing;
-  for (const MachineEntry& machine : context_.fleet.machines) {
-    const bool is_away =
-        machine.id >= standings_.size() || standings_[machine.id] == Standing::away;
-    if (is_away &&
-        (machine.retired ? retired != 0 : !are_starts_known || user_.has_ever_run(machine.id))) {
-      missing.push_back(machine.id);
-    }
-  }
+  survey.waits_for_retired = away == 0 && !is_complete(0);
   if (survey.have_most_answered && does_pledge_cover(missing)) survey.pledge = pledge_;
 }
 
@@ -164,7 +161,7 @@ void Surveys::finish() {
   if (!has_copy_moved_ && std::ranges::none_of(context_.fleet.machines, is_unasked)) {
     judge(survey);
     if (survey.is_conclusive && survey.are_files_alike && !is_any_copy_lacking_)
-      written_off_ = std::max(written_off_, retired_at_start_);
+      floors_.account_for(retired_at_start_);
     return user_.on_survey(survey);
   }
   for (const auto& [subject, sightings] : survey.sightings) request(subject);
@@ -190,7 +187,7 @@ Requester::Written Surveys::write(const Request& /*request*/, Session& session) 
   if (!session.has_room(lane)) return Written::no_room;
   put_record(lane.out, Record::survey_question, [&] {
     lane.out.varint(question_.number);
-    lane.out.varint(written_off_);
+    lane.out.varint(floors_.accounted_for());
     lane.out.byte(question_.asks_for_debts ? 1 : 0);
     for (const std::uint64_t word : question_.filter.words) lane.out.varint(word);
   });
@@ -203,7 +200,7 @@ bool Surveys::put_answer(Buffer& out, MachineId asker, Question& question) const
   const std::size_t flags_at = out.size();
   out.byte(0);
   out.varint(context_.fleet.machines.size());
-  out.varint(written_off_);
+  out.varint(floors_.accounted_for());
   out.fixed(context_.view.header->fleet_digest.load());
   put_age(out, context_.now - replication_.dropped_at());
   (question.asks_for_debts ? pledges_.standing(asker) : Pledge{}).put(out);
@@ -248,11 +245,11 @@ bool Surveys::fill(Session& session) {
 
 void Surveys::on_question(MachineId machine, Reader& in) {
   Question question{.number = in.varint()};
-  const std::size_t written_off = in.below(kMaxMachines + 1);
+  const std::size_t accounted_for = in.below(kMaxMachines + 1);
   question.asks_for_debts = in.byte() != 0;
   for (std::uint64_t& word : question.filter.words) word = in.varint();
   if (!in.ok()) return;
-  written_off_ = std::max(written_off_, written_off);
+  floors_.account_for(accounted_for);
   owed_[machine] = question;
   if (!question.asks_for_debts) user_.on_asked();
   sessions_.wake(machine, context_.now);
@@ -262,7 +259,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   const std::uint64_t number = in.varint();
   const unsigned flags = in.byte();
   const std::size_t machines = in.below(kMaxMachines + 1);
-  const std::size_t written_off = in.below(kMaxMachines + 1);
+  const std::size_t accounted_for = in.below(kMaxMachines + 1);
   const auto digest = in.fixed<std::uint64_t>();
   const Time since_drop = take_age(in);
   Pledge pledge = Pledge::take(in);
@@ -281,7 +278,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   if (!in.ok() || !is_awaited || (flags & kIsLast) == 0) return;
   most_machines_ = std::max(most_machines_, machines);
   running_->are_files_alike &= digest == context_.view.header->fleet_digest.load();
-  written_off_ = std::max(written_off_, written_off);
+  floors_.account_for(accounted_for);
   is_any_copy_lacking_ |= (flags & kLacksCopies) != 0;
   running_->debtors += (flags & kOwes) != 0 ? 1 : 0;
   // A copy is dropped only once others have had it for a hold-down. So only a survey that takes

@@ -29,11 +29,13 @@ struct Survey {
   std::optional<Pledge> pledge;
   bool have_most_answered = false;
   bool knows_of_clone = false;  // Some machine knows of a later boot of this one.
+  // It would be conclusive, if the absent retired machines were written off.
+  bool waits_for_retired = false;
   // The other members that answered.
   std::size_t caught_up = 0;
   std::vector<MachineId> catching_up;
-  bool are_files_alike = true;         // Every machine that answered has this one's fleet file.
-  bool has_told_of_write_off = false;  // Its questions said that no retired machine matters.
+  bool are_files_alike = true;             // Every machine that answered has this one's fleet file.
+  bool has_accounted_for_retired = false;  // Its questions said that no retired machine matters.
   std::size_t debtors = 0;  // Machines that have a version which this one should and does not.
 };
 
@@ -55,7 +57,7 @@ class Surveys final : Requester {
  public:
   Surveys(Context& context, Sessions& sessions, Requests& requests, const Store& store,
           const Placement& placement, const Replication& replication, const HeldPledges& pledges,
-          SurveyUser& user)
+          Floors& floors, SurveyUser& user)
       : context_(context),
         sessions_(sessions),
         requests_(requests),
@@ -64,13 +66,16 @@ class Surveys final : Requester {
         placement_(placement),
         replication_(replication),
         pledges_(pledges),
+        floors_(floors),
         user_(user) {}
 
   // These return the number of a survey that has not yet begun. It, or a later one, will answer.
   std::uint64_t request(WorkerId subject);
   std::uint64_t request_debtors();
   // Whether no version can still have one of its copies only on a retired machine.
-  [[nodiscard]] bool are_retired_written_off() const { return written_off_ >= retired_machines(); }
+  [[nodiscard]] bool are_retired_accounted_for() const {
+    return floors_.accounted_for() >= context_.fleet.retired_machines();
+  }
   // Call each turn, and `tick` each tick.
   void serve();
   void tick();
@@ -104,9 +109,6 @@ class Surveys final : Requester {
   void begin();
   void settle(MachineId machine, Standing standing);
   void finish();
-  [[nodiscard]] std::size_t retired_machines() const {
-    return std::ranges::count(context_.fleet.machines, true, &MachineEntry::retired);
-  }
   void judge(Survey& survey) const;
   void note_pledge(Pledge pledge, bool is_inherited);
   [[nodiscard]] bool does_pledge_cover(std::span<const MachineId> missing) const;
@@ -120,6 +122,7 @@ class Surveys final : Requester {
   const Placement& placement_;
   const Replication& replication_;
   const HeldPledges& pledges_;
+  Floors& floors_;
   SurveyUser& user_;
 
   std::optional<Survey> next_;
@@ -135,8 +138,6 @@ class Surveys final : Requester {
   bool is_pledge_inherited_ = false;
   bool has_copy_moved_ = false;
   bool is_any_copy_lacking_ = false;
-  // How many machines were retired when some agent last found every version to have its copies.
-  std::size_t written_off_ = 0;
   std::map<MachineId, Question> owed_;
 };
 

@@ -134,6 +134,7 @@ void Faults::change_fleet() {
       worker.retired = true;
     } else if (draw == 5 && newest.name.starts_with("added") && !newest.retired && !growing_) {
       retire_machine(fleet, newest);
+      newest.written_off = true;  // It is stopped at once.
     } else if (draw == 6 && !rotating_) {
       add_machine(fleet);
     } else if (draw == 7) {

@@ -6,9 +6,6 @@
 namespace hearsay::sim {
 namespace {
 
-// Retired machines that may have all of a version's copies are missed for this long.
-constexpr Time kRetiredAreMissed = 60 * kSecond;
-
 // Whether a power loss now would leave that version, or a later one, on the computer.
 bool has_synced(const Computer& computer, WorkerId subject, Stamp stamp) {
   constexpr std::size_t kSubjectAt = 20;
@@ -88,15 +85,6 @@ void States::check_nothing_missed(const Computer& asker, const Fetch& fetch, con
   }
 }
 
-void States::require_survivors(const Fleet& fleet) {
-  if (left_early_at_.size() >= kCopies) {
-    check_snapshot(fleet, true);
-    const Time due = left_early_at_.back() + kRetiredAreMissed + kSilence;
-    timeline_.run_for(std::max<Time>(0, due - timeline_.now()));
-  }
-  check_snapshot(fleet, false);
-}
-
 void States::notice_damage(const Computer& computer) {
   const std::uint64_t count = computer.agent()->metrics().copies_damaged;
   if (count != 0 && std::exchange(damaged_[computer.index()], count) != count)
@@ -105,7 +93,7 @@ void States::notice_damage(const Computer& computer) {
 
 // Damage shows only when a copy is read, which this snapshot may be the first to do. That copy must
 // then be made again within a second.
-void States::check_snapshot(const Fleet& fleet, bool may_be_unsure, int repeats) {
+void States::require_survivors(const Fleet& fleet, int repeats) {
   bool is_mending = false;
   const auto is_member = [&](const Computer& computer) {
     return computer.serving() && !fleet.machine(computer.machine())->retired;
@@ -120,8 +108,7 @@ void States::check_snapshot(const Fleet& fleet, bool may_be_unsure, int repeats)
   Fetch fetch{{*asker, subjects}, 0, timeline_.now()};
   const auto check = [&](const State& state) {
     check_fetched(*asker, fetch, state);
-    if (state.out_of_reach && !may_be_unsure)
-      violate("lost state", "w{} is out of reach at peace", state.worker);
+    if (state.out_of_reach) violate("lost state", "w{} is out of reach at peace", state.worker);
     if (state.stamp.known() && state.copies < wanted) {
       is_mending = repeats != 0 && timeline_.now() - damage_found_at_ < kSecond;
       if (!is_mending)
@@ -143,7 +130,7 @@ void States::check_snapshot(const Fleet& fleet, bool may_be_unsure, int repeats)
     violate("no progress", "a snapshot on c{} does not end", asker->index());
   if (!is_mending) return;
   timeline_.run_for(kSecond);
-  check_snapshot(fleet, may_be_unsure, repeats - 1);
+  require_survivors(fleet, repeats - 1);
 }
 
 }  // namespace hearsay::sim

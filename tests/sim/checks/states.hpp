@@ -29,8 +29,6 @@ class States {
   }
   // The same, but only after its agent said that it was safe. Any number of those count as one.
   void disk_safely_emptied() { safely_emptied_at_ = timeline_.now(); }
-  // A retired machine has gone for good before it was safe to stop.
-  void left_early() { left_early_at_.push_back(timeline_.now()); }
 
   void ask_keepers(const Questioner& asker, WorkerId q);
   // From now on, observers fetch and ask for keepers, until `stop_fetching`.
@@ -39,7 +37,7 @@ class States {
   // After each step of its agent.
   void notice_damage(const Computer& computer);
   // Takes a snapshot of a fleet that has been at peace, and requires all that must have survived.
-  void require_survivors(const Fleet& fleet);
+  void require_survivors(const Fleet& fleet, int repeats = 3);
 
  private:
   struct Held {
@@ -67,7 +65,6 @@ class States {
   void begin_fetch(Computer& computer);
   void check_fetched(const Computer& computer, const Fetch& fetch, const State& state);
   void check_nothing_missed(const Computer& asker, const Fetch& fetch, const State& state);
-  void check_snapshot(const Fleet& fleet, bool may_be_unsure, int repeats = 3);
   [[nodiscard]] std::size_t disks_lost_since(Time instant) const;
   [[nodiscard]] bool must_survive(const Version& version) const;
 
@@ -81,7 +78,6 @@ class States {
   std::map<std::size_t, Fetch> fetches_;       // By computer.
   std::map<std::size_t, Time> disks_lost_at_;  // By computer.
   Time safely_emptied_at_ = kLongAgo;
-  std::vector<Time> left_early_at_;
   std::map<std::pair<const Lifetime*, WorkerId>, Stamp>
       named_;  // The last rise that each was told of.
   std::set<const Lifetime*> told_of_cuts_;

@@ -36,7 +36,6 @@ class Faults {
   void reboot_in_turn(std::size_t index, bool empties_disks);
   // Scraps a retired computer once that is safe, or when its time is up.
   static bool has_handed_over(const Computer& computer);
-  void watch_hand_over(const Computer& computer);
   void scrap_by(Computer& computer, Time deadline, const std::function<void()>& then);
   void freeze_agent(Computer& computer, Time duration);
   // Sends the changed fleet file to every computer, each at its own time. Calls `then` after the

@@ -125,7 +125,6 @@ void Faults::retire_machine() {
     moved.push_back(worker.id);
   }
   health_.standing(computer).disturb();
-  watch_hand_over(computer);
   publish([this, &computer, moved] {
     const Time grace = random_.one_in(3) ? 0 : 8 * kSecond;
     scrap_by(computer, timeline_.now() + grace, [this, moved] {
@@ -139,24 +138,6 @@ bool Faults::has_handed_over(const Computer& computer) {
   return is_safe_to_stop(computer) && computer.agent()->metrics().copies_kept == 0;
 }
 
-// Promise 8 counts its disk as lost from the moment that it stops or is cut off with copies in
-// hand.
-void Faults::watch_hand_over(const Computer& computer) {
-  if (cluster_.scrapped(computer) ||
-      (computer.fleet.machine(computer.machine())->retired && has_handed_over(computer))) {
-    return;
-  }
-  const auto is_linked = [&](const Computer& other) {
-    const Path& there = cluster_.site.network.path(computer.station, other.station);
-    const Path& back = cluster_.site.network.path(other.station, computer.station);
-    return !cluster_.fleet.machine(other.machine())->retired && !cluster_.scrapped(other) &&
-           there.cuts + there.dead_links + back.cuts + back.dead_links == 0;
-  };
-  if (!computer.serving() || std::ranges::none_of(cluster_.site.computers, is_linked))
-    cluster_.judge.states.disk_lost(computer);
-  timeline_.after(10 * kMillisecond, [this, &computer] { watch_hand_over(computer); });
-}
-
 void Faults::scrap_by(Computer& computer, Time deadline, const std::function<void()>& then) {
   const bool is_safe = has_handed_over(computer);
   if (!is_safe && !healed_ && timeline_.now() < deadline) {
@@ -167,9 +148,10 @@ void Faults::scrap_by(Computer& computer, Time deadline, const std::function<voi
   // A smaller fleet than that keeps fewer copies.
   const bool are_all_kept = is_safe && active_machines().size() >= 3;
   if (!are_all_kept) cluster_.judge.states.disk_lost(computer);
-  if (!is_safe) cluster_.judge.states.left_early();
   cluster_.scrap(computer);
-  then();
+  if (is_safe) return then();
+  for (MachineEntry& machine : cluster_.fleet.machines) machine.written_off = machine.retired;
+  publish(then);
 }
 
 void Faults::replace_witness() {
