@@ -36,6 +36,9 @@ So a version is kept within 256 of its worker's event, and one that would go fur
 version less 256, which was certainly reached and is never early. `hold` takes up to 256 above what the keeper knows, as a claim that is never
 learnt.
 
+At a resolution of 0 a fetch teaches the version itself. We first went by the asker's resolution, and a review showed that this overstates: a fleet that shrinks to 256 workers goes to 0, and keeps its older versions.
+So each version now says whether it was an event. `hold` still goes by the present resolution, and so refuses such an older version until its worker's next event is known.
+
 ## Vetting a stamp
 
 A version that came in a payload, or from a third party, leaves no trace in the keeper's row. So a true one and an invented one are the same to `hold`, which never waits, and `freshest` named a stamp up to 256 too high ahead of true keepers.

@@ -62,7 +62,8 @@ std::optional<CopyLabel> read_version(const os::Descriptor& file, const OldViewH
   const std::uint64_t seed =
       first.stamp.incarnation * 31 + (first.stamp.event << 16) + first.subject;
   if (XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed) != first.checksum) return std::nullopt;
-  return CopyLabel::of(static_cast<WorkerId>(first.subject), first.stamp, bytes.bytes());
+  // Every version was an event then.
+  return CopyLabel::of(static_cast<WorkerId>(first.subject), first.stamp, true, bytes.bytes());
 }
 
 Result<std::set<CopyLabel>> labels_in(CopyFile& file, std::uint32_t blocks,

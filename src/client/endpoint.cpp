@@ -106,7 +106,8 @@ Result<> Endpoint::hold(WorkerId q, Stamp stamp, Time now) {
   if (q >= view_.column_count() || (stamp.known() && !view_.is_member(q)))
     return fail(Errc::unknown_worker);
   if (q == id()) return fail(Errc::invalid_argument, "a worker cannot be its own keeper");
-  if (event_behind(stamp, view_) > knows(q) || stamp.known() != (stamp.event != 0))
+  if (event_behind(stamp, most_version_lead(view_)) > knows(q) ||
+      stamp.known() != (stamp.event != 0))
     return fail(Errc::invalid_argument, "this worker does not know of that event");
   state_.hold(q, stamp, now);
   ring_reasons_ |= kRingForSends;
@@ -125,8 +126,8 @@ Result<Stamp> Endpoint::publish(Bytes state, Time now) {
   }
   show_life(now);
   const Stamp version{incarnation(), next_free_number()};
-  if (event_behind(version, view_) > stamp_) begin_event(version.event, now);
-  state_.publish(version, state);
+  if (event_behind(version, most_version_lead(view_)) > stamp_) begin_event(version.event, now);
+  state_.publish(version, version == stamp_, state);
   ring_reasons_ |= kRingForSends;
   return version;
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.hpp"
+#include "client/versions.hpp"
 
 namespace hearsay {
 namespace {
@@ -193,6 +194,8 @@ std::optional<State> Fetcher::read(Held& held) {
     if (fits && reply.asked_for == incarnation_) {
       held.has_delivered = true;
       ++states_by_units_[units];
+      reached_ = std::max(event_behind(reply.stamp, reply.is_event != 0 ? 0 : kMostVersionLead),
+                          event_behind(reply.newer, kMostVersionLead));
       return state;
     }
     waiting_.push_front({state.worker, static_cast<std::uint8_t>(with_bytes_ ? units : 0)});

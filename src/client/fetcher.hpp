@@ -26,6 +26,8 @@ class Fetcher {
 
   // The next state that has come, if any. To sleep: read the header's `futex`, then call this.
   std::optional<State> poll(Time now);
+  // The newest event that the worker of the last state has certainly reached.
+  [[nodiscard]] Stamp reached() const { return reached_; }
   // Spares others the wait for its leases to run out.
   void give_back_desks();
   // Whether the calls since the last time need the agent's bell rung.
@@ -67,6 +69,7 @@ class Fetcher {
   std::array<std::uint32_t, kDeskPlaces + 1> states_by_units_{};
   std::size_t reading_ = 0;  // The place in `held_` that gave the last state.
   std::size_t read_since_post_ = 0;
+  Stamp reached_;
   PageBudget pages_;
   bool ring_ = false;
 };

@@ -19,7 +19,7 @@ void StateWriter::hold(WorkerId q, Stamp stamp, Time now) {
   header.changes.fetch_add(1);
 }
 
-void StateWriter::publish(Stamp stamp, Bytes state) {
+void StateWriter::publish(Stamp stamp, bool is_event, Bytes state) {
   StateHeader& header = mailbox_.header->state;
   const auto whole_stamp = [&](std::size_t index) {
     const Publication& one = header.publications[index];
@@ -32,7 +32,8 @@ void StateWriter::publish(Stamp stamp, Bytes state) {
   // Pairs with the fence in `Publications::take`, as in `Seqlock`.
   std::atomic_thread_fence(std::memory_order_release);
   publication.stamp = stamp;
-  publication.length = state.size();
+  publication.length = static_cast<std::uint32_t>(state.size());
+  publication.is_event = is_event ? 1 : 0;
   publication.checksum = publication_checksum(state);
   copy_bytes(state, mailbox_.published(index));
   publication.sequence.store(odd + 1, std::memory_order_release);

@@ -14,7 +14,7 @@ class StateWriter {
   void hold(WorkerId q, Stamp stamp, Time now);
   [[nodiscard]] bool can_publish() const { return mailbox_.header->state.has_buffers.load(); }
   // The state must fit.
-  void publish(Stamp stamp, Bytes state);
+  void publish(Stamp stamp, bool is_event, Bytes state);
   // This incarnation's last version.
   [[nodiscard]] Stamp published() const { return published_; }
   [[nodiscard]] bool is_copied(Stamp version) const {

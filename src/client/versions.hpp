@@ -11,15 +11,17 @@ namespace hearsay {
 
 // The most that a version's number is above its worker's newest event. A version that would go
 // further is an event after all. Others can thus tell a version from a stamp that is simply wrong.
+inline constexpr std::uint64_t kMostVersionLead = 256;
+
+// The same for versions that are published now. An older one may be from another resolution.
 inline std::uint64_t most_version_lead(View view) {
-  return view.header->event_resolution.load(std::memory_order_relaxed) > 0 ? 256 : 0;
+  return view.header->event_resolution.load(std::memory_order_relaxed) > 0 ? kMostVersionLead : 0;
 }
 
 // The newest event that a worker has certainly reached if it has published `version`.
-inline Stamp event_behind(Stamp version, View view) {
+inline Stamp event_behind(Stamp version, std::uint64_t most_lead) {
   if (version.event == 0) return {};
-  return {version.incarnation,
-          version.event - std::min(version.event - 1, most_version_lead(view))};
+  return {version.incarnation, version.event - std::min(version.event - 1, most_lead)};
 }
 
 }  // namespace hearsay

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "client/versions.hpp"
 #include "ipc/view.hpp"
 
 namespace hearsay {
@@ -43,10 +42,9 @@ class ViewReader {
   [[nodiscard]] Health health(Time now) const;
   [[nodiscard]] Status status(Time now) const;
 
-  // The asker has been shown this published version.
-  void learn(WorkerId q, Stamp version) const {
-    if (asker_ != nullptr && q < view_.column_count())
-      asker_->learn(q, event_behind(version, view_));
+  // The asker has been shown that `q` reached this event.
+  void learn(WorkerId q, Stamp event) const {
+    if (asker_ != nullptr && q < view_.column_count()) asker_->learn(q, event);
   }
 
   // A watch is a cursor, which starts here.

@@ -38,7 +38,7 @@ struct DeskRequest {
 };
 
 struct Reply {
-  static constexpr std::size_t kMostMachines = 4;
+  static constexpr std::size_t kMostMachines = 3;
 
   Incarnation asked_for = 0;  // As the agent read it: a client that has lost its lease may write.
   Stamp stamp;
@@ -48,6 +48,7 @@ struct Reply {
   std::uint8_t copies = 0;
   std::uint8_t out_of_reach = 0;
   std::array<MachineId, kMostMachines> kept_on{};
+  std::uint8_t is_event = 0;  // Of `stamp`, as in `Publication`.
 };
 
 struct DeskPlace {

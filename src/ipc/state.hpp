@@ -26,7 +26,8 @@ struct Hold {
 struct Publication {
   std::atomic<std::uint64_t> sequence;  // A seqlock: odd while the buffer is being written.
   Stamp stamp;
-  std::uint64_t length;
+  std::uint32_t length;
+  std::uint32_t is_event;  // Otherwise the stamp is ahead of the worker's events.
   std::uint64_t checksum;  // Of the bytes.
 };
 

@@ -49,7 +49,8 @@ std::string two_blocks_of_text() { return std::string(kCopyPieceBytes, 'a') + "t
 
 Buffer blocks_of(const std::string& state, Stamp stamp = kStamp) {
   Buffer blocks;
-  put_copy(blocks, sample_fleet().id, CopyLabel::of(300, stamp, as_bytes(state)), as_bytes(state));
+  put_copy(blocks, sample_fleet().id, CopyLabel::of(300, stamp, true, as_bytes(state)),
+           as_bytes(state));
   return blocks;
 }
 

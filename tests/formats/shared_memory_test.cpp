@@ -101,14 +101,14 @@ std::string describe_state() {
   std::string text;
   STRUCTURE(StateGeometry, AT(max_state_bytes), AT(desks), AT(snapshot_desks), AT(has_buffers));
   STRUCTURE(StateHeader, AT(changes), AT(publications), AT(held), AT(copied), AT(has_buffers));
-  STRUCTURE(Publication, AT(sequence), AT(stamp), AT(length), AT(checksum));
+  STRUCTURE(Publication, AT(sequence), AT(stamp), AT(length), AT(is_event), AT(checksum));
   STRUCTURE(Hold, AT(keeper), AT(stamp), AT(send_count), AT(at));
   STRUCTURE(Keeping, AT(stamp), AT(incarnation), AT(detail));
   STRUCTURE(DesksHeader, AT(futex), AT(posted));
   STRUCTURE(Desk, AT(lease), AT(places));
   STRUCTURE(DeskPlace, AT(request), AT(incarnation), AT(answered), AT(reply));
   STRUCTURE(Reply, AT(asked_for), AT(stamp), AT(newer), AT(length), AT(source), AT(copies),
-            AT(out_of_reach), AT(kept_on));
+            AT(out_of_reach), AT(kept_on), AT(is_event));
   return text;
 }
 

@@ -169,6 +169,29 @@ TEST(Reloading, AWorkerThatComesBackToANewMailboxCanPublish) {
   EXPECT_TRUE(fleet.open(0)->publish(as_bytes("state")));
 }
 
+TEST(Reloading, AFetchTeachesOnlyVersionsThatWereEventsWhenTheyWerePublished) {
+  RunningFleet fleet({.machines = 2, .workers = 2, .settings = {.event_resolution = 1min}});
+  const auto publisher = fleet.open(0);
+  const auto asker = fleet.open(1);
+  Stamp version;
+  for (int count = 0; count < 5; ++count) version = must(publisher->publish(as_bytes("early")));
+  ASSERT_TRUE(publisher->wait_for_copies(version, patiently()));
+  fleet.edit([](Fleet& next) { next.settings.event_resolution = 0s; });
+  for (const Worker* worker : {publisher.get(), asker.get()})
+    ASSERT_TRUE(eventually([&] { return worker->status().event_resolution == 0s; }));
+  EXPECT_EQ(must(asker->fetch(0, patiently())).stamp, version);
+  EXPECT_LE(asker->knows(0), publisher->knows(0));
+
+  // Even from a copy that has been read back from another machine's disk.
+  version = must(publisher->publish(as_bytes("late")));
+  ASSERT_TRUE(publisher->wait_for_copies(version, patiently()));
+  fleet.stop(0);
+  fleet.stop(1);
+  fleet.start(1);
+  EXPECT_EQ(must(asker->fetch(0, patiently())).stamp, version);
+  EXPECT_EQ(asker->knows(0), version);
+}
+
 TEST(Reloading, MovesTheListenerAndTheMetricsServer) {
   RunningFleet fleet({.machines = 2, .local_metrics = true, .workers = 2, .settings = kPatient});
   const std::string old_metrics = fleet.fleet().machines[0].metrics;

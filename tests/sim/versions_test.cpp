@@ -1,4 +1,6 @@
 // What names a published version, and what that adds to rows.
+#include "client/versions.hpp"
+
 #include <gtest/gtest.h>
 
 #include "sim/world/rig.hpp"
@@ -60,7 +62,7 @@ TEST_F(Versions, OneInEachIntervalLeavesTheStepAtOne) {
 TEST_F(Versions, CanBeHeldByWhoeverFetchedOrWasSentThemButAreNotLearntEarly) {
   for (int count = 0; count < 1000; ++count) {
     const Stamp version = publish();
-    reader(1).learn(0, version);
+    reader(1).learn(0, event_behind(version, kMostVersionLead));
     ASSERT_LE(rig.endpoint(1).knows(0), own());
     ASSERT_TRUE(rig.endpoint(1).hold(0, version, now(1)));
   }
@@ -103,13 +105,11 @@ class TextbookVersions : public Versions {
   TextbookVersions() : Versions(0) {}
 };
 
-TEST_F(TextbookVersions, AreEventsAndAreLearnt) {
+TEST_F(TextbookVersions, AreEvents) {
   const Stamp before = own();
   const Stamp version = publish();
   EXPECT_EQ(version.event, before.event + 1);
   EXPECT_EQ(own(), version);
-  reader(1).learn(0, version);
-  EXPECT_EQ(rig.endpoint(1).knows(0), version);
 }
 
 }  // namespace

@@ -27,11 +27,13 @@ Block take_block(Bytes bytes, std::uint64_t fleet_id) {
   if (as_text(in.take(kMagic.size())) != kMagic) return {};
   if (const auto sum = in.fixed<std::uint64_t>(); sum != checksum_of(in.rest())) return {};
   Block block{.format = in.fixed<std::uint32_t>()};
-  const auto subject = in.fixed<std::uint32_t>();
+  const auto subject = in.fixed<WorkerId>();
+  const bool is_event = in.fixed<std::uint16_t>() != 0;
   const bool is_ours = in.fixed<std::uint64_t>() == fleet_id;
-  block.label = {.subject = static_cast<WorkerId>(subject),
+  block.label = {.subject = subject,
                  .stamp = {in.fixed<std::uint64_t>(), in.fixed<std::uint64_t>()},
-                 .length = in.fixed<std::uint32_t>()};
+                 .length = in.fixed<std::uint32_t>(),
+                 .is_event = is_event};
   block.index = in.fixed<std::uint32_t>();
   block.label.checksum = in.fixed<std::uint64_t>();
   block.piece = in.rest();
@@ -42,8 +44,8 @@ Block take_block(Bytes bytes, std::uint64_t fleet_id) {
 
 }  // namespace
 
-CopyLabel CopyLabel::of(WorkerId subject, Stamp stamp, Bytes state) {
-  return {subject, stamp, static_cast<std::uint32_t>(state.size()), checksum_of(state)};
+CopyLabel CopyLabel::of(WorkerId subject, Stamp stamp, bool is_event, Bytes state) {
+  return {subject, stamp, static_cast<std::uint32_t>(state.size()), is_event, checksum_of(state)};
 }
 
 std::uint64_t CopyLabel::hash() const {
@@ -58,7 +60,8 @@ void put_copy(Buffer& out, std::uint64_t fleet_id, const CopyLabel& label, Bytes
     copy_bytes(as_bytes(kMagic), out.data() + start);
     out.commit(kCheckedFrom);
     out.fixed(kFormat);
-    out.fixed(std::uint32_t{label.subject});
+    out.fixed(label.subject);
+    out.fixed(static_cast<std::uint16_t>(label.is_event));
     out.fixed(fleet_id);
     out.fixed(label.stamp.incarnation);
     out.fixed(label.stamp.event);

@@ -28,9 +28,10 @@ struct CopyLabel {
   WorkerId subject = 0;
   Stamp stamp;
   std::uint32_t length = 0;
+  bool is_event = false;       // Otherwise the stamp was ahead of the worker's events.
   std::uint64_t checksum = 0;  // Of the whole version.
 
-  static CopyLabel of(WorkerId subject, Stamp stamp, Bytes state);
+  static CopyLabel of(WorkerId subject, Stamp stamp, bool is_event, Bytes state);
   [[nodiscard]] std::uint64_t hash() const;
   friend auto operator<=>(const CopyLabel&, const CopyLabel&) = default;
 };

@@ -30,6 +30,7 @@ void StateAnswer::put(Buffer& out) const {
   put_stamp(out, found.newer);
   put_stamp(out, found.last);
   out.varint(found.length);
+  out.byte(found.is_event ? 1 : 0);
   out.varint(found.copies.count);
   for (const MachineId machine : found.copies.span()) out.varint(machine);
   out.append(found.bytes);
@@ -39,6 +40,7 @@ StateAnswer StateAnswer::take(Reader& in, const StateGeometry& geometry) {
   StateAnswer answer{in.varint(), in.byte() != 0, {take_stamp(in), take_stamp(in), take_stamp(in)}};
   Found& found = answer.found;
   found.length = in.below<std::uint32_t>(std::uint64_t{geometry.max_state_bytes} + 1);
+  found.is_event = in.byte() != 0;
   for (std::size_t left = in.below(kCopies + 1); left != 0; --left)
     found.copies.push(take_machine(in));
   found.bytes = in.take(in.rest().size());

@@ -14,6 +14,7 @@ struct Found {
   Stamp last = {};  // The last event or version of the incarnation wanted, if its machine has said.
   MachineId source = 0;
   std::uint32_t length = 0;
+  bool is_event = false;         // Of `stamp`.
   Bytes bytes;                   // Empty if `length` is over what was asked for.
   Placement::Machines copies{};  // The machines in reach that have it synced.
   bool out_of_reach = false;     // A saved version later than `stamp` may exist out of reach.

@@ -7,6 +7,7 @@ void Publications::take(Resident& resident, std::size_t index) {
   const std::uint64_t sequence = publication.sequence.load(std::memory_order_acquire);
   const Stamp stamp = publication.stamp;
   const std::uint64_t length = publication.length;
+  const bool is_event = publication.is_event != 0;
   const std::uint64_t checksum = publication.checksum;
   SeenState& seen = resident.seen;
   Stamp& taken = seen.taken[index];
@@ -23,7 +24,7 @@ void Publications::take(Resident& resident, std::size_t index) {
     taken = stamp;
     return;
   }
-  if (store_.put(resident.id, stamp, scratch_, true) != Store::Verdict::kept) {
+  if (store_.put(resident.id, stamp, is_event, scratch_, true) != Store::Verdict::kept) {
     seen.untaken = std::max(seen.untaken, stamp);
     return;
   }

@@ -32,6 +32,7 @@ Receipt Receipt::take(Reader& in) {
 void Receipts::on_record(MachineId machine, Record type, Reader& in) {
   Owed owed{Offer::take(in), Store::Verdict::kept, store_.jobs_done(), context_.now};
   const Offer& offer = owed.offer;
+  const bool is_event = type == Record::copy && in.byte() != 0;
   const Bytes bytes = in.take(in.rest().size());
   if (!in.ok() || !offer.stamp.known() ||
       bytes.size() > context_.plan.geometry.state.max_state_bytes) {
@@ -44,7 +45,7 @@ void Receipts::on_record(MachineId machine, Record type, Reader& in) {
     // What a failing disk cannot take would only fill the memory, but it tests the disk.
     owed.verdict = store_.is_failing() && !store_.is_all_synced()
                        ? Store::Verdict::full
-                       : store_.put(offer.subject, offer.stamp, bytes, false);
+                       : store_.put(offer.subject, offer.stamp, is_event, bytes, false);
     context_.metrics.copies_refused += owed.verdict == Store::Verdict::full ? 1 : 0;
   }
   if (count_ == kMostOwedAnswers) return;

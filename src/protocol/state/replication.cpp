@@ -278,7 +278,9 @@ bool Replication::put_queued(Session& session, Store::Key key, Transfer& transfe
   transfer.awaited = std::exchange(transfer.queued, Send::nothing);
   transfer.sent_at = context_.now;
   put_record(lane.out, is_copy ? Record::copy : Record::offer, [&] {
-    Offer{key.first, store_.versions().at(key).stamp, context_.now}.put(lane.out);
+    const Store::Version& version = store_.versions().at(key);
+    Offer{key.first, version.stamp, context_.now}.put(lane.out);
+    if (is_copy) lane.out.byte(version.is_event ? 1 : 0);
     lane.out.append(*bytes);
   });
   context_.metrics.copies_sent += is_copy ? 1 : 0;

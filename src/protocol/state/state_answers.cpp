@@ -42,6 +42,7 @@ std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
   }
   result.found.stamp = stamp;
   result.found.length = version->length;
+  result.found.is_event = version->is_event;
   result.found.bytes = *bytes;
   result.found.copies = replication_.holders(key, stamp);
   return result;

@@ -39,7 +39,7 @@ void Store::trim_cache(std::size_t room) {
   }
 }
 
-Store::Verdict Store::put(WorkerId subject, Stamp stamp, Bytes bytes, bool is_own) {
+Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, bool is_own) {
   const Key key{subject, stamp.incarnation};
   const Version* old = find(subject, stamp.incarnation);
   if (old != nullptr ? old->stamp >= stamp : is_obsolete(key)) return Verdict::kept;
@@ -56,6 +56,7 @@ Store::Verdict Store::put(WorkerId subject, Stamp stamp, Bytes bytes, bool is_ow
   Version& version = versions_[key];
   uncache(version);
   version.stamp = stamp;
+  version.is_event = is_event;
   trim_cache(bytes.size());
   version.length = static_cast<std::uint32_t>(bytes.size());
   version.stored_at = context_.now;

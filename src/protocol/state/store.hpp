@@ -24,6 +24,7 @@ class Store {
   struct Version {
     Stamp stamp;
     std::uint32_t length = 0;
+    bool is_event = false;
     Time stored_at = kLongAgo;
     CopyLabel synced;  // It, or an earlier one, or none. Only this counts as a copy.
     BlockList blocks;  // Of `synced`.
@@ -40,7 +41,7 @@ class Store {
   explicit Store(Context& context) : context_(context), tuning_(context.tuning.state) {}
 
   // Replaces the incarnation's earlier version. Part of the memory is kept for `is_own` versions.
-  Verdict put(WorkerId subject, Stamp stamp, Bytes bytes, bool is_own);
+  Verdict put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, bool is_own);
   void erase(Key key);
   // The version's bytes, valid until the store is next changed. If they must come from the disk,
   // gives nothing, and `take_changed` names the key when it is worth asking again.

@@ -129,6 +129,7 @@ void Store::adopt(Copy copy) {
     uncache(version);
     version.stamp = copy.label.stamp;
     version.length = copy.label.length;
+    version.is_event = copy.label.is_event;
   }
   // Added before the last is taken out, so that no state in between looks whole without either.
   inventory().label_sum.fetch_add(copy.label.hash());
@@ -152,7 +153,8 @@ void Store::begin_write() {
        unsynced_.pop_front()) {
     const Version& version = versions_.at(unsynced_.front());
     Copy& copy = group_.emplace_back();
-    copy.label = CopyLabel::of(unsynced_.front().first, version.stamp, *version.cached);
+    copy.label =
+        CopyLabel::of(unsynced_.front().first, version.stamp, version.is_event, *version.cached);
     job_bytes_.prepare(copy_blocks_for(version.length) * kCopyBlockBytes);
     put_copy(job_bytes_, context_.fleet.id, copy.label, *version.cached);
     for (; copy.blocks.size() < copy_blocks_for(version.length); ++free) {

@@ -11,7 +11,7 @@ bool has_synced(const Computer& computer, WorkerId subject, Stamp stamp) {
   constexpr std::size_t kSubjectAt = 20;
   CopyScan scan(computer.fleet.id);
   for (const CopyFile::Block& block : computer.disk.copies.synced()) {
-    if (block && Reader(Bytes(*block).subspan(kSubjectAt)).fixed<std::uint32_t>() == subject)
+    if (block && Reader(Bytes(*block).subspan(kSubjectAt)).fixed<WorkerId>() == subject)
       std::ignore = scan.feed(*block);
   }
   const std::vector<CopyScan::Copy> copies = scan.finish();
