@@ -177,7 +177,7 @@ TEST(Reloading, AFetchTeachesOnlyVersionsThatWereEventsWhenTheyWerePublished) {
   for (int count = 0; count < 5; ++count) version = must(publisher->publish(as_bytes("early")));
   ASSERT_TRUE(publisher->wait_for_copies(version, patiently()));
   fleet.edit([](Fleet& next) { next.settings.event_resolution = 0s; });
-  for (const Worker* worker : {publisher.get(), asker.get()})
+  for (Worker* worker : {publisher.get(), asker.get()})
     ASSERT_TRUE(eventually([&] { return worker->status().event_resolution == 0s; }));
   EXPECT_EQ(must(asker->fetch(0, patiently())).stamp, version);
   EXPECT_LE(asker->knows(0), publisher->knows(0));
