@@ -52,10 +52,10 @@ void count_copies(const Status& status, bool is_retired, StopAdvice& advice) {
   }
   if (status.metric("copies_awaited") == 0) return;
   advice.obstacles.emplace_back(
-      is_retired
-          ? "Not every machine has this fleet file and all copies of its published state yet."
-          : "It is still catching up on published state. If that does not end, start or retire the "
-            "machines that are down.");
+      is_retired ? "The others have yet to find that every version has its copies without it. That "
+                   "takes this fleet file on all of them, and at most two that are down."
+                 : "It is still catching up on published state. If that does not end, start the "
+                   "machines that are down, or retire them and write them off.");
 }
 
 void mention_backlog(const Status& status, StopAdvice& advice) {

@@ -344,11 +344,9 @@ TEST_F(RetiredAway, TheyAreMissedUntilTheyAreWrittenOff) {
 TEST_F(RetiredAway, OnceTheyHaveHandedOnNotEvenABlackoutMakesThemMissed) {
   retire_keepers();
   for (const std::size_t machine : retired) boot(machine);
-  rig.run_for(15 * kSecond);
-  for (const std::size_t machine : retired) {
-    ASSERT_TRUE(is_safe_to_stop(machine));
-    cut_power(machine);
-  }
+  const auto is_safe = [&](std::size_t machine) { return is_safe_to_stop(machine); };
+  ASSERT_TRUE(rig.run_until([&] { return std::ranges::all_of(retired, is_safe); }, 15 * kSecond));
+  for (const std::size_t machine : retired) cut_power(machine);
   reboot_the_rest();
   const State state = fetch(heir, 0);
   EXPECT_EQ(state.stamp, stamp);

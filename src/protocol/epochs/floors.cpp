@@ -29,7 +29,7 @@ bool Floors::raise(MachineId machine, Floor floor) {
 void Floors::account_for(std::size_t retired_machines) {
   if (retired_machines <= accounted_for_) return;
   accounted_for_ = retired_machines;
-  ++version_;
+  version_of_account_ = ++version_;
 }
 
 void Floors::put(Buffer& out) const {

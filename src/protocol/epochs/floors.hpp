@@ -34,11 +34,16 @@ class Floors {
   // How many machines were retired when some agent last found every version of published state to
   // have its copies on the others.
   [[nodiscard]] std::size_t accounted_for() const { return accounted_for_; }
+  [[nodiscard]] bool is_account_saved() const { return saved_version_ >= version_of_account_; }
   void account_for(std::size_t retired_machines);
   // Rises with every change.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   // The first version that has every boot.
   [[nodiscard]] std::uint64_t version_of_boots() const { return version_of_boots_; }
+  // The first that has all that other machines may be waiting to see on this disk.
+  [[nodiscard]] std::uint64_t urgent_version() const {
+    return std::max(version_of_boots_, version_of_account_);
+  }
   // The last that is synced.
   [[nodiscard]] std::uint64_t saved_version() const { return saved_version_; }
   void note_saved(std::uint64_t version) { saved_version_ = version; }
@@ -49,6 +54,7 @@ class Floors {
   std::size_t accounted_for_ = 0;
   std::uint64_t version_ = 1;
   std::uint64_t version_of_boots_ = 1;
+  std::uint64_t version_of_account_ = 0;
   std::uint64_t saved_version_ = 0;
 };
 

@@ -285,8 +285,7 @@ void Reservation::tick() {
   if (step_ == Step::idle && !has_gathered_ && is_witness(context_.self)) start_gathering();
   if (step_ != Step::idle) contact_peers();
   advance();
-  // A machine that has booted saves no state until others have that on their disks.
-  const bool is_urgent = context_.ready() && tried_version_ < floors_.version_of_boots();
+  const bool is_urgent = context_.ready() && tried_version_ < floors_.urgent_version();
   if (floors_.saved_version() != floors_.version() &&
       (is_urgent || context_.now - stored_at_ > kBackgroundStoreInterval)) {
     store();

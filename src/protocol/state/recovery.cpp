@@ -158,8 +158,11 @@ void Recovery::on_survey(const Survey& survey) {
     own.is_whole = has_all && (own.is_whole || is_final || is_pledged);
     awaited += has_all ? 0 : 1;
   }
-  // Before a retired machine goes, it tells the others that they need not count it as missing.
-  if (is_retired() && survey.is_conclusive && !survey.has_accounted_for_retired) ++awaited;
+  // Before a retired machine goes, others must know for good that they need not miss it.
+  const std::size_t members = context_.fleet.machines.size() - context_.fleet.retired_machines();
+  if (is_retired() && !context_.fleet.machine(context_.self)->written_off &&
+      survey.done_with_retired < std::min(kCopies, members))
+    ++awaited;
   if (has_all_sighted && survey.have_most_answered && survey.are_files_alike && !was_cut_off_)
     may_be_replaced_ = false;
   if (rules_out_clone(survey)) may_have_clone_ = false;

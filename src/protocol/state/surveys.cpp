@@ -51,7 +51,6 @@ std::uint64_t Surveys::request_debtors() {
 void Surveys::begin() {
   running_ = std::exchange(next_, std::nullopt);
   running_->number = ++numbers_;
-  running_->has_accounted_for_retired = are_retired_accounted_for();
   question_ = {.number = numbers_, .asks_for_debts = std::exchange(next_asks_for_debts_, false)};
   for (const auto& [subject, sightings] : running_->sightings) question_.filter.add(subject);
   began_at_ = context_.now;
@@ -200,7 +199,7 @@ bool Surveys::put_answer(Buffer& out, MachineId asker, Question& question) const
   const std::size_t flags_at = out.size();
   out.byte(0);
   out.varint(context_.fleet.machines.size());
-  out.varint(floors_.accounted_for());
+  out.varint(floors_.is_account_saved() ? floors_.accounted_for() : 0);
   out.fixed(context_.view.header->fleet_digest.load());
   put_age(out, context_.now - replication_.dropped_at());
   (question.asks_for_debts ? pledges_.standing(asker) : Pledge{}).put(out);
@@ -292,6 +291,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   const MachineEntry* entry = context_.fleet.machine(machine);
   if (machine != context_.self && entry != nullptr && !entry->retired && (flags & kIsBlind) == 0) {
     if ((flags & kIsCaughtUp) == 0) running_->catching_up.push_back(machine);
+    running_->done_with_retired += accounted_for >= retired_at_start_ ? 1 : 0;
     running_->caught_up += (flags & kIsCaughtUp) != 0 ? 1 : 0;
   }
   Standing standing = (flags & kMayHaveClone) != 0 ? Standing::in_doubt : Standing::caught_up;

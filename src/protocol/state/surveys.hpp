@@ -34,8 +34,9 @@ struct Survey {
   // The other members that answered.
   std::size_t caught_up = 0;
   std::vector<MachineId> catching_up;
-  bool are_files_alike = true;             // Every machine that answered has this one's fleet file.
-  bool has_accounted_for_retired = false;  // Its questions said that no retired machine matters.
+  bool are_files_alike = true;  // Every machine that answered has this one's fleet file.
+  // The members that have it on disk that no retired machine matters.
+  std::size_t done_with_retired = 0;
   std::size_t debtors = 0;  // Machines that have a version which this one should and does not.
 };
 
