@@ -292,7 +292,7 @@ On `1a98986`, 12 of 32,380 plain seeds and 13 of 11,920 scarce ones failed. Twel
 | `stale freshest`, scarce 10502208 and 10701865* | A nomination overtook its large message, so the receiver claimed an older event | It is made again once that message is accepted. Waiting for an idle channel failed on a stream |
 | `stale freshest`, scarce 10602271* | A last reader waited for previews of an incarnation that had a successor | It waits as for any earlier one |
 
-Five checks asked for what cannot be had.
+Some checks asked for what cannot be had.
 
 | Check | What it got wrong | Now |
 |---|---|---|
@@ -300,7 +300,8 @@ Five checks asked for what cannot be had.
 | `copies`, 10105520* | The last snapshot's own read found a damaged copy, and counted truly | After fresh damage it looks again a second later |
 | `stale row`, 10404109* and 10408516* | It demanded rows that a growing fleet had just emptied | Only audits that began after the growth do |
 | `watch`, 10411066* | It asked in the instant in which a paused machine woke | Not if the agent has not run for nearly all of the lag |
-| `missed state`, scarce 5501192 | It counted a retired machine's disk as lost only once the machine had gone for good | From when promise 8 does |
+| `missed state`, scarce 5501192 | It counted a retired machine's disk as lost only once the machine had gone for good | The check was right after all, and [the promise too weak](copies-on-disk.md#wrong-guesses). That change also replaced the code that failed 11005354 on `3280a67` |
+| `missed state flag`, scarce 10903318* | It did not see the flights of a worker that had closed | It does |
 
 ### The deadline for outcomes
 
@@ -318,8 +319,6 @@ About one seed in 3,700 ended with a flood still moving. In the six traces that 
 |---|---|---|
 | 11002122 on `3280a67`, 10409011*, scarce 10801345* and 10902071* | `feed age` | A keeper was truly `behind`, for just over a second, in grids of 33 to 81 machines with links of 9 ms. In the two that we traced, a cut or a lost relay took a bulletin and then the repair, whose round trip was 150 to 270 ms. The check allows 1 s here, and 2 s for the claim itself |
 | Scarce 10901757* | `stale row` | For over a second a machine could not decode one machine's rows, reported or pulled, most likely for want of their base. Why it lacked that is not known |
-| 11005354 on `3280a67` | `lost state` | Three machines were retired within 2 s, and only the last stopped before that was safe. The other two had not been written off, so fetches said `out_of_reach` for longer than the check allows |
-| Scarce 10903318* | `missed state flag` | The check does not see the flights of a worker that has closed. Noting them passes the seed |
 | 6000717 on `14295ec` | `feed age` | Like 5017841, but not replayed |
 
 A core runs 100 to 140 seeds a minute. A build with a profile and link-time optimisation gives the same runs for a fifth less CPU. No check takes over a tenth of the time.

@@ -38,7 +38,10 @@ void Lives::notice_permits(Computer& computer) {
     const auto file = computer.mailbox_files.find(permit.worker);
     if (permit.incarnation == 0 || file == computer.mailbox_files.end()) continue;
     Lifetime* known = find(permit.worker, permit.incarnation);
-    if (known != nullptr && known->mailbox_file == file->second) notice_save(*known);
+    if (known != nullptr && known->mailbox_file == file->second) {
+      notice_save(*known);
+      if (permit.phase != Phase::running) notice_backlog(*known);
+    }
     if (known == nullptr) {
       // A version can be saved in the very step that starts a successor.
       for (Lifetime* earlier : of(file->first)) {
@@ -56,6 +59,15 @@ void Lives::notice_save(Lifetime& life) {
   const Stamp saved = life.mailbox().header->state.copied.load();
   if (saved.incarnation == life.incarnation && std::exchange(life.saved, saved) != saved)
     note_news(life.worker, *life.computer);
+}
+
+// Its agent still sends what an incarnation has left behind.
+void Lives::notice_backlog(Lifetime& life) {
+  const Mailbox mailbox = life.mailbox();
+  for (const WorkerId q : ids_) {
+    if (Mailbox::bytes(life.geometry, q + std::size_t{1}) > life.mailbox_file->size()) break;
+    if (q != life.worker) note_flights(life, q, mailbox.contact(q).send.load());
+  }
 }
 
 void Lives::begin(Computer& computer, const Permit& permit) {

@@ -137,6 +137,7 @@ class Lives {
  private:
   void begin(Computer& computer, const Permit& permit);
   void notice_save(Lifetime& life);
+  void notice_backlog(Lifetime& life);
   void note_news(WorkerId q, const Computer& where);
   void note_flights(Lifetime& life, WorkerId q, const SendState& sent);
   bool note_acceptance(Lifetime& life, WorkerId q);
