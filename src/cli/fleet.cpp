@@ -10,6 +10,7 @@
 #include "fleet/files.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/save.hpp"
+#include "fleet/text.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -164,16 +165,12 @@ std::string retire_machine(Fleet& fleet, const Options& options) {
       machine.name, counted(workers, "worker"));
 }
 
-// Agents know how many retired machines have handed everything on, but not which. So this takes
-// all.
-std::string write_off(Fleet& fleet, const Options& /*options*/) {
-  std::vector<std::string> names;
-  for (MachineEntry& machine : fleet.machines) {
-    if (machine.retired && !std::exchange(machine.written_off, true)) names.push_back(machine.name);
-  }
-  if (names.empty()) throw Failure(Exit::usage, "no retired machine is left to write off");
-  return fmt::format("Wrote off {}. Published state that is on no other disk now counts as lost.",
-                     fmt::join(names, ", "));
+std::string write_off(Fleet& fleet, const Options& options) {
+  const MachineEntry* machine = fleet.machine(options.machine);
+  if (machine == nullptr || !machine->retired)
+    throw Failure(Exit::usage, "there is no retired machine named " + quote(options.machine));
+  editable(fleet.machines, *machine).written_off = true;
+  return fmt::format("Wrote off {}. Its disk now counts as lost.", machine->name);
 }
 
 // One witness a step: every majority of the old set then meets every majority of the new one.
@@ -311,8 +308,8 @@ void add_fleet(CLI::App& app) {
   for_machine(add_command(retire, "witness", "Keep a machine, but not as a witness",
                           edit<set_witness<false>>));
 
-  add_command(fleet, "write-off", "Give up the published state that retired machines still have",
-              edit<write_off>);
+  for_machine(add_command(fleet, "write-off", "Give up the published state on a retired machine",
+                          edit<write_off>));
 
   CLI::App& move = add_verb(fleet, "move", "Move workers, or change a machine's address");
   with_home(for_workers(

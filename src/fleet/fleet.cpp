@@ -43,10 +43,6 @@ const WorkerEntry* Fleet::worker(std::string_view name) const {
   return find_by_name(workers, name);
 }
 
-std::size_t Fleet::retired_machines() const {
-  return std::ranges::count(machines, true, &MachineEntry::retired);
-}
-
 std::filesystem::path Fleet::state_dir_of(const MachineEntry& entry) const {
   return state_dir / entry.name;
 }

@@ -82,8 +82,6 @@ struct Fleet {
   [[nodiscard]] const WorkerEntry* worker(WorkerId worker_id) const;
   [[nodiscard]] const WorkerEntry* worker(std::string_view name) const;
 
-  [[nodiscard]] std::size_t retired_machines() const;
-
   [[nodiscard]] std::filesystem::path state_dir_of(const MachineEntry& entry) const;
   [[nodiscard]] std::filesystem::path run_dir_of(const MachineEntry& entry) const;
 

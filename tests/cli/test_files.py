@@ -99,7 +99,7 @@ def test_edits_keep_comments_and_are_valid_successors(shell):
         "add witness extra",
         "retire witness m0",
         "retire machine m0 --with-workers",
-        "write-off",
+        "write-off m0",
     ]:
         shell.run("fleet " + line)
     machines = shell.fleet()["machines"]
@@ -135,7 +135,7 @@ def test_refused_edits_change_nothing(shell):
         ("add worker fine w1 --on m0", "names are not reused"),
         ("add worker x --on m9", 'no machine named "m9"'),
         ("add machine m2 192.0.2.1", "already taken"),
-        ("write-off", "no retired machine"),
+        ("write-off m1", "no retired machine"),
         ("move worker w0 --to m0", "already on m0"),
         ("move worker w1 --to m1", "is retired"),
         ("retire machine m0", "is a witness"),

@@ -12,19 +12,20 @@ TEST(DiskFormat, TheIncarnationRecordIsUnchanged) {
   Floors floors;
   floors.raise(0, {.era = 6'431'040'000, .copy = 0xa1a2'a3a4'a5a6'a7a9});
   floors.raise(300, {.era = 5, .copy = 0});
-  floors.account_for(130);
+  floors.account_for({7, 130});
   Buffer record;
   floors.save(record, sample_fleet().id);
-  expect_golden("disk.txt",
-                dump("machine 0 at epoch 6431040000, and machine 300 at 5, contested; 130 retired",
-                     record.bytes()));
+  expect_golden(
+      "disk.txt",
+      dump("machine 0 at epoch 6431040000, and machine 300 at 5, contested; 7 and 130 retired",
+           record.bytes()));
 
   Floors loaded;
   ASSERT_TRUE(loaded.load(record.bytes(), sample_fleet()));
   EXPECT_EQ(loaded.of(0).era, floors.of(0).era);
   EXPECT_EQ(loaded.of(0).copy, floors.of(0).copy);
   EXPECT_EQ(loaded.of(300).era, 5U);
-  EXPECT_EQ(loaded.accounted_for(), 130U);
+  EXPECT_EQ(loaded.accounted_for(), (MachineList{7, 130}));
 }
 
 TEST(DiskFormat, AnIncarnationRecordOfFormatOneOpensWhole) {
@@ -40,7 +41,7 @@ TEST(DiskFormat, AnIncarnationRecordOfFormatOneOpensWhole) {
   EXPECT_EQ(loaded.of(0).era, 6'431'040'000U);
   EXPECT_EQ(loaded.of(0).copy, 0xa1a2'a3a4'a5a6'a7a9);
   EXPECT_EQ(loaded.of(300).era, 5U);
-  EXPECT_EQ(loaded.accounted_for(), 1U);
+  EXPECT_EQ(loaded.accounted_for(), MachineList{fleet.machines.back().id});
 }
 
 constexpr Stamp kStamp{0x0001'7f51'e501'018e, 7};

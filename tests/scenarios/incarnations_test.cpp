@@ -234,7 +234,10 @@ TEST_F(Incarnations, InheritedFailuresDoNotReachBackPastAReboot) {
 
 TEST_F(Incarnations, AWipeThatNobodyRemembersStillWarnsOfLostOutcomes) {
   start({.plan = {.machines = 1, .workers = 2}});
-  exchange(open(0), open(1), 1);
+  RecordedWorker& first = open(0);
+  exchange(first, open(1), 1);
+  // The warning of a first start stands until a second call, and one may have been enough so far.
+  std::ignore = first.outcomes();
   EXPECT_FALSE(open(0).worker().earlier_outcomes_lost());
   drop(0);
   drop(1);

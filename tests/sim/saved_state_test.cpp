@@ -353,6 +353,23 @@ TEST_F(RetiredAway, OnceTheyHaveHandedOnNotEvenABlackoutMakesThemMissed) {
   EXPECT_FALSE(state.out_of_reach);
 }
 
+TEST_F(Saved, AnEarlierRetirementDoesNotHoldUpALaterOne) {
+  const Stamp stamp = publish_and_wait(0, "precious");
+  Fleet fleet = with_retired(rig.computers[0].fleet, {kMachines - 1}, 0);
+  install(fleet);
+  rig.run_for(kSecond);
+  ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(kMachines - 1); }, 10 * kSecond));
+  cut_power(kMachines - 1);
+
+  // Two machines must catch up just as the next is retired.
+  for (const std::size_t machine : {1, 2}) replace_disk(machine);
+  install(with_retired(fleet, {kMachines - 2, kMachines - 1}, 0));
+  for (const std::size_t machine : {1, 2}) boot(machine);
+  rig.run_for(kSecond);
+  ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(kMachines - 2); }, 10 * kSecond));
+  EXPECT_EQ(fetch(1, 0).stamp, stamp);
+}
+
 TEST_F(Saved, TwoRetiredMachinesThatAreAwayAndOneLostDiskDoNotMakeAStateEmpty) {
   publish_and_wait(0, "precious");
   std::set<std::size_t> retired = keeping();

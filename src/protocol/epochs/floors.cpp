@@ -26,9 +26,9 @@ bool Floors::raise(MachineId machine, Floor floor) {
   return true;
 }
 
-void Floors::account_for(std::size_t retired_machines) {
-  if (retired_machines <= accounted_for_) return;
-  accounted_for_ = retired_machines;
+void Floors::account_for(const MachineList& retired) {
+  if (std::ranges::includes(accounted_for_, retired)) return;
+  accounted_for_.insert(retired.begin(), retired.end());
   version_of_account_ = ++version_;
 }
 
@@ -57,7 +57,7 @@ void Floors::save(Buffer& out, std::uint64_t fleet_id) const {
   out.fixed(std::uint64_t{0});
   out.fixed(kFloorsFormat);
   out.fixed(fleet_id);
-  out.varint(accounted_for_);
+  put_machines(out, accounted_for_);
   put(out);
   out.patch(8, std::uint64_t{XXH3_64bits(out.data() + 16, out.size() - 16)});
 }
@@ -80,7 +80,7 @@ Result<> Floors::load(Bytes record, const Fleet& fleet) {
     return fail(Errc::io, "the incarnation record belongs to another fleet");
   }
   // Format 1 is older than copies on disk, so no machine that was retired then can have one.
-  account_for(format == 1 ? fleet.retired_machines() : in.below(kMaxMachines + 1));
+  account_for(format == 1 ? retired_machines(fleet) : take_machines(in));
   merge(in);
   return {};
 }

@@ -1,10 +1,9 @@
 // A machine's floor is the highest era that it is known to have proposed, so its next must be
-// higher. This table has one for each machine, this one included. With a count of the retired
+// higher. This table has one for each machine, this one included. With the retired
 // machines that no longer matter, it is the incarnation record.
 #pragma once
 
-#include "fleet/fleet.hpp"
-#include "protocol/common/wire.hpp"
+#include "protocol/common/machine_list.hpp"
 
 namespace hearsay {
 
@@ -31,11 +30,11 @@ class Floors {
   [[nodiscard]] std::uint64_t boots(MachineId machine) const {
     return machine < boots_.size() ? boots_[machine] : 0;
   }
-  // How many machines were retired when some agent last found every version of published state to
-  // have its copies on the others.
-  [[nodiscard]] std::size_t accounted_for() const { return accounted_for_; }
+  // The machines that were retired when some agent found every version of published state to have
+  // its copies on the others.
+  [[nodiscard]] const MachineList& accounted_for() const { return accounted_for_; }
   [[nodiscard]] bool is_account_saved() const { return saved_version_ >= version_of_account_; }
-  void account_for(std::size_t retired_machines);
+  void account_for(const MachineList& retired);
   // Rises with every change.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   // The first version that has every boot.
@@ -51,7 +50,7 @@ class Floors {
  private:
   std::vector<Floor> floors_;
   std::vector<std::uint32_t> boots_;
-  std::size_t accounted_for_ = 0;
+  MachineList accounted_for_;
   std::uint64_t version_ = 1;
   std::uint64_t version_of_boots_ = 1;
   std::uint64_t version_of_account_ = 0;

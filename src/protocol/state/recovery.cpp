@@ -1,5 +1,7 @@
 #include "protocol/state/recovery.hpp"
 
+#include <fmt/format.h>
+
 namespace hearsay {
 namespace {
 
@@ -159,7 +161,8 @@ void Recovery::on_survey(const Survey& survey) {
     awaited += has_all ? 0 : 1;
   }
   // Before a retired machine goes, others must know for good that they need not miss it.
-  const std::size_t members = context_.fleet.machines.size() - context_.fleet.retired_machines();
+  const std::size_t members =
+      std::ranges::count(context_.fleet.machines, false, &MachineEntry::retired);
   if (is_retired() && !context_.fleet.machine(context_.self)->written_off &&
       survey.done_with_retired < std::min(kCopies, members))
     ++awaited;
@@ -168,10 +171,14 @@ void Recovery::on_survey(const Survey& survey) {
   if (rules_out_clone(survey)) may_have_clone_ = false;
   if ((survey.is_conclusive || survey.pledge) && survey.debtors == 0) is_caught_up_ = true;
   // By now a survey that only came at a bad moment would have been followed by a better one.
-  if (survey.waits_for_retired && gap_ == kLongestGap) {
-    context_.warn(
-        "retired machines that do not answer may have the only copies of some published state, so "
-        "fetches can be out of reach: start their agents, or run `hearsay fleet write-off`");
+  if (!survey.awaited_retired.empty() && gap_ == kLongestGap) {
+    std::vector<std::string> names;
+    for (const MachineId machine : survey.awaited_retired)
+      names.push_back(context_.machine_name(machine));
+    context_.warn("retired machines that do not answer (" + fmt::to_string(fmt::join(names, ", ")) +
+                  ") may have the only copies of some published state, so "
+                  "fetches can be out of reach: start their agents, or give each up with `hearsay "
+                  "fleet write-off`");
   }
   remember();
   context_.metrics.copies_awaited = std::max<std::size_t>(awaited, is_caught_up_ ? 0 : 1);

@@ -32,8 +32,8 @@ StateService::StateService(Context& context, const Routes& routes, Floors& floor
                   [this](MachineId machine) { return may_have_copies(machine); }) {}
 
 bool StateService::may_have_copies(MachineId machine) const {
-  return context_.fleet.machine(machine)->retired ? !surveys_.are_retired_accounted_for()
-                                                  : has_ever_run(machine);
+  const MachineEntry& entry = *context_.fleet.machine(machine);
+  return entry.retired ? surveys_.is_unaccounted_for(entry) : has_ever_run(machine);
 }
 
 Result<> StateService::follow_fleet() {

@@ -56,7 +56,7 @@ void Surveys::begin() {
   began_at_ = context_.now;
   has_copy_moved_ = is_any_copy_lacking_ = false;
   most_machines_ = context_.fleet.machines.size();
-  retired_at_start_ = context_.fleet.retired_machines();
+  retired_at_start_ = retired_machines(context_.fleet);
   pledge_.reset();
   is_pledge_inherited_ = false;
   standings_.clear();
@@ -129,16 +129,13 @@ void Surveys::judge(Survey& survey) const {
   std::vector<MachineId> missing;
   std::size_t retired = 0;
   for (const MachineEntry& machine : context_.fleet.machines) {
-    if (!is_away(machine.id) || machine.written_off ||
-        (machine.retired && are_retired_accounted_for()) ||
+    if (!is_away(machine.id) || (machine.retired && !is_unaccounted_for(machine)) ||
         (are_starts_known && !user_.has_ever_run(machine.id))) {
       continue;
     }
     missing.push_back(machine.id);
     retired += machine.retired ? 1 : 0;
   }
-  if (retired != 0)
-    retired = std::min(retired, context_.fleet.retired_machines() - floors_.accounted_for());
   const std::size_t copies = std::min(kCopies, placement_.wanted() + retired);
   const auto is_complete = [&](std::size_t in_doubt) {
     return away + retired == 0 || away + retired + count(Standing::catching_up) + in_doubt < copies;
@@ -147,7 +144,7 @@ void Surveys::judge(Survey& survey) const {
   survey.is_conclusive = is_complete(count(Standing::in_doubt)) && survey.have_most_answered;
   survey.is_nearly_conclusive =
       !survey.is_conclusive && is_complete(0) && survey.have_most_answered;
-  survey.waits_for_retired = away == 0 && !is_complete(0);
+  if (away == 0 && !is_complete(0)) survey.awaited_retired = missing;
   if (survey.have_most_answered && does_pledge_cover(missing)) survey.pledge = pledge_;
 }
 
@@ -186,7 +183,7 @@ Requester::Written Surveys::write(const Request& /*request*/, Session& session) 
   if (!session.has_room(lane)) return Written::no_room;
   put_record(lane.out, Record::survey_question, [&] {
     lane.out.varint(question_.number);
-    lane.out.varint(floors_.accounted_for());
+    put_machines(lane.out, floors_.accounted_for());
     lane.out.byte(question_.asks_for_debts ? 1 : 0);
     for (const std::uint64_t word : question_.filter.words) lane.out.varint(word);
   });
@@ -199,7 +196,7 @@ bool Surveys::put_answer(Buffer& out, MachineId asker, Question& question) const
   const std::size_t flags_at = out.size();
   out.byte(0);
   out.varint(context_.fleet.machines.size());
-  out.varint(floors_.is_account_saved() ? floors_.accounted_for() : 0);
+  put_machines(out, floors_.is_account_saved() ? floors_.accounted_for() : MachineList{});
   out.fixed(context_.view.header->fleet_digest.load());
   put_age(out, context_.now - replication_.dropped_at());
   (question.asks_for_debts ? pledges_.standing(asker) : Pledge{}).put(out);
@@ -244,7 +241,7 @@ bool Surveys::fill(Session& session) {
 
 void Surveys::on_question(MachineId machine, Reader& in) {
   Question question{.number = in.varint()};
-  const std::size_t accounted_for = in.below(kMaxMachines + 1);
+  const MachineList accounted_for = take_machines(in);
   question.asks_for_debts = in.byte() != 0;
   for (std::uint64_t& word : question.filter.words) word = in.varint();
   if (!in.ok()) return;
@@ -258,7 +255,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   const std::uint64_t number = in.varint();
   const unsigned flags = in.byte();
   const std::size_t machines = in.below(kMaxMachines + 1);
-  const std::size_t accounted_for = in.below(kMaxMachines + 1);
+  const MachineList accounted_for = take_machines(in);
   const auto digest = in.fixed<std::uint64_t>();
   const Time since_drop = take_age(in);
   Pledge pledge = Pledge::take(in);
@@ -291,7 +288,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   const MachineEntry* entry = context_.fleet.machine(machine);
   if (machine != context_.self && entry != nullptr && !entry->retired && (flags & kIsBlind) == 0) {
     if ((flags & kIsCaughtUp) == 0) running_->catching_up.push_back(machine);
-    running_->done_with_retired += accounted_for >= retired_at_start_ ? 1 : 0;
+    running_->done_with_retired += accounted_for.contains(context_.self) ? 1 : 0;
     running_->caught_up += (flags & kIsCaughtUp) != 0 ? 1 : 0;
   }
   Standing standing = (flags & kMayHaveClone) != 0 ? Standing::in_doubt : Standing::caught_up;

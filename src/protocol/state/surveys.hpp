@@ -29,13 +29,13 @@ struct Survey {
   std::optional<Pledge> pledge;
   bool have_most_answered = false;
   bool knows_of_clone = false;  // Some machine knows of a later boot of this one.
-  // It would be conclusive, if the absent retired machines were written off.
-  bool waits_for_retired = false;
+  // The absent retired machines, if nothing else keeps it from being conclusive.
+  std::vector<MachineId> awaited_retired;
   // The other members that answered.
   std::size_t caught_up = 0;
   std::vector<MachineId> catching_up;
   bool are_files_alike = true;  // Every machine that answered has this one's fleet file.
-  // The members that have it on disk that no retired machine matters.
+  // The members that have it on disk that this machine, which is retired, no longer matters.
   std::size_t done_with_retired = 0;
   std::size_t debtors = 0;  // Machines that have a version which this one should and does not.
 };
@@ -73,9 +73,14 @@ class Surveys final : Requester {
   // These return the number of a survey that has not yet begun. It, or a later one, will answer.
   std::uint64_t request(WorkerId subject);
   std::uint64_t request_debtors();
-  // Whether no version can still have one of its copies only on a retired machine.
+  // Whether some version may have one of its copies only on that retired machine.
+  [[nodiscard]] bool is_unaccounted_for(const MachineEntry& machine) const {
+    return machine.retired && !machine.written_off && !floors_.accounted_for().contains(machine.id);
+  }
   [[nodiscard]] bool are_retired_accounted_for() const {
-    return floors_.accounted_for() >= context_.fleet.retired_machines();
+    return std::ranges::none_of(context_.fleet.machines, [&](const MachineEntry& machine) {
+      return is_unaccounted_for(machine);
+    });
   }
   // Call each turn, and `tick` each tick.
   void serve();
@@ -134,7 +139,7 @@ class Surveys final : Requester {
   Time began_at_ = 0;
   std::vector<Standing> standings_;  // By machine.
   std::size_t most_machines_ = 0;    // In any fleet file that an answer came from.
-  std::size_t retired_at_start_ = 0;
+  MachineList retired_at_start_;
   std::optional<Pledge> pledge_;  // What every answer so far has of this machine's.
   bool is_pledge_inherited_ = false;
   bool has_copy_moved_ = false;

@@ -149,8 +149,8 @@ void Faults::scrap_by(Computer& computer, Time deadline, const std::function<voi
   const bool are_all_kept = is_safe && active_machines().size() >= 3;
   if (!are_all_kept) cluster_.judge.states.disk_lost(computer);
   cluster_.scrap(computer);
-  if (is_safe) return then();
-  for (MachineEntry& machine : cluster_.fleet.machines) machine.written_off = machine.retired;
+  if (are_all_kept) return then();
+  cluster_.fleet.machines[computer.machine()].written_off = true;
   publish(then);
 }
 
