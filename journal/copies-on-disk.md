@@ -92,6 +92,7 @@ In the simulator (`whole_job --workers 1000 --rate 1000 --zones 3 --publish 4096
   without it, a blackout would make every machine that was ever retired missed again. So it is now in the incarnation record. One of format 1 accounts for all that are retired when it is read, since those kept nothing on disk.
   A retired machine is safe to stop only once three disks have that finding. Letting it go sooner while surveys were inconclusive left 10 of 3,000 seeds out of reach after the heal.
   We first kept only how many were accounted for. The audit's next run showed that a second retirement then counts the first machine as missing, for good if two others are catching up. It is a set now.
+  We also left a written-off machine out of the count altogether. Seed 31013144 on `8bc9c41` had the other two copies behind a cut, and vouched for an older version.
   The price is a second command when two machines boot while a third is dead. The simulator no longer takes a retired machine's stop or cut for a lost disk.
 - **A machine that is owed nothing has caught up.** A fleet of one or two that had not yet read the larger file owed the added machines nothing, and kept two copies at most. When its machines then stopped,
   the added ones counted fewer than three away, and said `empty`. An agent of so small a fleet now owes every machine that its file does not name.

@@ -353,6 +353,18 @@ TEST_F(RetiredAway, OnceTheyHaveHandedOnNotEvenABlackoutMakesThemMissed) {
   EXPECT_FALSE(state.out_of_reach);
 }
 
+TEST_F(Saved, AWrittenOffDiskAndTwoMachinesThatAreAwayMayHaveEveryCopy) {
+  publish_and_wait(0, "precious");
+  const std::set<std::size_t> machines = keeping();
+  const std::size_t asker = a_machine_outside(machines);
+  for (const std::size_t machine : machines) cut_power(machine);
+  Fleet fleet = with_retired(rig.computers[0].fleet, {*machines.rbegin()}, asker);
+  fleet.machines[*machines.rbegin()].written_off = true;
+  install(fleet);
+  rig.run_for(10 * kSecond);
+  EXPECT_EQ(require_version(fetch(asker, 0)).error().code, Errc::out_of_reach);
+}
+
 TEST_F(Saved, AnEarlierRetirementDoesNotHoldUpALaterOne) {
   const Stamp stamp = publish_and_wait(0, "precious");
   Fleet fleet = with_retired(rig.computers[0].fleet, {kMachines - 1}, 0);

@@ -127,6 +127,7 @@ void Surveys::judge(Survey& survey) const {
 
   // A retired machine may only have been cut off while it handed its copies on, however long ago.
   std::vector<MachineId> missing;
+  std::vector<MachineId> awaited;
   std::size_t retired = 0;
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (!is_away(machine.id) || (machine.retired && !is_unaccounted_for(machine)) ||
@@ -135,16 +136,20 @@ void Surveys::judge(Survey& survey) const {
     }
     missing.push_back(machine.id);
     retired += machine.retired ? 1 : 0;
+    if (!machine.written_off) awaited.push_back(machine.id);
   }
   const std::size_t copies = std::min(kCopies, placement_.wanted() + retired);
+  // A disk that was written off is not waited for. But it is one copy fewer, and the others may be
+  // on machines that are away.
   const auto is_complete = [&](std::size_t in_doubt) {
-    return away + retired == 0 || away + retired + count(Standing::catching_up) + in_doubt < copies;
+    return (away == 0 && awaited.empty()) ||
+           away + retired + count(Standing::catching_up) + in_doubt < copies;
   };
   survey.have_most_answered = answers > away;
   survey.is_conclusive = is_complete(count(Standing::in_doubt)) && survey.have_most_answered;
   survey.is_nearly_conclusive =
       !survey.is_conclusive && is_complete(0) && survey.have_most_answered;
-  if (away == 0 && !is_complete(0)) survey.awaited_retired = missing;
+  if (away == 0 && !is_complete(0)) survey.awaited_retired = awaited;
   if (survey.have_most_answered && does_pledge_cover(missing)) survey.pledge = pledge_;
 }
 

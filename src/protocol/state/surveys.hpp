@@ -75,7 +75,7 @@ class Surveys final : Requester {
   std::uint64_t request_debtors();
   // Whether some version may have one of its copies only on that retired machine.
   [[nodiscard]] bool is_unaccounted_for(const MachineEntry& machine) const {
-    return machine.retired && !machine.written_off && !floors_.accounted_for().contains(machine.id);
+    return machine.retired && !floors_.accounted_for().contains(machine.id);
   }
   [[nodiscard]] bool are_retired_accounted_for() const {
     return std::ranges::none_of(context_.fleet.machines, [&](const MachineEntry& machine) {
