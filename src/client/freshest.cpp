@@ -233,8 +233,9 @@ class Judge {
                          .age = age_of(last_reader.since(), now_),
                          .send_count = last_reader.send_count};
       if (last_reader.worker < columns_) {
-        date_by_feed(view_, view_.vitals(last_reader.worker).machine.load(), &FeedTimes::holders,
-                     now_, out.lost_reader);
+        date_by_feed(feed_age(view_, view_.vitals(last_reader.worker).machine.load(),
+                              &FeedTimes::holders, now_),
+                     out.lost_reader);
       }
     }
   }
@@ -282,7 +283,7 @@ class Judge {
       holder.stamp = {field.incarnation(), candidate.event};
       holder.age = age_of(candidate.since, now_);
       holder.send_count = candidate.send_count;
-      date_by_feed(view_, candidate.machine, &FeedTimes::holders, now_, holder);
+      date_by_feed(feed_age(view_, candidate.machine, &FeedTimes::holders, now_), holder);
       holder.feed_age = std::max(holder.feed_age, field.least_age);
     };
     Field::Order holders = field.order_by(kKnowledge);

@@ -12,10 +12,16 @@ inline Duration feed_age(const View& view, MachineId machine, std::atomic<Time> 
 }
 
 // Says how recent the feed is that the holder's claim came by.
-inline void date_by_feed(const View& view, MachineId machine, std::atomic<Time> FeedTimes::*feed,
-                         Time now, Holder& holder) {
-  holder.feed_age = feed_age(view, machine, feed, now);
+inline void date_by_feed(Duration age, Holder& holder) {
+  holder.feed_age = age;
   holder.behind = holder.feed_age >= Duration(kFeedBehind);
+}
+
+// A machine's feed no longer speaks for a worker that has left it, and nor do its signs of life.
+inline Duration keeper_feed_age(const View& view, WorkerId keeper, Time now) {
+  const Vitals& vitals = view.vitals(keeper);
+  return std::max(feed_age(view, vitals.machine.load(), &FeedTimes::keepers, now),
+                  age_of(vitals.machine_heard_at.load(), now));
 }
 
 // A keeper whose feed is far behind may have let go long ago, so it is left out. But if it is
@@ -26,8 +32,7 @@ inline std::pair<std::size_t, bool> drop_far_behind(const View& view, std::span<
   std::size_t count = 0;
   std::size_t late = 0;  // Those before the best that is in date.
   for (const Keeping held : ranked) {
-    const bool is_late = feed_age(view, view.vitals(held.keeper).machine.load(),
-                                  &FeedTimes::keepers, now) >= Duration(kFeedFarBehind);
+    const bool is_late = keeper_feed_age(view, held.keeper, now) >= Duration(kFeedFarBehind);
     if (count == late) {
       while (!is_late && late != 0 && ranked[late - 1].stamp == held.stamp) count = --late;
       late += is_late ? 1 : 0;
@@ -84,8 +89,7 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
                                 .stamp = held.stamp,
                                 .age = Duration(std::max<Time>(0, now - since)),
                                 .send_count = held.detail};
-    date_by_feed(view, view.vitals(held.keeper).machine.load(), &FeedTimes::keepers, now,
-                 out.entries[out.count - 1]);
+    date_by_feed(keeper_feed_age(view, held.keeper, now), out.entries[out.count - 1]);
   }
   if (!is_in_date || (count != 0 && unchecked > table[0].stamp)) return false;
   if (incarnation > left_out.incarnation) return true;

@@ -54,6 +54,17 @@ class Keepers : public testing::Test {
   Rig rig;
 };
 
+TEST_F(Keepers, AFeedDoesNotVouchForAWorkerOfWhichItsMachineSaysNothing) {
+  hand_over(0, 1);
+  rig.run_for(kSecond);
+  ASSERT_FALSE(freshest(4, 0).keepers[0].behind);
+  const Computer& asker = rig.computers[4];
+  asker.view()->vitals(1).machine_heard_at.store(asker.now() - kFeedBehind);
+  const Holder keeper = freshest(4, 0).keepers[0];
+  EXPECT_TRUE(keeper.behind);
+  EXPECT_GE(keeper.feed_age.count(), kFeedBehind);
+}
+
 TEST_F(Keepers, OneThatIsFarBehindIsLeftOutOrIfItIsBestMakesTheAnswerUnreliable) {
   hand_over(0, 1);
   const Stamp newest = hand_over(0, 2);
