@@ -139,3 +139,21 @@ The checker first failed a third rule, `new_state_is_not_listed`, 117 times. The
 was applied 40 s before its window. Mended, it finds nothing to judge. The record has no causes for those entries, so that they said `machine_unheard` is only inferred from the agents' logs.
 
 `keepers_keep_up` compares every answer with every keeper, 166 million times here. One process had not finished after ten minutes, so we split the askers among twelve.
+
+## The stand-in again, after the work on returns
+
+Trained `cb70242`, on other machines than before, with a third losing power for 6 s. It has gathering, one pace for resuming sessions, shorter holds in the controller, slices and stand-ins for lost previews.
+It did not run in turn with anything, so the gain of each is known only from the simulator.
+
+| Build | Worst second during, ms | After | Back to normal, s | `freshest` p99, ms | Stalest row, s |
+|---|---|---|---|---|---|
+| `239121f` | 246, 414, 1,322 | 248, 263, 418 | 4.8, 3.6, 4.0 | 302, 405, 405 | 0.9, 0.9, 0.9 |
+| `cb70242` | 161, 185, 123 | 307, 211, 250 | 4.0, 3.2, 3.6 | 74, 52, 59 | 0.9, 1.4, 1.4 |
+
+No receiver fell seconds behind, though one machine lost up to 0.9 of its two cores. Rows were staler in two runs, and the last reader of a lost worker once took 3.1 s. Neither was examined.
+
+Its calm run had a p99 of 90 ms and 27 µs a message, where `2c5ecee` had 50 and 20. So we ran `1a98986` and `8bc9c41` in turn on one saturated host, with 1,536 workers on 48 agents. The agent took 48, 55 and 56 µs before, and 50, 55 and 52 after.
+The p99 was 226, 115 and 66 ms against 405, 84 and 136, and followed the time that the host withheld. That points to slower hosts, but does not rule out a cost that only 4,000 workers show.
+Streams were level: 1.02 to 1.15 GB a second against 0.95 to 1.23, and 6.8 to 8.1 million small messages against 5.8 to 7.7.
+
+A recorded run of the same build on 30 one-core machines passed every rule.
