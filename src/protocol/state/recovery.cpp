@@ -173,6 +173,7 @@ void Recovery::on_survey(const Survey& survey) {
   // By now a survey that only came at a bad moment would have been followed by a better one.
   if (!survey.awaited_retired.empty() && gap_ == kLongestGap) {
     std::vector<std::string> names;
+    names.reserve(survey.awaited_retired.size());
     for (const MachineId machine : survey.awaited_retired)
       names.push_back(context_.machine_name(machine));
     context_.warn("retired machines that do not answer (" + fmt::to_string(fmt::join(names, ", ")) +
