@@ -322,3 +322,21 @@ About one seed in 3,700 ended with a flood still moving. In the six traces that 
 | 6000717 on `14295ec` | `feed age` | Like 5017841, but not replayed |
 
 A core runs 100 to 140 seeds a minute. A build with a profile and link-time optimisation gives the same runs for a fifth less CPU. No check takes over a tenth of the time.
+
+## Seeds from 30,000,001
+
+Of 40,660 seeds on `2cf3cdd` and `8bc9c41`, four failed. Two were wrong answers, and both were mended.
+
+| Found by | What went wrong | Fix |
+|---|---|---|
+| `missed state`, 31013144 on `8bc9c41` | A written-off machine was not counted beside two that were cut off | It counts as one lost copy |
+| `feed age`, 31002889 on `8bc9c41` | A keeper had moved away, and its old machine's fresh feed seemed to vouch for its claim | A keeper is no fresher than its machine's last word of it |
+
+**Open.** On `039aa02`, 5 of 74,520 seeds from 32,000,001 failed. Those below lost nothing and said nothing untrue.
+
+| Seed | Check | What is known |
+|---|---|---|
+| 32000111, 32051967 | `feed age` | Truly `behind` for 1.1 s, like 11002122. Not traced |
+| 32066538, and 30000269 on `2cf3cdd` | `stale freshest` | No runner-up off the two machines was named in time. Not diagnosed |
+| 32035106 | `lost state` | Every disk that knew of a hand-over was rolled back or lost, so fetches stay out of reach until a write-off. Agents log that, but the simulated operator does not read logs |
+| 32011685 | `lost state` | The simulated operator took a retired machine for safe to stop in the instant in which it got the file |

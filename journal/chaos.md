@@ -150,3 +150,8 @@ no restart took 0.9 s: 0.25 to stop, up to 0.4 before the driver started it, and
 | The agents', by 700 ms | 435 false listings | A stopping agent fell silent, and then waited for its last sync with the locks held. It now begins no more work on the disk, and serves until that has ended | None |
 
 Which of the two struck in the first runs is not known. The agent also synced the list of names in its run folder, on its loop, which matters only if that folder is on a disk.
+
+## Open: `stalled` in an old report
+
+At `ea68921`, on a loaded host, `tight` with seed 574700 failed `silent_spares_the_living` twice in 1,248 checks. A worker had stalled, and its agent died 13 ms before it resumed. Askers that were catching up still said `stalled` 1.5 s later.
+The API allows that, as of `report_age` ago, and the checker does not look at that age. We left both as they are.
