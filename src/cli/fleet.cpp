@@ -202,7 +202,7 @@ void warn_about_state(const Fleet& before, const Fleet& fleet) {
       fmt::format("give this file to {} too, and stop each only when `hearsay status "
                   "--safe-to-stop` there says that its published state is handed on",
                   fmt::join(leaving, ", ")));
-  const auto left = std::ranges::count(fleet.machines, false, &MachineEntry::retired);
+  const auto left = fleet.machines_in_service();
   if (left < 3)
     warn(fmt::format("published state will be kept on only {}", counted(left, "machine")));
 }

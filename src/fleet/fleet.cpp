@@ -43,6 +43,10 @@ const WorkerEntry* Fleet::worker(std::string_view name) const {
   return find_by_name(workers, name);
 }
 
+std::size_t Fleet::machines_in_service() const {
+  return static_cast<std::size_t>(std::ranges::count(machines, false, &MachineEntry::retired));
+}
+
 std::filesystem::path Fleet::state_dir_of(const MachineEntry& entry) const {
   return state_dir / entry.name;
 }

@@ -82,6 +82,9 @@ struct Fleet {
   [[nodiscard]] const WorkerEntry* worker(WorkerId worker_id) const;
   [[nodiscard]] const WorkerEntry* worker(std::string_view name) const;
 
+  // How many are not retired.
+  [[nodiscard]] std::size_t machines_in_service() const;
+
   [[nodiscard]] std::filesystem::path state_dir_of(const MachineEntry& entry) const;
   [[nodiscard]] std::filesystem::path run_dir_of(const MachineEntry& entry) const;
 

@@ -27,8 +27,7 @@ StatePlan::StatePlan(const Fleet& fleet, std::size_t residents, bool has_buffers
       machines_(fleet.machines.size()) {
   const auto workers =
       static_cast<std::size_t>(std::ranges::count(fleet.workers, false, &WorkerEntry::retired));
-  const auto machines =
-      std::max<std::size_t>(1, std::ranges::count(fleet.machines, false, &MachineEntry::retired));
+  const auto machines = std::max<std::size_t>(1, fleet.machines_in_service());
   // Twice the mean, and once more for when a third of the machines are gone.
   guests_ =
       std::min(workers - std::min(workers, residents), 3 * ((workers + machines - 1) / machines));

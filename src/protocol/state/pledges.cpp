@@ -43,18 +43,11 @@ std::uint64_t sum_of(std::span<const Stay> stays) {
 }
 
 void Pledge::put(Buffer& out) const {
-  out.varint(absent.size());
-  for (const MachineId machine : absent) out.varint(machine);
+  put_machines(out, absent);
   put_stays(out, whole);
 }
 
-Pledge Pledge::take(Reader& in) {
-  Pledge pledge;
-  for (std::size_t left = in.below(kMaxMachines); left != 0 && in.ok(); --left)
-    pledge.absent.push_back(take_machine(in));
-  pledge.whole = take_stays(in);
-  return pledge;
-}
+Pledge Pledge::take(Reader& in) { return {take_machines(in), take_stays(in)}; }
 
 void OwnPledge::revise() {
   revised_in_ = ++number_;
@@ -65,7 +58,7 @@ void OwnPledge::name(const std::vector<MachineId>& absent) {
   for (const MachineId machine : absent) {
     shunned().add(machine);
     returned_.erase(machine);
-    if (std::ranges::count(pledge_.absent, machine) == 0) pledge_.absent.push_back(machine);
+    pledge_.absent.insert(machine);
   }
   replication_.recount();
   revise();
@@ -74,7 +67,7 @@ void OwnPledge::name(const std::vector<MachineId>& absent) {
 void OwnPledge::note_return(MachineId machine) {
   if (!returned_.try_emplace(machine, number_ + 1).second) return;
   ++number_;
-  std::erase(pledge_.absent, machine);
+  pledge_.absent.erase(machine);
   for (const MachineEntry& other : context_.fleet.machines) requests_.close(kind_, other.id, {});
 }
 
@@ -95,7 +88,7 @@ void OwnPledge::tick(bool is_caught_up, const std::function<std::vector<Stay>()>
       is_shunned ? note_return(machine.id) : others.push_back(machine.id);
     } else if (!placement_.is_present(machine.id) && matters_(machine.id)) {
       absent.push_back(machine.id);
-      if (std::ranges::count(pledge_.absent, machine.id) != 0) continue;
+      if (pledge_.absent.contains(machine.id)) continue;
       is_all_named = false;
       is_overdue |= placement_.absent_for(machine.id) >= wait;
     }

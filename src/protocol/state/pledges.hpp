@@ -9,8 +9,7 @@
 // a pledge that names it. So the word of any one of them ends a pledge, and the shunning with it.
 #pragma once
 
-#include <set>
-
+#include "protocol/common/machine_list.hpp"
 #include "protocol/epochs/floors.hpp"
 #include "protocol/sessions/requests.hpp"
 #include "protocol/state/replication.hpp"
@@ -35,7 +34,7 @@ std::uint64_t sum_of(std::span<const Stay> stays);
 inline constexpr std::size_t kFewestHolders = 2;
 
 struct Pledge {
-  std::vector<MachineId> absent;
+  MachineList absent;
   std::vector<Stay> whole;  // Its own workers of which the machine had every saved version.
 
   void put(Buffer& out) const;
@@ -77,7 +76,7 @@ class OwnPledge final : Requester {
   bool is_true_ = false;
   std::uint64_t number_ = 0;      // Rises with each change.
   std::uint64_t revised_in_ = 0;  // The last number that every machine must have.
-  std::set<MachineId> holders_;
+  MachineList holders_;
   // Shunned machines that are back, each with the first number that left it out.
   std::map<MachineId, std::uint64_t> returned_;
   Time review_at_ = 0;

@@ -48,10 +48,7 @@ void Receipts::on_record(MachineId machine, Record type, Reader& in) {
                        : store_.put(offer.subject, offer.stamp, is_event, bytes, false);
     context_.metrics.copies_refused += owed.verdict == Store::Verdict::full ? 1 : 0;
   }
-  if (count_ == kMostOwedAnswers) return;
-  ++count_;
-  owed_[machine].push_back(owed);
-  if (answer(owed)) sessions_.wake(machine, context_.now);
+  if (owed_.add(machine, owed) && answer(owed)) sessions_.wake(machine, context_.now);
 }
 
 // Nothing while the disk is at work on it.
@@ -69,15 +66,9 @@ std::optional<Receipt> Receipts::answer(const Owed& owed) const {
   return Receipt{subject, {stamp.incarnation, synced.event}, asked_at, synced.known(), is_refusal};
 }
 
-void Receipts::wake_askers() {
-  for (const auto& [machine, owed] : owed_) sessions_.wake(machine, context_.now);
-}
-
 bool Receipts::fill(Session& session) {
-  const auto found = owed_.find(session.peer);
-  if (found == owed_.end()) return false;
   Lane& lane = session.small();
-  count_ -= std::erase_if(found->second, [&](const Owed& owed) {
+  const bool are_any_left = owed_.settle(session.peer, [&](const Owed& owed) {
     std::optional<Receipt> receipt = answer(owed);
     if (!receipt || !session.has_room(lane)) return false;
     // Nothing may come to depend on this machine while it may be a clone that most have not heard
@@ -90,13 +81,7 @@ bool Receipts::fill(Session& session) {
     put_record(lane.out, Record::receipt, [&] { receipt->put(lane.out); });
     return true;
   });
-  if (!found->second.empty()) return !session.has_room(lane);
-  owed_.erase(found);
-  return false;
-}
-
-void Receipts::on_reset(MachineId machine) {
-  if (const auto owed = owed_.extract(machine)) count_ -= owed.mapped().size();
+  return are_any_left && !session.has_room(lane);
 }
 
 }  // namespace hearsay

@@ -1,7 +1,7 @@
 // Takes in the copies and offers of other machines, and answers each once the disk has.
 #pragma once
 
-#include "protocol/sessions/sessions.hpp"
+#include "protocol/state/owed_answers.hpp"
 #include "protocol/state/store.hpp"
 
 namespace hearsay {
@@ -35,12 +35,12 @@ class Receipts {
       : context_(context), sessions_(sessions), store_(store), on_given_(std::move(on_given)) {}
 
   // Call when the store has changed, and each tick.
-  void wake_askers();
+  void wake_askers() { owed_.wake_askers(sessions_, context_.now); }
 
   // As in `SessionUser`. `type` is `copy` or `offer`.
   void on_record(MachineId machine, Record type, Reader& in);
   bool fill(Session& session);
-  void on_reset(MachineId machine);
+  void on_reset(MachineId machine) { owed_.forget(machine); }
 
  private:
   struct Owed {
@@ -56,8 +56,7 @@ class Receipts {
   Sessions& sessions_;
   Store& store_;
   std::function<void(Store::Key)> on_given_;
-  std::map<MachineId, std::vector<Owed>> owed_;
-  std::size_t count_ = 0;
+  OwedAnswers<Owed> owed_;
 };
 
 }  // namespace hearsay

@@ -20,7 +20,12 @@ void Recovery::start_again() {
   awaited_ = 0;
   ask_at_ = 0;
   gap_ = kShortestGap;
-  context_.metrics.copies_awaited = std::max<std::uint64_t>(context_.metrics.copies_awaited, 1);
+  await_copies(std::max<std::size_t>(copies_awaited_, 1));
+}
+
+void Recovery::await_copies(std::size_t count) {
+  copies_awaited_ = count;
+  context_.metrics.copies_awaited = count;
 }
 
 void Recovery::follow_fleet() {
@@ -76,8 +81,7 @@ bool Recovery::rules_out_clone(const Survey& survey) const {
     if (boots_before_.empty()) return context_.view.header->dealings.is_boot_known.load();
     return machine < boots_before_.size() && boots_before_[machine] == floors_.boots(machine);
   };
-  const auto members = static_cast<std::size_t>(
-      std::ranges::count(context_.fleet.machines, false, &MachineEntry::retired));
+  const std::size_t members = context_.fleet.machines_in_service();
   const std::size_t sure = survey.caught_up + (is_retired() ? 0 : 1);
   return sure + survey.catching_up.size() == members ||
          2 * (sure + std::ranges::count_if(survey.catching_up, remembers)) > members;
@@ -161,10 +165,8 @@ void Recovery::on_survey(const Survey& survey) {
     awaited += has_all ? 0 : 1;
   }
   // Before a retired machine goes, others must know for good that they need not miss it.
-  const std::size_t members =
-      std::ranges::count(context_.fleet.machines, false, &MachineEntry::retired);
   if (is_retired() && !context_.fleet.machine(context_.self)->written_off &&
-      survey.done_with_retired < std::min(kCopies, members))
+      survey.done_with_retired < std::min(kCopies, context_.fleet.machines_in_service()))
     ++awaited;
   if (has_all_sighted && survey.have_most_answered && survey.are_files_alike && !was_cut_off_)
     may_be_replaced_ = false;
@@ -182,7 +184,7 @@ void Recovery::on_survey(const Survey& survey) {
                   "fleet write-off`");
   }
   remember();
-  context_.metrics.copies_awaited = std::max<std::size_t>(awaited, is_caught_up_ ? 0 : 1);
+  await_copies(std::max<std::size_t>(awaited, is_caught_up_ ? 0 : 1));
   if (is_final && awaited == 0 && !may_be_replaced() && surveys_.are_retired_accounted_for())
     return;
   ask_at_ = context_.now + context_.jitter(gap_);

@@ -26,6 +26,8 @@ class Recovery {
   void on_asked();
 
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
+  // Whether it has caught up, and has also fetched all that belongs here by the present file.
+  [[nodiscard]] bool awaits_nothing() const { return is_caught_up_ && copies_awaited_ == 0; }
   // While this machine heard few others, its workers may have been moved and have saved elsewhere.
   // It then vouches for none of them, until most machines have shown that they were not.
   [[nodiscard]] bool may_be_replaced() const { return may_be_replaced_ || may_have_clone_; }
@@ -45,6 +47,7 @@ class Recovery {
   };
 
   void start_again();
+  void await_copies(std::size_t count);
   void inherit();
   void remember() const;
   void suspect_clone();
@@ -65,6 +68,7 @@ class Recovery {
   std::map<WorkerId, Own> own_;
   bool has_inherited_ = false;
   bool is_caught_up_ = false;
+  std::size_t copies_awaited_ = 0;
   bool may_be_replaced_ = true;
   bool may_have_clone_ = true;
   // Each machine's `Floors::boots` when that doubt began. Empty if it began with this one's boot.

@@ -1,15 +1,11 @@
 #include "protocol/state/state_answers.hpp"
 
-#include "protocol/state/state_wire.hpp"
-
 namespace hearsay {
 
 void StateAnswers::on_question(MachineId machine, Reader& in) {
   const StateQuestion question = StateQuestion::take(in);
-  if (!in.ok() || count_ == kMostOwedAnswers) return;
-  ++count_;
-  owed_[machine].push_back({question, std::nullopt, context_.now});
-  sessions_.wake(machine, context_.now);
+  if (in.ok() && owed_.add(machine, {question, std::nullopt, context_.now}))
+    sessions_.wake(machine, context_.now);
 }
 
 // Nothing while the disk is at work on it.
@@ -48,15 +44,9 @@ std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
   return result;
 }
 
-void StateAnswers::wake_askers() {
-  for (const auto& [machine, owed] : owed_) sessions_.wake(machine, context_.now);
-}
-
 bool StateAnswers::fill(Session& session) {
-  const auto found = owed_.find(session.peer);
-  if (found == owed_.end()) return false;
   bool lacks_room = false;
-  count_ -= std::erase_if(found->second, [&](Owed& owed) {
+  owed_.settle(session.peer, [&](Owed& owed) {
     const StateQuestion& question = owed.question;
     const Store::Version* version = store_.find(question.subject, question.incarnation);
     const bool is_large = version != nullptr && version->length <= question.most_bytes &&
@@ -69,12 +59,7 @@ bool StateAnswers::fill(Session& session) {
     lane.expedite();
     return true;
   });
-  if (found->second.empty()) owed_.erase(found);
   return lacks_room;
-}
-
-void StateAnswers::on_reset(MachineId machine) {
-  if (const auto owed = owed_.extract(machine)) count_ -= owed.mapped().size();
 }
 
 }  // namespace hearsay

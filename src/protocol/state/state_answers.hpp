@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/state/lookups.hpp"
+#include "protocol/state/owed_answers.hpp"
 #include "protocol/state/publications.hpp"
 #include "protocol/state/recovery.hpp"
 
@@ -21,12 +22,12 @@ class StateAnswers {
         recovery_(recovery) {}
 
   // Call when the store has changed, and each tick.
-  void wake_askers();
+  void wake_askers() { owed_.wake_askers(sessions_, context_.now); }
 
   // As in `SessionUser`.
   void on_question(MachineId machine, Reader& in);
   bool fill(Session& session);
-  void on_reset(MachineId machine);
+  void on_reset(MachineId machine) { owed_.forget(machine); }
 
  private:
   struct Owed {
@@ -45,8 +46,7 @@ class StateAnswers {
   const Replication& replication_;
   const Publications& publications_;
   const Recovery& recovery_;
-  std::map<MachineId, std::vector<Owed>> owed_;
-  std::size_t count_ = 0;
+  OwedAnswers<Owed> owed_;
 };
 
 }  // namespace hearsay

@@ -22,9 +22,9 @@ StateService::StateService(Context& context, const Routes& routes, Floors& floor
                   [this](MachineId machine) { return has_ever_run(machine); }),
       taken_notices_(context, sessions, routes, floors, roster,
                      [this] { recovery_.on_outdated(); }),
-      surveys_(context, sessions, requests, store_, placement_, replication_, held_pledges_, floors,
-               *this),
+      surveys_(context, requests, placement_, floors, *this),
       recovery_(context, floors, store_, surveys_, own_notice_),
+      survey_answers_(context, sessions, store_, replication_, held_pledges_, floors, recovery_),
       answers_(context, sessions, store_, placement_, replication_, publications_, recovery_),
       lookups_(context, requests, placement_, surveys_),
       fetches_(context, lookups_),
@@ -84,10 +84,10 @@ void StateService::tick() {
   replication_.tick();
   receipts_.wake_askers();
   answers_.wake_askers();
+  survey_answers_.wake_askers();
   surveys_.tick();
   // A new pledge takes the place of the one by which this machine may still be catching up.
-  own_pledge_.tick(recovery_.is_caught_up() && context_.metrics.copies_awaited == 0,
-                   [this] { return recovery_.whole(); });
+  own_pledge_.tick(recovery_.awaits_nothing(), [this] { return recovery_.whole(); });
   claims_.tick();
   fetches_.tick();
   lookups_.tick();
@@ -112,7 +112,7 @@ bool StateService::fill(Session& session) {
   const bool receipts_left = receipts_.fill(session);
   const bool pledges_left = held_pledges_.fill(session);
   const bool notices_left = taken_notices_.fill(session);
-  return surveys_.fill(session) || receipts_left || pledges_left || notices_left;
+  return survey_answers_.fill(session) || receipts_left || pledges_left || notices_left;
 }
 
 bool StateService::fill_versions(Session& session) {
@@ -145,7 +145,7 @@ void StateService::on_record(Session& session, Record type, Reader& in) {
     case Record::state_answer:
       return lookups_.on_answer(session.peer, in);
     case Record::survey_question:
-      return surveys_.on_question(session.peer, in);
+      return survey_answers_.on_question(session.peer, in);
     case Record::survey_answer:
       surveys_.on_answer(session.peer, in);
       return surveys_.serve();
@@ -157,7 +157,7 @@ void StateService::on_record(Session& session, Record type, Reader& in) {
 void StateService::on_reset(MachineId machine) {
   replication_.on_reset(machine);
   receipts_.on_reset(machine);
-  surveys_.on_reset(machine);
+  survey_answers_.on_reset(machine);
   answers_.on_reset(machine);
   held_pledges_.on_reset(machine);
   own_pledge_.on_reset(machine);

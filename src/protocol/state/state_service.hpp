@@ -5,6 +5,7 @@
 #include "protocol/state/fetches.hpp"
 #include "protocol/state/keeper_feed.hpp"
 #include "protocol/state/state_answers.hpp"
+#include "protocol/state/survey_answers.hpp"
 
 namespace hearsay {
 
@@ -40,9 +41,6 @@ class StateService final : SurveyUser {
 
  private:
   void on_survey(const Survey& survey) override;
-  void on_asked() override { recovery_.on_asked(); }
-  [[nodiscard]] bool is_caught_up() const override { return recovery_.is_caught_up(); }
-  [[nodiscard]] bool may_have_clone() const override { return recovery_.may_have_clone(); }
   [[nodiscard]] bool has_ever_run(MachineId machine) const override {
     return floors_.of(machine).era != 0 || roster_.heard_at(machine) != 0;
   }
@@ -68,6 +66,7 @@ class StateService final : SurveyUser {
   TakenNotices taken_notices_;
   Surveys surveys_;
   Recovery recovery_;
+  SurveyAnswers survey_answers_;
   StateAnswers answers_;
   Lookups lookups_;
   Fetches fetches_;

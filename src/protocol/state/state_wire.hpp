@@ -5,9 +5,6 @@
 
 namespace hearsay {
 
-// Questions from all machines that wait for their answers. Later ones are asked again.
-inline constexpr std::size_t kMostOwedAnswers = 8192;
-
 inline void put_stamp(Buffer& out, Stamp stamp) {
   out.varint(stamp.incarnation);
   out.varint(stamp.event);

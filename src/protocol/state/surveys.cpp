@@ -1,24 +1,10 @@
 #include "protocol/state/surveys.hpp"
 
-#include "protocol/state/state_wire.hpp"
-
 namespace hearsay {
 namespace {
 
-constexpr std::size_t kSightingsAtOnce = 128;
 // Of one subject. Those of the oldest versions are left out.
 constexpr std::size_t kMostSightings = (kCopies + 1) * kKeptIncarnations;
-
-enum Flag : std::uint8_t {
-  kIsLast = 1,
-  kIsCaughtUp = 2,
-  kIsBlind = 4,  // It cannot tell what its disk holds.
-  kOwes = 8,
-  kLacksCopies = 16,  // Of some version that it keeps.
-  kIsPledgeInherited = 32,
-  kMayHaveClone = 64,
-  kKnowsOfClone = 128,  // Of the asker.
-};
 
 void add_sighting(std::vector<Survey::Sighting>& all, const Survey::Sighting& fresh) {
   std::erase_if(all, [&](const Survey::Sighting& one) {
@@ -78,15 +64,13 @@ void Surveys::note_pledge(Pledge pledge, bool is_inherited) {
   is_pledge_inherited_ |= is_inherited;
   if (!pledge_) pledge_ = pledge;
   std::erase_if(pledge_->absent, [&](MachineId machine) {
-    return std::ranges::count(pledge.absent, machine) == 0 ||
+    return !pledge.absent.contains(machine) ||
            (is_inherited && context_.view.header->dealings.met.has(machine));
   });
 }
 
 bool Surveys::does_pledge_cover(std::span<const MachineId> missing) const {
-  const auto is_named = [&](MachineId machine) {
-    return std::ranges::count(pledge_->absent, machine) != 0;
-  };
+  const auto is_named = [&](MachineId machine) { return pledge_->absent.contains(machine); };
   if (!pledge_ || most_machines_ > context_.fleet.machines.size() ||
       !std::ranges::all_of(missing, is_named)) {
     return false;
@@ -175,7 +159,6 @@ void Surveys::serve() {
 }
 
 void Surveys::tick() {
-  for (const auto& [machine, question] : owed_) sessions_.wake(machine, context_.now);
   for (std::size_t index = 0; running_ && index < standings_.size(); ++index) {
     const auto machine = static_cast<MachineId>(index);
     if (standings_[index] == Standing::asked && !placement_.may_answer(machine, began_at_))
@@ -193,67 +176,6 @@ Requester::Written Surveys::write(const Request& /*request*/, Session& session) 
     for (const std::uint64_t word : question_.filter.words) lane.out.varint(word);
   });
   return Written::awaits_answer;
-}
-
-// Returns whether that was the last part.
-bool Surveys::put_answer(Buffer& out, MachineId asker, Question& question) const {
-  out.varint(question.number);
-  const std::size_t flags_at = out.size();
-  out.byte(0);
-  out.varint(context_.fleet.machines.size());
-  put_machines(out, floors_.is_account_saved() ? floors_.accounted_for() : MachineList{});
-  out.fixed(context_.view.header->fleet_digest.load());
-  put_age(out, context_.now - replication_.dropped_at());
-  (question.asks_for_debts ? pledges_.standing(asker) : Pledge{}).put(out);
-  auto next = store_.versions().lower_bound(question.next);
-  for (std::size_t count = 0; next != store_.versions().end() && count < kSightingsAtOnce; ++next) {
-    const auto& [key, version] = *next;
-    if (!question.filter.has(key.first)) continue;
-    out.varint(key.first);
-    put_stamp(out, version.stamp);
-    out.varint(std::uint64_t{version.length} << 1 | (version.is_synced() ? 1 : 0));
-    ++count;
-  }
-  if (next != store_.versions().end()) {
-    question.next = next->first;
-    return false;
-  }
-  const bool owes = question.asks_for_debts && asker != context_.self && replication_.owes(asker);
-  out.patch(
-      flags_at,
-      static_cast<std::uint8_t>(
-          kIsLast | (user_.is_caught_up() ? kIsCaughtUp : 0) | (store_.is_open() ? 0 : kIsBlind) |
-          (owes ? kOwes : 0) | (replication_.has_all_copies() ? 0 : kLacksCopies) |
-          (pledges_.is_inherited(asker) ? kIsPledgeInherited : 0) |
-          (user_.may_have_clone() ? kMayHaveClone : 0) |
-          (asker == context_.self || pledges_.is_latest_boot(asker) ? 0 : kKnowsOfClone)));
-  return true;
-}
-
-bool Surveys::fill(Session& session) {
-  const MachineId peer = session.peer;
-  Lane& lane = session.small();
-  const auto owed = owed_.find(peer);
-  if (owed == owed_.end() || (!store_.is_open() && !store_.is_failing())) return false;
-  for (bool is_done = false; !is_done;) {
-    if (!session.has_room(lane)) return true;
-    put_record(lane.out, Record::survey_answer,
-               [&] { is_done = put_answer(lane.out, peer, owed->second); });
-  }
-  owed_.erase(owed);
-  return false;
-}
-
-void Surveys::on_question(MachineId machine, Reader& in) {
-  Question question{.number = in.varint()};
-  const MachineList accounted_for = take_machines(in);
-  question.asks_for_debts = in.byte() != 0;
-  for (std::uint64_t& word : question.filter.words) word = in.varint();
-  if (!in.ok()) return;
-  floors_.account_for(accounted_for);
-  owed_[machine] = question;
-  if (!question.asks_for_debts) user_.on_asked();
-  sessions_.wake(machine, context_.now);
 }
 
 void Surveys::on_answer(MachineId machine, Reader& in) {
@@ -276,7 +198,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
     add_sighting(running_->sightings[subject],
                  {stamp, static_cast<std::uint32_t>(size >> 1), machine, (size & 1) != 0});
   }
-  if (!in.ok() || !is_awaited || (flags & kIsLast) == 0) return;
+  if (!in.ok() || !is_awaited || (flags & kIsLastPart) == 0) return;
   most_machines_ = std::max(most_machines_, machines);
   running_->are_files_alike &= digest == context_.view.header->fleet_digest.load();
   floors_.account_for(accounted_for);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "protocol/state/pledges.hpp"
+#include "protocol/state/survey_wire.hpp"
 
 namespace hearsay {
 
@@ -44,29 +45,18 @@ class SurveyUser {
  public:
   virtual ~SurveyUser() = default;
   virtual void on_survey(const Survey& survey) = 0;
-  // Some machine is looking for a version.
-  virtual void on_asked() = 0;
-  // Whether this machine has got back all that it may have lost.
-  [[nodiscard]] virtual bool is_caught_up() const = 0;
-  // Whether a clone of this machine may be saving state in its place.
-  [[nodiscard]] virtual bool may_have_clone() const = 0;
   // False only if no witness has been heard to remember a start of that machine.
   [[nodiscard]] virtual bool has_ever_run(MachineId machine) const = 0;
 };
 
 class Surveys final : Requester {
  public:
-  Surveys(Context& context, Sessions& sessions, Requests& requests, const Store& store,
-          const Placement& placement, const Replication& replication, const HeldPledges& pledges,
-          Floors& floors, SurveyUser& user)
+  Surveys(Context& context, Requests& requests, const Placement& placement, Floors& floors,
+          SurveyUser& user)
       : context_(context),
-        sessions_(sessions),
         requests_(requests),
         kind_(requests.enrol(*this)),
-        store_(store),
         placement_(placement),
-        replication_(replication),
-        pledges_(pledges),
         floors_(floors),
         user_(user) {}
 
@@ -86,28 +76,9 @@ class Surveys final : Requester {
   void serve();
   void tick();
 
-  // As in `SessionUser`.
-  bool fill(Session& session);
-  void on_question(MachineId machine, Reader& in);
   void on_answer(MachineId machine, Reader& in);
-  void on_reset(MachineId machine) { owed_.erase(machine); }
 
  private:
-  // A bit for each subject, modulo its size, so that a question has a fixed size.
-  struct Filter {
-    std::array<std::uint64_t, 8> words{};
-
-    void add(WorkerId subject) { words[subject / 64 % words.size()] |= bit_of(subject); }
-    [[nodiscard]] bool has(WorkerId subject) const {
-      return (words[subject / 64 % words.size()] & bit_of(subject)) != 0;
-    }
-  };
-  struct Question {
-    std::uint64_t number = 0;
-    bool asks_for_debts = false;
-    Filter filter;
-    Store::Key next;  // Where the next part of the answer starts.
-  };
   enum class Standing : std::uint8_t { unasked, asked, caught_up, in_doubt, catching_up, away };
 
   Written write(const Request& request, Session& session) override;
@@ -118,23 +89,18 @@ class Surveys final : Requester {
   void judge(Survey& survey) const;
   void note_pledge(Pledge pledge, bool is_inherited);
   [[nodiscard]] bool does_pledge_cover(std::span<const MachineId> missing) const;
-  bool put_answer(Buffer& out, MachineId asker, Question& question) const;
 
   Context& context_;
-  Sessions& sessions_;
   Requests& requests_;
   Requests::Kind kind_;
-  const Store& store_;
   const Placement& placement_;
-  const Replication& replication_;
-  const HeldPledges& pledges_;
   Floors& floors_;
   SurveyUser& user_;
 
   std::optional<Survey> next_;
   bool next_asks_for_debts_ = false;
   std::optional<Survey> running_;
-  Question question_;
+  SurveyQuestion question_;
   std::uint64_t numbers_ = 0;
   Time began_at_ = 0;
   std::vector<Standing> standings_;  // By machine.
@@ -144,7 +110,6 @@ class Surveys final : Requester {
   bool is_pledge_inherited_ = false;
   bool has_copy_moved_ = false;
   bool is_any_copy_lacking_ = false;
-  std::map<MachineId, Question> owed_;
 };
 
 }  // namespace hearsay

@@ -1,0 +1,76 @@
+#include "protocol/state/survey_answers.hpp"
+
+namespace hearsay {
+namespace {
+
+constexpr std::size_t kSightingsAtOnce = 128;
+
+}  // namespace
+
+void SurveyAnswers::wake_askers() {
+  for (const auto& [machine, owed] : owed_) sessions_.wake(machine, context_.now);
+}
+
+// Returns whether that was the last part.
+bool SurveyAnswers::put_part(Buffer& out, MachineId asker, Owed& owed) const {
+  const SurveyQuestion& question = owed.question;
+  out.varint(question.number);
+  const std::size_t flags_at = out.size();
+  out.byte(0);
+  out.varint(context_.fleet.machines.size());
+  put_machines(out, floors_.is_account_saved() ? floors_.accounted_for() : MachineList{});
+  out.fixed(context_.view.header->fleet_digest.load());
+  put_age(out, context_.now - replication_.dropped_at());
+  (question.asks_for_debts ? pledges_.standing(asker) : Pledge{}).put(out);
+  auto next = store_.versions().lower_bound(owed.next);
+  for (std::size_t count = 0; next != store_.versions().end() && count < kSightingsAtOnce; ++next) {
+    const auto& [key, version] = *next;
+    if (!question.filter.has(key.first)) continue;
+    out.varint(key.first);
+    put_stamp(out, version.stamp);
+    out.varint(std::uint64_t{version.length} << 1 | (version.is_synced() ? 1 : 0));
+    ++count;
+  }
+  if (next != store_.versions().end()) {
+    owed.next = next->first;
+    return false;
+  }
+  const bool owes = question.asks_for_debts && asker != context_.self && replication_.owes(asker);
+  out.patch(flags_at,
+            static_cast<std::uint8_t>(
+                kIsLastPart | (recovery_.is_caught_up() ? kIsCaughtUp : 0) |
+                (store_.is_open() ? 0 : kIsBlind) | (owes ? kOwes : 0) |
+                (replication_.has_all_copies() ? 0 : kLacksCopies) |
+                (pledges_.is_inherited(asker) ? kIsPledgeInherited : 0) |
+                (recovery_.may_have_clone() ? kMayHaveClone : 0) |
+                (asker == context_.self || pledges_.is_latest_boot(asker) ? 0 : kKnowsOfClone)));
+  return true;
+}
+
+bool SurveyAnswers::fill(Session& session) {
+  const MachineId peer = session.peer;
+  Lane& lane = session.small();
+  const auto owed = owed_.find(peer);
+  if (owed == owed_.end() || (!store_.is_open() && !store_.is_failing())) return false;
+  for (bool is_done = false; !is_done;) {
+    if (!session.has_room(lane)) return true;
+    put_record(lane.out, Record::survey_answer,
+               [&] { is_done = put_part(lane.out, peer, owed->second); });
+  }
+  owed_.erase(owed);
+  return false;
+}
+
+void SurveyAnswers::on_question(MachineId machine, Reader& in) {
+  SurveyQuestion question{.number = in.varint()};
+  const MachineList accounted_for = take_machines(in);
+  question.asks_for_debts = in.byte() != 0;
+  for (std::uint64_t& word : question.filter.words) word = in.varint();
+  if (!in.ok()) return;
+  floors_.account_for(accounted_for);
+  owed_[machine] = {question, {}};
+  if (!question.asks_for_debts) recovery_.on_asked();
+  sessions_.wake(machine, context_.now);
+}
+
+}  // namespace hearsay
