@@ -69,6 +69,9 @@ An agent that returned waited 1.5 s whenever any other machine was down. It now 
 
 A starved asker judged everything as of its last gap, so it missed crashes of which it had been told. Only `machine_unheard` is judged so now.
 
+Looking back could still turn `machine_unheard` into `stalled`, on a report over a second old. So an asker that had been paused blamed a worker that had been running for 1.5 s, where every other machine had stopped doing so.
+The entry's `report_age` was true, but the brief also wants no running worker blamed. Looking back now only spares a worker.
+
 ## Clocks that stand still
 
 KVM stops a paused guest's clocks. After 10 s of that, messages with 2 s to live were handed over, and ages stayed 10 s short for good, since the latest of

@@ -31,11 +31,12 @@ Life current_life(const View& view, const Asker* asker, WorkerId q) {
   return life;
 }
 
-// What its own agent saw holds whatever ails the asker's. But that a machine is unheard is judged
-// only as of when the asker's agent was last listening.
+// What its own agent saw holds whatever ails the asker's. A worker that showed life when the
+// asker's agent was last listening is given the benefit of the doubt. Looking back only ever
+// spares: a report that is too old to blame a worker for a healthy asker is too old for any.
 Cause cause_of(const Life& life, Time as_of, Time now, Time threshold) {
   const Cause cause = life.cause(now, threshold);
-  return cause == Cause::machine_unheard ? life.cause(as_of, threshold) : cause;
+  return cause == Cause::machine_unheard && life.shows_life(as_of, threshold) ? Cause::none : cause;
 }
 
 Presence presence_of(const View& view, WorkerId q, const Life& life, Cause cause, Time now) {

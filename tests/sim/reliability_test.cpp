@@ -64,6 +64,20 @@ class Reliability : public testing::Test {
   Load load{rig};
 };
 
+TEST_F(Reliability, AnAskerThatIsNotListeningStopsBlamingOnAnOldReport) {
+  auto paused = std::move(rig.workers[0]);
+  ASSERT_TRUE(rig.run_until([&] { return blames(silent(Silence::life), 0); }, 2 * kSecond));
+  rig.computers[kAsker].pause_agent(true);
+  rig.workers[0] = std::move(paused);
+  rig.run_for(kHeardWithin);
+  const Silent answer = silent(Silence::life);
+  ASSERT_EQ(answer.workers.size(), 1U);
+  EXPECT_EQ(answer.workers[0].cause, Cause::machine_unheard);
+  rig.computers[0].kill_agent();
+  rig.computers[kAsker].pause_agent(false);
+  EXPECT_FALSE(rig.run_until([&] { return blames(silent(Silence::life), 0); }, 2 * kSecond));
+}
+
 TEST_F(Reliability, StarvedAgentsAccuseNoWorkerThatIsSending) {
   ask_under_load(200, kSecond);
   EXPECT_EQ(ask_under_load(200, 2 * kSecond), 100U);
