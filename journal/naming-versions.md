@@ -37,7 +37,17 @@ version less 256, which was certainly reached and is never early. `hold` takes u
 learnt.
 
 At a resolution of 0 a fetch teaches the version itself. We first went by the asker's resolution, and a review showed that this overstates: a fleet that shrinks to 256 workers goes to 0, and keeps its older versions.
-So each version now says whether it was an event. `hold` still goes by the present resolution, and so refuses such an older version until its worker's next event is known.
+So each version now says whether it was an event.
+
+`hold` goes by the present resolution, so it refused such an older version until its worker's next event was known, which for a dead worker is never.
+
+| At a resolution of 0, `hold` takes | Finding |
+|---|---|
+| Up to 256 above what the keeper knows, as at any other | Not built. 0.2 documents that an invented stamp is refused, and in most small fleets none could be a version |
+| The same, only once the resolution has been above 0 | Not built. It accepts invented stamps, and no agent knows the fleet's whole history |
+| **Also what this handle has fetched since** | Chosen. The fetch is proof. It takes 16 bytes an id, only in a handle that meets such a version |
+
+One that came at second hand is still refused, since nothing but a fetch can tell it from an invented one.
 
 ## Vetting a stamp
 

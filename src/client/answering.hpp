@@ -88,10 +88,11 @@ class Answering : public Interface {
   Result<std::unique_ptr<StateStream>> snapshot(Deadline deadline,
                                                 const SnapshotOptions& options) final {
     if (origin_.forked()) return fail(Errc::forked);
-    const auto learn = [this](WorkerId q, Stamp stamp) {
-      handle().glance([&](const ViewReader& reader, Time) { return reader.learn(q, stamp); });
+    const auto note_fetched = [this](WorkerId q, Stamp version, Stamp event) {
+      handle().glance(
+          [&](const ViewReader& reader, Time) { return reader.note_fetched(q, version, event); });
     };
-    return make_snapshot({[this] { return handle().check_in(); }, learn}, options, deadline);
+    return make_snapshot({[this] { return handle().check_in(); }, note_fetched}, options, deadline);
   }
 
   std::vector<Member> members() final {

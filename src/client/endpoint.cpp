@@ -76,6 +76,18 @@ void Endpoint::learn(WorkerId q, Stamp stamp) {
   mailbox_.header->learnt.mark(q);
 }
 
+void Endpoint::note_fetched(WorkerId q, Stamp version, Stamp event) {
+  learn(q, event);
+  if (may_hold(q, version)) return;
+  early_versions_.resize(view_.column_count());
+  early_versions_[q] = version;
+}
+
+bool Endpoint::may_hold(WorkerId q, Stamp stamp) const {
+  return event_behind(stamp, most_version_lead(view_)) <= knows(q) ||
+         (q < early_versions_.size() && stamp <= early_versions_[q]);
+}
+
 Stamp Endpoint::tick(Time now) { return begin_event(next_free_number(), now); }
 
 std::uint64_t Endpoint::next_free_number() const {
@@ -106,8 +118,7 @@ Result<> Endpoint::hold(WorkerId q, Stamp stamp, Time now) {
   if (q >= view_.column_count() || (stamp.known() && !view_.is_member(q)))
     return fail(Errc::unknown_worker);
   if (q == id()) return fail(Errc::invalid_argument, "a worker cannot be its own keeper");
-  if (event_behind(stamp, most_version_lead(view_)) > knows(q) ||
-      stamp.known() != (stamp.event != 0))
+  if (!may_hold(q, stamp) || stamp.known() != (stamp.event != 0))
     return fail(Errc::invalid_argument, "this worker does not know of that event");
   state_.hold(q, stamp, now);
   ring_reasons_ |= kRingForSends;

@@ -29,6 +29,7 @@ class Endpoint final : public Asker {
   [[nodiscard]] Incarnation incarnation() const override { return permit_.incarnation; }
   [[nodiscard]] Stamp knows(WorkerId q) const override;
   void learn(WorkerId q, Stamp stamp) override;
+  void note_fetched(WorkerId q, Stamp version, Stamp event) override;
 
   // From now on the `now` of a send or receive may be up to `lag` old, and this reads `clock` where
   // that matters.
@@ -108,6 +109,7 @@ class Endpoint final : public Asker {
     return clock_ != nullptr ? view_.time_at(clock_()) : now;
   }
   void note_heard(WorkerId sender);
+  [[nodiscard]] bool may_hold(WorkerId q, Stamp stamp) const;
   const std::byte* take_live_letter(Letterhead& letter, Time now);
   Result<MessageId> accept(WorkerId peer, Bytes payload, Time now, Time expires_at,
                            std::uint16_t copy, Spare spare);
@@ -157,6 +159,9 @@ class Endpoint final : public Asker {
   Bytes last_payload_;
   std::vector<News::Entry> news_entries_;
   Unconfirmed unconfirmed_;
+  // By subject, a fetched version that is further ahead of its event than the present resolution
+  // allows. Empty unless the resolution has fallen to 0.
+  std::vector<Stamp> early_versions_;
 };
 
 }  // namespace hearsay

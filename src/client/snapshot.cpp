@@ -99,7 +99,7 @@ Result<std::optional<State>> DeskSnapshot::next(Deadline deadline) {
     std::optional<State> state = visit.fetcher.poll(now);
     if (visit.fetcher.take_ring()) visit.agent_bell.ring();
     if (state) {
-      owner_.learn(state->worker, visit.fetcher.reached());
+      owner_.note_fetched(state->worker, state->stamp, visit.fetcher.reached());
       if (visit.fetcher.left() == 0) visit_.reset();
       return state;
     }

@@ -12,7 +12,7 @@ namespace hearsay {
 struct SnapshotOwner {
   // Shows life, and returns the view that the handle now reads, or why it cannot go on.
   std::function<Result<MappedView>()> check_in;
-  std::function<void(WorkerId, Stamp)> learn;
+  std::function<void(WorkerId, Stamp version, Stamp event)> note_fetched;
 };
 
 Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,

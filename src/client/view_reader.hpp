@@ -16,6 +16,8 @@ class Asker {
   [[nodiscard]] virtual Incarnation incarnation() const = 0;
   [[nodiscard]] virtual Stamp knows(WorkerId q) const = 0;
   virtual void learn(WorkerId q, Stamp stamp) = 0;
+  // A fetch has returned this version, which shows that `q` reached the event.
+  virtual void note_fetched(WorkerId q, Stamp version, Stamp event) = 0;
 };
 
 // The newest incarnation of `q`, given those that the roster and the table of holders name. A stamp
@@ -42,9 +44,8 @@ class ViewReader {
   [[nodiscard]] Health health(Time now) const;
   [[nodiscard]] Status status(Time now) const;
 
-  // The asker has been shown that `q` reached this event.
-  void learn(WorkerId q, Stamp event) const {
-    if (asker_ != nullptr && q < view_.column_count()) asker_->learn(q, event);
+  void note_fetched(WorkerId q, Stamp version, Stamp event) const {
+    if (asker_ != nullptr && q < view_.column_count()) asker_->note_fetched(q, version, event);
   }
 
   // A watch is a cursor, which starts here.

@@ -182,6 +182,15 @@ TEST(Reloading, AFetchTeachesOnlyVersionsThatWereEventsWhenTheyWerePublished) {
   EXPECT_EQ(must(asker->fetch(0, patiently())).stamp, version);
   EXPECT_LE(asker->knows(0), publisher->knows(0));
 
+  // It can be held all the same, and nothing above it.
+  EXPECT_FALSE(asker->hold(0, {version.incarnation, version.event + 1}));
+  ASSERT_TRUE(asker->hold(0, version));
+  EXPECT_TRUE(eventually([&] {
+    const Ranking keepers = asker->freshest(0).keepers;
+    return !keepers.empty() && keepers[0].stamp == version;
+  }));
+  EXPECT_LE(asker->knows(0), publisher->knows(0));
+
   // Even from a copy that has been read back from another machine's disk.
   version = must(publisher->publish(as_bytes("late")));
   ASSERT_TRUE(publisher->wait_for_copies(version, patiently()));

@@ -62,7 +62,7 @@ TEST_F(Versions, OneInEachIntervalLeavesTheStepAtOne) {
 TEST_F(Versions, CanBeHeldByWhoeverFetchedOrWasSentThemButAreNotLearntEarly) {
   for (int count = 0; count < 1000; ++count) {
     const Stamp version = publish();
-    reader(1).learn(0, event_behind(version, kMostVersionLead));
+    reader(1).note_fetched(0, version, event_behind(version, kMostVersionLead));
     ASSERT_LE(rig.endpoint(1).knows(0), own());
     ASSERT_TRUE(rig.endpoint(1).hold(0, version, now(1)));
   }
