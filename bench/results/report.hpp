@@ -65,6 +65,7 @@ struct Loss {
   WorkerId receiver = 0;
   std::uint32_t window = 0;
   std::uint64_t count = 0;
+  MachineId from = 0;  // A machine of the senders' host.
 };
 
 struct Report {

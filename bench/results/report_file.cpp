@@ -128,7 +128,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostRecord, machines, name, work
                                                 cores, startup_s, clock_error_ms, generator_cpu_us,
                                                 worker_peak_mib, agent_peak_mib, crashes, windows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiverRecord, worker, windows)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, receiver, window, count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, receiver, window, count, from)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Report, plan, run, tracks, absent, hosts, receivers,
                                                 losses, timeline, tenths, chains, outages,
                                                 violations, books, notes)
@@ -146,7 +146,7 @@ bool fits_its_plan(const Report& report) {
     return receiver.worker < plan.workers() && receiver.windows.size() == plan.windows;
   };
   const auto loss_fits = [&](const Loss& loss) {
-    return loss.receiver < plan.workers() && loss.window < plan.windows;
+    return loss.receiver < plan.workers() && loss.window < plan.windows && is_machine(loss.from);
   };
   const auto note_fits = [&](const Note& note) {
     return note.who < plan.workers() &&

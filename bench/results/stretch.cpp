@@ -110,7 +110,7 @@ class Stretch {
       }
     }
     out["steady_machines"] = steady.size();
-    out["steady_max_ms"] = rounded(to_ms(longest));
+    out["steady_max_ms"] = rounded(any_lost_within(steady) ? kNeverMs : to_ms(longest));
   }
 
   void add_messages(Summary& out) const {
@@ -183,6 +183,17 @@ class Stretch {
       by_machine_[plan_.machine_of[receiver.worker]] += waits;
       worst_ = std::max(worst_, {waits.p99_ms(), receiver.worker});
     }
+  }
+
+  // A message that vanished without an outcome may have been between any two machines.
+  [[nodiscard]] bool any_lost_within(const std::set<MachineId>& machines) const {
+    std::uint64_t elsewhere = 0;
+    for (const Loss& loss : report_.losses) {
+      if (machines.contains(loss.from) && machines.contains(plan_.machine_of[loss.receiver]))
+        return true;
+      elsewhere += loss.count;
+    }
+    return never(plan_, sum_.healthy) > elsewhere;
   }
 
   [[nodiscard]] bool is_whole_run() const { return end_ - first_ == plan_.windows; }

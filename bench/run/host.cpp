@@ -332,7 +332,7 @@ class Host {
     for (std::uint32_t window = 0; window < plan_.windows; ++window) {
       if (here) report.receivers.back().windows.push_back(board_.waits(worker, window));
       const std::uint64_t lost = board_.losses(worker, window);
-      if (lost > 0) report.losses.push_back({worker, window, lost});
+      if (lost > 0) report.losses.push_back({worker, window, lost, record_.machines.front()});
     }
   }
 

@@ -84,6 +84,41 @@ TEST_F(Results, CountAMessageThatNeverArrivedAsInfinitelyLate) {
   EXPECT_EQ(merged()["p99_ms"], kInfiniteMs);
 }
 
+class SteadyResults : public Results {
+ protected:
+  // The second host loses a fifth of its CPU.
+  SteadyResults() {
+    for (Report& host : hosts_) host.hosts[0].cores = 1;
+    hosts_[0].hosts[0].windows[0] = {.seconds = 1};
+    hosts_[1].hosts[0].windows[0] = {.seconds = 1, .stolen = 0.2};
+  }
+  void lose(MachineId from, WorkerId to, std::uint64_t Tally::*how) {
+    Tally& tally = hosts_[from].timeline[1].healthy;
+    ++(tally.*how);
+    tally.sent += how == &Tally::failed ? 1 : 0;
+    hosts_[from].losses.push_back({.receiver = to, .count = 1, .from = from});
+  }
+};
+
+TEST_F(SteadyResults, CountOnlyLossesBetweenSteadyHostsAsInfinitelyLate) {
+  lose(0, 1, &Tally::refused);
+  lose(1, 0, &Tally::failed);
+  EXPECT_EQ(merged()["steady_machines"], 1);
+  EXPECT_EQ(merged()["steady_max_ms"], 50);
+  const std::vector<Report> before = hosts_;
+  for (const auto how : {&Tally::refused, &Tally::failed}) {
+    hosts_ = before;
+    lose(0, 0, how);
+    EXPECT_EQ(merged()["steady_max_ms"], kInfiniteMs);
+  }
+}
+
+TEST_F(SteadyResults, CountAMessageThatVanishedAsInfinitelyLate) {
+  lose(1, 0, &Tally::failed);
+  ++hosts_[1].timeline[1].healthy.sent;
+  EXPECT_EQ(merged()["steady_max_ms"], kInfiniteMs);
+}
+
 TEST_F(Results, KeepTheWarmUpsFailuresButNotItsMessages) {
   hosts_[0].timeline[0].healthy = {.sent = 9, .failed = 3, .received = 6};
   const Summary summary = merged();
