@@ -151,7 +151,19 @@ no restart took 0.9 s: 0.25 to stop, up to 0.4 before the driver started it, and
 
 Which of the two struck in the first runs is not known. The agent also synced the list of names in its run folder, on its loop, which matters only if that folder is on a disk.
 
-## Open: `stalled` in an old report
+## `stalled` in an old report
 
-At `ea68921`, on a loaded host, `tight` with seed 574700 failed `silent_spares_the_living` twice in 1,248 checks. A worker had stalled, and its agent died 13 ms before it resumed. Askers that were catching up still said `stalled` 1.5 s later.
-The API allows that, as of `report_age` ago, and the checker does not look at that age. We left both as they are.
+`tight` with seed 574700 failed `silent_spares_the_living` twice in 1,248 checks. A worker had stalled, and its agent died 13 ms before it resumed. Askers whose own agent had been paused still said `stalled` 1.5 s later.
+We first took the rule for too strict, since it ignores `report_age`. But it allows a second, and so did every healthy asker: [the library was wrong](certainty-for-each-entry.md#the-askers-own-troubles), and the rule stands.
+
+## The checker's time
+
+`keepers_keep_up` compared each answer with each keeper. Only a claim above the answer can refute it, so a subject's claims are now sorted by time, with the highest so far, and the search goes back while that is higher.
+The old test then judges each one found. The tally counts answers, where it counted pairs.
+
+| A made-up record of 60 s, with four subjects and skewed clocks | Before | Now |
+|---|---|---|
+| 1,000 workers on 250 machines | 57 s | 2 s |
+| 4,000 on 1,000 | Not run; 16 times as many pairs | 14 s |
+
+Both refute the same number of answers in such a record with planted lags (17,779 of 36,562), and in that of a real run judged as if it had no faults (5,125 of 236,422).

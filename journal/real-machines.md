@@ -138,7 +138,7 @@ The next step is one such receiver on one core, with 4,000 ids and ticks, profil
 The checker first failed a third rule, `new_state_is_not_listed`, 117 times. The cases that it printed were agents 2 s after their boot, which had yet to hear 286 machines and gave those workers an unknown age. That age wrapped an unsigned time, so the rule
 was applied 40 s before its window. Mended, it finds nothing to judge. The record has no causes for those entries, so that they said `machine_unheard` is only inferred from the agents' logs.
 
-`keepers_keep_up` compares every answer with every keeper, 166 million times here. One process had not finished after ten minutes, so we split the askers among twelve.
+`keepers_keep_up` then compared every answer with every keeper, 166 million times here. One process had not finished after ten minutes, so we split the askers among twelve. [It no longer does](chaos.md#the-checkers-time).
 
 ## The stand-in again, after the work on returns
 

@@ -188,6 +188,20 @@ TEST_F(KeptState, AKeeperThatHadLetGoBeforeItsFeedsAge) {
   expect_violations({});
 }
 
+TEST_F(KeptState, AKeeperThatIsLeftOutIsFoundBehindLaterClaimsAndOnAnotherClock) {
+  nth<BestKept>(b2).stamp = {10, 3};
+  append(b2, {HoldCalled{at(5700), kA, {10, 3}}, HoldCalled{at(5800), kA, {11, 1}},
+              HoldCalled{at(5900), kA, {}}});
+  expect_violations({Rule::keepers_keep_up});
+  nth<HoldCalled>(c).time = at(6050);
+  expect_violations({});
+  for (const Micros time : {at(5000), at(6000), at(7000), at(8000)}) {
+    append(supervisor,
+           {Offset{time, kA, 0, 0}, Offset{time, kB, 0, 0}, Offset{time, kC, -60'000, -60'000}});
+  }
+  expect_violations({Rule::keepers_keep_up});
+}
+
 TEST_F(KeptState, AKeeperThatIsLeftOut) {
   nth<BestKept>(b2).stamp = {};
   expect_violations({Rule::keepers_keep_up});

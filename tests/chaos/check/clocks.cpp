@@ -28,6 +28,8 @@ Clocks::Clocks(std::span<const Life> lives, Micros skew) : skew_(skew) {
     std::ranges::sort(offsets, {}, &Offset::time);
     steps_ += narrow_in_turn(offsets.begin(), offsets.end());
     narrow_in_turn(offsets.rbegin(), offsets.rend());
+    extremes_[machine] = {.least = std::ranges::min(offsets, {}, &Offset::least).least,
+                          .most = std::ranges::max(offsets, {}, &Offset::most).most};
   }
 }
 
@@ -53,6 +55,12 @@ Span Clocks::convert(Micros time, Word from, Word to) const {
   const Micros guess = time + here.most - offset_at(time, to).least;
   const Offset there = offset_at(time + here.most - offset_at(guess, to).least, to);
   return {time + here.least - there.most - skew_, time + here.most - there.least + skew_};
+}
+
+Span Clocks::on_first_clock(Micros time, Word machine) const {
+  const auto found = extremes_.find(machine);
+  if (found == extremes_.end()) return {time, time};
+  return {time + found->second.least, time + found->second.most};
 }
 
 std::string Clocks::summary() const {

@@ -1,5 +1,6 @@
 // Keepers must have held what they are named for, and fetches must return what was published.
 #include <algorithm>
+#include <optional>
 
 #include "check/history.hpp"
 
@@ -9,12 +10,31 @@ namespace {
 // For a claim to reach every machine, or a silent keeper's place to be filled.
 constexpr Micros kClaimSpreadTime = 2 * kSecond;
 
+Stamp owed(const HoldCalled& hold) { return hold.is_boast != 0 ? Stamp{} : hold.stamp; }
+
+// One call of `hold`, among all about its subject.
+struct Keeping {
+  Micros earliest;  // On the first machine's clock.
+  const Life* keeper;
+  Stamp stamp;
+  Stamp most_so_far = {};
+};
+
 class StateCheck {
  public:
   StateCheck(const History& history, Findings& findings) : history_(history), findings_(findings) {
     for_each_life([&](const Life& life) {
-      for (const HoldCalled& hold : life.holds) holds_[hold.subject][&life].push_back(hold);
+      for (const HoldCalled& hold : life.holds) {
+        holds_[hold.subject][&life].push_back(hold);
+        const Span time = history_.clocks().on_first_clock(hold.time, life.summary.machine);
+        claims_[hold.subject].push_back({time.from, &life, owed(hold)});
+      }
     });
+    for (auto& [subject, claims] : claims_) {
+      std::ranges::stable_sort(claims, {}, &Keeping::earliest);
+      Stamp most;
+      for (Keeping& claim : claims) claim.most_so_far = most = std::max(most, claim.stamp);
+    }
   }
 
   void run() {
@@ -74,31 +94,51 @@ class StateCheck {
                      asker.summary.worker, named.keeper, named.stamp, named.subject, named.kept_at);
   }
 
-  // The best keeper has at least what any active one has held throughout the last while.
+  // The least that the keeper held throughout the last while. Nothing if it had made no claim by
+  // then, or was not active.
+  std::optional<Stamp> kept_throughout(const Life& asker, const BestKept& answer,
+                                       const Life& keeper) {
+    const Micros since = answer.asked - kClaimSpreadTime;
+    const std::vector<HoldCalled>& holds = holds_[answer.subject][&keeper];
+    const Span span{convert(since, asker, keeper).from, convert(answer.answered, asker, keeper).to};
+    const auto later = std::ranges::upper_bound(holds, span.from, {}, &HoldCalled::time);
+    const auto covers = [&](const Span& one) { return one.from <= span.from && one.to >= span.to; };
+    if (later == holds.begin() || std::ranges::none_of(keeper.active, covers) ||
+        !history_.sound(since, asker.summary.worker, keeper.summary.worker)) {
+      return std::nullopt;
+    }
+    Stamp least = owed(later[-1]);
+    for (auto next = later; next != holds.end() && next->time <= span.to; ++next)
+      least = std::min(least, owed(*next));
+    return least;
+  }
+
+  // The best keeper has at least what any active one has held throughout the last while. Only one
+  // that had claimed more than the answer by then can break that, so the search goes back through
+  // the claims until none that high is left.
   void check_best(const Life& asker, const BestKept& answer) {
     const Micros since = answer.asked - kClaimSpreadTime;
-    for (const auto& [keeper, holds] : holds_[answer.subject]) {
-      const Span span{convert(since, asker, *keeper).from,
-                      convert(answer.answered, asker, *keeper).to};
-      const auto later = std::ranges::upper_bound(holds, span.from, {}, &HoldCalled::time);
-      const auto covers = [&](const Span& one) {
-        return one.from <= span.from && one.to >= span.to;
-      };
-      if (later == holds.begin() || std::ranges::none_of(keeper->active, covers) ||
-          !history_.sound(since, asker.summary.worker, keeper->summary.worker)) {
-        continue;
+    if (!history_.sound(since, asker.summary.worker, asker.summary.worker)) return;
+    const std::vector<Keeping>& claims = claims_[answer.subject];
+    const Micros latest = history_.clocks().on_first_clock(since, asker.summary.machine).to;
+    for (auto next = std::ranges::upper_bound(claims, latest, {}, &Keeping::earliest);
+         next != claims.begin() && next[-1].most_so_far > answer.stamp; --next) {
+      const Keeping& claim = next[-1];
+      if (claim.stamp <= answer.stamp) continue;
+      if (const auto kept = kept_throughout(asker, answer, *claim.keeper); kept > answer.stamp) {
+        return findings_.expect(
+            false, Rule::keepers_keep_up,
+            "worker {} was told at {} that the best kept of {} is {}, and {} kept {}",
+            asker.summary.worker, answer.answered, answer.subject, answer.stamp,
+            claim.keeper->summary.worker, *kept);
       }
-      const auto owed = [](const HoldCalled& hold) {
-        return hold.is_boast != 0 ? Stamp{} : hold.stamp;
-      };
-      Stamp least = owed(later[-1]);
-      for (auto next = later; next != holds.end() && next->time <= span.to; ++next)
-        least = std::min(least, owed(*next));
-      findings_.expect(answer.stamp >= least, Rule::keepers_keep_up,
-                       "worker {} was told at {} that the best kept of {} is {}, and {} kept {}",
-                       asker.summary.worker, answer.answered, answer.subject, answer.stamp,
-                       keeper->summary.worker, least);
     }
+    // An answer counts as checked only if some keeper could have shown it wrong.
+    const auto could = [&](const auto& entry) {
+      return kept_throughout(asker, answer, *entry.first).has_value();
+    };
+    if (std::ranges::any_of(holds_[answer.subject], could))
+      findings_.expect(true, Rule::keepers_keep_up, "");
   }
 
   void check_version(const Life& asker, const Fetched& fetched) {
@@ -134,6 +174,7 @@ class StateCheck {
   const History& history_;
   Findings& findings_;
   std::map<Word, std::map<const Life*, std::vector<HoldCalled>>> holds_;  // By subject.
+  std::map<Word, std::vector<Keeping>> claims_;  // The same, in order of time.
 };
 
 }  // namespace
