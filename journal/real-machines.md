@@ -156,4 +156,8 @@ Its calm run had a p99 of 90 ms and 27 µs a message, where `2c5ecee` had 50 and
 The p99 was 226, 115 and 66 ms against 405, 84 and 136, and followed the time that the host withheld. That points to slower hosts, but does not rule out a cost that only 4,000 workers show.
 Streams were level: 1.02 to 1.15 GB a second against 0.95 to 1.23, and 6.8 to 8.1 million small messages against 5.8 to 7.7.
 
+To look for such a cost, we ran `whole_job --zones 3 --publish 4096 --periods 5` (4,000 workers on 125 simulated machines) on `2c5ecee` and `efb96f3`, side by side on one host, once, under `perf`.
+The later build took 4% more samples, with the same waits and bytes. About half of that is the dating of what workers learn (`Holders::notice`), and most of the rest is a cache miss where a merge reads the sender's stamp back.
+So the protocol's own work does not explain 27 µs against 20. The simulator has no kernel, cipher or starved readers, so only a run in turn on real machines can clear those.
+
 A recorded run of the same build on 30 one-core machines passed every rule.
