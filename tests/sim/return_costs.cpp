@@ -1,5 +1,6 @@
 // return_costs: what knowledge costs the machines that stay up, and how far their answers lag,
-// while others lose power and come back, or while one is stalled. The last machine asks.
+// while others lose power or are cut off and come back, or while one is stalled. The last machine
+// asks.
 #include <CLI/CLI.hpp>
 #include <random>
 
@@ -29,6 +30,9 @@ struct Options {
   Time askers_slowness = 0;
   Time read_us = 0;
   double spread = 1;
+  double loss_spread = 0;
+  double late_readers = 0;
+  Time stalled_percent = 0;
   double line = 0.5;
   std::string resolution;
   std::vector<std::string> phases{"calm:3", "off:4", "on:6"};
@@ -86,6 +90,10 @@ class Trial {
       --left;
       is_lost_[index] = true;
     }
+    for (Computer& computer : rig_.computers) {
+      if (is_short_of_cpu(computer.index()) && options.stalled_percent != 0)
+        rig_.starve(computer, options.stalled_percent);
+    }
     for (WorkerId id = 0; first_read_.size() < kWatched; ++id) {
       if (stays(id)) first_read_[id];
     }
@@ -95,12 +103,14 @@ class Trial {
     const std::string name = phase.substr(0, phase.find(':'));
     if (name == "off") cut_power();
     if (name == "on") restore_power();
+    if (name == "mute" || name == "unmute") change_cuts(name == "mute" ? 1 : -1);
     asker().pause_agent(name == "stall");
     const long lines = std::lround(std::stod(phase.substr(name.size() + 1)) / options_.line);
     for (long line = 1; line <= lines; ++line) {
       fmt::print("{:6} {:4.1f}: ", name, static_cast<double>(line) * options_.line);
       run_line();
     }
+    if (!last_reads_.empty() && lost_at_ != kEndOfTime) print_last_readers();
   }
 
  private:
@@ -117,15 +127,39 @@ class Trial {
     std::vector<Time> row_ages;
   };
 
+  // The last message of a lost worker's that was read on a machine that stays up.
+  struct LastRead {
+    Incarnation incarnation = 0;
+    std::uint64_t send_count = 0;
+    Time unnamed_for = 0;  // From the loss until the asker last named no reader as late.
+  };
+
   Computer& asker() { return rig_.computers.back(); }
   [[nodiscard]] bool stays(std::size_t id) const { return !is_lost_[id % options_.machines]; }
 
+  [[nodiscard]] bool is_short_of_cpu(std::size_t id) const {
+    return stays(id) && id % options_.machines % 10 == 0;
+  }
+
   void cut_power() {
-    for (std::size_t id = 0; id < options_.workers; ++id) {
-      if (!stays(id)) rig_.workers[id].reset();
-    }
+    lost_at_ = std::min(lost_at_, rig_.timeline.now());
     for (Computer& computer : rig_.computers) {
-      if (is_lost_[computer.index()]) computer.power_off();
+      if (!is_lost_[computer.index()]) continue;
+      rig_.timeline.after(rig_.timeline.random.between(0, nanoseconds(options_.loss_spread)), [&] {
+        for (std::size_t id = computer.index(); id < options_.workers; id += options_.machines)
+          rig_.workers[id].reset();
+        computer.power_off();
+      });
+    }
+  }
+
+  // What the machines that stay up send still reaches the others.
+  void change_cuts(int step) {
+    for (const Computer& from : rig_.computers) {
+      for (const Computer& to : rig_.computers) {
+        if (is_lost_[from.index()] && !is_lost_[to.index()])
+          rig_.network.path(from.station, to.station).cuts += step;
+      }
     }
   }
 
@@ -185,6 +219,24 @@ class Trial {
     std::fflush(stdout);
   }
 
+  void ask_last_readers(const ViewReader& observer) {
+    for (auto& [id, last] : last_reads_) {
+      const Ranking readers =
+          observer.freshest(id, {.incarnation = last.incarnation}, asker().now()).readers;
+      if (readers.empty() || readers[0].send_count < last.send_count)
+        last.unnamed_for = rig_.timeline.now() - lost_at_;
+    }
+  }
+
+  void print_last_readers() const {
+    std::vector<Time> delays;
+    delays.reserve(last_reads_.size());
+    for (const auto& [id, last] : last_reads_) delays.push_back(last.unnamed_for);
+    fmt::print("last readers of {} named for good after: p50 {} p90 {} p99 {} max {}\n",
+               delays.size(), milliseconds_at(delays, 50), milliseconds_at(delays, 90),
+               milliseconds_at(delays, 99), milliseconds_at(delays, 100));
+  }
+
   // As the benchmark's coordinator does, it asks about every row.
   void ask() {
     const Time now = rig_.timeline.now();
@@ -198,6 +250,7 @@ class Trial {
       const auto later = reads.upper_bound(holders.empty() ? Stamp{} : holders[0].stamp);
       samples_.freshest_lags.push_back(later == reads.end() ? 0 : now - later->second);
     }
+    if (now >= lost_at_ && steps_ % 5 == 0) ask_last_readers(observer);
     for (std::size_t id = 0; id < options_.workers && steps_ % 25 == 0; ++id) {
       const Time age = asker().now() - asker().view()->row(id).load().as_of;
       if (stays(id)) samples_.row_ages.push_back(std::min(age, 99 * kSecond));
@@ -211,7 +264,15 @@ class Trial {
     return unspent_ / (options_.read_us * kMicrosecond) + (unspent_ > 0 ? 1 : 0);
   }
 
+  // As on a machine that has no CPU for its workers just then.
+  [[nodiscard]] bool is_held_up(WorkerId id) const {
+    const Time now = rig_.timeline.now();
+    return is_short_of_cpu(id) && now >= lost_at_ &&
+           now - lost_at_ < nanoseconds(options_.late_readers);
+  }
+
   void read(WorkerId id) {
+    if (is_held_up(id)) return;
     const bool is_rationed = options_.read_us != 0 && id == asker().index();
     for (std::int64_t left = is_rationed ? affordable_reads() : INT64_MAX; left > 0; --left) {
       const auto message = rig_.receive(id);
@@ -219,6 +280,11 @@ class Trial {
       if (is_rationed) unspent_ -= options_.read_us * kMicrosecond;
       const WorkerId sender = message->sender;
       const Time now = rig_.timeline.now();
+      if (stays(id) && !stays(sender)) {
+        LastRead& last = last_reads_.try_emplace(sender, message->id.incarnation).first->second;
+        if (last.incarnation == message->id.incarnation)
+          last.send_count = std::max(last.send_count, message->send_count);
+      }
       if (sender == id || !stays(id) || !stays(sender)) continue;
       if (first_read_.contains(sender)) first_read_[sender].emplace(message->stamp, now);
       (&rig_.computer_of(id) == &asker() ? samples_.askers_waits : samples_.waits)
@@ -263,6 +329,8 @@ class Trial {
   std::vector<std::unique_ptr<WorkerProcess>> starting_;
   std::vector<std::byte> state_;
   std::map<WorkerId, std::map<Stamp, Time>> first_read_;
+  std::map<WorkerId, LastRead> last_reads_;
+  Time lost_at_ = kEndOfTime;
   Samples samples_;
   Time steps_ = 0;
   Time askers_cpu_ = 0;
@@ -293,10 +361,17 @@ int main(int argc, char** argv) {
   app.add_option("--read-us", options.read_us, "The hot worker's CPU time for each message")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--spread", options.spread, "Seconds over which the machines come back");
+  app.add_option("--loss-spread", options.loss_spread, "Seconds over which they lose power");
+  app.add_option("--late-readers", options.late_readers,
+                 "Seconds after the loss for which a tenth of the machines' workers read nothing");
+  app.add_option("--stalled-percent", options.stalled_percent,
+                 "Of the time, for the agents of those machines")
+      ->check(CLI::Range(0, 95));
   app.add_option("--line", options.line, "Seconds in each line of figures");
   app.add_option("--event-resolution", options.resolution, "Such as 250ms");
   app.add_option("--seed", options.seed);
-  app.add_option("phases", options.phases, "Each is calm, off, on or stall, and :SECONDS");
+  app.add_option("phases", options.phases,
+                 "Each is calm, off, on, mute, unmute or stall, and :SECONDS");
   CLI11_PARSE(app, argc, argv);
   hearsay::sim::Trial trial(options);
   for (const std::string& phase : options.phases) trial.run_phase(phase);

@@ -40,6 +40,13 @@ void Rig::change_cuts(const Computer& a, const Computer& b, int step) {
   network.path(b.station, a.station).cuts += step;
 }
 
+void Rig::starve(Computer& computer, Time percent) {
+  const Time cycle = timeline.random.between(60, 200) * kMillisecond;
+  computer.pause_agent(true);
+  timeline.after(cycle * percent / 100, [&computer] { computer.pause_agent(false); });
+  timeline.after(cycle, [this, &computer, percent] { starve(computer, percent); });
+}
+
 Result<MessageId> Rig::send(WorkerId from, WorkerId to, Bytes payload) {
   Result<MessageId> id = endpoint(from).try_send(to, payload, computer_of(from).now());
   workers[from]->ring_if_needed();
