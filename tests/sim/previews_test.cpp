@@ -50,6 +50,11 @@ class Previews : public testing::TestWithParam<Time> {
     return worst;
   }
 
+  void cut_power(std::size_t machine) {
+    for (std::size_t id = machine; id < kWorkers; id += 24) rig.workers[id].reset();
+    rig.computers[machine].power_off();
+  }
+
   Computer& asker() { return rig.computers.back(); }
   Freshest answer() {
     return ViewReader(*asker().view(), nullptr).freshest(kSubject, {}, asker().now());
@@ -78,10 +83,7 @@ TEST_P(Previews, ThatAreLostWithTheirNomineesDelayNoAnswerThatIsKnownHere) {
   asker().asked_rows.insert(kAskedAboutHolders);
   reaches_asker = true;
   run(1200 * kMillisecond);
-  for (std::size_t machine = 1; machine < asker().index(); machine += 2) {
-    for (std::size_t id = machine; id < kWorkers; id += 24) rig.workers[id].reset();
-    rig.computers[machine].power_off();
-  }
+  for (std::size_t machine = 1; machine < asker().index(); machine += 2) cut_power(machine);
   EXPECT_LT(run(kSecond), 75 * kMillisecond);
 }
 
@@ -94,10 +96,45 @@ TEST_P(Previews, AreNotNeededForTheLastReaderOfOneThatPauses) {
 TEST_P(Previews, AreNotNeededForTheLastReaderOfOneThatLosesPower) {
   run(380 * kMillisecond);
   is_sending = false;
-  for (WorkerId id = 0; id < kWorkers; id += 24) rig.workers[id].reset();
-  rig.computers[0].power_off();
+  cut_power(0);
   run(500 * kMillisecond);
   EXPECT_EQ(answer().readers[0].send_count, last_send);
+}
+
+TEST_P(Previews, TheNextReaderIsInPlaceWhenTheLastIsLostWithItsSubject) {
+  constexpr WorkerId kDoomed = 2;
+  for (Time done = 0; done < 700 * kMillisecond; done += kStep) {
+    rig.require_delivery(kSubject, kDoomed);
+    rig.run_for(kStep);
+  }
+  ASSERT_EQ(answer().readers[0].worker, kDoomed);
+  is_sending = false;
+  cut_power(0);
+  cut_power(kDoomed);
+  run(kStep);
+  EXPECT_FALSE(
+      rig.run_until([&] { return answer().readers[0].send_count < last_send; }, 2 * kSecond));
+  EXPECT_EQ(answer().readers[0].send_count, last_send);
+}
+
+// Each message comes just after another of the same event, so its reader is not nominated.
+TEST_P(Previews, AStarvedMachineSoonNamesItsLastReaders) {
+  constexpr WorkerId kReader = 2;
+  is_sending = false;
+  rig.starve(rig.computers[kReader], 60);
+  rig.run_for(4 * kSecond);
+  for (const WorkerId subject : {4, 6, 8, 10}) {
+    rig.require_delivery(subject, 12);
+    ASSERT_TRUE(rig.send(subject, kReader, {}));
+    rig.run_for(20 * kMillisecond);
+    cut_power(subject);
+    const auto is_named = [&] {
+      std::ignore = rig.receive(kReader);
+      const ViewReader queries(*asker().view(), nullptr);
+      return queries.freshest(subject, {}, asker().now()).readers[0].worker == kReader;
+    };
+    EXPECT_TRUE(rig.run_until(is_named, 700 * kMillisecond)) << subject;
+  }
 }
 
 // Every machine soon reads the successor, and its table still has the predecessor. That is no

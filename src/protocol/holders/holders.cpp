@@ -21,7 +21,7 @@ void Holders::grow() {
   context_.grow_table(notices_);
   context_.grow_table(read_at_);
   context_.grow_table(restarts_seen_);
-  for (WorkerSet* set : {&straggling_, &earlier_, &to_restate_, &risen_})
+  for (WorkerSet* set : {&straggling_, &earlier_, &to_restate_, &risen_, &maybe_last_})
     set->grow(context_.columns);
   for (WorkerSet* set : {&touched_, &read_, &uninspected_}) set->grow(context_.columns, true);
 }
@@ -381,15 +381,31 @@ void Holders::follow_roster() {
   std::ranges::fill(restarts_seen_, 0);
 }
 
+std::size_t Holders::words_per_tick() const {
+  return std::max(std::min<std::size_t>(touched_.blocks(), 8), (touched_.blocks() + 3) / 4);
+}
+
+// A starved machine takes seconds over a pass. Other machines soon learn all that it knows, but no
+// other can name its readers. So a subject that has stopped gets one look at the usual pace.
+void Holders::review_last_readings() {
+  for (std::size_t left = words_per_tick(); left != 0 && may_volunteer(); --left) {
+    next_read_word_ = (next_read_word_ + 1) % maybe_last_.blocks();
+    maybe_last_.drain(next_read_word_, [&](WorkerId subject) {
+      if (!has_stopped(subject)) return maybe_last_.add(subject);
+      if (consider(subject)) touched_.add(subject);
+    });
+  }
+}
+
 void Holders::tick() {
-  if (touched_.blocks() == 0 || ++ticks_ % context_.policy.claims.factor != 0) return;
+  if (touched_.blocks() == 0) return;
   review_pace();
+  if (context_.policy.claims.is_shed()) review_last_readings();
+  if (++ticks_ % context_.policy.claims.factor != 0) return;
   stand_in_for_previews();
   if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) review_doubts();
   follow_roster();
-  const std::size_t words =
-      std::max(std::min<std::size_t>(touched_.blocks(), 8), (touched_.blocks() + 3) / 4);
-  words_due_ = std::min(words_due_ + words, touched_.blocks());
+  words_due_ = std::min(words_due_ + words_per_tick(), touched_.blocks());
   restate_those_due();
 }
 

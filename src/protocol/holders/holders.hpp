@@ -58,6 +58,7 @@ class Holders {
     touch(subject);
     read_at_[subject] = static_cast<std::uint32_t>(context_.now / kMillisecond);
     read_.add(subject);
+    maybe_last_.add(subject);
     if (straggling_.has(subject)) earlier_.add(subject);
   }
   void nominate(WorkerId subject, Cue cue);
@@ -135,6 +136,8 @@ class Holders {
   bool consider(WorkerId subject);
   void inspect(WorkerId subject);
   void review(std::size_t word);
+  void review_last_readings();
+  [[nodiscard]] std::size_t words_per_tick() const;
   void review_doubts();
   void follow_roster();
   void restate_later(WorkerId subject);
@@ -161,6 +164,7 @@ class Holders {
   WorkerSet touched_;
   WorkerSet read_;
   WorkerSet uninspected_;
+  WorkerSet maybe_last_;  // Read from since `review_last_readings` last found them stopped.
   WorkerSet to_restate_;  // Those in `restatements_`.
   // The subjects of which its workers have learnt more. It is kept up only while previews come.
   WorkerSet risen_;
@@ -193,6 +197,7 @@ class Holders {
   std::deque<std::pair<Time, WorkerId>> restatements_;
 
   std::size_t next_word_ = 0;
+  std::size_t next_read_word_ = 0;
   std::size_t words_due_ = 0;
   std::size_t effort_ = 0;  // Of this turn's review, in likely cache misses.
   Time review_at_ = 0;

@@ -80,6 +80,12 @@ class Tables::Lineup {
     return place == 0 ? Rank::top : Rank::runner_up;
   }
 
+  // Whether this worker would be first if those in doubt were lost.
+  [[nodiscard]] bool is_heir(std::size_t worker) const {
+    const std::size_t heir = first_beyond_doubt();
+    return heir != count_ && entries_[heir].holding->worker == worker;
+  }
+
   [[nodiscard]] Holdings holdings() const {
     Holdings result{};
     for (std::size_t index = 0; index < count_; ++index) result[index] = *entries_[index].holding;
@@ -200,8 +206,10 @@ Tables::Placing Tables::plan(const HolderClaim& claim, bool settles_ties) const 
     placing.rank = placing.widens ? Rank::outsider : Rank::runner_up;
   if (fresh.send_count != 0) {
     Lineup& readers = placing.readers.emplace(*this, claim.subject, old.readers);
-    placing.rank =
-        std::max(placing.rank, readers.insert(fresh, &Holding::send_count, settles_ties));
+    Rank rank = readers.insert(fresh, &Holding::send_count, settles_ties);
+    // It must be in place before the readers above it are lost, so it cannot wait as runners-up do.
+    if (rank == Rank::runner_up && readers.is_heir(fresh.worker)) rank = Rank::top;
+    placing.rank = std::max(placing.rank, rank);
   }
   return placing;
 }
