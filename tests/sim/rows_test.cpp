@@ -142,6 +142,19 @@ TEST_F(Rows, ALostSourceOfLandmarksIsSoonReplaced) {
   EXPECT_LT(stalest(3 * kSecond, {80, 90, 99}), 1100 * kMillisecond);
 }
 
+// The traffic is too sparse for landmarks, so these rows are fresh only if they are pulled.
+TEST_F(Rows, AsksOfDeadMachinesDoNotHoldUpOtherPulls) {
+  asked = everyone();
+  talk(0, kWorkers, 6);
+  stalest(3 * kSecond, {});
+  std::vector<WorkerId> survivors;
+  for (const WorkerId id : everyone()) {
+    id % kMachines < 5 ? rig.workers[id].reset() : survivors.push_back(id);
+  }
+  for (std::size_t machine = 0; machine < 5; ++machine) rig.computers[machine].power_off();
+  EXPECT_LT(stalest(3 * kSecond, survivors), kSecond);
+}
+
 TEST_F(Rows, ARestartedAgentAsksForRowsThatNoLongerChange) {
   talk(0, kWorkers, 5);
   stalest(2 * kSecond, {});
@@ -223,6 +236,20 @@ TEST_F(RowsAmidRestarts, LandmarksGoOn) {
   asked = {kUnwatched};
   begin_restarts();
   EXPECT_LT(stalest(3 * kSecond, {20, 150, 900}), kSecond);
+}
+
+class RowsOfAStarvedMachine : public Rows {
+ protected:
+  // Its budget then holds as many rows as the usual one does at 4,000 workers.
+  RowsOfAStarvedMachine() { rig.computers[0].tuning.answers.pull_bytes_per_second /= 14; }
+};
+
+TEST_F(RowsOfAStarvedMachine, AreStillPulled) {
+  for (WorkerId id = 0; id < kWorkers; id += kMachines) asked.push_back(id);
+  talk(0, kWorkers, 6);
+  rig.starve(rig.computers[0], 60);
+  stalest(5 * kSecond, {});
+  EXPECT_LT(stalest(3 * kSecond, asked), 1500 * kMillisecond);
 }
 
 class RowsInLittleMemory : public Rows {

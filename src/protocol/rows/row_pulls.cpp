@@ -38,7 +38,9 @@ void RowPulls::put_repair(const Ask& ask, const Session& /*session*/, Lane& lane
   put_owners(context_, lane.out, {&*owner, 1});
   if (owner->version == ask.held) return;
   lane.writer.write_row(reporter_.shareable_row(*owner), lane.out);
-  answering_.spend(reports_.allowance().cost(lane.out.size() - before));
+  // An answer goes to one machine, which is waiting for it, so it is shed less than reports are.
+  answering_.spend(reports_.allowance().cost(lane.out.size() - before) /
+                   static_cast<double>(context_.policy.claims.factor));
 }
 
 void RowPulls::take_repair(const Source& source, const Ask& /*ask*/, Lane& lane, Reader& in) {
@@ -71,7 +73,20 @@ void RowPulls::pull(WorkerId worker) {
   matrix_.store({&*owner, 1}, &row);
 }
 
+bool RowPulls::has_ample_room() const {
+  return repairs_.room(Topic::row) > context_.tuning.answers.most_open_asks * 3 / 4;
+}
+
+void RowPulls::note_bulletins() {
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    const Time heard_at = roster_.heard_at(machine.id);
+    just_heard_[machine.id] = std::exchange(entry_for(heard_at_, machine.id), heard_at) != heard_at;
+  }
+}
+
 void RowPulls::pull_those_asked_about() {
+  if (interests_.empty()) return;
+  note_bulletins();
   const AnswerTuning& tuning = context_.tuning.answers;
   const Time age = std::clamp(std::ssize(interests_) * kPullAgeForEachRow, tuning.least_pull_age,
                               tuning.most_pull_age);
@@ -92,10 +107,16 @@ void RowPulls::pull_those_asked_about() {
       due_.emplace_back(std::max(as_of, interest.pulled_at), worker);
     }
   }
-  const auto turns = std::span(due_).first(std::min(due_.size(), repairs_.room(Topic::row)));
-  std::ranges::partial_sort(due_, due_.begin() + std::ssize(turns));
-  for (const auto& [since, worker] : turns) {
+  std::ranges::make_heap(due_, std::greater{});
+  for (std::size_t turns = repairs_.room(Topic::row); turns != 0 && !due_.empty();) {
     if (!pulling_.allows(context_.now)) return;
+    std::ranges::pop_heap(due_, std::greater{});
+    const WorkerId worker = due_.back().second;
+    due_.pop_back();
+    // The oldest rows are those of machines that have just died, and an ask keeps its place until
+    // it times out. So most places are only for machines whose bulletin has just come.
+    if (!just_heard_[roster_.machine_of(worker)] && !has_ample_room()) continue;
+    --turns;
     interests_[worker].pulled_at = context_.now;
     pull(worker);
   }
@@ -103,10 +124,8 @@ void RowPulls::pull_those_asked_about() {
 
 // These may each need a new session's absolute values, so only a few are under way at once.
 void RowPulls::pull_those_missed() {
-  const std::size_t spared = context_.tuning.answers.most_open_asks * 3 / 4;
-  while (repairs_.room(Topic::row) > spared && !matrix_.is_full() &&
-         pulling_.allows(context_.now) && pulling_.is_ample() &&
-         reports_.allowance().has_plenty()) {
+  while (has_ample_room() && !matrix_.is_full() && pulling_.allows(context_.now) &&
+         pulling_.is_ample() && reports_.allowance().has_plenty()) {
     const std::optional<WorkerId> worker = reports_.take_missed();
     if (!worker) return;
     if (roster_.is_heard(roster_.machine_of(*worker))) pull(*worker);

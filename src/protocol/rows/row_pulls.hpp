@@ -2,6 +2,8 @@
 // whenever they grow old, and with what is left for those whose reports were lost.
 #pragma once
 
+#include <bitset>
+
 #include "protocol/gossip/repairs.hpp"
 #include "protocol/rows/reporter.hpp"
 
@@ -24,6 +26,8 @@ class RowPulls final : Repairable {
   void put_repair(const Ask& ask, const Session& session, Lane& lane) override;
   void take_repair(const Source& source, const Ask& ask, Lane& lane, Reader& in) override;
   void pull(WorkerId worker);
+  [[nodiscard]] bool has_ample_room() const;
+  void note_bulletins();
   void pull_those_asked_about();
   void pull_those_missed();
 
@@ -35,6 +39,8 @@ class RowPulls final : Repairable {
   Reporter& reporter_;
   std::map<WorkerId, Interest> interests_;
   std::vector<std::pair<Time, WorkerId>> due_;
+  std::vector<Time> heard_at_;  // Each machine's, as of the last tick that had rows to pull.
+  std::bitset<kMaxMachines> just_heard_;
   std::vector<RowOwner> owners_;
   Budget pulling_;
   Budget answering_;
