@@ -300,6 +300,23 @@ TEST_F(Keepers, AMachineCatchesUpAfterACutAndAfterItsAgentRestarts) {
   EXPECT_EQ(keepers(4, 0), Ids{1});
 }
 
+// A repair would take a round trip more, on routes that may not have settled.
+TEST_F(Keepers, AChangeThatAShortCutTookComesWithTheFirstBulletinAfterIt) {
+  hand_over(0, 1);
+  hand_over(0, 2);
+  const Computer& asker = rig.computers[4];
+  rig.run_for(2 * kSecond);
+  for (const LinkId link : rig.computers[2].station.links) rig.network.swallow(link);
+  for (const Computer& other : rig.computers) rig.cut(rig.computers[2], other);
+  ASSERT_TRUE(hold(2, 0, {}));
+  rig.run_for(300 * kMillisecond);
+  const Time mended_at = asker.now();
+  for (const Computer& other : rig.computers) rig.mend(rig.computers[2], other);
+  const auto is_heard = [&] { return asker.view()->vitals(2).machine_heard_at.load() > mended_at; };
+  ASSERT_TRUE(rig.run_until(is_heard, kSecond, 50 * kMicrosecond));
+  EXPECT_EQ(keepers(4, 0), Ids{1});
+}
+
 // Sources send batches to aggregators. An aggregator sends its state to one of its two replicas and
 // then acknowledges the batch, so its last reader and its best holder are mostly sources.
 class Pipeline : public Keepers {

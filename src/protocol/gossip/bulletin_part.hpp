@@ -41,6 +41,8 @@ class BulletinPart {
   [[nodiscard]] virtual Time urgent_at() const { return kEndOfTime; }
   // It may append nothing. Regular bulletins are those with signs of life.
   virtual void put(bool is_regular, Buffer& out) = 0;
+  // The next bulletin may be the first that some machines get after they have missed several.
+  virtual void note_losses() {}
   // Starts loading what `take` will need of that machine's.
   virtual void expect(MachineId /*machine*/) const {}
   // Also called, with no bytes, for a regular bulletin that has no such section.

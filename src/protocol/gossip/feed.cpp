@@ -8,6 +8,8 @@ namespace {
 constexpr std::uint64_t kVersionLimit = std::uint64_t{1} << 55;
 // Past this, a tail starts again, and one more repair is needed.
 constexpr std::size_t kMostTailBytes = 2 << 10;
+// So that relays still keep the bulletin for a new subscriber.
+constexpr std::size_t kMostRecapBytes = 1 << 10;
 
 }  // namespace
 
@@ -35,10 +37,27 @@ void Feed::put(bool is_regular, Buffer& out) {
   const std::uint64_t from = log_.version();
   entries_.clear();
   put_news(is_regular, entries_);
-  const Piece piece{from, log_.version(), told_until(), entries_.bytes()};
+  Piece piece{from, log_.version(), told_until(), entries_.bytes()};
+  while (!lately_told_.empty() && context_.now - lately_told_.front().at > kFeedBehind)
+    lately_told_.pop_front();
+  if (std::exchange(is_recap_due_, false) && !lately_told_.empty()) recap(piece);
+  if (traits_.has_recaps && piece.to != from) lately_told_.push_back({context_.now, from});
   // In a regular bulletin, no section stands for a feed that is empty as of now.
   if (!entries_.empty() || (is_regular && (piece.to != 0 || piece.told_until < context_.now)))
     put_piece(piece, context_.now, out);
+}
+
+// Leaves the piece as it is if the recap would exceed this machine's share.
+void Feed::recap(Piece& piece) {
+  const std::size_t most = context_.tuning.answers.recap_bytes / context_.fleet.machines.size();
+  const std::uint64_t from = lately_told_.front().from;
+  recap_.clear();
+  const std::uint64_t to = log_.visit_since(
+      from, [&](FeedKey key) { return put_standing(key, recap_); },
+      [&] { return recap_.size() > std::min(most, kMostRecapBytes); });
+  if (to != piece.to) return;
+  piece.from = from;
+  piece.entries = recap_.bytes();
 }
 
 void Feed::put_repair(const Ask& ask, const Session& /*session*/, Lane& lane) {

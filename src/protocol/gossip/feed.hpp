@@ -5,6 +5,9 @@
 // lost, so each regular one gives the version, and a machine that lacks any asks the origin for the
 // keys that have changed since. A piece past a gap is used at once all the same.
 //
+// Just after a cut, bulletins find a way that works long before a session does. So while they are
+// being lost, a piece can be a recap, which reaches back over the last second's changes.
+//
 // Each piece also says up to when the origin has told everything. That is how this machine knows
 // how old its copy of each feed is.
 #pragma once
@@ -20,6 +23,7 @@ namespace hearsay {
 class Feed : public BulletinPart, Repairable {
  public:
   void put(bool is_regular, Buffer& out) final;
+  void note_losses() final { is_recap_due_ = traits_.has_recaps; }
   void expect(MachineId machine) const final;
   void take(const Source& source, Reader& in) final;
   // Asks for what is lacking. Call each tick.
@@ -32,6 +36,7 @@ class Feed : public BulletinPart, Repairable {
     bool only_rises = false;
     // Where the view shows how recent each machine's feed is, if it does.
     std::atomic<Time> FeedTimes::*shown = nullptr;
+    bool has_recaps = false;
   };
 
   Feed(Context& context, const Roster& roster, Repairs& repairs, Traits traits);
@@ -80,6 +85,13 @@ class Feed : public BulletinPart, Repairable {
     Buffer tail_pieces;
   };
 
+  // A bulletin that had changes.
+  struct Told {
+    Time at = 0;
+    std::uint64_t from = 0;
+  };
+
+  void recap(Piece& piece);
   static void put_piece(const Piece& piece, Time now, Buffer& out);
   static Piece take_piece(Time written_at, Reader& in);
   void put_repair(const Ask& ask, const Session& session, Lane& lane) final;
@@ -103,6 +115,9 @@ class Feed : public BulletinPart, Repairable {
   std::bitset<kMaxMachines> lacks_any_;
   std::size_t next_to_ask_ = 0;
   Buffer entries_;
+  std::deque<Told> lately_told_;
+  bool is_recap_due_ = false;
+  Buffer recap_;
 };
 
 }  // namespace hearsay

@@ -81,8 +81,11 @@ void Gossip::write_previews() {
 void Gossip::write(bool is_regular) {
   const bool urgent = !is_regular || hurried_ || urgent_at() != kEndOfTime;
   start_body((urgent ? kUrgent : 0) | (is_regular ? kRegular : 0));
+  // What keeps others' bulletins from this machine most likely keeps its own from them.
+  const bool are_some_lost = is_regular && subscriptions_.has_lately_missed_any();
   for (const Topic topic : kOrder) {
     section_.clear();
+    if (are_some_lost) parts_[index_of(topic)]->note_losses();
     parts_[index_of(topic)]->put(is_regular, section_);
     if (!section_.empty()) put_section(body_, index_of(topic), section_.bytes());
   }

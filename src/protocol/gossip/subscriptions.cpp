@@ -17,6 +17,14 @@ void Subscriptions::note_bulletin(MachineId machine, const Link& from) {
   origin.received_at = context_.now;
 }
 
+bool Subscriptions::has_lately_missed_any() const {
+  return !context_.policy.starved && std::ranges::any_of(origins_, [&](const Origin& origin) {
+    return context_.now < origin.mending_until ||
+           (origin.received_at != 0 && is_overdue(origin) &&
+            context_.now - origin.received_at < context_.tuning.answers.mending_time);
+  });
+}
+
 void Subscriptions::note_interest(Audience audience) {
   Time& until = interest_until_[static_cast<std::size_t>(audience)];
   if (context_.now >= until) {

@@ -25,6 +25,8 @@ class Subscriptions {
   [[nodiscard]] bool is_mending(MachineId machine) const {
     return machine < origins_.size() && context_.now < origins_[machine].mending_until;
   }
+  // Never if this machine is starved, since it then misses bulletins for its own reasons.
+  [[nodiscard]] bool has_lately_missed_any() const;
   void tick(unsigned phase);
   // Call each turn, after the routes are up to date.
   void update();

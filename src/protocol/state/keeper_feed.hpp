@@ -17,7 +17,8 @@ class KeeperFeed final : public Feed {
  public:
   KeeperFeed(Context& context, const Residents& residents, const Roster& roster, Repairs& repairs,
              KeeperTables& tables, Vetting& vetting)
-      : Feed(context, roster, repairs, {Topic::keepers, false, &FeedTimes::keepers}),
+      : Feed(context, roster, repairs,
+             {.topic = Topic::keepers, .shown = &FeedTimes::keepers, .has_recaps = true}),
         residents_(residents),
         tables_(tables),
         vetting_(vetting) {}

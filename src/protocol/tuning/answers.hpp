@@ -54,6 +54,8 @@ struct AnswerTuning {
   Time ask_timeout = kSecond;
   // An answer that would be longer is split, so that it does not hold up messages.
   std::size_t repair_page_bytes = 8 << 10;
+  // For one round of regular bulletins from all machines, which have equal shares.
+  std::size_t recap_bytes = 64 << 10;
 
   // ---- Rows.
 
