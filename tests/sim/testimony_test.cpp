@@ -347,12 +347,49 @@ TEST_F(Grounds, AnAgentDoesNotVouchForAWorkerSinceItMovedAway) {
   }
 }
 
+TEST_F(Grounds, AnAgentDoesNotPassOnTheSignsOfLifeOfASuccessorElsewhere) {
+  boot();
+  const Computer& late = rig->computers[kAsker];
+  for (const Computer& other : rig->computers) rig->cut(late, other);
+  const Incarnation first = rig->endpoint(0).incarnation();
+  Fleet fleet = late.fleet;
+  fleet.workers[0].machine = 1;
+  ++fleet.workers[0].moves;
+  for (Computer& computer : rig->computers) computer.install(fleet);
+  rig->workers[0] = std::make_unique<WorkerProcess>(rig->computers[1], 0, Confirm::automatic);
+  const Time moved_at = now();
+  ASSERT_TRUE(rig->boot());
+  rig->run_for(2 * kSecond);
+  for (const Computer& other : rig->computers) rig->cut(rig->computers[1], other);
+  rig->run_for(kSecond);
+  for (const Computer& other : rig->computers) rig->mend(late, other);
+  ASSERT_TRUE(
+      rig->run_until([&] { return late.view()->life(0).phase != Phase::running; }, 5 * kSecond));
+  EXPECT_EQ(late.view()->life(0).incarnation, first);
+  EXPECT_LE(late.view()->life(0).alive_at, moved_at);
+}
+
 TEST_F(Grounds, AnEventThatOnlyAQueryTaughtCountsFromWhenItWasMade) {
   boot();
   const Time made_at = rig->timeline.now();
   rig->endpoint(1).learn(0, rig->endpoint(0).tick(rig->computers[0].now()));
   rig->run_for(800 * kMillisecond);
   EXPECT_FALSE(entry(Silence::state).has_value());
+  const Time excess =
+      asker().presence(0, now()).unheard_for.count() - (rig->timeline.now() - made_at);
+  EXPECT_GE(excess, 0);
+  EXPECT_LT(excess, 50 * kMillisecond);
+}
+
+// The receiver's machine is still heard, so the message may yet arrive.
+TEST_F(Grounds, AnEventThatAQueryTaughtCountsWhileAMessageWithItIsOnItsWay) {
+  boot();
+  for (const Computer& other : rig->computers)
+    ++rig->network.path(other.station, rig->computers[1].station).cuts;
+  const Time made_at = rig->timeline.now();
+  ASSERT_TRUE(rig->send(0, 1, as_bytes("x")));
+  rig->endpoint(2).learn(0, rig->endpoint(0).knows(0));
+  rig->run_for(500 * kMillisecond);
   const Time excess =
       asker().presence(0, now()).unheard_for.count() - (rig->timeline.now() - made_at);
   EXPECT_GE(excess, 0);

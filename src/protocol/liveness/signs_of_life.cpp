@@ -22,6 +22,8 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
     const bool started = life.phase != Phase::never_started;
     // The roster's report can be a tick old.
     Life signs = context_.view.life(resident->id);
+    // Or it is of a successor on another machine, whose life is not this incarnation's.
+    if (signs.incarnation > life.incarnation) signs.alive_at = life.alive_at;
     signs.phase = life.phase;
     signs.unread = life.unread;
     resident->outbox.testimony.note_saved(resident->mailbox.header->state.copied.live());

@@ -56,7 +56,7 @@ void Testimony::note_heard(Time after) {
 void Testimony::note_saved(Stamp version) {
   // A new incarnation clears it, which is no news of either.
   if (std::exchange(saved_, version).value_or(version) >= version) return;
-  saved_after_ = reviewed_at_;
+  also_heard_after_ = reviewed_at_;
   heard_before_ = context_.now;
 }
 
@@ -74,11 +74,25 @@ Time Testimony::made_after(Stamp event) const {
   return was_seen ? first->made_after : kLongAgo;
 }
 
+Time Testimony::learnt_after(const Lead& lead) const {
+  const Time wait = context_.view.header->event_resolution.load() + kLagPastInterval;
+  const bool has_waited = lead.learnt_at - heard_before_ < wait;
+  const Time lag = has_waited ? std::max(wait, kNoticeLag) : kNoticeLag;
+  return std::max(lead.learnt_at - lag, made_after(lead.best));
+}
+
 // A query can teach another worker an event that no message has brought to anyone. Only that
 // worker's claim to hold it shows this.
 void Testimony::heed_claims() {
   const Lead& lead = context_.view.lead(worker).peek();
-  if (is_unknown(lead.learnt_at) || (lead.best == departed_ && !is_unheard(departed_at_))) return;
+  if (is_unknown(lead.learnt_at)) return;
+  if (news_ == Flight::may_arrive) {
+    // An event that has left may have arrived long before the holder that claims it learnt it.
+    const Time after = lead.best > departed_ ? learnt_after(lead) : made_after(lead.best);
+    also_heard_after_ = std::max(also_heard_after_, after);
+    return;
+  }
+  if (lead.best == departed_ && !is_unheard(departed_at_)) return;
   if (lead.best >= departed_) {
     departed_ = lead.best;
     departed_at_ = queried_at_ = std::max(queried_at_, lead.learnt_at);
@@ -86,10 +100,7 @@ void Testimony::heed_claims() {
     // Otherwise the later events that have left reached nobody, and this one is the last heard.
     return;
   }
-  const Time wait = context_.view.header->event_resolution.load() + kLagPastInterval;
-  const bool has_waited = lead.learnt_at - heard_before_ < wait;
-  const Time lag = has_waited ? std::max(wait, kNoticeLag) : kNoticeLag;
-  heard_after_ = std::max({heard_after_, lead.learnt_at - lag, made_after(lead.best)});
+  heard_after_ = std::max(heard_after_, learnt_after(lead));
   heard_before_ = std::max(heard_before_, lead.learnt_at);
 }
 
@@ -117,13 +128,13 @@ void Testimony::complete(Life& report, Stamp newest, bool is_hosted,
   if (!std::exchange(has_resumed_, true)) resume(report);
   follow_news(look);
   note_event(newest);
-  if (news_ != Flight::may_arrive) heed_claims();
+  heed_claims();
   watch(report);
   if (is_hosted || !has_left_) reported_at_ = context_.now;
   has_left_ = !is_hosted;
   report.machine_heard_at = reported_at_;
   report.quiet_for = quiet_for_;
-  report.heard_after = std::max(heard_after_, saved_after_);
+  report.heard_after = std::max(heard_after_, also_heard_after_);
   report.heard_before = heard_before_;
 }
 

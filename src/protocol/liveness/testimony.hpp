@@ -55,6 +55,7 @@ class Testimony {
   [[nodiscard]] bool is_unheard(Time deed) const;
   void resume(const Life& report);
   void follow_news(const std::function<Flight()>& look);
+  [[nodiscard]] Time learnt_after(const Lead& lead) const;
   void heed_claims();
   void watch(const Life& report);
 
@@ -64,8 +65,10 @@ class Testimony {
   Incarnation watched_ = 0;
   Time alive_at_ = 0;
   Time quiet_for_ = 0;
-  Time heard_after_ = kLongAgo;  // By a worker. A version tells nobody of the events before it.
-  Time saved_after_ = kLongAgo;
+  Time heard_after_ = kLongAgo;  // By a worker, after which what left earlier is no news.
+  // The same for what settles no message: a saved version, which tells nobody of the events before
+  // it, or a claim that is made while news is on its way.
+  Time also_heard_after_ = kLongAgo;
   Time heard_before_ = kLongAgo;
   Stamp departed_;                   // The newest of its stamps that is out,
   Time departed_at_ = kLongAgo;      // and since when.
