@@ -33,6 +33,9 @@ struct SentMessage {
   bool abandoned = false;  // It had no outcome when an incarnation of its sender closed.
 };
 
+// However large its backlog, an outcome may come no later than this after its usual deadline.
+inline constexpr Time kLongestDrain = 20 * kSecond;
+
 class Messages {
  public:
   Messages(Timeline& timeline, Tally& tally, Lives& lives, Health& health)
@@ -66,6 +69,9 @@ class Messages {
   // The same, but it leaves out one that is `late` by less than its receiver's machine has needed
   // for its backlog since `quiet_at`.
   [[nodiscard]] Complaint overdue(const Fleet& fleet, Time quiet_at, Time late);
+  // Whether what waits to go from the sender's machine to the peer's would take all of
+  // `kLongestDrain`, at half of what a lane or ring carries in the longest round trips.
+  [[nodiscard]] bool is_backlog_full(const Lifetime& sender, WorkerId peer);
 
  private:
   struct Channel {

@@ -30,6 +30,8 @@ class States {
   // The same, but only after its agent said that it was safe. Any number of those count as one.
   void disk_safely_emptied() { safely_emptied_at_ = timeline_.now(); }
 
+  [[nodiscard]] std::size_t disks_lost_since(Time instant) const;
+
   void ask_keepers(const Questioner& asker, WorkerId q);
   // From now on, observers fetch and ask for keepers, until `stop_fetching`.
   void keep_fetching();
@@ -65,7 +67,6 @@ class States {
   void begin_fetch(Computer& computer);
   void check_fetched(const Computer& computer, const Fetch& fetch, const State& state);
   void check_nothing_missed(const Computer& asker, const Fetch& fetch, const State& state);
-  [[nodiscard]] std::size_t disks_lost_since(Time instant) const;
   [[nodiscard]] bool must_survive(const Version& version) const;
 
   Site& site_;

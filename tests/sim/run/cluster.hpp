@@ -41,6 +41,8 @@ class Cluster {
   Orders orders;
   std::deque<Program> programs;
   Fleet fleet;  // The newest file.
+  // Each line that any agent logs.
+  std::function<void(std::string_view)> on_log = [](std::string_view) {};
 
  private:
   static bool lacks_memory(const Program& program);

@@ -8,7 +8,9 @@ Faults::Faults(Cluster& cluster)
       timeline_(cluster.site.timeline),
       random_(timeline_.random),
       network_(cluster.site.network),
-      health_(cluster.judge.health) {}
+      health_(cluster.judge.health) {
+  cluster.on_log = [this](std::string_view line) { read_log(line); };
+}
 
 void Faults::begin() {
   const Scenario& scenario = cluster_.scenario;
@@ -35,6 +37,7 @@ void Faults::begin() {
 void Faults::heal() {
   timeline_.trace("HEAL");
   healed_ = true;
+  healed_at_ = timeline_.now();
   while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
   for (Program& program : cluster_.programs) program.heal();
   health_.survey();

@@ -12,11 +12,20 @@ class Faults {
   // Strikes again and again until `heal`.
   void begin();
   void heal();
+  // After the heal: gives agents the time to ask for write-offs, and to act on them.
+  void await_write_offs();
 
  private:
 #define HEARSAY_DECLARE(name, weight) void name();
   HEARSAY_FAULTS(HEARSAY_DECLARE)
 #undef HEARSAY_DECLARE
+
+  // A retired machine that has gone for good, and has not been written off.
+  struct Gone {
+    Time retired_at = 0;
+    // Agents may miss it only once this many disks have been lost since then.
+    std::size_t disks_that_know = 0;
+  };
 
   // From a blink to longer than any timeout.
   Time any_duration() { return random_.spread(5 * kMillisecond, 8 * kSecond); }
@@ -34,9 +43,12 @@ class Faults {
   void power_cycle(Computer& computer, Time downtime);
   static bool is_safe_to_stop(const Computer& computer);
   void reboot_in_turn(std::size_t index, bool empties_disks);
-  // Scraps a retired computer once that is safe, or when its time is up.
   static bool has_handed_over(const Computer& computer);
-  void scrap_by(Computer& computer, Time deadline, const std::function<void()>& then);
+  // Scraps a retired computer once that is safe, or when its time is up.
+  void scrap_by(Computer& computer, Time retired_at, Time deadline,
+                const std::function<void()>& then);
+  [[nodiscard]] bool may_be_missed(const Gone& gone) const;
+  void read_log(std::string_view line);
   void freeze_agent(Computer& computer, Time duration);
   // Sends the changed fleet file to every computer, each at its own time. Calls `then` after the
   // last has it.
@@ -51,6 +63,9 @@ class Faults {
   Network& network_;
   Health& health_;
   bool healed_ = false;
+  Time healed_at_ = 0;
+  std::map<MachineId, Gone> gone_;
+  Time written_off_at_ = kLongAgo;
   std::map<std::uint64_t, std::function<void()>> undos_;
   std::uint64_t undo_count_ = 0;
   std::size_t last_struck_ = 0;

@@ -1,12 +1,22 @@
 // Changes to the fleet file, which reaches each computer at its own time.
+#include <ranges>
+
+#include "client/view_reader.hpp"
+#include "protocol/state/placement.hpp"
 #include "sim/run/faults.hpp"
 #include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
+namespace {
+
+// An agent advises a write-off after surveys that have failed for up to 6.3 s since its start.
+constexpr Time kAdviceDue = 8 * kSecond;
+
+}  // namespace
 
 void Faults::publish(const std::function<void()>& then) {
   const auto file = std::make_shared<const Fleet>(cluster_.fleet);
-  const Time longest = any_duration();
+  const Time longest = healed_ ? 0 : any_duration();
   const std::uint64_t version = ++files_published_;
   for (Computer& computer : cluster_.site.computers) {
     undo_after(random_.between(0, longest), [this, &computer, file, version] {
@@ -125,33 +135,69 @@ void Faults::retire_machine() {
     moved.push_back(worker.id);
   }
   health_.standing(computer).disturb();
-  publish([this, &computer, moved] {
+  publish([this, &computer, moved, retired_at = timeline_.now()] {
     const Time grace = random_.one_in(3) ? 0 : 8 * kSecond;
-    scrap_by(computer, timeline_.now() + grace, [this, moved] {
+    scrap_by(computer, retired_at, timeline_.now() + grace, [this, moved] {
       for (const WorkerId worker : moved) health_.placement(worker).restore(timeline_.now());
       changing_machines_ = false;
     });
   });
 }
 
+// By the status that `--safe-to-stop` reads, which lists a machine until its agent has the file.
 bool Faults::has_handed_over(const Computer& computer) {
-  return is_safe_to_stop(computer) && computer.agent()->metrics().copies_kept == 0;
+  if (!computer.serving()) return false;
+  const Status status = ViewReader(*computer.view(), nullptr).status(computer.now());
+  return std::ranges::count(status.machines, status.machine, &MachineStatus::machine) == 0 &&
+         status.metric("copies_kept") == 0 && status.metric("copies_lacking") == 0 &&
+         status.metric("copies_awaited") == 0;
 }
 
-void Faults::scrap_by(Computer& computer, Time deadline, const std::function<void()>& then) {
+void Faults::scrap_by(Computer& computer, Time retired_at, Time deadline,
+                      const std::function<void()>& then) {
   const bool is_safe = has_handed_over(computer);
   if (!is_safe && !healed_ && timeline_.now() < deadline) {
     return undo_after(50 * kMillisecond,
-                      [=, this, &computer] { scrap_by(computer, deadline, then); });
+                      [=, this, &computer] { scrap_by(computer, retired_at, deadline, then); });
   }
   timeline_.trace("c{} is scrapped, which is {}", computer.index(), is_safe ? "safe" : "not safe");
-  // A smaller fleet than that keeps fewer copies.
-  const bool are_all_kept = is_safe && active_machines().size() >= 3;
-  if (!are_all_kept) cluster_.judge.states.disk_lost(computer);
+  const std::size_t members = active_machines().size();
+  // A smaller fleet than that keeps fewer copies, so this disk is one of those that are lost.
+  if (!is_safe || members < kCopies) cluster_.judge.states.disk_lost(computer);
   cluster_.scrap(computer);
-  if (are_all_kept) return then();
-  cluster_.fleet.machines[computer.machine()].written_off = true;
-  publish(then);
+  gone_[computer.machine()] = {retired_at, is_safe ? std::min(kCopies, members + 1) : 0};
+  then();
+}
+
+bool Faults::may_be_missed(const Gone& gone) const {
+  return cluster_.judge.states.disks_lost_since(gone.retired_at) >= gone.disks_that_know;
+}
+
+// Agents advise starting the machines that they miss, or else writing them off.
+void Faults::read_log(std::string_view line) {
+  if (line.find("hearsay fleet write-off") == std::string_view::npos) return;
+  const auto is_named = [&](const auto& entry) {
+    const std::string& name = cluster_.fleet.machines[entry.first].name;
+    return line.find(name + ",") != std::string_view::npos ||
+           line.find(name + ")") != std::string_view::npos;
+  };
+  for (const auto& [machine, gone] : gone_ | std::views::filter(is_named)) {
+    if (!may_be_missed(gone))
+      violate("lost state", "m{} is missed, though it was safe to stop", machine);
+    timeline_.trace("m{} is written off", machine);
+    cluster_.fleet.machines[machine].written_off = true;
+  }
+  if (std::erase_if(gone_, is_named) == 0) return;
+  written_off_at_ = timeline_.now();
+  publish([] {});
+}
+
+void Faults::await_write_offs() {
+  const auto is_none_missed = [&] {
+    return std::ranges::none_of(gone_, [&](const auto& one) { return may_be_missed(one.second); });
+  };
+  timeline_.run_until(is_none_missed, healed_at_ + kAdviceDue - timeline_.now(), 50 * kMillisecond);
+  timeline_.run_for(std::max<Time>(0, written_off_at_ + kSecond - timeline_.now()));
 }
 
 void Faults::replace_witness() {

@@ -73,6 +73,7 @@ void run(Cluster& cluster, Faults& faults) {
   demand(timeline, "stale freshest", 0, [&] { return audit.stale_freshest(); });
   demand(timeline, "stale row", kRowsDue - kFreshestDue, [&] { return audit.stale_row(); });
   timeline.run_for(kSilence);
+  faults.await_write_offs();
   judge.states.require_survivors(cluster.fleet);
 }
 

@@ -301,6 +301,7 @@ Time AgentProcess::wall_clock() { return computer_.clocks.wall(timeline_.now());
 void AgentProcess::log(LogLevel /*level*/, std::string_view line) {
   const Charge call = enter();
   timeline_.trace("c{} says: {}", computer_.index(), line);
+  computer_.on_log(line);
 }
 
 }  // namespace hearsay::sim
