@@ -22,6 +22,28 @@ With `row_ages`, 2,000 workers on 40 machines at 1 message a second, and 40 rows
 | Nobody asks | 7.0, and rising | 445 |
 | Asked about | 0.3 | 446 |
 
+## Taking turns
+
+The manual said that rows take turns when more are asked about than fit. They did not: a pinned row never gave way to another, so whichever came first kept its slot. In the simulator, with 288 asked about and
+room for 60, 204 were not fresh once in 3 s. A program that checks the age and asks again would have waited for as long as a dashboard showed every row.
+
+The chaos variant `sparse` has 270 rows and room for 88. Each worker asks about one row 40 times a second, and one restarts about six times a second. A wait is a worker's longest without an answer under 1 s old.
+One to five runs each, on a loaded host.
+
+| When every slot is pinned | Median wait, s | Longest, s | Fresh answers |
+|---|---|---|---|
+| Nothing gives way (before) | 8.8 | 29, the whole run | 21% |
+| A random slot does, if no random try finds one that is not pinned | 5.4 | 17 | 24% |
+| A random slot does, and one that is not pinned is always found | 1.1 to 1.3 | 5.2 | 32% |
+| The same, until the row's highs fit, in place of eight tries | 1.9 to 2.3 | 7.8 | 26% |
+| The least shared of the nine oldest does | 0.6 to 1.1 | 3.9 | 36% |
+| **The same, with room for the highs of two rows** | 0.4 | 1.2 | 33% |
+
+Random victims often go just after they came. Simply the oldest did as well as the nine, but that may be a landmark which thousands share. More highs cost the smallest arena 13 of its 88 slots, and change none where an eighth already holds as many.
+
+The price is that a row which came first no longer stays fresh throughout. And between its turns a worker has a lower row, borrowed from another, whose age is unknown: 68% of the answers with a stamp here, where it was 32%.
+To date that row, the agent would need the worker's earlier rows, for which there was no room.
+
 ## Telling the agent
 
 The view is read-only, and an observer has no mailbox.

@@ -272,6 +272,20 @@ TEST_F(RowsInLittleMemory, ThoseAskedAboutStayFreshUnderAnyTraffic) {
   EXPECT_GT(rig.computers.back().agent()->metrics().rows_coarsened, 0U);
 }
 
+TEST_F(RowsInLittleMemory, TakeTurnsWhenMoreAreAskedAboutThanFit) {
+  talk(0, kWorkers, 4);
+  asked = everyone();
+  stalest(4 * kSecond, {});
+  std::set<WorkerId> waiting(asked.begin(), asked.end());
+  on_step = [&] {
+    std::erase_if(waiting, [&](WorkerId worker) {
+      return observer().knows(worker, 0, rig.computers.back().now()).age.count() < kSecond;
+    });
+  };
+  stalest(3 * kSecond, {});
+  EXPECT_EQ(waiting.size(), 0U);
+}
+
 // Worker 1 never sends, so however short of room the rows are, the event can go no further.
 TEST_F(RowsInLittleMemory, AnEventSpreadsOnlyByMessages) {
   talk(2, kWorkers, 1);

@@ -100,29 +100,25 @@ Slot Matrix::slot_of(const RowOwner& owner) const {
 }
 
 // Frees a slot that few workers use, by giving them a lower row.
-bool Matrix::evict_one(bool even_pinned) {
+bool Matrix::evict_one() {
   if (arena_.slots().unused() == arena_.slots().size()) return false;
-  for (int tries = 1; tries <= kEvictionTries; ++tries) {
-    const RowArena::Victim victim = arena_.choose_victim();
-    const auto is_pinned = [&](const Entry& one) {
-      return one.slot == victim.slot && one.is_pinned;
-    };
-    if (!(even_pinned && tries == kEvictionTries) && std::ranges::any_of(entries_, is_pinned))
-      continue;
-    for (Entry& entry : entries_) {
-      if (entry.slot != victim.slot) continue;
-      note_coarsened(1);
-      entry.owner = undated(entry.owner);
-      assign(entry.owner, victim.lower);
-    }
-    return true;
+  is_slot_pinned_.assign(arena_.slots().size(), false);
+  for (const Entry& entry : entries_) {
+    if (entry.is_pinned && entry.slot != kNoSlot) is_slot_pinned_[entry.slot] = true;
   }
-  return false;
+  const RowArena::Victim victim = arena_.choose_victim(is_slot_pinned_);
+  for (Entry& entry : entries_) {
+    if (entry.slot != victim.slot) continue;
+    note_coarsened(1);
+    entry.owner = undated(entry.owner);
+    assign(entry.owner, victim.lower);
+  }
+  return true;
 }
 
 bool Matrix::stage(const Row& row, bool is_pinned) {
   for (int tries = 0; !arena_.stage(row); ++tries) {
-    if (!is_pinned || tries == kEvictionTries || !evict_one(false)) return false;
+    if (!is_pinned || tries == kEvictionTries || !evict_one()) return false;
   }
   return true;
 }
@@ -136,7 +132,7 @@ void Matrix::place(std::span<const RowOwner> owners) {
   const bool frees_one = old != kNoSlot && std::cmp_equal(arena_.slots().users(old), sharing);
   const std::size_t spare = frees_one ? 0 : std::min(kSpareSlots, 1 + arena_.slots().size() / 8);
   Slot slot = arena_.settle_staged(spare);
-  if (slot == kNoSlot && has_pinned(owners) && evict_one(false)) slot = arena_.settle_staged(0);
+  if (slot == kNoSlot && has_pinned(owners) && evict_one()) slot = arena_.settle_staged(0);
   if (slot != kNoSlot) {
     for (const RowOwner& owner : owners) assign(owner, slot);
     return;
@@ -158,7 +154,7 @@ Slot Matrix::hold_landmark(std::uint64_t name, const Row& row) {
   Slot slot = arena_.find(name);
   if (slot == kNoSlot) {
     if (!arena_.stage(row)) return kNoSlot;
-    if (arena_.slots().unused() == 0) evict_one(true);
+    if (arena_.slots().unused() == 0) evict_one();
     slot = arena_.settle_staged(0);
     if (slot == kNoSlot) return kNoSlot;
     arena_.name(slot, name);

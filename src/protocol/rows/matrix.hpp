@@ -31,7 +31,7 @@ class Matrix {
   bool renew(const RowOwner& owner);
   // False for a worker that is retired, and for an incarnation before the one that is here.
   [[nodiscard]] bool is_wanted(const RowOwner& owner) const;
-  // Other rows give way to one that is pinned.
+  // Other rows give way to one that is pinned. If more are pinned than fit, they take turns.
   void pin(WorkerId worker, bool pinned) { entries_[worker].is_pinned = pinned; }
   // Whether a row has lately been stored lower than it was reported.
   [[nodiscard]] bool is_full() const { return context_.now < full_until_; }
@@ -57,7 +57,7 @@ class Matrix {
   [[nodiscard]] Slot slot_of(const RowOwner& owner) const;
   void publish(const RowOwner& owner, Slot slot);
   void note_coarsened(std::size_t count);
-  bool evict_one(bool even_pinned);
+  bool evict_one();
   bool stage(const Row& row, bool is_pinned);
   [[nodiscard]] bool has_pinned(std::span<const RowOwner> owners) const;
   void place(std::span<const RowOwner> owners);
@@ -72,6 +72,7 @@ class Matrix {
   Time full_until_ = 0;
   std::vector<RowOwner> takers_;
   std::vector<RowOwner> crossed_;
+  std::vector<bool> is_slot_pinned_;
   Row merged_{context_.highs};
   Raised raised_;
 };

@@ -12,7 +12,11 @@ void RowArena::reset(std::size_t most_rows) {
   if (const std::size_t cap = context_.tuning.answers.most_arena_bytes; cap != 0)
     arena = std::min(arena, blocks_ * cap);
   const std::size_t row_bytes = blocks_ * sizeof(MatrixBlock);
-  const std::size_t least_highs = std::min(arena, std::max(arena / 8, 2 * blocks_ * sizeof(Highs)));
+  // While workers restart, one row can take two sets of highs for each block. Rows can only take
+  // turns if the next has room for its own.
+  const std::size_t highs_of_row = 2 * blocks_ * sizeof(Highs);
+  const std::size_t least_highs =
+      std::min(arena, std::max({arena / 8, highs_of_row, std::min(2 * highs_of_row, arena / 3)}));
   slots_.reset(std::min(most_rows, (arena - least_highs) / row_bytes));
   const std::span highs(reinterpret_cast<Highs*>(context_.view.arena),
                         (arena - slots_.size() * row_bytes) / sizeof(Highs));
@@ -124,10 +128,17 @@ Slot RowArena::find_lower(StoredRow row, std::size_t before) const {
   return kNoSlot;
 }
 
-RowArena::Victim RowArena::choose_victim() {
-  std::size_t place = context_.random() % by_age_.size();
-  for (int tries = 0; tries < 8; ++tries) {
-    const std::size_t other = context_.random() % by_age_.size();
+RowArena::Victim RowArena::choose_victim(const std::vector<bool>& is_pinned) {
+  places_.clear();
+  for (std::size_t place = 0; place < by_age_.size(); ++place) {
+    if (!is_pinned[by_age_[place]]) places_.push_back(place);
+  }
+  const auto candidate = [&](std::size_t nth) {
+    return places_.empty() ? nth % by_age_.size() : places_[context_.random() % places_.size()];
+  };
+  std::size_t place = candidate(0);
+  for (std::size_t nth = 1; nth <= 8; ++nth) {
+    const std::size_t other = candidate(nth);
     if (slots_.users(by_age_[other]) < slots_.users(by_age_[place])) place = other;
   }
   return {by_age_[place], find_lower(blocks_of(by_age_[place]), place)};

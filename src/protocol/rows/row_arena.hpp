@@ -45,8 +45,9 @@ class RowArena {
     Slot slot = kNoSlot;
     Slot lower = kNoSlot;  // A row that it covers, if one was found.
   };
-  // A slot that few use. Some slot must be in use.
-  Victim choose_victim();
+  // A slot that few use and that is not pinned. If all are, one of the oldest, whose turn is
+  // over. Some slot must be in use.
+  Victim choose_victim(const std::vector<bool>& is_pinned);
 
  private:
   // What is known about the row in a slot.
@@ -69,6 +70,7 @@ class RowArena {
   SlotPool slots_;
   std::vector<Contents> contents_;
   std::vector<Slot> by_age_;                        // The slots in use, the oldest first.
+  std::vector<std::size_t> places_;                 // In that, of the slots that are not pinned.
   std::unordered_map<std::uint64_t, Slot> by_key_;  // By hash, and by name.
   std::vector<MatrixBlock> staged_;
 };
