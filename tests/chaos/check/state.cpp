@@ -12,6 +12,13 @@ constexpr Micros kClaimSpreadTime = 2 * kSecond;
 
 Stamp owed(const HoldCalled& hold) { return hold.is_boast != 0 ? Stamp{} : hold.stamp; }
 
+// One keeper's calls about one subject.
+struct Holds {
+  std::vector<HoldCalled> all;
+  std::map<Stamp, std::size_t> past_last;  // The place in `all` after the last with each stamp.
+  bool has_boasted = false;
+};
+
 // One call of `hold`, among all about its subject.
 struct Keeping {
   Micros earliest;  // On the first machine's clock.
@@ -25,7 +32,10 @@ class StateCheck {
   StateCheck(const History& history, Findings& findings) : history_(history), findings_(findings) {
     for_each_life([&](const Life& life) {
       for (const HoldCalled& hold : life.holds) {
-        holds_[hold.subject][&life].push_back(hold);
+        Holds& holds = holds_[hold.subject][&life];
+        holds.all.push_back(hold);
+        holds.past_last[hold.stamp] = holds.all.size();
+        holds.has_boasted |= hold.is_boast != 0;
         const Span time = history_.clocks().on_first_clock(hold.time, life.summary.machine);
         claims_[hold.subject].push_back({time.from, &life, owed(hold)});
       }
@@ -64,28 +74,27 @@ class StateCheck {
   void check_keeper(const Life& asker, const KeeperNamed& named) {
     if (history_.lost(named.keeper, named.incarnation)) return;
     const Life* keeper = history_.find(named.keeper, named.incarnation);
-    const auto explains = [&](const HoldCalled& hold) {
-      return named.stamp.known() ? hold.stamp == named.stamp : hold.is_boast != 0;
-    };
-    const bool held =
-        keeper != nullptr && std::ranges::any_of(holds_[named.subject][keeper], explains);
+    const auto& by_keeper = holds_[named.subject];
+    const auto holds = by_keeper.find(keeper);
+    const bool held = holds != by_keeper.end() &&
+                      (named.stamp.known() ? holds->second.past_last.contains(named.stamp)
+                                           : holds->second.has_boasted);
     findings_.expect(held, Rule::keeper_held, "worker {} was told that {} ({}) keeps {} of {}",
                      asker.summary.worker, named.keeper, named.incarnation, named.stamp,
                      named.subject);
-    if (held && named.stamp.known()) check_feed_age(asker, *keeper, named);
+    if (held && named.stamp.known()) check_feed_age(asker, *keeper, holds->second, named);
   }
 
   // A hold has ended by the time that a later one has been made.
-  void check_feed_age(const Life& asker, const Life& keeper, const KeeperNamed& named) {
-    const std::vector<HoldCalled>& holds = holds_[named.subject][&keeper];
-    const auto next =
-        std::ranges::find(holds.rbegin(), holds.rend(), named.stamp, &HoldCalled::stamp).base();
+  void check_feed_age(const Life& asker, const Life& keeper, const Holds& holds,
+                      const KeeperNamed& named) {
+    const std::size_t next = holds.past_last.at(named.stamp);
     bool had_ended = false;
-    if (next != holds.end()) {
-      const auto made =
-          std::find_if(std::ranges::upper_bound(keeper.holds_made, next->time, {}, &HoldMade::time),
-                       keeper.holds_made.end(),
-                       [&](const HoldMade& one) { return one.subject == named.subject; });
+    if (next != holds.all.size()) {
+      const auto made = std::find_if(
+          std::ranges::upper_bound(keeper.holds_made, holds.all[next].time, {}, &HoldMade::time),
+          keeper.holds_made.end(),
+          [&](const HoldMade& one) { return one.subject == named.subject; });
       had_ended = made != keeper.holds_made.end() &&
                   made->time < convert(named.kept_at, asker, keeper).from;
     }
@@ -99,7 +108,7 @@ class StateCheck {
   std::optional<Stamp> kept_throughout(const Life& asker, const BestKept& answer,
                                        const Life& keeper) {
     const Micros since = answer.asked - kClaimSpreadTime;
-    const std::vector<HoldCalled>& holds = holds_[answer.subject][&keeper];
+    const std::vector<HoldCalled>& holds = holds_[answer.subject][&keeper].all;
     const Span span{convert(since, asker, keeper).from, convert(answer.answered, asker, keeper).to};
     const auto later = std::ranges::upper_bound(holds, span.from, {}, &HoldCalled::time);
     const auto covers = [&](const Span& one) { return one.from <= span.from && one.to >= span.to; };
@@ -173,8 +182,8 @@ class StateCheck {
 
   const History& history_;
   Findings& findings_;
-  std::map<Word, std::map<const Life*, std::vector<HoldCalled>>> holds_;  // By subject.
-  std::map<Word, std::vector<Keeping>> claims_;  // The same, in order of time.
+  std::map<Word, std::map<const Life*, Holds>> holds_;  // By subject.
+  std::map<Word, std::vector<Keeping>> claims_;         // The same, in order of time.
 };
 
 }  // namespace
