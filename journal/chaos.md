@@ -156,6 +156,25 @@ Which of the two struck in the first runs is not known. The agent also synced th
 `tight` with seed 574700 failed `silent_spares_the_living` twice in 1,248 checks. A worker had stalled, and its agent died 13 ms before it resumed. Askers whose own agent had been paused still said `stalled` 1.5 s later.
 We first took the rule for too strict, since it ignores `report_age`. But it allows a second, and so did every healthy asker: [the library was wrong](certainty-for-each-entry.md#the-askers-own-troubles), and the rule stands.
 
+## Rows that do not fit
+
+`sparse` had failed `rows_keep_up` ever since workers stopped catching up. We blamed first questions about quiet workers. But with the default `worker_memory` the same load passes: the variant's bound leaves room for 88 of 270 rows,
+and promise 5 lets rows lag there. So the rule was wrong for that variant alone, and `quiet` now holds the same load to it.
+
+What is promised without room is that a row states its age, and that those asked about take turns. Nothing checked the second, and [it was false](rows-on-demand.md#taking-turns). In both variants each worker now keeps asking about one row.
+The old library fails 91,935 of 216,150 such checks in `sparse`.
+
+## `valve`
+
+With seed 519092 it failed five rules on time on a saturated host. It takes 17 cores itself. A second run began on an idle host of 32, but other work had taken the rest by its end, and the load was 55. It failed two rules.
+
+| Rule | Finding |
+|---|---|
+| `healthy_channels_move`, 6 of 1,162 | Outcomes took just over 1 s, all at one moment. The median wait rose from about 30 ms to between 60 and 350 ms for all 20 pairs of machines at once, and stayed under 10 ms within each machine. The driver, whose proxy carries every link, then got 0.5 of a core, where it had had 1.4 |
+| `rows_keep_up`, 1 of 4,255 | Every machine asks about all 1,000 rows, so they take turns within 1 MiB a second. Their mean age rose from 1.3 to 2.8 s after that moment, and the oldest to 7.7 s. The answer's age was true |
+
+So the evidence points to the host. No run on one that kept its room has been recorded.
+
 ## The checker's time
 
 `keepers_keep_up` compared each answer with each keeper. Only a claim above the answer can refute it, so a subject's claims are now sorted by time, with the highest so far, and the search goes back while that is higher.
@@ -166,4 +185,6 @@ The old test then judges each one found. The tally counts answers, where it coun
 | 1,000 workers on 250 machines | 57 s | 2 s |
 | 4,000 on 1,000 | Not run; 16 times as many pairs | 14 s |
 
-Both refute the same number of answers in such a record with planted lags (17,779 of 36,562), and in that of a real run judged as if it had no faults (5,125 of 236,422).
+`keeper_held` and `keeper_has_its_age` searched all of a keeper's claims for each answer, which is quadratic in the length of a run. They now look the stamp up.
+
+Old and new refute the same number of answers in such a record with planted lags (17,779 of 36,562), and in that of a real run judged as if it had no faults (5,125 of 236,422).

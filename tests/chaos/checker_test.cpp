@@ -635,6 +635,40 @@ TEST_F(Freshness, ARowIsFiveSecondsStale) {
   expect_violations({Rule::rows_keep_up});
 }
 
+// B asks about C's row every 100 ms from the first time to the last.
+Entries following(Micros from, Micros to, Micros age) {
+  Entries entries;
+  for (Micros ms = from; ms <= to; ms += 100)
+    entries.emplace_back(Claimed{at(ms), Query::followed, kB, {}, kC, 30, 0, age, at(ms)});
+  return entries;
+}
+
+TEST_F(Freshness, ARowThatIsAskedAboutIsASecondStale) {
+  append(b2, following(5100, 6000, 0));
+  append(b2, following(6100, 7000, kSecond));
+  expect_violations({});
+  append(b2, following(7100, 7100, kSecond + 1));
+  expect_violations({Rule::rows_keep_up});
+}
+
+TEST_F(Freshness, WithNoRoomARowMayLagButMustSaySo) {
+  circumstances.rows_overflow = true;
+  b2.emplace_back(Claimed{at(8000), Query::knows, kA, {10, 4}, kC, 30, 0, 6 * kSecond, at(8000)});
+  expect_violations({});
+  nth<Claimed>(b2).age = 5 * kSecond;
+  expect_violations({Rule::row_has_its_age});
+}
+
+TEST_F(Freshness, WithNoRoomARowThatIsAskedAboutGetsNoTurn) {
+  circumstances.rows_overflow = true;
+  append(b2, following(3200, 8100, 0));
+  expect_violations({});
+  append(b2, following(8200, 8200, 0));
+  expect_violations({Rule::rows_keep_up});
+  nth<Claimed>(b2, 7).age = kSecond;
+  expect_violations({});
+}
+
 TEST_F(Freshness, ARowIsOlderThanItSays) {
   b2.emplace_back(Claimed{at(6000), Query::knows, kA, {10, 4}, kC, 30, 0, 4 * kSecond, at(6000)});
   expect_violations({});

@@ -8,6 +8,10 @@ namespace hearsay::chaos {
 namespace {
 
 constexpr Micros kStalestRow = 5 * kSecond;
+// A row that is asked about has this long to become as fresh, and must then stay so.
+constexpr Micros kStalestFollowedRow = kSecond;
+// After a longer gap, a question counts as a first one.
+constexpr Micros kLongestGapInAsking = 500 * kMillisecond;
 // For the news that a worker has learnt something to reach every machine.
 constexpr Micros kSpreadTime = kSecond;
 // An age can be too long by its route's delay.
@@ -25,6 +29,7 @@ class FreshnessCheck {
           check_age(*life, claim);
           check_row(*life, claim);
         }
+        check_followed(*life);
         for (const Unheard& answer : life->unheard) check_state(*life, answer);
       }
     }
@@ -52,6 +57,7 @@ class FreshnessCheck {
     const Micros then = claim.answered - kStalestRow;
     const Life* holder = history_.find(claim.holder, claim.holder_incarnation);
     if (claim.query != Query::knows || holder == nullptr ||
+        history_.circumstances().rows_overflow ||
         !history_.sound(then, asker.summary.worker, claim.holder) ||
         holder->active.back().to < convert(claim.answered, asker, *holder).to) {
       return;
@@ -61,6 +67,39 @@ class FreshnessCheck {
                      "worker {} was told at {} that {} knew {} of {}, who knew {} 5 s before",
                      asker.summary.worker, claim.answered, claim.holder, claim.stamp, claim.subject,
                      knew);
+  }
+
+  // Whether one life of `worker` kept calling the library throughout that span of the asker's.
+  [[nodiscard]] bool ran_throughout(Word worker, const Life& asker, Span span) const {
+    return std::ranges::any_of(history_.lives_of(worker), [&](const Life* life) {
+      return std::ranges::any_of(life->active, [&](const Span& active) {
+        return active.from <= convert(span.from, asker, *life).from &&
+               active.to >= convert(span.to, asker, *life).to;
+      });
+    });
+  }
+
+  // This goes by the stated ages, which `check_age` holds to the truth.
+  void check_followed(const Life& asker) {
+    const bool takes_turns = history_.circumstances().rows_overflow;
+    const Micros patience = takes_turns ? kStalestRow : kStalestFollowedRow;
+    Micros asked_since = 0;
+    Micros asked_at = 0;
+    Micros fresh_at = 0;
+    for (const Claimed& claim : asker.claimed) {
+      if (claim.query != Query::followed) continue;
+      if (claim.asked > std::exchange(asked_at, claim.asked) + kLongestGapInAsking)
+        asked_since = claim.asked;
+      if (claim.age != 0 && claim.age <= kStalestFollowedRow) fresh_at = claim.asked;
+      const Micros then = claim.asked - patience;
+      if (asked_since > then || !history_.sound(then, asker.summary.worker, claim.holder) ||
+          !ran_throughout(claim.holder, asker, {then, claim.answered})) {
+        continue;
+      }
+      findings_.expect(fresh_at >= (takes_turns ? then : claim.asked), Rule::rows_keep_up,
+                       "worker {} kept asking about {}, and at {} last had a fresh row at {}",
+                       asker.summary.worker, claim.holder, claim.asked, fresh_at);
+    }
   }
 
   // Each stamp of `subject` that another worker read, and the latest that it can first have done so

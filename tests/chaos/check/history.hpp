@@ -18,6 +18,8 @@ struct Circumstances {
   Micros sound = 0;
   // The fleet's `delivery_timeout`. With 0, a message may fail at any time.
   Micros delivery_timeout = 0;
+  // The memory bounds have no room for every worker's row, so by promise 5 rows may lag.
+  bool rows_overflow = false;
   // Machines whose early journals are gone.
   std::set<Word> lost_machines;
   // Workers that were added, moved or retired, or that a test drives by hand. The rules on calm,

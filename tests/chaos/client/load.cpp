@@ -130,6 +130,7 @@ class Load {
       follow_members();
     }
     if (due(next_row_, options_.row_ms * 1ms, now)) worker_.read_row(watched_);
+    if (options_.follow != 0) worker_.follow_next_row();
     if (due(next_silent_, options_.silent_ms * 1ms, now)) {
       worker_.ask_silent(worker_.worker(), watched_);
       worker_.ask_unheard(watched_);

@@ -78,6 +78,15 @@ void RecordedWorker::ask_about(WorkerId subject) {
               age_in_micros(claim), asked});
 }
 
+void RecordedWorker::follow_next_row() {
+  const auto next = std::ranges::upper_bound(ids_, worker_->id());
+  const WorkerId holder = next != ids_.end() ? *next : ids_.front();
+  const Micros asked = wall_now();
+  const Claim claim = worker_->knows(holder, worker_->id());
+  note(Claimed{wall_now(), Query::followed, worker_->id(), claim.stamp, holder, claim.incarnation,
+               0, age_in_micros(claim), asked});
+}
+
 void RecordedWorker::ask_freshest(WorkerId subject) {
   std::vector<WorkerId> excluded(random_() % 2 * (random_() % 5));
   for (WorkerId& id : excluded) id = any_member();

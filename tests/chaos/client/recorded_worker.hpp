@@ -42,6 +42,8 @@ class RecordedWorker {
   void read_row(std::span<const WorkerId> subjects);
   // Asks `knows(p, q)`, `freshest`, `freshest_all` or `known_by` about `subject`.
   void ask_about(WorkerId subject);
+  // Asks what the next worker knows of this one, which teaches it nothing.
+  void follow_next_row();
   // Asks `silent`, and records what it says of each of `subjects`.
   void ask_silent(Queries& asker, std::span<const WorkerId> subjects);
   // The same for silence about state.

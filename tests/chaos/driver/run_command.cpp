@@ -28,6 +28,7 @@ struct RunOptions {
   unsigned longest_ms = 7000;
   unsigned report_seconds = 0;
   bool outgrow_mesh = false;
+  bool rows_overflow = false;
   std::vector<Rule> must_check;
   fs::path record;
   LoadOptions load{.rate = 500, .large_one_in = 2000, .linger = 3};
@@ -177,6 +178,7 @@ bool run(const RunOptions& options) {
       .calm = wall_now() - calm_from,
       .sound = wall_now() - sound_from,
       .delivery_timeout = static_cast<Micros>(fleet.fleet().settings.delivery_timeout / 1us),
+      .rows_overflow = options.rows_overflow,
       .exempt_workers = faults.changed_workers(),
       .retired_at = faults.retired_at(),
       .replaced = faults.replaced()};
@@ -223,6 +225,8 @@ void add_run_command(CLI::App& app, int& exit_status) {
       ->check(CLI::PositiveNumber);
   command.add_flag("--outgrow-mesh", options->outgrow_mesh,
                    "Add a machine, and fail unless that turns a mesh into a grid");
+  command.add_flag("--rows-overflow", options->rows_overflow,
+                   "The memory bounds have no room for all rows, which then only take turns");
   command.add_option("--must-check", options->must_check, "Fail if these rules never apply")
       ->take_all()
       ->transform(CLI::CheckedTransformer(rules_by_name()));

@@ -36,7 +36,9 @@ struct Position {
 
 enum class Call : Word { none, open, send, receive, tick, outcomes, close };
 // An `unattributed` answer names no holder: a change from a `Watch`, or an observer's `knows(q)`.
-enum class Query : Word { knows, holder, reader, known_by, unattributed };
+// A `followed` one is of `knows(p, q)` for a row that the worker keeps asking about, and may be
+// empty.
+enum class Query : Word { knows, holder, reader, known_by, unattributed, followed };
 enum class Role : Word { worker, agent };
 
 struct Opening {
