@@ -298,6 +298,25 @@ TEST_F(Grounds, AnEventIsNewsThoughALaterVersionHasBeenSaved) {
   EXPECT_FALSE(is_listed_afresh());
 }
 
+// Departures are dated in whole milliseconds.
+TEST_F(Grounds, AnEventIsNewsThoughTheOneBeforeItLeftInTheSameMillisecond) {
+  boot([](Settings& settings) { settings.event_resolution = Duration(0); });
+  rig->endpoint(3).stop_receiving();
+  rig->workers[2].reset();
+  rig->run_for(200 * kMillisecond);
+  ASSERT_TRUE(rig->send(0, 2, as_bytes("x")));
+  ASSERT_TRUE(rig->send(0, 1, as_bytes("x")));
+  rig->timeline.run_for(400 * kMicrosecond);
+  ASSERT_TRUE(rig->send(0, 3, as_bytes("x")));
+  rig->run_for(3 * kSecond);
+  ASSERT_TRUE(entry(Silence::state).has_value());
+  rig->workers[2] = std::make_unique<WorkerProcess>(rig->computers[2], 2, Confirm::automatic);
+  ASSERT_TRUE(rig->timeline.run_until([&] { return rig->workers[2]->try_open(); }, kSecond, 1000));
+  ASSERT_TRUE(becomes_known_to(2));
+  rig->computers[2].pause_agent(true);
+  EXPECT_FALSE(is_listed_afresh());
+}
+
 TEST_F(Grounds, ASuccessorThatWaitedForItsPermitHasNotStalled) {
   boot();
   Computer& home = rig->computers[0];

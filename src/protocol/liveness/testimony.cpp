@@ -37,8 +37,11 @@ bool Testimony::is_unheard(Time deed) const {
 bool Testimony::note_departure(Stamp stamp, Time sent_at) {
   if (stamp > departed_) {
     departed_ = stamp;
-    departed_at_ = context_.now;
+    // The acceptance of a run that has just left, with an earlier stamp, must not pass for this
+    // one's.
+    departed_at_ = std::max(context_.now, last_departure_at_ + kMillisecond + 1);
   }
+  last_departure_at_ = context_.now;
   const bool is_news = is_unheard(std::max(departed_at_, sent_at));
   // The next agent must know of this, if there is no further report.
   if (is_news && std::exchange(news_, Flight::may_arrive) != Flight::may_arrive)
@@ -51,6 +54,11 @@ void Testimony::note_heard(Time after) {
   if (after < heard_after_) return;
   heard_after_ = std::max(heard_after_, std::min(after, context_.now));
   heard_before_ = context_.now;
+}
+
+void Testimony::note_accepted(Stamp stamp, Time left_after) {
+  note_heard(left_after);
+  if (stamp >= departed_) departed_at_ = std::min(departed_at_, heard_after_);
 }
 
 void Testimony::note_saved(Stamp version) {

@@ -23,6 +23,8 @@ class Testimony {
   bool note_departure(Stamp stamp, Time sent_at);
   // Its state was heard, no earlier than `after` and no later than now.
   void note_heard(Time after);
+  // The same for a message that was sent at `stamp`, and has been accepted.
+  void note_accepted(Stamp stamp, Time left_after);
   // The newest of its versions that is saved.
   void note_saved(Stamp version);
 
@@ -70,8 +72,9 @@ class Testimony {
   // it, or a claim that is made while news is on its way.
   Time also_heard_after_ = kLongAgo;
   Time heard_before_ = kLongAgo;
-  Stamp departed_;                   // The newest of its stamps that is out,
-  Time departed_at_ = kLongAgo;      // and since when.
+  Stamp departed_;               // The newest of its stamps that is out,
+  Time departed_at_ = kLongAgo;  // and since when.
+  Time last_departure_at_ = kLongAgo;
   Time queried_at_ = kLongAgo;       // When a query last taught its newest event.
   std::vector<Sighting> sightings_;  // The latest, oldest first.
   std::optional<Stamp> saved_;

@@ -310,8 +310,10 @@ void Outbox::commit(WorkerId receiver) {
     } else {
       channel.flight_bytes -= message.letter();
     }
-    if (message.left_after_ms != Waiting::kNoNews)
-      testimony.note_heard(message.envelope.sent_at + message.left_after_ms * kMillisecond);
+    if (message.left_after_ms != Waiting::kNoNews) {
+      testimony.note_accepted({message.envelope.mark.incarnation, message.envelope.event},
+                              message.envelope.sent_at + message.left_after_ms * kMillisecond);
+    }
     channel.bytes -= message.letter();
     channel.head = message.next;
     message.queued = false;
