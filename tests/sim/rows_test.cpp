@@ -195,6 +195,26 @@ TEST_F(Rows, SparseRowsThatFitStayWithinFiveSeconds) {
   EXPECT_LT(stalest(10 * kSecond, everyone()), 5 * kSecond);
 }
 
+// Reports come this far apart where each must wait long for a landmark.
+class RowsWithLateReports : public Rows {
+ protected:
+  RowsWithLateReports() {
+    for (Computer& computer : rig.computers)
+      computer.tuning.answers.report_gap_for_all = 3 * kSecond;
+  }
+};
+
+TEST_F(RowsWithLateReports, StayWithinFiveSecondsThoughOneIsLost) {
+  talk(0, 100, 100);
+  stalest(4 * kSecond, {});
+  Time steps = 0;
+  on_step = [&] {
+    if (++steps != 3 * kSecond / kStep) return;
+    for (const LinkId link : rig.computers.back().station.links) rig.network.swallow(link);
+  };
+  EXPECT_LT(stalest(8 * kSecond, {24, 25, 26, 27, 28, 29, 30, 31, 32, 33, 34}), 5 * kSecond);
+}
+
 TEST(RowsOnCrowdedMachines, KeepTheirRoomWhenSendBuffersMustShrink) {
   Fleet crowded = make_fleet(5, 512);
   crowded.settings = {.agent_memory = 1 << 30};

@@ -89,6 +89,7 @@ RowOwner Reporter::note_reported(const Resident& resident, Progress& progress,
                                  Sample::Moment covered) const {
   progress.incarnation = resident.permit().incarnation;
   progress.reported_version = covered.version;
+  progress.list_at = progress.reported_at + stretched(tuning_.missed_row_age);
   progress.reported_at = covered.at;
   progress.sent_at = context_.now;
   return dated(resident, covered.version, covered.at);
@@ -219,8 +220,14 @@ void Reporter::update() {
   }
 }
 
+bool Reporter::is_any_to_list() const {
+  return std::ranges::any_of(progress_, [&](const auto& entry) {
+    return context_.now >= entry.second.list_at && is_previewed(entry.second);
+  });
+}
+
 // A row that has changed since its last report is listed as that report had it, unless it is busy
-// enough to be reported again soon.
+// enough to be reported again in time.
 void Reporter::take_inventory() {
   const Time gap = stretched(tuning_.inventory_gap);
   inventory_at_ = context_.now + gap - kTicksPerCut * kTick / 2;
@@ -229,12 +236,12 @@ void Reporter::take_inventory() {
     if (std::exchange(progress.pulls, 0) * kSecond > tuning_.pulls_worth_a_report * gap)
       progress.popular_until = context_.now + tuning_.interest_lasts;
     const Resident& resident = *residents_.find(worker);
-    const bool is_busy =
-        is_previewed(progress) && progress.reported_version != resident.row.version();
-    if (progress.incarnation == resident.permit().incarnation && !is_busy &&
-        context_.now - progress.sent_at > stretched(kReportSpread)) {
+    const bool can_wait = is_previewed(progress) && context_.now < progress.list_at &&
+                          progress.reported_version != resident.row.version();
+    if (can_wait || context_.now - progress.sent_at <= stretched(kReportSpread)) continue;
+    progress.list_at = kEndOfTime;
+    if (progress.incarnation == resident.permit().incarnation)
       owners.push_back(dated(resident, progress.reported_version, progress.reported_at));
-    }
   }
   if (!owners.empty()) reports_.publish_inventory(owners);
 }
@@ -248,7 +255,7 @@ void Reporter::tick() {
   const bool is_turn = (context_.fleet_time() / kTick + context_.self) % period == 0;
   if (since <= (is_turn ? period / 2 : period + period / 2)) return;
   cut();
-  if (context_.now >= inventory_at_) take_inventory();
+  if (context_.now >= inventory_at_ || is_any_to_list()) take_inventory();
 }
 
 }  // namespace hearsay

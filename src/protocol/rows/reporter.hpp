@@ -54,6 +54,8 @@ class Reporter {
     Time sent_at = 0;  // When the last report was made.
     // The last preview has all that it knew at this time. Previews do not count as reports.
     Time previewed_at = kLongAgo;
+    // When the row gets too old on a machine that has lost the last report, unless that is listed.
+    Time list_at = kEndOfTime;
 
     unsigned pulls = 0;  // Since the last inventory.
     Time popular_until = 0;
@@ -83,6 +85,7 @@ class Reporter {
     return context_.now - progress.previewed_at < tuning_.row_lag_limit;
   }
   void join(RowReport::Form form, const Landmark* landmark, const RowOwner& owner);
+  [[nodiscard]] bool is_any_to_list() const;
   void take_inventory();
   void cut();
 
