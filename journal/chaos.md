@@ -156,6 +156,12 @@ Which of the two struck in the first runs is not known. The agent also synced th
 `tight` with seed 574700 failed `silent_spares_the_living` twice in 1,248 checks. A worker had stalled, and its agent died 13 ms before it resumed. Askers whose own agent had been paused still said `stalled` 1.5 s later.
 We first took the rule for too strict, since it ignores `report_age`. But it allows a second, and so did every healthy asker: [the library was wrong](certainty-for-each-entry.md#the-askers-own-troubles), and the rule stands.
 
+## A crash from an old bulletin
+
+`frantic` with seed 564194 called a running worker `crashed`. The asker's agent restarted just after it had heard of the worker's start, and a neighbour that had been cut off gave the new agent a bulletin from 10 ms before that start.
+A report that does not know a running worker was taken to mean a reboot. It now does so only from a later boot, or a second later than the last report.
+The boot alone would not do: a worker can move away and back while an asker is cut off. The case is staged in `tests/sim`.
+
 ## Rows that do not fit
 
 `sparse` had failed `rows_keep_up` ever since workers stopped catching up. We blamed first questions about quiet workers. But with the default `worker_memory` the same load passes: the variant's bound leaves room for 88 of 270 rows,

@@ -160,5 +160,32 @@ TEST_F(Reliability, AnAgeReachesBackBeforeTheAskersBoot) {
   }
 }
 
+// A new agent does not know which bulletins the last one had taken.
+TEST(OldBulletins, OneFromBeforeAWorkersStartDoesNotPassForAReboot) {
+  Rig rig(make_fleet(3, 3));
+  Computer& home = rig.computers[0];
+  Computer& relay = rig.computers[1];
+  Computer& asker = rig.computers[2];
+  rig.workers[0].reset();
+  for (Computer& computer : rig.computers) ASSERT_TRUE(computer.start_agent());
+  rig.run_for(3 * kSecond);
+  const auto seen = [&] { return ViewReader(*asker.view(), nullptr).presence(0, asker.now()); };
+
+  rig.cut(home, relay);
+  rig.cut(relay, asker);
+  rig.workers[0] = std::make_unique<WorkerProcess>(home, 0, Confirm::automatic);
+  ASSERT_TRUE(rig.run_until([&] { return rig.workers[0]->try_open(); }, kSecond));
+  ASSERT_TRUE(rig.run_until([&] { return seen().cause == Cause::none; }, kSecond));
+  rig.run_for(20 * kMillisecond);
+  asker.kill_agent();
+  rig.cut(home, asker);
+  relay.pause_agent(true);
+  rig.run_for(20 * kMillisecond);
+  rig.mend(relay, asker);
+  ASSERT_TRUE(asker.start_agent());
+  relay.pause_agent(false);
+  EXPECT_FALSE(rig.run_until([&] { return seen().cause == Cause::crashed; }, 3 * kSecond));
+}
+
 }  // namespace
 }  // namespace hearsay::sim

@@ -151,6 +151,12 @@ bool Roster::update(WorkerId worker, Life report) {
   if (!is_current) {
     // Its machine has rebooted, and does not remember it. Any other machine's word is out of date.
     if (report.incarnation != 0 || report.machine != known.machine) return false;
+    // So is one from before the worker's start, which a neighbour may repeat to a new agent. Only
+    // a later boot, or a clearly later time, shows that this is not one.
+    if (known.phase == Phase::running && report.machine_epoch <= known.machine_epoch &&
+        report.machine_heard_at < known.machine_heard_at + kHeardWithin) {
+      return false;
+    }
     const Life latest = std::exchange(report, known);
     report.machine_heard_at = latest.machine_heard_at;
     report.heard_after = latest.heard_after;
