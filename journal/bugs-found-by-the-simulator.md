@@ -332,11 +332,22 @@ Of 40,660 seeds on `2cf3cdd` and `8bc9c41`, four failed. Two were wrong answers,
 | `missed state`, 31013144 on `8bc9c41` | A written-off machine was not counted beside two that were cut off | It counts as one lost copy |
 | `feed age`, 31002889 on `8bc9c41` | A keeper had moved away, and its old machine's fresh feed seemed to vouch for its claim | A keeper is no fresher than its machine's last word of it |
 
-**Open.** On `039aa02`, 5 of 74,520 seeds from 32,000,001 failed. Those below lost nothing and said nothing untrue.
+## Seeds from 32,000,001
 
-| Seed | Check | What is known |
+On `039aa02`, 5 of 74,520 failed. Sweeps from 40,000,001 ran as the fixes came, and 3 of 40,716 failed. Those marked * ran on states that were never commits.
+
+| Found by | What went wrong | Fix |
 |---|---|---|
-| 32000111, 32051967 | `feed age` | Truly `behind` for 1.1 s, like 11002122. Not traced |
-| 32066538, and 30000269 on `2cf3cdd` | `stale freshest` | No runner-up off the two machines was named in time. Not diagnosed |
-| 32035106 | `lost state` | Every disk that knew of a hand-over was rolled back or lost, so fetches stay out of reach until a write-off. Agents log that, but the simulated operator does not read logs |
-| 32011685 | `lost state` | The simulated operator took a retired machine for safe to stop in the instant in which it got the file |
+| `feed age`, 32000111 and 32051967 | After a split, bulletins came again within 0.4 s, but a repair wandered for 0.6 s or more on routes that had not settled | [Recaps](feeds.md#recaps) |
+| `stale freshest`, 32066538 | No runner-up was at fault: that was only the last of five looks. The others found `unheard_for` 0.7 s too long. A query had taught an event, and the subject's agent heeded no claim while a message was on its way, across a one-way cut | Such a claim now moves the earlier bound. If the event has left, it counts from when it was made, since a late second-hand claim would make the age too short |
+| `feed age`, 40101865* | A moved worker's old machine passed on the successor's signs of life under the old incarnation. A machine that did not hear the new home took it for running, with no claims | It gives its own last sign |
+| `false state flag`, 40300491* | Two runs left within a millisecond, and only the first was accepted. The second's event counted as heard, so its real arrival was no news | Such a departure is dated past the doubt, until a message with its stamp is accepted |
+| `stale row`, 40304493* | A change of route lost a busy row's report, and the next waited for a landmark. Inventories left busy rows out | It is listed once the report before the last is 4.4 s old. Rows of 1,000 workers at 20 messages a second took 24 KB a second a machine, against 22, in one run each. A timer at the receiver was not built: every machine would pull from a starved one |
+| `lost state`, 32011685 | The simulated operator read an agent's figures before it had taken up the file. `--safe-to-stop` has no such hole: it reads the figures and the list of machines from one record | The operator reads that record |
+| `lost state`, 32035106 | Every disk that knew of a hand-over was rolled back or lost, and the operator did not read the agents' advice | It writes a machine off when an agent logs that, and never otherwise. The last snapshot waits for that advice until 8 s after the heal. Advice about a machine that was safe to stop fails the run, unless all the disks that had to know were lost |
+
+**A cap on the deadline for outcomes.** A backlog now earns at most 20 s. A flood waits while 25 lanes' worth is unaccepted between two machines, which is what earns 20 s at the longest round trip. So lanes of 6,000 bytes stay.
+Before that limit, no outcome in 9,736 plain seeds was over a second late, and the latest in 1,405 scarce ones with floods was 4 s late.
+
+**Open.** Four of 500 scarce seeds of three machines with only `flood` and `stop_reading` failed `missed state flag`. In the three that we traced, all of a worker's receivers were full, and each planted reset of a session sent a refused message again.
+Its agent rightly waits for each such flight. The check sees one flight that never ends, and allows it 2 s. A channel could remember across a reset that it has no room.

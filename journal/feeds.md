@@ -61,6 +61,21 @@ greets a new subscriber with the last bulletin that it kept, which can be older 
 Of 700 fresh seeds after that, one failed, with `short age` (8438). The answer was right: a version was saved in the very turn that granted its worker's successor, and the checker looks only between turns.
 The checker still has that blind spot.
 
+## Recaps
+
+After a split of a grid with links of 9 ms, a keeper could be `behind` for 0.1 s though its machine was heard. Bulletins are asked of every neighbour once they are overdue, so they came again within 0.4 s.
+But the repair of the gap went in a session, whose segments looped for 0.6 s or more while link states spread.
+
+| Option | Finding |
+|---|---|
+| Ask again sooner | Not built. In both traces the segments were resent, and looped too |
+| Ask in a bulletin | Not built. It takes a round trip more, and after a large cut every machine would tell all others what it lacks |
+| Relays replay the bulletins that a new subscriber missed | Not built. Each would keep a second of every origin's |
+| **A machine that has just missed others' bulletins repeats its own last second of keepers' changes** | Chosen. The first such bulletin that gets through makes the feed whole, and the format is unchanged |
+
+A round of recaps may take 64 KB in the whole fleet, and one that exceeds its machine's share is left out. A starved machine makes none. In 120 seeds of 38 machines with links of up to 10 ms and nothing but splits, bulletins took 2.7% more bytes.
+Those seeds do not show the gain: with or without recaps, no keeper in view was 0.6 s behind. A test of one short cut does.
+
 ## Built and left out
 
 Sending keepers' claims only in regular bulletins, with a shorter roll, cut bulletins from 799 to 397 KB a second with holds in the simulator. It came too late to be checked on real machines, and is not merged.
