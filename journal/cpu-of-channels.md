@@ -87,5 +87,6 @@ and turns come half and a quarter as often past 2,048 and 4,096 channels. In a c
 
 - **One type of credit for queues and reassembly.** Reassembly's limit is an offset in a stream that the session repairs, so it can only rise. A queue's room outlives sessions, is shared with senders that have none,
   and must come back from a sender that died. A limit that only rises cannot take it back, so the common type would need leases too, and would put them under every large record. We kept both, and assert the sum of grants.
+  A lapsed grant of room costs a resend, but one of memory would drop bytes that the lane has acknowledged. All that the two have in common is a sum and a queue of waiters, some 15 lines of 400, so one type would not be smaller either.
 - **The correspondent in the contact's line** would have saved the same miss as tallies, but the worker can write there, and the agent's lists rely on its flags.
 - What is left is spread evenly over `take`, `commit`, `append` and the prefetches, none above 0.4 µs.

@@ -29,6 +29,10 @@ There is no separate round of asking. Machines pass their table of floors to eac
 link opens, a starter proposes above all that it has heard, and a witness refuses what is too low.
 [The model](model-of-incarnations.md) has the rest.
 
+A boot waits for every neighbour and witness, until it answers or its link fails. One that is silent costs 2.5 s, which delays some machines when many return together. We kept that.
+After a rolled-back disk, a clock set back and a witness that lost its disk, any one neighbour may be all that remembers the last start, and a slow one looks like a dead one.
+Going on after a majority, or after a few of the others' round trips, would narrow the promise that numbers never fall.
+
 ## What failed
 
 - An equal epoch from another copy was ignored as old news. But an old disk with a clock set back

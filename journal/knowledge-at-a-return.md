@@ -55,8 +55,36 @@ With a third more CPU, both the old and the new rule drained within 4 s, and the
 
 We had suspected a loop of missed bases. They come in one burst after the stall and then end, even with 16 bases kept. Giving up exactness on lanes with a long round trip changed nothing, since the backlog waits in its senders' buffers.
 
+## Late last readers
+
+On the stand-in, the last readers of workers that lost power were named for good after up to 3.1 s in one run, and 1.1 in another. The benchmark's judge is sound.
+With 125 simulated machines and none short of CPU, the worst of 1,312 workers took 0.33 s. Each figure below is the worst of about as many, from one run of `return_costs --publish 0`.
+
+| Cause | Change | Options | Before, s | After |
+|---|---|---|---|---|
+| A starved machine sheds claims up to sixteenfold, so one pass over the subjects takes seconds. Others soon learn what it knows, but none can name its readers | A subject that has stopped gets one look at the usual pace | `--rate 100 --stalled-percent 60` | 3.2 | 0.6 to 0.9, in three builds |
+| The last reader died with its subject. The next was a runner-up, and those wait over a second at a resolution of 400 ms. So from the first one's silence until the claims came, a far earlier reader was named | The first reader beyond doubt ranks as a winner | `--machines 48 --rate 60` | 1.1 | 0.5 |
+
+The real run with 3.1 s had a machine whose messages waited up to 1.4 s, and the other figure is the threshold of silence plus a pass. So both fit, but the runs kept no notes that could prove it.
+The delay counts from the loss, so a reader that is itself late still misses the target: readers held up for 0.7 s were named after 0.9.
+
+We had guessed that a third's loss exhausts the budget for claims, since bulletins stay high for 3 s. On the machines that we watched, half of it was always left.
+
+## Stale rows
+
+The same runs had rows 1.4 s stale. A row that is asked about is pulled at an age of 750 ms, so whatever delays a pull shows at once. The figures are the oldest row's age, which bounds its staleness, on 125 machines.
+
+| Cause | Change | Options | Before, s | After |
+|---|---|---|---|---|
+| The oldest rows are pulled first, and those are the dead machines'. Their asks took all 64 places, and kept them for a second | Three quarters of the places are only for machines heard since the last tick | `--rate 100`, at the loss | 1.6 | 1.1 |
+| | | `--rate 300 --loss-spread 0.1` | 1.2 | 0.9 |
+| A starved machine paid 128 times for each answer, and so gave 16 a second for its 32 workers | It pays 8 times, as for a landmark | `--rate 100 --stalled-percent 60`, from 2 s after the loss | 2.2 | 1.1 |
+
+At first only a bulletin counted as being heard. But the whole fleet's come in the same tick, so few pulls were made in the other three: the first figure was 1.2, and the second 1.0. Now any segment counts too.
+At 100 messages a second, landmarks serve so few rows that thousands are due at once, and 64 a tick do not keep up. There rows reach 1.0 to 1.2 s with no fault in force, before and after.
+
 ## Still open
 
-- The scans of waiting channels, above.
-- At the loss rows are up to 1.4 s old, and at the return 1.2. A second source of landmarks that always stands by would help the first.
+- The scans of waiting channels, above. Over the whole first second they are about 5% of the agent's time, with 48 machines of 48 workers: reviews 3, resets 1 and the status 1. None seemed worth a second list to keep true.
+- At the return rows are up to 1.2 s old, and at the loss 1.3 with starved machines. A second source of landmarks that always stands by would help the second.
 - The few fetches that failed on real machines were not reproduced. A random third has all three copies of one version in 27.

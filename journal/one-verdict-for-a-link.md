@@ -34,6 +34,10 @@ what made the simulator's lanes of 6,000 bytes too slow, so they are back.
 Such a lane holds one large message, and a round trip takes 85 ms in the longest slots, so a flood can outlast a fixed deadline with nothing stuck.
 The deadline now [follows what the lane can carry](bugs-found-by-the-simulator.md#the-deadline-for-outcomes).
 
+With the least `agent_memory`, a worker that sends 2,000 messages of 12 KB a second to fifteen machines still has some refused: 2% on a host with CPU to spare, and 10 to 13% when all share two cores with four busy loops.
+That is no longer the lane. Its send buffer holds seven such messages, or 3.5 ms of the load, so any longer wait for a core refuses some. The only wait that we choose is the status's 1 ms.
+Sending the status of a bulk run at once made it far worse on those two cores, with 72 to 75% refused: the sender's agent went into slots of 12 ms, most likely for the added wake-ups.
+
 ## When a link is down
 
 Silence was the time since the peer last reported progress. That report queues behind the peer's own data, and comes only once a whole TLS record has
@@ -143,6 +147,28 @@ But the healthy pairs' worst p99 was 104 ms in place of 38, so we took that back
 
 We had meant to give backlogs only the CPU that live traffic leaves. But [the profile of a return](knowledge-at-a-return.md#where-the-cpu-goes) has little of backlogs in it, and no simulated fleet showed the real ones' worst second of 250 to 600 ms.
 Even with agents that were 85% busy when calm, it was 118 ms. So that was not built, and the cause of the real figure is not known.
+
+### A scattered one-way cut
+
+On the stand-in, a fifth that was cut off one way gave a worst second of 449 ms after the heal, and `freshest` lagged by 277. On 1,000 one-core machines it was 796 ms during the cut, and not normal within 9 s.
+Both builds lacked the one pace, and stand-ins for lost previews. In `return_costs`, `freshest` now lags by 94 ms in the cut's first half second, 48 in the heal's, and otherwise under 20.
+
+`fleet_waits` does not show those worst seconds. These fleets have three zones, and 2 to 3% of their machines stalling. The cut lasts 6 s.
+
+| Machines | The agent's share of a core, calm | Healthy p99, ms: calm | During | After | The backlog has gone after, s | By arithmetic |
+|---|---|---|---|---|---|---|
+| 125 of two cores | 21% | 29 | 32 | 35 | 3 | 1.3, but the pace takes 3 |
+| 125 of one core | 47% | 41 | 57 | 66 | 5 | 4.3 |
+| 216 of one core | 60% | 33 | 62 | 105 | Over 9 | 7.2 |
+| 125 of two cores | 68% | 34 | 36 | 96 | Over 8 | 10 |
+
+**The slow recovery is the CPU of the machines that were cut off.** Each has four fifths of 6 s of its load to work off with what it has to spare, which takes `4.8 * busy / (1 - busy)` seconds.
+No pace can shorten that, only a cheaper message. The simulator charges the same for each message, so it understates what long runs save.
+
+**One link that is slow to go down draws all traffic for the cut-off machines.** Their last link states stay in everybody's graph, so while any machine still lists a link to one of them, there is a way to all.
+A machine that stalls, or whose link has lately held frames up, lists it for up to 3 s. It then dropped 28,000 segments a second with 125 machines, 67,000 with 216 and 135,000 with 343, where the busiest relay passed on four times its usual number.
+That grows with the fleet, and is our best guess for the 796 ms. But the healthy pairs' p99 at 343 only went from 45 to 76 ms, so we could not judge a cure here, and built none.
+Holding back a lane's new data after three timeouts changed little, since such lanes have little in flight and send it all again. A way through such a link cannot simply be dropped, since it may be the only one, and messages would then time out.
 
 ## Slow relays
 

@@ -150,7 +150,7 @@ It did not run in turn with anything, so the gain of each is known only from the
 | `239121f` | 246, 414, 1,322 | 248, 263, 418 | 4.8, 3.6, 4.0 | 302, 405, 405 | 0.9, 0.9, 0.9 |
 | `cb70242` | 161, 185, 123 | 307, 211, 250 | 4.0, 3.2, 3.6 | 74, 52, 59 | 0.9, 1.4, 1.4 |
 
-No receiver fell seconds behind, though one machine lost up to 0.9 of its two cores. Rows were staler in two runs, and the last reader of a lost worker once took 3.1 s. Neither was examined.
+No receiver fell seconds behind, though one machine lost up to 0.9 of its two cores. Rows were staler in two runs, and the last reader of a lost worker once took 3.1 s. The simulator has since shown [two causes of each](knowledge-at-a-return.md#late-last-readers).
 
 Its calm run had a p99 of 90 ms and 27 µs a message, where `2c5ecee` had 50 and 20. So we ran `1a98986` and `8bc9c41` in turn on one saturated host, with 1,536 workers on 48 agents. The agent took 48, 55 and 56 µs before, and 50, 55 and 52 after.
 The p99 was 226, 115 and 66 ms against 405, 84 and 136, and followed the time that the host withheld. That points to slower hosts, but does not rule out a cost that only 4,000 workers show.
