@@ -260,16 +260,18 @@ TEST_F(RowsAmidRestarts, LandmarksGoOn) {
 
 class RowsOfAStarvedMachine : public Rows {
  protected:
-  // Its budget then holds as many rows as the usual one does at 4,000 workers.
+  // Its budget then holds about as many rows as the usual one does of whole ones at 4,000 workers.
   RowsOfAStarvedMachine() { rig.computers[0].tuning.answers.pull_bytes_per_second /= 14; }
 };
 
 TEST_F(RowsOfAStarvedMachine, AreStillPulled) {
-  for (WorkerId id = 0; id < kWorkers; id += kMachines) asked.push_back(id);
+  asked = everyone();
+  std::vector<WorkerId> own;
+  for (WorkerId id = 0; id < kWorkers; id += kMachines) own.push_back(id);
   talk(0, kWorkers, 6);
   rig.starve(rig.computers[0], 60);
   stalest(5 * kSecond, {});
-  EXPECT_LT(stalest(3 * kSecond, asked), 1500 * kMillisecond);
+  EXPECT_LT(stalest(6 * kSecond, own), kSecond);
 }
 
 class RowsInLittleMemory : public Rows {
