@@ -87,4 +87,5 @@ At 100 messages a second, landmarks serve so few rows that thousands are due at 
 
 - The scans of waiting channels, above. Over the whole first second they are about 5% of the agent's time, with 48 machines of 48 workers: reviews 3, resets 1 and the status 1. None seemed worth a second list to keep true.
 - At the return rows are up to 1.2 s old, and at the loss 1.3 with starved machines. A second source of landmarks that always stands by would help the second.
+- Where few rows are asked about, each is pulled five times a second. That can still exceed a starved machine's budget, and chance then decides which it answers.
 - The few fetches that failed on real machines were not reproduced. A random third has all three copies of one version in 27.
