@@ -76,16 +76,16 @@ The same runs had rows 1.4 s stale. A row that is asked about is pulled at an ag
 
 | Cause | Change | Options | Before, s | After |
 |---|---|---|---|---|
-| The oldest rows are pulled first, and those are the dead machines'. Their asks took all 64 places, and kept them for a second | Three quarters of the places are only for machines heard since the last tick | `--rate 100`, at the loss | 1.6 | 1.1 |
-| | | `--rate 300 --loss-spread 0.1` | 1.2 | 0.9 |
-| A starved machine paid 128 times for each answer, and so gave 16 a second for its 32 workers | It pays 8 times, as for a landmark | `--rate 100 --stalled-percent 60`, from 2 s after the loss | 2.2 | 1.1 |
+| The oldest rows are pulled first, and those are the dead machines'. Their asks took all 64 places, and kept them for a second | Three quarters of the places are only for machines whose bulletin has come since the last tick | `--rate 100`, at the loss | 1.6 | 1.2 |
+| | | `--rate 300 --loss-spread 0.1` | 1.2 | 1.0 |
+| A starved machine paid 128 times for each answer, and so gave 16 a second for its 32 workers | It pays 8 times, as for a landmark | `--rate 100 --stalled-percent 60`, from 2 s after the loss | 2.2 | 1.2 |
 
-At first only a bulletin counted as being heard. But the whole fleet's come in the same tick, so few pulls were made in the other three: the first figure was 1.2, and the second 1.0. Now any segment counts too.
+The whole fleet's bulletins come in the same tick, so few pulls are made in the other three. A trial that counted any segment as well gave 1.1, 0.9 and 1.1.
 At 100 messages a second, landmarks serve so few rows that thousands are due at once, and 64 a tick do not keep up. There rows reach 1.0 to 1.2 s with no fault in force, before and after.
 
 ## Still open
 
 - The scans of waiting channels, above. Over the whole first second they are about 5% of the agent's time, with 48 machines of 48 workers: reviews 3, resets 1 and the status 1. None seemed worth a second list to keep true.
-- At the return rows are up to 1.2 s old, and at the loss 1.3 with starved machines. A second source of landmarks that always stands by would help the second.
+- At the return rows are up to 1.2 s old, and at the loss 1.4 with starved machines. A second source of landmarks that always stands by would help the second.
 - Where few rows are asked about, each is pulled five times a second. That can still exceed a starved machine's budget, and chance then decides which it answers.
 - The few fetches that failed on real machines were not reproduced. A random third has all three copies of one version in 27.
