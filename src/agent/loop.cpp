@@ -13,7 +13,8 @@
 namespace hearsay::agent {
 namespace {
 
-enum Token : std::uint8_t { kBellToken, kQueueToken };
+enum Token : std::uint8_t { kBellToken, kQueueToken, kAlarmToken };
+static_assert(kAlarmToken < Connections::kFirstToken);
 
 constexpr Time kListenRetry = 2 * kSecond;
 constexpr Time kReloadRetry = 2 * kSecond;
@@ -53,6 +54,7 @@ struct Loop::Parts {
   MachineFolders folders;
   os::Poller everything;
   os::Poller without_links;
+  os::Alarm alarm;
 };
 
 Result<std::unique_ptr<Loop>> Loop::start(const AgentOptions& options,
@@ -71,6 +73,11 @@ Result<std::unique_ptr<Loop>> Loop::start(const AgentOptions& options,
   if (!everything) return fail(everything.error());
   auto without_links = make_poller(folders->bell, *queue);
   if (!without_links) return fail(without_links.error());
+  auto alarm = os::Alarm::make();
+  if (!alarm) return fail(alarm.error());
+  // Edge-triggered, so that it need never be read.
+  if (const auto added = everything->add(alarm->fd(), EPOLLIN | EPOLLET, kAlarmToken); !added)
+    return fail(added.error());
 
   Parts parts{std::move(*loaded),
               machine,
@@ -78,7 +85,8 @@ Result<std::unique_ptr<Loop>> Loop::start(const AgentOptions& options,
               std::move(*tls),
               std::move(*folders),
               std::move(*everything),
-              std::move(*without_links)};
+              std::move(*without_links),
+              std::move(*alarm)};
   std::unique_ptr<Loop> loop(new Loop(parts, options, queue));
   if (const auto opened = loop->listen_and_start(parts); !opened) return fail(opened.error());
   return loop;
@@ -89,6 +97,7 @@ Loop::Loop(Parts& parts, const AgentOptions& options, const std::shared_ptr<Loop
       queue_(queue),
       everything_(std::move(parts.everything)),
       without_links_(std::move(parts.without_links)),
+      alarm_(std::move(parts.alarm)),
       machine_(parts.machine),
       log_(options.log, 20),
       resolver_(queue),
@@ -171,7 +180,11 @@ Result<std::span<epoll_event>> Loop::await_events(const Wait& wait) {
     if (auto ready = everything_.wait(events_, 0); !ready || !ready->empty()) return ready;
     sched_yield();
   }
-  return everything_.wait(events_, until - now);
+  if (now >= until) return everything_.wait(events_, 0);
+  // A timeout would set the core's timer at each sleep and again at each wake-up, which is dear in
+  // a virtual machine. The alarm stays set, at the price of a needless turn if `until` moves later.
+  if (until < alarm_at_) alarm_.set(alarm_at_ = until);
+  return everything_.wait(events_, kEndOfTime);
 }
 
 Result<> Loop::take_input(const Wait& wait) {
@@ -183,6 +196,8 @@ Result<> Loop::take_input(const Wait& wait) {
       folders_.bell.silence();
     } else if (event.data.u64 == kQueueToken) {
       queue_->run();
+    } else if (event.data.u64 == kAlarmToken) {
+      alarm_at_ = kEndOfTime;
     } else {
       connections.handle(event);
     }

@@ -36,6 +36,7 @@ class Loop final : public FileEvents {
   const std::shared_ptr<LoopQueue> queue_;
   const os::Poller everything_;
   const os::Poller without_links_;
+  const os::Alarm alarm_;
   MachineEntry machine_;
   Log log_;
   Resolver resolver_;
@@ -45,6 +46,7 @@ class Loop final : public FileEvents {
   std::optional<FileWatcher> file_watcher_;
 
   std::array<epoll_event, 256> events_{};
+  Time alarm_at_ = kEndOfTime;  // Until its event is taken.
   Time move_listener_at_ = kEndOfTime;
   Time reload_at_ = kEndOfTime;
   Time sampled_at_ = 0;

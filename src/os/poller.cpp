@@ -27,8 +27,8 @@ void Poller::remove(int fd) const { epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, n
 
 Result<std::span<epoll_event>> Poller::wait(std::span<epoll_event> events, Time timeout) const {
   const timespec limit = to_timespec(std::max<Time>(timeout, 0));
-  const int count =
-      epoll_pwait2(epoll_.get(), events.data(), static_cast<int>(events.size()), &limit, nullptr);
+  const int count = epoll_pwait2(epoll_.get(), events.data(), static_cast<int>(events.size()),
+                                 timeout == kEndOfTime ? nullptr : &limit, nullptr);
   if (count < 0 && errno != EINTR) return refused("call", "epoll_pwait2, which needs Linux 5.11");
   return events.first(static_cast<std::size_t>(std::max(count, 0)));
 }

@@ -8,7 +8,7 @@
 
 namespace hearsay::os {
 
-// A level-triggered epoll set.
+// An epoll set, level-triggered unless `events` says otherwise.
 class Poller {
  public:
   static Result<Poller> make();
@@ -19,7 +19,8 @@ class Poller {
   // Call it before closing `fd`: epoll keeps reporting a closed descriptor while a child that has
   // yet to exec holds a duplicate.
   void remove(int fd) const;
-  // Fills the start of `events`, and returns that part. A signal may end the wait early.
+  // Fills the start of `events`, and returns that part. A signal may end the wait early. A
+  // timeout of `kEndOfTime` sets no timer.
   Result<std::span<epoll_event>> wait(std::span<epoll_event> events, Time timeout) const;
 
  private:

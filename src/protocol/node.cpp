@@ -37,7 +37,11 @@ class RunningNode final : public Node, NetworkUser {
   void on_bytes(LinkId link, Bytes bytes, Time now) override {
     advance(now);
     network_.pacer.note_received(bytes.size());
-    if (!context_.failure) network_.links.on_bytes(link, bytes);
+    if (context_.failure) return;
+    network_.links.on_bytes(link, bytes);
+    // With cores to spare a woken worker takes another, so it need not wait for the other links, or
+    // for the next turn's frames.
+    if (context_.policy.has_spare_cpu && !network_.pacer.batching()) hand_over();
   }
   void on_closed(LinkId link, Time now) override {
     advance(now);
@@ -277,8 +281,6 @@ Wait RunningNode::turn(Time now) {
   if (context_.failure) return {now + kTick, true};
   if (const auto range = network_.reservation.take_range()) take_up(*range);
   network_.update();
-  // With cores to spare a woken worker takes another, so it need not wait for this turn's frames.
-  if (context_.policy.has_spare_cpu && !network_.pacer.batching()) hand_over();
   if (!network_.pacer.is_between_slots() || !context_.ready() || exchange_.is_refilling()) {
     const bool ticks = context_.now >= next_tick_;
     if (context_.ready()) network_.pacer.note_demand(exchange_.poll(ticks));
