@@ -28,7 +28,9 @@ SeatedWorker::~SeatedWorker() {
 std::vector<Outcome> SeatedWorker::outcomes() {
   if (origin_.forked()) return {};
   const Call call(*this);
-  return endpoint_.ledger().outcomes(os::thread_id());
+  std::vector<Outcome> found = endpoint_.ledger().outcomes(os::thread_id());
+  if (found.empty() && stage_ != Stage::closed) endpoint_.note_awaiting();
+  return found;
 }
 
 bool SeatedWorker::earlier_outcomes_lost() const {
@@ -46,7 +48,11 @@ void SeatedWorker::stop_receiving() {
 
 Result<> SeatedWorker::flush(Call& call, Ledger::Target target, Deadline deadline) {
   Ledger& ledger = endpoint_.ledger();
-  auto waited = wait_for(call, kOutcomes, deadline, [&] { return ledger.reached(target); });
+  auto waited = wait_for(call, kOutcomes, deadline, [&] {
+    const bool is_reached = ledger.reached(target);
+    if (!is_reached) endpoint_.note_awaiting();
+    return is_reached;
+  });
   if (!waited && waited.error().code != Errc::timed_out) return waited;
   ledger.drop_reached_targets();
   return ledger.verdict(target);

@@ -152,6 +152,14 @@ void Endpoint::count_refusal() {
   mailbox_.header->refusals.store(++stats_.refused, std::memory_order_relaxed);
 }
 
+// Once for each send at most, so that an idle worker which keeps looking costs the fleet nothing.
+void Endpoint::note_awaiting() {
+  std::atomic<std::uint8_t>& awaits = mailbox_.header->awaits_outcomes;
+  if (std::exchange(sent_when_awaiting_, stats_.sent) == stats_.sent || awaits.load() != 0) return;
+  awaits.store(1);
+  ring_reasons_ |= kRingForSends;
+}
+
 bool Endpoint::try_send_to_all(std::span<const WorkerId> peers, Bytes payload, Time now,
                                Time expires_at, std::span<Result<MessageId>> results) {
   show_life(now);
@@ -190,6 +198,7 @@ bool Endpoint::try_send_to_all(std::span<const WorkerId> peers, Bytes payload, T
   if (!(copy > 1 ? buffer_.make_room_for_copy(peer, payload.size(), channels_)
                  : buffer_.make_room(peer, payload.size(), channels_, spare))) {
     refused_at_ = buffer_.releases_seen();
+    note_awaiting();
     return fail(Errc::no_room);
   }
   refused_at_.reset();
@@ -412,6 +421,7 @@ unsigned Endpoint::ready(unsigned interest) {
     found |= kRoom;
   }
   if ((interest & kFlush) != 0 && ledger_.has_reached_target()) found |= kFlush;
+  if ((interest & ~found & kOutcomes) != 0) note_awaiting();
   return found;
 }
 

@@ -84,6 +84,8 @@ class Endpoint final : public Asker {
 
   // Outcomes and flushing.
   Ledger& ledger() { return ledger_; }
+  // The program has looked for an outcome or for room in vain, so statuses should not be put off.
+  void note_awaiting();
 
   // The last payload, until the next receive or `finish_message` ends its life.
   [[nodiscard]] std::optional<Bytes> payload_in_hand() const;
@@ -144,6 +146,7 @@ class Endpoint final : public Asker {
   std::optional<std::uint64_t> fleet_digest_;
   std::size_t channels_ = view_.column_count();  // That there may be, as of that digest.
   std::uint32_t ring_reasons_ = 0;
+  std::uint64_t sent_when_awaiting_ = 0;
   // The agent's count of releases when a send last found no room.
   std::optional<std::uint64_t> refused_at_;
 

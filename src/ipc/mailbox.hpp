@@ -147,7 +147,8 @@ struct MailboxHeader {
   std::atomic<Time> spins_until;  // The worker spins for replies, and asks the agent to as well.
   alignas(64) std::atomic<std::uint64_t> submitted;  // The tail of the submission ring.
   Latch<Stamp> stamp;
-  std::atomic<std::uint8_t> wants_names;              // Whether any bit of `news_subjects` is set.
+  std::atomic<std::uint8_t> wants_names;      // Whether any bit of `news_subjects` is set.
+  std::atomic<std::uint8_t> awaits_outcomes;  // The agent clears it when it tells other machines.
   alignas(64) std::atomic<std::uint64_t> inbox_head;  // The inbox is free up to here.
   std::atomic<std::uint64_t> letters_taken;
   // Both, by compare-and-swap. The worker moves it past a letter to take that letter, and then

@@ -120,6 +120,25 @@ void Exchange::take_interests() {
   }
 }
 
+bool Exchange::owes_word_of_awaiting() const {
+  return context_.topology.dimensions() == 1 &&
+         context_.now - told_of_awaiting_at_ >= StatusDelay::kAwaitingGap &&
+         std::ranges::any_of(residents, [](const auto& one) {
+           return one->mailbox.header->awaits_outcomes.load() != 0;
+         });
+}
+
+// If the word is lost with its link, outcomes only come a little later.
+void Exchange::tell_of_awaiting() {
+  told_of_awaiting_at_ = context_.now;
+  for (const auto& resident : residents) resident->mailbox.header->awaits_outcomes.store(0);
+  for (Link* link : network_.links.neighbours()) {
+    if (!link->answers()) continue;
+    put_record(link->control, Record::awaiting, [] {});
+    link->send_by(context_.now);
+  }
+}
+
 std::uint64_t Exchange::poll(bool look_for_deaths) {
   follow_gap();
   std::uint64_t submitted = 0;
@@ -138,6 +157,7 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
     submitted += taken;
     inbound.poll(*resident);
   }
+  if (owes_word_of_awaiting()) tell_of_awaiting();
   wait_meter_.poll(look_for_deaths);
   return submitted;
 }
@@ -239,10 +259,11 @@ bool Exchange::listen(std::uint32_t reasons) {
     resident->mailbox.header->agent_waits_for.store(reasons, std::memory_order_relaxed);
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  return !state.is_behind() && std::ranges::none_of(residents, [&](const auto& one) {
-    return one->outbox.untaken() != 0 || one->life_changed() ||
-           ((reasons & kRingForRest) != 0 && one->mailbox.header->heard.any());
-  });
+  return !state.is_behind() && !owes_word_of_awaiting() &&
+         std::ranges::none_of(residents, [&](const auto& one) {
+           return one->outbox.untaken() != 0 || one->life_changed() ||
+                  ((reasons & kRingForRest) != 0 && one->mailbox.header->heard.any());
+         });
 }
 
 bool Exchange::fill_messages(Session& session) {

@@ -75,6 +75,8 @@ class Exchange final : SessionUser {
   void expect_record(MachineId machine, Record type, Reader in) override;
   bool fill_messages(Session& session);
   void follow_gap();
+  [[nodiscard]] bool owes_word_of_awaiting() const;
+  void tell_of_awaiting();
   void take_interests();
   void report_life(Resident& resident);
 
@@ -84,6 +86,7 @@ class Exchange final : SessionUser {
   WaitMeter wait_meter_{context_, residents, network_.routes, clocks};
   std::uint64_t roster_version_ = 0;
   Time reviewed_at_ = 0;
+  Time told_of_awaiting_at_ = kLongAgo;
   Time ticks_ = 0;
   Time awake_since_ = kLongAgo;
 };

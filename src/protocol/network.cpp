@@ -114,6 +114,8 @@ void Network::on_record(Link& link, Record type, Reader& in) {
       return bases.on_base(link, in);
     case Record::subscription:
       return user_.on_subscription(link, in);
+    case Record::awaiting:
+      return user_.on_awaiting(link);
     case Record::link_state:
       return on_link_state(link, in);
     default:  // A later version's.

@@ -20,6 +20,8 @@ class NetworkUser {
   virtual void on_bulletin(Link& link, Reader& in) = 0;
   virtual void on_row_report(Link& link, Reader& in) = 0;
   virtual void on_subscription(Link& link, Reader& in) = 0;
+  // A worker of that neighbour waits for outcomes.
+  virtual void on_awaiting(const Link& link) = 0;
   // Another agent than before now runs that machine.
   virtual void on_restart(MachineId machine) = 0;
   // The link to this neighbour has closed, and what went through it lately may be lost.

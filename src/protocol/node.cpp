@@ -98,6 +98,7 @@ class RunningNode final : public Node, NetworkUser {
   void on_subscription(Link& link, Reader& in) override {
     exchange_.gossip.on_subscription(link, in);
   }
+  void on_awaiting(const Link& link) override { exchange_.inbound.on_awaiting(link.peer); }
   void on_restart(MachineId machine) override {
     exchange_.roster.end_earlier_boots(
         {.machine_heard_at = heard_at(machine),

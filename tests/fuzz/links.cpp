@@ -13,7 +13,7 @@ constexpr std::array kLinkRecords{Record::hello,       Record::names,        Rec
                                   Record::link_state,  Record::subscription, Record::bulletin,
                                   Record::machine_row, Record::segment,      Record::floors,
                                   Record::reserve,     Record::verdict,      Record::row_report,
-                                  Record::slice,       Record::base};
+                                  Record::slice,       Record::base,         Record::awaiting};
 
 class Editor {
  public:

@@ -1,4 +1,4 @@
-// How soon a sender hears what became of its messages, in a fleet that is large enough for relays.
+// How soon a sender hears what became of its messages.
 #include <gtest/gtest.h>
 
 #include "sim/world/agent_process.hpp"
@@ -46,6 +46,52 @@ TEST_F(Statuses, WaitForCompanyOnAMachineThatHearsFromMany) {
     rig.run_for(10 * kMillisecond);
   }
   EXPECT_GT(wait_for_outcome(), 10 * kMillisecond);
+}
+
+// Workers 2 to 12 keep the second of two machines hearing on many channels.
+class StatusesWithoutRelays : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(2 * kSecond);
+    keep_busy(kSecond / 2);
+  }
+
+  void keep_busy(Time span) {
+    for (; span > 0; span -= 10 * kMillisecond) {
+      for (WorkerId sender = 2; sender <= 12; sender += 2) ASSERT_TRUE(rig.send(sender, 1, {}));
+      rig.run_for(10 * kMillisecond);
+      while (rig.receive(1)) {
+      }
+    }
+  }
+
+  // Worker 0 sends, and starts to wait only once its message has been confirmed.
+  Time wait_for_outcome(bool says_so) {
+    rig.run_for(kSecond / 100);
+    EXPECT_TRUE(rig.send(0, 3, {}));
+    EXPECT_TRUE(rig.run_until([&] { return rig.receive(3).has_value(); }, kSecond, kStride));
+    EXPECT_FALSE(rig.receive(3));
+    if (says_so) rig.endpoint(0).note_awaiting();
+    if (rig.endpoint(0).take_ring()) rig.computer_of(0).wake_agent();
+    const Time start = rig.computer_of(0).now();
+    const auto settled = [&] { return !rig.endpoint(0).ledger().outcomes().empty(); };
+    EXPECT_TRUE(rig.run_until(settled, kSecond, kStride));
+    return rig.computer_of(0).now() - start;
+  }
+
+  static constexpr Time kStride = 100 * kMicrosecond;
+  Rig rig{make_fleet(2, 14)};
+};
+
+TEST_F(StatusesWithoutRelays, WaitForCompanyOnlyWhileNoSenderWaits) {
+  EXPECT_GT(wait_for_outcome(false), 5 * kMillisecond);
+  for (int round = 0; round < 8; ++round) {
+    keep_busy(200 * kMillisecond);
+    EXPECT_LT(wait_for_outcome(true), 3 * kMillisecond);
+  }
+  keep_busy(2 * kSecond);
+  EXPECT_GT(wait_for_outcome(false), 5 * kMillisecond);
 }
 
 // All of them are in one tally.

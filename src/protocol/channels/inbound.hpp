@@ -24,6 +24,8 @@ class Inbound {
   void on_run(Session& session, Lane& lane, Reader& in);
   void on_asks(Session& session, Reader& in);
   void on_nominations(Reader& in);
+  // A worker of that machine waits for outcomes.
+  void on_awaiting(MachineId machine);
   // Returns whether statuses were left for lack of room.
   bool fill(Session& session);
   void on_reset(MachineId machine);
@@ -59,7 +61,7 @@ class Inbound {
   void expect(ChannelName name);
   void load_expected();
   [[nodiscard]] Time delay_for(MachineId machine) const {
-    return machine == context_.self ? 0 : status_delay.get();
+    return machine == context_.self ? 0 : status_delay.get(context_.now);
   }
   void list_tallied(ArrivedRun run, MachineId machine, Reader& in);
   void on_tallied_run(const RunHeader& run, const Row* row, Session& session, Reader& in);

@@ -26,6 +26,17 @@ void Inbound::list_tallied(ArrivedRun run, MachineId machine, Reader& in) {
   sessions_.wake_for_channels(machine, context_.now + delay_for(machine));
 }
 
+// The wait may have begun after the message arrived, so what is already owed is hurried too.
+void Inbound::on_awaiting(MachineId machine) {
+  status_delay.note_awaited(context_.now);
+  const Time delay = delay_for(machine);
+  Owed& owed = entry_for(owed_, machine);
+  for (ArrivedRun& run : owed.tallied)
+    run.set_due(context_.now + std::min(delay, run.due_in(context_.now)));
+  if (!owed.tallied.empty() || !owed.statuses.empty())
+    sessions_.wake_for_channels(machine, context_.now + delay);
+}
+
 void Inbound::on_tallied_run(const RunHeader& run, const Row* row, Session& session, Reader& in) {
   ArrivedRun arrived{.name = run.name};
   const Binding binding = run.binding;
