@@ -177,6 +177,44 @@ Statuses and looks at readers that wait as in a grid, once a machine hears on mo
 At 500 a second the p99 stayed (0.51 and 0.52), and the CPU fell from 141 to 122. That is one run each. It is still left out, since five workers that each send and `flush` would then wait over ten times as long.
 A sender that could say that it waits would remove that price.
 
+### What the slowest messages wait for
+
+A trace of the scheduler, at 100 a second. Both systems wake four threads on a message's way: the sender, two in between, and the receiver. The rest is off that path.
+
+| | Hearsay then | With lazy statuses | ZeroMQ |
+|---|---|---|---|
+| Runs of an agent or I/O thread, for each message | 3.0 | 2.1 | 2.7 |
+| Such a run, p50 and p99 in µs | 57, 241 | 58, 218 | 37, 105 |
+| A receiver woken onto a busy core waits, p99 in µs | 231 | 221 | 115 |
+
+This kernel keeps nearly all the work on six or seven of 32 cores, so a woken thread often waits behind an agent, whose runs are longer. Ticks hold a quarter of the slowest 1%, but without those
+messages the p99 is only 4% lower. The file watcher and the workers' chores hold no more than twice their share. Messages with no other within 0.2 ms have a p99 of 414 µs against ZeroMQ's 353, and those with two have 501 against 398.
+
+Three changes were kept. A worker now marks in its mailbox that it has looked in vain for an outcome or for room, and its agent tells its neighbours, at most twice a second. So statuses can wait for company otherwise.
+Below are medians of six runs of 5 s with the trained build, four at a time on 8 cores each. The same build twice differed by 3%, so only the sum is clear of the noise.
+
+| | p50, ms | p99 | CPU a message, µs |
+|---|---|---|---|
+| **All three**, twice | 0.237, 0.229 | 0.491, 0.475 | 189, 180 |
+| Without lazy statuses | 0.239 | 0.514 | 216 |
+| Without the alarm that stays set, in place of a timeout on each sleep | 0.247 | 0.509 | 201 |
+| Without waking receivers after each read | 0.243 | 0.504 | 196 |
+| With none | 0.247 | 0.518 | 228 |
+| ZeroMQ | 0.233 | 0.378 | 156 |
+
+On all 32 cores the p99 went from 1.28, 1.32 and 1.34 times ZeroMQ's to a median of 1.27 in seven runs, so **the target is still missed**. At 500 and 2,000 a second the p99 did not move, and the CPU fell by 10% and 1%.
+With 128 workers on 16 agents nothing changed at 2,000 (1.9 to 2.7 ms, against 1.8 to 2.8), and at 100 the p99 went from 0.87–0.90 to 0.80–0.89. A stream ran at 4.0 to 7.5 million a second, against 4.9 to 7.5, in ten runs each.
+
+| Tried, and left out | Result |
+|---|---|
+| Slices of 0.1 ms, no raised priority, or a yield after waking a worker | No clear gain |
+| Ticks at different times on each machine | 0.49 to 0.58 ms, against 0.45 to 0.52. Nothing with 16 agents either |
+| Each agent pinned to a core | 0.41 to 0.48, against 0.50 to 0.52, and nothing on 8 cores. Placement is the operator's |
+| An edge-triggered bell that is seldom read | Saves 1.5 µs, but a full FIFO would lose rings |
+| No look at readers until the next tick | 5% less CPU and the same p99. A spilled queue would refill only at ticks |
+| No rows ahead of messages | About 5%, for staler rows |
+| Bulletins that wait up to 10 ms for a message's frame | Nothing with 4 agents, but 0.74 to 0.77 against 0.88 to 0.90 with 16. Its cost to `freshest` is not measured, and it is the next thing to try |
+
 ## The longer slack on a large host
 
 128 workers on 16 agents and 32 cores had a p99 of 5.9 to 13.9 ms, against 0.2.0's 1.2 to 3.7, and we suspected the slack of two slots. **That was mostly wrong.** The p99 follows what the hypervisor takes:
