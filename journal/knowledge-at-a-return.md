@@ -80,7 +80,7 @@ The same runs had rows 1.4 s stale. A row that is asked about is pulled at an ag
 | | | `--rate 300 --loss-spread 0.1` | 1.2 | 1.0 |
 | A starved machine paid 128 times for each answer, and so gave 16 a second for its 32 workers | It pays 8 times, as for a landmark | `--rate 100 --stalled-percent 60`, from 2 s after the loss | 2.2 | 1.2 |
 
-The whole fleet's bulletins come in the same tick, so few pulls are made in the other three. A trial that counted any segment as well gave 1.1, 0.9 and 1.1.
+The whole fleet's bulletins come in the same tick, so few pulls were made in the other three. Any segment from a machine now counts as well, which by itself took those three figures to 1.1, 0.9 and 1.1.
 At 100 messages a second, landmarks serve so few rows that thousands are due at once, and 64 a tick do not keep up. There rows reach 1.0 to 1.2 s with no fault in force, before and after.
 
 ## Still open

@@ -27,7 +27,7 @@ Exchange::Exchange(Context& context, Network& network)
       reports(context, matrix, subscriptions, clocks),
       piggyback(context, residents, matrix),
       reporter(context, residents, reports),
-      pulls(context, roster, matrix, repairs, reports, reporter),
+      pulls(context, roster, sessions, matrix, repairs, reports, reporter),
       state(context, network.routes, network.reservation.floors(), residents, roster, sessions,
             requests, repairs),
       gossip(context, network.links, subscriptions, roster),

@@ -12,10 +12,11 @@ Budget pull_budget(const AnswerTuning& tuning) {
 
 }  // namespace
 
-RowPulls::RowPulls(Context& context, const Roster& roster, Matrix& matrix, Repairs& repairs,
-                   RowReports& reports, Reporter& reporter)
+RowPulls::RowPulls(Context& context, const Roster& roster, const Sessions& sessions, Matrix& matrix,
+                   Repairs& repairs, RowReports& reports, Reporter& reporter)
     : context_(context),
       roster_(roster),
+      sessions_(sessions),
       matrix_(matrix),
       repairs_(repairs),
       reports_(reports),
@@ -77,16 +78,16 @@ bool RowPulls::has_ample_room() const {
   return repairs_.room(Topic::row) > context_.tuning.answers.most_open_asks * 3 / 4;
 }
 
-void RowPulls::note_bulletins() {
+void RowPulls::note_who_is_heard() {
   for (const MachineEntry& machine : context_.fleet.machines) {
-    const Time heard_at = roster_.heard_at(machine.id);
+    const Time heard_at = std::max(roster_.heard_at(machine.id), sessions_.heard_at(machine.id));
     just_heard_[machine.id] = std::exchange(entry_for(heard_at_, machine.id), heard_at) != heard_at;
   }
 }
 
 void RowPulls::pull_those_asked_about() {
   if (interests_.empty()) return;
-  note_bulletins();
+  note_who_is_heard();
   const AnswerTuning& tuning = context_.tuning.answers;
   const Time age = std::clamp(std::ssize(interests_) * kPullAgeForEachRow, tuning.least_pull_age,
                               tuning.most_pull_age);
@@ -114,7 +115,7 @@ void RowPulls::pull_those_asked_about() {
     const WorkerId worker = due_.back().second;
     due_.pop_back();
     // The oldest rows are those of machines that have just died, and an ask keeps its place until
-    // it times out. So most places are only for machines whose bulletin has just come.
+    // it times out. So most places are only for machines that have just been heard.
     if (!just_heard_[roster_.machine_of(worker)] && !has_ample_room()) continue;
     --turns;
     interests_[worker].pulled_at = context_.now;

@@ -11,8 +11,8 @@ namespace hearsay {
 
 class RowPulls final : Repairable {
  public:
-  RowPulls(Context& context, const Roster& roster, Matrix& matrix, Repairs& repairs,
-           RowReports& reports, Reporter& reporter);
+  RowPulls(Context& context, const Roster& roster, const Sessions& sessions, Matrix& matrix,
+           Repairs& repairs, RowReports& reports, Reporter& reporter);
 
   void note_interest(WorkerId worker);
   void tick();
@@ -27,12 +27,13 @@ class RowPulls final : Repairable {
   void take_repair(const Source& source, const Ask& ask, Lane& lane, Reader& in) override;
   void pull(WorkerId worker);
   [[nodiscard]] bool has_ample_room() const;
-  void note_bulletins();
+  void note_who_is_heard();
   void pull_those_asked_about();
   void pull_those_missed();
 
   Context& context_;
   const Roster& roster_;
+  const Sessions& sessions_;
   Matrix& matrix_;
   Repairs& repairs_;
   RowReports& reports_;

@@ -298,6 +298,7 @@ void Sessions::on_segment(Reader in) {
     return set_timer(session);
   }
   peers_[machine].unanswered_since = 0;
+  peers_[machine].heard_at = context_.now;
   const std::size_t before = lane.kept();
   lane.on_ack(segment.ack, context_.now, timing_);
   if (segment.ack.echo && segment.ack.echo->met_queue) extra_links_.note_congestion();

@@ -70,6 +70,10 @@ class Sessions {
                ? std::max(peers_[machine].unanswered_since, excused_at(machine))
                : 0;
   }
+  // When a segment last came from the machine, or 0.
+  [[nodiscard]] Time heard_at(MachineId machine) const {
+    return machine < peers_.size() ? peers_[machine].heard_at : 0;
+  }
 
  private:
   struct Peer {
@@ -78,6 +82,7 @@ class Sessions {
     std::uint64_t send_tag = 0;    // Hashes of the two identities.
     std::uint64_t receive_tag = 0;
     Time unanswered_since = 0;
+    Time heard_at = 0;
     bool only_channels = false;  // Nothing else has asked for `fill` since the last.
   };
   struct Due {
