@@ -351,3 +351,5 @@ Before that limit, no outcome in 9,736 plain seeds was over a second late, and t
 
 **Open.** Four of 500 scarce seeds of three machines with only `flood` and `stop_reading` failed `missed state flag`. In the three that we traced, all of a worker's receivers were full, and each planted reset of a session sent a refused message again.
 Its agent rightly waits for each such flight. The check sees one flight that never ends, and allows it 2 s. A channel could remember across a reset that it has no room.
+
+On `4a29344`, 1 of 38,377 plain seeds from 40,400,001 failed, and none of 3,737 scarce ones. In 40437411 a machine was `unreliable` for 0.38 s, just after the start of a grid of 33 with links of 9 ms. It is not traced.
