@@ -346,8 +346,8 @@ On `039aa02`, 5 of 74,520 failed. Sweeps from 40,000,001 ran as the fixes came, 
 | `lost state`, 32011685 | The simulated operator read an agent's figures before it had taken up the file. `--safe-to-stop` has no such hole: it reads the figures and the list of machines from one record | The operator reads that record |
 | `lost state`, 32035106 | Every disk that knew of a hand-over was rolled back or lost, and the operator did not read the agents' advice | It writes a machine off when an agent logs that, and never otherwise. The last snapshot waits for that advice until 8 s after the heal. Advice about a machine that was safe to stop fails the run, unless all the disks that had to know were lost |
 
-**A cap on the deadline for outcomes.** A backlog now earns at most 20 s. A flood waits while 25 lanes' worth is unaccepted between two machines, which is what earns 20 s at the longest round trip. So lanes of 6,000 bytes stay.
-Before that limit, no outcome in 9,736 plain seeds was over a second late, and the latest in 1,405 scarce ones with floods was 4 s late.
+**A cap on the deadline for outcomes.** A backlog now earns at most 40 s, where the longest that we ever traced needed 27. No outcome in 9,736 plain seeds was over a second late, and the latest in 1,405 scarce ones with floods was 4 s late.
+A cap of 20 s, with floods that waited while 25 lanes' worth was unaccepted, was built in `e21545b` and taken back. It made the workload lighter: with a small lane, a sender's buffer might never fill.
 
 **Open.** Four of 500 scarce seeds of three machines with only `flood` and `stop_reading` failed `missed state flag`. In the three that we traced, all of a worker's receivers were full, and each planted reset of a session sent a refused message again.
 Its agent rightly waits for each such flight. The check sees one flight that never ends, and allows it 2 s. A channel could remember across a reset that it has no room.

@@ -34,7 +34,7 @@ struct SentMessage {
 };
 
 // However large its backlog, an outcome may come no later than this after its usual deadline.
-inline constexpr Time kLongestDrain = 20 * kSecond;
+inline constexpr Time kLongestDrain = 40 * kSecond;
 
 class Messages {
  public:
@@ -69,9 +69,6 @@ class Messages {
   // The same, but it leaves out one that is `late` by less than its receiver's machine has needed
   // for its backlog since `quiet_at`.
   [[nodiscard]] Complaint overdue(const Fleet& fleet, Time quiet_at, Time late);
-  // Whether what waits to go from the sender's machine to the peer's would take all of
-  // `kLongestDrain`, at half of what a lane or ring carries in the longest round trips.
-  [[nodiscard]] bool is_backlog_full(const Lifetime& sender, WorkerId peer);
 
  private:
   struct Channel {

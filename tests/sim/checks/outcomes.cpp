@@ -1,6 +1,4 @@
 // What senders are told.
-#include <ranges>
-
 #include "sim/checks/messages.hpp"
 #include "sim/planted/planted.hpp"
 
@@ -165,28 +163,6 @@ std::map<MachineId, Time> Messages::backlog_times(Time since) {
     }
   }
   return times;
-}
-
-bool Messages::is_backlog_full(const Lifetime& sender, WorkerId peer) {
-  const Lifetime* reader = lives_.current(peer);
-  if (reader == nullptr || reader->computer == sender.computer) return false;
-  const auto is_on = [&](WorkerId worker, const Lifetime& other) {
-    return lives_.current(worker) != nullptr && lives_.current(worker)->computer == other.computer;
-  };
-  std::size_t bytes = 0;
-  for (const auto& [ends, way] : channels_) {
-    if (!is_on(ends.first, sender) || !is_on(ends.second, *reader)) continue;
-    const Lifetime& life = *lives_.current(ends.first);
-    const auto list = way.sent.find(life.incarnation);
-    if (list == way.sent.end()) continue;
-    for (const SentMessage& message : list->second | std::views::reverse) {
-      if (message.outcome ||
-          Mark{life.incarnation, message.id.number} <= life.released[ends.second])
-        break;
-      bytes += message.payload.size();
-    }
-  }
-  return bytes >= kLongestDrain / (2 * kLongestRoundTrip) * bytes_per_round_trip(sender, *reader);
 }
 
 Complaint Messages::unsettled(const Fleet& fleet) { return first_owed(fleet, {}); }

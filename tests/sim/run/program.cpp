@@ -99,11 +99,6 @@ void Program::flood(WorkerId peer, std::size_t count) {
   flood_left_ = count;
 }
 
-// A flood waits rather than leave more than could drain by the last deadline.
-bool Program::is_flooding() {
-  return flood_left_ != 0 && !judge_.messages.is_backlog_full(*life_, flood_peer_);
-}
-
 void Program::heal() {
   runs_from_ = reads_from_ = outcomes_from_ = downtime_ = 0;
   close_by_ = flood_left_ = 0;
@@ -189,7 +184,7 @@ void Program::work() {
   }
   judge_.lives.refresh(*life_);
   process_->ring_if_needed();
-  const unsigned interest = (reads ? kMessages : 0) | (is_flooding() ? kRoom : 0);
+  const unsigned interest = (reads ? kMessages : 0) | (flood_left_ != 0 ? kRoom : 0);
   if (process_->sleep(interest) != 0) wake_within(random_.spread(kMicrosecond, kMillisecond));
 }
 
@@ -242,7 +237,7 @@ void Program::send_due() {
     return random_.one_in(30) ? random_.between(0, largest) : random_.spread(1, 440) - 1;
   };
   for (const WorkerId peer : std::exchange(replies_, {})) send(peer, any_size());
-  while (is_flooding() && send(flood_peer_, random_.between(largest / 4, largest))) {
+  while (flood_left_ != 0 && send(flood_peer_, random_.between(largest / 4, largest))) {
     --flood_left_;
   }
   if (habits_.send_gap == kEndOfTime) return;

@@ -64,7 +64,6 @@ class Program {
   void read_messages();
   bool take_outcomes();
   void confirm_some();
-  [[nodiscard]] bool is_flooding();
   void send_due();
   bool send(WorkerId peer, std::size_t bytes);
   void send_to_several(std::size_t bytes);
