@@ -274,6 +274,35 @@ TEST_F(RowsOfAStarvedMachine, AreStillPulled) {
   EXPECT_LT(stalest(6 * kSecond, own), kSecond);
 }
 
+// So few are each pulled five times a second, which is more than that budget holds.
+TEST_F(RowsOfAStarvedMachine, AreStillPulledWhenNoOthersAreAskedAbout) {
+  for (WorkerId id = 0; id < kWorkers; id += kMachines) asked.push_back(id);
+  talk(0, kWorkers, 6);
+  rig.starve(rig.computers[0], 60);
+  stalest(5 * kSecond, {});
+  EXPECT_LT(stalest(9 * kSecond, asked), kSecond);
+}
+
+class RowsWithFewAsks : public Rows {
+ protected:
+  RowsWithFewAsks() { rig.computers.back().tuning.answers.most_open_asks = 8; }
+};
+
+TEST_F(RowsWithFewAsks, AreRepairedWhileOthersAreAskedAbout) {
+  for (WorkerId id = 100; id < kWorkers; ++id) asked.push_back(id);
+  talk(0, 100, 100);
+  talk(100, kWorkers, 20);
+  stalest(4 * kSecond, {});
+  // The last reports of the first group are lost.
+  Time steps = 0;
+  on_step = [&] {
+    if (++steps == 50) groups.erase(groups.begin());
+    if (steps < 40 || steps > 150) return;
+    for (const LinkId link : rig.computers.back().station.links) rig.network.swallow(link);
+  };
+  EXPECT_LT(stalest(9 * kSecond, {24, 25, 26, 27, 28, 29, 30, 31, 32, 33, 34}), 5 * kSecond);
+}
+
 class RowsInLittleMemory : public Rows {
  protected:
   // Room for some sixty rows.

@@ -6,6 +6,10 @@ namespace {
 // Each further row that is asked about lets all of them grow this much older.
 constexpr Time kPullAgeForEachRow = 6 * kMillisecond;
 
+// A machine that has had to refuse a pull is asked as seldom as may be for this long. Otherwise
+// chance would decide which of its rows it answers for.
+constexpr Time kSparingTime = 5 * kSecond;
+
 Budget pull_budget(const AnswerTuning& tuning) {
   return {tuning.pull_bytes_per_second, tuning.pull_bytes_per_second / 2};
 }
@@ -31,10 +35,11 @@ void RowPulls::note_interest(WorkerId worker) {
   matrix_.pin(worker, true);
 }
 
-// The body is empty if there is nothing to say, and has no row if the asker holds this version.
+// The body is empty if the budget is spent, and has no row if the asker holds this version.
 void RowPulls::put_repair(const Ask& ask, const Session& /*session*/, Lane& lane) {
   const std::optional<RowOwner> owner = reporter_.note_pull(ask.key);
-  if (!owner || (owner->version != ask.held && !answering_.allows(context_.now))) return;
+  if (!owner) return put_owners(context_, lane.out, {});
+  if (owner->version != ask.held && !answering_.allows(context_.now)) return;
   const std::size_t before = lane.out.size();
   put_owners(context_, lane.out, {&*owner, 1});
   if (owner->version == ask.held) return;
@@ -44,9 +49,13 @@ void RowPulls::put_repair(const Ask& ask, const Session& /*session*/, Lane& lane
                    static_cast<double>(context_.policy.claims.factor));
 }
 
-void RowPulls::take_repair(const Source& source, const Ask& /*ask*/, Lane& lane, Reader& in) {
+void RowPulls::take_repair(const Source& source, const Ask& ask, Lane& lane, Reader& in) {
+  if (ask.key == reserved_for_) reserved_until_ = 0;
   const std::size_t size = in.rest().size();
-  if (size == 0) return;
+  if (size == 0) {
+    entry_for(spared_until_, source.machine) = context_.now + kSparingTime;
+    return;
+  }
   take_owners(context_, in, source.edition, source.written_at, owners_);
   const bool has_row = !in.empty();
   const Row* row = has_row ? take_row(context_, lane.reader, in) : nullptr;
@@ -101,9 +110,13 @@ void RowPulls::pull_those_asked_about() {
     }
     ++entry;
     const Time as_of = matrix_.owner(worker).as_of;
-    if (context_.now - as_of >= age && context_.now - interest.pulled_at >= age / 2 &&
-        roster_.life(worker).incarnation != 0 && !roster_.is_retired(worker) &&
-        roster_.is_heard(roster_.machine_of(worker))) {
+    if (context_.now - as_of < age || context_.now - interest.pulled_at < age / 2 ||
+        roster_.life(worker).incarnation == 0 || roster_.is_retired(worker)) {
+      continue;
+    }
+    const MachineId machine = roster_.machine_of(worker);
+    if (roster_.is_heard(machine) && (context_.now >= entry_for(spared_until_, machine) ||
+                                      context_.now - as_of >= tuning.most_pull_age)) {
       // By the last try too, or rows that never fit would take every turn.
       due_.emplace_back(std::max(as_of, interest.pulled_at), worker);
     }
@@ -123,19 +136,30 @@ void RowPulls::pull_those_asked_about() {
   }
 }
 
-// These may each need a new session's absolute values, so only a few are under way at once.
-void RowPulls::pull_those_missed() {
-  while (has_ample_room() && !matrix_.is_full() && pulling_.allows(context_.now) &&
-         pulling_.is_ample() && reports_.allowance().has_plenty()) {
-    const std::optional<WorkerId> worker = reports_.take_missed();
-    if (!worker) return;
-    if (roster_.is_heard(roster_.machine_of(*worker))) pull(*worker);
+// Returns whose it was, or nothing if none is missed or can be afforded.
+std::optional<WorkerId> RowPulls::pull_one_missed() {
+  if (matrix_.is_full() || !pulling_.allows(context_.now) || !pulling_.is_ample() ||
+      !reports_.allowance().has_plenty()) {
+    return std::nullopt;
   }
+  std::optional<WorkerId> worker = reports_.take_missed();
+  while (worker && !roster_.is_heard(roster_.machine_of(*worker))) worker = reports_.take_missed();
+  if (worker) pull(*worker);
+  return worker;
 }
 
+// Missed rows may each need a new session's absolute values, so only a few are under way at once.
+// But one place is theirs, or a machine that keeps asking about others would never repair them.
 void RowPulls::tick() {
+  if (context_.now >= reserved_until_ && !context_.policy.claims.is_shed() &&
+      repairs_.room(Topic::row) != 0) {
+    reserved_for_ = pull_one_missed();
+    if (reserved_for_ && roster_.machine_of(*reserved_for_) != context_.self)
+      reserved_until_ = context_.now + context_.tuning.answers.ask_timeout;
+  }
   pull_those_asked_about();
-  pull_those_missed();
+  while (has_ample_room() && pull_one_missed()) {
+  }
 }
 
 }  // namespace hearsay

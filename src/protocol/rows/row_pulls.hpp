@@ -29,7 +29,7 @@ class RowPulls final : Repairable {
   [[nodiscard]] bool has_ample_room() const;
   void note_who_is_heard();
   void pull_those_asked_about();
-  void pull_those_missed();
+  std::optional<WorkerId> pull_one_missed();
 
   Context& context_;
   const Roster& roster_;
@@ -42,6 +42,10 @@ class RowPulls final : Repairable {
   std::vector<std::pair<Time, WorkerId>> due_;
   std::vector<Time> heard_at_;  // Each machine's, as of the last tick that had rows to pull.
   std::bitset<kMaxMachines> just_heard_;
+  std::vector<Time> spared_until_;  // By machine.
+  // The missed row that has the reserved place, and when its ask times out.
+  std::optional<WorkerId> reserved_for_;
+  Time reserved_until_ = 0;
   std::vector<RowOwner> owners_;
   Budget pulling_;
   Budget answering_;
