@@ -99,6 +99,17 @@ TEST_F(Reliability, AnAgentThatReturnsHasWhatItMissedBeforeItIsReliable) {
   EXPECT_FALSE(lists(silent(Silence::state), 0));
 }
 
+TEST_F(Reliability, AnAgentThatReturnsDoesNotWaitForADistantMachineToBePrompt) {
+  for (const Computer& other : rig.computers)
+    rig.network.path(rig.computers[3].station, other.station).delay = 210 * kMillisecond;
+  rig.run_for(10 * kSecond);
+  rig.computers[kAsker].pause_agent(true);
+  rig.run_for(2 * kSecond);
+  rig.computers[kAsker].pause_agent(false);
+  ASSERT_TRUE(rig.run_until([&] { return silent(Silence::life).coverage.reliable; }, kSecond));
+  EXPECT_TRUE(silent(Silence::life).workers.empty());
+}
+
 // An agent that wakes hears the others before it claims what its workers learnt meanwhile.
 TEST_F(Reliability, AnAgentsOwnClaimsAreAsOldAsWhatItHasYetToClaim) {
   rig.require_delivery(0, kAsker);

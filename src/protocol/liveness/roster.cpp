@@ -241,10 +241,14 @@ void Roster::judge_overdue() {
 void Roster::review_gap(const Routes& routes) {
   if (listened_until_ == 0) return;
   const AnswerTuning& tuning = context_.tuning.answers;
+  // Distant machines may never all be prompt at once. News from about the gap's end on will do, for
+  // as long as it is far from overdue.
+  const Time back_after =
+      std::max(gap_ended_at_, context_.now - tuning.prompt_news) - tuning.prompt_news;
   std::size_t back = 0;
   bool awaits_any = false;
   for (const MachineId machine : machines_) {
-    const bool is_back = context_.now - heard_at(machine) < tuning.prompt_news;
+    const bool is_back = heard_at(machine) > back_after;
     back += is_back ? 1 : 0;
     awaits_any |= !is_back && routes.hops(machine) != 0;
   }
