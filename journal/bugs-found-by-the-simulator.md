@@ -344,7 +344,10 @@ On `039aa02`, 5 of 74,520 failed. Sweeps from 40,000,001 ran as the fixes came, 
 | `false state flag`, 40300491* | Two runs left within a millisecond, and only the first was accepted. The second's event counted as heard, so its real arrival was no news | Such a departure is dated past the doubt, until a message with its stamp is accepted |
 | `stale row`, 40304493* | A change of route lost a busy row's report, and the next waited for a landmark. Inventories left busy rows out | It is listed once the report before the last is 4.4 s old. Rows of 1,000 workers at 20 messages a second took 24 KB a second a machine, against 22, in one run each. A timer at the receiver was not built: every machine would pull from a starved one |
 | `lost state`, 32011685 | The simulated operator read an agent's figures before it had taken up the file. `--safe-to-stop` has no such hole: it reads the figures and the list of machines from one record | The operator reads that record |
-| `lost state`, 32035106 | Every disk that knew of a hand-over was rolled back or lost, and the operator did not read the agents' advice | It writes a machine off when an agent logs that, and never otherwise. The last snapshot waits for that advice until 8 s after the heal. Advice about a machine that was safe to stop fails the run, unless all the disks that had to know were lost |
+| `lost state`, 32035106 | Every disk that knew of a hand-over was rolled back or lost, and the operator did not read the agents' advice | It writes a machine off when an agent logs that. The last snapshot waits for that advice until 8 s after the heal. Advice about a machine that was safe to stop fails the run, unless as many disks were lost as had to know |
+
+**Write-offs amid faults.** An operator who always waited for advice wrote off 61 machines in 1,500 seeds, and none before the heal. So half of those that go before that is safe are written off at once.
+With a bug by which any write-off makes a survey conclusive, that fails 76 of 700 seeds with retirements and cuts, where waiting failed 1.
 
 **A cap on the deadline for outcomes.** A backlog now earns at most 40 s, where the longest that we ever traced needed 27. No outcome in 9,736 plain seeds was over a second late, and the latest in 1,405 scarce ones with floods was 4 s late.
 A cap of 20 s, with floods that waited while 25 lanes' worth was unaccepted, was built in `e21545b` and taken back. It made the workload lighter: with a small lane, a sender's buffer might never fill.

@@ -107,6 +107,7 @@ hearsay_expect_caught(failed_sync_counts "unsynced state" --machines 3 --faults 
 hearsay_expect_caught(no_vetting overstated)
 hearsay_expect_caught(no_notice "missed state" --machines 6 --faults clone_machine)
 hearsay_expect_caught(sure_at_once "missed state" --machines 4 --faults old_disk move_worker)
+hearsay_expect_caught(write_off_settles_all "missed state" --machines 6 --faults retire_machine partition power_loss isolate)
 hearsay_expect_caught(no_new_copies copies --machines 4 --faults power_loss)
 hearsay_expect_caught(replies_overlap "garbled state")
 hearsay_expect_caught(repeat_teaches taught --machines 3 --faults kill_agent)

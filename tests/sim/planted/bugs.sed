@@ -131,6 +131,9 @@ s/if \(!end\.outcome\)/if (!end.outcome \&\& !(PLANTED("failed_sync_counts") \&\
 # in protocol/state/state_answers.cpp
 s/\(recovery_\.has_all_of\(subject\)/(PLANTED("sure_at_once") || recovery_.has_all_of(subject)/
 
+# in protocol/state/surveys.cpp
+s/(survey\.is_conclusive = )(.*);/\1(\2) || (PLANTED("write_off_settles_all") \&\& awaited.size() < missing.size());/
+
 # in protocol/state/fetches.cpp
 s/desks_\.room\(index, place, taken\.request\)/desks_.room(index, PLANTED("replies_overlap") ? 0 : place, taken.request)/
 

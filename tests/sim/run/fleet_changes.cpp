@@ -165,6 +165,13 @@ void Faults::scrap_by(Computer& computer, Time retired_at, Time deadline,
   // A smaller fleet than that keeps fewer copies, so this disk is one of those that are lost.
   if (!is_safe || members < kCopies) cluster_.judge.states.disk_lost(computer);
   cluster_.scrap(computer);
+  // Advice seldom comes before the heal, so only an operator who does not wait for it writes a
+  // machine off while others are away.
+  if (!is_safe && random_.one_in(2)) {
+    timeline_.trace("m{} is written off", computer.machine());
+    cluster_.fleet.machines[computer.machine()].written_off = true;
+    return publish(then);
+  }
   gone_[computer.machine()] = {retired_at, is_safe ? std::min(kCopies, members + 1) : 0};
   then();
 }
