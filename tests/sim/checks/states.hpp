@@ -24,11 +24,15 @@ class States {
   void check_entries(const Lifetime& reader, const Message& message, const NewsSubjects& wanted);
 
   // The disk has lost some or all of its copies.
-  void disk_lost(const Computer& computer, std::optional<Time> until = {}) {
-    disks_lost_at_[computer.index()] = until.value_or(timeline_.now());
+  void disk_lost(const Computer& computer) {
+    Time& lost_at = disks_lost_at_[computer.index()];
+    lost_at = std::max(lost_at, timeline_.now());
   }
   // The same, but only after its agent said that it was safe. Any number of those count as one.
   void disk_safely_emptied() { safely_emptied_at_ = timeline_.now(); }
+  // Between these, a clone counts as one lost disk, whatever else befalls it.
+  void clone_made(const Computer& copy) { disks_lost_at_[copy.index()] = kEndOfTime; }
+  void clone_ended(const Computer& copy) { disks_lost_at_[copy.index()] = timeline_.now(); }
 
   [[nodiscard]] std::size_t disks_lost_since(Time instant) const;
 

@@ -113,7 +113,7 @@ void Faults::clone_machine() {
       original.clocks.wall(timeline_.now()) - copy.clocks.wall(timeline_.now());
   cluster_.excuse(original.machine(), Errc::superseded);
   // Until one of the two is scrapped, either may answer for what only the other has.
-  cluster_.judge.states.disk_lost(copy, kEndOfTime);
+  cluster_.judge.states.clone_made(copy);
   cluster_.start_agent(copy, 10 * kMillisecond);
 
   const Time duration = random_.spread(kSecond, 10 * kSecond);
@@ -161,7 +161,7 @@ void Faults::clone_machine() {
     kept.clocks.wall_origin +=
         std::max<Time>(0, gone.clocks.wall(timeline_.now()) - kept.clocks.wall(timeline_.now()));
     cluster_.scrap(gone);
-    cluster_.judge.states.disk_lost(copy);
+    cluster_.judge.states.clone_ended(copy);
     cloned_ = false;
   });
 }
