@@ -66,6 +66,7 @@ Hearing half of the machines "within a second" was too lax once lateness elsewhe
 0.7 s on, while their machines still counted as heard. So half must have been heard within 0.7 s.
 
 An agent that returned waited 1.5 s whenever any other machine was down. It now stops waiting after 0.5 s for machines to which no route leads.
+It also waited that long unless all machines were heard within 0.2 s at the same instant, which one distant machine rules out. Now news from the gap's end on will do, while it is under 0.4 s old.
 
 A starved asker judged everything as of its last gap, so it missed crashes of which it had been told. Only `machine_unheard` is judged so now.
 
