@@ -160,4 +160,4 @@ To look for such a cost, we ran `whole_job --zones 3 --publish 4096 --periods 5`
 The later build took 4% more samples, with the same waits and bytes. About half of that is the dating of what workers learn (`Holders::notice`), and most of the rest is a cache miss where a merge reads the sender's stamp back.
 So the protocol's own work does not explain 27 µs against 20. The simulator has no kernel, cipher or starved readers, so only a run in turn on real machines can clear those.
 
-A recorded run of the same build on 30 one-core machines passed every rule.
+A recorded run of the same build on 30 one-core machines passed every rule. So did one of `f02c7a5`, untrained, on 20.
