@@ -118,6 +118,7 @@ void Computer::kill_agent() {
   on_metrics(agent_->metrics());
   agent_->interrupt_disk();
   agent_.reset();
+  processor.abandon_turn();
   while (!station.links.empty()) network.close(station.links.back(), !station.powered);
   station.readable.clear();
   station.listening = station.paused = false;

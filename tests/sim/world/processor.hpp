@@ -33,6 +33,8 @@ class Processor {
     withheld += std::max<Time>(0, taken - work);
     busy_until_ = now + taken;
   }
+  // The rest of a dead agent's turn must not hold up its successor.
+  void abandon_turn() { busy_until_ = 0; }
   // In true time.
   [[nodiscard]] Time busy_until() const { return busy_until_; }
 
