@@ -355,4 +355,23 @@ A cap of 20 s, with floods that waited while 25 lanes' worth was unaccepted, was
 **Open.** Four of 500 scarce seeds of three machines with only `flood` and `stop_reading` failed `missed state flag`. In the three that we traced, all of a worker's receivers were full, and each planted reset of a session sent a refused message again.
 Its agent rightly waits for each such flight. The check sees one flight that never ends, and allows it 2 s. A channel could remember across a reset that it has no room.
 
-On `4a29344`, 1 of 38,377 plain seeds from 40,400,001 failed, and none of 3,737 scarce ones. In 40437411 a machine was `unreliable` for 0.38 s, just after the start of a grid of 33 with links of 9 ms. It is not traced.
+On `4a29344`, 1 of 38,377 plain seeds from 40,400,001 failed, and none of 3,737 scarce ones. That one is 40437411, below.
+
+## Seeds from 50,000,001
+
+On `559925a`, 3 of 68,200 failed. On `0d6dd22`, 4 of 100,000 from 60,000,001 did. That took 33 minutes of 32 cores, beside other work.
+
+| Found by | What went wrong | Fix |
+|---|---|---|
+| `stale row`, 50006050 | Missed rows were pulled only while three quarters of the places for asks were free. A machine that kept asking about other rows never had so many | One place is theirs |
+| `missed state`, 50052000 | The check was wrong. Two disks were rolled back and a clone was displaced, which makes three. But the clone's own roll-back had overwritten the note that it counts as lost while it runs | A later loss never shortens that |
+| `no progress`, 60072234 | The simulator was wrong. A starved agent's last turn had 6 s to run when the power went, and its successor waited for that | A turn ends with its agent. One can still outlast the shortage itself |
+
+**Open.** None of these lost anything, overstated, or gave too short an age.
+
+| Seed | Check | What is known |
+|---|---|---|
+| 40437411 on `4a29344` | `unreliable` | A new agent waited its full 1.5 s for three machines' claims. This seed's pages of 32 bytes, one a round trip, fell behind their logs, and entries that only rise cannot stand in for a page. Real pages are 256 times as large. We first blamed [the rule for who is back](certainty-for-each-entry.md#the-askers-own-troubles), which was too strict, but mending it did not help here |
+| 60098707 | `unreliable` | Also in the first 2 s, with links of 9 ms. Not traced |
+| 50044395 | `stale freshest` | The only living reader of an earlier incarnation was not named. Most likely a restarted agent turned its claim away, since its inherited table was full of readers whose deaths it had yet to learn. The reader's own table had lost those earlier, so it had no cause to claim again |
+| 60029758, 60097104 | `stale freshest` | `unheard_for` was 0.6 and 1.1 s too long. In both, the last message had waited over a second, for room or across a split. The second is dated by its first departure |

@@ -194,3 +194,7 @@ The old test then judges each one found. The tally counts answers, where it coun
 `keeper_held` and `keeper_has_its_age` searched all of a keeper's claims for each answer, which is quadratic in the length of a run. They now look the stamp up.
 
 Old and new refute the same number of answers in such a record with planted lags (17,779 of 36,562), and in that of a real run judged as if it had no faults (5,125 of 236,422).
+
+## `valve` on a quiet host
+
+Seed 519092 failed five rules on time on a saturated host, and two on a busy one. With nothing else running, one run on `be685cb` passed, and the proxy stalled for at most 35 ms.
