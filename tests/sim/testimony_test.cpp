@@ -64,6 +64,16 @@ class Grounds : public testing::Test {
     return rig->run_until([&] { return rig->endpoint(receiver).knows(0) == newest; }, 2 * kSecond,
                           kStep / 200);
   }
+  // Worker 0 is listed until worker 2 opens and gets the message that has waited for it.
+  void expect_waiting_message_to_be_news() {
+    ASSERT_TRUE(entry(Silence::state).has_value());
+    rig->workers[2] = std::make_unique<WorkerProcess>(rig->computers[2], 2, Confirm::automatic);
+    ASSERT_TRUE(
+        rig->timeline.run_until([&] { return rig->workers[2]->try_open(); }, kSecond, 1000));
+    ASSERT_TRUE(becomes_known_to(2));
+    rig->computers[2].pause_agent(true);
+    EXPECT_FALSE(is_listed_afresh());
+  }
   void send_one() {
     (void)rig->send(0, 1, as_bytes("x"));
     while (rig->receive(1)) {
@@ -290,12 +300,7 @@ TEST_F(Grounds, AnEventIsNewsThoughALaterVersionHasBeenSaved) {
   ASSERT_TRUE(rig->endpoint(0).publish(as_bytes("state"), rig->computers[0].now()));
   rig->workers[0]->ring_if_needed();
   rig->run_for(3 * kSecond);
-  ASSERT_TRUE(entry(Silence::state).has_value());
-  rig->workers[2] = std::make_unique<WorkerProcess>(rig->computers[2], 2, Confirm::automatic);
-  ASSERT_TRUE(rig->timeline.run_until([&] { return rig->workers[2]->try_open(); }, kSecond, 1000));
-  ASSERT_TRUE(becomes_known_to(2));
-  rig->computers[2].pause_agent(true);
-  EXPECT_FALSE(is_listed_afresh());
+  expect_waiting_message_to_be_news();
 }
 
 // Departures are dated in whole milliseconds.
@@ -309,12 +314,7 @@ TEST_F(Grounds, AnEventIsNewsThoughTheOneBeforeItLeftInTheSameMillisecond) {
   rig->timeline.run_for(400 * kMicrosecond);
   ASSERT_TRUE(rig->send(0, 3, as_bytes("x")));
   rig->run_for(3 * kSecond);
-  ASSERT_TRUE(entry(Silence::state).has_value());
-  rig->workers[2] = std::make_unique<WorkerProcess>(rig->computers[2], 2, Confirm::automatic);
-  ASSERT_TRUE(rig->timeline.run_until([&] { return rig->workers[2]->try_open(); }, kSecond, 1000));
-  ASSERT_TRUE(becomes_known_to(2));
-  rig->computers[2].pause_agent(true);
-  EXPECT_FALSE(is_listed_afresh());
+  expect_waiting_message_to_be_news();
 }
 
 TEST_F(Grounds, ASuccessorThatWaitedForItsPermitHasNotStalled) {

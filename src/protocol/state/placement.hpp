@@ -35,9 +35,6 @@ class Placement {
            roster_.unheard_timeout();
   }
   [[nodiscard]] bool is_reachable(MachineId machine) const { return roster_.is_reachable(machine); }
-  [[nodiscard]] Time unheard_for(MachineId machine) const {
-    return context_.now - (roster_.heard_at(machine) != 0 ? roster_.heard_at(machine) : kLongAgo);
-  }
   // A route goes as soon as an agent stops, well before the machine counts as unheard.
   [[nodiscard]] bool has_route(MachineId machine) const {
     return machine == context_.self || routes_.hops(machine) != 0;
