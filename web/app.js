@@ -5,9 +5,9 @@ import "./gestures.js";
 import { drawHealth } from "./health.js";
 import { drawLists } from "./lists.js";
 import { refreshMatrix } from "./matrix.js";
-import { model, refreshModel } from "./model.js";
+import { isTrusted, model, refreshModel } from "./model.js";
 import { drawSearch } from "./search.js";
-import { refreshWorker, revealWorker } from "./worker.js";
+import { drawWorker, refreshWorker, revealWorker } from "./worker.js";
 
 const POLL_MS = 1000;
 const OVERDUE_MS = 5000;
@@ -17,21 +17,24 @@ let answeredAt = Date.now();
 
 function lostMachines() {
   const names = [...model.unheardMachines.values()].map(({ name }) => name);
+  // The count of machines that are heard is a moment newer than their list.
+  if (names.length === 0) return "";
   const rest = names.length - MOST_NAMED;
-  return names.slice(0, MOST_NAMED).join(", ") + (rest > 0 ? ` and ${count(rest)} more` : "");
+  const named = names.slice(0, MOST_NAMED).join(", ") + (rest > 0 ? ` and ${count(rest)} more` : "");
+  return ` Down or cut off, and perhaps still running: ${named}.`;
 }
 
 function warningFor(view) {
   const here = view.machine_name;
   const heard = `${here} hears ${count(view.machines_heard)} of ${count(view.machines - view.machines_excused)} machines.`;
   // The view cannot tell an agent that has exited from one that is frozen.
-  const trouble = view.agent === "waiting" ? "is waiting for witnesses"
+  const trouble = view.agent === "waiting" ? `is waiting for the witnesses ${view.waiting_for.join(", ")}`
     : `has been stopped or stalled for ${duration(view.agent_age_ms)}`;
   return {
     stale: ["Stale view", `The agent on ${here} ${trouble}. Nothing below is current.`],
     unreliable: ["Unreliable view", `${heard} It is cut off, or has just started or stalled, so the fault ` +
       "is more likely here than with the workers flagged below."],
-    partial: ["Partial view", `${heard} Down or cut off, and perhaps still running: ${lostMachines()}.`],
+    partial: ["Partial view", heard + lostMachines()],
   }[view.quality];
 }
 
@@ -46,14 +49,16 @@ function drawTotals() {
   const { workers, silent, unheard, view } = model;
   const expected = workers.length - model.excused.size;
   const machines = view.machines - view.machines_excused;
-  const show = (id, text, flagged) =>
-    Object.assign(byId(id), { textContent: text, className: flagged ? "flagged" : "" });
+  const show = (id, text, flagged, isKnown = isTrusted()) =>
+    Object.assign(byId(id), { textContent: isKnown ? text : "?", className: isKnown && flagged ? "flagged" : "" });
   show("total-alive", `${count(expected - silent.size)} / ${count(expected)}`);
-  show("total-machines", `${count(view.machines_heard)} / ${count(machines)}`, view.machines_heard < machines);
+  show("total-machines", `${count(view.machines_heard)} / ${count(machines)}`, view.machines_heard < machines,
+    view.quality !== "stale");
   show("total-silent", count(silent.size), silent.size > 0);
   show("total-loops", count(model.crashLoops.size), model.crashLoops.size > 0);
   show("total-backlogs", count(model.backlogs.size), model.backlogs.size > 0);
-  show("total-unheard", model.unheardIsReliable ? count(unheard.size) : "?", unheard.size > 0);
+  show("total-held", count(model.heldUp.size), model.heldUp.size > 0);
+  show("total-unheard", count(unheard.size), unheard.size > 0, isTrusted() && model.unheardIsReliable);
   byId("viewpoint").textContent = `as seen from ${view.machine_name}`;
 }
 
@@ -61,6 +66,7 @@ function verdict(quality) {
   if (quality === "stale" || quality === "unreliable") return `${quality} view`;
   const troubles = [[model.silent, "silent", "silent"], [model.crashLoops, "crash loop"], [model.backlogs, "backlog"]]
     .filter(([flagged]) => flagged.size > 0).map(([flagged, ...words]) => plural(flagged.size, ...words));
+  if (model.stuckChannels > 0) troubles.push(plural(model.stuckChannels, "stuck channel"));
   if (model.slow.length > 0) troubles.push("slow messages");
   if (troubles.length > 0) return troubles.join(", ");
   return quality === "partial" ? "partial view" : "all alive";
@@ -73,18 +79,22 @@ function drawTitle() {
   document.title = `(${verdict(quality)}${when}) Hearsay`;
 }
 
+function drawModel() {
+  drawTotals();
+  drawFleet();
+  drawLists();
+  drawHealth();
+  drawSearch();
+}
+
 const refresh = oneAtATime(async () => {
   try {
     await refreshModel({
-      silent_ms: byId("silent-after").value,
+      ...(byId("silent-after").value > 0 && { silent_ms: byId("silent-after").value }),
       unheard_ms: byId("unheard-after").value,
       history: MOST_INCIDENTS,
     });
-    drawTotals();
-    drawFleet();
-    drawLists();
-    drawHealth();
-    drawSearch();
+    drawModel();
     if (!document.hidden) await Promise.all([refreshWorker(), refreshMatrix()]);
     answeredAt = Date.now();
     drawBanner(model.view.quality, warningFor(model.view));
@@ -94,6 +104,11 @@ const refresh = oneAtATime(async () => {
 });
 
 function drawUnanswered(reason) {
+  if (model.view) {
+    model.view.quality = "stale";
+    drawModel();
+    drawWorker();
+  }
   const age = duration(Date.now() - answeredAt);
   drawBanner("stale", ["Stale view", `No answer from the dashboard for ${age}: ${reason}`]);
 }

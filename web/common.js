@@ -51,18 +51,20 @@ export const workerLink = (worker) => element("a", { href: workerHash(worker) },
 export const located = (who, machine) =>
   element("span", {}, who, " ", element("small", { className: "home" }, machine));
 
-// The API's causes, and three kinds of trouble that a live worker can have.
+// The API's causes, and the kinds of trouble that a live worker can have.
 export const STATES = {
   none: { label: "alive", meaning: "It shows life." },
   unheard: { label: "state unheard", meaning: "It shows life, but nobody hears from it." },
   backlog: { label: "backlog", meaning: "It shows life, but its messages wait." },
+  held_up: { label: "held up", meaning: "It shows life, but messages to or from it are stuck or slow." },
   crash_loop: { label: "crash loop", meaning: "It shows life now, but keeps crashing." },
   stalled: { label: "stalled", meaning: "Its process exists, but is not calling the library." },
   crashed: { label: "crashed", meaning: "It ended without closing." },
   machine_unheard: { label: "machine unheard", meaning: "Its agent is not heard, so it may well still run." },
-  closed: { label: "closed", meaning: "It closed by itself." },
+  closed: { label: "closed", meaning: "It closed, or was moved while it was open." },
   excused: { label: "optional, not running", meaning: "It has closed or not started, and need not run." },
   never_started: { label: "never started", meaning: "It has not opened since its machine booted." },
+  unknown: { label: "not known", meaning: "This machine's view cannot be trusted now." },
 };
 
 export const badge = (state) => element("span", { className: `badge ${state}` }, STATES[state].label);
@@ -72,13 +74,14 @@ export const count = (value) => numbers.format(value);
 
 export const plural = (value, one, many = `${one}s`) => `${count(value)} ${value === 1 ? one : many}`;
 
-// The API gives null for an age that is not known.
+// The API gives null for an age that is not known. It rounds up, so that no age looks short.
 export function duration(ms) {
   if (ms === null) return "unknown";
   if (ms < 1000) return `${ms} ms`;
-  if (ms < 60_000) return `${(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s`;
-  if (ms < 7_200_000) return `${Math.floor(ms / 60_000)} min`;
-  return `${Math.floor(ms / 3_600_000)} h`;
+  if (ms < 10_000) return `${(Math.ceil(ms / 100) / 10).toFixed(1)} s`;
+  if (ms < 120_000) return `${Math.ceil(ms / 1000)} s`;
+  if (ms < 7_200_000) return `${Math.ceil(ms / 60_000)} min`;
+  return `${(Math.ceil(ms / 360_000) / 10).toFixed(1)} h`;
 }
 
 // On the viewer's clock, with the date unless that is today.

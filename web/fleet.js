@@ -20,7 +20,7 @@ function buildTile(machine, label) {
   const group = element("div", { className: "workers" });
   // Twice as wide as high, up to a width that fits the panel.
   const columns = Math.ceil(Math.sqrt(2 * machine.workers.length));
-  group.style.setProperty("--columns", Math.min(columns, 16));
+  group.style.setProperty("--columns", Math.max(1, Math.min(columns, 16)));
   for (const worker of machine.workers) {
     squares.set(worker, group.appendChild(element("a", { href: workerHash(worker), tabIndex: -1 })));
   }
@@ -42,8 +42,8 @@ export function drawFleet() {
     byId("fleet").classList.toggle("nameless", labels.length === 0);
     byId("fleet").replaceChildren(...machines.map((machine, index) => buildTile(machine, labels[index] ?? "")));
   }
-  const troubled = new Set([...model.silent.keys(), ...model.crashLoops.keys(), ...model.backlogs.keys()]
-    .map((id) => model.byId.get(id).machine));
+  const troubled = new Set([model.silent, model.crashLoops, model.backlogs, model.heldUp]
+    .flatMap((flagged) => [...flagged.keys()]).map((id) => model.byId.get(id).machine));
   for (const [id, tile] of tiles) {
     tile.classList.toggle("lost", model.unheardMachines.has(id));
     tile.classList.toggle("troubled", troubled.has(id));
@@ -60,10 +60,10 @@ export function drawFleet() {
   }
 }
 
-// Fades the machines that hold none of `workers`; null fades nothing.
-export function highlight(workers) {
-  const wanted = new Set(workers?.map((worker) => worker.machine));
-  for (const [id, tile] of tiles) tile.classList.toggle("faded", !!workers && !wanted.has(id));
+// Fades all machines but those; null fades nothing.
+export function highlight(machines) {
+  const wanted = new Set(machines);
+  for (const [id, tile] of tiles) tile.classList.toggle("faded", !!machines && !wanted.has(id));
 }
 
 byId("fleet-legend").append(...Object.keys(STATES).map(badge));

@@ -25,6 +25,7 @@ canvas.addEventListener("wheel", (event) => {
 }, { passive: false });
 
 canvas.onpointerdown = (event) => {
+  if (event.button !== 0) return;
   pressed.set(event.pointerId, place(event));
   tap = pressed.size === 1 ? place(event) : null;
   canvas.setPointerCapture(event.pointerId);

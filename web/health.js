@@ -1,7 +1,7 @@
-// The tables of backlogs, slow messages and crash loops, and the history.
+// The tables of backlogs, stuck channels, slow messages and crash loops, and the history.
 import { byId, clockTime, count, duration, element, plural } from "./common.js";
 import { drawList } from "./lists.js";
-import { linkTo, model } from "./model.js";
+import { allClear, linkTo, model } from "./model.js";
 
 const INCIDENTS = {
   crashed: ["crashed", "crashed"],
@@ -12,6 +12,19 @@ const INCIDENTS = {
   machine_lost: ["lost or cut off", "machine_unheard"],
   machine_back: ["heard again", "none"],
 };
+
+const OBSTACLES = {
+  receiver_not_running: "it is not running",
+  receiver_unreachable: "its machine is out of reach",
+  receiver_full: "its queue is full",
+  receiver_stopping: "it has stopped receiving",
+  outcomes_unread: "the sender has not read its failures",
+};
+
+// A backlog loses its trend when its machine stops reporting, and its age is then an old one too.
+export const oldestOf = ({ oldest_unread_ms, growth_per_minute, report_age_ms }) =>
+  element("span", {}, duration(oldest_unread_ms), ...(growth_per_minute === null
+    ? [element("small", { className: "behind warning" }, `as of ${duration(report_age_ms)} ago`)] : []));
 
 // A rate that whole messages a second would round away is given by the minute.
 export function trend({ growth, growth_per_minute: perMinute }) {
@@ -25,66 +38,56 @@ export const streakOf = (loop) =>
   `${plural(loop.crashes, "crash", "crashes")} in ${duration(loop.first_age_ms - loop.last_age_ms)}`;
 
 export function feedersOf({ feeders, senders }) {
-  const named = feeders.map(({ id, unread }) =>
-    element("div", {}, linkTo(id), element("small", {}, ` (${count(unread)})`)));
+  const named = feeders.map(({ id, name, unread }) =>
+    element("div", {}, linkTo(id, name), element("small", {}, ` (${count(unread)})`)));
   const rest = senders - feeders.length;
   return element("div", {}, ...named, ...(rest > 0 ? [element("small", {}, `and ${count(rest)} more`)] : []));
 }
 
-// The agent folds the repeats of each kind. Those of one subject that took turns, as crashes and
-// restarts do, share a row.
-export function historyRows(history) {
-  const rows = [];
-  const repeating = new Map();
-  for (const incident of history) {
-    const subject = incident.machine_name ?? incident.id;
-    const row = incident.times > 1 && repeating.get(subject);
-    if (row && incident.time_ms >= row.first_time_ms) {
-      row.incidents.unshift(incident);
-      row.first_time_ms = Math.min(row.first_time_ms, incident.first_time_ms);
-    } else {
-      rows.push({ ...incident, incidents: [incident] });
-      if (incident.times > 1) repeating.set(subject, rows.at(-1));
-    }
-  }
-  return rows;
-}
-
 // What happened, and when.
-export function incidentCells({ incidents, first_time_ms, time_ms }) {
-  const lines = (...texts) => element("div", {}, ...texts.map((text) => element("div", {}, text)));
-  const badges = incidents.map(({ kind, times }) => {
-    const [words, colour] = INCIDENTS[kind];
-    return element("span", { className: `badge ${colour}` }, times > 1 ? `${words} ${count(times)} times` : words);
-  });
+export function incidentCells({ kind, times, first_time_ms, time_ms }) {
+  const [words, colour] = INCIDENTS[kind];
   const [first, last] = [clockTime(first_time_ms), clockTime(time_ms)];
-  return [badges.length > 1 ? lines(...badges) : badges[0], first === last ? last : lines(`from ${first}`, `to ${last}`)];
+  return [element("span", { className: `badge ${colour}` }, times > 1 ? `${words} ${count(times)} times` : words),
+    first === last ? last : element("div", {}, element("div", {}, `from ${first}`), element("div", {}, `to ${last}`))];
 }
 
-function slowRow({ id, holdup, machine_name: machine, percent, wait_ms }) {
+export const SLOW_HEADINGS = ["Slow messages to", "Waiting for", "Share", "Wait"];
+
+export function slowRow({ id, holdup, machine_name: machine, percent, wait_ms }) {
   const [own, shared] = [{ reader: "the reader", room: "room in its queue" }[holdup],
     { window: `a window from ${machine}`, route: `a route from ${machine}`, starved_machine: `${machine}, starved` }[holdup]];
-  return [own ? linkTo(id) : `machine ${model.byId.get(id).machine_name}`, own ?? shared, `${percent}%`,
+  return [own ? linkTo(id) : `machine ${model.byId.get(id)?.machine_name ?? "not known"}`, own ?? shared, `${percent}%`,
     duration(wait_ms)];
 }
+
+export const STUCK_HEADINGS = ["Stuck from", "To", "Because", "Waiting", "For"];
+
+export const stuckRow = ({ sender, receiver, receiver_name: name, obstacle, waiting, stuck_for_ms }) =>
+  [linkTo(sender), linkTo(receiver, name), OBSTACLES[obstacle], count(waiting), duration(stuck_for_ms)];
 
 export function drawHealth() {
   const backlogs = [...model.backlogs.values()].sort((a, b) => b.oldest_unread_ms - a.oldest_unread_ms);
   drawList("backlogs", ["Worker", "Filled by", "Unread", "Oldest", "Trend"], backlogs, (backlog) =>
-    [linkTo(backlog.id), feedersOf(backlog), count(backlog.unread), duration(backlog.oldest_unread_ms),
-      trend(backlog)],
-  backlogs.length === 0 && "No queue is a second behind.");
+    [linkTo(backlog.id), feedersOf(backlog), count(backlog.unread), oldestOf(backlog), trend(backlog)],
+  backlogs.length === 0 && allClear("No queue is known to be a second behind."));
+
+  const unnamed = model.stuckChannels - model.stuck.length;
+  byId("stuck").hidden = model.stuckChannels === 0;
+  drawList("stuck", STUCK_HEADINGS, model.stuck, stuckRow,
+    `${unnamed > 0 ? `And ${count(unnamed)} more. ` : ""}Only channels from ${model.view.machine_name} show here.`);
 
   byId("slow").hidden = model.slow.length === 0;
-  drawList("slow", ["Slow messages to", "Waiting for", "Share", "Wait"], model.slow, slowRow);
+  drawList("slow", SLOW_HEADINGS, model.slow, slowRow);
 
   byId("loops").hidden = model.crashLoops.size === 0;
   drawList("loops", ["In a crash loop", "Crashes", "Last"], [...model.crashLoops.values()], (loop) =>
     [linkTo(loop.id), streakOf(loop), `${duration(loop.last_age_ms)} ago`]);
 
-  drawList("history", ["Who", "What", "When"], historyRows(model.history), (incident) =>
-    [incident.machine_name !== undefined ? `machine ${incident.machine_name}` : linkTo(incident.id),
+  const since = `since ${model.view.machine_name} booted`;
+  drawList("history", ["Who", "What", "When"], model.history, (incident) =>
+    [incident.machine_name !== undefined ? `machine ${incident.machine_name}` : linkTo(incident.id, incident.name),
       ...incidentCells(incident)],
   model.historyIsCut ? "Earlier incidents have been forgotten."
-    : model.history.length === 0 && "Nothing has crashed, stalled, restarted or been cut off.");
+    : model.history.length === 0 ? `No incident has been recorded ${since}.` : `These were recorded ${since}.`);
 }

@@ -1,6 +1,6 @@
 // The tables of silent workers and of those whose state is unheard.
 import { badge, byId, count, duration, element, located, note, plural, render, table, workerLink } from "./common.js";
-import { model } from "./model.js";
+import { CANNOT_TELL, allClear, model } from "./model.js";
 
 const MAX_ROWS = 100;
 const URGENCY = ["crashed", "stalled", "machine_unheard", "closed", "never_started"];
@@ -21,10 +21,10 @@ export function drawList(id, headings, entries, toRow, footnote) {
 }
 
 // An unheard machine is one line, so that a partition does not bury the single failures.
-function silentEntries() {
+function silentEntries(silent) {
   const lostMachines = [...model.unheardMachines.values()].map(({ name, unheard_for_ms }) =>
     ({ machine: name, cause: "machine_unheard", silent_for_ms: unheard_for_ms }));
-  const workers = [...model.silent.values()].filter(({ id, cause }) =>
+  const workers = silent.filter(({ id, cause }) =>
     cause !== "machine_unheard" || !model.unheardMachines.has(model.byId.get(id).machine));
   const rank = ({ cause }) => URGENCY.indexOf(cause);
   return [...workers.sort((a, b) => a.id - b.id), ...lostMachines].sort((a, b) => rank(a) - rank(b));
@@ -45,21 +45,21 @@ function unheardRow({ id, unheard_for_ms, unread }) {
 
 function drawSilent() {
   const least = Number(byId("silent-after").value);
-  const all = silentEntries();
-  // The default hides nothing, so that a crash is listed at once.
-  const listed = all.filter(({ silent_for_ms }) => least <= 1000 || (silent_for_ms ?? Infinity) >= least);
+  // The default is the fleet's own threshold, and hides nothing.
+  const further = least > 0 ? model.listed.silent.filter(({ id }) => !model.silent.has(id)) : [];
+  const all = silentEntries([...model.silent.values(), ...further]);
+  const listed = all.filter(({ silent_for_ms }) => (silent_for_ms ?? Infinity) >= least);
   const hidden = all.length - listed.length;
   drawList("silent", ["Worker", "Cause", "Silent for", "Unread"], listed, silentRow,
-    all.length === 0 ? "No worker is silent."
+    all.length === 0 ? allClear("No worker is silent.")
       : hidden > 0 && `Not listed: ${count(hidden)} silent for less than ${duration(least)}.`);
 }
 
 export function drawLists() {
   drawSilent();
   drawList("unheard", ["Worker", "Unheard for", "Unread"],
-    [...model.unheard.values()].sort((a, b) => (b.unheard_for_ms ?? 1e15) - (a.unheard_for_ms ?? 1e15)),
+    model.listed.unheard.sort((a, b) => (b.unheard_for_ms ?? 1e15) - (a.unheard_for_ms ?? 1e15)),
     unheardRow,
-    !model.unheardIsReliable ? "This cannot be told now: this machine's own view is not reliable."
-      : model.unheard.size === 0 &&
-      `Every live worker was heard from within ${duration(Number(byId("unheard-after").value))}.`);
+    !model.unheardIsReliable ? CANNOT_TELL : model.listed.unheard.length === 0 &&
+      allClear(`Every live worker was heard from within ${duration(Number(byId("unheard-after").value))}.`));
 }

@@ -74,7 +74,11 @@ export const refreshMatrix = oneAtATime(async () => {
     overview = tile = null;
     setViewport(0, 0, total);
   }
-  if (total === 0) return;
+  if (total === 0) {
+    canvas.width = canvas.height = 1; // Which also clears it.
+    byId("matrix-scale").textContent = "no workers";
+    return render(byId("matrix-readout"));
+  }
   const [row, column] = [Math.floor(viewport.row), Math.floor(viewport.column)];
   const covering = (first) => Math.min(Math.ceil(viewport.span) + 1, total - first);
   const area = { row, column, rows: covering(row), columns: covering(column) };
@@ -102,7 +106,7 @@ function drawAxis(context, first, title, flipped) {
     context.fillRect(flipped ? side - to : from, -STRIP - 2, to - from, STRIP);
   };
   // Sampling may skip a single worker; its mark here is never skipped.
-  for (const flagged of [model.unheard, model.backlogs, model.crashLoops, model.silent]) {
+  for (const flagged of [model.unheard, model.heldUp, model.backlogs, model.crashLoops, model.silent]) {
     for (const id of flagged.keys()) mark(id, stateColours.get(stateOf(id)));
   }
   if (selectedWorker()) mark(selectedWorker().id, themeColour("text"));

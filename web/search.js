@@ -1,4 +1,5 @@
-// Finds the workers that have every word in their own or their machine's name.
+// Finds the workers that have every word in their own or their machine's name, and the machines
+// that have no worker to stand for them.
 import { badge, byId, count, element, note, render, workerLink } from "./common.js";
 import { highlight } from "./fleet.js";
 import { model, stateOf } from "./model.js";
@@ -12,23 +13,33 @@ let found = null;
 let active = 0;
 let shown = BATCH;
 
-function find(text) {
+function find(typed) {
+  const text = typed.toLowerCase();
   const words = text.split(/\s+/);
-  const isExact = (worker) => [text, ...words].includes(worker.name.toLowerCase());
-  return model.workers
+  // Two names may differ only in case.
+  const exactness = ({ name }) =>
+    [text, ...words].includes(name.toLowerCase()) + [typed, ...typed.split(/\s+/)].includes(name);
+  const bare = [...model.machines.values()].filter(({ workers }) => workers.length === 0)
+    .map(({ id, name }) => ({ name, machine: id, machine_name: name, isMachine: true }));
+  return [...model.workers, ...bare]
     .filter(({ name, machine_name }) => words.every((word) => `${name} ${machine_name}`.toLowerCase().includes(word)))
-    .sort((a, b) => isExact(b) - isExact(a));
+    .sort((a, b) => exactness(b) - exactness(a));
 }
 
-const option = (worker, index) =>
+const machineCells = ({ name, machine }) => [element("span", {}, name), element("small", {}, "has no workers"),
+  ...(model.unheardMachines.has(machine) ? [badge("machine_unheard")] : [])];
+
+const workerCells = (worker) => [Object.assign(workerLink(worker), { tabIndex: -1 }),
+  element("small", {}, worker.machine_name), badge(stateOf(worker.id))];
+
+const option = (entry, index) =>
   element("div", { id: `option-${index}`, role: "option", ariaSelected: index === active },
-    Object.assign(workerLink(worker), { tabIndex: -1 }), element("small", {}, worker.machine_name),
-    badge(stateOf(worker.id)));
+    ...(entry.isMachine ? machineCells(entry) : workerCells(entry)));
 
 export function drawSearch() {
-  const text = input.value.trim().toLowerCase();
+  const text = input.value.trim();
   found = text ? find(text) : null;
-  highlight(found);
+  highlight(found?.map(({ machine }) => machine));
   byId("matches").hidden = !found;
   active = Math.max(0, Math.min(active, (found?.length ?? 0) - 1));
   shown = Math.max(shown, active + BATCH / 2);

@@ -2,8 +2,10 @@
 import {
   STATES, ask, badge, byId, count, duration, element, located, note, plural, render, selectedName, table,
 } from "./common.js";
-import { feedersOf, historyRows, incidentCells, streakOf, trend } from "./health.js";
-import { linkTo, model, selectedWorker, stateOf } from "./model.js";
+import {
+  SLOW_HEADINGS, STUCK_HEADINGS, feedersOf, incidentCells, oldestOf, slowRow, streakOf, stuckRow, trend,
+} from "./health.js";
+import { isTrusted, linkTo, model, selectedWorker, stateOf } from "./model.js";
 
 const ago = (ms) => (ms === null ? "not known" : `${duration(ms)} ago`);
 const heading = (title, explanation) => element("h3", {}, title, element("small", {}, explanation));
@@ -15,10 +17,19 @@ function savedState({ stamp, bytes, machines, newer, out_of_reach, error }, pres
   const earlier = stamp.incarnation < presence.incarnation ? ", of an earlier incarnation" : "";
   return [["Published state", `${plural(bytes, "byte")}${earlier}`],
     ["Kept on", element("div", {}, ...machines.map((name) => element("div", {}, name)))],
+    ["Version", `event ${count(stamp.event)} of incarnation ${stamp.incarnation}`],
     ...(newer || out_of_reach ? [["A newer version", `${newer ? "is" : "may be"} out of reach`]] : [])];
 }
 
-function facts({ presence, newest, published, busy_for_ms }) {
+// Only the worker's own machine knows these.
+const queueFacts = ({ spilled_bytes, disk_wait_ms, refusals, stuck_channels }) => [
+  [spilled_bytes, "Unread on disk", plural(spilled_bytes, "byte")],
+  [disk_wait_ms, "Waiting for its disk", `for ${duration(disk_wait_ms)}`],
+  [refusals, "Sends refused", count(refusals)],
+  [stuck_channels, "Stuck channels from it", count(stuck_channels)],
+].filter(([figure]) => figure > 0).map(([, ...pair]) => pair);
+
+function facts({ presence, newest, published, busy_for_ms, queue }) {
   const hasState = published.stamp || published.newer || published.out_of_reach || published.error;
   const [loop, backlog] = [model.crashLoops.get(presence.id), model.backlogs.get(presence.id)];
   const pairs = [
@@ -33,43 +44,54 @@ function facts({ presence, newest, published, busy_for_ms }) {
     ["Restarts", count(presence.restarts)],
     ...(loop ? [["Crash loop", streakOf(loop)]] : []),
     ["Unread messages", count(presence.unread)],
-    ...(backlog ? [["Oldest unread", duration(backlog.oldest_unread_ms)], ["Trend", trend(backlog)],
+    ...(backlog ? [["Oldest unread", oldestOf(backlog)], ["Trend", trend(backlog)],
       ["Filled by", feedersOf(backlog)]] : []),
+    ...(queue ? queueFacts(queue) : []),
   ];
   return element("dl", {}, ...pairs.flatMap(([term, value]) =>
     [element("dt", {}, term), element("dd", {}, value)]));
 }
 
-function fedBacklogs(id) {
-  const rows = [...model.backlogs.values()].flatMap((backlog) =>
-    backlog.feeders.filter((feeder) => feeder.id === id).map(({ unread }) =>
-      [linkTo(backlog.id), count(unread), duration(backlog.oldest_unread_ms)]));
-  if (rows.length === 0) return [];
-  return [element("div", {}, heading("Feeds backlogs", "as one of their top senders"),
-    table(["Worker", "Its part", "Oldest"], rows))];
-}
+const section = (title, explanation, headings, rows) =>
+  (rows.length === 0 ? [] : [element("div", {}, heading(title, explanation), table(headings, rows))]);
 
-function ownHistory({ history }) {
-  if (history.length === 0) return [];
-  return [element("div", {}, heading("History", "of it and its machine"),
-    table(["What", "When"], historyRows(history).map(incidentCells)))];
-}
+const holdups = ({ stuck, slow, feeds }, worker) => [
+  ...section("Stuck channels", "to or from it", STUCK_HEADINGS, stuck.map(stuckRow)),
+  ...(worker.machine === model.view.machine ? []
+    : [note(`Only ${worker.machine_name} knows whether the channels that it sends on are stuck.`)]),
+  ...section("Slow messages", "to or from it or its machine", SLOW_HEADINGS, slow.map(slowRow)),
+  ...section("Feeds backlogs", "as one of their senders", ["Worker", "Its part", "Oldest"],
+    feeds.map(({ id, messages, oldest_unread_ms }) => [linkTo(id), count(messages), duration(oldest_unread_ms)])),
+];
 
-function ranking(title, explanation, holders, column, figure) {
-  const rows = holders.map((holder) => [located(linkTo(holder.id), model.byId.get(holder.id)?.machine_name ?? ""),
-    figure(holder), element("span", {}, duration(holder.age_ms), ...(holder.behind
-      ? [element("small", { className: "behind warning" }, `as of ${ago(holder.feed_age_ms)}`)] : []))]);
+const ownHistory = ({ history, history_is_cut: isCut }) => [
+  ...section("History", "of it and its machine", ["What", "When"], history.map(incidentCells)),
+  ...(isCut ? [note(`Only the latest ${history.length} are shown.`)] : []),
+];
+
+// Each of `columns` is a heading and what it shows of a holder.
+function ranking(title, explanation, holders, columns) {
+  const lateness = ({ behind, feed_age_ms }) =>
+    (behind ? [element("small", { className: "behind warning" }, `as of ${ago(feed_age_ms)}`)] : []);
+  const rows = holders.map((holder) => {
+    const cells = Object.values(columns).map((show) => show(holder));
+    const last = element("span", {}, cells.pop(), ...lateness(holder));
+    return [located(linkTo(holder.id), model.byId.get(holder.id)?.machine_name ?? ""), ...cells, last];
+  });
   return [
     heading(title, explanation),
-    rows.length > 0 ? table(["Worker", column, "Age"], rows) : note("None is known."),
+    rows.length > 0 ? table(["Worker", ...Object.keys(columns)], rows) : note("None is known."),
   ];
 }
+
+const ageOf = ({ age_ms }) => duration(age_ms);
 
 // Unlike a holder, a keeper may well have the state of an earlier incarnation.
 function keepersOf({ freshest: { keepers }, presence }) {
   const event = ({ stamp }) => (stamp === null ? "unchecked"
     : (stamp.incarnation < presence.incarnation ? "earlier, " : "") + count(stamp.event));
-  return keepers.length > 0 ? ranking("Keepers", "say that they keep its state", keepers, "Event", event) : [];
+  return keepers.length === 0 ? []
+    : ranking("Keepers", "say that they keep its state", keepers, { Event: event, Age: ageOf });
 }
 
 function lostReader(reader) {
@@ -83,12 +105,15 @@ const machinesBehind = ({ machines_behind: behind }) => (behind === 0 ? []
   : [element("p", { className: "note warning" },
     `News from ${plural(behind, "machine")} is behind, so there may be better ones than those below.`)]);
 
+const doubt = ({ reliable }) => (reliable ? [] : [element("p", { className: "note warning" },
+  "This answer is not reliable now, so there may be better ones than those below.")]);
+
 function rankings({ holders, readers, lost_reader }) {
   return [
-    ...ranking("Best holders", "know its newest events", holders, "Event",
-      ({ stamp }) => count(stamp.event)),
-    ...ranking("Last readers", "read its latest messages", readers, "Send",
-      ({ send_count }) => count(send_count)),
+    ...ranking("Best holders", "know its newest events", holders,
+      { Event: ({ stamp }) => count(stamp.event), Age: ageOf }),
+    ...ranking("Last readers", "read its latest messages", readers,
+      { Send: ({ send_count }) => count(send_count) }),
     ...lostReader(lost_reader),
   ];
 }
@@ -97,24 +122,33 @@ function previousIncarnation(previous) {
   const incarnation = (previous.holders[0] ?? previous.lost_reader)?.stamp?.incarnation;
   if (!incarnation) return [];
   return [element("div", { className: "previous" }, note(`Previous incarnation, ${incarnation}`),
-    ...rankings(previous))];
+    ...doubt(previous), ...rankings(previous))];
 }
+
+let latest = null;
 
 export async function refreshWorker() {
   const worker = selectedWorker();
+  latest = worker && { worker, answer: await ask("worker", { name: worker.name }) };
+  drawWorker();
+}
+
+export function drawWorker() {
+  const { worker, answer } = latest ?? {};
   if (!worker) {
     const hint = selectedName() ? `The fleet has no worker named ${selectedName()}.`
       : "Pick a worker to see its best holders and last readers.";
     return render(byId("worker"), element("h2", {}, "Worker"), note(hint));
   }
-  const answer = await ask("worker", { name: worker.name });
   const { cause, excused } = answer.presence;
-  const state = excused ? "excused" : cause !== "none" ? cause : stateOf(worker.id);
+  const own = excused ? "excused" : cause !== "none" && cause;
+  const state = (isTrusted() && own) || stateOf(worker.id);
   render(byId("worker"),
     element("h2", {}, worker.name, element("small", {}, `on ${worker.machine_name}`), badge(state)),
     note(STATES[state].meaning),
     facts(answer),
-    ...fedBacklogs(worker.id),
+    ...holdups(answer, worker),
+    ...doubt(answer.freshest),
     ...machinesBehind(answer.freshest),
     ...keepersOf(answer),
     ...rankings(answer.freshest),

@@ -22,11 +22,17 @@ Exit run(const Options& options) {
   Names names(options.fleet);
   const auto observer = observe(names, options.machine);
   std::mutex names_mutex;
-  auto started = http::Dashboard::start(*observer, options.listen, [&](MachineId id) {
+  const auto machine_name = [&](MachineId id) {
     const std::scoped_lock lock(names_mutex);
     if (names.fleet().machine(id) == nullptr) names.reload();
     return names.machine(id);
-  });
+  };
+  const auto worker_name = [&](WorkerId id) {
+    const std::scoped_lock lock(names_mutex);
+    names.learn(id);
+    return names.worker(id);
+  };
+  auto started = http::Dashboard::start(*observer, options.listen, {machine_name, worker_name});
   if (!started && started.error().code == Errc::bad_config) {
     throw Failure(Exit::usage, "--listen: " + started.error().message());
   }

@@ -105,7 +105,7 @@ class Demo {
     fmt::print("   Another machine has flagged it after {}.\n", rough(Clock::now() - killed));
     wait_for("the last reader", [&] { return !observer_->freshest(kEnrich).readers.empty(); });
     fmt::print("\n   $ hearsay why enrich\n   {}\n\n",
-               fmt::join(sentences(names_, explain(*observer_, kEnrich, {})), "\n   "));
+               fmt::join(sentences(names_, http::explain(*observer_, kEnrich, {})), "\n   "));
   }
 
   void show_restart() {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <utility>
 
 #include "cli/health.hpp"
 #include "cli/table.hpp"
@@ -11,7 +10,6 @@
 namespace hearsay::cli {
 namespace {
 
-constexpr std::size_t kIncidentsShown = 5;
 constexpr std::size_t kSlownessShown = 3;
 
 std::string describe_life(const Names& names, const Presence& presence) {
@@ -112,18 +110,6 @@ std::string describe_backlog(const Explanation& explanation) {
                      rough_size(queue->spilled_bytes));
 }
 
-// A backlog names only its top senders, but a sender's own agent knows all that it feeds.
-std::uint64_t share_of(const Backlog& backlog, WorkerId sender, std::span<const Status> agents) {
-  const auto named = std::ranges::find(backlog.feeders, sender, &Feeder::sender);
-  if (named != backlog.feeders.end()) return named->unread;
-  for (const Status& agent : agents) {
-    for (const FedBacklog& fed : agent.fed_backlogs) {
-      if (fed.sender == sender && fed.receiver == backlog.worker) return fed.queued;
-    }
-  }
-  return 0;
-}
-
 void describe_health(const Names& names, const Explanation& explanation,
                      std::vector<std::string>& lines) {
   for (const Backlog& backlog : explanation.health.backlogs) {
@@ -182,30 +168,6 @@ std::string describe_lost_reader(const Names& names, const Holder& reader,
       "{} read the last known message from {}, send number {}, but has since gone silent or "
       "restarted.",
       who(names, reader), subject, reader.send_count);
-}
-
-Explanation explain(Observer& observer, WorkerId worker, std::span<const Status> agents) {
-  Explanation explanation{http::hearers_of(observer, worker)};
-  for (const Status& agent : agents) {
-    for (const QueueStatus& queue : agent.queues) {
-      if (queue.worker == worker) explanation.queue = queue;
-    }
-    for (const StuckChannel& channel : agent.stuck) {
-      if (channel.sender == worker || channel.receiver == worker)
-        explanation.stuck.push_back(channel);
-    }
-  }
-  explanation.health = http::health_of(observer, worker);
-  for (Backlog& backlog : std::exchange(explanation.health.backlogs, {})) {
-    if (backlog.worker == worker) {
-      explanation.health.backlogs.push_back(std::move(backlog));
-    } else if (const std::uint64_t messages = share_of(backlog, worker, agents); messages != 0) {
-      explanation.feeds.push_back({std::move(backlog), messages});
-    }
-  }
-  std::vector<Incident>& history = explanation.health.history;
-  history.resize(std::min(history.size(), kIncidentsShown));
-  return explanation;
 }
 
 std::vector<std::string> sentences(const Names& names, const Explanation& explanation) {

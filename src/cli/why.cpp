@@ -9,6 +9,8 @@
 namespace hearsay::cli {
 namespace {
 
+constexpr std::size_t kIncidentsShown = 5;
+
 struct Options : ViewOptions {
   std::string worker;
 };
@@ -16,7 +18,7 @@ struct Options : ViewOptions {
 void add_health_json(const Names& names, const Explanation& found, Json& json) {
   const auto& [backlogs, crash_loops, busy, history, coverage, slow] = found.health;
   json["backlog"] = backlogs.empty() ? Json() : backlog_json(names, backlogs[0]);
-  json["feeds"] = array_of(found.feeds, [&](const Feeding& feeding) {
+  json["feeds"] = array_of(found.feeds, [&](const http::Feeding& feeding) {
     return Json{{"messages", feeding.messages}, {"backlog", backlog_json(names, feeding.backlog)}};
   });
   json["slow"] = array_of(slow, [&](auto& each) { return slowness_json(names, each); });
@@ -37,7 +39,8 @@ Exit run(const Options& options) {
   }
   // First, since it may wait, and the rest should be of now.
   const Published published = find_published(*observer, std::array{worker.id});
-  const Explanation found = explain(*observer, worker.id, agents);
+  Explanation found = http::explain(*observer, worker.id, agents);
+  found.health.history.resize(std::min(found.health.history.size(), kIncidentsShown));
   std::vector<std::string> lines = sentences(names, found);
   if (found.presence.cause == Cause::never_started && published.version_of(worker.id) != nullptr) {
     lines.front() = fmt::format("{} has not started since it moved to {} or that machine booted.",

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "fleet/text.hpp"
+#include "http/api_objects.hpp"
 #include "http/excused_machines.hpp"
-#include "http/hearers.hpp"
-#include "http/json.hpp"
+#include "http/explanation.hpp"
 
 namespace hearsay::http {
 namespace {
@@ -19,6 +19,7 @@ constexpr std::size_t kMaxThresholdMs = 86'400'000;
 constexpr std::size_t kMaxPosition = 65'536;
 constexpr std::size_t kIncidentsByDefault = 100;
 constexpr std::size_t kIncidentsOfAWorker = 10;
+constexpr std::size_t kUnheardMs = 5000;
 
 // Thrown at a request that cannot be answered.
 struct Refusal {
@@ -42,85 +43,6 @@ std::size_t number(const Request& request, const std::string& name, std::size_t 
   return *value;
 }
 
-Json in_ms(Duration duration) {
-  return duration == kUnknownAge ? Json()
-                                 : Json(std::chrono::floor<milliseconds>(duration).count());
-}
-
-Json presence_json(const Presence& presence) {
-  return {{"id", presence.worker},
-          {"incarnation", incarnation_json(presence.incarnation)},
-          {"cause", name(presence.cause)},
-          {"silent_for_ms", in_ms(presence.silent_for)},
-          {"unheard_for_ms", in_ms(presence.unheard_for)},
-          {"restarts", presence.restarts},
-          {"unread", presence.unread},
-          {"report_age_ms", in_ms(presence.report_age)},
-          {"excused", presence.is_excused()}};
-}
-
-Json holder_json(const Holder& holder) {
-  return {{"id", holder.worker},
-          {"incarnation", incarnation_json(holder.incarnation)},
-          {"stamp", stamp_json(holder.stamp)},
-          {"age_ms", in_ms(holder.age)},
-          {"send_count", holder.send_count},
-          {"feed_age_ms", in_ms(holder.feed_age)},
-          {"behind", holder.behind}};
-}
-
-Json freshest_json(const Freshest& freshest) {
-  return {{"holders", array_of(freshest.holders, holder_json)},
-          {"readers", array_of(freshest.readers, holder_json)},
-          {"keepers", array_of(freshest.keepers, holder_json)},
-          {"lost_reader",
-           freshest.lost_reader.incarnation != 0 ? holder_json(freshest.lost_reader) : Json()},
-          {"machines_behind", freshest.machines_behind}};
-}
-
-Json backlog_json(const Backlog& backlog) {
-  const auto feeder_json = [](const Feeder& feeder) -> Json {
-    return {{"id", feeder.sender}, {"unread", feeder.unread}};
-  };
-  return {{"id", backlog.worker},
-          {"unread", backlog.unread},
-          {"oldest_unread_ms", in_ms(backlog.oldest_unread)},
-          {"growth", backlog.has_trend() ? Json(backlog.growth) : Json()},
-          {"growth_per_minute", backlog.has_trend() ? Json(backlog.growth_per_minute) : Json()},
-          {"report_age_ms", in_ms(backlog.report_age)},
-          {"senders", backlog.senders},
-          {"feeders", array_of(backlog.feeders, feeder_json)}};
-}
-
-Json crash_loop_json(const CrashLoop& loop) {
-  return {{"id", loop.worker},
-          {"crashes", loop.crashes},
-          {"first_age_ms", in_ms(loop.first_age)},
-          {"last_age_ms", in_ms(loop.last_age)}};
-}
-
-Json slow_json(const std::vector<Slowness>& all, const MachineNames& names) {
-  return array_of(all, [&](const Slowness& slow) -> Json {
-    return {{"id", slow.receiver},         {"sender", slow.sender},
-            {"holdup", name(slow.holdup)}, {"machine_name", names(slow.machine)},
-            {"percent", slow.percent},     {"wait_ms", in_ms(slow.wait)}};
-  });
-}
-
-Json history_json(std::vector<Incident> history, std::size_t most, const MachineNames& names) {
-  history.resize(std::min(history.size(), most));
-  const Duration since_1970 = std::chrono::system_clock::now().time_since_epoch();
-  return array_of(history, [&](const Incident& incident) {
-    Json json = {{"kind", name(incident.kind)},
-                 {"id", incident.subject},
-                 {"times", incident.times},
-                 {"first_time_ms", in_ms(since_1970 - incident.first_age)},
-                 {"time_ms", in_ms(since_1970 - incident.age)}};
-    if (incident.is_about_machine()) json["machine_name"] = names(incident.subject);
-    return json;
-  });
-}
-
 std::string_view quality_of(const Status& status, std::size_t excused) {
   const Coverage& coverage = status.coverage;
   if (status.state != AgentState::running || coverage.agent_age >= std::chrono::seconds(1)) {
@@ -130,11 +52,12 @@ std::string_view quality_of(const Status& status, std::size_t excused) {
   return coverage.machines_heard + excused < coverage.machines ? "partial" : "whole";
 }
 
-Json view_json(const Status& status, std::size_t excused, const MachineNames& names) {
+Json view_json(const Status& status, std::size_t excused, const FleetNames& names) {
   return {{"quality", quality_of(status, excused)},
           {"machine", status.machine},
-          {"machine_name", names(status.machine)},
+          {"machine_name", names.machine(status.machine)},
           {"agent", name(status.state)},
+          {"waiting_for", array_of(status.waiting_for, names.machine)},
           {"agent_age_ms", in_ms(status.coverage.agent_age)},
           {"machines", status.coverage.machines},
           {"machines_heard", status.coverage.machines_heard},
@@ -148,8 +71,10 @@ std::vector<Member> members_by_machine(Queries& queries) {
   return members;
 }
 
-std::string version_of(const std::vector<Member>& members) {
+std::string version_of(const std::vector<Member>& members, const Status& status) {
   std::string all;
+  for (const MachineStatus& machine : status.machines)
+    fmt::format_to(std::back_inserter(all), "{}\n", machine.machine);
   for (const Member& member : members) {
     fmt::format_to(std::back_inserter(all), "{} {} {} {}\n", member.id, member.name, member.machine,
                    member.machine_name);
@@ -157,7 +82,7 @@ std::string version_of(const std::vector<Member>& members) {
   return fmt::format("{:x}", std::hash<std::string>()(all));
 }
 
-Json members_answer(Queries& queries) {
+Json members_answer(Queries& queries, const Status& status, const FleetNames& names) {
   const auto members = members_by_machine(queries);
   const auto member_json = [](const Member& member) -> Json {
     return {{"id", member.id},
@@ -165,19 +90,24 @@ Json members_answer(Queries& queries) {
             {"machine", member.machine},
             {"machine_name", member.machine_name}};
   };
-  return {{"version", version_of(members)}, {"workers", array_of(members, member_json)}};
+  const auto machine_json = [&](const MachineStatus& machine) -> Json {
+    return {{"id", machine.machine}, {"name", names.machine(machine.machine)}};
+  };
+  return {{"version", version_of(members, status)},
+          {"workers", array_of(members, member_json)},
+          {"machines", array_of(status.machines, machine_json)}};
 }
 
 Json fleet_answer(const Request& request, Queries& queries, const Status& status,
-                  const Published& published, const MachineNames& names) {
+                  const Published& published, const FleetNames& names) {
   const milliseconds silent(number(request, "silent_ms", 1000, 1, kMaxThresholdMs));
-  const milliseconds unheard(number(request, "unheard_ms", 5000, 1, kMaxThresholdMs));
+  const milliseconds unheard(number(request, "unheard_ms", kUnheardMs, 1, kMaxThresholdMs));
   Json machines = Json::array();
   const std::vector<MachineId> scaled_in = excused_machines(queries, status);
   for (const MachineStatus& machine : status.machines) {
     if (machine.heard || std::ranges::binary_search(scaled_in, machine.machine)) continue;
     machines.push_back({{"id", machine.machine},
-                        {"name", names(machine.machine)},
+                        {"name", names.machine(machine.machine)},
                         {"unheard_for_ms", in_ms(machine.unheard_for)}});
   }
   const auto members = members_by_machine(queries);
@@ -194,17 +124,24 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
     if (presence.is_excused()) excused.push_back(member.id);
   }
   const Silent unheard_state = queries.silent(unheard, Silence::state);
+  const Silent flagged_state = queries.silent(milliseconds(kUnheardMs), Silence::state);
   const Health health = queries.health();
+  std::uint64_t stuck_channels = 0;
+  for (const StuckTotal& total : status.stuck_totals) stuck_channels += total.channels;
   const std::size_t incidents =
       number(request, "history", kIncidentsByDefault, 0, Health::kMostIncidents);
-  return {{"members_version", version_of(members)},
+  return {{"members_version", version_of(members, status)},
           {"flagged", std::move(flagged)},
+          {"flagged_unheard", array_of(flagged_state.workers, std::mem_fn(&Presence::worker))},
           {"excused", std::move(excused)},
           {"silent", array_of(queries.silent(silent, Silence::life).workers, presence_json)},
           {"unheard", array_of(unheard_state.workers, presence_json)},
-          {"unheard_reliable", unheard_state.coverage.reliable},
+          {"unheard_reliable", unheard_state.coverage.reliable && flagged_state.coverage.reliable},
           {"unheard_machines", std::move(machines)},
-          {"backlogs", array_of(health.backlogs, backlog_json)},
+          {"backlogs",
+           array_of(health.backlogs, [&](auto& each) { return backlog_json(each, names); })},
+          {"stuck", stuck_json(status.stuck, names)},
+          {"stuck_channels", stuck_channels},
           {"slow", slow_json(health.slow, names)},
           {"crash_loops", array_of(health.crash_loops, crash_loop_json)},
           {"history", history_json(health.history, incidents, names)},
@@ -212,22 +149,32 @@ Json fleet_answer(const Request& request, Queries& queries, const Status& status
            health.history.size() > incidents || health.history.size() == Health::kMostIncidents}};
 }
 
-Json worker_answer(const Request& request, Queries& queries, const Published& published,
-                   const MachineNames& names) {
+Json worker_answer(const Request& request, Queries& queries, const Status& status,
+                   const Published& published, const FleetNames& names) {
   const std::string* name = parameter(request, "name");
   if (name == nullptr) throw Refusal{400, "name is required"};
   const Result<WorkerId> id = queries.find(*name);
   if (!id) throw Refusal{404, id.error().message()};
-  const Hearers hearers = hearers_of(queries, *id);
-  const Health health = health_of(queries, *id);
+  const Explanation found = explain(queries, *id, {&status, 1});
+  const Health& health = found.health;
+  const auto feeding_json = [](const Feeding& feeding) -> Json {
+    return {{"id", feeding.backlog.worker},
+            {"messages", feeding.messages},
+            {"oldest_unread_ms", in_ms(feeding.backlog.oldest_unread)}};
+  };
   return {{"name", *name},
-          {"presence", presence_json(hearers.presence)},
+          {"presence", presence_json(found.presence)},
           {"newest", stamp_json(queries.knows(*id))},
-          {"published", published_json(published, *id, names)},
-          {"freshest", freshest_json(hearers.current)},
-          {"previous", freshest_json(hearers.previous)},
+          {"published", published_json(published, *id, names.machine)},
+          {"freshest", freshest_json(found.current)},
+          {"previous", freshest_json(found.previous)},
           {"busy_for_ms", health.busy.empty() ? Json() : Json(in_ms(health.busy[0].remaining))},
-          {"history", history_json(health.history, kIncidentsOfAWorker, names)}};
+          {"queue", found.queue ? queue_json(*found.queue) : Json()},
+          {"stuck", stuck_json(found.stuck, names)},
+          {"slow", slow_json(health.slow, names)},
+          {"feeds", array_of(found.feeds, feeding_json)},
+          {"history", history_json(health.history, kIncidentsOfAWorker, names)},
+          {"history_is_cut", health.history.size() > kIncidentsOfAWorker}};
 }
 
 // The workers that stand for one side of a viewport: the middle one of each equal slice.
@@ -271,10 +218,11 @@ Json matrix_answer(const Request& request, Queries& queries, const StampHistory&
 }
 
 Json route(const Request& request, Queries& queries, const StampHistory& history,
-           const Published& published, const Status& status, const MachineNames& names) {
-  if (request.path == "/api/members") return members_answer(queries);
+           const Published& published, const Status& status, const FleetNames& names) {
+  if (request.path == "/api/members") return members_answer(queries, status, names);
   if (request.path == "/api/fleet") return fleet_answer(request, queries, status, published, names);
-  if (request.path == "/api/worker") return worker_answer(request, queries, published, names);
+  if (request.path == "/api/worker")
+    return worker_answer(request, queries, status, published, names);
   if (request.path == "/api/matrix") return matrix_answer(request, queries, history);
   throw Refusal{404, "the API has /api/members, /api/fleet, /api/worker and /api/matrix"};
 }
@@ -287,7 +235,7 @@ Reply json_reply(int status, const Json& body) {
 }  // namespace
 
 Reply answer_api(const Request& request, Queries& queries, const StampHistory& history,
-                 const Published& published, const MachineNames& names) {
+                 const Published& published, const FleetNames& names) {
   try {
     const Status status = queries.status();
     Json answer = route(request, queries, history, published, status, names);

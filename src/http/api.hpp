@@ -9,11 +9,15 @@
 
 namespace hearsay::http {
 
-// The queries name only the machines that have workers. Called from any thread.
-using MachineNames = std::function<std::string(MachineId)>;
+// The queries name only the workers that are not retired, and their machines. Called from any
+// thread.
+struct FleetNames {
+  std::function<std::string(MachineId)> machine;
+  std::function<std::string(WorkerId)> worker;
+};
 
 // Answers a request for a path under /api/.
 Reply answer_api(const Request& request, Queries& queries, const StampHistory& history,
-                 const Published& published, const MachineNames& names);
+                 const Published& published, const FleetNames& names);
 
 }  // namespace hearsay::http

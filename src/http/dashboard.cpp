@@ -27,7 +27,7 @@ bool names_loopback(std::string_view header, std::string_view own) {
 }  // namespace
 
 Result<std::unique_ptr<Dashboard>> Dashboard::start(Queries& queries, std::string_view address,
-                                                    MachineNames names) {
+                                                    FleetNames names) {
   std::unique_ptr<Dashboard> dashboard(new Dashboard(queries, std::move(names)));
   auto server = Server::start(address, std::bind_front(&Dashboard::answer, dashboard.get()));
   if (!server) return fail(server.error());

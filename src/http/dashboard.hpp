@@ -16,19 +16,19 @@ class Dashboard {
   // one. Fails with `bad_config` or `io`.
   [[nodiscard]] static Result<std::unique_ptr<Dashboard>> start(Queries& queries,
                                                                 std::string_view address,
-                                                                MachineNames names);
+                                                                FleetNames names);
 
   [[nodiscard]] std::uint16_t port() const { return server_->port(); }
   [[nodiscard]] std::string url() const;
   [[nodiscard]] bool on_loopback() const { return server_->on_loopback(); }
 
  private:
-  Dashboard(Queries& queries, MachineNames names) : queries_(queries), names_(std::move(names)) {}
+  Dashboard(Queries& queries, FleetNames names) : queries_(queries), names_(std::move(names)) {}
   [[nodiscard]] Reply answer(const Request& request) const;
   void keep_history(const std::stop_token& stop);
 
   Queries& queries_;
-  MachineNames names_;
+  FleetNames names_;
   StampHistory history_;
   // Last, so that their threads end first.
   PublishedWatch published_{queries_};

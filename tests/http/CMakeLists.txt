@@ -16,9 +16,11 @@ target_link_libraries(fake_dashboard PRIVATE hearsay_http_dashboard)
 
 # Debian's own Python, since its packages provide pytest and Selenium.
 set(pytest /usr/bin/python3 -B -m pytest -q -p no:cacheprovider)
-add_test(NAME http.page COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/page_test.py)
-set_tests_properties(http.page PROPERTIES
-  ENVIRONMENT FAKE_DASHBOARD=$<TARGET_FILE:fake_dashboard> LABELS no_sanitizer)
+foreach(name page statements)
+  add_test(NAME http.${name} COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
+  set_tests_properties(http.${name} PROPERTIES
+    ENVIRONMENT FAKE_DASHBOARD=$<TARGET_FILE:fake_dashboard> LABELS no_sanitizer)
+endforeach()
 
 add_executable(chatter chatter.cpp)
 target_link_libraries(chatter PRIVATE hearsay_client hearsay_test_support)

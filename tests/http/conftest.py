@@ -1,5 +1,6 @@
 import pytest
 from browser import Browser
+from fake_dashboard import FakeDashboard
 
 
 @pytest.fixture(scope="session")
@@ -13,6 +14,16 @@ def page(browser):
     """The browser, for a test that must raise no script or security error."""
     yield browser
     assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+
+
+@pytest.fixture
+def server(page):
+    with FakeDashboard() as process:
+        page.get(process.url)
+        page.shows("#total-alive", "3,999 / 4,000")
+        yield process
+        page.get("about:blank")
+    assert process.returncode == 0
 
 
 @pytest.fixture

@@ -28,7 +28,7 @@ class DashboardTest : public testing::Test {
 
   FakeFleet fleet{500};
   std::unique_ptr<Dashboard> dashboard =
-      Dashboard::start(fleet, "127.0.0.1:0", FakeFleet::machine_name).value();
+      Dashboard::start(fleet, "127.0.0.1:0", fleet.names()).value();
   httplib::Client client{"127.0.0.1", dashboard->port()};
 };
 
@@ -43,7 +43,7 @@ TEST_F(DashboardTest, AnswersOnlyToLoopbackNames) {
 
 TEST_F(DashboardTest, ChecksTheHostHoweverLoopbackWasNamed) {
   for (const std::string name : {"localhost", "[::ffff:127.0.0.1]", "0x7f000001"}) {
-    const auto named = Dashboard::start(fleet, name + ":0", FakeFleet::machine_name).value();
+    const auto named = Dashboard::start(fleet, name + ":0", fleet.names()).value();
     httplib::Client visitor("localhost", named->port());
     EXPECT_TRUE(named->on_loopback()) << name;
     EXPECT_EQ(visitor.Get("/", {{"Host", "a.test"}})->status, 403) << name;

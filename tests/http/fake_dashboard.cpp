@@ -2,7 +2,7 @@
 // The real dashboard over a fake fleet of 4,000 workers, or of that many machines with long names.
 // It prints its address, then obeys lines of standard input: "cut <first lost machine>", "scale-in
 // <first machine>", "retire <workers>", "crash <worker>", "excuse <worker>", "incidents <old ones>"
-// , "slow <0 or 1>" and "agent <0 or 1>".
+// , "agent <0, 1 or 2 for waiting>", and "slow", "stuck", "pause", "doubt" or "twins" with 0 or 1.
 #include <iostream>
 
 #include "fake_fleet.hpp"
@@ -12,8 +12,7 @@ int main(int argc, char** argv) {
   using namespace hearsay;
   http::FakeFleet::long_names = argc > 1;
   http::FakeFleet fleet(argc > 1 ? std::stoi(argv[1]) : 500);
-  const auto dashboard =
-      http::Dashboard::start(fleet, "127.0.0.1:0", http::FakeFleet::machine_name).value();
+  const auto dashboard = http::Dashboard::start(fleet, "127.0.0.1:0", fleet.names()).value();
   std::cout << dashboard->url() << std::endl;
   std::string order;
   unsigned value = 0;
@@ -25,6 +24,12 @@ int main(int argc, char** argv) {
     if (order == "crash") fleet.also_crashed = value;
     if (order == "excuse") fleet.excused = value;
     if (order == "retire") fleet.retired = value;
-    if (order == "agent") fleet.state = value != 0 ? AgentState::running : AgentState::stopped;
+    if (order == "stuck") fleet.is_stuck = value != 0;
+    if (order == "pause") fleet.is_paused = value != 0;
+    if (order == "doubt") fleet.is_doubtful = value != 0;
+    if (order == "twins") fleet.has_twins = value != 0;
+    if (order == "agent")
+      fleet.state =
+          std::array{AgentState::stopped, AgentState::running, AgentState::waiting}[value];
   }
 }

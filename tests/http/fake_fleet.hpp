@@ -6,6 +6,7 @@
 #include <hearsay/observer.hpp>
 
 #include "base/error.hpp"
+#include "http/api.hpp"
 
 namespace hearsay::http {
 
@@ -28,9 +29,17 @@ class FakeFleet final : public Queries {
   static constexpr WorkerId kSaved = 53;       // It has only ever published.
   static constexpr WorkerId kLongNamed = 350;  // With the others of its machine.
   static constexpr WorkerId kOddlyNamed = 5;
+  static constexpr WorkerId kSender = 0;
+  static constexpr WorkerId kStopped = 6;
+  static constexpr WorkerId kPaused = 7;
+  static constexpr WorkerId kRetired = 9000;
   static constexpr std::string_view kOddName = "<img src=x> &#é";
 
   explicit FakeFleet(unsigned machine_count) : machines(machine_count), reachable_(machine_count) {}
+
+  [[nodiscard]] FleetNames names() const {
+    return {machine_name, std::bind_front(&FakeFleet::name_of, this)};
+  }
 
   // Cuts off the machines from `first_lost` on; all of them are reachable if that is `machines`.
   void cut(unsigned first_lost) {
@@ -45,6 +54,10 @@ class FakeFleet final : public Queries {
   std::atomic<bool> scaled_in = false;  // The machines that are cut off.
   std::atomic<bool> is_slow = false;
   std::atomic<unsigned> old_incidents = 0;
+  std::atomic<bool> is_stuck = false;     // The channel from `kSender` to `kStopped`.
+  std::atomic<bool> is_paused = false;    // `kPaused`, for less than the fleet's threshold.
+  std::atomic<bool> is_doubtful = false;  // Every answer of `freshest`.
+  std::atomic<bool> has_twins = false;    // Workers 0 and 1, whose names differ only in case.
   const MachineId machines;
 
   Stamp knows(WorkerId q) override {
@@ -58,7 +71,8 @@ class FakeFleet final : public Queries {
   }
 
   Freshest freshest(WorkerId q, const FreshestOptions& options) override {
-    Freshest answer{q};
+    Freshest answer{.subject = q, .coverage = coverage()};
+    if (is_doubtful) answer.coverage.reliable = false;
     if (options.previous_incarnation && q != kRestarted) return answer;
     const auto holder = [](WorkerId id, Stamp stamp, std::uint64_t send_count = 0) {
       return Holder{.worker = id,
@@ -99,6 +113,8 @@ class FakeFleet final : public Queries {
       const Presence entry = presence(q);
       const Duration age = kind == Silence::life ? entry.silent_for : entry.unheard_for;
       if (age >= threshold && !entry.is_excused()) answer.workers.push_back(entry);
+      if (is_paused && q == kPaused && kind == Silence::life && threshold <= kPause)
+        answer.workers.push_back({q, kIncarnation, Cause::stalled, kPause});
     }
     return answer;
   }
@@ -144,6 +160,13 @@ class FakeFleet final : public Queries {
     for (MachineId id = 0; id < machines; ++id) {
       answer.machines.push_back({id, false, !lost(id), presence(id).silent_for});
     }
+    if (state == AgentState::waiting) answer.waiting_for = {2, 3};
+    if (is_stuck) {
+      using namespace std::chrono_literals;
+      answer.stuck = {{kSender, kStopped, Obstacle::receiver_stopping, 13s, 40}};
+      answer.stuck_totals = {{Obstacle::receiver_stopping, 70, 13s}};
+      answer.queues = {{.worker = kSender, .refusals = 12, .stuck_channels = 70, .disk_wait = 8s}};
+    }
     return answer;
   }
 
@@ -163,15 +186,16 @@ class FakeFleet final : public Queries {
                                {kLongNamed, 90, 2s, 0, 1, {{1, 90}}, 6}},
                   .crash_loops = {{kLooping, 15, 24s, 1s}},
                   .busy = {{kBusy, 42s}},
-                  .history = {{Kind::restarted, kLooping, 2, 900ms, 23s},
+                  .history = {{Kind::restarted, kLooping, 3, 900ms, 5min},
                               {Kind::crashed, kLooping, 2, 1s, 24s},
                               {Kind::crashed, kCrashed, 1, 10s, 10s},
                               {Kind::machine_back, 7, 1, 50min, 50min},
-                              {Kind::machine_lost, 7, 1, 1h, 1h}}};
+                              {Kind::machine_lost, 7, 1, 1h, 1h},
+                              {Kind::closed, kRetired, 1, 90min, 90min}}};
     if (is_slow)
       answer.slow = {{8, 1, Holdup::reader, 8, 69, 525ms}, {9, 2, Holdup::window, 2, 12, 810ms}};
     for (WorkerId id = 0; id < static_cast<WorkerId>(old_incidents); ++id)
-      answer.history.push_back({Kind::closed, id, 1, 2h, 2h});
+      answer.history.push_back({Kind::closed, id < 20 ? kBusy : id, 1, 2h, 2h});
     return answer;
   }
 
@@ -182,8 +206,10 @@ class FakeFleet final : public Queries {
 
  private:
   static constexpr Duration kEvent = std::chrono::milliseconds(100);
+  static constexpr Duration kPause = std::chrono::seconds(3);
 
   [[nodiscard]] std::string name_of(WorkerId id) const {
+    if (has_twins && id < 2) return id == 0 ? "twin" : "Twin";
     if (long_names) {
       constexpr std::array kKinds{"disk-usage", "network-latency", "certificate-expiry", "log"};
       return kKinds[id / machines % 4] + std::string("-collector-") +

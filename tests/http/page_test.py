@@ -1,10 +1,9 @@
-"""The page in a browser, over a fake fleet of 4,000 workers. FAKE_DASHBOARD names the server."""
+"""The page in a browser, over a fake fleet of 4,000 workers."""
 
-import os
 import re
-import subprocess
 
 import pytest
+from fake_dashboard import FakeDashboard
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
 from selenium.webdriver.support.select import Select
@@ -33,26 +32,6 @@ context.fillText = (text, x, y, squeezed) => {
   if (context.getTransform().b === 0) places.set(x, [y, x - half, x + half, text, !!squeezed]);
 };
 """
-
-
-class FakeDashboard(subprocess.Popen):
-    def __init__(self, *arguments):
-        program = [os.environ["FAKE_DASHBOARD"], *arguments]
-        super().__init__(program, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-        self.url = self.stdout.readline().strip()
-
-    def order(self, line):
-        print(line, file=self.stdin, flush=True)
-
-
-@pytest.fixture
-def server(page):
-    with FakeDashboard() as process:
-        page.get(process.url)
-        page.shows("#total-alive", "3,999 / 4,000")
-        yield process
-        page.get("about:blank")
-    assert process.returncode == 0
 
 
 @pytest.fixture
@@ -163,7 +142,7 @@ def test_says_when_it_cannot_be_trusted(page, server):
 
 def test_a_long_threshold_calls_no_crashed_worker_alive(page, server):
     Select(page.one("#silent-after")).select_by_value("60000")
-    page.shows("#silent", "Not listed: 1 silent for less than 1 min")
+    page.shows("#silent", "Not listed: 1 silent for less than 60 s")
     page.one("#search").send_keys("worker-17", Keys.ENTER)
     page.shows("#worker h2", "crashed")
     assert page.count("#fleet .crashed") == 1
@@ -202,7 +181,7 @@ def test_shows_earlier_and_lost_readers_as_such(page, server):
 
 def test_lists_backlogs_crash_loops_and_history(page, server):
     page.shows("#backlogs", "worker-1 (3,000)")
-    page.shows("#backlogs", "4,000 1 min ▲ 120/s")
+    page.shows("#backlogs", "4,000 75 s ▲ 120/s")
     page.shows("#loops", "worker-43 15 crashes in 23 s")
     assert (page.count("#fleet .backlog"), page.count("#fleet .crash_loop")) == (2, 1)
     assert re.search(
@@ -301,23 +280,25 @@ def test_shows_keepers_and_whose_state_they_have(page, server):
 def test_history_folds_repeats_and_says_when_it_is_cut(page, server):
     page.shows("#history", "worker-43")
     clock = r"[\d -]*\d\d:\d\d:\d\d"
-    assert re.fullmatch(
-        rf"worker-43\s+crashed 2 times\s+restarted 2 times\s+from {clock}\s+to {clock}",
-        page.one("#history tbody tr").text,
-    )
+    rows = page.one("#history tbody").text
+    for what in ["restarted 3 times", "crashed 2 times"]:
+        assert re.search(rf"worker-43\s+{what}\s+from {clock}\s+to {clock}", rows)
     assert "forgotten" not in page.one("#history").text
-    server.order("incidents 2043")
+    server.order("incidents 2042")
     page.shows("#history", "Earlier incidents have been forgotten.")
-    page.shows("#history button", "Show 1,947 more")
+    page.shows("#history button", "Show 1,948 more")
     page.one("#history button").click()
-    page.has("#history tbody tr", 2047)
+    page.has("#history tbody tr", 2048)
 
 
 def test_a_slow_trend_shows_and_a_lost_machine_has_none(page, server):
     page.shows("#backlogs", "▲ 6/min")
     page.shows("#backlogs", "▲ 120/s")
     server.order("cut 41")
-    page.shows("#backlogs", "4,000 1 min unknown")
+    page.until(
+        lambda: re.search(r"4,000 75 s\sas of .* ago\sunknown", page.one("#backlogs").text),
+        "no trend",
+    )
 
 
 def test_search_takes_several_words_and_arrow_keys_and_reaches_every_result(page, server):
