@@ -57,6 +57,26 @@ TEST_F(HealthOfAFleet, ACrashWhileTheAskersAgentIsDownReachesItsHistory) {
   EXPECT_EQ(std::ranges::count(history(false, 0), Kind::crashed), 1);
 }
 
+TEST_F(HealthOfAFleet, WhatHappenedBeforeTheAskersBootKeepsItsTime) {
+  crash_and_restart(3);
+  rig.workers[0].reset();
+  const auto stalled = std::move(rig.workers[1]);
+  rig.run_for(20 * kSecond);
+  rig.workers[2].reset();
+  rig.workers[5].reset();
+  rig.computers[2].power_off();
+  rig.computers[2].power_on();
+  rig.computers[2].start_agent();
+  rig.run_for(4 * kSecond);
+
+  EXPECT_EQ(history(false, 0), std::vector{Kind::crashed});
+  EXPECT_EQ(history(false, 1), std::vector{Kind::stalled});
+  for (const Incident& incident : health().history) {
+    EXPECT_NEAR(seconds(incident.age.count()), 24, 0.3)
+        << name(incident.kind) << " of " << incident.subject;
+  }
+}
+
 TEST_F(HealthOfAFleet, ABacklogHasItsAgeTrendAndFeeders) {
   EXPECT_TRUE(health().backlogs.empty());
   for (int round = 0; round < 500; ++round) {

@@ -33,7 +33,9 @@ IncidentLog::IncidentLog(const Context& context, const Roster& roster)
   for (std::size_t worker = 0; worker < context.view.column_count(); ++worker) {
     Seqlock<HealthRecord>& record = context.view.health(worker);
     if (record.torn()) record.edit([](HealthRecord& torn) { torn = {}; });
-    workers_.push_back({record.peek().crashes.incarnation, record.peek().crashes.total});
+    workers_.push_back({.crashed = record.peek().crashes.incarnation,
+                        .crashes = record.peek().crashes.total,
+                        .known = context.view.life(worker).incarnation != 0});
   }
   const std::uint64_t end = ring_.written.load();
   std::vector<IncidentEntry> entries;
@@ -95,23 +97,35 @@ void IncidentLog::note_crashes(WorkerId worker, const CrashRecord& crashes) {
        .kind = Kind::crashed});
 }
 
+// An end is dated when its news came. A stall, and news that comes late, as all does after a boot,
+// go by the last sign of life.
+Time IncidentLog::time_of(const ChangeEntry& change) const {
+  const Time overdue = change.at - context_.fleet.settings.silence_threshold.count();
+  const Life life = context_.view.life(change.worker);
+  if (life.incarnation == change.incarnation && life.alive_at < overdue) return life.alive_at;
+  return change.cause == Cause::stalled ? overdue : change.at;
+}
+
 void IncidentLog::follow(const ChangeEntry& change) {
   Told& told = workers_[change.worker];
   const bool was_stalled = std::exchange(told.stalled, change.cause == Cause::stalled);
   // An optional worker is meant to come and go.
   const bool was_excused = std::exchange(told.excused, change.kind == Change::Kind::closed);
+  // A restart that came before this machine knew of the worker may be of any age.
+  const bool was_known = std::exchange(told.known, told.known || change.incarnation != 0);
   if (was_excused || told.excused) return;
-  if (change.kind == Change::Kind::restarted) add(Kind::restarted, change.worker, change.at);
+  if (change.kind == Change::Kind::restarted && was_known)
+    add(Kind::restarted, change.worker, change.at);
   if (change.kind == Change::Kind::came_back && was_stalled)
     add(Kind::resumed, change.worker, change.at);
-  if (change.cause == Cause::closed) add(Kind::closed, change.worker, change.at);
-  if (change.cause == Cause::stalled) {
-    add(Kind::stalled, change.worker,
-        change.at - context_.fleet.settings.silence_threshold.count());
-  }
+  const Time at = time_of(change);
+  if (is_unknown(at)) return;
+  if (change.cause == Cause::closed) add(Kind::closed, change.worker, at);
+  if (change.cause == Cause::stalled) add(Kind::stalled, change.worker, at);
   if (change.cause == Cause::crashed && change.incarnation > told.crashed) {
-    told = {change.incarnation, told.crashes + 1};
-    add(Kind::crashed, change.worker, change.at);
+    told.crashed = change.incarnation;
+    ++told.crashes;
+    add(Kind::crashed, change.worker, at);
   }
 }
 

@@ -23,6 +23,7 @@ class IncidentLog {
     std::uint32_t crashes = 0;
     bool stalled = false;
     bool excused = false;
+    bool known = false;  // Some incarnation of it.
   };
   enum class Hearing : std::uint8_t { heard, never_heard, lost };
 
@@ -34,6 +35,7 @@ class IncidentLog {
   // ring.
   void add(IncidentEntry entry);
   std::uint16_t& place_of(const IncidentEntry& entry);
+  [[nodiscard]] Time time_of(const ChangeEntry& change) const;
   void follow(const ChangeEntry& change);
   void follow_machines();
 
