@@ -14,10 +14,10 @@ const INCIDENTS = {
 };
 
 const OBSTACLES = {
-  receiver_not_running: "it is not running",
-  receiver_unreachable: "its machine is out of reach",
-  receiver_full: "its queue is full",
-  receiver_stopping: "it has stopped receiving",
+  receiver_not_running: "the receiver is not running",
+  receiver_unreachable: "the receiver is out of reach",
+  receiver_full: "the queue is full",
+  receiver_stopping: "the receiver takes no more",
   outcomes_unread: "the sender has not read its failures",
 };
 
@@ -61,10 +61,11 @@ export function slowRow({ id, holdup, machine_name: machine, percent, wait_ms })
     duration(wait_ms)];
 }
 
-export const STUCK_HEADINGS = ["Stuck from", "To", "Because", "Waiting", "For"];
+export const STUCK_HEADINGS = ["Stuck channel", "Because", "Waiting", "For"];
 
 export const stuckRow = ({ sender, receiver, receiver_name: name, obstacle, waiting, stuck_for_ms }) =>
-  [linkTo(sender), linkTo(receiver, name), OBSTACLES[obstacle], count(waiting), duration(stuck_for_ms)];
+  [element("span", {}, linkTo(sender), " → ", linkTo(receiver, name)),
+    OBSTACLES[obstacle], count(waiting), duration(stuck_for_ms)];
 
 export function drawHealth() {
   const backlogs = [...model.backlogs.values()].sort((a, b) => b.oldest_unread_ms - a.oldest_unread_ms);

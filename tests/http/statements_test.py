@@ -45,14 +45,14 @@ def test_a_stuck_channel_is_no_all_clear(page, server):
     page.until(lambda: page.title == "(all alive) Hearsay", "a calm fleet")
     server.order("stuck 1")
     page.until(lambda: page.title == "(70 stuck channels) Hearsay", "the title saying so")
-    page.shows("#stuck", "worker-0 worker-6 it has stopped receiving 40 13 s")
+    page.shows("#stuck", "worker-0 → worker-6 the receiver takes no more 40 13 s")
     page.shows("#stuck", "69 more")
     assert (page.one("#total-held").text, page.count("#fleet .held_up")) == ("2", 2)
     for name in ["worker-6", "worker-0"]:
         page.get(f"{server.url}#worker={name}")
         page.shows("#worker h2", name)
         page.shows("#worker h2", "held up")
-        page.shows("#worker", "it has stopped receiving")
+        page.shows("#worker", "the receiver takes no more")
     page.shows("#worker", "Sends refused\n12")
     page.shows("#worker", "Waiting for its disk\nfor 8.0 s")
 
