@@ -7,6 +7,7 @@
 #include "base/assert.hpp"
 #include "base/metrics.hpp"
 #include "protocol/common/budget.hpp"
+#include "protocol/common/stays.hpp"
 #include "protocol/common/topology.hpp"
 #include "protocol/common/wire.hpp"
 #include "protocol/control/cpu_sample.hpp"
@@ -37,6 +38,7 @@ struct MachineContext {
   Fleet fleet;
   MachineId self;
   Topology topology;
+  Stays stays;
   std::mt19937_64 random;
   Time now;
   Time started_at;

@@ -27,6 +27,7 @@ enum class Record : std::uint8_t {
   superseded = 12,
   row_report = 13,
   slice = 14,
+  moves = 17,
   base = 20,
   awaiting = 21,
   // End to end, inside a session.
