@@ -41,7 +41,7 @@ Exit edit(const Options& options) {
   if (!checked) {
     throw Failure(Exit::usage, "the change would break the file: " + checked.error().detail);
   }
-  must(check_successor(current, *checked));
+  must(check_next_step(current, *checked));
   // A fleet that is already too full may take several edits to mend.
   if (check_capacity(current)) {
     must(check_capacity(*checked));
@@ -216,7 +216,7 @@ Exit check(const Options& options) {
     const auto as_if =
         folder_of(options.fleet) / std::filesystem::path(options.previous).filename();
     const Fleet before = must(parse_fleet(text, as_if));
-    must(check_successor(before, fleet));
+    must(check_next_step(before, fleet));
     must(check_capacity_after(before, fleet));
     warn_about_state(before, fleet);
   }

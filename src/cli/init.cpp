@@ -34,6 +34,17 @@ std::vector<MachineEntry> listed_hosts(const Options& options) {
       parse_hosts(fmt::to_string(fmt::join(options.hosts, "\n")), "--host", options.defaults));
 }
 
+// On the command line a relative path starts from the working folder, and in the file from the
+// file's. Only where those differ is a path spelt anew.
+std::filesystem::path as_written_in(const std::filesystem::path& file,
+                                    const std::filesystem::path& given) {
+  const std::filesystem::path here = std::filesystem::current_path();
+  if (given.empty() || given.is_absolute() || folder_of(file) == here) return given;
+  const std::filesystem::path whole = resolve_path(here, given);
+  const std::filesystem::path inside = whole.lexically_relative(folder_of(file));
+  return *inside.begin() == ".." ? whole : inside;
+}
+
 FleetPlan checked_plan(const Options& options) {
   FleetPlan plan = options.plan;
   plan.hosts = listed_hosts(options);
@@ -48,10 +59,8 @@ FleetPlan checked_plan(const Options& options) {
     must_as_usage(check_name(name));
     if (!seen.insert(name).second) throw Failure(Exit::usage, "worker " + name + " is given twice");
   }
-  // On the command line a path is relative to the working folder, not to the fleet file.
-  for (auto* path : {&plan.key_file, &plan.state_dir, &plan.run_dir}) {
-    if (!path->empty()) *path = std::filesystem::absolute(*path);
-  }
+  for (auto* path : {&plan.key_file, &plan.state_dir, &plan.run_dir})
+    *path = as_written_in(options.fleet, *path);
   return plan;
 }
 

@@ -48,15 +48,20 @@ Result<Fleet> plan_fleet(const std::filesystem::path& file, const FleetPlan& pla
   if (!hosts) return fail(hosts.error());
 
   const auto path = [&](const std::filesystem::path& given, const std::filesystem::path& usual) {
-    return resolve_path(folder_of(file), given.empty() ? usual : given);
+    return (given.empty() ? usual : given).string();
   };
+  const WrittenPaths written{path(plan.key_file, file.stem().string() + ".key"),
+                             path(plan.state_dir, file.stem().string() + ".state"),
+                             path(plan.run_dir, default_run_dir(*id))};
+  const std::filesystem::path folder = folder_of(file);
   Fleet fleet{.id = *id,
-              .key_file = path(plan.key_file, file.stem().string() + ".key"),
-              .state_dir = path(plan.state_dir, file.stem().string() + ".state"),
-              .run_dir = path(plan.run_dir, default_run_dir(*id)),
+              .key_file = resolve_path(folder, written.key_file),
+              .state_dir = resolve_path(folder, written.state_dir),
+              .run_dir = resolve_path(folder, written.run_dir),
               .settings = plan.settings,
               .machines = std::move(*hosts),
-              .access = plan.access};
+              .access = plan.access,
+              .written = written};
   for (MachineId index = 0; MachineEntry & machine : fleet.machines) {
     machine.id = index++;
     if (machine.name.empty()) machine.name = default_machine_name(machine.id);

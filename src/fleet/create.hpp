@@ -22,8 +22,8 @@ struct FleetPlan {
 
   Settings settings = {};
   Access access = {};
-  // Relative to the fleet file's folder. For fleet.toml the defaults are fleet.key, fleet.state
-  // and a folder in /dev/shm.
+  // Written as given, so relative to the fleet file's folder. For fleet.toml the defaults are
+  // fleet.key, fleet.state and a folder in /dev/shm.
   std::filesystem::path key_file = {};
   std::filesystem::path state_dir = {};
   std::filesystem::path run_dir = {};

@@ -65,6 +65,16 @@ struct WorkerEntry {
   friend bool operator==(const WorkerEntry&, const WorkerEntry&) = default;
 };
 
+// A fleet file's paths as it spells them. The file is copied to other folders, where a relative
+// path means another place and an absolute one does not, so neither may turn into the other.
+struct WrittenPaths {
+  std::string key_file;
+  std::string state_dir;
+  std::string run_dir;
+
+  friend bool operator==(const WrittenPaths&, const WrittenPaths&) = default;
+};
+
 struct Fleet {
   std::uint64_t id = 0;  // Random; tells fleets apart.
   // All absolute. Each machine uses a subfolder of the two folders.
@@ -75,6 +85,7 @@ struct Fleet {
   std::vector<MachineEntry> machines;  // In order of id.
   std::vector<WorkerEntry> workers;    // In order of id.
   Access access = {};
+  WrittenPaths written = {};  // With the default for each that the file leaves out.
 
   // Null if there is none. Retired entries are found too.
   [[nodiscard]] const MachineEntry* machine(MachineId machine_id) const;
@@ -99,6 +110,10 @@ Result<Fleet> parse_fleet(std::string_view text, const std::filesystem::path& fi
 
 // Whether `next` may replace `current` in a running agent. Fails with `bad_config`.
 Result<> check_successor(const Fleet& current, const Fleet& next);
+
+// The same wherever the two files are installed, and for a file that is meant to follow `current`
+// directly. An agent cannot ask for as much, since it may have skipped a file.
+Result<> check_next_step(const Fleet& current, const Fleet& next);
 
 // Marks `kDefaultWitnesses` machines, taking the zones in turn and the lowest ids first.
 void choose_witnesses(std::vector<MachineEntry>& machines);

@@ -298,18 +298,21 @@ Fleet read_head(const Section& top, const std::filesystem::path& folder) {
 
   const auto id = parse_number<std::uint64_t>(top.text("id"), 16);
   if (!id) top.refuse_key("id", "expected up to 16 hexadecimal digits");
-  const auto path = [&](std::string_view key, const std::filesystem::path& otherwise) {
-    if (!top.has(key)) return resolve_path(folder, otherwise);
+  const auto path = [&](std::string_view key, const std::string& otherwise) {
+    if (!top.has(key)) return otherwise;
     const std::string_view text = top.text(key);
     if (text.empty() || text.starts_with('~') || text.find('\0') != std::string_view::npos) {
       top.refuse_key(key, "expected an absolute path, or one relative to this file");
     }
-    return resolve_path(folder, text);
+    return std::string(text);
   };
+  const WrittenPaths written{path("key_file", "fleet.key"), path("state_dir", "fleet.state"),
+                             path("run_dir", default_run_dir(*id))};
   Fleet fleet{.id = *id,
-              .key_file = path("key_file", "fleet.key"),
-              .state_dir = path("state_dir", "fleet.state"),
-              .run_dir = path("run_dir", default_run_dir(*id))};
+              .key_file = resolve_path(folder, written.key_file),
+              .state_dir = resolve_path(folder, written.state_dir),
+              .run_dir = resolve_path(folder, written.run_dir),
+              .written = written};
   // Agents delete what is in their run folder, and that must never include the incarnation record.
   if (fleet.run_dir / "" == fleet.state_dir / "") {
     top.refuse_key(top.has("run_dir") ? "run_dir" : "state_dir",

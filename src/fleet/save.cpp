@@ -21,9 +21,10 @@ std::string toml_key(const std::string& name) {
   return check_name(name) && name.find('.') == std::string::npos ? name : toml_string(name);
 }
 
-std::string toml_path(const std::filesystem::path& path, const std::filesystem::path& folder) {
-  const std::filesystem::path relative = path.lexically_relative(folder);
-  return toml_string(relative.empty() || *relative.begin() == ".." ? path : relative);
+std::string toml_path(const std::filesystem::path& path, const std::string& written,
+                      const std::filesystem::path& folder) {
+  const bool still_leads_there = !written.empty() && resolve_path(folder, written) == path;
+  return toml_string(still_leads_there ? written : path.string());
 }
 
 std::string format_entry(const Fleet& /*fleet*/, const MachineEntry& machine) {
@@ -109,9 +110,9 @@ std::string format_fleet(const Fleet& fleet, const std::filesystem::path& file) 
       "--help`.\n";
   text += "format = " + std::to_string(kFleetFormat) + '\n';
   text += "id = " + toml_string(format_fleet_id(fleet.id)) + '\n';
-  text += "key_file = " + toml_path(fleet.key_file, folder) + '\n';
-  text += "state_dir = " + toml_path(fleet.state_dir, folder) + '\n';
-  text += "run_dir = " + toml_path(fleet.run_dir, folder) + '\n';
+  text += "key_file = " + toml_path(fleet.key_file, fleet.written.key_file, folder) + '\n';
+  text += "state_dir = " + toml_path(fleet.state_dir, fleet.written.state_dir, folder) + '\n';
+  text += "run_dir = " + toml_path(fleet.run_dir, fleet.written.run_dir, folder) + '\n';
   text += "\n[settings]\n" + format_settings(fleet.settings) + format_access(fleet.access);
   text += "\n[machines]\n";
   for (const MachineEntry& machine : fleet.machines) text += format_entry(fleet, machine) + '\n';

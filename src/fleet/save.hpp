@@ -6,8 +6,8 @@
 
 namespace hearsay {
 
-// The text of `file` that describes `fleet`. Paths inside the file's folder are written relative
-// to it, so that the folder can be copied to other machines.
+// The text of `file` that describes `fleet`. Each path is spelt as in `fleet.written`, or in
+// full if that leads elsewhere from this file.
 std::string format_fleet(const Fleet& fleet, const std::filesystem::path& file);
 
 // Writes the whole file atomically, unless loading it would fail. Fails with `bad_config` or `io`.

@@ -1,4 +1,6 @@
 // Which changes to the fleet file a running agent can follow.
+#include <fmt/format.h>
+
 #include "base/error.hpp"
 #include "fleet/fleet.hpp"
 #include "fleet/settings.hpp"
@@ -41,6 +43,29 @@ Result<> check_moves(const WorkerEntry& before, const WorkerEntry& after) {
                 ", so it needs moves = " + std::to_string(least) + " or more");
 }
 
+// Whether the two lead to one place from any folder.
+Result<> check_same_spelling(std::string_view what, const std::string& before,
+                             const std::string& after) {
+  const auto tidy = [](const std::filesystem::path& path) {
+    return (path / "").lexically_normal();
+  };
+  return tidy(before) == tidy(after) ? Result<>() : check_unchanged(what, before, after);
+}
+
+// Every majority of the old witnesses then meets every majority of the new ones.
+Result<> check_one_witness_changes(const Fleet& current, const Fleet& next) {
+  std::vector<std::string_view> changed;
+  for (const MachineEntry& machine : next.machines) {
+    const MachineEntry* before = current.machine(machine.id);
+    if (machine.witness != (before != nullptr && before->witness)) changed.push_back(machine.name);
+  }
+  if (changed.size() <= 1) return {};
+  return refuse(fmt::format(
+      "this changes whether {} are witnesses: change one at a time, the new one first, and let "
+      "every machine get each file (a file that marks no witness has them chosen anew)",
+      fmt::join(changed, ", ")));
+}
+
 }  // namespace
 
 Result<> check_successor(const Fleet& current, const Fleet& next) {
@@ -63,6 +88,18 @@ Result<> check_successor(const Fleet& current, const Fleet& next) {
     const WorkerEntry* after = next.worker(worker.id);
     if (auto kept = check_entry("worker", worker, after); !kept) return kept;
     if (auto counted = check_moves(worker, *after); !counted) return counted;
+  }
+  return {};
+}
+
+Result<> check_next_step(const Fleet& current, const Fleet& next) {
+  for (const Result<>& allowed : {
+           check_successor(current, next),
+           check_same_spelling("state_dir", current.written.state_dir, next.written.state_dir),
+           check_same_spelling("run_dir", current.written.run_dir, next.written.run_dir),
+           check_one_witness_changes(current, next),
+       }) {
+    if (!allowed) return allowed;
   }
   return {};
 }

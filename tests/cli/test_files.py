@@ -101,11 +101,13 @@ def test_edits_keep_comments_and_are_valid_successors(shell):
         "retire machine m0 --with-workers",
         "write-off m0",
     ]:
+        shutil.copy(file, shell.folder / "last.toml")
         shell.run("fleet " + line)
+        shell.run("fleet check --after last.toml")
     machines = shell.fleet()["machines"]
     assert [name for name in machines if machines[name].get("written_off")] == ["m0"]
     assert 'w1 = { id = 1, machine = "extra", moves = 1 }  # the slow one' in file.read_text()
-    first, extra = shell.json("fleet check --after before.toml")["machines"]
+    first, extra = shell.json("fleet check")["machines"]
     assert (first["name"], first["workers"]) == ("m1", [])
     assert (extra["address"], extra["zone"], extra["witness"]) == ("192.0.2.10:5", "z", True)
     assert extra["workers"] == ["w1", "a", "b"]

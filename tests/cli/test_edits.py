@@ -1,0 +1,63 @@
+"""What `init` and edits must keep as it is, and what `fleet check --after` must refuse."""
+
+import shutil
+
+import pytest
+
+PATHS = ["key_file", "state_dir", "run_dir"]
+
+
+def paths(shell):
+    return [shell.fleet()[key] for key in PATHS]
+
+
+def test_init_writes_paths_as_they_were_given(shell):
+    given = [f"{shell.folder}/secret.key", f"{shell.folder}/var/lib/hearsay", "../run"]
+    shell.run("init --key-file {} --state-dir {} --run-dir {}".format(*given))
+    assert paths(shell) == given
+
+
+def test_init_keeps_the_meaning_of_a_relative_path_for_a_file_elsewhere(shell):
+    made = shell.json("init -f conf/fleet.toml --state-dir conf/disk --run-dir run")
+    assert made["state_dir"] == f"{shell.folder}/conf/disk"
+    assert made["run_dir"] == f"{shell.folder}/run"
+    assert 'state_dir = "disk"' in (shell.folder / "conf/fleet.toml").read_text()
+
+
+def test_a_file_that_is_written_afresh_keeps_its_paths(shell):
+    given = ["../keys/k", f"{shell.folder}/state", "./run/"]
+    head = "".join(f'{key} = "{path}"\n' for key, path in zip(PATHS, given))
+    machine = '[machines.m0]\nid = 0\naddress = "192.0.2.1:1"\n'
+    (shell.folder / "fleet.toml").write_text(f'format = 1\nid = "ab"\n{head}{machine}')
+    assert "written afresh" in shell.run("fleet add machine m1 192.0.2.2")
+    assert paths(shell) == given
+
+
+@pytest.mark.parametrize("key", ["state_dir", "run_dir"])
+def test_a_folder_that_is_the_same_only_from_here_has_changed(shell, key):
+    shell.run("init --state-dir state_dir --run-dir run_dir")
+    file = shell.folder / "fleet.toml"
+    old = shutil.copy(file, shell.folder / "old.toml")
+    file.write_text(old.read_text().replace(f'"{key}"', f'"./{key}/"'))
+    shell.run("fleet check --after old.toml")
+    file.write_text(old.read_text().replace(f'"{key}"', f'"{shell.folder}/{key}"'))
+    assert f"{key} cannot change" in shell.run("fleet check --after old.toml", 3)
+
+
+def test_witnesses_change_one_at_a_time(shell):
+    shell.run("init --machines 7")
+    shutil.copy(shell.folder / "fleet.toml", shell.folder / "old.toml")
+    shell.run("fleet add witness m5")
+    shell.run("fleet check --after old.toml")
+    shell.run("fleet retire witness m0")
+    assert "whether m0, m5 are witnesses" in shell.run("fleet check --after old.toml", 3)
+
+
+def test_witnesses_that_nobody_marked_count_too(shell):
+    shell.run("init --machines 1")
+    file = shell.folder / "fleet.toml"
+    old = shell.folder / "old.toml"
+    old.write_text(file.read_text().replace(", witness = true", ""))
+    two = "".join(f'm{n} = {{ id = {n}, address = "192.0.2.{n}:1" }}\n' for n in (1, 2))
+    file.write_text(old.read_text().replace("[machines]\n", "[machines]\n" + two))
+    assert "whether m1, m2 are witnesses" in shell.run("fleet check --after old.toml", 3)
