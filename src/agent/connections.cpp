@@ -59,6 +59,11 @@ LinkId Connections::dial(const MachineEntry& machine) {
   return id;
 }
 
+void Connections::confirm_dial(LinkId id) {
+  if (const auto found = links_.find(id); found != links_.end())
+    found->second.addresses = SocketAddresses();
+}
+
 void Connections::connect_resolved(Time now) {
   for (auto next = resolving_.begin(); next != resolving_.end();) {
     const LinkId id = *next++;
@@ -176,7 +181,6 @@ void Connections::read(LinkId id, Link& link) {
   }
   if (link.stage != Stage::open && link.connection->tls().established()) {
     link.stage = Stage::open;
-    link.addresses = SocketAddresses();
     stalls_.erase(link.name);
     strangers_.erase(id);
     events_.on_connected(id);

@@ -39,6 +39,7 @@ class Connections {
   void set_keys(std::span<const Key> keys);
 
   LinkId dial(const MachineEntry& machine);
+  void confirm_dial(LinkId id);
   void write(LinkId id, Bytes bytes);
   void flush(LinkId id);
   [[nodiscard]] std::size_t unsent(LinkId id) const;
@@ -58,7 +59,7 @@ class Connections {
     std::unique_ptr<Connection> connection;
     std::string peer;  // For the log.
     Time since = 0;    // When it was dialled or accepted, or last tried a new address.
-    // Of a dial, until it is open.
+    // Of a dial, until it is confirmed: any agent with the key can finish a handshake.
     std::string name;
     SocketAddresses addresses;  // The one being tried is last, and the next is before it.
   };

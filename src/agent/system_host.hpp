@@ -25,6 +25,7 @@ class SystemHost final : public Host, public LinkEvents {
   [[nodiscard]] bool wind_down();
 
   LinkId dial(const MachineEntry& machine) override { return connections_.dial(machine); }
+  void confirm_dial(LinkId link) override { connections_.confirm_dial(link); }
   void write(LinkId link, Bytes bytes) override { connections_.write(link, bytes); }
   void flush(LinkId link) override { connections_.flush(link); }
   [[nodiscard]] std::size_t unsent(LinkId link) const override { return connections_.unsent(link); }

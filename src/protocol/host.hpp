@@ -22,6 +22,9 @@ class Host {
 
   // Ends in `on_connected` or `on_closed`.
   virtual LinkId dial(const MachineEntry& machine) = 0;
+  // The dial has led to the machine that was meant. If a link ends before that, the machine's other
+  // addresses are tried first next time.
+  virtual void confirm_dial(LinkId /*link*/) {}
   // Takes all of the bytes, and sends them once `flush` is called. They count as one frame.
   virtual void write(LinkId link, Bytes bytes) = 0;
   virtual void flush(LinkId link) = 0;

@@ -233,6 +233,20 @@ TEST(Connections, RedialTheSecondAddressFirstIfTheFirstSaidNothing) {
   connect(a, b, "two.test:1");
 }
 
+TEST(Connections, RedialTheSecondAddressFirstUnlessTheFirstLedToTheRightMachine) {
+  Station wrong;
+  Station right;
+  const auto both =
+      std::vector{addresses_of(wrong.port.address())[0], addresses_of(right.port.address())[0]};
+  Station a({kOld}, [=](const Address&) { return Resolver::Answer(both); });
+  a.skipped = -os::now();
+  a.connections.close(connect(a, wrong, "two.test:1").first);
+  const LinkId link = connect(a, right, "two.test:1").first;
+  a.connections.confirm_dial(link);
+  a.connections.close(link);
+  connect(a, right, "two.test:1");
+}
+
 TEST(Connections, DialTheLastKnownAddressWhileTheResolverFailsOrHangs) {
   Station b;
   std::promise<void> release;

@@ -183,6 +183,7 @@ void Links::handle_hello(Link& link, Reader& in) {
   // Answer even to refuse, so that the other end can say why too.
   if (!link.dialled) greet(link);
   if (!hello) return refuse(link, hello.error());
+  if (link.dialled) context_.host.confirm_dial(link.id);
   if (!link.errand && (!context_.ready() || link.identity.epoch == 0)) return close(link);
   // Connecting takes two round trips, unless a packet was lost or the peer stalled.
   link.health.start(std::min(link.dial_time, kStageTimeout) / 2, context_.now);
