@@ -18,6 +18,7 @@ void add_send(CLI::App& app);
 void add_receive(CLI::App& app);
 void add_queries(CLI::App& app);
 void add_state(CLI::App& app);
+void add_snapshot(CLI::App& app);
 void add_restore(CLI::App& app);
 void add_health(CLI::App& app);
 void add_purge(CLI::App& app);
@@ -78,6 +79,9 @@ struct ViewOptions {
   bool json = false;
 };
 void add_view_options(CLI::App& command, ViewOptions& options);
+
+// The default `--timeout` of the commands about published state.
+inline constexpr Duration kStateTimeout = std::chrono::seconds(10);
 
 // Never, if there is no timeout.
 Deadline deadline_after(std::optional<Duration> timeout);

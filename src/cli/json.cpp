@@ -55,6 +55,17 @@ Json freshest_json(const Names& names, const Freshest& answer) {
        {"machines_behind", answer.machines_behind}});
 }
 
+Json state_json(const Names& names, const std::string& worker, const State& state) {
+  return {{"worker", worker},
+          {"stamp", stamp_json(state.stamp)},
+          {"bytes", state.bytes.size()},
+          {"source", state.stamp.known() ? Json(names.machine(state.source)) : Json()},
+          {"copies", state.copies},
+          {"newer", stamp_json(state.newer)},
+          {"out_of_reach", state.out_of_reach},
+          {"hex", fmt::format("{:02x}", fmt::join(state.bytes, ""))}};
+}
+
 Json queue_json(const Names& names, const QueueStatus& queue) {
   return {{"worker", names.worker(queue.worker)},
           {"unread", queue.unread},

@@ -22,6 +22,7 @@ Json milliseconds(Duration duration);
 Json coverage_json(const Coverage& coverage);
 Json presence_json(const Names& names, const Presence& presence);
 Json freshest_json(const Names& names, const Freshest& answer);
+Json state_json(const Names& names, const std::string& worker, const State& state);
 Json queue_json(const Names& names, const QueueStatus& queue);
 Json stuck_json(const Names& names, const StuckChannel& channel);
 

@@ -26,6 +26,7 @@ void add_commands(CLI::App& app) {
   add_purge(app);
   add_queries(app);
   add_state(app);
+  add_snapshot(app);
   add_restore(app);
   add_health(app);
   add_why(app);
@@ -57,6 +58,27 @@ void occupy_closed_streams() {
   }
 }
 
+// CLI11 takes a bare "++" for the end of a command, and drops it. So it is parsed in a form that
+// no argument can have, and each option turns it back.
+constexpr std::string_view kPlusPlus = "++";
+constexpr std::string_view kMaskedPlusPlus{"++\0", 3};
+
+void unmask_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    option->transform([](const std::string& text) {
+      return text == kMaskedPlusPlus ? std::string(kPlusPlus) : text;
+    });
+  }
+  for (CLI::App* inner : command.get_subcommands({})) unmask_values(*inner);
+}
+
+void parse(CLI::App& app, std::span<char*> arguments) {
+  std::vector<std::string> last_first(arguments.rbegin(), arguments.rend());
+  std::ranges::replace(last_first, kPlusPlus, kMaskedPlusPlus);
+  unmask_values(app);
+  app.parse(last_first);
+}
+
 int run(int argc, char** argv) {
   occupy_closed_streams();
   CLI::App app("Message passing in which each message carries what its sender knew.", "hearsay");
@@ -66,7 +88,7 @@ int run(int argc, char** argv) {
   app.footer(kFooter);  // Last, or every command would inherit it.
   try {
     if (argc > 1 && argv[1] == std::string_view("bench")) become_benchmark(argv + 1);
-    app.parse(argc, argv);
+    parse(app, std::span(argv, argc).subspan(std::min(argc, 1)));
     flush_output();
     return static_cast<int>(Exit::ok);
   } catch (const CLI::RuntimeError& result) {

@@ -10,33 +10,58 @@
 namespace hearsay::cli {
 namespace {
 
-constexpr int kManifestFormat = 1;
+constexpr int kManifestFormat = 2;
+
+std::string checksum_of(std::string_view text) {
+  return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
+}
+
+// All but its own checksum.
+Json contents_of(const Manifest& manifest) {
+  Json list = Json::array();
+  for (const auto& [name, entry] : manifest.states)
+    list.push_back({{"worker", name}, {"bytes", entry.bytes}, {"xxh3", entry.checksum}});
+  return {{"format", kManifestFormat},       {"finished", manifest.is_finished},
+          {"fleet", manifest.fleet},         {"states", list},
+          {"stateless", manifest.stateless}, {"unsure", manifest.unsure}};
+}
 
 }  // namespace
 
 Manifest::Entry Manifest::Entry::of(std::string_view state) {
-  return {state.size(), fmt::format("{:016x}", XXH3_64bits(state.data(), state.size()))};
+  return {state.size(), checksum_of(state)};
 }
 
 void Manifest::save(const std::filesystem::path& folder) const {
-  Json list = Json::array();
-  for (const auto& [name, entry] : states)
-    list.push_back({{"worker", name}, {"bytes", entry.bytes}, {"xxh3", entry.checksum}});
-  const Json all{{"format", kManifestFormat}, {"finished", is_finished}, {"states", list}};
+  Json all = contents_of(*this);
+  all["xxh3"] = checksum_of(all.dump());
   must(write_config(folder / kManifestName, all.dump(), Readers::owner));
 }
 
 std::optional<Manifest> Manifest::parse(std::string_view text) try {
   const Json all = Json::parse(text);
-  if (all.at("format") != kManifestFormat) return std::nullopt;
   Manifest manifest{all.at("finished").get<bool>(), {}};
   for (const Json& one : all.at("states")) {
     manifest.states[one.at("worker").get<std::string>()] = {one.at("bytes").get<std::size_t>(),
                                                             one.at("xxh3").get<std::string>()};
   }
+  if (all.at("format") == 1 && !all.contains("xxh3")) return manifest;
+  all.at("fleet").get_to(manifest.fleet);
+  all.at("stateless").get_to(manifest.stateless);
+  all.at("unsure").get_to(manifest.unsure);
+  if (all.at("format") != kManifestFormat ||
+      all.at("xxh3") != checksum_of(contents_of(manifest).dump()))
+    return std::nullopt;
   return manifest;
 } catch (const Json::exception&) {
   return std::nullopt;
+}
+
+std::string Seal::checksum(std::string_view worker, const State& state) const {
+  return checksum_of(fmt::format("{} {} {} {} {} {} {} {:d} {}", fleet, entries, worker,
+                                 state.stamp.incarnation, state.stamp.event,
+                                 state.newer.incarnation, state.newer.event, state.out_of_reach,
+                                 as_text(state.bytes)));
 }
 
 }  // namespace hearsay::cli

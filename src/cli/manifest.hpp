@@ -1,15 +1,21 @@
-// The list in a folder of `snapshot --out` by which damage to its files is found.
+// What lets a snapshot show that it is whole: the manifest of a folder, and the seal of a line.
+// docs/formats/snapshot.md describes both.
 #pragma once
 
 #include <filesystem>
+#include <hearsay/state.hpp>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 namespace hearsay::cli {
 
 // Hidden, so that the folder's visible files are still just the states.
 inline constexpr std::string_view kManifestName = ".manifest.json";
+
+// Whether the worker may have had a later state than this, or any if this is none.
+inline bool is_unsure(const State& state) { return state.out_of_reach || state.newer.known(); }
 
 struct Manifest {
   struct Entry {
@@ -22,10 +28,24 @@ struct Manifest {
 
   bool is_finished = false;
   std::map<std::string, Entry> states;  // By worker name.
+  // Format 1, of version 0.3, has none of the rest.
+  std::string fleet = {};
+  std::set<std::string> stateless = {};
+  std::set<std::string> unsure = {};  // Among both kinds.
 
   void save(const std::filesystem::path& folder) const;
-  // Nothing if the text is not a whole manifest of this format.
+  // Nothing if the text is not a whole manifest of a known format.
   static std::optional<Manifest> parse(std::string_view text);
+};
+
+// What every line of one snapshot has in common.
+struct Seal {
+  std::string fleet;
+  std::size_t entries = 0;
+
+  // Covers this, and all that `restore` takes from a line.
+  [[nodiscard]] std::string checksum(std::string_view worker, const State& state) const;
+  friend bool operator==(const Seal&, const Seal&) = default;
 };
 
 }  // namespace hearsay::cli

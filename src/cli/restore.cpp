@@ -4,20 +4,25 @@
 // nothing else can publish as it, so what was fetched just before is still the newest.
 #include <fmt/format.h>
 
-#include <set>
+#include <thread>
 
 #include "cli/command.hpp"
 #include "cli/json.hpp"
 #include "cli/open_worker.hpp"
 #include "cli/saved_states.hpp"
 #include "cli/table.hpp"
+#include "cli/this_host.hpp"
+#include "protocol/epochs/numbers.hpp"
+#include "protocol/state/placement.hpp"
 
 namespace hearsay::cli {
 namespace {
 
+constexpr Duration kLookAgainAfter = std::chrono::milliseconds(100);
+
 struct Options : ViewOptions {
-  std::string saved;
-  std::optional<Duration> timeout = std::chrono::seconds(10);
+  SavedInput saved;
+  std::optional<Duration> timeout = kStateTimeout;
 };
 
 struct Restoration {
@@ -27,33 +32,72 @@ struct Restoration {
   Exit code = Exit::ok;
 };
 
-// Nothing if the saved state is the newest that exists. With no stamp to show that, it is taken for
-// older than any.
-std::optional<Restoration> reason_to_leave(Stamp saved, const State& current) {
-  const Stamp newest = std::max(current.stamp, current.newer);
-  if (newest.known() && newest >= saved)
-    return Restoration{"kept", newest, "it has a version that may be newer"};
-  if (!current.out_of_reach) return std::nullopt;
-  return Restoration{"failed", {}, "a newer version may be out of reach", Exit::no_view};
+// A stamp ranks first by the worker's moves, which a fleet file that was made afresh or taken from
+// a backup counts anew. So the clock must agree. With no stamp, a state is older than any.
+bool is_surely_later(Stamp saved, Stamp current) {
+  return saved > current && serial_of(saved.incarnation) >= serial_of(current.incarnation);
 }
 
-std::unique_ptr<StateStream> describe_versions(Queries& queries, std::span<const WorkerId> workers,
-                                               const Options& options) {
-  return must(
-      queries.snapshot(deadline_after(options.timeout), {.workers = workers, .with_bytes = false}));
+// Nothing if the saved state is the newest that exists.
+std::optional<Restoration> reason_to_leave(const Fleet& fleet, Stamp saved, const State& current) {
+  const bool may_be_newer = current.stamp.known() && !is_surely_later(saved, current.stamp);
+  // What an earlier run published may be in memory alone.
+  const std::size_t needed = std::min(kCopies, fleet.machines_in_service());
+  if (may_be_newer && current.copies >= needed)
+    return Restoration{"kept", current.stamp, "it has a version that may be newer"};
+  if (current.out_of_reach || (current.newer.known() && !is_surely_later(saved, current.newer)))
+    return Restoration{"failed", {}, "a newer version may be out of reach", Exit::no_view};
+  if (!may_be_newer) return std::nullopt;
+  return Restoration{
+      "failed", current.stamp,
+      fmt::format("its version has only {} of its {} copies", current.copies, needed),
+      Exit::timed_out};
 }
 
-Restoration restore_one(const std::string& name, const SavedState& saved, const Options& options) {
+std::vector<State> describe_versions(Queries& queries, std::span<const WorkerId> workers,
+                                     const Options& options) {
+  const auto stream = must(queries.snapshot(kNever, {.workers = workers, .with_bytes = false}));
+  std::vector<State> versions;
+  while (std::optional<State> state = must(stream->next(deadline_after(options.timeout))))
+    versions.push_back(std::move(*state));
+  return versions;
+}
+
+// Waits for copies and for machines that are starting.
+std::map<WorkerId, Restoration> find_those_to_leave(const Names& names,
+                                                    const std::map<WorkerId, SavedState>& saved,
+                                                    const Options& options) {
+  const auto observer = observe(names, options.machine);
+  const Deadline deadline = deadline_after(options.timeout);
+  std::vector<WorkerId> unsettled;
+  unsettled.reserve(saved.size());
+  for (const auto& [id, state] : saved) unsettled.push_back(id);
+  std::map<WorkerId, Restoration> results;
+  while (!unsettled.empty()) {
+    for (const State& now : describe_versions(*observer, std::exchange(unsettled, {}), options)) {
+      const auto left = reason_to_leave(names.fleet(), saved.at(now.worker).stamp, now);
+      if (left && left->code != Exit::ok && Clock::now() < deadline) {
+        unsettled.push_back(now.worker);
+      } else if (left) {
+        results.emplace(now.worker, *left);
+      }
+    }
+    if (!unsettled.empty()) std::this_thread::sleep_for(kLookAgainAfter);
+  }
+  return results;
+}
+
+Restoration restore_one(const Fleet& fleet, const std::string& name, const SavedState& saved,
+                        const Options& options) {
   try {
     const auto worker = open_worker({.fleet = options.fleet, .name = name}, options.timeout);
     worker->stop_receiving();
     const auto publish = [&]() -> Restoration {
-      const std::optional<State> current =
-          must(describe_versions(*worker, std::array{worker->id()}, options)->next());
-      // A stamp above this new incarnation is of a fleet that was set up afresh, and shows nothing.
+      const State current = describe_versions(*worker, std::array{worker->id()}, options).at(0);
+      // This fleet has not reached a stamp above the new incarnation, so that shows nothing.
       const Stamp saved_at =
           saved.stamp.incarnation < worker->incarnation() ? saved.stamp : Stamp{};
-      if (auto left = reason_to_leave(saved_at, current.value())) return *left;
+      if (auto left = reason_to_leave(fleet, saved_at, current)) return *left;
       const Stamp stamp = must(worker->publish(as_bytes(saved.bytes)));
       must(worker->wait_for_copies(stamp, deadline_after(options.timeout)));
       return {"restored", stamp};
@@ -85,32 +129,29 @@ void print_results(const Names& names, const std::map<WorkerId, Restoration>& re
 
 Exit restore(const Options& options) {
   const Names names(options.fleet);
-  std::set<MachineId> local;
-  for (const MachineEntry& machine : names.fleet().machines) {
-    if ((options.machine.empty() || machine.name == options.machine) &&
-        local_status(names, machine))
-      local.insert(machine.id);
-  }
+  const Fleet& fleet = names.fleet();
+  const ThisHost host = await_agents(names, options.machine, deadline_after(options.timeout));
   const auto is_local = [&](WorkerId id) {
-    return local.contains(names.fleet().worker(id)->machine);
+    return host.running.contains(fleet.worker(id)->machine);
   };
-  const auto saved = read_saved_states(options.saved, names.fleet(), is_local);
-  std::vector<WorkerId> ids;
-  ids.reserve(saved.size());
-  for (const auto& [id, state] : saved) ids.push_back(id);
+  const auto saved = read_saved_states(options.saved, fleet, is_local);
 
   // Opening a worker ends its messages' wait and needs it stopped, so it is done only where needed.
-  std::map<WorkerId, Restoration> results;
-  const auto observer = observe(names, options.machine);
-  const auto versions = describe_versions(*observer, ids, options);
-  while (const std::optional<State> current = must(versions->next())) {
-    if (auto left = reason_to_leave(saved.at(current->worker).stamp, *current))
-      results.emplace(current->worker, *left);
-  }
+  std::map<WorkerId, Restoration> results = find_those_to_leave(names, saved, options);
+  const auto settle = [&](WorkerId id, const SavedState& state) -> Restoration {
+    // Under a new stamp, an old state would pass for the newest.
+    if (!state.doubt.empty())
+      return {"failed", {}, state.doubt + "; --unchecked takes what is there", Exit::no_view};
+    if (is_local(id)) return restore_one(fleet, names.worker(id), state, options);
+    if (!host.missing.contains(fleet.worker(id)->machine))
+      return {"elsewhere", {}, "run this on " + names.home_of(id)};
+    return {"failed",
+            {},
+            "the agent of " + names.home_of(id) + " is not running on this host",
+            Exit::no_view};
+  };
   for (const auto& [id, state] : saved) {
-    if (results.contains(id)) continue;
-    results[id] = is_local(id) ? restore_one(names.worker(id), state, options)
-                               : Restoration{"elsewhere", {}, "run this on " + names.home_of(id)};
+    if (!results.contains(id)) results[id] = settle(id, state);
   }
 
   print_results(names, results, options.json);
@@ -132,14 +173,17 @@ Exit restore(const Options& options) {
 void add_restore(CLI::App& app) {
   auto [command, options] =
       add_command(app, "restore", "Publish again the states that `snapshot` saved", restore);
-  command.add_option("saved", options.saved, "The folder of `--out`, or a file of `--json`")
+  command.add_option("saved", options.saved.path, "The folder of `--out`, or a file of `--json`")
       ->required();
+  command.add_flag("--unchecked", options.saved.unchecked,
+                   "Take what is there, even if some states may be missing or old");
   add_duration_option(command, "--timeout", options.timeout,
                       "The longest wait for each step; by default 10s");
   add_view_options(command, options);
   command.footer(
       "Restores the workers of this host, which must not be running, so run it on each host.\n"
-      "A worker that has a version keeps it, unless the saved stamp shows that it is older.");
+      "A worker that has a version keeps it, unless the saved stamp shows that it is older.\n"
+      "Exits with 0 only if every state of this host's workers is saved.");
 }
 
 }  // namespace hearsay::cli

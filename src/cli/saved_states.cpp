@@ -19,20 +19,47 @@ namespace fs = std::filesystem;
 // Besides the hexadecimal, a line of `snapshot --json` has less than this.
 constexpr std::size_t kMostLineOverhead = 4096;
 
+constexpr std::string_view kWasOutOfReach = "its newest state was out of the snapshot's reach";
+
 [[noreturn]] void refuse(const std::string& place, std::string_view cause) {
   throw Failure(Exit::usage, fmt::format("{}: {}. Nothing was restored", place, cause));
 }
 
-std::optional<std::string> from_hex(std::string_view hex) {
+std::optional<std::vector<std::byte>> from_hex(std::string_view hex) {
   if (hex.size() % 2 != 0) return std::nullopt;
-  std::string bytes(hex.size() / 2, 0);
+  std::vector<std::byte> bytes(hex.size() / 2);
   for (std::size_t index = 0; index < bytes.size(); ++index) {
     const char* pair = &hex[2 * index];
     std::uint8_t value = 0;
     if (std::from_chars(pair, pair + 2, value, 16).ptr != pair + 2) return std::nullopt;
-    bytes[index] = static_cast<char>(value);
+    bytes[index] = std::byte{value};
   }
   return bytes;
+}
+
+Stamp read_stamp(const std::string& place, const Json& stamp) {
+  if (stamp.is_null()) return {};
+  const auto incarnation = parse_number<Incarnation>(stamp.at("incarnation").get<std::string>());
+  if (!incarnation || *incarnation == 0 || !stamp.at("event").is_number_unsigned())
+    refuse(place, "its stamp is not valid");
+  return {*incarnation, stamp.at("event").get<std::uint64_t>()};
+}
+
+State read_state(const std::string& place, const Json& line) {
+  auto bytes = from_hex(line.at("hex").get<std::string>());
+  if (!bytes || line.at("bytes") != bytes->size())
+    refuse(place, "its state is cut short or damaged: \"hex\" does not have that many \"bytes\"");
+  return {.stamp = read_stamp(place, line.at("stamp")),
+          .bytes = std::move(*bytes),
+          .newer = read_stamp(place, line.at("newer")),
+          .out_of_reach = line.at("out_of_reach").get<bool>()};
+}
+
+// Versions 0.2 and 0.3 wrote none. Any part of one asks for the rest, or damage could hide it.
+std::optional<Seal> read_seal(const Json& line) {
+  if (!line.contains("fleet") && !line.contains("entries") && !line.contains("xxh3"))
+    return std::nullopt;
+  return Seal{line.at("fleet").get<std::string>(), line.at("entries").get<std::size_t>()};
 }
 
 // Version 0.2 wrote none.
@@ -61,31 +88,39 @@ void check_against(Manifest& manifest, const std::string& place, const std::stri
 
 class SavedReader {
  public:
-  SavedReader(const Fleet& fleet, const std::function<bool(WorkerId)>& wanted)
-      : fleet_(fleet), wanted_(wanted) {}
+  SavedReader(const SavedInput& input, const Fleet& fleet,
+              const std::function<bool(WorkerId)>& wanted)
+      : input_(input), fleet_(fleet), wanted_(wanted) {}
 
-  void read_folder(const fs::path& folder) {
+  void read_folder() {
+    const fs::path& folder = input_.path;
     std::optional<Manifest> manifest = read_manifest(folder);
     for (const fs::path& file : fs::directory_iterator(folder)) {
       const std::string name = file.filename();
       // No worker's name starts so, and file managers leave such files behind.
       if (name.starts_with('.')) continue;
       const std::string place = one_line(file.string());
-      const WorkerEntry& worker = worker_named(place, name);
       if (!fs::is_regular_file(file)) refuse(place, "this is not a file");
       check_size(place, fs::file_size(file));
-      std::string bytes = must_as_usage(read_config(file, Readers::anyone));
+      const std::string bytes = must_as_usage(read_config(file, Readers::anyone));
       if (manifest) check_against(*manifest, place, name, bytes);
-      add(place, worker, {.bytes = std::move(bytes)});
+      add(place, name, bytes, {}, manifest && manifest->unsure.contains(name));
     }
-    if (manifest && !manifest->states.empty())
+    if (!manifest) {
+      if (entries_.empty()) refuse(folder, "it holds no state");
+      return require_unchecked(fmt::format(
+          "it has no {}, so files that are damaged or missing cannot be seen", kManifestName));
+    }
+    if (!manifest->states.empty())
       refuse(one_line((folder / manifest->states.begin()->first).string()), "this file is missing");
-    if (!manifest && !states.empty())
-      warn(fmt::format("the folder has no {}, so damage to its files cannot be seen",
-                       kManifestName));
+    for (const std::string& name : manifest->stateless)
+      add(folder, name, std::nullopt, {}, manifest->unsure.contains(name));
+    if (!manifest->fleet.empty()) return compare_fleets(manifest->fleet);
+    warn("version 0.3 wrote this folder, and did not note whether any state was out of its reach");
   }
 
-  void read_lines(const fs::path& file) {
+  void read_lines() {
+    const fs::path& file = input_.path;
     std::ifstream in(file);
     if (!in) throw_errno("read " + file.string());
     std::string line(2 * fleet_.settings.max_state_bytes + kMostLineOverhead, 0);
@@ -97,6 +132,14 @@ class SavedReader {
       if (text.find_first_not_of(" \t\r") != std::string_view::npos) read_line(place, text);
     }
     if (in.bad()) throw_errno("read " + file.string());
+    if (entries_.empty()) refuse(file, "it holds no state");
+    if (!seal_) return doubt_the_absent();
+    if (entries_.size() != seal_->entries) {
+      return require_unchecked(
+          fmt::format("it is cut short, or did not finish: it has {} of the snapshot's {}",
+                      entries_.size(), counted(seal_->entries, "line")));
+    }
+    compare_fleets(seal_->fleet);
   }
 
   std::map<WorkerId, SavedState> states;
@@ -104,29 +147,27 @@ class SavedReader {
  private:
   void read_line(const std::string& place, std::string_view text) try {
     const Json line = Json::parse(text);
-    const Json& stamp = line.at("stamp");
-    if (stamp.is_null()) return;
-    const WorkerEntry& worker = worker_named(place, line.at("worker").get<std::string>());
-    const auto incarnation = parse_number<Incarnation>(stamp.at("incarnation").get<std::string>());
-    if (incarnation.value_or(0) == 0 || !stamp.at("event").is_number_unsigned())
-      refuse(place, "its stamp is not valid");
-    std::optional<std::string> bytes = from_hex(line.at("hex").get<std::string>());
-    if (!bytes || line.at("bytes") != bytes->size())
-      refuse(place, "its state is cut short or damaged: \"hex\" does not have that many \"bytes\"");
-    check_size(place, bytes->size());
-    add(place, worker, {{*incarnation, stamp.at("event").get<std::uint64_t>()}, std::move(*bytes)});
+    const auto name = line.at("worker").get<std::string>();
+    const State state = read_state(place, line);
+    const std::optional<Seal> seal = read_seal(line);
+    if (seal && line.at("xxh3") != seal->checksum(name, state))
+      refuse(place, "this is damaged: its checksum is not the one that was saved");
+    if (entries_.empty()) seal_ = seal;
+    if (seal != seal_) refuse(place, "this is of another snapshot than the lines before it");
+    check_size(place, state.bytes.size());
+
+    const Stamp newest = input_.unchecked ? state.stamp : std::max(state.stamp, state.newer);
+    const bool is_foreign = seal && seal->fleet != format_fleet_id(fleet_.id);
+    add(place, name, state.stamp.known() ? std::optional(as_text(state.bytes)) : std::nullopt,
+        is_foreign ? Stamp{} : newest, is_unsure(state));
   } catch (const Json::exception&) {
     refuse(place, "this is cut short, or is not a line of `hearsay snapshot --json`");
   }
 
-  [[nodiscard]] const WorkerEntry& worker_named(const std::string& place,
-                                                const std::string& name) const {
-    const WorkerEntry* worker = fleet_.worker(name);
-    if (worker == nullptr) {
-      refuse(place, "the fleet has no worker named " + quote(name) +
-                        ", so this is of another fleet or was left by an unfinished snapshot");
-    }
-    return *worker;
+  // Version 0.3 wrote "#id" for a worker that only its agent's fleet file had.
+  [[nodiscard]] const WorkerEntry* worker_named(std::string_view name) const {
+    const auto id = name.starts_with('#') ? parse_number<WorkerId>(name.substr(1)) : std::nullopt;
+    return id ? fleet_.worker(*id) : fleet_.worker(name);
   }
 
   void check_size(const std::string& place, std::size_t bytes) const {
@@ -134,24 +175,71 @@ class SavedReader {
       refuse(place, "the state is over max_state_bytes, which is " + rough_size(limit));
   }
 
-  void add(const std::string& place, const WorkerEntry& worker, SavedState state) {
-    if (worker.retired) return warn(worker.name + " is retired, so its state is left out");
-    if (!states.try_emplace(worker.id, state.stamp, wanted_(worker.id) ? state.bytes : "").second)
-      refuse(place, worker.name + " is there twice");
+  void add(const std::string& place, const std::string& name, std::optional<std::string_view> bytes,
+           Stamp stamp, bool unsure) {
+    const WorkerEntry* worker = worker_named(name);
+    if (!entries_.insert(worker != nullptr ? worker->name : name).second)
+      refuse(place, quote(name) + " is there twice");
+    if (!bytes && (!unsure || worker == nullptr || worker->retired)) return;
+    if (worker == nullptr) {
+      refuse(place, "the fleet has no worker named " + quote(name) +
+                        ", so this is of another fleet or was left by an unfinished snapshot");
+    }
+    if (worker->retired) return warn(name + " is retired, so its state is left out");
+    if (bytes) states[worker->id] = {stamp, std::string(wanted_(worker->id) ? *bytes : "")};
+    if (unsure) doubt(*worker, stamp, kWasOutOfReach);
   }
 
+  void doubt(const WorkerEntry& worker, Stamp newest, std::string_view why) {
+    if (input_.unchecked) return warn(fmt::format("{}: {}", worker.name, why));
+    states[worker.id] = {.stamp = newest, .doubt = std::string(why)};
+  }
+
+  void require_unchecked(const std::string& cause) const {
+    if (!input_.unchecked) refuse(input_.path, cause + ". To take what is there, give --unchecked");
+    warn(input_.path.string() + ": " + cause);
+  }
+
+  [[nodiscard]] std::vector<WorkerEntry> absent() const {
+    std::vector<WorkerEntry> workers;
+    std::ranges::copy_if(fleet_.workers, std::back_inserter(workers), [&](const WorkerEntry& one) {
+      return !one.retired && !entries_.contains(one.name);
+    });
+    return workers;
+  }
+
+  // With no count of its lines, only a line for each worker shows that a file is whole.
+  void doubt_the_absent() {
+    warn("a version before 0.4 wrote this file, with no checksums, so damage to it cannot be seen");
+    for (const WorkerEntry& worker : absent())
+      doubt(worker, {}, "it has no line, so the file is cut short or older than this worker");
+  }
+
+  // For a snapshot that has shown that it is whole.
+  void compare_fleets(const std::string& id) const {
+    if (id != format_fleet_id(fleet_.id))
+      warn("this is a snapshot of another fleet, so it replaces no version");
+    if (const auto workers = absent(); !workers.empty()) {
+      warn(fmt::format("the fleet has gained {} since this snapshot, such as {}",
+                       counted(workers.size(), "worker"), workers.front().name));
+    }
+  }
+
+  const SavedInput& input_;
   const Fleet& fleet_;
   const std::function<bool(WorkerId)>& wanted_;
+  std::set<std::string> entries_;  // The names read, with or without a state.
+  std::optional<Seal> seal_;
 };
 
 }  // namespace
 
-std::map<WorkerId, SavedState> read_saved_states(const fs::path& path, const Fleet& fleet,
+std::map<WorkerId, SavedState> read_saved_states(const SavedInput& input, const Fleet& fleet,
                                                  const std::function<bool(WorkerId)>& wanted) {
-  if (!fs::exists(path)) refuse(path, "there is no such folder or file");
-  SavedReader reader(fleet, wanted);
-  fs::is_directory(path) ? reader.read_folder(path) : reader.read_lines(path);
-  if (reader.states.empty()) refuse(path, "it holds no state");
+  if (!fs::exists(input.path)) refuse(input.path, "there is no such folder or file");
+  SavedReader reader(input, fleet, wanted);
+  fs::is_directory(input.path) ? reader.read_folder() : reader.read_lines();
+  if (reader.states.empty()) warn(input.path.string() + " holds no state");
   return std::move(reader.states);
 }
 

@@ -8,15 +8,23 @@
 namespace hearsay::cli {
 
 struct SavedState {
-  Stamp stamp;  // Not known in a folder, which has only the bytes.
-  std::string bytes;
+  // The newest version that the snapshot knew of. Not known in a folder, nor from another fleet.
+  Stamp stamp = {};
+  std::string bytes = {};
+  // Why the worker may have had a later state than `bytes`. Empty if it had none.
+  std::string doubt = {};
+};
+
+struct SavedInput {
+  std::filesystem::path path;
+  // Take what is there, even if it cannot be shown to be all, or the newest.
+  bool unchecked = false;
 };
 
 // Checks all of it, and throws a usage error that names the file or line of the first mistake.
-// Returns the states of the workers that are not retired, but keeps only the bytes that are
-// `wanted`, since a whole fleet's need not fit in memory.
-std::map<WorkerId, SavedState> read_saved_states(const std::filesystem::path& path,
-                                                 const Fleet& fleet,
+// Returns an entry for each worker that is not retired and has a state or a doubt. It keeps only
+// the bytes that are `wanted`, since a whole fleet's need not fit in memory.
+std::map<WorkerId, SavedState> read_saved_states(const SavedInput& input, const Fleet& fleet,
                                                  const std::function<bool(WorkerId)>& wanted);
 
 }  // namespace hearsay::cli

@@ -1,12 +1,16 @@
-"""`restore`. The files in released/ were saved by commit d4d7cd7, and must never change."""
+"""`restore`. The files in released/ were saved by 0.2.0 and 0.3.0, and must never change."""
 
 import json
 import shutil
+import subprocess
+import time
 from pathlib import Path
 
 import pytest
+from conftest import eventually
 
 RELEASED = Path(__file__).parent / "released"
+FOLDER = RELEASED / "0.3.0/snapshot"
 STATES = {
     "w0": b"42 jobs done",
     "w1": b"",
@@ -26,10 +30,13 @@ def fetch(shell, worker):
     return shell.last.stdout
 
 
-@pytest.mark.parametrize("saved", ["snapshot", "snapshot.jsonl"])
-def test_what_the_first_release_saved_is_restored_whole_and_only_once(shell, saved):
+@pytest.mark.parametrize(
+    "saved", ["snapshot --unchecked", "snapshot.jsonl", "0.3.0/snapshot", "0.3.0/snapshot.jsonl"]
+)
+def test_what_earlier_releases_saved_is_restored_whole_and_only_once(shell, saved):
     shell.boot("--machines 3 --workers 6")
     assert restore(shell, RELEASED / saved) == dict.fromkeys(STATES, "restored")
+    assert b"cannot be seen" in shell.last.stderr or b"did not note" in shell.last.stderr
     assert {name: fetch(shell, name) for name in STATES} == STATES
     shell.run("fetch w3", 1)
     assert shell.cause("w0") == "closed"
@@ -47,7 +54,7 @@ def test_a_version_that_may_be_newer_is_never_replaced(shell):
 
 
 def test_a_version_that_is_older_by_its_stamp_is_replaced(shell):
-    shell.boot("--machines 2")
+    shell.boot("--machines 2 --workers 1")
     shell.run("publish --as w0 old")
     line = shell.json("fetch w0")
     line["stamp"]["event"] += 1
@@ -61,6 +68,27 @@ def test_a_version_that_is_older_by_its_stamp_is_replaced(shell):
     assert restore(shell, "foreign") == {"w0": "kept"}
 
 
+def stop_and_wipe(shell):
+    for agent in shell.agents.values():
+        agent.kill()
+        agent.wait()
+    shutil.rmtree(shell.fleet()["run_dir"])
+    shutil.rmtree(shell.folder / "fleet.state")
+
+
+def lose_every_disk(shell):
+    stop_and_wipe(shell)
+    shell.start_agents(*shell.agents)
+    shell.wait_until_all_heard()
+    shell.until("snapshot")
+
+
+def back_up(shell, options="", code=0):
+    shell.run(f"snapshot --out saved --json {options}", code)
+    (shell.folder / "saved.jsonl").write_bytes(shell.last.stdout)
+    return shell.last.stdout
+
+
 def kill_all_but_the_first(shell):
     for machine in ["m1", "m2"]:
         shell.agents[machine].kill()
@@ -71,8 +99,8 @@ def test_no_version_is_replaced_before_the_other_machines_are_missed(shell):
     shell.boot("--machines 3 --workers 6")
     shell.run("publish --as w0 new")
     kill_all_but_the_first(shell)
-    expected = dict.fromkeys(STATES, "failed") | {"w0": "kept"}
-    assert restore(shell, RELEASED / "snapshot", 4) == expected
+    # Not even w0 is "kept", since one copy cannot show that its version is saved.
+    assert restore(shell, f"{FOLDER} -m m0", 4) == dict.fromkeys(STATES, "failed")
     shell.until("fetch w0", 4)
     assert shell.last.stdout == b"new"
 
@@ -82,13 +110,13 @@ def test_nothing_is_restored_over_a_version_that_may_be_out_of_reach(shell):
     kill_all_but_the_first(shell)
     # Until it misses the others, m0 may still vouch for its own worker.
     shell.until("fetch w0", 4)
-    assert set(restore(shell, RELEASED / "snapshot", 4).values()) == {"failed"}
+    assert set(restore(shell, f"{FOLDER} --timeout 3s", 4).values()) == {"failed"}
 
 
 def test_running_workers_and_those_of_other_machines_are_named(shell):
     shell.boot("--machines 2 --workers 6")
     shell.listener("w2")
-    results = restore(shell, f"{RELEASED / 'snapshot'} -m m0", 6)
+    results = restore(shell, f"{FOLDER} -m m0", 6)
     assert results == {"w0": "restored", "w1": "elsewhere", "w2": "failed", "w4": "restored"}
 
 
@@ -122,13 +150,11 @@ def test_bad_input_is_named_and_restores_nothing(shell):
 
 def test_a_damaged_folder_is_named_and_restores_nothing(shell):
     shell.boot("--machines 2 --workers 6")
-    shell.run("publish --as w0 'a whole state'")
+    shell.run("publish --as w1 'a whole state'")
     shell.run("snapshot --out saved")
     folder = shell.folder / "saved"
     manifest = (folder / ".manifest.json").read_bytes()
-    # A state that the fleet lacks, so that restoring it would show.
-    (folder / "w0").rename(folder / "w1")
-    manifest = manifest.replace(b'"w0"', b'"w1"')
+    lose_every_disk(shell)
     whole = {"w1": b"a whole state", ".manifest.json": manifest}
 
     def lay_out(files):
@@ -146,7 +172,10 @@ def test_a_damaged_folder_is_named_and_restores_nothing(shell):
         ("w2", b"stray", "not in .manifest.json"),
         (".manifest.json", manifest[:-1], "cut short"),
         (".manifest.json", b"", "cut short"),
-        (".manifest.json", manifest.replace(b"true", b"false"), "did not finish"),
+        (".manifest.json", manifest.replace(b'"w0"', b'"w7"'), "damaged"),
+        (".manifest.json", manifest.replace(b'"format":2', b'"format":1'), "damaged"),
+        (".manifest.json", b'{"format":1,"finished":false,"states":[]}', "did not finish"),
+        (".manifest.json", None, "--unchecked"),
     ]:
         lay_out(whole | {name: content})
         output = shell.run("restore saved", 2)
@@ -155,3 +184,126 @@ def test_a_damaged_folder_is_named_and_restores_nothing(shell):
     lay_out(whole)
     assert restore(shell, "saved") == {"w1": "restored"}
     assert fetch(shell, "w1") == b"a whole state"
+
+
+def test_lines_that_are_missing_or_damaged_restore_nothing(shell):
+    shell.boot("--machines 2 --workers 3")
+    for name in ["w0", "w1"]:
+        shell.run(f"publish --as {name} balance=100")
+    lines = sorted(back_up(shell).splitlines(keepends=True))
+    whole = b"".join(lines)
+    lose_every_disk(shell)
+    for content, cause in [
+        (lines[0] + lines[2], "2 of the snapshot's 3 lines"),
+        (lines[0] + lines[1], "2 of the snapshot's 3 lines"),
+        (lines[0] + lines[1] + lines[1], "twice"),
+        (whole.replace(b"=100".hex().encode(), b"=900".hex().encode(), 1), "checksum"),
+        (whole.replace(b'"w0"', b'"w2"', 1), "checksum"),
+        (whole.replace(b'"event":', b'"event":1', 1), "checksum"),
+        (whole.replace(b'"entries":3', b'"entries":2'), "checksum"),
+        (whole.replace(b'"xxh3"', b'"xxh2"'), "not a line"),
+        (whole + (RELEASED / "snapshot.jsonl").read_bytes(), "another snapshot"),
+    ]:
+        (shell.folder / "bad").write_bytes(content)
+        output = shell.run("restore bad", 2)
+        assert cause in output and "Nothing was restored" in output
+    shell.run("fetch w0", 1)
+
+    (shell.folder / "cut").write_bytes(lines[0])
+    assert restore(shell, "cut --unchecked") == {"w0": "restored"}
+    # As other tools write it again.
+    tidy = [json.dumps(json.loads(line), sort_keys=True) for line in reversed(lines)]
+    (shell.folder / "tidy").write_text("\ufeff" + "\r\n".join(tidy))
+    assert restore(shell, "tidy") == {"w0": "kept", "w1": "restored"}
+    assert shell.last.stderr == b""
+
+
+def test_an_older_file_without_a_line_for_each_worker_is_not_taken_for_whole(shell):
+    shell.boot("--machines 2 --workers 6")
+    lines = sorted((RELEASED / "0.3.0/snapshot.jsonl").read_bytes().splitlines(keepends=True))
+    # That version wrote an id for a name that it did not know.
+    (shell.folder / "cut").write_bytes(b"".join(lines[:4]).replace(b'"w2"', b'"#2"'))
+    restored = dict.fromkeys(["w0", "w1", "w2"], "restored")
+    assert restore(shell, "cut", 4) == restored | {"w4": "failed", "w5": "failed"}
+    assert restore(shell, "cut --unchecked") == dict.fromkeys(restored, "kept")
+
+
+@pytest.mark.parametrize("saved", ["saved", "saved.jsonl"])
+def test_what_was_out_of_the_snapshots_reach_is_named_and_not_taken_for_the_newest(shell, saved):
+    shell.boot("--machines 3 --workers 2")
+    shell.run("publish --as w0 old")
+    kill_all_but_the_first(shell)
+    shell.until("fetch w0", 4)
+    back_up(shell, code=4)
+    lose_every_disk(shell)
+    assert restore(shell, saved, 4) == {"w0": "failed", "w1": "failed"}
+    shell.run("fetch w0", 1)
+    assert restore(shell, f"{saved} --unchecked") == {"w0": "restored"}
+    assert b"w1" in shell.last.stderr and fetch(shell, "w0") == b"old"
+
+
+def test_a_version_without_its_copies_is_not_called_kept(shell):
+    shell.boot("--machines 3 --workers 6")
+    shell.agents["m2"].kill()
+    shell.run("publish --as w0 unsaved --timeout 2s", 5)
+    assert restore(shell, f"{FOLDER} -m m0 --timeout 3s", None)["w0"] == "failed"
+    shell.start_agents("m2")
+    eventually(lambda: restore(shell, f"{FOLDER} -m m0", None).get("w0") == "kept")
+    assert shell.json("fetch w0")["copies"] == 3
+
+
+@pytest.mark.parametrize("same_id", [False, True])
+def test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing(shell, same_id):
+    file = shell.folder / "fleet.toml"
+    shell.run("init --machines 2 --workers 1")
+    first = file.read_text()
+    shell.run("fleet move worker w0 --to m1")
+    shell.start_agents("m0", "m1")
+    shell.until("publish --as w0 'from the backup'")
+    back_up(shell)
+    stop_and_wipe(shell)
+    file.write_text(first if same_id else first.replace(shell.fleet()["id"], "ab", 1))
+    shell.start_agents("m0", "m1")
+    shell.until("restore saved.jsonl")
+    shell.run("publish --as w0 'a month of work'")
+    shell.run("fleet move worker w0 --to m1")
+    eventually(lambda: "w0" in shell.run("status -m m1", None))
+    assert restore(shell, "saved.jsonl") == {"w0": "kept"}
+    assert fetch(shell, "w0") == b"a month of work"
+
+
+def test_a_machine_of_this_host_is_waited_for_and_never_called_elsewhere(shell):
+    shell.run("init --machines 6 --workers 6")
+    shell.run("fleet add machine far 192.0.2.1")
+    shell.run("fleet move worker w4 --to far")
+    shell.run("fleet move worker w2 --to m5")
+    shell.start_agents("m0", "m1", "m2", "m3", "m4")
+    shell.until("snapshot")
+    results = restore(shell, f"{FOLDER} --timeout 3s", 4)
+    assert (results["w2"], results["w4"]) == ("failed", "elsewhere")
+    waiting = shell.start(f"restore {FOLDER} --timeout 50s")
+    shell.start_agents("m5")
+    assert waiting.finish() == 0 and fetch(shell, "w2") == STATES["w2"]
+
+
+def test_a_snapshot_names_workers_as_its_agent_does(shell):
+    shell.run("init --machines 2 --workers 1")
+    shutil.copy(shell.folder / "fleet.toml", shell.folder / "older.toml")
+    shell.run("fleet add worker late --on m1")
+    shutil.copy(shell.folder / "fleet.toml", shell.folder / "newer.toml")
+    shell.run("fleet add worker later --on m1 -f newer.toml")
+    shell.start_agents("m0", "m1")
+    shell.until("publish --as late text")
+    assert b'"late"' in back_up(shell, "-f older.toml")
+    assert (shell.folder / "saved/late").read_text() == "text"
+    assert "newer.toml has later" in shell.run("snapshot -f newer.toml", 4)
+
+
+def test_a_slow_reader_does_not_cut_a_snapshot_short(shell):
+    shell.boot("--machines 1 --workers 24")
+    for index in range(24):
+        shell.run(f"publish --as w{index}", stdin=bytes(60_000))
+    snapshot = shell.start("snapshot --json --timeout 3s", stdout=subprocess.PIPE)
+    first = snapshot.stdout.readline()
+    time.sleep(3.5)
+    assert len((first + snapshot.stdout.read()).splitlines()) == 24 and snapshot.finish() == 0

@@ -96,3 +96,14 @@ def test_receive_names_third_parties_when_asked(shell):
     assert last.finish() == 0
     (entry,) = json.loads(last.text())["news"]["entries"]
     assert (entry["worker"], entry["before"], entry["after"]["event"]) == ("w2", None, 2)
+
+
+def test_two_plus_signs_are_text(shell):
+    shell.boot("--machines 1 --workers 3")
+    shell.run("publish --as w0 ++ --timeout 50s", stdin=b"input")
+    assert shell.run("fetch w0") == "++"
+    receiver = shell.listener("w1", "--count 1 --raw")
+    shell.run("send --from w2 ++ --to w1", stdin=b"input")
+    assert receiver.finish() == 0 and receiver.text().strip() == "++"
+    shell.run("snapshot --out ++")
+    assert (shell.folder / "++/w0").read_text() == "++"

@@ -1,0 +1,136 @@
+// `hearsay snapshot`.
+#include <fmt/format.h>
+
+#include "cli/command.hpp"
+#include "cli/json.hpp"
+#include "cli/manifest.hpp"
+#include "cli/table.hpp"
+#include "fleet/files.hpp"
+#include "fleet/listing.hpp"
+
+namespace hearsay::cli {
+namespace {
+
+struct Options : ViewOptions {
+  std::optional<std::string> folder;
+  std::optional<Duration> timeout = kStateTimeout;
+};
+
+// The agent's own, since this command's fleet file may be older or newer.
+std::map<WorkerId, std::string> workers_in_force(const Fleet& fleet, Queries& agent) {
+  const os::RunFolder folder{fleet.run_dir_of(*fleet.machine(agent.status().machine))};
+  const std::string listing = must(read_config(folder.listing(), Readers::anyone));
+  std::map<WorkerId, std::string> workers;
+  for (std::string_view rest = listing; const auto listed = take_listed_name(rest);) {
+    if (listed->kind == ListedName::Kind::worker) workers.emplace(listed->id, listed->name);
+  }
+  return workers;
+}
+
+// Writes each entry in the forms that were asked for.
+class Writer {
+ public:
+  Writer(const Options& options, const Names& names, std::size_t entries)
+      : options_(options), names_(names), seal_{format_fleet_id(names.fleet().id), entries} {
+    manifest_.fleet = seal_.fleet;
+    if (!options.folder) return;
+    // A folder holds one snapshot, so that no file of an earlier one passes for part of this.
+    std::filesystem::create_directories(*options.folder);
+    if (!std::filesystem::is_empty(*options.folder))
+      throw Failure(Exit::usage, *options.folder + " is not empty: name a new folder");
+  }
+
+  void add(const std::string& worker, const State& state) {
+    if (is_unsure(state)) manifest_.unsure.insert(worker);
+    if (!state.stamp.known()) manifest_.stateless.insert(worker);
+    if (options_.folder && state.stamp.known()) add_file(worker, as_text(state.bytes));
+    if (!options_.json) return add_row(worker, state);
+    Json line = state_json(names_, worker, state);
+    line["fleet"] = seal_.fleet;
+    line["entries"] = seal_.entries;
+    line["xxh3"] = seal_.checksum(worker, state);
+    print_json(line);
+  }
+
+  Exit finish() {
+    manifest_.is_finished = true;
+    if (options_.folder) manifest_.save(*options_.folder);
+    Table table({"WORKER", "INCARNATION", "EVENT", "SIZE", "SOURCE", "COPIES", ""});
+    for (auto& [id, row] : rows_) table.add(std::move(row));
+    if (!table.empty()) table.print();
+    if (manifest_.unsure.empty()) return Exit::ok;
+    warn("some state is out of reach");
+    return Exit::no_view;
+  }
+
+ private:
+  void add_file(const std::string& worker, std::string_view bytes) {
+    const std::filesystem::path folder = options_.folder.value();
+    // First, so that a folder that is left half written says so.
+    if (manifest_.states.empty()) manifest_.save(folder);
+    must(write_config(folder / worker, bytes, Readers::owner));
+    manifest_.states[worker] = Manifest::Entry::of(bytes);
+  }
+
+  void add_row(const std::string& worker, const State& state) {
+    const std::string note = state.newer.known()  ? describe(state.newer) + " is out of reach"
+                             : state.out_of_reach ? "its keepers are out of reach"
+                                                  : "";
+    rows_[state.worker] = {worker, "-", "-", "-", "-", "-", note};
+    if (!state.stamp.known()) return;
+    rows_[state.worker] = {worker,
+                           std::to_string(state.stamp.incarnation),
+                           std::to_string(state.stamp.event),
+                           rough_size(state.bytes.size()),
+                           names_.machine(state.source),
+                           std::to_string(state.copies),
+                           note};
+  }
+
+  const Options& options_;
+  const Names& names_;
+  const Seal seal_;
+  Manifest manifest_;
+  std::map<WorkerId, std::vector<std::string>> rows_;
+};
+
+Exit take_snapshot(const Options& options) {
+  const Names names(options.fleet);
+  const auto observer = observe(names, options.machine);
+  const std::map<WorkerId, std::string> workers = workers_in_force(names.fleet(), *observer);
+  std::vector<WorkerEntry> unknown;
+  std::ranges::copy_if(
+      names.fleet().workers, std::back_inserter(unknown),
+      [&](const WorkerEntry& one) { return !one.retired && !workers.contains(one.id); });
+
+  Writer writer(options, names, workers.size() + unknown.size());
+  std::vector<WorkerId> ids;
+  ids.reserve(workers.size());
+  for (const auto& [id, name] : workers) ids.push_back(id);
+  if (!ids.empty()) {
+    // Time that is spent on writing, as into a slow pipe, is no wait for the keepers.
+    const auto snapshot = must(observer->snapshot(kNever, {.workers = ids}));
+    while (const auto state = must(snapshot->next(deadline_after(options.timeout))))
+      writer.add(workers.at(state->worker), *state);
+  }
+  for (const WorkerEntry& worker : unknown) {
+    warn(fmt::format("{} has {}, but the agent's fleet file does not", options.fleet, worker.name));
+    writer.add(worker.name, {.worker = worker.id, .out_of_reach = true});
+  }
+  return writer.finish();
+}
+
+}  // namespace
+
+void add_snapshot(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, "snapshot", "Fetch every worker's newest published state", take_snapshot);
+  add_text_option(command, "--out", options.folder,
+                  "Save each state in this new folder, under its worker's name");
+  add_duration_option(command, "--timeout", options.timeout,
+                      "The longest wait for each state; by default 10s");
+  add_view_options(command, options);
+  command.footer("Exits with 4 if any worker's newest state may be out of reach.");
+}
+
+}  // namespace hearsay::cli

@@ -1,0 +1,20 @@
+// Which of the fleet's machines are on this host.
+#pragma once
+
+#include <set>
+
+#include "cli/view.hpp"
+
+namespace hearsay::cli {
+
+struct ThisHost {
+  std::set<MachineId> running;
+  // Their addresses or folders are here, but their agents neither answer here nor run elsewhere.
+  std::set<MachineId> missing;
+};
+
+// Waits while any is missing, since `hearsay up &` may have come just before. If `only` names a
+// machine, no other counts.
+ThisHost await_agents(const Names& names, const std::string& only, Deadline deadline);
+
+}  // namespace hearsay::cli
