@@ -1,22 +1,25 @@
-// Keeps two commands from editing a fleet's files at once, which would lose one edit or give two
-// entries the same id. It locks the folder, since each edit replaces the file.
+// Keeps two commands from editing a file at once, which would lose one edit or give two entries the
+// same id.
 #pragma once
 
-#include <fcntl.h>
-#include <sys/file.h>
+#include <filesystem>
 
-#include "cli/failure.hpp"
-#include "fleet/fleet.hpp"
-#include "os/descriptor.hpp"
+#include "os/lock.hpp"
 
 namespace hearsay::cli {
 
-// Waits for the lock, which lasts as long as the result.
-[[nodiscard]] inline os::Descriptor lock_for_editing(const std::filesystem::path& file) {
-  const std::filesystem::path folder = folder_of(file);
-  os::Descriptor lock([&] { return open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); });
-  if (!lock || flock(lock.get(), LOCK_EX) != 0) throw_errno("lock " + folder.string());
-  return lock;
-}
+// Whoever can read a file or a folder can lock it. So this locks a private file, which only a user
+// who could make the edit can create, and removes it for the sake of the next such user.
+class EditLock {
+ public:
+  // Waits for the lock, but says so, and not for ever.
+  explicit EditLock(const std::filesystem::path& file);
+  EditLock(const EditLock&) = delete;
+  ~EditLock();
+
+ private:
+  std::filesystem::path path_;
+  os::LockFile lock_;
+};
 
 }  // namespace hearsay::cli

@@ -31,7 +31,7 @@ struct Options {
 // `Change` edits the fleet and says what it did.
 template <std::string (*Change)(Fleet&, const Options&)>
 Exit edit(const Options& options) {
-  const os::Descriptor lock = lock_for_editing(options.fleet);
+  const EditLock lock(options.fleet);
   const std::string text = must(read_config(options.fleet, Readers::anyone));
   const Fleet current = must(parse_fleet(text, options.fleet));
   Fleet next = current;
@@ -51,10 +51,10 @@ Exit edit(const Options& options) {
   const auto patched = patch_fleet(text, *checked, options.fleet);
   if (!patched) {
     const std::string backup = options.fleet + ".old";
-    must(write_config(backup, text, Readers::anyone));
+    must(write_config_like(options.fleet, backup, text));
     fmt::print("The file is written afresh, one entry a line. Its comments are in {}.\n", backup);
   }
-  must(write_config(options.fleet, patched.value_or(rewritten), Readers::anyone));
+  must(write_config_like(options.fleet, options.fleet, patched.value_or(rewritten)));
   fmt::print("{}\nCopy {} to every machine; running agents reload it.\n", report, options.fleet);
   return Exit::ok;
 }
@@ -199,7 +199,7 @@ void warn_about_state(const Fleet& before, const Fleet& fleet) {
   }
   if (leaving.empty()) return;
   warn(
-      fmt::format("give this file to {} too, and stop each only when `hearsay status "
+      fmt::format("give this file to {} too, and stop each only when `hearsay status -m NAME "
                   "--safe-to-stop` there says that its published state is handed on",
                   fmt::join(leaving, ", ")));
   const auto left = fleet.machines_in_service();

@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/edit_lock.hpp"
 #include "fleet/files.hpp"
+#include "fleet/fleet.hpp"
 #include "fleet/keys.hpp"
 
 namespace hearsay::cli {
@@ -21,8 +22,8 @@ constexpr std::string_view kPromoted = "# rotation: the second key is old";
 
 struct KeyFile {
   explicit KeyFile(const Options& options)
-      : lock(lock_for_editing(options.fleet)),
-        path(must(load_fleet(options.fleet)).key_file),
+      : path(must(load_fleet(options.fleet)).key_file),
+        lock(path),
         keys(must(load_keys(path))),
         text(must(read_config(path, Readers::owner))) {}
 
@@ -31,12 +32,12 @@ struct KeyFile {
   }
 
   void save(std::string_view step, std::string_view report) const {
-    must(save_keys(path, keys, step));
+    must(write_config_like(path, path, format_keys(keys, step)));
     fmt::print("{}\nCopy {} to every machine", report, path.string());
   }
 
-  os::Descriptor lock;
   std::filesystem::path path;
+  EditLock lock;
   std::vector<Key> keys;
   std::string text;
 };

@@ -1,7 +1,9 @@
 #include "fleet/files.hpp"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
@@ -37,6 +39,19 @@ bool copy_access(int fd, const std::filesystem::path& target, Readers readers) {
   return fchmod(fd, old.st_mode & (readers == Readers::owner ? private_mode(old) : 0777)) == 0;
 }
 
+bool copy_all_access(int fd, const std::filesystem::path& model) {
+  struct stat old {};
+  if (stat(model.c_str(), &old) != 0 || fchown(fd, old.st_uid, old.st_gid) != 0) return false;
+  constexpr const char* kList = "system.posix_acl_access";
+  std::string list(XATTR_SIZE_MAX, 0);
+  const auto is_absent = [] { return errno == ENODATA || errno == ENOTSUP; };
+  const ssize_t size = getxattr(model.c_str(), kList, list.data(), list.size());
+  // With none to copy, one that came from the folder's default must go.
+  const bool is_copied = size >= 0 ? fsetxattr(fd, kList, list.data(), size, 0) == 0
+                                   : is_absent() && (fremovexattr(fd, kList) == 0 || is_absent());
+  return is_copied && fchmod(fd, old.st_mode & 0777) == 0;
+}
+
 // No stdio here: a forked child would keep the descriptor, and flush its copy of the buffer.
 os::Descriptor open_to_read(const std::filesystem::path& file) {
   return os::Descriptor([&] { return open(file.c_str(), O_RDONLY | O_CLOEXEC); });
@@ -54,6 +69,26 @@ bool write_whole(const os::Descriptor& file, std::string_view text) {
     text.remove_prefix(static_cast<std::size_t>(written));
   }
   return true;
+}
+
+Result<> replace(const std::filesystem::path& file, std::string_view text, Outlasts outlasts,
+                 const std::function<Result<>(int)>& give_access) {
+  std::error_code error;
+  const auto target = std::filesystem::weakly_canonical(std::filesystem::path(".") / file, error);
+  if (error) return fail(Errc::io, "cannot write " + file.string() + ": " + error.message());
+
+  std::string temporary = target.string() + ".XXXXXX";
+  const os::Descriptor made([&] { return mkostemp(temporary.data(), O_CLOEXEC); });
+  if (!made) return refused(Errc::io, "write", file);
+  const bool syncs = outlasts == Outlasts::power_loss;
+  Result<> result = give_access(made.get());
+  if (result && !(write_whole(made, text) && (!syncs || fsync(made.get()) == 0) &&
+                  std::rename(temporary.c_str(), target.c_str()) == 0 &&
+                  (!syncs || sync_folder(target.parent_path())))) {
+    result = refused(Errc::io, "write", file);
+  }
+  if (!result) unlink(temporary.c_str());
+  return result;
 }
 
 }  // namespace
@@ -83,22 +118,20 @@ Result<std::string> read_config(const std::filesystem::path& file, Readers reade
 
 Result<> write_config(const std::filesystem::path& file, std::string_view text, Readers readers,
                       Outlasts outlasts) {
-  std::error_code error;
-  const auto target = std::filesystem::weakly_canonical(std::filesystem::path(".") / file, error);
-  if (error) return fail(Errc::io, "cannot write " + file.string() + ": " + error.message());
+  return replace(file, text, outlasts, [&](int fd) -> Result<> {
+    if (copy_access(fd, file, readers)) return {};
+    return refused(Errc::io, "write", file);
+  });
+}
 
-  std::string temporary = target.string() + ".XXXXXX";
-  const os::Descriptor made([&] { return mkostemp(temporary.data(), O_CLOEXEC); });
-  if (!made) return refused(Errc::io, "write", file);
-  const bool syncs = outlasts == Outlasts::power_loss;
-  if (write_whole(made, text) && copy_access(made.get(), target, readers) &&
-      (!syncs || fsync(made.get()) == 0) && std::rename(temporary.c_str(), target.c_str()) == 0 &&
-      (!syncs || sync_folder(target.parent_path()))) {
-    return {};
-  }
-  auto failure = refused(Errc::io, "write", file);
-  unlink(temporary.c_str());
-  return failure;
+Result<> write_config_like(const std::filesystem::path& model, const std::filesystem::path& file,
+                           std::string_view text) {
+  return replace(file, text, Outlasts::power_loss, [&](int fd) -> Result<> {
+    if (copy_all_access(fd, model)) return {};
+    auto failure = refused(Errc::io, "keep the owner, group and mode of", model);
+    failure.value().detail += "; edit it as root, or as its owner and a member of its group";
+    return failure;
+  });
 }
 
 }  // namespace hearsay

@@ -16,8 +16,13 @@ Result<std::string> read_config(const std::filesystem::path& file, Readers reade
 enum class Outlasts : std::uint8_t { power_loss, process };
 
 // Readers see the old contents or the new, also after what the file outlasts. An existing file
-// keeps its owner and mode, and a link to it stays a link. Fails with `io`.
+// keeps its mode, and its owner if root writes it. A link to it stays a link. Fails with `io`.
 Result<> write_config(const std::filesystem::path& file, std::string_view text, Readers readers,
                       Outlasts outlasts = Outlasts::power_loss);
+
+// For a file that other users depend on: it gets the owner, group, mode and access control list of
+// `model`, which may be the file itself. If that cannot be done, nothing is written.
+Result<> write_config_like(const std::filesystem::path& model, const std::filesystem::path& file,
+                           std::string_view text);
 
 }  // namespace hearsay

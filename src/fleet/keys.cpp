@@ -55,11 +55,15 @@ Result<std::vector<Key>> load_keys(const std::filesystem::path& file) {
   return keys;
 }
 
-Result<> save_keys(const std::filesystem::path& file, std::span<const Key> keys,
-                   std::string_view comment, Outlasts outlasts) {
+std::string format_keys(std::span<const Key> keys, std::string_view comment) {
   std::string text = comment.empty() ? "" : std::string(comment) + '\n';
   for (const Key& key : keys) text += to_hex(std::as_bytes(std::span(key))) + '\n';
-  return write_config(file, text, Readers::owner, outlasts);
+  return text;
+}
+
+Result<> save_keys(const std::filesystem::path& file, std::span<const Key> keys,
+                   std::string_view comment, Outlasts outlasts) {
+  return write_config(file, format_keys(keys, comment), Readers::owner, outlasts);
 }
 
 Result<Key> random_key() { return draw<Key>(); }

@@ -18,8 +18,9 @@ inline constexpr std::size_t kMaxKeys = 8;
 // also if the file is not private, as `read_config` has it. Errors never quote the file's contents.
 Result<std::vector<Key>> load_keys(const std::filesystem::path& file);
 
-// Atomically, and private to the owner. `comment` is a first line that starts with #. Fails with
-// `io`.
+// `comment` is a first line that starts with #.
+std::string format_keys(std::span<const Key> keys, std::string_view comment);
+// Atomically, and private to the owner. Fails with `io`.
 Result<> save_keys(const std::filesystem::path& file, std::span<const Key> keys,
                    std::string_view comment = {}, Outlasts outlasts = Outlasts::power_loss);
 

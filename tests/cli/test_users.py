@@ -3,6 +3,7 @@
 import os
 import shlex
 import shutil
+import struct
 import tempfile
 from pathlib import Path
 
@@ -173,3 +174,56 @@ def test_a_key_that_root_owns_is_read_through_its_group(host):
     os.chown(key, 0, USERS["agent"][0])
     key.chmod(0o440)
     host.start_agent()
+
+
+HOLD_LOCKS = """
+import fcntl, os, time
+for name in [".", "fleet.toml"]:
+    fcntl.flock(os.open(name, os.O_RDONLY), fcntl.LOCK_SH)
+print("held", flush=True)
+time.sleep(600)
+"""
+
+
+def test_a_user_with_no_rights_cannot_hold_up_an_edit(host):
+    host.run("agent", "init")
+    line = f"-c {shlex.quote(HOLD_LOCKS)}"
+    host.shell.start(line, "/usr/bin/python3", **host.as_user("stranger")).wait_for("held")
+    host.run("agent", "key add")
+    host.run("agent", "fleet add worker w2 --on m0")
+    assert sorted(file.name for file in host.shell.folder.glob("*fleet*")) == [
+        "fleet.key",
+        "fleet.toml",
+    ]
+
+
+def test_an_edit_waits_for_another_users_and_says_so(host):
+    host.run("agent", "init")
+    lock = host.shell.folder / ".fleet.toml.lock"
+    lock.touch(0o600)
+    edit = host.start("agent", "fleet add worker w2 --on m0")
+    edit.wait_for("waiting for another edit")
+    lock.unlink()
+    assert edit.finish() == 0
+
+
+def test_an_edit_keeps_who_may_read_the_file_or_is_refused(host):
+    host.run("agent", "init")
+    host.shell.folder.chmod(0o777)
+    file = host.shell.folder / "fleet.toml"
+    # In this layout the old text is kept too.
+    file.write_text(file.read_text() + '[workers.a]\nid = 2\nmachine = "m0"\n')
+    os.chown(file, USERS["worker"][0], WORKERS)
+    # The owner may write, and the group and the asker read. Each entry is a tag, rights and an id.
+    entries = [(1, 6, -1), (2, 4, USERS["asker"][0]), (4, 4, -1), (16, 4, -1), (32, 0, -1)]
+    listed = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    os.setxattr(file, "system.posix_acl_access", listed)
+
+    host.run("worker", "fleet retire worker a")
+    for kept in [file, host.shell.folder / "fleet.toml.old"]:
+        status = kept.stat()
+        assert (status.st_uid, status.st_gid) == (USERS["worker"][0], WORKERS)
+        assert status.st_mode & 0o777 == 0o640 and host.may("asker", "-r", kept)
+    before = file.read_text()
+    assert "cannot keep the owner" in host.run("asker", "fleet retire worker w0", 7)
+    assert file.read_text() == before
