@@ -11,10 +11,13 @@ constexpr std::uint64_t kListenerToken = Connections::kFirstToken;
 // A step of a handshake takes a few tenths of a millisecond, so only a few are done in each turn
 // of the loop. A handshake has two steps, so half as many connections are accepted.
 constexpr unsigned kStepsPerBatch = 8;
-constexpr unsigned kAcceptsPerBatch = kStepsPerBatch / 2;
+constexpr unsigned kHellosPerBatch = kStepsPerBatch / 2;
+// A caller that has named no key costs little, and a peer may be waiting behind thousands.
+constexpr unsigned kAcceptsPerBatch = 64;
 // A stranger is not evicted sooner. Otherwise a crowd of honest diallers could evict each other
 // for ever; this way the rest wait in the kernel's backlog. An honest one names its key at once,
-// and then needs a round trip.
+// and then needs a round trip. The first grace runs in the backlog too, or idle callers would each
+// use it up in turn.
 constexpr Time kGraceToNameKey = 100 * kMillisecond;
 constexpr Time kGraceToFinish = kSecond;
 constexpr Time kAcceptRetry = 20 * kMillisecond;
@@ -35,6 +38,12 @@ Connections::Connections(const os::Poller& poller, TlsContext tls, Resolver& res
       events_(events),
       listener_(poller, kListenerToken),
       scratch_(std::make_unique_for_overwrite<Connection::Scratch>()) {}
+
+void Connections::shut_down() {
+  listener_.close();
+  links_.clear();
+  const TlsContext ended = std::move(tls_);
+}
 
 void Connections::set_keys(std::span<const Key> keys) {
   tls_.set_keys(keys);
@@ -198,7 +207,8 @@ void Connections::pause_accepting(Time until) {
 bool Connections::make_room_for_stranger(Time now) {
   const auto oldest = std::ranges::find_if(strangers_, [&](LinkId id) {
     const Link& link = links_.at(id);
-    return now - link.since >= (link.connection->tls().key() ? kGraceToFinish : kGraceToNameKey);
+    if (link.connection->tls().key()) return now - link.since >= kGraceToFinish;
+    return now - link.since + link.time_in_backlog >= kGraceToNameKey;
   });
   if (oldest == strangers_.end()) return false;
   lose(*oldest);
@@ -207,7 +217,8 @@ bool Connections::make_room_for_stranger(Time now) {
 
 void Connections::accept_some() {
   const Time now = os::now();
-  for (unsigned count = 0; count < kAcceptsPerBatch; ++count) {
+  for (unsigned count = 0, hellos = 0; count < kAcceptsPerBatch && hellos < kHellosPerBatch;
+       ++count) {
     if (strangers_.size() >= kMaxStrangers && !make_room_for_stranger(now)) {
       return pause_accepting(now + kAcceptRetry);
     }
@@ -222,8 +233,13 @@ void Connections::accept_some() {
     const LinkId id = next_id_++;
     auto made = Connection::make(std::move(socket), TlsStream::Role::acceptor, tls_, poller_, id);
     if (!made) continue;
-    links_[id] = {Stage::shaking_hands, std::move(*made), peer.to_string(), now};
+    const Time waited = time_in_backlog((*made)->socket()).count();
     strangers_.insert(id);
+    // At once, since its grace may be over.
+    read(id, links_[id] = {Stage::shaking_hands, std::move(*made), peer.to_string(), now, waited});
+    if (links_.contains(id) && !links_.at(id).connection->tls().key()) continue;
+    ++hellos;
+    ++handshake_steps_;
   }
 }
 

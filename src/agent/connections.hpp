@@ -35,6 +35,9 @@ class Connections {
               LinkEvents& events);
 
   Result<> listen(const SocketAddresses& addresses) { return listener_.listen(addresses); }
+  void stop_listening() { listener_.close(); }
+  // Closes every socket, and ends all use of OpenSSL. No other call may follow.
+  void shut_down();
   // Also closes the links that were made with a key that is gone.
   void set_keys(std::span<const Key> keys);
 
@@ -59,6 +62,7 @@ class Connections {
     std::unique_ptr<Connection> connection;
     std::string peer;  // For the log.
     Time since = 0;    // When it was dialled or accepted, or last tried a new address.
+    Time time_in_backlog = 0;
     // Of a dial, until it is confirmed: any agent with the key can finish a handshake.
     std::string name;
     SocketAddresses addresses;  // The one being tried is last, and the next is before it.

@@ -11,12 +11,12 @@ constexpr std::chrono::milliseconds kLookEvery(200);
 
 }  // namespace
 
-FileWatcher::FileWatcher(WatchedFile fleet_file, WatchedFile key_file,
-                         const MachineFolders& folders, LoopQueue& loop, FileEvents& events)
+FileWatcher::FileWatcher(WatchedFile fleet_file, WatchedFile key_file, os::LockFile run_lock,
+                         std::shared_ptr<LoopQueue> loop, FileEvents& events)
     : fleet_file_(std::move(fleet_file)),
       key_file_(std::move(key_file)),
-      folders_(folders),
-      loop_(loop),
+      run_lock_(std::move(run_lock)),
+      loop_(std::move(loop)),
       events_(events),
       resident_bytes_(os::resident_bytes()),
       wanted_key_file_(key_file_.path()),
@@ -57,16 +57,16 @@ void FileWatcher::serve() {
 void FileWatcher::look() {
   resident_bytes_.store(os::resident_bytes(), std::memory_order_relaxed);
   if (const auto sample = cpu_meter_.sample(os::now()))
-    loop_.post([this, use = *sample] { events_.on_cpu_sample(use); });
-  if (folders_.run_lock.is_unlinked()) {
-    return loop_.post([this] { events_.on_run_folder_removed(); });
+    loop_->post([this, use = *sample] { events_.on_cpu_sample(use); });
+  if (run_lock_.is_unlinked()) {
+    return loop_->post([this] { events_.on_run_folder_removed(); });
   }
   if (auto fleet = fleet_file_.poll(load_fleet)) {
-    loop_.post(
+    loop_->post(
         [this, read = std::move(*fleet)]() mutable { events_.on_fleet_file(std::move(read)); });
   }
   if (auto keys = key_file_.poll(load_keys)) {
-    loop_.post([this, read = std::move(*keys)] { events_.on_key_file(read); });
+    loop_->post([this, read = std::move(*keys)] { events_.on_key_file(read); });
   }
 }
 

@@ -2,10 +2,10 @@
 #pragma once
 
 #include "agent/cpu_meter.hpp"
-#include "agent/machine_folders.hpp"
 #include "agent/tasks.hpp"
 #include "fleet/keys.hpp"
 #include "fleet/loaded_fleet.hpp"
+#include "os/lock.hpp"
 
 namespace hearsay::agent {
 
@@ -48,10 +48,11 @@ class WatchedFile {
   unsigned polls_ = 0;
 };
 
+// It shares all that its thread uses, since a mount that hangs can make it outlive the loop.
 class FileWatcher {
  public:
-  FileWatcher(WatchedFile fleet_file, WatchedFile key_file, const MachineFolders& folders,
-              LoopQueue& loop, FileEvents& events);
+  FileWatcher(WatchedFile fleet_file, WatchedFile key_file, os::LockFile run_lock,
+              std::shared_ptr<LoopQueue> loop, FileEvents& events);
   ~FileWatcher();
 
   // The fleet file in force names this key file.
@@ -68,8 +69,8 @@ class FileWatcher {
 
   WatchedFile fleet_file_;
   WatchedFile key_file_;
-  const MachineFolders& folders_;
-  LoopQueue& loop_;
+  const os::LockFile run_lock_;  // Not locked: it only shows whether the run folder is still there.
+  const std::shared_ptr<LoopQueue> loop_;
   FileEvents& events_;
   std::atomic<std::uint64_t> resident_bytes_;
   CpuMeter cpu_meter_;

@@ -14,6 +14,7 @@ class Listener {
 
   // Moves to these addresses, or fails and stays where it was.
   Result<> listen(const SocketAddresses& addresses);
+  void close();
   // None if nobody is waiting, or on failure: `errno` says which.
   os::Descriptor accept(SocketAddress& peer);
   // While paused, callers wait in the kernel's backlog and wake nobody.
@@ -21,7 +22,6 @@ class Listener {
 
  private:
   Result<> replace(const SocketAddresses& addresses);
-  void close();
 
   const os::Poller& poller_;
   std::uint64_t token_;

@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include "agent/disposal.hpp"
 #include "agent/old_store.hpp"
 #include "agent/tuning_overrides.hpp"
 #include "os/procfs.hpp"
@@ -18,6 +19,12 @@ static_assert(kAlarmToken < Connections::kFirstToken);
 
 constexpr Time kListenRetry = 2 * kSecond;
 constexpr Time kReloadRetry = 2 * kSecond;
+// How long a stopping agent waits: for its disk, before it says so and in all; for a look at its
+// files; and for a scrape or a move of its metrics.
+constexpr Time kQuietDiskWait = kSecond;
+constexpr Time kMostDiskWait = 10 * kSecond;
+constexpr Time kMostWatcherWait = 250 * kMillisecond;
+constexpr Time kMostMetricsWait = 5 * kSecond;
 
 Result<os::Poller> make_poller(const os::Bell& bell, const LoopQueue& queue) {
   auto poller = os::Poller::make();
@@ -27,8 +34,8 @@ Result<os::Poller> make_poller(const os::Bell& bell, const LoopQueue& queue) {
       .map([&] { return std::move(*poller); });
 }
 
-Result<NodeOptions> describe_host() {
-  const auto boot = os::boot_id();
+Result<NodeOptions> describe_host(const MachineFolders& folders) {
+  const auto boot = folders.boot_id();
   if (!boot) return fail(boot.error());
   const auto seed = random_number();
   if (!seed) return fail(seed.error());
@@ -41,6 +48,14 @@ Result<NodeOptions> describe_host() {
                      .cores = os::core_count(),
                      .pid = getpid(),
                      .tuning = *tuning};
+}
+
+bool gives_to_another(const Fleet& fleet, const MachineEntry& old,
+                      std::string MachineEntry::*port) {
+  return std::ranges::any_of(fleet.machines, [&](const MachineEntry& other) {
+    return (other.id != old.id || other.*port != old.*port) && !other.retired &&
+           (other.address == old.*port || other.metrics == old.*port);
+  });
 }
 
 }  // namespace
@@ -57,8 +72,8 @@ struct Loop::Parts {
   os::Alarm alarm;
 };
 
-Result<std::unique_ptr<Loop>> Loop::start(const AgentOptions& options,
-                                          const std::shared_ptr<LoopQueue>& queue) {
+Result<std::unique_ptr<Loop, Loop::End>> Loop::start(const AgentOptions& options,
+                                                     const std::shared_ptr<LoopQueue>& queue) {
   auto loaded = LoadedFleet::load(options.fleet);
   if (!loaded) return fail(loaded.error());
   const auto found = loaded->machine(options.machine);
@@ -87,7 +102,7 @@ Result<std::unique_ptr<Loop>> Loop::start(const AgentOptions& options,
               std::move(*everything),
               std::move(*without_links),
               std::move(*alarm)};
-  std::unique_ptr<Loop> loop(new Loop(parts, options, queue));
+  std::unique_ptr<Loop, End> loop(new Loop(parts, options, queue));
   if (const auto opened = loop->listen_and_start(parts); !opened) return fail(opened.error());
   return loop;
 }
@@ -102,7 +117,19 @@ Loop::Loop(Parts& parts, const AgentOptions& options, const std::shared_ptr<Loop
       log_(options.log, 20),
       resolver_(queue),
       host_(folders_, everything_, *queue, resolver_, std::move(parts.tls), options.log),
-      metrics_port_(Site::of(parts.loaded.fleet, machine_), parts.loaded.file) {}
+      metrics_port_(std::make_unique<MetricsPort>(Site::of(parts.loaded.fleet, machine_),
+                                                  parts.loaded.file, queue)) {}
+
+void Loop::End::operator()(Loop* loop) const {
+  std::unique_ptr<Loop> ending(loop);
+  loop->host_.connections().shut_down();
+  destroy_within(kMostMetricsWait, std::move(loop->metrics_port_));
+  destroy_within(kMostWatcherWait, std::move(loop->file_watcher_));
+  if (loop->host_.wind_down()) return;
+  const Time now = os::now();
+  const Time until = loop->stopping_since_.value_or(now) + kMostDiskWait;
+  destroy_within(until - now, std::move(ending));
+}
 
 Result<> Loop::listen_and_start(Parts& parts) {
   const auto addresses = parse_address(machine_.listen).and_then(resolve);
@@ -117,18 +144,21 @@ Result<> Loop::listen_and_start(Parts& parts) {
     log_.info(fmt::format("versions of published state moved from memory to disk: {}", *imported));
   const auto record = folders_.read_record();
   if (!record) return fail(record.error());
-  auto options = describe_host();
+  auto run_lock = os::LockFile::open(folders_.run.agent_lock(), os::LockFile::IfMissing::fail);
+  if (!run_lock) return fail(run_lock.error());
+  auto options = describe_host(folders_);
   if (!options) return fail(options.error());
   options->fleet = std::move(parts.loaded.fleet);
   options->machine = machine_.id;
   options->stored_record = as_bytes(*record);
   if (auto started = host_.start_node(std::move(*options)); !started) return started;
 
-  file_watcher_.emplace(WatchedFile(parts.loaded.file, parts.loaded.version), parts.key_file,
-                        folders_, *queue_, *this);
+  file_watcher_ =
+      std::make_unique<FileWatcher>(WatchedFile(parts.loaded.file, parts.loaded.version),
+                                    parts.key_file, std::move(*run_lock), queue_, *this);
   // The first turn publishes a pulse, which every reader of the view waits for.
   host_.node().turn(os::now());
-  auto serving = metrics_port_.serve_on(machine_.metrics);
+  auto serving = metrics_port_->serve_on(machine_.metrics);
   if (!serving) host_.node().stop(os::now());
   return serving;
 }
@@ -143,13 +173,11 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
   Node& node = host_.node();
   sampled_at_ = os::now();
   cpu_time_ = os::thread_cpu_time();
-  bool has_withdrawn = false;
   while (!failure_ && !node.failure()) {
     const Time now = os::now();
-    // No successor can start before a sync has ended, so the machine is served meanwhile.
-    has_withdrawn = has_withdrawn || (stopping.load() && node.withdraw(now));
-    if (has_withdrawn && host_.wind_down()) break;
+    if (stopping.load() && has_stopped(now)) break;
     if (now >= move_listener_at_) move_listener();
+    if (now >= move_metrics_at_) move_metrics(false);
     if (now >= reload_at_) {
       reload_at_ = kEndOfTime;
       file_watcher_->reread_fleet_file();
@@ -164,6 +192,26 @@ Result<> Loop::run(const std::atomic<bool>& stopping) {
   node.stop(os::now());
   if (!failure_) return {};
   return fail(*failure_);
+}
+
+// No successor can start before a sync has ended, so the machine is served meanwhile.
+bool Loop::has_stopped(Time now) {
+  if (!stopping_since_) {
+    stopping_since_ = now;
+    metrics_port_->note_stopping();
+    log_.info("stopping");
+  }
+  has_withdrawn_ = has_withdrawn_ || host_.node().withdraw(now);
+  if (!has_withdrawn_) return false;
+  if (host_.wind_down()) return true;
+  const Time waited = now - *stopping_since_;
+  if (waited >= kQuietDiskWait && !std::exchange(has_blamed_disk_, true))
+    log_.warn(fmt::format("the stop waits for the disk of {}", folders_.state.native()));
+  if (waited < kMostDiskWait) return false;
+  failure_ = Error{Errc::io, fmt::format("the disk of {} has not answered for {} s: the agent has "
+                                         "stopped, and no other can start until it does",
+                                         folders_.state.native(), kMostDiskWait / kSecond)};
+  return true;
 }
 
 Result<std::span<epoll_event>> Loop::await_events(const Wait& wait) {
@@ -228,6 +276,9 @@ void Loop::on_fleet_file(Result<Fleet> fleet) {
   const MachineEntry* entry = fleet->machine(machine_.id);
   const MachineEntry machine = entry != nullptr ? *entry : machine_;
   const std::filesystem::path key_file = fleet->key_file;
+  // Two agents of one host that swap ports must not each wait for the other.
+  const bool loses_listener = gives_to_another(*fleet, machine_, &MachineEntry::address);
+  const bool loses_metrics = gives_to_another(*fleet, machine_, &MachineEntry::metrics);
   const auto reloaded = host_.node().reload(std::move(*fleet), os::now());
   if (!reloaded) {
     // The file is good, but the run folder may be full for now.
@@ -237,13 +288,20 @@ void Loop::on_fleet_file(Result<Fleet> fleet) {
 
   file_watcher_->follow_key_file(key_file);
   const MachineEntry before = std::exchange(machine_, machine);
-  if (machine.listen != before.listen) move_listener();
-  if (machine.metrics == before.metrics) return;
-  if (!metrics_thread_) metrics_thread_.emplace("hearsay-metrics");
-  metrics_thread_->post([this, address = machine.metrics] {
-    if (const auto served = metrics_port_.serve_on(address); !served) {
-      queue_->post([this, served] { log_.write(LogLevel::error, served.error().message()); });
-    }
+  if (machine.listen != before.listen) {
+    if (loses_listener) host_.connections().stop_listening();
+    move_listener();
+  }
+  if (machine.metrics != before.metrics) move_metrics(loses_metrics);
+}
+
+void Loop::move_metrics(bool must_leave) {
+  move_metrics_at_ = kEndOfTime;
+  const std::string wanted = machine_.metrics;
+  metrics_port_->move(wanted, must_leave, [this, wanted](const Result<>& served) {
+    if (served || wanted != machine_.metrics) return;
+    log_.write(LogLevel::error, served.error().message() + "; it will be tried again");
+    move_metrics_at_ = os::now() + kListenRetry;
   });
 }
 
@@ -254,7 +312,7 @@ void Loop::move_listener() {
     const auto moved = answer.and_then(
         [&](const SocketAddresses& found) { return host_.connections().listen(found); });
     if (moved) return log_.info("listening on " + wanted);
-    log_.write(LogLevel::error, moved.error().message() + "; the old address stays for now");
+    log_.write(LogLevel::error, moved.error().message() + "; it will be tried again");
     move_listener_at_ = os::now() + kListenRetry;
   });
 }

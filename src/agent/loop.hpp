@@ -1,4 +1,4 @@
-// The agent's event loop. It is made, run and destroyed on one thread.
+// The agent's event loop. It is made, run and ended on one thread.
 #pragma once
 
 #include "agent/file_watcher.hpp"
@@ -9,9 +9,15 @@ namespace hearsay::agent {
 
 class Loop final : public FileEvents {
  public:
+  // Closes the ports, and waits only so long for threads that are stuck. The folders stay locked
+  // for as long as a write to them is under way.
+  struct End {
+    void operator()(Loop* loop) const;
+  };
+
   // Fails as `Agent::start` does.
-  static Result<std::unique_ptr<Loop>> start(const AgentOptions& options,
-                                             const std::shared_ptr<LoopQueue>& queue);
+  static Result<std::unique_ptr<Loop, End>> start(const AgentOptions& options,
+                                                  const std::shared_ptr<LoopQueue>& queue);
 
   // Until `stopping` is set and the queue is woken, and the fleet has routed round this machine.
   // Or until the agent fails.
@@ -24,7 +30,9 @@ class Loop final : public FileEvents {
   Result<> listen_and_start(Parts& parts);
   Result<std::span<epoll_event>> await_events(const Wait& wait);
   Result<> take_input(const Wait& wait);
+  bool has_stopped(Time now);
   void move_listener();
+  void move_metrics(bool must_leave);
 
   void on_fleet_file(Result<Fleet> fleet) override;
   void on_key_file(const Result<std::vector<Key>>& keys) override;
@@ -41,13 +49,16 @@ class Loop final : public FileEvents {
   Log log_;
   Resolver resolver_;
   SystemHost host_;
-  MetricsPort metrics_port_;  // Once the loop runs, for `metrics_thread_`.
-  std::optional<TaskThread> metrics_thread_;
-  std::optional<FileWatcher> file_watcher_;
+  std::unique_ptr<MetricsPort> metrics_port_;
+  std::unique_ptr<FileWatcher> file_watcher_;
 
   std::array<epoll_event, 256> events_{};
   Time alarm_at_ = kEndOfTime;  // Until its event is taken.
   Time move_listener_at_ = kEndOfTime;
+  Time move_metrics_at_ = kEndOfTime;
+  std::optional<Time> stopping_since_;
+  bool has_withdrawn_ = false;
+  bool has_blamed_disk_ = false;
   Time reload_at_ = kEndOfTime;
   Time sampled_at_ = 0;
   Time cpu_time_ = 0;  // This thread's, by then.

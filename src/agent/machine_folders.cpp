@@ -1,10 +1,13 @@
 #include "agent/machine_folders.hpp"
 
+#include <fmt/core.h>
 #include <unistd.h>
 
 #include "agent/sharing.hpp"
 #include "fleet/files.hpp"
+#include "fleet/text.hpp"
 #include "os/clock.hpp"
+#include "os/procfs.hpp"
 
 namespace hearsay::agent {
 namespace {
@@ -36,6 +39,24 @@ Result<MachineFolders> MachineFolders::take(const Fleet& fleet, const MachineEnt
     return file.stem() == kRecordName && file.extension().native().size() == sizeof "XXXXXX";
   });
   return MachineFolders{run, state, std::move(*run_lock), std::move(*state_lock), std::move(*bell)};
+}
+
+// LXC and systemd-nspawn show each start of a container a new boot id. But no tmpfs outlives a
+// boot, so the id that was first seen with one stands for as long as it does.
+Result<std::uint64_t> MachineFolders::boot_id() const {
+  const std::optional<std::uint64_t> tmpfs = os::tmpfs_id(run.path);
+  if (!tmpfs) return os::boot_id();
+  const std::string text = read_config(run.boot(), Readers::anyone).value_or("");
+  std::string_view rest = text;
+  const bool is_same_tmpfs = parse_number<std::uint64_t>(take_until(rest, ' ')) == tmpfs;
+  if (const auto first = parse_number<std::uint64_t>(rest); first && is_same_tmpfs) return *first;
+  const Result<std::uint64_t> boot = os::boot_id();
+  // If the run folder is too full for it, the next agent goes by the kernel's id too.
+  if (boot) {
+    std::ignore = write_config(run.boot(), fmt::format("{} {}", *tmpfs, *boot), Readers::owner,
+                               Outlasts::process);
+  }
+  return boot;
 }
 
 Result<std::string> MachineFolders::read_record() const {

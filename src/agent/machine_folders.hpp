@@ -21,6 +21,9 @@ struct MachineFolders {
   [[nodiscard]] std::filesystem::path spill_folder() const { return state / "spill"; }
   [[nodiscard]] std::filesystem::path copy_file() const { return state / "copies"; }
 
+  // Changes whenever the run folder's contents may be left from another boot.
+  [[nodiscard]] Result<std::uint64_t> boot_id() const;
+
   // The incarnation record. Both wait for the disk. Empty if none was ever stored.
   [[nodiscard]] Result<std::string> read_record() const;
   [[nodiscard]] Result<> store_record(std::string_view record) const;

@@ -21,13 +21,13 @@ void Resolver::ask(const std::string& address, Asker asker) {
   }
   waiting_[address].push_back(std::move(asker));
   if (joins) return;
-  try {
-    os::start_thread("hearsay-resolve", [this, loop = loop_, lookup = lookup_, address, parsed] {
-      loop->post([this, address, found = lookup(*parsed)] { answer(address, found); });
-    }).detach();
-  } catch (const std::system_error& error) {
-    answer(address, fail(Errc::io, "cannot resolve " + parsed->host + ": " + error.what()));
-  }
+  const int error = os::start_detached(
+      "hearsay-resolve", [this, loop = loop_, lookup = lookup_, address, parsed] {
+        loop->post([this, address, found = lookup(*parsed)] { answer(address, found); });
+      });
+  if (error == 0) return;
+  errno = error;
+  answer(address, os::refused("resolve", parsed->host));
 }
 
 void Resolver::answer(const std::string& address, const Answer& answer) {

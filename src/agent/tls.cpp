@@ -16,6 +16,11 @@ constexpr std::array<unsigned char, 2> kAes128Gcm = {0x13, 0x01};
 // From the range for private use. Its contents are ignored.
 constexpr unsigned kPaddingExtension = 0xff48;
 constexpr std::array<unsigned char, 9000> kPadding{};
+// The padding, and a few hundred bytes more.
+constexpr std::size_t kMostHelloBytes = kPadding.size() + 1024;
+// A record's type, version and length, and then its first message's type and length.
+constexpr std::size_t kRecordHeaderBytes = 5;
+constexpr std::size_t kHelloHeadersBytes = kRecordHeaderBytes + 4;
 
 tl::unexpected<Error> tls_error() {
   const char* reason = ERR_reason_error_string(ERR_peek_error());
@@ -31,6 +36,20 @@ Fingerprint fingerprint_of(const Key& key) {
   Fingerprint fingerprint;
   std::copy_n(digest.begin(), fingerprint.size(), fingerprint.begin());
   return fingerprint;
+}
+
+std::size_t big_endian(Bytes bytes) {
+  std::size_t value = 0;
+  for (const std::byte one : bytes) value = value << 8 | std::to_integer<std::size_t>(one);
+  return value;
+}
+
+// With its header. Nothing unless the record is one small, whole handshake message.
+std::optional<std::size_t> hello_record_bytes(Bytes headers) {
+  const std::size_t record = kRecordHeaderBytes + big_endian(headers.subspan(3, 2));
+  const bool is_hello = headers[0] == std::byte{SSL3_RT_HANDSHAKE} && record <= kMostHelloBytes &&
+                        record == kHelloHeadersBytes + big_endian(headers.subspan(6, 3));
+  return is_hello ? std::optional(record) : std::nullopt;
 }
 
 long control_buffers(BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1 : 0; }
@@ -51,6 +70,7 @@ Result<TlsContext> TlsContext::make(std::span<const Key> keys) {
                              TlsStream::add_padding, nullptr, nullptr, nullptr, nullptr) != 1) {
     return tls_error();
   }
+  SSL_CTX_set_max_cert_list(context, kMostHelloBytes);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
@@ -99,9 +119,32 @@ std::unique_ptr<TlsStream> TlsStream::make(const TlsContext& context, Role role,
   return stream;
 }
 
-Result<> TlsStream::shake_hands() {
+// OpenSSL takes 40 KiB at a caller's first byte, and up to 170 more for a hello that says that it
+// is long. So it is shown nothing before a whole hello, and nothing after one that named no key.
+Result<> TlsStream::gather_hello(Bytes& input) {
+  const auto fill_to = [&](std::size_t size) {
+    const std::size_t count = std::min(input.size(), size - std::min(size, hello_.size()));
+    hello_.reserve(size);
+    hello_.insert(hello_.end(), input.begin(), input.begin() + static_cast<std::ptrdiff_t>(count));
+    input = input.subspan(count);
+    return hello_.size() >= size;
+  };
+  if (!fill_to(kHelloHeadersBytes)) return {};
+  const std::optional<std::size_t> size = hello_record_bytes(hello_);
+  if (!size) return fail(Errc::io, "TLS: this is not an agent's hello");
+  if (!fill_to(*size)) return {};
+  const std::vector<std::byte> hello = std::exchange(hello_, {});
+  Bytes whole = hello;
+  if (Result<> shaken = shake_hands(whole); !shaken || key_) return shaken;
+  return fail(Errc::io, "TLS: no key was named");
+}
+
+Result<> TlsStream::shake_hands(Bytes& input) {
   SSL* const ssl = ssl_.get();
-  if (const int result = SSL_do_handshake(ssl); result != 1) {
+  input_ = input;
+  const int result = SSL_do_handshake(ssl);
+  input = std::exchange(input_, {});
+  if (result != 1) {
     if (SSL_get_error(ssl, result) == SSL_ERROR_WANT_READ) return {};
     return tls_error();
   }
@@ -119,11 +162,12 @@ Result<> TlsStream::shake_hands() {
 }
 
 Result<Bytes> TlsStream::receive(Bytes input, std::span<std::byte> plain) {
+  if (!established() && !key_ && SSL_is_server(ssl_.get()) == 1) {
+    if (const Result<> gathered = gather_hello(input); !gathered) return fail(gathered.error());
+    if (!key_) return Bytes();
+  }
   if (!established()) {
-    input_ = input;
-    const Result<> shaken = shake_hands();
-    input = std::exchange(input_, {});
-    if (!shaken) return fail(shaken.error());
+    if (const Result<> shaken = shake_hands(input); !shaken) return fail(shaken.error());
   }
   return reader_ ? reader_->read(input, plain) : Bytes();
 }

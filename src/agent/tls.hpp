@@ -74,7 +74,9 @@ class TlsStream {
   TlsStream(const TlsContext& context, std::vector<std::byte>& output)
       : context_(context), output_(output) {}
 
-  Result<> shake_hands();
+  // Both take what they use off `input`.
+  Result<> gather_hello(Bytes& input);
+  Result<> shake_hands(Bytes& input);
   SSL_SESSION* session_for(const TlsContext::NamedKey& key);
 
   static int offer_key(SSL* ssl, const EVP_MD* digest, const unsigned char** identity,
@@ -96,6 +98,7 @@ class TlsStream {
   // Of the handshake.
   std::unique_ptr<SSL, Freeing<SSL_free>> ssl_;
   Bytes input_;
+  std::vector<std::byte> hello_;  // A caller's, until it is whole.
   std::size_t padding_ = 0;
   std::optional<TrafficSecret> diallers_secret_;
   std::optional<TrafficSecret> acceptors_secret_;

@@ -1,5 +1,6 @@
 // `hearsay agent` and `hearsay up`.
 #include <fmt/format.h>
+#include <malloc.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -19,6 +20,8 @@
 namespace hearsay::cli {
 namespace {
 
+constexpr int kMostHeaps = 3;
+
 struct Options {
   std::string fleet;
   std::string machine;
@@ -31,18 +34,22 @@ void stop_agent() {
   if (Agent* agent = running_agent.load()) agent->stop();
 }
 
-// The fleet's only machine, or the one named like this host.
+// The fleet's only machine, or the one named like this host. That may be a retired one, which has
+// copies to hand on, unless another has taken its place.
 std::string own_machine(const Fleet& fleet) {
   std::array<char, HOST_NAME_MAX + 1> buffer{};
   if (gethostname(buffer.data(), HOST_NAME_MAX) != 0) throw_errno("read this host's name");
   const std::string host = lower_case(buffer.data());
 
   std::vector<std::string> matches;
+  std::vector<std::string> retired;
   for (const MachineEntry& machine : fleet.machines) {
     const std::string name = lower_case(machine.name);
     const bool alike = name == host || name.starts_with(host + '.') || host.starts_with(name + '.');
-    if (!machine.retired && (alike || fleet.machines.size() == 1)) matches.push_back(machine.name);
+    if (alike || fleet.machines.size() == 1)
+      (machine.retired ? retired : matches).push_back(machine.name);
   }
+  if (matches.empty()) matches = retired;
   if (matches.size() == 1) return matches.front();
   throw Failure(Exit::usage,
                 fmt::format("give --machine: {} machine of the fleet is named like this host, {}",
@@ -63,6 +70,8 @@ Exit run_agent(const Options& options) {
   const auto log = [&](LogLevel level, std::string_view text) {
     if (level == LogLevel::error || !options.quiet) out.write_line(log_line(machine, level, text));
   };
+  // Each takes 64 MiB of addresses, and by default every thread gets its own.
+  mallopt(M_ARENA_MAX, kMostHeaps);
   os::allow_many_descriptors();  // A witness of a large fleet needs more than the usual 1,024.
   catch_stop_signals(stop_agent);
   // By custom it asks a daemon to read its files again, which this one does unasked.

@@ -10,8 +10,11 @@ Result<std::vector<Site>> candidates(const LoadedFleet& loaded, const std::strin
     });
   }
   std::vector<Site> sites;
-  for (const MachineEntry& machine : loaded.fleet.machines) {
-    if (!machine.retired) sites.push_back(Site::of(loaded.fleet, machine));
+  // A retired machine's agent runs on while it hands its copies on.
+  for (const bool retired : {false, true}) {
+    for (const MachineEntry& machine : loaded.fleet.machines) {
+      if (machine.retired == retired) sites.push_back(Site::of(loaded.fleet, machine));
+    }
   }
   return sites;
 }

@@ -21,18 +21,6 @@ double seconds(Duration duration) {
                                  : std::chrono::duration<double>(duration).count();
 }
 
-// Empty if the agent is ready.
-std::string why_not_ready(const Status& status) {
-  if (status.state == AgentState::waiting) {
-    std::string reason = "waiting for witnesses, by machine id:";
-    for (const MachineId witness : status.waiting_for) reason += " " + std::to_string(witness);
-    return reason;
-  }
-  if (status.coverage.agent_age >= kStalledAfter) return "the agent's event loop is stalled";
-  if (status.state != AgentState::running) return "the agent has stopped";
-  return {};
-}
-
 class Exposition {
  public:
   void gauge(std::string_view name, std::string_view help, double value, Labels labels = {}) {
@@ -111,7 +99,7 @@ void add_agent_figures(Exposition& out, const Status& status) {
   }
 }
 
-void add_health(Exposition& out, const Status& status) {
+void add_health(Exposition& out, const Status& status, bool is_ready) {
   const Coverage& coverage = status.coverage;
   const auto witnesses = [&](bool heard) {
     return std::ranges::count_if(status.machines, [&](const MachineStatus& machine) {
@@ -119,7 +107,7 @@ void add_health(Exposition& out, const Status& status) {
     });
   };
   out.gauge("build_info", "The agent's version", 1, {{"version", status.version}});
-  out.gauge("ready", "1 if /ready succeeds", why_not_ready(status).empty());
+  out.gauge("ready", "1 if /ready succeeds", is_ready);
   out.gauge("agent_age_seconds", "Time since the agent last updated its answers",
             seconds(coverage.agent_age));
   out.gauge("machines", "Machines in the fleet", coverage.machines);
@@ -202,16 +190,30 @@ void add_stuck_channels(Exposition& out, const Status& status) {
 Result<std::unique_ptr<MetricsServer>> MetricsServer::start(std::string_view address,
                                                             StatusSource status, WorkerNames names,
                                                             WorkerSource workers,
-                                                            ExcusedMachines excused) {
+                                                            ExcusedMachines excused,
+                                                            IsStopping is_stopping) {
   std::unique_ptr<MetricsServer> metrics(new MetricsServer);
   metrics->status_ = std::move(status);
   metrics->names_ = std::move(names);
   metrics->workers_ = std::move(workers);
   metrics->excused_ = std::move(excused);
+  metrics->is_stopping_ = std::move(is_stopping);
   auto server = Server::start(address, std::bind_front(&MetricsServer::answer, metrics.get()));
   if (!server) return fail(server.error());
   metrics->server_ = std::move(*server);
   return metrics;
+}
+
+std::string MetricsServer::why_not_ready(const Status& status) const {
+  if (is_stopping_ && is_stopping_()) return "the agent is stopping";
+  if (status.state == AgentState::waiting) {
+    std::string reason = "waiting for witnesses, by machine id:";
+    for (const MachineId witness : status.waiting_for) reason += " " + std::to_string(witness);
+    return reason;
+  }
+  if (status.coverage.agent_age >= kStalledAfter) return "the agent's event loop is stalled";
+  if (status.state != AgentState::running) return "the agent has stopped";
+  return {};
 }
 
 Reply MetricsServer::answer(const Request& request) {
@@ -223,7 +225,7 @@ Reply MetricsServer::answer(const Request& request) {
 
   const Status status = status_();
   Exposition out;
-  add_health(out, status);
+  add_health(out, status, why_not_ready(status).empty());
   out.gauge("machines_excused", "Unheard machines that have been scaled in",
             excused_ ? excused_(status) : 0);
   add_links(out, status);

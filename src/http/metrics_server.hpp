@@ -16,25 +16,27 @@ class MetricsServer {
   using WorkerNames = std::function<std::string(WorkerId)>;
   using WorkerSource = std::function<std::vector<WorkerFigures>(const Status&)>;
   using ExcusedMachines = std::function<std::size_t(const Status&)>;
+  using IsStopping = std::function<bool()>;
 
   // `address` is host:port or [v6]:port. Without `names`, queues are labelled by id alone.
   // Fails with `bad_config` or `io`.
-  [[nodiscard]] static Result<std::unique_ptr<MetricsServer>> start(std::string_view address,
-                                                                    StatusSource status,
-                                                                    WorkerNames names = {},
-                                                                    WorkerSource workers = {},
-                                                                    ExcusedMachines excused = {});
+  [[nodiscard]] static Result<std::unique_ptr<MetricsServer>> start(
+      std::string_view address, StatusSource status, WorkerNames names = {},
+      WorkerSource workers = {}, ExcusedMachines excused = {}, IsStopping is_stopping = {});
 
   [[nodiscard]] std::uint16_t port() const { return server_->port(); }
 
  private:
   MetricsServer() = default;
   Reply answer(const Request& request);
+  // Empty if the agent is ready.
+  [[nodiscard]] std::string why_not_ready(const Status& status) const;
 
   StatusSource status_;
   WorkerNames names_;
   WorkerSource workers_;
   ExcusedMachines excused_;
+  IsStopping is_stopping_;
   std::unique_ptr<Server> server_;  // Last, so that its thread ends first.
 };
 

@@ -135,6 +135,11 @@ bool has_unacknowledged(const os::Descriptor& socket) {
   return tcp_info_of(socket).tcpi_unacked != 0;
 }
 
+// Until something is sent, the kernel counts this from when the connection was made.
+Duration time_in_backlog(const os::Descriptor& socket) {
+  return std::chrono::milliseconds(tcp_info_of(socket).tcpi_last_data_sent);
+}
+
 int connect_error(const os::Descriptor& socket) {
   int error = 0;
   socklen_t length = sizeof error;

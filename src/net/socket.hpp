@@ -43,5 +43,7 @@ int connect_error(const os::Descriptor& socket);
 std::size_t segment_bytes(const os::Descriptor& socket);
 // and whether the other end's kernel has yet to acknowledge some that were sent.
 bool has_unacknowledged(const os::Descriptor& socket);
+// Of one that has just been accepted: how long it waited for that.
+Duration time_in_backlog(const os::Descriptor& socket);
 
 }  // namespace hearsay

@@ -2,8 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
+
+#include <bit>
 
 #include "base/time.hpp"
 #include "os/descriptor.hpp"
@@ -64,6 +68,13 @@ FileVersion FileVersion::of(const std::filesystem::path& file) {
   struct stat status {};
   if (stat(file.c_str(), &status) != 0) return {};
   return {status.st_ino, status.st_size, status.st_ctim.tv_sec * kSecond + status.st_ctim.tv_nsec};
+}
+
+std::optional<std::uint64_t> tmpfs_id(const std::filesystem::path& path) {
+  struct statfs system {};
+  if (statfs(path.c_str(), &system) != 0 || system.f_type != TMPFS_MAGIC) return std::nullopt;
+  const auto id = std::bit_cast<std::uint64_t>(system.f_fsid);
+  return id != 0 ? std::optional(id) : std::nullopt;
 }
 
 void remove_entries(const std::filesystem::path& folder,

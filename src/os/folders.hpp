@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <functional>
 #include <hearsay/types.hpp>
+#include <optional>
 
 namespace hearsay::os {
 
@@ -27,6 +28,7 @@ struct RunFolder {
   [[nodiscard]] std::filesystem::path view() const { return path / "view"; }
   [[nodiscard]] std::filesystem::path state() const { return path / "state"; }
   [[nodiscard]] std::filesystem::path listing() const { return path / "names"; }
+  [[nodiscard]] std::filesystem::path boot() const { return path / "boot"; }
   [[nodiscard]] std::filesystem::path agent_lock() const { return path / "agent.lock"; }
   [[nodiscard]] std::filesystem::path agent_bell() const { return path / "agent.bell"; }
   [[nodiscard]] std::filesystem::path ask_board() const { return path / "asked"; }
@@ -52,6 +54,10 @@ struct FileVersion {
   static FileVersion of(const std::filesystem::path& file);
   friend bool operator==(const FileVersion&, const FileVersion&) = default;
 };
+
+// The random number that tells the tmpfs of this path from every other. Nothing for another file
+// system, or before Linux 5.13.
+std::optional<std::uint64_t> tmpfs_id(const std::filesystem::path& path);
 
 // Removes the entries of `folder` that `unwanted` picks, as far as it can.
 void remove_entries(const std::filesystem::path& folder,

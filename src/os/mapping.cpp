@@ -8,6 +8,7 @@
 
 #include <cstring>
 
+#include "os/folders.hpp"
 #include "os/procfs.hpp"
 
 namespace hearsay::os {
@@ -39,6 +40,8 @@ Result<Mapping> Mapping::open(const std::filesystem::path& file, Access access,
   }
   Mapping mapping(file, std::move(*opened), static_cast<std::byte*>(data), reserve);
   if (madvise(data, reserve, MADV_DONTFORK) != 0) return refused("map", file.native());
+  // The files are sparse, and the bounds count small pages. It fails where there are no others.
+  madvise(data, reserve, MADV_NOHUGEPAGE);
   return mapping;
 }
 
@@ -78,10 +81,29 @@ Result<> Mapping::grow(std::size_t bytes) {
 }
 
 Result<> Mapping::allocate(std::span<std::byte> part) const {
+  struct stat status {};
+  const bool has_huge_pages = fstat(file_.get(), &status) == 0 &&
+                              status.st_blksize > sysconf(_SC_PAGESIZE) && tmpfs_id(path_);
+  if (has_huge_pages && populate(part, status.st_size)) return {};
   if (TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, part.data() - data_, std::ssize(part))) != 0) {
     return refused(fmt::format("allocate {} bytes for", part.size()), path_.native());
   }
   return {};
+}
+
+// On a tmpfs with huge pages, `fallocate` rounds each stretch up to those. Only a fault heeds the
+// mapping's wish for small ones. False if there is no room, or before Linux 5.14.
+bool Mapping::populate(std::span<std::byte> part, std::int64_t file_size) const {
+  const auto page = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
+  const auto offset = static_cast<std::size_t>(part.data() - data_);
+  const auto end = static_cast<off_t>(offset + part.size());
+  if (end > file_size && ftruncate(file_.get(), end) != 0) return false;
+  if (madvise(part.data() - offset % page, offset % page + part.size(), MADV_POPULATE_WRITE) == 0) {
+    unmap_pages(part);
+    return true;
+  }
+  if (end > file_size) std::ignore = ftruncate(file_.get(), file_size);
+  return false;
 }
 
 void Mapping::release(std::span<std::byte> part) const {

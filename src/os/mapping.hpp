@@ -47,6 +47,7 @@ class Mapping {
 
  private:
   Mapping(std::filesystem::path path, Descriptor file, std::byte* data, std::size_t reserve);
+  [[nodiscard]] bool populate(std::span<std::byte> part, std::int64_t file_size) const;
 
   std::filesystem::path path_;
   Descriptor file_;

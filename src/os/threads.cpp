@@ -4,11 +4,15 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <memory>
+#include <tuple>
 
 #include "os/descriptor.hpp"
 
 namespace hearsay::os {
 namespace {
+
+constexpr std::size_t kSmallStackBytes = 1 << 20;
 
 class BlockedSignals {
  public:
@@ -34,6 +38,27 @@ std::thread start_thread(const char* name, std::function<void()> body) {
     pthread_setname_np(pthread_self(), name);
     body();
   });
+}
+
+int start_detached(const char* name, std::function<void()> body) {
+  using Job = std::pair<const char*, std::function<void()>>;
+  auto job = std::make_unique<Job>(name, std::move(body));
+  const auto run = [](void* argument) -> void* {
+    const std::unique_ptr<Job> own(static_cast<Job*>(argument));
+    pthread_setname_np(pthread_self(), own->first);
+    own->second();
+    return nullptr;
+  };
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
+  pthread_attr_setstacksize(&attributes, kSmallStackBytes);
+  const BlockedSignals inherited_by_the_thread;
+  pthread_t thread{};
+  const int error = pthread_create(&thread, &attributes, run, job.get());
+  pthread_attr_destroy(&attributes);
+  if (error == 0) std::ignore = job.release();
+  return error;
 }
 
 std::int32_t thread_id() {

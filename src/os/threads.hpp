@@ -11,6 +11,10 @@ namespace hearsay::os {
 // std::system_error, as std::thread does.
 std::thread start_thread(const char* name, std::function<void()> body);
 
+// The same for a short job that nobody waits for. Its stack is small, since there may be many.
+// Returns 0, or why it could not start, as an errno.
+[[nodiscard]] int start_detached(const char* name, std::function<void()> body);
+
 // The kernel's number for the calling thread. Only its first call in a process is a system call.
 std::int32_t thread_id();
 // Whether that thread of this process has yet to end.

@@ -173,6 +173,16 @@ TEST(Connections, BoundAndTimeOutStrangersWhileAPeerGetsThrough) {
   EXPECT_TRUE(b.closed.empty());
 }
 
+TEST(Connections, MakeNoPeerWaitBehindCallersThatHaveBeenIdleInTheBacklog) {
+  Station a;
+  Station b;
+  std::vector<os::Descriptor> strangers(3 * Connections::kMaxStrangers);
+  for (auto& stranger : strangers) stranger = start_connecting(addresses_of(b.port.address())[0]);
+  os::sleep_until(os::now() + 200 * kMillisecond);
+  b.skipped = -os::now();  // A pause in accepting would never end.
+  connect(a, b);
+}
+
 TEST(Connections, LetACrowdOfHonestDiallersAllIn) {
   Station a;
   Station b;

@@ -174,6 +174,37 @@ TEST(Tls, TalksToOpensslsOwnRecordLayerAcrossKeyUpdates) {
   }
 }
 
+TEST(Tls, TakesAHelloOfAJumboFrameInAnyPieces) {
+  Pair pair({kOld}, {kOld});
+  pair.dialler.stream->pad_handshake(1 << 16);
+  must(pair.dialler.take({}));
+  for (const std::byte& one : std::exchange(pair.dialler.output, {}))
+    must(pair.acceptor.take({&one, 1}));
+  EXPECT_TRUE(pair.dialler.take_from(pair.acceptor) && pair.acceptor.take_from(pair.dialler));
+  EXPECT_TRUE(pair.acceptor.stream->established());
+}
+
+// OpenSSL would set memory aside for each, at the word of a caller with no key.
+TEST(Tls, RefusesAHelloThatSaysItIsLong) {
+  using namespace std::string_view_literals;
+  for (const auto start : {"\x16\3\1\0\4\1\1\xff\0"sv, "\x16\3\1\x40\0\1\0\x3f\xfc"sv,
+                           "\x16\3\1\0\1\1\x16\3\1\0\3\1\xff\0"sv}) {
+    EXPECT_EQ(code_of(Side({kOld}, TlsStream::Role::acceptor).take(as_bytes(start))), Errc::io);
+  }
+}
+
+TEST(Tls, AsksForNoSecondHelloFromACallerWithNoKey) {
+  const std::unique_ptr<SSL_CTX, Freeing<SSL_CTX_free>> context(SSL_CTX_new(TLS_method()));
+  const std::unique_ptr<SSL, Freeing<SSL_free>> caller(SSL_new(context.get()));
+  // It sends a share for the first alone.
+  ASSERT_EQ(SSL_set1_groups_list(caller.get(), "P-256:X25519"), 1);
+  SSL_set_bio(caller.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  ASSERT_EQ(SSL_get_error(caller.get(), SSL_connect(caller.get())), SSL_ERROR_WANT_READ);
+  char* hello = nullptr;
+  const auto length = std::size_t(BIO_get_mem_data(SSL_get_wbio(caller.get()), &hello));
+  EXPECT_FALSE(Side({kOld}, TlsStream::Role::acceptor).take(as_bytes({hello, length})));
+}
+
 TEST(Tls, RefusesAReplayedConnection) {
   Pair pair({kOld}, {kOld});
   must(pair.dialler.take({}));
