@@ -156,7 +156,7 @@ struct Change {
     started,      ///< Its first incarnation that this machine has heard of.
     restarted,
     missed,  ///< The reader fell behind and changes were lost: ask `silent` for the present state.
-    closed,  ///< An optional worker has closed. Any other goes silent instead.
+    closed,  ///< An optional worker has closed, or is excused now. Any other goes silent instead.
   };
   Kind kind = Kind::missed;
   WorkerId worker = 0;

@@ -57,7 +57,8 @@ class Queries {
   [[nodiscard]] virtual Result<std::unique_ptr<StateStream>> snapshot(
       Deadline deadline, const SnapshotOptions& options = {}) = 0;
 
-  /// The workers that have been silent for at least `threshold` or never started, in order of id.
+  /// The workers that have been silent for at least `threshold`, in order of id. By life, those
+  /// that have ended or not started are listed at once.
   [[nodiscard]] virtual Silent silent(Duration threshold, Silence kind = Silence::life) = 0;
   /// One worker's entry, silent or not. Its cause is judged by the fleet's `silence_threshold`.
   [[nodiscard]] virtual Presence presence(WorkerId q) = 0;

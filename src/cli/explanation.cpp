@@ -19,7 +19,10 @@ std::string describe_life(const Names& names, const Presence& presence) {
       pattern = "{worker} is alive on {machine}.";
       break;
     case Cause::never_started:
-      pattern = "{worker} has never started: the agent of {machine} has not seen it open.";
+      pattern =
+          presence.incarnation == 0
+              ? "{worker} has never started: the agent of {machine} has not seen it open."
+              : "{worker} has not started since {machine} booted, and has shown no life {since}.";
       break;
     case Cause::closed:
       pattern = "{worker} on {machine} closed {when}.";

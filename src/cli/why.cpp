@@ -42,7 +42,8 @@ Exit run(const Options& options) {
   Explanation found = http::explain(*observer, worker.id, agents);
   found.health.history.resize(std::min(found.health.history.size(), kIncidentsShown));
   std::vector<std::string> lines = sentences(names, found);
-  if (found.presence.cause == Cause::never_started && published.version_of(worker.id) != nullptr) {
+  if (found.presence.cause == Cause::never_started && found.presence.incarnation == 0 &&
+      published.version_of(worker.id) != nullptr) {
     lines.front() = fmt::format("{} has not started since it moved to {} or that machine booted.",
                                 worker.name, names.machine(worker.machine));
   }

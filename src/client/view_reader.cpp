@@ -99,12 +99,16 @@ Coverage ViewReader::coverage(Time now) const {
   for (std::size_t index = 0, count = view_.column_count(); index < count; ++index) {
     const auto q = static_cast<WorkerId>(index);
     const Time last = of_life ? view_.vitals(q).alive_at.load() : view_.heard(q).after.load();
-    if (age_of(last, now) < threshold || !view_.is_member(q)) continue;
+    const bool may_have_ended = of_life && view_.vitals(q).running.load() == 0;
+    if ((age_of(last, now) < threshold && !may_have_ended) || !view_.is_member(q)) continue;
     const Life life = current_life(view_, asker_, q);
-    if (age_of(of_life ? life.alive_at : life.heard_after, now) < threshold) continue;
     std::optional cause = cause_of(life, as_of, now, life_threshold);
-    // Only one that never started has been silent for decades.
-    if (threshold.count() >= -kLongAgo && cause != Cause::never_started) continue;
+    // One that has ended is listed at once.
+    if (!of_life || life.incarnation == 0 || life.phase == Phase::running) {
+      if (age_of(of_life ? life.alive_at : life.heard_after, now) < threshold) continue;
+      // Only one that never started has been silent for decades.
+      if (threshold.count() >= -kLongAgo && cause != Cause::never_started) continue;
+    }
     if (!of_life) cause = cause_if_unheard(life, *cause, as_of, threshold.count());
     if (!cause || (of_life && cause == Cause::none && threshold.count() > 0)) continue;
     // A long list that grew by doubling would take fresh pages at every call.

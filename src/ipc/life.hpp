@@ -18,7 +18,9 @@ inline constexpr Time kReportLag = 400 * kMillisecond;
 inline constexpr Time kLeastStall = 250 * kMillisecond;
 inline constexpr Time kSureStall = 600 * kMillisecond;
 
-enum class Phase : std::uint8_t { never_started, running, closed, crashed };
+// `lost` is never reported: it was last reported running, and a later boot of its machine does not
+// know it. It may have closed just before the power went, or still run on a copy of the machine.
+enum class Phase : std::uint8_t { never_started, running, closed, crashed, lost };
 
 struct Life {
   Incarnation incarnation = 0;
@@ -50,6 +52,7 @@ struct Life {
     if (shows_life(as_of, threshold)) return Cause::none;
     if (phase == Phase::closed) return Cause::closed;
     if (phase == Phase::crashed) return Cause::crashed;
+    if (phase == Phase::lost) return Cause::never_started;
     if (!is_machine_heard(as_of)) return Cause::machine_unheard;
     if (phase == Phase::never_started) return Cause::never_started;
     return has_stalled(threshold) ? Cause::stalled : Cause::machine_unheard;

@@ -57,6 +57,53 @@ TEST_F(HealthOfAFleet, ACrashWhileTheAskersAgentIsDownReachesItsHistory) {
   EXPECT_EQ(std::ranges::count(history(false, 0), Kind::crashed), 1);
 }
 
+TEST_F(HealthOfAFleet, CrashesWhileTheAskersAgentIsDownAreAllCountedAndKeepTheirTime) {
+  rig.computers[2].kill_agent();
+  for (int crash = 0; crash < 4; ++crash) crash_and_restart(0);
+  rig.workers[0].reset();
+  rig.run_for(8 * kSecond);
+  ASSERT_TRUE(rig.computers[2].start_agent());
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(std::ranges::count(history(false, 0), Kind::crashed), 5);
+  for (const Incident& incident : health().history) {
+    if (incident.kind != Kind::crashed) continue;
+    EXPECT_NEAR(seconds(incident.age.count()), 11, 0.3);
+  }
+}
+
+TEST_F(HealthOfAFleet, AStallAndACloseWhileTheirAgentIsDownReachTheHistory) {
+  rig.computers[0].kill_agent();
+  auto paused = std::move(rig.workers[0]);
+  rig.run_for(2 * kSecond);
+  rig.endpoint(3).begin_close();
+  rig.endpoint(3).finish_close();
+  rig.workers[3].reset();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(4 * kSecond);
+  rig.computers[2].kill_agent();
+  ASSERT_TRUE(rig.computers[2].start_agent());
+  rig.run_for(3 * kSecond);
+  rig.workers[0] = std::move(paused);
+  rig.run_for(kSecond);
+  EXPECT_EQ(history(false, 0), (std::vector{Kind::stalled, Kind::resumed}));
+  EXPECT_EQ(history(false, 3), std::vector{Kind::closed});
+}
+
+TEST_F(HealthOfAFleet, OnlyAMachineThatWasHeardIsLost) {
+  restart_agent(rig.computers[2]);
+  Fleet larger = make_fleet(3, 6);
+  larger.machines.push_back(make_fleet(4, 4).machines.back());
+  rig.computers[2].install(larger);
+  rig.run_for(3 * kSecond);
+  ASSERT_EQ(asker().coverage(rig.computers[2].now()).machines, 4U);
+  rig.computers[2].kill_agent();
+  rig.computers[1].kill_agent();
+  ASSERT_TRUE(rig.computers[2].start_agent());
+  rig.run_for(4 * kSecond);
+  EXPECT_EQ(history(true, 3), std::vector<Kind>{});
+  EXPECT_EQ(history(true, 1), std::vector{Kind::machine_lost});
+}
+
 TEST_F(HealthOfAFleet, WhatHappenedBeforeTheAskersBootKeepsItsTime) {
   crash_and_restart(3);
   rig.workers[0].reset();

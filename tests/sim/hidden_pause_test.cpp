@@ -58,7 +58,8 @@ TEST_P(HiddenPause, AgesCountIt) {
   const ViewReader asker(*guest.view(), nullptr);
   const auto lists = [&] {
     const Silent answer = asker.silent(Duration(8 * kSecond), Silence::life, guest.now());
-    return answer.coverage.reliable && answer.workers.size() == 1 && answer.workers[0].worker == 3;
+    return answer.coverage.reliable && answer.workers.size() == 1 &&
+           answer.workers[0].worker == 3 && answer.workers[0].silent_for >= Duration(8 * kSecond);
   };
   ASSERT_TRUE(rig.run_until(lists, 2 * kSecond));
   const Presence dead = asker.presence(3, guest.now());

@@ -47,7 +47,7 @@ TEST(Roster, AWatchSeesAReturnThoughAnEarlierAgentSawTheSilence) {
     EXPECT_TRUE(return_is_reported(phase)) << seconds(phase);
 }
 
-TEST(Roster, AWorkerThatItsMachineNoLongerListsAfterARebootHasCrashed) {
+TEST(Roster, AWorkerThatItsMachineNoLongerListsAfterARebootDoesNotRun) {
   Fleet fleet = make_fleet(2, 4);
   Rig rig(fleet);
   ASSERT_TRUE(rig.boot());
@@ -60,7 +60,8 @@ TEST(Roster, AWorkerThatItsMachineNoLongerListsAfterARebootHasCrashed) {
   there.power_on();
   ASSERT_TRUE(there.start_agent());
   rig.run_for(5 * kSecond);
-  EXPECT_EQ(rig.workers[0]->queries().presence(1, rig.computers[0].now()).cause, Cause::crashed);
+  EXPECT_EQ(rig.workers[0]->queries().presence(1, rig.computers[0].now()).cause,
+            Cause::never_started);
 
   // So a message to it never leaves, and has a sure outcome.
   ASSERT_TRUE(rig.send(0, 1, {}));

@@ -33,9 +33,14 @@ IncidentLog::IncidentLog(const Context& context, const Roster& roster)
   for (std::size_t worker = 0; worker < context.view.column_count(); ++worker) {
     Seqlock<HealthRecord>& record = context.view.health(worker);
     if (record.torn()) record.edit([](HealthRecord& torn) { torn = {}; });
+    const Life life = context.view.life(worker);
     workers_.push_back({.crashed = record.peek().crashes.incarnation,
+                        .closed = life.phase == Phase::closed ? life.incarnation : 0,
                         .crashes = record.peek().crashes.total,
-                        .known = context.view.life(worker).incarnation != 0});
+                        .known = life.incarnation != 0});
+  }
+  for (const MachineStatus& machine : context.view.header->status.peek().machines.span()) {
+    if (machine.unheard_for != kUnknownAge) entry_for(machines_, machine.machine) = Hearing::heard;
   }
   const std::uint64_t end = ring_.written.load();
   std::vector<IncidentEntry> entries;
@@ -85,13 +90,16 @@ void IncidentLog::add(IncidentEntry entry) {
 void IncidentLog::note_crashes(WorkerId worker, const CrashRecord& crashes) {
   grow();
   Told& told = workers_[worker];
-  // The total starts again when the worker's machine reboots.
+  if (crashes.incarnation < told.crashed) return;
+  // The roster may have told of the last one already. The total starts again at a reboot.
+  const std::uint32_t counted =
+      std::exchange(told.crashed, crashes.incarnation) == crashes.incarnation ? 1 : 0;
   const std::uint32_t missed = crashes.total - std::min(crashes.total, told.crashes);
   told.crashes = crashes.total;
-  if (crashes.incarnation <= told.crashed) return;
-  told.crashed = crashes.incarnation;
-  add({.times = std::max(1U, std::min(missed, crashes.streak)),
-       .first_at = missed > 1 ? crashes.first_at : crashes.last_at,
+  const std::uint32_t lately = std::max(1U, std::min(missed + counted, crashes.streak));
+  if (lately == counted) return;
+  add({.times = lately - counted,
+       .first_at = lately > 1 ? crashes.first_at : crashes.last_at,
        .at = crashes.last_at,
        .subject = worker,
        .kind = Kind::crashed});
@@ -108,7 +116,7 @@ Time IncidentLog::time_of(const ChangeEntry& change) const {
 
 void IncidentLog::follow(const ChangeEntry& change) {
   Told& told = workers_[change.worker];
-  const bool was_stalled = std::exchange(told.stalled, change.cause == Cause::stalled);
+  const bool was_stalled = std::exchange(told.stalled, false);
   // An optional worker is meant to come and go.
   const bool was_excused = std::exchange(told.excused, change.kind == Change::Kind::closed);
   // A restart that came before this machine knew of the worker may be of any age.
@@ -118,14 +126,38 @@ void IncidentLog::follow(const ChangeEntry& change) {
     add(Kind::restarted, change.worker, change.at);
   if (change.kind == Change::Kind::came_back && was_stalled)
     add(Kind::resumed, change.worker, change.at);
+  note_cause(change);
+}
+
+void IncidentLog::note_cause(const ChangeEntry& change) {
+  Told& told = workers_[change.worker];
   const Time at = time_of(change);
   if (is_unknown(at)) return;
-  if (change.cause == Cause::closed) add(Kind::closed, change.worker, at);
-  if (change.cause == Cause::stalled) add(Kind::stalled, change.worker, at);
+  if (change.cause == Cause::closed &&
+      std::exchange(told.closed, change.incarnation) != change.incarnation)
+    add(Kind::closed, change.worker, at);
+  if (change.cause == Cause::stalled && !std::exchange(told.stalled, true))
+    add(Kind::stalled, change.worker, at);
   if (change.cause == Cause::crashed && change.incarnation > told.crashed) {
     told.crashed = change.incarnation;
     ++told.crashes;
     add(Kind::crashed, change.worker, at);
+  }
+}
+
+// A worker that is already silent makes no change when its cause becomes known. Crashes have the
+// health reports for that.
+void IncidentLog::follow_causes() {
+  const Time threshold = context_.fleet.settings.silence_threshold.count();
+  for (const WorkerEntry& entry : context_.fleet.workers) {
+    if (entry.retired || roster_.shows_life(entry.id) || workers_[entry.id].excused) continue;
+    const Life life = context_.view.life(entry.id);
+    const Cause cause = life.cause(roster_.as_of(), threshold);
+    if (cause == Cause::stalled || (cause == Cause::closed && !entry.optional))
+      note_cause({.incarnation = life.incarnation,
+                  .at = context_.now,
+                  .worker = entry.id,
+                  .cause = cause});
   }
 }
 
@@ -138,13 +170,13 @@ void IncidentLog::follow_machines() {
     if (machine.retired) continue;
     const Time heard_at = roster_.heard_at(machine.id);
     Hearing& hearing = entry_for(machines_, machine.id);
-    if (hearing == Hearing::heard && std::max(heard_at, context_.started_at) <= overdue) {
-      // A fleet that starts slowly has lost nothing.
-      hearing = heard_at == 0 && context_.identity.run == 1 ? Hearing::never_heard : Hearing::lost;
+    if (hearing == Hearing::awaited && heard_at != 0) hearing = Hearing::heard;
+    if (hearing <= Hearing::heard && std::max(heard_at, context_.started_at) <= overdue) {
+      hearing = hearing == Hearing::heard ? Hearing::lost : Hearing::never_heard;
       if (hearing == Hearing::lost)
         add(Kind::machine_lost, machine.id, std::max(heard_at, context_.started_at));
       lost.add(machine.name);
-    } else if (hearing != Hearing::heard && roster_.is_heard(machine.id)) {
+    } else if (hearing > Hearing::heard && roster_.is_heard(machine.id)) {
       if (hearing == Hearing::lost) add(Kind::machine_back, machine.id, context_.now);
       hearing = Hearing::heard;
       found.add(machine.name);
@@ -166,6 +198,7 @@ void IncidentLog::tick() {
   // The log gets a few lines a second at most, however many machines change.
   if (context_.now < next_look_) return;
   next_look_ = context_.now + kHeardWithin / 2;
+  follow_causes();
   follow_machines();
 }
 

@@ -20,12 +20,14 @@ class IncidentLog {
   // What the ring has been told of a worker.
   struct Told {
     Incarnation crashed = 0;
+    Incarnation closed = 0;
     std::uint32_t crashes = 0;
     bool stalled = false;
     bool excused = false;
     bool known = false;  // Some incarnation of it.
   };
-  enum class Hearing : std::uint8_t { heard, never_heard, lost };
+  // Only a machine that has been heard can be lost: not a new one, or one that is slow to start.
+  enum class Hearing : std::uint8_t { awaited, heard, never_heard, lost };
 
   void grow();
   void add(Incident::Kind kind, std::uint16_t subject, Time at) {
@@ -37,6 +39,8 @@ class IncidentLog {
   std::uint16_t& place_of(const IncidentEntry& entry);
   [[nodiscard]] Time time_of(const ChangeEntry& change) const;
   void follow(const ChangeEntry& change);
+  void note_cause(const ChangeEntry& change);
+  void follow_causes();
   void follow_machines();
 
   const Context& context_;

@@ -10,6 +10,7 @@ void Roster::grow() {
   lives_.reserve(context_.plan.max_columns);
   briefs_.reserve(context_.plan.max_columns);
   context_.grow_table(listed_at_, context_.now);
+  changes_.grow();
   while (lives_.size() < context_.columns) {
     const auto worker = static_cast<WorkerId>(lives_.size());
     lives_.emplace_back();
@@ -18,21 +19,16 @@ void Roster::grow() {
     publish(worker, life);
     const bool alive = life.shows_life(as_of(), context_.fleet.settings.silence_threshold.count());
     set_flag(worker, alive ? Flag::alive : life.incarnation == 0 ? Flag::never_seen : Flag::silent);
+    if (context_.view.is_member(worker))
+      changes_.assume(worker, life.incarnation, standing(worker, life));
   }
   if (starting) resume_changes();
 }
 
 // Watches have heard the last agent's judgements, which the lives need not bear out.
 void Roster::resume_changes() {
-  const ViewHeader& header = *context_.view.header;
-  const std::uint64_t end = header.changes_written.load();
-  for (std::uint64_t index = end - std::min(end, kChangeRing); index < end; ++index) {
-    const ChangeEntry change = header.changes[index % kChangeRing].load();
-    if (change.index != index || change.worker >= briefs_.size()) continue;
-    const bool gone =
-        change.kind == Change::Kind::went_silent || change.kind == Change::Kind::closed;
-    set_flag(change.worker, gone ? Flag::silent : Flag::alive);
-  }
+  for (const WorkerId worker : changes_.resume())
+    set_flag(worker, changes_.told(worker) == Standing::alive ? Flag::alive : Flag::silent);
 }
 
 void Roster::note_epoch(const LifeRecord& life) {
@@ -46,7 +42,10 @@ void Roster::follow_fleet() {
     if (!entry.retired && lives_[entry.id].machine == entry.machine) note_epoch(lives_[entry.id]);
     if (lives_[entry.id].incarnation == 0) {
       Life life = context_.view.life(entry.id);
-      if (!context_.view.is_member(entry.id)) listed_at_[entry.id] = context_.now;
+      if (!context_.view.is_member(entry.id)) {
+        listed_at_[entry.id] = context_.now;
+        set_flag(entry.id, Flag::never_seen);
+      }
       life.machine = entry.machine;
       publish(entry.id, life);
     }
@@ -56,6 +55,7 @@ void Roster::follow_fleet() {
     entry.retired ? members.fetch_and(~bit_of(entry.id)) : members.fetch_or(bit_of(entry.id));
     briefs_[entry.id].retired = entry.retired;
     set_flag(entry.id, briefs_[entry.id].flag);
+    tell(entry.id, context_.view.life(entry.id), as_of());
   }
   machines_.clear();
   for (const MachineEntry& machine : context_.fleet.machines) {
@@ -118,30 +118,33 @@ void Roster::publish(WorkerId worker, const Life& life) {
   note_epoch(record);
 }
 
-void Roster::record(Change::Kind kind, WorkerId worker, Cause cause) {
-  ++version_;
-  if (!context_.view.is_member(worker)) return;
-  ViewHeader& header = *context_.view.header;
-  const std::uint64_t index = header.changes_written.load();
-  header.changes[index % kChangeRing].store(
-      {index, lives_[worker].incarnation, context_.now, worker, kind, cause});
-  header.changes_written.store(index + 1);
+Changes::Standing Roster::standing(WorkerId worker, const Life& life) const {
+  const Flag flag = briefs_[worker].flag;
+  if (flag == Flag::alive) return Standing::alive;
+  const Presence presence{.incarnation = life.incarnation,
+                          .cause = life.cause(context_.now, 0),
+                          .silent_for = age_of(life.alive_at, context_.now),
+                          .optional = context_.view.is_optional(worker)};
+  if (presence.is_excused()) return Standing::excused;
+  return flag == Flag::silent ? Standing::silent : Standing::pending;
+}
+
+void Roster::tell(WorkerId worker, const Life& life, Time as_of) {
+  const Time threshold = context_.fleet.settings.silence_threshold.count();
+  changes_.tell(worker, life, standing(worker, life), life.cause(as_of, threshold));
 }
 
 void Roster::judge(WorkerId worker, Time as_of) {
   const Life life = context_.view.life(worker);
   const Time threshold = context_.fleet.settings.silence_threshold.count();
-  const Cause cause = life.cause(as_of, threshold);
-  const Flag flag = briefs_[worker].flag;
-  if (cause == Cause::none) {
+  const Flag before = briefs_[worker].flag;
+  if (life.shows_life(as_of, threshold)) {
     set_flag(worker, Flag::alive);
-    if (flag == Flag::silent) record(Change::Kind::came_back, worker, cause);
-  } else if (flag == Flag::alive ||
-             (flag == Flag::never_seen && as_of - threshold >= quiet_since(worker))) {
+  } else if (before != Flag::never_seen || as_of - threshold >= quiet_since(worker)) {
     set_flag(worker, Flag::silent);
-    const bool excused = cause == Cause::closed && context_.view.is_optional(worker);
-    record(excused ? Change::Kind::closed : Change::Kind::went_silent, worker, cause);
   }
+  if (briefs_[worker].flag != before) ++version_;
+  tell(worker, life, as_of);
 }
 
 bool Roster::update(WorkerId worker, Life report) {
@@ -161,22 +164,18 @@ bool Roster::update(WorkerId worker, Life report) {
     report.machine_heard_at = latest.machine_heard_at;
     report.heard_after = latest.heard_after;
     report.heard_before = latest.heard_before;
-    report.unread = 0;
-    if (report.phase == Phase::running) report.phase = Phase::crashed;
+    report.unread = report.restarts = 0;
+    if (report.phase == Phase::running) report.phase = Phase::lost;
     publish(worker, report);
   } else if (report.incarnation == known.incarnation) {
     if (report.binding != known.binding) ++version_;
     report.alive_at =
         report.incarnation == 0 ? known.alive_at : std::max(report.alive_at, known.alive_at);
-    report.restarts = std::max(report.restarts, known.restarts);
     publish(worker, report);
   } else {
-    const bool first = known.incarnation == 0;
-    report.restarts = std::max(report.restarts, first ? 0 : known.restarts + 1);
     publish(worker, report);
     set_flag(worker, Flag::alive);
-    record(first && report.restarts == 0 ? Change::Kind::started : Change::Kind::restarted, worker,
-           Cause::none);
+    ++version_;
   }
   judge(worker, as_of());
   return is_current;

@@ -3,6 +3,7 @@
 
 #include "base/prefetch.hpp"
 #include "protocol/common/context.hpp"
+#include "protocol/liveness/changes.hpp"
 
 namespace hearsay {
 
@@ -89,6 +90,7 @@ class Roster {
   [[nodiscard]] std::uint64_t revivals_here() const { return revivals_here_; }
 
  private:
+  using Standing = Changes::Standing;
   enum class Flag : std::uint8_t { never_seen, alive, silent };
   // What claims look up, kept small enough to stay in the cache.
   struct Brief {
@@ -107,9 +109,11 @@ class Roster {
   [[nodiscard]] Time quiet_since(WorkerId worker) const;
   void judge_overdue();
   void judge(WorkerId worker, Time as_of);
-  void record(Change::Kind kind, WorkerId worker, Cause cause);
+  [[nodiscard]] Standing standing(WorkerId worker, const Life& life) const;
+  void tell(WorkerId worker, const Life& life, Time as_of);
 
   Context& context_;
+  Changes changes_{context_};
   std::vector<LifeRecord> lives_;
   std::vector<Brief> briefs_;
   std::vector<MachineId> machines_;  // Those that are not retired.

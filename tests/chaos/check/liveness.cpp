@@ -62,10 +62,9 @@ void check_judgement(const History& history, const Life& life, const Judged& ans
     return;
   }
   const Life* named = history.find(answer.subject, answer.incarnation);
-  const bool called_dead_too_soon =
-      (cause == Cause::crashed || cause == Cause::closed) && named != nullptr &&
-      (cause == Cause::closed || !history.was_replaced(*named, answer.answered)) &&
-      !named->knows.empty() && named->knows.back().asked > to + kSecond;
+  const bool called_dead_too_soon = (cause == Cause::crashed || cause == Cause::closed) &&
+                                    named != nullptr && !named->knows.empty() &&
+                                    named->knows.back().asked > to + kSecond;
   const bool reachable = history.calm(answer.as_of, asker, answer.subject) ||
                          history.sound(answer.as_of, asker, answer.subject);
   // Only `machine_unheard` can be put down to trouble elsewhere.

@@ -31,6 +31,7 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
   while (const auto change = asker.queries.next_change(watcher.cursor, asker.computer.now())) {
     if (change->kind == Change::Kind::missed) {
       watcher.last.clear();
+      watcher.has_missed = true;
       continue;
     }
     timeline_.trace("c{} sees w{}/{:x} {}", asker.computer.index(), change->worker,
@@ -155,8 +156,9 @@ void Silences::check_flag(const Questioner& asker, WorkerId q, const Presence* f
   }
   // A machine that has just woken may have been paused for all of that lag.
   const bool has_run = asker.queries.coverage(here.now()).agent_age.count() < kWatchLag * 7 / 8;
-  if (watched && !seen_to_go && has_run &&
-      std::min(silence - kSilence, now - watcher.seen_at.at(q)) > kWatchLag) {
+  const Time last_told = watched ? watcher.seen_at.at(q) : 0;
+  if (!seen_to_go && has_run && (watched || (flag != nullptr && !watcher.has_missed)) &&
+      std::min(silence - kSilence, now - last_told) > kWatchLag) {
     violate("watch", "c{} never saw w{} go silent", here.index(), q);
   }
   ++tally_.flagged;
@@ -165,14 +167,6 @@ void Silences::check_flag(const Questioner& asker, WorkerId q, const Presence* f
 // An agent closes a worker that the fleet file has taken from it.
 bool Silences::may_be_called_closed(const Lifetime& life) const {
   return life.closed || health_.has_left(life);
-}
-
-// What a later boot of its machine does not report has crashed. That boot may be a copy's, or may
-// follow a close that was never passed on.
-bool Silences::may_be_called_crashed(const Lifetime& life) const {
-  if (life.endpoint == nullptr && !life.closed) return true;
-  return (life.closed && life.computer->booted_at >= life.ended_at) ||
-         health_.records(life.computer->machine()).since() >= life.permitted_at;
 }
 
 // It must really have stopped calling, and not have called again before the report.
@@ -184,9 +178,10 @@ bool Silences::may_be_called_stalled(const Lifetime& life, Duration report_age) 
 void Silences::check_cause(const Questioner& asker, const Presence& flag) {
   const Lifetime* named = lives_.find(flag.worker, flag.incarnation);
   const bool says_ended = flag.cause == Cause::closed || flag.cause == Cause::crashed;
-  if (named == nullptr ? flag.incarnation != 0 || says_ended
-                       : (flag.cause == Cause::closed && !may_be_called_closed(*named)) ||
-                             (flag.cause == Cause::crashed && !may_be_called_crashed(*named))) {
+  if (named == nullptr
+          ? flag.incarnation != 0 || says_ended
+          : (flag.cause == Cause::closed && !may_be_called_closed(*named)) ||
+                (flag.cause == Cause::crashed && (named->endpoint != nullptr || named->closed))) {
     violate("cause", "w{}/{:x} is wrongly called {}", flag.worker, flag.incarnation,
             name(flag.cause));
   }

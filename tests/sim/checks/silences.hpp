@@ -28,6 +28,7 @@ class Silences {
     std::uint64_t cursor = 0;
     std::map<WorkerId, Change> last;
     std::map<WorkerId, Time> seen_at;
+    bool has_missed = false;
   };
 
   const Watcher& catch_up(const Questioner& asker);
@@ -36,7 +37,6 @@ class Silences {
   void check_flag(const Questioner& asker, WorkerId q, const Presence* flag, bool reliable);
   void check_state_flag(const Questioner& asker, WorkerId q, const Presence* flag, bool reliable);
   [[nodiscard]] bool may_be_called_closed(const Lifetime& life) const;
-  [[nodiscard]] bool may_be_called_crashed(const Lifetime& life) const;
   [[nodiscard]] bool may_be_called_stalled(const Lifetime& life, Duration report_age) const;
   void check_cause(const Questioner& asker, const Presence& flag);
   [[nodiscard]] Time true_silence(WorkerId q) const;

@@ -1,0 +1,40 @@
+// Writes the view's ring of changes, which watches read. A change is the difference between what
+// `silent` says of a member now and what watches were last told, so none can be skipped.
+#pragma once
+
+#include "protocol/common/context.hpp"
+
+namespace hearsay {
+
+class Changes {
+ public:
+  // As `silent` has a worker. `pending` is one that has not yet had the time to show itself.
+  enum class Standing : std::uint8_t { pending, alive, silent, excused };
+
+  explicit Changes(const Context& context) : context_(context) {}
+  void grow() { context_.grow_table(told_); }
+
+  // For an agent that takes the view over: what watches must have been told of a worker.
+  void assume(WorkerId worker, Incarnation incarnation, Standing standing) {
+    told_[worker] = {incarnation, standing};
+  }
+  // Then the same by the ring, for the workers that it still names, which are returned.
+  std::vector<WorkerId> resume();
+
+  // Records whatever takes a watch from what it was told to this.
+  void tell(WorkerId worker, const Life& life, Standing standing, Cause cause);
+  [[nodiscard]] Standing told(WorkerId worker) const { return told_[worker].standing; }
+
+ private:
+  struct Told {
+    Incarnation incarnation = 0;
+    Standing standing = Standing::pending;
+  };
+
+  void record(Change::Kind kind, WorkerId worker, Cause cause);
+
+  const Context& context_;
+  std::vector<Told> told_;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,158 @@
+// `silent`, `presence` and a watch agree, and name only what a worker's own agent saw.
+#include <gtest/gtest.h>
+
+#include "client/view_reader.hpp"
+#include "sim/world/rig.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+using Kind = Change::Kind;
+using Kinds = std::vector<Kind>;
+using namespace std::chrono_literals;
+
+// Machine 0 asks about worker 1, which is on machine 1.
+class PresenceOfAWorker : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(rig.boot());
+    rig.run_for(2 * kSecond);
+    cursor = reader().changes_end();
+  }
+
+  ViewReader reader() { return {rig.computers[0].view().value(), nullptr}; }
+  Presence presence() { return reader().presence(1, rig.computers[0].now()); }
+  std::map<WorkerId, Cause> silent(Duration threshold) {
+    const Silent answer = reader().silent(threshold, Silence::life, rig.computers[0].now());
+    EXPECT_TRUE(answer.coverage.reliable);
+    std::map<WorkerId, Cause> causes;
+    for (const Presence& entry : answer.workers) causes[entry.worker] = entry.cause;
+    return causes;
+  }
+  Kinds changes(WorkerId worker = 1) {
+    Kinds kinds;
+    while (const auto change = reader().next_change(cursor, rig.computers[0].now())) {
+      if (change->worker == worker) kinds.push_back(change->kind);
+    }
+    return kinds;
+  }
+
+  void start(WorkerId worker) {
+    auto next =
+        std::make_unique<WorkerProcess>(rig.computer_of(worker), worker, Confirm::automatic);
+    ASSERT_TRUE(rig.run_until([&] { return next->try_open(); }, 5 * kSecond));
+    rig.workers.resize(fleet.workers.size());
+    rig.workers[worker] = std::move(next);
+    rig.run_for(kSecond);
+  }
+  void close(WorkerId worker) {
+    rig.endpoint(worker).begin_close();
+    rig.endpoint(worker).finish_close();
+    rig.workers[worker].reset();
+  }
+  void reboot() {
+    rig.workers[1].reset();
+    rig.computers[1].power_off();
+    rig.computers[1].power_on();
+    ASSERT_TRUE(rig.computers[1].start_agent());
+    rig.run_for(3 * kSecond);
+  }
+  void install(std::initializer_list<int> machines) {
+    for (const int machine : machines) rig.computers[machine].install(fleet);
+    rig.run_for(2 * kSecond);
+  }
+  void mark_optional(bool optional) {
+    fleet.workers[1].optional = optional;
+    install({0, 1, 2});
+  }
+
+  Fleet fleet = make_fleet(3, 3);
+  Rig rig{fleet};
+  std::uint64_t cursor = 0;
+};
+
+TEST_F(PresenceOfAWorker, AnEndIsListedAtOnceWhateverTheThreshold) {
+  rig.workers[1].reset();
+  close(2);
+  rig.run_for(300 * kMillisecond);
+  const std::map<WorkerId, Cause> ended{{1, Cause::crashed}, {2, Cause::closed}};
+  for (const Duration threshold : {Duration(1s), Duration(30s), Duration::max()})
+    EXPECT_EQ(silent(threshold), ended);
+}
+
+// Its agent is gone before it sees the close, so only the worker knew how it ended.
+TEST_F(PresenceOfAWorker, ARebootNamesNoEndThatNoAgentSaw) {
+  const Incarnation lost = presence().incarnation;
+  close(1);
+  reboot();
+  EXPECT_EQ(silent(30s), (std::map<WorkerId, Cause>{{1, Cause::never_started}}));
+  EXPECT_EQ(presence().incarnation, lost);
+  EXPECT_EQ(changes(), Kinds{Kind::went_silent});
+}
+
+TEST_F(PresenceOfAWorker, AnOptionalOneThatARebootTookIsSilent) {
+  mark_optional(true);
+  reboot();
+  EXPECT_TRUE(presence().is_silent());
+  EXPECT_EQ(changes(), Kinds{Kind::went_silent});
+}
+
+TEST_F(PresenceOfAWorker, RestartsCountFromItsMachinesBoot) {
+  for (int restart = 0; restart < 3; ++restart) {
+    rig.workers[1].reset();
+    start(1);
+  }
+  EXPECT_EQ(presence().restarts, 3U);
+  reboot();
+  EXPECT_EQ(presence().restarts, 0U);
+  changes();
+  start(1);
+  EXPECT_EQ(presence().restarts, 0U);
+  EXPECT_EQ(changes(), Kinds{Kind::restarted});
+}
+
+TEST_F(PresenceOfAWorker, AWatchSeesAnOptionalOneCloseWhileItIsFlagged) {
+  mark_optional(true);
+  rig.computers[1].pause_agent(true);
+  rig.run_for(2 * kSecond);
+  close(1);
+  rig.computers[1].pause_agent(false);
+  rig.run_for(3 * kSecond);
+  EXPECT_TRUE(presence().is_excused());
+  EXPECT_EQ(changes(), (Kinds{Kind::went_silent, Kind::closed}));
+}
+
+TEST_F(PresenceOfAWorker, AWatchFollowsTheMarkOfOneThatHasClosed) {
+  close(1);
+  rig.run_for(kSecond);
+  mark_optional(true);
+  mark_optional(false);
+  EXPECT_EQ(changes(), (Kinds{Kind::went_silent, Kind::closed, Kind::went_silent}));
+}
+
+TEST_F(PresenceOfAWorker, AWatchTellsOfOneThatRanBeforeTheFleetFileCame) {
+  fleet = make_fleet(3, 5);
+  install({1, 2});
+  start(4);
+  rig.workers[4].reset();
+  rig.run_for(kSecond);
+  EXPECT_EQ(changes(4), Kinds{});
+  install({0});
+  EXPECT_EQ(changes(4), (Kinds{Kind::started, Kind::went_silent}));
+}
+
+TEST_F(PresenceOfAWorker, ARestartOfTheAskersAgentRepeatsNoChange) {
+  mark_optional(true);
+  close(1);
+  rig.workers[2].reset();
+  rig.run_for(2 * kSecond);
+  const std::uint64_t before = reader().changes_end();
+  rig.computers[0].kill_agent();
+  rig.run_for(3 * kSecond);
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(4 * kSecond);
+  EXPECT_EQ(reader().changes_end(), before);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
