@@ -47,6 +47,8 @@ void throw_errno(std::string_view action) {
 
 void flush_output() {
   if (std::fflush(stdout) != 0) throw_errno("write to standard output");
+  // A write that failed earlier, as at the end of a line on a terminal, has left nothing to flush.
+  if (std::ferror(stdout) != 0) throw Failure(Exit::system, "cannot write to standard output");
 }
 
 }  // namespace hearsay::cli

@@ -39,7 +39,7 @@ void warn(std::string_view message);
 // Throws a `Failure` that adds errno's meaning to `action`.
 [[noreturn]] void throw_errno(std::string_view action);
 
-// Throws if what was printed could not be written.
+// Throws if anything that was printed so far could not be written.
 void flush_output();
 
 }  // namespace hearsay::cli
