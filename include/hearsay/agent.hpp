@@ -20,6 +20,9 @@ struct AgentOptions {
 
 /// An agent on threads of this process. It reloads the fleet file and the key file when they
 /// change. Its workers outlive it, and carry on when another starts. Safe to call from any thread.
+///
+/// The program may exit while it runs. For that, OpenSSL is told not to clean up at exit. If the
+/// program has used OpenSSL before, it does so all the same, and agents stop just before.
 class Agent {
  public:
   /// Returns once the agent is listening; it may still be waiting for witnesses. Fails with

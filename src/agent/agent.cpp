@@ -2,6 +2,7 @@
 #include <future>
 
 #include "agent/loop.hpp"
+#include "agent/openssl_user.hpp"
 #include "os/procfs.hpp"
 #include "os/threads.hpp"
 
@@ -27,9 +28,8 @@ class ThreadedAgent final : public Agent {
     if (origin_.forked()) {
       // The thread is the parent's: it can be neither joined nor detached here.
       std::construct_at(&thread_);
-    } else if (thread_.joinable()) {
-      stop();
-      thread_.join();
+    } else {
+      end();
     }
   }
 
@@ -55,6 +55,14 @@ class ThreadedAgent final : public Agent {
   }
 
  private:
+  // It joins, since a thread calls OpenSSL once more as it ends.
+  void end() {
+    stop();
+    const std::lock_guard lock(joining_);
+    // The log's callback may be what has called `exit`.
+    if (thread_.joinable() && thread_.get_id() != std::this_thread::get_id()) thread_.join();
+  }
+
   // The loop is gone when this returns, so whoever has waited can start another agent.
   Result<> live(const AgentOptions& options) {
     const auto loop = without_exceptions([&] { return agent::Loop::start(options, queue_); });
@@ -70,6 +78,8 @@ class ThreadedAgent final : public Agent {
   std::promise<Result<>> ending_;
   const std::shared_future<Result<>> ended_ = ending_.get_future();
   std::thread thread_;
+  std::mutex joining_;
+  agent::OpensslUser openssl_user_{[this] { end(); }};
 };
 
 }  // namespace

@@ -8,3 +8,6 @@ endforeach()
 
 # Seventy agents take too much memory under a sanitizer.
 set_tests_properties(cli.test_relays PROPERTIES LABELS no_sanitizer)
+
+add_executable(exiting_host exiting_host.cpp)
+target_link_libraries(exiting_host PRIVATE Hearsay::hearsay PkgConfig::openssl)
