@@ -119,7 +119,8 @@ typedef struct hearsay_message {
   hearsay_stamp stamp;
   uint64_t send_count;
   hearsay_news news;
-  const void* payload; /* Valid until the next receive, destroy, or close by this thread. */
+  /* Valid until the next receive, destroy, or close by this thread. Copy it before a fork. */
+  const void* payload;
   size_t size;
 } hearsay_message;
 
@@ -213,6 +214,8 @@ hearsay_code hearsay_worker_busy_for(hearsay_worker* worker, int64_t span_ns);
 
 hearsay_code hearsay_worker_outcomes(hearsay_worker* worker, const hearsay_outcomes** outcomes);
 bool hearsay_worker_earlier_outcomes_lost(const hearsay_worker* worker);
+/* Says which task this thread's calls are from, where tasks are not threads. 0 is the thread. */
+void hearsay_call_as(uint64_t task);
 void hearsay_worker_stop_receiving(hearsay_worker* worker);
 hearsay_code hearsay_worker_flush(hearsay_worker* worker, int64_t timeout_ns);
 hearsay_code hearsay_worker_flush_first(hearsay_worker* worker, uint64_t count, int64_t timeout_ns);

@@ -59,7 +59,7 @@ struct Outcome {
 };
 
 enum class Confirm : std::uint8_t {
-  automatic,   ///< A message is confirmed by the next `receive`, `try_receive` or `close`.
+  automatic,   ///< By the next `receive` or `try_receive`, or its thread's orderly `close`.
   manual,      ///< By `confirm` alone, which covers the channel's earlier messages too.
   individual,  ///< By `confirm` alone, which covers just the one. For handlers that run at once.
 };
@@ -112,7 +112,8 @@ struct Stats {
 /// receive ends the last payload's life. The library starts no threads and handles no signals.
 ///
 /// Fork: in a child, every call that can fail does so with `forked`. The child may destroy the
-/// handle or open another worker, and never keeps the parent's name in use.
+/// handle or open another worker, and never keeps the parent's name in use. A child cannot read a
+/// received payload, so copy that before the fork.
 ///
 /// Life: a worker counts as alive while it calls the library or waits in it, or is `busy_for`.
 ///
@@ -189,14 +190,19 @@ class Worker : public Queries {
   /// Works after `close` too.
   ///
   /// A failure counts as acted on when the thread that was given it calls `outcomes` again or
-  /// closes the worker. If the incarnation ends before that, its successor is told again. One given
-  /// after `close` also counts once the process destroys the handle or opens the successor.
+  /// makes an orderly `close`. If the incarnation ends before that, its successor is told again.
+  /// One given after `close` also counts once the process destroys the handle or opens the
+  /// successor. If this throws `std::bad_alloc`, it has taken nothing.
   [[nodiscard]] virtual std::vector<Outcome> outcomes() = 0;
   /// Whether any message of earlier incarnations that has no outcome must be taken as `unknown`.
   /// It becomes true when this machine boots, when the worker moves here, or when over 512 failed
-  /// ranges (16 in a compact mailbox) were not acted on. It stays so for each successor, until one
-  /// has asked, and has then closed or called `outcomes` twice.
+  /// ranges (16 in a compact mailbox) were not acted on. It stays so for each successor, until the
+  /// first thread to ask has then closed or called `outcomes` twice.
   [[nodiscard]] virtual bool earlier_outcomes_lost() const = 0;
+  /// For a runtime whose tasks share threads or move between them. From now on, what this thread
+  /// is told of failures and lost outcomes, and answers for, belongs to `task`: any number below
+  /// 2^63 that no other task of the process has had. 0 is the thread itself again.
+  static void call_as(std::uint64_t task);
 
   /// Takes no more messages into the queue, so that the rest can be drained. Their senders hold
   /// them for the next incarnation, and fail them as `not_delivered` after `delivery_timeout`.
@@ -213,8 +219,10 @@ class Worker : public Queries {
   virtual void begin_close() = 0;
   /// Wakes all waiting threads, flushes, and ends the incarnation whatever the result. `outcomes`
   /// then has every range not yet reported, with `unknown` for messages still under way.
-  /// Unread messages fail back to their senders. If another thread has the last message, this waits
-  /// up to a second for it to receive again or end. Otherwise that message is not confirmed.
+  /// Unread messages fail back to their senders. It confirms only its own thread's message, and
+  /// only if it is orderly: not called in a `catch` block, or while an exception unwinds. If
+  /// another thread has the last message, this waits up to a second for it to receive again, which
+  /// confirms it, or to end, which does not.
   [[nodiscard]] virtual Result<> close(Deadline deadline) = 0;
 
   /// A level-triggered descriptor for poll or epoll, readable while any of `interest` holds, and

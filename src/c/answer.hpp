@@ -31,6 +31,19 @@ class Answer {
   // its cost.
   template <class Source, class Convert>
   auto* list_in_place(std::vector<Source> sources, Convert convert) {
+    return convert_in_place(keep(std::move(sources)), convert);
+  }
+
+  // These two are its halves. Only the first allocates.
+  template <class Source>
+  std::vector<Source>& keep(std::vector<Source> sources) {
+    const auto kept = std::make_shared<std::vector<Source>>(std::move(sources));
+    arena_->sources = kept;
+    return *kept;
+  }
+
+  template <class Source, class Convert>
+  static auto* convert_in_place(std::vector<Source>& sources, Convert convert) {
     using Item = std::invoke_result_t<Convert, const Source&>;
     static_assert(sizeof(Item) == sizeof(Source) && alignof(Item) <= alignof(Source) &&
                   std::is_trivially_destructible_v<Source>);
@@ -38,13 +51,12 @@ class Answer {
     for (std::size_t index = 0; index < sources.size(); ++index) {
       std::construct_at(items + index, convert(sources[index]));
     }
-    arena_->sources = std::make_shared<std::vector<Source>>(std::move(sources));
     return items;
   }
 
   // Gives C the answer's top struct, with the address of its owner just in front of it.
   template <class Top>
-  const Top* release(const Top& top) {
+  Top* release(const Top& top) {
     struct Block {
       Arena* owner;
       Top top;

@@ -132,10 +132,17 @@ hearsay_code hearsay_worker_busy_for(hearsay_worker* worker, int64_t span_ns) {
 hearsay_code hearsay_worker_outcomes(hearsay_worker* worker, const hearsay_outcomes** outcomes) {
   return guard([&] {
     Answer memory;
-    const auto ranges = object(worker)->outcomes();
-    *outcomes = memory.release(hearsay_outcomes{memory.list(ranges, kToC), ranges.size()});
+    // Each range is given once, so nothing may fail after they are taken.
+    std::vector<Outcome>& ranges = memory.keep(std::vector<Outcome>());
+    std::unique_ptr<hearsay_outcomes, decltype(&hearsay_free)> answer(
+        memory.release(hearsay_outcomes{}), hearsay_free);
+    ranges = object(worker)->outcomes();
+    *answer = {Answer::convert_in_place(ranges, kToC), ranges.size()};
+    *outcomes = answer.release();
   });
 }
+
+void hearsay_call_as(uint64_t task) { Worker::call_as(task); }
 
 bool hearsay_worker_earlier_outcomes_lost(const hearsay_worker* worker) {
   return object(worker)->earlier_outcomes_lost();

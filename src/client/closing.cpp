@@ -28,7 +28,7 @@ SeatedWorker::~SeatedWorker() {
 std::vector<Outcome> SeatedWorker::outcomes() {
   if (origin_.forked()) return {};
   const Call call(*this);
-  std::vector<Outcome> found = endpoint_.ledger().outcomes(os::thread_id());
+  std::vector<Outcome> found = endpoint_.ledger().outcomes(calling_task());
   if (found.empty() && stage_ != Stage::closed) endpoint_.note_awaiting();
   return found;
 }
@@ -36,7 +36,7 @@ std::vector<Outcome> SeatedWorker::outcomes() {
 bool SeatedWorker::earlier_outcomes_lost() const {
   if (origin_.forked()) return true;
   const std::lock_guard lock(mutex_);
-  return endpoint_.ledger().failures().take_lost(os::thread_id());
+  return endpoint_.ledger().failures().take_lost(calling_task());
 }
 
 void SeatedWorker::stop_receiving() {
@@ -72,8 +72,8 @@ Result<> SeatedWorker::flush_first(std::uint64_t count, Deadline deadline) {
 }
 
 bool SeatedWorker::another_thread_has_message() const {
-  return endpoint_.payload_in_hand() && receiver_ != os::thread_id() &&
-         os::thread_exists(receiver_);
+  return endpoint_.payload_in_hand() && receiver_ != calling_thread() &&
+         os::thread_exists(receivers_kernel_id_);
 }
 
 // Every wait belongs to one stage, and fails when that ends.
@@ -84,8 +84,9 @@ void SeatedWorker::enter_stage(Stage stage) {
   os::futex_wake_all(header().futex);
 }
 
+// That a thread has ended says nothing of how, so only its own call can finish its message.
 void SeatedWorker::stop_reading() {
-  if (!another_thread_has_message()) endpoint_.finish_message();
+  if (receiver_ == calling_thread() && !is_handling_exception()) endpoint_.finish_message();
   endpoint_.begin_close();
   enter_stage(Stage::flushing);
 }
@@ -103,7 +104,7 @@ Result<> SeatedWorker::close(Deadline deadline) {
   const auto obstacle = call.obstacle(stage_);
   seat_.readiness.end(call.now);
   Ledger& ledger = endpoint_.ledger();
-  ledger.failures().closing(os::thread_id());
+  if (!is_handling_exception()) ledger.failures().closing(calling_task());
   if (stage_ == Stage::open) {
     enter_stage(Stage::finishing);
     // Nothing announces the end of a thread, so this polls.

@@ -29,8 +29,7 @@ Failures::Failures(const Mailbox& mailbox, const Permit& permit, Heir heir, std:
                       Mark{last.incarnation, last.number} <= mailbox.reported(last.receiver).load();
     place.holder.store(left ? incarnation_ : 0);
     if (!left) continue;
-    kept_.push_back({place.outcome, heir.inherit == Inherit::take ? &place.holder : nullptr});
-    ++untaken_;
+    untaken_.push_back({place.outcome, heir.inherit == Inherit::take ? &place.holder : nullptr});
   }
 }
 
@@ -53,43 +52,60 @@ void Failures::add(const Outcome& failure) {
     holder = stays ? &log_.lost : &log_.overflowed;
     holder->store(incarnation_);
   }
-  kept_.push_back({failure, stays ? nullptr : holder});
-  ++untaken_;
+  untaken_.push_back({failure, stays ? nullptr : holder});
+}
+
+void Failures::note_taken(const Taken& taken) {
+  if (taken.holder == &log_.overflowed) {
+    if (std::find(taken_.rbegin(), taken_.rend(), taken) != taken_.rend()) return;
+    overflow_stays_ |= taken_.size() >= 2 * places_.size();
+    if (overflow_stays_) return;
+  }
+  taken_.push_back(taken);
 }
 
 void Failures::take(Caller caller, std::vector<Outcome>& out) {
-  if (std::exchange(untaken_, 0) == 0) return;
-  for (Kept& kept : kept_) {
-    if (kept.taker != kNobody) continue;
-    kept.taker = caller;
+  out.reserve(out.size() + untaken_.size());
+  reserve_more(taken_, std::min(untaken_.size(), places_.size() + 1));
+  for (const Kept& kept : untaken_) {
     out.push_back(kept.outcome);
+    if (kept.holder != nullptr) note_taken({kept.holder, caller, closed_});
   }
+  untaken_.clear();
+  if (closed_ && heir_.inherit == Inherit::take)
+    log_.collected_by.store(incarnation_ ^ heir_.process);
 }
 
 bool Failures::take_lost(Caller caller) {
-  if (heir_.inherit == Inherit::take && lost_taker_ == kNobody) lost_taker_ = caller;
+  if (heir_.inherit == Inherit::take && lost_taker_ == kNobody) {
+    lost_taker_ = caller;
+    lost_asked_after_close_ = closed_;
+  }
   return lost_;
 }
 
 void Failures::free(std::atomic<Incarnation>& holder) const {
-  Incarnation own = incarnation_;
-  holder.compare_exchange_strong(own, 0);
+  for (Incarnation own : {incarnation_, unanswered(incarnation_)})
+    holder.compare_exchange_strong(own, 0);
 }
 
 template <class Done>
 void Failures::forget(Done done) {
-  if (kept_.empty()) return;
-  std::erase_if(kept_, [&](const Kept& kept) {
-    if (kept.taker == kNobody || !done(kept.taker)) return false;
-    if (kept.holder != nullptr && kept.holder != &log_.overflowed) free(*kept.holder);
+  const std::size_t forgotten = std::erase_if(taken_, [&](const Taken& taken) {
+    if (!done(taken)) return false;
+    if (taken.holder != &log_.overflowed) free(*taken.holder);
     return true;
   });
+  if (forgotten == 0) return;
   first_free_ = 0;
-  if (std::ranges::count(kept_, &log_.overflowed, &Kept::holder) == 0) free(log_.overflowed);
+  if (!overflow_stays_ && std::ranges::count(taken_, &log_.overflowed, &Taken::holder) == 0 &&
+      std::ranges::count(untaken_, &log_.overflowed, &Kept::holder) == 0) {
+    free(log_.overflowed);
+  }
 }
 
 void Failures::came_back(Caller caller) {
-  forget([&](Caller taker) { return taker == caller; });
+  forget([&](const Taken& taken) { return taken.taker == caller; });
   if (lost_ && lost_taker_ == caller && std::exchange(lost_is_taken_, true)) free(log_.lost);
 }
 
@@ -98,13 +114,19 @@ void Failures::closing(Caller caller) {
   came_back(caller);
 }
 
-void Failures::note_collected() {
-  if (heir_.inherit == Inherit::take) log_.collected_by.store(incarnation_ ^ heir_.process);
+void Failures::close() {
+  closed_ = true;
+  const auto set_apart = [&](std::atomic<Incarnation>& holder) {
+    Incarnation own = incarnation_;
+    holder.compare_exchange_strong(own, unanswered(incarnation_));
+  };
+  for (const Taken& taken : taken_) set_apart(*taken.holder);
+  if (overflow_stays_) set_apart(log_.overflowed);
 }
 
 void Failures::forget_taken() {
-  forget([](Caller) { return true; });
-  if (lost_taker_ != kNobody) free(log_.lost);
+  forget([](const Taken& taken) { return taken.after_close; });
+  if (lost_asked_after_close_) free(log_.lost);
 }
 
 }  // namespace hearsay

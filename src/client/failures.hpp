@@ -1,14 +1,20 @@
 // Keeps word of each failure in the mailbox until the program has taken it and lived on.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
+#include "client/caller.hpp"
 #include "ipc/view.hpp"
 
 namespace hearsay {
 
-// A thread of the program. Only its own next call shows that it is done with what it took.
-using Caller = std::int32_t;
+// Makes room for `count` more, in growing steps.
+template <class Item>
+void reserve_more(std::vector<Item>& items, std::size_t count) {
+  if (items.capacity() - items.size() < count)
+    items.reserve(items.size() + std::max(items.size(), count));
+}
 
 // How an incarnation treats what its predecessors left.
 struct Heir {
@@ -21,12 +27,14 @@ class Failures {
   // Takes over what earlier incarnations left in the log.
   Failures(const Mailbox& mailbox, const Permit& permit, Heir heir, std::size_t columns);
 
+  // So that adding this many cannot fail for want of memory.
+  void reserve(std::size_t count) { reserve_more(untaken_, count); }
   // Logs a failure. Do so before the channel's `reported` mark passes it.
   void add(const Outcome& failure);
-  [[nodiscard]] bool any_untaken() const { return untaken_ != 0; }
+  [[nodiscard]] bool any_untaken() const { return !untaken_.empty(); }
   // Whether as many wait as the log has places, so that no more should be added unasked.
-  [[nodiscard]] bool has_plenty() const { return untaken_ >= places_.size(); }
-  // Appends the failures that no caller has had yet.
+  [[nodiscard]] bool has_plenty() const { return untaken_.size() >= places_.size(); }
+  // Appends the failures that no caller has had yet. If memory runs out, it takes none.
   void take(Caller caller, std::vector<Outcome>& out);
   // Whether records were lost. That word is taken along with the caller's next outcomes, since a
   // program needs both before it can tell which messages it is about.
@@ -35,9 +43,10 @@ class Failures {
   void came_back(Caller caller);
   // The caller is closing the worker, and so has acted on all that it was told.
   void closing(Caller caller);
-  // Everything was taken after closing. It counts as acted on if this process opens the successor.
-  void note_collected();
-  // The program is done with the closed handle.
+  // The incarnation has ended. What a caller has in hand now, only that caller can answer for.
+  void close();
+  // The program is done with the closed handle, and so with what it took after closing. It also
+  // shows that by opening the successor.
   void forget_taken();
 
  private:
@@ -46,10 +55,16 @@ class Failures {
   struct Kept {
     Outcome outcome;
     std::atomic<Incarnation>* holder;  // In the log; null once the next incarnation must have it.
-    Caller taker = kNobody;
+  };
+  struct Taken {
+    std::atomic<Incarnation>* holder;
+    Caller taker;
+    bool after_close;
+    friend bool operator==(const Taken&, const Taken&) = default;
   };
 
   std::atomic<Incarnation>* find_place(const Outcome& failure);
+  void note_taken(const Taken& taken);
   void free(std::atomic<Incarnation>& holder) const;
   template <class Done>
   void forget(Done done);
@@ -58,12 +73,16 @@ class Failures {
   std::span<LoggedFailure> places_;
   Incarnation incarnation_;
   Heir heir_;
-  std::vector<Kept> kept_;
-  std::size_t first_free_ = 0;  // No place before it is free.
-  std::size_t untaken_ = 0;
+  std::vector<Kept> untaken_;
+  // At most three for each place, however many callers take failures and never come back.
+  std::vector<Taken> taken_;
+  std::size_t first_free_ = 0;   // No place before it is free.
+  bool overflow_stays_ = false;  // More callers have had part in it than are remembered.
+  bool closed_ = false;
   bool lost_ = false;
   Caller lost_taker_ = kNobody;
   bool lost_is_taken_ = false;
+  bool lost_asked_after_close_ = false;
 };
 
 }  // namespace hearsay

@@ -10,6 +10,9 @@ namespace {
 
 // With delivered runs before, between and after them, this many failures still fit the ring.
 constexpr unsigned kMaxUnreadFailures = 3;
+// Each run may be split at every jump, and around them.
+constexpr std::size_t kMostOutcomesAtOnce =
+    kOutcomeRuns * (std::tuple_size_v<decltype(NumberJumps::newest)> + 3);
 constexpr std::size_t kMostTargets = 8;
 
 std::string describe(const MessageId& first, const MessageId& last) {
@@ -79,7 +82,7 @@ void Ledger::split(WorkerId peer, Mark after, Mark last, Fate fate, Visit visit)
 }
 
 // Reads the channel's runs after the `reported` mark. The agent reuses a run's place only once all
-// of that run is reported, so these hold still.
+// of that run is reported, so these hold still. To `report`, call `reserve_for_report` first.
 void Ledger::update(WorkerId peer, bool report) {
   if (peer >= channels_.size()) channels_.resize(peer + std::size_t{1});
   Channel& channel = channels_[peer];
@@ -130,7 +133,7 @@ void Ledger::collect(bool report) {
     const std::span batch(peers.data(), std::exchange(count, 0));
     for (const WorkerId peer : batch) prefetch(&mailbox_.sendings[mailbox_.slot(peer)]);
     for (const WorkerId peer : batch) {
-      update(peer, report);
+      update(peer, report && can_report());
       make_room(peer);
     }
   };
@@ -149,8 +152,10 @@ void Ledger::collect(bool report) {
 // would fill between any two calls of `outcomes`.
 void Ledger::make_room(WorkerId peer) {
   const Channel& channel = channels_[peer];
-  if (channel.expires && channel.unread_failures >= kMaxUnreadFailures && !failures_.has_plenty())
+  if (channel.expires && channel.unread_failures >= kMaxUnreadFailures && !failures_.has_plenty() &&
+      can_report()) {
     update(peer, true);
+  }
 }
 
 std::uint64_t Ledger::next_number(WorkerId peer, bool expires) {
@@ -179,24 +184,39 @@ bool Ledger::has_outcomes() {
   return !unreported_.empty() || !delivered_.empty() || failures_.any_untaken() || gave_failure_;
 }
 
+// A report that failed half way would be made again, and the channels after it not at all.
+void Ledger::reserve_for_report() {
+  reserve_more(delivered_, kOutcomeRuns);
+  failures_.reserve(kMostOutcomesAtOnce);
+}
+
+bool Ledger::can_report() {
+  try {
+    reserve_for_report();
+    return true;
+  } catch (const std::bad_alloc&) {
+    return false;
+  }
+}
+
 void Ledger::report(const Outcome& outcome) {
   outcome.fate == Fate::delivered ? delivered_.push_back(outcome) : failures_.add(outcome);
 }
 
 void Ledger::report_listed() {
   collect(true);
-  for (const WorkerId peer : unreported_) {
-    update(peer, true);
-    channels_[peer].listed = false;
+  for (; !unreported_.empty(); unreported_.pop_back()) {
+    reserve_for_report();
+    update(unreported_.back(), true);
+    channels_[unreported_.back()].listed = false;
   }
-  unreported_.clear();
   mailbox_.header->refused.clear();
 }
 
 void Ledger::set_aside_retired(const View& view) {
   collect();
   std::erase_if(unreported_, [&](WorkerId peer) {
-    if (view.is_member(peer)) return false;
+    if (view.is_member(peer) || !can_report()) return false;
     update(peer, true);
     channels_[peer].listed = false;
     return true;
@@ -205,20 +225,22 @@ void Ledger::set_aside_retired(const View& view) {
 
 std::vector<Outcome> Ledger::outcomes(Caller caller) {
   failures_.came_back(caller);
-  closed_ ? failures_.note_collected() : report_listed();
-  std::vector<Outcome> out = std::exchange(delivered_, {});
+  if (!closed_) report_listed();
   gave_failure_ = failures_.any_untaken();
-  if (!gave_failure_) return out;
-  failures_.take(caller, out);
-  std::ranges::sort(out, {}, &Outcome::first);
-  return out;
+  if (gave_failure_) {
+    failures_.take(caller, delivered_);
+    std::ranges::sort(delivered_, {}, &Outcome::first);
+  }
+  return std::exchange(delivered_, {});
 }
 
 void Ledger::close() {
   report_listed();
   for (const MessageId& id : flush_target().last_sent) {
     const auto reported = mailbox_.reported(id.receiver);
+    reserve_for_report();
     update(id.receiver, true);
+    reserve_for_report();
     const Mark last{incarnation_, id.number};
     split(id.receiver, reported.load(), last, Fate::unknown,
           [&](const Outcome& outcome) { report(outcome); });
@@ -226,6 +248,7 @@ void Ledger::close() {
   }
   // That may have found more outcomes.
   report_listed();
+  failures_.close();
   closed_ = true;
 }
 

@@ -27,6 +27,7 @@ class Ledger {
   void note_sent(WorkerId peer);
 
   [[nodiscard]] bool has_outcomes();
+  // If memory runs out, all is left for the next call.
   std::vector<Outcome> outcomes(Caller caller = 1);
   [[nodiscard]] Failures& failures() { return failures_; }
   // Moves the outcomes for retired workers out of their contacts, which the agent wants back.
@@ -65,6 +66,8 @@ class Ledger {
   void collect(bool report = false);
   void make_room(WorkerId peer);
   void update(WorkerId peer, bool report);
+  void reserve_for_report();
+  [[nodiscard]] bool can_report();
   void report(const Outcome& outcome);
   void report_listed();
   template <class Emit>

@@ -137,7 +137,7 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
 
 Result<Message> SeatedWorker::refuse_receive(Errc obstacle) {
   const bool closing = stage_ == Stage::finishing || stage_ == Stage::flushing;
-  if (closing && receiver_ == os::thread_id()) endpoint_.finish_message();
+  if (closing && receiver_ == calling_thread()) endpoint_.finish_message();
   return fail(obstacle);
 }
 
@@ -182,7 +182,8 @@ Result<Message> SeatedWorker::next_message(const Deadline* deadline) {
     if (!result && deadline != nullptr) await_message(call, result, *deadline);
     if (!result) return result;
     call.made_progress = true;
-    receiver_ = os::thread_id();
+    if (const Caller thread = calling_thread(); std::exchange(receiver_, thread) != thread)
+      receivers_kernel_id_ = os::thread_id();
     if (deadline == nullptr) return result;
     ++received_in_a_row_;
     if (conversation_.would_time(result->sender)) call.read_clock();

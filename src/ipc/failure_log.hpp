@@ -15,6 +15,10 @@ struct LoggedFailure {
   Outcome outcome;
 };
 
+// An incarnation's other name, for what a caller still had in hand when it closed. `collected_by`
+// does not cover that.
+constexpr Incarnation unanswered(Incarnation holder) { return ~holder; }
+
 // Its places are `Mailbox::failures`.
 struct FailureLog {
   static constexpr std::uint16_t kCapacity = 512;  // Fewer in a compact mailbox.

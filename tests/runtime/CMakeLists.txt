@@ -22,7 +22,7 @@ set_tests_properties(runtime.AfterASuspend PROPERTIES SKIP_RETURN_CODE 77 TIMEOU
 if(NOT HEARSAY_SANITIZE)
   add_executable(runtime_allocation_test allocation_test.cpp)
   target_link_libraries(runtime_allocation_test PRIVATE
-    hearsay hearsay_test_support GTest::gmock GTest::gtest_main)
+    hearsay hearsay_c hearsay_test_support GTest::gmock GTest::gtest_main)
   gtest_discover_tests(runtime_allocation_test TEST_PREFIX runtime.)
 endif()
 

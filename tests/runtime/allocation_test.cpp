@@ -1,15 +1,27 @@
 // Its own program, since it replaces operator new.
+#include <hearsay/hearsay.h>
+
 #include <cstdlib>
 
 #include "running_fleet.hpp"
 
 namespace {
+constexpr std::size_t kUnlimited = SIZE_MAX;
 thread_local std::size_t allocations = 0;
+thread_local std::size_t allocation_limit = kUnlimited;
 }  // namespace
 
 [[gnu::noinline]] void* operator new(std::size_t bytes) {
+  if (allocations >= allocation_limit) throw std::bad_alloc();
   ++allocations;
   return std::malloc(std::max<std::size_t>(bytes, 1));
+}
+// Memory resources ask in this way.
+[[gnu::noinline]] void* operator new(std::size_t bytes, std::align_val_t alignment) {
+  if (allocations >= allocation_limit) throw std::bad_alloc();
+  ++allocations;
+  const auto step = static_cast<std::size_t>(alignment);
+  return std::aligned_alloc(step, (bytes / step + 1) * step);
 }
 [[gnu::noinline]] void operator delete(void* memory) noexcept { std::free(memory); }
 [[gnu::noinline]] void operator delete(void* memory, std::size_t) noexcept { std::free(memory); }
@@ -43,6 +55,39 @@ TEST(Allocation, NoneWhileSendingReceivingRefusingOrAsking) {
   // The counter does count.
   EXPECT_EQ(a->members().size(), 3U);
   EXPECT_GT(allocations, before);
+}
+
+// Lets each allocation of the call fail in turn.
+TEST(Allocation, OutcomesThatRunOutOfMemoryTakeNothing) {
+  const RunningFleet fleet({.machines = 1, .workers = 3, .settings = kPatient});
+  const auto reader = fleet.open(1);
+  hearsay_code code = HEARSAY_IO;
+  for (std::size_t allowed = 0; code == HEARSAY_IO; ++allowed) {
+    hearsay_worker* sender = nullptr;
+    ASSERT_EQ(hearsay_worker_open(fleet.file().c_str(), "w0", HEARSAY_CONFIRM_AUTOMATIC,
+                                  HEARSAY_FOREVER, &sender),
+              HEARSAY_OK);
+    EXPECT_EQ(hearsay_worker_try_send(sender, 1, "", 0, nullptr), HEARSAY_OK);
+    EXPECT_EQ(hearsay_worker_try_send(sender, 2, "", 0, nullptr), HEARSAY_OK);
+    must(reader->confirm(must(reader->receive(patiently())).id));
+    receive(*fleet.open(2));
+    EXPECT_EQ(hearsay_worker_flush(sender, HEARSAY_FOREVER), HEARSAY_UNDELIVERED);
+
+    const hearsay_outcomes* answer = nullptr;
+    allocation_limit = allocations + allowed;
+    code = hearsay_worker_outcomes(sender, &answer);
+    allocation_limit = kUnlimited;
+    if (code == HEARSAY_IO) {
+      ASSERT_EQ(hearsay_worker_outcomes(sender, &answer), HEARSAY_OK);
+    }
+    std::vector<hearsay_fate> fates;
+    for (const auto& one : std::span(answer->items, answer->count)) fates.push_back(one.fate);
+    EXPECT_THAT(fates, testing::ElementsAre(HEARSAY_DELIVERED, HEARSAY_UNKNOWN)) << allowed;
+    EXPECT_TRUE(allowed != 0 || code == HEARSAY_IO);
+    hearsay_free(answer);
+    EXPECT_EQ(hearsay_worker_close(sender, HEARSAY_FOREVER), HEARSAY_OK);
+    hearsay_worker_destroy(sender);
+  }
 }
 
 }  // namespace

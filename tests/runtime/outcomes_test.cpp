@@ -82,6 +82,51 @@ TEST_F(Outcomes, AnotherThreadDoesNotAnswerForAFailure) {
   EXPECT_TRUE(successor_is_told());
 }
 
+TEST_F(Outcomes, AnOrderlyEndKeepsWhatAnotherThreadTookAndNeverActedOn) {
+  for (const bool destroyed_first : {true, false}) {
+    auto sender = sender_with_failure();
+    std::thread([&] {
+      EXPECT_TRUE(sender->earlier_outcomes_lost());
+      EXPECT_TRUE(is_told(*sender));
+    }).join();
+    must(sender->close(patiently()));
+    EXPECT_FALSE(is_told(*sender));
+    if (destroyed_first) sender.reset();
+    const auto heir = fleet.open(0);
+    EXPECT_TRUE(is_told(*heir)) << destroyed_first;
+    std::thread([&] { EXPECT_TRUE(heir->earlier_outcomes_lost()); }).join();
+    must(heir->close(patiently()));
+  }
+}
+
+TEST_F(Outcomes, AThreadCanStillAnswerForItsFailureAfterAnothersClose) {
+  auto sender = sender_with_failure();
+  EXPECT_TRUE(is_told(*sender));
+  std::thread([&] { must(sender->close(patiently())); }).join();
+  EXPECT_FALSE(is_told(*sender));
+  EXPECT_FALSE(successor_is_told());
+}
+
+TEST_F(Outcomes, ClosingOverAnExceptionAnswersForNothing) {
+  for (const bool is_caught : {true, false}) {
+    auto worker = sender_with_failure();
+    const auto peer = fleet.open(2);
+    send(*peer, 0, "job");
+    const auto close = [](Worker* open) { EXPECT_TRUE(open->close(patiently())); };
+    try {
+      const std::unique_ptr<Worker, decltype(close)> guard(is_caught ? nullptr : worker.get());
+      EXPECT_TRUE(is_told(*worker));
+      receive(*worker);
+      throw std::runtime_error("neither is dealt with");
+    } catch (const std::runtime_error&) {
+      if (is_caught) close(worker.get());
+    }
+    worker.reset();
+    EXPECT_EQ(code_of(peer->flush(patiently())), Errc::undelivered) << is_caught;
+    EXPECT_TRUE(successor_is_told()) << is_caught;
+  }
+}
+
 TEST_F(Outcomes, ClosingKeepsTheFailuresThatWereNeverTaken) {
   must(sender_with_failure()->close(patiently()));
   must(fleet.open(0)->close(patiently()));
@@ -228,13 +273,19 @@ TEST_F(Outcomes, ClosingLeavesAnotherThreadsMessageIntactAndUnconfirmed) {
   EXPECT_TRUE(as_text(message.payload) == payload);
 }
 
-TEST_F(Outcomes, ClosingConfirmsTheMessageOfAThreadThatHasEnded) {
+TEST_F(Outcomes, AThreadThatHasEndedHandledItsMessageOnlyIfItSaidSo) {
   const auto sender = fleet.open(0);
-  const auto receiver = fleet.open(1);
-  send(*sender, 1, "x");
-  std::thread([&] { receive(*receiver); }).join();
-  must(receiver->close(patiently()));
-  must(sender->flush(patiently()));
+  for (const bool throws : {false, true}) {
+    const auto receiver = fleet.open(1);
+    send(*sender, 1, "x");
+    std::thread(std::packaged_task<void()>([&] {
+      const Message message = must(receiver->receive(patiently()));
+      if (throws) throw std::runtime_error("the job was not done");
+      must(receiver->confirm(message.id));
+    })).join();
+    must(receiver->close(patiently()));
+    EXPECT_EQ(code_of(sender->flush(patiently())), throws ? Errc::undelivered : Errc{});
+  }
 }
 
 TEST_F(Outcomes, SendersHearOfVanishedFilesThoughTheReaderNeverReads) {
