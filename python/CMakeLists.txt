@@ -5,7 +5,7 @@ find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter Development.Module)
 set(package ${CMAKE_CURRENT_BINARY_DIR}/hearsay)
 
 add_library(python_native MODULE
-  native/arguments.cpp native/message.cpp native/module.cpp native/values.cpp)
+  native/arguments.cpp native/handover.cpp native/message.cpp native/module.cpp native/values.cpp)
 target_link_libraries(python_native PRIVATE Hearsay::hearsay Python3::Module)
 target_link_options(python_native PRIVATE LINKER:--exclude-libs=ALL,--as-needed)
 set_target_properties(python_native PROPERTIES

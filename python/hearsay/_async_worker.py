@@ -4,23 +4,27 @@ from __future__ import annotations
 
 import asyncio
 import itertools
+import sys
 import threading
 import weakref
-from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterable
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Generator, Iterable
 from concurrent.futures import Future
 from contextlib import closing, suppress
 from typing import TYPE_CHECKING, Any
 
 from . import _native
+from ._base_worker import NO_MESSAGE_IN_TIME, UNCOPIED, BaseWorker, Loop, NewsAbout, Steps
 from ._errors import Closed, Empty, Error
-from ._handlers import Handler, confirming, current_task
+from ._fanout import NO_ROOM_IN_TIME, Fanout
+from ._handlers import Place
+from ._lines import Lines, Ticket
 from ._native import Message
 from ._queries import Path
 from ._readable import Readable
 from ._snapshot import POLL_SLICE, require_version
 from ._values import Confirm, Interest, MessageId, Stamp, State
 from ._waiting import ROOM_SLICE, Deadline, left_of, slices
-from ._worker import NO_MESSAGE_IN_TIME, NO_ROOM_IN_TIME, UNCOPIED, BaseWorker, NewsAbout, Steps
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -51,6 +55,8 @@ def keep_alive(reference: weakref.ref[AsyncWorker]) -> None:
     worker = reference()
     if worker is not None and worker._live is not None:
         worker.coverage()  # Any call is a sign of life.
+        worker._confirming.let_go_of_ended()
+        worker._readers.let_go_of_ended()
         asyncio.get_running_loop().call_later(HEARTBEAT, keep_alive, reference)
 
 
@@ -59,11 +65,8 @@ class AsyncWorker(BaseWorker):
 
     It belongs to one event loop, where any number of tasks may use it. A cancelled `send` has sent
     nothing, and a cancelled `receive` has taken nothing. It counts as alive while that loop runs.
+    Sends to one peer that overlap are accepted in the order in which they began.
     """
-
-    _current_handler = staticmethod(current_task)
-    _home_thread: int | None = None
-    _home_loop: asyncio.AbstractEventLoop | None = None
 
     def __init__(
         self,
@@ -74,15 +77,15 @@ class AsyncWorker(BaseWorker):
         timeout: float | None = 10,
         news_about: NewsAbout = (),
     ) -> None:
-        self._options = (fleet, name, timeout, news_about)
-        self._confirming = confirming(confirm)
-        self._readable = Readable(lambda interest: _native.worker_fd(self._handle, interest))
+        self._options = (fleet, name, Confirm(confirm), timeout, news_about)
+        self._readable = Readable()
+        self._lines = Lines()  # For room at each peer, for messages and for flushes.
+        self._giving_way: Counter[int] = Counter()  # The sends that let other tasks run, by peer.
         self._turn_is_over = itertools.cycle([False] * (CALLS_PER_TURN - 1) + [True])
 
     async def __aenter__(self) -> AsyncWorker:
         if self._handle is None:
             await asyncio.wrap_future(in_background(lambda: self._open(*self._options)))
-            self._home_thread, self._home_loop = threading.get_ident(), asyncio.get_running_loop()
             keep_alive(weakref.ref(self))
         return self
 
@@ -99,13 +102,17 @@ class AsyncWorker(BaseWorker):
     ) -> MessageId:
         """Like `try_send`, but waits for room. Raises TimedOut."""
         life = None if expires is None else Deadline(expires)
-        if next(self._turn_is_over):
-            await asyncio.sleep(0)
-        if life is None and (sent := _native.try_send(self._live, peer, payload)) is not None:
-            return sent
-        waits = slices(timeout, NO_ROOM_IN_TIME, ROOM_SLICE)
-        while (sent := _native.send(self._live, peer, payload, 0, left_of(life))) is None:
-            await self._readable.wait(Interest.ROOM, next(waits))
+        if next(self._turn_is_over) or peer in self._giving_way:
+            await self._give_way([peer])
+        if life is None and peer not in self._lines:
+            if (sent := _native.try_send(self._live, peer, payload)) is not None:
+                return sent
+        deadline, waits = Deadline(timeout), slices(timeout, NO_ROOM_IN_TIME, ROOM_SLICE)
+        with Ticket(self._lines, [peer]) as ticket:
+            while not ticket.is_first(peer) or not (
+                sent := _native.send(self._live, peer, payload, 0, left_of(life))
+            ):
+                await self._wait(ticket, Interest.ROOM, next(waits), deadline)
         return sent
 
     async def send_to_all(
@@ -117,50 +124,58 @@ class AsyncWorker(BaseWorker):
         expires: float | None = None,
     ) -> list[MessageId | Error]:
         """As in `Worker`. If it is cancelled, the channels that had room have their messages."""
-        if next(self._turn_is_over):
+        fanout = Fanout(peers, payload, timeout, expires)
+        if next(self._turn_is_over) or any(peer in self._giving_way for peer in fanout.peers):
+            await self._give_way(fanout.peers)
+        with Ticket(self._lines, fanout.peers) as ticket:
+            while not fanout.attempt(self._live, 0, ticket.is_first):
+                ticket.keep_only(fanout.waiting())
+                await self._wait(ticket, Interest.ROOM, fanout.next_wait(), fanout.deadline)
+        return fanout.results
+
+    async def _give_way(self, peers: Collection[int]) -> None:
+        """Later sends to these peers do so too, and the loop resumes them in the same order."""
+        self._giving_way.update(peers)
+        try:
             await asyncio.sleep(0)
-        results: list[MessageId | Error] = []
-        await self._run(self._sending_to_all(list(peers), payload, timeout, expires, results))
-        return results
+        finally:
+            for peer in peers:
+                self._giving_way[peer] -= 1
+                if not self._giving_way[peer]:
+                    del self._giving_way[peer]
 
     # `receive` and `close` note their caller at once, since `wait_for` and `shield` run the
     # coroutine in a task of its own.
     def receive(self, timeout: float | None = None) -> Coroutine[Any, Any, Message]:
         """Waits for a message. Raises TimedOut, or Empty when drained after `stop_receiving`."""
-        # Finding the running loop costs a system call in Python 3.11.
-        is_home = threading.get_ident() == self._home_thread
-        handler = (is_home and asyncio.current_task(self._home_loop)) or current_task()
-        _native.confirm_all(self._handle, self._confirming.hand(handler))
-        return self._receive(handler, timeout)
+        place = self._confirming.locate(sys._getframe().f_back)
+        self._confirming.come_back(self._handle, place)
+        return self._receive(place, timeout)
 
-    async def _receive(self, handler: Handler, timeout: float | None) -> Message:
+    async def _receive(self, place: Place, timeout: float | None) -> Message:
         if next(self._turn_is_over):
             await asyncio.sleep(0)
         # Whatever is in the hand by now came from another receive that the task has under way.
-        message = _native.receive_now(self._live, None)
-        if message is None:
-            self._confirming.idle(self._handle)
-            waits = slices(timeout, NO_MESSAGE_IN_TIME)
-            while message is None:
-                await self._readable.wait(Interest.MESSAGES, next(waits))
-                message = _native.receive_now(self._live, None)
-        if (hand := self._confirming.hand(handler)) is not None:
-            hand.append(message)
-        if self._confirming.follows_messages:
-            self._confirming.received(self._handle, handler, message)
-        return message
+        if (message := self._take(_native.receive_now, place, comes_back=False)) is not None:
+            return message
+        deadline, waits = Deadline(timeout), slices(timeout, NO_MESSAGE_IN_TIME)
+        while True:
+            # It leaves the line before it takes a message, after which it must call nothing.
+            with Ticket(self._lines, ["messages"]) as ticket:
+                for seconds in waits:
+                    await self._wait(ticket, Interest.MESSAGES, seconds, deadline)
+                    if _native.wait_for_message(self._live, 0):
+                        break
+            if (message := self._take(_native.receive_now, place, comes_back=False)) is not None:
+                return message
 
-    async def __aiter__(self) -> AsyncIterator[Message]:
+    def __aiter__(self) -> AsyncIterator[Message]:
         """The messages, until the worker is closed, or drained after `stop_receiving`."""
-        try:
-            while True:
-                yield await self.receive()
-        except (Closed, Empty):
-            return
+        return AsyncMessages(self)
 
     async def flush(self, timeout: float | None = None) -> None:
         """Waits until all that was sent has an outcome. Raises TimedOut or Undelivered."""
-        await self._run(self._flushing(timeout))
+        await self._run(self._flushing(timeout), Deadline(timeout))
 
     async def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
         """Waits until that version would survive the loss of two machines. Raises TimedOut."""
@@ -174,21 +189,40 @@ class AsyncWorker(BaseWorker):
         return require_version(states[0])
 
     def close(self, timeout: float | None = 10) -> Coroutine[Any, Any, None]:
-        """Flushes, and ends the incarnation even if that raises. A second call does nothing."""
-        return self._close(current_task(), timeout)
+        """Flushes, and ends the incarnation even if that raises.
 
-    async def _close(self, handler: Handler, timeout: float | None) -> None:
+        While another's `close` is under way, it waits for that and raises the same. After it, it
+        does nothing.
+        """
+        return self._run_closing(self._close(sys._getframe().f_back, timeout))
+
+    async def _run_closing(self, steps: Steps) -> None:
         self._readable.wake()
-        await self._run(self._closing(handler, timeout))
+        await self._run(steps, None)
 
-    async def _run(self, steps: Steps) -> None:
+    async def _run(self, steps: Steps, deadline: Deadline | None) -> None:
+        """With a deadline, it waits behind the earlier flushes, since it cannot end before them."""
         with closing(steps), suppress(StopIteration):
             interest, seconds = next(steps)
-            while True:
-                await (
-                    self._readable.wait(interest, seconds) if interest else asyncio.sleep(seconds)
-                )
-                interest, seconds = steps.send(0)
+            with Ticket(self._lines, ["flushes"] if deadline else []) as ticket:
+                while True:
+                    if interest == 0:
+                        await asyncio.sleep(seconds)
+                    elif deadline is None:
+                        await self._readable.wait(self._descriptor, interest, seconds)
+                    else:
+                        await self._wait(ticket, interest, seconds, deadline)
+                    interest, seconds = steps.send(0)
+
+    async def _wait(self, ticket: Ticket, interest: int, seconds: float, until: Deadline) -> None:
+        """Only the first of a line watches the descriptor, so a long line costs nothing."""
+        if ticket.leads_any():
+            await self._readable.wait(self._descriptor, interest, seconds)
+        else:
+            await ticket.moves_up(until.left())
+
+    def _descriptor(self, interest: int) -> int:
+        return _native.worker_fd(self._handle, interest)
 
     def abandon(self) -> None:
         self._readable.wake()
@@ -196,6 +230,23 @@ class AsyncWorker(BaseWorker):
 
     async def __aexit__(self, error_type: type[BaseException] | None, *error: object) -> None:
         if error_type is None:
-            await self.close()
+            await self._run_closing(self._leave(sys._getframe().f_back))
         else:
             self.abandon()
+
+
+class AsyncMessages(Loop[AsyncWorker]):
+    def __aiter__(self) -> AsyncMessages:
+        return self
+
+    def __anext__(self) -> Coroutine[Any, Any, Message]:
+        """Like `receive`, it notes its caller at once."""
+        place = self._locate(sys._getframe().f_back)
+        self._worker._confirming.come_back(self._worker._handle, place)
+        return self._next(place)
+
+    async def _next(self, place: Place) -> Message:
+        try:
+            return await self._worker._receive(place, None)
+        except (Closed, Empty):
+            raise StopAsyncIteration from None

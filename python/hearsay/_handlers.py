@@ -1,57 +1,38 @@
-"""Who has which message, so that no thread or task confirms one that another is still handling.
+"""Who is calling, and whether the work that followed an earlier call has ended well.
 
-The native worker always confirms single messages. These classes build the three modes on that.
+A thread keeps no record of how its work ended, and a pool hides it. But a frame that has ended
+still stands at its last instruction. So the frames of a call are kept while the program has
+something of that call in hand, and count as returned only if they stand at a return.
 """
 
 from __future__ import annotations
 
 import asyncio
-import signal
+import gc
 import sys
 import threading
-import weakref
-from collections import deque
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import Iterable
+from inspect import CO_ASYNC_GENERATOR, CO_COROUTINE, CO_GENERATOR, CO_VARARGS
+from itertools import pairwise
+from types import FrameType
 from typing import Any, TypeAlias
 
-from . import _native
-from ._native import Message
-from ._values import Confirm, MessageId
+import opcode
 
 # A thread, a greenlet or an asyncio task.
 Handler: TypeAlias = Any
 
-# While messages keep coming, the handlers that have ended are looked for only this often.
-RECEIVES_PER_SWEEP = 64
-
-_watched: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
-_failed: weakref.WeakSet[Handler] = weakref.WeakSet()
-
-
-def _watch(thread: Any) -> None:
-    """A thread catches what its target raises, and keeps no record of it.
-
-    So a greenlet that runs one ends well too. This goes in front of the thread's own call of
-    `threading.excepthook`, since the program may replace that hook at any time.
-    """
-    _watched.add(thread)
-    report = getattr(thread, "_invoke_excepthook", None)  # gevent's stand-ins catch nothing.
-
-    def note(ended: threading.Thread) -> None:
-        _failed.add(current_thread())
-        report(ended)  # type: ignore[misc]
-
-    thread._invoke_excepthook = note
+# A return that a later Python calls something else is taken for an exception, which is safe.
+_RETURNS = {opcode.opmap.get(name) for name in ("RETURN_VALUE", "RETURN_CONST")}
+# What these catch, as a pool does for a job, the program has not dealt with.
+_RUNNERS = sys.stdlib_module_names | {"gevent"}
 
 
 def current_thread() -> Handler:
-    if (thread := threading.current_thread()) not in _watched:
-        _watch(thread)
-    if (gevent := sys.modules.get("gevent")) is not None:
-        if isinstance(greenlet := gevent.getcurrent(), gevent.Greenlet):
+    if (greenlets := sys.modules.get("greenlet")) is not None:
+        if (greenlet := greenlets.getcurrent()).parent is not None:
             return greenlet
-    return thread
+    return threading.current_thread()
 
 
 def current_task() -> Handler:
@@ -61,169 +42,127 @@ def current_task() -> Handler:
         return current_thread()
 
 
-def _is_thread(handler: Handler) -> bool:
-    """gevent replaces `threading.Thread`, and the main thread is of the old class."""
-    return hasattr(handler, "is_alive")
+def _is_task(handler: Handler) -> bool:
+    """Not every task is of the class `asyncio.Task`."""
+    return asyncio.isfuture(handler)
 
 
 def is_running(handler: Handler) -> bool:
-    if _is_thread(handler):
-        return bool(handler.is_alive())
-    return not (handler.done() if isinstance(handler, asyncio.Task) else handler.ready())
+    if _is_task(handler):
+        return not handler.done()
+    if not hasattr(handler, "is_alive"):  # gevent replaces the class `Thread`.
+        return not handler.dead
+    # Before Python 3.13, an interrupted `join` makes `is_alive` false of a thread that runs on.
+    return bool(handler.is_alive()) or (
+        handler is not threading.main_thread() and handler in threading.enumerate()
+    )
 
 
-def has_returned(handler: Handler) -> bool:
-    """Whether it has ended, and not by an exception or by being cancelled."""
-    if is_running(handler) or handler in _failed:
-        return False
-    if _is_thread(handler):
-        return True
-    if isinstance(handler, asyncio.Task):
-        # Only a task that raised keeps a stack. Asking for the exception would keep it unlogged.
-        return not handler.cancelled() and not handler.get_stack(limit=1)
-    return bool(handler.successful()) and not isinstance(handler.value, BaseException)
+def _has_returned(frame: FrameType) -> bool:
+    return frame.f_code.co_code[frame.f_lasti] in _RETURNS
 
 
-def _in_signal_handler() -> bool:
-    handlers = map(signal.getsignal, signal.valid_signals())
-    codes = {getattr(getattr(one, "func", one), "__code__", None) for one in handlers}
-    frame = sys._getframe().f_back
-    while frame is not None and frame.f_code not in codes:
-        frame = frame.f_back
-    return frame is not None
+def _is_runner(frame: FrameType) -> bool:
+    return str(frame.f_globals.get("__name__")).partition(".")[0] in _RUNNERS
 
 
-# The messages that a handler's next receive confirms, or None if it confirms none. The native
-# module fills and empties it, since a Python call for each message would halve the rate.
-Hand: TypeAlias = list[Message] | None
+def _arguments(frame: FrameType) -> list[object] | None:
+    """Those that are positional, or None if the function has deleted one."""
+    code, values = frame.f_code, frame.f_locals
+    names = list(code.co_varnames[: code.co_argcount])
+    if code.co_flags & CO_VARARGS:
+        names.append(code.co_varnames[code.co_argcount + code.co_kwonlyargcount])
+    if not all(name in values for name in names):
+        return None
+    found = [values[name] for name in names]
+    return found + [item for value in found[-1:] if type(value) is tuple for item in value]
 
 
-class Individual:
-    """`Confirm.INDIVIDUAL`, where it does not matter who has a message."""
+def _has_signal_handler(frames: Iterable[FrameType], thorough: bool) -> bool:
+    """A signal handler is given the frame that it interrupts, which is also its caller's.
 
-    follows_messages = False  # Whether `received` must be called.
-
-    def __init__(self) -> None:
-        # Not a method, so that it can be a lookup that runs no Python code.
-        self.hand: Callable[[Handler], Hand] = {}.get
-
-    def received(self, worker: object, handler: Handler, message: Message) -> None:
-        """The handler got this message."""
-
-    def idle(self, worker: object) -> None:
-        """A handler got none."""
-
-    def confirm(self, worker: object, handler: Handler, id: MessageId) -> None:
-        _native.confirm(worker, *id)
-
-    def closing(self, worker: object, handler: Handler) -> bool:
-        """Whether another handler is still at work, and may yet confirm its message."""
-        return any(other is not handler and is_running(other) for other in self._handlers())
-
-    def _handlers(self) -> Iterable[Handler]:
-        return ()
+    It may have dropped that argument. CPython itself still holds it, but to find that takes a walk
+    of the heap, which is made only if asked for or if an argument is missing.
+    """
+    callers = []
+    for frame in frames:
+        if (caller := frame.f_back) is not None:
+            callers.append(caller)
+            arguments = _arguments(frame)
+            thorough |= arguments is None
+            if any(argument is caller for argument in arguments or ()):
+                return True
+    return (thorough and bool(callers)) and any(
+        type(holder) is tuple and len(holder) == 2 and type(holder[0]) is int
+        for holder in gc.get_referrers(*callers)
+    )
 
 
-class _Hands(dict[Handler, list[Message]]):
-    def __init__(self, owner: Individual) -> None:
-        self._owner = owner
+class Place:
+    """Where the program has made a call: by which handler, and from within which functions."""
 
-    def __missing__(self, handler: Handler) -> list[Message]:
-        hand = self[handler] = []
-        self._owner.follows_messages = len(self) > 1
-        return hand
+    __slots__ = ("handler", "frame", "frames", "escapes")
 
+    def __init__(self, frame: FrameType | None) -> None:
+        # The caller's, if any later call from it is sure to have the same place.
+        self.frame: FrameType | None = frame
+        # The innermost first. A generator only passes on what it gets, and is ended by an
+        # exception even when its reader is simply done.
+        self.frames: list[FrameType] = []
+        # The classes of the exceptions that have left a loop over the worker since.
+        self.escapes: list[type[BaseException]] = []
+        in_coroutines = 0
+        while frame is not None:
+            flags = frame.f_code.co_flags
+            if not flags & (CO_GENERATOR | CO_ASYNC_GENERATOR):
+                self.frames.append(frame)
+            elif frame is self.frame:
+                self.frame = None
+            if flags & CO_COROUTINE:
+                in_coroutines = len(self.frames)
+            frame = frame.f_back
+        self.handler = current_task() if in_coroutines else current_thread()
+        if in_coroutines and _is_task(self.handler):
+            del self.frames[in_coroutines:]  # The rest are the event loop's.
 
-class Automatic(Individual):
-    """A message is confirmed when its handler comes back for another, or has returned."""
+    def _is_cancelled(self) -> bool:
+        """Also if the task has caught that, or is yet to notice."""
+        task = self.handler
+        return _is_task(task) and bool(task.cancelled() or task.cancelling())
 
-    def __init__(self) -> None:
-        self._hands = _Hands(self)
-        self.hand = self._hands.__getitem__
-        self._receives = 0
+    def _raised(self, now: Place) -> list[bool]:
+        """For each frame, whether it has ended by an exception. `now` is the same handler's."""
+        running = set(now.frames)
+        return [frame not in running and not _has_returned(frame) for frame in self.frames]
 
-    def received(self, worker: object, handler: Handler, message: Message) -> None:
-        self._receives += 1
-        if self._receives % RECEIVES_PER_SWEEP == 0:
-            self.idle(worker)
+    def has_returned(self) -> bool:
+        """For a handler that has ended: whether it did so with no exception on its way."""
+        return not (self.escapes or self._is_cancelled()) and all(map(_has_returned, self.frames))
 
-    def idle(self, worker: object) -> None:
-        for handler in list(self._hands) if self.follows_messages else ():
-            self._sweep(worker, handler)
+    def is_interrupted_by(self, now: Place, thorough: bool = False) -> bool:
+        """Whether `now` is in a signal handler that has begun since."""
+        if [one.f_code for one in now.frames] == [one.f_code for one in self.frames]:
+            return False
+        older = set(self.frames)
+        return _has_signal_handler((one for one in now.frames if one not in older), thorough)
 
-    def closing(self, worker: object, handler: Handler) -> bool:
-        # A signal may have come in the middle of the handling.
-        if self._hands.get(handler) and not _in_signal_handler():
-            _native.confirm_all(worker, self._hands[handler])
-        for other in list(self._hands):
-            self._sweep(worker, other)
-        return super().closing(worker, handler)
+    def is_given_up_at(self, now: Place) -> bool:
+        """Whether an exception has ended the work, and the program has not caught it itself."""
+        raised = self._raised(now)
+        return any(raised[-1:]) or any(
+            inner and not outer and _is_runner(frame)
+            for (inner, outer), frame in zip(pairwise(raised), self.frames[1:])
+        )
 
-    def _sweep(self, worker: object, handler: Handler) -> None:
-        if not is_running(handler):
-            hand = self._hands.pop(handler, None)
-            if has_returned(handler):
-                _native.confirm_all(worker, hand)
+    def was_cut_short(self) -> bool:
+        """By Ctrl-C, an exit or a cancellation, which unlike an error say nothing of the work."""
+        return not all(issubclass(escape, Exception) for escape in self.escapes)
 
-    def _handlers(self) -> Iterable[Handler]:
-        return [handler for handler, hand in list(self._hands.items()) if hand]
-
-
-@dataclass(slots=True)
-class Run:
-    """Consecutive messages of one channel."""
-
-    incarnation: int
-    first: int
-    last: int
-
-
-class Manual(Individual):
-    """`confirm` covers the channel's earlier messages, except those that another handler has."""
-
-    follows_messages = True
-
-    def __init__(self) -> None:
-        super().__init__()
-        self._lock = threading.RLock()
-        self._runs: dict[int, dict[Handler, deque[Run]]] = {}  # By sender.
-
-    def received(self, worker: object, handler: Handler, message: Message) -> None:
-        sender, _, incarnation, number = message.id
-        with self._lock:
-            runs = self._runs.setdefault(sender, {}).setdefault(handler, deque())
-            if runs and (runs[-1].incarnation, runs[-1].last + 1) == (incarnation, number):
-                runs[-1].last = number
-            else:
-                runs.append(Run(incarnation, number, number))
-
-    def confirm(self, worker: object, handler: Handler, id: MessageId) -> None:
-        _native.confirm(worker, *id)
-        sender, receiver, incarnation, number = id
-        with self._lock:
-            channel = self._runs.get(sender, {})
-            for holder, runs in list(channel.items()):
-                if holder is handler or _holds(runs, incarnation, number) or has_returned(holder):
-                    while runs and ((run := runs[0]).incarnation, run.first) <= id[2:]:
-                        _native.confirm(worker, sender, receiver, run.incarnation, run.first)
-                        run.first += 1
-                        if run.first > run.last:
-                            runs.popleft()
-                    if not runs:
-                        del channel[holder]
-
-    def _handlers(self) -> Iterable[Handler]:
-        with self._lock:
-            return {handler for channel in self._runs.values() for handler in channel}
-
-
-def _holds(runs: Iterable[Run], incarnation: int, number: int) -> bool:
-    for run in runs:
-        if (run.incarnation, run.last) >= (incarnation, number):
-            return (run.incarnation, run.first) <= (incarnation, number)
-    return False
-
-
-def confirming(mode: Confirm) -> Individual:
-    modes = {Confirm.AUTOMATIC: Automatic, Confirm.MANUAL: Manual, Confirm.INDIVIDUAL: Individual}
-    return modes[Confirm(mode)]()
+    def is_finished_at(self, now: Place) -> bool:
+        """Whether the handler has got from here to `now` with no exception and no signal."""
+        return not (
+            self.escapes
+            or self._is_cancelled()
+            or any(self._raised(now))
+            or self.is_interrupted_by(now, thorough=True)
+        )

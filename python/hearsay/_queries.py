@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Iterable, Iterator
 from typing import TypeVar, overload
 
 from . import _native
-from ._errors import Closed
+from ._errors import Closed, Forked
 from ._readable import Readable
 from ._snapshot import Snapshot, require_version
 from ._values import (
@@ -50,7 +50,7 @@ class Watch(Handle):
 
     def __init__(self, queries: "Queries") -> None:
         self._handle = _native.open_watch(queries._handle)
-        self._readable = Readable(lambda _: self.fileno())
+        self._readable = Readable()
 
     def try_next(self) -> Change | None:
         """The next change, or None if the reader has caught up."""
@@ -60,12 +60,17 @@ class Watch(Handle):
         """Waits for the next change. Raises TimedOut."""
         waits = slices(timeout, "nothing changed in time")
         while (change := self.try_next()) is None:
-            wait_readable(self.fileno(), next(waits))
+            wait_readable(self._descriptor(), next(waits))
         return change
 
     def fileno(self) -> int:
         """Readable after a change. Call `try_next` until it returns None."""
         return _native.watch_fd(self._handle)
+
+    def _descriptor(self, interest: int = 0) -> int:
+        if (descriptor := self.fileno()) < 0:
+            raise Forked("this watch belongs to the parent process")
+        return descriptor
 
     def close(self) -> None:
         self._readable.wake()
@@ -85,7 +90,7 @@ class Watch(Handle):
     async def __aiter__(self) -> AsyncIterator[Change]:
         while self._handle is not None:
             if (change := self.try_next()) is None:
-                await self._readable.wait(0, None)
+                await self._readable.wait(self._descriptor, 0, None)
             else:
                 yield change
 

@@ -2,28 +2,29 @@
 
 import asyncio
 import functools
-import operator
 from collections.abc import Callable
 
 
 class Readable:
-    def __init__(self, descriptor: Callable[[int], int]) -> None:
-        """`descriptor` sets what is waited for, and returns the same descriptor each time."""
-        self._descriptor = descriptor
-        self._interests: dict[asyncio.Future[None], int] = {}
+    def __init__(self) -> None:
+        self._woken: dict[asyncio.Future[None], None] = {}  # In the order of their waits.
+        self._interests = 0
         self._stop_watching: Callable[[], object] | None = None
 
-    async def wait(self, interest: int, timeout: float | None) -> None:
-        """Returns when there may be something to do, or after `timeout`."""
+    async def wait(self, watch: Callable[[int], int], interest: int, timeout: float | None) -> None:
+        """Returns when there may be something to do, or after `timeout`.
+
+        `watch` sets what is waited for, and returns the same descriptor each time. It is not kept,
+        so that its owner is in no cycle of references, and ends as soon as it is dropped.
+        """
         loop = asyncio.get_running_loop()
-        descriptor = self._descriptor(
-            functools.reduce(operator.or_, self._interests.values(), interest)
-        )
+        descriptor = watch(self._interests | interest)
+        self._interests |= interest
         if self._stop_watching is None:
             loop.add_reader(descriptor, self.wake)
             self._stop_watching = functools.partial(loop.remove_reader, descriptor)
         woken = loop.create_future()
-        self._interests[woken] = interest
+        self._woken[woken] = None
         timer = None if timeout is None else loop.call_later(timeout, self.wake)
         try:
             await woken
@@ -31,7 +32,7 @@ class Readable:
             if timer is not None:
                 timer.cancel()
             # A cancelled task's interest must not keep the descriptor readable.
-            if woken in self._interests:
+            if woken in self._woken:
                 self.wake()
 
     def wake(self) -> None:
@@ -39,7 +40,8 @@ class Readable:
         if self._stop_watching is not None:
             self._stop_watching()
             self._stop_watching = None
-        for woken in self._interests:
+        for woken in self._woken:
             if not woken.done():
                 woken.set_result(None)
-        self._interests.clear()
+        self._woken.clear()
+        self._interests = 0

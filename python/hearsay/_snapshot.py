@@ -4,19 +4,20 @@ from __future__ import annotations
 
 import asyncio
 import threading
-import time
 from collections.abc import AsyncIterator, Iterable, Iterator
+from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from . import _native
-from ._errors import Empty, OutOfReach
+from ._errors import Closed, Empty, Error, OutOfReach, TimedOut
 from ._values import State
-from ._waiting import SLICE, Deadline, shares_its_thread, slices
+from ._waiting import SLICE, Deadline, pause, shares_its_thread, slices
 
 if TYPE_CHECKING:
     from ._queries import Queries
 
 NO_STATE_IN_TIME = "the keepers had not answered in time"
+GIVEN_UP = "an exception has ended this snapshot before it was whole"
 # Replies ring no descriptor, so an event loop looks for them this often.
 POLL_SLICE = 0.001
 
@@ -24,8 +25,11 @@ POLL_SLICE = 0.001
 class Snapshot:
     """Each worker's newest state in reach, in the order of arrival. It is not a consistent cut.
 
-    Read it once, with `for` or `async for`. Either raises TimedOut.
+    Read it with `for` or `async for`. Either raises TimedOut. A later loop goes on where the last
+    one stopped, or raises if an exception came out of that one's reading.
     """
+
+    _ending: tuple[type[Error], str] = Empty, "each worker has had its turn"
 
     def __init__(
         self,
@@ -49,7 +53,7 @@ class Snapshot:
     def _next(self, wait: float) -> State | None:
         """None if nothing came in that time. Raises Empty at the end."""
         if self._stream is None:
-            raise Empty("each worker has had its turn")
+            raise self._ending[0](self._ending[1])
         with self._reading:
             # The stream uses the handle, which this call keeps alive or finds closed.
             return _native.next_state(self._queries._handle, self._stream, wait)
@@ -57,36 +61,44 @@ class Snapshot:
     def _waits(self, longest: float) -> Iterator[float]:
         return slices(self._deadline.left(), NO_STATE_IN_TIME, longest)
 
+    @contextmanager
+    def _loop(self) -> Iterator[None]:
+        """An exception gives the stream up, since its traceback would keep the agent at work."""
+        try:
+            yield
+        except Empty:
+            self._stream = None
+        except GeneratorExit:
+            raise
+        except BaseException as error:
+            if self._stream is not None:
+                is_late = isinstance(error, TimedOut)
+                self._ending = (TimedOut, NO_STATE_IN_TIME) if is_late else (Closed, GIVEN_UP)
+                self._stream = None
+            raise
+
     def __iter__(self) -> Iterator[State]:
         polls = shares_its_thread()
         waits = self._waits(POLL_SLICE if polls else SLICE)
         wait = 0.0
-        try:
+        with self._loop():
             while True:
                 if (state := self._next(wait)) is not None:
                     wait = 0.0
                     yield state
                 elif polls:
-                    time.sleep(next(waits))
+                    pause(next(waits))
                 else:
                     wait = next(waits)
-        except Empty:
-            return
-        finally:
-            self._stream = None
 
     async def __aiter__(self) -> AsyncIterator[State]:
         waits = self._waits(POLL_SLICE)
-        try:
+        with self._loop():
             while True:
                 if (state := self._next(0)) is None:
                     await asyncio.sleep(next(waits))
                 else:
                     yield state
-        except Empty:
-            return
-        finally:
-            self._stream = None
 
 
 def require_version(state: State) -> State:

@@ -3,13 +3,15 @@ which the interpreter cannot start while it exits."""
 
 import contextlib
 import functools
+import gc
 import math
 import operator
 import select
 import sys
 import time
 from collections.abc import Callable, Iterator
-from typing import TypeVar
+from types import ModuleType
+from typing import Any, TypeVar
 
 from ._errors import InvalidArgument, NameInUse, NoAgent, TimedOut
 
@@ -45,41 +47,73 @@ def slices(timeout: float | None, failure: str, longest: float = SLICE) -> Itera
             raise TimedOut(failure)
 
 
-def wait_readable(descriptor: int, timeout: float) -> None:
-    poll = select.poll()
-    poll.register(descriptor, select.POLLIN)
-    poll.poll(timeout * 1000)
+def _is_in_hub() -> bool:
+    """gevent's hub runs most signal handlers, and cannot yield."""
+    hub = sys.modules.get("gevent.hub")
+    return hub is not None and isinstance(hub.getcurrent(), hub.Hub)
+
+
+def _blocking(module: ModuleType, name: str) -> Any:
+    """One of the functions that gevent patches, but as it was if the caller cannot yield."""
+    monkey = sys.modules.get("gevent.monkey")
+    if monkey is not None and _is_in_hub():
+        return monkey.get_original(module.__name__, name)
+    return getattr(module, name)
 
 
 def shares_its_thread() -> bool:
     """Under gevent's patches a native wait would stop every greenlet, but `select` does not."""
     monkey = sys.modules.get("gevent.monkey")
-    return monkey is not None and bool(monkey.is_module_patched("select"))
+    return monkey is not None and bool(monkey.is_module_patched("select")) and not _is_in_hub()
 
 
-class Waiters(list[int]):
-    """The interests of all who wait on one descriptor."""
+def pause(seconds: float) -> None:
+    (sys.modules["gevent"].sleep if shares_its_thread() else _blocking(time, "sleep"))(seconds)
+
+
+def wait_readable(descriptor: int, timeout: float) -> None:
+    poll = _blocking(select, "poll")()
+    poll.register(descriptor, select.POLLIN)
+    poll.poll(timeout * 1000)
+
+
+class Interests:
+    """Those of all who wait on one descriptor."""
+
+    def __init__(self) -> None:
+        self._waiters: dict[int, set[object]] = {}
+
+    def union(self) -> int:
+        held = [interest for interest, waiters in list(self._waiters.items()) if waiters]
+        return functools.reduce(operator.or_, held, 0)
 
     @contextlib.contextmanager
     def adding(self, interest: int) -> Iterator[int]:
         """Gives the union of them all."""
-        self.append(interest)
+        waiters, waiter = self._waiters.setdefault(int(interest), set()), object()
         try:
-            yield functools.reduce(operator.or_, map(int, self))
+            waiters.add(waiter)
+            yield self.union()
         finally:
-            self.remove(interest)
+            waiters.discard(waiter)
 
 
 def open_patiently(attempt: Callable[[], T], timeout: float | None) -> T:
     """Repeats an attempt that does not wait for the agent."""
     deadline, dying = Deadline(timeout), Deadline(DYING_TIME)
+    has_collected = False
     while True:
         started = time.monotonic()
         try:
             return attempt()
         except (NoAgent, NameInUse) as error:
+            if isinstance(error, NameInUse) and not has_collected:
+                # A worker that was dropped with a message in hand may be in a cycle of references.
+                has_collected = True
+                gc.collect()
+                continue
             if deadline.left() <= 0 or (isinstance(error, NameInUse) and dying.left() <= 0):
                 raise
         # Each attempt reads the fleet file, which may be large.
-        pause = min(max(0.01, 4 * (time.monotonic() - started)), 1.0)
-        time.sleep(max(0.0, min(pause, deadline.left())))
+        rest = min(max(0.01, 4 * (time.monotonic() - started)), 1.0)
+        pause(max(0.0, min(rest, deadline.left())))

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "arguments.hpp"
+#include "handover.hpp"
 #include "values.hpp"
 
 namespace hearsay::python {
@@ -72,7 +73,7 @@ PyObject* open_worker(const char* fleet, const char* name, const Payload& news_a
     return hearsay_worker_open_with_news(fleet, name, HEARSAY_CONFIRM_INDIVIDUAL, 0,
                                          all ? nullptr : names.data(), names.size() - 1, &worker);
   });
-  return capsule<hearsay_worker_destroy>(code, worker);
+  return code == HEARSAY_OK ? worker_capsule(worker) : raise(code);
 }
 
 PyObject* try_send(hearsay_worker* worker, hearsay_worker_id peer, const Payload& payload) {
@@ -111,60 +112,24 @@ PyObject* send_to_all(hearsay_worker* worker, const WorkerIds& peers, const Payl
   return PyTuple_Pack(2, results.get(), why.get());
 }
 
-// Confirms the messages of a list, which may be None, and returns their number or -1. It is not an
-// error if the worker has ended: the receive that follows says so.
-Py_ssize_t confirm_hand(hearsay_worker* worker, PyObject* hand) {
-  const Py_ssize_t count = hand == Py_None ? 0 : PyList_Size(hand);
-  for (Py_ssize_t index = 0; index < count; ++index) {
-    hearsay_message_id id;
-    if (!read(PyList_GetItem(hand, index), id)) return -1;
-    hearsay_worker_confirm(worker, id);
-  }
-  return count;
-}
-
-bool drop_first(PyObject* hand, Py_ssize_t count) {
-  return count == 0 || (count > 0 && PyList_SetSlice(hand, 0, count, nullptr) == 0);
-}
-
+// Confirms the messages of a list, and empties it. It is not an error if the worker has ended: the
+// receive that follows says so.
 PyObject* confirm_all(PyObject* handle, PyObject* hand) {
   hearsay_worker* worker = nullptr;
-  return handle == Py_None || (read(handle, worker) && drop_first(hand, confirm_hand(worker, hand)))
-             ? none()
-             : nullptr;
-}
-
-// Puts the next message in the hand, in place of those that it confirms. The GIL is held until the
-// payload is copied, so no other thread's receive can end its life.
-template <class Receive>
-PyObject* take(hearsay_worker* worker, PyObject* hand, hearsay_code not_yet, Receive receive) {
-  const Py_ssize_t confirmed = confirm_hand(worker, hand);
-  if (confirmed < 0) return nullptr;
-  hearsay_message fields;
-  Owned message(result_unless(not_yet, receive(fields), fields));
-  const bool keeps = message && message.get() != Py_None && hand != Py_None;
-  // Emptying the list would free its memory, and appending allocate it again.
-  if (keeps && confirmed == 1)
-    return PyList_SetItem(hand, 0, Py_NewRef(message.get())) == 0 ? message.release() : nullptr;
-  if (!drop_first(hand, confirmed)) return nullptr;
-  return keeps && PyList_Append(hand, message.get()) != 0 ? nullptr : message.release();
-}
-
-PyObject* try_receive(hearsay_worker* worker, PyObject* hand) {
-  return take(worker, hand, HEARSAY_EMPTY, [&](hearsay_message& message) {
-    return hearsay_worker_try_receive(worker, &message);
-  });
-}
-
-// The same, but raises Empty once `stop_receiving` has been called and the queue is drained.
-PyObject* receive_now(hearsay_worker* worker, PyObject* hand) {
-  return take(worker, hand, HEARSAY_TIMED_OUT, [&](hearsay_message& message) {
-    return hearsay_worker_receive(worker, 0, &message);
-  });
+  const Py_ssize_t count = PyList_Size(hand);
+  if (handle == Py_None || count == 0) return none();
+  if (count < 0 || !read(handle, worker)) return nullptr;
+  for (Py_ssize_t index = 0; index < count; ++index) {
+    hearsay_message_id id;
+    if (!read(PyList_GetItem(hand, index), id)) return nullptr;
+    hearsay_worker_confirm(worker, id);
+  }
+  return PyList_SetSlice(hand, 0, count, nullptr) == 0 ? none() : nullptr;
 }
 
 PyObject* wait_for_message(hearsay_worker* worker, Time timeout) {
-  return finished(without_gil([&] { return hearsay_worker_wait_for_message(worker, timeout.ns); }));
+  const auto wait = [&] { return hearsay_worker_wait_for_message(worker, timeout.ns); };
+  return finished(timeout.ns == 0 ? wait() : without_gil(wait));
 }
 
 PyObject* confirm(hearsay_worker* worker, hearsay_worker_id sender, hearsay_worker_id receiver,
@@ -182,7 +147,13 @@ PyObject* flush_first(hearsay_worker* worker, std::uint64_t count, Time timeout)
 }
 
 // It ends the last payload's life, so it keeps the GIL, and does not wait.
-PyObject* close(hearsay_worker* worker) { return finished(hearsay_worker_close(worker, 0)); }
+PyObject* close(hearsay_worker* worker, std::uint64_t reader) {
+  return finished(call_as(reader, [&] { return hearsay_worker_close(worker, 0); }));
+}
+
+PyObject* outcomes_lost(hearsay_worker* worker, std::uint64_t reader) {
+  return to_python(call_as(reader, [&] { return hearsay_worker_earlier_outcomes_lost(worker); }));
+}
 
 PyObject* worker_fd(hearsay_worker* worker, std::uint64_t interest) {
   return to_python(hearsay_worker_fd(worker, static_cast<unsigned>(interest)));
@@ -290,14 +261,12 @@ PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<try_send>("try_send"),
                            exported<send>("send"),
                            exported<send_to_all>("send_to_all"),
-                           exported<try_receive>("try_receive"),
-                           exported<receive_now>("receive_now"),
                            exported<wait_for_message>("wait_for_message"),
                            exported<confirm>("confirm"),
                            exported<confirm_all>("confirm_all"),
                            exported<kAsk<hearsay_worker_tick>>("tick"),
-                           exported<kAsk<hearsay_worker_outcomes>>("outcomes"),
-                           exported<kPlain<hearsay_worker_earlier_outcomes_lost>>("outcomes_lost"),
+                           exported<witness>("witness"),
+                           exported<outcomes_lost>("outcomes_lost"),
                            exported<kPlain<hearsay_worker_stop_receiving>>("stop_receiving"),
                            exported<busy_for>("busy_for"),
                            exported<flush_first>("flush_first"),
@@ -343,6 +312,7 @@ PyMODINIT_FUNC PyInit__native() {
   using namespace hearsay::python;
   Owned module(PyModule_Create(&definition));
   if (!module || !import_classes() || !add_message_class(module.get()) ||
+      !add_handovers(module.get()) ||
       PyModule_AddStringConstant(module.get(), "version", hearsay_version()) != 0) {
     return nullptr;
   }

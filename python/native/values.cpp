@@ -99,9 +99,10 @@ PyObject* record(const Fields&... fields) {
 
 // Values that appear only inside others.
 
+PyObject* fate_of(hearsay_fate fate) { return enumerator<"Fate">(hearsay_fate_name(fate))(); }
+
 PyObject* part(const hearsay_outcome& outcome) {
-  return record<"Outcome">(outcome.first, outcome.last,
-                           enumerator<"Fate">(hearsay_fate_name(outcome.fate)));
+  return record<"Outcome">(outcome.first, outcome.last, [&] { return fate_of(outcome.fate); });
 }
 
 PyObject* part(const hearsay_news_entry& entry) {
@@ -276,11 +277,15 @@ class FreshestMaker {
 bool import_classes() {
   package_names = PyDict_New();
   return package_names != nullptr &&
-         std::ranges::all_of(
-             std::array{"hearsay._values", "hearsay._errors"}, [](const char* name) {
-               const Owned module(PyImport_ImportModule(name));
-               return module && PyDict_Update(package_names, PyModule_GetDict(module.get())) == 0;
-             });
+         std::ranges::all_of(std::array{"hearsay._values", "hearsay._errors"},
+                             [](const char* name) {
+                               const Owned module(PyImport_ImportModule(name));
+                               return module && PyDict_Update(package_names,
+                                                              PyModule_GetDict(module.get())) == 0;
+                             }) &&
+         // So that converting outcomes never runs Python code.
+         std::ranges::all_of(std::array{HEARSAY_DELIVERED, HEARSAY_NOT_DELIVERED, HEARSAY_UNKNOWN},
+                             [](hearsay_fate fate) { return Owned(fate_of(fate)) != nullptr; });
 }
 
 PyObject* raise(hearsay_code code, const char* message) {

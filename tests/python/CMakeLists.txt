@@ -12,8 +12,22 @@ elseif(HEARSAY_SANITIZE)
 endif()
 
 file(GLOB files CONFIGURE_DEPENDS test_*.py)
-foreach(file IN LISTS files)
-  cmake_path(GET file STEM name)
-  add_test(NAME python.${name} COMMAND ${PYTEST} -q -p no:cacheprovider ${file})
-  set_tests_properties(python.${name} PROPERTIES ENVIRONMENT "${environment}")
+function(add_python_tests prefix)
+  foreach(file IN LISTS files)
+    cmake_path(GET file STEM name)
+    add_test(NAME ${prefix}.${name} COMMAND ${ARGN} -q -p no:cacheprovider ${file})
+    set_tests_properties(${prefix}.${name} PROPERTIES ENVIRONMENT "${environment}")
+  endforeach()
+  # It starts an interpreter for each of several hundred rows.
+  set_tests_properties(${prefix}.test_endings PROPERTIES TIMEOUT 1800 COST 1000)
+endfunction()
+
+add_python_tests(python ${PYTEST})
+
+# The package reads CPython's frames, which differ from one version to the next.
+set(HEARSAY_MORE_PYTHONS "" CACHE STRING "Other interpreters to test with, each with pytest and gevent")
+foreach(python IN LISTS HEARSAY_MORE_PYTHONS)
+  execute_process(COMMAND ${python} -c "import sys; print(end='%d.%d' % sys.version_info[:2])"
+    OUTPUT_VARIABLE version COMMAND_ERROR_IS_FATAL ANY)
+  add_python_tests(python${version} ${python} -m pytest)
 endforeach()

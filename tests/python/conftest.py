@@ -1,7 +1,11 @@
+import asyncio
 import contextlib
+import functools
 import os
 import subprocess
+import sys
 import tempfile
+import textwrap
 import time
 
 import pytest
@@ -12,15 +16,21 @@ import hearsay
 PATIENCE = 60
 
 
-@pytest.fixture
-def fleet_file(tmp_path):
+@contextlib.contextmanager
+def new_fleet_file(folder):
     """w0 and w2 are on machine m0, and w1 and w3 on m1. No agent is running."""
-    file = tmp_path / "fleet.toml"
+    file = folder / "fleet.toml"
     with tempfile.TemporaryDirectory(prefix="hearsay-test-", dir="/dev/shm") as run_folder:
         options = ["-f", file, "--machines", "2", "--workers", "4", "--run-dir", run_folder]
         subprocess.run([os.environ["HEARSAY_PROGRAM"], "init", *options], check=True)
         with ports_kept(file):
             yield file
+
+
+@pytest.fixture
+def fleet_file(tmp_path):
+    with new_fleet_file(tmp_path) as file:
+        yield file
 
 
 @pytest.fixture
@@ -69,3 +79,19 @@ def fates(sender):
         for outcome in sender.outcomes()
         for _ in range(outcome.first.number, outcome.last.number + 1)
     ]
+
+
+def run(fleet, program):
+    source = f"FLEET = {str(fleet)!r}\n" + textwrap.dedent(program)
+    command = [sys.executable, "-X", "dev", "-c", source]
+    result = subprocess.run(command, timeout=PATIENCE, capture_output=True, text=True)
+    assert result.returncode == 0 and "Error" not in result.stderr, result.stderr
+    return result.stdout
+
+
+def in_event_loop(test):
+    @functools.wraps(test)
+    def start(**fixtures):
+        asyncio.run(asyncio.wait_for(test(**fixtures), PATIENCE))
+
+    return start

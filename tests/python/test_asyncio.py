@@ -1,19 +1,11 @@
 import asyncio
-import functools
+import contextlib
 
 import pytest
-from conftest import PATIENCE, fates
+from conftest import PATIENCE, fates, in_event_loop
 
 import hearsay
 from hearsay import AsyncWorker, Fate
-
-
-def in_event_loop(test):
-    @functools.wraps(test)
-    def run(**fixtures):
-        asyncio.run(asyncio.wait_for(test(**fixtures), PATIENCE))
-
-    return run
 
 
 @in_event_loop
@@ -164,3 +156,70 @@ async def test_watching(fleet):
 async def test_a_worker_that_was_never_awaited_says_so(fleet):
     with pytest.raises(hearsay.Closed, match="not open yet"):
         await AsyncWorker(fleet, "w0").send(1, b"")
+
+
+@pytest.mark.parametrize("size", [0, 200_000])
+@in_event_loop
+async def test_sends_that_overlap_keep_the_order_in_which_they_began(fleet, size):
+    async def send(number):
+        # Small ones would find room that the large ones before them do not.
+        payload = bytes([number]) + bytes(size * (number % 2))
+        if number % 3:
+            return await sender.send(1, payload)
+        return (await sender.send_to_all([1], payload, None))[0]
+
+    async with AsyncWorker(fleet, "w0") as sender:
+        sends = asyncio.gather(*map(send, range(200)))
+        async with AsyncWorker(fleet, "w1") as reader:
+            assert [(await reader.receive()).payload[0] for _ in range(200)] == list(range(200))
+        assert [id.number for id in await sends] == list(range(1, 201))
+
+
+@in_event_loop
+async def test_a_send_in_line_for_room_times_out_or_is_cancelled_alone(fleet):
+    worker, payload = await AsyncWorker(fleet, "w0"), bytes(200_000)
+    with contextlib.suppress(hearsay.NoRoom):
+        while True:
+            last = worker.try_send(3, payload)
+    first, second, third = (asyncio.create_task(worker.send(3, payload)) for _ in range(3))
+    await asyncio.sleep(0)
+    with pytest.raises(hearsay.TimedOut):
+        await worker.send(3, payload, 0.01)
+    full, sent = await worker.send_to_all([3, 2], b"")
+    assert isinstance(full, hearsay.NoRoom) and sent.number == 1
+    first.cancel()
+    async with AsyncWorker(fleet, "w3"):
+        assert [(await one).number - last.number for one in (second, third)] == [1, 2]
+    worker.abandon()
+
+
+@pytest.mark.parametrize("call", ["flush", "receive", "send"])
+@in_event_loop
+async def test_tasks_that_wait_in_vain_are_not_woken(fleet, w1, call):
+    class Counted:
+        def __init__(self, coroutine):
+            self.steps = coroutine.__await__()
+
+        def __await__(self):
+            nonlocal wakings
+            for step in self.steps:
+                yield step
+                wakings += 1
+
+    async def wait():
+        await Counted(worker.send(3, payload) if call == "send" else getattr(worker, call)())
+
+    worker, payload, wakings = await AsyncWorker(fleet, "w0"), bytes(200_000), 0
+    await worker.send(1, b"")
+    with contextlib.suppress(hearsay.NoRoom):
+        while call == "send":
+            worker.try_send(3, payload)
+    tasks = [asyncio.create_task(wait()) for _ in range(1000)]
+    for _ in range(5):
+        await asyncio.sleep(0)
+    wakings = 0
+    await asyncio.sleep(0.35)
+    assert wakings < len(tasks)
+    worker.abandon()
+    for error in await asyncio.gather(*tasks, return_exceptions=True):
+        assert isinstance(error, hearsay.Closed)

@@ -1,22 +1,9 @@
 """What only a whole program shows: how it exits, and how it runs under gevent."""
 
-import subprocess
-import sys
-import textwrap
-
 import pytest
-from conftest import PATIENCE, eventually, fates
+from conftest import eventually, fates, run
 
 from hearsay import Cause, Fate
-
-
-def run(fleet, program):
-    source = f"FLEET = {str(fleet)!r}\n" + textwrap.dedent(program)
-    command = [sys.executable, "-X", "dev", "-c", source]
-    result = subprocess.run(command, timeout=PATIENCE, capture_output=True, text=True)
-    assert result.returncode == 0 and "Error" not in result.stderr, result.stderr
-    return result.stdout
-
 
 LAST_ACTS = {
     "finalizer": """

@@ -133,3 +133,15 @@ def test_every_code_of_the_c_api_has_an_exception():
     assert names
     for name in names:
         assert getattr(hearsay, name.title().replace("_", "")).code == name.lower()
+
+
+def test_a_watch_in_a_forked_child_says_whose_it_is(w0):
+    watch = w0.watch()
+    if (child := os.fork()) == 0:
+        try:
+            watch.next(0)
+        except hearsay.Forked:
+            os._exit(0)
+        finally:
+            os._exit(1)
+    assert os.waitpid(child, 0)[1] == 0

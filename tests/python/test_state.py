@@ -82,3 +82,18 @@ def test_news_about_takes_only_names_in_the_fleet(open_worker):
         open_worker("w1", news_about=["w9"])
     with pytest.raises(TypeError, match="list of names"):
         open_worker("w1", news_about="w2")
+
+
+def test_a_snapshot_goes_on_where_its_last_loop_stopped(w0):
+    snapshot = w0.snapshot(PATIENCE)
+    first = next(iter(snapshot))
+    assert sorted(state.worker for state in [first, *snapshot]) == [0, 1, 2, 3]
+
+
+def test_a_snapshot_that_timed_out_never_passes_for_whole(fleet_file):
+    with hearsay.Agent(fleet_file, "m0"):
+        observer = hearsay.Observer(fleet_file, timeout=PATIENCE)
+    snapshot = observer.snapshot(0)
+    for _ in range(2):
+        with pytest.raises(hearsay.TimedOut):
+            list(snapshot)

@@ -1,0 +1,21 @@
+# asyncio: a task that is cancelled in the middle of a message has it confirmed, if it catches `CancelledError`
+
+- Rank: 1
+- State: fixed
+- Found by: an independent tester (a model), review-core
+- Promises: P13, M3
+- Test: `test_a_task_that_catches_its_cancellation_has_not_returned` in tests/python/test_answering.py
+- Cost: A task that catches its cancellation and works on must call `uncancel`, or its last message is `unknown`
+
+## How it showed
+
+A task was cancelled in mid-job, caught `CancelledError` and returned. Its message was `delivered`.
+
+## Cause
+
+`Task.cancelled()` is false for a task that has caught the error.
+
+## Fix
+
+By [the rule of proof](../rules/python-proof-of-return.md). `Task.cancelling()` must be 0 too. The test failed before
+and passes now. The script and its control hold.

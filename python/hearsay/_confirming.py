@@ -1,0 +1,283 @@
+"""Who has which message, so that each is confirmed once, and only when it has been handled.
+
+The native worker always confirms single messages. These classes build the three modes on that.
+
+A signal handler can raise, or another thread run, after any call. But neither happens between
+statements that call nothing, nor as one Python function returns to another.
+"""
+
+from __future__ import annotations
+
+import threading
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+from types import FrameType
+
+from . import _native
+from ._errors import InvalidArgument
+from ._handlers import Handler, Place, is_running
+from ._native import Message
+from ._values import Confirm, MessageId
+
+# While messages keep coming, the handlers that have ended are looked for only this often.
+RECEIVES_PER_SWEEP = 64
+
+
+@dataclass(slots=True)
+class Run:
+    """Consecutive messages of one channel."""
+
+    incarnation: int
+    first: int
+    last: int
+
+
+@dataclass(slots=True, eq=False)
+class Hand:
+    """What one handler has received and not yet confirmed."""
+
+    place: Place | None  # Of its last receive. None once it has ended.
+    has_returned: bool = False
+    messages: list[Message] = field(default_factory=list)  # The native receive adds to it.
+    runs: dict[int, deque[Run]] = field(default_factory=dict)  # For `MANUAL`, by sender.
+
+    def is_empty(self) -> bool:
+        return not (self.messages or self.runs)
+
+
+class Individual:
+    """`Confirm.INDIVIDUAL`, where it does not matter who has a message."""
+
+    _nowhere = Place(None)
+
+    def locate(self, frame: FrameType | None) -> Place:
+        """The place of a call from that frame."""
+        return self._nowhere
+
+    def come_back(self, worker: object, place: Place) -> list[Message] | None:
+        """A handler asks for a message. Returns the list for the native call to add it to."""
+        return None
+
+    def hand(self, place: Place) -> list[Message] | None:
+        """The same list, for a later attempt that says nothing of earlier messages."""
+        return None
+
+    def idle(self, worker: object, place: Place) -> None:
+        """The attempt got no message."""
+
+    def confirm(self, worker: object, frame: FrameType | None, id: MessageId) -> None:
+        _native.confirm(worker, *id)
+
+    def finish(self, worker: object, place: Place) -> None:
+        """A handler closes the worker, and is not handling an exception."""
+
+    def awaits_others(self, worker: object, *closers: Handler) -> bool:
+        """Whether another handler is still at work, and may yet confirm its message."""
+        return False
+
+    def let_go_of_ended(self) -> None:
+        """Keeps no frame of a handler that has ended, since its variables may hold the worker."""
+
+
+class Tracking(Individual, ABC):
+    """Has a hand for each handler, but only while there may be something in it."""
+
+    def __init__(self) -> None:
+        self._hands: dict[Handler, Hand] = {}
+        self._ended: list[Hand] = []
+        self._last: Place | None = None
+        self._receives = 0
+
+    def locate(self, frame: FrameType | None) -> Place:
+        last = self._last
+        if last is not None and last.frame is frame is not None and not last.escapes:
+            return last
+        place = Place(frame)
+        # The loops that the handler is in go on telling the same list.
+        hand = self._hands.get(place.handler)
+        if hand is not None and hand.place is not None and not hand.place.escapes:
+            place.escapes = hand.place.escapes
+        return place
+
+    def come_back(self, worker: object, place: Place) -> list[Message]:
+        hand = self._hands.get(place.handler)
+        if hand is None or hand.place is not place:
+            if hand is not None and self._is_interrupted(hand, place):
+                return hand.messages  # They share the fate of the interrupted message.
+            hand = self._take_up(place)
+        self._last = place
+        self._put_down(worker, hand)
+        self._receives += 1
+        if self._receives % RECEIVES_PER_SWEEP == 0:
+            self._sweep(worker, place.handler)
+        self._hands[place.handler] = hand  # A signal handler's receive may have removed it.
+        return hand.messages
+
+    def hand(self, place: Place) -> list[Message]:
+        return self._hands.setdefault(place.handler, Hand(place)).messages
+
+    def idle(self, worker: object, place: Place) -> None:
+        self._drop_if_empty(place.handler)
+        self._sweep(worker, place.handler)
+
+    def awaits_others(self, worker: object, *closers: Handler) -> bool:
+        self._sweep(worker, *closers)
+        hands = list(self._hands.items())
+        return any(other not in closers and not hand.is_empty() for other, hand in hands)
+
+    def let_go_of_ended(self, *running: Handler) -> None:
+        for handler in list(self._hands):
+            if handler not in running and not is_running(handler):
+                self._end(handler, may_have_returned=True)
+
+    def _is_interrupted(self, hand: Hand, place: Place) -> bool:
+        return (
+            hand.place is not None and not hand.is_empty() and hand.place.is_interrupted_by(place)
+        )
+
+    def _take_up(self, place: Place) -> Hand:
+        """The handler's hand, or a new one if it is no longer at the work that filled that."""
+        hand = self._hands.get(place.handler)
+        if hand is not None and hand.place is not None and self._is_given_up(hand.place, place):
+            self._end(place.handler, may_have_returned=False)
+        hand = self._hands.setdefault(place.handler, Hand(place))
+        hand.place = place
+        return hand
+
+    def _is_given_up(self, before: Place, now: Place) -> bool:
+        return before.is_given_up_at(now)
+
+    def _drop_if_empty(self, handler: Handler) -> None:
+        self._last = None
+        if (hand := self._hands.get(handler)) is not None and hand.is_empty():
+            self._hands.pop(handler, None)
+
+    def _end(self, handler: Handler, may_have_returned: bool) -> None:
+        hand = self._hands.pop(handler, None)
+        self._last = None
+        if hand is not None and hand.place is not None and not hand.is_empty():
+            hand.has_returned = may_have_returned and hand.place.has_returned()
+            hand.place = None
+            self._ended.append(hand)
+
+    def _forget(self, ended: Hand) -> None:
+        with suppress(ValueError):  # Another thread was first.
+            self._ended.remove(ended)
+
+    def _sweep(self, worker: object, *running: Handler) -> None:
+        self.let_go_of_ended(*running)
+
+    @abstractmethod
+    def _put_down(self, worker: object, hand: Hand) -> None:
+        """Its handler has come back for more."""
+
+
+class Automatic(Tracking):
+    """A message is confirmed when its handler comes back for another, or has returned."""
+
+    def confirm(self, worker: object, frame: FrameType | None, id: MessageId) -> None:
+        for hand in [*self._hands.values(), *self._ended]:
+            for message in list(hand.messages):
+                if message.id == id:
+                    with suppress(ValueError):
+                        hand.messages.remove(message)
+        _native.confirm(worker, *id)
+        self._drop_if_empty(self.locate(frame).handler)
+
+    def finish(self, worker: object, place: Place) -> None:
+        hand = self._hands.get(place.handler)
+        if hand and hand.messages and hand.place is not None and hand.place.is_finished_at(place):
+            self._put_down(worker, hand)
+
+    def _is_given_up(self, before: Place, now: Place) -> bool:
+        return before.was_cut_short() or before.is_given_up_at(now)
+
+    def _sweep(self, worker: object, *running: Handler) -> None:
+        self.let_go_of_ended(*running)
+        for hand in list(self._ended):
+            if hand.has_returned:
+                self._put_down(worker, hand)
+            self._forget(hand)
+
+    def _put_down(self, worker: object, hand: Hand) -> None:
+        _native.confirm_all(worker, hand.messages)
+
+
+class Manual(Tracking):
+    """`confirm` covers the channel's earlier messages, except those that another handler has."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._lock = threading.RLock()
+        self._newest: dict[int, MessageId] = {}  # Of those in runs so far, by sender.
+
+    def confirm(self, worker: object, frame: FrameType | None, id: MessageId) -> None:
+        id, place = MessageId(*id), self.locate(frame)
+        own = self._hands.get(place.handler)
+        if own and own.place is not None and own.place is not place:
+            if own.place.is_given_up_at(place):
+                self._end(place.handler, may_have_returned=False)
+        self.let_go_of_ended(place.handler)
+        with self._lock:
+            hands = [*self._hands.values(), *self._ended]
+            for hand in hands:
+                self._put_down(worker, hand)
+            newest = self._newest.get(id.sender)
+            if newest is None or id.receiver != newest.receiver or id > newest or id.number <= 0:
+                return _native.confirm(worker, *id)  # It says what is wrong.
+            own = self._hands.get(place.handler)
+            covered = [one for one in hands if one is own or one.has_returned or _holds(one, id)]
+            self._confirm_through(worker, covered, id)
+        self._drop_if_empty(place.handler)
+
+    def _confirm_through(self, worker: object, hands: list[Hand], id: MessageId) -> None:
+        """Each message just once, since the native worker may only be counting them."""
+        number = 0
+        for hand in hands:
+            for incarnation, number in _take_through(hand, id):
+                _native.confirm(worker, id.sender, id.receiver, incarnation, number)
+            if hand.place is None and hand.is_empty():
+                self._forget(hand)
+        if number == 0:  # No message has this number, but a closed worker must still say so.
+            with suppress(InvalidArgument):
+                _native.confirm(worker, id.sender, id.receiver, id.incarnation, 0)
+
+    def _put_down(self, worker: object, hand: Hand) -> None:
+        """Keeps only the ids. If this is interrupted, the next call goes on from there."""
+        with self._lock:
+            while hand.messages:
+                sender, _, incarnation, number = id = hand.messages[0].id
+                self._newest[sender] = max(id, self._newest.get(sender, id))
+                runs = hand.runs.setdefault(sender, deque())
+                if runs and runs[-1].incarnation == incarnation and number <= runs[-1].last + 1:
+                    runs[-1].last = number
+                else:
+                    runs.append(Run(incarnation, number, number))
+                del hand.messages[:1]
+
+
+def _holds(hand: Hand, id: MessageId) -> bool:
+    for run in hand.runs.get(id.sender, ()):
+        if (run.incarnation, run.last) >= id[2:]:
+            return (run.incarnation, run.first) <= id[2:]
+    return False
+
+
+def _take_through(hand: Hand, id: MessageId) -> Iterator[tuple[int, int]]:
+    """Takes the channel's messages up to `id` out of the hand, each just as it is given."""
+    runs = hand.runs.get(id.sender)
+    while runs and ((run := runs[0]).incarnation, run.first) <= id[2:]:
+        run.first += 1
+        if run.first > run.last:
+            del runs[0]
+        yield run.incarnation, run.first - 1
+    if not runs:
+        hand.runs.pop(id.sender, None)
+
+
+def confirming(mode: Confirm) -> Individual:
+    modes = {Confirm.AUTOMATIC: Automatic, Confirm.MANUAL: Manual, Confirm.INDIVIDUAL: Individual}
+    return modes[Confirm(mode)]()

@@ -1,0 +1,84 @@
+"""Who has word of which failure, so that only that handler's living on can erase it.
+
+The native worker keeps the word under the name that it was taken by, until a later call has the
+same name. So a name is used again only where that call shows the word to have been acted on.
+"""
+
+from __future__ import annotations
+
+import itertools
+from dataclasses import dataclass
+from types import FrameType
+
+from . import _native
+from ._handlers import Handler, Place, is_running
+from ._values import Outcome
+
+_names = itertools.count(1)
+
+
+@dataclass(slots=True)
+class Reader:
+    name: int
+    place: Place | None = None  # Where it was last told something.
+    calls_owed: int = 0  # Of `outcomes`, before it has answered for all that it was told.
+
+
+class Readers:
+    def __init__(self) -> None:
+        self._readers: dict[Handler, Reader] = {}
+        self._sweep_at = 0
+        self._is_closed = False
+
+    def outcomes(self, worker: object, frame: FrameType | None) -> list[Outcome]:
+        place = Place(frame)
+        reader, is_kept = self._take_out(place)
+        # Nothing is called from here on, so no signal handler can raise with the ranges taken.
+        found, has_failure = _native.outcomes[worker, reader.name]
+        reader.calls_owed = 1 if has_failure or reader.calls_owed > 1 else 0
+        if is_kept and reader.calls_owed:
+            self._readers[place.handler] = reader
+        return found
+
+    def outcomes_lost(self, worker: object, frame: FrameType | None) -> bool:
+        place = Place(frame)
+        reader, is_kept = self._take_out(place)
+        if is_lost := _native.outcomes_lost(worker, reader.name):
+            reader.calls_owed = 2
+        if is_kept and reader.calls_owed:
+            self._readers[place.handler] = reader
+        return is_lost
+
+    def name_of_closer(self, place: Place | None) -> int:
+        """For a `close` from there, or for one that answers for nothing. It spends the name."""
+        if place is not None and (reader := self._readers.get(place.handler)) is not None:
+            if reader.place is not None and reader.place.is_finished_at(place):
+                self._readers.pop(place.handler, None)
+                return reader.name
+        return next(_names)
+
+    def close(self) -> None:
+        """From now on no frames are kept, since their variables may hold the worker."""
+        self._is_closed = True
+        for reader in list(self._readers.values()):
+            reader.place = None
+
+    def let_go_of_ended(self) -> None:
+        for handler in list(self._readers):
+            if not is_running(handler):
+                self._readers.pop(handler, None)
+        self._sweep_at = 2 * len(self._readers)
+
+    def _take_out(self, place: Place) -> tuple[Reader, bool]:
+        """The caller's record, and whether to put it back. If the call fails, its name is spent."""
+        reader = self._readers.get(place.handler)
+        before = None if reader is None else reader.place
+        if before is not None and before.is_interrupted_by(place):
+            return Reader(next(_names)), False
+        self._readers.pop(place.handler, None)
+        if len(self._readers) > self._sweep_at:
+            self.let_go_of_ended()
+        if reader is None or (before is not None and before.is_given_up_at(place)):
+            reader = Reader(next(_names))
+        reader.place = None if self._is_closed else place
+        return reader, True

@@ -1,0 +1,26 @@
+// The calls that take something from a worker, which gives it only once.
+#pragma once
+
+#include "python.hpp"
+
+namespace hearsay::python {
+
+// The capsule of a worker, which these calls keep their leftovers with. It takes over the worker.
+PyObject* worker_capsule(hearsay_worker* worker);
+
+// Makes a call on behalf of a thread, greenlet or task.
+template <class Call>
+auto call_as(std::uint64_t reader, Call call) {
+  hearsay_call_as(reader);
+  const auto result = call();
+  hearsay_call_as(0);
+  return result;
+}
+
+// Adds `try_receive`, `receive_now` and `outcomes`. Returns false with an exception set.
+bool add_handovers(PyObject* module);
+
+// An object which, if an exception is on its way when it is dropped, lists that exception's class.
+PyObject* witness(PyObject* escapes);
+
+}  // namespace hearsay::python

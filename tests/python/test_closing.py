@@ -1,0 +1,98 @@
+"""A close has one verdict, and all who wait for it get that."""
+
+import asyncio
+import contextlib
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import PATIENCE, eventually, in_event_loop, run
+
+import hearsay
+from hearsay import AsyncWorker
+
+
+def test_with_raises_the_verdict_of_the_close_that_ended_its_loop(w0, w1):
+    w0.send(1, b"")
+    w1.receive(PATIENCE)
+    with ThreadPoolExecutor() as pool:
+        closing = pool.submit(w0.close, PATIENCE)
+        with pytest.raises(hearsay.Undelivered), w0:
+            assert list(w0) == []
+            threading.Timer(0.05, w1.abandon).start()
+        assert isinstance(closing.exception(), hearsay.Undelivered)
+    w0.close()
+
+
+@pytest.mark.parametrize("ending", ["confirmed", "failed", "cancelled"])
+@in_event_loop
+async def test_async_with_raises_the_verdict_of_another_tasks_close(fleet, w1, ending):
+    error = {"failed": hearsay.Undelivered, "cancelled": hearsay.TimedOut}.get(ending)
+    with pytest.raises(error) if error else contextlib.nullcontext():
+        async with AsyncWorker(fleet, "w0") as worker:
+            await worker.send(1, b"")
+            id = w1.receive(PATIENCE).id
+            closing = asyncio.create_task(worker.close(PATIENCE))
+            assert [message async for message in worker] == []
+            acts = {"failed": w1.abandon, "cancelled": closing.cancel}
+            asyncio.get_running_loop().call_later(0.05, acts.get(ending, lambda: w1.confirm(id)))
+    assert [one.fate == "delivered" for one in worker.outcomes()] == [error is None]
+    await asyncio.gather(closing, return_exceptions=True)
+
+
+def test_a_verdict_is_raised_once_to_each_handler(w0):
+    with w0:
+        w0.send(3, b"")
+        with pytest.raises(hearsay.TimedOut):
+            w0.close(0)
+        w0.close()
+
+
+def test_a_handler_that_closes_second_has_its_message_confirmed(w0, w1, monkeypatch):
+    monkeypatch.setattr(hearsay._base_worker, "HANDLER_GRACE", PATIENCE)
+    w0.send(1, b"")
+    w1.receive(PATIENCE)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(w1.close, PATIENCE)
+        eventually(lambda: w1._live is None)
+        w1.close(PATIENCE)
+    w0.flush(PATIENCE)
+
+
+@pytest.mark.parametrize("call", ["stop_receiving", "close"])
+def test_a_signal_handler_does_not_cut_a_close_short(w0, w1, call):
+    def handle(*_):
+        if w0._live is None:
+            getattr(w0, call)()
+            w1.confirm(id)
+
+    id = w0.send(1, b"")
+    w1.receive(PATIENCE)
+    previous = signal.signal(signal.SIGALRM, handle)
+    signal.setitimer(signal.ITIMER_REAL, 0.02, 0.02)
+    try:
+        w0.close(PATIENCE)
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous)
+
+
+def test_a_signal_handler_can_close_from_gevents_hub(fleet):
+    program = """
+        from gevent import monkey; monkey.patch_all()
+        import gevent, signal, hearsay
+        worker, reader = hearsay.Worker(FLEET, "w0"), hearsay.Worker(FLEET, "w1")
+        id = worker.send(1, b"")
+        reader.receive()
+        def stop(*_):
+            if gevent.getcurrent() is gevent.get_hub():
+                signal.setitimer(signal.ITIMER_REAL, 0)
+                reader.confirm(id)
+                worker.close(None)
+        signal.signal(signal.SIGALRM, stop)
+        signal.setitimer(signal.ITIMER_REAL, 0.02, 0.02)
+        with worker:
+            list(worker)
+        print(*[outcome.fate for outcome in worker.outcomes()])"""
+    assert run(fleet, program) == "delivered\n"
