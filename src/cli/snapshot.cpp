@@ -16,13 +16,14 @@ struct Options : ViewOptions {
   std::optional<Duration> timeout = kStateTimeout;
 };
 
-// The agent's own, since this command's fleet file may be older or newer.
+// The agent's own, since this command's fleet file may be older or newer. A retired one has no
+// name.
 std::map<WorkerId, std::string> workers_in_force(const Fleet& fleet, Queries& agent) {
   const os::RunFolder folder{fleet.run_dir_of(*fleet.machine(agent.status().machine))};
   const std::string listing = must(read_config(folder.listing(), Readers::anyone));
   std::map<WorkerId, std::string> workers;
   for (std::string_view rest = listing; const auto listed = take_listed_name(rest);) {
-    if (listed->kind == ListedName::Kind::worker) workers.emplace(listed->id, listed->name);
+    if (listed->kind != ListedName::Kind::machine) workers.emplace(listed->id, listed->name);
   }
   return workers;
 }
@@ -103,10 +104,11 @@ Exit take_snapshot(const Options& options) {
       names.fleet().workers, std::back_inserter(unknown),
       [&](const WorkerEntry& one) { return !one.retired && !workers.contains(one.id); });
 
-  Writer writer(options, names, workers.size() + unknown.size());
   std::vector<WorkerId> ids;
-  ids.reserve(workers.size());
-  for (const auto& [id, name] : workers) ids.push_back(id);
+  for (const auto& [id, name] : workers) {
+    if (!name.empty()) ids.push_back(id);
+  }
+  Writer writer(options, names, ids.size() + unknown.size());
   if (!ids.empty()) {
     // Time that is spent on writing, as into a slow pipe, is no wait for the keepers.
     const auto snapshot = must(observer->snapshot(kNever, {.workers = ids}));

@@ -13,8 +13,8 @@
 namespace hearsay {
 
 Directory::Directory(const LoadedFleet& loaded, const os::RunFolder& folder)
-    : file_(loaded.file), version_(loaded.version), listing_file_(folder.listing()) {
-  fill(format_listing(loaded.fleet));
+    : file_(loaded.file), listing_file_(folder.listing()) {
+  fill(merge_listings(format_listing(loaded.fleet), {}));
 }
 
 void Directory::fill(std::string listing) {
@@ -34,12 +34,11 @@ void Directory::fill(std::string listing) {
 void Directory::follow(std::uint64_t digest) {
   const std::lock_guard lock(mutex_);
   if (digest_ == digest) return;
-  // At first the file that was read stands, since the agent may be about to take it up.
-  if (digest_ || os::FileVersion::of(file_) != version_) {
-    auto listing = read_config(listing_file_, Readers::anyone);
-    if (!listing) return;
-    fill(std::move(*listing));
-  }
+  const Result<std::string> listing = read_config(listing_file_, Readers::anyone);
+  if (!listing) return;
+  // The file that was read may be older than the agent's, or newer: the agent may be about to take
+  // it up. So at first it only adds those that the agent has not heard of.
+  fill(merge_listings(*listing, digest_ ? std::string_view() : listing_));
   digest_ = digest;
 }
 

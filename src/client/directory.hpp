@@ -36,7 +36,6 @@ class Directory {
   [[nodiscard]] std::string name_in(const std::vector<Entry>& entries, std::uint16_t id) const;
 
   const std::filesystem::path file_;
-  const os::FileVersion version_;
   const std::filesystem::path listing_file_;
   mutable std::mutex mutex_;
   std::optional<std::uint64_t> digest_;

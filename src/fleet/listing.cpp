@@ -6,18 +6,47 @@
 
 namespace hearsay {
 
+namespace {
+
+using Kind = ListedName::Kind;
+
+void add_line(std::string& listing, const ListedName& listed) {
+  listing += fmt::format("{} {} {} {}\n", static_cast<char>(listed.kind), listed.id, listed.machine,
+                         listed.name);
+}
+
+// The order of the lines.
+std::pair<bool, std::uint16_t> place_of(const ListedName& listed) {
+  return {listed.kind != Kind::machine, listed.id};
+}
+
+}  // namespace
+
 std::string format_listing(const Fleet& fleet) {
   std::string listing;
-  const auto add = [&](ListedName::Kind kind, const auto& entry, MachineId machine) {
-    listing += fmt::format("{} {} {} {}\n", static_cast<char>(kind), entry.id, machine, entry.name);
-  };
-  for (const MachineEntry& machine : fleet.machines) {
-    add(ListedName::Kind::machine, machine, machine.id);
-  }
+  for (const MachineEntry& machine : fleet.machines)
+    add_line(listing, {Kind::machine, machine.id, machine.id, machine.name});
   for (const WorkerEntry& worker : fleet.workers) {
-    if (!worker.retired) add(ListedName::Kind::worker, worker, worker.machine);
+    add_line(listing, worker.retired
+                          ? ListedName{Kind::retired, worker.id}
+                          : ListedName{Kind::worker, worker.id, worker.machine, worker.name});
   }
   return listing;
+}
+
+std::string merge_listings(std::string_view listing, std::string_view file) {
+  std::string merged;
+  merged.reserve(std::max(listing.size(), file.size()));
+  std::optional<ListedName> known = take_listed_name(listing);
+  std::optional<ListedName> other = take_listed_name(file);
+  while (known || other) {
+    const ListedName next =
+        known && (!other || place_of(*known) <= place_of(*other)) ? *known : *other;
+    if (next.kind != Kind::retired) add_line(merged, next);
+    if (known && place_of(*known) == place_of(next)) known = take_listed_name(listing);
+    if (other && place_of(*other) == place_of(next)) other = take_listed_name(file);
+  }
+  return merged;
 }
 
 std::optional<ListedName> take_listed_name(std::string_view& listing) {

@@ -2,8 +2,8 @@
 // file in its run folder. Running workers then need not parse the file, which takes far more
 // memory.
 //
-// Each line is "<kind> <id> <machine id> <name>". Machines come first, and each kind is in order of
-// id. Retired workers are left out.
+// Each line is "<kind> <id> <machine id> <name>". Machines come first, then workers, each in order
+// of id. A retired worker's line has no name.
 #pragma once
 
 #include "fleet/fleet.hpp"
@@ -11,7 +11,7 @@
 namespace hearsay {
 
 struct ListedName {
-  enum class Kind : char { machine = 'm', worker = 'w' };
+  enum class Kind : char { machine = 'm', worker = 'w', retired = 'r' };
 
   Kind kind = Kind::machine;
   std::uint16_t id = 0;
@@ -20,6 +20,9 @@ struct ListedName {
 };
 
 std::string format_listing(const Fleet& fleet);
+
+// `listing` without its retired workers, and with each line of `file` whose id it has not heard of.
+std::string merge_listings(std::string_view listing, std::string_view file);
 
 // Takes the first line off `listing`. Nothing at its end, or if the line is malformed.
 std::optional<ListedName> take_listed_name(std::string_view& listing);

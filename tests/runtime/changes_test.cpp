@@ -97,6 +97,16 @@ TEST(Keys, RotateWithoutAFailedMessageAndShutOutTheOld) {
   pass(*b, *a);
 }
 
+TEST(Reloading, AWorkerThatOpensOnAnOlderFileKnowsItsAgentsWorkers) {
+  RunningFleet fleet({.machines = 1, .workers = 1});
+  must(save_fleet(fleet.fleet(), fleet.folder() / "older.toml"));
+  fleet.edit([](Fleet& next) { next.workers.push_back({.id = 1, .name = "late"}); });
+  ASSERT_TRUE(fleet.counts(0, "fleet_reloads", 1));
+  const auto worker = must(Worker::open({fleet.folder() / "older.toml", "w0"}));
+  EXPECT_EQ(worker->find("late").value_or(0), 1);
+  EXPECT_EQ(worker->members().size(), 2U);
+}
+
 TEST(Reloading, KeepsTheOldFilesWhenTheNewAreBad) {
   RunningFleet fleet({.machines = 2, .workers = 2});
   const auto a = fleet.open(0);
