@@ -118,7 +118,8 @@ Result<> SharedFiles::publish_names(const Fleet& fleet) {
   // Looking a name up may wait for a directory server, so it is not repeated.
   if (fleet.access != access_) {
     const Result<Sharing> sharing = Sharing::of(fleet.access);
-    if (!sharing) return fail(sharing.error());
+    // As `io`, the file is tried again: a group may have yet to reach this machine.
+    if (!sharing) return fail(Errc::io, sharing.error().detail);
     sharing_ = *sharing;
     access_ = fleet.access;
   }

@@ -46,11 +46,12 @@ std::string own_machine(const Fleet& fleet) {
   for (const MachineEntry& machine : fleet.machines) {
     const std::string name = lower_case(machine.name);
     const bool alike = name == host || name.starts_with(host + '.') || host.starts_with(name + '.');
-    if (alike || fleet.machines.size() == 1)
-      (machine.retired ? retired : matches).push_back(machine.name);
+    if (alike) (machine.retired ? retired : matches).push_back(machine.name);
   }
   if (matches.empty()) matches = retired;
   if (matches.size() == 1) return matches.front();
+  if (fleet.machines_in_service() == 1)
+    return std::ranges::find(fleet.machines, false, &MachineEntry::retired)->name;
   throw Failure(Exit::usage,
                 fmt::format("give --machine: {} machine of the fleet is named like this host, {}",
                             matches.empty() ? "no" : "more than one", quote(host)));

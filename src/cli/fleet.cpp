@@ -7,6 +7,7 @@
 #include "cli/hosts.hpp"
 #include "cli/json.hpp"
 #include "cli/table.hpp"
+#include "fleet/address.hpp"
 #include "fleet/files.hpp"
 #include "fleet/ports.hpp"
 #include "fleet/save.hpp"
@@ -134,15 +135,39 @@ std::string add_machine(Fleet& fleet, const Options& options) {
                      fleet.machines.back().address);
 }
 
+// What takes the place of a machine's own `listen` or `metrics` when its address changes. Only the
+// operator knows that of a further interface.
+std::string carry_over(const std::string& old, const MachineEntry& from, const MachineEntry& to,
+                       std::string_view option) {
+  const auto parsed = [](const std::string& text) { return must(parse_address(text)); };
+  const Address before = parsed(from.address);
+  const Address after = parsed(to.address);
+  Address moved = parsed(old);
+  if (moved.port == before.port) moved.port = after.port;
+  if (before.host == after.host || moved.is_wildcard()) return moved.to_string();
+  if (moved.host == before.host) return Address{parsed(to.listen).host, moved.port}.to_string();
+  if (moved.is_loopback()) return moved.to_string();
+  throw Failure(Exit::usage, fmt::format("{} has {} = \"{}\": give --{} too, for its new place",
+                                         from.name, option, old, option));
+}
+
 std::string move_machine(Fleet& fleet, const Options& options) {
   MachineEntry& machine = editable(fleet.machines, active_machine(fleet, options.entry.name));
-  const MachineEntry given = given_machine(options);
+  MachineEntry given = given_machine(options);
+  const bool has_own_listen =
+      machine.listen != machine.address &&
+      machine.listen != must(complete_machine({.address = machine.address}, {})).listen;
+  if (options.entry.listen.empty() && has_own_listen)
+    given.listen = carry_over(machine.listen, machine, given, "listen");
+  if (given.metrics.empty() && !machine.metrics.empty())
+    given.metrics = carry_over(machine.metrics, machine, given, "metrics");
   machine.address = given.address;
   machine.listen = given.listen;
-  if (!given.metrics.empty()) machine.metrics = given.metrics;
+  machine.metrics = given.metrics;
   if (!given.zone.empty()) machine.zone = given.zone;
-  return fmt::format("Moved {} to {}, listening on {}. Restart its agent there.", machine.name,
-                     machine.address, machine.listen);
+  return fmt::format("Moved {} to {}, listening on {}{}. Restart its agent there.", machine.name,
+                     machine.address, machine.listen,
+                     machine.metrics.empty() ? "" : ", with metrics on " + machine.metrics);
 }
 
 std::string retire_machine(Fleet& fleet, const Options& options) {
@@ -219,6 +244,8 @@ Exit check(const Options& options) {
     must(check_next_step(before, fleet));
     must(check_capacity_after(before, fleet));
     warn_about_state(before, fleet);
+    if (before.access.agent_user.empty() && !fleet.access.agent_user.empty())
+      warn("agents take this file only if they run as " + fleet.access.agent_user);
   }
   Table table({"MACHINE", "ADDRESS", "ZONE", "WITNESS", "WORKERS"});
   Json machines = Json::array();

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
+#include <set>
 #include <thread>
 
 #include "cli/safe_to_stop.hpp"
@@ -17,6 +19,15 @@ bool is_local(const MachineEntry& machine) {
   return must(parse_address(machine.address)).is_loopback();
 }
 
+// A retired machine must first hand its copies on. It cannot if another has taken its address.
+bool is_to_run(const Fleet& fleet, const MachineEntry& machine) {
+  const auto has_its_address = [&](const MachineEntry& other) {
+    return !other.retired && other.address == machine.address;
+  };
+  return is_local(machine) && !machine.written_off &&
+         (!machine.retired || std::ranges::none_of(fleet.machines, has_its_address));
+}
+
 }  // namespace
 
 LocalAgents::~LocalAgents() {
@@ -27,7 +38,7 @@ LocalAgents::~LocalAgents() {
   for (auto& [id, process] : agents_) {
     process.child.reset();
     const os::RunFolder folder{names_.fleet().run_dir_of(*names_.fleet().machine(id))};
-    if (!os::check_own_folder(folder.path)) continue;
+    if (process.keeps_folder || !os::check_own_folder(folder.path)) continue;
     // Someone may have started another agent in this one's place.
     if (const auto lock = os::LockFile::acquire(folder.agent_lock(), "the agent", 0)) {
       std::filesystem::remove_all(folder.path, ignored);
@@ -50,15 +61,27 @@ bool LocalAgents::start() {
                                               machine.name, status->pid));
     }
   }
+  std::set<MachineId> had_folder;
+  for (const MachineEntry& machine : names_.fleet().machines) {
+    if (exists(names_.fleet().run_dir_of(machine))) had_folder.insert(machine.id);
+  }
   start_missing();
+  for (auto& [id, process] : agents_) process.keeps_folder = had_folder.contains(id);
+  const bool has_started = await_running();
+  for (auto& [id, process] : agents_) process.keeps_folder = false;
+  return has_started;
+}
 
+bool LocalAgents::await_running() {
+  const auto is_retired = [&](MachineId id) { return names_.fleet().machine(id)->retired; };
   for (const auto& [id, unused] : agents_) {
     const MachineEntry& machine = *names_.fleet().machine(id);
-    while (local_status(names_, machine).value_or(Status{}).state != AgentState::running) {
+    while (!machine.retired &&
+           local_status(names_, machine).value_or(Status{}).state != AgentState::running) {
       if (stop_requested()) return false;
       for (auto& [other, process] : agents_) {
         const auto code = process.child->exit_code();
-        if (!code) continue;
+        if (!code || is_retired(other)) continue;
         throw Failure(*code > 0 && *code < 128 ? static_cast<Exit>(*code) : Exit::system,
                       fmt::format("the agent of {} did not start", names_.machine(other)));
       }
@@ -97,7 +120,7 @@ void LocalAgents::stop_retired() {
 
 void LocalAgents::start_missing() {
   for (const MachineEntry& machine : names_.fleet().machines) {
-    if (machine.retired || agents_.contains(machine.id) || !is_local(machine)) continue;
+    if (agents_.contains(machine.id) || !is_to_run(names_.fleet(), machine)) continue;
     std::vector<std::string> arguments{this_program(), "agent",     "--fleet",
                                        names_.file(),  "--machine", machine.name};
     if (quiet_) arguments.emplace_back("--quiet");

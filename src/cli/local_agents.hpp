@@ -19,16 +19,19 @@ class LocalAgents {
   // Returns once every agent is running, or false if the user asked to stop before that.
   bool start();
   // Reports agents that have exited, starts those of machines added to the fleet file and stops
-  // those of retired ones. Returns how many are left.
+  // those of retired ones once that is safe. Returns how many are left.
   std::size_t supervise();
 
  private:
+  bool await_running();
   void start_missing();
   void stop_retired();
 
   struct Started {
     std::optional<Process> child;
     bool reported = false;
+    // Its run folder was there before, and a start that fails must not cost what is in it.
+    bool keeps_folder = false;
   };
 
   Names names_;

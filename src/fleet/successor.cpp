@@ -52,6 +52,12 @@ Result<> check_same_spelling(std::string_view what, const std::string& before,
   return tidy(before) == tidy(after) ? Result<>() : check_unchanged(what, before, after);
 }
 
+// An agent refuses a file that names another user than the one it runs as.
+Result<> check_same_user(const Access& before, const Access& after) {
+  if (before.agent_user.empty() || after.agent_user.empty()) return {};
+  return check_unchanged("agent_user", before.agent_user, after.agent_user);
+}
+
 // Every majority of the old witnesses then meets every majority of the new ones.
 Result<> check_one_witness_changes(const Fleet& current, const Fleet& next) {
   std::vector<std::string_view> changed;
@@ -97,6 +103,7 @@ Result<> check_next_step(const Fleet& current, const Fleet& next) {
            check_successor(current, next),
            check_same_spelling("state_dir", current.written.state_dir, next.written.state_dir),
            check_same_spelling("run_dir", current.written.run_dir, next.written.run_dir),
+           check_same_user(current.access, next.access),
            check_one_witness_changes(current, next),
        }) {
     if (!allowed) return allowed;

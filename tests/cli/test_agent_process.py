@@ -170,3 +170,25 @@ def test_an_agent_with_metrics_keeps_to_the_documented_address_space(shell):
     with open(f"/proc/{agent.pid}/status") as status:
         peak = next(int(line.split()[1]) for line in status if line.startswith("VmPeak"))
     assert peak < (600 + 8 * 50) * 1024
+
+
+def test_the_only_machine_in_service_needs_no_name(shell):
+    shell.run("init")
+    shell.run("fleet add machine gone 192.0.2.1")
+    shell.run("fleet retire machine gone")
+    shell.agents["m0"] = shell.start("agent")
+    shell.agents["m0"].wait_for("m0 listening on")
+
+
+@needs_root
+def test_a_file_with_a_group_that_comes_later_is_taken_then(shell):
+    shell.run("init --agent-user 0")
+    groups, file = shell.folder / "group", shell.folder / "fleet.toml"
+    groups.touch()
+    script = f"mount --bind group /etc/group; exec {BIN}/hearsay agent"
+    agent = shell.agents["m0"] = in_namespace(shell, script)
+    agent.wait_for("listening on")
+    replace(file, file.read_text().replace("[access]", '[access]\nworker_group = "latecomers"'))
+    agent.wait_for("is refused")
+    groups.write_text("latecomers:x:61100:\n")
+    agent.wait_for("took up the changed fleet file")

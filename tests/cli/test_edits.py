@@ -61,3 +61,35 @@ def test_witnesses_that_nobody_marked_count_too(shell):
     two = "".join(f'm{n} = {{ id = {n}, address = "192.0.2.{n}:1" }}\n' for n in (1, 2))
     file.write_text(old.read_text().replace("[machines]\n", "[machines]\n" + two))
     assert "whether m1, m2 are witnesses" in shell.run("fleet check --after old.toml", 3)
+
+
+def test_agents_cannot_change_their_user_while_they_run(shell):
+    shell.run("init --agent-user root")
+    file = shell.folder / "fleet.toml"
+    old = shutil.copy(file, shell.folder / "old.toml")
+    file.write_text(old.read_text().replace('"root"', '"daemon"'))
+    assert "agent_user cannot change" in shell.run("fleet check --after old.toml", 3)
+
+
+@pytest.mark.parametrize(
+    "before, move, listen, metrics",
+    [
+        ("192.0.2.1 metrics=192.0.2.1:9", "192.0.2.2", "192.0.2.2:7400", "192.0.2.2:9"),
+        ("192.0.2.1 metrics=192.0.2.1:9", "b.test", "0.0.0.0:7400", "0.0.0.0:9"),
+        ("a.test metrics=localhost:9", "192.0.2.2", "192.0.2.2:7400", "localhost:9"),
+        ("a.test listen=[::] metrics=[::]:9", "b.test:5", "[::]:5", "[::]:9"),
+        ("192.0.2.1:1 listen=10.0.0.1:2", "192.0.2.1:3", "10.0.0.1:2", ""),
+        ("192.0.2.1 listen=10.0.0.1", "192.0.2.2 --listen 10.0.0.2", "10.0.0.2:7400", ""),
+    ],
+)
+def test_a_machine_that_moves_takes_its_ports_along(shell, before, move, listen, metrics):
+    shell.run(f"init --host '{before} name=m'")
+    shell.run(f"fleet move machine m {move}")
+    [machine] = shell.json("fleet check")["machines"]
+    assert (machine["listen"], machine["metrics"]) == (listen, metrics)
+
+
+@pytest.mark.parametrize("key", ["listen", "metrics"])
+def test_a_move_does_not_guess_a_further_interface(shell, key):
+    shell.run(f"init --host '192.0.2.1 {key}=10.0.0.1:9'")
+    assert f"give --{key} too" in shell.run("fleet move machine m0 192.0.2.2", 2)

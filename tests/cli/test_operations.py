@@ -49,6 +49,44 @@ def test_up_stops_the_agent_of_a_retired_machine(shell):
     shell.until("status -m m0")
 
 
+def test_up_lets_a_machine_that_was_retired_meanwhile_hand_on_its_state(shell):
+    up = shell.up("--machines 6 --workers 5")
+    shell.run("publish --as w0 text")
+    up.terminate()
+    up.finish()
+    shell.run("fleet retire machine m5")
+    shell.agents["up"] = shell.start("up")
+    shell.agents["up"].wait_for("the agent of m5 exited with code 0")
+    assert shell.until("fetch w0") == "text"
+
+
+def test_an_up_that_fails_to_start_leaves_running_workers_alone(shell):
+    shell.boot("--machines 1")
+    receiver = shell.listener("w1", "--count 1")
+    shell.agents["m0"].terminate()
+    shell.agents["m0"].finish()
+    (shell.folder / "fleet.key").chmod(0o644)
+    shell.run("up", 3)
+    (shell.folder / "fleet.key").chmod(0o600)
+    shell.start_agents("m0")
+    shell.run("send --from w0 --to w1 hello")
+    assert receiver.finish() == 0
+
+
+def test_health_covers_the_workers_of_its_agents_file_and_no_others(shell):
+    shell.run("init --workers 1")
+    (shell.folder / "older.toml").write_text((shell.folder / "fleet.toml").read_text())
+    shell.run("fleet add worker late --on m0")
+    shell.run("fleet retire worker w0")
+    shell.start_agents("m0")
+    late = shell.listener("late")
+    shell.until("health -f older.toml")
+    shell.until("snapshot -f older.toml")
+    late.kill()
+    eventually(lambda: "crashed" in shell.run("health -f older.toml", None))
+    assert shell.last.returncode == 1
+
+
 def test_agents_end_when_up_is_killed(shell):
     up = shell.up("--machines 2")
     pids = [shell.json(f"status -m {machine}", None)["pid"] for machine in ["m0", "m1"]]
