@@ -15,6 +15,7 @@ constexpr double kLongestDebt = 30;  // In seconds.
 constexpr Time kDrySpell = 450 * kMillisecond;
 // About this many machines begin to offer landmarks in one cut.
 constexpr std::size_t kNewSources = 8;
+constexpr unsigned kMostDryCuts = 2;
 constexpr std::size_t kMostChangedHighs = 8;
 
 // Returns in how many blocks they differed.
@@ -45,14 +46,17 @@ bool Reporter::is_source(const Progress& progress) const {
 }
 
 // Busy workers that no landmark serves offer their own, until one of a lower id does.
-bool Reporter::should_offer(const Resident& resident, const Progress& progress) {
+bool Reporter::should_offer(const Resident& resident, Progress& progress) {
   // If none has come at all, their source has most likely gone.
   const bool is_dry = !reports_.landmarks().has_any_within(stretched(kDrySpell));
   const bool stands = progress.changing_for >= kBusyCuts &&
                       (is_dry || context_.now - progress.served_at > stretched(kSecond));
+  // The odds suit a fleet in which all are busy. While nobody comes forward, few are.
+  const std::size_t chances = kNewSources << 2 * (is_dry ? progress.dry_cuts : 0);
+  progress.dry_cuts = stands && is_dry ? std::min(progress.dry_cuts + 1, kMostDryCuts) : 0;
   if (!uses_landmarks() || !(stands || is_source(progress))) return false;
   const std::size_t odds = context_.fleet.machines.size() * residents_.size();
-  return (is_source(progress) || context_.random() % odds < kNewSources) &&
+  return (is_source(progress) || context_.random() % odds < chances) &&
          reports_.landmarks().has_room_for(resident.id) && reports_.allowance().allows_landmark();
 }
 

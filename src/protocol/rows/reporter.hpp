@@ -62,6 +62,7 @@ class Reporter {
 
     std::uint64_t row_version = 0;  // At the last cut.
     unsigned changing_for = 0;      // Cuts in turn.
+    unsigned dry_cuts = 0;          // In turn, in which it could have been a source and none was.
     std::vector<HighsRef> highs;
     // It is hearing of many workers for the first time. Its row is then costly, and soon useless.
     bool filling = false;
@@ -73,7 +74,7 @@ class Reporter {
 
   [[nodiscard]] bool uses_landmarks() const;
   [[nodiscard]] bool is_source(const Progress& progress) const;
-  [[nodiscard]] bool should_offer(const Resident& resident, const Progress& progress);
+  [[nodiscard]] bool should_offer(const Resident& resident, Progress& progress);
   [[nodiscard]] bool is_due(const Resident& resident, const Progress& progress);
   bool pass_landmark(const Resident& resident, Progress& progress);
   RowOwner note_reported(const Resident& resident, Progress& progress,
