@@ -51,11 +51,10 @@ template <class MayName>
 bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, Time now,
                   MayName may_name, Ranking& out, Stamp& best_proven) {
   std::array<Keeping, KeeperTable::kCapacity> table;
-  Stamp left_out;
   std::size_t count = 0;
+  bool may_lack = false;
   const bool whole = view.keepers(subject).read([&](const KeeperTable& all) {
     count = 0;
-    left_out = now < all.crowded_until ? all.left_out : Stamp{};
     for (const Keeping held : all.ranked) {
       if (!held.stamp.known()) break;
       if ((incarnation == 0 || held.stamp.incarnation == incarnation) &&
@@ -63,6 +62,7 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
         table[count++] = held;
       }
     }
+    may_lack = all.may_lack(incarnation, count != 0 ? table[0].stamp : Stamp{});
   });
   if (!whole) return false;
   Stamp unchecked;
@@ -82,19 +82,15 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
       table[Ranking::kCapacity - 1] = table[outsider];
   }
   for (const Keeping& held : std::span(table).first(std::min(count, Ranking::kCapacity))) {
-    const auto since = static_cast<Time>(std::uint64_t{held.since_ms} * kMillisecond);
     if (held.is_proven != 0) best_proven = std::max(best_proven, held.stamp);
     out.entries[out.count++] = {.worker = static_cast<WorkerId>(held.keeper),
                                 .incarnation = held.incarnation,
                                 .stamp = held.stamp,
-                                .age = Duration(std::max<Time>(0, now - since)),
+                                .age = age_of(held.since(), now),
                                 .send_count = held.detail};
     date_by_feed(keeper_feed_age(view, held.keeper, now), out.entries[out.count - 1]);
   }
-  if (!is_in_date || (count != 0 && unchecked > table[0].stamp)) return false;
-  if (incarnation > left_out.incarnation) return true;
-  return (count != 0 ? table[0].stamp : Stamp{}) >= left_out ||
-         (count != 0 && incarnation != 0 && incarnation < left_out.incarnation);
+  return !may_lack && is_in_date && (count == 0 || unchecked <= table[0].stamp);
 }
 
 }  // namespace hearsay

@@ -60,16 +60,19 @@ struct StateHeader {
 
 // That a worker or an agent keeps a subject's state as of a stamp.
 struct Keeping {
-  Stamp stamp;                    // Unknown in a free place.
-  Incarnation incarnation = 0;    // The keeper's, if it is a worker.
-  std::uint64_t detail = 0;       // A worker's `Hold::send_count`, or the size of an agent's copy.
-  std::uint64_t keeper : 16 = 0;  // A worker's id, or an agent's machine.
-  std::uint64_t since_ms : 46 = 0;
+  Stamp stamp;                     // Unknown in a free place.
+  Incarnation incarnation = 0;     // The keeper's, if it is a worker.
+  std::uint64_t detail = 0;        // A worker's `Hold::send_count`, or the size of an agent's copy.
+  std::uint64_t keeper : 16 = 0;   // A worker's id, or an agent's machine.
+  std::int64_t since_ms : 46 = 0;  // Negative before this machine's boot.
   // The keeper knew of that very event, so askers may learn it.
   std::uint64_t is_proven : 1 = 0;
   // Otherwise its agent has seen that the subject got so far. Without that, the stamp may be only
   // the program's word, and no answer shows it.
   std::uint64_t is_reached : 1 = 0;
+
+  [[nodiscard]] Time since() const { return Time{since_ms} * kMillisecond; }
+  void set_since(Time time) { since_ms = std::max(time, kLongAgo) / kMillisecond; }
 
   // A total order, so that tables which have heard the same claims keep the same ones.
   [[nodiscard]] bool beats(const Keeping& other) const {
@@ -83,11 +86,28 @@ static_assert(sizeof(Keeping) == 40);
 struct KeeperTable {
   static constexpr std::size_t kCapacity = 6;
 
-  // The best claim that found no place. Until `crowded_until`, an answer below it may lack a keeper
-  // who has yet to claim the place of those that were lost.
+  // Of the living keepers that have found no place since the last recount began: the best claim,
+  // and the best about any earlier incarnation than that one's.
   Stamp left_out;
-  Time crowded_until = 0;
+  Stamp left_out_earlier;
+  // During a recount, in which other machines state their claims again: `left_out` as it was.
+  Stamp left_out_before;
   std::array<Keeping, kCapacity> ranked;  // Best first.
+
+  void leave_out(Stamp stamp) {
+    if (stamp.incarnation > left_out.incarnation) left_out_earlier = left_out;
+    Stamp& bound = stamp.incarnation < left_out.incarnation ? left_out_earlier : left_out;
+    bound = std::max(bound, stamp);
+  }
+  // Whether a keeper with no place may have more than `best` of that incarnation, or of any for 0.
+  [[nodiscard]] bool may_lack(Incarnation incarnation, Stamp best) const {
+    const auto may_beat = [&](Stamp bound) {
+      return incarnation <= bound.incarnation &&
+             (best < bound || (incarnation != 0 && incarnation < bound.incarnation));
+    };
+    const bool is_earlier = incarnation != 0 && incarnation < left_out.incarnation;
+    return may_beat(left_out_before) || may_beat(is_earlier ? left_out_earlier : left_out);
+  }
 };
 
 // The place of the best keeper that would outlive both the subject's machine and the winner's, or

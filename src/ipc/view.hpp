@@ -10,6 +10,7 @@
 #include "ipc/life.hpp"
 #include "ipc/mailbox.hpp"
 #include "ipc/page_budget.hpp"
+#include "ipc/standings.hpp"
 
 namespace hearsay {
 
@@ -31,53 +32,6 @@ struct Identity {
   std::uint64_t copy = 0;
   friend constexpr auto operator<=>(const Identity&, const Identity&) = default;
 };
-
-// That a worker holds an event of a subject, and perhaps read a message from it.
-struct Holding {
-  Incarnation incarnation = 0;  // The holder's; 0 marks a free place.
-  std::uint64_t event = 0;
-  std::uint64_t send_count = 0;
-  std::uint64_t worker : 16 = 0;
-  std::int64_t since_ms : 48 = 0;  // When the event was first learnt, by any worker.
-
-  [[nodiscard]] Time since() const { return Time{since_ms} * kMillisecond; }
-  void set_since(Time time) { since_ms = std::max(time, kLongAgo) / kMillisecond; }
-};
-static_assert(sizeof(Holding) == 32);
-using Holdings = std::array<Holding, Ranking::kCapacity>;
-
-// The best holders and readers of one incarnation of a subject, best first.
-struct Generation {
-  Incarnation incarnation = 0;
-  std::uint64_t best_event = 0;  // Of any holder, gone or not.
-  Holdings holders{};
-  Holdings readers{};
-  Holding last_reader;  // Gone or not.
-  Time first_learnt_at = 0;
-};
-
-// The two newest that anyone has learnt of, and then an earlier one that outlasts a crash loop.
-using Standings = std::array<Generation, 3>;
-
-// A subject's newest event that is known to have been learnt, and its latest winners. Every machine
-// reads a claim for each event of a busy subject, and most need touch no more than this.
-struct Lead {
-  Stamp best;
-  Time learnt_at = kLongAgo;  // When a worker first learnt it.
-  // Of `best.incarnation`, the newest first. They count as part of its generation, into which the
-  // agent moves them before it changes or consults that.
-  std::array<Holding, 3> winners{};
-};
-static_assert(sizeof(Seqlock<Lead>) == 128);
-
-// The latest claim about a subject that came only because someone here is asking. The agent decides
-// nothing by it, so that tables are alike whoever asks.
-struct Preview {
-  Incarnation subject_incarnation = 0;
-  Holding holding;
-};
-// Without previews, a busy subject's table is about this old at most.
-inline constexpr Time kUnpreviewedLag = 800 * kMillisecond;
 
 // One block of a row in the arena. Unknown cells are masked, not zeroed, so that rows which differ
 // only in whom they have heard of share their highs. A block draws on two sets of highs, so that
@@ -300,6 +254,8 @@ struct ViewHeader {
   IncidentRing incidents;
   alignas(64) std::atomic<std::uint32_t> machines_behind;  // Heard, but with a feed that is.
   std::atomic<bool> lacks_previews;  // The fleet has them, but nobody here has asked lately.
+  // The tables of holders lack nothing that a machine which is heard had claimed by then.
+  std::atomic<Time> claims_as_of;
   std::array<FeedTimes, kMaxMachines> feeds;
   Dealings dealings;
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.

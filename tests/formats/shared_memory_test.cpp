@@ -68,7 +68,8 @@ std::string describe_view() {
             AT(clock_shift), AT(silence_threshold), AT(fleet_digest), AT(members), AT(optional),
             AT(deadline_grain), AT(hidden_time), AT(arena_round), AT(namespace_offset), AT(pulse),
             AT(changes_written), AT(residents), AT(permits), AT(changes), AT(status),
-            AT(machines_behind), AT(lacks_previews), AT(feeds), AT(dealings), AT(offsets));
+            AT(machines_behind), AT(lacks_previews), AT(claims_as_of), AT(feeds), AT(dealings),
+            AT(offsets));
   STRUCTURE(Dealings, AT(shunned), AT(met), AT(inventory), AT(is_boot_known), AT(known_moves));
   STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(whole_sum), AT(is_caught_up));
   STRUCTURE(ClockOffset, AT(copy), AT(least), AT(most), AT(at), AT(machine), AT(is_known));
@@ -93,8 +94,8 @@ std::string describe_view() {
             AT(phase), AT(last_end_at));
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks), AT(as_of));
   STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(from_second), AT(highs_offsets));
-  STRUCTURE(Generation, AT(incarnation), AT(best_event), AT(holders), AT(readers),
-            AT(first_learnt_at));
+  STRUCTURE(Generation, AT(incarnation), AT(best_event), AT(holders), AT(readers), AT(lost_reader),
+            AT(first_learnt_at), AT(lost_at), AT(lost_places), AT(has_doubted));
   return text;
 }
 
@@ -105,6 +106,7 @@ std::string describe_state() {
   STRUCTURE(Publication, AT(sequence), AT(stamp), AT(length), AT(is_event), AT(checksum));
   STRUCTURE(Hold, AT(keeper), AT(stamp), AT(send_count), AT(at));
   STRUCTURE(Keeping, AT(stamp), AT(incarnation), AT(detail));
+  STRUCTURE(KeeperTable, AT(left_out), AT(left_out_earlier), AT(left_out_before), AT(ranked));
   STRUCTURE(DesksHeader, AT(futex), AT(posted));
   STRUCTURE(Desk, AT(lease), AT(places));
   STRUCTURE(DeskPlace, AT(request), AT(incarnation), AT(answered), AT(reply));

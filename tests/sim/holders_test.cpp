@@ -122,7 +122,7 @@ TEST_F(RunnersUp, AnOverdueWinnerKeepsItsPlaceAndAnOverdueRunnerUpGetsItsBack) {
   std::map<std::size_t, std::unique_ptr<WorkerProcess>> paused;
   for (const std::size_t worker : best) paused[worker] = std::move(rig.workers[worker]);
   rig.run_for(850 * kMillisecond);
-  ASSERT_EQ(holders(0), (std::set<std::size_t>{3, 4, 6, 7}));
+  ASSERT_EQ(holders(0), (std::set<std::size_t>{2, 4, 6, 7}));
 
   for (auto& [worker, process] : paused) rig.workers[worker] = std::move(process);
   rig.run_for(kSecond);

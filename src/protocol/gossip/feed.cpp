@@ -152,6 +152,7 @@ void Feed::review(MachineId machine) {
   const Origin& origin = origins_[machine];
   lacks_any_[machine] = origin.whole < origin.head || origin.is_paging;
   if (!lacks_any_[machine]) show(machine, origin.told_until);
+  retaking_[machine] = retaking_[machine] && lacks_any_[machine];
 }
 
 void Feed::expect(MachineId machine) const {
@@ -213,7 +214,15 @@ void Feed::retake(MachineId machine) {
   origin.is_paging = true;
   origin.paged_as_of = 0;
   skip_to(origin, origin.head);
+  retaking_[machine] = true;
   review(machine);
+}
+
+bool Feed::is_retaking() const {
+  for (std::size_t machine = 0; machine < origins_.size(); ++machine) {
+    if (retaking_[machine] && roster_.is_heard(static_cast<MachineId>(machine))) return true;
+  }
+  return false;
 }
 
 void Feed::ask(MachineId machine) {

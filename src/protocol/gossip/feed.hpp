@@ -57,6 +57,8 @@ class Feed : public BulletinPart, Repairable {
   void log(FeedKey key) { log_.add(key); }
   // What has come from that machine is no longer all here, so all of it is asked for again.
   void retake(MachineId machine);
+  // Whether that has yet to come from any machine that is heard.
+  [[nodiscard]] bool is_retaking() const;
 
   Context& context_;
   const Roster& roster_;
@@ -113,6 +115,7 @@ class Feed : public BulletinPart, Repairable {
   ChangeLog log_;
   std::vector<Origin> origins_;
   std::bitset<kMaxMachines> lacks_any_;
+  std::bitset<kMaxMachines> retaking_;
   std::size_t next_to_ask_ = 0;
   Buffer entries_;
   std::deque<Told> lately_told_;

@@ -5,6 +5,8 @@ namespace {
 
 // However a clock's offset swings, a machine is not asked for all its claims more often.
 constexpr Time kRetimingGap = 2 * kSecond;
+// Every table has been inspected this long after a change of the roster.
+constexpr Time kInspectionLag = 500 * kMillisecond;
 constexpr Time kAnnouncementShifts = 8;
 
 void put_claims(const Context& context, std::span<const HolderClaim> claims, Buffer& out) {
@@ -121,6 +123,40 @@ bool HolderFeed::is_any_late() const {
   });
 }
 
+// While an agent catches up, the dead keep their places, and so it turns away the claims with which
+// other machines have long since filled them.
+void HolderFeed::retake_after_late_loss() {
+  const Time now = context_.now;
+  const bool is_catching_up = roster_.as_of() != now;
+  if (is_catching_up) {
+    deaf_from_ = std::min(deaf_from_, roster_.as_of());
+    late_until_ = now + context_.policy.claims.period(kInspectionLag);
+  }
+  if (holders_.last_loss_at() >= deaf_from_) refill_ = Refill::owed;
+  if (now > late_until_) deaf_from_ = kEndOfTime;
+  if (refill_ == Refill::asked && !is_retaking()) refill_ = Refill::none;
+  if (refill_ != Refill::owed || is_catching_up ||
+      now - refill_asked_at_ < context_.policy.claims.period(kRetimingGap)) {
+    return;
+  }
+  refill_ = Refill::asked;
+  refill_asked_at_ = now;
+  deaf_from_ = kEndOfTime;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (!machine.retired) retake(machine.id);
+  }
+}
+
+void HolderFeed::publish_claims_as_of() {
+  ViewHeader& view = *context_.view.header;
+  Time as_of = refill_ == Refill::none ? context_.now : kLongAgo;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (roster_.is_heard(machine.id))
+      as_of = std::min(as_of, view.feeds[machine.id].holders.load(std::memory_order_relaxed));
+  }
+  view.claims_as_of.store(as_of, std::memory_order_release);
+}
+
 void HolderFeed::tick() {
   // The tables outlive an agent, and its last claims may not have left.
   if (!std::exchange(has_begun_, true) && context_.identity.run != 1) {
@@ -134,7 +170,9 @@ void HolderFeed::tick() {
   }
   for (std::size_t machine = 0; machine < timings_.size() && !context_.policy.starved; ++machine)
     retime_if_better(static_cast<MachineId>(machine));
+  retake_after_late_loss();
   repair();
+  publish_claims_as_of();
   // An agent that is catching up waits for claims too.
   writable_roster_.set_claims_late(roster_.as_of() != context_.now &&
                                    (told_until() != context_.now || is_any_late()));

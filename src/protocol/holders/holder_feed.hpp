@@ -39,6 +39,8 @@ class HolderFeed final : public Feed {
   [[nodiscard]] Time next_announcement() const;
   [[nodiscard]] bool is_any_late() const;
   void retime_if_better(MachineId machine);
+  void retake_after_late_loss();
+  void publish_claims_as_of();
 
   Roster& writable_roster_;
   Holders& holders_;
@@ -47,6 +49,13 @@ class HolderFeed final : public Feed {
   std::vector<HolderClaim> standing_;
   Time announce_at_ = kEndOfTime;
   bool has_begun_ = false;
+  // Of this agent's last gap, unless it has asked for all claims since: from when it was not
+  // listening, and until when a loss that it finds may be one that others saw meanwhile.
+  Time deaf_from_ = kEndOfTime;
+  Time late_until_ = kLongAgo;
+  enum class Refill : std::uint8_t { none, owed, asked };
+  Refill refill_ = Refill::none;
+  Time refill_asked_at_ = kLongAgo;
 };
 
 // The claims that go only where someone is asking. They have no versions, and are never repaired.

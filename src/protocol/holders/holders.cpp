@@ -18,9 +18,10 @@ void Holders::grow() {
   doubts_.grow();
   tables_.grow();
   context_.grow_table(hesitations_);
+  context_.grow_table(audits_);
   context_.grow_table(notices_);
   context_.grow_table(read_at_);
-  context_.grow_table(restarts_seen_);
+  context_.grow_table(lives_seen_);
   for (WorkerSet* set : {&straggling_, &earlier_, &to_restate_, &risen_, &maybe_last_})
     set->grow(context_.columns);
   for (WorkerSet* set : {&touched_, &read_, &uninspected_}) set->grow(context_.columns, true);
@@ -190,8 +191,7 @@ void Holders::restate_those_due() {
 
 // Whether the table has gone long enough without this claim.
 bool Holders::is_ripe(const HolderClaim& claim, Rank rank) const {
-  // After a gap this machine can only guess when its workers learnt, so it hears the others first.
-  if (context_.now - context_.awake_since < earlier_hold_off_) return false;
+  if (is_waking()) return false;
   const Tables::Progress& progress = tables_.progress(claim.subject);
   const bool is_newest = claim.subject_incarnation >= tables_.of(claim.subject)[0].incarnation;
   Time still_for = context_.now - progress.improved_at[is_newest ? 0 : 1];
@@ -230,8 +230,49 @@ bool Holders::have_all_read_current(WorkerId subject) const {
   });
 }
 
+void Holders::volunteer(const HolderClaim& claim) {
+  tables_.place(claim);
+  outgoing_.push_back(claim);
+  pay_to_volunteer();
+}
+
+bool Holders::is_overdue(HolderClaim claim) const {
+  const Audit& last = audits_[claim.subject];
+  if (static_cast<std::uint32_t>(claim.subject_incarnation) != last.life) return false;
+  claim.holding.event = std::min(claim.holding.event, last.event);
+  claim.holding.send_count = std::min(claim.holding.send_count, last.send_count);
+  return tables_.rank(claim) != Rank::none;
+}
+
+// Where winners take turns they fill the tables, and this finds nothing. But one receiver may win
+// every time, and an asker who leaves that one out must be given the next best.
+void Holders::audit(WorkerId subject) {
+  if (context_.now < audits_[subject].due_at || is_waking()) return;
+  tables_.settle(subject);
+  gather(subject, true, {});
+  const Incarnation newest = std::max(tables_.best(subject).incarnation,
+                                      candidates_.empty() ? 0 : candidates_[0].subject_incarnation);
+  const Time patience = std::max(claim_patience(context_.columns), 5 * announcement_gap(context_));
+  Audit next{.life = static_cast<std::uint32_t>(newest), .due_at = context_.now + patience};
+  bool has_turn = false;
+  for (const HolderClaim& candidate : candidates_) {
+    if (candidate.subject_incarnation < newest) {
+      if (tables_.rank(candidate) != Rank::none) earlier_.add(subject);
+      continue;
+    }
+    next.event = std::max(next.event, candidate.holding.event);
+    next.send_count = std::max(next.send_count, candidate.holding.send_count);
+    if (!is_overdue(candidate)) continue;
+    has_turn = has_turn || context_.takes_turn(audits_[subject].hesitations);
+    if (!has_turn || !may_volunteer()) return;
+    volunteer(candidate);
+  }
+  audits_[subject] = next;
+}
+
 // Returns whether anything is left that may have to be claimed later.
 bool Holders::consider(WorkerId subject) {
+  audit(subject);
   const Tables::Progress& progress = tables_.progress(subject);
   const bool is_busy =
       context_.now - progress.improved_at[0] < hold_off(subject) && !has_stopped(subject);
@@ -267,10 +308,8 @@ bool Holders::consider(WorkerId subject) {
         earlier_.add(subject);
       continue;
     }
-    tables_.place(candidate);
-    outgoing_.push_back(candidate);
+    volunteer(candidate);
     has_news_ |= rank == Rank::top;
-    pay_to_volunteer();
   }
   if (!left) read_.remove(subject);
   return left || winners_only;
@@ -278,10 +317,17 @@ bool Holders::consider(WorkerId subject) {
 
 void Holders::inspect(WorkerId subject) {
   effort_ += 2;
-  const std::uint32_t restarts = roster_.life(subject).restarts;
-  const bool restarted = std::exchange(restarts_seen_[subject], restarts) != restarts;
+  const LifeRecord& life = roster_.life(subject);
+  const auto current = static_cast<std::uint32_t>(life.incarnation);
+  const std::uint32_t seen = std::exchange(lives_seen_[subject], current);
   const bool is_shaken = tables_.inspect(subject);
-  if (restarts != 0 && (restarted || is_shaken)) straggling_.add(subject);
+  const Standings& standings = tables_.of(subject);
+  const bool has_earlier =
+      life.restarts != 0 || (seen != 0 && seen != current) || standings[1].incarnation != 0 ||
+      (standings[0].incarnation != 0 && standings[0].incarnation < life.incarnation);
+  const bool restarted = has_earlier && seen != current;
+  if (has_earlier && (restarted || is_shaken)) straggling_.add(subject);
+  if (is_shaken) audits_[subject].due_at = 0;
   if (restarted || is_shaken) note_reading(subject);
   if (is_shaken) restate_later(subject);
 }
@@ -378,7 +424,7 @@ void Holders::follow_roster() {
   if (std::exchange(revivals_, revivals) == revivals) return;
   touched_.add_all();
   read_.add_all();
-  std::ranges::fill(restarts_seen_, 0);
+  std::ranges::fill(lives_seen_, 0);
 }
 
 std::size_t Holders::words_per_tick() const {

@@ -2,7 +2,8 @@
 //
 // Only a worker's own agent vouches for it, by a claim in its bulletin. If all claimed whatever
 // they learnt, the claims would outnumber the messages. So a sender's agent nominates one receiver
-// of each new event, and the others speak up only once the table has stood still without them.
+// of each new event, and the others speak up only once the table has stood still without them,
+// or has moved on for a while without what they knew.
 #pragma once
 
 #include <bitset>
@@ -79,6 +80,7 @@ class Holders {
   void note_gap(Time from);
   // All that its workers had learnt by this moment has been considered for a claim.
   [[nodiscard]] Time claimed_until() const;
+  [[nodiscard]] Time last_loss_at() const { return tables_.last_loss_at(); }
   // Appends this machine's claims that are in the subject's tables. Returns whether those name any
   // of its workers, living or not.
   bool list_standing(WorkerId subject, std::vector<HolderClaim>& claims);
@@ -121,6 +123,16 @@ class Holders {
     Time incarnation_at = 0;  // When any stamp of that incarnation was first seen.
   };
 
+  // The most that this machine's workers knew and had read of a subject at its last audit. Whatever
+  // has a place in the tables even so is claimed at the next, however busy the subject is.
+  struct Audit {
+    std::uint32_t life = 0;  // The low half of the subject's incarnation.
+    std::uint8_t hesitations = 0;
+    std::uint64_t event = 0;
+    std::uint64_t send_count = 0;
+    Time due_at = 0;
+  };
+
   Time first_learnt(WorkerId subject, Stamp stamp);
   Time notice(WorkerId subject, Stamp stamp);
   void place_offers();
@@ -131,8 +143,15 @@ class Holders {
   void stand_in_for_previews();
   void answer_nomination(WorkerId subject, Cue cue);
   void announce_nominated(HolderClaim claim, Cue cue);
+  // After a gap this machine can only guess when its workers learnt, so it hears the others first.
+  [[nodiscard]] bool is_waking() const {
+    return context_.now - context_.awake_since < earlier_hold_off_;
+  }
   [[nodiscard]] bool is_ripe(const HolderClaim& claim, Rank rank) const;
   [[nodiscard]] bool have_all_read_current(WorkerId subject) const;
+  [[nodiscard]] bool is_overdue(HolderClaim claim) const;
+  void audit(WorkerId subject);
+  void volunteer(const HolderClaim& claim);
   bool consider(WorkerId subject);
   void inspect(WorkerId subject);
   void review(std::size_t word);
@@ -173,8 +192,9 @@ class Holders {
   // to review for that incarnation's sake, however busy the current one is.
   WorkerSet straggling_;
   WorkerSet earlier_;
-  std::vector<std::uint32_t> restarts_seen_;
+  std::vector<std::uint32_t> lives_seen_;  // The low half of each subject's incarnation.
   std::vector<Hesitation> hesitations_;
+  std::vector<Audit> audits_;
   std::vector<Notice> notices_;
   std::vector<std::uint32_t> read_at_;  // When a reading was last noticed, in ms that wrap.
   std::vector<std::pair<WorkerId, Cue>> nominated_;

@@ -28,9 +28,12 @@ void make_place(Standings& all, std::size_t place) {
 // One list's living entries, with perhaps a claim among them. It points into both.
 class Tables::Lineup {
  public:
-  Lineup(const Tables& tables, WorkerId subject, const Holdings& holdings)
-      : tables_(tables), home_(tables.roster_.machine_of(subject)) {
-    for (const Holding& held : holdings) {
+  Lineup(const Tables& tables, WorkerId subject, const Generation& generation,
+         Holdings Generation::*list)
+      : tables_(tables),
+        home_(tables.roster_.machine_of(subject)),
+        is_of_readers_(list == &Generation::readers) {
+    for (const Holding& held : generation.*list) {
       if (held.incarnation == 0) break;
       if (tables.roster_.is_alive(held.worker, held.incarnation)) {
         entries_[count_++] = enter(held);
@@ -52,7 +55,8 @@ class Tables::Lineup {
 
   // A tie is no reason to make a claim, or a table would never settle. But among claims that were
   // made it goes to the lower id, so that every machine keeps the same ones in whatever order.
-  Rank insert(const Holding& fresh, std::uint64_t Holding::*key, bool settles_ties) {
+  Rank insert(const Holding& fresh, bool settles_ties) {
+    const auto key = is_of_readers_ ? &Holding::send_count : &Holding::event;
     const auto beats = [&](const Holding& other) {
       return fresh.*key > other.*key ||
              (settles_ties && fresh.*key == other.*key && fresh.worker < other.worker);
@@ -70,7 +74,7 @@ class Tables::Lineup {
 
     if (count_ > Ranking::kCapacity) {
       // At most three of the last four are needed, so the first never loses.
-      const int whole = spread();
+      const int whole = is_of_readers_ ? 0 : spread();
       const std::size_t heir = first_beyond_doubt();
       std::size_t loser = count_ - 1;
       while (loser == heir || spread(loser) < whole) --loser;
@@ -132,6 +136,7 @@ class Tables::Lineup {
 
   const Tables& tables_;
   MachineId home_;
+  bool is_of_readers_;
   bool has_lost_ = false;
   bool has_doubted_ = false;
   std::size_t count_ = 0;
@@ -195,18 +200,18 @@ Tables::Placing Tables::plan(const HolderClaim& claim, bool settles_ties) const 
   if (placing.is_new && &stored == &standings.back() && stored.incarnation != 0) return placing;
   const Generation& old = placing.is_new ? kEmpty : stored;
 
-  Lineup& holders = placing.holders.emplace(*this, claim.subject, old.holders);
+  Lineup& holders = placing.holders.emplace(*this, claim.subject, old, &Generation::holders);
   if (fresh.worker == claim.subject || !roster_.is_alive(fresh.worker, fresh.incarnation))
     return placing;
   const int spread = holders.spread();
-  placing.rank = holders.insert(fresh, &Holding::event, settles_ties);
+  placing.rank = holders.insert(fresh, settles_ties);
   placing.widens = holders.spread() > spread;
   // When a winner is lost, every machine that ties could take its place. Few need to.
   if (placing.rank != Rank::none && fresh.event <= old.best_event)
     placing.rank = placing.widens ? Rank::outsider : Rank::runner_up;
   if (fresh.send_count != 0) {
-    Lineup& readers = placing.readers.emplace(*this, claim.subject, old.readers);
-    Rank rank = readers.insert(fresh, &Holding::send_count, settles_ties);
+    Lineup& readers = placing.readers.emplace(*this, claim.subject, old, &Generation::readers);
+    Rank rank = readers.insert(fresh, settles_ties);
     // It must be in place before the readers above it are lost, so it cannot wait as runners-up do.
     if (rank == Rank::runner_up && readers.is_heir(fresh.worker)) rank = Rank::top;
     placing.rank = std::max(placing.rank, rank);
@@ -223,7 +228,7 @@ bool Tables::widens(const HolderClaim& claim) const {
 
 Stamp Tables::bar(WorkerId subject) const {
   const Generation& newest = of(subject)[0];
-  const Lineup holders(*this, subject, newest.holders);
+  const Lineup holders(*this, subject, newest, &Generation::holders);
   if (holders.has_lost() || holders.spread() != kWide) return {};
   return {newest.incarnation, newest.holders.back().event};
 }
@@ -294,9 +299,11 @@ bool Tables::place_in_lead(const HolderClaim& claim) {
       !roster_.is_alive(fresh.worker, fresh.incarnation) || doubts_.covers(fresh.worker)) {
     return false;
   }
+  // No claim may be dropped here that the standings would keep.
   std::size_t loser = 0;
-  while (loser + 1 < lead.winners.size() && lead.winners[loser].worker != fresh.worker) ++loser;
-  // It may be the last reader.
+  while (lead.winners[loser].incarnation != 0 && lead.winners[loser].worker != fresh.worker) {
+    if (++loser == lead.winners.size()) return false;
+  }
   if (lead.winners[loser].send_count > fresh.send_count) return false;
   context_.view.lead(claim.subject).edit([&](Lead& live) {
     for (; loser > 0; --loser) live.winners[loser] = live.winners[loser - 1];
@@ -336,44 +343,85 @@ void Tables::place(const HolderClaim& claim) {
   });
 }
 
+std::uint8_t Tables::lost_places(const Generation& generation) const {
+  unsigned places = 0;
+  for (std::size_t place = 0; place < Ranking::kCapacity; ++place) {
+    if (is_lost(generation.holders[place])) places |= 1U << place;
+    if (is_lost(generation.readers[place])) places |= 1U << (Ranking::kCapacity + place);
+  }
+  return static_cast<std::uint8_t>(places);
+}
+
+void Tables::note_lost_reader(Generation& generation, const Holding& lost) const {
+  if (lost.send_count > (is_lost(generation.lost_reader) ? generation.lost_reader.send_count : 0))
+    generation.lost_reader = lost;
+}
+
+void Tables::note_losses(Generation& generation) {
+  const std::uint8_t places = lost_places(generation);
+  if ((places & ~std::exchange(generation.lost_places, places)) == 0) return;
+  generation.lost_at = last_loss_at_ = context_.now;
+  for (const Holding& held : generation.readers) {
+    if (is_lost(held)) note_lost_reader(generation, held);
+  }
+}
+
 // Changes the standings alone.
 void Tables::enter(const HolderClaim& claim) {
   const Placing placing = plan(claim, true);
   if (!placing.holders) return;
-  const bool is_newest = placing.generation == 0;
-  Column& column = context_.view.column(claim.subject);
-  const bool is_new_event =
-      placing.is_new || claim.holding.event > of(claim.subject)[placing.generation].best_event;
-  if (placing.rank == Rank::none && !is_new_event) return;
-  column.standings.edit([&](Standings& all) {
+  const Holding& fresh = claim.holding;
+  const Generation& old = placing.is_new ? kEmpty : of(claim.subject)[placing.generation];
+  const bool is_new_event = placing.is_new || fresh.event > old.best_event;
+  const bool tells_of_loss = fresh.worker != claim.subject && is_lost(fresh) &&
+                             (is_new_event || fresh.send_count > old.lost_reader.send_count);
+  if (placing.rank == Rank::none && !is_new_event && !tells_of_loss) return;
+  const bool is_shaken =
+      placing.holders->is_shaken() || (placing.readers && placing.readers->is_shaken());
+  context_.view.column(claim.subject).standings.edit([&](Standings& all) {
     if (placing.is_new && placing.generation < 2) make_place(all, placing.generation);
     Generation& generation = all[placing.generation];
     if (placing.is_new)
-      generation = {.incarnation = claim.subject_incarnation,
-                    .first_learnt_at = claim.holding.since()};
+      generation = {.incarnation = claim.subject_incarnation, .first_learnt_at = fresh.since()};
+    if (is_shaken) note_losses(generation);
     generation.holders = placing.holders->holdings();
     if (placing.readers) generation.readers = placing.readers->holdings();
-    if (claim.holding.send_count > generation.last_reader.send_count)
-      generation.last_reader = claim.holding;
-    generation.best_event = std::max(generation.best_event, claim.holding.event);
+    if (generation.lost_places != 0) generation.lost_places = lost_places(generation);
+    generation.has_doubted |=
+        placing.holders->has_doubted() || (placing.readers && placing.readers->has_doubted());
+    generation.best_event = std::max(generation.best_event, fresh.event);
+    if (!tells_of_loss) return;
+    generation.lost_at = context_.now;
+    note_lost_reader(generation, fresh);
   });
-  progress_[claim.subject].was_shaken |=
-      placing.holders->is_shaken() || (placing.readers && placing.readers->is_shaken());
-  if (placing.is_new && is_newest) progress_[claim.subject].improved_at[1] = context_.now;
-  if (is_newest) note_spread(claim.subject, placing.holders->spread() == kWide);
+  progress_[claim.subject].was_shaken |= is_shaken;
+  if (placing.generation != 0) return;
+  if (placing.is_new) progress_[claim.subject].improved_at[1] = context_.now;
+  note_spread(claim.subject, placing.holders->spread() == kWide);
 }
 
 bool Tables::inspect(WorkerId subject) {
   settle(subject);
   bool& was_shaken = progress_[subject].was_shaken;
   bool is_shaken = std::exchange(was_shaken, false);
-  for (const Generation& generation : of(subject)) {
+  for (std::size_t index = 0; index < of(subject).size(); ++index) {
+    const Generation& generation = of(subject)[index];
     if (generation.incarnation == 0) break;
-    const Lineup holders(*this, subject, generation.holders);
-    if (&generation == of(subject).data()) note_spread(subject, holders.spread() == kWide);
-    const Lineup readers(*this, subject, generation.readers);
-    is_shaken |= holders.is_shaken() || readers.is_shaken();
-    was_shaken |= holders.has_doubted() || readers.has_doubted();
+    const Lineup holders(*this, subject, generation, &Generation::holders);
+    if (index == 0) note_spread(subject, holders.spread() == kWide);
+    const Lineup readers(*this, subject, generation, &Generation::readers);
+    const bool has_doubted = holders.has_doubted() || readers.has_doubted();
+    const bool has_lost = holders.has_lost() || readers.has_lost();
+    is_shaken |= has_lost || has_doubted;
+    was_shaken |= has_doubted;
+    if (has_doubted == generation.has_doubted &&
+        (has_lost ? lost_places(generation) : 0) == generation.lost_places) {
+      continue;
+    }
+    context_.view.column(subject).standings.edit([&](Standings& all) {
+      note_losses(all[index]);
+      all[index].has_doubted = has_doubted;
+    });
   }
   return is_shaken;
 }

@@ -2,7 +2,7 @@
 //
 // A table keeps holders on two machines besides its subject's, once it has heard of them. Whoever
 // then wins, a runner-up would outlive both its machine and the subject's. It keeps the best holder
-// and the last reader, and it does all that again with the holders in doubt left out.
+// and the last readers, and it does all that again with the holders in doubt left out.
 #pragma once
 
 #include "protocol/holders/cue.hpp"
@@ -76,6 +76,8 @@ class Tables {
   [[nodiscard]] Time learnt_at(WorkerId subject) const { return lead_of(subject).learnt_at; }
   // By a claim that is still in the tables, or `kLongAgo`.
   [[nodiscard]] Time first_reported(WorkerId subject, Stamp stamp) const;
+  // When any table was last found to name a worker that is lost.
+  [[nodiscard]] Time last_loss_at() const { return last_loss_at_; }
   [[nodiscard]] const Progress& progress(WorkerId subject) const { return progress_[subject]; }
 
  private:
@@ -86,6 +88,12 @@ class Tables {
   [[nodiscard]] const Lead& lead_of(WorkerId subject) const {
     return context_.view.lead(subject).peek();
   }
+  [[nodiscard]] bool is_lost(const Holding& held) const {
+    return held.incarnation != 0 && !roster_.is_alive(held.worker, held.incarnation);
+  }
+  [[nodiscard]] std::uint8_t lost_places(const Generation& generation) const;
+  void note_lost_reader(Generation& generation, const Holding& lost) const;
+  void note_losses(Generation& generation);
   void enter(const HolderClaim& claim);
   void correct_age(const HolderClaim& claim);
   void note_spread(WorkerId subject, bool wide);
@@ -94,6 +102,7 @@ class Tables {
   const Roster& roster_;
   const Doubts& doubts_;
   std::vector<Progress> progress_;
+  Time last_loss_at_ = kLongAgo;
 };
 
 }  // namespace hearsay

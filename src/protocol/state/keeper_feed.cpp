@@ -5,8 +5,8 @@ namespace {
 
 // Other machines may learn a moment later of the loss that made room for a claim.
 constexpr unsigned kRepeatsOnReturn = 10;
-// Tables that have heard different things can differ for good, unless claims come again.
-constexpr unsigned kReviewsPerRepeat = 50;
+// A keeper's own machine usually sees the room too, and has repeated its claim by then.
+constexpr Time kRecountGap = 400 * kMillisecond;
 // What a bulletin of its own costs each machine, in claims.
 constexpr double kBulletinCost = 4;
 // A claim that has not been vetted by then is told as it is, well before the feed would be behind.
@@ -28,7 +28,7 @@ KeeperClaim take_claim(const Source& source, Reader& in) {
   if ((flags & kKeeps) == 0) return claim;
   kept.stamp = {in.step(source.edition.epoch), in.varint()};
   kept.detail = in.varint();
-  kept.since_ms = std::max<Time>(source.written_at - take_age(in), 0) / kMillisecond;
+  kept.set_since(source.written_at - take_age(in));
   kept.is_proven = (flags & kIsProven) != 0 ? 1 : 0;
   kept.is_reached = (flags & kIsReached) != 0 ? 1 : 0;
   if (!kept.stamp.known()) in.fail();
@@ -57,7 +57,7 @@ KeeperClaim KeeperFeed::read_hold(Key key, Time& held_at) const {
   kept.stamp = hold.stamp;
   kept.is_proven = hold.send_count != Hold::kUnproven ? 1 : 0;
   kept.detail = kept.is_proven != 0 ? hold.send_count : 0;
-  kept.since_ms = std::clamp<Time>(hold.at, 0, context_.now) / kMillisecond;
+  kept.set_since(std::min(hold.at, context_.now));
   kept.is_reached = kept.is_proven != 0 || vetting_.is_reached(key.subject, kept.stamp) ? 1 : 0;
   held_at = hold.at;
   return claim;
@@ -163,7 +163,7 @@ bool KeeperFeed::put_standing(FeedKey key, Buffer& out) {
   out.step(base, kept.stamp.incarnation);
   out.varint(kept.stamp.event);
   out.varint(kept.detail);
-  put_age(out, context_.now - static_cast<Time>(kept.since_ms) * kMillisecond);
+  put_age(out, context_.now - kept.since());
   return true;
 }
 
@@ -215,17 +215,39 @@ void KeeperFeed::review_crowded(Key key) {
     if (tables_.listed(claim) == nullptr) return;
     entry.repeats = kRepeatsOnReturn;
   }
-  if (entry.repeats == 0 && context_.random() % kReviewsPerRepeat != 0) return;
-  if (entry.repeats != 0) --entry.repeats;
+  if (entry.repeats == 0) return;
+  --entry.repeats;
   announce(key, polled_at_);
+}
+
+void KeeperFeed::retake_from(const KeeperTables::Machines& machines) {
+  if (machines.none()) return;
+  for (std::size_t machine = 0; machine < machines.size(); ++machine) {
+    if (machines[machine]) retake(static_cast<MachineId>(machine));
+  }
+}
+
+// This machine's own claims are placed again between any two calls.
+void KeeperFeed::review_recount() {
+  if (is_recounting_) {
+    is_recounting_ = is_retaking();
+    if (!is_recounting_) tables_.end_recount();
+  } else if (context_.now >= recount_at_ && roster_.as_of() == context_.now) {
+    recount_at_ = context_.now + context_.policy.claims.period(kRecountGap);
+    const std::optional machines = tables_.begin_recount();
+    is_recounting_ = machines.has_value();
+    if (machines) retake_from(*machines);
+  }
 }
 
 void KeeperFeed::tick() {
   if (!doubted_.empty()) review_doubts(vetting_.take_results());
+  retake_from(tables_.take_returns());
   repair();
   if (context_.now < review_at_) return;
   review_at_ = context_.now + context_.tuning.state.crowded_review_gap;
   tables_.review_crowded();
+  review_recount();
   for (const auto& [keeper, subjects] : standings_) {
     for (const WorkerId subject : tables_.crowded()) {
       if (subject < subjects.size() && subjects[subject].was_claimed)

@@ -74,6 +74,8 @@ class KeeperFeed final : public Feed {
                     std::vector<News>& changed);
   void review_doubts(std::span<const Vetting::Result> results);
   void review_crowded(Key key);
+  void retake_from(const KeeperTables::Machines& machines);
+  void review_recount();
 
   const StateTuning& tuning_ = context_.tuning.state;
   const Residents& residents_;
@@ -90,6 +92,8 @@ class KeeperFeed final : public Feed {
   Time share_earned_at_ = 0;  // When an equal share of the budget will have paid for the last news.
   Time polled_at_ = kLongAgo;  // Every hold before this has been noticed.
   Time review_at_ = 0;
+  Time recount_at_ = 0;
+  bool is_recounting_ = false;
 };
 
 }  // namespace hearsay

@@ -1,0 +1,104 @@
+// Subjects with more keepers than a table holds, and the ages of keepers.
+#include "sim/asking_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class CrowdedKeepers : public Asking {
+ protected:
+  void hold(WorkerId keeper, Stamp stamp) {
+    ASSERT_TRUE(rig.endpoint(keeper).hold(kSubject, stamp, rig.computer_of(keeper).now()));
+    rig.workers[keeper]->ring_if_needed();
+  }
+  // Each gets a newer state than the one before.
+  void hand_over(std::initializer_list<WorkerId> keepers) {
+    for (const WorkerId keeper : keepers) {
+      rig.require_delivery(kSubject, keeper);
+      hold(keeper, rig.endpoint(keeper).knows(kSubject));
+    }
+    rig.run_for(2 * kSecond);
+  }
+  // Whether those machines give reliable answers with that keeper first, for some seconds on end.
+  bool stays_first(std::optional<WorkerId> best, std::initializer_list<std::size_t> machines,
+                   const FreshestOptions& options = {}) {
+    const auto is_not = [&](std::size_t machine) {
+      const Freshest answer = observe(machine, options);
+      return !answer.coverage.reliable ||
+             (answer.keepers.empty() ? best.has_value() : answer.keepers[0].worker != best);
+    };
+    return !rig.run_until([&] { return std::ranges::any_of(machines, is_not); }, 3 * kSecond,
+                          10 * kMillisecond);
+  }
+};
+
+TEST_F(CrowdedKeepers, TheBestIsNamedAgainWhenItsMachineComesBack) {
+  hand_over({2, 3, 6, 7, 8, 11, 4});
+  rig.computers[4].pause_agent(true);
+  rig.run_for(4 * kSecond);
+  ASSERT_EQ(observe(1).keepers[0].worker, 11);
+  rig.computers[4].pause_agent(false);
+  rig.run_for(500 * kMillisecond);
+  EXPECT_TRUE(stays_first(4, {0, 1, 2, 3}));
+}
+
+TEST_F(CrowdedKeepers, AnswersAreReliableAgainAfterTheBestIsLost) {
+  hand_over({1, 2, 3, 6, 7, 8, 11, 4});
+  cut_power(4);
+  rig.run_for(3 * kSecond);
+  EXPECT_TRUE(stays_first(11, {0, 1, 2, 3}));
+}
+
+TEST_F(CrowdedKeepers, AnEarlierIncarnationThatNobodyKeepsIsReliablyUnkept) {
+  hand_over({1, 2, 3, 4, 6, 7, 8});
+  restart(kSubject);
+  hand_over({1, 2, 3, 4, 6, 7, 8});
+  EXPECT_TRUE(stays_first(std::nullopt, {0, 1, 2, 3, 4}, {.previous_incarnation = true}));
+}
+
+TEST_F(CrowdedKeepers, AnEarlierIncarnationsNextKeeperIsNotReliablyMissing) {
+  hand_over({1, 2, 3});
+  const Incarnation first = restart(kSubject);
+  hand_over({4, 6, 7, 8, 9, 11, 12});
+  ASSERT_TRUE(stays_first(3, {0, 1, 2, 3, 4}, {.incarnation = first}));
+  const Freshest without = observe(4, {.exclude = Ids{3}, .incarnation = first});
+  EXPECT_TRUE(!without.coverage.reliable || without.keepers[0].worker == 2);
+  hold(3, {});
+  const auto is_wrong = [&] {
+    const Freshest answer = observe(4, {.incarnation = first});
+    return answer.coverage.reliable && answer.keepers[0].worker < 2;
+  };
+  EXPECT_FALSE(rig.run_until(is_wrong, 2 * kSecond));
+  EXPECT_TRUE(stays_first(2, {0, 1, 2, 3, 4}, {.incarnation = first}));
+}
+
+// Only machine 4 hears of the six that come before it hears that the six before them have let go.
+// So no other table is crowded, and no other machine sees a reason to repeat a claim.
+TEST_F(CrowdedKeepers, NoneStaysMissingAfterMoreThanSixCameAndWent) {
+  const Ids coming{1, 6, 11, 16};
+  const Ids going{2, 3, 7, 8, 12, 13};
+  for (const WorkerId keeper : coming) rig.require_delivery(kSubject, keeper);
+  hand_over({2, 3, 7, 8, 12, 13});
+  for (const std::size_t machine : {2, 3})
+    rig.network.path(rig.computers[machine].station, rig.computers[4].station).held = true;
+  for (const WorkerId keeper : going) hold(keeper, {});
+  rig.run_for(40 * kMillisecond);
+  for (const WorkerId keeper : coming) hold(keeper, rig.endpoint(keeper).knows(kSubject));
+  rig.run_for(40 * kMillisecond);
+  for (const std::size_t machine : {2, 3})
+    rig.network.release(rig.computers[machine].station, rig.computers[4].station);
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(ids_of(observe(4).keepers), (Ids{16, 11, 6, 1}));
+  EXPECT_TRUE(observe(4).coverage.reliable);
+}
+
+TEST_F(CrowdedKeepers, AnAgeCanBeLongerThanTheAskersUptime) {
+  hand_over({1});
+  rig.run_for(10 * kSecond);
+  cut_power(4);
+  restore_power(4);
+  rig.run_for(2 * kSecond);
+  EXPECT_NEAR(seconds(observe(4).keepers[0].age.count()), 14, 0.1);
+}
+
+}  // namespace
+}  // namespace hearsay::sim

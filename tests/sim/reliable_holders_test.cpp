@@ -1,0 +1,200 @@
+// A reliable `freshest` names the best holder and reader, whoever asks and whoever is lost.
+#include "sim/asking_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class ReliableHolders : public Asking {
+ protected:
+  using Asking::Asking;
+
+  // Every reliable answer meanwhile has at least that stamp, and the last is reliable.
+  void expect_reliable_winner(Stamp least, Time duration, const FreshestOptions& options = {}) {
+    const auto is_stale = [&] {
+      const Freshest answer = observe(4, options);
+      return answer.coverage.reliable && answer.holders[0].stamp < least;
+    };
+    EXPECT_FALSE(rig.run_until(is_stale, duration));
+    EXPECT_TRUE(observe(4, options).coverage.reliable);
+  }
+};
+
+TEST_F(ReliableHolders, TheReceiverOfAStreamIsGivenWhoeverItPassesItOnTo) {
+  pass_on(kSubject, {3});
+  stream(3 * kSecond);
+  const Stamp known = rig.endpoint(2).knows(kSubject);
+  stream(1500 * kMillisecond);
+  for (const Freshest& answer : {ask_as(1), observe(4, {.exclude = Ids{1}})}) {
+    EXPECT_TRUE(answer.coverage.reliable);
+    EXPECT_EQ(answer.holders[0].worker, 2);
+    EXPECT_GE(answer.holders[0].stamp, known);
+  }
+}
+
+TEST_F(ReliableHolders, TheAskerCountsAsExcluded) {
+  pass_on(kSubject, {1, 2});
+  rig.endpoint(kSubject).tick(rig.computers[0].now());
+  pass_on(kSubject, {5});
+  pass_on(5, {10, 15});
+  std::array<WorkerId, 3> best{5, 10, 15};
+  do {
+    const Freshest answer = ask_as(best[0], {.exclude = std::span(best).subspan(1, 1)});
+    EXPECT_TRUE(answer.coverage.reliable);
+    EXPECT_EQ(answer.holders[0].worker, best[2]);
+  } while (std::ranges::next_permutation(best).found);
+}
+
+TEST_F(ReliableHolders, AnAnswerThatRestsOnAnOldRowIsNotReliable) {
+  pass_on(kSubject, {1, 2, 5, 10, 15});
+  const Ids excluded{10, 15};
+  ASSERT_TRUE(observe(4, {excluded}).coverage.reliable);
+  Latch<RowEntry>& row = rig.computers[4].view()->row(5);
+  row.store({});
+  EXPECT_FALSE(observe(4, {excluded}).coverage.reliable);
+  EXPECT_TRUE(observe(4, {.exclude = Ids{15}}).coverage.reliable);
+}
+
+TEST_F(ReliableHolders, AskingDoesNotPushOutTheHolderOnAThirdMachine) {
+  pass_on(kSubject, {1});
+  pass_on(1, {2});
+  pass_on(kSubject, {1, 6, 11});
+  for (int round = 0; round < 3; ++round, rig.run_for(kSecond)) {
+    const Freshest answer = ask_as(3);
+    EXPECT_TRUE(answer.coverage.reliable);
+    EXPECT_EQ(ids_of(answer.holders), (Ids{11, 6, 1, 2})) << round;
+  }
+}
+
+TEST_F(ReliableHolders, APlainQuestionFallsBackThroughEveryIncarnation) {
+  pass_on(kSubject, {1});
+  for (int count = 0; count < 2; ++count) {
+    restart(kSubject);
+    pass_on(kSubject, {3});
+  }
+  const Freshest answer = ask_as(3);
+  EXPECT_TRUE(answer.coverage.reliable);
+  EXPECT_EQ(ids_of(answer.holders), Ids{1});
+}
+
+TEST_F(ReliableHolders, AnIncarnationThatIsNoLongerKeptIsNotReliablyEmpty) {
+  std::vector<Incarnation> lost;
+  for (int count = 0; count < 5; ++count) {
+    pass_on(kSubject, {1});
+    if (count == 0) rig.run_for(5 * kSecond);
+    lost.push_back(restart(kSubject));
+  }
+  const Freshest answer = observe(4, {.incarnation = lost[1]});
+  EXPECT_TRUE(answer.holders.empty());
+  EXPECT_FALSE(answer.coverage.reliable);
+}
+
+TEST_F(ReliableHolders, AMachineThatSleptThroughTheLossOfTheBestLearnsOfTheSurvivor) {
+  pass_on(kSubject, {1, 2, 7, 12, 3, 8, 13});
+  const Incarnation lost = restart(kSubject);
+  rig.computers[4].pause_agent(true);
+  for (const std::size_t machine : {2, 3}) cut_power(machine);
+  rig.run_for(2500 * kMillisecond);
+  rig.computers[4].pause_agent(false);
+  const auto is_wrong = [&] {
+    const Freshest answer = observe(4, {.incarnation = lost});
+    return answer.coverage.reliable &&
+           (ids_of(answer.readers) != Ids{1} || ids_of(answer.holders) != Ids{1});
+  };
+  EXPECT_FALSE(rig.run_until(is_wrong, 5 * kSecond));
+  EXPECT_TRUE(observe(4, {.incarnation = lost}).coverage.reliable);
+}
+
+TEST_F(ReliableHolders, AReaderIsNamedAheadOfAMainReceiverWithABacklog) {
+  std::deque<std::uint64_t> read;  // By worker 2, four times a second.
+  for (int count = 0; count < 1000; ++count, rig.run_for(5 * kMillisecond)) {
+    if (count % 50 == 0) {
+      ASSERT_TRUE(rig.send(kSubject, 2, {}));
+    }
+    ASSERT_TRUE(rig.send(kSubject, 1, {}));
+    if (count % 4 == 3) std::ignore = rig.receive(1);
+    if (const Result<Message> message = rig.receive(2)) read.push_back(message->send_count);
+  }
+  const Freshest answer = observe(4);
+  EXPECT_TRUE(answer.coverage.reliable);
+  EXPECT_GE(answer.readers[0].send_count, read[read.size() - 7]);
+}
+
+TEST_F(ReliableHolders, TheLastReadersAreKeptWhereverTheyAre) {
+  pass_on(kSubject, {1, 2, 5, 10, 15});
+  restart(4);
+  rig.run_for(kSecond);
+  const Freshest answer = observe(3, {.exclude = Ids{10, 15}});
+  EXPECT_TRUE(answer.coverage.reliable);
+  EXPECT_EQ(answer.readers[0].worker, 5);
+  EXPECT_FALSE(observe(3, {.exclude = Ids{2, 5, 10, 15}}).coverage.reliable);
+}
+
+TEST_F(ReliableHolders, ALostReaderIsNamedThoughTheAskerReadLater) {
+  pass_on(kSubject, {1, 2, 3});
+  crash(2);
+  for (int round = 0; round < 2; ++round) {
+    rig.run_for(2 * kSecond);
+    const Freshest answer = ask_as(3);
+    EXPECT_TRUE(answer.coverage.reliable);
+    EXPECT_EQ(answer.readers[0].worker, 1);
+    EXPECT_EQ(answer.lost_reader.worker, 2);
+    pass_on(kSubject, {3});
+  }
+}
+
+TEST_F(ReliableHolders, AQuietSubjectsAnswerWaitsASecondForAnHeir) {
+  pass_on(kSubject, {1, 2, 6, 7, 3});
+  crash(3);
+  ASSERT_TRUE(rig.run_until([&] { return observe(4).holders[0].worker != 3; }, kSecond));
+  const Time seen_at = rig.timeline.now();
+  EXPECT_TRUE(rig.run_until([&] { return observe(4).coverage.reliable; }, 5 * kSecond / 4));
+  EXPECT_GE(rig.timeline.now() - seen_at, kSecond);
+  EXPECT_EQ(ids_of(observe(4).holders), (Ids{7, 6, 2, 1}));
+}
+
+// Its claims are a second late, as a starved machine's can be.
+TEST_F(ReliableHolders, AnEndedSubjectsAnswerWaitsForEveryMachineThatIsHeard) {
+  pass_on(kSubject, {1});
+  ASSERT_TRUE(rig.send(kSubject, 2, {}));
+  rig.run_for(kSecond);
+  rig.computers[2].tuning.answers.claims_per_bulletin = 0;
+  rig.computers[2].kill_agent();
+  ASSERT_TRUE(rig.computers[2].start_agent());
+  rig.run_for(3 * kSecond);
+  ASSERT_TRUE(rig.receive(2));
+  crash(kSubject);
+  rig.run_for(kSecond);
+  const Freshest answer = observe(4);
+  ASSERT_EQ(ids_of(answer.readers), Ids{1});
+  EXPECT_FALSE(answer.coverage.reliable);
+}
+
+class ReliableCoarseHolders : public ReliableHolders {
+ protected:
+  ReliableCoarseHolders() : ReliableHolders(with_resolution(100 * kMillisecond)) {}
+};
+
+TEST_F(ReliableCoarseHolders, NoStaleHolderWinsWhenTheReceiverOfAStreamCrashes) {
+  pass_on(kSubject, {3});
+  stream(3 * kSecond);
+  const Stamp known = rig.endpoint(2).knows(kSubject);
+  crash(1);
+  ASSERT_TRUE(rig.run_until([&] { return observe(4).holders[0].worker != 1; }, kSecond));
+  expect_reliable_winner(known, 2 * kSecond);
+}
+
+class ReliableVeryCoarseHolders : public ReliableHolders {
+ protected:
+  ReliableVeryCoarseHolders() : ReliableHolders(with_resolution(20 * kSecond)) {}
+};
+
+TEST_F(ReliableVeryCoarseHolders, AnHeirDoesNotWaitForTheResolution) {
+  pass_on(kSubject, {5});
+  pass_on(5, {1});
+  const Stamp known = rig.endpoint(1).knows(kSubject);
+  cut_power(0);
+  expect_reliable_winner(known, 3 * kSecond);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
