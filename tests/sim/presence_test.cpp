@@ -141,6 +141,20 @@ TEST_F(PresenceOfAWorker, AWatchTellsOfOneThatRanBeforeTheFleetFileCame) {
   EXPECT_EQ(changes(4), (Kinds{Kind::started, Kind::went_silent}));
 }
 
+TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedAnIncarnation) {
+  for (const int restarts : {1, 3}) {
+    rig.computers[0].kill_agent();
+    for (int restart = 0; restart < restarts; ++restart) {
+      rig.workers[1].reset();
+      start(1);
+    }
+    ASSERT_TRUE(rig.computers[0].start_agent());
+    rig.run_for(3 * kSecond);
+    EXPECT_EQ(changes(),
+              (restarts == 1 ? Kinds{Kind::restarted} : Kinds{Kind::missed, Kind::restarted}));
+  }
+}
+
 TEST_F(PresenceOfAWorker, ARestartOfTheAskersAgentRepeatsNoChange) {
   mark_optional(true);
   close(1);

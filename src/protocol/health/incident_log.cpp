@@ -193,7 +193,8 @@ void IncidentLog::tick() {
   const std::uint64_t end = header.changes_written.load();
   for (next_change_ = std::max(next_change_, end - std::min(end, kChangeRing)); next_change_ < end;
        ++next_change_) {
-    follow(header.changes[next_change_ % kChangeRing].load());
+    const ChangeEntry change = header.changes[next_change_ % kChangeRing].load();
+    if (change.kind != Change::Kind::missed) follow(change);
   }
   // The log gets a few lines a second at most, however many machines change.
   if (context_.now < next_look_) return;

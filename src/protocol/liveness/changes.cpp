@@ -10,7 +10,8 @@ std::vector<WorkerId> Changes::resume() {
   const std::uint64_t end = header.changes_written.load();
   for (std::uint64_t index = end - std::min(end, kChangeRing); index < end; ++index) {
     const ChangeEntry change = header.changes[index % kChangeRing].load();
-    if (change.index != index || change.worker >= told_.size()) continue;
+    if (change.index != index || change.worker >= told_.size() || change.kind == Kind::missed)
+      continue;
     assume(change.worker, change.incarnation,
            change.kind == Kind::went_silent ? Standing::silent
            : change.kind == Kind::closed    ? Standing::excused
@@ -34,6 +35,10 @@ void Changes::tell(WorkerId worker, const Life& life, Standing standing, Cause c
   if (standing == Standing::silent) record(Kind::went_silent, worker, cause);
   if (standing == Standing::excused && before != Standing::pending)
     record(Kind::closed, worker, cause);
+}
+
+void Changes::miss(WorkerId worker) {
+  if (context_.view.is_member(worker)) record(Kind::missed, worker, Cause::none);
 }
 
 void Changes::record(Kind kind, WorkerId worker, Cause cause) {

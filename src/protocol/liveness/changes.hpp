@@ -23,6 +23,8 @@ class Changes {
 
   // Records whatever takes a watch from what it was told to this.
   void tell(WorkerId worker, const Life& life, Standing standing, Cause cause);
+  // An incarnation of the worker has come and gone unseen.
+  void miss(WorkerId worker);
   [[nodiscard]] Standing told(WorkerId worker) const { return told_[worker].standing; }
 
  private:

@@ -3,6 +3,15 @@
 #include "protocol/routing/routes.hpp"
 
 namespace hearsay {
+namespace {
+
+bool has_skipped_a_start(const Life& known, const Life& next) {
+  const bool is_same_count = known.incarnation != 0 && known.machine == next.machine &&
+                             known.machine_epoch == next.machine_epoch;
+  return next.restarts > (is_same_count ? known.restarts + 1 : 0);
+}
+
+}  // namespace
 
 void Roster::grow() {
   const std::size_t published = context_.view.column_count();
@@ -173,6 +182,7 @@ bool Roster::update(WorkerId worker, Life report) {
         report.incarnation == 0 ? known.alive_at : std::max(report.alive_at, known.alive_at);
     publish(worker, report);
   } else {
+    if (known.machine_heard_at != 0 && has_skipped_a_start(known, report)) changes_.miss(worker);
     publish(worker, report);
     set_flag(worker, Flag::alive);
     ++version_;

@@ -28,8 +28,13 @@ Time Silences::true_silence(WorkerId q) const {
 
 const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
   Watcher& watcher = watchers_[asker.computer.view_file];
-  while (const auto change = asker.queries.next_change(watcher.cursor, asker.computer.now())) {
+  for (;;) {
+    const std::uint64_t before_it = watcher.cursor;
+    const auto change = asker.queries.next_change(watcher.cursor, asker.computer.now());
+    if (!change) break;
     if (change->kind == Change::Kind::missed) {
+      // Unless the ring has been overrun, only an incarnation that came and went is missing.
+      if (watcher.cursor == before_it + 1) continue;
       watcher.last.clear();
       watcher.has_missed = true;
       continue;
