@@ -6,12 +6,22 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+
 #include "fleet/text.hpp"
 #include "os/descriptor.hpp"
 #include "os/folders.hpp"
 
 namespace hearsay::agent {
 namespace {
+
+// Call while `errno` still has the cause. A refusal proves nothing about what the file holds.
+tl::unexpected<Error> sorted(tl::unexpected<Error> error) {
+  constexpr std::array kPassing{EMFILE, ENFILE, ENOMEM, ENOBUFS, EINTR, EAGAIN, EACCES, EPERM};
+  if (std::ranges::count(kPassing, errno) != 0) error.value().code = Errc::no_room;
+  return error;
+}
 
 // `move` is pread or pwrite. Opening a segment each time costs little beside a transfer, and
 // holds no descriptor for a queue.
@@ -22,11 +32,11 @@ Result<> transfer(const std::filesystem::path& folder, std::uint64_t offset, std
     const auto file = folder / std::to_string(offset / SpillFiles::kSegmentBytes);
     const std::uint64_t at = offset % SpillFiles::kSegmentBytes;
     const auto segment = os::open_file(file, flags);
-    if (!segment) return fail(segment.error());
+    if (!segment) return sorted(fail(segment.error()));
     const ssize_t moved =
         move(segment->get(), bytes.data(), std::min(bytes.size(), SpillFiles::kSegmentBytes - at),
              static_cast<off_t>(at));
-    if (moved < 0) return os::refused(flags == O_RDONLY ? "read" : "write", file.native());
+    if (moved < 0) return sorted(os::refused(flags == O_RDONLY ? "read" : "write", file.native()));
     if (moved == 0) return fail(Errc::io, file.string() + " is cut short");
     offset += static_cast<std::uint64_t>(moved);
     bytes = bytes.subspan(static_cast<std::size_t>(moved));
@@ -67,7 +77,7 @@ Result<> SpillFiles::check(WorkerId worker, std::uint64_t offset, std::uint64_t 
   for (std::uint64_t start = offset - offset % kSegmentBytes; start < end; start += kSegmentBytes) {
     const auto file = folder_of(worker) / std::to_string(start / kSegmentBytes);
     struct stat status {};
-    if (stat(file.c_str(), &status) != 0) return os::refused("find", file.native());
+    if (stat(file.c_str(), &status) != 0) return sorted(os::refused("find", file.native()));
     if (static_cast<std::uint64_t>(status.st_size) < std::min(end - start, kSegmentBytes)) {
       return fail(Errc::io, file.string() + " is cut short");
     }

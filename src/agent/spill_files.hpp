@@ -7,7 +7,8 @@
 
 namespace hearsay::agent {
 
-// Every call waits for the disk. For one thread. The calls mean what they do in `Host`.
+// Every call waits for the disk. For one thread. The calls mean what they do in `Host`. They fail
+// with `no_room` if the system only lacked something for now, and otherwise with `io`.
 class SpillFiles {
  public:
   static constexpr std::uint64_t kSegmentBytes = 64 << 20;

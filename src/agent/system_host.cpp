@@ -65,7 +65,10 @@ void SystemHost::work_on_copies(const CopyJob& job) {
 void SystemHost::report_spill(SpillReport report, WorkerId worker, Result<> result) {
   loop_.post([this, report, worker, result = std::move(result)] {
     if (!result) io_log_.warn(result.error().message());
-    (node().*report)(worker, result.has_value(), os::now());
+    const SpillEnd end = result                                 ? SpillEnd::done
+                         : result.error().code == Errc::no_room ? SpillEnd::put_off
+                                                                : SpillEnd::failed;
+    (node().*report)(worker, end, os::now());
   });
 }
 

@@ -63,7 +63,7 @@ class SystemHost final : public Host, public LinkEvents {
   void log(LogLevel level, std::string_view line) override;
 
  private:
-  using SpillReport = void (Node::*)(WorkerId, bool, Time);
+  using SpillReport = void (Node::*)(WorkerId, SpillEnd, Time);
 
   void on_connected(LinkId link) override;
   void on_bytes(LinkId link, Bytes bytes) override;

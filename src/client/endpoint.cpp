@@ -239,10 +239,17 @@ void Endpoint::finish_message() {
   if (confirm_ == Confirm::automatic) {
     confirm_mark(last_received_->sender, {last_received_->incarnation, last_received_->number});
   }
-  mailbox_.header->inbox_head.store(head_, std::memory_order_release);
+  free_inbox();
   note_heard(last_received_->sender);
   last_received_.reset();
+}
+
+void Endpoint::free_inbox() {
+  mailbox_.header->inbox_head.store(head_, std::memory_order_release);
   ring_reasons_ |= kRingForRest;
+  if (head_ < tail_ && head_ - freed_when_rung_ < mailbox_.geometry.inbox_bytes / 4) return;
+  freed_when_rung_ = head_;
+  ring_reasons_ |= kRingForRoom;
 }
 
 // Among thousands of senders, the next one's contact is seldom in the cache.
@@ -282,8 +289,7 @@ const std::byte* Endpoint::take_letter() {
     }
     head_ = taken_ & ~kLettersWithdrawn;
     head_offset_ = head_ % capacity;
-    mailbox_.header->inbox_head.store(head_, std::memory_order_release);
-    ring_reasons_ |= kRingForRest;
+    free_inbox();
   }
   return nullptr;
 }
@@ -320,9 +326,8 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
       return place;
     }
     pass_letter();
-    mailbox_.header->inbox_head.store(head_, std::memory_order_release);
+    free_inbox();
     mailbox_.header->heard.mark(letter.sender);
-    ring_reasons_ |= kRingForRest;
   }
   return nullptr;
 }

@@ -124,6 +124,7 @@ class Endpoint final : public Asker {
   void prefetch_letters();
   void prefetch_next_contact() const;
   bool has_message();
+  void free_inbox();
   const std::byte* take_letter();
   void note_reading(const Letterhead& letter);
   [[nodiscard]] bool blocks_inbox() const;
@@ -153,6 +154,7 @@ class Endpoint final : public Asker {
   std::uint64_t head_;  // Past the last message returned.
   std::size_t head_offset_ = head_ % mailbox_.geometry.inbox_bytes;
   std::uint64_t prefetched_ = 0;
+  std::uint64_t freed_when_rung_ = head_;
   std::uint64_t tail_;
   std::uint64_t letters_passed_ = 0;  // Handed over or skipped.
   std::optional<WorkerId> heard_;     // Marked by `take_ring`, whose fence it shares.

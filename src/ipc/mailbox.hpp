@@ -129,6 +129,8 @@ inline constexpr unsigned kWakeByBell = 8;
 // Reasons to ring the agent's bell.
 inline constexpr std::uint32_t kRingForSends = 1;
 inline constexpr std::uint32_t kRingForRest = 2;
+// The worker has freed a quarter of its inbox, or all of it.
+inline constexpr std::uint32_t kRingForRoom = 4;
 
 struct MailboxHeader {
   std::atomic<std::uint64_t> magic;  // Agent.

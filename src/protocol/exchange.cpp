@@ -63,6 +63,18 @@ Result<> Exchange::grow(std::size_t columns) {
   return {};
 }
 
+bool Exchange::grow_for_peer(std::size_t columns) {
+  context_.columns_wanted = std::max(context_.columns_wanted, columns);
+  if (context_.now < grow_again_at_ && columns > held_back_from_) return false;
+  const Result<> grown = grow(columns);
+  if (grown) return true;
+  grow_again_at_ = context_.now + kSecond;
+  held_back_from_ = (columns - 1) / kBlockCells * kBlockCells;
+  context_.warn("messages that tell of new workers cannot be taken, and will time out: " +
+                grown.error().message());
+  return false;
+}
+
 Result<> Exchange::follow_fleet() {
   if (Result<> followed = residents.follow_fleet(); !followed) return followed;
   roster.follow_fleet();
@@ -162,8 +174,27 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
   return submitted;
 }
 
+// A machine with no route holds nothing that others wait for.
+void Exchange::let_go_of_lost_machines(unsigned phase) {
+  const auto is_lost = [&](MachineId machine) { return !sessions.has_route(machine); };
+  bool any_lost = false;
+  for (std::size_t index = 0; phase == 0 && index < network_.routes.machine_limit(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    if (!is_lost(machine)) continue;
+    any_lost = true;
+    outbound.drop_asks(machine);
+    fates.drop_asks(machine);
+    if (roster.heard_at(machine) >= context_.awake.ago(kAbandonAfter, context_.now)) continue;
+    sessions.abandon(machine);
+    // Statuses come to be owed even with no session. It asks for those if it comes back.
+    inbound.on_reset(machine);
+  }
+  if (any_lost) inbound.drop_grants(is_lost);
+}
+
 void Exchange::tick(unsigned phase) {
   const Time now = context_.now;
+  if (context_.is_outgrown()) grow_for_peer(context_.columns_wanted);
   for (const auto& resident : residents) {
     holders.absorb(*resident);
     report_life(*resident);
@@ -184,12 +215,7 @@ void Exchange::tick(unsigned phase) {
   inbound.status_delay.tick(network_.pacer.batching(), context_.topology.dimensions() > 1,
                             sessions.timing().ack_delay(false));
 
-  for (std::size_t index = 0; phase == 0 && index < network_.routes.machine_limit(); ++index) {
-    const auto machine = static_cast<MachineId>(index);
-    const Time heard_at = std::max(roster.heard_at(machine), context_.awake_since);
-    const bool lost = now - heard_at > kAbandonAfter && network_.routes.hops(machine) == 0;
-    if (machine != context_.self && lost) sessions.abandon(machine);
-  }
+  let_go_of_lost_machines(phase);
   sessions.tick();
   resolution.tick();
   base_turns.tick();

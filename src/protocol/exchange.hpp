@@ -22,6 +22,8 @@ class Exchange final : SessionUser {
 
   // Grows every table that is indexed by worker id.
   Result<> grow(std::size_t columns);
+  // The same for ids that only other machines' files have. After a failure, ticks try again.
+  bool grow_for_peer(std::size_t columns);
   Result<> follow_fleet();
 
   // Takes in what the workers have done, and returns how many messages they submitted.
@@ -75,6 +77,7 @@ class Exchange final : SessionUser {
   void expect_record(MachineId machine, Record type, Reader in) override;
   bool fill_messages(Session& session);
   void follow_gap();
+  void let_go_of_lost_machines(unsigned phase);
   [[nodiscard]] bool owes_word_of_awaiting() const;
   void tell_of_awaiting();
   void take_interests();
@@ -88,6 +91,8 @@ class Exchange final : SessionUser {
   Time reviewed_at_ = 0;
   Time told_of_awaiting_at_ = kLongAgo;
   Time ticks_ = 0;
+  Time grow_again_at_ = 0;
+  std::size_t held_back_from_ = 0;  // Until then, it does not try to hold this column.
   Time awake_since_ = kLongAgo;
 };
 

@@ -55,17 +55,17 @@ class RunningNode final : public Node, NetworkUser {
     advance(now);
     exchange_.state.on_copies_done(end);
   }
-  void on_spill_written(WorkerId stream, bool ok, Time now) override {
-    on_spill_done(stream, ok, now, &Inbox::on_written);
+  void on_spill_written(WorkerId stream, SpillEnd end, Time now) override {
+    on_spill_done(stream, end, now, &Inbox::on_written);
   }
-  void on_spill_read(WorkerId stream, bool ok, Time now) override {
-    on_spill_done(stream, ok, now, &Inbox::on_read);
+  void on_spill_read(WorkerId stream, SpillEnd end, Time now) override {
+    on_spill_done(stream, end, now, &Inbox::on_read);
   }
-  void on_spill_done(WorkerId stream, bool ok, Time now, void (Inbox::*tell)(bool)) {
+  void on_spill_done(WorkerId stream, SpillEnd end, Time now, void (Inbox::*tell)(SpillEnd)) {
     advance(now);
     Resident* resident = exchange_.residents.find(stream % kArchiveStream);
     if (resident == nullptr) return;
-    stream >= kArchiveStream ? resident->gaps.on_disk_done(ok) : (resident->inbox.*tell)(ok);
+    stream >= kArchiveStream ? resident->gaps.on_disk_done(end) : (resident->inbox.*tell)(end);
   }
   void on_cpu_sample(const CpuSample& sample, Time now) override {
     advance(now);
@@ -153,9 +153,7 @@ Result<> RunningNode::start() {
   view.tenure.store(tenure);
   context_.identity = tenure.identity;
   context_.clock_shift = view.clock_shift.load();
-  context_.grow_columns = [this](std::size_t columns) {
-    return exchange_.grow(columns).has_value();
-  };
+  context_.grow_columns = [this](std::size_t columns) { return exchange_.grow_for_peer(columns); };
   context_.make_up_time = [this](Time missed) { make_up_time(missed); };
   const Pulse last = view.pulse.live();
   exchange_.roster.note_gap(last.beat != 0 ? last.as_of(last.beat) : context_.now,
@@ -183,6 +181,8 @@ Result<> RunningNode::reload(Fleet fleet, Time now) {
     context_.fleet = std::move(fleet);
     plan->max_columns = std::max(plan->max_columns, context_.columns);
     context_.plan = *plan;
+    // Whatever has followed the new file goes back. If that fails too, the next reload mends it.
+    static_cast<void>(follow_fleet());
     return followed;
   }
   context_.topology = Topology(context_.fleet, context_.self, context_.tuning.network.shape);
@@ -205,6 +205,7 @@ void RunningNode::advance(Time system_time) {
     link->health.forgive(late, context_.policy.starved, now);
   if (late < kGap) return;
   context_.awake_since = now;
+  context_.awake.note_gap(now - late, now);
   exchange_.roster.note_gap(before, late < kSecond ? 300 * kMillisecond : 1500 * kMillisecond);
 }
 
@@ -264,10 +265,13 @@ Wait RunningNode::plan_wait(Time frames_due) {
       (now >= look_again_at_ && exchange_.inbound.take_heard() && exchange_.has_unread())) {
     if (now >= look_again_at_) look_again_at_ = now + kLookAgain;
   }
-  const bool looking = now < look_again_at_ && !exchange_.inbound.awaits_reading();
-  if (looking) until = std::min(until, look_again_at_);
-  if (until > now && !exchange_.listen(looking ? kRingForSends : kRingForSends | kRingForRest))
-    until = now;
+  std::uint32_t reasons = kRingForSends | kRingForRest;
+  if (now < look_again_at_) {
+    until = std::min(until, look_again_at_);
+    // A turn for each message that is read could cost more than a reader that is behind can spare.
+    reasons = kRingForSends | (exchange_.inbound.awaits_reading() ? kRingForRoom : 0);
+  }
+  if (until > now && !exchange_.listen(reasons)) until = now;
   return {until, true};
 }
 

@@ -9,6 +9,7 @@
 #include "fleet/fleet.hpp"
 #include "protocol/control/cpu_sample.hpp"
 #include "protocol/host.hpp"
+#include "protocol/residents/spill_end.hpp"
 #include "protocol/tuning/tuning.hpp"
 
 namespace hearsay {
@@ -51,9 +52,8 @@ class Node {
   virtual void on_closed(LinkId link, Time now) = 0;
   virtual void on_stored(const Result<>& result, Time now) = 0;
   virtual void on_copies_done(const CopyJobEnd& end, Time now) = 0;
-  virtual void on_spill_written(WorkerId worker, bool ok, Time now) = 0;
-  // Not `ok` if any byte could not be read.
-  virtual void on_spill_read(WorkerId worker, bool ok, Time now) = 0;
+  virtual void on_spill_written(WorkerId worker, SpillEnd end, Time now) = 0;
+  virtual void on_spill_read(WorkerId worker, SpillEnd end, Time now) = 0;
   // About five times a second, if the system says.
   virtual void on_cpu_sample(const CpuSample& sample, Time now) = 0;
 

@@ -282,7 +282,7 @@ TEST_F(ScriptedPeer, BulletinsGiveHealth) {
 
 TEST_F(ScriptedPeer, AsksNominationsAndRowsAreUnderstood) {
   join();
-  say_in_session(fields(record(34, U16{1}, U16{0}, Binding{77}, Var{0}, Var{0}),
+  say_in_session(fields(record(34, U16{1}, U16{0}, Binding{77}, Var{0}, Var{0}, Var{0}, Var{0}),
                         record(35, Var{1 * 4 + 1}),
                         record(36, Var{kEpoch}, Var{1}, Var{1}, step(kEpoch, kRemote), Var{12},
                                Var{0}, difference(lane, 0, {local(), 1}))));

@@ -45,7 +45,7 @@ class Lanes : public testing::Test {
       ++visited;
       return true;
     });
-    reassembly.account(receiver, 0, 0, now);
+    reassembly.account(receiver, 0, 0, false, now);
   }
 
   void step() {

@@ -80,6 +80,7 @@ inline Mark take_mark(Reader& in, Mark from) {
 struct ChannelStatus {
   static constexpr unsigned kHasDropped = 16;
   static constexpr unsigned kGathers = 32;
+  static constexpr unsigned kOutgrown = 64;
 
   ChannelName name;
   Binding binding = 0;
@@ -92,12 +93,15 @@ struct ChannelStatus {
   Mark dropped = {};  // Messages up to here may have expired or been purged: see `Fates`.
   // For so long the sender should gather messages, so that they come in one run.
   std::uint16_t gather_ms = 0;
+  // Its machine has no room for some of the fleet's worker ids, and drops runs that tell of those.
+  bool is_outgrown = false;
 
   void put(Buffer& out) const {
     out.fixed(name);
     out.fixed(binding);
     out.byte(static_cast<unsigned>(reception) << 1 | (room ? 1U : 0U) |
-             (dropped != Mark{} ? kHasDropped : 0U) | (gather_ms != 0 ? kGathers : 0U));
+             (dropped != Mark{} ? kHasDropped : 0U) | (gather_ms != 0 ? kGathers : 0U) |
+             (is_outgrown ? kOutgrown : 0U));
     if (room) out.varint(*room);
     if (gather_ms != 0) out.varint(gather_ms);
     put_mark(out, accepted, {binding, 0});
@@ -109,7 +113,8 @@ struct ChannelStatus {
     ChannelStatus status;
     status.name = in.fixed<ChannelName>();
     status.binding = in.fixed<Binding>();
-    const auto bits = in.below<unsigned>(2 * kGathers);
+    const auto bits = in.below<unsigned>(2 * kOutgrown);
+    status.is_outgrown = (bits & kOutgrown) != 0;
     status.reception = static_cast<Reception>(bits % kHasDropped >> 1);
     if (status.reception > Reception::forgotten) in.fail();
     if ((bits & 1) != 0) status.room = in.below<std::uint32_t>(std::uint64_t{1} << 32);
@@ -119,6 +124,31 @@ struct ChannelStatus {
     if ((bits & kHasDropped) != 0) status.dropped = take_mark(in, status.accepted);
     if (status.reception == Reception::ended) status.read = take_mark(in, status.accepted);
     return status;
+  }
+};
+
+// Asks for a status. It follows the channel's runs in their lane, so a message that was in flight
+// and has not been accepted was dropped, whatever the cause.
+struct ChannelAsk {
+  ChannelName name;
+  Binding binding = 0;
+  RoomRequest request;
+  Mark in_flight;  // The first such message, if any.
+
+  void put(Buffer& out) const {
+    out.fixed(name);
+    out.fixed(binding);
+    out.varint(request.next);
+    out.varint(request.all);
+    put_mark(out, in_flight, {});
+  }
+  static ChannelAsk take(Reader& in) {
+    const ChannelAsk ask{in.fixed<ChannelName>(),
+                         in.fixed<Binding>(),
+                         {in.below<std::uint32_t>(~0U), in.below<std::uint32_t>(~0U)},
+                         take_mark(in, {})};
+    if (ask.name.sender >= kMaxWorkers) in.fail();
+    return ask;
   }
 };
 

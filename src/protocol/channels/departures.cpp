@@ -78,7 +78,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
   const Waiting* message = &outbox.message(channel.cursor);
   if (!channel.in_flight()) channel.lane = is_large(*message) ? 1 : 0;
   Lane& lane = session.lane(channel.lane);
-  if (!session.has_room(lane)) return false;
+  if (!session.takes(lane, message->envelope.length)) return false;
 
   // All that the sender knew when it submitted these messages was published before them.
   holders_.absorb(sender);
@@ -133,6 +133,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
       if (last->mark == channel.state.left || !may_leave(outbox, channel)) break;
       message = &outbox.message(channel.cursor);
       if (!run.expiring && message->envelope.expires_at != kEndOfTime) break;
+      if (message->envelope.length > context_.tuning.transport.largest_unasked) break;
     }
     if (asks) lane.out.patch(header_end - sizeof(RoomRequest), request_of(outbox, channel));
   });

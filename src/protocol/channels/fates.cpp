@@ -87,7 +87,7 @@ void Fates::ask(ChannelName name, MachineId machine) {
 }
 
 void Fates::open_ask(ChannelName name, MachineId machine) {
-  if (requests_.count(kind_) < kMostFateAsks)
+  if (sessions_.has_route(machine) && requests_.has_room(kind_, machine, kMostFateAsks))
     requests_.open(kind_, {machine, {name.sender, name.receiver}}, context_.now + kSecond);
 }
 

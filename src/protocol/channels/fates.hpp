@@ -43,6 +43,7 @@ class Fates final : Requester {
 
   // The sending end.
   void ask(ChannelName name, MachineId machine);
+  void drop_asks(MachineId machine) { requests_.close_all(kind_, machine); }
   void on_fates(MachineId machine, Reader& in);
   // Records the fates that the senders' records of outcomes now have room for. Calls
   // `on_recorded(sender, receiver, all)` for each channel that it tried.

@@ -16,8 +16,13 @@ bool is_sane(RoomRequest request, const Geometry& geometry) {
 // The marks of an ended binding stay as they are until its sender moves on to another, which it
 // does only once it has no message open under this one.
 ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding binding) const {
-  ChannelStatus status{.name = name, .binding = binding};
-  if (receiver == nullptr || receiver->contacts.is_forgotten(name.sender)) return status;
+  ChannelStatus status{.name = name, .binding = binding, .is_outgrown = context_.is_outgrown()};
+  if (receiver == nullptr) return status;
+  if (name.sender >= context_.columns) {
+    status.reception = receiver->reception(binding);
+    return status;
+  }
+  if (receiver->contacts.is_forgotten(name.sender)) return status;
   const Contact& contact = receiver->mailbox.contact(name.sender);
   const Accepted accepted = contact.accepted.load();
   if (accepted.binding > binding) return status;
@@ -130,11 +135,23 @@ void Inbound::on_reset(MachineId machine) {
   }
 }
 
+// Each is told, in case its machine comes back with the session.
+void Inbound::drop_grants(const std::function<bool(MachineId)>& is_lost) {
+  for (const auto& receiver : residents_) {
+    if (!receiver->grants.has_accounts()) continue;
+    senders_.clear();
+    receiver->grants.drop(
+        [&](WorkerId sender) { return is_lost(receiver->correspondent(sender).machine); },
+        senders_);
+    for (const WorkerId sender : senders_) owe_status(*receiver, sender);
+  }
+}
+
 // Null unless that is the receiver's present binding, and it has a contact for the sender.
 Resident* Inbound::addressee(ChannelName name, Binding binding) const {
   Resident* receiver = residents_.find(name.receiver);
   if (receiver == nullptr || binding == 0 || binding != receiver->permit().binding) return nullptr;
-  return receiver->meet(name.sender) ? receiver : nullptr;
+  return name.sender < context_.columns && receiver->meet(name.sender) ? receiver : nullptr;
 }
 
 // Owes the session a status for the channel, and returns the receiver if the binding is open.
@@ -169,15 +186,14 @@ void Inbound::follow(Resident& receiver, WorkerId sender, MachineId machine, Bin
 
 void Inbound::on_asks(Session& session, Reader& in) {
   while (!in.empty()) {
-    const auto name = in.fixed<ChannelName>();
-    const auto binding = in.fixed<Binding>();
-    const RoomRequest request{in.below<std::uint32_t>(~0U), in.below<std::uint32_t>(~0U)};
-    if (!in.ok() || name.sender >= kMaxWorkers || !is_sane(request, context_.plan.geometry) ||
-        !context_.grow_to_hold(name.sender)) {
-      return in.fail();
-    }
+    const auto [name, binding, request, in_flight] = ChannelAsk::take(in);
+    if (!in.ok() || !is_sane(request, context_.plan.geometry)) return in.fail();
+    context_.grow_to_hold(name.sender);
     Resident* receiver = address(session, name, binding);
-    if (receiver == nullptr || request.next == 0) continue;
+    if (receiver == nullptr) continue;
+    if (receiver->mailbox.contact(name.sender).accepted.load().mark < in_flight)
+      receiver->correspondent(name.sender).turned_away = true;
+    if (request.next == 0) continue;
     receiver->grants.request(name.sender, request, session.round_trip(), context_.now);
     grant_room(*receiver);
   }
@@ -200,6 +216,7 @@ bool Inbound::has_room(Resident& receiver, std::size_t kept, std::size_t payload
 void Inbound::grant_room(Resident& receiver) {
   senders_.clear();
   QueueLevel level = receiver.inbox.level();
+  level.is_cpu_short = context_.policy.pressure >= context_.tuning.transport.gathering_pressure;
   // Senders know only their payloads' sizes, so room is kept back for the entries.
   if (receiver.mailbox.header->wants_names.load(std::memory_order_relaxed) != 0 &&
       level.queued > level.ring / 2) {
@@ -224,8 +241,7 @@ bool Inbound::read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const
     const std::size_t shown = few.rest().size();
     const bool is_read = lane.reader.read_cells(few, context_.max_blocks(), cells_);
     in.take(shown - few.rest().size());
-    const auto fits = [&](const Cell& cell) { return context_.grow_to_hold(cell.column); };
-    if (!few.ok() || !std::ranges::all_of(cells_, fits)) in.fail();
+    if (!few.ok()) in.fail();
     return is_read;
   }
   if (run.knowledge == Knowledge::machine_row) row = &context_.machine_row.row;
@@ -233,8 +249,14 @@ bool Inbound::read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const
   const Resident* receiver = residents_.find(run.name.receiver);
   row_name_ = receiver != nullptr ? receiver->row.merged : RowName{};
   row = lane.reader.read_row(in, context_.max_blocks(), context_.scratch_row, row_name_);
-  if (row != nullptr && !context_.grow_to_hold(*row)) in.fail();
   return row != nullptr;
+}
+
+// A message is never queued without all that its sender knew.
+bool Inbound::can_hold(const RunHeader& run, const Row* row) {
+  const auto fits = [&](const Cell& cell) { return context_.grow_to_hold(cell.column); };
+  return context_.grow_to_hold(run.name.sender) && std::ranges::all_of(cells_, fits) &&
+         (row == nullptr || context_.grow_to_hold(*row));
 }
 
 News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
@@ -283,7 +305,8 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
   const Mark before = accepted.mark;
   if ((!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) ||
       (run.expiring && !expiry_.can_place(session.peer))) {
-    receiver.correspondent(sender).turned_away = true;
+    // If the one before did not fit, another try can wait until the sender asks.
+    if (!context_.is_outgrown()) receiver.correspondent(sender).turned_away = true;
     return 0;
   }
   holders_.absorb(receiver);
@@ -350,15 +373,14 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
   if (!expected_.empty()) load_expected();
   const RunHeader run = RunHeader::take(in);
   const Row* row = nullptr;
-  if (!in.ok() || !is_sane(run.request.value_or(RoomRequest{}), context_.plan.geometry) ||
-      !context_.grow_to_hold(run.name.sender)) {
+  if (!in.ok() || !is_sane(run.request.value_or(RoomRequest{}), context_.plan.geometry))
     return in.fail();
-  }
   const bool is_read = read_knowledge(run, lane, in, row);
   if (!in.ok()) return;
-  if (run.tallied && is_read) return on_tallied_run(run, row, session, in);
+  const bool fits = can_hold(run, row);
+  if (run.tallied && is_read && fits) return on_tallied_run(run, row, session, in);
   if (run.tallied) list_tallied({.name = run.name}, session.peer, in);
-  if (Resident* receiver = address(session, run.name, run.binding)) {
+  if (Resident* receiver = address(session, run.name, run.binding); receiver != nullptr && fits) {
     if (!is_read) {
       ++context_.metrics.bases_missed;
       receiver->correspondent(run.name.sender).turned_away = true;

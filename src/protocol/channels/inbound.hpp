@@ -29,6 +29,8 @@ class Inbound {
   // Returns whether statuses were left for lack of room.
   bool fill(Session& session);
   void on_reset(MachineId machine);
+  // Senders whose machines have no route give up their turns at room.
+  void drop_grants(const std::function<bool(MachineId)>& is_lost);
   // Start loading what `on_run` and `fill` will need.
   void expect_run(MachineId machine, Reader in);
   void expect_fill(MachineId machine);
@@ -70,6 +72,7 @@ class Inbound {
   void put_tally(Session& session, Owed& owed);
   void follow(Resident& receiver, WorkerId sender, MachineId machine, Binding binding);
   bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const Row*& row);
+  bool can_hold(const RunHeader& run, const Row* row);
   News merge(Resident& receiver, const RunHeader& run, const Row* row);
   void merge_for(Letterhead& letter, Bytes body, Resident& receiver, const RunHeader& run,
                  const Row* row);

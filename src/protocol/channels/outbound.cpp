@@ -5,7 +5,7 @@ namespace {
 
 constexpr std::size_t kMostNoted = 64;
 // These bound the memory of questions to machines that take none.
-constexpr std::size_t kMostAsks = 4096;
+constexpr std::size_t kMostAsks = 2048;
 constexpr Time kAskKeptFor = 5 * kSecond;
 
 }  // namespace
@@ -49,10 +49,7 @@ void Outbound::schedule(Resident& sender, WorkerId receiver) {
       roster_.life(receiver).binding > channel.state.binding) {
     channel.start_afresh();
   }
-  if (!channel.requested && awaits_room(sender, channel)) {
-    channel.requested = true;
-    ask(sender, receiver);
-  }
+  if (!channel.requested && awaits_room(sender, channel)) channel.requested = ask(sender, receiver);
   if (channel.scheduled_for == machine) return;
   if (!can_send(sender, channel, receiver)) return hold(sender, receiver);
   channel.scheduled_for = machine;
@@ -163,12 +160,29 @@ bool Outbound::fill(Session& session) {
   return !work.ready.empty();
 }
 
-// Nothing waits for the answer. If none comes, or the table is full, a later review asks again.
-void Outbound::ask(Resident& sender, WorkerId receiver) {
+// Nothing waits for the answer: if none comes, a later review asks again. Returns false if it could
+// not ask, and then the next review does.
+bool Outbound::ask(Resident& sender, WorkerId receiver) {
   Channel& channel = sender.outbox.channel(receiver);
-  channel.quiet_since = context_.now;
-  if (requests_.count(asks_) == kMostAsks) return;
-  requests_.open(asks_, {channel.state.machine, {sender.id, receiver}}, context_.now + kAskKeptFor);
+  const MachineId machine = channel.state.machine;
+  const std::size_t lane = channel.in_flight() ? channel.lane : 0;
+  const bool can_ask =
+      sessions_.has_route(machine) && requests_.has_room(asks_[lane], machine, kMostAsks);
+  channel.quiet_since = can_ask ? context_.now : kLongAgo;
+  if (can_ask)
+    requests_.open(asks_[lane], {machine, {sender.id, receiver}, lane}, context_.now + kAskKeptFor);
+  return can_ask;
+}
+
+void Outbound::drop_asks(MachineId machine) {
+  for (const Requests::Kind kind : asks_) {
+    for (const Request& request : requests_.close_all(kind, machine)) {
+      const ChannelName name = channel_of(request);
+      Resident* sender = residents_.find(name.sender);
+      if (sender != nullptr && sender->outbox.channel(name.receiver).open())
+        sender->outbox.channel(name.receiver).quiet_since = kLongAgo;
+    }
+  }
 }
 
 Requester::Written Outbound::write(const Request& request, Session& session) {
@@ -177,15 +191,17 @@ Requester::Written Outbound::write(const Request& request, Session& session) {
   if (sender == nullptr) return Written::finished;
   const Channel& channel = sender->outbox.channel(name.receiver);
   if (channel.state.binding == 0 || channel.state.machine != session.peer) return Written::finished;
-  Lane& lane = session.small();
+  Lane& lane = session.lane(request.argument);
   if (!session.has_room(lane)) return Written::no_room;
-  put_record(lane.out, Record::asks, [&] {
-    lane.out.fixed(name);
-    lane.out.fixed(channel.state.binding);
-    lane.out.varint(awaits_room(*sender, channel) ? sender->outbox.message(channel.cursor).letter()
-                                                  : 0);
-    lane.out.varint(channel.bytes);
-  });
+  const Outbox& outbox = sender->outbox;
+  const bool follows = channel.in_flight() && channel.lane == request.argument;
+  const ChannelAsk ask{
+      .name = name,
+      .binding = channel.state.binding,
+      .request = {awaits_room(*sender, channel) ? outbox.message(channel.cursor).letter() : 0,
+                  channel.bytes},
+      .in_flight = follows ? outbox.message(channel.head).envelope.mark : Mark{}};
+  put_record(lane.out, Record::asks, [&] { ask.put(lane.out); });
   lane.expedite();
   return Written::finished;
 }
@@ -201,6 +217,12 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
   Channel& channel = outbox.channel(receiver);
   SendState& state = channel.state;
   const auto settle = [&](Mark last, Fate fate) { return outbox.settle(receiver, last, fate); };
+
+  if (status.is_outgrown != channel.outgrown ||
+      (channel.outgrown && status.accepted > state.accepted)) {
+    channel.stuck_since = 0;
+  }
+  channel.outgrown = status.is_outgrown;
 
   // Marks past `left` belong to a successor of this sender on another machine, and say nothing
   // about the messages here.
@@ -257,6 +279,7 @@ void Outbound::apply(const Delivered& delivered) {
   last.number += messages - 1;
   if (last > state.left) return;
   state.accepted = std::max(state.accepted, last);
+  if (channel.outgrown) channel.stuck_since = 0;
   channel.record_full = !outbox.settle(name.receiver, last, Fate::delivered);
   outbox.commit(name.receiver);
   channel.quiet_since = context_.now;

@@ -19,7 +19,7 @@ class Outbound final : Requester {
         roster_(roster),
         sessions_(sessions),
         requests_(requests),
-        asks_(requests.enrol(*this)),
+        asks_{requests.enrol(*this), requests.enrol(*this)},
         extra_links_(extra_links),
         departures_(departures),
         nominations_(nominations),
@@ -41,6 +41,8 @@ class Outbound final : Requester {
   // Call each turn, and before any record that must not overtake them.
   void apply_statuses();
   void on_reset(MachineId machine);
+  // The machine has no route, so questions for it would only take the room of others.
+  void drop_asks(MachineId machine);
   // Tries the waiting channels again, and times messages out. Call it each tick, as `periodic`, and
   // when the roster changes.
   void review(bool periodic);
@@ -73,13 +75,14 @@ class Outbound final : Requester {
   void hold(Resident& sender, WorkerId receiver);
   void schedule(Resident& sender, WorkerId receiver);
   bool send_some(Session& session, Work& work, ChannelName name, bool& wrote);
-  void ask(Resident& sender, WorkerId receiver);
+  bool ask(Resident& sender, WorkerId receiver);
   Written write(const Request& request, Session& session) override;
   static void rest(Resident& sender, WorkerId receiver);
   void apply(Resident& sender, const ChannelStatus& status);
   void apply(const Delivered& delivered);
   void review(Resident& sender, WorkerId receiver);
   bool fail_expired(Resident& sender, WorkerId receiver);
+  [[nodiscard]] Time timed_out_before() const;
   bool expire(Resident& sender, WorkerId receiver, Time since, bool unreachable);
 
   Context& context_;
@@ -87,7 +90,7 @@ class Outbound final : Requester {
   const Roster& roster_;
   Sessions& sessions_;
   Requests& requests_;
-  Requests::Kind asks_;
+  std::array<Requests::Kind, 2> asks_;  // For each lane, so that a full one holds up only its own.
   ExtraLinks& extra_links_;
   Departures& departures_;
   Nominations& nominations_;

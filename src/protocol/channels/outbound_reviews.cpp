@@ -4,7 +4,7 @@
 namespace hearsay {
 namespace {
 
-// After its own gap, an agent listens this long before it gives up on anybody.
+// After its own gap, an agent listens this long in all before it gives up on anybody.
 constexpr Time kCatchUp = kSecond;
 // A machine may have run for this long after its last bulletin.
 constexpr Time kRanUnheard = 9 * kTick;
@@ -29,14 +29,20 @@ bool Outbound::fail_expired(Resident& sender, WorkerId receiver) {
   return true;
 }
 
+// Until it has caught up after a gap, it judges as of the last moment since which it has.
+Time Outbound::timed_out_before() const {
+  const bool has_caught_up = context_.now - context_.awake_since >= kCatchUp;
+  return (has_caught_up ? context_.now : context_.awake.ago(kCatchUp, context_.now)) -
+         context_.fleet.settings.delivery_timeout.count();
+}
+
 // Outcomes are given in order, so what waits behind accepted messages waits for theirs. Returns
 // false if the record of outcomes is full.
 bool Outbound::expire(Resident& sender, WorkerId receiver, Time since, bool unreachable) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);
-  const Time cutoff = context_.now - context_.fleet.settings.delivery_timeout.count();
-  if (since > cutoff || context_.now - context_.awake_since < kCatchUp) return true;
-  if (channel.bound() && !unreachable) return true;
+  const Time cutoff = timed_out_before();
+  if (since > cutoff || (channel.bound() && !unreachable)) return true;
 
   const SendState before = channel.state;
   bool recorded = outbox.settle(receiver, before.accepted, Fate::unknown);
@@ -69,6 +75,8 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   if (mute && (channel.bound() || !found)) found = Obstacle::receiver_unreachable;
 
   const bool unreachable = found == Obstacle::receiver_unreachable;
+  const bool shut_out = !found && channel.outgrown && channel.in_flight();
+  if (shut_out) found = Obstacle::receiver_unreachable;
   if (!found) {
     channel.note_no_obstacle();
   } else if (channel.stuck_since == 0 ||
@@ -82,7 +90,7 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
                        : mute       ? unanswered
                                     : std::max({roster_.heard_at(machine) + kRanUnheard,
                                                 context_.started_at, sessions_.excused_at(machine)});
-    if (!expire(sender, receiver, since, unreachable)) channel.record_full = true;
+    if (!expire(sender, receiver, since, unreachable || shut_out)) channel.record_full = true;
   }
   if (channel.record_full) {
     channel.obstacle = Obstacle::outcomes_unread;
@@ -98,7 +106,8 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
     extra_links_.note_missed(machine);
   } else if ((channel.bound() || full) &&
              now - channel.quiet_since >
-                 (has_ended || (found && !full && !channel.refused) ? 4 * kTick : ask_gap)) {
+                 (has_ended || (found && !full && !shut_out && !channel.refused) ? 4 * kTick
+                                                                                 : ask_gap)) {
     ask(sender, receiver);
   }
   schedule(sender, receiver);

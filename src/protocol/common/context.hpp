@@ -6,6 +6,7 @@
 #include "knowledge/bases.hpp"
 #include "protocol/common/machine_context.hpp"
 #include "protocol/common/memory_plan.hpp"
+#include "protocol/common/wakefulness.hpp"
 
 namespace hearsay {
 
@@ -35,10 +36,13 @@ struct Context : MachineContext {
 
   MemoryPlan plan;
   View view;
+  Wakefulness awake{now};
 
   // Tables indexed by worker id have this many entries: a whole number of blocks.
   std::size_t columns = 0;
-  // Grows them all. False past the memory bounds.
+  // The most that a peer has needed them to have.
+  std::size_t columns_wanted = 0;
+  // Grows them all. False past the memory bounds, or if the run folder is full.
   std::function<bool(std::size_t)> grow_columns;
 
   // Moves `now` on by time that the system's clock has missed.
@@ -57,7 +61,9 @@ struct Context : MachineContext {
   bool grow_to_hold(const Row& row) {
     return row.blocks() == 0 || grow_to_hold(row.blocks() * kBlockCells - 1);
   }
-  [[nodiscard]] std::size_t max_blocks() const { return plan.max_columns / kBlockCells; }
+  [[nodiscard]] bool is_outgrown() const { return columns_wanted > columns; }
+  // A row that no table can hold is still read, since the next is a difference from it.
+  [[nodiscard]] static constexpr std::size_t max_blocks() { return blocks_for(kMaxWorkers); }
   // Gives a table `columns` entries, and sets aside room for the most that it may get.
   template <class T>
   void grow_table(std::vector<T>& table, const T& value = T()) const {

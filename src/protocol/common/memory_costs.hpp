@@ -171,6 +171,16 @@ class Costs {
     return worker(geometry, columns) <= settings_.worker_memory &&
            agent(geometry, columns) <= settings_.agent_memory;
   }
+  // What the view and the mailboxes take for so many more columns, which nobody uses yet.
+  [[nodiscard]] std::size_t file_bytes_for(std::size_t more) const {
+    return blocks_for(more) * (sizeof(ColumnGroup) + residents_ * sizeof(IdGroup));
+  }
+  [[nodiscard]] bool fits_files_for(const Geometry& geometry, std::size_t columns,
+                                    std::size_t more) const {
+    const std::size_t in_worker = blocks_for(more) * (sizeof(ColumnGroup) + sizeof(IdGroup));
+    return worker(geometry, columns) + in_worker <= settings_.worker_memory &&
+           agent(geometry, columns) + file_bytes_for(more) <= settings_.agent_memory;
+  }
   [[nodiscard]] std::size_t contacts(std::size_t columns) const {
     return std::max(contacts_, planned_contacts(retired_, columns));
   }

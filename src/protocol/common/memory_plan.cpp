@@ -17,7 +17,7 @@ std::size_t workers_of(const Fleet& fleet, MachineId machine) {
 
 // A worker gives send blocks back only once their messages have gone. With room for this many
 // columns, ordinary growth never has to wait for that.
-std::size_t with_headroom(std::size_t columns) { return columns + columns / 8 + 256; }
+std::size_t with_headroom(std::size_t columns) { return columns + columns / 8 + kColumnsAhead; }
 
 // The roomiest geometry that fits, with headroom if that can be had.
 Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size_t columns) {
@@ -67,13 +67,15 @@ Geometry with_room_for_idle_channels(Geometry geometry, const Settings& settings
   return geometry;
 }
 
+// A peer's file passes the check if it has just one id in the block that starts here.
+bool fits_block_at(const Costs& costs, std::size_t column) {
+  return costs.fits(least_geometry(costs.sizing(), column + 1), column + 1);
+}
+
 // A whole number of blocks, which holds `columns` at least.
-std::size_t most_columns(const Costs& costs, std::size_t columns, std::size_t limit) {
+std::size_t most_columns(const Costs& costs, std::size_t columns) {
   std::size_t most = std::max<std::size_t>(blocks_for(columns), 1) * kBlockCells;
-  // A peer's file passes the check if it has just one id in the next block.
-  while (most < limit && costs.fits(least_geometry(costs.sizing(), most + 1), most + 1)) {
-    most += kBlockCells;
-  }
+  while (most < kMaxWorkers && fits_block_at(costs, most)) most += kBlockCells;
   return most;
 }
 
@@ -92,10 +94,19 @@ std::uint32_t choose_groups_limit(const Settings& settings, Costs& costs, std::s
   return static_cast<std::uint32_t>(limit);
 }
 
+// Returns the bytes that this takes.
+std::size_t allocate_ahead(MemoryPlan& plan, const Costs& costs, const Geometry& used,
+                           std::size_t columns) {
+  const std::size_t least = std::max<std::size_t>(blocks_for(columns), 1) * kBlockCells;
+  std::size_t& ahead = plan.allocated_columns = std::min(least + kColumnsAhead, plan.max_columns);
+  while (ahead > least && !costs.fits_files_for(used, columns, ahead - least)) ahead -= kBlockCells;
+  return costs.file_bytes_for(ahead - least);
+}
+
 void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& costs,
                     const Geometry& used, std::size_t columns) {
-  std::size_t extra = settings.agent_memory -
-                      std::min<std::size_t>(settings.agent_memory, costs.agent(used, columns));
+  const std::size_t taken = costs.agent(used, columns) + allocate_ahead(plan, costs, used, columns);
+  std::size_t extra = settings.agent_memory - std::min<std::size_t>(settings.agent_memory, taken);
   if (!used.state.has_buffers) {
     plan.has_subject_notes = extra >= columns * kSubjectNoteBytes;
     if (plan.has_subject_notes) extra -= columns * kSubjectNoteBytes;
@@ -161,10 +172,21 @@ Result<> check_memory_after(const Fleet& before, const Fleet& fleet, MachineId m
   const auto ring = [&](const Fleet& file) {
     return least_geometry({file.settings, kind}, columns_of(fleet)).inbox_bytes;
   };
-  if (ring(fleet) >= ring(before)) return {};
+  if (ring(fleet) >= ring(before)) return check_ids_after(before, fleet, machine);
   return fail(Errc::bad_config,
               "its inboxes were sized for the higher agent_memory: to lower that, stop the "
               "machine's workers and remove its run folder");
+}
+
+Result<> check_ids_after(const Fleet& before, const Fleet& fleet, MachineId machine) {
+  const std::size_t blocks = blocks_for(columns_of(fleet));
+  if (blocks <= std::max<std::size_t>(blocks_for(columns_of(before)), 1)) return {};
+  const std::size_t workers = workers_of(before, machine);
+  const Costs costs(before, machine, workers, mailboxes_for(before, machine, workers));
+  if (fits_block_at(costs, (blocks - 1) * kBlockCells)) return {};
+  return fail(Errc::bad_config,
+              "the old file's memory bounds have no room for the new worker ids: first give every "
+              "machine a file that only raises the bounds");
 }
 
 Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geometry* fixed,
@@ -183,7 +205,7 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   // Only the speed of fetches depends on the desks, so they give way to room in the send buffers.
   do {
     costs.allow_rows_of(0);
-    plan.max_columns = most_columns(costs, columns, commitments.max_columns);
+    plan.max_columns = most_columns(costs, columns);
     costs.allow_rows_of(plan.max_columns);
   } while (fixed == nullptr && !costs.fits(modest_geometry(costs.sizing(), columns), columns) &&
            costs.drop_desk());
@@ -199,7 +221,8 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   used.matrix_bytes = std::min(used.matrix_bytes, plan.geometry.matrix_bytes);
   const std::uint32_t reserved = used.send_blocks;
   // New memory leaves headroom, so that ordinary growth takes no blocks away.
-  used.send_blocks += costs.spare_blocks(used, fixed != nullptr ? columns : with_headroom(columns));
+  used.send_blocks +=
+      costs.spare_blocks(used, fixed != nullptr ? columns + kColumnsAhead : with_headroom(columns));
   if (fixed == nullptr) plan.geometry.send_blocks = used.send_blocks;
   used.send_blocks = std::min(used.send_blocks, plan.geometry.send_blocks);
 

@@ -17,11 +17,13 @@ namespace hearsay {
 // fleet` neither makes nor passes one.
 enum class Mailboxes : std::uint8_t { full, compact, lean, bare };
 
+// The most that `MemoryPlan::allocated_columns` is ahead of the fleet.
+inline constexpr std::size_t kColumnsAhead = 256;
+
 // Memory that a running machine cannot give back yet.
 struct Commitments {
-  std::size_t columns = 0;  // Tables never shrink, and grow with other machines' files too.
-  std::size_t max_columns = kMaxWorkers;  // Tables have room set aside for this many.
-  std::size_t departed = 0;               // Mailboxes of workers that have been moved or retired.
+  std::size_t columns = 0;   // Tables never shrink, and grow with other machines' files too.
+  std::size_t departed = 0;  // Mailboxes of workers that have been moved or retired.
   std::size_t contacts = 0;  // The most in any mailbox, if that is more than the file calls for.
   std::vector<std::uint32_t> send_extents = {};  // Of every mailbox: the blocks that are in use.
 
@@ -39,6 +41,9 @@ struct MemoryPlan {
   // False while the commitments leave no room for all of the file's workers.
   bool has_room = true;
   std::size_t max_columns = 0;  // How far the fleet can grow within the bounds.
+  // Other machines' files can bring new worker ids while the run folder is full. So its files are
+  // allocated for this many.
+  std::size_t allocated_columns = 0;
   // The agent's heap.
   bool has_subject_notes = true;    // Only a machine with bare mailboxes can lack room for them.
   std::size_t reference_bytes = 0;  // Rows that differences are made from, and their highs.
@@ -63,6 +68,9 @@ Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t worke
 
 // Whether a machine that runs `before` is sure to have room for `fleet`.
 Result<> check_memory_after(const Fleet& before, const Fleet& fleet, MachineId machine);
+
+// Whether it can hear of all the workers of `fleet` for as long as it has not been given that file.
+Result<> check_ids_after(const Fleet& before, const Fleet& fleet, MachineId machine);
 
 inline std::size_t retired_workers(const Fleet& fleet) {
   return std::ranges::count(fleet.workers, true, &WorkerEntry::retired);

@@ -23,7 +23,10 @@ class LinkClock {
   void skip(Time span) {
     for (Time& window : windows_) window += window != kEndOfTime ? span : 0;
   }
-  void learn_peer_bound(Time bound) {
+  // `proven` is what all of the peer's earlier words still prove. Its latest bound is loose by as
+  // long as this machine's frames have lately been held up.
+  void learn_peer_bound(Time bound, Time proven = kEndOfTime) {
+    tight_peer_bound_ = std::min(bound, proven);
     peer_bound_ = bound;
     known_ = true;
     least_round_trip_ = std::min(least_round_trip_, round_trip());
@@ -34,7 +37,7 @@ class LinkClock {
   [[nodiscard]] Time bound() const { return std::min(windows_[0], windows_[1]); }
   // An instant of the peer's, on this clock, never later than it really was.
   [[nodiscard]] Time earliest(Time peer_instant) const {
-    return peer_instant + std::min(bound(), -peer_bound_) - kDriftMargin;
+    return peer_instant + std::min(bound(), -tight_peer_bound_) - kDriftMargin;
   }
   [[nodiscard]] Time best_offset() const { return (bound() - peer_bound_) / 2; }
   [[nodiscard]] Time round_trip() const { return std::max<Time>(0, bound() + peer_bound_); }
@@ -48,6 +51,7 @@ class LinkClock {
   std::array<Time, 2> windows_{kEndOfTime, kEndOfTime};
   Time window_began_ = 0;
   Time peer_bound_ = 0;
+  Time tight_peer_bound_ = 0;
   Time least_round_trip_ = kEndOfTime;
   bool known_ = false;
 };

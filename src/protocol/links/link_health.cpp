@@ -1,5 +1,7 @@
 #include "protocol/links/link_health.hpp"
 
+#include <utility>
+
 namespace hearsay {
 namespace {
 
@@ -49,11 +51,13 @@ void LinkHealth::note_peer_read(std::uint64_t total, Time now) {
 
 // What came during a short stall is read before the link is judged, so its silence still counts:
 // a machine that keeps stalling would otherwise be the last to see its links die. After a long
-// stall, the peer gets time to send and to hear the next heartbeat.
+// stall, the peer gets time to send and to hear the next heartbeat, but only once until it is
+// heard.
 void LinkHealth::forgive(Time stall, bool starved, Time now) {
   if (starved) heard_at_ = std::min(heard_at_ + stall, now);
   if (stall >= 2 * kHeartbeat) {
-    heard_at_ = std::clamp(heard_at_ + stall, now - kHeartbeat, now);
+    heard_at_ = std::min(heard_at_ + stall, now);
+    if (!std::exchange(was_forgiven_, true)) heard_at_ = std::max(heard_at_, now - kHeartbeat);
     awake_since_ = now;
   }
   if (waiting_since_ != 0) waiting_since_ = std::min(waiting_since_ + stall, now);

@@ -22,7 +22,10 @@ class LinkHealth {
   // `round_trip` is a first guess.
   void start(Time round_trip, Time now);
   // Any byte counts, since on a slow path one frame can take seconds.
-  void note_heard(Time now) { heard_at_ = now; }
+  void note_heard(Time now) {
+    heard_at_ = now;
+    was_forgiven_ = false;
+  }
   // A frame is read that the network held up for `held`. When the peer wrote it, it had heard
   // nothing for `deaf_for`.
   void note_frame(Time held, Time deaf_for, Time now);
@@ -72,6 +75,7 @@ class LinkHealth {
   Time waiting_since_ = 0;
   Time first_round_trip_ = 0;
   Time heard_at_ = 0;
+  bool was_forgiven_ = false;  // For a long stall, since then.
   Time peer_deaf_for_ = 0;
   Time awake_since_ = 0;   // The end of this agent's last long gap.
   Time longest_held_ = 0;  // Of the frames that got through lately, either way.

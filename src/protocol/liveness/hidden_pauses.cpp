@@ -54,4 +54,9 @@ void HiddenPauses::bound(MachineId peer, Time least, Time most, Time now) {
   if (is_due) kept_[peer % kKeptOffsets].store(offset);
 }
 
+Time HiddenPauses::most_ahead(MachineId peer, Time now) const {
+  const ClockOffset& offset = offsets_[peer];
+  return offset.most + (offset.most - offset.least) + 2 * drift_in(now - offset.at) + kMargin;
+}
+
 }  // namespace hearsay

@@ -20,6 +20,9 @@ class HiddenPauses {
   Time observe(MachineId peer, const Identity& identity, Time sent_at, Time now);
   // The peer's system clock minus this machine's clock is between these two.
   void bound(MachineId peer, Time least, Time most, Time now);
+  // The most that the same difference can be by now, however late the peer's last word was, and
+  // even after a pause too short to notice. `bound` must have been called for the peer.
+  [[nodiscard]] Time most_ahead(MachineId peer, Time now) const;
 
  private:
   std::span<Latch<ClockOffset>, kKeptOffsets> kept_;

@@ -57,8 +57,13 @@ bool Contacts::add(WorkerId worker) {
   const bool is_used = !free_.empty();
   if (!is_used) {
     const std::size_t slot = owners_.size();
-    if (slot == kContactSlots || (slot >= reserved_ && !reserve(slot + kStepBeyondPlan)))
+    if (slot == kContactSlots) return false;
+    if (const Result<> made = slot < reserved_ ? Result<>() : reserve(slot + kStepBeyondPlan);
+        !made) {
+      context_.warn("messages to and from worker " + std::to_string(worker) +
+                    " wait for room in the run folder: " + made.error().message());
       return false;
+    }
     owners_.push_back(kNobody);
     free_.push_back(static_cast<ContactSlot>(slot));
     mailbox_.header->contacts_used.store(slot + 1);

@@ -30,8 +30,6 @@ class Contacts {
   [[nodiscard]] std::size_t reserved() const { return reserved_; }
   [[nodiscard]] bool is_forgotten(WorkerId worker) const;
 
-  // Whether the plan has no place left.
-  [[nodiscard]] bool is_full() const { return in_use() >= context_.plan.contacts; }
   // Makes an empty contact for a worker that has none, also beyond the plan. False if the system
   // has no memory for it.
   bool add(WorkerId worker);

@@ -188,7 +188,8 @@ void GapArchive::start_transfer() {
     }
   }
   any_wanted_ = read.has_value();
-  if (read && awaited <= kMostAwaited && (memory_ <= limit || !write)) {
+  if (read && context_.now >= read_again_at_ && awaited <= kMostAwaited &&
+      (memory_ <= limit || !write)) {
     transfer_ = read;
     moving_.resize(read->page->stored);
     context_.host.spill_read(stream_, read->page->offset, moving_);
@@ -222,10 +223,11 @@ void GapArchive::make_up_for(WorkerId sender, Mark last) {
   for (Page& page : channels_[sender]) page.wanted_until = context_.now + kKeptFor;
 }
 
-void GapArchive::on_disk_done(bool ok) {
+void GapArchive::on_disk_done(SpillEnd end) {
+  const bool ok = end == SpillEnd::done;
   HEARSAY_ASSERT(transfer_);
   const auto [sender, page, is_read] = *std::exchange(transfer_, std::nullopt);
-  if (!is_read) is_disk_failing_ = !ok;
+  if (!is_read) is_disk_failing_ = end == SpillEnd::failed;
   if (ok && !is_read) {
     page->checksum = sum_on(page->checksum, moving_);
     page->stored += static_cast<std::uint32_t>(moving_.size());
@@ -237,6 +239,10 @@ void GapArchive::on_disk_done(bool ok) {
     ++context_.metrics.spill_failures;
     write_again_at_ = context_.now + kWriteAgainAfter;
     if (page->stored == 0) free_places_.push_back(page->offset);
+    return;
+  }
+  if (end == SpillEnd::put_off) {
+    read_again_at_ = context_.now + kReadAgainAfter;
     return;
   }
   loaded_.push_back(sender);
@@ -262,7 +268,7 @@ bool GapArchive::work(std::vector<WorkerId>& loaded) {
     free_places_ = {};
   }
   // While the disk or the senders catch up, the worker waits.
-  const bool is_full = memory_ > kMostMemory && (transfer_ || is_disk_failing_);
+  const bool is_full = memory_ > kMostMemory && (transfer_ || context_.now < write_again_at_);
   std::atomic<std::uint64_t>& archived = mailbox_.header->drops.log.archived;
   if (archived.load(std::memory_order_relaxed) == taken_ || is_full) return false;
   archived.store(taken_, std::memory_order_release);

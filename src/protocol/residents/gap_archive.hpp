@@ -11,6 +11,7 @@
 
 #include "base/bytes.hpp"
 #include "protocol/common/context.hpp"
+#include "protocol/residents/spill_end.hpp"
 
 namespace hearsay {
 
@@ -37,7 +38,7 @@ class GapArchive {
   bool advance(std::vector<WorkerId>& loaded) {
     return mailbox_.header->drops.any.load(std::memory_order_relaxed) != 0 && work(loaded);
   }
-  void on_disk_done(bool ok);
+  void on_disk_done(SpillEnd end);
   [[nodiscard]] bool uses_disk() const { return transfer_.has_value(); }
   // The contact is about to be taken back.
   void forget(WorkerId sender);
@@ -91,6 +92,7 @@ class GapArchive {
   std::optional<Transfer> transfer_;
   std::vector<std::byte> moving_;
   Time write_again_at_ = 0;
+  Time read_again_at_ = 0;
   bool is_disk_failing_ = false;
   std::uint64_t file_end_ = 0;
   std::vector<std::uint64_t> free_places_;

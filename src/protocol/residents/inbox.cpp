@@ -282,15 +282,23 @@ void Inbox::start_check() {
   context_.host.spill_check(worker_, from, checking_to_ - from);
 }
 
-void Inbox::on_read(bool ok) {
+void Inbox::on_read(SpillEnd end) {
   if (const std::uint64_t checked_to = std::exchange(checking_to_, 0)) {
-    if (!ok && checked_to > state_.refilled && !damaged()) note_damage();
+    if (end == SpillEnd::failed && checked_to > state_.refilled && !damaged()) note_damage();
     return;
   }
-  reading_ = false;
-  if (ok) return;
+  reading_ = end == SpillEnd::put_off;
+  if (reading_) read_again_at_ = context_.now + kReadAgainAfter;
+  if (end != SpillEnd::failed) return;
   window_.clear();
   if (window_start_ >= state_.refilled && !damaged()) note_damage();
+}
+
+// It keeps the time of its first try, so one that is refused for long shows as a hung disk.
+void Inbox::read_again() {
+  read_again_at_ = kEndOfTime;
+  reading_ = window_start_ >= state_.refilled;
+  reading_ ? context_.host.spill_read(worker_, window_start_, window_) : window_.clear();
 }
 
 void Inbox::discard_read() {
@@ -313,9 +321,9 @@ void Inbox::start_write() {
   context_.host.spill_write(worker_, start, {mailbox_.overflow + start % capacity, writing_});
 }
 
-void Inbox::on_written(bool ok) {
+void Inbox::on_written(SpillEnd end) {
   const std::size_t count = std::exchange(writing_, 0);
-  if (!ok) {
+  if (end != SpillEnd::done) {
     ++context_.metrics.spill_failures;
     check_at_ = 0;
     write_again_at_ = context_.now + 500 * kMillisecond;
@@ -329,7 +337,7 @@ void Inbox::on_written(bool ok) {
 Time Inbox::disk_wait() const {
   const Time since =
       std::min(writing_ != 0 ? written_at_ : context_.now, is_reading() ? read_at_ : context_.now);
-  return context_.now - std::max(since, context_.awake_since);
+  return context_.awake.time_since(since, context_.now);
 }
 
 void Inbox::watch_disk() {
@@ -342,6 +350,7 @@ void Inbox::watch_disk() {
 
 bool Inbox::advance(bool keeps_up) {
   if (has_files_) watch_disk();
+  if (context_.now >= read_again_at_) read_again();
   const bool has_discarded = std::exchange(has_discarded_, false);
   if (has_discarded) mailbox_.header->inbox.store(state_);
   const bool has_refilled = refill(keeps_up);

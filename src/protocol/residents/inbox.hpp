@@ -4,6 +4,7 @@
 
 #include "protocol/common/context.hpp"
 #include "protocol/residents/room_grants.hpp"
+#include "protocol/residents/spill_end.hpp"
 
 namespace hearsay {
 
@@ -28,8 +29,8 @@ class Inbox {
   bool advance(bool keeps_up);
   // Whether `advance` has more to do at once.
   [[nodiscard]] bool can_advance() const { return can_advance_; }
-  void on_written(bool ok);
-  void on_read(bool ok);
+  void on_written(SpillEnd end);
+  void on_read(SpillEnd end);
 
   // Forgets what has not reached the worker's ring, and starts the queue that the permit names.
   void restart(const Permit& permit);
@@ -51,6 +52,9 @@ class Inbox {
   [[nodiscard]] std::uint64_t unread_from(WorkerId sender) const;
   // Where the worker's next letter starts.
   [[nodiscard]] std::uint64_t taken();
+  // Where the first letter starts that it has neither handed over nor skipped. It may have taken
+  // it.
+  [[nodiscard]] std::uint64_t undecided();
   // The last message from the sender that the worker has taken, or is taking this moment.
   [[nodiscard]] Mark handed_over(WorkerId sender) const;
   // Reads and checks the head of a spilled letter. False if it is damaged, or has yet to be read
@@ -86,6 +90,7 @@ class Inbox {
   void start_read(std::uint64_t position, User user);
   [[nodiscard]] std::optional<std::uint64_t> hash_spilled(std::uint64_t position,
                                                           std::size_t count) const;
+  void read_again();
   void start_check();
   void watch_disk();
   void note_damage();
@@ -112,6 +117,7 @@ class Inbox {
   std::uint64_t checking_to_ = 0;  // 0 unless a check is under way.
   // A window of the files, which starts at a letter.
   bool reading_ = false;
+  Time read_again_at_ = kEndOfTime;  // A read that was put off counts as under way until then.
   std::vector<std::byte> window_;
   std::uint64_t window_start_ = 0;
   // Refilling and sweeping take turns at the window, each until it has used up what it read.

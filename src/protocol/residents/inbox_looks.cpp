@@ -21,6 +21,12 @@ std::uint64_t Inbox::taken() {
   return std::clamp(mailbox_.header->inbox_taken.load() / 8 * 8, head(), state_.tail);
 }
 
+std::uint64_t Inbox::undecided() {
+  if ((mailbox_.header->inbox_taken.load() & kLettersWithdrawn) != 0) return taken();
+  const std::uint64_t recorded = mailbox_.header->inbox_read.load() / 8 * 8;
+  return std::clamp(recorded, head(), state_.tail);
+}
+
 // The worker can change the ring, so this stays inside it whatever it holds.
 std::uint64_t Inbox::look_in_ring(std::uint64_t position, Letterhead& letter) const {
   const std::size_t capacity = mailbox_.geometry.inbox_bytes;

@@ -101,7 +101,7 @@ void Outbox::prune() {
 void Outbox::rest(WorkerId receiver, bool spares_a_row) {
   Channel& channel = this->channel(receiver);
   HEARSAY_ASSERT(places_[receiver] != 0 && !channel.open());
-  channel.record_full = channel.granted = channel.refused = false;
+  channel.record_full = channel.granted = channel.refused = channel.outgrown = false;
   channel.stuck_since = 0;
   is_in_use_[receiver] = is_held_[receiver] = false;
   if (!spares_a_row && channel.scheduled_for == kNoMachine)

@@ -56,6 +56,7 @@ struct alignas(kCacheLine) Channel {
   bool requested : 1 = false;    // It knows that the message at the cursor waits.
   bool refused : 1 = false;      // `state.binding` has said that it takes nothing more.
   bool record_full : 1 = false;  // An outcome waits until the worker has read the earlier ones.
+  bool outgrown : 1 = false;     // As the last status said of the receiver's machine.
   std::uint16_t gather_ms = 0;   // As the last status asked, while anything is unsettled.
   ContactSlot slot = 0;
 
@@ -76,8 +77,9 @@ struct alignas(kCacheLine) Channel {
   }
   // A refused channel tries again after each reset of its session. Its timeout runs on until that
   // try succeeds, or frequent resets would put the timeout off for as long as they lasted.
+  // The same goes for one whose runs do not fit their machine.
   void note_no_obstacle() {
-    if (obstacle != Obstacle::receiver_stopping) stuck_since = 0;
+    if (obstacle != Obstacle::receiver_stopping && !outgrown) stuck_since = 0;
   }
   // Forgets what the receiver has said of itself.
   void start_afresh() {

@@ -34,16 +34,9 @@ void Resident::grow() {
 }
 
 bool Resident::add_contact(WorkerId sender) {
-  if (contacts.slot(sender) == 0) {
-    if (contacts.is_forgotten(sender)) return false;
-    if (contacts.is_full() || !contacts.add(sender)) {
-      lacked_contacts_ = true;
-      return false;
-    }
-  }
+  if (contacts.slot(sender) == 0 && (contacts.is_forgotten(sender) || !contacts.add(sender)))
+    return false;
   cover_slots(correspondents_, contacts);
-  // This sender's messages may have come while there was no place for it.
-  correspondent(sender).turned_away = lacked_contacts_;
   return true;
 }
 

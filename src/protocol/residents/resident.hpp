@@ -111,7 +111,6 @@ class Resident {
   Latch<Permit>& latch_;
   Permit permit_;
   std::vector<Correspondent> correspondents_{1};  // By slot.
-  bool lacked_contacts_ = false;
   Stamp absorbed_;
   bool stopping_ = false;
   bool done_reading_ = false;

@@ -47,11 +47,15 @@ Result<> Residents::fit_to_plan(Resident& resident) {
 
 Result<> Residents::admit(WorkerId worker) {
   const Geometry& geometry = context_.plan.geometry;
+  const auto give_up = [&](const Error& error) {
+    if (context_.view.permit(worker) == nullptr) context_.host.remove_mailbox(worker);
+    return fail(error);
+  };
   const Result<std::byte*> memory = context_.host.map_mailbox(worker, sizeof(MailboxHeader));
-  if (!memory) return fail(memory.error());
+  if (!memory) return give_up(memory.error());
   const Mailbox mailbox(*memory, geometry);
   const bool fresh = mailbox.header->magic.load() != kMailboxMagic;
-  if (Result<> made = allocate(mailbox, fresh); !made) return made;
+  if (Result<> made = allocate(mailbox, fresh); !made) return give_up(made.error());
   Latch<Permit>* latch = permit_for(worker);
 
   if (fresh) {
@@ -90,6 +94,7 @@ Result<> Residents::follow_fleet() {
     if (belongs(entry.id) && find(entry.id) == nullptr) waiting_.push_back(entry.id);
   }
   replan(commitments());
+  release_ahead();
   if (Result<> shared = share_memory(); !shared) {
     waiting_.clear();
     return shared;
@@ -110,7 +115,7 @@ Result<> Residents::follow_fleet() {
 }
 
 Commitments Residents::commitments() const {
-  Commitments now{.columns = context_.columns, .max_columns = planned_for_.max_columns};
+  Commitments now{.columns = context_.columns};
   const std::size_t in_plan = planned_contacts(retired_workers(context_.fleet), context_.columns);
   for (const auto& resident : all_) {
     now.departed += belongs(resident->id) ? 0 : 1;
@@ -126,22 +131,65 @@ void Residents::replan(const Commitments& commitments) {
   // The fleet in force has been checked, so this cannot fail.
   context_.plan =
       plan_memory(context_.fleet, context_.self, &context_.plan.geometry, commitments).value();
-  planned_for_.max_columns = context_.plan.max_columns;
   context_.view.header->groups_limit.store(context_.plan.groups_limit);
+  allocate_ahead_at_ = 0;
+}
+
+// The last agent's plan may have been further ahead too.
+void Residents::release_ahead() {
+  const std::size_t end = std::min(context_.columns + kColumnsAhead, kMaxWorkers);
+  for (const std::span<std::byte> part : groups_between(context_.plan.allocated_columns, end))
+    context_.host.release(part);
 }
 
 Result<> Residents::share_memory() {
   for (const auto& resident : all_) {
+    // The last agent died while it made this one, for a file that is no longer in force.
+    if (!belongs(resident->id) && resident->mailbox.header->send_reserved.load() == 0) continue;
     if (Result<> applied = fit_to_plan(*resident); !applied) return applied;
   }
   // A worker may have extended its buffer just before it saw the limit.
   if (waiting_.empty() || !context_.plan.has_room || commitments() != planned_for_) return {};
-  for (; !waiting_.empty() && all_.size() < kMaxResidents; waiting_.pop_back()) {
-    const WorkerId worker = waiting_.back();
-    Result<> admitted = find(worker) != nullptr ? Result<>() : admit(worker);
-    if (admitted) admitted = fit_to_plan(*find(worker));
-    if (!admitted) return admitted;
-    find(worker)->host(context_.fleet.worker(worker)->moves);
+  return admit_waiting();
+}
+
+// All or none, so that a file which is refused leaves nothing behind.
+Result<> Residents::admit_waiting() {
+  const std::span<const WorkerId> workers =
+      std::span(waiting_).last(std::min(waiting_.size(), kMaxResidents - all_.size()));
+  for (const WorkerId worker : workers) {
+    Result<> admitted = admit(worker).and_then([&] { return fit_to_plan(*find(worker)); });
+    if (admitted) continue;
+    std::erase_if(all_, [&](const std::unique_ptr<Resident>& resident) {
+      if (std::ranges::count(workers, resident->id) == 0) return false;
+      forget(*resident);
+      return true;
+    });
+    return admitted;
+  }
+  for (const WorkerId worker : workers) find(worker)->host(context_.fleet.worker(worker)->moves);
+  waiting_.resize(waiting_.size() - workers.size());
+  allocate_ahead_at_ = 0;
+  return {};
+}
+
+// The groups for these worker ids, in every mailbox and then in the view.
+std::vector<std::span<std::byte>> Residents::groups_between(std::size_t first,
+                                                            std::size_t end) const {
+  std::vector<std::span<std::byte>> parts;
+  const auto add = [&](auto* groups) {
+    parts.push_back(
+        std::as_writable_bytes(std::span(groups + blocks_for(first), groups + blocks_for(end))));
+  };
+  if (first >= end) return parts;
+  for (const auto& resident : all_) add(resident->mailbox.groups);
+  add(context_.view.groups);
+  return parts;
+}
+
+Result<> Residents::allocate_groups(std::size_t columns) const {
+  for (const std::span<std::byte> part : groups_between(context_.columns, columns)) {
+    if (Result<> made = context_.host.allocate(part); !made) return made;
   }
   return {};
 }
@@ -150,18 +198,13 @@ Result<> Residents::make_room(std::size_t columns) {
   const MemoryPlan& plan = context_.plan;
   // First, so that each worker gives up send blocks before it can touch the new columns.
   for (const auto& resident : all_) {
+    if (resident->mailbox.header->send_reserved.load() == 0) continue;
     if (Result<> made = send_limits_.apply(*resident, plan.send_blocks, plan.reserved_send_blocks);
         !made) {
       return made;
     }
   }
-  for (const auto& resident : all_) {
-    const auto memory =
-        context_.host.map_mailbox(resident->id, Mailbox::bytes(plan.geometry, columns));
-    if (!memory) return fail(memory.error());
-  }
-  const auto memory = context_.host.map_view(View::bytes(plan.geometry, columns));
-  if (!memory) return fail(memory.error());
+  if (Result<> made = allocate_groups(columns); !made) return made;
   return context_.host.allocate({context_.view.arena, plan.matrix_bytes});
 }
 
@@ -203,6 +246,10 @@ void Residents::sweep() {
     return true;
   });
   for (const auto& resident : all_) resident->take_back_contacts();
+  if (context_.now >= allocate_ahead_at_) {
+    allocate_ahead_at_ =
+        allocate_groups(context_.plan.allocated_columns) ? kEndOfTime : context_.now + kSecond;
+  }
   if (context_.now < retry_at_) return;
   // Once all is settled, extents can only move below the limit, where they cost nothing more.
   const auto over_limit = [&](std::uint32_t extent) { return extent > context_.plan.send_blocks; };
@@ -211,7 +258,10 @@ void Residents::sweep() {
   });
   const bool settled = waiting_.empty() && planned_for_.departed == 0 && !has_more_contacts &&
                        std::ranges::none_of(planned_for_.send_extents, over_limit);
-  if (!settled && commitments() != planned_for_) replan(commitments());
+  if (!settled && commitments() != planned_for_) {
+    replan(commitments());
+    release_ahead();
+  }
   if (const Result<> shared = share_memory(); !shared) {
     context_.warn(shared.error().message());
     retry_at_ = context_.now + kSecond;

@@ -28,6 +28,9 @@ class Residents {
 
  private:
   Result<> make_room(std::size_t columns);
+  [[nodiscard]] std::vector<std::span<std::byte>> groups_between(std::size_t first,
+                                                                 std::size_t end) const;
+  Result<> allocate_groups(std::size_t columns) const;
   [[nodiscard]] bool belongs(WorkerId worker) const;
   [[nodiscard]] Latch<Permit>* permit_for(WorkerId worker) const;
   Result<> allocate(const Mailbox& mailbox, bool fresh) const;
@@ -37,6 +40,8 @@ class Residents {
   [[nodiscard]] Commitments commitments() const;
   void replan(const Commitments& commitments);
   Result<> share_memory();
+  Result<> admit_waiting();
+  void release_ahead();
 
   Context& context_;
   std::vector<std::unique_ptr<Resident>> all_;  // In order of id.
@@ -45,6 +50,7 @@ class Residents {
   std::vector<WorkerId> waiting_;  // The fleet file puts them here, but they have no mailbox yet.
   Commitments planned_for_;
   Time retry_at_ = 0;
+  Time allocate_ahead_at_ = 0;
 };
 
 }  // namespace hearsay

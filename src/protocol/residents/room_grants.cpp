@@ -19,6 +19,11 @@ std::uint64_t rest_of(std::uint64_t whole, std::uint64_t used) {
   return whole - std::min(whole, used);
 }
 
+// Where the agent takes its time from the reader, a small ring is shared out in fewer parts.
+std::size_t least_share(const QueueLevel& level) {
+  return std::min(level.ring / (level.is_cpu_short ? 8 : 32), kLeastShare);
+}
+
 }  // namespace
 
 std::optional<std::uint32_t> RoomGrants::room_of(WorkerId sender) const {
@@ -123,7 +128,8 @@ bool RoomGrants::top_up(Account& account, std::size_t target, const QueueLevel& 
   const std::size_t free = std::min(headroom(level, account, now), room);
   // Waiting until a fair part is free keeps grants from growing ever smaller.
   const bool worthwhile =
-      free >= std::min(lacking, level.ring / 32) || (reserved_ == 0 && free >= next);
+      free >= std::min(lacking, std::max(level.ring / 32, least_share(level))) ||
+      (reserved_ == 0 && free >= next);
   if (lacking == 0 || free == 0 || !worthwhile || next > std::min(room, level.largest))
     return false;
   // Letters of one channel tend to be of one size, and only whole ones can be sent.
@@ -151,7 +157,7 @@ void RoomGrants::serve(const QueueLevel& level, Time now, std::vector<WorkerId>&
     Account& account = accounts_[sender];
     // A new account's share grows gradually, since others that began with it may not be heard yet.
     const auto share = [&](std::size_t sharers) {
-      return std::min(std::max(level.ring / sharers, std::min(level.ring / 32, kLeastShare)),
+      return std::min(std::max(level.ring / sharers, least_share(level)),
                       level.ring / 32 + account.used);
     };
     const std::size_t due = std::max<std::size_t>(
@@ -168,6 +174,17 @@ void RoomGrants::serve(const QueueLevel& level, Time now, std::vector<WorkerId>&
     account.waits = account.granted < due && waiting_.empty();
     if (account.waits) waiting_.push_back(sender);
   }
+}
+
+void RoomGrants::drop(const std::function<bool(WorkerId)>& is_gone,
+                      std::vector<WorkerId>& dropped) {
+  const std::size_t count = std::erase_if(accounts_, [&](const auto& entry) {
+    if (!is_gone(entry.first)) return false;
+    reserved_ -= entry.second.granted;
+    dropped.push_back(entry.first);
+    return true;
+  });
+  if (count != 0) std::erase_if(waiting_, [&](WorkerId one) { return !accounts_.contains(one); });
 }
 
 void RoomGrants::clear() {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <hearsay/types.hpp>
 #include <optional>
 #include <unordered_map>
@@ -20,6 +21,7 @@ struct QueueLevel {
   std::size_t largest = 0;   // and in one letter.
   std::size_t ring = 0;
   std::size_t freed = 0;  // More room, as soon as spilled letters have moved to the ring.
+  bool is_cpu_short = false;
 };
 
 // What a sender has waiting, behind all that it has sent.
@@ -62,6 +64,8 @@ class RoomGrants {
   // there are accounts or spilled letters.
   void serve(const QueueLevel& level, Time now, std::vector<WorkerId>& granted);
   void clear();
+  // Ends the accounts of the senders that `is_gone` picks, and adds those to `dropped`.
+  void drop(const std::function<bool(WorkerId)>& is_gone, std::vector<WorkerId>& dropped);
 
  private:
   struct Account {

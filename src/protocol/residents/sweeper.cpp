@@ -24,7 +24,7 @@ void Sweeper::begin_if_due() {
   // A letter may yet be queued with this turn's time.
   std::ranges::replace_if(
       purges, [&](Purges::Order order) { return Purges::time_of(order) > context_.now; }, 0);
-  const std::uint64_t taken = inbox_.taken();
+  const std::uint64_t taken = inbox_.undecided();
   if (purges == Purges::Orders{}) {
     if (drops_.may_expire.load(std::memory_order_relaxed) == 0 || context_.now < rests_until_)
       return;
@@ -78,7 +78,9 @@ void Sweeper::count_open_channels(Sweep& sweep) const {
 bool Sweeper::sweep_some(Sweep& sweep, std::vector<WorkerId>& voided) {
   const std::uint64_t limit = sweep.bytes + context_.tuning.residents.sweep_step;
   Letterhead letter;
-  sweep.ring_at = std::max(sweep.ring_at, inbox_.taken());
+  // A letter that the worker is taking must block its channel too, or it would be voided with those
+  // behind it.
+  sweep.ring_at = std::max(sweep.ring_at, inbox_.undecided());
   while (sweep.ring_at < inbox_.state().tail) {
     can_advance_ = sweep.bytes >= limit;
     if (can_advance_) return false;

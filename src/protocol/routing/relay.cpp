@@ -179,7 +179,9 @@ void Relay::put_machine_row(Link& link) {
 
 void Relay::on_machine_row(Link& link, Reader& in) {
   const Row* row = link.row_reader.read_row(in, context_.max_blocks(), context_.scratch_row);
-  if (row == nullptr || !context_.grow_to_hold(*row)) return in.fail();
+  if (row == nullptr) return in.fail();
+  // Even if no worker here can hold it, the messages that are passed on rely on it.
+  context_.grow_to_hold(*row);
   context_.machine_row.merge(*row);
 }
 

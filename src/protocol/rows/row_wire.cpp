@@ -30,15 +30,15 @@ void take_owners(Context& context, Reader& in, const Edition& origin, Time writt
       owner.version = row_version(origin.run, changes);
       owner.as_of = written_at - take_age(in);
     }
-    if (owner.incarnation == 0 || !context.grow_to_hold(owner.worker)) in.fail();
+    if (owner.incarnation == 0) in.fail();
   }
+  std::erase_if(owners, [&](const RowOwner& owner) { return !context.grow_to_hold(owner.worker); });
 }
 
 const Row* take_row(Context& context, DifferenceReader& reader, Reader& in) {
   const Row* row =
       in.ok() ? reader.read_row(in, context.max_blocks(), context.scratch_row) : nullptr;
-  if (row != nullptr && !context.grow_to_hold(*row)) in.fail();
-  return row;
+  return row != nullptr && context.grow_to_hold(*row) ? row : nullptr;
 }
 
 }  // namespace hearsay

@@ -29,10 +29,11 @@ struct RowReport {
 };
 
 void put_owners(const Context& context, Buffer& out, std::span<const RowOwner> owners);
-// These two fail `in` if the machine has no room for the workers that are named.
+// Leaves out the workers that this machine has no room for.
 void take_owners(Context& context, Reader& in, const Edition& origin, Time written_at,
                  std::vector<RowOwner>& owners);
-// Null if it has failed `in`, or if the row's base is not here: it is then as good as lost.
+// Null if it has failed `in`. Also if the row's base is not here, or it does not fit: it is then as
+// good as lost.
 const Row* take_row(Context& context, DifferenceReader& reader, Reader& in);
 
 }  // namespace hearsay

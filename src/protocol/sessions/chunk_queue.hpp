@@ -12,6 +12,9 @@ namespace hearsay {
 class ChunkQueue {
  public:
   [[nodiscard]] std::size_t size() const { return size_; }
+  // The memory of the chunks that have bytes, and of those that are kept to be used again.
+  [[nodiscard]] std::size_t held_bytes() const { return lists_ ? capacity_of(lists_->full) : 0; }
+  [[nodiscard]] std::size_t spare_bytes() const { return lists_ ? capacity_of(lists_->used) : 0; }
 
   // Takes the bytes of `chunk`, and leaves it empty, with a used chunk's memory if there is one.
   void push(Buffer& chunk) {
@@ -45,6 +48,9 @@ class ChunkQueue {
     return count;
   }
 
+  void shed_spare() {
+    if (lists_) lists_->used.clear();
+  }
   // Gives back all memory if it is empty.
   void trim() {
     if (size_ == 0) lists_.reset();
@@ -52,6 +58,12 @@ class ChunkQueue {
 
  private:
   static constexpr std::size_t kMostUsed = 2;
+
+  static std::size_t capacity_of(const std::vector<Buffer>& chunks) {
+    std::size_t bytes = 0;
+    for (const Buffer& chunk : chunks) bytes += chunk.capacity();
+    return bytes;
+  }
 
   // Apart, since most streams never need them.
   struct Lists {

@@ -13,7 +13,14 @@ class Lane : public SendStream {
   Lane(bool bulk, const TransportTuning& tuning, Bases& bases)
       : SendStream(bulk, tuning), writer(bases), reader(bases) {}
 
-  std::size_t counted = 0;  // The kept bytes that the memory budget knows of.
+  // ---- For `StreamMemory`.
+  std::size_t counted = 0;  // As of its last look.
+  std::size_t counted_spare = 0;
+  // Where the last large record ends, and the one that is being timed. 0 once they are
+  // acknowledged.
+  std::uint64_t large_end = 0;
+  std::uint64_t timed_end = 0;
+
   ReceiveStream in;
   DifferenceWriter writer;
   DifferenceReader reader;

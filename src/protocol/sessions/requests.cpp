@@ -39,6 +39,28 @@ bool Requests::close(Kind kind, MachineId machine, Request::Key key) {
   return true;
 }
 
+bool Requests::has_room(Kind kind, MachineId machine, std::size_t most) const {
+  constexpr int kFewForEach = 4;
+  const Entries& entries = tables_[kind].entries;
+  if (entries.size() < most) return true;
+  auto entry = entries.lower_bound({machine, {}});
+  for (int held = 0; held < kFewForEach; ++held, ++entry) {
+    if (entry == entries.end() || entry->first.first != machine) return true;
+  }
+  return false;
+}
+
+std::vector<Request> Requests::close_all(Kind kind, MachineId machine) {
+  std::vector<Request> closed;
+  Table& table = tables_[kind];
+  for (auto next = table.entries.lower_bound({machine, {}});
+       next != table.entries.end() && next->first.first == machine;) {
+    closed.push_back({machine, next->first.second, next->second.argument});
+    erase(table, next++);
+  }
+  return closed;
+}
+
 void Requests::tick() {
   for (Table& table : tables_) {
     if (context_.now < table.next_deadline) continue;

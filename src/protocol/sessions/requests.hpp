@@ -54,6 +54,11 @@ class Requests {
   }
   // To all machines together. Requesters bound their own.
   [[nodiscard]] std::size_t count(Kind kind) const { return tables_[kind].entries.size(); }
+  // For a requester with one bound for all machines. Past it, each may still have a few, so that
+  // those which take nothing cannot keep the others from being asked.
+  [[nodiscard]] bool has_room(Kind kind, MachineId machine, std::size_t most) const;
+  // Returns those that were open.
+  std::vector<Request> close_all(Kind kind, MachineId machine);
 
   void tick();
   // As in `SessionUser`.

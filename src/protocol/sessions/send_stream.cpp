@@ -217,6 +217,14 @@ void SendStream::end_backoff(Time now, const SharedTiming& timing) {
   timeout_at_ = std::min(timeout_at_, std::max(now, stamped_at_ + timeout(timing)));
 }
 
+void SendStream::shed_spare() {
+  earlier_.shed_spare();
+  if (spare_in_out() == 0) return;
+  Buffer fitting;
+  fitting.append(out.bytes());
+  out = std::move(fitting);
+}
+
 void SendStream::trim(std::size_t keep) {
   out.trim(keep);
   earlier_.trim();

@@ -20,6 +20,8 @@ class SendStream {
  public:
   // Until the receiver has said how much room it has.
   static constexpr std::size_t kFirstAllowance = 32 << 10;
+  // Every stream may keep a buffer of this size, which is not counted.
+  static constexpr std::size_t kIdleBytes = 8 << 10;
 
   SendStream(bool bulk, const TransportTuning& tuning)
       : window_(bulk ? tuning.bulk_window : tuning.small_window) {}
@@ -28,6 +30,13 @@ class SendStream {
   // acknowledged.
   Buffer out;
   [[nodiscard]] std::size_t kept() const { return earlier_.size() + out.size(); }
+  // Offsets in the stream.
+  [[nodiscard]] std::uint64_t acked() const { return acked_; }
+  [[nodiscard]] std::uint64_t end() const { return acked_ + kept(); }
+  // The memory that those bytes take, and what it has beyond that and could give back.
+  [[nodiscard]] std::size_t held_bytes() const { return earlier_.held_bytes() + out.size(); }
+  [[nodiscard]] std::size_t spare_bytes() const { return earlier_.spare_bytes() + spare_in_out(); }
+  void shed_spare();
   // It is given no further record while it keeps this much, whatever its window.
   std::uint32_t memory = ~0U;
   // While its session resumes, the bytes that may leave in a round of fixed length, and otherwise
@@ -104,7 +113,10 @@ class SendStream {
     State state = State::flying;
   };
 
-  [[nodiscard]] std::uint64_t end() const { return acked_ + kept(); }
+  // A buffer grows by a half.
+  [[nodiscard]] std::size_t spare_in_out() const {
+    return out.capacity() - std::min(out.capacity(), out.size() + out.size() / 2 + kIdleBytes);
+  }
   [[nodiscard]] std::size_t first_lost() const;
   [[nodiscard]] std::uint64_t next_offset() const {
     return lost_ == 0 ? sent_ : flight_[first_lost()].offset;

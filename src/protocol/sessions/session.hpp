@@ -12,7 +12,9 @@ namespace hearsay {
 class alignas(kCacheLine) Session {
  public:
   Session(MachineId machine, const TransportTuning& tuning, Bases& bases)
-      : peer(machine), lanes_{Lane(false, tuning, bases), Lane(true, tuning, bases)} {}
+      : peer(machine),
+        largest_unasked_(static_cast<std::uint32_t>(tuning.largest_unasked)),
+        lanes_{Lane(false, tuning, bases), Lane(true, tuning, bases)} {}
 
   Lane& small() { return lanes_[0]; }
   // For records of more than a few KB.
@@ -26,6 +28,20 @@ class alignas(kCacheLine) Session {
   [[nodiscard]] bool has_room(const Lane& lane) const {
     return lane.kept() < std::min(memory_for(lane), 2 * lane.window());
   }
+  // The same for a record of about this size, which must then be appended.
+  [[nodiscard]] bool takes(Lane& lane, std::size_t bytes) {
+    if (bytes <= largest_unasked_ || hops == 0) return has_room(lane);
+    // Smaller records may have filled the lane while it waited for its turn.
+    if (large.wanted != 0 || (!large.has_waited && !has_room(lane))) return false;
+    if (bytes > large.room) {
+      large.wanted = bytes;
+      return false;
+    }
+    large.room = large.takes_one ? 0 : large.room - bytes;
+    large.has_waited = false;
+    lane.large_end = lane.end() + bytes;
+    return true;
+  }
   // However much is held for dead machines, small messages and statuses still move.
   [[nodiscard]] std::size_t memory_for(const Lane& lane) const {
     return &lane == lanes_.data() ? std::max<std::size_t>(room, 4096) : room;
@@ -37,6 +53,9 @@ class alignas(kCacheLine) Session {
 
   std::span<Lane> all_lanes() { return lanes_; }
   std::span<Lane> active_lanes() { return all_lanes().first(bulk_active_ ? 2 : 1); }
+  [[nodiscard]] bool is_drained() const {
+    return lanes_[0].counted == 0 && (!bulk_active_ || lanes_[1].counted == 0);
+  }
   void rest_bulk() {
     const Lane& lane = lanes_[1];
     bulk_active_ = bulk_active_ && (lane.kept() != 0 || lane.in.next_due() != kEndOfTime);
@@ -49,6 +68,14 @@ class alignas(kCacheLine) Session {
       prefetch_line(start + at);
   }
 
+  struct Large {
+    std::size_t room = 0;
+    std::size_t wanted = 0;  // The size of the record that was refused.
+    bool has_waited = false;
+    bool takes_one = false;  // Other sessions wait.
+  };
+
+  Large large;
   std::size_t room = 0;
   Time retry_gap = 0;  // While its link is full.
   unsigned hops = 0;   // Of the route there; 0 for this machine itself.
@@ -59,6 +86,7 @@ class alignas(kCacheLine) Session {
 
  private:
   bool bulk_active_ = false;
+  std::uint32_t largest_unasked_;
   std::array<Lane, 2> lanes_;
 };
 

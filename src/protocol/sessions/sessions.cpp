@@ -6,7 +6,6 @@ namespace hearsay {
 namespace {
 
 constexpr std::size_t kLoopbackBytes = 128 << 10;
-constexpr std::size_t kIdleBufferBytes = 8 << 10;
 // How soon a session looks again for room on its link, at first and at last.
 constexpr Time kFirstRetry = 100 * kMicrosecond;
 constexpr Time kLastRetry = 3 * kMillisecond;
@@ -49,13 +48,12 @@ void Sessions::review_modes() {
 void Sessions::reset(MachineId machine, std::uint64_t generation) {
   Peer& peer = entry_for(peers_, machine);
   if (peer.session) {
-    for (const Lane& lane : peer.session->all_lanes()) {
-      stream_bytes_ -= lane.counted;
-      reassembly_.release(lane.in);
-    }
-    reassembly_.forget(machine);
+    memory_.release(*peer.session, context_.now);
+    for (const Lane& lane : peer.session->all_lanes()) reassembly_.release(lane.in);
+    reassembly_.forget(machine, context_.now);
     peer.session.reset();
     serve_grants();
+    serve_waiter();
     ++context_.metrics.resyncs;
   }
   peer.generation = generation;
@@ -95,11 +93,6 @@ void Sessions::on_ways_found() {
   }
 }
 
-void Sessions::count(Lane& lane) {
-  HEARSAY_ASSERT(stream_bytes_ >= lane.counted);
-  stream_bytes_ += lane.kept() - std::exchange(lane.counted, lane.kept());
-}
-
 void Sessions::set_timer(Session& session, Time earliest) {
   Time due = kEndOfTime;
   for (const Lane& lane : session.active_lanes())
@@ -115,8 +108,7 @@ bool Sessions::deliver(Session& session, Lane& lane, Record type, Bytes body) {
   if (!in.ok()) {
     ++context_.metrics.malformed_input;
     context_.warn("started the session with " + context_.machine_name(session.peer) +
-                  " again: it sent a malformed record, or its fleet is too large for the memory "
-                  "bounds");
+                  " again: it sent a malformed record");
   }
   return in.ok();
 }
@@ -181,18 +173,14 @@ void Sessions::serve_peer(MachineId machine) {
   const unsigned hops = routes_.hops(machine);
   if (Peer& peer = entry_for(peers_, machine); hops == 0 || peer.send_tag == 0) {
     if (peer.unanswered_since == 0) peer.unanswered_since = now;
+    memory_.stop_waiting(machine);
     return wake(machine, context_.next_aligned(kTick));
   }
   Session& session = open(machine);
   Peer& peer = peers_[machine];
   session.hops = hops;
-  std::size_t held = 0;
-  for (const Lane& lane : session.active_lanes()) held += lane.counted;
-  if (held == 0) peer.unanswered_since = 0;
-  // A lane may hold a quarter of what is left, so those to dead machines cannot take it all.
-  const std::size_t left =
-      context_.plan.stream_bytes - std::min(context_.plan.stream_bytes, stream_bytes_);
-  session.room = std::min(timing_.tuning.lane_bytes, left / 4 + held / 4);
+  if (session.is_drained()) peer.unanswered_since = 0;
+  memory_.offer(session, timing_.tuning.lane_bytes);
   const bool resuming = modes_.mode(machine) == PeerMode::resuming;
   if (resuming || session.small().pace != 0) {
     for (Lane& lane : session.all_lanes())
@@ -202,11 +190,11 @@ void Sessions::serve_peer(MachineId machine) {
   if (session.user_waits_for_room) wake(machine, now + kTick);
   if (resuming && session.user_waits_for_room) modes_.note_backlog(machine, now);
   for (Lane& lane : session.active_lanes()) {
-    count(lane);
     lane.memory = static_cast<std::uint32_t>(session.memory_for(lane));
     // Bulk may wait in queues for long, and the small lane shows that the machine is still there.
     if (lane.update(now, timing_) && &lane != &session.small()) session.small().probe();
   }
+  memory_.note_filled(session, now);
   bool done = true;
   for (std::size_t index = 0; index < session.active_lanes().size(); ++index)
     done &= transmit(peer, index);
@@ -241,6 +229,11 @@ void Sessions::serve() {
     due_[machine] = {};
     machine == context_.self ? serve_self() : serve_peer(machine);
   }
+  serve_waiter();
+}
+
+void Sessions::serve_waiter() {
+  if (const std::optional<MachineId> machine = memory_.next_served()) wake(*machine, context_.now);
 }
 
 void Sessions::serve_grants() {
@@ -253,14 +246,18 @@ bool Sessions::receive(Session& session, std::size_t lane_index, const Piece& pi
   lane.in.note_arrival(piece, context_.now, timing_);
   const std::size_t spare = reassembly_.spare(lane_index);
   reassembly_.release(lane.in);
-  const auto visit = [&](Record type, Bytes body) { return deliver(session, lane, type, body); };
+  bool has_finished = false;
+  const auto visit = [&](Record type, Bytes body) {
+    has_finished = true;
+    return deliver(session, lane, type, body);
+  };
   if (!lane.in.accept(piece, spare, visit) ||
-      lane.in.record_bytes() > reassembly_.largest_record()) {
+      lane.in.record_bytes() > reassembly_.largest_record(kMaxWorkers)) {
     lane.in = {};
     abandon(session.peer);
     return false;
   }
-  reassembly_.account(lane.in, session.peer, lane_index, context_.now);
+  reassembly_.account(lane.in, session.peer, lane_index, has_finished, context_.now);
   serve_grants();
   return true;
 }
@@ -303,7 +300,10 @@ void Sessions::on_segment(Reader in) {
   lane.on_ack(segment.ack, context_.now, timing_);
   if (segment.ack.echo && segment.ack.echo->met_queue) extra_links_.note_congestion();
   if (session.user_waits_for_room && before != lane.kept()) wake(machine, context_.now);
-  count(lane);
+  if (before != lane.kept()) {
+    memory_.count(session, lane, context_.now);
+    serve_waiter();
+  }
 
   session.hops = header.hops;
   if ((header.flags & SegmentHeader::kMetQueue) != 0) lane.in.note_queue();
@@ -344,8 +344,26 @@ void Sessions::keep_references_in_bound() {
   unfreed_until_ = context_.now + kSecond;
 }
 
+// A session that starts again loses only time, so none keeps memory that it cannot use from others.
+void Sessions::take_memory_back() {
+  if (const std::optional<MachineId> slow = memory_.review(context_.now)) abandon(*slow);
+  if (const std::optional<MachineId> slow = reassembly_.review(context_.now)) abandon(*slow);
+  serve_grants();
+  serve_waiter();
+  if (!memory_.is_short() && !reassembly_.is_short()) return;
+  for (const Peer& peer : peers_) {
+    if (!peer.session || has_route(peer.session->peer)) continue;
+    const auto is_wanted = [&](const Lane& lane) {
+      return (lane.counted != 0 && memory_.is_short()) ||
+             (lane.in.granted() + lane.in.ungranted() != 0 && reassembly_.is_short());
+    };
+    if (std::ranges::any_of(peer.session->all_lanes(), is_wanted)) abandon(peer.session->peer);
+  }
+}
+
 void Sessions::tick() {
   review_modes();
+  take_memory_back();
   timing_.tick(modes_.resuming() != 0);
   keep_references_in_bound();
   if (context_.now / kTick % 32 == 0) reassembly_.trim();
@@ -355,8 +373,10 @@ void Sessions::tick() {
     Session* session = peers_[next_to_trim_].session.get();
     if (session == nullptr) continue;
     const bool roomy = std::exchange(session->busy, false) && peers_.size() <= 16;
-    for (Lane& lane : session->all_lanes())
-      lane.trim(roomy ? 2 * timing_.tuning.lane_bytes : kIdleBufferBytes);
+    for (Lane& lane : session->all_lanes()) {
+      lane.trim(roomy ? 2 * timing_.tuning.lane_bytes : Lane::kIdleBytes);
+      if (session->peer != context_.self) memory_.count(*session, lane, context_.now);
+    }
   }
 }
 

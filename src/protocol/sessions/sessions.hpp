@@ -8,7 +8,7 @@
 #include "protocol/sessions/peer_modes.hpp"
 #include "protocol/sessions/reassembly.hpp"
 #include "protocol/sessions/resumption_pace.hpp"
-#include "protocol/sessions/session.hpp"
+#include "protocol/sessions/stream_memory.hpp"
 
 namespace hearsay {
 
@@ -58,6 +58,9 @@ class Sessions {
   void on_ways_found();
   void tick();
 
+  [[nodiscard]] bool has_route(MachineId machine) const {
+    return machine == context_.self || routes_.hops(machine) != 0;
+  }
   [[nodiscard]] const SharedTiming& timing() const { return timing_; }
   [[nodiscard]] PeerMode mode(MachineId machine) const { return modes_.mode(machine); }
   // While a way of working links leads to a machine, its silence is put down to overload.
@@ -92,7 +95,6 @@ class Sessions {
 
   Session& open(MachineId machine);
   void reset(MachineId machine, std::uint64_t generation);
-  void count(Lane& lane);
   void set_timer(Session& session, Time earliest = 0);
   bool deliver(Session& session, Lane& lane, Record type, Bytes body);
   void serve_self();
@@ -101,6 +103,8 @@ class Sessions {
   bool transmit(Peer& peer, std::size_t lane_index);
   bool receive(Session& session, std::size_t lane_index, const Piece& piece);
   void serve_grants();
+  void serve_waiter();
+  void take_memory_back();
   void keep_references_in_bound();
 
   Context& context_;
@@ -109,6 +113,7 @@ class Sessions {
   ExtraLinks& extra_links_;
   SessionUser& user_;
   SharedTiming timing_;
+  StreamMemory memory_{context_.plan};
   Reassembly reassembly_;
   PeerModes modes_{context_.tuning.transport};
   ResumptionPace pace_;
@@ -116,7 +121,6 @@ class Sessions {
   std::vector<Due> due_;
   std::vector<MachineId> serving_;
   Time next_due_ = kEndOfTime;
-  std::size_t stream_bytes_ = 0;
   std::size_t turns_ = 0;
   std::size_t next_to_trim_ = 0;
   std::size_t unfreed_ = 0;

@@ -12,6 +12,8 @@ struct TransportTuning {
   std::size_t largest_piece = 32 << 10;
   // A lane takes no further record while it has this many unacknowledged bytes.
   std::size_t lane_bytes = 2 << 20;
+  // Sessions take turns at the memory for records that are larger. At least 8 KiB.
+  std::size_t largest_unasked = 64 << 10;
   std::size_t largest_window = 2 << 20;
   // The congestion window that each lane starts with, and regains after a queue. The
   // bulk lane's lets a message of a few hundred KB cross in one round trip.

@@ -7,8 +7,21 @@ namespace {
 
 constexpr int kMostTurnsWithoutRest = 5000;
 
-std::byte* map(std::shared_ptr<Mapping>& file, std::size_t bytes) {
+Result<> take_room(Computer& computer, const Mapping& file, std::span<std::byte> part) {
+  if (computer.run_folder_room == SIZE_MAX) return {};
+  const std::size_t bytes = file.lacking(part);
+  if (bytes > computer.run_folder_room) return fail(Errc::io, "the run folder is full");
+  computer.run_folder_room -= bytes;
+  return {};
+}
+
+Result<std::byte*> map(Computer& computer, std::shared_ptr<Mapping>& file, std::size_t bytes) {
   if (!file) file = std::make_shared<Mapping>();
+  if (bytes > file->size()) {
+    const Result<> taken =
+        take_room(computer, *file, {file->base() + file->size(), bytes - file->size()});
+    if (!taken) return fail(taken.error());
+  }
   file->grow(bytes);
   return file->base();
 }
@@ -94,7 +107,8 @@ void AgentProcess::take_up_fleet() {
   if (!taken) {
     timeline_.trace("c{} refuses its fleet file: {}", computer_.index(), taken.error().message());
     const MachineEntry* self = computer_.fleet.machine(computer_.machine());
-    if (!self->retired) violate("reload", "{}", taken.error().message());
+    if (!self->retired && computer_.run_folder_room == SIZE_MAX)
+      violate("reload", "{}", taken.error().message());
   }
 }
 
@@ -135,11 +149,14 @@ void AgentProcess::finish_disk_work(Time now) {
   while (!spill_jobs_.empty() && spill_jobs_.front().due <= timeline_.now()) {
     const SpillJob job = spill_jobs_.front();
     spill_jobs_.pop_front();
-    const bool ok = perform(job);
+    const bool opens = job.kind == SpillJob::Kind::write || job.kind == SpillJob::Kind::read;
+    const SpillEnd end = opens && computer_.lacks_descriptors ? SpillEnd::put_off
+                         : perform(job)                       ? SpillEnd::done
+                                                              : SpillEnd::failed;
     in_node([&] {
-      if (job.kind == SpillJob::Kind::write) node_->on_spill_written(job.worker, ok, now);
+      if (job.kind == SpillJob::Kind::write) node_->on_spill_written(job.worker, end, now);
       if (job.kind == SpillJob::Kind::read || job.kind == SpillJob::Kind::check)
-        node_->on_spill_read(job.worker, ok, now);
+        node_->on_spill_read(job.worker, end, now);
     });
   }
 }
@@ -196,12 +213,12 @@ void AgentProcess::close(LinkId link) {
 
 Result<std::byte*> AgentProcess::map_view(std::size_t bytes) {
   const Charge call = enter();
-  return map(computer_.view_file, bytes);
+  return map(computer_, computer_.view_file, bytes);
 }
 
 Result<std::byte*> AgentProcess::map_mailbox(WorkerId worker, std::size_t bytes) {
   const Charge call = enter();
-  return map(computer_.mailbox_files[worker], bytes);
+  return map(computer_, computer_.mailbox_files[worker], bytes);
 }
 
 Mapping& AgentProcess::mapping_of(std::span<std::byte> part) const {
@@ -215,8 +232,8 @@ Mapping& AgentProcess::mapping_of(std::span<std::byte> part) const {
 
 Result<> AgentProcess::allocate(std::span<std::byte> part) {
   const Charge call = enter();
-  mapping_of(part).allocate(part);
-  return {};
+  Mapping& file = mapping_of(part);
+  return take_room(computer_, file, part).map([&] { file.allocate(part); });
 }
 
 void AgentProcess::release(std::span<std::byte> part) {
@@ -226,7 +243,7 @@ void AgentProcess::release(std::span<std::byte> part) {
 
 Result<std::byte*> AgentProcess::map_state(std::size_t bytes) {
   const Charge call = enter();
-  return map(computer_.state_file, bytes);
+  return map(computer_, computer_.state_file, bytes);
 }
 
 void AgentProcess::remove_mailbox(WorkerId worker) {

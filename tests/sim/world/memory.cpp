@@ -53,10 +53,18 @@ void Mapping::allocate(std::span<std::byte> part) {
   mark(start / page_bytes(), (start + part.size() + page_bytes() - 1) / page_bytes(), false);
 }
 
+std::size_t Mapping::lacking(std::span<std::byte> part) const {
+  const std::size_t start = part.data() - base_;
+  std::size_t pages = 0;
+  for (std::size_t page = start / page_bytes(); page * page_bytes() < start + part.size(); ++page)
+    pages += page >= released_.size() || released_[page] ? 1 : 0;
+  return pages * page_bytes();
+}
+
 void Mapping::release(std::span<std::byte> part) {
   const std::size_t start = part.data() - base_;
   const std::size_t first = (start + page_bytes() - 1) / page_bytes();
-  const std::size_t end = (start + part.size()) / page_bytes();
+  const std::size_t end = std::min((start + part.size()) / page_bytes(), released_.size());
   if (first < end) mark(first, end, true);
 }
 

@@ -30,6 +30,8 @@ class Mapping {
   // tmpfs. Allocating past the end leaves a hole.
   void allocate(std::span<std::byte> part);
   void release(std::span<std::byte> part);
+  // What allocating it would take.
+  [[nodiscard]] std::size_t lacking(std::span<std::byte> part) const;
   [[nodiscard]] bool is_hole(const void* address) const {
     return released_.at((static_cast<const std::byte*>(address) - base_) / page_bytes());
   }

@@ -20,6 +20,8 @@ void vary(TransportTuning& tuning, Random& random) {
   // Many messages rely on the machine row.
   if (random.one_in(2)) tuning.exact_bytes_per_message = -random.spread(10'000, 300'000);
   if (random.one_in(2)) tuning.inexact_time = kMillisecond;
+  // Sessions take turns at the memory for large records.
+  if (random.one_in(2)) tuning.largest_unasked = 8 << 10;
 }
 
 }  // namespace hearsay::sim
