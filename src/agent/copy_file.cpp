@@ -9,6 +9,8 @@
 namespace hearsay::agent {
 namespace {
 
+constexpr std::size_t kMostBlocksAtOnce = 32;
+
 off_t offset_of(std::uint32_t block) { return static_cast<off_t>(block * kCopyBlockBytes); }
 
 // The end of the run of neighbouring blocks that starts at that place in the job.
@@ -33,28 +35,50 @@ Result<> CopyFile::open() {
   // Pages whose sync failed stay in the cache, marked as clean, though the disk never got them.
   posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
   file_ = std::move(*file);
+  uncached_ = os::open_file(path_, O_RDONLY | O_DIRECT).value_or(os::Descriptor());
   blocks_ = static_cast<std::uint32_t>(static_cast<std::size_t>(status.st_size) / kCopyBlockBytes);
   return {};
 }
 
-void CopyFile::read(const CopyJob& job) const {
-  const auto read_run = [&](std::size_t first, std::size_t end) {
-    const std::span run =
-        job.bytes.subspan(first * kCopyBlockBytes, (end - first) * kCopyBlockBytes);
-    const off_t at = offset_of(job.blocks[first]);
-    // The system's cache would hide damage.
-    posix_fadvise(file_.get(), at, std::ssize(run), POSIX_FADV_DONTNEED);
-    const bool is_whole =
-        TEMP_FAILURE_RETRY(pread(file_.get(), run.data(), run.size(), at)) == std::ssize(run);
-    if (!is_whole) std::ranges::fill(run, std::byte{});
-    return is_whole;
+// The system's cache would hide damage. Advice to drop a part of it is not taken where that is a
+// part of a large folio.
+bool CopyFile::read_run(std::uint32_t first, std::span<std::byte> into) {
+  struct alignas(kCopyBlockBytes) Page {
+    std::array<std::byte, kCopyBlockBytes> bytes;
   };
-  for (std::size_t first = 0, end = 0; first < job.blocks.size(); first = end) {
-    end = end_of_run(job, first);
-    if (read_run(first, end)) continue;
-    // One bad sector must not cost its neighbours.
-    for (std::size_t one = first; one < end; ++one) read_run(one, one + 1);
+  std::vector<Page> pages(into.size() / kCopyBlockBytes);
+  const auto read_from = [&](const os::Descriptor& file) {
+    return TEMP_FAILURE_RETRY(pread(file.get(), pages.data(), into.size(), offset_of(first)));
+  };
+  ssize_t count = uncached_ ? read_from(uncached_) : 0;
+  if (count < 0 && errno == EINVAL) uncached_.close();
+  if (!uncached_) {
+    posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    count = read_from(file_);
   }
+  // Short of the file's end, a short read hides an error.
+  const off_t there = std::max<off_t>(0, offset_of(blocks_) - offset_of(first));
+  const bool is_read = count >= std::min<off_t>(there, std::ssize(into));
+  std::ranges::fill(into, std::byte{});
+  if (is_read) std::memcpy(into.data(), pages.data(), static_cast<std::size_t>(count));
+  return is_read;
+}
+
+BlockList CopyFile::read(const CopyJob& job) {
+  const auto read_part = [&](std::size_t first, std::size_t end) {
+    return read_run(job.blocks[first],
+                    job.bytes.subspan(first * kCopyBlockBytes, (end - first) * kCopyBlockBytes));
+  };
+  BlockList unread;
+  for (std::size_t first = 0, end = 0; first < job.blocks.size(); first = end) {
+    end = std::min(end_of_run(job, first), first + kMostBlocksAtOnce);
+    if (read_part(first, end)) continue;
+    // One bad sector must not cost its neighbours.
+    for (std::size_t one = first; one < end; ++one) {
+      if (end - first == 1 || !read_part(one, one + 1)) unread.push_back(job.blocks[one]);
+    }
+  }
+  return unread;
 }
 
 Result<> CopyFile::write(const CopyJob& job) {
@@ -78,23 +102,32 @@ Result<> CopyFile::write(const CopyJob& job) {
 }
 
 // Writes to a file that has lost its name succeed, and are lost with the agent.
-bool CopyFile::is_gone() const {
+Result<bool> CopyFile::is_gone() const {
   struct stat opened {};
   struct stat named {};
-  return fstat(file_.get(), &opened) != 0 || stat(path_.c_str(), &named) != 0 ||
-         opened.st_dev != named.st_dev || opened.st_ino != named.st_ino ||
+  if (fstat(file_.get(), &opened) != 0 || stat(path_.c_str(), &named) != 0) {
+    if (errno == ENOENT || errno == ENOTDIR || errno == ESTALE) return true;
+    return os::refused("look at", path_.native());
+  }
+  return opened.st_dev != named.st_dev || opened.st_ino != named.st_ino ||
          opened.st_size < offset_of(blocks_);
 }
 
 CopyJobEnd CopyFile::perform(const CopyJob& job) {
   if (job.kind == CopyJob::Kind::open) return {open(), blocks_};
-  Result<> outcome;
+  CopyJobEnd end;
   // Before a write too, which would make a file that was cut short long again.
-  if (!is_gone()) {
-    if (job.kind == CopyJob::Kind::read) read(job);
-    if (job.kind == CopyJob::Kind::write) outcome = write(job);
+  Result<bool> gone = is_gone();
+  if (job.kind == CopyJob::Kind::read) {
+    // Checksums vouch for what is read, even if the file cannot be looked at.
+    if (!gone.value_or(false)) end.unread = read(job);
+    gone = gone.value_or(false) || is_gone().value_or(false);
+  } else if (gone && !*gone) {
+    end.outcome = write(job);
+    gone = is_gone();
   }
-  if (!is_gone()) return {outcome};
+  if (!gone) return {fail(gone.error())};
+  if (!*gone) return end;
   return {fail(Errc::io, path_.string() + " was removed, replaced or cut short"), 0, true};
 }
 

@@ -14,12 +14,15 @@ class CopyFile {
 
  private:
   Result<> open();
-  void read(const CopyJob& job) const;
+  // Returns the blocks that could not be read.
+  BlockList read(const CopyJob& job);
+  bool read_run(std::uint32_t first, std::span<std::byte> into);
   Result<> write(const CopyJob& job);
-  [[nodiscard]] bool is_gone() const;
+  [[nodiscard]] Result<bool> is_gone() const;
 
   std::filesystem::path path_;
   os::Descriptor file_;
+  os::Descriptor uncached_;   // The same, for reads. Closed where the file system cannot do that.
   std::uint32_t blocks_ = 0;  // The file has at least so many.
 };
 

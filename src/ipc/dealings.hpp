@@ -35,7 +35,9 @@ using MachineBits = SharedBits<kMaxMachines>;
 // What the file of copies must hold. An agent that finds all of it there has lost nothing by
 // restarting. One that dies while it changes this only leaves its successor to catch up.
 struct Inventory {
-  SharedBits<65536> first_blocks;        // Of the synced versions, in a file of up to 256 MiB.
+  static constexpr std::size_t kBlocks = 65536;
+
+  SharedBits<kBlocks> first_blocks;      // Of the synced versions, modulo its size.
   std::atomic<std::uint64_t> label_sum;  // Of their labels' hashes.
   std::atomic<std::uint64_t> whole_sum;  // Of the workers of which it has every saved version.
   std::atomic<bool> is_caught_up;

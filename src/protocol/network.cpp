@@ -90,6 +90,7 @@ void Network::release_arrivals() {
 
 void Network::on_record(Link& link, Record type, Reader& in) {
   switch (type) {
+    case Record::moves:
     case Record::floors:
     case Record::reserve:
     case Record::verdict:

@@ -41,7 +41,24 @@ TEST(DiskFormat, AnIncarnationRecordOfFormatOneOpensWhole) {
   EXPECT_EQ(loaded.of(0).era, 6'431'040'000U);
   EXPECT_EQ(loaded.of(0).copy, 0xa1a2'a3a4'a5a6'a7a9);
   EXPECT_EQ(loaded.of(300).era, 5U);
-  EXPECT_EQ(loaded.accounted_for(), MachineList{fleet.machines.back().id});
+  // It may have been retired after it got copies, in the upgrade or while this record lay unused.
+  EXPECT_EQ(loaded.accounted_for(), MachineList{});
+}
+
+TEST(DiskFormat, TheRecordTellsItsOwnProposalFromAnotherCopysHigherFloor) {
+  Floors floors;
+  floors.raise(7, {.era = 50, .copy = 3});
+  floors.propose(2, {.era = 100, .copy = 5});
+  floors.raise(2, {.era = 200, .copy = 9});
+  Buffer record;
+  floors.save(record, sample_fleet().id);
+  Floors loaded;
+  ASSERT_TRUE(loaded.load(record.bytes(), sample_fleet()));
+  EXPECT_EQ(loaded.of(2).era, 200U);
+  EXPECT_EQ(loaded.of(2).copy, 9U);
+  EXPECT_EQ(loaded.proposed_here(2).era, 100U);
+  EXPECT_EQ(loaded.proposed_here(2).copy, 5U);
+  EXPECT_EQ(loaded.proposed_here(7).era, 0U);
 }
 
 constexpr Stamp kStamp{0x0001'7f51'e501'018e, 7};

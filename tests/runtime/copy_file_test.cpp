@@ -1,7 +1,10 @@
 // The file of copies on a real disk, and the import of what version 0.1 kept in shared memory.
 #include "agent/copy_file.hpp"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
 #include <xxhash.h>
 
 #include <fstream>
@@ -57,6 +60,28 @@ TEST_F(RealCopies, BlocksComeBackFromWhereTheyWerePutAndMissingOnesAsZeros) {
   EXPECT_EQ(bytes.back(), std::byte{2});
   ASSERT_TRUE(again.perform({CopyJob::Kind::write, {}, {}, 2}).outcome);
   EXPECT_EQ(std::filesystem::file_size(path), 2 * kCopyBlockBytes);
+}
+
+TEST_F(RealCopies, AReadGoesToTheDiskThoughTheCacheCannotBeDropped) {
+  CopyFile file(path);
+  ASSERT_TRUE(file.perform({}).outcome);
+  std::vector<std::byte> bytes(kCopyBlockBytes, std::byte{1});
+  ASSERT_TRUE(file.perform({CopyJob::Kind::write, BlockList{0}, bytes, 1}).outcome);
+  const auto sectors_read = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_inblock;
+  };
+  // A page that is mapped stays in the cache, as one does that is part of a larger folio.
+  const auto opened = os::open_file(path, O_RDONLY);
+  posix_fadvise(opened.value().get(), 0, 0, POSIX_FADV_DONTNEED);
+  const auto at_first = sectors_read();
+  void* page = mmap(nullptr, bytes.size(), PROT_READ, MAP_SHARED | MAP_POPULATE, opened->get(), 0);
+  const auto before = sectors_read();
+  ASSERT_TRUE(file.perform({CopyJob::Kind::read, BlockList{0}, bytes}).unread.empty());
+  munmap(page, bytes.size());
+  if (before == at_first) GTEST_SKIP() << "this file system has no disk, or counts no reads";
+  EXPECT_GT(sectors_read(), before);
 }
 
 TEST_F(RealCopies, NoWriteSucceedsOnceTheFileIsRemovedOrCutShort) {

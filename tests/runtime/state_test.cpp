@@ -50,6 +50,21 @@ TEST_F(PublishedState, IsWholeWhileItIsBeingReplaced) {
   }
 }
 
+TEST_F(PublishedState, IsNoOlderThanTheCallThoughItsWorkerPublishesInALoop) {
+  std::atomic<std::uint64_t> last_event = must(publisher->publish({})).event;
+  std::jthread writer([&](const std::stop_token& stop) {
+    const std::vector<std::byte> state(64 << 10);
+    while (!stop.stop_requested()) last_event = must(publisher->publish(state)).event;
+  });
+  const auto observer = fleet.observe(0);
+  const Deadline end = Clock::now() + 5s;
+  while (Clock::now() < end) {
+    const std::uint64_t before = last_event;
+    const State state = must(observer->fetch(0, patiently()));
+    ASSERT_GE(std::max(state.stamp, state.newer).event, before);
+  }
+}
+
 TEST_F(PublishedState, AFetchWaitsForAStoppedAgentAndSaysSo) {
   must(publisher->wait_for_copies(must(publisher->publish(as_bytes("state"))), patiently()));
   const auto stream = must(asker->snapshot(patiently(), {.workers = std::array<WorkerId, 1>{0}}));

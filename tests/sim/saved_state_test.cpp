@@ -283,7 +283,7 @@ TEST_F(Saved, RetiringOneOfThreeMissingKeepersDoesNotMakeTheirStateEmpty) {
   const std::size_t asker = a_machine_outside(machines);
   const std::size_t gone = *machines.rbegin();
   fleet.machines[gone].retired = true;
-  fleet.machines[gone].witness = false;
+  for (MachineEntry& machine : fleet.machines) machine.witness = !machine.retired;
   for (WorkerEntry& worker : fleet.workers) worker.retired = worker.machine == gone;
   install(fleet);
   rig.run_for(10 * kSecond);

@@ -11,6 +11,17 @@ namespace {
 constexpr std::uint64_t kFloorsMagic = 0x524f'4c46'5953'5248;  // "HRSYFLOR"
 constexpr std::uint32_t kFloorsFormat = 2;
 
+void put_floor(Buffer& out, std::size_t machine, Floor floor) {
+  if (floor.era == 0) return;
+  out.varint(machine);
+  out.varint(floor.era);
+  out.fixed(floor.copy);
+}
+
+std::pair<MachineId, Floor> take_floor(Reader& in) {
+  return {take_machine(in), {in.below(kEraLimit), in.fixed<std::uint64_t>()}};
+}
+
 }  // namespace
 
 bool Floors::raise(MachineId machine, Floor floor) {
@@ -26,6 +37,12 @@ bool Floors::raise(MachineId machine, Floor floor) {
   return true;
 }
 
+void Floors::propose(MachineId self, Floor floor) {
+  raise(self, floor);
+  proposer_ = self;
+  proposal_ = floor;
+}
+
 void Floors::account_for(const MachineList& retired) {
   if (std::ranges::includes(accounted_for_, retired)) return;
   accounted_for_.insert(retired.begin(), retired.end());
@@ -33,25 +50,20 @@ void Floors::account_for(const MachineList& retired) {
 }
 
 void Floors::put(Buffer& out) const {
-  for (std::size_t machine = 0; machine < floors_.size(); ++machine) {
-    if (floors_[machine].era == 0) continue;
-    out.varint(machine);
-    out.varint(floors_[machine].era);
-    out.fixed(floors_[machine].copy);
-  }
+  for (std::size_t machine = 0; machine < floors_.size(); ++machine)
+    put_floor(out, machine, floors_[machine]);
 }
 
 bool Floors::merge(Reader& in) {
   bool rose = false;
   while (!in.empty()) {
-    const MachineId machine = take_machine(in);
-    const Floor floor{in.below(kEraLimit), in.fixed<std::uint64_t>()};
+    const auto [machine, floor] = take_floor(in);
     if (in.ok() && raise(machine, floor)) rose = true;
   }
   return rose;
 }
 
-// | magic | checksum of the rest | format | fleet id | retired machines | floors ... |
+// | magic | checksum of the rest | format | fleet id | retired machines | floors ... | proposal |
 void Floors::save(Buffer& out, std::uint64_t fleet_id) const {
   out.fixed(kFloorsMagic);
   out.fixed(std::uint64_t{0});
@@ -59,6 +71,7 @@ void Floors::save(Buffer& out, std::uint64_t fleet_id) const {
   out.fixed(fleet_id);
   put_machines(out, accounted_for_);
   put(out);
+  put_floor(out, proposer_, proposal_);
   out.patch(8, std::uint64_t{XXH3_64bits(out.data() + 16, out.size() - 16)});
 }
 
@@ -79,9 +92,12 @@ Result<> Floors::load(Bytes record, const Fleet& fleet) {
   if (in.fixed<std::uint64_t>() != fleet.id) {
     return fail(Errc::io, "the incarnation record belongs to another fleet");
   }
-  // Format 1 is older than copies on disk, so no machine that was retired then can have one.
-  account_for(format == 1 ? retired_machines(fleet) : take_machines(in));
-  merge(in);
+  if (format != 1) account_for(take_machines(in));
+  while (!in.empty()) {
+    const auto [machine, floor] = take_floor(in);
+    // The proposal is the one entry for a machine that has had one already.
+    if (in.ok()) of(machine).era != 0 ? propose(machine, floor) : void(raise(machine, floor));
+  }
   return {};
 }
 

@@ -22,9 +22,18 @@ class Floors {
   // Says whether any floor rose.
   bool merge(Reader& in);
   bool raise(MachineId machine, Floor floor);
+  // Raises this machine's own, and notes that it did.
+  void propose(MachineId self, Floor floor);
 
   [[nodiscard]] Floor of(MachineId machine) const {
     return machine < floors_.size() ? floors_[machine] : Floor{};
+  }
+  // One more than the last machine that has a floor.
+  [[nodiscard]] std::size_t machine_limit() const { return floors_.size(); }
+  // The last era that an agent on this disk proposed for that machine. Its floor may be another
+  // copy's, even one that was refused.
+  [[nodiscard]] Floor proposed_here(MachineId machine) const {
+    return machine == proposer_ ? proposal_ : Floor{};
   }
   // How often that machine's floor has passed to another copy, since this table was made.
   [[nodiscard]] std::uint64_t boots(MachineId machine) const {
@@ -51,6 +60,8 @@ class Floors {
   std::vector<Floor> floors_;
   std::vector<std::uint32_t> boots_;
   MachineList accounted_for_;
+  MachineId proposer_ = 0;
+  Floor proposal_;
   std::uint64_t version_ = 1;
   std::uint64_t version_of_boots_ = 1;
   std::uint64_t version_of_account_ = 0;

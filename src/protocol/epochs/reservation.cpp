@@ -85,8 +85,17 @@ void Reservation::on_open(Link& link) {
   links_.send_frame(link);
 }
 
+Buffer Reservation::moves_beyond_file() const {
+  Buffer moves;
+  context_.stays.put_beyond(context_.fleet, moves);
+  return moves;
+}
+
 void Reservation::put_owed(Link& link) {
   if (!std::exchange(link.floors_owed, false)) return;
+  // First, so that a machine that boots has these before it may start any worker.
+  if (const Buffer moves = moves_beyond_file(); !moves.empty())
+    put_record(link.control, Record::moves, [&] { link.control.append(moves.bytes()); });
   put_record(link.control, Record::floors, [&] { floors_.put(link.control); });
 }
 
@@ -101,6 +110,8 @@ void Reservation::on_record(Link& link, Record type, Reader& in) {
   if (type == Record::floors) {
     if (floors_.merge(in)) floors_rose_ = true;
     if (Peer* peer = peer_on(link)) peer->gathered = true;
+  } else if (type == Record::moves) {
+    context_.stays.merge(in);
   } else if (type == Record::reserve && link.errand) {
     if (const std::uint64_t era = in.below(kEraLimit); in.ok()) vote(link, era);
   } else if (type == Record::verdict && link.errand) {
@@ -178,7 +189,7 @@ void Reservation::propose() {
     context_.failure = Error{Errc::io, "this machine has used up its incarnation numbers"};
     return;
   }
-  floors_.raise(context_.self, {proposal_, context_.identity.copy});
+  floors_.propose(context_.self, {proposal_, context_.identity.copy});
   proposal_version_ = floors_.version();
   for (Peer& peer : peers_) {
     peer.recorded = false;
@@ -290,6 +301,8 @@ void Reservation::tick() {
       (is_urgent || context_.now - stored_at_ > kBackgroundStoreInterval)) {
     store();
   }
+  if (std::exchange(stays_version_, context_.stays.version()) != context_.stays.version())
+    floors_rose_ |= !moves_beyond_file().empty();
   if (floors_rose_ && context_.now - floors_spread_at_ > kSecond) {
     for (Link* link : links_.neighbours()) link->floors_owed = true;
     floors_rose_ = false;

@@ -38,7 +38,8 @@ class Reservation {
   void on_close(const Link& link);
   void on_record(Link& link, Record type, Reader& in);
   void on_stored(const Result<>& result);
-  // Appends the table of floors to the link's next frame, if that peer has yet to get it.
+  // Appends the table of floors to the link's next frame, if that peer has yet to get it. With it
+  // go the moves that are known here and are not in the fleet file.
   void put_owed(Link& link);
   void tick();
 
@@ -62,6 +63,7 @@ class Reservation {
   };
 
   [[nodiscard]] bool is_witness(MachineId machine) const;
+  [[nodiscard]] Buffer moves_beyond_file() const;
   Peer* peer_on(const Link& link);
   void start_gathering();
   void contact_peers();
@@ -93,6 +95,7 @@ class Reservation {
   std::uint64_t storing_version_ = 0;  // 0 while the disk is idle.
   std::uint64_t tried_version_ = 0;
   Time stored_at_ = 0;
+  std::uint64_t stays_version_ = 0;
   bool floors_rose_ = false;
   Time floors_spread_at_ = 0;
 };

@@ -101,7 +101,7 @@ void put_names(Buffer& out, const Fleet& fleet) {
   });
 }
 
-Result<> check_names(Reader& in, const Fleet& fleet) {
+Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays) {
   for (std::size_t count = in.below(kMaxMachines + 1); count > 0; --count) {
     const MachineEntry* mine = fleet.machine(take_machine(in));
     const auto hash = in.fixed<std::uint32_t>();
@@ -109,6 +109,7 @@ Result<> check_names(Reader& in, const Fleet& fleet) {
       return refuse("its fleet file gives the id of machine " + mine->name + " to another");
     }
   }
+  std::vector<std::pair<WorkerId, std::uint64_t>> moved;
   while (!in.empty()) {
     const WorkerEntry* mine = fleet.worker(take_worker(in));
     const auto hash = in.fixed<std::uint32_t>();
@@ -121,8 +122,10 @@ Result<> check_names(Reader& in, const Fleet& fleet) {
     if (moves == mine->moves && machine != mine->machine) {
       return refuse("its fleet file puts worker " + mine->name + " on another machine");
     }
+    if (moves > mine->moves) moved.emplace_back(mine->id, moves);
   }
   if (!in.ok()) return refuse("its list of names is malformed");
+  for (const auto& [worker, moves] : moved) stays.note(worker, moves);
   return {};
 }
 

@@ -23,6 +23,7 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link);
 
 // Sent when the digests differ, or a fleet file changes: enough to find a contradiction.
 void put_names(Buffer& out, const Fleet& fleet);
-Result<> check_names(Reader& in, const Fleet& fleet);
+// Takes the moves in them, unless they contradict this file.
+Result<> check_names(Reader& in, const Fleet& fleet, Stays& stays);
 
 }  // namespace hearsay

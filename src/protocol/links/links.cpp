@@ -249,7 +249,7 @@ void Links::handle(Link& link, Record type, Reader& in) {
   }
   if (type == Record::frame) return handle_frame(link, in);
   if (type == Record::names) {
-    if (const Result<> agreed = check_names(in, context_.fleet); !agreed) {
+    if (const Result<> agreed = check_names(in, context_.fleet, context_.stays); !agreed) {
       return refuse(link, agreed.error());
     }
     if (link.stage == Link::Stage::comparing_names) open(link);

@@ -91,31 +91,54 @@ bool take_copy(Bytes blocks, std::uint64_t fleet_id, const CopyLabel& label,
   return checksum_of(state) == label.checksum;
 }
 
+Result<> CopyScan::take(Bytes bytes, std::uint32_t place) {
+  const Block block = take_block(bytes.first(kCopyBlockBytes), fleet_id_);
+  if (block.format > kFormat) {
+    return fail(Errc::incompatible, "the copies of published state on this disk have format " +
+                                        std::to_string(block.format) +
+                                        ", which a later version wrote");
+  }
+  if (block.is_usable) pieces_.push_back({block.label, block.index, place});
+  return {};
+}
+
 Result<> CopyScan::feed(Bytes blocks) {
-  for (; blocks.size() >= kCopyBlockBytes; blocks = blocks.subspan(kCopyBlockBytes), ++fed_) {
-    const Block block = take_block(blocks.first(kCopyBlockBytes), fleet_id_);
-    if (block.format > kFormat) {
-      return fail(Errc::incompatible, "the copies of published state on this disk have format " +
-                                          std::to_string(block.format) +
-                                          ", which a later version wrote");
-    }
-    if (block.is_usable) pieces_.push_back({block.label, block.index, fed_});
+  for (; blocks.size() >= kCopyBlockBytes; blocks = blocks.subspan(kCopyBlockBytes)) {
+    if (Result<> taken = take(blocks, fed_++); !taken) return taken;
   }
   return {};
 }
 
+Result<> CopyScan::feed_again(Bytes blocks, const BlockList& places) {
+  for (std::size_t index = 0; index < places.size(); ++index) {
+    if (Result<> taken = take(blocks.subspan(index * kCopyBlockBytes), places[index]); !taken)
+      return taken;
+  }
+  return {};
+}
+
+BlockList CopyScan::loose_blocks() const {
+  BlockList blocks;
+  for (const Piece& piece : pieces_) blocks.push_back(piece.block);
+  return blocks;
+}
+
 std::vector<CopyScan::Copy> CopyScan::finish(
     const std::function<void(const CopyLabel&, std::uint32_t)>& visit) {
-  std::ranges::sort(pieces_);
+  std::vector<Piece> pieces = std::exchange(pieces_, {});
+  std::ranges::sort(pieces);
   std::vector<Copy> copies;
-  for (auto next = pieces_.begin(); next != pieces_.end();) {
+  for (auto next = pieces.begin(); next != pieces.end();) {
     Copy copy{next->label, {}};
     const auto first = next;
     // A version that was written twice has some pieces twice, and any one of them will do.
-    for (; next != pieces_.end() && next->label == copy.label; ++next) {
+    for (; next != pieces.end() && next->label == copy.label; ++next) {
       if (next->index == copy.blocks.size()) copy.blocks.push_back(next->block);
     }
-    if (copy.blocks.size() != copy_blocks_for(copy.label.length)) continue;
+    if (copy.blocks.size() != copy_blocks_for(copy.label.length)) {
+      pieces_.insert(pieces_.end(), first, next);
+      continue;
+    }
     for (auto piece = first; visit && piece != next && piece->index == 0; ++piece)
       visit(piece->label, piece->block);
     if (!copies.empty() && copies.back().label.subject == copy.label.subject &&

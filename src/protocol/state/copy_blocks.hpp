@@ -53,10 +53,15 @@ class CopyScan {
   explicit CopyScan(std::uint64_t fleet_id) : fleet_id_(fleet_id) {}
   // The file's next blocks. Fails with `incompatible` at a block of another format.
   Result<> feed(Bytes blocks);
+  // The same for blocks at those places, which were fed as zeros before.
+  Result<> feed_again(Bytes blocks, const BlockList& places);
   [[nodiscard]] std::uint32_t blocks_fed() const { return fed_; }
   // The last version of each incarnation, in rising order of subject and stamp. `visit`, if
   // any, is given each block that begins a whole version, even one that a later has replaced.
   std::vector<Copy> finish(const std::function<void(const CopyLabel&, std::uint32_t)>& visit = {});
+  // After that, the blocks of the versions that were not whole. The next `finish` has only those,
+  // and what is fed again.
+  [[nodiscard]] BlockList loose_blocks() const;
 
  private:
   struct Piece {
@@ -66,6 +71,8 @@ class CopyScan {
 
     friend auto operator<=>(const Piece&, const Piece&) = default;
   };
+
+  Result<> take(Bytes bytes, std::uint32_t place);
 
   std::uint64_t fleet_id_;
   std::uint32_t fed_ = 0;

@@ -17,10 +17,11 @@ void StateQuestion::put(Buffer& out) const {
   out.varint(subject);
   out.varint(incarnation);
   out.varint(most_bytes);
+  out.byte(is_repeat ? 1 : 0);
 }
 
 StateQuestion StateQuestion::take(Reader& in) {
-  return {in.varint(), take_worker(in), in.varint(), in.varint()};
+  return {in.varint(), take_worker(in), in.varint(), in.varint(), in.byte() != 0};
 }
 
 void StateAnswer::put(Buffer& out) const {
@@ -49,6 +50,7 @@ StateAnswer StateAnswer::take(Reader& in, const StateGeometry& geometry) {
 
 void Lookups::ask(Lookup& lookup, MachineId machine) {
   lookup.asked = machine;
+  lookup.question.is_repeat = false;
   lookup.asked_at = context_.now;
   requests_.open(kind_, {machine, {lookup.question.number, 0}},
                  context_.now + context_.tuning.state.resend_after);
@@ -64,14 +66,21 @@ bool Lookups::stop_asking(Lookup& lookup) {
 Requester::Written Lookups::write(const Request& request, Session& session) {
   Lane& lane = session.small();
   if (!session.has_room(lane)) return Written::no_room;
-  put_record(lane.out, Record::state_question,
-             [&] { lookups_.at(request.key.first).question.put(lane.out); });
+  StateQuestion& question = lookups_.at(request.key.first).question;
+  put_record(lane.out, Record::state_question, [&] { question.put(lane.out); });
+  question.is_repeat = true;
   lane.expedite();
   return Written::awaits_answer;
 }
 
 void Lookups::on_timeout(const Request& request) {
   requests_.open(kind_, request, context_.now + context_.tuning.state.resend_after);
+}
+
+void Lookups::on_reset(MachineId machine) {
+  for (auto& [number, lookup] : lookups_) {
+    if (lookup.asked == machine) lookup.question.is_repeat = false;
+  }
 }
 
 void Lookups::cancel(std::uint64_t number) {
@@ -137,7 +146,8 @@ void Lookups::on_survey(const Survey& survey) {
   for (const std::uint64_t number : numbers) {
     if (!lookups_.contains(number)) continue;
     Lookup& lookup = lookups_.at(number);
-    if (survey.is_nearly_conclusive && ++lookup.surveys_had < kMostSurveys) {
+    if (survey.awaits_scans ||
+        (survey.is_nearly_conclusive && ++lookup.surveys_had < kMostSurveys)) {
       lookup.survey_again_at = context_.now + kSurveyGap;
       continue;
     }

@@ -26,6 +26,7 @@ struct StateQuestion {
   WorkerId subject = 0;
   Incarnation incarnation = 0;  // 0 for the newest.
   std::uint64_t most_bytes = 0;
+  bool is_repeat = false;  // It has been asked in this session, and may have been dropped.
 
   void put(Buffer& out) const;
   static StateQuestion take(Reader& in);
@@ -63,6 +64,7 @@ class Lookups final : Requester {
   void tick();
   void on_survey(const Survey& survey);
   void on_answer(MachineId machine, Reader& in);
+  void on_reset(MachineId machine);
   // The most that lookups have shown of the incarnation that the subject's last one found.
   [[nodiscard]] Stamp last_seen(WorkerId subject) const {
     return subject < last_seen_.size() ? last_seen_[subject] : Stamp{};

@@ -1,6 +1,7 @@
 #include "protocol/state/notices.hpp"
 
 #include "protocol/epochs/numbers.hpp"
+#include "protocol/epochs/witnesses.hpp"
 
 namespace hearsay {
 namespace {
@@ -44,6 +45,12 @@ void OwnNotice::give_again() {
   start();
 }
 
+// They must all have it at one time, or they could have forgotten it in turn.
+OwnNotice::Taken OwnNotice::taken_by(MachineId machine) const {
+  if (machine == context_.self) return {true, true};
+  return machine < taken_.size() && placement_.has_route(machine) ? taken_[machine] : Taken{};
+}
+
 void OwnNotice::count() {
   std::size_t members = 0;
   std::size_t witnesses = 0;
@@ -56,19 +63,24 @@ void OwnNotice::count() {
     ++members;
     witnesses += machine.witness ? 1 : 0;
     if (machine.id == context_.self) continue;
-    // All at one time, or they could have forgotten it in turn.
-    const Taken taken = placement_.has_route(machine.id) ? entry_for(taken_, machine.id) : Taken{};
+    const Taken taken = taken_by(machine.id);
     other_witnesses += machine.witness && taken.boot ? 1 : 0;
     lack_boot += taken.boot ? 0 : 1;
     lack_moves += taken.moves ? 0 : 1;
-    never_started += taken.boot || has_ever_run_(machine.id) ? 0 : 1;
+    never_started += taken.boot || may_have_run_(machine.id) ? 0 : 1;
   }
   // No machine can start without one of those witnesses, which tells it of this boot.
   if (2 * other_witnesses < witnesses) never_started = 0;
   lack_boot -= never_started;
   // The original is one more on the far side.
   if (lack_boot == 0 || 2 * (lack_boot + 1) <= members) dealings().is_boot_known.store(true);
-  if (lack_moves == never_started || 2 * lack_moves <= members) {
+  // One that lacks the notice may be the old home, which vouches until it misses the others.
+  const bool are_all_told = std::ranges::all_of(context_.fleet.machines, [&](const auto& machine) {
+    return taken_by(machine.id).boot || !placement_.is_present(machine.id);
+  });
+  // The old home counts by its own file, with which this one may have only the witnesses in common.
+  if (are_all_told && (lack_moves == never_started || 2 * lack_moves <= members) &&
+      Witnesses(context_.fleet).are_most([&](MachineId one) { return taken_by(one).moves; })) {
     dealings().known_moves.store(sum_of(moved_));
     replication_.withhold_none();
   }
@@ -121,9 +133,8 @@ void TakenNotices::on_notice(MachineId machine, Reader& in) {
   if (!in.ok()) return;
   for (const Stay& stay : moved) {
     const WorkerEntry* entry = context_.fleet.worker(stay.worker);
-    if (entry != nullptr && entry->moves >= stay.moves) continue;
-    owed.has_moves = false;
-    if (entry != nullptr && entry->machine == context_.self) on_outdated_();
+    context_.stays.note(stay.worker, stay.moves);
+    owed.has_moves &= entry != nullptr && entry->moves >= stay.moves;
   }
   owed_[machine] = owed;
   sessions_.wake(machine, context_.now);

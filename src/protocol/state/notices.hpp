@@ -2,8 +2,8 @@
 //
 // A machine that has booted may be a clone, and a worker that has moved may still have a home under
 // an older fleet file. That home, or the original, vouches for what it has only while it hears a
-// majority. So the newcomer gives notice, and saves only once those that have not taken it are too
-// few to be that majority. See journal/copies-on-disk.md.
+// majority of the machines and of the witnesses. So the newcomer gives notice, and saves only once
+// those that have not taken it are too few to be that majority. See journal/copies-on-disk.md.
 #pragma once
 
 #include "protocol/state/pledges.hpp"
@@ -14,13 +14,13 @@ namespace hearsay {
 class OwnNotice final : Requester {
  public:
   OwnNotice(Context& context, Requests& requests, const Placement& placement,
-            Replication& replication, std::function<bool(MachineId)> has_ever_run)
+            Replication& replication, std::function<bool(MachineId)> may_have_run)
       : context_(context),
         requests_(requests),
         kind_(requests.enrol(*this)),
         placement_(placement),
         replication_(replication),
-        has_ever_run_(std::move(has_ever_run)) {}
+        may_have_run_(std::move(may_have_run)) {}
 
   void follow_fleet();
   // Another copy of this machine may have given notice since this one did.
@@ -39,6 +39,7 @@ class OwnNotice final : Requester {
   [[nodiscard]] Dealings& dealings() const { return context_.view.header->dealings; }
   [[nodiscard]] bool are_moves_known() const { return dealings().known_moves == sum_of(moved_); }
   void start();
+  [[nodiscard]] Taken taken_by(MachineId machine) const;
   void count();
 
   Context& context_;
@@ -46,7 +47,7 @@ class OwnNotice final : Requester {
   Requests::Kind kind_;
   const Placement& placement_;
   Replication& replication_;
-  std::function<bool(MachineId)> has_ever_run_;
+  std::function<bool(MachineId)> may_have_run_;
 
   std::vector<Stay> moved_;  // The workers here that have ever moved.
   std::uint64_t number_ = 0;
@@ -57,15 +58,9 @@ class OwnNotice final : Requester {
 // Those of the other machines.
 class TakenNotices {
  public:
-  // `on_outdated` is called when a worker that this machine takes for its own has moved.
   TakenNotices(Context& context, Sessions& sessions, const Routes& routes, const Floors& floors,
-               const Roster& roster, std::function<void()> on_outdated)
-      : context_(context),
-        sessions_(sessions),
-        routes_(routes),
-        floors_(floors),
-        roster_(roster),
-        on_outdated_(std::move(on_outdated)) {}
+               const Roster& roster)
+      : context_(context), sessions_(sessions), routes_(routes), floors_(floors), roster_(roster) {}
 
   // Call before the new agent is heard.
   void on_restart(MachineId machine) {
@@ -95,7 +90,6 @@ class TakenNotices {
   const Routes& routes_;
   const Floors& floors_;
   const Roster& roster_;
-  std::function<void()> on_outdated_;
   std::vector<Time> last_agent_heard_at_;  // By machine.
   std::map<MachineId, Owed> owed_;
 };

@@ -22,6 +22,27 @@ void Placement::follow_fleet() {
   }
   zones_ = zones.size();
   std::ranges::sort(ring_, {}, &Place::order);
+  note_retired(std::exchange(retired_elsewhere_, {}));
+}
+
+void Placement::note_retired(const MachineList& machines) {
+  for (const MachineId machine : machines) {
+    const MachineEntry* entry = context_.fleet.machine(machine);
+    if (entry != nullptr && !entry->retired) retired_elsewhere_.insert(machine);
+  }
+}
+
+// If too few would be left to save anything, it is used for as long as fetches may wait for it.
+bool Placement::is_passed_over(MachineId machine) const {
+  return floors_.accounted_for().contains(machine) ||
+         (retired_elsewhere_.contains(machine) &&
+          ring_.size() - retired_elsewhere_.size() >= kCopies);
+}
+
+bool Placement::is_home(WorkerId subject) const {
+  const WorkerEntry* entry = context_.fleet.worker(subject);
+  return entry != nullptr && home_of(subject) == context_.self &&
+         !context_.stays.is_outdated(*entry);
 }
 
 MachineId Placement::home_of(WorkerId subject) const {

@@ -7,6 +7,7 @@
 
 #include <functional>
 
+#include "protocol/epochs/floors.hpp"
 #include "protocol/liveness/roster.hpp"
 #include "protocol/routing/routes.hpp"
 
@@ -18,15 +19,22 @@ class Placement {
  public:
   using Machines = FixedList<MachineId, kCopies>;
 
-  Placement(const Context& context, const Roster& roster, const Routes& routes)
-      : context_(context), roster_(roster), routes_(routes) {}
+  Placement(const Context& context, const Roster& roster, const Routes& routes,
+            const Floors& floors)
+      : context_(context), roster_(roster), routes_(routes), floors_(floors) {}
   void follow_fleet();
+  // Another machine's file retires these.
+  void note_retired(const MachineList& machines);
+  // Whether a later file has retired it, so that fetches may not wait for what it keeps.
+  [[nodiscard]] bool is_passed_over(MachineId machine) const;
 
   // Fewer than `wanted` if too few machines are `usable`.
   [[nodiscard]] Machines of(WorkerId subject, const std::function<bool(MachineId)>& usable) const;
   [[nodiscard]] std::size_t wanted() const { return std::min(kCopies, ring_.size()); }
   // By the fleet file, unless the worker has been heard of under a later one.
   [[nodiscard]] MachineId home_of(WorkerId subject) const;
+  // Whether that is this machine, and no later file is known to have moved the worker.
+  [[nodiscard]] bool is_home(WorkerId subject) const;
 
   // Whether the machine is heard, or this agent has not listened for long enough to say.
   [[nodiscard]] bool is_present(MachineId machine) const { return absent_for(machine) < 0; }
@@ -52,7 +60,9 @@ class Placement {
   const Context& context_;
   const Roster& roster_;
   const Routes& routes_;
+  const Floors& floors_;
   std::vector<Place> ring_;
+  MachineList retired_elsewhere_;  // Of those in the ring.
   std::size_t zones_ = 0;
 };
 

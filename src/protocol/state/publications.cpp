@@ -2,6 +2,28 @@
 
 namespace hearsay {
 
+namespace {
+
+// The stamps of the mailbox's whole versions, as they were at one instant. If its worker keeps
+// changing them, those that it is writing, which are no lower.
+std::array<Stamp, 2> whole_stamps(const StateHeader& header) {
+  const auto& both = header.publications;
+  std::array<Stamp, 2> stamps;
+  for (int tries = 0; tries < 16; ++tries) {
+    const std::array before{both[0].sequence.load(std::memory_order_acquire),
+                            both[1].sequence.load(std::memory_order_acquire)};
+    stamps = {both[0].stamp, both[1].stamp};
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (before[0] == both[0].sequence.load(std::memory_order_relaxed) &&
+        before[1] == both[1].sequence.load(std::memory_order_relaxed)) {
+      return {before[0] % 2 == 0 ? stamps[0] : Stamp{}, before[1] % 2 == 0 ? stamps[1] : Stamp{}};
+    }
+  }
+  return stamps;
+}
+
+}  // namespace
+
 void Publications::take(Resident& resident, std::size_t index) {
   const Publication& publication = resident.mailbox.header->state.publications[index];
   const std::uint64_t sequence = publication.sequence.load(std::memory_order_acquire);
@@ -9,40 +31,48 @@ void Publications::take(Resident& resident, std::size_t index) {
   const std::uint64_t length = publication.length;
   const bool is_event = publication.is_event != 0;
   const std::uint64_t checksum = publication.checksum;
+  const auto is_torn = [&] {
+    std::atomic_thread_fence(std::memory_order_acquire);
+    return sequence % 2 != 0 || publication.sequence.load(std::memory_order_relaxed) != sequence;
+  };
   SeenState& seen = resident.seen;
   Stamp& taken = seen.taken[index];
-  if (!context_.plan.geometry.state.has_buffers || sequence % 2 != 0 || stamp <= taken ||
-      stamp.incarnation > resident.permit().incarnation || !stamp.known() ||
-      length > context_.plan.geometry.state.max_state_bytes) {
+  if (is_torn() || stamp <= taken || !stamp.known() ||
+      stamp.incarnation > resident.permit().incarnation) {
     return;
   }
+  if (length > context_.plan.geometry.state.max_state_bytes) {
+    taken = stamp;
+    return;
+  }
+  if (store_.ask_room(resident.id, stamp, length, Store::Source::mailbox) != Store::Verdict::kept)
+    return;
   const std::byte* bytes = resident.mailbox.published(index);
   scratch_.assign(bytes, bytes + length);
-  std::atomic_thread_fence(std::memory_order_acquire);
-  if (publication.sequence.load(std::memory_order_relaxed) != sequence) return;
+  if (is_torn()) return;
   if (publication_checksum(scratch_) != checksum) {
     taken = stamp;
     return;
   }
-  if (store_.put(resident.id, stamp, is_event, scratch_, true) != Store::Verdict::kept) {
-    seen.untaken = std::max(seen.untaken, stamp);
-    return;
-  }
+  store_.put(resident.id, stamp, is_event, scratch_, Store::Source::mailbox);
   if (stamp > std::ranges::max(seen.taken)) ++context_.metrics.states_published;
   taken = stamp;
-  if (stamp >= seen.untaken) seen.untaken = {};
   replication_.on_published({resident.id, stamp.incarnation});
 }
 
 // Both may be new, and of two incarnations. Of one incarnation's, the older matters only if the
 // newer is being overwritten, so it comes second.
 void Publications::take_versions(Resident& resident) {
-  const auto& both = resident.mailbox.header->state.publications;
-  const std::array stamps{both[0].stamp, both[1].stamp};
+  if (!context_.plan.geometry.state.has_buffers) return;
+  const std::array stamps = whole_stamps(resident.mailbox.header->state);
   const std::size_t newer = stamps[1] > stamps[0] ? 1 : 0;
-  const std::size_t first = stamps[0].incarnation == stamps[1].incarnation ? newer : 1 - newer;
-  take(resident, first);
-  take(resident, 1 - first);
+  const bool are_of_one = stamps[0].incarnation == stamps[1].incarnation;
+  SeenState& seen = resident.seen;
+  take(resident, are_of_one ? newer : 1 - newer);
+  const auto is_taken = [&] { return std::ranges::max(seen.taken) >= stamps[newer]; };
+  if (!are_of_one || !is_taken()) take(resident, are_of_one ? 1 - newer : newer);
+  const bool is_sound = stamps[newer].incarnation <= resident.permit().incarnation;
+  seen.untaken = is_sound && !is_taken() ? stamps[newer] : Stamp{};
 }
 
 void Publications::poll() {
@@ -69,6 +99,11 @@ bool Publications::is_behind() const {
   return std::ranges::any_of(residents_, [&](const auto& resident) {
     return resident->seen.changes != resident->mailbox.header->state.changes.load();
   });
+}
+
+bool Publications::is_any_untaken() const {
+  return std::ranges::any_of(residents_,
+                             [](const auto& resident) { return resident->seen.untaken.known(); });
 }
 
 void Publications::tick() {

@@ -25,11 +25,13 @@ class Publications {
   // Call when the store may have room again.
   void retry();
 
-  // The subject's newest version that waits in its mailbox for room in the store, if any.
+  // The subject's newest version that the store lacks, if any: it waits for room, or was
+  // overwritten while it was being read.
   [[nodiscard]] Stamp untaken(WorkerId subject) const {
     const Resident* resident = residents_.find(subject);
     return resident != nullptr ? resident->seen.untaken : Stamp{};
   }
+  [[nodiscard]] bool is_any_untaken() const;
   // Whether the subject's last incarnation ran here, and published no version after this one.
   [[nodiscard]] bool is_latest(WorkerId subject, Stamp stamp) const;
   // The last event or version of that incarnation, if the mailbox is still its own.

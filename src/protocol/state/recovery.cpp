@@ -10,9 +10,15 @@ constexpr Time kLongestGap = 4 * kSecond;
 
 }  // namespace
 
-Recovery::Recovery(Context& context, const Floors& floors, const Store& store, Surveys& surveys,
-                   OwnNotice& notice)
-    : context_(context), floors_(floors), store_(store), surveys_(surveys), notice_(notice) {
+Recovery::Recovery(Context& context, const Floors& floors, const Roster& roster, const Store& store,
+                   Surveys& surveys, OwnNotice& notice)
+    : context_(context),
+      floors_(floors),
+      roster_(roster),
+      store_(store),
+      surveys_(surveys),
+      notice_(notice),
+      witnesses_(context.fleet) {
   if (context.view.header->dealings.is_boot_known) note_boots();
 }
 
@@ -29,6 +35,7 @@ void Recovery::await_copies(std::size_t count) {
 }
 
 void Recovery::follow_fleet() {
+  witnesses_ = Witnesses(context_.fleet);
   std::map<WorkerId, Own> own;
   bool is_any_missing = !is_caught_up_ || is_retired();
   for (const WorkerEntry& worker : context_.fleet.workers) {
@@ -56,10 +63,15 @@ std::vector<Stay> Recovery::stays(bool only_whole) const {
 }
 
 // Any majority has a machine that a clone must have given notice to. Once one may have done so, it
-// needs only two others to save.
+// needs only two others to save. A worker that has moved has given notice to most witnesses.
 bool Recovery::hears_enough() const {
   const Pulse& pulse = context_.view.header->pulse.live();
-  return pulse.hears_most && 2 * pulse.machines_heard > pulse.machines &&
+  const auto is_heard = [&](MachineId witness) {
+    const Time heard_at = roster_.heard_at(witness);
+    return witness == context_.self || (heard_at != 0 && context_.now - heard_at < kHeardWithin);
+  };
+  return pulse.hears_most && witnesses_.are_most(is_heard) &&
+         2 * pulse.machines_heard > pulse.machines &&
          (!has_clone_tried() || pulse.machines - pulse.machines_heard < kCopies - 1);
 }
 
@@ -92,10 +104,6 @@ void Recovery::on_asked() {
     ask_at_ = std::min(ask_at_, answered_at_ + kShortestGap);
 }
 
-void Recovery::on_outdated() {
-  if (!std::exchange(may_be_replaced_, true)) start_again();
-}
-
 void Recovery::inherit() {
   const Inventory& inventory = context_.view.header->dealings.inventory;
   is_caught_up_ = inventory.is_caught_up && !has_clone_tried();
@@ -107,12 +115,20 @@ void Recovery::inherit() {
 void Recovery::remember() const {
   if (!has_inherited_ || losses_ != store_.losses()) return;
   Inventory& inventory = context_.view.header->dealings.inventory;
-  inventory.whole_sum.store(sum_of(whole()));
+  inventory.whole_sum.store(is_disk_behind_ ? 0 : sum_of(whole()));
   inventory.is_caught_up.store(is_caught_up_);
+}
+
+// While the disk fails, versions are saved without it.
+void Recovery::follow_disk() {
+  const bool is_behind = store_.is_failing() ||
+                         (is_disk_behind_ && (!store_.is_all_synced() || store_.is_any_missing()));
+  if (std::exchange(is_disk_behind_, is_behind) != is_behind) remember();
 }
 
 void Recovery::serve() {
   if (store_.is_open() && !std::exchange(has_inherited_, true)) inherit();
+  follow_disk();
   // What a clone of this machine has been given is missing here, just as if the disk had lost it.
   const std::uint64_t boots = floors_.boots(context_.self);
   const bool has_clone_run = std::exchange(boots_, boots) != boots && has_clone_tried();
@@ -126,13 +142,15 @@ void Recovery::serve() {
     remember();
     start_again();
   }
+  // A version that cannot be read is not forgotten, but the others must hear that it is no copy.
+  if (std::exchange(setbacks_, store_.setbacks()) != store_.setbacks()) start_again();
   const bool is_cut_off = !hears_enough();
   may_be_replaced_ |= is_cut_off;
   if (is_cut_off) suspect_clone();
   if (std::exchange(was_cut_off_, is_cut_off) && !is_cut_off) start_again();
   if (context_.now < ask_at_ || !store_.is_open()) return;
   ask_at_ = kEndOfTime;
-  awaited_ = surveys_.request_debtors();
+  awaited_ = surveys_.request_debtors(setbacks_);
   for (const auto& [subject, own] : own_) {
     if (!own.is_whole || may_be_replaced_) surveys_.request(subject);
   }
@@ -153,14 +171,13 @@ void Recovery::on_survey(const Survey& survey) {
       continue;
     }
     const auto is_here = [&, q = subject](const Survey::Sighting& sighting) {
-      const Store::Version* version = store_.find(q, sighting.stamp.incarnation);
-      return (version != nullptr && version->stamp >= sighting.stamp) ||
-             store_.is_obsolete({q, sighting.stamp.incarnation});
+      return store_.has(q, sighting.stamp);
     };
     const bool has_all = std::ranges::all_of(sightings->second, is_here);
     has_all_sighted &= has_all;
     const bool is_pledged = survey.pledge && survey.are_files_alike &&
                             std::ranges::count(survey.pledge->whole, Stay{subject, own.moves}) != 0;
+    is_disk_behind_ |= !own.is_whole && !store_.is_all_synced();
     own.is_whole = has_all && (own.is_whole || is_final || is_pledged);
     awaited += has_all ? 0 : 1;
   }

@@ -6,6 +6,7 @@
 // nothing, unless the disk holds all of the inventory that the last agent left in shared memory.
 #pragma once
 
+#include "protocol/epochs/witnesses.hpp"
 #include "protocol/state/notices.hpp"
 #include "protocol/state/surveys.hpp"
 
@@ -13,15 +14,13 @@ namespace hearsay {
 
 class Recovery {
  public:
-  Recovery(Context& context, const Floors& floors, const Store& store, Surveys& surveys,
-           OwnNotice& notice);
+  Recovery(Context& context, const Floors& floors, const Roster& roster, const Store& store,
+           Surveys& surveys, OwnNotice& notice);
 
   void follow_fleet();
   // Call each turn, before any answer is given.
   void serve();
   void on_survey(const Survey& survey);
-  // A worker of this machine has moved, by a fleet file that has not come here.
-  void on_outdated();
   // A fetch may be waiting for this machine to rule out a clone.
   void on_asked();
 
@@ -50,6 +49,7 @@ class Recovery {
   void await_copies(std::size_t count);
   void inherit();
   void remember() const;
+  void follow_disk();
   void suspect_clone();
   void note_boots();
   [[nodiscard]] bool rules_out_clone(const Survey& survey) const;
@@ -62,12 +62,16 @@ class Recovery {
 
   Context& context_;
   const Floors& floors_;
+  const Roster& roster_;
   const Store& store_;
   Surveys& surveys_;
   OwnNotice& notice_;
+  Witnesses witnesses_;
   std::map<WorkerId, Own> own_;
   bool has_inherited_ = false;
   bool is_caught_up_ = false;
+  // Some saved version of a worker that is whole may be only in memory, which the next agent lacks.
+  bool is_disk_behind_ = false;
   std::size_t copies_awaited_ = 0;
   bool may_be_replaced_ = true;
   bool may_have_clone_ = true;
@@ -75,6 +79,7 @@ class Recovery {
   std::vector<std::uint64_t> boots_before_;
   bool was_cut_off_ = false;  // At the last turn.
   std::uint64_t losses_ = 0;
+  std::uint64_t setbacks_ = 0;
   std::uint64_t boots_ = 0;
   std::uint64_t awaited_ = 0;  // The number of a survey, or 0.
   Time ask_at_ = 0;

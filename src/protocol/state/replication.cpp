@@ -18,12 +18,14 @@ Placement::Machines Replication::place(Store::Key key, const Progress& progress,
     if (machine == context_.self)
       return !is_leaving_ && (version.is_synced() || !store_.is_failing());
     const Transfer* transfer = progress.find(machine);
-    if (!placement_.is_present(machine) || context_.view.header->dealings.shunned.has(machine))
+    if (!placement_.is_present(machine) || placement_.is_passed_over(machine) ||
+        context_.view.header->dealings.shunned.has(machine)) {
       return false;
+    }
     if (transfer != nullptr && transfer->held >= version.stamp) return true;
     // A publisher may be waiting, so it does not wait for a machine that has just gone.
     if (progress.is_published_here && has_routes && !placement_.has_route(machine)) return false;
-    return transfer == nullptr || context_.now >= transfer->refused_until;
+    return transfer == nullptr || transfer->refused == 0;
   });
 }
 
@@ -32,10 +34,20 @@ Replication::Send Replication::next_for(const Store::Version& version, const Pro
   const Time since_sent = context_.now - transfer.sent_at;
   const Send awaited = since_sent < tuning_.resend_after ? transfer.awaited : Send::nothing;
   const bool is_behind = transfer.held < version.stamp;
-  const Time settled_at = version.stored_at + tuning_.copy_hold_down;
+  // From the oldest that it lacks, or a busy publisher would put this off for ever.
+  const Time settled_at =
+      (transfer.held < progress.goal ? progress.goal_since : version.stored_at) +
+      tuning_.copy_hold_down;
   if (awaited == Send::copy) return Send::nothing;
+  if (is_behind && (transfer.is_last_refused || version.is_missing())) {
+    const bool is_due = awaited == Send::nothing && since_sent >= tuning_.disk_retry_gap;
+    return is_due ? Send::offer : Send::nothing;
+  }
   const bool is_urgent = progress.is_published_here || is_leaving_;
-  if (is_behind && progress.is_published_here && context_.now < settled_at) return Send::copy;
+  if (is_behind && progress.is_published_here &&
+      context_.now < version.stored_at + tuning_.copy_hold_down) {
+    return Send::copy;
+  }
   if (awaited == Send::offer) return Send::nothing;
   if (!is_behind) {
     const bool is_stale = context_.now - transfer.held_as_of >= tuning_.receipt_lifetime ||
@@ -63,11 +75,36 @@ void Replication::send_next(Store::Key key, const Store::Version& version, Progr
 void Replication::tell_publisher(WorkerId subject, Stamp copied) {
   Resident* publisher = residents_.find(subject);
   if (publisher == nullptr || copied.incarnation != publisher->permit().incarnation) return;
-  if (!context_.view.header->dealings.is_boot_known || withheld_.contains(subject)) return;
+  if (!context_.view.header->dealings.is_boot_known || withheld_.contains(subject) ||
+      context_.stays.is_over(subject, copied.incarnation)) {
+    return;
+  }
   Latch<Stamp>& shown = publisher->mailbox.header->state.copied;
   if (copied <= shown.live()) return;
   shown.store(copied);
   publisher->wake_for(kWakeCopies);
+}
+
+// A machine that is not meant to keep the version drops it without a word, so its receipt is
+// forgotten. One that is left out only for its refusal is asked again, ever more rarely while a
+// stand-in has its place.
+void Replication::review_outsiders(Store::Key key, Progress& progress,
+                                   const Placement::Machines& placed) {
+  for (Transfer& transfer : progress.transfers) {
+    if (std::ranges::count(placed.span(), transfer.machine) != 0) continue;
+    if (transfer.refused == 0) {
+      if (std::exchange(transfer.held, {}).known()) transfer.held_as_of = kLongAgo;
+      continue;
+    }
+    const Time gap = std::min(transfer.sent_at - transfer.refused_since, tuning_.receipt_lifetime);
+    const bool may_rest = transfer.is_last_refused && placed.count == placement_.wanted();
+    if ((may_rest && context_.now - transfer.sent_at < gap) ||
+        !placement_.is_present(transfer.machine)) {
+      continue;
+    }
+    if (std::ranges::count(place(key, progress, transfer.machine).span(), transfer.machine) != 0)
+      send_next(key, store_.versions().at(key), progress, transfer.machine);
+  }
 }
 
 // Sends what is due, and returns the latest version that is synced wherever it belongs.
@@ -76,10 +113,11 @@ Stamp Replication::review(Store::Key key) {
   if (version == nullptr) return {};
   Progress& progress = progress_[key];
   const Placement::Machines machines = place(key, progress);
+  review_outsiders(key, progress, machines);
   Stamp copied = machines.count == placement_.wanted() ? version->stamp : Stamp{};
   for (const MachineId machine : machines.span()) {
     if (machine == context_.self) {
-      copied = std::min(copied, version->synced.stamp);
+      copied = std::min(copied, version->synced());
       continue;
     }
     send_next(key, *version, progress, machine);
@@ -87,6 +125,15 @@ Stamp Replication::review(Store::Key key) {
   }
   tell_publisher(key.first, copied);
   return copied;
+}
+
+// The disk will not take it soon, and later versions need its room.
+void Replication::let_go_if_saved(Store::Key key, Stamp copied) {
+  const Store::Version* version = store_.find(key.first, key.second);
+  if (version != nullptr && version->is_pending() && copied >= version->stamp &&
+      store_.is_failing()) {
+    store_.let_go(key);
+  }
 }
 
 void Replication::on_published(Store::Key key) {
@@ -145,7 +192,7 @@ void Replication::drop_if_needless(Store::Key key, Stamp copied) {
       std::ranges::all_of(machines.span(), [&](MachineId machine) {
         return progress.find(machine)->held_as_of >= progress.needless_since;
       })) {
-    store_.erase(key);
+    store_.drop(key);
     dropped_at_ = context_.now;
   }
 }
@@ -159,11 +206,12 @@ void Replication::tick() {
   if (context_.now < review_at_) return;
   review_at_ = context_.now + tuning_.copy_review_gap;
   std::uint64_t lacking = 0;
+  bool has_all = !store_.is_blind();
   for (auto next = store_.versions().begin(); next != store_.versions().end();) {
     const Store::Key key = (next++)->first;
     const WorkerEntry* entry = context_.fleet.worker(key.first);
     if (entry != nullptr && entry->retired) {
-      store_.erase(key);
+      store_.drop(key);
       continue;
     }
     std::erase_if(progress_[key].transfers, [&](const Transfer& transfer) {
@@ -173,27 +221,41 @@ void Replication::tick() {
     });
     const Stamp copied = review(key);
     lacking += is_lacking(key, copied) ? 1 : 0;
+    has_all = has_all && has_its_copies(key, progress_.at(key));
     drop_if_needless(key, copied);
+    let_go_if_saved(key, copied);
   }
   context_.metrics.copies_lacking = lacking;
-  has_all_copies_ = lacking == 0 && store_.is_open();
+  has_all_copies_ = lacking == 0 && has_all;
 }
 
+// Only on receipts that were asked for since, as with a copy that is dropped.
 bool Replication::hand_over() {
-  is_leaving_ = true;
+  if (!std::exchange(is_leaving_, true)) recount();
   bool is_done = true;
   for (const auto& [key, version] : store_.versions()) {
     review(key);
     const Progress& progress = progress_.at(key);
     const Placement::Machines machines = place(key, progress);
-    for (const MachineId machine : machines.span())
-      is_done = is_done && progress.find(machine)->held >= version.stamp;
+    for (const MachineId machine : machines.span()) {
+      const Transfer& transfer = *progress.find(machine);
+      is_done = is_done && transfer.held >= version.stamp && transfer.held_as_of >= recounted_at_;
+    }
   }
   return is_done;
 }
 
+void Replication::follow_fleet() {
+  has_all_copies_ = false;
+  mark_newest();
+}
+
 void Replication::recount() {
   recounted_at_ = context_.now;
+  mark_newest();
+}
+
+void Replication::mark_newest() {
   for (auto& [key, progress] : progress_) {
     const Store::Version* version = store_.find(key.first, key.second);
     for (Transfer& transfer : progress.transfers)
@@ -202,25 +264,25 @@ void Replication::recount() {
 }
 
 bool Replication::is_recounted() const {
-  return store_.is_open() && std::ranges::all_of(store_.versions(), [&](const auto& entry) {
-           const auto found = progress_.find(entry.first);
-           if (found == progress_.end()) return false;
-           // A version that has only just come is still with its sender as well.
-           const bool is_new = context_.now - entry.second.stored_at < tuning_.copy_hold_down;
-           const auto has_it = [&](MachineId keeper) {
-             const Transfer* transfer = found->second.find(keeper);
-             return keeper == context_.self ||
-                    (transfer != nullptr && transfer->held_as_of >= recounted_at_ &&
-                     transfer->held >= (is_new ? transfer->first : entry.second.stamp));
-           };
-           const Placement::Machines placed = place(entry.first, found->second);
-           return placed.count == kCopies && std::ranges::all_of(placed.span(), has_it);
-         });
+  return !store_.is_blind() && std::ranges::all_of(store_.versions(), [&](const auto& entry) {
+    const auto found = progress_.find(entry.first);
+    if (found == progress_.end()) return false;
+    // A version that has only just come is still with its sender as well.
+    const bool is_new = context_.now - entry.second.stored_at < tuning_.copy_hold_down;
+    const auto has_it = [&](MachineId keeper) {
+      const Transfer* transfer = found->second.find(keeper);
+      return keeper == context_.self ||
+             (transfer != nullptr && transfer->held_as_of >= recounted_at_ &&
+              transfer->held >= (is_new ? transfer->first : entry.second.stamp));
+    };
+    const Placement::Machines placed = place(entry.first, found->second);
+    return placed.count == kCopies && std::ranges::all_of(placed.span(), has_it);
+  });
 }
 
 Placement::Machines Replication::holders(Store::Key key, Stamp stamp) const {
   Placement::Machines machines{};
-  if (store_.versions().at(key).synced.stamp == stamp) machines.push(context_.self);
+  if (store_.versions().at(key).synced() == stamp) machines.push(context_.self);
   const auto found = progress_.find(key);
   if (found == progress_.end()) return machines;
   // Those of the placement come first, since a stand-in may have dropped its copy.
@@ -247,29 +309,47 @@ bool Replication::is_recounting(Store::Key key) const {
   });
 }
 
+// A busy publisher's newest version is always on its way, so that is not what is asked for.
+bool Replication::is_kept_by(MachineId machine, Store::Key key, const Progress& progress) const {
+  if (machine == context_.self) return store_.versions().at(key).synced().known();
+  const Transfer* transfer = progress.find(machine);
+  return transfer != nullptr && transfer->held >= transfer->first;
+}
+
+bool Replication::has_its_copies(Store::Key key, const Progress& progress) const {
+  const Placement::Machines placed = place(key, progress);
+  return placed.count == placement_.wanted() &&
+         std::ranges::all_of(placed.span(),
+                             [&](MachineId keeper) { return is_kept_by(keeper, key, progress); });
+}
+
+void Replication::note_setbacks(MachineId machine, std::uint64_t setbacks) {
+  Creditor& creditor = entry_for(creditors_, machine);
+  if (creditor.setbacks == setbacks && creditor.asks_since != kEndOfTime) return;
+  if (creditor.setbacks != setbacks) forget_receipts(machine);
+  creditor = {setbacks, context_.now};
+  mark_newest();
+}
+
 bool Replication::owes(MachineId machine) const {
   static const Progress kNone;
   // Under this fleet file, versions are saved with fewer copies than that machine would count on.
   if (placement_.wanted() < kCopies && context_.fleet.machine(machine) == nullptr) return true;
+  const Time asks_since = machine < creditors_.size() ? creditors_[machine].asks_since : kEndOfTime;
   return std::ranges::any_of(store_.versions(), [&](const auto& entry) {
-    const auto found = progress_.find(entry.first);
+    const auto& [key, version] = entry;
+    const auto found = progress_.find(key);
     const Progress& progress = found != progress_.end() ? found->second : kNone;
-    // A busy publisher's newest version is always on its way, so that is not what is asked for.
-    const auto has_it = [&](MachineId keeper) {
-      if (keeper == context_.self) return entry.second.synced.stamp.known();
-      const Transfer* transfer = progress.find(keeper);
-      return transfer != nullptr && transfer->held >= transfer->first;
-    };
-    const Placement::Machines meant = place(entry.first, progress, machine);
-    if (has_it(machine) || std::ranges::count(meant.span(), machine) == 0) return false;
-    // One that refuses copies, or is not heard yet, is let off only once a stand-in has them.
-    const Placement::Machines placed = place(entry.first, progress);
-    return placed.count < placement_.wanted() || !std::ranges::all_of(placed.span(), has_it);
+    if (is_kept_by(machine, key, progress) || has_its_copies(key, progress)) return false;
+    // Wherever it belongs now, that machine may have stood in for a keeper before its loss.
+    return (version.first_stored_at < asks_since && !version.is_missing()) ||
+           std::ranges::count(place(key, progress, machine).span(), machine) != 0;
   });
 }
 
 // False if it must wait, for room or for the disk.
 bool Replication::put_queued(Session& session, Store::Key key, Transfer& transfer) {
+  if (store_.versions().at(key).is_missing()) transfer.queued = Send::offer;
   const bool is_copy = transfer.queued == Send::copy;
   Lane& lane = is_copy ? session.bulk() : session.small();
   if (!session.has_room(lane)) return false;
@@ -307,8 +387,12 @@ bool Replication::fill(Session& session) {
 void Replication::on_receipt(MachineId machine, Reader& in) {
   const Receipt receipt = Receipt::take(in);
   const Store::Key key{receipt.subject, receipt.held.incarnation};
+  if (!in.ok()) return;
+  context_.stays.note(receipt.subject, receipt.moves);
+  placement_.note_retired(receipt.retired);
   const auto found = progress_.find(key);
-  if (!in.ok() || found == progress_.end()) return;
+  const Store::Version* version = store_.find(key.first, key.second);
+  if (found == progress_.end() || version == nullptr) return;
   std::vector<Transfer>& transfers = found->second.transfers;
   const auto transfer = std::ranges::find(transfers, machine, &Transfer::machine);
   if (transfer == transfers.end() || receipt.asked_at < transfer->held_as_of ||
@@ -318,11 +402,22 @@ void Replication::on_receipt(MachineId machine, Reader& in) {
   if (receipt.asked_at == transfer->sent_at) transfer->awaited = Send::nothing;
   transfer->held = receipt.has_any ? receipt.held : Stamp{};
   transfer->held_as_of = receipt.asked_at;
-  transfer->refused_until = receipt.is_refusal ? context_.now + tuning_.disk_retry_gap : 0;
-  review(key);
+  transfer->is_last_refused = receipt.is_refusal;
+  if (receipt.is_refusal) {
+    if (transfer->refused == 0) transfer->refused_since = context_.now;
+    transfer->refused = version->stamp.event;
+  } else if (transfer->held.event >= transfer->refused) {
+    transfer->refused = 0;
+  }
+  let_go_if_saved(key, review(key));
 }
 
 void Replication::on_reset(MachineId machine) {
+  if (machine < creditors_.size()) creditors_[machine] = {};
+  forget_receipts(machine);
+}
+
+void Replication::forget_receipts(MachineId machine) {
   queues_.erase(machine);
   const auto is_with_it = [&](const Transfer& one) { return one.machine == machine; };
   for (auto& [key, progress] : progress_) {

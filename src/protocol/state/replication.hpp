@@ -19,7 +19,7 @@ namespace hearsay {
 class Replication {
  public:
   Replication(Context& context, Residents& residents, Sessions& sessions, Store& store,
-              const Placement& placement)
+              Placement& placement)
       : context_(context),
         tuning_(context.tuning.state),
         residents_(residents),
@@ -32,7 +32,7 @@ class Replication {
   // The store has synced, read or lost it.
   void on_changed(Store::Key key);
   void tick();
-  void follow_fleet() { has_all_copies_ = false; }
+  void follow_fleet();
   // The agent is about to stop, so other machines must have every copy. Says whether they have.
   bool hand_over();
 
@@ -49,6 +49,8 @@ class Replication {
   [[nodiscard]] Placement::Machines holders(Store::Key key, Stamp stamp) const;
   // Whether `holders` may leave one out, whose session has just begun again and been asked anew.
   [[nodiscard]] bool is_recounting(Store::Key key) const;
+  // Call before `owes`. If that machine's `Store::setbacks` has changed, its receipts are void.
+  void note_setbacks(MachineId machine, std::uint64_t setbacks);
   // Whether that machine lacks a version that it may have been counted on to keep.
   [[nodiscard]] bool owes(MachineId machine) const;
   // Whether, at the last review, no version here lacked a copy where it belongs.
@@ -68,15 +70,24 @@ class Replication {
   // What has passed between this agent and one other about one incarnation's state.
   struct Transfer {
     MachineId machine = 0;
-    // The newest here when their session began, or at `recount`. That machine may have lost it, but
-    // no later one.
+    // The newest here when their session began, or at `mark_newest`. Whatever has been lost or
+    // retired by then had no later one.
     Stamp first;
     Send queued = Send::nothing;
     Send awaited = Send::nothing;  // What was sent and has no receipt yet.
+    bool is_last_refused = false;
     Time sent_at = kLongAgo;
     Stamp held;                  // By the last receipt,
     Time held_as_of = kLongAgo;  // and when its question left.
-    Time refused_until = 0;
+    // The event that it last refused, or 0. It is passed over until it has that, since a stand-in
+    // that came and went with each new try would never count.
+    std::uint64_t refused = 0;
+    Time refused_since = 0;
+  };
+  // A machine that catches up.
+  struct Creditor {
+    std::uint64_t setbacks = 0;
+    Time asks_since = kEndOfTime;  // With that count, in this session.
   };
   struct Progress {
     std::vector<Transfer> transfers;
@@ -95,7 +106,14 @@ class Replication {
                               const Transfer& transfer) const;
   void send_next(Store::Key key, const Store::Version& version, Progress& progress,
                  MachineId machine);
+  void review_outsiders(Store::Key key, Progress& progress, const Placement::Machines& placed);
   Stamp review(Store::Key key);
+  void let_go_if_saved(Store::Key key, Stamp copied);
+  // From now on, only a receipt for what is now the newest version, or a later one, counts as one.
+  void mark_newest();
+  [[nodiscard]] bool is_kept_by(MachineId machine, Store::Key key, const Progress& progress) const;
+  [[nodiscard]] bool has_its_copies(Store::Key key, const Progress& progress) const;
+  void forget_receipts(MachineId machine);
   [[nodiscard]] bool is_lacking(Store::Key key, Stamp copied);
   void drop_if_needless(Store::Key key, Stamp copied);
   void tell_publisher(WorkerId subject, Stamp copied);
@@ -106,10 +124,11 @@ class Replication {
   Residents& residents_;
   Sessions& sessions_;
   Store& store_;
-  const Placement& placement_;
+  Placement& placement_;
   std::map<Store::Key, Progress> progress_;
   std::map<MachineId, std::vector<Store::Key>> queues_;
   std::map<MachineId, Time> reset_at_;
+  std::vector<Creditor> creditors_;  // By machine.
   std::set<WorkerId> withheld_;
   Time review_at_ = 0;
   Time recounted_at_ = kLongAgo;

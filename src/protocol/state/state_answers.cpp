@@ -4,13 +4,18 @@ namespace hearsay {
 
 void StateAnswers::on_question(MachineId machine, Reader& in) {
   const StateQuestion question = StateQuestion::take(in);
-  if (in.ok() && owed_.add(machine, {question, std::nullopt, context_.now}))
+  // The session delivers the first answer, however long that takes.
+  if (!in.ok() || (question.is_repeat && !turned_away_.contains(machine))) return;
+  if (owed_.add(machine, {question, std::nullopt, context_.now})) {
     sessions_.wake(machine, context_.now);
+  } else {
+    turned_away_.insert(machine);
+  }
 }
 
 // Nothing while the disk is at work on it.
 std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
-  const auto& [number, subject, incarnation, most_bytes] = owed.question;
+  const auto& [number, subject, incarnation, most_bytes, is_repeat] = owed.question;
   const Store::Version* version = store_.find(subject, incarnation);
   const Stamp stamp = version != nullptr ? version->stamp : Stamp{};
   Stamp untaken = publications_.untaken(subject);
@@ -18,11 +23,12 @@ std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
   // Later versions are not waited for, or a busy publisher could put the answer off for ever.
   owed.awaited = std::min(untaken, owed.awaited.value_or(untaken));
   const bool is_behind = *owed.awaited > stamp;
-  if ((is_behind || !store_.is_open()) && !store_.is_failing()) return std::nullopt;
+  const bool may_wait = context_.now - owed.asked_at < context_.tuning.state.resend_after;
+  if (((is_behind && may_wait) || !store_.is_open()) && !store_.is_failing()) return std::nullopt;
 
   StateAnswer result{number, false, {.newer = is_behind ? untaken : Stamp{}}};
   result.found.last = publications_.last_of(subject, incarnation);
-  result.is_sure = placement_.home_of(subject) == context_.self && !recovery_.may_be_replaced() &&
+  result.is_sure = placement_.is_home(subject) && !recovery_.may_be_replaced() &&
                    (recovery_.has_all_of(subject) || publications_.is_latest(subject, stamp));
   if (version == nullptr) return result;
   const Store::Key key{subject, stamp.incarnation};
@@ -30,9 +36,10 @@ std::optional<StateAnswer> StateAnswers::answer(Owed& owed) {
       replication_.is_recounting(key)) {
     return std::nullopt;
   }
-  const std::optional<Bytes> bytes = version->length <= most_bytes ? store_.read(key) : Bytes();
+  const bool needs_bytes = version->length <= most_bytes || version->is_missing();
+  const std::optional<Bytes> bytes = needs_bytes ? store_.read(key) : Bytes();
   if (!bytes) {
-    if (!store_.is_hung()) return std::nullopt;
+    if (!store_.is_hung() && !version->is_missing()) return std::nullopt;
     result.found.newer = std::max(result.found.newer, stamp);
     return result;
   }

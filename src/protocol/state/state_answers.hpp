@@ -27,7 +27,10 @@ class StateAnswers {
   // As in `SessionUser`.
   void on_question(MachineId machine, Reader& in);
   bool fill(Session& session);
-  void on_reset(MachineId machine) { owed_.forget(machine); }
+  void on_reset(MachineId machine) {
+    owed_.forget(machine);
+    turned_away_.erase(machine);
+  }
 
  private:
   struct Owed {
@@ -47,6 +50,7 @@ class StateAnswers {
   const Publications& publications_;
   const Recovery& recovery_;
   OwedAnswers<Owed> owed_;
+  MachineList turned_away_;  // Those of which a question was dropped in the present session.
 };
 
 }  // namespace hearsay

@@ -9,7 +9,7 @@ StateService::StateService(Context& context, const Routes& routes, Floors& floor
       floors_(floors),
       roster_(roster),
       store_(context),
-      placement_(context, roster, routes),
+      placement_(context, roster, routes, floors),
       tables_(context, roster, placement_),
       vetting_(context, store_, lookups_),
       claims_(context, residents, roster, repairs, tables_, vetting_),
@@ -19,11 +19,10 @@ StateService::StateService(Context& context, const Routes& routes, Floors& floor
       publications_(context, residents, store_, replication_, claims_),
       held_pledges_(context, sessions, routes, floors, roster),
       own_notice_(context, requests, placement_, replication_,
-                  [this](MachineId machine) { return has_ever_run(machine); }),
-      taken_notices_(context, sessions, routes, floors, roster,
-                     [this] { recovery_.on_outdated(); }),
+                  [this](MachineId machine) { return may_have_run(machine); }),
+      taken_notices_(context, sessions, routes, floors, roster),
       surveys_(context, requests, placement_, floors, *this),
-      recovery_(context, floors, store_, surveys_, own_notice_),
+      recovery_(context, floors, roster, store_, surveys_, own_notice_),
       survey_answers_(context, sessions, store_, replication_, held_pledges_, floors, recovery_),
       answers_(context, sessions, store_, placement_, replication_, publications_, recovery_),
       lookups_(context, requests, placement_, surveys_),
@@ -31,13 +30,21 @@ StateService::StateService(Context& context, const Routes& routes, Floors& floor
       own_pledge_(context, requests, placement_, replication_,
                   [this](MachineId machine) { return may_have_copies(machine); }) {}
 
+// A machine whose id is below every witness's may have run before any of them was added.
+bool StateService::may_have_run(MachineId machine) const {
+  return floors_.of(machine).era != 0 || roster_.heard_at(machine) != 0 || machine < first_witness_;
+}
+
 bool StateService::may_have_copies(MachineId machine) const {
   const MachineEntry& entry = *context_.fleet.machine(machine);
-  return entry.retired ? surveys_.is_unaccounted_for(entry) : has_ever_run(machine);
+  return entry.retired ? surveys_.is_unaccounted_for(entry) : may_have_run(machine);
 }
 
 Result<> StateService::follow_fleet() {
+  const Witnesses witnesses(context_.fleet);
+  first_witness_ = witnesses.all().empty() ? 0 : witnesses.all().front();
   placement_.follow_fleet();
+  receipts_.follow_fleet();
   replication_.follow_fleet();
   own_notice_.follow_fleet();
   recovery_.follow_fleet();
@@ -62,8 +69,9 @@ void StateService::poll() {
 
 void StateService::follow_store() {
   const bool has_worked = std::exchange(jobs_done_, store_.jobs_done()) != store_.jobs_done();
-  for (const Store::Key& key : store_.take_changed()) replication_.on_changed(key);
-  if (!has_worked) return;
+  const std::vector<Store::Key> changed = store_.take_changed();
+  for (const Store::Key& key : changed) replication_.on_changed(key);
+  if (!has_worked && changed.empty()) return;
   publications_.retry();
   receipts_.wake_askers();
   answers_.wake_askers();
@@ -72,6 +80,7 @@ void StateService::follow_store() {
 void StateService::serve() {
   follow_store();
   recovery_.serve();
+  if (recovery_.is_caught_up()) store_.give_up_unread();
   claims_.serve();
   surveys_.serve();
   store_.serve();
@@ -104,7 +113,8 @@ bool StateService::hand_over() {
   hand_over_until_ =
       std::min(hand_over_until_, context_.now + context_.tuning.state.hand_over_timeout);
   publications_.poll();
-  const bool is_done = replication_.hand_over() && store_.is_all_synced();
+  const bool is_done =
+      replication_.hand_over() && store_.is_all_synced() && !publications_.is_any_untaken();
   return is_done || context_.now >= hand_over_until_;
 }
 
@@ -159,6 +169,7 @@ void StateService::on_reset(MachineId machine) {
   receipts_.on_reset(machine);
   survey_answers_.on_reset(machine);
   answers_.on_reset(machine);
+  lookups_.on_reset(machine);
   held_pledges_.on_reset(machine);
   own_pledge_.on_reset(machine);
   own_notice_.on_reset(machine);

@@ -41,9 +41,7 @@ class StateService final : SurveyUser {
 
  private:
   void on_survey(const Survey& survey) override;
-  [[nodiscard]] bool has_ever_run(MachineId machine) const override {
-    return floors_.of(machine).era != 0 || roster_.heard_at(machine) != 0;
-  }
+  [[nodiscard]] bool may_have_run(MachineId machine) const override;
   [[nodiscard]] bool may_have_copies(MachineId machine) const;
   void follow_store();
 
@@ -51,6 +49,7 @@ class StateService final : SurveyUser {
   const Floors& floors_;
   const Roster& roster_;
   bool is_open_ = false;
+  MachineId first_witness_ = 0;
   std::uint64_t jobs_done_ = 0;
   Time hand_over_until_ = kEndOfTime;
   Store store_;

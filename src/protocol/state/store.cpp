@@ -1,4 +1,4 @@
-// The store's index and cache. Its work on the disk is in store_disk.cpp.
+// The store's index and cache. Its work on the disk is in store_disk.cpp and store_scan.cpp.
 #include "protocol/state/store.hpp"
 
 #include "protocol/common/state_plan.hpp"
@@ -14,69 +14,125 @@ const Store::Version* Store::find(WorkerId subject, Incarnation incarnation) con
 
 bool Store::is_obsolete(Key key) const {
   const auto later = std::ranges::count_if(versions_of(key.first), [&](const auto& entry) {
-    return entry.first > key && entry.second.synced.stamp.known();
+    return entry.first > key && (entry.second.written.stamp.known() || entry.second.is_missing());
   });
   return std::cmp_greater_equal(later, kKeptIncarnations);
+}
+
+bool Store::has(WorkerId subject, Stamp stamp) const {
+  const Version* version = find(subject, stamp.incarnation);
+  if (version == nullptr) return is_obsolete({subject, stamp.incarnation});
+  return (version->is_missing() ? version->synced() : version->stamp) >= stamp;
+}
+
+// An earlier version cannot take the place of a missing one, which would then be forgotten.
+bool Store::wants(WorkerId subject, Stamp stamp) const {
+  const Version* version = find(subject, stamp.incarnation);
+  return !has(subject, stamp) && (version == nullptr || version->stamp <= stamp);
 }
 
 std::size_t Store::index_bytes() const {
   return versions_.size() * version_index_bytes(context_.plan.geometry.state);
 }
 
-void Store::uncache(Version& version) {
-  if (!version.cached) return;
-  cached_bytes_ -= version.length;
-  if (!version.is_synced()) unsynced_bytes_ -= version.length;
-  version.cached.reset();
+void Store::change(Key key, const std::function<void(Version&)>& edit) {
+  Version& version = versions_[key];
+  const bool was_pending = version.is_pending();
+  const bool was_evictable = version.cached && !was_pending;
+  cached_bytes_ -= version.cached ? version.length : 0;
+  pending_bytes_[static_cast<std::size_t>(version.source)] -= was_pending ? version.length : 0;
+  missing_ -= version.is_missing() ? 1 : 0;
+  edit(version);
+  missing_ += version.is_missing() ? 1 : 0;
+  const bool is_pending = version.is_pending();
+  cached_bytes_ += version.cached ? version.length : 0;
+  pending_bytes_[static_cast<std::size_t>(version.source)] += is_pending ? version.length : 0;
+  if (is_pending && !was_pending) unsynced_.push_back(key);
+  if (was_pending && !is_pending) std::erase(unsynced_, key);
+  if (version.cached && !is_pending && !was_evictable &&
+      std::ranges::find(evictable_, key) == evictable_.end()) {
+    evictable_.push_back(key);
+  }
 }
 
 // Drops synced versions from memory, oldest first, until so many more bytes fit or none is left.
 void Store::trim_cache(std::size_t room) {
-  while (!evictable_.empty() && index_bytes() + cached_bytes_ + room > context_.plan.store_bytes) {
-    const auto found = versions_.find(evictable_.front());
-    evictable_.pop_front();
-    if (found != versions_.end() && found->second.is_synced()) uncache(found->second);
+  auto next = evictable_.begin();
+  while (next != evictable_.end() &&
+         index_bytes() + cached_bytes_ + room > context_.plan.store_bytes) {
+    const Key key = *next;
+    if (key == last_read_) {
+      ++next;
+      continue;
+    }
+    if (versions_.at(key).is_synced()) change(key, [](Version& one) { one.cached.reset(); });
+    next = evictable_.erase(next);
   }
 }
 
-Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, bool is_own) {
-  const Key key{subject, stamp.incarnation};
-  const Version* old = find(subject, stamp.incarnation);
-  if (old != nullptr ? old->stamp >= stamp : is_obsolete(key)) return Verdict::kept;
-  const std::size_t memory = context_.plan.store_bytes;
-  if (!is_own && old == nullptr && index_bytes() > memory / 2) return Verdict::full;
-  const bool is_queued = old != nullptr && !old->is_synced();
-  const std::size_t others = unsynced_bytes_ - (is_queued ? old->length : 0);
-  // However large the index is, this machine's own workers go on, one version at a time.
-  if (index_bytes() + others + bytes.size() > (is_own ? memory : memory / 4 * 3)) {
-    if (others != 0) return Verdict::busy;
-    if (!is_own) return Verdict::full;
-  }
+bool Store::is_full_for(Key key) const {
+  const WorkerEntry* entry = context_.fleet.worker(key.first);
+  return (entry == nullptr || entry->machine != context_.self) && !versions_.contains(key) &&
+         index_bytes() > context_.plan.store_bytes / 2;
+}
 
-  Version& version = versions_[key];
-  uncache(version);
-  version.stamp = stamp;
-  version.is_event = is_event;
+Store::Verdict Store::ask_room(WorkerId subject, Stamp stamp, std::size_t bytes, Source source) {
+  const Key key{subject, stamp.incarnation};
+  if (!wants(subject, stamp)) return Verdict::kept;
+  const Version* old = find(subject, stamp.incarnation);
+  const std::size_t memory = context_.plan.store_bytes;
+  if (source == Source::peer && (is_full_for(key) || bytes > memory / 2)) return Verdict::full;
+  const auto share = static_cast<std::size_t>(source);
+  const bool replaces = old != nullptr && old->is_pending() && old->source == source;
+  const std::size_t taken = pending_bytes_[share] - (replaces ? old->length : 0);
+  const std::size_t limit = (memory - std::min(memory, index_bytes())) / 2;
+  return rooms_[share].has_turn(key, bytes, taken, limit, context_.now) ? Verdict::kept
+                                                                        : Verdict::busy;
+}
+
+Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes,
+                          Source source) {
+  const Key key{subject, stamp.incarnation};
+  if (!wants(subject, stamp)) return Verdict::kept;
+  if (const Verdict verdict = ask_room(subject, stamp, bytes.size(), source);
+      verdict != Verdict::kept) {
+    return verdict;
+  }
+  rooms_[static_cast<std::size_t>(source)].leave(key);
   trim_cache(bytes.size());
-  version.length = static_cast<std::uint32_t>(bytes.size());
-  version.stored_at = context_.now;
-  version.cached.emplace(bytes.size());
-  copy_bytes(bytes, version.cached->data());
-  cached_bytes_ += bytes.size();
-  unsynced_bytes_ += bytes.size();
-  if (!is_queued) unsynced_.push_back(key);
+  change(key, [&](Version& version) {
+    if (!version.stamp.known()) version.first_stored_at = context_.now;
+    version.stamp = stamp;
+    version.length = static_cast<std::uint32_t>(bytes.size());
+    version.is_event = is_event;
+    version.source = source;
+    version.stored_at = context_.now;
+    version.cached.emplace(bytes.size());
+    copy_bytes(bytes, version.cached->data());
+  });
   return Verdict::kept;
 }
 
 void Store::erase(Key key) {
-  const auto found = versions_.find(key);
-  if (found == versions_.end()) return;
-  uncache(found->second);
-  release(found->second);
-  versions_.erase(found);
-  std::erase(unsynced_, key);
+  if (!versions_.contains(key)) return;
+  change(key, [&](Version& version) {
+    release(version);
+    version = {};
+  });
+  versions_.erase(key);
   std::erase(evictable_, key);
   changed_.push_back(key);
+}
+
+void Store::drop(Key key) {
+  erase(key);
+  is_blanking_due_ = true;
+}
+
+void Store::let_go(Key key) {
+  change(key, [](Version& version) { version.cached.reset(); });
+  changed_.push_back(key);
+  drop_obsolete(key.first);
 }
 
 void Store::drop_obsolete(WorkerId subject) {
@@ -87,7 +143,8 @@ void Store::drop_obsolete(WorkerId subject) {
 std::optional<Bytes> Store::read(Key key) {
   const Version& version = versions_.at(key);
   if (version.cached) return *version.cached;
-  if (std::ranges::find(wanted_, key) == wanted_.end()) wanted_.push_back(key);
+  if (version.is_synced() && std::ranges::find(wanted_, key) == wanted_.end())
+    wanted_.push_back(key);
   return std::nullopt;
 }
 

@@ -3,6 +3,9 @@
 // They live in a file, and memory holds only an index, those that are not yet synced, and a cache.
 // New versions are written in groups, to free blocks, with one sync for each group. The blocks of
 // the version before are free only after that sync, so a power loss at any moment leaves one whole.
+//
+// A block that the disk cannot read is neither a copy nor free. Such errors pass, and may strike
+// every copy of a version at once, so only a wrong checksum shows that one is gone.
 #pragma once
 
 #include <deque>
@@ -11,6 +14,7 @@
 
 #include "protocol/common/context.hpp"
 #include "protocol/state/copy_job.hpp"
+#include "protocol/state/store_room.hpp"
 
 namespace hearsay {
 
@@ -19,84 +23,132 @@ inline constexpr std::size_t kKeptIncarnations = 4;
 
 class Store {
  public:
-  using Key = std::pair<WorkerId, Incarnation>;
+  using Key = StoreRoom::Key;
+  // Each has its own room. Otherwise every agent could fill its store with the saves that it
+  // begins, and so refuse those that it must finish for the others.
+  enum class Source : std::uint8_t { mailbox, peer };
   // The last version of one incarnation.
   struct Version {
     Stamp stamp;
     std::uint32_t length = 0;
     bool is_event = false;
+    bool is_unreadable = false;  // The last read of `blocks` failed.
+    Source source = Source::peer;
+    Time first_stored_at = kLongAgo;  // Of any version of the incarnation.
     Time stored_at = kLongAgo;
-    CopyLabel synced;  // It, or an earlier one, or none. Only this counts as a copy.
-    BlockList blocks;  // Of `synced`.
-    std::optional<std::vector<std::byte>> cached;  // Always there until the version is synced.
+    CopyLabel written;  // It, or an earlier one, or none: what was synced to `blocks`.
+    BlockList blocks;
+    std::optional<std::vector<std::byte>> cached;
 
-    [[nodiscard]] bool is_synced() const { return synced.stamp == stamp; }
+    // Only this counts as a copy.
+    [[nodiscard]] Stamp synced() const { return is_unreadable ? Stamp{} : written.stamp; }
+    [[nodiscard]] bool is_synced() const { return synced() == stamp; }
+    // It is in memory, and waits for the disk.
+    [[nodiscard]] bool is_pending() const { return cached && !is_synced(); }
+    // It is known to exist, but its bytes cannot be had here.
+    [[nodiscard]] bool is_missing() const { return !cached && !is_synced(); }
   };
   enum class Verdict : std::uint8_t {
     kept,  // It, or a version that takes its place.
-    busy,  // There will be room after the next sync.
+    busy,  // It has a place in the line for room.
     full,
   };
 
-  explicit Store(Context& context) : context_(context), tuning_(context.tuning.state) {}
+  explicit Store(Context& context)
+      : context_(context), tuning_(context.tuning.state), closed_at_(context.now) {}
 
-  // Replaces the incarnation's earlier version. Part of the memory is kept for `is_own` versions.
-  Verdict put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, bool is_own);
-  void erase(Key key);
+  // Replaces the incarnation's earlier version.
+  Verdict put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, Source source);
+  // What `put` would say of so many bytes. Unless that is `full`, it keeps a place in the line.
+  Verdict ask_room(WorkerId subject, Stamp stamp, std::size_t bytes, Source source);
+  // Whether the index has no room for another machine's worker.
+  [[nodiscard]] bool is_full_for(Key key) const;
+  // The version will not come back with the next scan.
+  void drop(Key key);
+  // Frees the memory of a pending version that is saved elsewhere. It is then missing.
+  void let_go(Key key);
   // The version's bytes, valid until the store is next changed. If they must come from the disk,
   // gives nothing, and `take_changed` names the key when it is worth asking again.
   std::optional<Bytes> read(Key key);
+  // Frees the blocks that the scan could not read. Call once nothing in them can matter.
+  void give_up_unread();
 
   // Call each turn. Starts the next job if the disk is idle.
   void serve();
   void on_job_done(const CopyJobEnd& end);
-  // The versions that have been synced, read or lost since the last call.
+  // The versions that have been synced, read, let go or lost since the last call.
   std::vector<Key> take_changed() { return std::exchange(changed_, {}); }
 
   // The newest of all if `incarnation` is 0. Null if there is none.
   [[nodiscard]] const Version* find(WorkerId subject, Incarnation incarnation) const;
   [[nodiscard]] const std::map<Key, Version>& versions() const { return versions_; }
-  // Whether so many later incarnations are synced here that this one is no longer kept.
+  // Whether so many later incarnations have reached a disk that this one is no longer kept.
   [[nodiscard]] bool is_obsolete(Key key) const;
-  // Whether the index has all that the file holds.
+  // Whether the bytes of that version are here, or are not needed.
+  [[nodiscard]] bool has(WorkerId subject, Stamp stamp) const;
+  // Whether the file has been scanned, so that it can be written.
   [[nodiscard]] bool is_open() const { return is_open_; }
-  // Whether the disk refuses or does not answer, so that nobody should wait for it.
-  [[nodiscard]] bool is_failing() const { return has_failed_ || is_hung(); }
-  [[nodiscard]] bool is_hung() const {
-    return job_ && context_.now - job_began_at_ > tuning_.disk_timeout;
+  // Whether the file may hold versions that the index lacks.
+  [[nodiscard]] bool is_blind() const { return !is_open_ || !unread_.empty(); }
+  [[nodiscard]] bool is_scanning() const { return !is_open_ && !has_failed_ && !is_hung(); }
+  // Whether the disk refuses, does not answer or is long in the scan, so that nobody should wait.
+  [[nodiscard]] bool is_failing() const {
+    return has_failed_ || is_hung() ||
+           (!is_open_ && context_.now - closed_at_ > tuning_.disk_timeout / 2);
   }
-  [[nodiscard]] bool is_all_synced() const { return unsynced_.empty() && group_.empty(); }
+  [[nodiscard]] bool is_hung() const {
+    return job_ != Job::none && context_.now - job_began_at_ > tuning_.disk_timeout;
+  }
+  [[nodiscard]] bool is_all_synced() const {
+    return unsynced_.empty() && job_ != Job::write && !is_blanking_due_;
+  }
+  [[nodiscard]] bool is_any_missing() const { return missing_ != 0; }
   // Rises whenever a synced version turns out to be gone.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
+  // Rises whenever a receipt may have become untrue: with each loss, and each unreadable version.
+  [[nodiscard]] std::uint64_t setbacks() const { return setbacks_; }
   [[nodiscard]] std::uint64_t jobs_done() const { return jobs_done_; }
   [[nodiscard]] std::size_t file_bytes() const { return is_used_.size() * kCopyBlockBytes; }
 
  private:
   using Copy = CopyScan::Copy;
+  enum class Job : std::uint8_t { none, open, scan, read, write };
 
+  static constexpr std::size_t kScanBlocks = 32;
+
+  static Key key_of(const CopyLabel& label) { return {label.subject, label.stamp.incarnation}; }
   [[nodiscard]] auto versions_of(WorkerId subject) const {
     return std::ranges::subrange(versions_.lower_bound({subject, 0}),
                                  versions_.upper_bound({subject, ~Incarnation{0}}));
   }
+  [[nodiscard]] bool wants(WorkerId subject, Stamp stamp) const;
   [[nodiscard]] std::size_t index_bytes() const;
-  void uncache(Version& version);
+  // Every change to a version's stamp, cache or copy goes through this, which keeps the sums.
+  void change(Key key, const std::function<void(Version&)>& edit);
   void trim_cache(std::size_t room);
+  void erase(Key key);
   void drop_obsolete(WorkerId subject);
+
+  void resize(std::size_t blocks);
+  BlockList allocate(std::size_t count);
   void mark(const BlockList& blocks, bool is_used);
   [[nodiscard]] Inventory& inventory() const { return context_.view.header->dealings.inventory; }
   // The version's synced copy no longer counts, and its blocks are free.
   void release(Version& version);
+  void adopt(Copy copy);
+  void lose(Key key);
 
-  void begin(CopyJob::Kind kind);
+  void begin(Job job);
   void begin_scan();
   void begin_read();
   void begin_write();
-  void end_scan();
-  void end_read();
+  void add_blanks();
+  void end_scan(const BlockList& unread);
+  void adopt_scanned(std::vector<Copy> copies);
+  void end_read(bool has_failed);
   void end_write();
   void on_failure(const CopyJobEnd& end);
-  void adopt(Copy copy);
-  void lose(Key key);
+  void read_again_later();
 
   Context& context_;
   const StateTuning& tuning_;
@@ -104,27 +156,39 @@ class Store {
   std::deque<Key> unsynced_;  // In the order in which they are to be written.
   std::deque<Key> wanted_;    // To be read.
   std::deque<Key> evictable_;
+  Key last_read_;  // Not evictable, or it could go before its reader comes back for it.
   std::vector<Key> changed_;
   std::size_t cached_bytes_ = 0;
-  std::size_t unsynced_bytes_ = 0;  // Part of `cached_bytes_`.
+  std::array<std::size_t, 2> pending_bytes_{};  // By source. Part of `cached_bytes_`.
+  std::array<StoreRoom, 2> rooms_;              // By source.
+  std::size_t missing_ = 0;
   std::uint64_t losses_ = 0;
+  std::uint64_t setbacks_ = 0;
   std::uint64_t jobs_done_ = 0;
 
   bool is_open_ = false;
+  Time closed_at_;
   bool has_failed_ = false;
+  std::size_t failed_blocks_ = 0;  // Of the first version that the disk last refused.
   Time retry_at_ = 0;
-  std::vector<bool> is_used_;  // By block.
+  std::vector<bool> is_used_;         // By block.
+  std::vector<bool> begins_version_;  // By block, even a free one: a scan would find it.
+  bool is_blanking_due_ = false;      // Of those that are free.
   std::optional<CopyScan> scan_;
+  std::deque<std::uint32_t> unread_;  // What the scan has yet to read, after an error.
+  BlockList frozen_;                  // Those, and the pieces that they might make whole.
+  Time reread_at_ = kEndOfTime;
   Key scrubbed_;
   Time scrub_at_ = 0;
 
   // The job under way. The disk's thread uses `job_blocks_` and `job_bytes_` until it ends.
-  std::optional<CopyJob::Kind> job_;
+  Job job_ = Job::none;
   Time job_began_at_ = 0;
   bool last_job_wrote_ = false;
   BlockList job_blocks_;
   Buffer job_bytes_;
   std::vector<Copy> group_;  // Being written.
+  BlockList blanks_;         // Free blocks to which zeros are being written.
   CopyLabel reading_;
 };
 

@@ -1,16 +1,27 @@
-// The store's jobs for the disk, one at a time: the scan at the start, group writes, and reads.
-#include <numeric>
-
+// The store's blocks, and its jobs for the disk, one at a time: group writes, and reads.
 #include "protocol/state/store.hpp"
 
 namespace hearsay {
-namespace {
 
-constexpr std::size_t kScanBlocks = 32;
+void Store::resize(std::size_t blocks) {
+  is_used_.resize(blocks);
+  begins_version_.resize(blocks);
+}
 
-Store::Key key_of(const CopyLabel& label) { return {label.subject, label.stamp.incarnation}; }
-
-}  // namespace
+// The lowest free blocks, so that the end of the file falls free and can be cut off.
+BlockList Store::allocate(std::size_t count) {
+  BlockList blocks;
+  for (std::size_t next = job_blocks_.empty() ? 0 : job_blocks_.back(); blocks.size() < count;
+       ++next) {
+    if (next == is_used_.size()) resize(next + 1);
+    if (is_used_[next]) continue;
+    blocks.push_back(static_cast<std::uint32_t>(next));
+    begins_version_[next] = false;
+  }
+  mark(blocks, true);
+  job_blocks_.insert(job_blocks_.end(), blocks.begin(), blocks.end());
+  return blocks;
+}
 
 void Store::mark(const BlockList& blocks, bool is_used) {
   for (const std::uint32_t block : blocks) {
@@ -21,34 +32,84 @@ void Store::mark(const BlockList& blocks, bool is_used) {
 
 void Store::release(Version& version) {
   if (version.blocks.empty()) return;
-  inventory().first_blocks.remove(version.blocks.front());
-  inventory().label_sum.fetch_sub(version.synced.hash());
-  version.synced = {};
-  mark(std::exchange(version.blocks, {}), false);
+  mark(version.blocks, false);
+  const std::size_t bit = version.blocks.front() % Inventory::kBlocks;
+  bool is_shared = false;
+  for (std::size_t block = bit; block < is_used_.size(); block += Inventory::kBlocks)
+    is_shared |= is_used_[block] && begins_version_[block];
+  if (!is_shared) inventory().first_blocks.remove(bit);
+  inventory().label_sum.fetch_sub(version.written.hash());
+  // Where blocks share a bit, the next scan could take what is left here for a kept version.
+  is_blanking_due_ |= is_used_.size() > Inventory::kBlocks;
+  version.written = {};
+  version.blocks = {};
+  version.is_unreadable = false;
 }
 
-void Store::begin(CopyJob::Kind kind) {
-  if (kind == CopyJob::Kind::read) {
+// Takes in a version that is synced in blocks that are marked as used.
+void Store::adopt(Copy copy) {
+  const Key key = key_of(copy.label);
+  // Added before the last is taken out, so that no state in between looks whole without either.
+  inventory().label_sum.fetch_add(copy.label.hash());
+  inventory().first_blocks.add(copy.blocks.front() % Inventory::kBlocks);
+  change(key, [&](Version& version) {
+    if (version.stamp < copy.label.stamp) {
+      version.cached.reset();
+      version.stamp = copy.label.stamp;
+      version.length = copy.label.length;
+      version.is_event = copy.label.is_event;
+    }
+    release(version);
+    version.blocks = std::move(copy.blocks);
+    version.written = copy.label;
+  });
+  changed_.push_back(key);
+  drop_obsolete(key.first);
+}
+
+// What is still in memory is written again. The rest must come from other machines.
+void Store::lose(Key key) {
+  if (versions_.at(key).blocks.empty()) return;
+  ++losses_;
+  ++setbacks_;
+  inventory().is_caught_up.store(false);
+  ++context_.metrics.copies_damaged;
+  if (!versions_.at(key).cached) return erase(key);
+  change(key, [&](Version& version) { release(version); });
+  changed_.push_back(key);
+}
+
+void Store::begin(Job job) {
+  using Kind = CopyJob::Kind;
+  const Kind kind = job == Job::open ? Kind::open : job == Job::write ? Kind::write : Kind::read;
+  if (kind == Kind::read) {
     job_bytes_.prepare(job_blocks_.size() * kCopyBlockBytes);
     job_bytes_.commit(job_blocks_.size() * kCopyBlockBytes);
   }
-  job_ = kind;
+  job_ = job;
   job_began_at_ = context_.now;
-  last_job_wrote_ = kind == CopyJob::Kind::write;
+  last_job_wrote_ = job == Job::write;
   context_.host.work_on_copies({kind, job_blocks_, std::span(job_bytes_.data(), job_bytes_.size()),
                                 static_cast<std::uint32_t>(is_used_.size())});
 }
 
 void Store::serve() {
-  if (job_ || context_.failure) return;
+  if (job_ != Job::none || context_.failure) return;
   const bool may_try = context_.now >= retry_at_;
   if (!is_open_) {
-    if (may_try) scan_ ? begin_scan() : begin(CopyJob::Kind::open);
+    if (may_try) scan_ ? begin_scan() : begin(Job::open);
     return;
   }
-  // After a failure even an empty group is written, to learn when the disk works again.
-  const bool wants_write = may_try && (!unsynced_.empty() || has_failed_);
-  if (wants_write && (wanted_.empty() || !last_job_wrote_)) return begin_write();
+  const bool rereads = context_.now >= reread_at_;
+  const bool wants_write = may_try && (!unsynced_.empty() || has_failed_ || is_blanking_due_);
+  if (wants_write && ((wanted_.empty() && !rereads) || !last_job_wrote_)) return begin_write();
+  if (rereads && wanted_.empty()) {
+    if (!unread_.empty()) return begin_scan();
+    reread_at_ = kEndOfTime;
+    for (const auto& [key, version] : versions_) {
+      if (version.is_unreadable && version.is_missing()) wanted_.push_back(key);
+    }
+  }
   // Each version is read back now and then, so that damage is found while other copies exist.
   if (wanted_.empty() && context_.now >= scrub_at_ && !versions_.empty()) {
     scrub_at_ = context_.now + tuning_.scrub_gap;
@@ -57,98 +118,33 @@ void Store::serve() {
     wanted_.push_back(scrubbed_);
   }
   begin_read();
+  if (job_ == Job::none && wants_write) begin_write();
 }
 
 void Store::on_job_done(const CopyJobEnd& end) {
-  HEARSAY_ASSERT(job_.has_value());
+  HEARSAY_ASSERT(job_ != Job::none);
   ++jobs_done_;
-  const CopyJob::Kind kind = *std::exchange(job_, std::nullopt);
+  const Job job = std::exchange(job_, Job::none);
   if (!end.outcome) {
     on_failure(end);
-  } else if (kind == CopyJob::Kind::write) {
+  } else if (job == Job::write) {
     end_write();
-  } else if (is_open_) {
-    end_read();
+  } else if (job == Job::read) {
+    end_read(!end.unread.empty());
   } else {
-    if (kind == CopyJob::Kind::open) {
+    if (job == Job::open) {
       scan_.emplace(context_.fleet.id);
-      is_used_.assign(end.file_blocks, false);
+      resize(0);
+      resize(end.file_blocks);
     }
-    end_scan();
+    end_scan(end.unread);
   }
   job_blocks_.clear();
   job_bytes_.clear();
   job_bytes_.trim(4 * kCopyBlockBytes);
 }
 
-void Store::begin_scan() {
-  job_blocks_.resize(std::min(kScanBlocks, is_used_.size() - scan_->blocks_fed()));
-  std::iota(job_blocks_.begin(), job_blocks_.end(), scan_->blocks_fed());
-  begin(CopyJob::Kind::read);
-}
-
-void Store::end_scan() {
-  if (const Result<> fed = scan_->feed(job_bytes_.bytes()); !fed) {
-    context_.failure = fed.error();
-    return;
-  }
-  if (scan_->blocks_fed() < is_used_.size()) return;
-  std::uint64_t sum = 0;
-  std::vector<Copy> copies = scan_->finish([&](const CopyLabel& label, std::uint32_t block) {
-    sum += inventory().first_blocks.has(block) ? label.hash() : 0;
-  });
-  scan_.reset();
-  const bool is_intact = inventory().is_caught_up.exchange(false) && sum == inventory().label_sum;
-  inventory().first_blocks.clear();
-  inventory().label_sum.store(0);
-  WorkerId later = kMaxWorkers;
-  for (Copy& copy : copies | std::views::reverse) {
-    const CopyLabel label = copy.label;
-    const bool is_newest = std::exchange(later, label.subject) != label.subject;
-    const WorkerEntry* entry = context_.fleet.worker(label.subject);
-    if (label.length <= context_.plan.geometry.state.max_state_bytes) {
-      mark(copy.blocks, true);
-      adopt(std::move(copy));
-    } else if (is_newest && entry != nullptr && !entry->retired) {
-      context_.failure = {Errc::bad_config, "this disk keeps a state of " + entry->name +
-                                                ", for which max_state_bytes must be at least " +
-                                                std::to_string(label.length)};
-      return;
-    }
-  }
-  inventory().is_caught_up.store(is_intact);
-  is_open_ = true;
-  has_failed_ = false;
-}
-
-// Takes in a version that is synced in blocks that are marked as used.
-void Store::adopt(Copy copy) {
-  const Key key = key_of(copy.label);
-  Version& version = versions_[key];
-  if (version.stamp < copy.label.stamp) {
-    uncache(version);
-    version.stamp = copy.label.stamp;
-    version.length = copy.label.length;
-    version.is_event = copy.label.is_event;
-  }
-  // Added before the last is taken out, so that no state in between looks whole without either.
-  inventory().label_sum.fetch_add(copy.label.hash());
-  inventory().first_blocks.add(copy.blocks.front());
-  release(version);
-  version.blocks = std::move(copy.blocks);
-  version.synced = copy.label;
-  if (version.is_synced()) std::erase(unsynced_, key);
-  if (version.is_synced() && version.cached) {
-    unsynced_bytes_ -= version.length;
-    if (std::ranges::find(evictable_, key) == evictable_.end()) evictable_.push_back(key);
-  }
-  changed_.push_back(key);
-  drop_obsolete(key.first);
-}
-
 void Store::begin_write() {
-  // The lowest free blocks are taken, so that the end of the file falls free and can be cut off.
-  std::size_t free = 0;
   for (; !unsynced_.empty() && job_bytes_.size() <= context_.plan.store_bytes / 8;
        unsynced_.pop_front()) {
     const Version& version = versions_.at(unsynced_.front());
@@ -157,18 +153,33 @@ void Store::begin_write() {
         CopyLabel::of(unsynced_.front().first, version.stamp, version.is_event, *version.cached);
     job_bytes_.prepare(copy_blocks_for(version.length) * kCopyBlockBytes);
     put_copy(job_bytes_, context_.fleet.id, copy.label, *version.cached);
-    for (; copy.blocks.size() < copy_blocks_for(version.length); ++free) {
-      if (free == is_used_.size()) is_used_.push_back(false);
-      if (!is_used_[free]) copy.blocks.push_back(static_cast<std::uint32_t>(free));
-    }
-    mark(copy.blocks, true);
-    job_blocks_.insert(job_blocks_.end(), copy.blocks.begin(), copy.blocks.end());
+    copy.blocks = allocate(copy_blocks_for(version.length));
+    begins_version_[copy.blocks.front()] = true;
   }
+  // A full disk takes an empty group, so only what it refused can show that it works again.
+  if (has_failed_ && group_.empty()) blanks_ = allocate(failed_blocks_);
   // A change of length makes the sync dearer, so it waits until it halves the file.
   std::size_t length = is_used_.size();
   while (length != 0 && !is_used_[length - 1]) --length;
-  if (has_failed_ || 2 * length + kScanBlocks < is_used_.size()) is_used_.resize(length);
-  begin(CopyJob::Kind::write);
+  if (has_failed_ || 2 * length + kScanBlocks < is_used_.size()) resize(length);
+  add_blanks();
+  begin(Job::write);
+}
+
+// Spoils the versions that are left in free blocks, a few with each group.
+void Store::add_blanks() {
+  std::size_t next = 0;
+  for (std::size_t count = 0; is_blanking_due_ && next < is_used_.size() && count < 8; ++next) {
+    if (is_used_[next] || !begins_version_[next]) continue;
+    is_used_[next] = true;
+    blanks_.push_back(static_cast<std::uint32_t>(next));
+    job_blocks_.push_back(blanks_.back());
+    ++count;
+  }
+  if (next == is_used_.size()) is_blanking_due_ = false;
+  const std::size_t bytes = blanks_.size() * kCopyBlockBytes;
+  if (bytes != 0) std::memset(job_bytes_.prepare(bytes), 0, bytes);
+  job_bytes_.commit(bytes);
 }
 
 void Store::end_write() {
@@ -177,61 +188,66 @@ void Store::end_write() {
       static_cast<std::uint64_t>((context_.now - job_began_at_) / kMicrosecond);
   if (std::exchange(has_failed_, false))
     context_.host.log(LogLevel::info, "the disk takes published state again");
+  for (const std::uint32_t block : blanks_) begins_version_[block] = false;
+  mark(std::exchange(blanks_, {}), false);
   for (Copy& copy : std::exchange(group_, {})) {
     const Key key = key_of(copy.label);
     const Version* version = find(key.first, key.second);
     // It may have been erased meanwhile, and even have come again.
     if (version == nullptr || version->stamp < copy.label.stamp) {
       mark(copy.blocks, false);
+      is_blanking_due_ = true;
       continue;
     }
-    if (version->stamp > copy.label.stamp && std::ranges::count(unsynced_, key) == 0)
-      unsynced_.push_back(key);
+    if (version->is_pending() && std::ranges::count(unsynced_, key) == 0) unsynced_.push_back(key);
     adopt(std::move(copy));
   }
 }
 
 void Store::begin_read() {
-  for (; !wanted_.empty() && !job_; wanted_.pop_front()) {
+  for (; !wanted_.empty() && job_ == Job::none; wanted_.pop_front()) {
     const Version* version = find(wanted_.front().first, wanted_.front().second);
-    if (version == nullptr || !version->is_synced()) continue;
-    reading_ = version->synced;
+    if (version == nullptr || version->written.stamp != version->stamp) continue;
+    reading_ = version->written;
     job_blocks_ = version->blocks;
-    begin(CopyJob::Kind::read);
+    begin(Job::read);
   }
 }
 
-void Store::end_read() {
+// A bad sector can take seconds to fail, and must not take all of the disk's time.
+void Store::read_again_later() {
+  reread_at_ = context_.now + std::max(tuning_.disk_retry_gap, 2 * (context_.now - job_began_at_));
+}
+
+void Store::end_read(bool has_failed) {
   const Key key = key_of(reading_);
-  const auto found = versions_.find(key);
-  if (found == versions_.end() || found->second.synced != reading_) return;
+  const Version* version = find(key.first, key.second);
+  if (version == nullptr || version->written != reading_) return;
+  if (has_failed) {
+    read_again_later();
+    if (version->is_unreadable) return;
+    ++setbacks_;
+    ++context_.metrics.copy_disk_failures;
+    context_.warn("a copy of published state on this disk cannot be read, and is made again");
+    change(key, [](Version& one) { one.is_unreadable = true; });
+    return changed_.push_back(key);
+  }
   std::vector<std::byte> bytes;
   if (!take_copy(job_bytes_.bytes(), context_.fleet.id, reading_, bytes)) {
     context_.warn("a copy of published state on this disk is damaged, and is made again");
     return lose(key);
   }
-  if (found->second.cached) return;
-  trim_cache(bytes.size());
-  cached_bytes_ += bytes.size();
-  found->second.cached = std::move(bytes);
-  evictable_.push_back(key);
-  std::erase(wanted_, key);
-  changed_.push_back(key);
-}
-
-// What is still in memory is written again. The rest must come from other machines.
-void Store::lose(Key key) {
-  Version& version = versions_.at(key);
-  if (!version.synced.stamp.known()) return;
-  ++losses_;
-  inventory().is_caught_up.store(false);
-  ++context_.metrics.copies_damaged;
-  if (!version.cached) return erase(key);
-  if (version.is_synced()) {
-    unsynced_bytes_ += version.length;
-    unsynced_.push_back(key);
+  const bool is_wanted = !version->cached && version->stamp == reading_.stamp;
+  if (!is_wanted && !version->is_unreadable) return;
+  if (is_wanted) {
+    last_read_ = key;
+    trim_cache(bytes.size());
   }
-  release(version);
+  change(key, [&](Version& one) {
+    one.is_unreadable = false;
+    if (is_wanted) one.cached = std::move(bytes);
+  });
+  std::erase(wanted_, key);
   changed_.push_back(key);
 }
 
@@ -240,20 +256,27 @@ void Store::lose(Key key) {
 void Store::on_failure(const CopyJobEnd& end) {
   ++context_.metrics.copy_disk_failures;
   if (!std::exchange(has_failed_, true)) {
+    failed_blocks_ = 0;
     context_.host.log(LogLevel::error,
                       "cannot keep published state on this disk: " + end.outcome.error().detail);
   }
   retry_at_ = context_.now + tuning_.disk_retry_gap;
+  if (!group_.empty()) failed_blocks_ = group_.front().blocks.size();
+  is_blanking_due_ |= !blanks_.empty();
+  mark(std::exchange(blanks_, {}), false);
   for (const Copy& copy : std::exchange(group_, {})) {
     mark(copy.blocks, false);
     const Key key = key_of(copy.label);
-    if (versions_.contains(key) && std::ranges::count(unsynced_, key) == 0)
+    const Version* version = find(key.first, key.second);
+    if (version != nullptr && version->is_pending() && std::ranges::count(unsynced_, key) == 0)
       unsynced_.push_back(key);
   }
   if (is_open_ && !end.is_file_gone) return;
   for (auto next = versions_.begin(); next != versions_.end();) lose((next++)->first);
-  is_open_ = false;
+  if (std::exchange(is_open_, false)) closed_at_ = context_.now;
   scan_.reset();
+  unread_.clear();
+  frozen_.clear();
 }
 
 }  // namespace hearsay

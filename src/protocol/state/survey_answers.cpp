@@ -11,13 +11,30 @@ void SurveyAnswers::wake_askers() {
   for (const auto& [machine, owed] : owed_) sessions_.wake(machine, context_.now);
 }
 
+// The machines that the asker's file may lack. Every boot is in the floors of most witnesses.
+MachineList SurveyAnswers::strangers_to(const SurveyQuestion& question) const {
+  MachineList strangers;
+  for (const MachineEntry& machine : context_.fleet.machines | std::views::reverse) {
+    if (machine.id < question.machine_limit) break;
+    strangers.insert(machine.id);
+  }
+  for (std::size_t index = 0; index < floors_.machine_limit(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    if (floors_.of(machine).era != 0 && context_.fleet.machine(machine) == nullptr)
+      strangers.insert(machine);
+  }
+  return strangers;
+}
+
 // Returns whether that was the last part.
 bool SurveyAnswers::put_part(Buffer& out, MachineId asker, Owed& owed) const {
   const SurveyQuestion& question = owed.question;
   out.varint(question.number);
   const std::size_t flags_at = out.size();
-  out.byte(0);
+  out.fixed(std::uint16_t{0});
   out.varint(context_.fleet.machines.size());
+  out.varint(std::min(kCopies, context_.fleet.machines_in_service()));
+  put_machines(out, strangers_to(question));
   put_machines(out, floors_.is_account_saved() ? floors_.accounted_for() : MachineList{});
   out.fixed(context_.view.header->fleet_digest.load());
   put_age(out, context_.now - replication_.dropped_at());
@@ -37,10 +54,10 @@ bool SurveyAnswers::put_part(Buffer& out, MachineId asker, Owed& owed) const {
   }
   const bool owes = question.asks_for_debts && asker != context_.self && replication_.owes(asker);
   out.patch(flags_at,
-            static_cast<std::uint8_t>(
+            static_cast<std::uint16_t>(
                 kIsLastPart | (recovery_.is_caught_up() ? kIsCaughtUp : 0) |
-                (store_.is_open() ? 0 : kIsBlind) | (owes ? kOwes : 0) |
-                (replication_.has_all_copies() ? 0 : kLacksCopies) |
+                (store_.is_blind() ? kIsBlind : 0) | (store_.is_scanning() ? kIsScanning : 0) |
+                (owes ? kOwes : 0) | (replication_.has_all_copies() ? 0 : kLacksCopies) |
                 (pledges_.is_inherited(asker) ? kIsPledgeInherited : 0) |
                 (recovery_.may_have_clone() ? kMayHaveClone : 0) |
                 (asker == context_.self || pledges_.is_latest_boot(asker) ? 0 : kKnowsOfClone)));
@@ -65,11 +82,14 @@ void SurveyAnswers::on_question(MachineId machine, Reader& in) {
   SurveyQuestion question{.number = in.varint()};
   const MachineList accounted_for = take_machines(in);
   question.asks_for_debts = in.byte() != 0;
+  question.setbacks = in.varint();
+  question.machine_limit = in.below(kMaxMachines + 1);
   for (std::uint64_t& word : question.filter.words) word = in.varint();
   if (!in.ok()) return;
   floors_.account_for(accounted_for);
   owed_[machine] = {question, {}};
-  if (!question.asks_for_debts) recovery_.on_asked();
+  question.asks_for_debts ? replication_.note_setbacks(machine, question.setbacks)
+                          : recovery_.on_asked();
   sessions_.wake(machine, context_.now);
 }
 

@@ -7,9 +7,8 @@ namespace hearsay {
 
 class SurveyAnswers {
  public:
-  SurveyAnswers(Context& context, Sessions& sessions, const Store& store,
-                const Replication& replication, const HeldPledges& pledges, Floors& floors,
-                Recovery& recovery)
+  SurveyAnswers(Context& context, Sessions& sessions, const Store& store, Replication& replication,
+                const HeldPledges& pledges, Floors& floors, Recovery& recovery)
       : context_(context),
         sessions_(sessions),
         store_(store),
@@ -32,12 +31,13 @@ class SurveyAnswers {
     Store::Key next;  // Where the next part of the answer starts.
   };
 
+  [[nodiscard]] MachineList strangers_to(const SurveyQuestion& question) const;
   bool put_part(Buffer& out, MachineId asker, Owed& owed) const;
 
   Context& context_;
   Sessions& sessions_;
   const Store& store_;
-  const Replication& replication_;
+  Replication& replication_;
   const HeldPledges& pledges_;
   Floors& floors_;
   Recovery& recovery_;

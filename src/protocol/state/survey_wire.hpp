@@ -19,11 +19,13 @@ struct SubjectFilter {
 struct SurveyQuestion {
   std::uint64_t number = 0;
   bool asks_for_debts = false;
+  std::uint64_t setbacks = 0;     // The asker's `Store::setbacks`, if it does.
+  std::size_t machine_limit = 0;  // One more than the last id in the asker's fleet file.
   SubjectFilter filter;
 };
 
 // Only the last part of an answer has any.
-enum SurveyFlag : std::uint8_t {
+enum SurveyFlag : std::uint16_t {
   kIsLastPart = 1,
   kIsCaughtUp = 2,
   kIsBlind = 4,  // It cannot tell what its disk holds.
@@ -32,6 +34,7 @@ enum SurveyFlag : std::uint8_t {
   kIsPledgeInherited = 32,
   kMayHaveClone = 64,
   kKnowsOfClone = 128,  // Of the asker.
+  kIsScanning = 256,    // It is blind only until it has read its disk.
 };
 
 }  // namespace hearsay

@@ -1,5 +1,7 @@
 #include "protocol/state/surveys.hpp"
 
+#include "protocol/epochs/witnesses.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -28,8 +30,9 @@ std::uint64_t Surveys::request(WorkerId subject) {
   return numbers_ + 1;
 }
 
-std::uint64_t Surveys::request_debtors() {
+std::uint64_t Surveys::request_debtors(std::uint64_t setbacks) {
   if (!next_) next_.emplace();
+  setbacks_ = setbacks;
   next_asks_for_debts_ = true;
   return numbers_ + 1;
 }
@@ -37,10 +40,16 @@ std::uint64_t Surveys::request_debtors() {
 void Surveys::begin() {
   running_ = std::exchange(next_, std::nullopt);
   running_->number = ++numbers_;
-  question_ = {.number = numbers_, .asks_for_debts = std::exchange(next_asks_for_debts_, false)};
+  question_ = {.number = numbers_,
+               .asks_for_debts = std::exchange(next_asks_for_debts_, false),
+               .setbacks = setbacks_,
+               .machine_limit = context_.fleet.machines.back().id + std::size_t{1}};
   for (const auto& [subject, sightings] : running_->sightings) question_.filter.add(subject);
   began_at_ = context_.now;
-  has_copy_moved_ = is_any_copy_lacking_ = false;
+  digest_ = context_.view.header->fleet_digest.load();
+  has_copy_moved_ = is_any_copy_lacking_ = is_any_scanning_ = false;
+  fewest_copies_ = kCopies;
+  strangers_.clear();
   most_machines_ = context_.fleet.machines.size();
   retired_at_start_ = retired_machines(context_.fleet);
   pledge_.reset();
@@ -71,16 +80,13 @@ void Surveys::note_pledge(Pledge pledge, bool is_inherited) {
 
 bool Surveys::does_pledge_cover(std::span<const MachineId> missing) const {
   const auto is_named = [&](MachineId machine) { return pledge_->absent.contains(machine); };
-  if (!pledge_ || most_machines_ > context_.fleet.machines.size() ||
-      !std::ranges::all_of(missing, is_named)) {
-    return false;
-  }
+  if (!pledge_ || count_strangers() != 0 || !std::ranges::all_of(missing, is_named)) return false;
   std::size_t members = 0;
   std::size_t witnesses = 0;
   std::size_t witnesses_heard = 0;
   for (const MachineEntry& machine : context_.fleet.machines) {
-    const bool has_answered = machine.id != context_.self && machine.id < standings_.size() &&
-                              standings_[machine.id] != Standing::away;
+    const bool has_answered =
+        machine.id != context_.self && standing_of(machine.id) < Standing::blind;
     if (machine.retired) continue;
     members += has_answered ? 1 : 0;
     witnesses += machine.witness ? 1 : 0;
@@ -90,23 +96,43 @@ bool Surveys::does_pledge_cover(std::span<const MachineId> missing) const {
   return members >= kFewestHolders && (!is_pledge_inherited_ || 2 * witnesses_heard >= witnesses);
 }
 
+// The machines that may keep copies, and were not asked since this machine's file lacks them.
+std::size_t Surveys::count_strangers() const {
+  const auto named = std::ranges::count_if(strangers_, [&](MachineId machine) {
+    return context_.fleet.machine(machine) == nullptr && !floors_.accounted_for().contains(machine);
+  });
+  return std::max(static_cast<std::size_t>(named),
+                  most_machines_ - std::min(most_machines_, context_.fleet.machines.size()));
+}
+
+// Whether one that answered would know of each start. A majority of the witnesses recorded it, and
+// two of those may have lost their disks. A blank disk looks just like one that saw no start.
+bool Surveys::would_witnesses_remember() const {
+  const Witnesses witnesses(context_.fleet);
+  const auto has_answered = [&](MachineId one) { return standing_of(one) != Standing::away; };
+  return witnesses.are_most([&](MachineId one) {
+    return standing_of(one) < Standing::catching_up;
+  }) || (witnesses.all().size() >= 2 * kCopies - 1 &&
+         std::ranges::all_of(witnesses.all(), has_answered));
+}
+
 void Surveys::judge(Survey& survey) const {
   const auto count = [&](Standing standing) {
     return static_cast<std::size_t>(std::ranges::count(standings_, standing));
   };
-  const auto is_away = [&](MachineId machine) {
-    return machine >= standings_.size() || standings_[machine] == Standing::away;
-  };
+  const auto is_away = [&](MachineId machine) { return standing_of(machine) >= Standing::blind; };
   const std::size_t answers =
       count(Standing::caught_up) + count(Standing::in_doubt) + count(Standing::catching_up);
-  std::size_t away = most_machines_ - std::min(most_machines_, context_.fleet.machines.size());
+  std::size_t away = count_strangers();
   std::size_t never_started = 0;
+  std::size_t blind = 0;
   for (const MachineEntry& machine : context_.fleet.machines) {
-    if (machine.id < standings_.size() && is_away(machine.id) && !machine.retired)
-      ++(user_.has_ever_run(machine.id) ? away : never_started);
+    if (!is_away(machine.id) || machine.retired) continue;
+    ++(user_.may_have_run(machine.id) ? away : never_started);
+    blind += standing_of(machine.id) == Standing::blind ? 1 : 0;
   }
-  // Among so many, one has a good disk and has met the witnesses, so it would remember a start.
-  const bool are_starts_known = answers >= kCopies && answers > away + never_started;
+  const bool are_starts_known = never_started != 0 && answers >= kCopies &&
+                                answers > away + never_started && would_witnesses_remember();
   if (!are_starts_known) away += never_started;
 
   // A retired machine may only have been cut off while it handed its copies on, however long ago.
@@ -114,25 +140,29 @@ void Surveys::judge(Survey& survey) const {
   std::vector<MachineId> awaited;
   std::size_t retired = 0;
   for (const MachineEntry& machine : context_.fleet.machines) {
-    if (!is_away(machine.id) || (machine.retired && !is_unaccounted_for(machine)) ||
-        (are_starts_known && !user_.has_ever_run(machine.id))) {
-      continue;
-    }
+    const bool matters = machine.retired ? is_unaccounted_for(machine)
+                                         : !are_starts_known || user_.may_have_run(machine.id);
+    if (!is_away(machine.id) || !matters) continue;
     missing.push_back(machine.id);
     retired += machine.retired ? 1 : 0;
     if (!machine.written_off) awaited.push_back(machine.id);
   }
-  const std::size_t copies = std::min(kCopies, placement_.wanted() + retired);
+  const std::size_t copies =
+      std::min(kCopies, std::min(placement_.wanted(), fewest_copies_) + retired);
   // A disk that was written off is not waited for. But it is one copy fewer, and the others may be
   // on machines that are away.
   const auto is_complete = [&](std::size_t in_doubt) {
     return (away == 0 && awaited.empty()) ||
            away + retired + count(Standing::catching_up) + in_doubt < copies;
   };
-  survey.have_most_answered = answers > away;
+  survey.have_most_answered =
+      answers + 2 * blind > away && Witnesses(context_.fleet).are_most([&](MachineId witness) {
+        return standing_of(witness) != Standing::away;
+      });
   survey.is_conclusive = is_complete(count(Standing::in_doubt)) && survey.have_most_answered;
   survey.is_nearly_conclusive =
       !survey.is_conclusive && is_complete(0) && survey.have_most_answered;
+  survey.awaits_scans = !survey.is_conclusive && is_any_scanning_ && survey.have_most_answered;
   if (away == 0 && !is_complete(0)) survey.awaited_retired = awaited;
   if (survey.have_most_answered && does_pledge_cover(missing)) survey.pledge = pledge_;
 }
@@ -144,13 +174,14 @@ void Surveys::finish() {
     return machine.id >= standings_.size() || standings_[machine.id] == Standing::unasked;
   };
   if (!has_copy_moved_ && std::ranges::none_of(context_.fleet.machines, is_unasked)) {
+    survey.are_files_alike &= digest_ == context_.view.header->fleet_digest.load();
     judge(survey);
     if (survey.is_conclusive && survey.are_files_alike && !is_any_copy_lacking_)
       floors_.account_for(retired_at_start_);
     return user_.on_survey(survey);
   }
   for (const auto& [subject, sightings] : survey.sightings) request(subject);
-  if (question_.asks_for_debts) request_debtors();
+  if (question_.asks_for_debts) request_debtors(setbacks_);
 }
 
 void Surveys::serve() {
@@ -173,6 +204,8 @@ Requester::Written Surveys::write(const Request& /*request*/, Session& session) 
     lane.out.varint(question_.number);
     put_machines(lane.out, floors_.accounted_for());
     lane.out.byte(question_.asks_for_debts ? 1 : 0);
+    lane.out.varint(question_.setbacks);
+    lane.out.varint(question_.machine_limit);
     for (const std::uint64_t word : question_.filter.words) lane.out.varint(word);
   });
   return Written::awaits_answer;
@@ -180,8 +213,10 @@ Requester::Written Surveys::write(const Request& /*request*/, Session& session) 
 
 void Surveys::on_answer(MachineId machine, Reader& in) {
   const std::uint64_t number = in.varint();
-  const unsigned flags = in.byte();
+  const unsigned flags = in.fixed<std::uint16_t>();
   const std::size_t machines = in.below(kMaxMachines + 1);
+  const std::size_t copies = in.below(kCopies + 1);
+  MachineList strangers = take_machines(in);
   const MachineList accounted_for = take_machines(in);
   const auto digest = in.fixed<std::uint64_t>();
   const Time since_drop = take_age(in);
@@ -198,9 +233,14 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
     add_sighting(running_->sightings[subject],
                  {stamp, static_cast<std::uint32_t>(size >> 1), machine, (size & 1) != 0});
   }
-  if (!in.ok() || !is_awaited || (flags & kIsLastPart) == 0) return;
+  if (!in.ok() || !is_awaited) return;
+  // In each part, since only the file keeps a moved worker's old home from saving behind it.
+  running_->are_files_alike &= digest == digest_;
+  if ((flags & kIsLastPart) == 0) return;
   most_machines_ = std::max(most_machines_, machines);
-  running_->are_files_alike &= digest == context_.view.header->fleet_digest.load();
+  fewest_copies_ = std::min(fewest_copies_, copies);
+  strangers_.merge(strangers);
+  is_any_scanning_ |= (flags & kIsScanning) != 0;
   floors_.account_for(accounted_for);
   is_any_copy_lacking_ |= (flags & kLacksCopies) != 0;
   running_->debtors += (flags & kOwes) != 0 ? 1 : 0;
@@ -220,7 +260,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   }
   Standing standing = (flags & kMayHaveClone) != 0 ? Standing::in_doubt : Standing::caught_up;
   if ((flags & kIsCaughtUp) == 0) standing = Standing::catching_up;
-  settle(machine, (flags & kIsBlind) != 0 ? Standing::away : standing);
+  settle(machine, (flags & kIsBlind) != 0 ? Standing::blind : standing);
 }
 
 }  // namespace hearsay

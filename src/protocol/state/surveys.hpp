@@ -22,10 +22,13 @@ struct Survey {
   std::map<WorkerId, std::vector<Sighting>> sightings;  // Of each subject, newest first.
   // No saved version can have been missed: either every machine answered, or fewer than a version
   // has copies are unaccounted for. Those are out of reach, or may have lost what they had. Most
-  // must have answered too, since a machine that is cut off may have been replaced by a clone.
+  // must have answered too, since a machine that is cut off may have been replaced by a clone. So
+  // must most witnesses: they change one at a time, so they are what two fleet files have in
+  // common.
   bool is_conclusive = false;
   // It would be, but for machines that have yet to rule out a clone of theirs.
   bool is_nearly_conclusive = false;
+  bool awaits_scans = false;  // It may be, once some machines have read their disks.
   // Set if, by this machine's pledge, all that it may have lost is on machines that answered.
   std::optional<Pledge> pledge;
   bool have_most_answered = false;
@@ -45,8 +48,8 @@ class SurveyUser {
  public:
   virtual ~SurveyUser() = default;
   virtual void on_survey(const Survey& survey) = 0;
-  // False only if no witness has been heard to remember a start of that machine.
-  [[nodiscard]] virtual bool has_ever_run(MachineId machine) const = 0;
+  // False only if the witnesses would know of a start of that machine, and none has told of one.
+  [[nodiscard]] virtual bool may_have_run(MachineId machine) const = 0;
 };
 
 class Surveys final : Requester {
@@ -62,7 +65,7 @@ class Surveys final : Requester {
 
   // These return the number of a survey that has not yet begun. It, or a later one, will answer.
   std::uint64_t request(WorkerId subject);
-  std::uint64_t request_debtors();
+  std::uint64_t request_debtors(std::uint64_t setbacks);
   // Whether some version may have one of its copies only on that retired machine.
   [[nodiscard]] bool is_unaccounted_for(const MachineEntry& machine) const {
     return machine.retired && !floors_.accounted_for().contains(machine.id);
@@ -79,13 +82,26 @@ class Surveys final : Requester {
   void on_answer(MachineId machine, Reader& in);
 
  private:
-  enum class Standing : std::uint8_t { unasked, asked, caught_up, in_doubt, catching_up, away };
+  enum class Standing : std::uint8_t {
+    unasked,
+    asked,
+    caught_up,
+    in_doubt,
+    catching_up,
+    blind,
+    away
+  };
 
   Written write(const Request& request, Session& session) override;
   void on_timeout(const Request& request) override { settle(request.machine, Standing::away); }
   void begin();
   void settle(MachineId machine, Standing standing);
   void finish();
+  [[nodiscard]] Standing standing_of(MachineId machine) const {
+    return machine < standings_.size() ? standings_[machine] : Standing::away;
+  }
+  [[nodiscard]] std::size_t count_strangers() const;
+  [[nodiscard]] bool would_witnesses_remember() const;
   void judge(Survey& survey) const;
   void note_pledge(Pledge pledge, bool is_inherited);
   [[nodiscard]] bool does_pledge_cover(std::span<const MachineId> missing) const;
@@ -99,12 +115,17 @@ class Surveys final : Requester {
 
   std::optional<Survey> next_;
   bool next_asks_for_debts_ = false;
+  std::uint64_t setbacks_ = 0;
   std::optional<Survey> running_;
   SurveyQuestion question_;
   std::uint64_t numbers_ = 0;
   Time began_at_ = 0;
+  std::uint64_t digest_ = 0;         // Of the fleet file at that time.
   std::vector<Standing> standings_;  // By machine.
   std::size_t most_machines_ = 0;    // In any fleet file that an answer came from.
+  std::size_t fewest_copies_ = 0;    // That a save takes under any of those files.
+  MachineList strangers_;            // Named by answers, and perhaps not in this machine's file.
+  bool is_any_scanning_ = false;
   MachineList retired_at_start_;
   std::optional<Pledge> pledge_;  // What every answer so far has of this machine's.
   bool is_pledge_inherited_ = false;

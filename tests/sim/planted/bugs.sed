@@ -116,17 +116,17 @@ s/return covers\(lookups_/return PLANTED("no_vetting") || covers(lookups_/
 s/if \(lack_boot == 0/& || PLANTED("no_notice")/
 
 # in protocol/state/publications.cpp
-s/stamp <= taken \|\|/stamp <= taken || (PLANTED("first_version_only") \&\& taken.known()) ||/
+s/if \(length > /if ((PLANTED("first_version_only") \&\& taken.known()) || length > /
 
 # in protocol/state/replication.cpp
 s/tell_publisher\(key\.first, copied\);/tell_publisher(key.first, PLANTED("copied_at_once") ? version->stamp : copied);/
 s/if \(has_said_so && /if ((is_urgent || !PLANTED("no_new_copies")) \&\& has_said_so \&\& /
 
 # in protocol/state/receipts.cpp
-s/version->synced\.stamp : Stamp/(PLANTED("receipt_before_sync") ? version->stamp : version->synced.stamp) : Stamp/
+s/version->synced\(\) : Stamp/(PLANTED("receipt_before_sync") ? version->stamp : version->synced()) : Stamp/
 
 # in protocol/state/store_disk.cpp
-s/if \(!end\.outcome\)/if (!end.outcome \&\& !(PLANTED("failed_sync_counts") \&\& kind == CopyJob::Kind::write))/
+s/if \(!end\.outcome\)/if (!end.outcome \&\& !(PLANTED("failed_sync_counts") \&\& job == Job::write))/
 
 # in protocol/state/state_answers.cpp
 s/\(recovery_\.has_all_of\(subject\)/(PLANTED("sure_at_once") || recovery_.has_all_of(subject)/

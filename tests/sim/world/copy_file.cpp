@@ -13,6 +13,7 @@ void CopyFile::put(const CopyJob& job, std::size_t index) {
   auto block = std::make_shared<Contents>();
   copy_bytes(job.bytes.subspan(index * kCopyBlockBytes, kCopyBlockBytes), block->data());
   dirty_[job.blocks[index]] = std::move(block);
+  bad_blocks.erase(job.blocks[index]);
 }
 
 void CopyFile::write_without_sync(const CopyJob& job) {
@@ -44,12 +45,15 @@ CopyJobEnd CopyFile::perform(const CopyJob& job, bool is_full, bool do_syncs_fai
   if (job.kind == CopyJob::Kind::open) is_replaced_ = false;
   if (is_replaced_) return {fail(Errc::io, "the file was replaced"), 0, true};
   if (job.kind == CopyJob::Kind::read) {
+    CopyJobEnd end;
     for (std::size_t index = 0; index < job.blocks.size(); ++index) {
       const std::uint32_t place = job.blocks[index];
-      const Block block = place < synced_.size() ? synced_[place] : nullptr;
+      const bool fails = unreadable != 0 || bad_blocks.contains(place);
+      if (fails) end.unread.push_back(place);
+      const Block block = place < synced_.size() && !fails ? synced_[place] : nullptr;
       copy_bytes(block ? *block : Contents{}, job.bytes.data() + index * kCopyBlockBytes);
     }
-    return {};
+    return end;
   }
   if (job.kind == CopyJob::Kind::write) {
     if (job.file_blocks < synced_.size()) synced_.resize(job.file_blocks);

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "protocol/state/copy_job.hpp"
 #include "sim/world/timeline.hpp"
@@ -29,6 +30,9 @@ class CopyFile {
   [[nodiscard]] Image any_backup();
   // Flips a bit in some block.
   void damage();
+
+  int unreadable = 0;                  // While not 0, every read fails, and nothing is harmed.
+  std::set<std::uint32_t> bad_blocks;  // Reads of each fail until it is written.
 
  private:
   void put(const CopyJob& job, std::size_t index);

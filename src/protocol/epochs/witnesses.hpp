@@ -1,0 +1,29 @@
+// The witnesses of one fleet file. They change one at a time, so a majority of them meets every
+// majority under the file before and the file after, which majorities of all machines need not.
+#pragma once
+
+#include <algorithm>
+
+#include "fleet/fleet.hpp"
+
+namespace hearsay {
+
+class Witnesses {
+ public:
+  explicit Witnesses(const Fleet& fleet) {
+    for (const MachineEntry& machine : fleet.machines) {
+      if (machine.witness && !machine.retired) all_.push_back(machine.id);
+    }
+  }
+
+  // In order of id.
+  [[nodiscard]] const std::vector<MachineId>& all() const { return all_; }
+  [[nodiscard]] bool are_most(std::predicate<MachineId> auto counts) const {
+    return 2 * std::ranges::count_if(all_, counts) > std::ssize(all_);
+  }
+
+ private:
+  std::vector<MachineId> all_;
+};
+
+}  // namespace hearsay

@@ -1,0 +1,90 @@
+// The scan of the file at the start, and again of what it could not read.
+#include <numeric>
+
+#include "protocol/state/store.hpp"
+
+namespace hearsay {
+
+void Store::begin_scan() {
+  if (is_open_) {
+    job_blocks_.assign(unread_.begin(), unread_.begin() + static_cast<std::ptrdiff_t>(std::min(
+                                                              kScanBlocks, unread_.size())));
+  } else {
+    job_blocks_.resize(std::min(kScanBlocks, is_used_.size() - scan_->blocks_fed()));
+    std::iota(job_blocks_.begin(), job_blocks_.end(), scan_->blocks_fed());
+  }
+  begin(Job::scan);
+}
+
+void Store::end_scan(const BlockList& unread) {
+  const Result<> fed = is_open_ ? scan_->feed_again(job_bytes_.bytes(), job_blocks_)
+                                : scan_->feed(job_bytes_.bytes());
+  if (!fed) {
+    context_.failure = fed.error();
+    return;
+  }
+  if (is_open_) unread_.erase(unread_.begin(), unread_.begin() + std::ssize(job_blocks_));
+  unread_.insert(unread_.end(), unread.begin(), unread.end());
+  const bool goes_on = is_open_ ? !unread_.empty() && unread.size() < job_blocks_.size()
+                                : scan_->blocks_fed() < is_used_.size();
+  if (goes_on) return;
+
+  mark(std::exchange(frozen_, {}), false);
+  std::uint64_t sum = 0;
+  std::vector<Copy> copies = scan_->finish([&](const CopyLabel& label, std::uint32_t block) {
+    begins_version_[block] = true;
+    sum += inventory().first_blocks.has(block % Inventory::kBlocks) ? label.hash() : 0;
+  });
+  if (is_open_) return adopt_scanned(std::move(copies));
+
+  const bool is_intact = inventory().is_caught_up.exchange(false) && sum == inventory().label_sum;
+  inventory().first_blocks.clear();
+  inventory().label_sum.store(0);
+  adopt_scanned(std::move(copies));
+  if (context_.failure) return;
+  inventory().is_caught_up.store(is_intact);
+  is_open_ = true;
+  has_failed_ = false;
+  if (is_intact || unread_.empty()) return;
+  ++context_.metrics.copy_disk_failures;
+  context_.host.log(LogLevel::error,
+                    "cannot read " + std::to_string(unread_.size()) +
+                        " blocks of the published state on this disk: they are tried again until "
+                        "other machines make up for them, or the file `copies` is removed");
+}
+
+void Store::adopt_scanned(std::vector<Copy> copies) {
+  WorkerId later = kMaxWorkers;
+  for (Copy& copy : copies | std::views::reverse) {
+    const CopyLabel label = copy.label;
+    const Version* newest = find(label.subject, 0);
+    const bool is_newest = std::exchange(later, label.subject) != label.subject &&
+                           (newest == nullptr || newest->written.stamp < label.stamp);
+    const Version* held = find(label.subject, label.stamp.incarnation);
+    const WorkerEntry* entry = context_.fleet.worker(label.subject);
+    if (held != nullptr && held->written.stamp >= label.stamp) continue;
+    if (label.length <= context_.plan.geometry.state.max_state_bytes) {
+      mark(copy.blocks, true);
+      adopt(std::move(copy));
+    } else if (is_newest && entry != nullptr && !entry->retired) {
+      context_.failure = {Errc::bad_config, "this disk keeps a state of " + entry->name +
+                                                ", for which max_state_bytes must be at least " +
+                                                std::to_string(label.length)};
+      return;
+    }
+  }
+  if (unread_.empty()) return scan_.reset();
+  frozen_ = scan_->loose_blocks();
+  frozen_.insert(frozen_.end(), unread_.begin(), unread_.end());
+  mark(frozen_, true);
+  read_again_later();
+}
+
+void Store::give_up_unread() {
+  if (!is_open_ || unread_.empty() || job_ == Job::scan) return;
+  mark(std::exchange(frozen_, {}), false);
+  unread_.clear();
+  scan_.reset();
+}
+
+}  // namespace hearsay
