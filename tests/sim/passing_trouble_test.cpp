@@ -20,6 +20,21 @@ TEST_F(PassingTrouble, AReaderPausedAsItTakesAMessageKeepsItThoughTheNextExpires
   EXPECT_EQ(fates(1, 2, kSecond), (std::vector{Fate::delivered, Fate::not_delivered}));
 }
 
+TEST_F(PassingTrouble, FramesThatAreLateOneWayExpireNothingThatGoesTheOther) {
+  start(make_fleet(2, 2));
+  Path& late = rig->network.path(computer(0).station, computer(1).station);
+  // It grows slowly enough for the link to stay up.
+  for (; late.extra_delay < 700 * kMillisecond; late.extra_delay += 10 * kMillisecond)
+    rig->run_for(50 * kMillisecond);
+  rig->run_for(3 * kSecond);
+  for (int sent = 0; sent < 20; ++sent) {
+    send(1, 0, 1, 200 * kMillisecond);
+    ASSERT_EQ(read(0, 1, 190 * kMillisecond), 1U) << sent;
+  }
+  EXPECT_LT(rig->workers[0]->queries().presence(1, computer(0).now()).silent_for.count(),
+            300 * kMillisecond);
+}
+
 TEST_F(PassingTrouble, ASpillOutlastsALackOfDescriptors) {
   constexpr std::size_t kCount = 400;
   Fleet first = make_fleet(2, 2);

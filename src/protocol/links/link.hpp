@@ -25,7 +25,7 @@ class LinkClock {
   }
   // `proven` is what all of the peer's earlier words still prove. Its latest bound is loose by as
   // long as this machine's frames have lately been held up.
-  void learn_peer_bound(Time bound, Time proven = kEndOfTime) {
+  void learn_peer_bound(Time bound, Time proven) {
     tight_peer_bound_ = std::min(bound, proven);
     peer_bound_ = bound;
     known_ = true;

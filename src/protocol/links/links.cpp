@@ -132,7 +132,7 @@ template <class Handle>
 bool Links::feed(Link& link, RecordStream& stream, Bytes bytes, Handle handle) {
   const auto admit = [&](std::size_t size) {
     if (link.stage == Link::Stage::greeting) return size <= 1024;
-    return size <= kLargestRecord + max_row_bytes(context_.plan.max_columns);
+    return size <= kLargestRecord + max_row_bytes(kMaxWorkers);
   };
   bool malformed = false;
   const std::size_t used = stream.feed(bytes, admit, [&](Record type, Bytes body) {
@@ -152,7 +152,7 @@ void Links::on_bytes(LinkId id, Bytes bytes) {
   if (!feed(*link, link->in, bytes, [&](Record type, Reader& in) { handle(*link, type, in); })) {
     ++context_.metrics.malformed_input;
     context_.warn("closed the link to " + context_.machine_name(link->peer) +
-                  ": it sent a malformed record, or its fleet is too large for the memory bounds");
+                  ": it sent a malformed record");
     close(*link);
   }
 }
@@ -206,9 +206,10 @@ void Links::handle_frame(Link& link, Reader& in) {
   if (!in.ok()) return;
   ++context_.metrics.frames_received;
   observe_clock(link, sent_at, hidden_time);
-  link.clock.learn_peer_bound(peer_bound);
   pauses_.bound(link.peer, sent_at - hidden_time - context_.now, peer_bound - hidden_time,
                 context_.now);
+  link.clock.learn_peer_bound(peer_bound,
+                              pauses_.most_ahead(link.peer, context_.now) + hidden_time);
   link.peer_clock_shift = shift;
   link.peer_cycle = cycle;
   link.peer_presses = presses;
@@ -314,7 +315,7 @@ void Links::tick() {
   }
   for (const auto& [id, link] : links_) {
     link->health.note_held_nearby(held);
-    const Time age = now - std::max(link->since, context_.awake_since);
+    const Time age = context_.awake.time_since(link->since, now);
     if (link->stage != Link::Stage::open) {
       if (age > kStageTimeout) close(*link);
     } else if (link->errand) {
