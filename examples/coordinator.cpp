@@ -9,6 +9,7 @@
 #include <hearsay/worker.hpp>
 #include <iostream>
 #include <map>
+#include <utility>
 
 #include "state_protocol.hpp"
 
@@ -29,6 +30,7 @@ struct Recovery {
   Clock::time_point next_attempt = Clock::now() + kKeepersKnownAfter;
   Clock::time_point give_up = Clock::now() + kGiveUpAfter;
   std::vector<WorkerId> asked;
+  std::string told;  // The last answer, which was not the final one.
 };
 
 using Life = std::pair<WorkerId, Incarnation>;
@@ -48,14 +50,17 @@ class Coordinator {
     Seen& seen = seen_[subject];
     if (seen.incarnation != now.incarnation) {
       // A supervisor may restart it before its death is ever seen.
-      if (seen.incarnation != 0 && !seen.gone) recoveries_.try_emplace({subject, seen.incarnation});
+      if (seen.incarnation != 0 && !has_ended(seen.cause))
+        recoveries_[{subject, seen.incarnation}] = {};
       seen = {.incarnation = now.incarnation};
     }
-    const bool gone = now.cause != Cause::none;
-    if (gone && !seen.gone && now.cause != Cause::closed)
-      recoveries_.try_emplace({subject, now.incarnation});
-    if (!gone) recoveries_.erase({subject, now.incarnation});  // It was only paused or cut off.
-    seen.gone = gone;
+    // A worker that is only silent may run on, so what was recovered then is not its last state.
+    const Cause before = std::exchange(seen.cause, now.cause);
+    if (now.cause == Cause::none) {
+      recoveries_.erase({subject, now.incarnation});
+    } else if (now.cause != before && (now.cause != Cause::closed || before != Cause::none)) {
+      recoveries_[{subject, now.incarnation}] = {};
+    }
   }
 
   void take_answer(WorkerId keeper, const example::Note& note) {
@@ -63,7 +68,7 @@ class Coordinator {
     if (found == recoveries_.end()) return;
     if (note.kind == "have") {
       std::cout << "recovered " << name_of(note.subject) << " at state " << note.state << " from "
-                << name_of(keeper) << std::endl;
+                << name_of(keeper) << doubt_about(found->first) << std::endl;
       recoveries_.erase(found);
     } else if (note.kind == "none") {
       found->second.next_attempt = Clock::now();
@@ -71,21 +76,26 @@ class Coordinator {
   }
 
   void advance() {
+    // A watch tells that a worker has gone silent, but not that the cause has since changed.
+    for (const auto& [subject, seen] : seen_) {
+      if (seen.cause != Cause::none && !has_ended(seen.cause)) look_at(subject);
+    }
     for (auto entry = recoveries_.begin(); entry != recoveries_.end();) {
       auto& [life, recovery] = *entry;
       // When this machine is the one cut off, everyone looks dead and nobody can be asked.
       if (!worker_.coverage().reliable) recovery = {};
       if (Clock::now() >= recovery.give_up) {
-        std::cout << "lost the state of " << name_of(life.first) << std::endl;
+        if (recovery.told.empty())
+          std::cout << "lost the state of " << name_of(life.first) << std::endl;
         entry = recoveries_.erase(entry);
         continue;
       }
       const bool is_due = Clock::now() >= recovery.next_attempt;
-      if (is_due && fetch(life)) {
+      if (is_due && fetch(life, recovery)) {
         entry = recoveries_.erase(entry);
         continue;
       }
-      if (is_due) ask_next_keeper(life, recovery);
+      if (is_due && recovery.told.empty()) ask_next_keeper(life, recovery);
       ++entry;
     }
   }
@@ -93,28 +103,49 @@ class Coordinator {
  private:
   struct Seen {
     Incarnation incarnation = 0;
-    bool gone = false;
+    Cause cause = Cause::none;
   };
 
+  static bool has_ended(Cause cause) { return cause == Cause::crashed || cause == Cause::closed; }
+
+  std::string doubt_about(const Life& life) {
+    const Seen& seen = seen_[life.first];
+    const bool is_over = seen.incarnation != life.second || has_ended(seen.cause);
+    return is_over ? "" : ", but it may still be running";
+  }
+
   // Naming the incarnation keeps a successor's first state from passing for the dead one's last.
-  bool fetch(const Life& life) {
+  // Returns whether the answer is final.
+  bool fetch(const Life& life, Recovery& recovery) {
     const auto [subject, incarnation] = life;
     const auto state =
         worker_.fetch(subject, Clock::now() + kAnswerTimeout, {.incarnation = incarnation});
     if (!state) return false;
-    std::cout << "recovered " << name_of(subject) << " at state " << hearsay::as_text(state->bytes)
-              << " from its agents"
-              << (state->newer.known() ? ", but a newer one is out of reach" : "") << std::endl;
-    return true;
+    const bool is_newest = !state->newer.known() && !state->out_of_reach;
+    const std::string answer =
+        std::string(hearsay::as_text(state->bytes)) + " from its agents" +
+        (is_newest ? doubt_about(life) : ", but a newer one may be out of reach");
+    if (std::exchange(recovery.told, answer) != answer)
+      std::cout << "recovered " << name_of(subject) << " at state " << answer << std::endl;
+    recovery.next_attempt = Clock::now() + kAnswerTimeout;
+    return is_newest;
   }
 
   void ask_next_keeper(const Life& life, Recovery& recovery) {
     const auto [subject, incarnation] = life;
-    const hearsay::Ranking keepers =
-        worker_.freshest(subject, {.exclude = recovery.asked, .incarnation = incarnation}).keepers;
-    if (keepers.empty()) return;
+    std::vector<WorkerId> passed_over = recovery.asked;
+    passed_over.push_back(worker_.id());
+    const hearsay::Freshest found =
+        worker_.freshest(subject, {.exclude = passed_over, .incarnation = incarnation});
+    // A worker holds one state of each subject. So once it has the successor's, it is named only as
+    // a reader of this life's messages.
+    const bool is_reader_ahead =
+        !found.readers.empty() &&
+        (found.keepers.empty() || found.readers[0].send_count > found.keepers[0].send_count);
+    const hearsay::Ranking& best = is_reader_ahead ? found.readers : found.keepers;
+    if (best.empty()) return;
 
-    const WorkerId keeper = keepers[0].worker;
+    const WorkerId keeper = best[0].worker;
     const std::string question = example::encode({"ask", subject, incarnation});
     recovery.asked.push_back(keeper);
     if (!worker_.try_send(keeper, hearsay::as_bytes(question))) return;

@@ -59,11 +59,8 @@ class Replica {
   }
 
  private:
-  struct Kept {
-    hearsay::Stamp stamp;
-    std::uint64_t state = 0;
-    hearsay::Deadline wanted_until;  // Unless a coordinator has taken it by then.
-  };
+  // A supervisor may restart a peer before anyone asks about its old life.
+  static constexpr std::size_t kLivesKept = 3;
 
   void publish(const std::string& state) {
     const auto version = worker_.publish(hearsay::as_bytes(state));
@@ -73,18 +70,17 @@ class Replica {
 
   void handle(const hearsay::Message& message, const Note& note) {
     if (note.kind == "state") {
-      Kept& kept = kept_[message.sender];
-      // A supervisor may restart a peer before anyone asks about its old life.
-      const bool is_new_life = message.stamp.incarnation != kept.stamp.incarnation;
-      if (is_new_life && hearsay::Clock::now() < kept.wanted_until) return;
-      kept = {message.stamp, note.state, hearsay::Clock::now() + 10s};
+      auto& lives = kept_[message.sender];
+      lives[message.stamp.incarnation] = note.state;
+      if (lives.size() > kLivesKept) lives.erase(lives.begin());
       const auto held = worker_.hold(message.sender, message.stamp);
       if (!held) std::cerr << "refused: " << held.error().message() << '\n';
     } else if (note.kind == "ask") {
-      Kept& kept = kept_[note.subject];
-      const bool has_it = kept.stamp.incarnation == note.incarnation;
-      if (has_it) kept.wanted_until = {};
-      send(message.sender, {has_it ? "have" : "none", note.subject, note.incarnation, kept.state});
+      const auto& lives = kept_[note.subject];
+      const auto life = lives.find(note.incarnation);
+      const bool has_it = life != lives.end();
+      send(message.sender,
+           {has_it ? "have" : "none", note.subject, note.incarnation, has_it ? life->second : 0});
     }
   }
 
@@ -99,7 +95,7 @@ class Replica {
   std::vector<hearsay::WorkerId> peers_;
   bool publishes_;
   std::uint64_t jobs_ = 0;
-  std::map<hearsay::WorkerId, Kept> kept_;
+  std::map<hearsay::WorkerId, std::map<hearsay::Incarnation, std::uint64_t>> kept_;
 };
 
 int checked(int result) {

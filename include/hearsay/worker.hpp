@@ -201,7 +201,8 @@ class Worker : public Queries {
   [[nodiscard]] virtual bool earlier_outcomes_lost() const = 0;
   /// For a runtime whose tasks share threads or move between them. From now on, what this thread
   /// is told of failures and lost outcomes, and answers for, belongs to `task`: any number below
-  /// 2^63 that no other task of the process has had. 0 is the thread itself again.
+  /// 2^63 that no other task of the process has had. 0 is the thread itself again. A handle
+  /// that is destroyed by a task answers for nothing.
   static void call_as(std::uint64_t task);
 
   /// Takes no more messages into the queue, so that the rest can be drained. Their senders hold
@@ -212,7 +213,9 @@ class Worker : public Queries {
   /// failed for it when this one began.
   [[nodiscard]] virtual Result<> flush(Deadline deadline) = 0;
   /// The same for the first `count` messages, as `stats().sent` counted them just before the first
-  /// try. An event loop can repeat it on `kFlush`, without waiting for what was sent meanwhile.
+  /// try. An event loop can repeat it on `kFlush`, without waiting for what was sent meanwhile,
+  /// as long as under about 8,000 are under way. The same count is the same flush: once any flush
+  /// has failed with `undelivered` since its first try, it does too, however often it is repeated.
   [[nodiscard]] virtual Result<> flush_first(std::uint64_t count, Deadline deadline) = 0;
   /// The part of `close` that comes before its flush, for an event loop that must not wait. After
   /// it only `flush_first`, `outcomes`, `fd`, the queries and `close` work.

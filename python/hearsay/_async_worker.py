@@ -14,17 +14,17 @@ from contextlib import closing, suppress
 from typing import TYPE_CHECKING, Any
 
 from . import _native
-from ._base_worker import NO_MESSAGE_IN_TIME, UNCOPIED, BaseWorker, Loop, NewsAbout, Steps
-from ._errors import Closed, Empty, Error
+from ._base_worker import NO_MESSAGE_IN_TIME, UNCOPIED, BaseWorker, Loop, NewsAbout, Steps, opener
+from ._errors import Closed, Empty, Error, TimedOut
 from ._fanout import NO_ROOM_IN_TIME, Fanout
 from ._handlers import Place
 from ._lines import Lines, Ticket
 from ._native import Message
 from ._queries import Path
 from ._readable import Readable
-from ._snapshot import POLL_SLICE, require_version
+from ._snapshot import NO_STATE_IN_TIME, POLL_SLICE, require_version
 from ._values import Confirm, Interest, MessageId, Stamp, State
-from ._waiting import ROOM_SLICE, Deadline, left_of, slices
+from ._waiting import ROOM_SLICE, Deadline, left_of, open_patiently, slices
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -33,11 +33,13 @@ if TYPE_CHECKING:
 CALLS_PER_TURN = 64
 # As often as a worker that waits in the library shows life.
 HEARTBEAT = 0.1
+# Each holds two descriptors, and an agent serves only a few at a time.
+MOST_FETCHES = 32
 
 
-def in_background(call: Callable[[], None]) -> Future[None]:
+def in_background(call: Callable[[], object]) -> Future[object]:
     """Unlike an executor, it never holds up exit."""
-    future: Future[None] = Future()
+    future: Future[object] = Future()
     future.set_running_or_notify_cancel()
 
     def run() -> None:
@@ -48,6 +50,21 @@ def in_background(call: Callable[[], None]) -> Future[None]:
 
     threading.Thread(target=run, name="hearsay", daemon=True).start()
     return future
+
+
+async def open_in_background(attempt: Callable[[], object], timeout: float | None) -> object:
+    """If this is cancelled, the attempts end, and what the last one may have opened is dropped."""
+    is_over = threading.Event()
+
+    def unless_over() -> object:
+        return None if is_over.is_set() else attempt()
+
+    try:
+        return await asyncio.wrap_future(
+            in_background(lambda: open_patiently(unless_over, timeout))
+        )
+    finally:
+        is_over.set()
 
 
 def keep_alive(reference: weakref.ref[AsyncWorker]) -> None:
@@ -77,16 +94,20 @@ class AsyncWorker(BaseWorker):
         timeout: float | None = 10,
         news_about: NewsAbout = (),
     ) -> None:
-        self._options = (fleet, name, Confirm(confirm), timeout, news_about)
+        self._options = opener(fleet, name, news_about), timeout, Confirm(confirm)
+        self._opening = asyncio.Lock()
+        self._fetching = asyncio.Semaphore(MOST_FETCHES)
         self._readable = Readable()
         self._lines = Lines()  # For room at each peer, for messages and for flushes.
         self._giving_way: Counter[int] = Counter()  # The sends that let other tasks run, by peer.
         self._turn_is_over = itertools.cycle([False] * (CALLS_PER_TURN - 1) + [True])
 
     async def __aenter__(self) -> AsyncWorker:
-        if self._handle is None:
-            await asyncio.wrap_future(in_background(lambda: self._open(*self._options)))
-            keep_alive(weakref.ref(self))
+        attempt, timeout, confirm = self._options
+        async with self._opening:
+            if self._handle is None:
+                self._adopt(await open_in_background(attempt, timeout), confirm)
+                keep_alive(weakref.ref(self))
         return self
 
     def __await__(self) -> Generator[Any, None, AsyncWorker]:
@@ -185,8 +206,17 @@ class AsyncWorker(BaseWorker):
 
     async def fetch(self, q: int, timeout: float | None = None, *, incarnation: int = 0) -> State:
         """The newest state of q in reach. Raises Empty, OutOfReach or TimedOut."""
-        states = [one async for one in self.snapshot(timeout, workers=[q], incarnation=incarnation)]
-        return require_version(states[0])
+        deadline = None if timeout is None else Deadline(timeout)
+        try:
+            async with asyncio.timeout(timeout):
+                await self._fetching.acquire()
+        except TimeoutError:
+            raise TimedOut(NO_STATE_IN_TIME) from None
+        try:
+            snapshot = self.snapshot(left_of(deadline), workers=[q], incarnation=incarnation)
+            return require_version([one async for one in snapshot][0])
+        finally:
+            self._fetching.release()
 
     def close(self, timeout: float | None = 10) -> Coroutine[Any, Any, None]:
         """Flushes, and ends the incarnation even if that raises.

@@ -6,7 +6,7 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from types import FrameType
 from typing import TYPE_CHECKING, Generic, TypeVar
@@ -19,7 +19,7 @@ from ._handlers import Handler, Place, current_task
 from ._native import Message
 from ._queries import Path, Queries
 from ._values import Confirm, MessageId, Outcome, Stamp, Stats
-from ._waiting import Deadline, open_patiently, slices
+from ._waiting import Deadline, slices
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -53,6 +53,12 @@ def packed(news_about: NewsAbout) -> bytes:
     return b"".join(name + b"\0" for name in names)
 
 
+def opener(fleet: Path, name: str, news_about: NewsAbout) -> Callable[[], object]:
+    """One attempt to open the worker, which does not wait for an agent to start."""
+    names = os.fsencode(fleet), os.fsencode(name), packed(news_about), news_about is True
+    return lambda: _native.open_worker(*names)
+
+
 class Closure:
     """The one `close` that ends an incarnation, and its verdict."""
 
@@ -79,17 +85,13 @@ class BaseWorker(Queries):
     _confirming = Individual()
     _readers = Readers()  # Until it is open, when no call gets as far as to use it.
     _closure: Closure | None = None
-    _is_ending = False
     _live: object = None  # The handle again, until closing begins.
-    _failed_flushes: tuple[int, str] = (0, "")  # How many, and why the last one did.
+    _flush_failure = ""  # Why the last flush failed.
 
-    def _open(
-        self, fleet: Path, name: str, confirm: Confirm, timeout: float | None, news_about: NewsAbout
-    ) -> None:
-        names = os.fsencode(fleet), os.fsencode(name), packed(news_about), news_about is True
-        self._handle = open_patiently(lambda: _native.open_worker(*names), timeout)
+    def _adopt(self, handle: object, confirm: Confirm) -> None:
         self._confirming, self._readers = confirming(confirm), Readers()
-        self._closure, self._is_ending, self._live = None, False, self._handle
+        self._closure, self._flush_failure = None, ""
+        self._live = self._handle = handle
         self._busy: list[Deadline] = []
         self._busy_lock = threading.RLock()
         self.id = _native.worker_id(self._handle)
@@ -173,7 +175,7 @@ class BaseWorker(Queries):
 
     def stop_receiving(self) -> None:
         """Takes no more messages into the queue, so that the rest can be drained."""
-        if not self._is_ending:
+        if not self._readers.is_closing:
             _native.stop_receiving(self._handle)
 
     def stats(self) -> Stats:
@@ -182,9 +184,14 @@ class BaseWorker(Queries):
 
     def abandon(self) -> None:
         """Ends the incarnation as a crash would: it confirms nothing and waits for nothing."""
-        self._is_ending = True
-        self._live = self._handle = None
-        self._let_go()
+        if self._handle is not None:
+            self._readers.is_closing = True
+            self._live = self._handle = None
+            self._let_go()
+
+    def __del__(self) -> None:
+        if self._handle is not None and self._readers.has_last_words_answered(sys._getframe()):
+            _native.end_in_order(self._handle)
 
     def _let_go(self) -> None:
         """Of the frames of the program's calls, whose variables may hold this worker."""
@@ -210,18 +217,18 @@ class BaseWorker(Queries):
                 confirming.idle(self._handle, place)
 
     def _flushing(self, timeout: float | None) -> Steps:
-        """Only the call that raises a failure takes it, so one that is cancelled loses none."""
+        """The native flush of a count that has failed goes on failing, so one that is cancelled or
+        overtaken loses no failure. Its words name the messages, and so tell one that is old."""
         waits = slices(timeout, UNFLUSHED)
-        count, failed_before = self.stats().sent, self._failed_flushes[0]
+        count, raised_before = self.stats().sent, self._flush_failure
         wait = 0.0
         try:
             while not _native.flush_first(self._handle, count, wait):
                 wait = yield FLUSH, next(waits)
         except Undelivered as error:
-            self._failed_flushes = self._failed_flushes[0] + 1, str(error)
-            raise
-        if self._failed_flushes[0] != failed_before:  # One that overlapped this took the failure.
-            raise Undelivered(self._failed_flushes[1])
+            if str(error) != raised_before:
+                self._flush_failure = str(error)
+                raise
 
     def _close(self, frame: FrameType | None, timeout: float | None) -> Steps:
         """A call in a `finally` or `except` block may follow work that was cut short."""
@@ -264,10 +271,11 @@ class BaseWorker(Queries):
         try:
             if self._closure is not None or self._live is None:
                 return
-            self._closure, self._is_ending, self._live = closure, True, None
+            self._closure, self._readers.is_closing, self._live = closure, True, None
             while self._confirming.awaits_others(self._handle, closer, closure.handler):
                 if min(closure.deadline.left(), grace.left()) <= 0:
                     break
+                self.coverage()  # Any call is a sign of life.
                 yield 0, CLOSE_SLICE
             _native.begin_close(self._handle)
             yield from self._flushing(closure.deadline.left())

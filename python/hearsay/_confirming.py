@@ -22,8 +22,8 @@ from ._handlers import Handler, Place, is_running
 from ._native import Message
 from ._values import Confirm, MessageId
 
-# While messages keep coming, the handlers that have ended are looked for only this often.
-RECEIVES_PER_SWEEP = 64
+# Each receive looks for handlers that have ended. With more at work than this, only some do.
+HANDLERS_PER_RECEIVE = 64
 
 
 @dataclass(slots=True)
@@ -110,9 +110,11 @@ class Tracking(Individual, ABC):
             hand = self._take_up(place)
         self._last = place
         self._put_down(worker, hand)
-        self._receives += 1
-        if self._receives % RECEIVES_PER_SWEEP == 0:
-            self._sweep(worker, place.handler)
+        if (others := len(self._hands) - 1) > 0 or self._ended:
+            self._receives += 1
+            if self._receives * HANDLERS_PER_RECEIVE >= others:
+                self._receives = 0
+                self._sweep(worker, place.handler)
         self._hands[place.handler] = hand  # A signal handler's receive may have removed it.
         return hand.messages
 

@@ -28,7 +28,8 @@ class Readers:
     def __init__(self) -> None:
         self._readers: dict[Handler, Reader] = {}
         self._sweep_at = 0
-        self._is_closed = False
+        self.is_closing = False
+        self._last_words: dict[str, Place] = {}  # Where failures, or their loss, were told since.
 
     def outcomes(self, worker: object, frame: FrameType | None) -> list[Outcome]:
         place = Place(frame)
@@ -38,6 +39,8 @@ class Readers:
         reader.calls_owed = 1 if has_failure or reader.calls_owed > 1 else 0
         if is_kept and reader.calls_owed:
             self._readers[place.handler] = reader
+        if has_failure and self.is_closing:
+            self._last_words["failures"] = place
         return found
 
     def outcomes_lost(self, worker: object, frame: FrameType | None) -> bool:
@@ -47,7 +50,14 @@ class Readers:
             reader.calls_owed = 2
         if is_kept and reader.calls_owed:
             self._readers[place.handler] = reader
+        if is_lost and self.is_closing:
+            self._last_words.setdefault("loss", place)
         return is_lost
+
+    def has_last_words_answered(self, frame: FrameType) -> bool:
+        """Whether the worker, dropped at that frame, has had failures after closing acted on."""
+        places = self._last_words.values()
+        return bool(places) and all(place.is_finished_at(Place(frame)) for place in places)
 
     def name_of_closer(self, place: Place | None) -> int:
         """For a `close` from there, or for one that answers for nothing. It spends the name."""
@@ -58,8 +68,7 @@ class Readers:
         return next(_names)
 
     def close(self) -> None:
-        """From now on no frames are kept, since their variables may hold the worker."""
-        self._is_closed = True
+        """Lets go of the frames so far, since their variables may hold the worker."""
         for reader in list(self._readers.values()):
             reader.place = None
 
@@ -80,5 +89,5 @@ class Readers:
             self.let_go_of_ended()
         if reader is None or (before is not None and before.is_given_up_at(place)):
             reader = Reader(next(_names))
-        reader.place = None if self._is_closed else place
+        reader.place = place
         return reader, True

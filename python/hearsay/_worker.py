@@ -9,7 +9,16 @@ from contextlib import closing, suppress
 from typing import TYPE_CHECKING
 
 from . import _native
-from ._base_worker import NO_MESSAGE_IN_TIME, UNCOPIED, BaseWorker, Closure, Loop, NewsAbout, Steps
+from ._base_worker import (
+    NO_MESSAGE_IN_TIME,
+    UNCOPIED,
+    BaseWorker,
+    Closure,
+    Loop,
+    NewsAbout,
+    Steps,
+    opener,
+)
 from ._errors import Closed, Empty, Error
 from ._fanout import NO_ROOM_IN_TIME, Fanout
 from ._handlers import Place, current_task
@@ -23,6 +32,7 @@ from ._waiting import (
     Deadline,
     Interests,
     left_of,
+    open_patiently,
     pause,
     shares_its_thread,
     slices,
@@ -49,7 +59,8 @@ class Worker(BaseWorker, BlockingQueries):
         timeout: float | None = 10,
         news_about: NewsAbout = (),
     ) -> None:
-        self._open(fleet, name, Confirm(confirm), timeout, news_about)
+        confirm = Confirm(confirm)
+        self._adopt(open_patiently(opener(fleet, name, news_about), timeout), confirm)
         self._interest: int = Interest.MESSAGES
         self._waiters = Interests()
 

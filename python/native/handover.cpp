@@ -19,6 +19,7 @@ using OwnedOutcomes = std::unique_ptr<const hearsay_outcomes, decltype(&hearsay_
 struct Leftovers {
   std::optional<hearsay_message> message;  // Its payload lasts until the next native receive.
   OwnedOutcomes outcomes{nullptr, hearsay_free};
+  bool ends_in_order = false;
 };
 
 Leftovers& leftovers_of(PyObject* handle) {
@@ -113,14 +114,23 @@ PyObject* worker_capsule(hearsay_worker* worker) {
                                                                            hearsay_worker_destroy);
   auto leftovers = std::make_unique<Leftovers>();
   PyObject* made = PyCapsule_New(worker, kKind<hearsay_worker>, [](PyObject* self) {
-    delete &leftovers_of(self);
+    const std::unique_ptr<Leftovers> left(&leftovers_of(self));
+    // Any task will do, since a task's destroying answers for nothing.
+    hearsay_call_as(left->ends_in_order && !left->outcomes ? 0 : 1);
     hearsay_worker_destroy(
         static_cast<hearsay_worker*>(PyCapsule_GetPointer(self, kKind<hearsay_worker>)));
+    hearsay_call_as(0);
   });
   if (made == nullptr) return nullptr;
   std::ignore = owned.release();
   PyCapsule_SetContext(made, leftovers.release());
   return made;
+}
+
+PyObject* end_in_order(PyObject* handle) {
+  if (hearsay_worker* worker = nullptr; !read(handle, worker)) return nullptr;
+  leftovers_of(handle).ends_in_order = true;
+  return none();
 }
 
 bool add_handovers(PyObject* module) {

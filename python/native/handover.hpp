@@ -8,6 +8,9 @@ namespace hearsay::python {
 // The capsule of a worker, which these calls keep their leftovers with. It takes over the worker.
 PyObject* worker_capsule(hearsay_worker* worker);
 
+// Lets the capsule's end answer for the failures that were taken after closing.
+PyObject* end_in_order(PyObject* handle);
+
 // Makes a call on behalf of a thread, greenlet or task.
 template <class Call>
 auto call_as(std::uint64_t reader, Call call) {

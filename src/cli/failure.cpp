@@ -1,5 +1,7 @@
 #include "cli/failure.hpp"
 
+#include <unistd.h>
+
 #include <cstdio>
 #include <system_error>
 
@@ -49,6 +51,12 @@ void flush_output() {
   if (std::fflush(stdout) != 0) throw_errno("write to standard output");
   // A write that failed earlier, as at the end of a line on a terminal, has left nothing to flush.
   if (std::ferror(stdout) != 0) throw Failure(Exit::system, "cannot write to standard output");
+}
+
+void finish_output() {
+  flush_output();
+  const int copy = dup(STDOUT_FILENO);
+  if (copy >= 0 && close(copy) != 0 && errno != EINTR) throw_errno("write to standard output");
 }
 
 }  // namespace hearsay::cli

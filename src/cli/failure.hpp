@@ -41,5 +41,7 @@ void warn(std::string_view message);
 
 // Throws if anything that was printed so far could not be written.
 void flush_output();
+// The same, also for a file system that reports failed writes only when a file is closed.
+void finish_output();
 
 }  // namespace hearsay::cli

@@ -88,13 +88,15 @@ int run(int argc, char** argv) {
   app.footer(kFooter);  // Last, or every command would inherit it.
   try {
     if (argc > 1 && argv[1] == std::string_view("bench")) become_benchmark(argv + 1);
-    parse(app, std::span(argv, argc).subspan(std::min(argc, 1)));
-    flush_output();
+    try {
+      parse(app, std::span(argv, argc).subspan(std::min(argc, 1)));
+    } catch (const CLI::Success& request) {
+      app.exit(request);  // Prints the help or the version.
+    }
+    finish_output();
     return static_cast<int>(Exit::ok);
   } catch (const CLI::RuntimeError& result) {
     return result.get_exit_code();
-  } catch (const CLI::Success& request) {
-    return app.exit(request);
   } catch (const CLI::ParseError& error) {
     return complain(Exit::usage, fmt::format("{}\nRun with --help for usage.", error.what()));
   } catch (const Failure& failure) {

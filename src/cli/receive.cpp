@@ -51,7 +51,8 @@ Json message_json(const Names& names, const Message& message) {
         object_of({{"verdict", kVerdicts.at(static_cast<std::size_t>(message.news.verdict))},
                    {"count", message.news.count},
                    {"exact", message.news.exact},
-                   {"entries", array_of(message.news.entries, entry_json)}})},
+                   {"entries", array_of(message.news.entries, entry_json)},
+                   {"entries_cut", message.news.entries_cut}})},
        {is_text ? "payload" : "payload_hex",
         is_text ? Json(as_text(message.payload)) : Json(to_hex(message.payload))}});
 }
@@ -68,6 +69,7 @@ void print_message(const Names& names, const Message& message, const Options& op
     for (const auto& [worker, before, after] : message.news.entries)
       fmt::print("  news of {}: {}, after {}\n", names.worker(worker), describe(after),
                  describe(before));
+    if (message.news.entries_cut) fmt::print("  and news that is not listed\n");
   }
 }
 

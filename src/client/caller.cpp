@@ -1,8 +1,11 @@
 #include "client/caller.hpp"
 
+#include <pthread.h>
+
 #include <atomic>
 #include <exception>
 #include <hearsay/worker.hpp>
+#include <random>
 
 namespace hearsay {
 namespace {
@@ -18,7 +21,19 @@ Caller calling_thread() {
   return own;
 }
 
+bool is_task_named() { return named_task != 0; }
+
 Caller calling_task() { return named_task != 0 ? named_task : calling_thread(); }
+
+std::uint64_t this_process() {
+  static std::atomic<std::uint64_t> name = 0;
+  [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { name = 0; });
+  if (std::uint64_t none = 0; name == none) {
+    std::random_device device;
+    name.compare_exchange_strong(none, std::uniform_int_distribution<std::uint64_t>(1)(device));
+  }
+  return name;
+}
 
 bool is_handling_exception() {
   return std::uncaught_exceptions() != 0 || std::current_exception() != nullptr;

@@ -12,6 +12,9 @@ using Caller = std::uint64_t;
 Caller calling_thread();
 // The task that `Worker::call_as` has named, or else the thread.
 Caller calling_task();
+bool is_task_named();
+// Random, and drawn anew in a forked child.
+std::uint64_t this_process();
 // Whether the caller is here by an exception, which may have cut its work short.
 bool is_handling_exception();
 

@@ -16,11 +16,16 @@ SeatedWorker::~SeatedWorker() {
     const std::lock_guard lock(tether_->mutex);
     tether_->worker = nullptr;
   }
-  // An exception may have come between taking a failure and acting on it.
-  if (stage_ == Stage::closed && std::uncaught_exceptions() == 0) {
-    endpoint_.ledger().failures().forget_taken();
+  if (stage_ == Stage::closed) {
+    // An exception may have come between taking a failure and acting on it.
+    Failures& failures = endpoint_.ledger().failures();
+    if (is_handling_exception() || is_task_named()) {
+      failures.leave_taken();
+    } else {
+      failures.forget_taken();
+    }
+    return;
   }
-  if (stage_ == Stage::closed) return;
   seat_.lock.release();
   seat_.agent_bell.ring();
 }
@@ -68,7 +73,8 @@ Result<> SeatedWorker::flush_first(std::uint64_t count, Deadline deadline) {
   Call call(*this);
   if (close_called_) return fail(Errc::closed);
   if (const auto obstacle = call.obstacle(stage_)) return fail(*obstacle);
-  return flush(call, endpoint_.ledger().target_for_first(count), deadline);
+  Ledger& ledger = endpoint_.ledger();
+  return ledger.verdict_for_first(count, flush(call, ledger.target_for_first(count), deadline));
 }
 
 bool SeatedWorker::another_thread_has_message() const {

@@ -84,7 +84,7 @@ bool Failures::take_lost(Caller caller) {
   return lost_;
 }
 
-void Failures::free(std::atomic<Incarnation>& holder) const {
+void Failures::release(std::atomic<Incarnation>& holder) const {
   for (Incarnation own : {incarnation_, unanswered(incarnation_)})
     holder.compare_exchange_strong(own, 0);
 }
@@ -93,20 +93,20 @@ template <class Done>
 void Failures::forget(Done done) {
   const std::size_t forgotten = std::erase_if(taken_, [&](const Taken& taken) {
     if (!done(taken)) return false;
-    if (taken.holder != &log_.overflowed) free(*taken.holder);
+    if (taken.holder != &log_.overflowed) release(*taken.holder);
     return true;
   });
   if (forgotten == 0) return;
   first_free_ = 0;
   if (!overflow_stays_ && std::ranges::count(taken_, &log_.overflowed, &Taken::holder) == 0 &&
       std::ranges::count(untaken_, &log_.overflowed, &Kept::holder) == 0) {
-    free(log_.overflowed);
+    release(log_.overflowed);
   }
 }
 
 void Failures::came_back(Caller caller) {
   forget([&](const Taken& taken) { return taken.taker == caller; });
-  if (lost_ && lost_taker_ == caller && std::exchange(lost_is_taken_, true)) free(log_.lost);
+  if (lost_ && lost_taker_ == caller && std::exchange(lost_is_taken_, true)) release(log_.lost);
 }
 
 void Failures::closing(Caller caller) {
@@ -116,6 +116,10 @@ void Failures::closing(Caller caller) {
 
 void Failures::close() {
   closed_ = true;
+  leave_taken();
+}
+
+void Failures::leave_taken() {
   const auto set_apart = [&](std::atomic<Incarnation>& holder) {
     Incarnation own = incarnation_;
     holder.compare_exchange_strong(own, unanswered(incarnation_));
@@ -126,7 +130,7 @@ void Failures::close() {
 
 void Failures::forget_taken() {
   forget([](const Taken& taken) { return taken.after_close; });
-  if (lost_asked_after_close_) free(log_.lost);
+  if (lost_asked_after_close_) release(log_.lost);
 }
 
 }  // namespace hearsay

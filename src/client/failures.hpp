@@ -48,6 +48,8 @@ class Failures {
   // The program is done with the closed handle, and so with what it took after closing. It also
   // shows that by opening the successor.
   void forget_taken();
+  // The handle goes, but not as a sign of that.
+  void leave_taken();
 
  private:
   static constexpr Caller kNobody = 0;
@@ -65,7 +67,7 @@ class Failures {
 
   std::atomic<Incarnation>* find_place(const Outcome& failure);
   void note_taken(const Taken& taken);
-  void free(std::atomic<Incarnation>& holder) const;
+  void release(std::atomic<Incarnation>& holder) const;
   template <class Done>
   void forget(Done done);
 

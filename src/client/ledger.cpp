@@ -1,6 +1,7 @@
 #include "client/ledger.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/error.hpp"
@@ -13,7 +14,19 @@ constexpr unsigned kMaxUnreadFailures = 3;
 // Each run may be split at every jump, and around them.
 constexpr std::size_t kMostOutcomesAtOnce =
     kOutcomeRuns * (std::tuple_size_v<decltype(NumberJumps::newest)> + 3);
-constexpr std::size_t kMostTargets = 8;
+constexpr std::size_t kMostTargetBytes = 1 << 20;
+
+std::size_t bytes_of(const Ledger::Target& target) {
+  constexpr std::size_t kNodeBytes = 96;
+  return kNodeBytes + target.last_sent.capacity() * sizeof(MessageId);
+}
+
+// Leaves the last of each channel, in order.
+void keep_last(std::vector<MessageId>& ids) {
+  std::ranges::sort(ids, std::greater());
+  ids.erase(std::ranges::unique(ids, {}, &MessageId::receiver).begin(), ids.end());
+  std::ranges::reverse(ids);
+}
 
 std::string describe(const MessageId& first, const MessageId& last) {
   return "messages " + std::to_string(first.number) + " to " + std::to_string(last.number) +
@@ -293,29 +306,63 @@ Result<> Ledger::verdict(const Target& target) {
     return fail(Errc::timed_out, std::move(detail));
   }
   if (failures_seen_ == target.failures_flushed) return {};
-  failures_flushed_ = failures_seen_;
+  if (std::exchange(failures_flushed_, failures_seen_) != failures_seen_)
+    failed_count_ = tried_count_;
+  return undelivered();
+}
+
+Result<> Ledger::undelivered() const {
   return fail(Errc::undelivered, describe(failure_.first, failure_.last) + " ended as " +
                                      std::string(name(failure_.fate)));
 }
 
 // A later target covers an earlier one. So when there are too many, the newest gives way to a newer
 // still, and the oldest is sure to stay until it is reached.
+void Ledger::keep_target() {
+  Target whole = flush_target();
+  std::vector<MessageId> added;
+  std::ranges::set_difference(whole.last_sent, newest_target_, std::back_inserter(added));
+  const bool replaces = target_bytes_ >= kMostTargetBytes && targets_.size() > 1;
+  if (replaces) {
+    const std::vector<MessageId>& last = targets_.rbegin()->second.last_sent;
+    added.insert(added.end(), last.begin(), last.end());
+    keep_last(added);
+  }
+  const auto kept = targets_.emplace(sent_, Target{added}).first;
+  target_bytes_ += bytes_of(kept->second);
+  if (replaces) target_bytes_ -= bytes_of(targets_.extract(std::prev(kept)).mapped());
+  newest_target_ = std::move(whole.last_sent);
+}
+
 Ledger::Target Ledger::target_for_first(std::uint64_t count) {
   count = std::min(count, sent_);
-  if (count <= flushed_count_) return {{}, failures_flushed_};
-  auto kept = targets_.lower_bound(count);
-  if (kept == targets_.end()) {
-    if (targets_.size() == kMostTargets) targets_.erase(std::prev(kept));
-    kept = targets_.emplace(sent_, flush_target()).first;
-  }
-  return {kept->second.last_sent, failures_flushed_};
+  tried_count_ = std::max(tried_count_, count);
+  Target target{{}, failures_flushed_};
+  if (count <= flushed_count_) return target;
+  if (targets_.lower_bound(count) == targets_.end()) keep_target();
+  const auto end = std::next(targets_.lower_bound(count));
+  if (end == targets_.end()) return {newest_target_, failures_flushed_};
+  for (auto part = targets_.begin(); part != end; ++part)
+    std::ranges::copy(part->second.last_sent, std::back_inserter(target.last_sent));
+  keep_last(target.last_sent);
+  return target;
+}
+
+// A repeat cannot be told from a new flush of the same messages. So once a flush has failed, all
+// counts fail that had been tried by then.
+Result<> Ledger::verdict_for_first(std::uint64_t count, Result<> verdict) const {
+  count = std::min(count, sent_);
+  return verdict && count != 0 && count <= failed_count_ ? undelivered() : std::move(verdict);
 }
 
 bool Ledger::has_reached_target() { return !targets_.empty() && reached(targets_.begin()->second); }
 
 void Ledger::drop_reached_targets() {
-  while (has_reached_target() && targets_.begin()->second.last_sent.empty())
-    flushed_count_ = targets_.extract(targets_.begin()).key();
+  while (has_reached_target() && targets_.begin()->second.last_sent.empty()) {
+    const auto reached = targets_.extract(targets_.begin());
+    flushed_count_ = reached.key();
+    target_bytes_ -= bytes_of(reached.mapped());
+  }
 }
 
 }  // namespace hearsay

@@ -45,8 +45,9 @@ class Ledger {
   // a message failed.
   Result<> verdict(const Target& target);
   // For a flush that is tried again and again: what is left of the first `count` messages. Each try
-  // is followed by `drop_reached_targets`.
+  // is followed by `drop_reached_targets`, and its verdict by `verdict_for_first`.
   Target target_for_first(std::uint64_t count);
+  Result<> verdict_for_first(std::uint64_t count, Result<> verdict) const;
   [[nodiscard]] bool has_reached_target();
   void drop_reached_targets();
 
@@ -70,6 +71,8 @@ class Ledger {
   [[nodiscard]] bool can_report();
   void report(const Outcome& outcome);
   void report_listed();
+  [[nodiscard]] Result<> undelivered() const;
+  void keep_target();
   template <class Emit>
   void split_inherited(Mark after, Mark last, Fate fate, Emit emit) const;
   template <class Visit>
@@ -93,8 +96,14 @@ class Ledger {
   Outcome failure_;  // The first that no flush has failed for, or else the last that one has.
   std::uint64_t failures_seen_ = 0;
   std::uint64_t failures_flushed_ = 0;
-  std::map<std::uint64_t, Target> targets_;  // Of flushes under way, by the messages sent.
-  std::uint64_t flushed_count_ = 0;          // So many messages are known to have outcomes.
+  // Of flushes under way, by the messages sent. Each has only what it adds to those before it.
+  std::map<std::uint64_t, Target> targets_;
+  std::size_t target_bytes_ = 0;
+  std::vector<MessageId> newest_target_;  // The whole of it.
+  std::uint64_t flushed_count_ = 0;       // So many messages are known to have outcomes.
+  // The highest count that has been tried, and that as of the last flush that failed.
+  std::uint64_t tried_count_ = 0;
+  std::uint64_t failed_count_ = 0;
 };
 
 }  // namespace hearsay

@@ -45,32 +45,30 @@ SendBuffer::SendBuffer(const Mailbox& mailbox, std::size_t columns, SpareMemory 
   }
   std::ranges::sort(inherited);
 
-  std::vector<bool> used(total);
   std::map<std::uint32_t, std::size_t> shared;
-  for (const auto& [ticket, first] : inherited) inherit(first, used, shared);
+  for (const auto& [ticket, first] : inherited) inherit(first, shared);
   refit();
 }
 
 // A predecessor may have scribbled here. So this counts only blocks that are really this message's,
 // or that it shares with a copy of the same size.
-void SendBuffer::inherit(std::uint32_t first, std::vector<bool>& used,
-                         std::map<std::uint32_t, std::size_t>& shared) {
-  if (used[first]) return;
+void SendBuffer::inherit(std::uint32_t first, std::map<std::uint32_t, std::size_t>& shared) {
+  if (used_[first]) return;
   Envelope envelope;
   std::memcpy(&envelope, mailbox_.block(first), sizeof envelope);
   const std::size_t wanted = send_blocks_for(envelope.length);
   const std::uint32_t rest = mailbox_.chain[first];
   const bool shares = envelope.copy != 0 && wanted > 1;
-  used[first] = true;
+  used_[first] = true;
   if (const auto known = shared.find(rest);
       shares && known != shared.end() && known->second == wanted) {
     ++held_[rest].next;
     return hold(envelope.receiver, first, wanted, true);
   }
   std::size_t blocks = 1;
-  for (std::uint32_t block = rest; blocks < wanted && block < used.size() && !used[block];
+  for (std::uint32_t block = rest; blocks < wanted && block < used_.size() && !used_[block];
        block = mailbox_.chain[block]) {
-    used[block] = true;
+    used_[block] = true;
     ++blocks;
   }
   if (shares && blocks > 1) {
@@ -92,10 +90,10 @@ std::uint32_t SendBuffer::allocation_for(std::uint32_t extent) const {
 
 // Stuck messages may fill all that is below a lower limit. It then applies only as far as it leaves
 // each idle channel its block, and falls further as they end.
-void SendBuffer::spare_idle_channels(const std::vector<bool>& used) {
+void SendBuffer::spare_idle_channels() {
   const std::size_t needed = idle_blocks() - std::min(idle_blocks(), busy_.size());
-  auto free = static_cast<std::size_t>(std::count(used.begin(), used.begin() + limit_, false));
-  for (; free < needed && limit_ < allocated_; ++limit_) free += used[limit_] ? 0 : 1;
+  auto free = static_cast<std::size_t>(std::count(used_.begin(), used_.begin() + limit_, false));
+  for (; free < needed && limit_ < allocated_; ++limit_) free += used_[limit_] ? 0 : 1;
   if (limit_ > target_) extent_ = std::max(extent_, limit_);
 }
 
@@ -105,11 +103,11 @@ void SendBuffer::spare_idle_channels(const std::vector<bool>& used) {
   limit_ = target_ = wanted_limit();
   with_spare_ = std::min(with_spare_, limit_);
   most_kept_ = blocks_to_keep(mailbox_.geometry, limit_);
-  std::vector<bool> used(total);
+  std::fill(used_.begin(), used_.end(), false);
   extent_ = 0;
   const auto note_used = [&](std::uint32_t block, std::size_t count) {
     for (; count != 0 && block < total; --count, block = mailbox_.chain[block]) {
-      used[block] = true;
+      used_[block] = true;
       extent_ = std::max(extent_, block + 1);
     }
   };
@@ -119,8 +117,8 @@ void SendBuffer::spare_idle_channels(const std::vector<bool>& used) {
       note_used(first, held_[first].blocks);
     }
   }
-  spare_idle_channels(used);
-  stragglers_ = static_cast<std::size_t>(std::count(used.begin() + limit_, used.end(), true));
+  spare_idle_channels();
+  stragglers_ = static_cast<std::size_t>(std::count(used_.begin() + limit_, used_.end(), true));
   // Only `extend` may raise the allocation, since it checks the agent's limit afterwards.
   allocated_ = std::min(allocated_, allocation_for(extent_));
   mailbox_.header->send_extent.store(allocated_);
@@ -134,7 +132,7 @@ void SendBuffer::spare_idle_channels(const std::vector<bool>& used) {
     std::ranges::for_each(mailbox_.send_memory(0, extent_), spare_.unmap);
   free_.clear();
   for (std::uint32_t block = std::min(extent_, limit_); block-- > 0;) {
-    if (!used[block]) free_.add(block);
+    if (!used_[block]) free_.add(block);
   }
 }
 

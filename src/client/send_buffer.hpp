@@ -70,8 +70,7 @@ class SendBuffer {
   [[nodiscard]] std::uint32_t wanted_limit() const {
     return std::min(agents_limit(), std::max(reserved(), with_spare_));
   }
-  void inherit(std::uint32_t first, std::vector<bool>& used,
-               std::map<std::uint32_t, std::size_t>& shared);
+  void inherit(std::uint32_t first, std::map<std::uint32_t, std::size_t>& shared);
   [[nodiscard]] bool admits(WorkerId receiver, std::size_t blocks, std::size_t columns,
                             std::size_t counted_free) const;
   bool find_room(WorkerId receiver, std::size_t blocks, std::size_t shared, std::size_t columns,
@@ -84,7 +83,7 @@ class SendBuffer {
   void reclaim();
   [[nodiscard]] std::size_t idle_blocks() const;
   [[nodiscard]] std::uint32_t allocation_for(std::uint32_t extent) const;
-  void spare_idle_channels(const std::vector<bool>& used);
+  void spare_idle_channels();
   void refit();
   [[nodiscard]] bool allocate(std::uint32_t first, std::uint32_t end) const;
   bool extend(std::size_t blocks);
@@ -95,6 +94,8 @@ class SendBuffer {
   Mailbox mailbox_;
   SpareMemory spare_;
   FreeBlocks free_{mailbox_.geometry.send_blocks};
+  // For `refit`, which any call may need, and so must not allocate.
+  std::vector<bool> used_ = std::vector<bool>(mailbox_.geometry.send_blocks);
   std::vector<Held> held_;
   std::vector<Queue> queues_;
   std::vector<WorkerId> busy_;  // The channels that hold blocks.

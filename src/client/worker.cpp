@@ -1,8 +1,4 @@
 // A worker's opening, and its calls other than those on outcomes and closing.
-#include <unistd.h>
-
-#include <random>
-
 #include "client/seated_worker.hpp"
 
 namespace hearsay {
@@ -15,11 +11,6 @@ constexpr unsigned kSenderNaps = 10;
 constexpr std::size_t kLargestNappingPayload = 1024;
 constexpr Time kReceiverNap = 20 * kMicrosecond;
 constexpr std::uint64_t kStreamMessages = 256;
-
-std::uint64_t this_process() {
-  static const std::uint64_t drawn = std::uint64_t{std::random_device()()} << 32;
-  return drawn | static_cast<std::uint32_t>(getpid());
-}
 
 }  // namespace
 
@@ -234,7 +225,11 @@ Result<> SeatedWorker::wait_for_copies(Stamp version, Deadline deadline) {
 }
 
 Result<MappedView> SeatedWorker::check_in() {
-  return while_open([&](Call&) -> Result<MappedView> { return view_; });
+  if (origin_.forked()) return fail(Errc::forked);
+  const Call call(*this);
+  if (close_called_) return fail(Errc::closed);
+  if (const auto obstacle = call.obstacle(stage_)) return fail(*obstacle);
+  return view_;
 }
 
 int SeatedWorker::fd(unsigned interest) {

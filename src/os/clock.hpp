@@ -33,13 +33,16 @@ inline Time to_time(Deadline deadline) {
   return monotonic >= kEndOfTime / 2 ? kEndOfTime : monotonic + time_suspended();
 }
 
-// The same for what must never be late, such as an expiry. Losing the core between the two readings
-// makes this one earlier.
+// The same for what must never be late, such as an expiry. Losing the core between the readings
+// would make it early, so they are then taken again. In a time namespace either clock may be ahead.
 inline Time to_time_no_later(Deadline deadline) {
   const Time monotonic = std::max<Time>(Duration(deadline.time_since_epoch()).count(), 0);
   if (monotonic >= kEndOfTime / 2) return kEndOfTime;
-  const Time before = now();
-  return monotonic + std::max<Time>(before - read_clock(CLOCK_MONOTONIC), 0);
+  for (int tries = 1;; ++tries) {
+    const Time before = now();
+    const Time ahead = before - read_clock(CLOCK_MONOTONIC);
+    if (now() - before < 10 * kMicrosecond || tries == 8) return monotonic + ahead;
+  }
 }
 
 // Call once `until`, which came from `to_time`, is reached. If a suspend has moved the deadline

@@ -97,3 +97,38 @@ def test_the_health_check_tells_healthy_from_silent_from_unknown(shell):
     for agent in shell.agents.values():
         agent.kill()
     assert "UNKNOWN" in check(3)
+
+
+def test_the_coordinator_looks_again_when_a_worker_that_was_only_unheard_has_crashed(shell):
+    def published():
+        return int(re.findall(r"state (\d+)\n", subject.text())[-1])
+
+    shell.boot("--machines 4 --workers 2")
+    coordinator = shell.start("fleet.toml w0", "example_coordinator")
+    subject = shell.start("fleet.toml w1 --publish", "example_worker")
+    coordinator.wait_for("watching 2 workers")
+    shell.until("fetch w1")
+    shell.agents["m1"].send_signal(signal.SIGSTOP)
+    eventually(lambda: shell.cause("w1") == "machine_unheard")
+    coordinator.wait_for("recovered w1")
+    stale = published()
+    eventually(lambda: published() > stale + 2)
+    subject.kill()
+    subject.wait()
+    shell.agents["m1"].send_signal(signal.SIGCONT)
+    last = published()
+    eventually(lambda: re.search(f" ({last}|{last + 1}) from its agents\n$", coordinator.text()))
+
+
+def test_keepers_take_the_states_of_a_restarted_peer_and_still_have_its_last_life(shell):
+    scene = Scene(shell)
+    scene.coordinator.send_signal(signal.SIGSTOP)
+    first, _ = scene.kill_subject()
+    scene.subject = scene.worker("w1 w2 w3")
+    scene.subject.wait_for(f"sent state {first + 6} ")
+    second, _ = scene.kill_subject()
+    eventually(lambda: shell.cause("w1") == "crashed")
+    scene.coordinator.send_signal(signal.SIGCONT)
+    eventually(lambda: scene.coordinator.text().count("recovered w1") == 2)
+    states = sorted(map(int, re.findall(r"recovered w1 at state (\d+)", scene.coordinator.text())))
+    assert states[0] in (first, first + 1) and states[1] in (second, second + 1)

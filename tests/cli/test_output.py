@@ -36,7 +36,7 @@ def test_a_full_disk_fails_every_command(shell, buffering):
     shell.run("publish --as w0", stdin=b"state\n")
     shell.until("snapshot")
     lines = ["fetch w0", "fetch w0 --json", "snapshot", "snapshot --json", "status"]
-    lines += ["publish --as w1 state", "fleet check", "status --json"]
+    lines += ["publish --as w1 state", "fleet check", "status --json", "--help", "--version"]
     with open("/dev/full", "wb") as full:
         for line in lines:
             result = run_into(shell, full, line, buffering)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -259,6 +260,8 @@ UNANSWERED = {
     "finally": "with contextlib.closing(worker): resend(True)",
     "atexit": "atexit.register(worker.close); resend(True)",
     "signal": "resend(False); signal.signal(1, lambda *_: worker.close()); signal.raise_signal(1)",
+    "raises after closing": "worker.close(); resend(True)",
+    "raises after closing in with": "with worker: worker.close(); resend(True)",
 }
 ANSWERED = {
     "asks again": "resend(False); worker.outcomes()",
@@ -266,6 +269,7 @@ ANSWERED = {
     "returns to atexit": "atexit.register(worker.close); resend(False)",
     "task asks again": "asyncio.run(in_task(lambda: (resend(False), worker.outcomes())))",
     "asks after closing": "worker.close(); resend(False); del worker",
+    "exits after closing": "worker.close(); resend(False)",
 }
 
 
@@ -328,3 +332,29 @@ async def test_a_dropped_async_worker_ends(fleet, w0, no_collector, receives):
     while w0.presence(1).cause is not hearsay.Cause.CRASHED:
         await asyncio.sleep(0.005)
     assert fates(w0) == [Fate.UNKNOWN] * receives
+
+
+def test_a_thread_that_threading_did_not_start_answers_for_no_other(fleet, w0):
+    w0.send(1, b"")
+    program = """
+        import _thread, os, sys, time, hearsay
+        worker = hearsay.Worker(FLEET, "w1")
+        for handle in (lambda: (worker.receive(), sys.exit()), lambda: worker.try_receive()):
+            ran, threads = [], len(os.listdir("/proc/self/task"))
+            _thread.start_new_thread(lambda: (ran.append(True), handle()), ())
+            while not ran or len(os.listdir("/proc/self/task")) > threads:
+                time.sleep(0.005)
+        worker.close(0)"""
+    run(fleet, program)
+    assert fates(w0) == [Fate.UNKNOWN]
+
+
+def test_the_very_next_receive_confirms_for_a_handler_that_has_returned(w0, w1):
+    w0.send_to_all([1, 1], b"")
+    eventually(lambda: w1.stats().unread == 2)
+    thread = threading.Thread(target=w1.receive)
+    thread.start()
+    thread.join()
+    w1.receive()
+    w1.abandon()
+    assert fates(w0) == [Fate.DELIVERED, Fate.UNKNOWN]

@@ -1,5 +1,7 @@
 import asyncio
 import contextlib
+import os
+import threading
 
 import pytest
 from conftest import PATIENCE, fates, in_event_loop
@@ -223,3 +225,31 @@ async def test_tasks_that_wait_in_vain_are_not_woken(fleet, w1, call):
     worker.abandon()
     for error in await asyncio.gather(*tasks, return_exceptions=True):
         assert isinstance(error, hearsay.Closed)
+
+
+@in_event_loop
+async def test_an_open_that_was_cancelled_can_be_awaited_again(fleet_file):
+    worker = AsyncWorker(fleet_file, "w0", timeout=None)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(worker, 0.05)
+    with hearsay.Agent(fleet_file, "m0"), hearsay.Agent(fleet_file, "m1"):
+        while any(thread.name == "hearsay" for thread in threading.enumerate()):
+            await asyncio.sleep(0.005)
+        with pytest.raises(hearsay.Closed, match="not open yet"):
+            worker.tick()
+        assert await asyncio.gather(worker.__aenter__(), worker.__aenter__()) == [worker] * 2
+        await worker.close()
+
+
+@in_event_loop
+async def test_any_number_of_fetches_take_few_descriptors(fleet, w1):
+    async def fetch():
+        state = await worker.fetch(1)
+        return state.bytes, len(os.listdir("/proc/self/fd"))
+
+    w1.wait_for_copies(w1.publish(b"state"), PATIENCE)
+    async with AsyncWorker(fleet, "w0") as worker:
+        before = len(os.listdir("/proc/self/fd"))
+        found = await asyncio.gather(*(fetch() for _ in range(300)))
+    assert {state for state, _ in found} == {b"state"}
+    assert max(count for _, count in found) < before + 200

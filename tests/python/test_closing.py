@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -96,3 +97,46 @@ def test_a_signal_handler_can_close_from_gevents_hub(fleet):
             list(worker)
         print(*[outcome.fate for outcome in worker.outcomes()])"""
     assert run(fleet, program) == "delivered\n"
+
+
+def test_every_thread_that_waits_for_a_message_which_fails_is_told(w0, w1, monkeypatch):
+    def flush_first(*arguments):
+        """One is between two tries when the other finds the failure and loses the processor."""
+        try:
+            is_done = native_flush(*arguments)
+        except hearsay.Undelivered:
+            if not found.is_set():
+                found.set()
+                eventually(lambda: any(one.done() for one in flushes))
+            raise
+        waiting.add(threading.get_ident())
+        if first.acquire(blocking=False):
+            assert found.wait(PATIENCE)
+        return is_done
+
+    native_flush, waiting = hearsay._native.flush_first, set()
+    first, found = threading.Lock(), threading.Event()
+    monkeypatch.setattr(hearsay._native, "flush_first", flush_first)
+    w0.send(1, b"")
+    w1.receive(PATIENCE)
+    with ThreadPoolExecutor() as pool:
+        flushes = [pool.submit(w0.flush, PATIENCE) for _ in range(2)]
+        eventually(lambda: len(waiting) == 2)
+        w1.abandon()
+    assert [type(one.exception()) for one in flushes] == [hearsay.Undelivered] * 2
+    w0.flush(0)
+
+
+def test_a_close_shows_life_while_it_waits_for_a_handler(w0, w1, monkeypatch):
+    monkeypatch.setattr(hearsay._base_worker, "HANDLER_GRACE", PATIENCE)
+    w0.send(1, b"")
+    id = w1.receive(PATIENCE).id
+    with ThreadPoolExecutor() as pool:
+        pool.submit(w1.close, PATIENCE)
+        try:
+            time.sleep(2)
+            end = time.monotonic() + PATIENCE / 4
+            while w0.presence(1).is_silent:
+                assert time.monotonic() < end
+        finally:
+            w1.confirm(id)

@@ -17,7 +17,12 @@ gtest_discover_tests(runtime_test TEST_PREFIX runtime.)
 add_test(NAME runtime.AfterASuspend COMMAND sh -c
   "unshare -rT true || exit 77; exec unshare -rT --boottime 100000 \"$0\" \"$1\""
   $<TARGET_FILE:runtime_test> --gtest_filter=Deadlines.*:Fd.*:Asking.*)
-set_tests_properties(runtime.AfterASuspend PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
+# A container that shows its own uptime has it the other way round.
+add_test(NAME runtime.WithTheBootClockBehind COMMAND sh -c
+  "unshare -rT true || exit 77; exec unshare -rT --monotonic 100000 \"$0\" \"$1\""
+  $<TARGET_FILE:runtime_test> --gtest_filter=Deadlines.*)
+set_tests_properties(runtime.AfterASuspend runtime.WithTheBootClockBehind
+  PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
 
 if(NOT HEARSAY_SANITIZE)
   add_executable(runtime_allocation_test allocation_test.cpp)

@@ -57,6 +57,27 @@ TEST(Allocation, NoneWhileSendingReceivingRefusingOrAsking) {
   EXPECT_GT(allocations, before);
 }
 
+TEST(Allocation, NoneInABurstNorWhenItsSpareMemoryGoesBack) {
+  const RunningFleet fleet({.machines = 6, .workers = 6, .settings = kPatient});
+  const auto sender = fleet.open(0);
+  const std::string payload(1000, 'x');
+  std::size_t in_calls = 0;
+  const auto counted = [&](auto call) {
+    const std::size_t before = allocations;
+    const auto result = call();
+    in_calls += allocations - before;
+    return result;
+  };
+  const auto memory = [&] { return counted([&] { return sender->stats().shared_memory_bytes; }); };
+  std::uint64_t sent = 0;
+  while (counted([&] { return sender->try_send(5, as_bytes(payload)).has_value(); })) ++sent;
+  const std::uint64_t in_burst = memory();
+  const auto receiver = fleet.open(5);
+  for (; sent != 0; --sent) receive(*receiver);
+  EXPECT_TRUE(eventually([&] { return memory() < in_burst; }));
+  EXPECT_EQ(in_calls, 0U);
+}
+
 // Lets each allocation of the call fail in turn.
 TEST(Allocation, OutcomesThatRunOutOfMemoryTakeNothing) {
   const RunningFleet fleet({.machines = 1, .workers = 3, .settings = kPatient});

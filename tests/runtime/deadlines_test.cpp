@@ -50,5 +50,13 @@ TEST(Deadlines, InQuickSuccessionEndOnTheGrainAndNeverEarly) {
   }));
 }
 
+TEST(Deadlines, OfExpiryHoldWhicheverClockIsAhead) {
+  const RunningFleet fleet({.machines = 1, .workers = 1});
+  const auto worker = fleet.open(0);
+  must(worker->try_send(0, as_bytes("expired"), {.expires = Clock::now()}));
+  must(worker->try_send(0, as_bytes("live"), {.expires = Clock::now() + 10min}));
+  EXPECT_EQ(receive(*worker), "live");
+}
+
 }  // namespace
 }  // namespace hearsay::test

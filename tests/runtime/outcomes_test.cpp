@@ -6,6 +6,7 @@
 #include <future>
 #include <thread>
 
+#include "client/caller.hpp"
 #include "running_fleet.hpp"
 
 namespace hearsay::test {
@@ -226,6 +227,88 @@ TEST_F(Outcomes, FlushesThatOverlapBothFail) {
   });
   EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
   EXPECT_EQ(other.get(), Errc::undelivered);
+}
+
+TEST_F(Outcomes, FlushesThatAnEventLoopRepeatsAllFail) {
+  const auto sender = fleet.open(0);
+  auto receiver = fleet.open(1);
+  for (const std::uint64_t count : {1, 2}) {
+    send(*sender, 1, "x");
+    receive(*receiver);
+    EXPECT_EQ(code_of(sender->flush_first(count, Clock::now())), Errc::timed_out);
+  }
+  receiver.reset();
+  EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
+  for (const std::uint64_t count : {1, 2, 2})
+    EXPECT_EQ(code_of(sender->flush_first(count, patiently())), Errc::undelivered) << count;
+  pass(*sender, *fleet.open(2));
+  must(sender->flush_first(3, patiently()));
+}
+
+TEST_F(Outcomes, NoneOfManyFlushesWaitsForALaterMessage) {
+  constexpr std::uint64_t kFlushes = 2000;
+  const auto sender = fleet.open(0);
+  const auto receiver = fleet.open(1);
+  for (std::uint64_t count = 1; count <= kFlushes + 1; ++count) {
+    send(*sender, count <= kFlushes ? 1 : 2, "");
+    ASSERT_EQ(code_of(sender->flush_first(count, Deadline{})), Errc::timed_out);
+  }
+  for (std::uint64_t count = 1; count <= kFlushes; ++count) {
+    const MessageId id = must(receiver->receive(patiently())).id;
+    if (count % 500 != 0) continue;
+    ASSERT_EQ(code_of(sender->flush_first(count, Deadline{})), Errc::timed_out);
+    must(receiver->confirm(id));
+    must(sender->flush_first(count, patiently()));
+  }
+  EXPECT_EQ(code_of(sender->flush_first(kFlushes + 1, Deadline{})), Errc::timed_out);
+}
+
+TEST_F(Outcomes, FlushesPastTheRecordsBoundStillWaitForAllOfTheirMessages) {
+  constexpr std::uint64_t kFlushes = 12'000;
+  const auto sender = fleet.open(0);
+  const auto receiver = must(fleet.try_open(1, 30s, Confirm::manual));
+  const auto slow = must(fleet.try_open(2, 30s, Confirm::manual));
+  MessageId late;
+  for (std::uint64_t count = 1; count <= kFlushes; ++count) {
+    const bool is_late = count == kFlushes - 10;
+    const MessageId id = send(*sender, is_late ? 2 : 1, "");
+    if (is_late) late = id;
+    ASSERT_EQ(code_of(sender->flush_first(count, Deadline{})), Errc::timed_out);
+  }
+  for (std::uint64_t count = 1; count < kFlushes; ++count)
+    must(receiver->confirm(must(receiver->receive(patiently())).id));
+  must(sender->flush_first(1000, patiently()));
+  EXPECT_EQ(code_of(sender->flush_first(kFlushes - 5, Clock::now() + 100ms)), Errc::timed_out);
+  receive(*slow);
+  must(slow->confirm(late));
+  must(sender->flush_first(kFlushes - 5, patiently()));
+}
+
+TEST_F(Outcomes, AnExceptionAfterClosingLeavesWhatWasTakenThenToTheSuccessor) {
+  try {
+    const auto sender = sender_with_failure();
+    must(sender->close(patiently()));
+    EXPECT_TRUE(is_told(*sender));
+    throw std::runtime_error("it is not dealt with");
+  } catch (const std::runtime_error&) {
+  }
+  EXPECT_TRUE(successor_is_told());
+}
+
+TEST_F(Outcomes, StateCanBeFetchedBetweenTheHalvesOfAClose) {
+  const auto worker = fleet.open(0);
+  const Stamp version = must(worker->publish(as_bytes("state")));
+  worker->begin_close();
+  EXPECT_EQ(must(worker->fetch(0, patiently())).stamp, version);
+  must(worker->close(patiently()));
+  EXPECT_EQ(code_of(worker->fetch(0, patiently())), Errc::closed);
+}
+
+// The name is combined with incarnations, which count up in small steps as process ids do.
+TEST(ProcessNames, OfForkedChildrenHaveNothingInCommon) {
+  const std::uint64_t parents = this_process();
+  EXPECT_TRUE(succeeds(forked([&] { return (this_process() ^ parents) >> 32 != 0; })));
+  EXPECT_EQ(this_process(), parents);
 }
 
 TEST_F(Outcomes, AnEventLoopFlushesAndClosesWithoutWaiting) {
