@@ -157,7 +157,10 @@ std::uint64_t Exchange::poll(bool look_for_deaths) {
   outbound.apply_statuses();
   outbound.expect_submissions();
   state.poll();
+  const bool has_any_moved =
+      std::exchange(stays_version_, context_.stays.version()) != context_.stays.version();
   for (const auto& resident : residents) {
+    if (has_any_moved && residents.follow_stay(*resident)) inbound.tell_all(*resident);
     resident->mailbox.header->agent_waits_for.store(0, std::memory_order_relaxed);
     if (resident->follow_life(look_for_deaths)) {
       inbound.tell_all(*resident);
@@ -198,13 +201,6 @@ void Exchange::tick(unsigned phase) {
   for (const auto& resident : residents) {
     holders.absorb(*resident);
     report_life(*resident);
-    // Its successor has started elsewhere, under a fleet file that has not come here yet.
-    const WorkerEntry* entry = context_.fleet.worker(resident->id);
-    if (resident->permit().hosted && entry != nullptr &&
-        roster.life(resident->id).incarnation >> kMovesShift > entry->moves) {
-      resident->evict();
-      inbound.tell_all(*resident);
-    }
     // A floor alone may be from a copy that was refused. A stamp from that epoch proves that it
     // ran.
     if (resident->knows_of_clone(network_.reservation.own_floor()))

@@ -87,6 +87,7 @@ class Exchange final : SessionUser {
   Network& network_;
   WaitSampler wait_sampler_{context_, residents, roster, network_.routes, sessions, departures};
   WaitMeter wait_meter_{context_, residents, network_.routes, clocks};
+  std::uint64_t stays_version_ = 0;
   std::uint64_t roster_version_ = 0;
   Time reviewed_at_ = 0;
   Time told_of_awaiting_at_ = kLongAgo;

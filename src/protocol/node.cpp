@@ -310,7 +310,7 @@ Result<std::unique_ptr<Node>> Node::start(Host& host, NodeOptions options, Time 
     if (loaded.error().code == Errc::incompatible) return fail(loaded.error());
     host.log(LogLevel::warning, loaded.error().detail + ": starting as with an empty disk");
   }
-  const Result<SharedMemory> memory = open_shared_memory(host, options);
+  const Result<SharedMemory> memory = open_shared_memory(host, options, floors);
   if (!memory) return fail(memory.error());
   auto node = std::make_unique<RunningNode>(host, options, *memory, std::move(floors),
                                             memory->view.time_at(now));

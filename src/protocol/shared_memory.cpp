@@ -62,9 +62,17 @@ Result<SharedMemory> make(Host& host, const NodeOptions& options) {
   return SharedMemory{View(*memory), *plan};
 }
 
+// Whether this disk has since served another run folder, whose numbers are higher.
+bool is_left_over(const ViewHeader& header, Floor proposed) {
+  const Tenure tenure = header.tenure.load();
+  return tenure.identity.epoch != 0 && proposed.copy != tenure.identity.copy &&
+         proposed.era > era_of(tenure.identity.epoch);
+}
+
 }  // namespace
 
-Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options) {
+Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options,
+                                        const Floors& floors) {
   const Result<std::byte*> memory = host.map_view(sizeof(ViewHeader));
   if (!memory) return fail(memory.error());
   const auto& header = *reinterpret_cast<const ViewHeader*>(*memory);
@@ -78,7 +86,8 @@ Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options) 
                 "remove its run folder");
   }
   if (ours && header.machine == options.machine && header.superseded.load() == 0 &&
-      header.namespace_offset == options.namespace_offset) {
+      header.namespace_offset == options.namespace_offset &&
+      !is_left_over(header, floors.proposed_here(options.machine))) {
     return take_over(*memory, options);
   }
   return make(host, options);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/common/memory_plan.hpp"
+#include "protocol/epochs/floors.hpp"
 #include "protocol/node.hpp"
 
 namespace hearsay {
@@ -11,6 +12,7 @@ struct SharedMemory {
 };
 
 // Takes over the view that an earlier agent left in this boot, or makes a new one.
-Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options);
+Result<SharedMemory> open_shared_memory(Host& host, const NodeOptions& options,
+                                        const Floors& floors);
 
 }  // namespace hearsay

@@ -11,6 +11,22 @@ bool is_sane(RoomRequest request, const Geometry& geometry) {
   return request.next <= letter_bytes(geometry.max_message_bytes);
 }
 
+// Nothing is kept for it. If there is no room for the answer, the sender asks again.
+bool answer_once(Session& session, const ChannelStatus& status) {
+  Lane& lane = session.small();
+  if (!session.has_room(lane)) return false;
+  put_record(lane.out, Record::statuses, [&] { status.put(lane.out); });
+  return true;
+}
+
+// Whether the mailbox has accepted nothing of the channel since its worker came here, or this
+// machine booted. It then cannot tell what an earlier incarnation of its worker has read.
+bool lacks_mark(const Resident* receiver, const RunHeader& run) {
+  return receiver != nullptr && receiver->reception(run.binding) == Reception::open &&
+         receiver->mailbox.contact(run.name.sender).accepted.load().binding <
+             receiver->permit().first_binding;
+}
+
 }  // namespace
 
 // The marks of an ended binding stay as they are until its sender moves on to another, which it
@@ -158,12 +174,8 @@ Resident* Inbound::addressee(ChannelName name, Binding binding) const {
 Resident* Inbound::address(Session& session, ChannelName name, Binding binding) {
   Resident* receiver = addressee(name, binding);
   if (receiver == nullptr) {
-    // Nothing is kept for it. If there is no room for the answer, the sender asks again.
-    if (Lane& lane = session.small(); session.has_room(lane)) {
-      put_record(lane.out, Record::statuses,
-                 [&] { status_of(residents_.find(name.receiver), name, binding).put(lane.out); });
+    if (answer_once(session, status_of(residents_.find(name.receiver), name, binding)))
       sessions_.wake(session.peer, context_.now);
-    }
     return nullptr;
   }
   follow(*receiver, name.sender, session.peer, binding);
@@ -378,6 +390,15 @@ void Inbound::on_run(Session& session, Lane& lane, Reader& in) {
   const bool is_read = read_knowledge(run, lane, in, row);
   if (!in.ok()) return;
   const bool fits = can_hold(run, row);
+  // The sender has moved, so its successor's messages may have been read already. It is told that
+  // they have overtaken it.
+  if (fits && context_.stays.is_over(run.name.sender, run.first.incarnation) &&
+      lacks_mark(residents_.find(run.name.receiver), run)) {
+    if (run.tallied) list_tallied({.name = run.name}, session.peer, in);
+    const Mark successor{Incarnation{context_.stays.moves_of(run.name.sender)} << kMovesShift, 0};
+    answer_once(session, {run.name, run.binding, Reception::open, successor});
+    return sessions_.wake(session.peer, context_.now);
+  }
   if (run.tallied && is_read && fits) return on_tallied_run(run, row, session, in);
   if (run.tallied) list_tallied({.name = run.name}, session.peer, in);
   if (Resident* receiver = address(session, run.name, run.binding); receiver != nullptr && fits) {

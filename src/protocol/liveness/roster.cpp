@@ -112,6 +112,7 @@ void Roster::publish(WorkerId worker, const Life& life) {
   vitals.machine.store(life.machine, std::memory_order_release);
   vitals.running.store(life.phase == Phase::running ? life.incarnation : 0,
                        std::memory_order_release);
+  context_.stays.note(worker, life.incarnation >> kMovesShift);
   LifeRecord& record = lives_[worker];
   const bool has_ended = record.phase == Phase::running &&
                          (life.incarnation != record.incarnation || life.phase != Phase::running);
@@ -161,8 +162,14 @@ bool Roster::update(WorkerId worker, Life report) {
   const bool is_current = report.binding >= known.binding;
   report.heard_after = std::max(report.heard_after, known.heard_after);
   if (!is_current) {
-    // Its machine has rebooted, and does not remember it. Any other machine's word is out of date.
-    if (report.incarnation != 0 || report.machine != known.machine) return false;
+    // Its machine has rebooted, and does not remember it. Or it has moved there, and the last one
+    // no longer tells of it. Any other machine's word is out of date.
+    const WorkerEntry* entry = context_.fleet.worker(worker);
+    const bool has_moved_there = entry != nullptr && entry->machine == report.machine &&
+                                 known.incarnation >> kMovesShift < entry->moves &&
+                                 !known.is_machine_heard(report.machine_heard_at);
+    if (report.incarnation != 0 || (report.machine != known.machine && !has_moved_there))
+      return false;
     // So is one from before the worker's start, which a neighbour may repeat to a new agent. Only
     // a later boot, or a clearly later time, shows that this is not one.
     if (known.phase == Phase::running && report.machine_epoch <= known.machine_epoch &&
@@ -170,6 +177,10 @@ bool Roster::update(WorkerId worker, Life report) {
       return false;
     }
     const Life latest = std::exchange(report, known);
+    if (std::exchange(report.machine, latest.machine) != latest.machine) {
+      report.machine_epoch = latest.machine_epoch;
+      ++version_;
+    }
     report.machine_heard_at = latest.machine_heard_at;
     report.heard_after = latest.heard_after;
     report.heard_before = latest.heard_before;

@@ -213,6 +213,12 @@ void Resident::host(std::uint16_t moves) {
   save_permit();
 }
 
+bool Resident::note_moves(std::uint16_t moves) {
+  if (std::exchange(permit_.moves, moves) == moves) return false;
+  save_permit();
+  return true;
+}
+
 Reception Resident::reception(Binding binding) const {
   if (permit_.first_binding == 0 || binding < permit_.first_binding || binding > permit_.binding) {
     return Reception::forgotten;

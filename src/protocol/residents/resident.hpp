@@ -44,6 +44,8 @@ class Resident {
   // The fleet no longer puts the worker here. What it sent is still delivered.
   void evict();
   void host(std::uint16_t moves);
+  // Leaves the next agent word of a move that is not in the fleet file. Says whether that is new.
+  bool note_moves(std::uint16_t moves);
   [[nodiscard]] bool wants_new_range() const;
   // Whether the worker has heard of a later incarnation of itself, from an era up to `floor`
   // that this copy of the machine never had.

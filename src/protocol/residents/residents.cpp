@@ -103,15 +103,31 @@ Result<> Residents::follow_fleet() {
     context_.warn(std::to_string(waiting_.size()) +
                   " new workers wait for the memory that messages under way still hold");
   }
+  for (const WorkerEntry& entry : context_.fleet.workers)
+    context_.stays.note(entry.id, entry.moves);
   for (const auto& resident : all_) {
-    // One that went away and came back while this machine was not told must start afresh.
-    const bool moved =
-        belongs(resident->id) && resident->permit().phase == Phase::running &&
-        resident->permit().incarnation >> kMovesShift < context_.fleet.worker(resident->id)->moves;
-    if (resident->permit().hosted && (moved || !belongs(resident->id))) resident->evict();
-    if (belongs(resident->id)) resident->host(context_.fleet.worker(resident->id)->moves);
+    context_.stays.note(resident->id, resident->permit().moves);
+    follow_stay(*resident);
   }
   return {};
+}
+
+bool Residents::follow_stay(Resident& resident) {
+  const Permit& permit = resident.permit();
+  const WorkerEntry* entry = context_.fleet.worker(resident.id);
+  const bool may_run = belongs(resident.id) && !context_.stays.is_outdated(*entry);
+  // One that went away and came back while this machine was not told must start afresh.
+  const bool is_over =
+      permit.phase == Phase::running && context_.stays.is_over(resident.id, permit.incarnation);
+  const bool is_evicted = permit.hosted && (is_over || !may_run);
+  if (is_evicted) resident.evict();
+  if (may_run) {
+    resident.host(entry->moves);
+  } else if (belongs(resident.id) && resident.note_moves(context_.stays.moves_of(resident.id))) {
+    context_.warn("worker " + entry->name + " has moves = " + std::to_string(permit.moves) +
+                  " in another machine's fleet file, so it cannot run here until that file comes");
+  }
+  return is_evicted;
 }
 
 Commitments Residents::commitments() const {
@@ -167,7 +183,7 @@ Result<> Residents::admit_waiting() {
     });
     return admitted;
   }
-  for (const WorkerId worker : workers) find(worker)->host(context_.fleet.worker(worker)->moves);
+  for (const WorkerId worker : workers) follow_stay(*find(worker));
   waiting_.resize(waiting_.size() - workers.size());
   allocate_ahead_at_ = 0;
   return {};
@@ -238,7 +254,7 @@ void Residents::forget(const Resident& resident) {
 void Residents::sweep() {
   std::erase_if(all_, [&](const std::unique_ptr<Resident>& resident) {
     const bool needed =
-        resident->permit().hosted || !resident->outbox.listed().empty() ||
+        resident->permit().hosted || belongs(resident->id) || !resident->outbox.listed().empty() ||
         resident->outbox.untaken() != 0 || resident->uses_disk() ||
         context_.now - resident->evicted_at < 2 * context_.fleet.settings.delivery_timeout.count();
     if (needed || context_.host.is_open(resident->id)) return false;

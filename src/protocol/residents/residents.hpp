@@ -13,6 +13,9 @@ class Residents {
   // Makes or takes over a mailbox for each worker that the fleet file puts here. One for which
   // others must first give memory back is made by a later `sweep`.
   Result<> follow_fleet();
+  // Lets the worker run here only if the fleet file says so, and no later file is known to have
+  // moved it. Returns whether it was evicted.
+  bool follow_stay(Resident& resident);
   // Grows every mailbox, then the view, so that a worker never reaches past the end of either. The
   // memory plan follows.
   Result<> grow(std::size_t columns);

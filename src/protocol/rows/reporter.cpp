@@ -101,7 +101,8 @@ RowOwner Reporter::note_reported(const Resident& resident, Progress& progress,
 
 std::optional<RowOwner> Reporter::note_pull(WorkerId worker) {
   const Resident* resident = residents_.find(worker);
-  if (resident == nullptr || resident->permit().incarnation == 0) return std::nullopt;
+  if (resident == nullptr || resident->permit().incarnation == 0 || !resident->permit().hosted)
+    return std::nullopt;
   if (const auto found = progress_.find(worker); found != progress_.end()) ++found->second.pulls;
   return dated(*resident, resident->row.version(), absorbed_at_);
 }
@@ -166,9 +167,13 @@ double Reporter::report_whole(const Resident& resident, Progress& progress, Form
 void Reporter::cut() {
   cut_at_ = context_.now;
   due_.clear();
-  std::erase_if(progress_,
-                [&](const auto& entry) { return residents_.find(entry.first) == nullptr; });
+  // One that has left may have a successor, so its row here is not its row as of now.
+  std::erase_if(progress_, [&](const auto& entry) {
+    const Resident* resident = residents_.find(entry.first);
+    return resident == nullptr || !resident->permit().hosted;
+  });
   for (const auto& resident : residents_) {
+    if (!resident->permit().hosted) continue;
     if (resident->permit().incarnation == 0) continue;
     Progress& progress =
         progress_.try_emplace(resident->id, context_.highs, context_.now).first->second;

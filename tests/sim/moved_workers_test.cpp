@@ -1,0 +1,159 @@
+// A worker that has moved must not go on, or start again, where an older fleet file puts it.
+#include "sim/changing_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class Moved : public SavedAmong<5, 5, 5> {
+ protected:
+  // Reads w1's queue for a while.
+  std::vector<std::string> received_within(Time span) {
+    std::vector<std::string> texts;
+    const auto read = [&] {
+      while (const Result<Message> message = rig.receive(1))
+        texts.emplace_back(as_text(message->payload));
+      return false;
+    };
+    rig.run_until(read, span);
+    return texts;
+  }
+};
+
+TEST_F(Moved, ItsOldHomeSavesNothingThatTheNewOneWouldDeny) {
+  publish_and_wait(0, "first");
+  const std::size_t target = a_machine_outside(keeping());
+  rig.computers[0].pause_agent(true);
+  give(with_move(first_file(), 0, target), {1, 2, 3, 4});
+  rig.run_for(8 * kSecond);
+  rig.computers[0].pause_agent(false);
+  for (int count = 0; count < 10; ++count, rig.run_for(100 * kMillisecond)) {
+    const Result<Stamp> stamp = rig.endpoint(0).publish(as_bytes("second"), rig.computers[0].now());
+    rig.workers[0]->ring_if_needed();
+    if (stamp && is_copied_within(0, 300 * kMillisecond)) expect_not_denied(target, 0, *stamp);
+  }
+  EXPECT_FALSE(opens_on(0, 0));
+  ASSERT_TRUE(opens_on(0, target));
+  expect_sure(0, 0, publish_and_wait(0, "third"));
+}
+
+TEST_F(Moved, ItSavesNothingWhileAnOldHomeThatWasJustCutOffStillVouches) {
+  // The new home does not put its copies on the old one, or it would wait for a stand-in.
+  WorkerId target = 1;
+  while (std::ranges::count(keepers_of(target), 0) != 0) ++target;
+  publish_and_wait(0, "first");
+  rig.run_for(2 * kSecond);
+  isolate(0);
+  give(with_move(first_file(), 0, target), {1, 2, 3, 4});
+  ASSERT_TRUE(opens_on(0, target));
+  expect_not_denied(0, 0, publish_and_wait(0, "second"));
+}
+
+TEST_F(Moved, ItsOldHomeLearnsOfThatFromTheWitnessesWhenItBoots) {
+  power_off({0});
+  // Only the new home has the file, so the others know of the move only by the worker's start.
+  give(with_move(first_file(), 0, 2), {2});
+  ASSERT_TRUE(opens_on(0, 2));
+  rig.run_for(kSecond);
+  power_off({2});
+  rig.run_for(2 * kSecond);
+  boot(0);
+  EXPECT_FALSE(opens_on(0, 0, 15 * kSecond));
+
+  // Nor does a restart behind a cut make it forget.
+  isolate(0);
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  EXPECT_FALSE(opens_on(0, 0));
+
+  give(with_move(with_move(first_file(), 0, 2), 0, 0), {0});
+  EXPECT_TRUE(opens_on(0, 0));
+}
+
+TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneToAReceiverThatHasMovedToo) {
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.send(0, 1, as_bytes("first")));
+  const Fleet file = with_move(first_file(), 0, 2);
+  install(file);
+  ASSERT_TRUE(opens_on(0, 2));
+  ASSERT_TRUE(rig.endpoint(0).try_send(1, as_bytes("second"), rig.computers[2].now()));
+  rig.workers[0]->ring_if_needed();
+  EXPECT_EQ(received_within(kSecond), std::vector<std::string>{"second"});
+  install(with_move(file, 1, 3));
+  ASSERT_TRUE(opens_on(1, 3));
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  EXPECT_EQ(received_within(5 * kSecond), std::vector<std::string>{});
+}
+
+TEST_F(Moved, MessagesWaitForItThoughTheirAgentMissedItsEnd) {
+  rig.computers[0].kill_agent();
+  rig.workers[1].reset();
+  install(with_move(first_file(), 1, 2));
+  rig.run_for(15 * kSecond);
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(3 * kSecond);
+  ASSERT_TRUE(rig.send(0, 1, as_bytes("patient")));
+  rig.run_for(500 * kMillisecond);
+  ASSERT_TRUE(opens_on(1, 2));
+  EXPECT_EQ(received_within(kSecond), std::vector<std::string>{"patient"});
+}
+
+TEST_F(Moved, ItIsNotCalledOutOfReachOnceItsNewHomeIsHeard) {
+  power_off({1});
+  install(with_move(first_file(), 1, 2));
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(rig.workers[0]->queries().presence(1, rig.computers[0].now()).cause,
+            Cause::never_started);
+}
+
+TEST_F(Moved, ItsOldHomeDoesNotDateItsLastRowAsFresh) {
+  rig.require_delivery(1, 0);
+  const auto age = [&] {
+    rig.computers[3].asked_rows.insert(0);
+    return ViewReader(*rig.computers[3].view(), nullptr).knows(0, 1, rig.computers[3].now()).age;
+  };
+  ASSERT_TRUE(rig.run_until([&] { return age() < std::chrono::seconds(1); }, 5 * kSecond));
+  isolate(2);
+  install(with_move(first_file(), 0, 2));
+  ASSERT_TRUE(opens_on(0, 2));
+  const Time moved_at = rig.timeline.now();
+  const auto is_too_short = [&] {
+    return age().count() < rig.timeline.now() - moved_at - kSecond / 10;
+  };
+  EXPECT_FALSE(rig.run_until(is_too_short, 5 * kSecond, 100 * kMillisecond));
+}
+
+using RunFolders = SavedAmong<1>;
+
+TEST_F(RunFolders, OneThatIsUsedAgainAfterAnotherIsMadeAfresh) {
+  Computer& computer = rig.computers[0];
+  decltype(computer.mailbox_files) mailboxes;
+  std::shared_ptr<Mapping> view;
+  std::shared_ptr<Mapping> desks;
+  Stamp last = publish_and_wait(0, "first");
+  for (const char* text : {"second", "third"}) {
+    rig.workers[0].reset();
+    computer.stop_agent();
+    std::swap(computer.mailbox_files, mailboxes);
+    std::swap(computer.view_file, view);
+    std::swap(computer.state_file, desks);
+    ASSERT_TRUE(computer.start_agent());
+    ASSERT_TRUE(opens_on(0, 0));
+    const Stamp stamp = publish_and_wait(0, text);
+    EXPECT_GT(stamp, std::exchange(last, stamp));
+    EXPECT_EQ(as_text(fetch(0, 0).bytes), text);
+  }
+}
+
+TEST_F(Moved, ARunFolderOutlastsACloneThatWasRefused) {
+  Computer& clone = rig.add_computer(0, first_file());
+  ASSERT_TRUE(clone.start_agent());
+  ASSERT_TRUE(rig.run_until([&] { return clone.agent() == nullptr; }, 10 * kSecond));
+  rig.run_for(5 * kSecond);
+  const std::shared_ptr<Mapping> view = rig.computers[0].view_file;
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  EXPECT_EQ(rig.computers[0].view_file, view);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
