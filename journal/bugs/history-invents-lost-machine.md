@@ -17,4 +17,4 @@ An agent that was not the first of its boot assumed that its predecessor had hea
 
 ## Fix
 
-Only a machine that was heard can be lost. A restarted agent reads which those were from its predecessor's status. The test failed before the fix, and the script now holds.
+Only a machine that was heard can be lost. A restarted agent first read which those were from its predecessor's status, which caused [history-forgets-lost-machine](history-forgets-lost-machine.md). The view now keeps that. The test failed before the fix, and the script now holds.

@@ -92,10 +92,7 @@ bool LocalAgents::await_running() {
 }
 
 std::size_t LocalAgents::supervise() {
-  if (const auto version = os::FileVersion::of(names_.file()); version != file_version_) {
-    file_version_ = version;
-    if (names_.reload()) start_missing();
-  }
+  if (names_.reload()) start_missing();
   stop_retired();
   std::size_t running = 0;
   for (auto& [id, process] : agents_) {

@@ -36,7 +36,6 @@ class LocalAgents {
 
   Names names_;
   bool quiet_;
-  os::FileVersion file_version_;
   std::map<MachineId, Started> agents_;
 };
 

@@ -62,6 +62,8 @@ std::string Names::home_of(WorkerId id) const {
 }
 
 bool Names::reload() {
+  const auto version = os::FileVersion::of(file_);
+  if (std::exchange(last_read_, version) == version) return false;
   auto newer = LoadedFleet::load(file_);
   if (!newer || !check_successor(fleet(), newer->fleet)) return false;
   loaded_ = std::move(*newer);

@@ -28,7 +28,8 @@ class Names {
   [[nodiscard]] std::vector<std::string> machines(std::span<const MachineId> ids) const;
   [[nodiscard]] std::string home_of(WorkerId id) const;
 
-  // Reads the file again. Like an agent, keeps the old fleet unless the new one may replace it.
+  // Reads the file again if it has changed. Like an agent, keeps the old fleet unless the new one
+  // may replace it.
   bool reload();
   // For commands that run long: reads the file again if `id` is new.
   void learn(WorkerId id);
@@ -36,6 +37,7 @@ class Names {
  private:
   std::filesystem::path file_;
   LoadedFleet loaded_;
+  os::FileVersion last_read_ = loaded_.version;
 };
 
 // Does not wait for an agent to start. An empty `machine` takes the first on this host.

@@ -4,6 +4,7 @@
 #include <hearsay/health.hpp>
 
 #include "base/time.hpp"
+#include "fleet/fleet.hpp"
 #include "ipc/latch.hpp"
 
 namespace hearsay {
@@ -83,6 +84,8 @@ struct IncidentEntry {
 struct IncidentRing {
   std::atomic<std::uint64_t> written;
   std::array<Latch<IncidentEntry>, Health::kMostIncidents> entries;
+  // By machine, when it was last heard, or 0. Only agents read it, to date a loss across a restart.
+  std::array<Time, kMaxMachines> heard_at;
 };
 
 }  // namespace hearsay

@@ -144,6 +144,32 @@ def test_the_dashboard_names_machines_without_workers(shell):
     eventually(lambda: [machine["name"] for machine in answer()["unheard_machines"]] == ["m2"])
 
 
+def test_the_dashboard_reads_an_older_fleet_file_again_only_when_it_changes(shell):
+    shell.boot("--machines 1 --workers 1")
+    copy = shell.folder / "older.toml"
+    padding = "#" * 99 + "\n"
+    copy.write_text((shell.folder / "fleet.toml").read_text() + padding * 1000)
+    dashboard = shell.start(f"dashboard -f {copy} --listen 127.0.0.1:0")
+    dashboard.wait_for("Ctrl-C")
+    url = dashboard.text().split()[2] + "api/fleet"
+
+    def names():
+        history = json.load(build_opener(ProxyHandler({})).open(url))["history"]
+        return {incident["name"] for incident in history}
+
+    def bytes_read():
+        return int(Path(f"/proc/{dashboard.pid}/io").read_text().split()[1])
+
+    shell.run("fleet add worker extra --on m0")
+    shell.listener("extra").kill()
+    eventually(lambda: names() == {"#1"})
+    before = bytes_read()
+    assert [names() for _ in range(10)] == 10 * [{"#1"}]
+    assert bytes_read() - before < copy.stat().st_size
+    copy.write_text((shell.folder / "fleet.toml").read_text())
+    assert names() == {"extra"}
+
+
 def test_the_demo_tells_its_story_and_ends(shell):
     story = shell.run("demo")
     assert re.search(r"store on m0 +\d+ +\d+ +\d+ +\d+ +\.\n", story)

@@ -39,6 +39,16 @@ class HealthOfAFleet : public testing::Test {
     rig.workers[worker] = std::move(next);
   }
 
+  void reboot(Computer& computer, Time away = 0) {
+    for (const std::size_t worker : {computer.index(), computer.index() + 3})
+      rig.workers[worker].reset();
+    computer.power_off();
+    rig.run_for(away);
+    computer.power_on();
+    ASSERT_TRUE(computer.start_agent());
+    rig.run_for(3 * kSecond);
+  }
+
   void restart_agent(Computer& computer) {
     computer.kill_agent();
     ASSERT_TRUE(rig.boot());
@@ -69,6 +79,40 @@ TEST_F(HealthOfAFleet, CrashesWhileTheAskersAgentIsDownAreAllCountedAndKeepTheir
     if (incident.kind != Kind::crashed) continue;
     EXPECT_NEAR(seconds(incident.age.count()), 11, 0.3);
   }
+}
+
+TEST_F(HealthOfAFleet, CrashesAreCountedAfreshOnceTheirMachineHasBooted) {
+  for (int crash = 0; crash < 5; ++crash) crash_and_restart(0);
+  rig.run_for(2 * kSecond);
+  reboot(rig.computers[0]);
+  rig.computers[2].kill_agent();
+  rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[0], 0, Confirm::automatic);
+  ASSERT_TRUE(
+      rig.timeline.run_until([&] { return rig.workers[0]->try_open(); }, kSecond, kMillisecond));
+  for (int crash = 0; crash < 4; ++crash) crash_and_restart(0);
+  ASSERT_TRUE(rig.computers[2].start_agent());
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(std::ranges::count(history(false, 0), Kind::crashed), 9);
+}
+
+TEST_F(HealthOfAFleet, ARebootIsOneLossHoweverQuickItIs) {
+  reboot(rig.computers[0]);
+  reboot(rig.computers[1], 3 * kSecond);
+  for (const MachineId machine : {0, 1})
+    EXPECT_EQ(history(true, machine), (std::vector{Kind::machine_lost, Kind::machine_back}));
+}
+
+TEST_F(HealthOfAFleet, ALostMachineKeepsItsTimeThroughRestartsOfTheAskersAgent) {
+  rig.computers[1].kill_agent();
+  rig.computers[2].kill_agent();
+  rig.run_for(8 * kSecond);
+  for (const Time run : {kSecond, 4 * kSecond}) {
+    if (rig.computers[2].agent() != nullptr) rig.computers[2].kill_agent();
+    ASSERT_TRUE(rig.computers[2].start_agent());
+    rig.run_for(run);
+  }
+  ASSERT_EQ(history(true, 1), std::vector{Kind::machine_lost});
+  EXPECT_NEAR(seconds(health().history.back().age.count()), 13.3, 0.4);
 }
 
 TEST_F(HealthOfAFleet, AStallAndACloseWhileTheirAgentIsDownReachTheHistory) {
@@ -109,12 +153,8 @@ TEST_F(HealthOfAFleet, WhatHappenedBeforeTheAskersBootKeepsItsTime) {
   rig.workers[0].reset();
   const auto stalled = std::move(rig.workers[1]);
   rig.run_for(20 * kSecond);
-  rig.workers[2].reset();
-  rig.workers[5].reset();
-  rig.computers[2].power_off();
-  rig.computers[2].power_on();
-  rig.computers[2].start_agent();
-  rig.run_for(4 * kSecond);
+  reboot(rig.computers[2]);
+  rig.run_for(kSecond);
 
   EXPECT_EQ(history(false, 0), std::vector{Kind::crashed});
   EXPECT_EQ(history(false, 1), std::vector{Kind::stalled});

@@ -39,9 +39,6 @@ IncidentLog::IncidentLog(const Context& context, const Roster& roster)
                         .crashes = record.peek().crashes.total,
                         .known = life.incarnation != 0});
   }
-  for (const MachineStatus& machine : context.view.header->status.peek().machines.span()) {
-    if (machine.unheard_for != kUnknownAge) entry_for(machines_, machine.machine) = Hearing::heard;
-  }
   const std::uint64_t end = ring_.written.load();
   std::vector<IncidentEntry> entries;
   for (auto index = end - std::min(end, ring_.entries.size()); index < end; ++index)
@@ -72,7 +69,8 @@ void IncidentLog::add(IncidentEntry entry) {
   std::uint16_t& place = place_of(entry);
   const IncidentEntry last = ring_.entries[place].load();
   if (last.times != 0 && last.kind == entry.kind && last.subject == entry.subject &&
-      Duration(entry.first_at - last.at) < Incident::kFoldedWithin) {
+      Duration(std::max(entry.first_at - last.at, last.first_at - entry.at)) <
+          Incident::kFoldedWithin) {
     entry.index = last.index;
     entry.times += last.times;
     entry.first_at = std::min(entry.first_at, last.first_at);
@@ -87,11 +85,22 @@ void IncidentLog::add(IncidentEntry entry) {
   ring_.written.store(index + 1);
 }
 
+// A worker's total starts again with each boot of its machine, and on a new machine.
+IncidentLog::Told& IncidentLog::crashes_of(WorkerId worker) {
+  Told& told = workers_[worker];
+  if (const LifeRecord& life = roster_.life(worker);
+      told.crashed >> kMovesShift != life.incarnation >> kMovesShift ||
+      serial_of(told.crashed) < life.machine_epoch) {
+    told.crashes = 0;
+  }
+  return told;
+}
+
 void IncidentLog::note_crashes(WorkerId worker, const CrashRecord& crashes) {
   grow();
-  Told& told = workers_[worker];
+  Told& told = crashes_of(worker);
   if (crashes.incarnation < told.crashed) return;
-  // The roster may have told of the last one already. The total starts again at a reboot.
+  // The roster may have told of the last one already.
   const std::uint32_t counted =
       std::exchange(told.crashed, crashes.incarnation) == crashes.incarnation ? 1 : 0;
   const std::uint32_t missed = crashes.total - std::min(crashes.total, told.crashes);
@@ -129,10 +138,23 @@ void IncidentLog::follow(const ChangeEntry& change) {
   note_cause(change);
 }
 
+// A boot can be too quick for its machine to go unheard. It shows in the workers that it took.
+void IncidentLog::note_boot(const Life& taken) {
+  const IncidentEntry back{.subject = taken.machine, .kind = Kind::machine_back};
+  const IncidentEntry last = ring_.entries[place_of(back)].load();
+  const bool is_noted =
+      last.kind == back.kind && last.subject == back.subject && last.at > taken.alive_at;
+  if (is_noted || entry_for(machines_, taken.machine) != Hearing::heard) return;
+  add(Kind::machine_lost, taken.machine, taken.alive_at);
+  add(Kind::machine_back, taken.machine, context_.now);
+}
+
 void IncidentLog::note_cause(const ChangeEntry& change) {
-  Told& told = workers_[change.worker];
+  Told& told = crashes_of(change.worker);
   const Time at = time_of(change);
   if (is_unknown(at)) return;
+  if (const Life life = context_.view.life(change.worker); life.phase == Phase::lost)
+    note_boot(life);
   if (change.cause == Cause::closed &&
       std::exchange(told.closed, change.incarnation) != change.incarnation)
     add(Kind::closed, change.worker, at);
@@ -168,13 +190,13 @@ void IncidentLog::follow_machines() {
   NameList found;
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (machine.retired) continue;
-    const Time heard_at = roster_.heard_at(machine.id);
+    const Time heard_at = std::max(roster_.heard_at(machine.id), ring_.heard_at[machine.id]);
+    ring_.heard_at[machine.id] = heard_at;
     Hearing& hearing = entry_for(machines_, machine.id);
     if (hearing == Hearing::awaited && heard_at != 0) hearing = Hearing::heard;
     if (hearing <= Hearing::heard && std::max(heard_at, context_.started_at) <= overdue) {
       hearing = hearing == Hearing::heard ? Hearing::lost : Hearing::never_heard;
-      if (hearing == Hearing::lost)
-        add(Kind::machine_lost, machine.id, std::max(heard_at, context_.started_at));
+      if (hearing == Hearing::lost) add(Kind::machine_lost, machine.id, heard_at);
       lost.add(machine.name);
     } else if (hearing > Hearing::heard && roster_.is_heard(machine.id)) {
       if (hearing == Hearing::lost) add(Kind::machine_back, machine.id, context_.now);
