@@ -32,8 +32,7 @@ inline Result<> check_capacity_after(const Fleet& before, const Fleet& fleet) {
   for (const MachineEntry& machine : fleet.machines) {
     const MachineEntry* running = before.machine(machine.id);
     if (running == nullptr || running->retired) continue;
-    const auto check = machine.retired ? check_ids_after : check_memory_after;
-    if (const Result<> fits = check(before, fleet, machine.id); !fits) {
+    if (const Result<> fits = check_memory_after(before, fleet, machine.id); !fits) {
       return fail(Errc::bad_config, "while " + machine.name + " runs, " + fits.error().detail);
     }
   }

@@ -53,7 +53,8 @@ bool Fetcher::move_lease(Held& held, std::uint64_t until_ms) const {
 void Fetcher::renew_leases(Time now) {
   for (auto held = held_.begin(); held != held_.end();) {
     const std::uint64_t until = milliseconds_of(held->has_delivered ? now : now + kLease);
-    if (move_lease(*held, std::max<std::uint64_t>(until, held->lease.until_ms))) {
+    if (held->index < desks_.open_count() &&
+        move_lease(*held, std::max<std::uint64_t>(until, held->lease.until_ms))) {
       ++held;
       continue;
     }
@@ -74,7 +75,7 @@ void Fetcher::give_back_desks() {
 bool Fetcher::take_desk(std::size_t first, Time ended_by, Time now) {
   std::optional<std::size_t> best;
   DeskLease before;
-  for (std::size_t index = first; index < desks_.geometry.desks; ++index) {
+  for (std::size_t index = first, end = desks_.open_count(); index < end; ++index) {
     const DeskLease lease = desks_.desk(index).lease.load();
     // No honest client leases further ahead, and a damaged lease must not stand for ever.
     const bool has_ended = lease.until_ms <= milliseconds_of(ended_by) ||
@@ -185,9 +186,10 @@ std::optional<State> Fetcher::read(Held& held) {
                 .out_of_reach = reply.out_of_reach != 0,
                 .size = reply.length,
                 .kept_on = {kept_on.begin(), kept_on.end()}};
-    // Under a later lease, the agent may have written over what was being copied.
+    // Under a later lease, the agent may have written over what was being copied. A desk that it
+    // has closed reads as zeros.
     std::atomic_thread_fence(std::memory_order_acquire);
-    if (desk.lease.load().number != held.lease.number) break;
+    if (desk.lease.load().number != held.lease.number || held.index >= desks_.open_count()) break;
     held.open &= ~(std::uint64_t{1} << place);
     held.used &= ~units_from(place, request.units);
     const std::size_t units = units_for(reply.length, desks_.geometry);

@@ -69,7 +69,10 @@ static_assert(std::atomic<DeskLease>::is_always_lock_free &&
 
 struct DesksHeader {
   alignas(64) std::atomic<std::uint32_t> futex;  // Raised by the agent after it has replied.
-  DirtySet posted;                               // Clients: desks with new requests.
+  // Agent: the last so many desks are closed for good, since the memory bounds have no room for
+  // them. It stores this before it releases their areas.
+  std::atomic<std::uint32_t> closed;
+  DirtySet posted;  // Clients: desks with new requests.
 };
 
 // Fixed when a machine's shared memory is first made.
@@ -101,6 +104,10 @@ struct Desks {
   [[nodiscard]] DesksHeader& header() const { return *reinterpret_cast<DesksHeader*>(base); }
   [[nodiscard]] Desk& desk(std::size_t index) const {
     return reinterpret_cast<Desk*>(base + sizeof(DesksHeader))[index];
+  }
+  // At least one, whatever a client has written.
+  [[nodiscard]] std::size_t open_count() const {
+    return geometry.desks - std::min<std::size_t>(header().closed.load(), geometry.desks - 1U);
   }
   [[nodiscard]] std::span<std::byte> areas() const {
     return {base + sizeof(DesksHeader) + geometry.desks * sizeof(Desk),

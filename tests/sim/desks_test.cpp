@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "protocol/common/memory_plan.hpp"
 #include "sim/world/fetch_process.hpp"
 #include "sim/world/rig.hpp"
 
@@ -101,6 +102,23 @@ TEST_F(SharedDesks, RepliesThatAreLateHoldUpNoOtherRequest) {
   EXPECT_GE(seen[&snapshot].size(), kWorkers / 2);
   rig.computers[5].pause_agent(false);
   EXPECT_TRUE(finishes_within(snapshot, kSecond));
+}
+
+TEST_F(SharedDesks, ThoseThatALowerBoundHasNoRoomForCloseUnderTheirClients) {
+  publish_all([](WorkerId q) { return 100 + q * 600U; });
+  std::deque<FetchProcess> busy = crowd();
+  Fleet lowered = asker.fleet;
+  const Geometry& geometry = asker.view()->header->geometry;
+  while (plan_memory(lowered, 0, &geometry).value().open_desks != 1)
+    lowered.settings.agent_memory -= 64 << 10;
+  asker.install(lowered);
+  rig.run_for(kSecond);
+  const Desks desks{asker.state_file->base(), geometry.state};
+  EXPECT_EQ(desks.open_count(), 1U);
+  for (FetchProcess& process : busy) {
+    EXPECT_TRUE(finishes_within(process, 5 * kSecond));
+    EXPECT_EQ(seen[&process].size(), kWorkers);
+  }
 }
 
 TEST_F(SharedDesks, AVersionIsDescribedWithoutItsBytes) {

@@ -66,6 +66,44 @@ TEST(OldFleets, CanPublishAtTheLeastBoundsAtWhichTheLastReleaseCould) {
   }
 }
 
+// The least bounds that a release's `fleet check` passed, in KiB.
+struct Least {
+  std::size_t machines, workers;
+  std::uint64_t max_message, max_state, worker, agent;
+
+  // Nothing unless a machine can both start and restart.
+  [[nodiscard]] std::optional<MemoryPlan> plan() const {
+    Fleet fleet = make_fleet(machines, workers);
+    fleet.settings = {.max_message_bytes = max_message << 10,
+                      .max_state_bytes = max_state << 10,
+                      .worker_memory = worker << 10,
+                      .agent_memory = agent << 10};
+    const Result<MemoryPlan> made = plan_memory(fleet, 0, nullptr);
+    return made && plan_memory(fleet, 0, &made->geometry) ? std::optional(*made) : std::nullopt;
+  }
+};
+
+TEST(OldFleets, OfUpToAThousandWorkersStartAtTheLeastBoundsOfTheSecondRelease) {
+  for (const Least& old : std::initializer_list<Least>{{1, 2, 1, 1, 7200, 22'370},
+                                                       {3, 6, 1024, 64, 10'593, 47'812},
+                                                       {3, 600, 1, 1, 8557, 166'288},
+                                                       {3, 90, 1024, 1024, 10'740, 223'910},
+                                                       {1, 1000, 1, 1, 9110, 1'102'060},
+                                                       {125, 1000, 1, 1, 9110, 41'820}}) {
+    EXPECT_TRUE(old.plan()) << old.workers << " on " << old.machines;
+  }
+}
+
+TEST(OldFleets, CanPublishAtTheLeastBoundsOfTheThirdRelease) {
+  for (const Least& old : std::initializer_list<Least>{{3, 6, 1024, 64, 10'844, 48'876},
+                                                       {3, 600, 1, 1, 8725, 172'420},
+                                                       {500, 4000, 1024, 64, 15'034, 158'117},
+                                                       {1000, 8000, 64, 64, 14'862, 181'300}}) {
+    const std::optional<MemoryPlan> plan = old.plan();
+    EXPECT_TRUE(plan && plan->geometry.state.has_buffers) << old.workers << " on " << old.machines;
+  }
+}
+
 TEST(OldFleets, HaveSpareKeepersOnlyWhereTheBoundHasRoomForThem) {
   Fleet fleet = make_fleet(500, 4000);
   const auto plan_for = [&](std::uint64_t kib) {

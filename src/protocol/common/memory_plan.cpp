@@ -131,36 +131,60 @@ Mailboxes kind_of(const Geometry& geometry) {
   return geometry.gap_places == kCompactLogPlaces ? Mailboxes::compact : Mailboxes::full;
 }
 
-}  // namespace
+// Of the allowances for the two processes themselves, which are generous. A file that an earlier
+// release passed may have no room for what has grown since. So a machine gives this up before it
+// gives up `publish`, or its start. It is never spent on buffers, and `hearsay fleet` counts on
+// none.
+struct Slack {
+  std::size_t worker = 0;
+  std::size_t agent = 0;
+};
+constexpr Slack kSlack{512 * kKiB, 2 * kMiB};
 
-Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers, Mailboxes kind,
-                      const Geometry* fixed) {
+Result<> check_with(Slack slack, const Fleet& fleet, MachineId machine, std::size_t workers,
+                    Mailboxes kind, const Geometry* fixed) {
   if (workers > kMaxResidents) {
     return fail(Errc::bad_config,
                 "a machine may have at most " + std::to_string(kMaxResidents) + " workers");
   }
   const Settings& settings = fleet.settings;
-  const Costs costs(fleet, machine, workers, kind, fixed);
+  Costs costs(fleet, machine, workers, kind, fixed);
+  // They may come from any earlier file, so a running machine closes those that it must.
+  while (fixed != nullptr && costs.drop_desk()) {
+  }
   const std::size_t columns = columns_of(fleet);
   const Geometry geometry = least_geometry(costs.sizing(), columns);
-  if (const std::size_t least = costs.worker(geometry, columns); least > settings.worker_memory) {
+  // A retired machine will never have a worker, whatever mailboxes it once made.
+  const MachineEntry* entry = fleet.machine(machine);
+  if (const std::size_t least = costs.worker(geometry, columns) - slack.worker;
+      least > settings.worker_memory && (entry == nullptr || !entry->retired)) {
     return too_small("worker_memory", settings.worker_memory, least);
   }
   // A higher bound may bring larger rings, which it must cover too.
   Settings enough = settings;
-  for (std::size_t least = costs.agent(geometry, columns); least > enough.agent_memory;) {
+  for (std::size_t least = costs.agent(geometry, columns) - slack.agent;
+       least > enough.agent_memory;) {
     enough.agent_memory = (least + kMiB - 1) / kMiB * kMiB;
-    least = costs.agent(least_geometry({enough, kind, fixed}, columns), columns);
+    least = costs.agent(least_geometry({enough, kind, fixed}, columns), columns) - slack.agent;
   }
   if (enough.agent_memory == settings.agent_memory) return {};
   return too_small("agent_memory", settings.agent_memory, enough.agent_memory);
 }
 
+}  // namespace
+
+Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers, Mailboxes kind,
+                      const Geometry* fixed) {
+  return check_with({}, fleet, machine, workers, kind, fixed);
+}
+
 Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers) {
-  for (const Mailboxes kind : {Mailboxes::full, Mailboxes::compact, Mailboxes::lean}) {
+  for (const Mailboxes kind : {Mailboxes::full, Mailboxes::compact}) {
     if (check_memory(fleet, machine, workers, kind)) return kind;
   }
-  return Mailboxes::bare;
+  const bool can_publish =
+      check_with(kSlack, fleet, machine, workers, Mailboxes::lean, nullptr).has_value();
+  return can_publish ? Mailboxes::lean : Mailboxes::bare;
 }
 
 // A machine may have made its mailboxes under any earlier file. These two rules keep what a file
@@ -194,7 +218,11 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   const std::size_t workers = workers_of(fleet, machine);
   const Mailboxes kind =
       fixed != nullptr ? kind_of(*fixed) : mailboxes_for(fleet, machine, workers);
-  if (const Result<> fits = check_memory(fleet, machine, workers, kind, fixed); !fits)
+  const bool is_least = fixed != nullptr ? kind != Mailboxes::full && fixed->state.desks == 1
+                                         : kind >= Mailboxes::lean;
+  if (const Result<> fits =
+          check_with(is_least ? kSlack : Slack{}, fleet, machine, workers, kind, fixed);
+      !fits)
     return fail(fits.error());
   const Settings& settings = fleet.settings;
   // The tables are rounded up to whole blocks, which the costs already allow for.
@@ -207,8 +235,8 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
     costs.allow_rows_of(0);
     plan.max_columns = most_columns(costs, columns);
     costs.allow_rows_of(plan.max_columns);
-  } while (fixed == nullptr && !costs.fits(modest_geometry(costs.sizing(), columns), columns) &&
-           costs.drop_desk());
+  } while (!costs.fits(modest_geometry(costs.sizing(), columns), columns) && costs.drop_desk());
+  plan.open_desks = costs.state().geometry().desks;
   plan.groups_limit = choose_groups_limit(settings, costs, columns);
 
   Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,

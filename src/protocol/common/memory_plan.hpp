@@ -1,8 +1,8 @@
 // Divides the two memory bounds among the buffers, so that the bounds hold by construction.
 //
 // Whether a running machine takes a file depends on that file and the one before it alone. The
-// layout of shared memory is fixed when it is made, but the send buffers and the matrix use only as
-// much of it as the plan in force allows, and give the rest back when the fleet grows.
+// layout of shared memory is fixed when it is made, but the send buffers, the matrix and the desks
+// use only as much of it as the plan in force allows, and give the rest back when the fleet grows.
 #pragma once
 
 #include "fleet/fleet.hpp"
@@ -37,6 +37,7 @@ struct MemoryPlan {
   std::uint32_t reserved_send_blocks = 0;  // Those of them that are allocated before they are used.
   std::size_t contacts = 0;                // For each mailbox, the empty one included.
   std::uint32_t matrix_bytes = 0;          // Of the commitments, only the columns affect it.
+  std::size_t open_desks = 0;              // Those that were once closed stay so.
   std::uint32_t groups_limit = 0;          // As in `ViewHeader`.
   // False while the commitments leave no room for all of the file's workers.
   bool has_room = true;

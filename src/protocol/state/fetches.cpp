@@ -10,15 +10,27 @@ Result<> Fetches::open() {
   if (!memory) return tl::unexpected(memory.error());
   desks_ = {*memory, geometry};
   taken_.resize(geometry.desks * kDeskPlaces);
-  for (std::size_t index = 0; index < geometry.desks; ++index) desks_.header().posted.mark(index);
+  open_count_ = geometry.desks;
+  close_desks();
+  for (std::size_t index = 0; index < open_count_; ++index) desks_.header().posted.mark(index);
   return {};
+}
+
+// Only the areas are released, since a client may yet write to a desk itself.
+void Fetches::close_desks() {
+  const std::size_t count = std::min(context_.plan.open_desks, desks_.open_count());
+  if (count >= open_count_) return;
+  open_count_ = count;
+  desks_.header().closed.store(static_cast<std::uint32_t>(desks_.geometry.desks - count));
+  context_.host.release(desks_.areas().subspan(count * kDeskPlaces * desks_.geometry.unit_bytes()));
 }
 
 // Whether the client still wants what was taken, and its room is still its own.
 bool Fetches::stands(std::size_t slot) const {
   const Desk& desk = desks_.desk(slot / kDeskPlaces);
   const DeskRequest request = taken_[slot].request;
-  return desk.places[slot % kDeskPlaces].request.load() == request &&
+  return slot / kDeskPlaces < open_count_ &&
+         desk.places[slot % kDeskPlaces].request.load() == request &&
          desk.lease.load().number == request.lease;
 }
 
@@ -80,7 +92,7 @@ void Fetches::on_found(std::uint64_t number, const Found& found) {
 
 void Fetches::poll() {
   desks_.header().posted.drain([&](std::size_t index) {
-    if (index < desks_.geometry.desks) take_requests(index);
+    if (index < open_count_) take_requests(index);
   });
 }
 
@@ -91,6 +103,7 @@ void Fetches::wake_clients() {
 }
 
 void Fetches::tick() {
+  close_desks();
   for (std::size_t slot = 0; slot < taken_.size() && under_way_ != 0; ++slot) {
     if (taken_[slot].lookup != 0 && !stands(slot)) cancel(taken_[slot]);
   }

@@ -14,7 +14,8 @@ class Fetches final : public LookupUser {
   // Call each turn: the first takes in new requests, and the second wakes their clients.
   void poll();
   void wake_clients();
-  // Ends the lookups whose requests have been withdrawn.
+  // Ends the lookups whose requests have been withdrawn, and closes the desks that the memory plan
+  // has no room for.
   void tick();
 
   void on_found(std::uint64_t number, const Found& found) override;
@@ -27,6 +28,7 @@ class Fetches final : public LookupUser {
     std::uint64_t lookup = 0;  // 0 unless it is under way.
   };
 
+  void close_desks();
   void take_requests(std::size_t index);
   [[nodiscard]] bool stands(std::size_t slot) const;
   void cancel(Taken& taken);
@@ -34,6 +36,7 @@ class Fetches final : public LookupUser {
   Context& context_;
   Lookups& lookups_;
   Desks desks_;
+  std::size_t open_count_ = 0;
   std::vector<Taken>
       taken_;  // By desk and then place, which is also a lookup's number modulo this.
   std::uint64_t lookups_begun_ = 0;
