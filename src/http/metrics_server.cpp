@@ -39,20 +39,43 @@ class Exposition {
         .histogram;
   }
 
-  [[nodiscard]] std::string text() const {
-    return prometheus::TextSerializer().Serialize(families_);
+  [[nodiscard]] std::string text() {
+    std::size_t size = 0;
+    for (Family& family : families_) size += family.write().size();
+    std::string all;
+    all.reserve(size);
+    for (Family& family : families_) all += std::exchange(family.text, {});
+    return all;
   }
 
  private:
+  // A series takes ten times the memory of its line, so only a few wait to be written.
+  static constexpr std::size_t kMostWaiting = 128;
+
+  struct Family {
+    prometheus::MetricFamily waiting;
+    std::string text = {};
+
+    const std::string& write() {
+      const std::string lines = prometheus::TextSerializer().Serialize({waiting});
+      waiting.metric.clear();
+      // The first two are the family's help and type.
+      return text.append(lines, text.empty() ? 0 : lines.find('\n', lines.find('\n') + 1) + 1);
+    }
+  };
+
   prometheus::ClientMetric& series(const std::string& name, std::string_view help,
                                    prometheus::MetricType type, Labels labels) {
-    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
+    auto family = std::ranges::find_if(families_,
+                                       [&](const Family& one) { return one.waiting.name == name; });
     if (family == families_.end())
-      family = families_.insert(family, {name, std::string(help), type});
-    return family->metric.emplace_back(prometheus::ClientMetric{.label = std::move(labels)});
+      family = families_.insert(family, {{name, std::string(help), type}});
+    if (family->waiting.metric.size() == kMostWaiting) family->write();
+    return family->waiting.metric.emplace_back(
+        prometheus::ClientMetric{.label = std::move(labels)});
   }
 
-  std::vector<prometheus::MetricFamily> families_;
+  std::vector<Family> families_;
 };
 
 constexpr std::string_view kWaitBucket = "waits_within_";

@@ -154,12 +154,16 @@ class Server::Loop {
   void read(Queue::iterator connection) {
     error_code error;
     beast::read_header(connection->stream, connection->buffer, connection->parser, error);
+    RequestMessage& request = connection->parser.get();
+    if (std::cmp_greater(std::distance(request.begin(), request.end()), kMostFields))
+      error = beast::error::header_limit;
     if (error == asio::error::would_block && Clock::now() < connection->deadline) return;
     if (error && !connection->parser.got_some()) {
       asking_.erase(connection);
       return;
     }
-    connection->response = error ? refuse_malformed() : respond(connection->parser.get(), handler_);
+    connection->response = error ? refuse_malformed() : respond(request, handler_);
+    request.clear();
     answered_.splice(answered_.end(), asking_, connection);
     while (answered_.size() > kMostConnections ||
            (answered_.size() > 1 && reply_bytes() > kMostReplyBytes))

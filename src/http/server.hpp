@@ -19,6 +19,8 @@ class Server {
   using Handler = std::function<Reply(Request)>;
 
   static constexpr std::size_t kMostRequestBytes = 16 << 10;
+  // Each takes some 80 bytes, however short it is.
+  static constexpr std::size_t kMostFields = 100;
   // Of those that have yet to ask, and again of those that are being answered.
   static constexpr std::size_t kMostConnections = 64;
   // Of all replies under way, unless there is only one.

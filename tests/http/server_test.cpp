@@ -149,6 +149,15 @@ TEST(Server, RefusesAnOversizedRequestAndCarriesOn) {
   EXPECT_EQ(client_of(*server).Get("/")->status, 200);
 }
 
+// Within the limit on bytes, they would take twenty times as much memory.
+TEST(Server, RefusesARequestOfManyTinyFields) {
+  const auto server = serve("127.0.0.1:0").value();
+  httplib::Headers headers;
+  for (int i = 0; i < 1000; ++i) headers.emplace("a", "b");
+  const auto reply = client_of(*server).Get("/", headers);
+  EXPECT_TRUE(!reply || reply->status == 400);
+}
+
 TEST(Server, IgnoresALongRangeHeader) {
   const auto server = serve("127.0.0.1:0").value();
   const std::string value = "bytes=0-" + std::string(8100, '1');
