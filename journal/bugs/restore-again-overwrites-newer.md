@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), operator
 - Promises: U12, U14
 - Test: `test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing` in tests/cli/test_restore.py
-- Cost: After disks are rolled back to before a worker's move, its older version is `kept` if the new machine had booted before the old one
+- Cost: none
 
 ## How it showed
 
@@ -17,4 +17,4 @@ A stamp ranks first by the worker's moves, which a new fleet file counts from 0 
 
 ## Fix
 
-See [the rule](../rules/a-backup-proves-itself.md). The fleet's id alone was not enough: an older copy of the same fleet file loses moves too, so the era must agree as well. The test fails on 0.3.0 and passes now, and the script and its control hold.
+See [the rule](../rules/a-backup-proves-itself.md). The fleet's id alone was not enough: an older copy of the same fleet file loses moves too, so the clock must agree as well. The first test of that was [wrong](restore-keeps-older-after-move.md). The test fails on 0.3.0 and passes now, and the script and its control hold.

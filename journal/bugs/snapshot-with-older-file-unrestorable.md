@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), operator
 - Promises: T27, U12
 - Test: `test_a_snapshot_names_workers_as_its_agent_does` in tests/cli/test_restore.py
-- Cost: `snapshot` exits with 4 if its fleet file has a worker that the agent's lacks or has retired
+- Cost: `snapshot` exits with 4 if its fleet file has a worker that the agent's lacks
 
 ## How it showed
 

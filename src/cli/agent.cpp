@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <climits>
 #include <csignal>
+#include <future>
 #include <hearsay/agent.hpp>
 #include <thread>
 
@@ -13,9 +13,11 @@
 #include "cli/local_agents.hpp"
 #include "cli/signals.hpp"
 #include "cli/table.hpp"
+#include "cli/this_host.hpp"
 #include "fleet/text.hpp"
 #include "os/descriptor.hpp"
 #include "os/standard_error.hpp"
+#include "os/threads.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -37,16 +39,12 @@ void stop_agent() {
 // The fleet's only machine, or the one named like this host. That may be a retired one, which has
 // copies to hand on, unless another has taken its place.
 std::string own_machine(const Fleet& fleet) {
-  std::array<char, HOST_NAME_MAX + 1> buffer{};
-  if (gethostname(buffer.data(), HOST_NAME_MAX) != 0) throw_errno("read this host's name");
-  const std::string host = lower_case(buffer.data());
-
+  const std::string host = host_name();
   std::vector<std::string> matches;
   std::vector<std::string> retired;
   for (const MachineEntry& machine : fleet.machines) {
-    const std::string name = lower_case(machine.name);
-    const bool alike = name == host || name.starts_with(host + '.') || host.starts_with(name + '.');
-    if (alike) (machine.retired ? retired : matches).push_back(machine.name);
+    if (is_named_like(machine.name, host))
+      (machine.retired ? retired : matches).push_back(machine.name);
   }
   if (matches.empty()) matches = retired;
   if (matches.size() == 1) return matches.front();
@@ -64,6 +62,34 @@ std::string log_line(std::string_view machine, LogLevel level, std::string_view 
   return fmt::format("{} {} {}{}", utc_time(), machine, label, one_line(text));
 }
 
+// A start reads files and looks up names, any of which can hang. It cannot be cancelled, but may be
+// killed at any point.
+Result<std::unique_ptr<Agent>> start_unless_stopped(const AgentOptions& options) {
+  constexpr Duration kPatience = std::chrono::seconds(3);
+  constexpr std::string_view kCauses = "the fleet file, the key, the state folder or a name server";
+  const auto started = std::make_shared<std::promise<void>>();
+  std::ignore = os::start_detached("hearsay-start", [started, done = started->get_future().share(),
+                                                     machine = options.machine, kPatience,
+                                                     kCauses] {
+    const auto say = [&](LogLevel level, std::string_view text) {
+      os::StandardError().write_line(log_line(machine, level, fmt::format("{} {}", text, kCauses)));
+    };
+    if (done.wait_for(kPatience) == std::future_status::ready) return;
+    say(LogLevel::warning, "the start waits for");
+    for (bool is_last = false; !is_last;) {
+      is_last = stop_requested();
+      if (done.wait_for(is_last ? kPatience : Duration(kStopCheckInterval)) ==
+          std::future_status::ready)
+        return;
+    }
+    say(LogLevel::error, "stopped, with no answer from");
+    _exit(static_cast<int>(Exit::system));
+  });
+  auto agent = Agent::start(options);
+  started->set_value();
+  return agent;
+}
+
 Exit run_agent(const Options& options) {
   const std::string machine =
       options.machine.empty() ? own_machine(must(load_fleet(options.fleet))) : options.machine;
@@ -77,14 +103,15 @@ Exit run_agent(const Options& options) {
   catch_stop_signals(stop_agent);
   // By custom it asks a daemon to read its files again, which this one does unasked.
   std::signal(SIGHUP, SIG_IGN);
-  const Result<> ended = Agent::start({.fleet = options.fleet, .machine = machine, .log = log})
-                             .and_then([](const std::unique_ptr<Agent>& agent) {
-                               running_agent = agent.get();
-                               if (stop_requested()) agent->stop();
-                               Result<> result = agent->wait();
-                               running_agent = nullptr;
-                               return result;
-                             });
+  const Result<> ended =
+      start_unless_stopped({.fleet = options.fleet, .machine = machine, .log = log})
+          .and_then([](const std::unique_ptr<Agent>& agent) {
+            running_agent = agent.get();
+            if (stop_requested()) agent->stop();
+            Result<> result = agent->wait();
+            running_agent = nullptr;
+            return result;
+          });
   if (ended) return Exit::ok;
   // Not thrown, since printing it there would wait for standard error.
   const Failure failure(ended.error());

@@ -58,8 +58,8 @@ std::optional<Manifest> Manifest::parse(std::string_view text) try {
 }
 
 std::string Seal::checksum(std::string_view worker, const State& state) const {
-  return checksum_of(fmt::format("{} {} {} {} {} {} {} {:d} {}", fleet, entries, worker,
-                                 state.stamp.incarnation, state.stamp.event,
+  return checksum_of(fmt::format("{} {} {} {} {} {} {} {} {:d} {}", fleet, taken_at_ms, entries,
+                                 worker, state.stamp.incarnation, state.stamp.event,
                                  state.newer.incarnation, state.newer.event, state.out_of_reach,
                                  as_text(state.bytes)));
 }

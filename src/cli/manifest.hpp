@@ -41,6 +41,7 @@ struct Manifest {
 // What every line of one snapshot has in common.
 struct Seal {
   std::string fleet;
+  std::int64_t taken_at_ms = 0;  // When it began, since 1970.
   std::size_t entries = 0;
 
   // Covers this, and all that `restore` takes from a line.

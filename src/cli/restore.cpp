@@ -30,28 +30,49 @@ struct Restoration {
   Stamp stamp = {};         // The worker's version now.
   std::string detail = {};
   Exit code = Exit::ok;
+  bool may_pass = false;
 };
 
-// A stamp ranks first by the worker's moves, which a fleet file that was made afresh or taken from
-// a backup counts anew. So the clock must agree. With no stamp, a state is older than any.
-bool is_surely_later(Stamp saved, Stamp current) {
-  return saved > current && serial_of(saved.incarnation) >= serial_of(current.incarnation);
+enum class Order : std::uint8_t { not_later, later, unsure };
+
+// Whether the saved state is later than a version that the fleet has. With no stamp it is not.
+// A stamp ranks first by the worker's moves, which a fleet file from a backup counts anew. So a
+// version from a boot after the snapshot is the later one, whatever its stamp.
+Order compare(const SavedState& saved, Stamp current, const Options& options) {
+  if (saved.stamp <= current) return Order::not_later;
+  const std::uint64_t era = era_of(current.incarnation);
+  const bool is_from_before = era <= era_of(saved.stamp.incarnation);
+  if (saved.taken_at)
+    return is_from_before || start_of_era(era) <= *saved.taken_at ? Order::later : Order::not_later;
+  return is_from_before && options.saved.unchecked ? Order::later : Order::unsure;
 }
 
 // Nothing if the saved state is the newest that exists.
-std::optional<Restoration> reason_to_leave(const Fleet& fleet, Stamp saved, const State& current) {
-  const bool may_be_newer = current.stamp.known() && !is_surely_later(saved, current.stamp);
+std::optional<Restoration> reason_to_leave(const Fleet& fleet, const SavedState& saved,
+                                           const State& current, const Options& options) {
+  const auto order_to = [&](Stamp version) {
+    return version.known() ? compare(saved, version, options) : Order::later;
+  };
+  const Order order = order_to(current.stamp);
   // What an earlier run published may be in memory alone.
   const std::size_t needed = std::min(kCopies, fleet.machines_in_service());
-  if (may_be_newer && current.copies >= needed)
+  if (order == Order::not_later && current.copies >= needed)
     return Restoration{"kept", current.stamp, "it has a version that may be newer"};
-  if (current.out_of_reach || (current.newer.known() && !is_surely_later(saved, current.newer)))
-    return Restoration{"failed", {}, "a newer version may be out of reach", Exit::no_view};
-  if (!may_be_newer) return std::nullopt;
+  if (current.out_of_reach || order_to(current.newer) != Order::later)
+    return Restoration{"failed", {}, "a newer version may be out of reach", Exit::no_view, true};
+  if (order == Order::later) return std::nullopt;
+  if (order == Order::unsure) {
+    return Restoration{
+        "failed", current.stamp,
+        fmt::format(
+            "its version has a lower stamp, but the file may be another fleet's; {} replaces it",
+            options.saved.unchecked ? "`hearsay publish`" : "--unchecked"),
+        Exit::no_view};
+  }
   return Restoration{
       "failed", current.stamp,
       fmt::format("its version has only {} of its {} copies", current.copies, needed),
-      Exit::timed_out};
+      Exit::timed_out, true};
 }
 
 std::vector<State> describe_versions(Queries& queries, std::span<const WorkerId> workers,
@@ -63,10 +84,11 @@ std::vector<State> describe_versions(Queries& queries, std::span<const WorkerId>
   return versions;
 }
 
-// Waits for copies and for machines that are starting.
+// Waits for copies and for machines that are starting. Another host's workers are left to its own
+// run, unless they need none: they may be running by now, and publish faster than disks save.
 std::map<WorkerId, Restoration> find_those_to_leave(const Names& names,
                                                     const std::map<WorkerId, SavedState>& saved,
-                                                    const Options& options) {
+                                                    const ThisHost& host, const Options& options) {
   const auto observer = observe(names, options.machine);
   const Deadline deadline = deadline_after(options.timeout);
   std::vector<WorkerId> unsettled;
@@ -75,8 +97,10 @@ std::map<WorkerId, Restoration> find_those_to_leave(const Names& names,
   std::map<WorkerId, Restoration> results;
   while (!unsettled.empty()) {
     for (const State& now : describe_versions(*observer, std::exchange(unsettled, {}), options)) {
-      const auto left = reason_to_leave(names.fleet(), saved.at(now.worker).stamp, now);
-      if (left && left->code != Exit::ok && Clock::now() < deadline) {
+      const auto left = reason_to_leave(names.fleet(), saved.at(now.worker), now, options);
+      if (left && left->code != Exit::ok && !host.has(names.fleet().worker(now.worker)->machine))
+        continue;
+      if (left && left->may_pass && Clock::now() < deadline) {
         unsettled.push_back(now.worker);
       } else if (left) {
         results.emplace(now.worker, *left);
@@ -87,7 +111,7 @@ std::map<WorkerId, Restoration> find_those_to_leave(const Names& names,
   return results;
 }
 
-Restoration restore_one(const Fleet& fleet, const std::string& name, const SavedState& saved,
+Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState saved,
                         const Options& options) {
   try {
     const auto worker = open_worker({.fleet = options.fleet, .name = name}, options.timeout);
@@ -95,9 +119,8 @@ Restoration restore_one(const Fleet& fleet, const std::string& name, const Saved
     const auto publish = [&]() -> Restoration {
       const State current = describe_versions(*worker, std::array{worker->id()}, options).at(0);
       // This fleet has not reached a stamp above the new incarnation, so that shows nothing.
-      const Stamp saved_at =
-          saved.stamp.incarnation < worker->incarnation() ? saved.stamp : Stamp{};
-      if (auto left = reason_to_leave(fleet, saved_at, current)) return *left;
+      if (saved.stamp.incarnation >= worker->incarnation()) saved.stamp = {};
+      if (auto left = reason_to_leave(fleet, saved, current, options)) return *left;
       const Stamp stamp = must(worker->publish(as_bytes(saved.bytes)));
       must(worker->wait_for_copies(stamp, deadline_after(options.timeout)));
       return {"restored", stamp};
@@ -137,14 +160,14 @@ Exit restore(const Options& options) {
   const auto saved = read_saved_states(options.saved, fleet, is_local);
 
   // Opening a worker ends its messages' wait and needs it stopped, so it is done only where needed.
-  std::map<WorkerId, Restoration> results = find_those_to_leave(names, saved, options);
+  std::map<WorkerId, Restoration> results = find_those_to_leave(names, saved, host, options);
   const auto settle = [&](WorkerId id, const SavedState& state) -> Restoration {
+    if (!host.has(fleet.worker(id)->machine))
+      return {"elsewhere", {}, "run this on " + names.home_of(id)};
     // Under a new stamp, an old state would pass for the newest.
     if (!state.doubt.empty())
       return {"failed", {}, state.doubt + "; --unchecked takes what is there", Exit::no_view};
     if (is_local(id)) return restore_one(fleet, names.worker(id), state, options);
-    if (!host.missing.contains(fleet.worker(id)->machine))
-      return {"elsewhere", {}, "run this on " + names.home_of(id)};
     return {"failed",
             {},
             "the agent of " + names.home_of(id) + " is not running on this host",

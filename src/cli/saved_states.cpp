@@ -10,6 +10,7 @@
 #include "cli/table.hpp"
 #include "fleet/files.hpp"
 #include "fleet/text.hpp"
+#include "protocol/epochs/numbers.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -59,7 +60,8 @@ State read_state(const std::string& place, const Json& line) {
 std::optional<Seal> read_seal(const Json& line) {
   if (!line.contains("fleet") && !line.contains("entries") && !line.contains("xxh3"))
     return std::nullopt;
-  return Seal{line.at("fleet").get<std::string>(), line.at("entries").get<std::size_t>()};
+  return Seal{line.at("fleet").get<std::string>(), line.at("taken_at_ms").get<std::int64_t>(),
+              line.at("entries").get<std::size_t>()};
 }
 
 // Version 0.2 wrote none.
@@ -170,6 +172,11 @@ class SavedReader {
     return id ? fleet_.worker(*id) : fleet_.worker(name);
   }
 
+  [[nodiscard]] std::optional<Time> taken_at() const {
+    if (!seal_) return std::nullopt;
+    return std::clamp<Time>(seal_->taken_at_ms, 0, kEndOfTime / kMillisecond) * kMillisecond;
+  }
+
   void check_size(const std::string& place, std::size_t bytes) const {
     if (const std::size_t limit = fleet_.settings.max_state_bytes; bytes > limit)
       refuse(place, "the state is over max_state_bytes, which is " + rough_size(limit));
@@ -186,13 +193,16 @@ class SavedReader {
                         ", so this is of another fleet or was left by an unfinished snapshot");
     }
     if (worker->retired) return warn(name + " is retired, so its state is left out");
-    if (bytes) states[worker->id] = {stamp, std::string(wanted_(worker->id) ? *bytes : "")};
+    // Whatever gave a stamp with more moves than the worker has made, it was not this fleet file.
+    if (stamp.incarnation >> kMovesShift > worker->moves) stamp = {};
+    if (bytes)
+      states[worker->id] = {stamp, taken_at(), std::string(wanted_(worker->id) ? *bytes : "")};
     if (unsure) doubt(*worker, stamp, kWasOutOfReach);
   }
 
   void doubt(const WorkerEntry& worker, Stamp newest, std::string_view why) {
     if (input_.unchecked) return warn(fmt::format("{}: {}", worker.name, why));
-    states[worker.id] = {.stamp = newest, .doubt = std::string(why)};
+    states[worker.id] = {.stamp = newest, .taken_at = taken_at(), .doubt = std::string(why)};
   }
 
   void require_unchecked(const std::string& cause) const {

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/time.hpp"
 #include "cli/view.hpp"
 
 namespace hearsay::cli {
@@ -10,6 +11,8 @@ namespace hearsay::cli {
 struct SavedState {
   // The newest version that the snapshot knew of. Not known in a folder, nor from another fleet.
   Stamp stamp = {};
+  // By the wall clock. Nothing unless the snapshot says so, and names its fleet.
+  std::optional<Time> taken_at = {};
   std::string bytes = {};
   // Why the worker may have had a later state than `bytes`. Empty if it had none.
   std::string doubt = {};

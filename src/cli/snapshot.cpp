@@ -7,6 +7,7 @@
 #include "cli/table.hpp"
 #include "fleet/files.hpp"
 #include "fleet/listing.hpp"
+#include "os/clock.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -32,7 +33,9 @@ std::map<WorkerId, std::string> workers_in_force(const Fleet& fleet, Queries& ag
 class Writer {
  public:
   Writer(const Options& options, const Names& names, std::size_t entries)
-      : options_(options), names_(names), seal_{format_fleet_id(names.fleet().id), entries} {
+      : options_(options),
+        names_(names),
+        seal_{format_fleet_id(names.fleet().id), os::wall_clock() / kMillisecond, entries} {
     manifest_.fleet = seal_.fleet;
     if (!options.folder) return;
     // A folder holds one snapshot, so that no file of an earlier one passes for part of this.
@@ -48,6 +51,7 @@ class Writer {
     if (!options_.json) return add_row(worker, state);
     Json line = state_json(names_, worker, state);
     line["fleet"] = seal_.fleet;
+    line["taken_at_ms"] = seal_.taken_at_ms;
     line["entries"] = seal_.entries;
     line["xxh3"] = seal_.checksum(worker, state);
     print_json(line);

@@ -1,7 +1,11 @@
 #include "cli/this_host.hpp"
 
+#include <unistd.h>
+
+#include <climits>
 #include <thread>
 
+#include "fleet/text.hpp"
 #include "net/socket.hpp"
 
 namespace hearsay::cli {
@@ -16,6 +20,7 @@ bool is_there(const std::filesystem::path& folder) {
 
 // Names are not looked up: a fleet has thousands, and they may lead to a bridge that each host has.
 bool is_own(Address address, const std::set<std::string>& own_hosts) {
+  if (address.is_wildcard()) return false;
   if (address.is_loopback() || own_hosts.contains(address.host)) return true;
   address.port = 0;
   return address.numeric &&
@@ -41,18 +46,34 @@ ThisHost look_around(const Names& names, const std::string& only) {
       if (other.heard) heard.insert(other.machine);
     }
   }
+  const std::string name = host_name();
+  const auto seems_here = [&](const MachineEntry& machine) {
+    const Address address = must(parse_address(machine.address));
+    return machine.name == only || is_named_like(machine.name, name) ||
+           is_named_like(address.host, name) || is_there(fleet.state_dir_of(machine)) ||
+           is_own(address, own_hosts) || is_own(must(parse_address(machine.listen)), own_hosts);
+  };
   // An agent makes its run folder before it can be heard, so this must be looked at second.
   for (const MachineEntry* machine : others) {
     if (is_there(fleet.run_dir_of(*machine)) ||
-        (!heard.contains(machine->id) &&
-         (is_there(fleet.state_dir_of(*machine)) ||
-          is_own(must(parse_address(machine->address)), own_hosts))))
+        (!heard.contains(machine->id) && seems_here(*machine)))
       host.missing.insert(machine->id);
   }
   return host;
 }
 
 }  // namespace
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> buffer{};
+  if (gethostname(buffer.data(), HOST_NAME_MAX) != 0) throw_errno("read this host's name");
+  return lower_case(buffer.data());
+}
+
+bool is_named_like(std::string_view machine, const std::string& host) {
+  const std::string name = lower_case(machine);
+  return name == host || name.starts_with(host + '.') || host.starts_with(name + '.');
+}
 
 ThisHost await_agents(const Names& names, const std::string& only, Deadline deadline) {
   for (;; std::this_thread::sleep_for(kLookAgainAfter)) {

@@ -11,7 +11,16 @@ struct ThisHost {
   std::set<MachineId> running;
   // Their addresses or folders are here, but their agents neither answer here nor run elsewhere.
   std::set<MachineId> missing;
+
+  [[nodiscard]] bool has(MachineId id) const {
+    return running.contains(id) || missing.contains(id);
+  }
 };
+
+// In lower case.
+std::string host_name();
+// Either may lack the other's domain.
+bool is_named_like(std::string_view machine, const std::string& host);
 
 // Waits while any is missing, since `hearsay up &` may have come just before. If `only` names a
 // machine, no other counts.

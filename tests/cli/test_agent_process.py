@@ -69,6 +69,16 @@ def test_an_agent_ends_while_reading_its_fleet_file_hangs(shell):
         assert shell.agents["m0"].finish() == 0
 
 
+def test_an_agent_whose_start_hangs_says_so_and_can_be_stopped(shell):
+    shell.run("init")
+    (shell.folder / "fleet.key").unlink()
+    os.mkfifo(shell.folder / "fleet.key", 0o600)
+    agent = shell.start("agent")
+    agent.wait_for("the start waits for")
+    agent.terminate()
+    assert agent.finish() == 7
+
+
 @pytest.mark.parametrize("key", ["metrics", "address"])
 def test_two_agents_of_one_host_can_swap_ports(shell, key):
     shell.run("init --machines 2 --metrics")

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -54,18 +55,21 @@ def test_a_version_that_may_be_newer_is_never_replaced(shell):
 
 
 def test_a_version_that_is_older_by_its_stamp_is_replaced(shell):
-    shell.boot("--machines 2 --workers 1")
+    shell.boot("--machines 2")
     shell.run("publish --as w0 old")
     line = shell.json("fetch w0")
     line["stamp"]["event"] += 1
     line["hex"] = b"new".hex()
     # As an editor on another system may save it.
     (shell.folder / "saved").write_bytes(b"\xef\xbb\xbf" + json.dumps(line).encode() + b"\r\n\r\n")
-    assert restore(shell, "saved") == {"w0": "restored"}
+    # Such a line, as versions before 0.4 wrote, does not show whose stamp that is.
+    assert restore(shell, "saved", 4) == {"w0": "failed", "w1": "failed"}
+    assert fetch(shell, "w0") == b"old"
+    assert restore(shell, "saved --unchecked") == {"w0": "restored"}
     assert fetch(shell, "w0") == b"new"
     line["stamp"]["incarnation"] = str(1 << 60)
     (shell.folder / "foreign").write_text(json.dumps(line))
-    assert restore(shell, "foreign") == {"w0": "kept"}
+    assert restore(shell, "foreign --unchecked") == {"w0": "kept"}
 
 
 def stop_and_wipe(shell):
@@ -100,7 +104,9 @@ def test_no_version_is_replaced_before_the_other_machines_are_missed(shell):
     shell.run("publish --as w0 new")
     kill_all_but_the_first(shell)
     # Not even w0 is "kept", since one copy cannot show that its version is saved.
-    assert restore(shell, f"{FOLDER} -m m0", 4) == dict.fromkeys(STATES, "failed")
+    assert restore(shell, f"{FOLDER} -m m0", 4) == dict.fromkeys(STATES, "elsewhere") | {
+        "w0": "failed"
+    }
     shell.until("fetch w0", 4)
     assert shell.last.stdout == b"new"
 
@@ -247,6 +253,8 @@ def test_a_version_without_its_copies_is_not_called_kept(shell):
     shell.agents["m2"].kill()
     shell.run("publish --as w0 unsaved --timeout 2s", 5)
     assert restore(shell, f"{FOLDER} -m m0 --timeout 3s", None)["w0"] == "failed"
+    # Another host's worker may be running by now, and publish faster than disks save.
+    assert restore(shell, f"{FOLDER} -m m1 --timeout 3s", None)["w0"] == "elsewhere"
     shell.start_agents("m2")
     eventually(lambda: restore(shell, f"{FOLDER} -m m0", None).get("w0") == "kept")
     assert shell.json("fetch w0")["copies"] == 3
@@ -307,3 +315,36 @@ def test_a_slow_reader_does_not_cut_a_snapshot_short(shell):
     first = snapshot.stdout.readline()
     time.sleep(3.5)
     assert len((first + snapshot.stdout.read()).splitlines()) == 24 and snapshot.finish() == 0
+
+
+@pytest.mark.parametrize("moves", [False, True])
+def test_a_backup_replaces_an_older_version_whichever_machine_booted_first(shell, moves):
+    shell.run("init --machines 3 --workers 1")
+    shell.start_agents("m1", "m2")
+    shell.agents["m1"].wait_for("have recorded this start")
+    time.sleep(0.2)  # An era is up to 150 ms ahead of the clock.
+    shell.start_agents("m0")
+    shell.until("publish --as w0 old")
+    state = shell.folder / "fleet.state"
+    shutil.copytree(state, shell.folder / "image", ignore=shutil.ignore_patterns("incarnations.*"))
+    if moves:
+        shell.run("fleet move worker w0 --to m1")
+    shell.until("publish --as w0 new")
+    back_up(shell)
+    stop_and_wipe(shell)
+    (shell.folder / "image").rename(state)
+    shell.start_agents(*shell.agents)
+    assert shell.until("fetch w0") == "old"
+    assert restore(shell, "saved.jsonl") == {"w0": "restored"}
+    assert fetch(shell, "w0") == b"new"
+
+
+@pytest.mark.parametrize("sign", ["listen", "name"])
+def test_a_machine_that_is_listed_by_name_is_not_called_elsewhere_either(shell, sign):
+    shell.run("init --machines 5 --workers 6")
+    name = socket.gethostname() if sign == "name" else "m5"
+    shell.run(f"fleet add machine {name} node.test" + " --listen 127.0.0.1" * (sign == "listen"))
+    shell.run(f"fleet move worker w2 --to {name}")
+    shell.start_agents("m0", "m1", "m2", "m3", "m4")
+    shell.until("snapshot")
+    assert restore(shell, f"{FOLDER} --timeout 3s", 4)["w2"] == "failed"

@@ -21,6 +21,12 @@ constexpr std::uint64_t era_of(Incarnation incarnation) {
   return serial_of(incarnation) >> kEraShift;
 }
 
+// Eras count hundredths of a second from the start of 2025. No agent uses one before its wall clock
+// has reached this.
+constexpr Time start_of_era(std::uint64_t era) {
+  return Time{1'735'689'600} * kSecond + static_cast<Time>(era) * 10 * kMillisecond;
+}
+
 // One of `shares` equal parts of an era, from a random point in its first half. Copies of a machine
 // that nothing else has kept apart then most likely draw different numbers.
 constexpr SerialRange share_of(std::uint64_t era, std::uint64_t share, std::uint64_t shares,
