@@ -230,7 +230,7 @@ TEST_F(Grounds, AWorkerWhoseMessagesReachNobodyIsUnheard) {
 }
 
 // The first message is refused by a receiver that is stopping, and is sent again to its successor.
-TEST_F(Grounds, AnOldMessageThatArrivesLateIsNoNews) {
+TEST_F(Grounds, AMessageThatWaitedIsHeardWhenItIsAccepted) {
   boot();
   rig->endpoint(2).stop_receiving();
   rig->run_for(100 * kMillisecond);
@@ -238,12 +238,70 @@ TEST_F(Grounds, AnOldMessageThatArrivesLateIsNoNews) {
   rig->run_for(100 * kMillisecond);
   rig->require_delivery(0, 1);
   rig->run_for(2 * kSecond);
+  ASSERT_TRUE(entry(Silence::state).has_value());
   rig->workers[2].reset();
   rig->workers[2] = std::make_unique<WorkerProcess>(rig->computers[2], 2, Confirm::automatic);
   ASSERT_TRUE(rig->timeline.run_until([&] { return rig->workers[2]->try_open(); }, kSecond, kStep));
   rig->run_for(500 * kMillisecond);
   ASSERT_TRUE(rig->receive(2));
+  EXPECT_FALSE(entry(Silence::state).has_value());
+  EXPECT_NEAR(seconds(asker().presence(0, now()).unheard_for.count()), 0.5, 0.1);
+  rig->run_for(kSecond);
   EXPECT_TRUE(entry(Silence::state).has_value());
+}
+
+TEST_F(Grounds, AMessageThatWaitedForRoomIsDatedByTheCopyThatWasAccepted) {
+  boot([](Settings& settings) { settings.spill_quota = 0; });
+  const std::vector<std::byte> payload(rig->computers[0].fleet.settings.max_message_bytes);
+  std::uint64_t sent = 0;
+  do {
+    ASSERT_TRUE(rig->send(0, 1, payload));
+    rig->run_for(300 * kMillisecond);
+  } while (asker().presence(1, now()).unread == ++sent);
+  rig->require_delivery(0, 2);
+  rig->run_for(3 * kSecond);
+  ASSERT_TRUE(entry(Silence::state).has_value());
+  const Time room_at = rig->timeline.now();
+  ASSERT_TRUE(rig->run_until([&] { return rig->receive(1) && --sent == 0; }, kSecond));
+  rig->run_for(300 * kMillisecond);
+  EXPECT_FALSE(entry(Silence::state).has_value());
+  EXPECT_LT(asker().presence(0, now()).unheard_for.count(), rig->timeline.now() - room_at + kStep);
+}
+
+TEST_F(Grounds, AWorkerWhoseReceiverIsFullIsUnheardHoweverOftenThatAgentRestarts) {
+  boot([](Settings& settings) { settings.spill_quota = 0; });
+  for (int round = 0; round < 5; ++round, rig->run_for(200 * kMillisecond)) {
+    while (rig->send(0, 1, std::vector<std::byte>(1000))) {
+    }
+  }
+  rig->run_for(2 * kSecond);
+  for (int round = 0; round < 6; ++round) {
+    rig->computers[1].kill_agent();
+    ASSERT_TRUE(rig->computers[1].start_agent());
+    ASSERT_FALSE(rig->run_until([&] { return !entry(Silence::state); }, 700 * kMillisecond));
+  }
+  EXPECT_TRUE(rig->run_until([&] { return rig->receive(1) && !entry(Silence::state).has_value(); },
+                             2 * kSecond));
+}
+
+TEST_F(Grounds, AMachineThatHasJustBootedDoesNotSayWhoWasUnheardBefore) {
+  boot();
+  rig->require_delivery(0, 1);
+  rig->run_for(6 * kSecond);
+  ASSERT_TRUE(rig->send(0, 1, as_bytes("x")));
+  ASSERT_TRUE(becomes_known_to(1));
+  rig->workers[0].reset();
+  rig->computers[0].power_off();
+  rig->run_for(kSecond / 2);
+  const Time booted_at = now();
+  rig->computers[0].power_on();
+  ASSERT_TRUE(rig->computers[0].start_agent());
+  const auto is_listed_since = [&] {
+    const auto listed = entry(Silence::state, 5 * kSecond);
+    return listed && now() - listed->report_age.count() > booted_at;
+  };
+  EXPECT_FALSE(rig->run_until(is_listed_since, 4 * kSecond));
+  EXPECT_TRUE(rig->run_until(is_listed_since, 2 * kSecond));
 }
 
 // Its second copy leaves with the sender's row as it is by then.

@@ -5,6 +5,9 @@
 namespace hearsay {
 namespace {
 
+// A call to try again can be about an earlier copy than the last. But a channel that has been told
+// for this long that there is no room has had none accepted.
+constexpr Time kSurelyRefused = 250 * kMillisecond;
 constexpr std::size_t kLargestSmall = 8 << 10;
 constexpr std::size_t kRunBytes = 16 << 10;
 // Beside so many bytes of messages, a run's own cost is small.
@@ -101,9 +104,10 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
   // A resent run may be overtaken or lost after its messages are known to be accepted.
   channel.row_version = exact && !run.resent ? sender.row.version() : 0;
 
-  const bool is_news = receiver != sender.id && outbox.testimony.note_departure(
-                                                    sender.row.row().get(sender.id),
-                                                    outbox.message(channel.tail).envelope.sent_at);
+  if (receiver != sender.id) outbox.testimony.note_departure(sender.row.row().get(sender.id));
+  const bool was_refused = channel.granted && channel.obstacle == Obstacle::receiver_full &&
+                           channel.stuck_since != 0 &&
+                           context_.now - channel.stuck_since >= kSurelyRefused;
 
   static constexpr Envelope kBeforeFirst;
   const Envelope* last = &kBeforeFirst;
@@ -128,7 +132,7 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
       last = &message->envelope;
       ++count;
       channel.flight_bytes += message->letter();
-      if (!run.resent) outbox.date_departure(channel.cursor, is_news);
+      if (!run.resent || was_refused) outbox.date_departure(channel.cursor);
       channel.cursor = message->next;
       if (last->mark == channel.state.left || !may_leave(outbox, channel)) break;
       message = &outbox.message(channel.cursor);

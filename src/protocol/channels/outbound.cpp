@@ -354,7 +354,11 @@ void Outbound::on_reset(MachineId machine) {
       Channel& channel = sender->outbox.channel(receiver);
       if (channel.state.machine != machine) continue;
       // A refusal may have come from an outdated copy of the machine. A true one is given again.
+      // A channel that waits for room only asks again: a copy in flight could pass for news.
+      const bool is_full = awaits_room(*sender, channel);
       channel.start_afresh();
+      channel.granted = is_full;
+      channel.room = 0;
       if (channel.bound()) ask(*sender, receiver);
       schedule(*sender, receiver);
     }

@@ -34,7 +34,7 @@ bool Testimony::is_unheard(Time deed) const {
   return deed > std::max(heard_after_, queried_at_) + kMillisecond;
 }
 
-bool Testimony::note_departure(Stamp stamp, Time sent_at) {
+void Testimony::note_departure(Stamp stamp) {
   if (stamp > departed_) {
     departed_ = stamp;
     // The acceptance of a run that has just left, with an earlier stamp, must not pass for this
@@ -42,16 +42,12 @@ bool Testimony::note_departure(Stamp stamp, Time sent_at) {
     departed_at_ = std::max(context_.now, last_departure_at_ + kMillisecond + 1);
   }
   last_departure_at_ = context_.now;
-  const bool is_news = is_unheard(std::max(departed_at_, sent_at));
   // The next agent must know of this, if there is no further report.
-  if (is_news && std::exchange(news_, Flight::may_arrive) != Flight::may_arrive)
+  if (std::exchange(news_, Flight::may_arrive) != Flight::may_arrive)
     context_.view.heard(worker).before.store(context_.now, std::memory_order_release);
-  return is_news;
 }
 
 void Testimony::note_heard(Time after) {
-  // A message that left later has been accepted first.
-  if (after < heard_after_) return;
   heard_after_ = std::max(heard_after_, std::min(after, context_.now));
   heard_before_ = context_.now;
 }

@@ -1,7 +1,7 @@
 // What an agent can vouch for about one of its own workers: that it has stalled, and when its state
 // was last heard. Other machines only pass this on, so their lateness cannot make it wrong.
 //
-// State is heard when another worker's agent accepts a message that brings news of it, or another
+// State is heard when another worker's agent accepts a message of it, however old, or another
 // machine saves a version. Word of that takes time to come back, so the agent keeps two bounds.
 // Ages count from the earlier, and a worker is listed as unheard only by the later.
 #pragma once
@@ -17,10 +17,8 @@ class Testimony {
 
   Testimony(const Context& context, WorkerId id) : worker(id), context_(context) {}
 
-  // A run of the worker's messages leaves for another worker, with its row at `stamp`. The newest
-  // message on that channel was sent at `sent_at`. Returns whether the run is news, which the old
-  // backlog of a worker that has done nothing since it was last heard is not.
-  bool note_departure(Stamp stamp, Time sent_at);
+  // A run of the worker's messages leaves for another worker, with its row at `stamp`.
+  void note_departure(Stamp stamp);
   // Its state was heard, no earlier than `after` and no later than now.
   void note_heard(Time after);
   // The same for a message that was sent at `stamp`, and has been accepted.
@@ -67,7 +65,7 @@ class Testimony {
   Incarnation watched_ = 0;
   Time alive_at_ = 0;
   Time quiet_for_ = 0;
-  Time heard_after_ = kLongAgo;  // By a worker, after which what left earlier is no news.
+  Time heard_after_ = kLongAgo;  // By a worker.
   // The same for what settles no message: a saved version, which tells nobody of the events before
   // it, or a claim that is made while news is on its way.
   Time also_heard_after_ = kLongAgo;

@@ -20,7 +20,7 @@ struct alignas(kCacheLine) Waiting {
   std::uint32_t next = kNoMessage;
   bool queued = false;
   bool follows = false;  // Its number is the next after that of the message before it.
-  // From `envelope.sent_at`, which can be a little late, to no later than its first departure.
+  // From `envelope.sent_at`, which can be a little late, to no later than its acceptance.
   std::int16_t left_after_ms = kUndated;
   static constexpr std::int16_t kUndated = -10;
   // In place of a time, if its acceptance will not show that its sender was heard.
@@ -146,14 +146,13 @@ class Outbox {
   // Forgets the channel, unless it is open or the worker has yet to read of its outcomes.
   bool release_channel(WorkerId receiver);
   [[nodiscard]] const Waiting& message(std::uint32_t index) const { return messages_[index]; }
-  // Call when it first leaves.
-  void date_departure(std::uint32_t index, bool is_news) {
+  // Call when it leaves, unless an earlier copy may have been accepted.
+  void date_departure(std::uint32_t index) {
     Waiting& message = messages_[index];
+    if (message.left_after_ms == Waiting::kNoNews) return;
     const Time wait = context_.now - message.envelope.sent_at;
     const Time wait_ms = wait / kMillisecond - (wait < 0 ? 1 : 0);
-    message.left_after_ms =
-        is_news ? static_cast<std::int16_t>(std::clamp<Time>(wait_ms, -0x7fff, 0x7fff))
-                : Waiting::kNoNews;
+    message.left_after_ms = static_cast<std::int16_t>(std::clamp<Time>(wait_ms, -0x7fff, 0x7fff));
   }
   void copy_payload(const Waiting& message, Buffer& out) const {
     std::byte* place = out.prepare(message.envelope.length);

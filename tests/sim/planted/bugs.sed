@@ -65,7 +65,7 @@ s/link\.needs_machine_row = true/link.needs_machine_row = !PLANTED("no_machine_r
 
 # in protocol/liveness/testimony.cpp
 s/report\.quiet_for = quiet_for_/report.quiet_for = PLANTED("stall_unwatched") ? kSureStall : quiet_for_/
-s/const bool is_news = is_unheard.*/& if (PLANTED("sent_is_heard")) note_heard(context_.now);/
+s/  last_departure_at_ = context_\.now;/& if (PLANTED("sent_is_heard")) note_heard(context_.now);/
 s/void Testimony::note_heard\(Time after\) \{/& if (PLANTED("acceptance_ignored")) return;/
 s/before == Flight::may_arrive \|\| news_ == Flight::may_arrive/(&) \&\& !PLANTED("acceptance_ignored")/
 s/std::exchange\(news_, look\(\)\)/std::exchange(news_, PLANTED("always_in_doubt") ? Flight::may_arrive : look())/
