@@ -298,7 +298,7 @@ void Endpoint::note_reading(const Letterhead& letter) {
   const Contact contact = mailbox_.contact(letter.sender);
   const Reading before = contact.read.live();
   if (before.reader != 0 && before.mark.incarnation != letter.mark.incarnation) {
-    contact.read_earlier.store(before);
+    contact.read_earlier.store(before, view_.column(letter.sender).lasting.copy());
   }
   if (confirm_ == Confirm::individual) {
     unconfirmed_.add(letter.sender, before.reader == incarnation() ? before.mark : Mark{},

@@ -27,8 +27,8 @@ inline constexpr auto kReading = [](const Candidate& one) { return one.send_coun
 class Field {
  public:
   // A table's holders and readers, its lead's winners, a preview, a reader that was lost, and six
-  // holders from the matrix.
-  static constexpr std::size_t kCapacity = 19;
+  // holders from each of two searches of the matrix.
+  static constexpr std::size_t kCapacity = 25;
   using Order = std::array<const Candidate*, kCapacity>;
 
   void start(Incarnation subject_incarnation) {
@@ -87,21 +87,6 @@ class Field {
   std::uint64_t filter_ = 0;
   std::array<Candidate, kCapacity> entries_;
 };
-
-// How many of the first in `holders`, which is in order, no worker without a place can beat. A
-// table saves places for the best on two machines besides `home`, and those say nothing of the
-// rest.
-inline std::size_t count_exact(std::span<const Candidate* const> holders, MachineId home) {
-  const auto first =
-      std::ranges::find_if(holders, [&](const Candidate* one) { return one->machine != home; });
-  const auto second = std::find_if(first, holders.end(), [&](const Candidate* one) {
-    return one->machine != home && one->machine != (*first)->machine;
-  });
-  std::ptrdiff_t count = Ranking::kCapacity;
-  for (const auto saved : {second, first})
-    count -= saved != holders.end() && saved - holders.begin() >= count - 1 ? 1 : 0;
-  return static_cast<std::size_t>(count);
-}
 
 // The best in `holders` that would outlive both `home` and the winner's machine, or their number.
 inline std::size_t find_outside_holder(std::span<const Candidate* const> holders, MachineId home) {

@@ -33,6 +33,7 @@ struct Evidence {
   Field left_out;  // They run, and so have places, but this asker must not be given them.
   Holding lost_reader;
   std::uint64_t ceiling = 0;  // The best event on record.
+  std::uint64_t lost_floor = 0;
   Time lost_at = kLongAgo;
   bool has_unnoticed_loss = false;  // The agent has yet to see it.
   bool has_doubted = false;
@@ -177,6 +178,7 @@ class Judge {
             Evidence& evidence) const {
     evidence.start(generation.incarnation);
     evidence.ceiling = generation.best_event;
+    evidence.lost_floor = generation.lost_floor;
     evidence.lost_at = generation.lost_at;
     evidence.has_doubted = generation.has_doubted;
     if (generation.incarnation == 0) return;
@@ -231,7 +233,11 @@ class Judge {
     const bool is_reader_lost =
         evidence.lost_reader.send_count > field.most(&Candidate::send_count);
     if (is_reader_lost && out.lost_reader.incarnation == 0) name_lost_reader(evidence, out);
-    const bool is_proven = evidence.left_out.size() == 0 || make_up_for_left_out(subject, evidence);
+    bool is_proven = evidence.left_out.size() == 0 || make_up_for_left_out(subject, evidence);
+    if (field.most(&Candidate::event) < evidence.lost_floor) {
+      is_proven &= search_matrix(subject, field, true) ||
+                   field.most(&Candidate::event) >= evidence.lost_floor;
+    }
     const bool is_below_last = is_reader_lost || evidence.left_out.most(&Candidate::send_count) >
                                                      field.most(&Candidate::send_count);
     const bool is_below_best = field.most(&Candidate::event) < evidence.ceiling;
@@ -299,8 +305,12 @@ class Judge {
     const Field::Order in_order = field.order_by(kKnowledge);
     const auto named = std::span(in_order).first(field.size());
 
-    const std::uint64_t floor =
-        holders[evidence.has_doubted ? 0 : count_exact(holders, home) - 1]->event;
+    std::array<MachineId, Field::kCapacity> machines{};
+    std::ranges::transform(holders, machines.begin(), &Candidate::machine);
+    const std::size_t exact = evidence.has_doubted
+                                  ? kLeastExact
+                                  : count_exact(std::span(machines).first(all.size()), home);
+    const std::uint64_t floor = holders[exact - 1]->event;
     bool is_sure =
         !named.empty() && (named[0]->event >= floor || now_ - named[0]->since < kMostLag);
     const auto is_away = [&](const Candidate* one) { return one->machine != home; };

@@ -7,6 +7,7 @@
 #include "fleet/fleet.hpp"
 #include "ipc/drops.hpp"
 #include "ipc/register.hpp"
+#include "ipc/standings.hpp"
 #include "ipc/state.hpp"
 
 namespace hearsay {
@@ -122,8 +123,13 @@ struct Contact {
     ReadingRegister::Ref last;
     ReadingRegister::Ref before_last;
 
-    void store(const Reading& reading) const {
-      if (last.live().mark.incarnation != reading.mark.incarnation) before_last.store(last.live());
+    // `before_last` stays if it is of the incarnation that the standings keep through a crash loop.
+    void store(const Reading& reading, const LastingLives& lasting) const {
+      const Incarnation leaving = last.live().mark.incarnation;
+      if (leaving != reading.mark.incarnation &&
+          !lasting.outlasts(before_last.live().mark.incarnation, leaving)) {
+        before_last.store(last.live());
+      }
       last.store(reading);
     }
   };

@@ -86,6 +86,7 @@ struct Column {
 
   Seqlock<Standings> standings;
   Latch<LifeRecord> life;
+  Seqlock<LastingLives> lasting;
 };
 
 // Like parts lie together, so that a pass over one touches few lines and pages.

@@ -95,7 +95,8 @@ class ScriptedPeer : public testing::Test {
                   sections...);
   }
   [[nodiscard]] Buffer life() const {
-    const Buffer roll = fields(Var{1}, U8{1}, step(kEpoch, kRemote), Var{0}, Var{3});
+    const Buffer roll =
+        fields(Var{1}, U8{1}, step(kEpoch, kRemote), Var{0}, Var{3}, Var{1}, Var{0}, Var{58'000});
     const Buffer signs = fields(Var{1}, Var{20}, Var{4 << 4});
     return fields(clock(), Var{roll.size()}, roll, Var{signs.size()}, signs);
   }

@@ -89,13 +89,14 @@ std::string describe_view() {
             AT(quiet_ms));
   STRUCTURE(HeardBounds, AT(after), AT(before));
   STRUCTURE(Lead, AT(best), AT(learnt_at), AT(winners));
-  STRUCTURE(Column, AT(standings), AT(life));
+  STRUCTURE(Column, AT(standings), AT(life), AT(lasting));
+  STRUCTURE(LastingLives, AT(incarnations), AT(lived_ms), AT(timed), AT(began_at));
   STRUCTURE(LifeRecord, AT(incarnation), AT(binding), AT(machine_epoch), AT(restarts), AT(machine),
             AT(phase), AT(last_end_at));
   STRUCTURE(RowEntry, AT(incarnation), AT(own_event), AT(offset), AT(blocks), AT(as_of));
   STRUCTURE(MatrixBlock, AT(lows), AT(known), AT(from_second), AT(highs_offsets));
   STRUCTURE(Generation, AT(incarnation), AT(best_event), AT(holders), AT(readers), AT(lost_reader),
-            AT(first_learnt_at), AT(lost_at), AT(lost_places), AT(has_doubted));
+            AT(lost_floor), AT(lost_at), AT(lost_places), AT(has_doubted));
   return text;
 }
 

@@ -45,6 +45,9 @@ struct Context : MachineContext {
   // Grows them all. False past the memory bounds, or if the run folder is full.
   std::function<bool(std::size_t)> grow_columns;
 
+  // A worker's row, which had that stamp of the subject, has moved on to a later incarnation.
+  std::function<void(const Row& row, WorkerId subject, Stamp stamp)> on_superseded;
+
   // Moves `now` on by time that the system's clock has missed.
   std::function<void(Time)> make_up_time;
 

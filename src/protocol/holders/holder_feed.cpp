@@ -74,7 +74,9 @@ void HolderFeed::put_news(bool /*is_regular*/, Buffer& out) {
 
 bool HolderFeed::put_standing(FeedKey key, Buffer& out) {
   standing_.clear();
-  const bool names_any = holders_.list_standing(key.place, standing_);
+  holders_.list_lost_readers(key.place, standing_);
+  const bool names_any = holders_.list_standing(key.place, standing_) || !standing_.empty();
+  if (names_any) holders_.list_past_lives(key.place, standing_);
   put_claims(context_, standing_, out);
   return names_any;
 }
@@ -132,7 +134,8 @@ void HolderFeed::retake_after_late_loss() {
     deaf_from_ = std::min(deaf_from_, roster_.as_of());
     late_until_ = now + context_.policy.claims.period(kInspectionLag);
   }
-  if (holders_.last_loss_at() >= deaf_from_) refill_ = Refill::owed;
+  if (holders_.take_lack_of_claims() || holders_.last_loss_at() >= deaf_from_)
+    refill_ = Refill::owed;
   if (now > late_until_) deaf_from_ = kEndOfTime;
   if (refill_ == Refill::asked && !is_retaking()) refill_ = Refill::none;
   if (refill_ != Refill::owed || is_catching_up ||

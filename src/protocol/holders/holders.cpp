@@ -28,6 +28,11 @@ void Holders::grow() {
 }
 
 void Holders::offer(const HolderClaim& claim) {
+  if (const Holding& held = claim.holding; held.worker == claim.subject && held.event == 0) {
+    return context_.view.column(claim.subject).lasting.edit([&](LastingLives& lives) {
+      lives.note(claim.subject_incarnation, held.send_count);
+    });
+  }
   if (offers_.size() == kOffersAtOnce) place_offers();
   tables_.expect_lead(claim);
   offers_.push_back(claim);
@@ -124,6 +129,12 @@ void Holders::note_gap(Time from) {
   }
 }
 
+HolderClaim Holders::make_claim(WorkerId subject, Stamp stamp, Holding holding) {
+  holding.event = stamp.event;
+  holding.set_since(first_learnt(subject, stamp));
+  return {subject, stamp.incarnation, holding};
+}
+
 // All that this machine's workers could claim about the subject, the strongest first. A worker that
 // has read nothing is left out if it knows the bar's incarnation, and no more than the bar.
 void Holders::gather(WorkerId subject, bool with_readings, Stamp bar) {
@@ -138,9 +149,7 @@ void Holders::gather(WorkerId subject, bool with_readings, Stamp bar) {
     if (!known.known() || resident->id == subject || !roster_.is_alive(resident->id, incarnation))
       continue;
     const auto add = [&](Stamp stamp, std::uint64_t send_count) {
-      Holding holding{incarnation, stamp.event, send_count, resident->id};
-      holding.set_since(first_learnt(subject, stamp));
-      candidates_.push_back({subject, stamp.incarnation, holding});
+      candidates_.push_back(make_claim(subject, stamp, {incarnation, 0, send_count, resident->id}));
     };
     const Contact& contact = resident->mailbox.contact(subject);
     std::uint64_t send_count = 0;
@@ -185,6 +194,7 @@ void Holders::restate_those_due() {
     to_restate_.remove(subject);
     const std::size_t before = outgoing_.size();
     list_standing(subject, outgoing_);
+    list_lost_readers(subject, outgoing_);
     for (std::size_t index = before; index < outgoing_.size(); ++index) pay_to_volunteer();
   }
 }
@@ -236,40 +246,6 @@ void Holders::volunteer(const HolderClaim& claim) {
   pay_to_volunteer();
 }
 
-bool Holders::is_overdue(HolderClaim claim) const {
-  const Audit& last = audits_[claim.subject];
-  if (static_cast<std::uint32_t>(claim.subject_incarnation) != last.life) return false;
-  claim.holding.event = std::min(claim.holding.event, last.event);
-  claim.holding.send_count = std::min(claim.holding.send_count, last.send_count);
-  return tables_.rank(claim) != Rank::none;
-}
-
-// Where winners take turns they fill the tables, and this finds nothing. But one receiver may win
-// every time, and an asker who leaves that one out must be given the next best.
-void Holders::audit(WorkerId subject) {
-  if (context_.now < audits_[subject].due_at || is_waking()) return;
-  tables_.settle(subject);
-  gather(subject, true, {});
-  const Incarnation newest = std::max(tables_.best(subject).incarnation,
-                                      candidates_.empty() ? 0 : candidates_[0].subject_incarnation);
-  const Time patience = std::max(claim_patience(context_.columns), 5 * announcement_gap(context_));
-  Audit next{.life = static_cast<std::uint32_t>(newest), .due_at = context_.now + patience};
-  bool has_turn = false;
-  for (const HolderClaim& candidate : candidates_) {
-    if (candidate.subject_incarnation < newest) {
-      if (tables_.rank(candidate) != Rank::none) earlier_.add(subject);
-      continue;
-    }
-    next.event = std::max(next.event, candidate.holding.event);
-    next.send_count = std::max(next.send_count, candidate.holding.send_count);
-    if (!is_overdue(candidate)) continue;
-    has_turn = has_turn || context_.takes_turn(audits_[subject].hesitations);
-    if (!has_turn || !may_volunteer()) return;
-    volunteer(candidate);
-  }
-  audits_[subject] = next;
-}
-
 // Returns whether anything is left that may have to be claimed later.
 bool Holders::consider(WorkerId subject) {
   audit(subject);
@@ -311,6 +287,7 @@ bool Holders::consider(WorkerId subject) {
     volunteer(candidate);
     has_news_ |= rank == Rank::top;
   }
+  if (read_.has(subject)) left |= claim_lost_readings(subject, is_busy);
   if (!left) read_.remove(subject);
   return left || winners_only;
 }
@@ -363,39 +340,6 @@ Time Holders::claimed_until() const {
   if (context_.now - passes_began_[1] > kLongestPromptPasses)
     until = std::min(until, passes_began_[1]);
   return until;
-}
-
-bool Holders::list_standing(WorkerId subject, std::vector<HolderClaim>& claims) {
-  tables_.settle(subject);
-  bool names_any = false;
-  for (const Generation& generation : tables_.of(subject)) {
-    if (generation.incarnation == 0) break;
-    for (const Holdings* holdings : {&generation.readers, &generation.holders}) {
-      for (const Holding& held : *holdings) {
-        if (held.incarnation == 0 || roster_.machine_of(held.worker) != context_.self) continue;
-        names_any = true;
-        const auto same = [&](const Holding& other) {
-          return other.worker == held.worker && other.event == held.event &&
-                 other.incarnation == held.incarnation;
-        };
-        if (roster_.is_alive(held.worker, held.incarnation) &&
-            (holdings == &generation.readers || std::ranges::none_of(generation.readers, same))) {
-          claims.push_back({subject, generation.incarnation, held});
-        }
-      }
-    }
-  }
-  return names_any;
-}
-
-void Holders::list_own_ages(std::vector<HolderClaim>& claims) const {
-  for (const auto& resident : residents_) {
-    const Stamp best = tables_.best(resident->id);
-    if (!best.known()) continue;
-    Holding holding{best.incarnation, best.event, 0, resident->id};
-    holding.set_since(tables_.learnt_at(resident->id));
-    claims.push_back({resident->id, best.incarnation, holding});
-  }
 }
 
 void Holders::review_doubts() {
@@ -453,6 +397,7 @@ void Holders::tick() {
   follow_roster();
   words_due_ = std::min(words_due_ + words_per_tick(), touched_.blocks());
   restate_those_due();
+  if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) claim_superseded();
 }
 
 }  // namespace hearsay

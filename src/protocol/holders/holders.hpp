@@ -26,7 +26,9 @@ class Holders {
         roster_(roster),
         residents_(residents),
         doubts_(context, roster),
-        tables_(context, roster, doubts_) {}
+        tables_(context, roster, doubts_) {
+    context.on_superseded = std::bind_front(&Holders::note_superseded, this);
+  }
   void grow();
 
   // What this machine's workers know of these subjects has changed.
@@ -81,9 +83,15 @@ class Holders {
   // All that its workers had learnt by this moment has been considered for a claim.
   [[nodiscard]] Time claimed_until() const;
   [[nodiscard]] Time last_loss_at() const { return tables_.last_loss_at(); }
+  bool take_lack_of_claims() { return tables_.take_lack_of_claims(); }
   // Appends this machine's claims that are in the subject's tables. Returns whether those name any
   // of its workers, living or not.
   bool list_standing(WorkerId subject, std::vector<HolderClaim>& claims);
+  // Appends the subject's lost readers, if they or it are of this machine.
+  void list_lost_readers(WorkerId subject, std::vector<HolderClaim>& claims) const;
+  // Appends one of no event for each of its `LastingLives` that is over, with its length as the
+  // send count. The subject's own machine forgets those when it boots.
+  void list_past_lives(WorkerId subject, std::vector<HolderClaim>& claims) const;
   // Appends one for each of its workers, which says only when another last learnt a new event of
   // it.
   void list_own_ages(std::vector<HolderClaim>& claims) const;
@@ -133,6 +141,15 @@ class Holders {
     Time due_at = 0;
   };
 
+  // What a worker here knew of a subject, until it learnt of a later incarnation.
+  struct Superseded {
+    Stamp stamp;
+    Incarnation incarnation = 0;
+    WorkerId worker = 0;
+    WorkerId subject = 0;
+    std::uint8_t hesitations = 0;
+  };
+
   Time first_learnt(WorkerId subject, Stamp stamp);
   Time notice(WorkerId subject, Stamp stamp);
   void place_offers();
@@ -149,8 +166,12 @@ class Holders {
   }
   [[nodiscard]] bool is_ripe(const HolderClaim& claim, Rank rank) const;
   [[nodiscard]] bool have_all_read_current(WorkerId subject) const;
+  HolderClaim make_claim(WorkerId subject, Stamp stamp, Holding holding);
   [[nodiscard]] bool is_overdue(HolderClaim claim) const;
   void audit(WorkerId subject);
+  void note_superseded(const Row& row, WorkerId subject, Stamp stamp);
+  void claim_superseded();
+  bool claim_lost_readings(WorkerId subject, bool is_busy);
   void volunteer(const HolderClaim& claim);
   bool consider(WorkerId subject);
   void inspect(WorkerId subject);
@@ -195,6 +216,7 @@ class Holders {
   std::vector<std::uint32_t> lives_seen_;  // The low half of each subject's incarnation.
   std::vector<Hesitation> hesitations_;
   std::vector<Audit> audits_;
+  std::deque<Superseded> superseded_;
   std::vector<Notice> notices_;
   std::vector<std::uint32_t> read_at_;  // When a reading was last noticed, in ms that wrap.
   std::vector<std::pair<WorkerId, Cue>> nominated_;

@@ -6,22 +6,11 @@ namespace hearsay {
 namespace {
 
 constexpr Generation kEmpty;
+constexpr std::size_t kLastPlace = std::tuple_size_v<Standings> - 1;
 // Two machines, counted both with the holders in doubt and without.
 constexpr int kWide = 4;
 // What some twenty slow hops can add to an age.
 constexpr Time kLargestCorrection = 250 * kMillisecond;
-// An incarnation that lasted this long has had time to take over from those before it.
-constexpr Time kSettledLife = 60 * kSecond;
-
-// Frees a place before the last, for a generation that is new here. Of the two that compete for the
-// last place, the later loses if it was too brief to make the earlier one needless.
-void make_place(Standings& all, std::size_t place) {
-  const Time later_life = all[0].first_learnt_at - all[1].first_learnt_at;
-  const Time earlier_life = all[1].first_learnt_at - all[2].first_learnt_at;
-  if (all[2].incarnation == 0 || later_life >= std::min(earlier_life, kSettledLife))
-    all[2] = all[1];
-  if (place == 0) all[1] = all[0];
-}
 
 }  // namespace
 
@@ -73,11 +62,12 @@ class Tables::Lineup {
     entries_[place] = enter(fresh);
 
     if (count_ > Ranking::kCapacity) {
-      // At most three of the last four are needed, so the first never loses.
       const int whole = is_of_readers_ ? 0 : spread();
       const std::size_t heir = first_beyond_doubt();
       std::size_t loser = count_ - 1;
       while (loser == heir || spread(loser) < whole) --loser;
+      // The heir is then on the subject's machine, and one outsider is enough for it.
+      if (loser < kLeastExact) loser = count_ - 1;
       remove(loser);
       if (loser == place) return Rank::none;
     }
@@ -157,6 +147,8 @@ void Tables::grow() {
   for (std::size_t subject = progress_.size(); subject < context_.columns; ++subject) {
     Seqlock<Standings>& standings = context_.view.column(subject).standings;
     if (standings.torn()) standings.edit([](Standings& all) { all = {}; });
+    if (Seqlock<LastingLives>& lasting = context_.view.column(subject).lasting; lasting.torn())
+      lasting.edit([](LastingLives& torn) { torn = {}; });
     if (Seqlock<Preview>& last = context_.view.preview(subject); last.torn())
       last.edit([](Preview& torn) { torn = {}; });
     // The last agent may have died in an edit, or between the two.
@@ -189,15 +181,16 @@ Tables::Placing Tables::plan(const HolderClaim& claim, bool settles_ties) const 
   Placing placing;
   const Holding& fresh = claim.holding;
   const Standings& standings = of(claim.subject);
-  while (placing.generation < standings.size() &&
+  while (placing.generation != kLastPlace &&
          claim.subject_incarnation < standings[placing.generation].incarnation) {
     ++placing.generation;
   }
-  if (placing.generation == standings.size()) return placing;
   const Generation& stored = standings[placing.generation];
   placing.is_new = claim.subject_incarnation != stored.incarnation;
-  // One that has already lost the last place must not come back to take it.
-  if (placing.is_new && &stored == &standings.back() && stored.incarnation != 0) return placing;
+  if (placing.is_new && placing.generation == kLastPlace && stored.incarnation != 0 &&
+      !lasting(claim.subject).outlasts(claim.subject_incarnation, stored.incarnation)) {
+    return placing;
+  }
   const Generation& old = placing.is_new ? kEmpty : stored;
 
   Lineup& holders = placing.holders.emplace(*this, claim.subject, old, &Generation::holders);
@@ -357,19 +350,66 @@ void Tables::note_lost_reader(Generation& generation, const Holding& lost) const
     generation.lost_reader = lost;
 }
 
-void Tables::note_losses(Generation& generation) {
+void Tables::note_losses(WorkerId subject, Generation& generation) {
   const std::uint8_t places = lost_places(generation);
   if ((places & ~std::exchange(generation.lost_places, places)) == 0) return;
   generation.lost_at = last_loss_at_ = context_.now;
   for (const Holding& held : generation.readers) {
     if (is_lost(held)) note_lost_reader(generation, held);
   }
+  const Holdings& holders = generation.holders;
+  if (&generation == of(subject).data() || holders.back().incarnation == 0) return;
+  std::array<MachineId, Ranking::kCapacity> machines{};
+  std::ranges::transform(holders, machines.begin(),
+                         [&](const Holding& held) { return roster_.machine_of(held.worker); });
+  const std::size_t exact =
+      generation.has_doubted ? kLeastExact : count_exact(machines, roster_.machine_of(subject));
+  generation.lost_floor = std::max(generation.lost_floor, holders[exact - 1].event);
+}
+
+// The subject's agent may yet say that it has lasted.
+void Tables::note_dropped(WorkerId subject, Incarnation incarnation) {
+  progress_[subject].awaits_verdict |= roster_.life(subject).incarnation <= incarnation;
+}
+
+// For the generation that is new here, which goes in `place`.
+void Tables::make_place(WorkerId subject, Standings& all, std::size_t place) {
+  if (all[kLastPlace].incarnation == 0) {
+    if (place != kLastPlace) all[kLastPlace] = all[1];
+  } else if (place == kLastPlace) {
+    // Its earlier claims may have been turned away.
+    lacks_claims_ = true;
+  } else if (lasting(subject).outlasts(all[1].incarnation, all[kLastPlace].incarnation)) {
+    all[kLastPlace] = all[1];
+  } else {
+    note_dropped(subject, all[1].incarnation);
+  }
+  if (place == 0) all[1] = all[0];
+}
+
+void Tables::take_verdict(WorkerId subject) {
+  const Standings& all = of(subject);
+  if (!progress_[subject].awaits_verdict || roster_.life(subject).incarnation < all[1].incarnation)
+    return;
+  progress_[subject].awaits_verdict = false;
+  lacks_claims_ |= std::ranges::any_of(lasting(subject).incarnations, [&](Incarnation one) {
+    return one < all[1].incarnation && one != all[kLastPlace].incarnation &&
+           lasting(subject).outlasts(one, all[kLastPlace].incarnation);
+  });
+}
+
+bool Tables::is_last_reading(const HolderClaim& claim) const {
+  const Placing placing = plan(claim, false);
+  if (!placing.holders || placing.is_new) return placing.holders.has_value();
+  const Generation& generation = of(claim.subject)[placing.generation];
+  return claim.holding.send_count >
+         std::max(generation.readers[0].send_count, generation.lost_reader.send_count);
 }
 
 // Changes the standings alone.
 void Tables::enter(const HolderClaim& claim) {
   const Placing placing = plan(claim, true);
-  if (!placing.holders) return;
+  if (!placing.holders) return note_dropped(claim.subject, claim.subject_incarnation);
   const Holding& fresh = claim.holding;
   const Generation& old = placing.is_new ? kEmpty : of(claim.subject)[placing.generation];
   const bool is_new_event = placing.is_new || fresh.event > old.best_event;
@@ -379,11 +419,14 @@ void Tables::enter(const HolderClaim& claim) {
   const bool is_shaken =
       placing.holders->is_shaken() || (placing.readers && placing.readers->is_shaken());
   context_.view.column(claim.subject).standings.edit([&](Standings& all) {
-    if (placing.is_new && placing.generation < 2) make_place(all, placing.generation);
     Generation& generation = all[placing.generation];
-    if (placing.is_new)
-      generation = {.incarnation = claim.subject_incarnation, .first_learnt_at = fresh.since()};
-    if (is_shaken) note_losses(generation);
+    if (placing.is_new) {
+      const bool displaces = placing.generation == kLastPlace && generation.incarnation != 0;
+      make_place(claim.subject, all, placing.generation);
+      generation = {.incarnation = claim.subject_incarnation,
+                    .lost_at = displaces ? context_.now : kLongAgo};
+    }
+    if (is_shaken) note_losses(claim.subject, generation);
     generation.holders = placing.holders->holdings();
     if (placing.readers) generation.readers = placing.readers->holdings();
     if (generation.lost_places != 0) generation.lost_places = lost_places(generation);
@@ -402,6 +445,7 @@ void Tables::enter(const HolderClaim& claim) {
 
 bool Tables::inspect(WorkerId subject) {
   settle(subject);
+  take_verdict(subject);
   bool& was_shaken = progress_[subject].was_shaken;
   bool is_shaken = std::exchange(was_shaken, false);
   for (std::size_t index = 0; index < of(subject).size(); ++index) {
@@ -419,7 +463,7 @@ bool Tables::inspect(WorkerId subject) {
       continue;
     }
     context_.view.column(subject).standings.edit([&](Standings& all) {
-      note_losses(all[index]);
+      note_losses(subject, all[index]);
       all[index].has_doubted = has_doubted;
     });
   }

@@ -34,9 +34,10 @@ class Tables {
     // `inspect` may no longer see why the tables need a review: a claim has removed the lost
     // holder, or a doubt has ended that kept a better holder out.
     bool was_shaken = false;
-    bool is_wide = false;       // The newest generation is known to need no outsider.
-    bool is_previewed = false;  // By the last cue.
-    bool has_winners = true;    // The lead may have some.
+    bool is_wide = false;         // The newest generation is known to need no outsider.
+    bool is_previewed = false;    // By the last cue.
+    bool has_winners = true;      // The lead may have some.
+    bool awaits_verdict = false;  // An incarnation was dropped before its life was known.
   };
 
   Tables(Context& context, const Roster& roster, const Doubts& doubts)
@@ -58,6 +59,8 @@ class Tables {
   void expect_standings(WorkerId subject) const;
   void expect_rivals(WorkerId subject) const;
   [[nodiscard]] Rank rank(const HolderClaim& claim) const;
+  // Whether it is of a later message than any in the standings, whose reader is lost or not.
+  [[nodiscard]] bool is_last_reading(const HolderClaim& claim) const;
   // Whether the claim's holder is on a machine that the newer generation needs.
   [[nodiscard]] bool widens(const HolderClaim& claim) const;
   // A claim of no reading, about the same incarnation as this stamp, has no rank unless it is
@@ -78,6 +81,8 @@ class Tables {
   [[nodiscard]] Time first_reported(WorkerId subject, Stamp stamp) const;
   // When any table was last found to name a worker that is lost.
   [[nodiscard]] Time last_loss_at() const { return last_loss_at_; }
+  // Whether, since the last call, an incarnation that had no place has been found to need one.
+  bool take_lack_of_claims() { return std::exchange(lacks_claims_, false); }
   [[nodiscard]] const Progress& progress(WorkerId subject) const { return progress_[subject]; }
 
  private:
@@ -93,7 +98,13 @@ class Tables {
   }
   [[nodiscard]] std::uint8_t lost_places(const Generation& generation) const;
   void note_lost_reader(Generation& generation, const Holding& lost) const;
-  void note_losses(Generation& generation);
+  void note_losses(WorkerId subject, Generation& generation);
+  [[nodiscard]] const LastingLives& lasting(WorkerId subject) const {
+    return context_.view.column(subject).lasting.peek();
+  }
+  void note_dropped(WorkerId subject, Incarnation incarnation);
+  void make_place(WorkerId subject, Standings& all, std::size_t place);
+  void take_verdict(WorkerId subject);
   void enter(const HolderClaim& claim);
   void correct_age(const HolderClaim& claim);
   void note_spread(WorkerId subject, bool wide);
@@ -103,6 +114,7 @@ class Tables {
   const Doubts& doubts_;
   std::vector<Progress> progress_;
   Time last_loss_at_ = kLongAgo;
+  bool lacks_claims_ = false;
 };
 
 }  // namespace hearsay

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "protocol/liveness/lasting_lives.hpp"
 #include "protocol/liveness/signs.hpp"
 
 namespace hearsay {
@@ -28,6 +29,9 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
     signs.unread = life.unread;
     resident->outbox.testimony.note_saved(resident->mailbox.header->state.copied.live());
     signs.heard_before = resident->outbox.testimony.heard_before();
+    // Only other machines' claims can tell a new boot when its workers were last heard.
+    if (context_.identity.run == 1 && roster_.as_of() != context_.now)
+      signs.heard_before = context_.now;
     signs.machine_heard_at = resident->outbox.testimony.vouched_until();
     put_signs(signs_, resident->id, signs, context_.now);
     roll_.varint(resident->id);
@@ -36,6 +40,8 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
     roll_.step(context_.identity.epoch, life.incarnation);
     roll_.varint(life.binding - life.incarnation);
     roll_.varint(life.restarts);
+    time_life(context_, resident->id, life);
+    put_lasting(roll_, context_.view.column(resident->id).lasting.peek(), life);
   }
   out.sized(roll_.bytes());
   out.sized(signs_.bytes());
@@ -49,16 +55,20 @@ bool SignsOfLife::read_roll(const Life& heading, Reader roll, Reader signs) {
     const WorkerId worker = take_signs(signs, heading.machine_heard_at, life);
     if (take_worker(roll) != worker) roll.fail();
     life.phase = static_cast<Phase>(roll.below(4));
+    LastingLives lasting;
+    if (worker < context_.columns) lasting = context_.view.column(worker).lasting.peek();
     if (life.phase != Phase::never_started) {
       life.incarnation = roll.step(life.machine_epoch);
       life.binding = life.incarnation + roll.varint();
       life.restarts = roll.below<std::uint32_t>(kCountLimit);
+      take_lasting(roll, life.incarnation, lasting);
     }
     if (!roll.ok() || !signs.ok()) return false;
     if (!context_.grow_to_hold(worker)) {
       taken = false;
       continue;
     }
+    context_.view.column(worker).lasting.edit([&](LastingLives& live) { live = lasting; });
     if (const LifeRecord& known = roster_.life(worker);
         known.incarnation != 0 && known.machine == life.machine) {
       link_states_.recall(life.machine, known.machine_epoch);

@@ -25,11 +25,23 @@ void WorkerRow::grow() {
   }
 }
 
+// Call while the mailbox still has the block as it was.
+void WorkerRow::note_superseded(std::size_t block) const {
+  const Published& before = published_[block];
+  for (std::size_t cell = 0; cell < kBlockCells; ++cell) {
+    const Stamp high = before.highs->cells[cell];
+    if (!high.known() || high.incarnation == row_.highs(block)->cells[cell].incarnation) continue;
+    context_.on_superseded(row_, static_cast<WorkerId>(block * kBlockCells + cell),
+                           {high.incarnation, high.event | before.lows->cells[cell]});
+  }
+}
+
 void WorkerRow::publish(std::size_t block) {
   Published& published = published_[block];
   if (published.highs == row_.highs(block)) {
     *published.lows = row_.lows(block);
   } else {
+    if (context_.on_superseded) note_superseded(block);
     Latch<RowBlock>& shared = mailbox_.groups[block].row;
     shared.store({row_.lows(block), *row_.highs(block)});
     published = {row_.highs(block), &shared.live().lows};

@@ -43,6 +43,7 @@ class WorkerRow {
     Lows* lows = nullptr;
   };
 
+  void note_superseded(std::size_t block) const;
   void publish(std::size_t block);
 
   Context& context_;

@@ -1,0 +1,59 @@
+// The part of `Holders` that lists this machine's claims again, for machines that lack them.
+#include "protocol/holders/holders.hpp"
+
+namespace hearsay {
+
+bool Holders::list_standing(WorkerId subject, std::vector<HolderClaim>& claims) {
+  tables_.settle(subject);
+  bool names_any = false;
+  for (const Generation& generation : tables_.of(subject)) {
+    if (generation.incarnation == 0) break;
+    for (const Holdings* holdings : {&generation.readers, &generation.holders}) {
+      for (const Holding& held : *holdings) {
+        if (held.incarnation == 0 || roster_.machine_of(held.worker) != context_.self) continue;
+        names_any = true;
+        const auto same = [&](const Holding& other) {
+          return other.worker == held.worker && other.event == held.event &&
+                 other.incarnation == held.incarnation;
+        };
+        if (roster_.is_alive(held.worker, held.incarnation) &&
+            (holdings == &generation.readers || std::ranges::none_of(generation.readers, same))) {
+          claims.push_back({subject, generation.incarnation, held});
+        }
+      }
+    }
+  }
+  return names_any;
+}
+
+void Holders::list_lost_readers(WorkerId subject, std::vector<HolderClaim>& claims) const {
+  for (const Generation& generation : tables_.of(subject)) {
+    const Holding& lost = generation.lost_reader;
+    if (lost.incarnation != 0 && (roster_.machine_of(lost.worker) == context_.self ||
+                                  roster_.machine_of(subject) == context_.self)) {
+      claims.push_back({subject, generation.incarnation, lost});
+    }
+  }
+}
+
+void Holders::list_past_lives(WorkerId subject, std::vector<HolderClaim>& claims) const {
+  const LastingLives& lasting = context_.view.column(subject).lasting.peek();
+  for (std::size_t place = 0; place < LastingLives::kCapacity; ++place) {
+    const Incarnation past = lasting.incarnations[place];
+    if (past == 0 || roster_.is_alive(subject, past)) continue;
+    const Time now_ms = context_.now / kMillisecond;
+    claims.push_back({subject, past, {past, 0, lasting.lived_ms[place], subject, now_ms}});
+  }
+}
+
+void Holders::list_own_ages(std::vector<HolderClaim>& claims) const {
+  for (const auto& resident : residents_) {
+    const Stamp best = tables_.best(resident->id);
+    if (!best.known()) continue;
+    Holding holding{best.incarnation, best.event, 0, resident->id};
+    holding.set_since(tables_.learnt_at(resident->id));
+    claims.push_back({resident->id, best.incarnation, holding});
+  }
+}
+
+}  // namespace hearsay

@@ -1,0 +1,86 @@
+// The part of `Holders` that makes the claims for which waiting until a table stands still would
+// not do: its subject stays busy, or this machine is about to forget what it could claim.
+#include "protocol/holders/holders.hpp"
+
+namespace hearsay {
+
+bool Holders::is_overdue(HolderClaim claim) const {
+  const Audit& last = audits_[claim.subject];
+  if (static_cast<std::uint32_t>(claim.subject_incarnation) != last.life) return false;
+  claim.holding.event = std::min(claim.holding.event, last.event);
+  claim.holding.send_count = std::min(claim.holding.send_count, last.send_count);
+  return tables_.rank(claim) != Rank::none;
+}
+
+// Where winners take turns they fill the tables, and this finds nothing. But one receiver may win
+// every time, and an asker who leaves that one out must be given the next best.
+void Holders::audit(WorkerId subject) {
+  if (context_.now < audits_[subject].due_at || is_waking()) return;
+  tables_.settle(subject);
+  gather(subject, true, {});
+  const Incarnation newest = std::max(tables_.best(subject).incarnation,
+                                      candidates_.empty() ? 0 : candidates_[0].subject_incarnation);
+  const Time patience = std::max(claim_patience(context_.columns), 5 * announcement_gap(context_));
+  Audit next{.life = static_cast<std::uint32_t>(newest), .due_at = context_.now + patience};
+  bool has_turn = false;
+  for (const HolderClaim& candidate : candidates_) {
+    if (candidate.subject_incarnation < newest) {
+      if (tables_.rank(candidate) != Rank::none) earlier_.add(subject);
+      continue;
+    }
+    next.event = std::max(next.event, candidate.holding.event);
+    next.send_count = std::max(next.send_count, candidate.holding.send_count);
+    if (!is_overdue(candidate)) continue;
+    has_turn = has_turn || context_.takes_turn(audits_[subject].hesitations);
+    if (!has_turn || !may_volunteer()) return;
+    volunteer(candidate);
+  }
+  audits_[subject] = next;
+}
+
+void Holders::note_superseded(const Row& row, WorkerId subject, Stamp stamp) {
+  const auto owner =
+      std::ranges::find_if(residents_, [&](const auto& one) { return &one->row.row() == &row; });
+  // An agent that starts takes in its workers' queries before it has any tables.
+  if (owner == residents_.end() || subject >= audits_.size() ||
+      superseded_.size() >= context_.columns)
+    return;
+  const Holding held{(*owner)->permit().incarnation, stamp.event, 0, (*owner)->id};
+  if (tables_.rank({subject, stamp.incarnation, held}) != Rank::none)
+    superseded_.push_back({stamp, held.incarnation, (*owner)->id, subject});
+}
+
+void Holders::claim_superseded() {
+  for (std::size_t left = superseded_.size(); left != 0 && may_volunteer(); --left) {
+    Superseded one = superseded_.front();
+    superseded_.pop_front();
+    tables_.settle(one.subject);
+    const HolderClaim claim =
+        make_claim(one.subject, one.stamp, {one.incarnation, 0, 0, one.worker});
+    if (tables_.rank(claim) == Rank::none) continue;
+    context_.takes_turn(one.hesitations) ? volunteer(claim) : superseded_.push_back(one);
+  }
+}
+
+// A worker may end before anything has been claimed for it. Returns whether such a claim waits.
+bool Holders::claim_lost_readings(WorkerId subject, bool is_busy) {
+  for (const auto& resident : residents_) {
+    const Permit& permit = resident->permit();
+    const Reading read = resident->mailbox.contact(subject).read.load();
+    const Stamp stamp{read.mark.incarnation, read.event};
+    const bool has_ended = read.reader < permit.incarnation ||
+                           (read.reader == permit.incarnation && permit.phase != Phase::running);
+    if (read.reader == 0 || !has_ended || resident->id == subject || !stamp.known() ||
+        stamp > resident->row.row().get(subject)) {
+      continue;
+    }
+    const HolderClaim claim =
+        make_claim(subject, stamp, {read.reader, 0, read.send_count, resident->id});
+    if (!tables_.is_last_reading(claim)) continue;
+    if (is_busy || is_waking() || !may_volunteer()) return true;
+    volunteer(claim);
+  }
+  return false;
+}
+
+}  // namespace hearsay

@@ -1,0 +1,179 @@
+// What `freshest` still knows of a subject's earlier incarnations, and of readers that have ended.
+#include "sim/asking_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+class KeptIncarnations : public Asking {
+ protected:
+  // Each successor sends to worker 3, and lives that long.
+  void crash_loop(int count, Time life) {
+    for (; count != 0; --count) {
+      restart(kSubject);
+      rig.require_delivery(kSubject, 3);
+      rig.run_for(life);
+    }
+  }
+  void expect_everywhere(Incarnation incarnation, const Ids& readers) {
+    for (std::size_t machine = 0; machine < kMachines; ++machine) {
+      const Freshest answer = observe(machine, {.incarnation = incarnation});
+      EXPECT_TRUE(answer.coverage.reliable) << machine;
+      EXPECT_EQ(ids_of(answer.readers), readers) << machine;
+    }
+  }
+  [[nodiscard]] Incarnation current() { return rig.endpoint(kSubject).incarnation(); }
+};
+
+TEST_F(KeptIncarnations, AWaitBetweenRestartsIsNoPartOfALife) {
+  const Incarnation first = current();
+  pass_on(kSubject, {1});
+  crash_loop(1, 400 * kMillisecond);
+  crash(kSubject);
+  rig.run_for(8 * kSecond);
+  start(kSubject);
+  rig.require_delivery(kSubject, 3);
+  crash_loop(2, 400 * kMillisecond);
+  expect_everywhere(first, {1});
+}
+
+TEST_F(KeptIncarnations, AMachineThatBootsJustBeforeACrashLoopKeepsTheLongOne) {
+  const Incarnation first = current();
+  rig.run_for(8 * kSecond);
+  cut_power(4);
+  restore_power(4);
+  rig.require_delivery(kSubject, 1);
+  crash_loop(4, 2 * kSecond);
+  expect_everywhere(first, {1});
+}
+
+TEST_F(KeptIncarnations, AMachineThatWasAwayTakesTheLongOneThatItMissed) {
+  crash_loop(3, 200 * kMillisecond);
+  rig.computers[4].kill_agent();
+  restart(kSubject);
+  const Incarnation long_one = current();
+  pass_on(kSubject, {1, 2});
+  rig.run_for(5 * kSecond);
+  crash_loop(3, 200 * kMillisecond);
+  ASSERT_TRUE(rig.computers[4].start_agent());
+  rig.run_for(3 * kSecond);
+  expect_everywhere(long_one, {2, 1});
+}
+
+TEST_F(KeptIncarnations, TheLongOneOutlastsACrashLoopAfterItsMachinesReboot) {
+  crash_loop(2, 3 * kSecond);
+  restart(kSubject);
+  const Incarnation long_one = current();
+  pass_on(kSubject, {1});
+  rig.run_for(5 * kSecond);
+  cut_power(0);
+  restore_power(0);
+  start(kSubject);
+  crash_loop(4, 2 * kSecond);
+  expect_everywhere(long_one, {1});
+}
+
+TEST_F(KeptIncarnations, ALongerSuccessorTakesThePlaceThoughItsAgentRestarted) {
+  pass_on(kSubject, {1});
+  restart(kSubject);
+  const Incarnation second = current();
+  pass_on(kSubject, {2});
+  rig.computers[0].kill_agent();
+  rig.run_for(2 * kSecond);
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(kSecond);
+  crash_loop(3, kSecond);
+  expect_everywhere(second, {2});
+}
+
+TEST_F(KeptIncarnations, AReaderThatCatchesUpWithACrashLoopIsTheLongOnesLast) {
+  const Incarnation first = current();
+  pass_on(kSubject, {1});
+  for (int count = 0; count < 5; ++count) {
+    if (count != 0) restart(kSubject);
+    ASSERT_TRUE(rig.send(kSubject, 2, {}));
+    rig.run_for(400 * kMillisecond);
+  }
+  while (rig.receive(2)) {
+  }
+  rig.run_for(kSecond);
+  expect_everywhere(first, {2, 1});
+}
+
+// The successor is the first of its machine's boot, so it has no restarts.
+TEST_F(KeptIncarnations, ALateReaderIsNamedThoughABusySuccessorCameWithAReboot) {
+  const Incarnation first = current();
+  pass_on(kSubject, {1});
+  ASSERT_TRUE(rig.send(kSubject, 3, {}));
+  rig.run_for(kSecond);
+  cut_power(0);
+  restore_power(0);
+  start(kSubject);
+  rig.run_for(kSecond);
+  stream(3 * kSecond);
+  ASSERT_TRUE(rig.receive(3));
+  stream(300 * kMillisecond);
+  expect_everywhere(first, {3, 1});
+}
+
+TEST_F(KeptIncarnations, ASecondHandHolderIsNamedThoughItSoonLearntOfTheSuccessor) {
+  pass_on(kSubject, {3});
+  stream(2 * kSecond);
+  const Stamp known = rig.endpoint(2).knows(kSubject);
+  restart(kSubject);
+  stream(2 * kSecond);
+  crash(1);
+  rig.run_for(2 * kSecond);
+  const Freshest answer = observe(4, {.previous_incarnation = true});
+  EXPECT_TRUE(answer.coverage.reliable);
+  EXPECT_EQ(answer.holders[0].worker, 2);
+  EXPECT_EQ(answer.holders[0].stamp, known);
+}
+
+// Worker 8 found no place, and now knows only of the successor.
+TEST_F(KeptIncarnations, AnAnswerIsNotReliableOnceTheHoldersThatCanBeKnownAreLost) {
+  pass_on(kSubject, {3});
+  pass_on(kSubject, {1});
+  pass_on(1, {2, 6, 7, 8});
+  const Incarnation first = restart(kSubject);
+  pass_on(kSubject, {8});
+  for (const WorkerId holder : {1, 2, 6, 7}) crash(holder);
+  rig.run_for(3 * kSecond);
+  const Freshest answer = observe(4, {.incarnation = first});
+  EXPECT_TRUE(!answer.coverage.reliable || answer.holders[0].worker == 8);
+}
+
+TEST_F(KeptIncarnations, AReaderThatEndsAtOnceIsALostReader) {
+  pass_on(kSubject, {1});
+  for (const bool has_successor : {false, true}) {
+    const WorkerId reader = has_successor ? 3 : 2;
+    ASSERT_TRUE(rig.send(kSubject, reader, {}));
+    ASSERT_TRUE(rig.run_until([&] { return rig.receive(reader).has_value(); }, kSecond, 1000));
+    rig.endpoint(reader).begin_close();
+    rig.endpoint(reader).finish_close();
+    rig.workers[reader]->ring_if_needed();
+    has_successor ? restart(reader) : crash(reader);
+    rig.run_for(2 * kSecond);
+    EXPECT_EQ(observe(4).lost_reader.worker, reader);
+    EXPECT_EQ(ids_of(observe(4).readers), Ids{1});
+  }
+}
+
+TEST_F(KeptIncarnations, AMachineThatBootsLearnsOfALostReader) {
+  pass_on(kSubject, {1, 2});
+  cut_power(2);
+  rig.run_for(2 * kSecond);
+  cut_power(4);
+  restore_power(4);
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(observe(4).lost_reader.worker, 2);
+
+  pass_on(kSubject, {3});
+  crash(3);
+  for (const std::size_t machine : {0, 4}) cut_power(machine);
+  restore_power(4);
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(observe(4).lost_reader.worker, 3);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
