@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), review-core
 - Promises: P13, M3
 - Test: `test_a_task_that_catches_its_cancellation_has_not_returned` in tests/python/test_answering.py
-- Cost: A task that catches its cancellation and works on must call `uncancel`, or its last message is `unknown`
+- Cost: none
 
 ## How it showed
 
@@ -17,5 +17,5 @@ A task was cancelled in mid-job, caught `CancelledError` and returned. Its messa
 
 ## Fix
 
-By [the rule of proof](../rules/python-proof-of-return.md). `Task.cancelling()` must be 0 too. The test failed before
+By [the rule of proof](../rules/python-proof-of-return.md). `Task.cancelling()` must not have risen since the receive. The test failed before
 and passes now. The script and its control hold.

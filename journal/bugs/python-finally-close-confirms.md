@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), clients
 - Promises: P13
 - Test: `test_delivered_means_done` in tests/python/test_endings.py
-- Cost: A `close` that is called in an `except` block confirms nothing, even if the exception has nothing to do with the message
+- Cost: A `close` in an `except` block that was entered after the receive confirms nothing, even if the exception has nothing to do with the message
 
 ## How it showed
 
@@ -17,6 +17,6 @@
 
 ## Fix
 
-By [the rule of proof](../rules/python-proof-of-return.md). A normal end of `with` skips the test of `sys.exception()`,
-so that a block inside an `except` still confirms. The test failed before and passes now. The script and its control
-hold.
+By [the rule of proof](../rules/python-proof-of-return.md). An exception that was already being handled at the receive
+does not count, so a `with` inside an `except` still confirms. The test failed before and passes now. The script and its
+control hold.

@@ -7,15 +7,19 @@ the signal handlers that were installed. Where it saw none, it confirmed. Each w
 
 - A `Place` is made at each receive: the handler, and the frames of the call. A frame that has ended still stands at its
   last instruction, so it has returned only if that is a return. An unknown instruction gives `unknown`.
-- Another's receive or `close` confirms only if the handler has ended, all those frames have returned, and a task has no
-  cancellation pending or caught.
-- The handler's own `close` confirms only if no exception is being handled, each of those frames is still running or has
+- Another's receive or `close` confirms only if the handler has ended, all those frames have returned, and a task has not
+  been cancelled since the receive.
+- The handler's own `close` confirms only if no new exception is being handled, each of those frames is still running or has
   returned, and no frame that is new since is a signal handler's. This is settled at the call, not in the coroutine.
 - Its own next receive confirms, unless an exception was caught by the standard library or gevent (a pool's job), or
-  was not an `Exception` and left the loop, or the receive is in a signal handler. An error that the program catches
+  is still on its way, or was not an `Exception` and left the loop or is being handled, or the receive is in a signal
+  handler. An error that the program catches
   itself must confirm: outcomes come in order, so the channel would otherwise get no more of them.
 - The iterator of a `for` holds a native object that notes whether an exception is on its way when it is dropped. That
   finds `try: for m in worker: ... except KeyboardInterrupt: pass`, where no frame ends.
+- Where a function catches an exception itself, its frame may stand at an instruction that no other way leads to from
+  the receive. `_flow.py` looks for a plain way in the bytecode. A loop that has run out is not taken for one, if an
+  `except` leads there too and the iterator was not seen to go quietly.
 - Word of a failure goes by the same tests, under a name for each handler (`Worker::call_as`).
 
 A signal handler is known by its argument, which is its own caller's frame: the language promises that. If it has
@@ -30,7 +34,14 @@ dropped the argument, CPython still holds the tuple `(number, frame)`, which `gc
 - Frames cannot be held weakly. They keep their variables, which may hold the worker. So they are dropped when the hand
   is empty, when the handler has ended, and at `close`, and an open that finds its name in use collects cycles once.
 
+## What stays
+
+A function that catches an exception, and could have come to the same place without one, leaves no trace: for example
+`try: while not stop: handle(worker.receive())`. To call every such `try` doubtful would make the last message of
+ordinary polling loops `unknown`. Only tracing sees the exception, and before Python 3.12 that slows the whole program.
+
 ## Tests
 
 `test_delivered_means_done` in tests/python/test_endings.py is a table of five kinds of handler, six endings, six closers
-and two ways to read. 122 of its 357 rows failed before. All pass on CPython 3.11, 3.12, 3.13 and 3.14.
+and two ways to read. 122 of its 360 rows were seen to fail before. Two are what stays, and are expected to fail. The rest
+pass on CPython 3.11, 3.12, 3.13 and 3.14.

@@ -185,18 +185,13 @@ class BaseWorker(Queries):
     def abandon(self) -> None:
         """Ends the incarnation as a crash would: it confirms nothing and waits for nothing."""
         if self._handle is not None:
-            self._readers.is_closing = True
+            self._readers.abandon()
             self._live = self._handle = None
-            self._let_go()
+            self._confirming = Individual()
 
     def __del__(self) -> None:
         if self._handle is not None and self._readers.has_last_words_answered(sys._getframe()):
             _native.end_in_order(self._handle)
-
-    def _let_go(self) -> None:
-        """Of the frames of the program's calls, whose variables may hold this worker."""
-        self._confirming = Individual()
-        self._readers.close()
 
     def _take(
         self,
@@ -230,23 +225,19 @@ class BaseWorker(Queries):
                 self._flush_failure = str(error)
                 raise
 
-    def _close(self, frame: FrameType | None, timeout: float | None) -> Steps:
-        """A call in a `finally` or `except` block may follow work that was cut short."""
+    def _close(
+        self, frame: FrameType | None, timeout: float | None, is_exit: bool = False
+    ) -> Steps:
+        """Settles at the call, and not at the first step, what the closer answers for."""
         deadline, place = Deadline(timeout), Place(frame)
-        name = self._hand_in(place if sys.exception() is None else None)
-        return self._closing(place.handler, name, deadline, is_exit=False)
+        self._confirming.finish(self._handle, place)
+        name = self._readers.name_of_closer(place if self._closure is None else None)
+        return self._closing(place.handler, name, deadline, is_exit)
 
     def _leave(self, frame: FrameType | None) -> Steps:
-        """The normal end of a `with` block, which is orderly even inside an `except` block."""
+        """The normal end of a `with` block, which outwaits a `close` that is under way."""
         others = 0.0 if self._closure is None else self._closure.deadline.left() + HANDLER_GRACE
-        deadline, place = Deadline(max(CLOSE_TIMEOUT, others)), Place(frame)
-        return self._closing(place.handler, self._hand_in(place), deadline, is_exit=True)
-
-    def _hand_in(self, place: Place | None) -> int:
-        """Settles at the call what the closer answers for. Returns its name as a reader."""
-        if place is not None:
-            self._confirming.finish(self._handle, place)
-        return self._readers.name_of_closer(place if self._closure is None else None)
+        return self._close(frame, max(CLOSE_TIMEOUT, others), is_exit=True)
 
     def _can_wait_for(self, closure: Closure) -> bool:
         return True
@@ -292,7 +283,7 @@ class BaseWorker(Queries):
                     closure.failure = type(error), str(error)
                 finally:
                     closure.handler = None
-                    self._let_go()
+                    self._confirming = Individual()  # The old one's frames may hold this worker.
 
 
 AnyWorker = TypeVar("AnyWorker", bound=BaseWorker)
@@ -302,7 +293,7 @@ class Loop(Generic[AnyWorker]):
     """The iterator of a `for` over a worker. It is dropped as the loop is left, and so learns of
     an exception that leaves it, also where the same function then catches that."""
 
-    _escapes: list[type[BaseException]] | None = None
+    _escapes: list[type[BaseException] | None] | None = None
 
     def __init__(self, worker: AnyWorker) -> None:
         self._worker = worker

@@ -43,9 +43,14 @@ class Hand:
     has_returned: bool = False
     messages: list[Message] = field(default_factory=list)  # The native receive adds to it.
     runs: dict[int, deque[Run]] = field(default_factory=dict)  # For `MANUAL`, by sender.
+    runs_place: Place | None = None  # Of the last receive that added to those.
 
     def is_empty(self) -> bool:
         return not (self.messages or self.runs)
+
+    def filled_at(self) -> Place | None:
+        """Later receives got nothing, and may well have raised."""
+        return self.place if self.messages else self.runs_place
 
 
 class Individual:
@@ -72,7 +77,7 @@ class Individual:
         _native.confirm(worker, *id)
 
     def finish(self, worker: object, place: Place) -> None:
-        """A handler closes the worker, and is not handling an exception."""
+        """A handler closes the worker."""
 
     def awaits_others(self, worker: object, *closers: Handler) -> bool:
         """Whether another handler is still at work, and may yet confirm its message."""
@@ -93,12 +98,13 @@ class Tracking(Individual, ABC):
 
     def locate(self, frame: FrameType | None) -> Place:
         last = self._last
-        if last is not None and last.frame is frame is not None and not last.escapes:
-            return last
+        if last is not None and frame is not None and last.frame is frame:
+            if frame.f_lasti == last.offsets[0] and not any(last.escapes):
+                return last
         place = Place(frame)
         # The loops that the handler is in go on telling the same list.
         hand = self._hands.get(place.handler)
-        if hand is not None and hand.place is not None and not hand.place.escapes:
+        if hand is not None and hand.place is not None and not any(hand.place.escapes):
             place.escapes = hand.place.escapes
         return place
 
@@ -109,6 +115,8 @@ class Tracking(Individual, ABC):
                 return hand.messages  # They share the fate of the interrupted message.
             hand = self._take_up(place)
         self._last = place
+        if place.task is not None:
+            place.count_cancels()
         self._put_down(worker, hand)
         if (others := len(self._hands) - 1) > 0 or self._ended:
             self._receives += 1
@@ -143,14 +151,26 @@ class Tracking(Individual, ABC):
     def _take_up(self, place: Place) -> Hand:
         """The handler's hand, or a new one if it is no longer at the work that filled that."""
         hand = self._hands.get(place.handler)
-        if hand is not None and hand.place is not None and self._is_given_up(hand.place, place):
+        if hand is not None and (before := hand.filled_at()) and self._is_given_up(before, place):
             self._end(place.handler, may_have_returned=False)
         hand = self._hands.setdefault(place.handler, Hand(place))
+        self._set_aside(hand)
         hand.place = place
         return hand
 
+    def _set_aside(self, hand: Hand) -> None:
+        """Its place is about to change."""
+
     def _is_given_up(self, before: Place, now: Place) -> bool:
         return before.is_given_up_at(now)
+
+    def _has_returned(self, place: Place) -> bool:
+        return place.has_returned(with_no_exception=True)
+
+    def _near(self, frame: FrameType | None) -> Place:
+        """Like `locate`, where the instruction does not matter."""
+        last = self._last
+        return last if last is not None and last.frame is frame is not None else Place(frame)
 
     def _drop_if_empty(self, handler: Handler) -> None:
         self._last = None
@@ -160,9 +180,9 @@ class Tracking(Individual, ABC):
     def _end(self, handler: Handler, may_have_returned: bool) -> None:
         hand = self._hands.pop(handler, None)
         self._last = None
-        if hand is not None and hand.place is not None and not hand.is_empty():
-            hand.has_returned = may_have_returned and hand.place.has_returned()
-            hand.place = None
+        if hand is not None and not hand.is_empty() and (place := hand.filled_at()):
+            hand.has_returned = may_have_returned and self._has_returned(place)
+            hand.place = hand.runs_place = None
             self._ended.append(hand)
 
     def _forget(self, ended: Hand) -> None:
@@ -187,7 +207,7 @@ class Automatic(Tracking):
                     with suppress(ValueError):
                         hand.messages.remove(message)
         _native.confirm(worker, *id)
-        self._drop_if_empty(self.locate(frame).handler)
+        self._drop_if_empty(self._near(frame).handler)
 
     def finish(self, worker: object, place: Place) -> None:
         hand = self._hands.get(place.handler)
@@ -195,7 +215,7 @@ class Automatic(Tracking):
             self._put_down(worker, hand)
 
     def _is_given_up(self, before: Place, now: Place) -> bool:
-        return before.was_cut_short() or before.is_given_up_at(now)
+        return before.is_cut_short_at(now) or before.is_given_up_at(now)
 
     def _sweep(self, worker: object, *running: Handler) -> None:
         self.let_go_of_ended(*running)
@@ -217,10 +237,10 @@ class Manual(Tracking):
         self._newest: dict[int, MessageId] = {}  # Of those in runs so far, by sender.
 
     def confirm(self, worker: object, frame: FrameType | None, id: MessageId) -> None:
-        id, place = MessageId(*id), self.locate(frame)
+        id, place = MessageId(*id), self._near(frame)
         own = self._hands.get(place.handler)
-        if own and own.place is not None and own.place is not place:
-            if own.place.is_given_up_at(place):
+        if own and (before := own.filled_at()) and before is not place:
+            if before.is_given_up_at(place):
                 self._end(place.handler, may_have_returned=False)
         self.let_go_of_ended(place.handler)
         with self._lock:
@@ -234,6 +254,13 @@ class Manual(Tracking):
             covered = [one for one in hands if one is own or one.has_returned or _holds(one, id)]
             self._confirm_through(worker, covered, id)
         self._drop_if_empty(place.handler)
+
+    def _set_aside(self, hand: Hand) -> None:
+        self._put_down(None, hand)
+
+    def _has_returned(self, place: Place) -> bool:
+        """A batch often ends with a TimedOut that is caught."""
+        return place.has_returned(with_no_exception=False)
 
     def _confirm_through(self, worker: object, hands: list[Hand], id: MessageId) -> None:
         """Each message just once, since the native worker may only be counting them."""
@@ -251,6 +278,7 @@ class Manual(Tracking):
         """Keeps only the ids. If this is interrupted, the next call goes on from there."""
         with self._lock:
             while hand.messages:
+                hand.runs_place = hand.place
                 sender, _, incarnation, number = id = hand.messages[0].id
                 self._newest[sender] = max(id, self._newest.get(sender, id))
                 runs = hand.runs.setdefault(sender, deque())

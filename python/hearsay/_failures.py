@@ -20,7 +20,7 @@ _names = itertools.count(1)
 @dataclass(slots=True)
 class Reader:
     name: int
-    place: Place | None = None  # Where it was last told something.
+    place: Place  # Where it was last told something.
     calls_owed: int = 0  # Of `outcomes`, before it has answered for all that it was told.
 
 
@@ -61,16 +61,15 @@ class Readers:
 
     def name_of_closer(self, place: Place | None) -> int:
         """For a `close` from there, or for one that answers for nothing. It spends the name."""
-        if place is not None and (reader := self._readers.get(place.handler)) is not None:
-            if reader.place is not None and reader.place.is_finished_at(place):
-                self._readers.pop(place.handler, None)
-                return reader.name
+        reader = None if place is None else self._readers.pop(place.handler, None)
+        if place is not None and reader is not None and reader.place.is_finished_at(place):
+            return reader.name
         return next(_names)
 
-    def close(self) -> None:
-        """Lets go of the frames so far, since their variables may hold the worker."""
-        for reader in list(self._readers.values()):
-            reader.place = None
+    def abandon(self) -> None:
+        self.is_closing = True
+        self._readers.clear()
+        self._last_words.clear()
 
     def let_go_of_ended(self) -> None:
         for handler in list(self._readers):
@@ -81,13 +80,12 @@ class Readers:
     def _take_out(self, place: Place) -> tuple[Reader, bool]:
         """The caller's record, and whether to put it back. If the call fails, its name is spent."""
         reader = self._readers.get(place.handler)
-        before = None if reader is None else reader.place
-        if before is not None and before.is_interrupted_by(place):
-            return Reader(next(_names)), False
+        if reader is not None and reader.place.is_interrupted_by(place):
+            return Reader(next(_names), place), False
         self._readers.pop(place.handler, None)
         if len(self._readers) > self._sweep_at:
             self.let_go_of_ended()
-        if reader is None or (before is not None and before.is_given_up_at(place)):
-            reader = Reader(next(_names))
+        if reader is None or not reader.place.leads_plainly_to(place):
+            reader = Reader(next(_names), place)
         reader.place = place
         return reader, True

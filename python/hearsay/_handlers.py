@@ -17,15 +17,15 @@ from itertools import pairwise
 from types import FrameType
 from typing import Any, TypeAlias
 
-import opcode
+from ._flow import has_caught, has_returned, has_yielded, is_on_its_way
 
-# A thread, a greenlet or an asyncio task.
+# A thread, a greenlet or an asyncio task; an event loop, for its callbacks; or the frame of an
+# async generator whose steps run in tasks of their own.
 Handler: TypeAlias = Any
 
-# A return that a later Python calls something else is taken for an exception, which is safe.
-_RETURNS = {opcode.opmap.get(name) for name in ("RETURN_VALUE", "RETURN_CONST")}
+_GENERATORS = CO_GENERATOR | CO_ASYNC_GENERATOR
 # What these catch, as a pool does for a job, the program has not dealt with.
-_RUNNERS = sys.stdlib_module_names | {"gevent"}
+_RUNNERS = sys.stdlib_module_names - {"contextlib"} | {"gevent"}
 
 
 def current_thread() -> Handler:
@@ -50,6 +50,10 @@ def _is_task(handler: Handler) -> bool:
 def is_running(handler: Handler) -> bool:
     if _is_task(handler):
         return not handler.done()
+    if isinstance(handler, FrameType):
+        return has_yielded(handler)
+    if isinstance(handler, asyncio.AbstractEventLoop):  # A callback is never left half way.
+        return handler.is_running() and asyncio._get_running_loop() is not handler
     if not hasattr(handler, "is_alive"):  # gevent replaces the class `Thread`.
         return not handler.dead
     # Before Python 3.13, an interrupted `join` makes `is_alive` false of a thread that runs on.
@@ -58,12 +62,28 @@ def is_running(handler: Handler) -> bool:
     )
 
 
-def _has_returned(frame: FrameType) -> bool:
-    return frame.f_code.co_code[frame.f_lasti] in _RETURNS
+def _has_ended_well(frame: FrameType) -> bool:
+    """A generator is closed at a `yield` when its reader is simply done."""
+    return has_returned(frame) or bool(frame.f_code.co_flags & _GENERATORS and has_yielded(frame))
 
 
-def _is_runner(frame: FrameType) -> bool:
-    return str(frame.f_globals.get("__name__")).partition(".")[0] in _RUNNERS
+def _package_of(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__")).partition(".")[0]
+
+
+def _handler_of(frames: list[FrameType]) -> tuple[Handler, int]:
+    """Who runs this stack, and how many of its frames are that one's and not an event loop's."""
+    if (loop := asyncio._get_running_loop()) is not None:
+        for count in range(len(frames), 0, -1):
+            flags = frames[count - 1].f_code.co_flags
+            if flags & CO_ASYNC_GENERATOR:
+                return frames[count - 1], count
+            if flags & CO_COROUTINE and (task := asyncio.current_task(loop)) is not None:
+                return task, count
+        for count, frame in enumerate(frames):
+            if _package_of(frame) == "asyncio":
+                return loop, count
+    return current_thread(), len(frames)
 
 
 def _arguments(frame: FrameType) -> list[object] | None:
@@ -101,43 +121,52 @@ def _has_signal_handler(frames: Iterable[FrameType], thorough: bool) -> bool:
 class Place:
     """Where the program has made a call: by which handler, and from within which functions."""
 
-    __slots__ = ("handler", "frame", "frames", "escapes")
+    __slots__ = ("handler", "task", "frame", "frames", "offsets", "error", "cancels", "escapes")
 
     def __init__(self, frame: FrameType | None) -> None:
-        # The caller's, if any later call from it is sure to have the same place.
-        self.frame: FrameType | None = frame
-        # The innermost first. A generator only passes on what it gets, and is ended by an
-        # exception even when its reader is simply done.
-        self.frames: list[FrameType] = []
-        # The classes of the exceptions that have left a loop over the worker since.
-        self.escapes: list[type[BaseException]] = []
-        in_coroutines = 0
+        # The caller's, if any later call from the same instruction of it has the same place.
+        self.frame = None if frame is None or frame.f_code.co_flags & _GENERATORS else frame
+        self.frames: list[FrameType] = []  # The innermost first.
+        self.error = sys.exception()  # That the program was handling.
+        # How loops over the worker have been left since: by an exception of this class, or by none.
+        self.escapes: list[type[BaseException] | None] = []
         while frame is not None:
-            flags = frame.f_code.co_flags
-            if not flags & (CO_GENERATOR | CO_ASYNC_GENERATOR):
-                self.frames.append(frame)
-            elif frame is self.frame:
-                self.frame = None
-            if flags & CO_COROUTINE:
-                in_coroutines = len(self.frames)
+            self.frames.append(frame)
             frame = frame.f_back
-        self.handler = current_task() if in_coroutines else current_thread()
-        if in_coroutines and _is_task(self.handler):
-            del self.frames[in_coroutines:]  # The rest are the event loop's.
+        self.handler, count = _handler_of(self.frames)
+        del self.frames[count:]
+        self.task = self.handler if _is_task(self.handler) else None
+        self.cancels = 0
+        if self.task is not None:
+            self.count_cancels()
+        if not self.frames:
+            self.frame = None
+        self.offsets = [one.f_lasti for one in self.frames]
+
+    def count_cancels(self) -> None:
+        """Those that the task has had so far say nothing of the work that follows."""
+        task: Any = self.task
+        self.cancels = task.cancelling() - getattr(task, "_must_cancel", False)
 
     def _is_cancelled(self) -> bool:
         """Also if the task has caught that, or is yet to notice."""
-        task = self.handler
-        return _is_task(task) and bool(task.cancelled() or task.cancelling())
+        task = self.task
+        return task is not None and bool(task.cancelled() or task.cancelling() > self.cancels)
 
-    def _raised(self, now: Place) -> list[bool]:
-        """For each frame, whether it has ended by an exception. `now` is the same handler's."""
-        running = set(now.frames)
-        return [frame not in running and not _has_returned(frame) for frame in self.frames]
+    def _raised(self, running: Iterable[FrameType]) -> list[bool]:
+        """For each frame, whether it has ended by an exception."""
+        running = set(running)
+        return [frame not in running and not _has_ended_well(frame) for frame in self.frames]
 
-    def has_returned(self) -> bool:
-        """For a handler that has ended: whether it did so with no exception on its way."""
-        return not (self.escapes or self._is_cancelled()) and all(map(_has_returned, self.frames))
+    def _has_caught(self) -> bool:
+        ended_well = None in self.escapes
+        return any(has_caught(*call, ended_well) for call in zip(self.frames, self.offsets))
+
+    def has_returned(self, with_no_exception: bool) -> bool:
+        """For a handler that has ended: whether all of those functions have returned."""
+        if any(self.escapes) or self._is_cancelled() or any(self._raised(())):
+            return False
+        return not (with_no_exception and self._has_caught())
 
     def is_interrupted_by(self, now: Place, thorough: bool = False) -> bool:
         """Whether `now` is in a signal handler that has begun since."""
@@ -148,21 +177,31 @@ class Place:
 
     def is_given_up_at(self, now: Place) -> bool:
         """Whether an exception has ended the work, and the program has not caught it itself."""
-        raised = self._raised(now)
+        raised = self._raised(now.frames)
         return any(raised[-1:]) or any(
-            inner and not outer and _is_runner(frame)
+            inner and not outer and _package_of(frame) in _RUNNERS
             for (inner, outer), frame in zip(pairwise(raised), self.frames[1:])
         )
 
-    def was_cut_short(self) -> bool:
-        """By Ctrl-C, an exit or a cancellation, which unlike an error say nothing of the work."""
-        return not all(issubclass(escape, Exception) for escape in self.escapes)
+    def is_cut_short_at(self, now: Place) -> bool:
+        """By an error that is still on its way, or by Ctrl-C, an exit or a cancellation, which
+        unlike an error that is caught say nothing of the work."""
+        if not all(issubclass(escape, Exception) for escape in self.escapes if escape):
+            return True
+        if (error := now.error) is None or error is self.error:
+            return False
+        return not isinstance(error, Exception) or is_on_its_way(error)
+
+    def leads_plainly_to(self, now: Place) -> bool:
+        """Whether the handler has got from here to `now` with no sign of an exception."""
+        return not (
+            any(self.escapes)
+            or (now.error is not None and now.error is not self.error)
+            or self._is_cancelled()
+            or any(self._raised(now.frames))
+            or self._has_caught()
+        )
 
     def is_finished_at(self, now: Place) -> bool:
-        """Whether the handler has got from here to `now` with no exception and no signal."""
-        return not (
-            self.escapes
-            or self._is_cancelled()
-            or any(self._raised(now))
-            or self.is_interrupted_by(now, thorough=True)
-        )
+        """The same, and with no signal."""
+        return self.leads_plainly_to(now) and not self.is_interrupted_by(now, thorough=True)

@@ -95,14 +95,15 @@ PyObject* hand_over(PyObject* self, PyObject* arguments) {
 
 // Dropping a generator raises GeneratorExit in it, whether or not anything is wrong.
 void testify(PyObject* self) {
-  const bool is_raising =
-      PyErr_Occurred() != nullptr && PyErr_ExceptionMatches(PyExc_GeneratorExit) == 0;
+  const bool can_tell =
+      PyErr_Occurred() == nullptr || PyErr_ExceptionMatches(PyExc_GeneratorExit) == 0;
   PyObject* type = nullptr;
   PyObject* value = nullptr;
   PyObject* traceback = nullptr;
   PyErr_Fetch(&type, &value, &traceback);
   auto* const escapes = static_cast<PyObject*>(PyCapsule_GetPointer(self, nullptr));
-  if (is_raising && PySequence_Contains(escapes, type) != 1) PyList_Append(escapes, type);
+  PyObject* const word = type != nullptr ? type : Py_None;
+  if (can_tell && PySequence_Contains(escapes, word) != 1) PyList_Append(escapes, word);
   Py_DECREF(escapes);
   PyErr_Restore(type, value, traceback);
 }

@@ -23,7 +23,7 @@ auto call_as(std::uint64_t reader, Call call) {
 // Adds `try_receive`, `receive_now` and `outcomes`. Returns false with an exception set.
 bool add_handovers(PyObject* module);
 
-// An object which, if an exception is on its way when it is dropped, lists that exception's class.
+// An object which, when it is dropped, lists the class of the exception on its way, or None.
 PyObject* witness(PyObject* escapes);
 
 }  // namespace hearsay::python

@@ -1,5 +1,6 @@
 #include "agent/openssl_user.hpp"
 
+#include <dlfcn.h>
 #include <openssl/crypto.h>
 #include <pthread.h>
 
@@ -30,6 +31,9 @@ OpensslUser::OpensslUser(std::function<void()> stop) : stop_(std::move(stop)) {
     // A failure here shows again when the first context is made.
     OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
     OPENSSL_atexit(stop_all);
+    // That cannot be taken back, so a plugin with this code must never be unloaded.
+    if (Dl_info own; dladdr(reinterpret_cast<void*>(stop_all), &own) != 0)
+      dlopen(own.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
     // A child has none of the threads, and so not the one that may hold the lock.
     pthread_atfork(nullptr, nullptr, [] {
       std::construct_at(&openssl_users().mutex);

@@ -90,9 +90,14 @@ void SeatedWorker::enter_stage(Stage stage) {
   os::futex_wake_all(header().futex);
 }
 
-// That a thread has ended says nothing of how, so only its own call can finish its message.
+// That a thread has ended says nothing of how, so only its own call can finish its message. That
+// counts also when another thread has begun to close.
+void SeatedWorker::finish_own_message() {
+  if (stage_ != Stage::closed && receiver_ == calling_thread() && !is_handling_exception())
+    endpoint_.finish_message();
+}
+
 void SeatedWorker::stop_reading() {
-  if (receiver_ == calling_thread() && !is_handling_exception()) endpoint_.finish_message();
   endpoint_.begin_close();
   enter_stage(Stage::flushing);
 }
@@ -100,17 +105,19 @@ void SeatedWorker::stop_reading() {
 void SeatedWorker::begin_close() {
   if (origin_.forked()) return;
   const Call call(*this);
+  finish_own_message();
   if (stage_ == Stage::open) stop_reading();
 }
 
 Result<> SeatedWorker::close(Deadline deadline) {
   if (origin_.forked()) return fail(Errc::forked);
   Call call(*this);
+  Ledger& ledger = endpoint_.ledger();
+  finish_own_message();
+  if (!is_handling_exception()) ledger.failures().closing(calling_task());
   if (std::exchange(close_called_, true)) return fail(Errc::closed);
   const auto obstacle = call.obstacle(stage_);
   seat_.readiness.end(call.now);
-  Ledger& ledger = endpoint_.ledger();
-  if (!is_handling_exception()) ledger.failures().closing(calling_task());
   if (stage_ == Stage::open) {
     enter_stage(Stage::finishing);
     // Nothing announces the end of a thread, so this polls.

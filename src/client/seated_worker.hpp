@@ -76,6 +76,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Result<> flush(Call& call, Ledger::Target target, Deadline deadline);
   [[nodiscard]] bool another_thread_has_message() const;
   void enter_stage(Stage stage);
+  void finish_own_message();
   void stop_reading();
   void count_send(Call& call, const Result<MessageId>& result);
   void await_room(Call& call, Result<MessageId>& result, WorkerId peer, Bytes payload,

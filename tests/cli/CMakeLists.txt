@@ -11,3 +11,7 @@ set_tests_properties(cli.test_relays PROPERTIES LABELS no_sanitizer)
 
 add_executable(exiting_host exiting_host.cpp)
 target_link_libraries(exiting_host PRIVATE Hearsay::hearsay PkgConfig::openssl)
+if(TARGET hearsay-shared)
+  set_property(TEST cli.test_embedded APPEND
+    PROPERTY ENVIRONMENT HEARSAY_LIBRARY=$<TARGET_FILE:hearsay-shared>)
+endif()

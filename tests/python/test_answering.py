@@ -239,6 +239,7 @@ def test_confirming_what_was_never_received_is_refused(w0, open_worker):
 
 FAILED = """
     import asyncio, atexit, contextlib, signal, hearsay
+    from concurrent.futures import ThreadPoolExecutor as Pool
     worker = hearsay.Worker(FLEET, "w0")
     worker.send(3, b"", expires=0)
     with contextlib.suppress(hearsay.Undelivered):
@@ -260,6 +261,10 @@ UNANSWERED = {
     "finally": "with contextlib.closing(worker): resend(True)",
     "atexit": "atexit.register(worker.close); resend(True)",
     "signal": "resend(False); signal.signal(1, lambda *_: worker.close()); signal.raise_signal(1)",
+    "asks in finally": "try: resend(True)\n    finally: worker.outcomes()",
+    "closes and asks": "try: resend(True)\n    finally: worker.close(); worker.outcomes()",
+    "a later job asks after closing": "pool = Pool(1); pool.submit(resend, True).exception(); "
+    "worker.close(); pool.submit(worker.outcomes).result()",
     "raises after closing": "worker.close(); resend(True)",
     "raises after closing in with": "with worker: worker.close(); resend(True)",
 }

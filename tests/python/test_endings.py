@@ -15,12 +15,12 @@ KINDS = ["main", "thread", "pool", "greenlet", "task"]
 ORDERLY = ["return", "break"]
 ENDINGS = [*ORDERLY, "raise", "cancel", "signal exits", "signal closes"]
 CLOSERS = ["with", "with, caught", "finally", "own finally", "atexit", "another"]
-# A coroutine that catches its own exception, and was in no loop over the worker, leaves no trace.
-TRACELESS = [("task", end, "with, caught", "receive") for end in ENDINGS[2:] if end != "cancel"]
+# The coroutine that called `receive` catches the exception, and goes on just as after a `break`.
+TRACELESS = [("task", ending, "with, caught", "receive") for ending in ("raise", "signal exits")]
+OPEN = pytest.mark.xfail(strict=True, reason="nothing shows that there was an exception")
 ROWS = [
-    row
+    pytest.param(*row, marks=[OPEN] * (row in TRACELESS))
     for row in itertools.product(KINDS, ENDINGS, CLOSERS, ["for", "receive"])
-    if row not in TRACELESS
 ]
 
 

@@ -371,6 +371,20 @@ TEST_F(Outcomes, AThreadThatHasEndedHandledItsMessageOnlyIfItSaidSo) {
   }
 }
 
+TEST_F(Outcomes, AHandlerThatClosesSecondConfirmsItsMessage) {
+  const auto sender = fleet.open(0);
+  const auto receiver = fleet.open(1);
+  send(*sender, 1, "x");
+  // This keeps the first close under way for as long as it takes.
+  send(*receiver, 0, "x");
+  receive(*receiver);
+  const std::jthread first([&] { EXPECT_TRUE(receiver->close(patiently())); });
+  EXPECT_TRUE(eventually([&] { return code_of(receiver->tick()) == Errc::closed; }));
+  EXPECT_EQ(code_of(receiver->close(patiently())), Errc::closed);
+  must(sender->confirm(must(sender->receive(patiently())).id));
+  EXPECT_TRUE(sender->flush(patiently()));
+}
+
 TEST_F(Outcomes, SendersHearOfVanishedFilesThoughTheReaderNeverReads) {
   const auto sender = fleet.open(0);
   const auto receiver = fleet.open(1);

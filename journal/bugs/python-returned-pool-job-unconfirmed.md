@@ -1,0 +1,23 @@
+# Python: the message of a pool job that has returned is not confirmed by any other receive or by `close`, while the pool keeps its thread
+
+- Rank: 2
+- State: given up
+- Found by: an independent tester (a model), fixes to the clients
+- Promises: none (a sentence of the manual, now corrected)
+- Test: none
+- Cost: none
+
+## How it showed
+
+A pool's job handled a message and returned. While the pool kept its thread, no other receive and no `close` confirmed
+it, as in 0.3.0.
+
+## Cause
+
+The handler is the thread, which still runs.
+
+## Fix
+
+Not changed. The frames do show that the job has returned, but `await asyncio.to_thread(helper)` returns with the
+message unhandled in just the same way, and would then be falsely `delivered`. The manual had called a job a handler,
+and now says that a pool's thread has not returned while it waits.
