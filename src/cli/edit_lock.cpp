@@ -1,5 +1,6 @@
 #include "cli/edit_lock.hpp"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/error.hpp"
@@ -16,6 +17,17 @@ constexpr Time kLongestWait = 30 * kSecond;
 std::filesystem::path lock_of(const std::filesystem::path& file) {
   const std::filesystem::path target = weakly_canonical(absolute(file));
   return target.parent_path() / ('.' + target.filename().string() + ".lock");
+}
+
+// In a folder such as /tmp anyone can make that file, but only its owner can replace the edited
+// one.
+bool is_a_strangers(const std::filesystem::path& path, const std::filesystem::path& file) {
+  struct stat lock {};
+  struct stat folder {};
+  struct stat edited {};
+  return lstat(path.c_str(), &lock) == 0 && stat(path.parent_path().c_str(), &folder) == 0 &&
+         stat(file.c_str(), &edited) == 0 && (folder.st_mode & S_ISVTX) != 0 && lock.st_uid != 0 &&
+         lock.st_uid != folder.st_uid && lock.st_uid != edited.st_uid && lock.st_uid != geteuid();
 }
 
 Result<os::LockFile> try_lock(const std::filesystem::path& path) {
@@ -40,9 +52,16 @@ os::LockFile await_lock(const std::filesystem::path& path) {
 
 }  // namespace
 
-EditLock::EditLock(const std::filesystem::path& file)
-    : path_(lock_of(file)), lock_(await_lock(path_)) {}
+EditLock::EditLock(const std::filesystem::path& file) : path_(lock_of(file)) {
+  if (is_a_strangers(path_, file)) {
+    warn(path_.string() + " is another user's, so this edit takes no lock: make one at a time");
+  } else {
+    lock_.emplace(await_lock(path_));
+  }
+}
 
-EditLock::~EditLock() { unlink(path_.c_str()); }
+EditLock::~EditLock() {
+  if (lock_) unlink(path_.c_str());
+}
 
 }  // namespace hearsay::cli

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "os/lock.hpp"
 
@@ -19,7 +20,7 @@ class EditLock {
 
  private:
   std::filesystem::path path_;
-  os::LockFile lock_;
+  std::optional<os::LockFile> lock_;
 };
 
 }  // namespace hearsay::cli

@@ -131,7 +131,12 @@ class SavedReader {
       if (!in.getline(line.data(), std::ssize(line)))
         refuse(place, "this line is too long for a state within max_state_bytes");
       const std::string_view text(line.data(), in.gcount() - (in.eof() ? 0 : 1));
-      if (text.find_first_not_of(" \t\r") != std::string_view::npos) read_line(place, text);
+      if (text.find_first_not_of(" \t\r") == std::string_view::npos) continue;
+      if (in.eof() && input_.unchecked && !Json::accept(text)) {
+        warn(place + ": this is cut short, and is left out");
+      } else {
+        read_line(place, text);
+      }
     }
     if (in.bad()) throw_errno("read " + file.string());
     if (entries_.empty()) refuse(file, "it holds no state");

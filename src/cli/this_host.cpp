@@ -7,11 +7,14 @@
 
 #include "fleet/text.hpp"
 #include "net/socket.hpp"
+#include "os/lock.hpp"
 
 namespace hearsay::cli {
 namespace {
 
 constexpr Duration kLookAgainAfter = std::chrono::milliseconds(50);
+// With a margin.
+constexpr Duration kHeardAfterDeath = std::chrono::seconds(3);
 
 bool is_there(const std::filesystem::path& folder) {
   std::error_code ignored;
@@ -27,7 +30,13 @@ bool is_own(Address address, const std::set<std::string>& own_hosts) {
          resolve(address).and_then([](const SocketAddresses& found) { return listen_on(found); });
 }
 
-ThisHost look_around(const Names& names, const std::string& only) {
+bool has_no_agent(const os::RunFolder& folder) {
+  const auto lock = os::LockFile::open(folder.agent_lock(), os::LockFile::IfMissing::fail);
+  return lock && !lock->held_by_another();
+}
+
+// `moved` keeps only the machines that are heard, though their run folders here are not in use.
+ThisHost look_around(const Names& names, const std::string& only, std::set<MachineId>& moved) {
   const Fleet& fleet = names.fleet();
   ThisHost host;
   std::set<MachineId> heard;
@@ -59,6 +68,9 @@ ThisHost look_around(const Names& names, const std::string& only) {
         (!heard.contains(machine->id) && seems_here(*machine)))
       host.missing.insert(machine->id);
   }
+  std::erase_if(moved, [&](MachineId id) {
+    return !heard.contains(id) || !has_no_agent({fleet.run_dir_of(*fleet.machine(id))});
+  });
   return host;
 }
 
@@ -76,8 +88,13 @@ bool is_named_like(std::string_view machine, const std::string& host) {
 }
 
 ThisHost await_agents(const Names& names, const std::string& only, Deadline deadline) {
-  for (;; std::this_thread::sleep_for(kLookAgainAfter)) {
-    ThisHost host = look_around(names, only);
+  std::set<MachineId> moved;
+  for (const MachineEntry& machine : names.fleet().machines) moved.insert(machine.id);
+  for (const Deadline proof_at = Clock::now() + kHeardAfterDeath;;
+       std::this_thread::sleep_for(kLookAgainAfter)) {
+    const bool is_proof = Clock::now() >= proof_at;
+    ThisHost host = look_around(names, only, moved);
+    if (is_proof) std::erase_if(host.missing, [&](MachineId id) { return moved.contains(id); });
     if (host.missing.empty() || Clock::now() >= deadline) return host;
   }
 }

@@ -1,5 +1,7 @@
 #include "client/observer.hpp"
 
+#include <unistd.h>
+
 namespace hearsay {
 namespace {
 
@@ -10,11 +12,17 @@ Result<std::vector<Site>> candidates(const LoadedFleet& loaded, const std::strin
     });
   }
   std::vector<Site> sites;
-  // A retired machine's agent runs on while it hands its copies on.
-  for (const bool retired : {false, true}) {
-    for (const MachineEntry& machine : loaded.fleet.machines) {
-      if (machine.retired == retired) sites.push_back(Site::of(loaded.fleet, machine));
-    }
+  for (const MachineEntry& machine : loaded.fleet.machines) {
+    if (!machine.retired) sites.push_back(Site::of(loaded.fleet, machine));
+  }
+  // A retired machine's agent runs on while it hands its copies on. But an observer keeps to one
+  // machine, so it must not take that one while another of this host restarts.
+  const auto is_here = [](const Site& site) { return access(site.folder.path.c_str(), F_OK) == 0; };
+  const auto& machines = loaded.fleet.machines;
+  if (sites.size() == machines.size() || std::ranges::any_of(sites, is_here)) return sites;
+  for (const MachineEntry& machine : machines) {
+    if (machine.retired && is_here(Site::of(loaded.fleet, machine)))
+      sites.push_back(Site::of(loaded.fleet, machine));
   }
   return sites;
 }

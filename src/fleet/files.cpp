@@ -8,7 +8,9 @@
 
 #include <array>
 #include <cstdio>
+#include <optional>
 
+#include "os/accounts.hpp"
 #include "os/descriptor.hpp"
 
 namespace hearsay {
@@ -39,17 +41,34 @@ bool copy_access(int fd, const std::filesystem::path& target, Readers readers) {
   return fchmod(fd, old.st_mode & (readers == Readers::owner ? private_mode(old) : 0777)) == 0;
 }
 
+// Only root can give a file away, or to a group that is not its owner's. Returns the mode under
+// which all who could read `old` still can, if there is one.
+std::optional<mode_t> mode_for_new_owner(int fd, const struct stat& old) {
+  const mode_t mode = old.st_mode & 0777;
+  const bool keeps_group = fchown(fd, static_cast<uid_t>(-1), old.st_gid) == 0;
+  // Another group gets no more than others do.
+  if ((mode & 044) == 044) return keeps_group ? mode : (mode & 0707) | (mode & 07) << 3;
+  const bool is_teams = keeps_group && (mode & 060) == 060;
+  if (is_teams && (old.st_uid == 0 || os::is_member(old.st_uid, old.st_gid))) return mode;
+  return std::nullopt;
+}
+
 bool copy_all_access(int fd, const std::filesystem::path& model) {
   struct stat old {};
-  if (stat(model.c_str(), &old) != 0 || fchown(fd, old.st_uid, old.st_gid) != 0) return false;
+  if (stat(model.c_str(), &old) != 0) return false;
   constexpr const char* kList = "system.posix_acl_access";
   std::string list(XATTR_SIZE_MAX, 0);
   const auto is_absent = [] { return errno == ENODATA || errno == ENOTSUP; };
   const ssize_t size = getxattr(model.c_str(), kList, list.data(), list.size());
   // With none to copy, one that came from the folder's default must go.
-  const bool is_copied = size >= 0 ? fsetxattr(fd, kList, list.data(), size, 0) == 0
-                                   : is_absent() && (fremovexattr(fd, kList) == 0 || is_absent());
-  return is_copied && fchmod(fd, old.st_mode & 0777) == 0;
+  if (size < 0 && !(is_absent() && (fremovexattr(fd, kList) == 0 || is_absent()))) return false;
+  if (fchown(fd, old.st_uid, old.st_gid) == 0) {
+    return (size < 0 || fsetxattr(fd, kList, list.data(), size, 0) == 0) &&
+           fchmod(fd, old.st_mode & 0777) == 0;
+  }
+  const std::optional<mode_t> mode = size < 0 ? mode_for_new_owner(fd, old) : std::nullopt;
+  errno = EPERM;
+  return mode && fchmod(fd, *mode) == 0;
 }
 
 // No stdio here: a forked child would keep the descriptor, and flush its copy of the buffer.

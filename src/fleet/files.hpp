@@ -21,7 +21,8 @@ Result<> write_config(const std::filesystem::path& file, std::string_view text, 
                       Outlasts outlasts = Outlasts::power_loss);
 
 // For a file that other users depend on: it gets the owner, group, mode and access control list of
-// `model`, which may be the file itself. If that cannot be done, nothing is written.
+// `model`, which may be the file itself. If this user cannot give it those, it is written only
+// if nobody loses the right to read it.
 Result<> write_config_like(const std::filesystem::path& model, const std::filesystem::path& file,
                            std::string_view text);
 

@@ -5,7 +5,9 @@
 #include <pwd.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
+#include <climits>
 #include <system_error>
 #include <vector>
 
@@ -48,5 +50,16 @@ Result<gid_t> group_id(const std::string& group) {
 }
 
 bool is_in_group(gid_t group) { return getegid() == group || group_member(group) != 0; }
+
+bool is_member(uid_t user, gid_t group) {
+  std::vector<char> buffer(64 << 10);
+  passwd entry{};
+  passwd* found = nullptr;
+  getpwuid_r(user, &entry, buffer.data(), buffer.size(), &found);
+  std::vector<gid_t> groups(NGROUPS_MAX);
+  int count = static_cast<int>(groups.size());
+  return found != nullptr && getgrouplist(entry.pw_name, entry.pw_gid, groups.data(), &count) > 0 &&
+         std::count(groups.begin(), groups.begin() + count, group) != 0;
+}
 
 }  // namespace hearsay::os

@@ -14,5 +14,7 @@ Result<gid_t> group_id(const std::string& group);
 
 // Whether this process has the group, as its effective group or a supplementary one.
 bool is_in_group(gid_t group);
+// Whether this host lists that user in the group.
+bool is_member(uid_t user, gid_t group);
 
 }  // namespace hearsay::os

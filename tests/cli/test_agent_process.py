@@ -202,3 +202,14 @@ def test_a_file_with_a_group_that_comes_later_is_taken_then(shell):
     agent.wait_for("is refused")
     groups.write_text("latecomers:x:61100:\n")
     agent.wait_for("took up the changed fleet file")
+
+
+def test_a_retired_machines_agent_is_not_taken_for_one_that_restarts(shell):
+    shell.run("init")
+    shell.run("fleet add machine m1 local")
+    shell.start_agents("m0", "m1")
+    shell.wait_until_all_heard()
+    shell.run("fleet retire machine m1")
+    shell.agents["m0"].terminate()
+    shell.agents["m0"].finish()
+    assert "m0 is not running" in shell.run("status", 4)

@@ -104,6 +104,9 @@ def test_edits_keep_comments_and_are_valid_successors(shell):
         shutil.copy(file, shell.folder / "last.toml")
         shell.run("fleet " + line)
         shell.run("fleet check --after last.toml")
+        # All the edits so far pass together too, until a second witness has changed.
+        is_one_step = "witness" in shell.fleet()["machines"]["m0"]
+        shell.run("fleet check --after before.toml", 0 if is_one_step else 3)
     machines = shell.fleet()["machines"]
     assert [name for name in machines if machines[name].get("written_off")] == ["m0"]
     assert 'w1 = { id = 1, machine = "extra", moves = 1 }  # the slow one' in file.read_text()

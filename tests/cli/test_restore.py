@@ -215,7 +215,7 @@ def test_lines_that_are_missing_or_damaged_restore_nothing(shell):
         assert cause in output and "Nothing was restored" in output
     shell.run("fetch w0", 1)
 
-    (shell.folder / "cut").write_bytes(lines[0])
+    (shell.folder / "cut").write_bytes(lines[0] + lines[1][:-20])
     assert restore(shell, "cut --unchecked") == {"w0": "restored"}
     # As other tools write it again.
     tidy = [json.dumps(json.loads(line), sort_keys=True) for line in reversed(lines)]
@@ -348,3 +348,15 @@ def test_a_machine_that_is_listed_by_name_is_not_called_elsewhere_either(shell, 
     shell.start_agents("m0", "m1", "m2", "m3", "m4")
     shell.until("snapshot")
     assert restore(shell, f"{FOLDER} --timeout 3s", 4)["w2"] == "failed"
+
+
+def test_a_run_folder_that_a_machine_has_left_behind_does_not_make_it_local(shell):
+    shell.boot("--machines 2 --workers 6")
+    shell.agents["m1"].terminate()
+    shell.agents["m1"].finish()
+    text = (shell.folder / "fleet.toml").read_text()
+    run_dir = shell.fleet()["run_dir"]
+    (shell.folder / "there.toml").write_text(text.replace(run_dir, run_dir + "/there"))
+    shell.agents["m1"] = shell.start("agent -m m1 -f there.toml")
+    shell.until("snapshot")
+    assert restore(shell, f"{FOLDER} --timeout 50s")["w1"] == "elsewhere"

@@ -227,3 +227,32 @@ def test_an_edit_keeps_who_may_read_the_file_or_is_refused(host):
     before = file.read_text()
     assert "cannot keep the owner" in host.run("asker", "fleet retire worker w0", 7)
     assert file.read_text() == before
+
+
+@pytest.mark.parametrize(
+    "owner, group, mode, after",
+    [
+        (USERS["worker"][0], 0, 0o664, (USERS["worker"][0], 0o644)),
+        (USERS["agent"][0], WORKERS, 0o664, (WORKERS, 0o664)),
+        (0, WORKERS, 0o660, (WORKERS, 0o660)),
+        (USERS["agent"][0], WORKERS, 0o660, None),
+        (USERS["worker"][0], OBSERVERS, 0o640, None),
+    ],
+)
+def test_an_edit_that_cannot_keep_the_owner_is_refused_only_if_a_reader_would_lose(
+    host, owner, group, mode, after
+):
+    host.run("agent", "init")
+    host.shell.folder.chmod(0o777)
+    file = host.shell.folder / "fleet.toml"
+    os.chown(file, owner, group)
+    file.chmod(mode)
+    host.run("worker", "fleet retire worker w0", 0 if after else 7)
+    assert (file.stat().st_gid, file.stat().st_mode & 0o777) == (after or (group, mode))
+
+
+def test_a_stranger_who_makes_the_lock_in_a_sticky_folder_holds_up_no_edit(host):
+    host.run("agent", "init")
+    host.shell.folder.chmod(0o1777)
+    host.run("stranger", ".fleet.toml.lock", program=shutil.which("touch"))
+    assert "takes no lock" in host.run("agent", "fleet retire worker w0")
