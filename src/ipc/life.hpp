@@ -52,9 +52,8 @@ struct Life {
     if (shows_life(as_of, threshold)) return Cause::none;
     if (phase == Phase::closed) return Cause::closed;
     if (phase == Phase::crashed) return Cause::crashed;
-    if (phase == Phase::lost) return Cause::never_started;
     if (!is_machine_heard(as_of)) return Cause::machine_unheard;
-    if (phase == Phase::never_started) return Cause::never_started;
+    if (phase != Phase::running) return Cause::never_started;
     return has_stalled(threshold) ? Cause::stalled : Cause::machine_unheard;
   }
   // Whether its agent was sure, when it reported, that its state had been unheard for this long.

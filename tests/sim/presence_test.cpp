@@ -90,6 +90,29 @@ TEST_F(PresenceOfAWorker, ARebootNamesNoEndThatNoAgentSaw) {
   EXPECT_EQ(changes(), Kinds{Kind::went_silent});
 }
 
+TEST_F(PresenceOfAWorker, OnlyAMachineThatIsHeardCanSayThatItHasNotStarted) {
+  reboot();
+  for (const int other : {0, 2}) rig.cut(rig.computers[1], rig.computers[other]);
+  start(1);
+  rig.run_for(kSecond);
+  EXPECT_EQ(silent(1s), (std::map<WorkerId, Cause>{{1, Cause::machine_unheard}}));
+}
+
+TEST_F(PresenceOfAWorker, AMoveFromADeadMachineIsNoIncidentOfTheNewOne) {
+  fleet.settings.silence_threshold = 30s;
+  install({0, 1, 2});
+  rig.workers[1].reset();
+  rig.computers[1].power_off();
+  fleet.workers[1].machine = 2;
+  ++fleet.workers[1].moves;
+  install({0, 2});
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(presence().cause, Cause::never_started);
+  const std::vector<Incident> history = reader().health(rig.computers[0].now()).history;
+  ASSERT_EQ(history.size(), 1U);
+  EXPECT_EQ(history[0].subject, 1);
+}
+
 TEST_F(PresenceOfAWorker, AnOptionalOneThatARebootTookIsSilent) {
   mark_optional(true);
   reboot();

@@ -60,8 +60,7 @@ TEST(Roster, AWorkerThatItsMachineNoLongerListsAfterARebootDoesNotRun) {
   there.power_on();
   ASSERT_TRUE(there.start_agent());
   rig.run_for(5 * kSecond);
-  EXPECT_EQ(rig.workers[0]->queries().presence(1, rig.computers[0].now()).cause,
-            Cause::never_started);
+  EXPECT_EQ(rig.computers[0].view()->life(1).phase, Phase::lost);
 
   // So a message to it never leaves, and has a sure outcome.
   ASSERT_TRUE(rig.send(0, 1, {}));

@@ -153,7 +153,8 @@ void IncidentLog::note_cause(const ChangeEntry& change) {
   Told& told = crashes_of(change.worker);
   const Time at = time_of(change);
   if (is_unknown(at)) return;
-  if (const Life life = context_.view.life(change.worker); life.phase == Phase::lost)
+  if (const Life life = context_.view.life(change.worker);
+      life.phase == Phase::lost && !context_.stays.is_over(change.worker, life.incarnation))
     note_boot(life);
   if (change.cause == Cause::closed &&
       std::exchange(told.closed, change.incarnation) != change.incarnation)

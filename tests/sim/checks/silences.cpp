@@ -195,6 +195,10 @@ void Silences::check_cause(const Questioner& asker, const Presence& flag) {
     violate("blamed", "c{} calls the running w{}/{:x} stalled", asker.computer.index(), flag.worker,
             flag.incarnation);
   }
+  if (flag.cause == Cause::never_started && flag.report_age.count() >= kHeardWithin) {
+    violate("cause", "c{} says that w{} has not started, on no recent word of its machine",
+            asker.computer.index(), flag.worker);
+  }
   // Once the news has had time to spread, the cause must be the very one.
   const auto& lives = lives_.ranked(flag.worker);
   if (lives.empty() || lives.back()->opened_at == kEndOfTime) return;
