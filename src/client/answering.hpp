@@ -42,13 +42,13 @@ class Answering : public Interface {
   Freshest freshest(WorkerId q, const FreshestOptions& options) final {
     return ask([&](const ViewReader& reader, Time now) {
       interest_.note_holders(now);
-      return reader.freshest(q, options, now, want_row(now));
+      return reader.freshest(q, options, now, want_rows(now));
     });
   }
   std::vector<Freshest> freshest_all(const FreshestOptions& options) final {
     return ask([&](const ViewReader& reader, Time now) {
       interest_.note_holders(now);
-      return reader.freshest_all(options, now, want_row(now));
+      return reader.freshest_all(options, now, want_rows(now));
     });
   }
   Silent silent(Duration threshold, Silence kind) final {
@@ -135,8 +135,10 @@ class Answering : public Interface {
  private:
   Handle& handle() { return static_cast<Handle&>(*this); }
 
-  WantRow want_row(Time now) {
-    return [this, now](WorkerId p) { interest_.note(p, now); };
+  WantRows want_rows(Time now) {
+    return [this, now](std::span<const WorkerId> rows) {
+      interest_.note_needed(rows, view_.view(), now);
+    };
   }
 
   // Only to prefetch from, since without the lock it may have been unmapped. A load would have to

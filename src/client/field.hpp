@@ -27,8 +27,8 @@ inline constexpr auto kReading = [](const Candidate& one) { return one.send_coun
 class Field {
  public:
   // A table's holders and readers, its lead's winners, a preview, a reader that was lost, and six
-  // holders from each of two searches of the matrix.
-  static constexpr std::size_t kCapacity = 25;
+  // holders from each of three searches of the matrix.
+  static constexpr std::size_t kCapacity = 31;
   using Order = std::array<const Candidate*, kCapacity>;
 
   void start(Incarnation subject_incarnation) {

@@ -22,6 +22,17 @@ class RowInterest {
   void note(WorkerId worker, Time now) {
     if (worker < kMaxWorkers) name(worker, now);
   }
+  // For rows that nobody has asked about by name, and that are of use only all together. They get a
+  // third of the arena in a round at most, so that they leave room for the others.
+  void note_needed(std::span<const WorkerId> rows, const View& view, Time now) {
+    if (now >= next_round_) begin_round(now);
+    const std::size_t row_bytes = blocks_for(view.column_count()) * sizeof(MatrixBlock);
+    const auto fresh = static_cast<std::size_t>(
+        std::ranges::count_if(rows, [&](WorkerId worker) { return !named_[worker]; }));
+    if (3 * (needed_ + fresh) * row_bytes > view.header->matrix_limit.load()) return;
+    needed_ += fresh;
+    for (const WorkerId worker : rows) name(worker, now);
+  }
   void note_holders(Time now) { name(kAskedAboutHolders, now); }
 
  private:
@@ -40,6 +51,7 @@ class RowInterest {
   void begin_round(Time now) {
     next_round_ = now + kRound;
     named_.reset();
+    needed_ = 0;
     board_.reset();
     doors_.close();
     if (auto board = os::AskBoard::open(board_path_)) {
@@ -54,6 +66,7 @@ class RowInterest {
   std::optional<os::AskBoard> board_;
   os::Descriptor doors_;  // For a user who may not write to the board.
   Time next_round_ = 0;
+  std::size_t needed_ = 0;
   std::bitset<kAskedAboutHolders + 1> named_;
 };
 

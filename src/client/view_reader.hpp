@@ -28,8 +28,8 @@ inline Incarnation current_incarnation(Incarnation reported, Incarnation held, c
   return std::max({reported, held, asker != nullptr ? asker->knows(q).incarnation : 0});
 }
 
-// Told of each row that an answer would need to be fresher.
-using WantRow = std::function<void(WorkerId)>;
+// Told of the rows that one proof would need to be fresher.
+using WantRows = std::function<void(std::span<const WorkerId>)>;
 
 // As safe across threads as its asker is. The calls mean what they do in `Queries`.
 class ViewReader {
@@ -40,9 +40,9 @@ class ViewReader {
   [[nodiscard]] Stamp knows(WorkerId q) const;
   [[nodiscard]] Claim knows(WorkerId p, WorkerId q, Time now) const;
   [[nodiscard]] Freshest freshest(WorkerId q, const FreshestOptions& options, Time now,
-                                  const WantRow& want_row = {}) const;
+                                  const WantRows& want_rows = {}) const;
   [[nodiscard]] std::vector<Freshest> freshest_all(const FreshestOptions& options, Time now,
-                                                   const WantRow& want_row = {}) const;
+                                                   const WantRows& want_rows = {}) const;
   [[nodiscard]] Silent silent(Duration threshold, Silence kind, Time now) const;
   [[nodiscard]] Presence presence(WorkerId q, Time now) const;
   [[nodiscard]] KnownBy known_by(std::span<const WorkerId> group, WorkerId q, Time now) const;

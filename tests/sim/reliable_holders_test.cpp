@@ -44,12 +44,36 @@ TEST_F(ReliableHolders, TheAskerCountsAsExcluded) {
   } while (std::ranges::next_permutation(best).found);
 }
 
+TEST_F(ReliableHolders, ARecentEventIsNoProofOnceItsSubjectHasEnded) {
+  for (const WorkerId receiver : {1, 2, 5}) {
+    rig.require_delivery(kSubject, receiver);
+    rig.run_for(50 * kMillisecond);
+  }
+  for (const WorkerId receiver : {10, 15}) rig.require_delivery(5, receiver);
+  crash(kSubject);
+  rig.run_for(600 * kMillisecond);
+  const Freshest answer = observe(4, {.exclude = Ids{5, 15}});
+  EXPECT_TRUE(answer.coverage.reliable);
+  EXPECT_EQ(answer.holders[0].worker, 10);
+}
+
 TEST_F(ReliableHolders, AnAnswerThatRestsOnAnOldRowIsNotReliable) {
   pass_on(kSubject, {1, 2, 5, 10, 15});
+  rig.run_for(2 * kSecond);
   const Ids excluded{10, 15};
   ASSERT_TRUE(observe(4, {excluded}).coverage.reliable);
-  Latch<RowEntry>& row = rig.computers[4].view()->row(5);
-  row.store({});
+  // A holder on any other machine would have a place.
+  const View view = *rig.computers[4].view();
+  for (const WorkerId elsewhere : {1, 2, 3, 4}) view.row(elsewhere).store({});
+  EXPECT_TRUE(observe(4, {excluded}).coverage.reliable);
+  view.row(5).store({});
+  Ids wanted;
+  std::ignore = ViewReader(view, nullptr)
+                    .freshest(kSubject, {excluded}, rig.computers[4].now(),
+                              [&](std::span<const WorkerId> rows) {
+                                wanted.assign(rows.begin(), rows.end());
+                              });
+  EXPECT_EQ(wanted, Ids{5});
   EXPECT_FALSE(observe(4, {excluded}).coverage.reliable);
   EXPECT_TRUE(observe(4, {.exclude = Ids{15}}).coverage.reliable);
 }
@@ -74,6 +98,18 @@ TEST_F(ReliableHolders, APlainQuestionFallsBackThroughEveryIncarnation) {
   const Freshest answer = ask_as(3);
   EXPECT_TRUE(answer.coverage.reliable);
   EXPECT_EQ(ids_of(answer.holders), Ids{1});
+}
+
+TEST_F(ReliableHolders, APlainQuestionDoesNotReliablySkipAnIncarnationThatIsNoLongerKept) {
+  pass_on(kSubject, {1});
+  for (const WorkerId receiver : {2, 3, 3}) {
+    restart(kSubject);
+    pass_on(kSubject, {receiver});
+  }
+  EXPECT_FALSE(ask_as(3).coverage.reliable);
+  EXPECT_FALSE(ask_as(3, {.exclude = Ids{1}}).coverage.reliable);
+  EXPECT_TRUE(ask_as(3, {.exclude = Ids{2}}).coverage.reliable);
+  EXPECT_TRUE(ask_as(3, {.exclude = Ids{1, 2}}).coverage.reliable);
 }
 
 TEST_F(ReliableHolders, AnIncarnationThatIsNoLongerKeptIsNotReliablyEmpty) {
@@ -142,6 +178,15 @@ TEST_F(ReliableHolders, ALostReaderIsNamedThoughTheAskerReadLater) {
   }
 }
 
+TEST_F(ReliableHolders, ALostReaderIsNamedThoughItIsExcludedOrTheAskersPredecessor) {
+  pass_on(kSubject, {6, 7, 8, 1, 2, 3});
+  crash(2);
+  restart(3);
+  rig.run_for(2 * kSecond);
+  for (const Freshest& answer : {ask_as(3), observe(4, {.exclude = Ids{3}})})
+    EXPECT_GT(answer.lost_reader.send_count, answer.readers[0].send_count);
+}
+
 TEST_F(ReliableHolders, AQuietSubjectsAnswerWaitsASecondForAnHeir) {
   pass_on(kSubject, {1, 2, 6, 7, 3});
   crash(3);
@@ -194,6 +239,42 @@ TEST_F(ReliableVeryCoarseHolders, AnHeirDoesNotWaitForTheResolution) {
   const Stamp known = rig.endpoint(1).knows(kSubject);
   cut_power(0);
   expect_reliable_winner(known, 3 * kSecond);
+}
+
+TEST_F(ReliableVeryCoarseHolders, NorDoesOneOfAnEarlierIncarnation) {
+  pass_on(kSubject, {2, 3});
+  rig.endpoint(kSubject).tick(rig.computers[0].now());
+  pass_on(kSubject, {1});
+  const Stamp known = rig.endpoint(1).knows(kSubject);
+  restart(kSubject);
+  pass_on(kSubject, {4});
+  rig.run_for(kSecond);
+  pass_on(1, {7});
+  crash(1);
+  rig.run_for(100 * kMillisecond);
+  expect_reliable_winner(known, 2 * kSecond, {.incarnation = known.incarnation});
+}
+
+class ReliablePreviews : public ReliableHolders {
+ protected:
+  static Fleet patient_fleet() {
+    Fleet fleet = with_resolution(0);
+    fleet.settings.silence_threshold = Duration(30 * kSecond);
+    return fleet;
+  }
+  ReliablePreviews() : ReliableHolders(patient_fleet()) {
+    for (Computer& computer : rig.computers) computer.tuning.answers.most_columns_in_full = 0;
+  }
+};
+
+TEST_F(ReliablePreviews, TheWaitForAnHeirCountsFromTheLoss) {
+  rig.computers[4].asked_rows.insert(kAskedAboutHolders);
+  rig.run_for(kSecond);
+  pass_on(kSubject, {1, 2});
+  crash(2);
+  rig.run_for(1300 * kMillisecond);
+  EXPECT_TRUE(observe(4).coverage.reliable);
+  EXPECT_EQ(ids_of(observe(4).holders), Ids{1});
 }
 
 }  // namespace

@@ -210,9 +210,15 @@ bool Holders::is_ripe(const HolderClaim& claim, Rank rank) const {
   if (has_previews(context_) &&
       claim.subject_incarnation > tables_.of(claim.subject)[0].incarnation)
     still_for = std::min(still_for, context_.now - notices_[claim.subject].incarnation_at);
-  if (rank == Rank::runner_up) return still_for >= runner_up_hold_off(claim.subject);
-  if (!is_newest || claim.subject_incarnation < roster_.life(claim.subject).incarnation)
-    return still_for >= earlier_hold_off_;
+  // Each restart of a crash loop would begin the wait anew.
+  if (claim.subject_incarnation < tables_.of(claim.subject)[1].incarnation) return true;
+  const bool is_earlier =
+      !is_newest || claim.subject_incarnation < roster_.life(claim.subject).incarnation;
+  if (rank == Rank::runner_up) {
+    return still_for >= runner_up_hold_off(claim.subject) ||
+           (is_earlier && still_for >= claim_patience(context_.columns));
+  }
+  if (is_earlier) return still_for >= earlier_hold_off_;
   if (rank == Rank::outsider)
     return std::max(still_for, context_.now - progress.narrow_since) >= hold_off_;
   // An earlier incarnation's signs of life say nothing of this one.

@@ -1,0 +1,87 @@
+// What the view says of one incarnation of a subject, and whether that proves an asker's answer.
+//
+// Tables are small and lazy, so a winner below the best event on record is reliable only if
+// something proves it: its place in the table, the rows of all the rest, or the age of its event.
+#pragma once
+
+#include "client/field.hpp"
+#include "client/view_reader.hpp"
+
+namespace hearsay {
+
+struct Evidence {
+  Field field;
+  Field left_out;  // They run, and so have places, but this asker must not be given them.
+  Holding lost_reader;
+  Lead lead;
+  std::uint64_t ceiling = 0;  // The best event on record.
+  std::uint64_t lost_floor = 0;
+  Time lost_at = kLongAgo;
+  bool has_unnoticed_loss = false;  // The agent has yet to see it.
+  bool has_doubted = false;
+
+  [[nodiscard]] bool has_lost_reader() const {
+    return lost_reader.send_count > field.most(&Candidate::send_count);
+  }
+};
+
+// Of one asker at one moment.
+class Inquiry {
+ public:
+  // `asker` is `kMaxWorkers` for an observer.
+  Inquiry(View view, std::size_t asker, std::span<const WorkerId> exclude, Time now,
+          const WantRows& want_rows);
+
+  // Whether it runs and is not excluded. That may be true of the asker.
+  [[nodiscard]] bool can_be_asked(std::size_t p, Incarnation incarnation) const {
+    return is_running(p, incarnation) && view_.is_member(p) && !is_excluded(p);
+  }
+  // `evidence.lead` must have been read before the generation, which may be torn.
+  void read(const Generation& generation, const Preview& preview, Evidence& evidence) const;
+  // Adds the holders that only the matrix shows, where they may matter. Returns whether the best
+  // holder and the last reader in the field are then the true ones.
+  [[nodiscard]] bool prove(WorkerId subject, Evidence& evidence) const;
+  // Whether the rows show that nobody else knows a later incarnation than the field's, or any if
+  // that is empty. The standings may have dropped one.
+  [[nodiscard]] bool rules_out_others(WorkerId subject, Field& field) const;
+
+ private:
+  using Machines = std::span<const MachineId>;  // Those to search, or none for all.
+  struct Search {
+    bool is_recent = true;   // Every row that could be named is.
+    Incarnation newest = 0;  // Of the subject, in any of them.
+  };
+
+  [[nodiscard]] bool is_excluded(std::size_t p) const {
+    return !exclude_.empty() && std::ranges::find(exclude_, p) != exclude_.end();
+  }
+  [[nodiscard]] bool is_running(std::size_t p, Incarnation incarnation) const {
+    if (incarnation == 0 || p >= columns_) return false;
+    const Vitals& vitals = view_.vitals(p);
+    return vitals.running.load() == incarnation && as_of_ - vitals.alive_at.load() < threshold_;
+  }
+  void expect_lives(std::span<const Holding> holdings) const;
+  bool enter(const Holding& held, Evidence& evidence) const;
+  [[nodiscard]] bool was_just_lost(const Holding& lost) const;
+  [[nodiscard]] bool is_refilling(const Evidence& evidence) const;
+  [[nodiscard]] bool awaits_last_claims(WorkerId subject, Incarnation incarnation) const;
+  void admit_lag(Field& field, Time most) const;
+  bool make_up_for_left_out(WorkerId subject, Evidence& evidence) const;
+  bool reach_floor(WorkerId subject, Field& field, std::uint64_t floor,
+                   Machines machines = {}) const;
+  Search search_matrix(WorkerId subject, Field& field, bool matters, Machines machines = {}) const;
+
+  View view_;
+  std::size_t asker_;
+  std::span<const WorkerId> exclude_;
+  const WantRows& want_rows_;
+  Time now_;
+  Time as_of_;
+  Time threshold_;
+  Time claims_as_of_;
+  std::size_t columns_;
+  bool has_machines_behind_;
+  bool lacks_previews_;
+};
+
+}  // namespace hearsay
