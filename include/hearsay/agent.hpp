@@ -29,13 +29,15 @@ class Agent {
   /// `bad_config`, `invalid_argument`, `name_in_use`, `incompatible` or `io`.
   [[nodiscard]] static Result<std::unique_ptr<Agent>> start(const AgentOptions& options);
 
-  /// Stops the agent and waits for its threads.
+  /// Stops the agent and waits for its threads. One that is stuck on a disk or a mount is left to
+  /// end by itself.
   virtual ~Agent() = default;
 
   /// Asks the agent to stop, and returns at once. Safe in a signal handler.
   virtual void stop() = 0;
   /// Waits until the agent has stopped. Fails with `timed_out`, or with why it stopped by itself:
-  /// `superseded` or `io`.
+  /// `superseded` or `io`. Also `io` if its disk had not answered 10 s after `stop`: no other agent
+  /// can start until it does.
   [[nodiscard]] virtual Result<> wait(Deadline deadline = kNever) = 0;
 };
 
