@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: B4
 - Test: `test_word_of_a_failure_stays_until_its_reader_has_lived_on` in tests/python/test_answering.py
-- Cost: After any exception since it was read, a failure is told to the successor again
+- Cost: A failure is told to the successor again if an exception has ended the function that read it
 
 ## How it showed
 
@@ -17,6 +17,7 @@ A first fix checked less at a later `outcomes` than at `close`, and after `close
 
 ## Fix
 
-By [the rule of proof](../rules/python-proof-of-return.md). A name is used again only with no sign of any exception.
-That can be strict, since to be told twice holds nothing up. The test failed before and passes now. The script and its
-control hold.
+By [the rule of proof](../rules/python-proof-of-return.md). A name is not used again if the reader was cut short, or an
+exception has ended one of its functions, or after its `close`. A first version spent it at any new exception. That was
+too strict: a program that reads outcomes in `except Undelivered` never answered for any. The test failed before and
+passes now. The script and its control hold.

@@ -85,7 +85,7 @@ class Readers:
         self._readers.pop(place.handler, None)
         if len(self._readers) > self._sweep_at:
             self.let_go_of_ended()
-        if reader is None or not reader.place.leads_plainly_to(place):
+        if reader is None or not reader.place.goes_on_at(place):
             reader = Reader(next(_names), place)
         reader.place = place
         return reader, True

@@ -192,16 +192,17 @@ class Place:
             return False
         return not isinstance(error, Exception) or is_on_its_way(error)
 
-    def leads_plainly_to(self, now: Place) -> bool:
-        """Whether the handler has got from here to `now` with no sign of an exception."""
+    def goes_on_at(self, now: Place) -> bool:
+        """Whether the handler is still at its work there, though it may have caught an error."""
         return not (
-            any(self.escapes)
-            or (now.error is not None and now.error is not self.error)
-            or self._is_cancelled()
-            or any(self._raised(now.frames))
-            or self._has_caught()
+            self.is_cut_short_at(now) or self._is_cancelled() or any(self._raised(now.frames))
         )
 
     def is_finished_at(self, now: Place) -> bool:
-        """The same, and with no signal."""
-        return self.leads_plainly_to(now) and not self.is_interrupted_by(now, thorough=True)
+        """Whether it has got there with no sign of any exception, and is in no signal handler."""
+        return self.goes_on_at(now) and not (
+            any(self.escapes)
+            or (now.error is not None and now.error is not self.error)
+            or self._has_caught()
+            or self.is_interrupted_by(now, thorough=True)
+        )

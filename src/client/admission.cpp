@@ -113,7 +113,9 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& appli
   const std::uint64_t request =
       Endpoint::request(seat.mailbox, view.now(), applicant.news_subjects);
   seat.agent_bell.ring();
-  for (;;) {
+  // However short the timeout, an agent that is running gets the time to answer. A signal ends
+  // that extra time, so that a caller who polls in order to handle signals can do so.
+  for (Time until = std::max(deadline, os::now() + kSecond);;) {
     const std::uint32_t seen = header.futex.load();
     header.worker_waits_for.store(kWakeControl);
     std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -122,9 +124,9 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& appli
       break;
     }
     const Time now = os::now();
-    if (now >= deadline || view.removed(now) || seat.memory.is_unlinked()) break;
+    if (now >= until || view.removed(now) || seat.memory.is_unlinked()) break;
     header.life.store(view.view().time_at(now), std::memory_order_relaxed);
-    os::futex_wait(header.futex, seen, std::min(deadline, now + kLifeEvery));
+    if (!os::futex_wait(header.futex, seen, std::min(until, now + kLifeEvery))) until = deadline;
   }
   return check_agent(view.view(), applicant).and_then([&]() -> Result<> {
     return applicant.site.no_agent("has not given an incarnation to " + applicant.title);
@@ -137,9 +139,7 @@ Result<Admission> attempt(Applicant& applicant, Time deadline) {
   if (const auto able = check_agent(view->view(), applicant); !able) return fail(able.error());
   auto seat = take_seat(view->view(), applicant, deadline);
   if (!seat) return fail(seat.error());
-  // However short the timeout, an agent that is running gets the time to answer.
-  const auto permitted =
-      await_permit(*view, *seat, applicant, std::max(deadline, os::now() + kSecond));
+  const auto permitted = await_permit(*view, *seat, applicant, deadline);
   if (!permitted) return fail(permitted.error());
   return Admission{std::move(*view), std::move(*seat), std::move(applicant.directory)};
 }

@@ -363,3 +363,17 @@ def test_the_very_next_receive_confirms_for_a_handler_that_has_returned(w0, w1):
     w1.receive()
     w1.abandon()
     assert fates(w0) == [Fate.DELIVERED, Fate.UNKNOWN]
+
+
+def test_outcomes_that_are_read_whenever_a_flush_fails_are_answered_for(w0, open_worker):
+    assert w0.earlier_outcomes_lost
+    for _ in range(3):
+        last = w0.send(3, b"", expires=0)
+        try:
+            w0.flush(PATIENCE)
+        except hearsay.Undelivered:
+            assert len(w0.outcomes()) == 1
+    w0.abandon()
+    heir = open_worker("w0")
+    assert [outcome.last for outcome in heir.outcomes()] == [last]
+    assert not heir.earlier_outcomes_lost

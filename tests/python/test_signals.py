@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
 from conftest import PATIENCE
@@ -69,3 +70,22 @@ hearsay.Worker({str(fleet_file)!r}, "w0", timeout=None)
 def test_a_handler_may_close_the_worker_that_is_waiting(w0):
     with interrupted(lambda *_: w0.close()):
         assert list(w0) == []
+
+
+def test_opening_while_the_agent_has_just_stalled(fleet_file):
+    def ends_promptly():
+        agent.send_signal(signal.SIGCONT)
+        hearsay.Worker(fleet_file, "w0", timeout=PATIENCE).close()
+        agent.send_signal(signal.SIGSTOP)
+        os.waitpid(agent.pid, os.WUNTRACED)
+        began = time.monotonic()
+        with pytest.raises(KeyboardInterrupt), interrupted():
+            hearsay.Worker(fleet_file, "w0", timeout=None)
+        return time.monotonic() - began < 0.7
+
+    command = [os.environ["HEARSAY_PROGRAM"], "agent", "-f", fleet_file, "-m", "m0"]
+    with hearsay.Agent(fleet_file, "m1"), subprocess.Popen(command) as agent:
+        try:
+            assert any(ends_promptly() for _ in range(10))  # A busy host may hold up any one.
+        finally:
+            agent.kill()
