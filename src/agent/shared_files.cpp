@@ -48,8 +48,8 @@ Result<std::byte*> SharedFiles::map_state(std::size_t bytes) {
 }
 
 Result<SharedFiles::Resident> SharedFiles::open_resident(WorkerId worker) const {
-  auto memory =
-      map_file(folder_.mailbox(worker), mailbox_reserve(View(view_->data()).header->geometry));
+  auto memory = map_file(folder_.mailbox(worker),
+                         agents_mailbox_reserve(View(view_->data()).header->geometry));
   if (!memory) return fail(memory.error());
   auto lock = os::LockFile::open(folder_.mailbox(worker), os::LockFile::IfMissing::fail);
   if (!lock) return fail(lock.error());

@@ -12,6 +12,7 @@
 #include "fleet/text.hpp"
 #include "os/descriptor.hpp"
 #include "os/folders.hpp"
+#include "protocol/residents/spill_end.hpp"
 
 namespace hearsay::agent {
 namespace {
@@ -59,7 +60,8 @@ Result<> SpillFiles::write(WorkerId worker, std::uint64_t offset, Bytes bytes) {
       return os::refused("make", folder.native());
     }
   }
-  if (disk.f_bavail * disk.f_frsize < spare_bytes_ + bytes.size()) {
+  // Gaps take far less room than their letters have left, and a queue cannot be read without them.
+  if (worker < kArchiveStream && disk.f_bavail * disk.f_frsize < spare_bytes_ + bytes.size()) {
     return fail(Errc::io, fmt::format("cannot write to {}: under {} MiB would stay free",
                                       folder.native(), spare_bytes_ >> 20));
   }

@@ -39,8 +39,7 @@ Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Conf
       ledger_(mailbox, buffer_, permit_, heir, view.column_count()),
       stamp_{permit_.incarnation, 0},
       head_(permit_.inbox_start),
-      tail_(permit_.inbox_start),
-      taken_(permit_.inbox_start) {
+      tail_(permit_.inbox_start) {
   mailbox_.header->refusals.store(0);
   mailbox_.header->letters_taken.store(permit_.letters_start);
   mailbox_.header->inbox_head.store(head_);
@@ -275,23 +274,16 @@ const std::byte* Endpoint::take_letter() {
     std::memcpy(&length, mailbox_.inbox + offset + offsetof(Letterhead, length), sizeof length);
     return length;
   };
-  while (has_message()) {
-    std::size_t offset = head_offset_;
-    std::uint64_t end = head_;
-    // The agent publishes a wrap together with the letter after it.
-    if (length_at(offset) == Letterhead::kWrap) end += capacity - std::exchange(offset, 0);
-    const std::size_t size = letter_bytes(length_at(offset));
-    end += size;
-    if (mailbox_.header->inbox_taken.compare_exchange_strong(taken_, end)) {
-      head_ = taken_ = end;
-      head_offset_ = offset + size < capacity ? offset + size : 0;
-      return mailbox_.inbox + offset;
-    }
-    head_ = taken_ & ~kLettersWithdrawn;
-    head_offset_ = head_ % capacity;
-    free_inbox();
-  }
-  return nullptr;
+  if (!has_message()) return nullptr;
+  std::size_t offset = head_offset_;
+  // The agent publishes a wrap together with the letter after it.
+  if (length_at(offset) == Letterhead::kWrap) head_ += capacity - std::exchange(offset, 0);
+  const std::size_t size = letter_bytes(length_at(offset));
+  head_ += size;
+  head_offset_ = offset + size < capacity ? offset + size : 0;
+  // The agent voids a channel before it looks here, and the worker looks for that afterwards.
+  mailbox_.header->inbox_taken.store(head_);
+  return mailbox_.inbox + offset;
 }
 
 void Endpoint::note_reading(const Letterhead& letter) {

@@ -158,7 +158,6 @@ class Endpoint final : public Asker {
   std::uint64_t tail_;
   std::uint64_t letters_passed_ = 0;  // Handed over or skipped.
   std::optional<WorkerId> heard_;     // Marked by `take_ring`, whose fence it shares.
-  std::uint64_t taken_;               // What `inbox_taken` holds, unless the agent has moved it.
   std::optional<MessageId> last_received_;
   WorkerId last_sender_ = 0;
   Bytes last_payload_;

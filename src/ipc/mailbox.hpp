@@ -2,11 +2,11 @@
 // agent takes it over as it stands, so it holds everything that gives a message its outcome.
 //
 //   | header | failures | gaps | tickets | submissions | chain | send blocks | inbox | overflow |
-//   | states | contacts | groups, one for each 64 worker ids ... |
+//   | states | contacts | groups, one for each 64 worker ids ... | fate log | gap notes |
 //
 // Each field has one writer, named beside it. The agent trusts none of it for its own safety.
 // The file grows at the end when the fleet does. Only the send blocks and contacts that may be used
-// are allocated.
+// are allocated, and the fate log and gap notes only while they are.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
@@ -106,17 +106,19 @@ struct InboxState {
   std::uint64_t written = 0;   // Overflow bytes up to here are in files or no longer needed.
   std::uint64_t refilled = 0;  // Overflow bytes up to here have moved on to the inbox.
   std::uint64_t letters = 0;
+  std::uint64_t spilled_letters = 0;  // Those of them that have not reached the inbox.
   Binding binding = 0;  // Whose letters these are. If the permit names another, they are void.
   // The newest acceptance is published by the same store as its letter. A new agent copies it to
   // the channel's entry, in case the old one died in between.
   Accepted last;
   std::uint32_t last_sender = 0;
-  std::uint16_t damaged = 0;  // Letters were lost, so this queue must end.
+  std::uint16_t damaged = 0;  // Letters were lost, so all that is queued must be voided.
   Staged staged = Staged::none;
 };
 
-// In `MailboxHeader::inbox_taken`: the letters before that position must not be handed over.
-inline constexpr std::uint64_t kLettersWithdrawn = 1;
+// Two parts that only agents use, so that what one knows of messages' fates outlasts it.
+inline constexpr std::size_t kFateLogBytes = 1 << 20;
+inline constexpr std::size_t kGapNotesBytes = 1 << 20;
 
 // Reasons to wake a worker. The first three are the public `Interest` bits.
 inline constexpr std::uint32_t kWakeCopies = 64;    // `StateHeader::copied` rose.
@@ -153,8 +155,8 @@ struct MailboxHeader {
   std::atomic<std::uint8_t> awaits_outcomes;  // The agent clears it when it tells other machines.
   alignas(64) std::atomic<std::uint64_t> inbox_head;  // The inbox is free up to here.
   std::atomic<std::uint64_t> letters_taken;
-  // Both, by compare-and-swap. The worker moves it past a letter to take that letter, and then
-  // records the reading and moves `inbox_read` up to it. The agent moves it to withdraw letters.
+  // The worker moves it past a letter to take that letter, and then records the reading and moves
+  // `inbox_read` up to it.
   alignas(64) std::atomic<std::uint64_t> inbox_taken;
   std::atomic<std::uint64_t> inbox_read;
 
@@ -171,6 +173,8 @@ struct MailboxHeader {
   std::atomic<std::uint32_t> contacts_used;  // No slot from here on has been used.
   // Raised to ask the worker to let go of its contacts with retired workers.
   std::atomic<std::uint32_t> contacts_version;
+  std::atomic<std::uint32_t> fates_logged;    // The entries of the fate log.
+  std::atomic<std::uint32_t> gap_note_bytes;  // Left by an agent that has stopped.
 
   // A sleeper sets its reasons, then looks for work once more; the other side publishes work,
   // then takes the reasons. Both use sequentially consistent operations, so no wake-up is lost.
@@ -253,7 +257,9 @@ class Mailbox {
         arrivals(contacts, kContactSlots, sizeof(SendRecord), !geometry.is_compact()),
         rarities(contacts, kContactSlots, sizeof(SendRecord) + sizeof(ArrivalRecord),
                  !geometry.is_compact()),
-        groups(reinterpret_cast<IdGroup*>(contacts + kContactSlots * kContactBytes)) {}
+        groups(reinterpret_cast<IdGroup*>(contacts + kContactSlots * kContactBytes)),
+        fate_log(base + bytes(geometry, kMaxWorkers), kFateLogBytes),
+        gap_notes(fate_log.data() + fate_log.size(), kGapNotesBytes) {}
 
   // The file's size for a fleet of this many worker ids.
   static constexpr std::size_t bytes(const Geometry& geometry, std::size_t columns) {
@@ -336,16 +342,24 @@ class Mailbox {
   }
 
   // Calls `visit(bytes, count)` on each piece of the payload of the message that starts at
-  // `first`. Adjacent blocks make one piece. It stays inside the blocks whatever the chain holds.
+  // `first`. Adjacent blocks make one piece. Whatever the chain holds, it stays inside the blocks
+  // that `is_usable`, of which `first` must be one.
   template <class Visit>
   void for_each_piece(std::uint32_t first, std::size_t length, Visit visit) const {
+    for_each_piece(first, length, visit,
+                   [&](std::uint32_t index) { return index < geometry.send_blocks; });
+  }
+  template <class Visit, class IsUsable>
+  void for_each_piece(std::uint32_t first, std::size_t length, Visit visit,
+                      IsUsable is_usable) const {
     std::size_t skip = sizeof(Envelope);
     for (std::uint32_t index = first; length != 0; skip = 0) {
       std::byte* const piece = block(index) + skip;
       std::size_t count = kSendBlockBytes - skip;
       for (; count < length; count += kSendBlockBytes) {
         const std::uint32_t adjacent = index + 1;
-        index = std::min(chain[index], geometry.send_blocks - 1);
+        index = chain[index];
+        if (!is_usable(index)) index = first;
         if (index != adjacent) break;
       }
       count = std::min(count, length);
@@ -372,6 +386,9 @@ class Mailbox {
   ContactParts<ArrivalRecord> arrivals;
   ContactParts<RareRecord> rarities;
   IdGroup* groups;
+  // Agent. They lie past the groups of the largest fleet, and workers do not map them.
+  std::span<std::byte> fate_log;
+  std::span<std::byte> gap_notes;
   // The agent's own copy of the groups' slots, which it must not trust.
   const std::vector<ContactSlot>* own_slots = nullptr;
 

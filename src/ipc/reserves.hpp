@@ -14,4 +14,8 @@ constexpr std::size_t mailbox_reserve(const Geometry& geometry) {
   return Mailbox::bytes(geometry, kMaxWorkers);
 }
 
+constexpr std::size_t agents_mailbox_reserve(const Geometry& geometry) {
+  return mailbox_reserve(geometry) + kFateLogBytes + kGapNotesBytes;
+}
+
 }  // namespace hearsay

@@ -7,6 +7,9 @@ namespace {
 
 // Short cuts keep their sessions, and so cost no absolute rows.
 constexpr Time kAbandonAfter = 3 * kSecond;
+constexpr Time kLongestHandOver = 250 * kMillisecond;
+// A sender that hears of dropped messages then asks for their fates.
+constexpr Time kFatesAskedWithin = 50 * kMillisecond;
 constexpr Time kChannelReviewGap = 5 * kMillisecond;
 
 }  // namespace
@@ -262,12 +265,27 @@ Time Exchange::next_due() const {
   const Time review = roster_version_ != roster.version()
                           ? reviewed_at_ + context_.policy.claims.period(kChannelReviewGap)
                           : kEndOfTime;
-  return std::min({sessions.next_due(), fates.next_due(), holders.next_due(), reporter.next_due(),
-                   holder_feed.next_due(), gossip.next_due(), review});
+  return std::min({sessions.next_due(), outbound.next_due(), holders.next_due(),
+                   reporter.next_due(), holder_feed.next_due(), gossip.next_due(), review});
 }
 
 bool Exchange::has_told_lives() const {
   return !gossip.is_hurried() && std::ranges::none_of(residents, &Resident::life_changed);
+}
+
+bool Exchange::hand_over_outcomes() {
+  const Time now = context_.now;
+  if (!stopping_since_) stopping_since_ = owed_at_ = now;
+  const bool owes_status = inbound.hurry();
+  if (sessions.hurry() || owes_status) {
+    owed_at_ = now;
+  } else if (now - owed_at_ >= kFatesAskedWithin ||
+             std::ranges::none_of(residents, [](const auto& one) {
+               return one->mailbox.header->drops.any.load() != 0;
+             })) {
+    return true;
+  }
+  return now - *stopping_since_ > kLongestHandOver;
 }
 
 bool Exchange::has_unread() const {

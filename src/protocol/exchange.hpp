@@ -38,6 +38,9 @@ class Exchange final : SessionUser {
   [[nodiscard]] bool has_unread() const;
   // Whether a bulletin has told of every start and close here.
   [[nodiscard]] bool has_told_lives() const;
+  // For an agent that is stopping. Call it before each turn, until it says that senders have heard
+  // what became of their messages, or that there is no more time for that.
+  bool hand_over_outcomes();
 
   Residents residents;
   Roster roster;
@@ -92,6 +95,8 @@ class Exchange final : SessionUser {
   Time reviewed_at_ = 0;
   Time told_of_awaiting_at_ = kLongAgo;
   Time ticks_ = 0;
+  std::optional<Time> stopping_since_;
+  Time owed_at_ = 0;  // When it last had something to hand over.
   Time grow_again_at_ = 0;
   std::size_t held_back_from_ = 0;  // Until then, it does not try to hold this column.
   Time awake_since_ = kLongAgo;

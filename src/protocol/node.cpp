@@ -77,12 +77,14 @@ class RunningNode final : public Node, NetworkUser {
     const bool is_handed_over = !context_.ready() || exchange_.state.hand_over();
     // Otherwise a worker that has just closed would count as lost with its machine.
     const bool has_told_lives = !context_.ready() || exchange_.has_told_lives();
-    return network_.withdraw() && is_handed_over && has_told_lives;
+    const bool has_told_outcomes = !context_.ready() || exchange_.hand_over_outcomes();
+    return network_.withdraw() && is_handed_over && has_told_lives && has_told_outcomes;
   }
   void stop(Time now) override {
     advance(now);
     exchange_.roster.tick(AgentState::stopped, pid_);
     for (const auto& resident : exchange_.residents) {
+      resident->gaps.leave_notes();
       resident->wake_for(kWakeAll);
       resident->wake();
     }

@@ -57,7 +57,8 @@ void list_stuck_channels(StatusBoard& board, Resident& sender, const Context& co
     const Channel& channel = sender.outbox.channel(receiver);
     if (channel.stuck_since == 0) continue;
     const bool is_refused = refused_since != 0 && refused.has(receiver);
-    list(receiver, is_refused ? Obstacle::outcomes_unread : channel.obstacle, channel.stuck_since);
+    list(receiver, is_refused || channel.record_full ? Obstacle::outcomes_unread : channel.obstacle,
+         channel.stuck_since);
   }
 }
 

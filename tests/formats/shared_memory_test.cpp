@@ -29,20 +29,20 @@ std::string describe_mailbox() {
             AT(max_message_bytes), AT(state), AT(failure_places), AT(gap_places));
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
             AT(refusals), AT(send_extent), AT(send_growth), AT(contacts_seen), AT(send_reserved),
-            AT(send_ring), AT(contacts_used), AT(contacts_version), AT(agent_redo), AT(worker_redo),
-            AT(life), AT(spins_until), AT(submitted), AT(stamp), AT(wants_names),
-            AT(awaits_outcomes), AT(news_subjects), AT(inbox_head), AT(letters_taken),
-            AT(inbox_taken), AT(inbox_read), AT(inbox), AT(spilled_since), AT(failures_settled),
-            AT(jumps), AT(releases), AT(stop_seen), AT(send_limit), AT(worker_waits_for), AT(futex),
-            AT(sleeps_until), AT(agent_waits_for), AT(heard), AT(learnt), AT(state), AT(settled),
-            AT(failures));
+            AT(send_ring), AT(contacts_used), AT(contacts_version), AT(fates_logged),
+            AT(gap_note_bytes), AT(agent_redo), AT(worker_redo), AT(life), AT(spins_until),
+            AT(submitted), AT(stamp), AT(wants_names), AT(awaits_outcomes), AT(news_subjects),
+            AT(inbox_head), AT(letters_taken), AT(inbox_taken), AT(inbox_read), AT(inbox),
+            AT(spilled_since), AT(failures_settled), AT(jumps), AT(releases), AT(stop_seen),
+            AT(send_limit), AT(worker_waits_for), AT(futex), AT(sleeps_until), AT(agent_waits_for),
+            AT(heard), AT(learnt), AT(state), AT(settled), AT(failures));
   STRUCTURE(Envelope, AT(length), AT(receiver), AT(copy), AT(mark), AT(event), AT(send_count),
             AT(sent_at), AT(expires_at));
   STRUCTURE(Letterhead, AT(checksum), AT(length), AT(sender), AT(verdict), AT(exact),
             AT(news_count), AT(has_entries), AT(counted), AT(mark), AT(event), AT(send_count),
             AT(arrived_at), AT(ordinal), AT(lifetime));
   STRUCTURE(InboxState, AT(tail), AT(overflow_tail), AT(written), AT(refilled), AT(letters),
-            AT(binding), AT(last), AT(last_sender), AT(damaged), AT(staged));
+            AT(spilled_letters), AT(binding), AT(last), AT(last_sender), AT(damaged), AT(staged));
   STRUCTURE(FailureLog, AT(lost), AT(overflowed), AT(records_from), AT(collected_by), AT(used));
   STRUCTURE(LoggedFailure, AT(holder), AT(outcome));
   STRUCTURE(Outcome, AT(first), AT(last), AT(fate));

@@ -66,8 +66,6 @@ void fill(sim::Rig& rig) {
 }  // namespace
 
 void mailbox(Bytes input) {
-  // A worker allocates send blocks itself, so its agent cannot tell whether one that it names is.
-  sim::Mapping::holes_are_readable = true;
   Fleet fleet = sim::make_fleet(2, 3);
   fleet.settings.max_message_bytes = 1 << 10;
   sim::Rig rig(fleet);

@@ -398,11 +398,13 @@ TEST_F(Outcomes, SendersHearOfVanishedFilesThoughTheReaderNeverReads) {
   std::error_code ignored;  // The agent may still be writing there.
   std::filesystem::remove_all(state / "spill", ignored);
 
-  EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
-  EXPECT_EQ(numbers_of(sender->outcomes()),
-            (Numbers{{1, 1, Fate::unknown}, {2, 200, Fate::not_delivered}}));
+  ASSERT_TRUE(eventually([&] { return receiver->stats().unread == 0; }));
   EXPECT_TRUE(eventually([&] { return observer->presence(1).unread == 0; }));
   EXPECT_TRUE(as_text(in_hand.payload) == payload);
+  ASSERT_TRUE(receiver->confirm(in_hand.id));
+  EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
+  EXPECT_EQ(numbers_of(sender->outcomes()),
+            (Numbers{{1, 1, Fate::delivered}, {2, 200, Fate::not_delivered}}));
   pass(*sender, *receiver);
 }
 

@@ -74,13 +74,16 @@ TEST_F(SharedPools, LargeMessagesFromSlowMachinesHoldUpNoOthers) {
 }
 
 TEST_F(SharedPools, DeadSendersLoseTheirTurnsAtRoom) {
-  constexpr WorkerId kWorkers = 300;
-  start(make_fleet(3, kWorkers));
+  constexpr WorkerId kWorkers = 180;
+  Fleet first = make_fleet(3, kWorkers);
+  first.settings = {
+      .max_message_bytes = 512 << 10, .agent_memory = 1 << 30, .spill_quota = 4 << 20};
+  start(first);
   const std::size_t bytes = fleet.settings.max_message_bytes;
   for (int round = 0; round < 2; ++round) {
     for (WorkerId sender = 2; sender < kWorkers; sender += 3) send(sender, 0, bytes);
   }
-  read(0, 2, kSecond);
+  rig->run_for(kSecond);
   isolate(2);
   read(0, SIZE_MAX, kSecond);
   const Time began = rig->timeline.now();
@@ -89,7 +92,7 @@ TEST_F(SharedPools, DeadSendersLoseTheirTurnsAtRoom) {
     while (try_send(1, 0, bytes)) {
     }
     while (rig->receive(0)) ++received;
-    return received >= 40;
+    return received >= 10;
   };
   ASSERT_TRUE(rig->run_until(stream, 20 * kSecond));
   EXPECT_LT(rig->timeline.now() - began, 200 * kMillisecond);

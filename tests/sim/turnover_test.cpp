@@ -64,6 +64,16 @@ TEST_F(Replacing, TheContactsOfADeadMachinesWorkersAreTakenBack) {
   EXPECT_LT(rig->workers[0]->mailbox().header->contacts_used, 2 * kBatch);
 }
 
+TEST_F(Replacing, UnconfirmedMessagesOfRetiredWorkersKeepNobodyOut) {
+  rig->workers[0].reset();
+  rig->workers[0] = open(0, 0, Confirm::individual);
+  for (const std::size_t machine : {1, 2, 3}) {
+    const Batch batch = replace_all(machine);
+    greet(batch, machine);
+    ASSERT_EQ(read(0, kBatch, 5 * kSecond), kBatch) << machine;
+  }
+}
+
 class Outgrown : public Channels {
  protected:
   // A new worker on machine 1 sends to worker 1, whose messages then tell of it.

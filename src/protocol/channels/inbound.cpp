@@ -357,7 +357,7 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
     letter.length = static_cast<std::uint32_t>(payload.size());
     letter.ordinal = static_cast<std::uint32_t>(accepted.letters + queued + 1);
     if (queued == 0) merge_for(letter, payload, receiver, run, row);
-    if (letter.lifetime != 0) receiver.sweeper.note_expiring(letter.expires_at());
+    if (letter.lifetime != 0) receiver.sweeper.note_expiring(letter);
     receiver.inbox.append(letter, payload);
     letter.verdict = News::Verdict::nothing_newer;
     letter.news_count = 0;

@@ -26,6 +26,8 @@ class Inbound {
   void on_nominations(Reader& in);
   // A worker of that machine waits for outcomes.
   void on_awaiting(MachineId machine);
+  // The agent is stopping. Returns whether it still owes any machine that has a route a status.
+  bool hurry();
   // Returns whether statuses were left for lack of room.
   bool fill(Session& session);
   void on_reset(MachineId machine);

@@ -37,6 +37,20 @@ void Inbound::on_awaiting(MachineId machine) {
     sessions_.wake_for_channels(machine, context_.now + delay);
 }
 
+bool Inbound::hurry() {
+  status_delay.hurry();
+  bool owes = std::ranges::any_of(residents_,
+                                  [](const auto& one) { return one->mailbox.header->heard.any(); });
+  for (std::size_t index = 0; index < owed_.size(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    const Owed& owed = owed_[machine];
+    if ((owed.tallied.empty() && owed.statuses.empty()) || !sessions_.has_route(machine)) continue;
+    on_awaiting(machine);
+    owes = true;
+  }
+  return owes;
+}
+
 void Inbound::on_tallied_run(const RunHeader& run, const Row* row, Session& session, Reader& in) {
   ArrivedRun arrived{.name = run.name};
   const Binding binding = run.binding;

@@ -336,6 +336,9 @@ void Outbound::apply_statuses() {
 }
 
 void Outbound::record_fates() {
+  record_at_ = kEndOfTime;
+  for (const auto& sender : residents_)
+    record_at_ = std::min(record_at_, sender->outbox.record_logged());
   fates_.record([&](Resident& sender, WorkerId receiver, bool all) {
     Channel& channel = sender.outbox.channel(receiver);
     channel.record_full = !all;

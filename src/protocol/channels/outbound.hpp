@@ -46,8 +46,9 @@ class Outbound final : Requester {
   // Tries the waiting channels again, and times messages out. Call it each tick, as `periodic`, and
   // when the roster changes.
   void review(bool periodic);
-  // Call each turn.
+  // Call each turn, and by `next_due`.
   void record_fates();
+  [[nodiscard]] Time next_due() const { return std::min(record_at_, fates_.next_due()); }
 
  private:
   struct alignas(kCacheLine) Work {
@@ -96,6 +97,7 @@ class Outbound final : Requester {
   Nominations& nominations_;
   Fates& fates_;
   std::uint64_t reviews_ = 0;
+  Time record_at_ = kEndOfTime;
   // Some channel has had a message that could not leave, since the last review.
   bool any_held_ = true;
   std::vector<WorkerId> due_;

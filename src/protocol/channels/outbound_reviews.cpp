@@ -8,6 +8,8 @@ namespace {
 constexpr Time kCatchUp = kSecond;
 // A machine may have run for this long after its last bulletin.
 constexpr Time kRanUnheard = 9 * kTick;
+// A cut that ends just in time takes this long to give a route again.
+constexpr Time kLastDial = 7 * kTick;
 
 }  // namespace
 
@@ -87,15 +89,20 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   if (found && *found != Obstacle::receiver_full) {
     // A message sent to a receiver that had long been gone waits its full time all the same.
     const Time since = !unreachable ? channel.stuck_since
-                       : mute       ? unanswered
-                                    : std::max({roster_.heard_at(machine) + kRanUnheard,
+                       : mute       ? unanswered + kLastDial
+                                    : std::max({roster_.heard_at(machine) + kRanUnheard + kLastDial,
                                                 context_.started_at, sessions_.excused_at(machine)});
     if (!expire(sender, receiver, since, unreachable || shut_out)) channel.record_full = true;
   }
-  if (channel.record_full) {
+  if (channel.record_full && !found) {
     channel.obstacle = Obstacle::outcomes_unread;
     if (channel.stuck_since == 0) channel.stuck_since = now;
   }
+  // What a sender that is gone has left must not wait for ever to move on to a successor.
+  channel.gives_way = channel.record_full && channel.head != kNoMessage &&
+                      found == Obstacle::receiver_not_running &&
+                      sender.permit().phase != Phase::running &&
+                      channel.stuck_since <= timed_out_before();
   // Statuses come unasked. Asking covers those that the receiver's side could not keep track of.
   // A worker with many channels open asks about no more than 250 a second.
   const Time ask_gap = context_.tuning.transport.ask_gap *

@@ -13,12 +13,16 @@ class StatusDelay {
   // The least time between two such words. Each holds for twice as long.
   static constexpr Time kAwaitingGap = 500 * kMillisecond;
 
-  [[nodiscard]] Time get(Time now) const { return now < awaited_until_ ? if_awaited_ : otherwise_; }
+  [[nodiscard]] Time get(Time now) const {
+    return is_hurried_ ? 0 : now < awaited_until_ ? if_awaited_ : otherwise_;
+  }
 
   void note_arrival(ChannelName name) {
     if (heard_on_.size() <= kFewChannels && std::ranges::count(heard_on_, name) == 0)
       heard_on_.push_back(name);
   }
+  // For good, since the agent is stopping.
+  void hurry() { is_hurried_ = true; }
   void note_awaited(Time now) { awaited_until_ = now + 2 * kAwaitingGap; }
 
   // A thrifty status waits as long as the acknowledgement of its message, so one segment has both.
@@ -33,6 +37,7 @@ class StatusDelay {
   static constexpr Time kPrompt = kMillisecond;
 
   std::vector<ChannelName> heard_on_;  // Since the last tick, until they are more than a few.
+  bool is_hurried_ = false;
   Time awaited_until_ = 0;
   Time if_awaited_ = kPrompt;
   Time otherwise_ = kPrompt;

@@ -197,6 +197,10 @@ class Costs {
          left(kMostSpareBytes / kSendBlockBytes, geometry.send_blocks)});
     return static_cast<std::uint32_t>(blocks / 64 * 64);
   }
+  // An entry of a fate log takes 28 bytes, and its channel 96 more. Each log may fill a page.
+  [[nodiscard]] std::size_t logged_fates(std::size_t bytes) const {
+    return 170 + bytes / std::max<std::size_t>(residents_, 1) / 64;
+  }
   [[nodiscard]] const StatePlan& state() const { return state_; }
   [[nodiscard]] const Sizing& sizing() const { return sizing_; }
 

@@ -114,7 +114,8 @@ void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& cos
   const std::size_t cache = std::min<std::size_t>(extra / 8, settings.agent_memory / 32);
   plan.store_bytes = costs.state().store_bytes() + cache;
   extra -= cache * 5 / 4;
-  plan.reference_bytes = costs.least_references(columns) + extra * 5 / 8;
+  plan.reference_bytes = costs.least_references(columns) + extra * 9 / 16;
+  plan.logged_fates = costs.logged_fates(extra / 16);
   plan.stream_bytes = costs.least_buffer(columns) + extra / 12;
   plan.reassembly_bytes = costs.least_buffer(columns) + extra / 24;
   plan.link_bytes = costs.least_buffer(columns) + extra / 16;

@@ -50,8 +50,9 @@ struct MemoryPlan {
   std::size_t reference_bytes = 0;  // Rows that differences are made from, and their highs.
   std::size_t stream_bytes = 0;     // Sessions' unacknowledged bytes.
   std::size_t reassembly_bytes = 0;
-  std::size_t store_bytes = 0;  // The index and cache of published state.
-  std::size_t link_bytes = 0;   // Segments waiting for a link.
+  std::size_t store_bytes = 0;   // The index and cache of published state.
+  std::size_t logged_fates = 0;  // For each worker, in its mailbox and on the heap.
+  std::size_t link_bytes = 0;    // Segments waiting for a link.
 };
 
 // Plans for the fleet as `machine` sees it. `fixed` is the geometry of shared memory that already

@@ -22,7 +22,7 @@ void WaitMeter::on_trace(MachineId machine, Reader& in) {
                     .mark = {in.fixed<Incarnation>(), in.varint()},
                     .weight = in.below(kWeightEnd),
                     .looked_at = context_.now};
-  Time left_at = take_microseconds(in);
+  Time left_at = in.below<Time>(-kLongAgo / kMicrosecond) * kMicrosecond;
   const bool is_sender_starved = in.byte() != 0;
   for (Time& part : sample.parts) part = take_microseconds(in);
   if (machine != context_.self)

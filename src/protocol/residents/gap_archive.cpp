@@ -7,7 +7,6 @@
 namespace hearsay {
 namespace {
 
-constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kLargestGapBytes = 2 * (1 + sizeof(Mark));
 // While the disk is full or slow, the gaps may take this much.
 constexpr std::size_t kMostMemory = 256 << 10;
@@ -40,9 +39,9 @@ std::uint32_t sum_on(std::uint32_t sum, Bytes bytes) {
 
 }  // namespace
 
-GapArchive::GapArchive(Context& context, const Mailbox& mailbox, WorkerId worker)
-    : context_(context), mailbox_(mailbox), stream_(worker | kArchiveStream) {
-  if (mailbox.header->drops.log.written.load() == 0) return;
+GapArchive::GapArchive(Context& context, const Mailbox& mailbox, Inbox& inbox, WorkerId worker)
+    : context_(context), mailbox_(mailbox), inbox_(inbox), stream_(worker | kArchiveStream) {
+  if (mailbox.header->drops.log.written.load() == 0 || take_notes()) return;
   context.host.spill_discard(stream_, 0, true);
   take_logged();
   // Read after the ring, since the worker raises these before it overwrites an entry.
@@ -89,7 +88,7 @@ void GapArchive::add(const Gap& gap) {
   page.tail.insert(page.tail.end(), coded_.bytes().begin(), coded_.bytes().end());
   page.last = gap.through;
   memory_ += coded_.size();
-  if (is_disk_failing_ && memory_ > kCrowdedMemory && pages.size() > 1) purge(gap.sender);
+  if (failed_writes_ > 1 && memory_ > kCrowdedMemory && pages.size() > 1) purge(gap.sender);
 }
 
 // The rest of its channel is then one gap. To stop the reader instead would hold up all others, and
@@ -227,7 +226,8 @@ void GapArchive::on_disk_done(SpillEnd end) {
   const bool ok = end == SpillEnd::done;
   HEARSAY_ASSERT(transfer_);
   const auto [sender, page, is_read] = *std::exchange(transfer_, std::nullopt);
-  if (!is_read) is_disk_failing_ = end == SpillEnd::failed;
+  if (!is_read && end != SpillEnd::put_off)
+    failed_writes_ = ok ? 0 : std::min(failed_writes_ + 1, 2U);
   if (ok && !is_read) {
     page->checksum = sum_on(page->checksum, moving_);
     page->stored += static_cast<std::uint32_t>(moving_.size());
@@ -237,7 +237,10 @@ void GapArchive::on_disk_done(SpillEnd end) {
   }
   if (!is_read) {
     ++context_.metrics.spill_failures;
-    write_again_at_ = context_.now + kWriteAgainAfter;
+    // A gap's letters took many times its room, and the reader is past them.
+    inbox_.discard_read();
+    const bool is_first = end == SpillEnd::failed && failed_writes_ == 1;
+    write_again_at_ = is_first ? context_.now : context_.now + kWriteAgainAfter;
     if (page->stored == 0) free_places_.push_back(page->offset);
     return;
   }

@@ -2,8 +2,8 @@
 //
 // The worker logs each gap in a small ring, and waits rather than overwrite one that is not here
 // yet. A queue can leave millions before their sender looks, so they take about two bytes each, and
-// go to disk a page at a time. The archive ends with its agent. The next one finds only the ring,
-// and calls what is older `unknown`.
+// go to disk a page at a time. An agent that stops leaves notes of the archive in the mailbox.
+// After one that dies, the next finds only the ring, and calls what is older `unknown`.
 #pragma once
 
 #include <list>
@@ -11,14 +11,9 @@
 
 #include "base/bytes.hpp"
 #include "protocol/common/context.hpp"
-#include "protocol/residents/spill_end.hpp"
+#include "protocol/residents/inbox.hpp"
 
 namespace hearsay {
-
-// The spill stream that holds a worker's archive, beside the one that holds its queue. It is
-// written in any order, and only ever discarded whole.
-inline constexpr WorkerId kArchiveStream = 0x8000;
-static_assert(kMaxWorkers <= kArchiveStream);
 
 class GapArchive {
  public:
@@ -28,7 +23,7 @@ class GapArchive {
     bool is_all = true;     // Otherwise nothing may be said of what follows them.
   };
 
-  GapArchive(Context& context, const Mailbox& mailbox, WorkerId worker);
+  GapArchive(Context& context, const Mailbox& mailbox, Inbox& inbox, WorkerId worker);
 
   // Up to `most` of the sender's gaps that end after `settled`, of all that were logged by now. It
   // forgets the earlier ones. If the next are on disk, `advance` names the sender once they are
@@ -42,6 +37,8 @@ class GapArchive {
   [[nodiscard]] bool uses_disk() const { return transfer_.has_value(); }
   // The contact is about to be taken back.
   void forget(WorkerId sender);
+  // For the next agent. Make no call after it.
+  void leave_notes();
 
  private:
   // Consecutive gaps of one channel. Their first `stored` bytes are on disk, and the rest in
@@ -63,6 +60,10 @@ class GapArchive {
     bool is_read;
   };
 
+  static constexpr std::size_t kPageBytes = 4096;
+
+  bool take_notes();
+  bool read_notes(Reader in);
   bool work(std::vector<WorkerId>& loaded);
   void take_logged();
   void read_log(std::uint64_t from, std::optional<WorkerId> sender);
@@ -81,6 +82,7 @@ class GapArchive {
 
   Context& context_;
   Mailbox mailbox_;
+  Inbox& inbox_;
   WorkerId stream_;
   std::map<WorkerId, Pages> channels_;
   std::uint64_t taken_ = 0;  // Of the ring's entries.
@@ -93,7 +95,7 @@ class GapArchive {
   std::vector<std::byte> moving_;
   Time write_again_at_ = 0;
   Time read_again_at_ = 0;
-  bool is_disk_failing_ = false;
+  unsigned failed_writes_ = 0;  // In a row.
   std::uint64_t file_end_ = 0;
   std::vector<std::uint64_t> free_places_;
 };

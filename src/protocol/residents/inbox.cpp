@@ -30,7 +30,6 @@ Inbox::Inbox(Context& context, const Mailbox& mailbox, const Permit& permit)
       tuning_(context.tuning.residents),
       mailbox_(mailbox),
       worker_(permit.worker),
-      reader_(permit.incarnation),
       state_(mailbox.header->inbox.load()),
       head_(permit.inbox_start),
       // The last agent may have begun a write that it never recorded.
@@ -39,7 +38,8 @@ Inbox::Inbox(Context& context, const Mailbox& mailbox, const Permit& permit)
   if (state_.tail % 8 != 0 || state_.tail < head_ || held > mailbox.geometry.overflow_bytes ||
       std::max(state_.tail, state_.overflow_tail) >> 62 != 0) {
     ++context_.metrics.malformed_input;
-    state_ = {.tail = head_, .binding = permit.binding, .last = {}};
+    state_ = {
+        .tail = head_, .letters = permit.letters_start, .binding = permit.binding, .last = {}};
     state_.damaged = 1;
   }
   if (state_.last.binding != 0 && state_.last_sender < context.columns &&
@@ -49,13 +49,24 @@ Inbox::Inbox(Context& context, const Mailbox& mailbox, const Permit& permit)
   if (state_.binding != permit.binding) restart(permit);
 }
 
-void Inbox::restart(const Permit& permit) {
-  head_ = std::max(head_, permit.inbox_start);
-  reader_ = permit.incarnation;
-  state_.binding = permit.binding;
+void Inbox::forget_spill() {
   state_.damaged = 0;
   state_.staged = Staged::none;
   state_.refilled = state_.overflow_tail;
+  state_.spilled_letters = 0;
+}
+
+void Inbox::give_up() {
+  state_.letters -= std::min(state_.letters, state_.spilled_letters);
+  forget_spill();
+  mailbox_.header->inbox.store(state_);
+  has_discarded_ = true;
+}
+
+void Inbox::restart(const Permit& permit) {
+  head_ = std::max(head_, permit.inbox_start);
+  state_.binding = permit.binding;
+  forget_spill();
   state_.letters = std::max(permit.letters_start,
                             std::min(state_.letters, mailbox_.header->letters_taken.load()));
   mailbox_.header->inbox.store(state_);
@@ -75,9 +86,8 @@ std::uint64_t Inbox::unread() const {
   return left - std::min(left, mailbox_.header->drops.void_letters.load(std::memory_order_relaxed));
 }
 
-bool Inbox::ring_is_read() {
-  return head() == state_.tail ||
-         mailbox_.header->inbox_taken.load() == (state_.tail | kLettersWithdrawn);
+bool Inbox::is_spent() {
+  return damaged() && (context_.now >= give_up_at_ || undecided() == state_.tail);
 }
 
 bool Inbox::ring_has_room(std::size_t size) {
@@ -162,6 +172,7 @@ std::uint32_t Inbox::checksum(const Letterhead& letter, std::uint64_t payload_ha
   copy_in(state_.overflow_tail, std::as_bytes(std::span(&summed, 1)));
   copy_in(state_.overflow_tail + sizeof letter, payload);
   state_.overflow_tail += size;
+  ++state_.spilled_letters;
 }
 
 // The letter itself is later written over this one, and differs only in its verdict.
@@ -211,23 +222,12 @@ bool Inbox::copy_out(std::uint64_t position, std::span<std::byte> into) const {
 
 void Inbox::note_damage() {
   state_.damaged = 1;
-  // Stored before any letter is withdrawn, so that a new agent also ends the queue.
+  // Stored before any letter is voided, so that a new agent voids the rest.
   mailbox_.header->inbox.store(state_);
-  withdraw_at_ = context_.now + tuning_.damaged_queue_grace;
+  give_up_at_ = context_.now + tuning_.damaged_queue_grace;
   ++context_.metrics.spills_damaged;
   context_.warn("the spilled queue of worker " + std::to_string(worker_) +
                 " cannot be read back: its messages fail back to their senders");
-}
-
-// The worker takes each letter by moving `inbox_taken`, and moves `inbox_read` up to it once it has
-// recorded the reading. So if this exchange succeeds, the channels' read marks are final.
-void Inbox::withdraw_ring() {
-  MailboxHeader& header = *mailbox_.header;
-  if (header.stamp.load().incarnation != reader_) return;  // It has yet to set both words.
-  std::uint64_t taken = header.inbox_taken.load();
-  if ((taken & kLettersWithdrawn) != 0 || taken == header.inbox_read.load()) {
-    header.inbox_taken.compare_exchange_strong(taken, state_.tail | kLettersWithdrawn);
-  }
 }
 
 bool Inbox::refill_one() {
@@ -254,6 +254,7 @@ bool Inbox::refill_one() {
   }
   std::memcpy(place, &letter, sizeof letter);
   state_.refilled += size;
+  --state_.spilled_letters;
   return true;
 }
 
@@ -361,10 +362,7 @@ bool Inbox::advance(bool keeps_up) {
 
 bool Inbox::refill(bool keeps_up) {
   can_advance_ = false;
-  if (damaged()) {
-    if (context_.now >= withdraw_at_) withdraw_ring();
-    return false;
-  }
+  if (damaged()) return false;
   if (spilled_bytes() == 0) {
     if (has_files_ && !uses_disk()) {
       context_.host.spill_discard(worker_, state_.refilled, true);

@@ -34,10 +34,14 @@ class Inbox {
 
   // Forgets what has not reached the worker's ring, and starts the queue that the permit names.
   void restart(const Permit& permit);
-  // Letters were lost. The queue takes no more, and must be restarted once its ring is read.
+  // Letters were lost. The queue takes no more until it is given up.
   [[nodiscard]] bool damaged() const { return state_.damaged != 0; }
-  // Or withdrawn, because the worker took too long over a damaged queue.
-  [[nodiscard]] bool ring_is_read();
+  // It is damaged, and the worker has read its ring or taken too long over that.
+  [[nodiscard]] bool is_spent();
+  // Forgets what has not reached the ring, and takes letters again. All must be void.
+  void give_up();
+  // Lets the disk have back what has been read.
+  void discard_read();
   [[nodiscard]] bool is_reading() const { return reading_ || checking_to_ != 0; }
   [[nodiscard]] bool uses_disk() const { return writing_ != 0 || is_reading(); }
 
@@ -50,8 +54,6 @@ class Inbox {
   [[nodiscard]] std::uint64_t letters_left() const;
   [[nodiscard]] std::uint64_t unread() const;
   [[nodiscard]] std::uint64_t unread_from(WorkerId sender) const;
-  // Where the worker's next letter starts.
-  [[nodiscard]] std::uint64_t taken();
   // Where the first letter starts that it has neither handed over nor skipped. It may have taken
   // it.
   [[nodiscard]] std::uint64_t undecided();
@@ -75,6 +77,8 @@ class Inbox {
 
  private:
   std::uint64_t head();
+  // Where the worker's next letter starts.
+  [[nodiscard]] std::uint64_t taken();
   [[nodiscard]] bool ring_has_room(std::size_t size);
   [[nodiscard]] std::size_t overflow_room() const;
   std::byte* ring_place(std::size_t size);
@@ -84,7 +88,6 @@ class Inbox {
                                        std::uint64_t position) const;
   bool refill(bool keeps_up);
   bool refill_one();
-  void discard_read();
   void start_write();
   enum class User : std::uint8_t { none, refill, sweep };
   void start_read(std::uint64_t position, User user);
@@ -94,16 +97,16 @@ class Inbox {
   void start_check();
   void watch_disk();
   void note_damage();
-  void withdraw_ring();
+  void forget_spill();
 
   Context& context_;
   const ResidentTuning& tuning_;
   Mailbox mailbox_;
   WorkerId worker_;
-  Incarnation reader_;
   InboxState state_;
   std::uint64_t head_;
-  Time withdraw_at_ = 0;
+  Time give_up_at_ = 0;
+  std::uint64_t void_until_ = 0;  // The ring's letters before this are void or taken.
   bool can_advance_ = false;
 
   std::size_t writing_ = 0;

@@ -22,7 +22,6 @@ std::uint64_t Inbox::taken() {
 }
 
 std::uint64_t Inbox::undecided() {
-  if ((mailbox_.header->inbox_taken.load() & kLettersWithdrawn) != 0) return taken();
   const std::uint64_t recorded = mailbox_.header->inbox_read.load() / 8 * 8;
   return std::clamp(recorded, head(), state_.tail);
 }
@@ -61,15 +60,19 @@ bool Inbox::read_staged(Letterhead& letter, std::vector<std::byte>& body) const 
 }
 
 Time Inbox::oldest_age() {
-  const std::uint64_t position = taken();
+  void_until_ = std::max(void_until_, taken());
   if (unread() == 0) return 0;
-  if (position == state_.tail) {
-    const Time since = mailbox_.header->spilled_since.load(std::memory_order_relaxed);
-    return spilled_bytes() == 0 ? 0 : context_.now - std::clamp<Time>(since, 0, context_.now);
+  // Only the worker removes void letters from the ring.
+  for (Letterhead letter; void_until_ < state_.tail;) {
+    const std::uint64_t next = look_in_ring(void_until_, letter);
+    if (mailbox_.header->drops.any.load() == 0 || letter.sender >= context_.columns ||
+        letter.mark > mailbox_.contact(letter.sender).drops.voided.live().mark) {
+      return context_.now - letter.arrived_at;
+    }
+    void_until_ = std::min(next, state_.tail);
   }
-  Letterhead letter;
-  look_in_ring(position, letter);
-  return context_.now - letter.arrived_at;
+  const Time since = mailbox_.header->spilled_since.load(std::memory_order_relaxed);
+  return spilled_bytes() == 0 ? 0 : context_.now - std::clamp<Time>(since, 0, context_.now);
 }
 
 // The worker takes a letter, records it, and only then moves `inbox_read`. So at most the letter
@@ -80,7 +83,7 @@ Mark Inbox::handed_over(WorkerId sender) const {
   const std::uint64_t taken = mailbox_.header->inbox_taken.load();
   const std::uint64_t recorded = mailbox_.header->inbox_read.load() / 8 * 8;
   const Mark read = mailbox_.contact(sender).read.load().mark;
-  if (recorded >= taken || (taken & kLettersWithdrawn) != 0) return read;
+  if (recorded >= taken) return read;
   Letterhead letter;
   look_in_ring(std::max(recorded, head_), letter);
   return letter.sender == sender ? std::max(read, letter.mark) : read;
@@ -131,6 +134,7 @@ void Inbox::discard_first_spilled(const Letterhead& letter) {
   state_.refilled += letter_bytes(letter.length);
   mailbox_.header->spilled_since.store(letter.arrived_at, std::memory_order_relaxed);
   --state_.letters;
+  --state_.spilled_letters;
   has_discarded_ = true;
 }
 

@@ -14,7 +14,7 @@ Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh
       context_(context),
       contacts_(contacts),
       mailbox_(contacts.mailbox()),
-      ring_(mailbox_.send_ring()),
+      ring_(fresh ? mailbox_.send_ring() : usable_.submissions()),
       taken_(mailbox_.header->submitted.load()),
       releases_(mailbox_.header->releases.load()) {
   const Mailbox& mailbox = mailbox_;
@@ -22,16 +22,17 @@ Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh
   next_place_ = taken_ % ring_;
   if (fresh) return;
 
+  log_.take_over();
   for (const WorkerId receiver : contacts.owners()) {
     if (receiver == Contacts::kNobody) continue;
-    const SendState state = stored_state(contacts.slot(receiver));
+    const SendState state = stored_state(receiver);
     if (state.settled < state.left && open_channel(receiver)) list(receiver);
     // The last agent may have died before it said so.
     if (state.settled != Mark{}) mailbox.header->settled.mark(receiver);
   }
   mailbox.header->failures_settled.fetch_add(1);
   std::vector<std::pair<std::uint64_t, std::uint32_t>> submitted;
-  for (std::uint32_t block = 0, end = mailbox.send_extent(); block < end; ++block) {
+  for (std::uint32_t block = 0; usable_.has(block); ++block) {
     const std::uint64_t ticket = mailbox.tickets[block].load();
     if (ticket != 0 && ticket <= taken_) submitted.emplace_back(ticket, block);
   }
@@ -58,8 +59,9 @@ void Outbox::grow() {
 }
 
 // The worker can change it, which must harm only its own messages.
-SendState Outbox::stored_state(ContactSlot slot) const {
-  SendState state = mailbox_.contact_at(slot).send.live();
+SendState Outbox::stored_state(WorkerId receiver) const {
+  SendState state = mailbox_.contact(receiver).send.live();
+  if (const FateLog::Span* logged = log_.find(receiver)) state.settled = logged->last;
   if (state.machine >= kMaxMachines) state.machine = 0;
   state.accepted = std::max(state.accepted, state.settled);
   state.left = std::max(state.left, state.accepted);
@@ -77,8 +79,7 @@ bool Outbox::open_channel(WorkerId receiver) {
   }
   places_[receiver] = free_places_.back();
   free_places_.pop_back();
-  const ContactSlot slot = contacts_.slot(receiver);
-  channel(receiver) = {.state = stored_state(slot), .slot = slot};
+  channel(receiver) = {.state = stored_state(receiver), .slot = contacts_.slot(receiver)};
   return true;
 }
 
@@ -102,6 +103,7 @@ void Outbox::rest(WorkerId receiver, bool spares_a_row) {
   Channel& channel = this->channel(receiver);
   HEARSAY_ASSERT(places_[receiver] != 0 && !channel.open());
   channel.record_full = channel.granted = channel.refused = channel.outgrown = false;
+  channel.gives_way = false;
   channel.stuck_since = 0;
   is_in_use_[receiver] = is_held_[receiver] = false;
   if (!spares_a_row && channel.scheduled_for == kNoMachine)
@@ -109,7 +111,8 @@ void Outbox::rest(WorkerId receiver, bool spares_a_row) {
 }
 
 bool Outbox::release_channel(WorkerId receiver) {
-  if (is_listed_[receiver] || state_of(receiver).settled > mailbox_.reported(receiver).load())
+  if (is_listed_[receiver] || log_.find(receiver) != nullptr ||
+      state_of(receiver).settled > mailbox_.reported(receiver).load())
     return false;
   if (places_[receiver] != 0) free_places_.push_back(std::exchange(places_[receiver], 0));
   return true;
@@ -139,7 +142,7 @@ std::uint64_t Outbox::untaken() const {
     prefetch(&mailbox_.submissions[ahead] + kCacheLine);
   }
   WorkerId receiver = kNoReceiver;
-  if (block < mailbox_.geometry.send_blocks) {
+  if (usable_.has(block)) {
     receiver = enqueue(block);
   } else {
     ++context_.metrics.malformed_input;
@@ -168,6 +171,7 @@ void Outbox::expect_envelopes() const {
 }
 
 void Outbox::trim() {
+  usable_.follow_extent();
   const std::size_t limit = context_.plan.send_blocks;
   if (messages_.capacity() <= limit) return;
   while (messages_.size() > limit && !messages_.back().queued) messages_.pop_back();
@@ -235,39 +239,11 @@ Mark Outbox::last_expired(const Channel& channel) const {
   return last;
 }
 
-// False if the ring is full.
-bool Outbox::begin_run(Channel& channel, WorkerId receiver, Fate fate) {
-  SendState& state = channel.state;
-  OutcomeRuns& runs = mailbox_.contact_at(channel.slot).runs;
-  const auto add = [&](Mark after, Fate its_fate) {
-    runs.after[state.runs % kOutcomeRuns] = after;
-    runs.fates[state.runs % kOutcomeRuns] = its_fate;
-    if (++state.runs == 0) state.runs = kOutcomeRuns;
-  };
-  if (state.runs == 0 && state.settled != Mark{}) add({}, Fate::delivered);
-  // The oldest run ends where the next begins, and its place is free once that was reported.
-  // An end past `settled` was written, over a free place, by an agent that died before it could
-  // publish it.
-  const Mark end = runs.after[(state.runs + 1) % kOutcomeRuns];
-  if (state.runs >= kOutcomeRuns && end > mailbox_.reported(receiver).load() &&
-      end <= state.settled)
-    return false;
-  add(state.settled, fate);
-  return true;
-}
-
 bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
   Channel& channel = this->channel(receiver);
   SendState& state = channel.state;
   if (last <= state.settled) return true;
-  OutcomeRuns& runs = mailbox_.contact_at(channel.slot).runs;
-  const Fate before =
-      state.runs == 0 ? Fate::delivered : runs.fates[(state.runs - 1) % kOutcomeRuns];
-  if (fate != before && !begin_run(channel, receiver, fate)) {
-    if (!is_abandoned_) return false;
-    // Waiting would hold the channel for ever. The newest run takes these in, and stays true.
-    runs.fates[(state.runs - 1) % kOutcomeRuns] = Fate::unknown;
-  }
+  if (!keep_fate(receiver, last, fate)) return false;
   Metrics& metrics = context_.metrics;
   (fate == Fate::delivered       ? metrics.outcomes_delivered
    : fate == Fate::not_delivered ? metrics.outcomes_not_delivered
@@ -283,8 +259,6 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
   state.settled = last;
   state.accepted = std::max(state.accepted, last);
   state.left = std::max(state.left, last);
-  settled_some_ = true;
-  failed_some_ = failed_some_ || fate != Fate::delivered;
   return true;
 }
 
@@ -293,12 +267,7 @@ void Outbox::commit(WorkerId receiver) {
   const SendState& state = channel.state;
   HEARSAY_ASSERT(channel.slot != 0 && state.settled <= state.accepted &&
                  state.accepted <= state.left);
-  mailbox_.contact_at(channel.slot).send.store(state);
-  if (std::exchange(settled_some_, false)) {
-    mailbox_.header->settled.mark(receiver);
-    if (std::exchange(failed_some_, false)) mailbox_.header->failures_settled.fetch_add(1);
-    wake_reasons_ |= kOutcomes;
-  }
+  publish(receiver, state);
   const std::uint32_t before = channel.count;
   while (channel.head != kNoMessage &&
          messages_[channel.head].envelope.mark <= channel.state.accepted) {
@@ -320,7 +289,7 @@ void Outbox::commit(WorkerId receiver) {
     prefetch(&message + kMostExpected);
     --channel.count;
     blocks_held_ -= own_blocks(message.envelope, -1);
-    mailbox_.tickets[index].store(0, std::memory_order_release);
+    if (usable_.has(index)) mailbox_.tickets[index].store(0, std::memory_order_release);
   }
   if (channel.count == before) return;
   channel.tallied = 0;

@@ -6,6 +6,8 @@
 
 #include "protocol/liveness/testimony.hpp"
 #include "protocol/residents/contacts.hpp"
+#include "protocol/residents/fate_log.hpp"
+#include "protocol/residents/usable_blocks.hpp"
 
 namespace hearsay {
 
@@ -56,6 +58,7 @@ struct alignas(kCacheLine) Channel {
   bool requested : 1 = false;    // It knows that the message at the cursor waits.
   bool refused : 1 = false;      // `state.binding` has said that it takes nothing more.
   bool record_full : 1 = false;  // An outcome waits until the worker has read the earlier ones.
+  bool gives_way : 1 = false;    // Outcomes that find no room become `unknown`.
   bool outgrown : 1 = false;     // As the last status said of the receiver's machine.
   std::uint16_t gather_ms = 0;   // As the last status asked, while anything is unsettled.
   ContactSlot slot = 0;
@@ -119,8 +122,9 @@ class Outbox {
   }
   // Visits the receivers that those messages name, unchecked.
   template <class Visit>
-  void peek_receivers(Visit visit) const {
+  void peek_receivers(Visit visit) {
     for_next_blocks([&](std::uint32_t block) {
+      if (!usable_.has(block)) return;
       Envelope envelope;
       std::memcpy(&envelope, mailbox_.block(block), sizeof envelope);
       visit(envelope.receiver);
@@ -135,8 +139,7 @@ class Outbox {
   [[nodiscard]] Channel& channel(WorkerId receiver) { return channels_[places_[receiver]]; }
   // Of an idle channel too.
   [[nodiscard]] SendState state_of(WorkerId receiver) const {
-    return places_[receiver] != 0 ? channels_[places_[receiver]].state
-                                  : stored_state(contacts_.slot(receiver));
+    return places_[receiver] != 0 ? channels_[places_[receiver]].state : stored_state(receiver);
   }
   // The channel has nothing open. Its record is kept only if a list of work still names it, or it
   // `spares_a_row`: the next run could then say what changed since the last.
@@ -154,14 +157,20 @@ class Outbox {
     const Time wait_ms = wait / kMillisecond - (wait < 0 ? 1 : 0);
     message.left_after_ms = static_cast<std::int16_t>(std::clamp<Time>(wait_ms, -0x7fff, 0x7fff));
   }
-  void copy_payload(const Waiting& message, Buffer& out) const {
-    std::byte* place = out.prepare(message.envelope.length);
-    mailbox_.for_each_piece(block_of(message), message.envelope.length,
-                            [&](const std::byte* piece, std::size_t count) {
-                              copy_bytes({piece, count}, place);
-                              place += count;
-                            });
-    out.commit(message.envelope.length);
+  void copy_payload(const Waiting& message, Buffer& out) {
+    const std::size_t length = message.envelope.length;
+    std::byte* place = out.prepare(length);
+    const auto copy = [&](const std::byte* piece, std::size_t count) {
+      copy_bytes({piece, count}, place);
+      place += count;
+    };
+    if (usable_.has(block_of(message))) {
+      mailbox_.for_each_piece(block_of(message), length, copy,
+                              [&](std::uint32_t block) { return usable_.has(block); });
+    } else {
+      std::memset(place, 0, length);
+    }
+    out.commit(length);
   }
   // Starts loading that message's first block, and returns the next message.
   [[nodiscard]] std::uint32_t expect_payload(std::uint32_t index) const {
@@ -188,12 +197,15 @@ class Outbox {
     return had;
   }
 
-  // Gives every open message up to `last` this fate. False if the record is full, until the worker
-  // has read it.
+  // Gives every open message up to `last` this fate. False if the channel's ring and the fate log
+  // are both full, until the worker has read some outcomes.
   bool settle(WorkerId receiver, Mark last, Fate fate);
   // Publishes the channel's state, then frees the blocks of the messages that it is done with.
   // Call it before anything that depends on the new state leaves.
   void commit(WorkerId receiver);
+  // Moves fates from the log to the rings that the worker has read. Call each turn, and by the time
+  // that it returns.
+  Time record_logged();
   // Whether the worker has left this machine, so that nobody may ever read its outcomes.
   void set_abandoned(bool is_abandoned) { is_abandoned_ = is_abandoned; }
   // The reasons to wake the worker that have come up since the last call.
@@ -212,14 +224,16 @@ class Outbox {
     }
   }
   WorkerId enqueue(std::uint32_t block);
-  [[nodiscard]] SendState stored_state(ContactSlot slot) const;
+  [[nodiscard]] SendState stored_state(WorkerId receiver) const;
   void list(WorkerId receiver);
   [[nodiscard]] std::uint32_t block_of(const Waiting& message) const {
     return static_cast<std::uint32_t>(&message - messages_.data());
   }
   void cover_block(std::uint32_t block);
   bool open_channel(WorkerId receiver);
-  bool begin_run(Channel& channel, WorkerId receiver, Fate fate);
+  bool record(WorkerId receiver, SendState& state, Mark after, Fate fate);
+  bool keep_fate(WorkerId receiver, Mark last, Fate fate);
+  void publish(WorkerId receiver, SendState state);
   std::size_t own_blocks(const Envelope& envelope, int change) {
     return envelope.copy == 0 ? send_blocks_for(envelope.length)
                               : own_blocks_of_copy(envelope, change);
@@ -229,6 +243,10 @@ class Outbox {
   Context& context_;
   Contacts& contacts_;
   Mailbox mailbox_;
+  UsableBlocks usable_{context_.host, mailbox_};
+  FateLog log_{context_, mailbox_};
+  Time recorded_at_ = 0;  // When a fate last left that log.
+  Time record_again_at_ = 0;
   std::vector<Channel> channels_{1};   // The first stands for every idle one.
   std::vector<std::uint16_t> places_;  // Among those, by receiver.
   std::vector<std::uint16_t> free_places_;

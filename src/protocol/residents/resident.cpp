@@ -9,7 +9,7 @@ Resident::Resident(Context& context, const Mailbox& memory, Latch<Permit>& latch
       row(context, mailbox, fresh),
       inbox(context, mailbox, latch.live()),
       sweeper(context, mailbox, inbox),
-      gaps(context, mailbox, id),
+      gaps(context, mailbox, inbox, id),
       outbox(context, id, contacts, fresh),
       context_(context),
       latch_(latch),
@@ -178,13 +178,6 @@ bool Resident::follow_life(bool look_for_death) {
     }
     if (!done_reading_ && header.done_reading.load() == permit_.incarnation) {
       done_reading_ = true;
-      inbox.restart(permit_);
-    }
-    // Ending the binding fails the lost letters back to their senders, as an exit would.
-    if (const auto number = inbox.damaged() ? draw_number() : std::nullopt;
-        number && inbox.ring_is_read()) {
-      move_binding(*number);
-      save_permit();
       inbox.restart(permit_);
     }
   } else if (requested && permit_.hosted && start(request_seen_)) {

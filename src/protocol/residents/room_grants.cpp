@@ -9,6 +9,8 @@ namespace hearsay {
 namespace {
 
 constexpr Time kLeaseCheckGap = 10 * kMillisecond;
+// What the pace has allowed is saved up for so long, since an idle agent looks only at its ticks.
+constexpr Time kPaceSlack = 30 * kMillisecond;
 // In all. A small ring at the end of a long path needs several ringfuls under way.
 constexpr std::size_t kMostAtRisk = 256 << 10;
 // A grant costs a status, and the run that uses it a row. With a letter or two in each, a receiver
@@ -108,12 +110,18 @@ void RoomGrants::follow_reader(const QueueLevel& level, Time now) {
   const std::uint64_t beyond_ring = rest_of(level.queued, level.ring / 2);
   const std::uint64_t progress = level.read - std::exchange(read_, level.read);
   backlog_ = !keeps_up(now) ? beyond_ring : std::min(rest_of(backlog_, progress / 2), level.queued);
+  const std::uint64_t total = level.read + level.queued;
+  const std::uint64_t grown = rest_of(total, std::exchange(arrived_, total));
+  paced_until_ = std::max(paced_until_, now - kPaceSlack);
+  if (!keeps_up(now))
+    paced_until_ += static_cast<Time>(grown) * kSecond / tuning_.backlog_bytes_per_second;
 }
 
 // How much more may be granted before messages would only wait in the queue.
 std::size_t RoomGrants::headroom(const QueueLevel& level, const Account& account, Time now) const {
   if (keeps_up(now)) return rest_of(level.ring / 8 * 7 + backlog_, level.queued + reserved_);
   // Sent any faster, they would fill the lanes and both agents' turns ahead of other messages.
+  if (now < paced_until_) return 0;
   const auto in_a_round_trip = static_cast<std::size_t>(tuning_.backlog_bytes_per_second / 1000 *
                                                         account.round_trip / kMillisecond);
   return rest_of(std::max(in_a_round_trip, std::min<std::size_t>(level.ring, 128 << 10)),

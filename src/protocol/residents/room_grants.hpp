@@ -101,6 +101,8 @@ class RoomGrants {
   std::uint64_t kept_up_to_ = 0;
   Time followed_at_ = 0;
   std::uint64_t read_ = 0;
+  std::uint64_t arrived_ = 0;  // All that was ever queued.
+  Time paced_until_ = 0;       // When a queue that only grows may have got so far.
   std::uint64_t backlog_ = 0;  // What may be queued on top of the ring.
 };
 

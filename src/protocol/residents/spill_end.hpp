@@ -1,11 +1,17 @@
-// How a read or write of a spill ended.
+// The streams of a spill, and how a read or write of one ends.
 #pragma once
 
 #include <cstdint>
 
 #include "base/time.hpp"
+#include "fleet/fleet.hpp"
 
 namespace hearsay {
+
+// The spill stream that holds a worker's gaps, beside the one that holds its queue. It is
+// written in any order, and only ever discarded whole.
+inline constexpr WorkerId kArchiveStream = 0x8000;
+static_assert(kMaxWorkers <= kArchiveStream);
 
 enum class SpillEnd : std::uint8_t {
   done,

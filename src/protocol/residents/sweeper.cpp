@@ -5,18 +5,50 @@ namespace hearsay {
 Sweeper::Sweeper(const Context& context, const Mailbox& mailbox, Inbox& inbox)
     : context_(context), mailbox_(mailbox), drops_(mailbox.header->drops), inbox_(inbox) {}
 
-void Sweeper::note_expiring(Time expires_at) {
-  due_at_ = std::min(due_at_, expires_at);
+void Sweeper::note_front(const Letterhead& letter, std::uint64_t position) {
+  if (letter.lifetime == 0 || inbox_.spilled_bytes() == 0) return;
+  Front& front = fronts_[letter.sender];
+  front = {std::max(front.position, position), letter.expires_at()};
+  fronts_due_at_ = std::min(fronts_due_at_, front.due_at);
+}
+
+void Sweeper::note_expiring(const Letterhead& letter) {
+  due_at_ = std::min(due_at_, letter.expires_at());
+  if (inbox_.spilled_bytes() != 0 && inbox_.unread_from(letter.sender) == 0 &&
+      letter.ordinal ==
+          static_cast<std::uint32_t>(mailbox_.contact(letter.sender).accepted.live().letters + 1)) {
+    note_front(letter, inbox_.state().overflow_tail);
+  }
   if (drops_.may_expire.load(std::memory_order_relaxed) == 0) drops_.may_expire.store(1);
 }
 
 void Sweeper::stop() {
   sweep_.reset();
+  fronts_.clear();
   inbox_.end_look();
   can_advance_ = false;
   if (drops_.any.load(std::memory_order_relaxed) == 0) return;
   drops_.void_letters.store(0);
   drops_.purges.remove(drops_.purges.load());
+}
+
+void Sweeper::begin_at_due_fronts() {
+  if (inbox_.spilled_bytes() == 0) fronts_.clear();
+  if (context_.now < fronts_due_at_) return;
+  Sweep sweep{.blocked = {}, .spill_at = inbox_.state().overflow_tail};
+  sweep.blocked.grow(context_.columns, true);
+  fronts_due_at_ = kEndOfTime;
+  for (auto& [sender, front] : fronts_) {
+    if (front.due_at > context_.now) {
+      fronts_due_at_ = std::min(fronts_due_at_, front.due_at);
+      continue;
+    }
+    front.due_at = kEndOfTime;
+    sweep.only.push_back(sender);
+    sweep.blocked.remove(sender);
+    sweep.spill_at = std::min(sweep.spill_at, front.position);
+  }
+  if (!sweep.only.empty()) sweep_ = std::move(sweep);
 }
 
 void Sweeper::begin_if_due() {
@@ -52,6 +84,7 @@ bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::byte* in_ring,
     sweep.blocked.add(sender);
     if (sweep.open) --*sweep.open;
     due_at_ = std::min(due_at_, letter.expires_at());
+    note_front(letter, in_ring == nullptr ? sweep.spill_at : 0);
     return false;
   }
   drops_.begin();
@@ -60,6 +93,10 @@ bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::byte* in_ring,
   mark.store({letter.mark, letter.ordinal});
   if (purge && (in_ring == nullptr || is_first_to_count(in_ring))) drops_.purges.count(*purge);
   if (voided.empty() || voided.back() != sender) voided.push_back(sender);
+  if (sweep.open && !sweep.only.empty() && inbox_.unread_from(sender) == 0) {
+    sweep.blocked.add(sender);
+    --*sweep.open;
+  }
   return true;
 }
 
@@ -122,23 +159,52 @@ void Sweeper::count_void_letters() {
   drops_.void_letters.store(left - std::min(left, live));
 }
 
+// The lost letters end as dropped ones do, so what the worker has read can still be confirmed.
+void Sweeper::void_all(std::vector<WorkerId>& voided) {
+  drops_.begin();
+  if (mailbox_.header->wants_names.load() != 0) drops_.entries_dropped.store(true);
+  for (std::size_t column = 0; column < context_.columns; ++column) {
+    const auto sender = static_cast<WorkerId>(column);
+    if (inbox_.unread_from(sender) == 0) continue;
+    const Contact contact = mailbox_.contact(sender);
+    const Accepted accepted = contact.accepted.live();
+    contact.drops.voided.store({accepted.mark, static_cast<std::uint32_t>(accepted.letters)});
+    voided.push_back(sender);
+  }
+  sweep_.reset();
+  inbox_.end_look();
+  inbox_.give_up();
+  count_void_letters();
+}
+
+void Sweeper::end_sweep() {
+  drops_.purges.remove(sweep_->purges);
+  const ResidentTuning& tuning = context_.tuning.residents;
+  const Time rested_at =
+      context_.now + tuning.sweep_gap +
+      static_cast<Time>(sweep_->bytes - sweep_->freed) * tuning.sweep_rest_per_byte;
+  if (sweep_->only.empty()) rests_until_ = rested_at;
+  for (const WorkerId sender : sweep_->only) {
+    const auto front = fronts_.find(sender);
+    if (front != fronts_.end()) front->second.due_at = std::max(front->second.due_at, rested_at);
+  }
+  sweep_.reset();
+  inbox_.end_look();
+}
+
 void Sweeper::advance(std::vector<WorkerId>& voided) {
   can_advance_ = false;
+  if (inbox_.is_spent()) void_all(voided);
   if (drops_.any.load(std::memory_order_relaxed) == 0 &&
       drops_.may_expire.load(std::memory_order_relaxed) == 0) {
     return;
   }
+  if (!sweep_ && drops_.purges.load() == Purges::Orders{}) begin_at_due_fronts();
   if (!sweep_) begin_if_due();
   const bool is_over = sweep_ && sweep_some(*sweep_, voided);
   if (drops_.void_letters.load() != 0 && (is_over || context_.now - counted_at_ >= kTick))
     count_void_letters();
-  if (!is_over) return;
-  drops_.purges.remove(sweep_->purges);
-  const ResidentTuning& tuning = context_.tuning.residents;
-  rests_until_ = context_.now + tuning.sweep_gap +
-                 static_cast<Time>(sweep_->bytes - sweep_->freed) * tuning.sweep_rest_per_byte;
-  sweep_.reset();
-  inbox_.end_look();
+  if (is_over) end_sweep();
 }
 
 }  // namespace hearsay

@@ -2,7 +2,12 @@
 //
 // A channel's outcomes come in order, so only the front of each channel matters. A sweep goes
 // through the queue, on disk too, until every channel has shown a letter that must stay.
+//
+// Reading a deep queue is followed by a long rest. So it also remembers where each channel's front
+// was, and when that expires it sweeps from there, for those channels alone.
 #pragma once
+
+#include <map>
 
 #include "protocol/common/worker_set.hpp"
 #include "protocol/residents/inbox.hpp"
@@ -13,8 +18,8 @@ class Sweeper {
  public:
   Sweeper(const Context& context, const Mailbox& mailbox, Inbox& inbox);
 
-  // Call for each letter that is queued with a lifetime.
-  void note_expiring(Time expires_at);
+  // Call for each letter with a lifetime, just before it is queued.
+  void note_expiring(const Letterhead& letter);
   // Does a bounded amount of work, and adds the senders whose channels it voided further.
   void advance(std::vector<WorkerId>& voided);
   // Whether `advance` has more to do at once.
@@ -30,10 +35,20 @@ class Sweeper {
     std::uint64_t ring_at = 0;
     std::uint64_t spill_at = 0;
     std::uint64_t bytes = 0;
-    std::uint64_t freed = 0;  // Of those, the bytes that no later sweep will see.
+    std::uint64_t freed = 0;          // Of those, the bytes that no later sweep will see.
+    std::vector<WorkerId> only = {};  // The senders whose fronts were due, unless it is for all.
+  };
+  // The channel has no letter that is not void in the spill before `position`.
+  struct Front {
+    std::uint64_t position = 0;
+    Time due_at = 0;
   };
 
+  void note_front(const Letterhead& letter, std::uint64_t position);
+  void begin_at_due_fronts();
   void begin_if_due();
+  void end_sweep();
+  void void_all(std::vector<WorkerId>& voided);
   bool judge(Sweep& sweep, const Letterhead& letter, std::byte* in_ring,
              std::vector<WorkerId>& voided);
   void count_open_channels(Sweep& sweep) const;
@@ -47,6 +62,8 @@ class Sweeper {
   std::optional<Sweep> sweep_;
   Time due_at_ = 0;  // When a letter that could be voided first expires.
   Time rests_until_ = 0;
+  std::map<WorkerId, Front> fronts_;  // Only while letters are spilled.
+  Time fronts_due_at_ = kEndOfTime;
   Time counted_at_ = 0;
   std::uint64_t taken_seen_ = 0;  // At the start of the last sweep.
   bool can_advance_ = false;

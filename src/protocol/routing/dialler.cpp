@@ -29,6 +29,18 @@ void Dialler::try_dial(MachineId machine) {
   if (const Link* link = links_.dial(machine, false)) attempt.link = link->id;
 }
 
+// Messages for the machine are about to time out. They must not, if the cut has just ended. A route
+// outlasts the start of a cut by about half a second.
+bool Dialler::is_last_chance(const Attempt& attempt) const {
+  const Time left =
+      attempt.routed_at + context_.fleet.settings.delivery_timeout.count() - context_.now;
+  return left > 0 && left < 1200 * kMillisecond;
+}
+
+bool Dialler::is_hasty(const Attempt& attempt) const {
+  return context_.now - attempt.routed_at < kSecond || is_last_chance(attempt);
+}
+
 // The system repeats an unanswered dial only once a second, so a link that heals just as the way
 // round it fails would come too late to keep workers from being flagged. Starting afresh sooner is
 // safe while there is a way round, even for a machine that is just slow to answer.
@@ -38,9 +50,12 @@ void Dialler::hasten(MachineId machine) {
   if (current != nullptr && current->answers() && current->clock.is_known())
     attempt.round_trip = current->clock.round_trip();
   if (!attempt.round_trip || context_.policy.starved) return;
-  if (routes_.hops(machine) != 0) attempt.hasty_until = context_.now + kSecond;
-  if (attempt.link == 0 || context_.now >= attempt.hasty_until) return;
-  give_up(machine, kRedialAfter + 4 * *attempt.round_trip);
+  if (routes_.hops(machine) != 0) attempt.routed_at = context_.now;
+  if (!is_hasty(attempt)) return;
+  const bool is_last = routes_.hops(machine) == 0 && is_last_chance(attempt);
+  const Time patience = is_last ? kRedialAfter / 2 : kRedialAfter;
+  if (is_last) attempt.next_at = std::min(attempt.next_at, context_.now + patience);
+  if (attempt.link != 0) give_up(machine, patience + 4 * *attempt.round_trip);
 }
 
 bool Dialler::give_up(MachineId machine, Time timeout) {
@@ -66,7 +81,7 @@ void Dialler::on_close(const Link& link) {
   if (attempt.link == link.id) attempt.link = 0;
   const bool lasted = link.sent_at - link.since > kSecond;
   // A machine that is there must not go unheard because its links keep breaking.
-  const bool is_there = link.sent_at != 0 || context_.now < attempt.hasty_until;
+  const bool is_there = link.sent_at != 0 || is_hasty(attempt);
   const Time longest = is_there ? kLongestPause / 4 : kLongestPause;
   attempt.pause = lasted ? 2 * kTick : std::clamp(2 * attempt.pause, 2 * kTick, longest);
   attempt.next_at = context_.now + context_.jitter(attempt.pause);

@@ -34,10 +34,12 @@ class Dialler {
     Time next_at = 0;
     Time pause = 0;
     std::optional<Time> round_trip;  // Of the last link that worked.
-    Time hasty_until = 0;
+    Time routed_at = kLongAgo;
   };
 
   [[nodiscard]] Time rival_after() const;
+  [[nodiscard]] bool is_last_chance(const Attempt& attempt) const;
+  [[nodiscard]] bool is_hasty(const Attempt& attempt) const;
   void hasten(MachineId machine);
 
   MachineContext& context_;

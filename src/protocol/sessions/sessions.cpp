@@ -93,6 +93,19 @@ void Sessions::on_ways_found() {
   }
 }
 
+bool Sessions::hurry() {
+  bool awaits = false;
+  for (const Peer& peer : peers_) {
+    if (!peer.session || peer.session->peer == context_.self || !has_route(peer.session->peer))
+      continue;
+    if (peer.session->small().kept() == 0) continue;
+    peer.session->small().probe();
+    set_timer(*peer.session);
+    awaits = true;
+  }
+  return awaits;
+}
+
 void Sessions::set_timer(Session& session, Time earliest) {
   Time due = kEndOfTime;
   for (const Lane& lane : session.active_lanes())

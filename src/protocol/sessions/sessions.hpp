@@ -57,6 +57,9 @@ class Sessions {
   // Routes have changed, so sessions that get no answer try again soon.
   void on_ways_found();
   void tick();
+  // The agent is stopping. Returns whether a machine that has a route has yet to acknowledge some
+  // of its small lane, and asks it to.
+  bool hurry();
 
   [[nodiscard]] bool has_route(MachineId machine) const {
     return machine == context_.self || routes_.hops(machine) != 0;

@@ -16,7 +16,7 @@ struct ResidentTuning {
   // How often to look whether a spilled queue's files are still there.
   Time spill_check_gap = kSecond;
   // Once letters are lost, the reader has this long for those ahead of them. The rest are then
-  // withdrawn, since senders hear of outcomes in order and would otherwise wait for the reader.
+  // voided, since senders hear of outcomes in order and would otherwise wait for the reader.
   Time damaged_queue_grace = kSecond;
   // A spill's files are cut back each time that this many more bytes have been read from them.
   std::uint64_t spill_discard_step = 32 << 20;

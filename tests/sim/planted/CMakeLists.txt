@@ -74,7 +74,7 @@ hearsay_expect_caught(drop_outcome "no outcome" --machines 1 --faults stop_readi
 hearsay_expect_caught(told_is_acted_on "no outcome" --machines 1 --faults kill_worker)
 hearsay_expect_caught(loss_told_once "no outcome" --machines 2 --faults power_loss kill_worker)
 hearsay_expect_caught(confirm_covers_earlier outcome)
-hearsay_expect_caught(no_withdrawal outcome --machines 1 --faults stop_reading damage_spill)
+hearsay_expect_caught(lost_letters_not_void outcome --machines 1 --faults stop_reading damage_spill)
 hearsay_expect_caught(no_spill_checksum garbled --machines 1 --faults stop_reading damage_spill)
 hearsay_expect_caught(no_quota memory --machines 1 --faults stop_reading)
 hearsay_expect_caught(keep_read_bytes memory --machines 1 --faults stop_reading)

@@ -43,12 +43,12 @@ s/log_\.lost\.load\(\) != 0/(& \&\& !PLANTED("loss_told_once"))/
 s/if \(oldest == spans_\.end\(\) \|\| oldest->first/if (PLANTED("confirm_covers_earlier")) return std::nullopt;\n&/
 
 # in protocol/residents/inbox.cpp
-s/return head\(\) == state_\.tail/& || (PLANTED("no_withdrawal") \&\& damaged())/
 s/letter\.checksum != checksum\(letter, hash_of\(payload\), state_\.refilled\)/(& \&\& !PLANTED("no_spill_checksum"))/
 s/state_\.refilled \+ context_\.fleet\.settings\.spill_quota/(PLANTED("no_quota") ? ~0UL : &)/
 s/state_\.overflow_tail - discarded_ > /!PLANTED("keep_read_bytes") \&\& &/
 
 # in protocol/residents/sweeper.cpp
+s/contact\.drops\.voided\.store\(\{accepted/if (!PLANTED("lost_letters_not_void")) &/
 s/!purge && letter\.expires_at\(\) > context_\.now/& \&\& !PLANTED("void_everything")/
 
 # in protocol/residents/resident.cpp

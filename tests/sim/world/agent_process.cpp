@@ -1,6 +1,7 @@
 #include "sim/world/agent_process.hpp"
 
 #include "base/error.hpp"
+#include "ipc/reserves.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -163,10 +164,18 @@ void AgentProcess::finish_disk_work(Time now) {
 
 bool AgentProcess::perform(const SpillJob& job) {
   Disk& disk = computer_.disk;
-  if (job.kind == SpillJob::Kind::write) return disk.write_spill(job.worker, job.offset, job.from);
+  const auto stored = [&] { return static_cast<std::int64_t>(disk.spill_bytes(job.worker)); };
+  std::optional<std::int64_t>& room = computer_.spill_room;
+  const std::int64_t before = stored();
+  if (job.kind == SpillJob::Kind::write) {
+    if (room && *room < std::ssize(job.from)) return false;
+    if (room) *room -= std::ssize(job.from);
+    return disk.write_spill(job.worker, job.offset, job.from);
+  }
   if (job.kind == SpillJob::Kind::read) return disk.read_spill(job.worker, job.offset, job.into);
   if (job.kind == SpillJob::Kind::check) return disk.has_spill(job.worker, job.offset, job.count);
   disk.discard_spill(job.worker, job.offset, job.kind == SpillJob::Kind::discard_all);
+  if (room) *room += before - stored();
   return true;
 }
 
@@ -233,7 +242,12 @@ Mapping& AgentProcess::mapping_of(std::span<std::byte> part) const {
 Result<> AgentProcess::allocate(std::span<std::byte> part) {
   const Charge call = enter();
   Mapping& file = mapping_of(part);
-  return take_room(computer_, file, part).map([&] { file.allocate(part); });
+  const bool is_apart =
+      &file != computer_.view_file.get() && &file != computer_.state_file.get() &&
+      part.data() >= file.base() + mailbox_reserve(computer_.view()->header->geometry);
+  return take_room(computer_, file, part).map([&] {
+    is_apart ? file.allocate_apart(part) : file.allocate(part);
+  });
 }
 
 void AgentProcess::release(std::span<std::byte> part) {

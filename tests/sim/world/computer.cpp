@@ -23,9 +23,16 @@ void require_within_bounds(const Computer& computer) {
             : View::bytes({}, view->column_count()) -
                   View::worker_bytes({}, view->column_count(), view->header->groups_limit.load());
   for (const auto& [worker, file] : computer.mailbox_files) {
-    // Only the agent touches the overflow ring, and `used` counts it.
-    if (view && file->allocated() + computer.view_file->allocated() - unmapped >
-                    settings.worker_memory + view->header->geometry.overflow_bytes) {
+    if (!view || file->size() == 0) continue;
+    // Only the agent touches these parts, and `used` counts them.
+    const Mailbox mailbox(file->base(), view->header->geometry);
+    std::size_t agents_own = mailbox.geometry.overflow_bytes;
+    if (mailbox.header->fates_logged != 0 || mailbox.header->gap_note_bytes != 0) {
+      for (const std::span<std::byte> part : {mailbox.fate_log, mailbox.gap_notes})
+        agents_own += part.size() - std::min(part.size(), file->lacking(part));
+    }
+    if (file->allocated() + computer.view_file->allocated() - unmapped >
+        settings.worker_memory + agents_own) {
       violate("memory", "w{} maps more than its bound", worker);
     }
   }

@@ -60,7 +60,8 @@ class Computer {
   Tuning tuning;
   // What its agent may still allocate there. Nothing that is released comes back.
   std::size_t run_folder_room = SIZE_MAX;
-  bool lacks_descriptors = false;  // So no spill can be opened.
+  std::optional<std::int64_t> spill_room;  // On its disk. What is discarded comes back.
+  bool lacks_descriptors = false;          // So no spill can be opened.
 
   std::uint64_t boot_id = 0;
   bool is_agent_dying = false;  // For `on_step`: it did not finish that step.

@@ -35,13 +35,17 @@ void Mapping::mark(std::size_t first_page, std::size_t end_page, bool released) 
   std::byte* const start = base_ + first_page * page_bytes();
   const std::size_t bytes = (end_page - first_page) * page_bytes();
   if (released) madvise(start, bytes, MADV_DONTNEED);
-  const int hole_rights = holes_are_readable ? PROT_READ : PROT_NONE;
-  if (mprotect(start, bytes, released ? hole_rights : PROT_READ | PROT_WRITE) != 0) {
+  if (mprotect(start, bytes, released ? PROT_NONE : PROT_READ | PROT_WRITE) != 0) {
     throw std::bad_alloc();
   }
 }
 
 void Mapping::allocate(std::span<std::byte> part) {
+  front_ = std::max<std::size_t>(front_, part.data() + part.size() - base_);
+  allocate_apart(part);
+}
+
+void Mapping::allocate_apart(std::span<std::byte> part) {
   const std::size_t start = part.data() - base_;
   if (start + part.size() > size_) {
     size_ = start + part.size();

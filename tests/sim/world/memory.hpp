@@ -21,7 +21,8 @@ class Mapping {
 
   void grow(std::size_t bytes);
   [[nodiscard]] std::byte* base() const { return base_; }
-  [[nodiscard]] std::size_t size() const { return size_; }
+  // Without what was allocated apart.
+  [[nodiscard]] std::size_t size() const { return front_; }
 
   [[nodiscard]] bool contains(std::span<std::byte> part) const {
     return part.data() >= base_ && part.data() + part.size() <= base_ + kMappingReserve;
@@ -29,6 +30,8 @@ class Mapping {
   // The whole pages of a released part are zeroed, and touching them is a fault, as in a full
   // tmpfs. Allocating past the end leaves a hole.
   void allocate(std::span<std::byte> part);
+  // For the parts of a mailbox that only agents map, far past all the rest.
+  void allocate_apart(std::span<std::byte> part);
   void release(std::span<std::byte> part);
   // What allocating it would take.
   [[nodiscard]] std::size_t lacking(std::span<std::byte> part) const;
@@ -36,9 +39,6 @@ class Mapping {
     return released_.at((static_cast<const std::byte*>(address) - base_) / page_bytes());
   }
   [[nodiscard]] std::size_t allocated() const { return size_ - released_pages_ * page_bytes(); }
-
-  // As in a tmpfs that has room, for the holes that are made from now on.
-  static inline thread_local bool holes_are_readable = false;
 
  private:
   static std::size_t page_bytes();
@@ -48,6 +48,7 @@ class Mapping {
   std::vector<bool> released_;
   std::size_t released_pages_ = 0;
   std::size_t size_ = 0;
+  std::size_t front_ = 0;
 };
 
 // While it lives, `new` adds to the account and `delete` takes from it. Null charges nobody.
