@@ -50,7 +50,7 @@ Result<std::uint64_t> MachineFolders::boot_id() const {
   std::string_view rest = text;
   const bool is_same_tmpfs = parse_number<std::uint64_t>(take_until(rest, ' ')) == tmpfs;
   if (const auto first = parse_number<std::uint64_t>(rest); first && is_same_tmpfs) return *first;
-  const Result<std::uint64_t> boot = os::boot_id();
+  Result<std::uint64_t> boot = os::boot_id();
   // If the run folder is too full for it, the next agent goes by the kernel's id too.
   if (boot) {
     std::ignore = write_config(run.boot(), fmt::format("{} {}", *tmpfs, *boot), Readers::owner,

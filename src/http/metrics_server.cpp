@@ -69,7 +69,8 @@ class Exposition {
     auto family = std::ranges::find_if(families_,
                                        [&](const Family& one) { return one.waiting.name == name; });
     if (family == families_.end())
-      family = families_.insert(family, {{name, std::string(help), type}});
+      family =
+          families_.insert(family, Family{prometheus::MetricFamily{name, std::string(help), type}});
     if (family->waiting.metric.size() == kMostWaiting) family->write();
     return family->waiting.metric.emplace_back(
         prometheus::ClientMetric{.label = std::move(labels)});

@@ -108,7 +108,7 @@ std::string describe_state() {
   STRUCTURE(Hold, AT(keeper), AT(stamp), AT(send_count), AT(at));
   STRUCTURE(Keeping, AT(stamp), AT(incarnation), AT(detail));
   STRUCTURE(KeeperTable, AT(left_out), AT(left_out_earlier), AT(left_out_before), AT(ranked));
-  STRUCTURE(DesksHeader, AT(futex), AT(posted));
+  STRUCTURE(DesksHeader, AT(futex), AT(closed), AT(posted));
   STRUCTURE(Desk, AT(lease), AT(places));
   STRUCTURE(DeskPlace, AT(request), AT(incarnation), AT(answered), AT(reply));
   STRUCTURE(Reply, AT(asked_for), AT(stamp), AT(newer), AT(length), AT(source), AT(copies),
