@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), leads
 - Promises: S5, S9, U15
 - Test: `DiskFormat.AnIncarnationRecordOfFormatOneOpensWhole` in tests/formats/disk_test.cpp
-- Cost: Machines that were retired under 0.2 need a `write-off`
+- Cost: Machines that were retired under 0.2 need a `write-off`, unless its run folders are imported
 
 ## How it showed
 

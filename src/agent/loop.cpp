@@ -142,6 +142,7 @@ Result<> Loop::listen_and_start(Parts& parts) {
   if (!imported) return fail(imported.error());
   if (*imported != 0)
     log_.info(fmt::format("versions of published state moved from memory to disk: {}", *imported));
+  if (auto noted = account_for_old_retirements(folders_, parts.loaded.fleet); !noted) return noted;
   const auto record = folders_.read_record();
   if (!record) return fail(record.error());
   auto run_lock = os::LockFile::open(folders_.run.agent_lock(), os::LockFile::IfMissing::fail);

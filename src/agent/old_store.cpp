@@ -7,6 +7,9 @@
 #include <set>
 
 #include "agent/copy_file.hpp"
+#include "fleet/files.hpp"
+#include "fleet/listing.hpp"
+#include "protocol/epochs/floors.hpp"
 
 namespace hearsay::agent {
 namespace {
@@ -28,6 +31,11 @@ struct OldViewHeader {
 };
 static_assert(offsetof(OldViewHeader, desks) == 56 && offsetof(OldViewHeader, store_blocks) == 168);
 
+// Its status board, behind a seqlock, and there the list of the machines in service.
+constexpr std::size_t kOldStatusAt = 508'248;
+constexpr std::size_t kOldMachinesAt = kOldStatusAt + 8 + 63'264;
+constexpr std::size_t kOldMachineBytes = 24;
+
 struct OldBlock {
   std::uint32_t is_first;
   std::uint32_t next;
@@ -42,6 +50,13 @@ static_assert(sizeof(OldBlock) == 4096);
 template <class T>
 bool read_at(const os::Descriptor& file, std::size_t offset, T& into) {
   return pread(file.get(), &into, sizeof into, static_cast<off_t>(offset)) == sizeof into;
+}
+
+bool read_old_view(const Result<os::Descriptor>& file, std::uint64_t fleet_id,
+                   OldViewHeader& view) {
+  return file && read_at(*file, 0, view) &&
+         std::string_view(view.magic.data(), view.magic.size()) == "HRSYVEW3" &&
+         view.fleet_id == fleet_id;
 }
 
 // The version that starts at that block, if a whole one does.
@@ -88,11 +103,7 @@ Result<std::size_t> import_old_store(const os::RunFolder& run, const std::filesy
                                      std::uint64_t fleet_id) {
   const auto view_file = os::open_file(run.view(), O_RDONLY);
   OldViewHeader view{};
-  if (!view_file || !read_at(*view_file, 0, view) ||
-      std::string_view(view.magic.data(), view.magic.size()) != "HRSYVEW3" ||
-      view.fleet_id != fleet_id || view.store_blocks == 0) {
-    return 0;
-  }
+  if (!read_old_view(view_file, fleet_id, view) || view.store_blocks == 0) return 0;
   const auto store = os::open_file(run.state(), O_RDONLY);
   if (!store) return errno == ENOENT ? Result<std::size_t>(0) : fail(store.error());
   CopyFile file(copies);
@@ -123,6 +134,50 @@ Result<std::size_t> import_old_store(const os::RunFolder& run, const std::filesy
     ++count;
   }
   return count;
+}
+
+MachineList retired_before_upgrade(const os::RunFolder& run, std::uint64_t fleet_id) {
+  const auto file = os::open_file(run.view(), O_RDONLY);
+  OldViewHeader view{};
+  std::uint64_t version = 0;
+  std::uint64_t count = 0;
+  if (!read_old_view(file, fleet_id, view) || !read_at(*file, kOldStatusAt, version) ||
+      version % 2 != 0 || !read_at(*file, kOldMachinesAt, count) || count == 0 ||
+      count > kMaxMachines) {
+    return {};
+  }
+  MachineList retired;
+  const std::string names = read_config(run.listing(), Readers::anyone).value_or("");
+  std::string_view rest = names;
+  while (const std::optional<ListedName> name = take_listed_name(rest)) {
+    if (name->kind == ListedName::Kind::machine) retired.insert(name->id);
+  }
+  for (std::size_t index = 0; index < count; ++index) {
+    MachineId machine = 0;
+    if (!read_at(*file, kOldMachinesAt + sizeof count + index * kOldMachineBytes, machine))
+      return {};
+    retired.erase(machine);
+  }
+  return retired;
+}
+
+Result<> account_for_old_retirements(const MachineFolders& folders, const Fleet& fleet) {
+  MachineList retired = retired_before_upgrade(folders.run, fleet.id);
+  // An agent that dies as it takes up a file has named its new machines, but not yet shown them.
+  std::erase_if(retired, [&](MachineId machine) {
+    const MachineEntry* entry = fleet.machine(machine);
+    return entry == nullptr || !entry->retired;
+  });
+  if (retired.empty()) return {};
+  const Result<std::string> record = folders.read_record();
+  if (!record) return fail(record.error());
+  Floors floors;
+  // Whatever is wrong with it is reported when the node starts.
+  if (!floors.load(as_bytes(*record), fleet)) return {};
+  floors.account_for(retired);
+  Buffer updated;
+  floors.save(updated, fleet.id);
+  return folders.store_record(as_text(updated.bytes()));
 }
 
 }  // namespace hearsay::agent

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/machine_folders.hpp"
+#include "protocol/common/machine_list.hpp"
 
 namespace hearsay::agent {
 
@@ -9,5 +10,12 @@ namespace hearsay::agent {
 // how many versions that was: 0 if the run folder is not that version's. It changes nothing there.
 Result<std::size_t> import_old_store(const os::RunFolder& run, const std::filesystem::path& copies,
                                      std::uint64_t fleet_id);
+
+// The machines that were retired in the fleet file of that version's last agent. It had shut them
+// out, so they have no copy that matters. Empty if the run folder is not that version's.
+MachineList retired_before_upgrade(const os::RunFolder& run, std::uint64_t fleet_id);
+
+// Notes those in the incarnation record, so that no fetch waits for them.
+Result<> account_for_old_retirements(const MachineFolders& folders, const Fleet& fleet);
 
 }  // namespace hearsay::agent

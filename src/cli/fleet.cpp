@@ -232,9 +232,22 @@ void warn_about_state(const Fleet& before, const Fleet& fleet) {
     warn(fmt::format("published state will be kept on only {}", counted(left, "machine")));
 }
 
+// A fleet that has grown keeps the witnesses that it began with.
+void warn_about_witnesses(const Fleet& fleet) {
+  const auto witnesses =
+      static_cast<std::size_t>(std::ranges::count(fleet.machines, true, &MachineEntry::witness));
+  const std::size_t spare = (witnesses - 1) / 2;
+  if (spare >= std::min<std::size_t>(2, (fleet.machines_in_service() - 1) / 2)) return;
+  warn(fmt::format(
+      "with {} of its {} witnesses down, no agent can boot and every fetch is out of reach: add "
+      "more with `hearsay fleet add witness`, one at a time",
+      spare + 1, witnesses));
+}
+
 Exit check(const Options& options) {
   const Fleet fleet = must(load_fleet(options.fleet));
   must(check_capacity(fleet));
+  warn_about_witnesses(fleet);
   if (!options.previous.empty()) {
     // Its relative paths meant what they would mean in this file's place.
     const std::string text = must(read_config(options.previous, Readers::anyone));

@@ -113,7 +113,7 @@ struct Permit {
   WorkerId worker = 0;
   Phase phase = Phase::never_started;
   bool hosted = false;      // The mailbox exists, and the fleet file puts the worker here.
-  std::uint16_t moves = 0;  // In the agent's fleet file, and so in any incarnation that it draws.
+  std::uint16_t moves = 0;  // In any incarnation that it draws. If not `hosted`, the most known.
   CrashRecord crashes;
 };
 inline constexpr std::size_t kMaxResidents = 1024;

@@ -20,6 +20,14 @@ def test_every_command_has_help_and_bad_usage_exits_with_2(shell):
     assert "stauts" in shell.run("stauts", 2)
 
 
+def test_check_warns_a_fleet_that_has_outgrown_its_witnesses(shell):
+    shell.run("init --machines 3")
+    shell.run("fleet add machine m3 127.0.0.1:7503")
+    assert "witnesses down" not in shell.run("fleet check")
+    shell.run("fleet add machine m4 127.0.0.1:7504")
+    assert "with 2 of its 3 witnesses down" in shell.run("fleet check")
+
+
 def test_init_writes_a_private_key_and_explicit_witnesses_once(shell):
     made = shell.json("init --machines 7 --workers 9 --delivery-timeout 1.5s --state-dir disk")
     fleet = shell.fleet()

@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "agent/old_store.hpp"
+#include "protocol/epochs/floors.hpp"
 
 namespace hearsay::agent {
 namespace {
@@ -102,6 +103,26 @@ template <class T>
 void put_at(std::ofstream& file, std::size_t offset, const T& value) {
   file.seekp(static_cast<std::streamoff>(offset));
   file.write(reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+TEST_F(RealCopies, OnlyMachinesThatTheOldAgentHadRetiredAreAccountedFor) {
+  Fleet fleet{.id = kFleet, .state_dir = folder / "state", .run_dir = folder / "run"};
+  for (MachineId id = 0; id < 4; ++id)
+    fleet.machines.push_back({.id = id, .name = "m" + std::to_string(id), .retired = id != 0});
+  const Result<MachineFolders> folders = MachineFolders::take(fleet, fleet.machines[0]);
+  ASSERT_TRUE(folders);
+  // It had m0 and m2 in service, and did not know of m3.
+  std::ofstream(folders->run.listing()) << "m 0 0 m0\nm 1 1 m1\nm 2 2 m2\nw 3 0 w3\n";
+  std::ofstream view(folders->run.view());
+  view << "HRSYVEW3";
+  put_at(view, 8, kFleet);
+  put_at(view, 571'520, std::array<std::uint64_t, 7>{2, 0, 0, 0, 2, 0, 0});
+  view.close();
+
+  ASSERT_TRUE(account_for_old_retirements(*folders, fleet));
+  Floors floors;
+  ASSERT_TRUE(floors.load(as_bytes(folders->read_record().value()), fleet));
+  EXPECT_EQ(floors.accounted_for(), MachineList{1});
 }
 
 TEST_F(RealCopies, TheWholeVersionsOfTheLastReleaseAreImportedOnce) {

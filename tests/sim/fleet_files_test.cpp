@@ -148,6 +148,15 @@ TEST_F(FilesOfThree, NewWitnessesDoNotTakeTheOldMachinesForOnesThatNeverRan) {
   expect_sure(4, 0, saved);
 }
 
+TEST_F(FilesOfFour, ASpareThatNeverStartedIsNotMissedAfterAPowerLossOfAll) {
+  const Stamp saved = publish_and_wait(0, "precious");
+  install(with_machines(first_file(), 5));
+  power_off({0, 1, 2, 3});
+  for (std::size_t machine = 0; machine < 4; ++machine) boot(machine);
+  rig.run_for(8 * kSecond);
+  expect_sure(1, 0, saved);
+}
+
 TEST_F(FilesOfSeven, AnyTwoMayBeDownAndAnswersAreStillSure) {
   for (std::size_t one = 0; one < 7; ++one) {
     for (std::size_t other = one + 1; other < 7; ++other) {

@@ -124,6 +124,43 @@ TEST_F(LostCopies, AStandInIsOwedWhatTheReturningKeeperStillLacks) {
   expect_not_denied(slow, 0, saved);
 }
 
+TEST_F(LostCopies, StandInsAreOwedAVersionWhoseLastCopyCannotBeRead) {
+  publish_and_wait(0, "old");
+  Machines keepers = keeping();
+  keepers.erase(0);
+  for (const std::size_t machine : keepers) rig.computers[machine].kill_agent();
+  rig.run_for(2 * kSecond);
+  const Stamp saved = publish_and_wait(0, "new");
+  Machines stand_ins = keeping();
+  stand_ins.erase(0);
+  // The home's next agent has the version neither in a mailbox nor in its cache.
+  power_off({0});
+  boot(0);
+  ASSERT_TRUE(rig.run_until([&] { return metrics(0).copies_lacking != 0; }, 5 * kSecond,
+                            kMicrosecond * 10));
+  rig.computers[0].disk.copies.unreadable = 1;
+  power_off(stand_ins);
+  for (const std::size_t machine : stand_ins) rig.computers[machine].disk.copies.replace({});
+  for (const std::size_t machine : keepers) ASSERT_TRUE(rig.computers[machine].start_agent());
+  for (const std::size_t machine : stand_ins) boot(machine);
+  rig.run_for(15 * kSecond);
+  rig.computers[0].kill_agent();
+  rig.run_for(2 * kSecond);
+  expect_not_denied(*keepers.begin(), 0, saved);
+}
+
+TEST_F(LostCopies, APledgeCoversABlockThatCannotBeReadAsItDoesAWholeDisk) {
+  const Stamp saved = publish_and_wait(0, "precious");
+  power_off({5, 6});
+  rig.run_for(3 * kSecond);
+  ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(0); }, 5 * kSecond));
+  power_off({0});
+  rig.computers[0].disk.copies.bad_blocks = {0};
+  boot(0);
+  EXPECT_TRUE(rig.run_until([&] { return is_safe_to_stop(0); }, 10 * kSecond));
+  expect_sure(1, 0, saved);
+}
+
 using LostCopiesOfSeven = SavedAmong<7, 5, 7>;
 
 TEST_F(LostCopiesOfSeven, OneThatANewHomeHadOnlyInMemoryIsMissedByItsNextAgent) {

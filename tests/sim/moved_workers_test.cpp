@@ -48,6 +48,38 @@ TEST_F(Moved, ItSavesNothingWhileAnOldHomeThatWasJustCutOffStillVouches) {
   expect_not_denied(0, 0, publish_and_wait(0, "second"));
 }
 
+TEST_F(Moved, ItSavesNothingWhileAnOldHomeThatOnlyHearsStillVouches) {
+  publish_and_wait(0, "first");
+  rig.run_for(2 * kSecond);
+  // It hears the others for a while after they last heard it, but not until they have the file.
+  for (const Computer& other : rig.computers) {
+    if (other.index() == 0) continue;
+    ++rig.network.path(rig.computers[0].station, other.station).cuts;
+    rig.timeline.after(600 * kMillisecond,
+                       [&] { ++rig.network.path(other.station, rig.computers[0].station).cuts; });
+  }
+  rig.run_for(700 * kMillisecond);
+  give(with_move(first_file(), 0, 1), {1, 2, 3, 4});
+  ASSERT_TRUE(opens_on(0, 1));
+  const Stamp saved = publish_and_wait(0, "second");
+  expect_not_denied(0, 0, saved);
+}
+
+TEST_F(Moved, AMoveThatWasTakenBackIsLoggedAndEndsWithAsManyMoves) {
+  std::string log;
+  rig.computers[0].on_log = [&](std::string_view line) { log += line; };
+  give(with_move(first_file(), 0, 2), {4});
+  rig.run_for(kSecond);
+  rig.computers[4].kill_agent();
+  give(first_file(), {4});
+  ASSERT_TRUE(rig.computers[4].start_agent());
+  EXPECT_NE(log.find("worker w0 has moves = 1"), std::string::npos) << log;
+  install(with_move(with_move(first_file(), 0, 2), 0, 0));
+  ASSERT_TRUE(opens_on(0, 0));
+  expect_sure(1, 0, publish_and_wait(0, "back"));
+  rig.computers[0].on_log = [](std::string_view) {};
+}
+
 TEST_F(Moved, ItsOldHomeLearnsOfThatFromTheWitnessesWhenItBoots) {
   power_off({0});
   // Only the new home has the file, so the others know of the move only by the worker's start.
@@ -153,6 +185,18 @@ TEST_F(Moved, ARunFolderOutlastsACloneThatWasRefused) {
   rig.computers[0].kill_agent();
   ASSERT_TRUE(rig.computers[0].start_agent());
   EXPECT_EQ(rig.computers[0].view_file, view);
+}
+
+using RefusedClones = SavedAmong<7>;
+
+TEST_F(RefusedClones, DoNotKeepTheOriginalFromStoppingWhileTwoAreAway) {
+  Computer& clone = rig.add_computer(6, first_file());
+  ASSERT_TRUE(clone.start_agent());
+  ASSERT_TRUE(rig.run_until([&] { return clone.agent() == nullptr; }, 10 * kSecond));
+  clone.power_off();
+  power_off({1, 2});
+  rig.run_for(3 * kSecond);
+  EXPECT_TRUE(rig.run_until([&] { return is_safe_to_stop(6); }, 10 * kSecond));
 }
 
 }  // namespace

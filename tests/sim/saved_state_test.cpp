@@ -283,7 +283,7 @@ TEST_F(Saved, RetiringOneOfThreeMissingKeepersDoesNotMakeTheirStateEmpty) {
   const std::size_t asker = a_machine_outside(machines);
   const std::size_t gone = *machines.rbegin();
   fleet.machines[gone].retired = true;
-  for (MachineEntry& machine : fleet.machines) machine.witness = !machine.retired;
+  fleet.machines[gone].witness = false;
   for (WorkerEntry& worker : fleet.workers) worker.retired = worker.machine == gone;
   install(fleet);
   rig.run_for(10 * kSecond);
@@ -299,6 +299,11 @@ TEST_F(Saved, RetiringOneOfThreeMissingKeepersDoesNotMakeTheirStateEmpty) {
   install(fleet);
   rig.run_for(15 * kSecond);
   for (const std::size_t machine : machines) cut_power(machine);
+  // Two of the four witnesses that are left are down, until a fifth is added.
+  EXPECT_EQ(require_version(fetch(asker, kMachines)).error().code, Errc::out_of_reach);
+  for (MachineEntry& machine : fleet.machines) machine.witness = !machine.retired;
+  install(fleet);
+  rig.run_for(kSecond);
   EXPECT_EQ(require_version(fetch(asker, kMachines)).error().code, Errc::empty);
 }
 

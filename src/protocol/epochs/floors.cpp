@@ -49,9 +49,10 @@ void Floors::account_for(const MachineList& retired) {
   version_of_account_ = ++version_;
 }
 
-void Floors::put(Buffer& out) const {
-  for (std::size_t machine = 0; machine < floors_.size(); ++machine)
-    put_floor(out, machine, floors_[machine]);
+void Floors::put(Buffer& out, std::optional<MachineId> left_out) const {
+  for (std::size_t machine = 0; machine < floors_.size(); ++machine) {
+    if (machine != left_out) put_floor(out, machine, floors_[machine]);
+  }
 }
 
 bool Floors::merge(Reader& in) {

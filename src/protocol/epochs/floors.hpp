@@ -18,7 +18,7 @@ class Floors {
   Result<> load(Bytes record, const Fleet& fleet);
   void save(Buffer& out, std::uint64_t fleet_id) const;
 
-  void put(Buffer& out) const;
+  void put(Buffer& out, std::optional<MachineId> left_out = {}) const;
   // Says whether any floor rose.
   bool merge(Reader& in);
   bool raise(MachineId machine, Floor floor);

@@ -11,6 +11,7 @@ constexpr Time kRetryInterval = 200 * kMillisecond;
 // Witnesses still hear this machine's last boot for a moment after it lost power. If they hear
 // another copy for longer than this, it is a running clone.
 constexpr Time kCloneProvenAfter = 3 * kSecond;
+constexpr Time kWarnAfter = 5 * kSecond;
 constexpr Time kBackgroundStoreInterval = 2 * kSecond;
 
 // 0 for a clock that is plainly wrong: one near the last era would leave none for later boots.
@@ -36,6 +37,7 @@ bool Reservation::is_witness(MachineId machine) const {
 
 void Reservation::begin() {
   if (std::exchange(wanted_, true)) return;
+  warn_at_ = context_.now + kWarnAfter;
   if (step_ == Step::idle) start_gathering();
 }
 
@@ -96,7 +98,10 @@ void Reservation::put_owed(Link& link) {
   // First, so that a machine that boots has these before it may start any worker.
   if (const Buffer moves = moves_beyond_file(); !moves.empty())
     put_record(link.control, Record::moves, [&] { link.control.append(moves.bytes()); });
-  put_record(link.control, Record::floors, [&] { floors_.put(link.control); });
+  // A first proposal spreads only by votes. One that is refused, as a clone's, must leave no trace:
+  // the original would take it for a sign that the clone had run.
+  const auto left_out = context_.ready() ? std::nullopt : std::optional(context_.self);
+  put_record(link.control, Record::floors, [&] { floors_.put(link.control, left_out); });
 }
 
 void Reservation::on_close(const Link& link) {
@@ -296,6 +301,13 @@ void Reservation::tick() {
   if (step_ == Step::idle && !has_gathered_ && is_witness(context_.self)) start_gathering();
   if (step_ != Step::idle) contact_peers();
   advance();
+  if (wanted_ && context_.ready() && context_.now >= warn_at_) {
+    warn_at_ = context_.now + 12 * kWarnAfter;
+    context_.warn(
+        "a worker has used half of this machine's incarnation numbers, and too few witnesses "
+        "answer "
+        "to record more: once it has used the rest, it cannot start again until they do");
+  }
   const bool is_urgent = context_.ready() && tried_version_ < floors_.urgent_version();
   if (floors_.saved_version() != floors_.version() &&
       (is_urgent || context_.now - stored_at_ > kBackgroundStoreInterval)) {

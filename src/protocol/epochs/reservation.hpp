@@ -87,6 +87,7 @@ class Reservation {
   std::uint64_t proposal_ = 0;
   std::uint64_t proposal_version_ = 0;  // The first version of `floors_` that has the proposal.
   Time usable_at_ = 0;
+  Time warn_at_ = 0;
   std::optional<SerialRange> range_;
   Time clone_first_heard_ = 0;
   Time clone_last_heard_ = 0;

@@ -124,8 +124,10 @@ bool Residents::follow_stay(Resident& resident) {
   if (may_run) {
     resident.host(entry->moves);
   } else if (belongs(resident.id) && resident.note_moves(context_.stays.moves_of(resident.id))) {
-    context_.warn("worker " + entry->name + " has moves = " + std::to_string(permit.moves) +
-                  " in another machine's fleet file, so it cannot run here until that file comes");
+    context_.warn(
+        "worker " + entry->name + " has moves = " + std::to_string(permit.moves) +
+        " in another machine's fleet file, so it cannot run here until this one has "
+        "as many: install that file, or if it was taken back, move the worker away and back");
   }
   return is_evicted;
 }

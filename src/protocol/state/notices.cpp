@@ -10,12 +10,18 @@ namespace {
 constexpr Time kAskAgainAfter = 500 * kMillisecond;
 // A machine that is still heard this long after a boot was noted here has heard of it too.
 constexpr Time kSpreadTime = 100 * kMillisecond;
+// A link that carries bytes only one way is given up after about the first, or by the second if it
+// has been losing packets.
+constexpr Time kUsualMuteLink = 500 * kMillisecond;
+constexpr Time kLongestMuteLink = 4 * kSecond;
+constexpr Time kWarnAfter = 5 * kSecond;
 
 }  // namespace
 
 void OwnNotice::start() {
   ++number_;
   taken_.clear();
+  enough_since_ = kEndOfTime;
   is_count_due_ = true;
   for (const MachineEntry& machine : context_.fleet.machines)
     requests_.close(kind_, machine.id, {});
@@ -74,16 +80,26 @@ void OwnNotice::count() {
   lack_boot -= never_started;
   // The original is one more on the far side.
   if (lack_boot == 0 || 2 * (lack_boot + 1) <= members) dealings().is_boot_known.store(true);
-  // One that lacks the notice may be the old home, which vouches until it misses the others.
-  const bool are_all_told = std::ranges::all_of(context_.fleet.machines, [&](const auto& machine) {
-    return taken_by(machine.id).boot || !placement_.is_present(machine.id);
-  });
   // The old home counts by its own file, with which this one may have only the witnesses in common.
-  if (are_all_told && (lack_moves == never_started || 2 * lack_moves <= members) &&
-      Witnesses(context_.fleet).are_most([&](MachineId one) { return taken_by(one).moves; })) {
+  const bool do_enough_know =
+      (lack_moves == never_started || 2 * lack_moves <= members) &&
+      Witnesses(context_.fleet).are_most([&](MachineId one) { return taken_by(one).moves; });
+  enough_since_ = do_enough_know ? std::min(enough_since_, context_.now) : kEndOfTime;
+  if (do_enough_know && std::ranges::none_of(context_.fleet.machines, [&](const auto& machine) {
+        return may_still_vouch(machine.id);
+      })) {
     dealings().known_moves.store(sum_of(moved_));
     replication_.withhold_none();
   }
+}
+
+// One that lacks the notice may be the old home. It vouches for a while after it last heard the
+// others, which may be later than they last heard it. What it heard since they knew has told it.
+bool OwnNotice::may_still_vouch(MachineId machine) const {
+  if (taken_by(machine).boot) return false;
+  return placement_.is_present(machine) ||
+         (placement_.absent_for(machine) < kLongestMuteLink &&
+          context_.now - enough_since_ < kHeardWithin + kSpreadTime);
 }
 
 void OwnNotice::tick() {
@@ -100,6 +116,17 @@ void OwnNotice::tick() {
   }
   is_count_due_ = false;
   count();
+  explain_wait();
+}
+
+void OwnNotice::explain_wait() {
+  if (dealings().is_boot_known || warn_at_ == 0)
+    warn_at_ = dealings().is_boot_known ? 0 : context_.now + kWarnAfter;
+  if (warn_at_ == 0 || context_.now < warn_at_) return;
+  warn_at_ = context_.now + 12 * kWarnAfter;
+  context_.warn(
+      "this machine saves no published state until more than half of the other machines have "
+      "recorded its boot, since it could be a clone: start those that are down, or retire them");
 }
 
 // It is written even if enough others have answered, since this may be a moved worker's old home.
@@ -168,7 +195,7 @@ bool TakenNotices::is_ready(MachineId machine, Owed& owed) {
                                   floors_.boots(machine) > 1 ? context_.started_at : 0);
   return floors_.saved_version() >= owed.floors_version &&
          would_be_remembered(machine, owed.noted_at) &&
-         (parted_at == 0 || context_.now - parted_at >= kHeardWithin);
+         (parted_at == 0 || context_.now - parted_at >= kHeardWithin + kUsualMuteLink);
 }
 
 void TakenNotices::tick() {

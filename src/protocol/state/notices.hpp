@@ -40,7 +40,9 @@ class OwnNotice final : Requester {
   [[nodiscard]] bool are_moves_known() const { return dealings().known_moves == sum_of(moved_); }
   void start();
   [[nodiscard]] Taken taken_by(MachineId machine) const;
+  [[nodiscard]] bool may_still_vouch(MachineId machine) const;
   void count();
+  void explain_wait();
 
   Context& context_;
   Requests& requests_;
@@ -53,6 +55,8 @@ class OwnNotice final : Requester {
   std::uint64_t number_ = 0;
   std::vector<Taken> taken_;  // By machine, within its present session.
   bool is_count_due_ = false;
+  Time enough_since_ = kEndOfTime;  // When enough machines came to have the moves.
+  Time warn_at_ = 0;                // 0 unless the boot is being waited for.
 };
 
 // Those of the other machines.

@@ -144,13 +144,19 @@ void Recovery::serve() {
   }
   // A version that cannot be read is not forgotten, but the others must hear that it is no copy.
   if (std::exchange(setbacks_, store_.setbacks()) != store_.setbacks()) start_again();
+  // The same word makes them forget its refusals, which they would be slow to try again.
+  const bool is_boot_known = context_.view.header->dealings.is_boot_known;
+  if (!std::exchange(was_boot_known_, is_boot_known) && is_boot_known && !awaits_nothing()) {
+    ++reopenings_;
+    start_again();
+  }
   const bool is_cut_off = !hears_enough();
   may_be_replaced_ |= is_cut_off;
   if (is_cut_off) suspect_clone();
   if (std::exchange(was_cut_off_, is_cut_off) && !is_cut_off) start_again();
   if (context_.now < ask_at_ || !store_.is_open()) return;
   ask_at_ = kEndOfTime;
-  awaited_ = surveys_.request_debtors(setbacks_);
+  awaited_ = surveys_.request_debtors(setbacks_ + reopenings_);
   for (const auto& [subject, own] : own_) {
     if (!own.is_whole || may_be_replaced_) surveys_.request(subject);
   }
@@ -199,6 +205,13 @@ void Recovery::on_survey(const Survey& survey) {
                   ") may have the only copies of some published state, so "
                   "fetches can be out of reach: start their agents, or give each up with `hearsay "
                   "fleet write-off`");
+  }
+  if (survey.awaited_unstarted != 0 && !survey.is_conclusive && gap_ == kLongestGap) {
+    context_.warn(fmt::format(
+        "{} of the fleet's machines may never have started, but too few witnesses can show that, "
+        "so "
+        "fetches can be out of reach: start their agents, or retire them and write them off",
+        survey.awaited_unstarted));
   }
   remember();
   await_copies(std::max<std::size_t>(awaited, is_caught_up_ ? 0 : 1));

@@ -80,6 +80,8 @@ class Recovery {
   bool was_cut_off_ = false;  // At the last turn.
   std::uint64_t losses_ = 0;
   std::uint64_t setbacks_ = 0;
+  bool was_boot_known_ = true;
+  std::uint64_t reopenings_ = 0;  // How often this machine has ceased to refuse copies.
   std::uint64_t boots_ = 0;
   std::uint64_t awaited_ = 0;  // The number of a survey, or 0.
   Time ask_at_ = 0;

@@ -342,7 +342,7 @@ bool Replication::owes(MachineId machine) const {
     const Progress& progress = found != progress_.end() ? found->second : kNone;
     if (is_kept_by(machine, key, progress) || has_its_copies(key, progress)) return false;
     // Wherever it belongs now, that machine may have stood in for a keeper before its loss.
-    return (version.first_stored_at < asks_since && !version.is_missing()) ||
+    return version.first_stored_at < asks_since ||
            std::ranges::count(place(key, progress, machine).span(), machine) != 0;
   });
 }

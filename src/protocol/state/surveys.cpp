@@ -79,7 +79,10 @@ void Surveys::note_pledge(Pledge pledge, bool is_inherited) {
 }
 
 bool Surveys::does_pledge_cover(std::span<const MachineId> missing) const {
-  const auto is_named = [&](MachineId machine) { return pledge_->absent.contains(machine); };
+  // It covers the loss of this machine's own disk, and so of a part that cannot be read.
+  const auto is_named = [&](MachineId machine) {
+    return machine == context_.self || pledge_->absent.contains(machine);
+  };
   if (!pledge_ || count_strangers() != 0 || !std::ranges::all_of(missing, is_named)) return false;
   std::size_t members = 0;
   std::size_t witnesses = 0;
@@ -112,7 +115,7 @@ bool Surveys::would_witnesses_remember() const {
   const auto has_answered = [&](MachineId one) { return standing_of(one) != Standing::away; };
   return witnesses.are_most([&](MachineId one) {
     return standing_of(one) < Standing::catching_up;
-  }) || (witnesses.all().size() >= 2 * kCopies - 1 &&
+  }) || (witnesses.all().size() / 2 + 1 >= kCopies &&
          std::ranges::all_of(witnesses.all(), has_answered));
 }
 
@@ -133,6 +136,7 @@ void Surveys::judge(Survey& survey) const {
   }
   const bool are_starts_known = never_started != 0 && answers >= kCopies &&
                                 answers > away + never_started && would_witnesses_remember();
+  if (!are_starts_known && away == 0) survey.awaited_unstarted = never_started;
   if (!are_starts_known) away += never_started;
 
   // A retired machine may only have been cut off while it handed its copies on, however long ago.

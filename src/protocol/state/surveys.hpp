@@ -35,6 +35,8 @@ struct Survey {
   bool knows_of_clone = false;  // Some machine knows of a later boot of this one.
   // The absent retired machines, if nothing else keeps it from being conclusive.
   std::vector<MachineId> awaited_retired;
+  // How many machines are missed that may never have started, if no other member is.
+  std::size_t awaited_unstarted = 0;
   // The other members that answered.
   std::size_t caught_up = 0;
   std::vector<MachineId> catching_up;

@@ -64,8 +64,9 @@ void Lives::notice_save(Lifetime& life) {
 // Its agent still sends what an incarnation has left behind.
 void Lives::notice_backlog(Lifetime& life) {
   const Mailbox mailbox = life.mailbox();
+  const std::size_t columns = life.computer->view()->column_count();
   for (const WorkerId q : ids_) {
-    if (Mailbox::bytes(life.geometry, q + std::size_t{1}) > life.mailbox_file->size()) break;
+    if (q >= columns) break;
     if (q != life.worker) note_flights(life, q, mailbox.contact(q).send.load());
   }
 }
