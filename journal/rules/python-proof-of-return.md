@@ -34,6 +34,11 @@ dropped the argument, CPython still holds the tuple `(number, frame)`, which `gc
 - Frames cannot be held weakly. They keep their variables, which may hold the worker. So they are dropped when the hand
   is empty, when the handler has ended, and at `close`, and an open that finds its name in use collects cycles once.
 
+## What it cost
+
+CPU time for each message of a backlog, before and after, in one run each on an overloaded host: `receive` 0.5 and 1.3 µs,
+`for` 0.4 and 2.2, a receive in a helper function 0.5 and 6.2, `MANUAL` with its `confirm` 4.4 and 12, asyncio 1.3 and 2.8.
+
 ## What stays
 
 A function that catches an exception, and could have come to the same place without one, leaves no trace: for example

@@ -50,6 +50,9 @@ Endpoint::Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Conf
 
 void Endpoint::heed_agent(Time now) {
   buffer_.tend(now);
+  // The interval under way may be of a longer resolution.
+  if (interval_ends_ - now > view_.header->event_resolution.load(std::memory_order_relaxed))
+    interval_ends_ = 0;
   if (const std::uint64_t digest = view_.header->fleet_digest.load(); fleet_digest_ != digest) {
     fleet_digest_ = digest;
     std::size_t members = 0;

@@ -179,6 +179,22 @@ TEST(Reloading, AWorkerThatComesBackToANewMailboxCanPublish) {
   EXPECT_TRUE(fleet.open(0)->publish(as_bytes("state")));
 }
 
+TEST(Reloading, ALowerResolutionEndsTheIntervalUnderWay) {
+  RunningFleet fleet({.machines = 1, .workers = 1, .settings = {.event_resolution = 1min}});
+  const auto worker = fleet.open(0);
+  const auto event_of_a_send = [&] {
+    send(*worker, 0, "");
+    return worker->knows(0);
+  };
+  event_of_a_send();
+  fleet.edit([](Fleet& next) { next.settings.event_resolution = 0s; });
+  ASSERT_TRUE(eventually([&] { return worker->status().event_resolution == 0s; }));
+  // A worker looks at what its agent has changed once in a millisecond.
+  std::this_thread::sleep_for(20ms);
+  const Stamp first = event_of_a_send();
+  EXPECT_LT(first, event_of_a_send());
+}
+
 TEST(Reloading, AFetchTeachesOnlyVersionsThatWereEventsWhenTheyWerePublished) {
   RunningFleet fleet({.machines = 2, .workers = 2, .settings = {.event_resolution = 1min}});
   const auto publisher = fleet.open(0);
