@@ -3,8 +3,8 @@
 namespace hearsay {
 namespace {
 
-constexpr Time kEraLength = 10 * kMillisecond;
-constexpr Time kEraZero = Time{1'735'689'600} * kSecond;  // 2025-01-01.
+constexpr Time kEraZero = start_of_era(0);
+constexpr Time kEraLength = start_of_era(1) - kEraZero;
 // A clock that is further behind the floor than this is wrong, and is not waited for.
 constexpr std::uint64_t kMostErasToWait = 100;
 constexpr Time kRetryInterval = 200 * kMillisecond;
