@@ -43,6 +43,8 @@ class Health {
   Peace& queue(WorkerId worker) { return queues_[worker]; }
   // Spoilt by slow links, since any route may cross one.
   Peace& speed() { return speed_; }
+  // Spoilt while it is full, fails, hangs or is slow.
+  Peace& disk(const Computer& computer) { return disks_[computer.index()]; }
   // Spoilt by damage to spill files.
   Peace& spills(const Computer& computer) { return spills_[computer.index()]; }
 
@@ -77,6 +79,7 @@ class Health {
   std::vector<bool> serving_;
   std::vector<std::vector<Time>> joined_since_;
   std::map<std::size_t, Peace> standings_;
+  std::map<std::size_t, Peace> disks_;
   std::map<std::size_t, Peace> spills_;
   std::map<WorkerId, Peace> placements_;
   std::map<MachineId, Peace> records_;

@@ -24,6 +24,7 @@ void Judge::after_step(Computer& computer) {
   lives.drop_ended_permits(computer);
   health.notice(computer);
   states.notice_damage(computer);
+  states.notice_fleet(computer);
   if (computer.now() != computer.system_time())
     violate("clock", "the agent on c{} has made up for a pause that its clock saw",
             computer.index());

@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "protocol/epochs/numbers.hpp"
 #include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
@@ -179,7 +180,13 @@ void Messages::check_order(const Channel& way, const SentMessage& message) const
     if (last->reader != message.reader && last->reader->ended_at > message.reader->permitted_at) {
       continue;
     }
-    const bool comparable = last->reader == message.reader ||
+    // A machine can keep a moved sender's order only once it knows of the move.
+    const Computer& where = *message.reader->computer;
+    const WorkerEntry* entry = where.fleet.worker(message.id.sender);
+    const bool knows_of_move = entry != nullptr && !where.has_unread_fleet &&
+                               where.fleet_read_at < message.reader->permitted_at &&
+                               entry->moves > message.id.incarnation >> kMovesShift;
+    const bool comparable = last->reader == message.reader || knows_of_move ||
                             last->sender->mailbox_file == message.sender->mailbox_file;
     if (comparable && last->id > message.id) {
       violate("order", "{} was received after {}", label(message.id), label(last->id));

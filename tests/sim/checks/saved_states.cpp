@@ -1,4 +1,6 @@
 // Promise 8: a version whose publisher was told that it has its copies is not lost.
+#include <ranges>
+
 #include "protocol/state/placement.hpp"
 #include "sim/checks/states.hpp"
 #include "sim/world/agent_process.hpp"
@@ -47,14 +49,36 @@ bool States::must_survive(const Version& version) const {
          (lost == 0 || std::ranges::none_of(site_.computers, has_left_it_to_the_lost));
 }
 
+void States::notice_fleet(const Computer& computer) {
+  auto& history = copies_wanted_[computer.index()];
+  if (computer.has_unread_fleet || history.contains(computer.fleet_read_at)) return;
+  history[computer.fleet_read_at] = std::min(kCopies, computer.fleet.machines_in_service());
+}
+
+// With every machine in reach, one bad disk among five or more must not stop saving.
+void States::still_unsaved(const Lifetime& life, Stamp stamp) {
+  constexpr Time kSaveDue = 3 * kSecond;
+  const Time due = timeline_.now() - kSaveDue;
+  const Time published_at = versions_[life.worker][stamp].published_at;
+  if (published_at > due || health_.has_left(life) || !health_.in_view(life, *life.computer, due) ||
+      !health_.joined_to_all(*life.computer, due)) {
+    return;
+  }
+  const auto bad_disks = std::ranges::count_if(
+      site_.computers, [&](const Computer& one) { return health_.disk(one).since() > due; });
+  if (bad_disks > (site_.computers.size() >= 5 ? 1 : 0)) return;
+  violate("unsaved state", "{} published {} at {:.3f}, and it is not saved", life.label(), stamp,
+          seconds(published_at));
+}
+
 void States::copied(const Lifetime& life, Stamp stamp) {
   Version& version = versions_[life.worker][stamp];
-  const auto machines =
-      std::ranges::count(life.computer->fleet.machines, false, &MachineEntry::retired);
-  const bool may_be_fewer = life.computer->has_unread_fleet ||
-                            life.computer->fleet_read_at > version.published_at ||
-                            health_.standing(*life.computer).since() > timeline_.now() - kRecovery;
-  version.copies = std::min<std::size_t>(kCopies, may_be_fewer ? 1 : machines);
+  version.copies = kCopies;
+  for (const auto& [read_at, wanted] :
+       copies_wanted_[life.computer->index()] | std::views::reverse) {
+    version.copies = std::min(version.copies, wanted);
+    if (read_at < version.published_at) break;
+  }
   version.saved_at = timeline_.now();
   // Reading the disks costs too much to do every time.
   if (health_.has_left(life) || !timeline_.random.one_in(4)) return;

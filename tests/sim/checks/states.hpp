@@ -17,6 +17,8 @@ class States {
   void held(const Lifetime& keeper, WorkerId q, Stamp stamp);
   void published(const Lifetime& life, Stamp stamp, Bytes bytes);
   void copied(const Lifetime& life, Stamp stamp);
+  // Its publisher has just found that it is not saved yet.
+  void still_unsaved(const Lifetime& life, Stamp stamp);
   // Unknown if there is none.
   [[nodiscard]] Stamp last_version(WorkerId q) {
     return versions_[q].empty() ? Stamp{} : versions_[q].rbegin()->first;
@@ -42,6 +44,7 @@ class States {
   void stop_fetching() { stopped_ = true; }
   // After each step of its agent.
   void notice_damage(const Computer& computer);
+  void notice_fleet(const Computer& computer);
   // Takes a snapshot of a fleet that has been at peace, and requires all that must have survived.
   void require_survivors(const Fleet& fleet, int repeats = 3);
 
@@ -82,6 +85,8 @@ class States {
   std::map<WorkerId, std::map<Stamp, Version>> versions_;
   std::map<std::size_t, Fetch> fetches_;       // By computer.
   std::map<std::size_t, Time> disks_lost_at_;  // By computer.
+  // By computer: the copies that a save takes there, from each time at which its agent read a file.
+  std::map<std::size_t, std::map<Time, std::size_t>> copies_wanted_;
   Time safely_emptied_at_ = kLongAgo;
   std::map<std::pair<const Lifetime*, WorkerId>, Stamp>
       named_;  // The last rise that each was told of.

@@ -121,12 +121,18 @@ s/if \(length > /if ((PLANTED("first_version_only") \&\& taken.known()) || lengt
 # in protocol/state/replication.cpp
 s/tell_publisher\(key\.first, copied\);/tell_publisher(key.first, PLANTED("copied_at_once") ? version->stamp : copied);/
 s/if \(has_said_so && /if ((is_urgent || !PLANTED("no_new_copies")) \&\& has_said_so \&\& /
+s/transfer->refused == 0;$/transfer->refused == 0 || PLANTED("never_passed_over");/
 
 # in protocol/state/receipts.cpp
 s/version->synced\(\) : Stamp/(PLANTED("receipt_before_sync") ? version->stamp : version->synced()) : Stamp/
 
 # in protocol/state/store_disk.cpp
 s/if \(!end\.outcome\)/if (!end.outcome \&\& !(PLANTED("failed_sync_counts") \&\& job == Job::write))/
+s/end_read\(!end\.unread\.empty\(\)\)/end_read(!end.unread.empty() \&\& !PLANTED("unread_is_blank"))/
+s/end_scan\(end\.unread\)/end_scan(PLANTED("unread_is_blank") ? BlockList{} : end.unread)/
+
+# in protocol/residents/residents.cpp
+s/!context_\.stays\.is_outdated\(\*entry\)/(& || PLANTED("old_home_goes_on"))/
 
 # in protocol/state/state_answers.cpp
 s/\(recovery_\.has_all_of\(subject\)/(PLANTED("sure_at_once") || recovery_.has_all_of(subject)/

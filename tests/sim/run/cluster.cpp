@@ -1,6 +1,7 @@
 #include "sim/run/cluster.hpp"
 
 #include "protocol/common/memory_plan.hpp"
+#include "protocol/epochs/numbers.hpp"
 
 namespace hearsay::sim {
 
@@ -11,7 +12,8 @@ Cluster::Cluster(std::uint64_t seed, Scenario plan, bool tracing)
       orders{.send_gap = scenario.send_gap},
       fleet(scenario.fleet) {
   site.timeline.tracing = tracing;
-  judge.lives.outranked = [](const Computer& computer, const Lifetime& higher) {
+  judge.lives.outranked = [this](const Computer& computer, const Lifetime& higher) {
+    if (must_know_of_move(computer, higher)) return false;
     // A start that waited for witnesses must be above all that came before it.
     const bool same_machine = higher.computer->machine() == computer.machine();
     return higher.computer != &computer &&
@@ -20,6 +22,30 @@ Cluster::Cluster(std::uint64_t seed, Scenario plan, bool tracing)
   for (const MachineEntry& machine : fleet.machines) {
     start_agent(add_computer(machine.id), site.timeline.random.spread(1, 300) * kMillisecond);
   }
+}
+
+// Whether its agent has met one whose file has that incarnation's move: by being joined to it for a
+// while, or since every other witness had the file when it booted.
+bool Cluster::must_know_of_move(const Computer& computer, const Lifetime& higher) {
+  const std::uint64_t moves = higher.incarnation >> kMovesShift;
+  if (computer.fleet.worker(higher.worker)->moves >= moves) return false;
+  const auto has_had_it_since = [&](const Computer& other, Time instant) {
+    const WorkerEntry* entry = other.fleet.worker(higher.worker);
+    return entry != nullptr && entry->moves >= moves && !other.has_unread_fleet &&
+           other.fleet_read_at < instant;
+  };
+  const Time now = site.timeline.now();
+  std::size_t witnesses = 0;
+  std::size_t knowing = 0;
+  for (const Computer& other : site.computers) {
+    if (has_had_it_since(other, now - kRecovery) && judge.health.joined(computer, other, now))
+      return true;
+    const MachineEntry* entry = computer.fleet.machine(other.machine());
+    if (entry == nullptr || !entry->witness || other.machine() == computer.machine()) continue;
+    ++witnesses;
+    knowing += has_had_it_since(other, computer.booted_at) ? 1 : 0;
+  }
+  return witnesses != 0 && knowing == witnesses;
 }
 
 Computer& Cluster::add_computer(MachineId machine) {

@@ -45,6 +45,7 @@ class Cluster {
   std::function<void(std::string_view)> on_log = [](std::string_view) {};
 
  private:
+  bool must_know_of_move(const Computer& computer, const Lifetime& higher);
   static bool lacks_memory(const Program& program);
   void on_exit(Computer& computer, const std::optional<Error>& failure);
 

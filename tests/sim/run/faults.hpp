@@ -37,6 +37,7 @@ class Faults {
   void raise(int& count, Time duration);
   void spoil(Peace& peace, Time duration);
 
+  void spoil_disk(const Computer& computer, int& count);
   void burden(WorkerId worker);
   void cut(const Computer& from, const Computer& to, Time duration);
   void restart_after(Computer& computer, Time downtime);
@@ -53,6 +54,7 @@ class Faults {
   // Sends the changed fleet file to every computer, each at its own time. Calls `then` after the
   // last has it.
   void publish(const std::function<void()>& then);
+  void deliver(Computer& computer, const Fleet& file);
   void publish_change_to(WorkerId worker);
   [[nodiscard]] WorkerEntry* any_worker_entry();
   [[nodiscard]] std::vector<MachineEntry*> active_machines();
@@ -72,6 +74,7 @@ class Faults {
   std::size_t workers_added_ = 0;
   std::uint64_t files_published_ = 0;
   std::map<std::size_t, std::uint64_t> file_versions_;
+  std::map<std::size_t, Time> no_file_until_;  // By computer.
   Time reset_at_ = -kSecond;
   bool cloned_ = false;
   bool rolling_ = false;

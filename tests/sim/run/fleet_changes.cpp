@@ -14,19 +14,55 @@ constexpr Time kAdviceDue = 8 * kSecond;
 
 }  // namespace
 
+void Faults::deliver(Computer& computer, const Fleet& file) {
+  timeline_.trace("c{} gets a new fleet file", computer.index());
+  const std::size_t known = cluster_.programs.size();
+  cluster_.install(computer, file);
+  // A worker's first version would hide what its new home says before that.
+  for (Program& program : cluster_.programs | std::views::drop(known)) {
+    if (!healed_ && random_.one_in(2)) program.kill(any_duration());
+  }
+}
+
 void Faults::publish(const std::function<void()>& then) {
   const auto file = std::make_shared<const Fleet>(cluster_.fleet);
-  const Time longest = healed_ ? 0 : any_duration();
+  const Time spread = healed_ ? 0 : any_duration();
   const std::uint64_t version = ++files_published_;
+  Time longest = spread;
   for (Computer& computer : cluster_.site.computers) {
-    undo_after(random_.between(0, longest), [this, &computer, file, version] {
+    const Time wait = healed_ ? 0 : no_file_until_[computer.index()] - timeline_.now();
+    const Time delay = std::max(wait, random_.between(0, spread));
+    longest = std::max(longest, delay);
+    undo_after(delay, [this, &computer, file, version] {
       if (version <= file_versions_[computer.index()]) return;
       file_versions_[computer.index()] = version;
-      timeline_.trace("c{} gets a new fleet file", computer.index());
-      cluster_.install(computer, *file);
+      deliver(computer, *file);
     });
   }
   undo_after(longest, then);
+}
+
+// Some machines are cut off or down, and get the files that answer that only after their return.
+void Faults::change_in_outage() {
+  auto& computers = cluster_.site.computers;
+  const Time duration = random_.spread(500 * kMillisecond, 8 * kSecond);
+  std::set<std::size_t> away;
+  for (auto count = random_.between(1, std::ssize(computers) / 2 + 1); count > 0; --count)
+    away.insert(any_computer().index());
+  for (const std::size_t index : away)
+    no_file_until_[index] = timeline_.now() + duration + any_duration();
+  if (random_.one_in(2)) random_.one_in(2) ? add_machine() : retire_machine();
+  for (int count = 0; count < 3; ++count) move_worker();
+  const bool is_cut = random_.one_in(2);
+  for (const std::size_t index : away) {
+    timeline_.trace("c{} is {} for {:.3f}", index, is_cut ? "cut off" : "off", seconds(duration));
+    if (!is_cut) power_cycle(computers[index], duration);
+    for (const Computer& other : computers) {
+      if (!is_cut || away.contains(other.index())) continue;
+      cut(computers[index], other, duration);
+      cut(other, computers[index], duration);
+    }
+  }
 }
 
 void Faults::publish_change_to(WorkerId worker) {
@@ -103,44 +139,67 @@ void Faults::add_machine() {
   const std::size_t most = std::max<std::size_t>(42, cluster_.scenario.fleet.machines.size() + 2);
   if (changing_machines_ || cloned_ || cluster_.fleet.machines.size() >= most) return;
   changing_machines_ = true;
-  cluster_.fleet.machines.push_back(make_machine(cluster_.fleet.machines.size()));
-  Computer& computer = cluster_.add_computer(cluster_.fleet.machines.back().id);
-  timeline_.trace("c{} is added as m{}", computer.index(), computer.machine());
-  cluster_.start_agent(computer, 0);
-  health_.standing(computer).disturb();
-  publish([this, &computer] {
-    health_.standing(computer).restore(timeline_.now());
+  const std::size_t known = cluster_.site.computers.size();
+  const auto count =
+      random_.one_in(2)
+          ? 1
+          : random_.between(1, std::min<std::int64_t>(4, std::ssize(active_machines())));
+  const std::size_t first = cluster_.fleet.machines.size();
+  while (cluster_.fleet.machines.size() < std::min(most, first + count))
+    cluster_.fleet.machines.push_back(make_machine(cluster_.fleet.machines.size()));
+  for (const MachineEntry& machine : cluster_.fleet.machines | std::views::drop(first)) {
+    Computer& computer = cluster_.add_computer(machine.id);
+    timeline_.trace("c{} is added as m{}", computer.index(), computer.machine());
+    restart_after(computer, random_.one_in(3) ? any_duration() : 0);
+    health_.standing(computer).disturb();
+  }
+  publish([this, known, end = cluster_.site.computers.size()] {
+    for (std::size_t index = known; index < end; ++index)
+      health_.standing(cluster_.site.computers[index]).restore(timeline_.now());
     changing_machines_ = false;
   });
   add_worker();
 }
 
+// Up to half at once, of which one may be a witness.
 void Faults::retire_machine() {
-  Computer& computer = any_computer();
-  MachineEntry& entry = cluster_.fleet.machines[computer.machine()];
-  const auto machines = active_machines();
-  if (changing_machines_ || cloned_ || machines.size() < 3 || computer.index() == 0) return;
+  if (changing_machines_ || cloned_) return;
+  std::vector<Computer*> leaving;
+  bool has_witness_gone =
+      std::ranges::count(cluster_.fleet.machines, true, &MachineEntry::witness) == 1;
+  for (auto tries = random_.one_in(2) ? 1 : active_machines().size() / 2; tries > 0; --tries) {
+    Computer& computer = any_computer();
+    MachineEntry& entry = cluster_.fleet.machines[computer.machine()];
+    if (active_machines().size() < 3 || computer.machine() == 0 || entry.retired ||
+        (entry.witness && std::exchange(has_witness_gone, true))) {
+      continue;
+    }
+    timeline_.trace("m{} is retired", entry.id);
+    entry.retired = true;
+    entry.witness = false;
+    health_.standing(computer).disturb();
+    leaving.push_back(&computer);
+  }
+  if (leaving.empty()) return;
   changing_machines_ = true;
-  timeline_.trace("m{} is retired", entry.id);
-  entry.retired = true;
-  entry.witness = false;
-  MachineEntry& heir = *active_machines().front();
-  heir.witness = true;
   std::vector<WorkerId> moved;
   for (WorkerEntry& worker : cluster_.fleet.workers) {
-    if (worker.machine != entry.id || worker.retired) continue;
-    worker.machine = heir.id;
+    if (!cluster_.fleet.machine(worker.machine)->retired || worker.retired) continue;
+    worker.machine = active_machines().front()->id;
     ++worker.moves;
     health_.placement(worker.id).disturb();
     moved.push_back(worker.id);
   }
-  health_.standing(computer).disturb();
-  publish([this, &computer, moved, retired_at = timeline_.now()] {
-    const Time grace = random_.one_in(3) ? 0 : 8 * kSecond;
-    scrap_by(computer, retired_at, timeline_.now() + grace, [this, moved] {
-      for (const WorkerId worker : moved) health_.placement(worker).restore(timeline_.now());
-      changing_machines_ = false;
-    });
+  const auto one_has_gone = [this, moved, left = std::make_shared<std::size_t>(leaving.size())] {
+    if (--*left != 0) return;
+    for (const WorkerId worker : moved) health_.placement(worker).restore(timeline_.now());
+    changing_machines_ = false;
+  };
+  publish([this, leaving, one_has_gone, retired_at = timeline_.now()] {
+    for (Computer* computer : leaving) {
+      const Time grace = random_.one_in(3) ? 0 : 8 * kSecond;
+      scrap_by(*computer, retired_at, timeline_.now() + grace, one_has_gone);
+    }
   });
 }
 
@@ -207,14 +266,16 @@ void Faults::await_write_offs() {
   timeline_.run_for(std::max<Time>(0, written_off_at_ + kSecond - timeline_.now()));
 }
 
-void Faults::replace_witness() {
+// One at a time, and every machine gets each file.
+void Faults::change_witness() {
   const auto machines = active_machines();
-  MachineEntry& a = *random_.pick(machines);
-  MachineEntry& b = *random_.pick(machines);
-  if (changing_machines_ || a.witness == b.witness) return;
+  MachineEntry& machine = *random_.pick(machines);
+  const auto witnesses = std::ranges::count(cluster_.fleet.machines, true, &MachineEntry::witness);
+  // A clone needs another witness, and so does a machine whose clock and disk both go back.
+  if (changing_machines_ || cloned_ || (machine.witness && witnesses <= 3)) return;
   changing_machines_ = true;
-  timeline_.trace("m{} and m{} swap as witnesses", a.id, b.id);
-  std::swap(a.witness, b.witness);
+  machine.witness = !machine.witness;
+  timeline_.trace("m{} is {} a witness", machine.id, machine.witness ? "now" : "no longer");
   publish([this] { changing_machines_ = false; });
 }
 

@@ -170,21 +170,40 @@ void Faults::slow_disk() {
   Disk& disk = any_computer().disk;
   const Time usual = std::min(disk.latency, 20 * kMillisecond);
   disk.latency = random_.spread(100 * kMillisecond, kSecond);
-  undo_after(any_duration(), [&disk, usual] { disk.latency = usual; });
+  const Time duration = any_duration();
+  undo_after(duration, [&disk, usual] { disk.latency = usual; });
+  // It is not passed over, so it may hold up any save.
+  for (const Computer& computer : cluster_.site.computers) spoil(health_.disk(computer), duration);
+}
+
+void Faults::spoil_disk(const Computer& computer, int& count) {
+  cluster_.excuse(computer.machine(), Errc::io);
+  const Time duration = any_duration();
+  raise(count, duration);
+  spoil(health_.disk(computer), duration);
+}
+
+// Of one disk, or of all, as when they share a device. They pass, and excuse nothing.
+void Faults::read_errors() {
+  const Computer* only = random_.one_in(2) ? &any_computer() : nullptr;
+  const Time duration = any_duration();
+  for (Computer& computer : cluster_.site.computers) {
+    if (only != nullptr && only != &computer) continue;
+    timeline_.trace("reads fail on c{} for {:.3f}", computer.index(), seconds(duration));
+    raise(computer.disk.copies.unreadable, duration);
+  }
 }
 
 void Faults::full_disk() {
   Computer& computer = any_computer();
   timeline_.trace("the disk of c{} is full", computer.index());
-  cluster_.excuse(computer.machine(), Errc::io);
-  raise(computer.disk.full, any_duration());
+  spoil_disk(computer, computer.disk.full);
 }
 
 void Faults::failing_sync() {
   Computer& computer = any_computer();
   timeline_.trace("syncs fail on c{}", computer.index());
-  cluster_.excuse(computer.machine(), Errc::io);
-  raise(computer.disk.failing, any_duration());
+  spoil_disk(computer, computer.disk.failing);
 }
 
 void Faults::damage_spill() {
@@ -198,6 +217,7 @@ void Faults::hung_disk() {
   const Time duration = any_duration();
   timeline_.trace("the disk of c{} hangs for {:.3f}", computer.index(), seconds(duration));
   computer.disk.hung_until = timeline_.now() + duration;
+  spoil(health_.disk(computer), duration);
   undo_after(duration, [&computer] {
     computer.disk.hung_until = 0;
     computer.wake_agent();

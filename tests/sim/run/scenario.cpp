@@ -84,7 +84,9 @@ std::vector<Fleet> fullest_fleets(const Scenario& scenario) {
   for (const WorkerId id : scenario.spare_ids) fleets[0].workers.push_back(make_worker(id, 0));
   for (WorkerEntry& worker : fleets[0].workers) worker.machine = 0;
   const std::size_t most = std::max<std::size_t>(42, scenario.fleet.machines.size() + 2);
-  while (has([](Fault fault) { return fault == Fault::add_machine; }) &&
+  while (has([](Fault fault) {
+           return fault == Fault::add_machine || fault == Fault::change_in_outage;
+         }) &&
          fleets.back().machines.size() < most) {
     Fleet larger = fleets.back();
     larger.machines.push_back(make_machine(larger.machines.size()));
@@ -148,6 +150,11 @@ Scenario draw_scenario(std::uint64_t seed, const Choices& chosen) {
   if (!chosen.faults.empty()) {
     scenario.faults = chosen.faults;
     scenario.clocks_go_back = false;
+  }
+  // With clocks going back, too few witnesses would leave nobody who remembers a start.
+  if (!scenario.clocks_go_back && random.one_in(4)) {
+    const std::size_t witnesses = random.pick({1, 3});
+    for (MachineEntry& machine : scenario.fleet.machines) machine.witness = machine.id < witnesses;
   }
   if (random.one_in(2)) tighten_memory(scenario);
   const bool large = scenario.fleet.machines.size() > 6;

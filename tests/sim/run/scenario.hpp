@@ -40,11 +40,14 @@ namespace hearsay::sim {
   X(damage_spill, 2)      \
   X(hung_disk, 1)         \
   X(damage_copies, 1)     \
+  X(read_errors, 1)       \
   X(rolling_reboot, 1)    \
   X(step_clock, 2)        \
   X(bad_fleet_file, 1)    \
   X(add_worker, 1)        \
-  X(retire_worker, 1) X(move_worker, 2) X(add_machine, 1) X(retire_machine, 1) X(replace_witness, 1)
+  X(retire_worker, 1)     \
+  X(move_worker, 2)       \
+  X(add_machine, 1) X(retire_machine, 1) X(change_witness, 1) X(change_in_outage, 2)
 
 enum class Fault : std::uint8_t {
 #define HEARSAY_NAME(name, weight) name,
