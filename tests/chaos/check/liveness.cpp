@@ -97,8 +97,8 @@ void check_progress(const History& history, Findings& findings) {
     findings.expect(last.closed_at != 0 && last.last_delivered_sent_at != 0 &&
                         history.calm(last.last_delivered_sent_at - too_early, worker, worker),
                     Rule::progress,
-                    "worker {} ({}) had nothing delivered at the end, or did not close", worker,
-                    last.incarnation);
+                    "worker {} ({}) closed at {}, and its last delivered message was sent at {}",
+                    worker, last.incarnation, last.closed_at, last.last_delivered_sent_at);
   }
 }
 
