@@ -17,4 +17,14 @@ The check counted the desks that the new file would make. An agent counted those
 
 ## Fix
 
-A running agent closes the desks that the bounds have no room for, and releases their areas. So whether it takes a file no longer depends on them. The other way, to have the check count the most desks that any file could have made, would have refused most edits of a tight fleet. The simulator never lowered a bound below what made its desks. The test failed before the fix and passes now, and the script and its control hold.
+A running agent closes the desks that the bounds have no room for, and releases their areas. So whether it takes a file no longer depends on them. The other way, to have the check count the most desks that any file could have made, would have refused most edits of a tight fleet. The simulator never lowered a bound below what made its desks. The test in test_bounds.py failed before the fix and passes now, and the script and its control hold.
+
+The `SharedDesks` test landed without having been seen to fail. It was checked afterwards, by undoing one part of the fix at a time:
+
+| Undone | The test fails because |
+|---|---|
+| The plan drops desks of a running machine | The lower bound is refused |
+| The agent closes them | 17 desks stay open, not 1 |
+| Clients leave closed desks | A snapshot does not finish, with 89 of 96 states |
+
+No test pins the client's second look at the count after it has copied a state. That guards a race which the simulator, with one thread, does not make.
