@@ -17,4 +17,13 @@ A fleet of 0.2 under `hearsay up` was stopped for the upgrade, or rebooted. Its 
 
 ## Fix
 
-None is possible: the bytes are gone, and so `empty` is true. Nothing on the disk shows whether 0.2 had any state, so answering `out_of_reach` would stop every fleet of 0.2 that had none. The steps of the upgrade say to take a snapshot first. The script still fails.
+No code was changed, and the script still fails. Its control, which follows the steps of the upgrade, holds.
+
+**The state cannot be had back.** Four fleets of 0.2 were run: with and without a published state, and stopped under `up` or with their run folders removed, as by a reboot. Each left the same files in each state folder: an empty lock, and an incarnation record of 70 bytes, which has only eras and the ids of copies. No file had the state's bytes, or showed that there had been any. It is gone before a later version runs.
+
+**The answer could be changed, and was not.** An agent can see a record of format 1 with no old run folder, but not whether anything was lost. These were weighed, and neither was built:
+
+- Answer `out_of_reach` for each worker with no version. The script would pass. But that answer says that a saved version may exist and to ask again, and none can. A worker that fetches its own state before it first publishes, as the manual advises, would ask for ever, also in a fleet that had no state. Only a new command for the operator could end that.
+- Refuse to start. That also stops a fleet that had no state, one that took a snapshot as the steps say, and a rebooted machine whose copies others have.
+
+So `empty` stays. It is true, as it is after the loss of all three disks, but it does not tell that there once was a state. The steps of the upgrade say not to reboot first, and to take a snapshot under `hearsay up`.
