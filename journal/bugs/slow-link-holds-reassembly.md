@@ -18,3 +18,5 @@ Memory for a whole record was granted in turn, and never taken back. Turns were 
 ## Fix
 
 [A lost machine holds nothing](../rules/a-lost-machine-holds-nothing.md). Even the least pool has room for two records, so this needs no caveat. The test failed before the fix. The script failed before, and holds now: the longest wait is 14 ms.
+
+The room that is kept lies idle while only slow machines send. In a few runs by a tester, 39 MB from twelve narrow senders took 29 s instead of 9.6, and a fan-out to 14 machines at 42 Mbit/s ran at 50 MB/s instead of 69. A higher `agent_memory` makes that room a smaller part.

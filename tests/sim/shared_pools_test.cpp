@@ -73,6 +73,43 @@ TEST_F(SharedPools, LargeMessagesFromSlowMachinesHoldUpNoOthers) {
   EXPECT_GT(Load(*rig).run(far, 10 * kSecond).received, 5U);
 }
 
+TEST_F(SharedPools, AMachineThatIsALittleSlowDoesNotQueueWithTheSlowest) {
+  start_usual(10, 20, 64 << 20);
+  for (std::size_t machine = 1; machine < 10; ++machine) {
+    for (Computer& other : rig->computers)
+      rig->network.path(computer(machine).station, other.station).throttle =
+          machine == 1 ? 3'750'000 : 125'000;
+  }
+  const std::vector<Load::Flow> far{{{2, 10}, {0, 1}, kLargest, 1}};
+  EXPECT_LT(longest_wait(far, 1, 10, kLargest, 20 * kSecond), 3 * kSecond);
+  EXPECT_GT(Load(*rig).run(far, 20 * kSecond).received, 1U);
+}
+
+// Each takes far longer to arrive than its grant of room lasts.
+class LateLetters : public SharedPools, public testing::WithParamInterface<bool> {};
+
+TEST_P(LateLetters, AreNotTurnedAwayForEver) {
+  constexpr WorkerId kWorkers = 13;
+  constexpr std::uint64_t kAll = 4 * (kWorkers - 1);
+  start_usual(kWorkers, kWorkers, 256 << 20);
+  for (std::size_t machine = 1; machine < kWorkers; ++machine) {
+    for (Computer& other : rig->computers)
+      rig->network.path(computer(machine).station, other.station).throttle = 1'250'000;
+  }
+  for (WorkerId sender = 1; sender < kWorkers; ++sender) {
+    for (int count = 0; count < 4; ++count) send(sender, 0, 1'000'000);
+  }
+  const auto are_all_accepted = [&] {
+    while (GetParam() && rig->receive(0)) {
+    }
+    return metrics(0).messages_accepted == kAll;
+  };
+  EXPECT_TRUE(rig->run_until(are_all_accepted, 30 * kSecond)) << metrics(0).messages_accepted;
+  EXPECT_LT(metrics(0).messages_turned_away, GetParam() ? kAll / 4 : 2 * kAll);
+}
+
+INSTANTIATE_TEST_SUITE_P(WhileTheReaderReads, LateLetters, testing::Bool());
+
 TEST_F(SharedPools, DeadSendersLoseTheirTurnsAtRoom) {
   constexpr WorkerId kWorkers = 180;
   Fleet first = make_fleet(3, kWorkers);

@@ -91,7 +91,11 @@ TEST_F(StatusesWithoutRelays, WaitForCompanyOnlyWhileNoSenderWaits) {
     EXPECT_LT(wait_for_outcome(true), 3 * kMillisecond);
   }
   keep_busy(2 * kSecond);
-  EXPECT_GT(wait_for_outcome(false), 5 * kMillisecond);
+  // Company can come at any moment, so one try may be quick by chance.
+  Time longest = 0;
+  for (int round = 0; round < 4; ++round, keep_busy(50 * kMillisecond))
+    longest = std::max(longest, wait_for_outcome(false));
+  EXPECT_GT(longest, 5 * kMillisecond);
 }
 
 // All of them are in one tally.

@@ -135,6 +135,18 @@ TEST_F(Outgrown, MessagesThatAFullRunFolderCannotHoldTimeOutAndLaterOnesArrive) 
   EXPECT_TRUE(rig->endpoint(0).knows(1000).known());
 }
 
+TEST_F(Outgrown, IdsThatNobodyHasHeardOfKeepNoMessageOut) {
+  start_with({});
+  computer(0).run_folder_room = 0;
+  fleet.workers.push_back(make_worker(1000, 1));
+  computer(1).install(fleet);
+  rig->run_for(kSecond);
+  // A channel's first message has its sender's whole row.
+  send(1, 0);
+  EXPECT_EQ(read(0, 1, kSecond), 1U);
+  expect_still_linked();
+}
+
 TEST_F(Outgrown, ABoundThatWasRaisedHoldsTheIdsOfAFileThatComesLate) {
   start_with(kTight);
   const WorkerId id = first_beyond_bounds();

@@ -222,7 +222,9 @@ bool Inbound::has_room(Resident& receiver, std::size_t kept, std::size_t payload
   if (!receiver.inbox.has_room(payload_bytes)) return false;
   if (kept == 0) return true;
   const QueueLevel level = receiver.inbox.level();
-  return level.room + level.freed >= kept + letter_bytes(payload_bytes);
+  // A short queue needs room only for an instant, and its reader must not wait for others' letters.
+  return level.queued < level.ring / 4 ||
+         level.room + level.freed >= kept + letter_bytes(payload_bytes);
 }
 
 void Inbound::grant_room(Resident& receiver) {
@@ -265,10 +267,16 @@ bool Inbound::read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const
 }
 
 // A message is never queued without all that its sender knew.
-bool Inbound::can_hold(const RunHeader& run, const Row* row) {
+bool Inbound::can_hold(const RunHeader& run, const Row*& row) {
+  // A row is as long as its machine's fleet, even if it knows nothing of the last workers.
+  if (row != nullptr && !context_.grow_to_hold(*row)) {
+    fitted_row_ = *row;
+    fitted_row_.resize(blocks_for(context_.columns));
+    if (!fitted_row_.covers(*row)) return false;
+    row = &fitted_row_;
+  }
   const auto fits = [&](const Cell& cell) { return context_.grow_to_hold(cell.column); };
-  return context_.grow_to_hold(run.name.sender) && std::ranges::all_of(cells_, fits) &&
-         (row == nullptr || context_.grow_to_hold(*row));
+  return context_.grow_to_hold(run.name.sender) && std::ranges::all_of(cells_, fits);
 }
 
 News Inbound::merge(Resident& receiver, const RunHeader& run, const Row* row) {
@@ -324,7 +332,9 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
   holders_.absorb(receiver);
   named_.list(receiver, sender, row, cells_);
   RoomGrants& grants = receiver.grants;
-  const std::size_t kept = grants.has_accounts() ? grants.kept_from(sender) : 0;
+  // What comes again has had its turn, even if its grant has lapsed on the way.
+  const bool had_turn = run.resent && run.request;
+  const std::size_t kept = grants.has_accounts() && !had_turn ? grants.kept_from(sender) : 0;
   std::size_t used = 0;
   std::size_t refused = 0;
   Letterhead letter{.sender = sender, .mark = run.first, .arrived_at = context_.now};

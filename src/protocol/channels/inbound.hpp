@@ -74,7 +74,7 @@ class Inbound {
   void put_tally(Session& session, Owed& owed);
   void follow(Resident& receiver, WorkerId sender, MachineId machine, Binding binding);
   bool read_knowledge(const RunHeader& run, Lane& lane, Reader& in, const Row*& row);
-  bool can_hold(const RunHeader& run, const Row* row);
+  bool can_hold(const RunHeader& run, const Row*& row);
   News merge(Resident& receiver, const RunHeader& run, const Row* row);
   void merge_for(Letterhead& letter, Bytes body, Resident& receiver, const RunHeader& run,
                  const Row* row);
@@ -101,6 +101,7 @@ class Inbound {
   std::vector<Cell> cells_;
   NamedNews named_;
   RowName row_name_;
+  Row fitted_row_{context_.highs};
   std::vector<WorkerId> senders_;
   bool heard_ = false;
   bool queued_ = false;

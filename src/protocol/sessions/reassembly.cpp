@@ -38,7 +38,8 @@ void Reassembly::charge(ReceiveStream& stream, MachineId machine, std::size_t la
   stream.fit_memory(idle_);
   granted_ += stream.granted();
   ungranted_ += stream.ungranted();
-  if (lane == 1) bulk_.note(machine, stream.awaits_grant ? 0 : stream.granted(), false, now);
+  if (lane == 1)
+    bulk_.note(machine, stream.awaits_grant ? 0 : stream.granted(), stream.received(), false, now);
 }
 
 // The stream must not be charged.
@@ -59,7 +60,7 @@ bool Reassembly::try_grant(ReceiveStream& stream, MachineId machine, std::size_t
 
 void Reassembly::account(ReceiveStream& stream, MachineId machine, std::size_t lane,
                          bool has_finished, Time now) {
-  if (lane == 1 && has_finished) bulk_.note(machine, 0, true, now);
+  if (lane == 1 && has_finished) bulk_.note(machine, 0, 0, true, now);
   if (!stream.awaits_grant && (stream.needed() != 0 || stream.wanted() != 0) &&
       !(queues_[lane].empty() && try_grant(stream, machine, lane, now)) && stream.needed() != 0) {
     stream.awaits_grant = true;
@@ -89,9 +90,9 @@ std::optional<MachineId> Reassembly::serve_one(std::size_t lane, Time now) {
   return std::nullopt;
 }
 
-void Reassembly::forget(MachineId machine, Time now) {
+void Reassembly::forget(MachineId machine) {
   for (std::deque<MachineId>& queue : queues_) std::erase(queue, machine);
-  bulk_.note(machine, 0, false, now);
+  bulk_.forget(machine);
 }
 
 std::optional<MachineId> Reassembly::review(Time now) {

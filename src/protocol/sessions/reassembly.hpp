@@ -49,7 +49,7 @@ class Reassembly {
     }
   }
   // The machine's session has ended.
-  void forget(MachineId machine, Time now);
+  void forget(MachineId machine);
   // Whether machines that send nothing for now should give back what they hold.
   [[nodiscard]] bool is_short() const {
     return !queues_[0].empty() || !queues_[1].empty() || spare(1) == 0;

@@ -53,6 +53,7 @@ class ReceiveStream {
 
   // ---- Memory.
 
+  [[nodiscard]] std::uint64_t received() const { return received_; }
   // The size of the record that is being put together, or 0 if that is not known.
   [[nodiscard]] std::size_t record_bytes() const {
     return record_size(held_.bytes().first(received_ - start_));

@@ -48,9 +48,9 @@ void Sessions::review_modes() {
 void Sessions::reset(MachineId machine, std::uint64_t generation) {
   Peer& peer = entry_for(peers_, machine);
   if (peer.session) {
-    memory_.release(*peer.session, context_.now);
+    memory_.release(*peer.session);
     for (const Lane& lane : peer.session->all_lanes()) reassembly_.release(lane.in);
-    reassembly_.forget(machine, context_.now);
+    reassembly_.forget(machine);
     peer.session.reset();
     serve_grants();
     serve_waiter();

@@ -74,15 +74,16 @@ void StreamMemory::count(Session& session, Lane& lane, Time now) {
   const bool has_finished = lane.timed_end != 0 && lane.acked() >= lane.timed_end;
   if (lane.acked() >= lane.large_end) lane.large_end = 0;
   if (has_finished || lane.timed_end == 0) lane.timed_end = lane.large_end;
-  large_.note(session.peer, lane.large_end != 0 ? lane.counted : 0, has_finished, now);
+  large_.note(session.peer, lane.large_end != 0 ? lane.counted : 0, lane.acked(), has_finished,
+              now);
 }
 
-void StreamMemory::release(Session& session, Time now) {
+void StreamMemory::release(Session& session) {
   for (const Lane& lane : session.all_lanes()) {
     held_ -= lane.counted;
     spare_ -= lane.counted_spare;
   }
-  large_.note(session.peer, 0, false, now);
+  large_.forget(session.peer);
   stop_waiting(session.peer);
 }
 

@@ -23,7 +23,7 @@ class StreamMemory {
   // Call whenever the lane may have taken or given back memory.
   void count(Session& session, Lane& lane, Time now);
   // The session is about to end.
-  void release(Session& session, Time now);
+  void release(Session& session);
   void stop_waiting(MachineId machine);
 
   // The first of those that wait whose record now has room.

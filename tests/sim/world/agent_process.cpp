@@ -7,11 +7,12 @@ namespace hearsay::sim {
 namespace {
 
 constexpr int kMostTurnsWithoutRest = 5000;
+constexpr const char* kNoRoom = "the run folder is full";
 
 Result<> take_room(Computer& computer, const Mapping& file, std::span<std::byte> part) {
   if (computer.run_folder_room == SIZE_MAX) return {};
   const std::size_t bytes = file.lacking(part);
-  if (bytes > computer.run_folder_room) return fail(Errc::io, "the run folder is full");
+  if (bytes > computer.run_folder_room) return fail(Errc::io, kNoRoom);
   computer.run_folder_room -= bytes;
   return {};
 }
@@ -108,7 +109,7 @@ void AgentProcess::take_up_fleet() {
   if (!taken) {
     timeline_.trace("c{} refuses its fleet file: {}", computer_.index(), taken.error().message());
     const MachineEntry* self = computer_.fleet.machine(computer_.machine());
-    if (!self->retired && computer_.run_folder_room == SIZE_MAX)
+    if (!self->retired && taken.error().detail != kNoRoom)
       violate("reload", "{}", taken.error().message());
   }
 }
