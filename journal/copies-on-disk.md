@@ -7,6 +7,8 @@ believed from a machine that had had no chance to get one.
 
 Besides, every agent took in a claim for every copy: 12,000 a second with 4,000 workers publishing once a second.
 
+Later testers broke several of the arguments below. [rules/](rules) has what replaced them, and [saved-state-limits.md](saved-state-limits.md) what is left.
+
 ## The file
 
 | Option | Why not, or why |
