@@ -142,6 +142,18 @@ TEST_F(Rows, ALostSourceOfLandmarksIsSoonReplaced) {
   EXPECT_LT(stalest(3 * kSecond, {80, 90, 99}), 1100 * kMillisecond);
 }
 
+// The odds of offering a landmark suit a fleet in which all are busy.
+TEST_F(Rows, AFewBusyWorkersSoonHaveASourceOfLandmarks) {
+  asked = {kUnwatched};
+  for (WorkerId first = 0; first < 32; first += 8) {
+    groups.clear();
+    stalest(kSecond, {});
+    talk(first, first + 8, 100);
+    stalest(1400 * kMillisecond, {});
+    EXPECT_LT(stalest(kSecond, {first}), 800 * kMillisecond) << first;
+  }
+}
+
 // The traffic is too sparse for landmarks, so these rows are fresh only if they are pulled.
 TEST_F(Rows, AsksOfDeadMachinesDoNotHoldUpOtherPulls) {
   asked = everyone();
@@ -224,6 +236,25 @@ TEST(RowsOnCrowdedMachines, KeepTheirRoomWhenSendBuffersMustShrink) {
   const Geometry roomy = plan_memory(spread, 0, nullptr).value().geometry;
   ASSERT_LT(tight.send_blocks, roomy.send_blocks);
   EXPECT_EQ(tight.matrix_bytes, roomy.matrix_bytes);
+}
+
+TEST(RowsOfManyIds, OneThatIsAskedAboutComesInTheLeastArena) {
+  for (const WorkerId ids : {16'000, 32'000}) {
+    Rig rig(make_fleet(3, 3));
+    Fleet fleet = make_fleet(3, ids);
+    fleet.settings = {};
+    if (ids > 24'000) fleet.settings.worker_memory = 64 << 20;
+    for (WorkerEntry& worker : fleet.workers) worker.retired = worker.id >= 3;
+    for (Computer& computer : rig.computers) computer.fleet = fleet;
+    ASSERT_TRUE(rig.boot());
+    rig.require_delivery(0, 1);
+    const Computer& asker = rig.computers[2];
+    asker.asked_rows.insert(1);
+    const auto has_come = [&] {
+      return ViewReader(*asker.view(), nullptr).knows(1, 0, asker.now()).stamp.known();
+    };
+    EXPECT_TRUE(rig.run_until(has_come, 2 * kSecond)) << ids;
+  }
 }
 
 // In each step one more worker restarts, a block further on than the last.

@@ -61,7 +61,8 @@ inline std::uint32_t pages(std::size_t bytes) {
 }
 
 inline std::size_t least_matrix_bytes(std::size_t columns) {
-  return 64 * kKiB + 2 * blocks_for(columns) * sizeof(Highs);
+  return std::max(64 * kKiB, blocks_for(columns) * sizeof(MatrixBlock)) +
+         2 * blocks_for(columns) * sizeof(Highs);
 }
 
 // `scale` is 1 for the smallest send buffer, and up to 5.

@@ -132,7 +132,10 @@ void Matrix::place(std::span<const RowOwner> owners) {
   const bool frees_one = old != kNoSlot && std::cmp_equal(arena_.slots().users(old), sharing);
   const std::size_t spare = frees_one ? 0 : std::min(kSpareSlots, 1 + arena_.slots().size() / 8);
   Slot slot = arena_.settle_staged(spare);
-  if (slot == kNoSlot && has_pinned(owners) && evict_one()) slot = arena_.settle_staged(0);
+  if (slot == kNoSlot && has_pinned(owners)) {
+    evict_one();
+    slot = arena_.settle_staged(0);
+  }
   if (slot != kNoSlot) {
     for (const RowOwner& owner : owners) assign(owner, slot);
     return;
