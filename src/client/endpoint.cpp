@@ -293,7 +293,8 @@ void Endpoint::note_reading(const Letterhead& letter) {
   const Contact contact = mailbox_.contact(letter.sender);
   const Reading before = contact.read.live();
   if (before.reader != 0 && before.mark.incarnation != letter.mark.incarnation) {
-    contact.read_earlier.store(before, view_.column(letter.sender).lasting.copy());
+    const Column& sender = view_.column(letter.sender);
+    contact.read_earlier.store(before, sender.standings.copy(), sender.lasting.copy());
   }
   if (confirm_ == Confirm::individual) {
     unconfirmed_.add(letter.sender, before.reader == incarnation() ? before.mark : Mark{},

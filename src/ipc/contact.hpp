@@ -123,13 +123,17 @@ struct Contact {
     ReadingRegister::Ref last;
     ReadingRegister::Ref before_last;
 
-    // `before_last` stays if it is of the incarnation that the standings keep through a crash loop.
-    void store(const Reading& reading, const LastingLives& lasting) const {
-      const Incarnation leaving = last.live().mark.incarnation;
-      if (leaving != reading.mark.incarnation &&
-          !lasting.outlasts(before_last.live().mark.incarnation, leaving)) {
-        before_last.store(last.live());
-      }
+    // Of the two oldest, the one stays that the sender's standings would keep in their last place.
+    void store(const Reading& reading, const Standings& kept, const LastingLives& lasting) const {
+      const Incarnation older = before_last.live().mark.incarnation;
+      const Incarnation newer = last.live().mark.incarnation;
+      const auto is_kept = [&](Incarnation one) {
+        return std::ranges::find(kept, one, &Generation::incarnation) != kept.end();
+      };
+      const bool gives_way = before_last.live().reader != reading.reader ||
+                             lasting.outlasts(newer, older) ||
+                             (is_kept(newer) && !is_kept(older) && !lasting.has(older));
+      if (newer != reading.mark.incarnation && gives_way) before_last.store(last.live());
       last.store(reading);
     }
   };

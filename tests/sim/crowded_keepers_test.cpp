@@ -91,6 +91,31 @@ TEST_F(CrowdedKeepers, NoneStaysMissingAfterMoreThanSixCameAndWent) {
   EXPECT_TRUE(observe(4).coverage.reliable);
 }
 
+// Machine 1 has many claims to state again, one in each round trip.
+TEST_F(CrowdedKeepers, ALongRecountLeavesNoKeeperBehind) {
+  rig.computers[1].tuning.answers.repair_page_bytes = 1;
+  rig.computers[1].kill_agent();
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  for (WorkerId subject = 2; subject < 4 * kMachines; ++subject) {
+    for (const WorkerId keeper : {1, 6, 11, 16}) {
+      if (keeper == subject) continue;
+      rig.require_delivery(subject, keeper);
+      const Stamp stamp = rig.endpoint(keeper).knows(subject);
+      ASSERT_TRUE(rig.endpoint(keeper).hold(subject, stamp, rig.computers[1].now()));
+    }
+  }
+  hand_over({1, 6, 11, 16, 2, 3, 7, 8});
+  for (const Computer& a : rig.computers) {
+    for (const Computer& b : rig.computers)
+      rig.network.path(a.station, b.station).delay = 25 * kMillisecond;
+  }
+  for (const WorkerId keeper : {2, 3, 7, 8}) hold(keeper, {});
+  const KeeperTable& table = rig.computers[4].view()->keepers(kSubject).peek();
+  ASSERT_TRUE(rig.run_until([&] { return table.left_out_before.known(); }, 2 * kSecond));
+  EXPECT_FALSE(rig.run_until([&] { return observe(4).keepers[0].behind; }, 3 * kSecond / 2));
+  EXPECT_TRUE(table.left_out_before.known());
+}
+
 TEST_F(CrowdedKeepers, AnAgeCanBeLongerThanTheAskersUptime) {
   hand_over({1});
   rig.run_for(10 * kSecond);

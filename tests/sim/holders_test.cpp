@@ -123,10 +123,20 @@ TEST_F(RunnersUp, AnOverdueWinnerKeepsItsPlaceAndAnOverdueRunnerUpGetsItsBack) {
   for (const std::size_t worker : best) paused[worker] = std::move(rig.workers[worker]);
   rig.run_for(850 * kMillisecond);
   ASSERT_EQ(holders(0), (std::set<std::size_t>{2, 4, 6, 7}));
+  std::set<std::size_t> placed;
+  for (const Holding& held : rig.computers[0].view()->column(kSubject).standings.peek()[0].holders)
+    placed.insert(held.worker);
+  ASSERT_EQ(placed, (std::set<std::size_t>{3, 4, 6, 7}));
 
   for (auto& [worker, process] : paused) rig.workers[worker] = std::move(process);
   rig.run_for(kSecond);
   EXPECT_EQ(holders(0), best);
+}
+
+TEST_F(RunnersUp, TheHeirsOfTwoOverdueWinnersDoNotPushOutTheOnlyOtherMachine) {
+  pass_on(kSubject, {2, 11, 5, 6, 1});
+  const std::array paused{std::move(rig.workers[1]), std::move(rig.workers[6])};
+  EXPECT_FALSE(rig.run_until([&] { return !holders(4).contains(2); }, 900 * kMillisecond));
 }
 
 // Machine 4 still hears the best holders, so it has no reason to offer its own. Machine 3 can hear

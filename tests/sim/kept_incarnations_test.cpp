@@ -99,6 +99,21 @@ TEST_F(KeptIncarnations, AReaderThatCatchesUpWithACrashLoopIsTheLongOnesLast) {
   expect_everywhere(first, {2, 1});
 }
 
+// Nobody learns of the only lasting one, so the first of the loop keeps the last place.
+TEST_F(KeptIncarnations, AReaderThatCatchesUpIsTheLastOfWhicheverIsKept) {
+  restart(kSubject);
+  const Incarnation kept = current();
+  for (int count = 0; count < 5; ++count) {
+    if (count != 0) restart(kSubject);
+    ASSERT_TRUE(rig.send(kSubject, 2, {}));
+    rig.run_for(400 * kMillisecond);
+  }
+  while (rig.receive(2)) {
+  }
+  rig.run_for(kSecond);
+  expect_everywhere(kept, {2});
+}
+
 // The successor is the first of its machine's boot, so it has no restarts.
 TEST_F(KeptIncarnations, ALateReaderIsNamedThoughABusySuccessorCameWithAReboot) {
   const Incarnation first = current();
@@ -156,6 +171,26 @@ TEST_F(KeptIncarnations, AReaderThatEndsAtOnceIsALostReader) {
     EXPECT_EQ(observe(4).lost_reader.worker, reader);
     EXPECT_EQ(ids_of(observe(4).readers), Ids{1});
   }
+}
+
+TEST_F(KeptIncarnations, ARetiredSubjectsLastReaderIsNamedThoughItsContactIsTakenBack) {
+  Computer& home = rig.computers[2];
+  home.tuning.residents.always_take_back_contacts = true;
+  home.tuning.residents.contacts_look_gap = 0;
+  home.kill_agent();
+  ASSERT_TRUE(home.start_agent());
+  pass_on(kSubject, {1});
+  ASSERT_TRUE(rig.send(kSubject, 2, {}));
+  rig.run_for(kSecond);
+  Fleet fleet = home.fleet;
+  fleet.workers[kSubject].retired = true;
+  const Incarnation last = crash(kSubject);
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  rig.run_for(2 * kSecond);
+  while (rig.receive(2)) {
+  }
+  rig.run_for(kSecond);
+  expect_everywhere(last, {2, 1});
 }
 
 TEST_F(KeptIncarnations, AMachineThatBootsLearnsOfALostReader) {

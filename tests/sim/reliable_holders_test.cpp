@@ -140,6 +140,18 @@ TEST_F(ReliableHolders, AMachineThatSleptThroughTheLossOfTheBestLearnsOfTheSurvi
   EXPECT_TRUE(observe(4, {.incarnation = lost}).coverage.reliable);
 }
 
+// The others have filled the retired reader's place long before machine 4 sees that it is free.
+TEST_F(ReliableHolders, AMachineThatLearnsOfALossLateTakesTheClaimThatItTurnedAway) {
+  pass_on(kSubject, {1, 2, 3, 6, 7});
+  Fleet fleet = rig.computers[0].fleet;
+  fleet.workers[7].retired = true;
+  for (const std::size_t machine : {0, 1, 3}) rig.computers[machine].install(fleet);
+  rig.run_for(12 * kSecond);
+  rig.computers[4].install(fleet);
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(ids_of(observe(4, {.exclude = Ids{2, 3, 6}}).readers), Ids{1});
+}
+
 TEST_F(ReliableHolders, AReaderIsNamedAheadOfAMainReceiverWithABacklog) {
   std::deque<std::uint64_t> read;  // By worker 2, four times a second.
   for (int count = 0; count < 1000; ++count, rig.run_for(5 * kMillisecond)) {

@@ -100,6 +100,7 @@ bool Feed::apply(const Source& source, const Piece& piece) {
 void Feed::skip_to(Origin& origin, std::uint64_t version) {
   origin.tail = origin.head = version;
   origin.tail_pieces = {};
+  origin.lacks_no_change = false;
 }
 
 void Feed::extend_tail(Origin& origin, const Source& source, const Piece& piece) const {
@@ -113,13 +114,17 @@ void Feed::extend_tail(Origin& origin, const Source& source, const Piece& piece)
   origin.tail_pieces.sized(piece.entries);
 }
 
-void Feed::join_tail(Origin& origin, Source source) {
+void Feed::apply_tail(const Origin& origin, Source source, std::uint64_t after) {
   for (Reader in(origin.tail_pieces.bytes()); !in.empty();) {
     const std::uint64_t to = in.varint();
     source.written_at = in.fixed<Time>();
     const Bytes entries = in.sized();
-    if (to > origin.whole) apply(source, {.entries = entries});
+    if (to > after) apply(source, {.entries = entries});
   }
+}
+
+void Feed::join_tail(Origin& origin, const Source& source) {
+  apply_tail(origin, source, origin.whole);
   origin.whole = origin.head;
   skip_to(origin, origin.head);
 }
@@ -196,6 +201,10 @@ void Feed::take_repair(const Source& source, const Ask& /*ask*/, Lane& /*lane*/,
   origin->whole = piece.to;
   if (origin->is_paging) {
     origin->paged_as_of = version;
+    if (origin->lacks_no_change) {
+      apply_tail(*origin, source, version);
+      show(source.machine, origin->told_until);
+    }
     catch_up_with_tail(*origin, source);
     if (origin->is_paging) ask(source.machine);
   } else {
@@ -210,10 +219,12 @@ void Feed::take_repair(const Source& source, const Ask& /*ask*/, Lane& /*lane*/,
 void Feed::retake(MachineId machine) {
   if (machine == context_.self) return;
   Origin& origin = entry_for(origins_, machine);
+  const bool lacks_no_change = !traits_.only_rises && !lacks_any_[machine];
   origin.whole = 0;
   origin.is_paging = true;
   origin.paged_as_of = 0;
-  skip_to(origin, origin.head);
+  if (!origin.lacks_no_change) skip_to(origin, origin.head);
+  origin.lacks_no_change |= lacks_no_change;
   retaking_[machine] = true;
   review(machine);
 }

@@ -82,6 +82,9 @@ class Feed : public BulletinPart, Repairable {
     // A repair is under way. Its pages leave out the keys that later ones have, so only its last
     // page makes the feed whole, or else a tail that has all that the pages have left out.
     bool is_paging = false;
+    // The repair is only of what this machine dropped, and the tail has every change since it
+    // began.
+    bool lacks_no_change = false;
     std::uint64_t paged_as_of = 0;  // The log's version when the latest page was written.
     // The tail's pieces, unless entries only rise. A repair may be older than they, and undo them.
     Buffer tail_pieces;
@@ -103,7 +106,8 @@ class Feed : public BulletinPart, Repairable {
   bool apply(const Source& source, const Piece& piece);
   static void skip_to(Origin& origin, std::uint64_t version);
   void extend_tail(Origin& origin, const Source& source, const Piece& piece) const;
-  void join_tail(Origin& origin, Source source);
+  void apply_tail(const Origin& origin, Source source, std::uint64_t after);
+  void join_tail(Origin& origin, const Source& source);
   [[nodiscard]] bool is_shown_past(const Source& source) const;
   void catch_up_with_tail(Origin& origin, const Source& source);
   void review(MachineId machine);

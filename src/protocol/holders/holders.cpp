@@ -10,6 +10,7 @@ constexpr Time kPass = 4 * kTick;  // What a review of all subjects usually take
 // longer than the second.
 constexpr Time kLongestPromptGap = 4 * kTick;
 constexpr Time kLongestPromptPasses = 6 * kPass;
+constexpr std::size_t kMostTurnedAway = 1024;
 constexpr Time kReviewPause = kMillisecond;
 
 }  // namespace
@@ -22,7 +23,7 @@ void Holders::grow() {
   context_.grow_table(notices_);
   context_.grow_table(read_at_);
   context_.grow_table(lives_seen_);
-  for (WorkerSet* set : {&straggling_, &earlier_, &to_restate_, &risen_, &maybe_last_})
+  for (WorkerSet* set : {&straggling_, &earlier_, &to_restate_, &risen_, &maybe_last_, &shaken_})
     set->grow(context_.columns);
   for (WorkerSet* set : {&touched_, &read_, &uninspected_}) set->grow(context_.columns, true);
 }
@@ -47,11 +48,27 @@ void Holders::place_offers() {
   for (const HolderClaim& claim : offers_) tables_.expect_rivals(claim.subject);
   for (const HolderClaim& claim : offers_) {
     const Holding& held = claim.holding;
-    if (held.worker != claim.subject && !roster_.is_alive(held.worker, held.incarnation))
-      has_unknown_holder_[claim.origin] = true;
     tables_.place(claim);
+    if (held.worker == claim.subject) continue;
+    if (!roster_.is_alive(held.worker, held.incarnation)) {
+      has_unknown_holder_[claim.origin] = true;
+    } else if (claim.cue == Cue::none && !tables_.has_place(claim)) {
+      if (turned_away_.size() >= std::min(context_.columns, kMostTurnedAway))
+        turned_away_.pop_front();
+      turned_away_.push_back(claim);
+    }
   }
   offers_.clear();
+}
+
+void Holders::place_turned_away() {
+  if (!std::exchange(is_any_shaken_, false)) return;
+  std::erase_if(turned_away_, [&](const HolderClaim& claim) {
+    if (!shaken_.has(claim.subject)) return false;
+    if (tables_.rank(claim) != Rank::none) tables_.place(claim);
+    return tables_.has_place(claim);
+  });
+  for (std::size_t word = 0; word < shaken_.blocks(); ++word) shaken_.drain(word, [](WorkerId) {});
 }
 
 // A hold-off is longer than the gap between a busy subject's claims, and their way here.
@@ -310,9 +327,12 @@ void Holders::inspect(WorkerId subject) {
       (standings[0].incarnation != 0 && standings[0].incarnation < life.incarnation);
   const bool restarted = has_earlier && seen != current;
   if (has_earlier && (restarted || is_shaken)) straggling_.add(subject);
-  if (is_shaken) audits_[subject].due_at = 0;
   if (restarted || is_shaken) note_reading(subject);
-  if (is_shaken) restate_later(subject);
+  if (!is_shaken) return;
+  audits_[subject].due_at = 0;
+  shaken_.add(subject);
+  is_any_shaken_ = true;
+  restate_later(subject);
 }
 
 void Holders::review(std::size_t word) {
@@ -400,10 +420,11 @@ void Holders::tick() {
   if (++ticks_ % context_.policy.claims.factor != 0) return;
   stand_in_for_previews();
   if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) review_doubts();
+  place_turned_away();
   follow_roster();
   words_due_ = std::min(words_due_ + words_per_tick(), touched_.blocks());
   restate_those_due();
-  if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) claim_superseded();
+  if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) claim_forgotten();
 }
 
 }  // namespace hearsay

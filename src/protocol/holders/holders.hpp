@@ -28,6 +28,7 @@ class Holders {
         doubts_(context, roster),
         tables_(context, roster, doubts_) {
     context.on_superseded = std::bind_front(&Holders::note_superseded, this);
+    context.on_forgetting = std::bind_front(&Holders::note_forgetting, this);
   }
   void grow();
 
@@ -90,7 +91,8 @@ class Holders {
   // Appends the subject's lost readers, if they or it are of this machine.
   void list_lost_readers(WorkerId subject, std::vector<HolderClaim>& claims) const;
   // Appends one of no event for each of its `LastingLives` that is over, with its length as the
-  // send count. The subject's own machine forgets those when it boots.
+  // send count. The subject's own machine forgets those when it boots. Also appends one that says
+  // only which incarnation has the second place.
   void list_past_lives(WorkerId subject, std::vector<HolderClaim>& claims) const;
   // Appends one for each of its workers, which says only when another last learnt a new event of
   // it.
@@ -141,10 +143,11 @@ class Holders {
     Time due_at = 0;
   };
 
-  // What a worker here knew of a subject, until it learnt of a later incarnation.
-  struct Superseded {
+  // What a worker here could claim, until it learnt of a later incarnation or lost its contact.
+  struct Forgotten {
     Stamp stamp;
     Incarnation incarnation = 0;
+    std::uint64_t send_count = 0;
     WorkerId worker = 0;
     WorkerId subject = 0;
     std::uint8_t hesitations = 0;
@@ -153,6 +156,7 @@ class Holders {
   Time first_learnt(WorkerId subject, Stamp stamp);
   Time notice(WorkerId subject, Stamp stamp);
   void place_offers();
+  void place_turned_away();
   void gather(WorkerId subject, bool with_readings, Stamp bar);
   bool is_my_turn(WorkerId subject);
   [[nodiscard]] bool has_stopped(WorkerId subject) const;
@@ -170,7 +174,9 @@ class Holders {
   [[nodiscard]] bool is_overdue(HolderClaim claim) const;
   void audit(WorkerId subject);
   void note_superseded(const Row& row, WorkerId subject, Stamp stamp);
-  void claim_superseded();
+  void note_forgetting(WorkerId subject);
+  void remember(const HolderClaim& claim);
+  void claim_forgotten();
   bool claim_lost_readings(WorkerId subject, bool is_busy);
   void volunteer(const HolderClaim& claim);
   bool consider(WorkerId subject);
@@ -216,7 +222,7 @@ class Holders {
   std::vector<std::uint32_t> lives_seen_;  // The low half of each subject's incarnation.
   std::vector<Hesitation> hesitations_;
   std::vector<Audit> audits_;
-  std::deque<Superseded> superseded_;
+  std::deque<Forgotten> forgotten_;
   std::vector<Notice> notices_;
   std::vector<std::uint32_t> read_at_;  // When a reading was last noticed, in ms that wrap.
   std::vector<std::pair<WorkerId, Cue>> nominated_;
@@ -230,6 +236,10 @@ class Holders {
   Time typically_heard_at_ = 0;  // The median over the machines that are heard.
   std::vector<Time> heard_at_;
   std::vector<HolderClaim> offers_;
+  // The latest that found no place. Their machines may have seen a loss that this one has yet to.
+  std::deque<HolderClaim> turned_away_;
+  WorkerSet shaken_;  // The subjects for which those are to be tried again.
+  bool is_any_shaken_ = false;
   std::vector<HolderClaim> candidates_;
   std::vector<HolderClaim> outgoing_;
   std::bitset<kMaxMachines> has_unknown_holder_;

@@ -37,6 +37,12 @@ void Holders::list_lost_readers(WorkerId subject, std::vector<HolderClaim>& clai
 }
 
 void Holders::list_past_lives(WorkerId subject, std::vector<HolderClaim>& claims) const {
+  // All its holders may be lost, and a machine that never hears of it would keep an earlier one.
+  if (const Generation& second = tables_.of(subject)[1]; second.incarnation != 0) {
+    Holding holding{second.incarnation, second.best_event, 0, subject};
+    holding.set_since(kLongAgo);
+    claims.push_back({subject, second.incarnation, holding});
+  }
   const LastingLives& lasting = context_.view.column(subject).lasting.peek();
   for (std::size_t place = 0; place < LastingLives::kCapacity; ++place) {
     const Incarnation past = lasting.incarnations[place];

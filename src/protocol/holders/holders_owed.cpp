@@ -38,27 +38,41 @@ void Holders::audit(WorkerId subject) {
   audits_[subject] = next;
 }
 
+void Holders::remember(const HolderClaim& claim) {
+  if (forgotten_.size() >= context_.columns || tables_.rank(claim) == Rank::none) return;
+  const Holding& held = claim.holding;
+  forgotten_.push_back({{claim.subject_incarnation, held.event},
+                        held.incarnation,
+                        held.send_count,
+                        static_cast<WorkerId>(held.worker),
+                        claim.subject});
+}
+
 void Holders::note_superseded(const Row& row, WorkerId subject, Stamp stamp) {
   const auto owner =
       std::ranges::find_if(residents_, [&](const auto& one) { return &one->row.row() == &row; });
   // An agent that starts takes in its workers' queries before it has any tables.
-  if (owner == residents_.end() || subject >= audits_.size() ||
-      superseded_.size() >= context_.columns)
-    return;
-  const Holding held{(*owner)->permit().incarnation, stamp.event, 0, (*owner)->id};
-  if (tables_.rank({subject, stamp.incarnation, held}) != Rank::none)
-    superseded_.push_back({stamp, held.incarnation, (*owner)->id, subject});
+  if (owner == residents_.end() || subject >= audits_.size()) return;
+  remember(
+      {subject, stamp.incarnation, {(*owner)->permit().incarnation, stamp.event, 0, (*owner)->id}});
 }
 
-void Holders::claim_superseded() {
-  for (std::size_t left = superseded_.size(); left != 0 && may_volunteer(); --left) {
-    Superseded one = superseded_.front();
-    superseded_.pop_front();
+void Holders::note_forgetting(WorkerId subject) {
+  gather(subject, true, {});
+  for (const HolderClaim& candidate : candidates_) {
+    if (candidate.holding.send_count != 0) remember(candidate);
+  }
+}
+
+void Holders::claim_forgotten() {
+  for (std::size_t left = forgotten_.size(); left != 0 && may_volunteer(); --left) {
+    Forgotten one = forgotten_.front();
+    forgotten_.pop_front();
     tables_.settle(one.subject);
     const HolderClaim claim =
-        make_claim(one.subject, one.stamp, {one.incarnation, 0, 0, one.worker});
+        make_claim(one.subject, one.stamp, {one.incarnation, 0, one.send_count, one.worker});
     if (tables_.rank(claim) == Rank::none) continue;
-    context_.takes_turn(one.hesitations) ? volunteer(claim) : superseded_.push_back(one);
+    context_.takes_turn(one.hesitations) ? volunteer(claim) : forgotten_.push_back(one);
   }
 }
 

@@ -66,8 +66,10 @@ class Tables::Lineup {
       const std::size_t heir = first_beyond_doubt();
       std::size_t loser = count_ - 1;
       while (loser == heir || spread(loser) < whole) --loser;
-      // The heir is then on the subject's machine, and one outsider is enough for it.
-      if (loser < kLeastExact) loser = count_ - 1;
+      // The two best are then in doubt, and not all that would replace them fit.
+      if (loser < kLeastExact) {
+        for (loser = count_ - 1; machines(loser, true) < machines(kNobody, true);) --loser;
+      }
       remove(loser);
       if (loser == place) return Rank::none;
     }
@@ -396,6 +398,19 @@ void Tables::take_verdict(WorkerId subject) {
     return one < all[1].incarnation && one != all[kLastPlace].incarnation &&
            lasting(subject).outlasts(one, all[kLastPlace].incarnation);
   });
+}
+
+bool Tables::has_place(const HolderClaim& claim) const {
+  const Standings& all = of(claim.subject);
+  const auto* generation =
+      std::ranges::find(all, claim.subject_incarnation, &Generation::incarnation);
+  const auto has = [&](const Holdings& list, std::uint64_t Holding::*key) {
+    return claim.holding.*key == 0 || std::ranges::any_of(list, [&](const Holding& held) {
+             return held.worker == claim.holding.worker && held.*key >= claim.holding.*key;
+           });
+  };
+  return generation != all.end() && has(generation->holders, &Holding::event) &&
+         has(generation->readers, &Holding::send_count);
 }
 
 bool Tables::is_last_reading(const HolderClaim& claim) const {

@@ -59,6 +59,8 @@ class Tables {
   void expect_standings(WorkerId subject) const;
   void expect_rivals(WorkerId subject) const;
   [[nodiscard]] Rank rank(const HolderClaim& claim) const;
+  // Whether the standings have as much of that worker, in each list that the claim is for.
+  [[nodiscard]] bool has_place(const HolderClaim& claim) const;
   // Whether it is of a later message than any in the standings, whose reader is lost or not.
   [[nodiscard]] bool is_last_reading(const HolderClaim& claim) const;
   // Whether the claim's holder is on a machine that the newer generation needs.

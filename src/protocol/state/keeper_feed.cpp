@@ -13,7 +13,7 @@ constexpr double kBulletinCost = 4;
 constexpr Time kLongestVetting = 300 * kMillisecond;
 // One that stays in doubt is looked up less and less often, since that can take a survey.
 constexpr Time kFirstRetryGap = 500 * kMillisecond;
-constexpr Time kLastRetry = 24 * 3600 * kSecond;
+constexpr Time kLastVetting = 24 * 3600 * kSecond;
 
 constexpr unsigned kKeeps = 1;
 constexpr unsigned kIsProven = 2;
@@ -125,7 +125,7 @@ bool KeeperFeed::review_doubt(Doubted& doubted, std::span<const Vetting::Result>
   if (!kept.stamp.known() || kept.is_reached != 0) entry.doubt = Doubt::none;
   if (entry.doubt == Doubt::awaited) awaited_since_ = std::min(awaited_since_, doubted.since);
   const bool is_open = entry.doubt == Doubt::awaited || entry.doubt == Doubt::unsettled;
-  if (is_open && age >= doubted.ask_after_ms * kMillisecond && age < kLastRetry &&
+  if (is_open && age >= doubted.ask_after_ms * kMillisecond && age < kLastVetting &&
       vetting_.ask(key.subject, kept.stamp.incarnation)) {
     doubted.ask_after_ms = static_cast<std::uint32_t>((2 * age + kFirstRetryGap) / kMillisecond);
   }
