@@ -27,11 +27,24 @@ void Answers::ask_anything(const Questioner& asker) {
       lives_.require_reached(q, asker.queries.knows(q), "knows(q)");
       const auto& lives = lives_.of(q);
       const bool by_name = !lives.empty() && random.one_in(3);
-      freshest(asker, q,
-               {std::span(group).first(random.below(3)), random.one_in(3),
-                by_name ? random.pick(lives)->incarnation : 0});
+      retry(asker, q,
+            {std::span(group).first(random.below(3)), random.one_in(3),
+             by_name ? random.pick(lives)->incarnation : 0});
   }
   if (asker.life != nullptr) lives_.refresh(*asker.life);
+}
+
+// As a coordinator does, which gets nothing from one winner after another.
+void Answers::retry(const Questioner& asker, WorkerId q, FreshestOptions options) {
+  const bool by_readers = timeline_.random.one_in(2);
+  std::vector<WorkerId> excluded(options.exclude.begin(), options.exclude.end());
+  for (;;) {
+    const Freshest answer = freshest(asker, q, options);
+    const Ranking& ranking = by_readers ? answer.readers : answer.holders;
+    if (ranking.empty() || timeline_.random.one_in(3)) return;
+    excluded.push_back(ranking[0].worker);
+    options.exclude = excluded;
+  }
 }
 
 void Answers::require_learnt(const Questioner& asker, WorkerId q, Stamp stamp) {
@@ -86,7 +99,11 @@ const Lifetime& Answers::check_holder(const Questioner& asker, WorkerId q, const
 Freshest Answers::freshest(const Questioner& asker, WorkerId q, const FreshestOptions& options) {
   // The other computers get no previews.
   if (asker.computer.index() % 2 == 0) asker.computer.asked_rows.insert(kAskedAboutHolders);
-  const Freshest answer = asker.queries.freshest(q, options, asker.computer.now());
+  const Freshest answer =
+      asker.queries.freshest(q, options, asker.computer.now(), [&](std::span<const WorkerId> rows) {
+        asker.computer.asked_rows.insert(rows.begin(), rows.end());
+      });
+  reliance_.check(asker, options, answer);
   const bool listening = health_.joined(asker.computer, asker.computer, timeline_.now());
   for (const Ranking* ranking : {&answer.holders, &answer.readers}) {
     for (const Holder& holder : *ranking) {

@@ -1,7 +1,7 @@
 // Asks the queries, and holds each answer against the truth of that instant.
 #pragma once
 
-#include "sim/checks/silences.hpp"
+#include "sim/checks/reliance.hpp"
 
 namespace hearsay::sim {
 
@@ -18,6 +18,7 @@ class Answers {
   void silent(const Questioner& asker) { silences_.ask(asker); }
 
  private:
+  void retry(const Questioner& asker, WorkerId q, FreshestOptions options);
   void require_learnt(const Questioner& asker, WorkerId q, Stamp stamp);
   const Lifetime& check_holder(const Questioner& asker, WorkerId q, const Holder& holder,
                                const FreshestOptions& options);
@@ -27,6 +28,7 @@ class Answers {
   Lives& lives_;
   Health& health_;
   Silences silences_{timeline_, tally_, lives_, health_};
+  Reliance reliance_{timeline_, tally_, lives_, health_};
 };
 
 }  // namespace hearsay::sim

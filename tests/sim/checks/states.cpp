@@ -130,6 +130,12 @@ void States::ask_keepers(const Questioner& asker, WorkerId q) {
 
   const Time due = timeline_.now() - kKeepersDue;
   if (health_.placement(q).since() > due - kRecovery) return;
+  const Time settled = timeline_.now() - kRecovery;
+  const bool may_be_refilling = std::ranges::any_of(holds_[q], [&](const auto& entry) {
+    const Lifetime& life = *lives_.find(entry.first.first, entry.first.second);
+    return (!entry.second.empty() && entry.second.back().since > settled) ||
+           (life.ended_at > settled && !health_.in_view(life, asker.computer, settled));
+  });
   for (const auto& [name, history] : holds_[q]) {
     if (history.empty() || !history.back().stamp.known() || history.back().since > due) continue;
     if (!history.back().was_reached) continue;
@@ -146,7 +152,8 @@ void States::ask_keepers(const Questioner& asker, WorkerId q) {
     ++tally_.fresh_keepers;
     if (!keepers.empty() && keepers[0].stamp >= history.back().stamp) continue;
     // A table whose keepers have all just gone takes a moment to fill again, and says so.
-    if (!answer.coverage.reliable && holds_[q].size() > KeeperTable::kCapacity) continue;
+    if (!answer.coverage.reliable && holds_[q].size() > KeeperTable::kCapacity && may_be_refilling)
+      continue;
     // So does one with a stamp that cannot be checked, which the subject's own agent always can.
     const Held& held = history.back();
     const Lifetime& subject = *lives_.find(q, held.stamp.incarnation);

@@ -23,6 +23,9 @@
   X(readers)               \
   X(ages)                  \
   X(listed_for_state)      \
+  X(reliable_holders)      \
+  X(reliable_readers)      \
+  X(calm_answers)          \
   X(keepers)               \
   X(fresh_keepers)         \
   X(fetched)               \

@@ -79,6 +79,14 @@ s/age_of\(life\.alive_at, now\),/age_of(life.alive_at, PLANTED("ages_stand_still
 # in protocol/holders/holders.cpp
 s/send_count = read\.send_count;/if (!PLANTED("no_last_reader")) &/
 
+# in client/inquiry.cpp
+s/if \(all\.size\(\) < kPlaces\)/if (all.size() < kPlaces || PLANTED("left_out_ignored"))/
+s/return has_all &&/return has_all \&\& (evidence.left_out.size() == 0 || !PLANTED("exclusion_is_doubt")) \&\&/
+
+# in protocol/holders/holders_owed.cpp
+s/if \(forgotten_\.size\(\) >= context_\.columns/& || PLANTED("no_runners_up")/
+s/if \(!is_overdue\(candidate\)/& || PLANTED("no_runners_up")/
+
 # in protocol/rows/row_arena.cpp
 s/covers\(row, blocks_of\(slot\)\)/(& || PLANTED("any_row_will_do"))/
 
