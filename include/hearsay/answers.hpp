@@ -53,7 +53,7 @@ struct Holder {
 };
 
 /// The winner, then its runners-up. Once the subject is quiet, the list has one off the subject's
-/// machine and off the winner's, if there is one. Until then the runners-up are recent winners.
+/// machine and off the winner's, if there is one. Until then the runners-up may lag by seconds.
 struct Ranking {
   static constexpr std::size_t kCapacity = 4;
   std::array<Holder, kCapacity> entries{};
@@ -74,10 +74,11 @@ struct Freshest {
   /// is not left out. `age` counts from the call of `hold`. One whose stamp cannot be checked comes
   /// last, with an unknown stamp. If it claims more than the first, the answer is not reliable.
   Ranking keepers = {};
-  /// Also not reliable for a second after the best holder was lost, unless an equal one is named.
+  /// Also not reliable for a second after a better holder or a later reader was lost, and whenever
+  /// one may be missing: docs/api.md lists the cases.
   Coverage coverage;
   /// Who read a later message than any of `readers`, but has since gone silent or restarted. Its
-  /// `incarnation` is 0 if no such reader is known.
+  /// `incarnation` is 0 if no such reader is known. It is named even if it is excluded.
   Holder lost_reader;
   /// The next incarnation of the subject before this answer's that can be asked about, or 0.
   Incarnation earlier = 0;
