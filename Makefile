@@ -13,7 +13,7 @@ CMAKE = cmake -G Ninja -S . --log-level=WARNING $(CMAKE_FLAGS)
 CONFIGURE = $(CMAKE) -B $(BUILD) -DHEARSAY_PROFILE=
 COMPILE = cmake --build $(BUILD) --parallel $(JOBS)
 
-.PHONY: build build-quick build-all test test-install test-systems demo chaos compare package format lint clean
+.PHONY: build build-quick build-all test test-bugs test-install test-systems demo chaos compare package format lint clean
 .NOTPARALLEL:
 
 # The program, at build/bin/hearsay, and the libraries, optimised by a profile that is made first.
@@ -39,6 +39,11 @@ build-all:
 test: build-all
 	@$(UNPACK) promtool promtool prometheus
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --timeout 600 $(CTEST_FLAGS)
+
+# The open bugs, each of which is expected to show.
+test-bugs: build-all
+	@$(NEED) bugs
+	JOBS=6 tests/bugs/run $(BUILD)
 
 # Each way of installing, and the programs in the README and the docs.
 test-install: build-all
