@@ -61,6 +61,9 @@ TEST(Roster, AWorkerThatItsMachineNoLongerListsAfterARebootDoesNotRun) {
   ASSERT_TRUE(there.start_agent());
   rig.run_for(5 * kSecond);
   EXPECT_EQ(rig.computers[0].view()->life(1).phase, Phase::lost);
+  // No agent saw it end, and none vouches for it any more.
+  EXPECT_EQ(rig.workers[0]->queries().presence(1, rig.computers[0].now()).cause,
+            Cause::machine_unheard);
 
   // So a message to it never leaves, and has a sure outcome.
   ASSERT_TRUE(rig.send(0, 1, {}));
