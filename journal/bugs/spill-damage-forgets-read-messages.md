@@ -18,4 +18,6 @@ The agent ended the binding as an exit would.
 ## Fix
 
 Damage no longer ends the queue's binding. Every channel is voided up to what it has accepted, as by a purge, so the lost letters are gaps. That removes the withdrawal of the ring, and the need for a new number, which a long cut could have used up.
-Holding the old binding open until all was confirmed was not done: a receiver that confirms in batches would wait for messages that could not come. The test failed before the fix. The script failed before, and holds now.
+Holding the old binding open until all was confirmed was not done: a receiver that confirms in batches would wait for messages that could not come. 
+The price is that a reader which holds a message and never confirms it keeps that channel's sender from hearing of the loss, as it does of any later outcome. A test had demanded the opposite, and now confirms first. Other channels hear at once, which `VanishedSpill` tests.
+The test failed before the fix. The script failed before, and holds now.

@@ -385,7 +385,7 @@ TEST_F(Outcomes, AHandlerThatClosesSecondConfirmsItsMessage) {
   EXPECT_TRUE(sender->flush(patiently()));
 }
 
-TEST_F(Outcomes, SendersHearOfVanishedFilesThoughTheReaderNeverReads) {
+TEST_F(Outcomes, VanishedFilesSpareTheMessageInHandAndFailTheRestOnceItIsConfirmed) {
   const auto sender = fleet.open(0);
   const auto receiver = fleet.open(1);
   const auto observer = fleet.observe(1);

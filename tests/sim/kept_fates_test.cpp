@@ -79,6 +79,21 @@ TEST_F(KeptFates, OfACrashedSenderDoNotKeepItsLastMessagesFromASuccessor) {
   }
 }
 
+TEST_F(KeptFates, OfACrashedSenderGiveWayOnlyToASuccessor) {
+  constexpr std::size_t kPairs = 30'000;
+  start(roomy());
+  leave_gaps(kPairs);
+  close(kReader);
+  rig->run_for(500 * kMillisecond);
+  send(kSender, kReader);
+  rig->workers[kSender].reset();
+  rig->run_for(8 * kSecond);
+  rig->workers[kSender] = open(1, kSender);
+  const std::vector<Fate>& told = fates(kSender, kPairs, 20 * kSecond);
+  EXPECT_EQ(std::ranges::count(told, Fate::unknown), 0);
+  EXPECT_GE(told.size(), kPairs);
+}
+
 TEST_F(KeptFates, ThatAreUnreadDoNotShortenTheWaitForASuccessor) {
   start(make_fleet(2, 2));
   queue_pairs(10);

@@ -111,10 +111,10 @@ TEST_P(LateLetters, AreNotTurnedAwayForEver) {
 INSTANTIATE_TEST_SUITE_P(WhileTheReaderReads, LateLetters, testing::Bool());
 
 TEST_F(SharedPools, DeadSendersLoseTheirTurnsAtRoom) {
-  constexpr WorkerId kWorkers = 180;
+  constexpr WorkerId kWorkers = 300;
   Fleet first = make_fleet(3, kWorkers);
   first.settings = {
-      .max_message_bytes = 512 << 10, .agent_memory = 1 << 30, .spill_quota = 4 << 20};
+      .max_message_bytes = 512 << 10, .agent_memory = 2ULL << 30, .spill_quota = 4 << 20};
   start(first);
   const std::size_t bytes = fleet.settings.max_message_bytes;
   for (int round = 0; round < 2; ++round) {
@@ -129,7 +129,7 @@ TEST_F(SharedPools, DeadSendersLoseTheirTurnsAtRoom) {
     while (try_send(1, 0, bytes)) {
     }
     while (rig->receive(0)) ++received;
-    return received >= 10;
+    return received >= 40;
   };
   ASSERT_TRUE(rig->run_until(stream, 20 * kSecond));
   EXPECT_LT(rig->timeline.now() - began, 200 * kMillisecond);

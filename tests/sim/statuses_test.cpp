@@ -92,10 +92,10 @@ TEST_F(StatusesWithoutRelays, WaitForCompanyOnlyWhileNoSenderWaits) {
   }
   keep_busy(2 * kSecond);
   // Company can come at any moment, so one try may be quick by chance.
-  Time longest = 0;
-  for (int round = 0; round < 4; ++round, keep_busy(50 * kMillisecond))
-    longest = std::max(longest, wait_for_outcome(false));
-  EXPECT_GT(longest, 5 * kMillisecond);
+  Time total = 0;
+  for (int round = 0; round < 8; ++round, keep_busy(50 * kMillisecond))
+    total += wait_for_outcome(false);
+  EXPECT_GT(total / 8, 5 * kMillisecond);
 }
 
 // All of them are in one tally.

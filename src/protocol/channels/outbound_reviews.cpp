@@ -100,7 +100,7 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   }
   // What a sender that is gone has left must not wait for ever to move on to a successor.
   channel.gives_way = channel.record_full && channel.head != kNoMessage &&
-                      found == Obstacle::receiver_not_running &&
+                      found == Obstacle::receiver_not_running && roster_.can_be_sent_to(receiver) &&
                       sender.permit().phase != Phase::running &&
                       channel.stuck_since <= timed_out_before();
   // Statuses come unasked. Asking covers those that the receiver's side could not keep track of.

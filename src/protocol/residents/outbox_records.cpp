@@ -43,8 +43,9 @@ bool Outbox::keep_fate(WorkerId receiver, Mark last, Fate fate) {
   }
   if (log_.add(receiver, state.settled, last, fate, false)) return true;
   if (!is_abandoned_ && !channel.gives_way) return false;
-  // Waiting would hold the channel for ever. The newest run takes these in, and stays true.
-  if (has_logged) return log_.add(receiver, state.settled, last, Fate::unknown, true);
+  // Waiting would hold the channel for ever. One more run takes these in, or else the newest does.
+  if (log_.add(receiver, state.settled, last, Fate::unknown, true)) return true;
+  if (has_logged) return false;
   mailbox_.contact(receiver).runs.fates[(state.runs - 1) % kOutcomeRuns] = Fate::unknown;
   return record(receiver, state, state.settled, Fate::unknown);
 }
