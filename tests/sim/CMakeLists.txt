@@ -26,6 +26,8 @@ elseif(NOT HEARSAY_SANITIZE)
     add_test(NAME Simulator.SeedsFrom${first}
       COMMAND hearsay-sim --jobs 1 --seed ${first} --count 125)
   endforeach()
+  add_test(NAME Simulator.Turnover COMMAND hearsay-sim --jobs 1 --count 100 --faults
+    replace_dead_machine retire_machine add_worker stall_agent lack_descriptors stop_reading flood)
   add_test(NAME Simulator.Cube COMMAND hearsay-sim --machines 150 --seed 3)
 endif()
 

@@ -25,7 +25,7 @@ void Messages::purged(const Lifetime& reader, WorkerId sender, Time before) {
       continue;
     if (before < timeline_.now()) continue;
     // The reader's machine may not have heard of a sender that was just added.
-    if (reader.mailbox_file->size() < Mailbox::bytes(reader.geometry, ends.first + 1U)) continue;
+    if (!reader.has_column(ends.first)) continue;
     const Accepted queued = reader.mailbox().contact(ends.first).accepted.load();
     if (queued.binding >= reader.incarnation) way.purged_through[&reader] = queued.mark;
   }

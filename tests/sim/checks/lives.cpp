@@ -159,13 +159,12 @@ bool Lives::note_acceptance(Lifetime& life, WorkerId q) {
 // whatever its process is doing.
 void Lives::refresh(Lifetime& life) {
   const Mailbox mailbox = life.mailbox();
-  const std::size_t mapped = life.mailbox_file->size();
   PlainRow& best = best_rows_[life.worker];
   if (const std::optional<View> view = life.computer->view())
     longest_interval_ = std::max(longest_interval_, view->header->event_resolution.load());
   if (life.endpoint != nullptr) life.row[life.worker] = life.endpoint->knows(life.worker);
   for (const WorkerId q : ids_) {
-    if (Mailbox::bytes(life.geometry, q + std::size_t{1}) > mapped) break;
+    if (!life.has_column(q)) break;
     const bool has_accepted = note_acceptance(life, q);
     if (q != life.worker) note_flights(life, q, mailbox.contact(q).send.load());
     Stamp stamp = life.row[q];

@@ -57,6 +57,11 @@ struct Lifetime {
   std::map<const Lifetime*, std::uint64_t> read;
 
   [[nodiscard]] Mailbox mailbox() const { return {mailbox_file->base(), geometry}; }
+  // Whether that has memory for the worker id. Its agent may take back what it had allocated ahead.
+  [[nodiscard]] bool has_column(std::size_t id) const {
+    const std::size_t end = Mailbox::bytes(geometry, id + 1);
+    return end <= mailbox_file->size() && !mailbox_file->is_hole(mailbox_file->base() + end - 1);
+  }
   [[nodiscard]] Stamp stamp() const { return row[worker]; }
   [[nodiscard]] std::string label() const { return fmt::format("w{}/{:x}", worker, incarnation); }
 };

@@ -180,7 +180,34 @@ void Faults::retire_machine() {
     health_.standing(computer).disturb();
     leaving.push_back(&computer);
   }
-  if (leaving.empty()) return;
+  if (!leaving.empty()) retire(leaving);
+}
+
+// Its workers are retired with it, and a new one is added for each.
+void Faults::replace_dead_machine() {
+  Computer& computer = any_computer();
+  MachineEntry& entry = cluster_.fleet.machines[computer.machine()];
+  const auto witnesses = std::ranges::count(cluster_.fleet.machines, true, &MachineEntry::witness);
+  if (changing_machines_ || cloned_ || active_machines().size() < 3 || entry.id == 0 ||
+      entry.retired || (entry.witness && witnesses == 1)) {
+    return;
+  }
+  timeline_.trace("m{} dies for good", entry.id);
+  cluster_.cut_power(computer);
+  entry.retired = true;
+  entry.witness = false;
+  health_.standing(computer).disturb();
+  std::size_t lost = 0;
+  for (WorkerEntry& worker : cluster_.fleet.workers | std::views::drop(1)) {
+    if (worker.machine != entry.id || std::exchange(worker.retired, true)) continue;
+    health_.placement(worker.id).disturb();
+    ++lost;
+  }
+  retire({&computer});
+  for (; lost > 0; --lost) add_worker();
+}
+
+void Faults::retire(const std::vector<Computer*>& leaving) {
   changing_machines_ = true;
   std::vector<WorkerId> moved;
   for (WorkerEntry& worker : cluster_.fleet.workers) {

@@ -38,6 +38,27 @@ void Faults::pause_agent() {
   freeze_agent(computer, any_duration());
 }
 
+// Again and again, so that it never runs for a second in one piece.
+void Faults::stall_agent() {
+  Computer& computer = any_computer();
+  const Time stall = random_.between(200, 400) * kMillisecond;
+  const Time cycle = stall + random_.between(100, 900) * kMillisecond;
+  for (Time at = 0, end = 2 * any_duration(); at < end; at += cycle) {
+    timeline_.after(at, [this, &computer, stall] {
+      if (healed_) return;
+      freeze_agent(computer, stall);
+      health_.survey();
+    });
+  }
+}
+
+void Faults::lack_descriptors() {
+  Computer& computer = any_computer();
+  timeline_.trace("c{} can open no spill", computer.index());
+  computer.lacks_descriptors = true;
+  undo_after(any_duration(), [&computer] { computer.lacks_descriptors = false; });
+}
+
 void Faults::pause_machine() {
   Computer& computer = any_computer();
   const Time duration = any_duration();

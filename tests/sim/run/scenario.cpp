@@ -70,6 +70,7 @@ std::vector<Fault> draw_faults(Random& random, const Scenario& scenario) {
   for (std::size_t index = 0; index < kFaultKinds.size(); ++index) {
     const auto fault = static_cast<Fault>(index);
     const bool forgets = fault == Fault::old_disk || fault == Fault::clone_machine;
+    if (kFaultKinds[index].weight == 0) continue;
     if (!random.one_in(rarity) || (forgets && scenario.clocks_go_back)) continue;
     faults.insert(faults.end(), kFaultKinds[index].weight, fault);
   }

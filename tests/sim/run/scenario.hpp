@@ -5,48 +5,52 @@
 
 namespace hearsay::sim {
 
-// X(name, weight). Changes to the fleet file come last, from `add_worker` on.
-#define HEARSAY_FAULTS(X) \
-  X(reset_links, 4)       \
-  X(black_hole, 2)        \
-  X(cut_pair, 3)          \
-  X(isolate, 2)           \
-  X(partition, 2)         \
-  X(slow_link, 1)         \
-  X(bottleneck, 2)        \
-  X(kill_worker, 5)       \
-  X(close_worker, 3)      \
-  X(drain_worker, 2)      \
-  X(pause_worker, 3)      \
-  X(busy_worker, 2)       \
-  X(stop_reading, 3)      \
-  X(purge, 3)             \
-  X(ignore_outcomes, 1)   \
-  X(flood, 2)             \
-  X(tick_fast, 1)         \
-  X(kill_agent, 3)        \
-  X(doom_agent, 4)        \
-  X(stop_agent, 2)        \
-  X(pause_agent, 2)       \
-  X(pause_machine, 1)     \
-  X(starve_agents, 2)     \
-  X(power_loss, 3)        \
-  X(blackout, 1)          \
-  X(old_disk, 2)          \
-  X(clone_machine, 1)     \
-  X(slow_disk, 1)         \
-  X(full_disk, 1)         \
-  X(failing_sync, 1)      \
-  X(damage_spill, 2)      \
-  X(hung_disk, 1)         \
-  X(damage_copies, 1)     \
-  X(read_errors, 1)       \
-  X(rolling_reboot, 1)    \
-  X(step_clock, 2)        \
-  X(bad_fleet_file, 1)    \
-  X(add_worker, 1)        \
-  X(retire_worker, 1)     \
-  X(move_worker, 2)       \
+// X(name, weight). Changes to the fleet file come last, from `add_worker` on. One with no weight
+// strikes only where it is named.
+#define HEARSAY_FAULTS(X)    \
+  X(reset_links, 4)          \
+  X(black_hole, 2)           \
+  X(cut_pair, 3)             \
+  X(isolate, 2)              \
+  X(partition, 2)            \
+  X(slow_link, 1)            \
+  X(bottleneck, 2)           \
+  X(kill_worker, 5)          \
+  X(close_worker, 3)         \
+  X(drain_worker, 2)         \
+  X(pause_worker, 3)         \
+  X(busy_worker, 2)          \
+  X(stop_reading, 3)         \
+  X(purge, 3)                \
+  X(ignore_outcomes, 1)      \
+  X(flood, 2)                \
+  X(tick_fast, 1)            \
+  X(kill_agent, 3)           \
+  X(doom_agent, 4)           \
+  X(stop_agent, 2)           \
+  X(pause_agent, 2)          \
+  X(stall_agent, 0)          \
+  X(pause_machine, 1)        \
+  X(starve_agents, 2)        \
+  X(power_loss, 3)           \
+  X(blackout, 1)             \
+  X(old_disk, 2)             \
+  X(clone_machine, 1)        \
+  X(slow_disk, 1)            \
+  X(full_disk, 1)            \
+  X(failing_sync, 1)         \
+  X(damage_spill, 2)         \
+  X(hung_disk, 1)            \
+  X(lack_descriptors, 0)     \
+  X(damage_copies, 1)        \
+  X(read_errors, 1)          \
+  X(rolling_reboot, 1)       \
+  X(step_clock, 2)           \
+  X(bad_fleet_file, 1)       \
+  X(add_worker, 1)           \
+  X(retire_worker, 1)        \
+  X(replace_dead_machine, 0) \
+  X(move_worker, 2)          \
   X(add_machine, 1) X(retire_machine, 1) X(change_witness, 1) X(change_in_outage, 2)
 
 enum class Fault : std::uint8_t {
