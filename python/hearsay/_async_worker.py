@@ -95,6 +95,7 @@ class AsyncWorker(BaseWorker):
         news_about: NewsAbout = (),
     ) -> None:
         self._options = opener(fleet, name, news_about), timeout, Confirm(confirm)
+        self._name = name
         self._opening = asyncio.Lock()
         self._fetching = asyncio.Semaphore(MOST_FETCHES)
         self._readable = Readable()
@@ -106,6 +107,7 @@ class AsyncWorker(BaseWorker):
         attempt, timeout, confirm = self._options
         async with self._opening:
             if self._handle is None:
+                self._succeed(self._name)
                 self._adopt(await open_in_background(attempt, timeout), confirm)
                 keep_alive(weakref.ref(self))
         return self

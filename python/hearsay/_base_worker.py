@@ -59,6 +59,9 @@ def opener(fleet: Path, name: str, news_about: NewsAbout) -> Callable[[], object
     return lambda: _native.open_worker(*names)
 
 
+_closed: set[weakref.ref[BaseWorker]] = set()
+
+
 class Closure:
     """The one `close` that ends an incarnation, and its verdict."""
 
@@ -85,6 +88,7 @@ class BaseWorker(Queries):
     _confirming = Individual()
     _readers = Readers()  # Until it is open, when no call gets as far as to use it.
     _closure: Closure | None = None
+    _name = ""
     _live: object = None  # The handle again, until closing begins.
     _flush_failure = ""  # Why the last flush failed.
 
@@ -190,8 +194,21 @@ class BaseWorker(Queries):
             self._confirming = Individual()
 
     def __del__(self) -> None:
-        if self._handle is not None and self._readers.has_last_words_answered(sys._getframe()):
-            _native.end_in_order(self._handle)
+        if self._handle is not None and self._readers.has_last_words():
+            if not self._readers.has_left_last_words(self, sys._getframe(), is_dropped=True):
+                _native.end_in_order(self._handle)
+            self.abandon()  # Reading the frames' variables may have put off their collection.
+
+    def _succeed(self, name: str) -> None:
+        """Call before opening, which answers for all that a closed handle of this name gave."""
+        self._name = name
+        for reference in _closed.copy():
+            if (old := reference()) is not None and old._name == name:
+                readers = old._readers
+                if readers.has_last_words() and readers.has_left_last_words(
+                    old, sys._getframe(1), is_dropped=False
+                ):
+                    old.abandon()
 
     def _take(
         self,
@@ -263,6 +280,7 @@ class BaseWorker(Queries):
             if self._closure is not None or self._live is None:
                 return
             self._closure, self._readers.is_closing, self._live = closure, True, None
+            _closed.add(weakref.ref(self, _closed.discard))
             while self._confirming.awaits_others(self._handle, closer, closure.handler):
                 if min(closure.deadline.left(), grace.left()) <= 0:
                     break

@@ -54,10 +54,19 @@ class Readers:
             self._last_words.setdefault("loss", place)
         return is_lost
 
-    def has_last_words_answered(self, frame: FrameType) -> bool:
-        """Whether the worker, dropped at that frame, has had failures after closing acted on."""
-        places = self._last_words.values()
-        return bool(places) and all(place.is_finished_at(Place(frame)) for place in places)
+    def has_last_words(self) -> bool:
+        return bool(self._last_words)
+
+    def has_left_last_words(self, worker: object, frame: FrameType, is_dropped: bool) -> bool:
+        """Whether anything that was read after closing may not have been acted on, as seen from
+        that frame. Unless the worker is dropped, another handler may yet act on what it has."""
+        now = Place(frame)
+        for place in list(self._last_words.values()):
+            if is_dropped or place.handler is now.handler or not is_running(place.handler):
+                place.end_at_owner(worker)
+                if not place.is_finished_at(now):
+                    return True
+        return False
 
     def name_of_closer(self, place: Place | None) -> int:
         """For a `close` from there, or for one that answers for nothing. It spends the name."""

@@ -148,6 +148,19 @@ class Place:
         task: Any = self.task
         self.cancels = task.cancelling() - getattr(task, "_must_cancel", False)
 
+    def end_at_owner(self, owned: object) -> None:
+        """Leaves out the frames around the outermost one whose variables lead to that object.
+
+        But for these frames being kept, it would have gone when that one ended.
+        """
+        for count in range(len(self.frames), 0, -1):
+            near = list(self.frames[count - 1].f_locals.values())
+            for _ in range(3):  # The variable, an attribute, or one in a dictionary of those.
+                if any(one is owned for one in near):
+                    del self.frames[count:], self.offsets[count:]
+                    return
+                near = gc.get_referents(*near)
+
     def _is_cancelled(self) -> bool:
         """Also if the task has caught that, or is yet to notice."""
         task = self.task

@@ -60,6 +60,7 @@ class Worker(BaseWorker, BlockingQueries):
         news_about: NewsAbout = (),
     ) -> None:
         confirm = Confirm(confirm)
+        self._succeed(name)
         self._adopt(open_patiently(opener(fleet, name, news_about), timeout), confirm)
         self._interest: int = Interest.MESSAGES
         self._waiters = Interests()

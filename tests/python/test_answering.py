@@ -238,7 +238,7 @@ def test_confirming_what_was_never_received_is_refused(w0, open_worker):
 
 
 FAILED = """
-    import asyncio, atexit, contextlib, signal, hearsay
+    import asyncio, atexit, contextlib, gc, signal, sys, hearsay
     from concurrent.futures import ThreadPoolExecutor as Pool
     worker = hearsay.Worker(FLEET, "w0")
     worker.send(3, b"", expires=0)
@@ -265,6 +265,12 @@ UNANSWERED = {
     "closes and asks": "try: resend(True)\n    finally: worker.close(); worker.outcomes()",
     "a later job asks after closing": "pool = Pool(1); pool.submit(resend, True).exception(); "
     "worker.close(); pool.submit(worker.outcomes).result()",
+    "raises after closing, and opens again": "worker.close()\n"
+    "    with contextlib.suppress(SystemExit): resend(True)\n"
+    "    hearsay.Worker(FLEET, 'w0').close()",
+    "is collected, and opens again": "def job(own): own.close(); own.outcomes(); sys.exit()\n"
+    "    with contextlib.suppress(SystemExit): job(globals().pop('worker'))\n"
+    "    gc.collect(); hearsay.Worker(FLEET, 'w0').close()",
     "raises after closing": "worker.close(); resend(True)",
     "raises after closing in with": "with worker: worker.close(); resend(True)",
 }
@@ -274,6 +280,10 @@ ANSWERED = {
     "returns to atexit": "atexit.register(worker.close); resend(False)",
     "task asks again": "asyncio.run(in_task(lambda: (resend(False), worker.outcomes())))",
     "asks after closing": "worker.close(); resend(False); del worker",
+    "acts after closing, and opens again": "worker.close(); resend(False); "
+    "hearsay.Worker(FLEET, 'w0').close(); assert worker.outcomes() == []",
+    "returns to sys.exit": "def main(own): own.close(); assert own.outcomes()\n"
+    "    raise SystemExit(main(globals().pop('worker')))",
     "exits after closing": "worker.close(); resend(False)",
 }
 
