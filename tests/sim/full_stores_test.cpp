@@ -90,6 +90,20 @@ TEST_F(FiveCrowded, AFullDiskKeepsNoOtherMachineFromStoppingAndIsSentNoCopies) {
   EXPECT_EQ(sent(), before);
 }
 
+using ShortLives = SavedAmong<5, 5, 40>;
+
+TEST_F(ShortLives, AMachineCatchesUpThoughSomeFirstVersionIsAlwaysOnItsWay) {
+  replace_disk(4);
+  boot(4);
+  WorkerId next = 0;
+  const auto start_one_and_look = [&] {
+    next = static_cast<WorkerId>((next + 1) % 40);
+    if (next % 5 != 4 && opens_on(next, next % 5)) publish(next, "brief");
+    return rig.computers[4].serving() && metrics(4).copies_awaited == 0;
+  };
+  EXPECT_TRUE(rig.run_until(start_one_and_look, 10 * kSecond, 5 * kMillisecond));
+}
+
 class LoneZone : public Saved {
  protected:
   LoneZone() : Saved(lone_fleet()) {}

@@ -54,7 +54,9 @@ void Publications::take(Resident& resident, std::size_t index) {
     taken = stamp;
     return;
   }
-  store_.put(resident.id, stamp, is_event, scratch_, Store::Source::mailbox);
+  // After a loss it may be taken a second time, long after it was saved.
+  store_.put(resident.id, stamp, is_event, scratch_, Store::Source::mailbox,
+             store_.losses() == 0 ? context_.now : kLongAgo);
   if (stamp > std::ranges::max(seen.taken)) ++context_.metrics.states_published;
   taken = stamp;
   replication_.on_published({resident.id, stamp.incarnation});

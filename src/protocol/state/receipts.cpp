@@ -46,6 +46,7 @@ void Receipts::on_record(MachineId machine, Record type, Reader& in) {
   Owed owed{.offer = Offer::take(in), .came_at = context_.now};
   const Offer& offer = owed.offer;
   const bool is_event = type == Record::copy && in.byte() != 0;
+  const Time age = type == Record::copy ? take_age(in) : 0;
   const Bytes bytes = in.take(in.rest().size());
   owed.length = bytes.size();
   if (!in.ok() || !offer.stamp.known() ||
@@ -58,7 +59,8 @@ void Receipts::on_record(MachineId machine, Record type, Reader& in) {
       store_.is_failing() || store_.is_full_for({offer.subject, offer.stamp.incarnation})) {
     owed.verdict = Store::Verdict::full;
   } else if (type == Record::copy) {
-    owed.verdict = store_.put(offer.subject, offer.stamp, is_event, bytes, Store::Source::peer);
+    owed.verdict = store_.put(offer.subject, offer.stamp, is_event, bytes, Store::Source::peer,
+                              context_.now - age);
   }
   context_.metrics.copies_refused += owed.verdict == Store::Verdict::full ? 1 : 0;
   if (owed_.add(machine, owed) && answer(owed)) sessions_.wake(machine, context_.now);

@@ -342,7 +342,9 @@ bool Replication::owes(MachineId machine) const {
     const Progress& progress = found != progress_.end() ? found->second : kNone;
     if (is_kept_by(machine, key, progress) || has_its_copies(key, progress)) return false;
     // Wherever it belongs now, that machine may have stood in for a keeper before its loss.
-    return version.first_stored_at < asks_since ||
+    if (version.first_stored_at < asks_since) return true;
+    // It cannot have lost a later one, and where workers keep starting, one is always on its way.
+    return version.first_stored_at < context_.now - 3 * tuning_.copy_hold_down &&
            std::ranges::count(place(key, progress, machine).span(), machine) != 0;
   });
 }
@@ -360,7 +362,9 @@ bool Replication::put_queued(Session& session, Store::Key key, Transfer& transfe
   put_record(lane.out, is_copy ? Record::copy : Record::offer, [&] {
     const Store::Version& version = store_.versions().at(key);
     Offer{key.first, version.stamp, context_.now}.put(lane.out);
-    if (is_copy) lane.out.byte(version.is_event ? 1 : 0);
+    if (!is_copy) return;
+    lane.out.byte(version.is_event ? 1 : 0);
+    put_age(lane.out, context_.now - version.first_stored_at);
     lane.out.append(*bytes);
   });
   context_.metrics.copies_sent += is_copy ? 1 : 0;

@@ -90,8 +90,8 @@ Store::Verdict Store::ask_room(WorkerId subject, Stamp stamp, std::size_t bytes,
                                                                         : Verdict::busy;
 }
 
-Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes,
-                          Source source) {
+Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, Source source,
+                          Time first_stored_at) {
   const Key key{subject, stamp.incarnation};
   if (!wants(subject, stamp)) return Verdict::kept;
   if (const Verdict verdict = ask_room(subject, stamp, bytes.size(), source);
@@ -101,7 +101,7 @@ Store::Verdict Store::put(WorkerId subject, Stamp stamp, bool is_event, Bytes by
   rooms_[static_cast<std::size_t>(source)].leave(key);
   trim_cache(bytes.size());
   change(key, [&](Version& version) {
-    if (!version.stamp.known()) version.first_stored_at = context_.now;
+    if (!version.stamp.known()) version.first_stored_at = first_stored_at;
     version.stamp = stamp;
     version.length = static_cast<std::uint32_t>(bytes.size());
     version.is_event = is_event;

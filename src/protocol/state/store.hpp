@@ -34,7 +34,8 @@ class Store {
     bool is_event = false;
     bool is_unreadable = false;  // The last read of `blocks` failed.
     Source source = Source::peer;
-    Time first_stored_at = kLongAgo;  // Of any version of the incarnation.
+    // When the incarnation's first version was stored on any machine, as far as is known.
+    Time first_stored_at = kLongAgo;
     Time stored_at = kLongAgo;
     CopyLabel written;  // It, or an earlier one, or none: what was synced to `blocks`.
     BlockList blocks;
@@ -58,7 +59,8 @@ class Store {
       : context_(context), tuning_(context.tuning.state), closed_at_(context.now) {}
 
   // Replaces the incarnation's earlier version.
-  Verdict put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, Source source);
+  Verdict put(WorkerId subject, Stamp stamp, bool is_event, Bytes bytes, Source source,
+              Time first_stored_at);
   // What `put` would say of so many bytes. Unless that is `full`, it keeps a place in the line.
   Verdict ask_room(WorkerId subject, Stamp stamp, std::size_t bytes, Source source);
   // Whether the index has no room for another machine's worker.
