@@ -17,4 +17,4 @@ A receiver read a dead incarnation's queued messages after a busy successor had 
 
 ## Fix
 
-It goes by the incarnations in the roster and the standings, and the audit looks at earlier ones too. The script failed before that change and holds now. The test was written afterwards, and was not run against the faulty commit.
+It goes by the incarnations in the roster and the standings, and the audit looks at earlier ones too. The script failed before that change and holds now. The test was written afterwards, and fails with the old condition put back.

@@ -33,6 +33,7 @@ It also demands reliable answers in a calm fleet. It found these holes in the fi
 
 - Readers that were left out just after a loss.
 - A retired subject's contacts can be taken back, with readings that had not been claimed. They now are, first. Places that come free later cannot be filled, so such an answer is not reliable, on a machine that knows of the retirement.
+- A doubt that had ended on the asker's machine, and not yet on a holder's. The view now shows it for 2 s more.
 - [A loss that one machine sees late](whoever-drops-a-claim-asks-again.md).
 
 Its demand for reliable answers leaves out the limits above, crowded tables of keepers, which `stale keeper` covers, and feeds that pages of 32 bytes never catch up with.

@@ -155,6 +155,12 @@ TEST_F(KeptIncarnations, AnAnswerIsNotReliableOnceTheHoldersThatCanBeKnownAreLos
   rig.run_for(3 * kSecond);
   const Freshest answer = observe(4, {.incarnation = first});
   EXPECT_TRUE(!answer.coverage.reliable || answer.holders[0].worker == 8);
+
+  cut_power(4);
+  restore_power(4);
+  rig.run_for(4 * kSecond);
+  ASSERT_TRUE(observe(4).coverage.reliable);
+  EXPECT_FALSE(observe(4, {.incarnation = first}).coverage.reliable);
 }
 
 TEST_F(KeptIncarnations, AReaderThatEndsAtOnceIsALostReader) {

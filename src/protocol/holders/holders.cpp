@@ -328,6 +328,7 @@ void Holders::inspect(WorkerId subject) {
   const bool restarted = has_earlier && seen != current;
   if (has_earlier && (restarted || is_shaken)) straggling_.add(subject);
   if (restarted || is_shaken) note_reading(subject);
+  if (tables_.progress(subject).doubt_fades_at != 0) uninspected_.add(subject);
   if (!is_shaken) return;
   audits_[subject].due_at = 0;
   shaken_.add(subject);

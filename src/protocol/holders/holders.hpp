@@ -91,8 +91,8 @@ class Holders {
   // Appends the subject's lost readers, if they or it are of this machine.
   void list_lost_readers(WorkerId subject, std::vector<HolderClaim>& claims) const;
   // Appends one of no event for each of its `LastingLives` that is over, with its length as the
-  // send count. The subject's own machine forgets those when it boots. Also appends one that says
-  // only which incarnation has the second place.
+  // send count. The subject's own machine forgets those when it boots. Also appends one for each
+  // earlier incarnation in the standings, with its `lost_floor` as the send count.
   void list_past_lives(WorkerId subject, std::vector<HolderClaim>& claims) const;
   // Appends one for each of its workers, which says only when another last learnt a new event of
   // it.

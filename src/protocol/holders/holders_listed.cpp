@@ -37,11 +37,13 @@ void Holders::list_lost_readers(WorkerId subject, std::vector<HolderClaim>& clai
 }
 
 void Holders::list_past_lives(WorkerId subject, std::vector<HolderClaim>& claims) const {
-  // All its holders may be lost, and a machine that never hears of it would keep an earlier one.
-  if (const Generation& second = tables_.of(subject)[1]; second.incarnation != 0) {
-    Holding holding{second.incarnation, second.best_event, 0, subject};
+  // All their holders may be lost. A machine that never heard of the second would keep an earlier
+  // one, and one that never saw a loss would take whoever is left for the best.
+  for (const Generation& earlier : std::span(tables_.of(subject)).subspan(1)) {
+    if (earlier.incarnation == 0) break;
+    Holding holding{earlier.incarnation, earlier.best_event, earlier.lost_floor, subject};
     holding.set_since(kLongAgo);
-    claims.push_back({subject, second.incarnation, holding});
+    claims.push_back({subject, earlier.incarnation, holding});
   }
   const LastingLives& lasting = context_.view.column(subject).lasting.peek();
   for (std::size_t place = 0; place < LastingLives::kCapacity; ++place) {

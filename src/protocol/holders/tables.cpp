@@ -9,6 +9,8 @@ constexpr Generation kEmpty;
 constexpr std::size_t kLastPlace = std::tuple_size_v<Standings> - 1;
 // Two machines, counted both with the holders in doubt and without.
 constexpr int kWide = 4;
+// Another machine's doubt can end a second later, and only then does it claim what that kept out.
+constexpr Time kDoubtFade = 2 * kSecond;
 // What some twenty slow hops can add to an age.
 constexpr Time kLargestCorrection = 250 * kMillisecond;
 
@@ -430,7 +432,9 @@ void Tables::enter(const HolderClaim& claim) {
   const bool is_new_event = placing.is_new || fresh.event > old.best_event;
   const bool tells_of_loss = fresh.worker != claim.subject && is_lost(fresh) &&
                              (is_new_event || fresh.send_count > old.lost_reader.send_count);
-  if (placing.rank == Rank::none && !is_new_event && !tells_of_loss) return;
+  const std::uint64_t floor = fresh.worker == claim.subject ? fresh.send_count : 0;
+  if (placing.rank == Rank::none && !is_new_event && !tells_of_loss && floor <= old.lost_floor)
+    return;
   const bool is_shaken =
       placing.holders->is_shaken() || (placing.readers && placing.readers->is_shaken());
   context_.view.column(claim.subject).standings.edit([&](Standings& all) {
@@ -448,6 +452,7 @@ void Tables::enter(const HolderClaim& claim) {
     generation.has_doubted |=
         placing.holders->has_doubted() || (placing.readers && placing.readers->has_doubted());
     generation.best_event = std::max(generation.best_event, fresh.event);
+    generation.lost_floor = std::max(generation.lost_floor, floor);
     if (!tells_of_loss) return;
     generation.lost_at = context_.now;
     note_lost_reader(generation, fresh);
@@ -463,16 +468,20 @@ bool Tables::inspect(WorkerId subject) {
   take_verdict(subject);
   bool& was_shaken = progress_[subject].was_shaken;
   bool is_shaken = std::exchange(was_shaken, false);
+  Time& doubt_fades_at = progress_[subject].doubt_fades_at;
+  const bool has_faded = doubt_fades_at != 0 && context_.now >= doubt_fades_at;
+  bool is_fading = false;
   for (std::size_t index = 0; index < of(subject).size(); ++index) {
     const Generation& generation = of(subject)[index];
     if (generation.incarnation == 0) break;
     const Lineup holders(*this, subject, generation, &Generation::holders);
     if (index == 0) note_spread(subject, holders.spread() == kWide);
     const Lineup readers(*this, subject, generation, &Generation::readers);
-    const bool has_doubted = holders.has_doubted() || readers.has_doubted();
+    bool has_doubted = holders.has_doubted() || readers.has_doubted();
     const bool has_lost = holders.has_lost() || readers.has_lost();
     is_shaken |= has_lost || has_doubted;
     was_shaken |= has_doubted;
+    if (generation.has_doubted && !has_doubted && !has_faded) has_doubted = is_fading = true;
     if (has_doubted == generation.has_doubted &&
         (has_lost ? lost_places(generation) : 0) == generation.lost_places) {
       continue;
@@ -482,6 +491,7 @@ bool Tables::inspect(WorkerId subject) {
       all[index].has_doubted = has_doubted;
     });
   }
+  if (!is_fading || doubt_fades_at == 0) doubt_fades_at = is_fading ? context_.now + kDoubtFade : 0;
   return is_shaken;
 }
 

@@ -31,6 +31,8 @@ class Tables {
     std::array<Time, 2> improved_at{};
     Time transit = 0;       // Of the claim that dated the best event.
     Time narrow_since = 0;  // While the newer one lacks an outsider.
+    Time doubt_fades_at =
+        0;  // While the view still shows one that has ended, for `inspect` to clear.
     // `inspect` may no longer see why the tables need a review: a claim has removed the lost
     // holder, or a doubt has ended that kept a better holder out.
     bool was_shaken = false;
