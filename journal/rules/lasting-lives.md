@@ -11,3 +11,4 @@ The first version left the subject's own machine without the list after its rebo
 The simulator found two more holes. A reader with a backlog must keep the reading of whichever incarnation the standings keep, lasting or not. And a machine that never heard of the second, whose holders were all lost, kept another in its place: repairs now name it.
 
 A long life that no other worker learnt of still counts as lasting, and so can keep a shorter one from the third place.
+Machines may then keep different ones there, so an answer about a third that is not on the list is not reliable.

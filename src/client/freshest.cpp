@@ -91,12 +91,14 @@ class Judge {
     bool whole = view_.lead(subject).read([&](const Lead& live) { evidence.lead = live; });
     const Preview preview = view_.preview(subject).copy();
     bool may_be_forgotten = false;
+    bool is_in_last_place = false;
     whole = whole && view_.column(subject).standings.read([&](const Standings& all) {
       static constexpr Generation kNone;
       const auto index = static_cast<std::size_t>(choose(all));
       out.earlier = index + 1 < all.size() ? all[index + 1].incarnation : 0;
       may_be_forgotten = index >= all.size() && all[2].incarnation != 0 &&
                          options_.incarnation < all[1].incarnation;
+      is_in_last_place = index == kLastGeneration;
       inquiry_.read(index < all.size() ? all[index] : kNone, preview, evidence);
     });
     if (!whole || may_be_forgotten) {
@@ -105,6 +107,10 @@ class Judge {
     }
     if (evidence.has_lost_reader() && out.lost_reader.incarnation == 0)
       name_lost_reader(evidence, out);
+    // Without its own agent's verdict, other machines may keep another there, and claim nothing.
+    if (is_in_last_place)
+      out.coverage.reliable &=
+          view_.column(subject).lasting.copy().has(evidence.field.incarnation());
     out.coverage.reliable &= inquiry_.prove(subject, evidence);
   }
 

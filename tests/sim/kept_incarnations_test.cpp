@@ -111,7 +111,8 @@ TEST_F(KeptIncarnations, AReaderThatCatchesUpIsTheLastOfWhicheverIsKept) {
   while (rig.receive(2)) {
   }
   rig.run_for(kSecond);
-  expect_everywhere(kept, {2});
+  EXPECT_EQ(ids_of(observe(4, {.incarnation = kept}).readers), Ids{2});
+  EXPECT_FALSE(observe(4, {.incarnation = kept}).coverage.reliable);
 }
 
 // The successor is the first of its machine's boot, so it has no restarts.

@@ -454,7 +454,8 @@ void Tables::enter(const HolderClaim& claim) {
     generation.best_event = std::max(generation.best_event, fresh.event);
     generation.lost_floor = std::max(generation.lost_floor, floor);
     if (!tells_of_loss) return;
-    generation.lost_at = context_.now;
+    if (is_new_event || fresh.send_count > generation.readers.back().send_count)
+      generation.lost_at = context_.now;
     note_lost_reader(generation, fresh);
   });
   progress_[claim.subject].was_shaken |= is_shaken;
