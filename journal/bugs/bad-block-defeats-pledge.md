@@ -17,4 +17,4 @@ It counted itself as away, and a pledge never names its maker.
 
 ## Fix
 
-A pledge covers its maker's whole disk, and so that block. The test failed before the fix and passes now, and the script and its control hold.
+A pledge covers its maker's whole disk, and so that block. The first form of this fix took the empty pledge of a machine that had made none for such a cover, and so gave up the last copy. Seed 27300206 of a sweep with read errors showed that, and `ReadErrors.OnTheLastCopyAreNotMadeUpForByTwoEmptyDisks` tests it. That seed also showed that failing scrubs could put off the next read of the scan for ever. The test failed before the fix and passes now, and the script and its control hold.

@@ -60,6 +60,18 @@ TEST_F(ReadErrors, InTheScanLoseNothingThoughMoreIsSavedMeanwhile) {
   EXPECT_FALSE(fetch(1, 1).out_of_reach);
 }
 
+TEST_F(ReadErrors, OnTheLastCopyAreNotMadeUpForByTwoEmptyDisks) {
+  publish_all();
+  power_off({0, 1, 2});
+  rig.computers[0].disk.copies.unreadable = 1;
+  for (const std::size_t machine : {1, 2}) rig.computers[machine].disk.copies.replace({});
+  boot_all();
+  expect_none_empty();
+  set_unreadable(0);
+  await_all_safe();
+  expect_all(1);
+}
+
 TEST_F(ReadErrors, OfOneBadSectorAreMadeUpForByOtherMachines) {
   publish_all();
   Computer& computer = rig.computers[2];

@@ -224,7 +224,7 @@ void Store::end_read(bool has_failed) {
   const Version* version = find(key.first, key.second);
   if (version == nullptr || version->written != reading_) return;
   if (has_failed) {
-    read_again_later();
+    if (reread_at_ == kEndOfTime) read_again_later();
     if (version->is_unreadable) return;
     ++setbacks_;
     ++context_.metrics.copy_disk_failures;

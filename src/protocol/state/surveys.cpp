@@ -79,9 +79,10 @@ void Surveys::note_pledge(Pledge pledge, bool is_inherited) {
 }
 
 bool Surveys::does_pledge_cover(std::span<const MachineId> missing) const {
-  // It covers the loss of this machine's own disk, and so of a part that cannot be read.
+  // It covers the loss of this machine's own disk, and so of a part that cannot be read. One that
+  // names nobody is no pledge.
   const auto is_named = [&](MachineId machine) {
-    return machine == context_.self || pledge_->absent.contains(machine);
+    return machine == context_.self ? !pledge_->absent.empty() : pledge_->absent.contains(machine);
   };
   if (!pledge_ || count_strangers() != 0 || !std::ranges::all_of(missing, is_named)) return false;
   std::size_t members = 0;
