@@ -250,8 +250,10 @@ bool Inquiry::prove(WorkerId subject, Evidence& evidence) const {
     admit_lag(field, lag);
   }
   // Workers may forget what they have read of one that is retired, and then fill no place again.
-  const bool lacks_readers =
-      is_below_last && !is_unknown(evidence.lost_at) && !view_.is_member(subject);
+  // A machine that has booted since sees only that there are no readers.
+  const bool lacks_readers = !view_.is_member(subject) &&
+                             ((is_below_last && !is_unknown(evidence.lost_at)) ||
+                              (evidence.ceiling != 0 && field.most(&Candidate::send_count) == 0));
   return has_all && !lacks_readers &&
          !((is_below_best || is_below_last) && is_refilling(evidence)) &&
          !awaits_last_claims(subject, field.incarnation());

@@ -198,6 +198,7 @@ TEST_F(KeptIncarnations, ARetiredSubjectsLastReaderIsNamedThoughItsContactIsTake
   }
   rig.run_for(kSecond);
   expect_everywhere(last, {2, 1});
+  EXPECT_FALSE(observe(4, {.exclude = Ids{1, 2}}).coverage.reliable);
 }
 
 TEST_F(KeptIncarnations, AMachineThatBootsLearnsOfALostReader) {

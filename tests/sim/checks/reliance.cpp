@@ -96,7 +96,7 @@ void Reliance::check_usable(const Questioner& asker, const FreshestOptions& opti
                             const Freshest& answer) {
   const View view = *asker.computer.view();
   const WorkerId q = answer.subject;
-  if (q >= view.column_count() || !is_calm(asker.computer) ||
+  if (q >= view.column_count() || !view.is_member(q) || !is_calm(asker.computer) ||
       !asker.queries.coverage(asker.computer.now()).reliable) {
     return;
   }
