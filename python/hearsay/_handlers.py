@@ -201,9 +201,14 @@ class Place:
         unlike an error that is caught say nothing of the work."""
         if not all(issubclass(escape, Exception) for escape in self.escapes if escape):
             return True
-        if (error := now.error) is None or error is self.error:
-            return False
-        return not isinstance(error, Exception) or is_on_its_way(error)
+        error, seen = now.error, {id(self.error)}
+        while error is not None and id(error) not in seen:
+            if not isinstance(error, Exception) or is_on_its_way(error):
+                return True
+            seen.add(id(error))
+            # Clean-up may catch an error of its own meanwhile. `raise ... from` has replaced one.
+            error = None if error.__suppress_context__ else error.__context__
+        return False
 
     def goes_on_at(self, now: Place) -> bool:
         """Whether the handler is still at its work there, though it may have caught an error."""

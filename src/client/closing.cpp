@@ -91,10 +91,15 @@ void SeatedWorker::enter_stage(Stage stage) {
 }
 
 // That a thread has ended says nothing of how, so only its own call can finish its message. That
-// counts also when another thread has begun to close.
+// counts also when another thread has begun to close. What one closing call has seen cut short, no
+// later one answers for.
 void SeatedWorker::finish_own_message() {
-  if (stage_ != Stage::closed && receiver_ == calling_thread() && !is_handling_exception())
-    endpoint_.finish_message();
+  const bool is_receiver = receiver_ == calling_thread();
+  if (is_handling_exception()) {
+    has_closed_over_exception_ = true;
+    is_hand_cut_short_ |= is_receiver;
+  }
+  if (stage_ != Stage::closed && is_receiver && !is_hand_cut_short_) endpoint_.finish_message();
 }
 
 void SeatedWorker::stop_reading() {
@@ -114,7 +119,7 @@ Result<> SeatedWorker::close(Deadline deadline) {
   Call call(*this);
   Ledger& ledger = endpoint_.ledger();
   finish_own_message();
-  if (!is_handling_exception()) ledger.failures().closing(calling_task());
+  if (!has_closed_over_exception_) ledger.failures().closing(calling_task());
   if (std::exchange(close_called_, true)) return fail(Errc::closed);
   const auto obstacle = call.obstacle(stage_);
   seat_.readiness.end(call.now);

@@ -98,6 +98,21 @@ def with_a_drain_in_except(worker, error):
         worker.try_receive()
 
 
+def with_a_drain_in_the_clean_ups_own_except(worker, error):
+    def clean_up():
+        try:
+            work(LookupError)
+        except LookupError:
+            worker.try_receive()
+
+    with contextlib.suppress(KeyboardInterrupt):
+        try:
+            worker.receive(PATIENCE)
+            work(error)
+        finally:
+            clean_up()
+
+
 @pytest.mark.parametrize("error", [None, KeyboardInterrupt])
 @pytest.mark.parametrize(
     "consume",
@@ -111,6 +126,7 @@ def with_a_drain_in_except(worker, error):
         by_a_pool_from_a_generator,
         with_a_drain_in_finally,
         with_a_drain_in_except,
+        with_a_drain_in_the_clean_ups_own_except,
     ],
 )
 def test_a_caught_interruption_is_no_return(w0, w1, consume, error):

@@ -128,6 +128,23 @@ TEST_F(Outcomes, ClosingOverAnExceptionAnswersForNothing) {
   }
 }
 
+TEST_F(Outcomes, ACloseThatBeganOverAnExceptionStaysSo) {
+  auto worker = sender_with_failure();
+  const auto peer = fleet.open(2);
+  send(*peer, 0, "job");
+  try {
+    EXPECT_TRUE(is_told(*worker));
+    receive(*worker);
+    throw std::runtime_error("neither is dealt with");
+  } catch (const std::runtime_error&) {
+    worker->begin_close();
+  }
+  must(worker->close(patiently()));
+  worker.reset();
+  EXPECT_EQ(code_of(peer->flush(patiently())), Errc::undelivered);
+  EXPECT_TRUE(successor_is_told());
+}
+
 TEST_F(Outcomes, ClosingKeepsTheFailuresThatWereNeverTaken) {
   must(sender_with_failure()->close(patiently()));
   must(fleet.open(0)->close(patiently()));
