@@ -1,7 +1,21 @@
 # What was already admitted at 0.3.0
 
 An independent reader (a model) gathered these from the journal, the history, and the limits and looser checks that followed failing runs. Files in [bugs/](bugs/README.md) call them "known bugs", by these numbers.
-It is a record, and does not follow later changes.
+The table says where each stands now. The text below it is a record, and does not follow later changes.
+
+| Known bugs | Where they stand |
+|---|---|
+| 3, 4, 7, 8, 9, 17 | Fixed. [The index](bugs/README.md) has each |
+| 5 | The answer is not reliable until the claims have come |
+| 1, 14, 15 | One likely cause is [fixed](bugs/reader-never-catches-up.md). Not shown to be mended: the recorded run has been repeated only on one host, with up to 18 machines |
+| 2, 6, 16 | Open, with tests in tests/bugs |
+| 11, 20, 21, 23 | Partly fixed. A killed receiver's agent still forgets old gaps, and a hung disk still holds up spilled messages |
+| 10, 12, 13, 22 | Not fixed: [why](saved-state-limits.md) |
+| 24 | The excuse of a single copy is gone. The other two remain |
+| 18, 19, 25 to 32 | Not looked at again |
+
+Of the leads in D, testers reproduced those about K34, a subject listed after its reboot, a retired sender's contact, `Failures::take` and `closing`, `restore` and `await_permit`. Each is in the index.
+A retired worker on a written-off machine does open and send, but no promise forbids that. The missing holder of K19, stalled pledges and slow rows at 8 MiB were tried, and did not show. The rest were not tried.
 
 SIM is journal/bugs-found-by-the-simulator.md. A seed gives the same run only on its own commit, and those marked * ran on states that were never commits. Promise numbers are those of docs/promises.md.
 

@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), known
 - Promises: K12
-- Test: none
+- Test: tests/bugs/asked-rows-go-stale.sh, expected to fail
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: M3
-- Test: none
+- Test: tests/bugs/cancelled-thread-close-confirms.sh, expected to fail
 - Cost: none
 
 ## How it showed

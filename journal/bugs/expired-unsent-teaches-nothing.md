@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), core
 - Promises: K34
-- Test: none
+- Test: tests/bugs/expired-unsent-teaches-nothing.sh, expected to fail
 - Cost: the promise is narrowed to messages that reached the queue
 
 ## How it showed

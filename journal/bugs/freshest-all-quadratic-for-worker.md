@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), fixes to freshest
 - Promises: B8, K35
-- Test: none
+- Test: tests/bugs/freshest-all-quadratic-for-worker.sh, expected to fail
 - Cost: none
 
 ## How it showed

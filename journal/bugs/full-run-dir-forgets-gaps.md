@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), later fixes to messages and state
 - Promises: M9, M15
-- Test: none
+- Test: tests/bugs/full-run-dir-forgets-gaps.sh, expected to fail
 - Cost: none
 
 ## How it showed

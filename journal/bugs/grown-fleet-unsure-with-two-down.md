@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), fixes to saved state
 - Promises: S9
-- Test: `test_check_warns_a_fleet_that_has_outgrown_its_witnesses` in tests/cli/test_files.py
+- Test: tests/bugs/grown-fleet-unsure-with-two-down.sh, expected to fail; `test_check_warns_a_fleet_that_has_outgrown_its_witnesses` in tests/cli/test_files.py
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), known
 - Promises: S36
-- Test: none
+- Test: tests/bugs/hold-refuses-second-hand-version.sh, expected to fail
 - Cost: none
 
 ## How it showed

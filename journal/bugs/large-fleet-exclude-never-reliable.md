@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), fixes to freshest
 - Promises: B8, K17, K27
-- Test: none
+- Test: tests/bugs/large-fleet-exclude-never-reliable.sh, expected to fail
 - Cost: none
 
 ## How it showed

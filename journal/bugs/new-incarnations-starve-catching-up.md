@@ -2,7 +2,7 @@
 
 - Rank: 2
 - State: fixed
-- Found by: a fixer (a model), from a script whose set-up failed
+- Found by: the model that was fixing saved state, from a script whose set-up failed
 - Promises: S27, U5
 - Test: `ShortLives.AMachineCatchesUpThoughSomeFirstVersionIsAlwaysOnItsWay` in tests/sim/full_stores_test.cpp
 - Cost: A copy carries an age

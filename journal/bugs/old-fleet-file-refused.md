@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), known
 - Promises: U15, U17
-- Test: `OldFleets.OfUpToAThousandWorkersStartAtTheLeastBoundsOfTheSecondRelease` and `OldFleets.CanPublishAtTheLeastBoundsOfTheThirdRelease` in tests/sim/old_fleets_test.cpp
+- Test: tests/bugs/old-fleet-file-refused.sh, expected to fail; `OldFleets.OfUpToAThousandWorkersStartAtTheLeastBoundsOfTheSecondRelease` and `OldFleets.CanPublishAtTheLeastBoundsOfTheThirdRelease` in tests/sim/old_fleets_test.cpp
 - Cost: At such bounds, less of the allowance for the process itself is left spare
 
 ## How it showed
@@ -17,7 +17,7 @@ The view's header had grown by 116 KiB, each worker id by about 80 bytes, and a 
 
 ## Fix
 
-That memory is in use, so it cannot be won back. But the plan allows 6 MiB for a worker's process and 19 for an agent's, and with every buffer full at the least bounds, `Bounds.TheSmallestThatStartHold` saw 6 and 10 MiB unused. So a machine now gives up 512 KiB and 2 MiB of those before it gives up `publish` or its start. That test presses the new least. This also keeps `publish` for files at the least bounds of 0.3. The script and its control hold.
+That memory is in use, so it cannot be won back. But the plan allows 6 MiB for a worker's process and 19 for an agent's, and with every buffer full at the least bounds, `Bounds.TheSmallestThatStartHold` saw 6 and 10 MiB unused. So a machine now gives up 512 KiB and 2 MiB of those before it gives up `publish` or its start. That test presses the new least. This also keeps `publish` for files at the least bounds of 0.3. The first script and its control held. The one in tests/bugs shows what is left.
 
 Both tests landed without having been seen to fail. They were checked afterwards, with that margin (`kSlack`) set to 0: all six files of the first fail, and all four of the second. With it they pass.
 

@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: P6, P13
-- Test: `test_a_callback_of_the_loop_is_over_when_a_task_closes` in tests/python/test_catching.py
+- Test: tests/bugs/python-loop-hand-outlives-close.sh, expected to fail; `test_a_callback_of_the_loop_is_over_when_a_task_closes` in tests/python/test_catching.py
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: given up
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: none (a sentence of the manual, now corrected)
-- Test: none
+- Test: tests/bugs/python-returned-pool-job-unconfirmed.sh, expected to fail
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), clients
 - Promises: C24, P1
-- Test: none
+- Test: tests/bugs/python-waits-count-as-refusals.sh, expected to fail
 - Cost: none
 
 ## How it showed

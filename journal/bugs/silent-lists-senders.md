@@ -4,7 +4,7 @@
 - State: open
 - Found by: an independent tester (a model), known
 - Promises: B9, K2
-- Test: none
+- Test: tests/bugs/silent-lists-senders.sh, expected to fail
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), known
 - Promises: U8, S5
-- Test: none
+- Test: tests/bugs/upgrade-loses-state.sh, expected to fail
 - Cost: none
 
 ## How it showed

@@ -4,7 +4,7 @@
 - State: impossible
 - Found by: an independent tester (a model), fixes to saved state
 - Promises: S16
-- Test: `Moved.AMoveThatWasTakenBackIsLoggedAndEndsWithAsManyMoves` in tests/sim/moved_workers_test.cpp
+- Test: tests/bugs/withdrawn-move-stops-saving.sh, expected to fail; `Moved.AMoveThatWasTakenBackIsLoggedAndEndsWithAsManyMoves` in tests/sim/moved_workers_test.cpp
 - Cost: A file that was taken back still evicts the worker that it moved
 
 ## How it showed

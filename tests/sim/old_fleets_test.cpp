@@ -1,4 +1,5 @@
 // Fleet files that version 0.1.2 accepted must still fit their memory bounds.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/common/memory_plan.hpp"
@@ -92,6 +93,18 @@ TEST(OldFleets, OfUpToAThousandWorkersStartAtTheLeastBoundsOfTheSecondRelease) {
                                                        {125, 1000, 1, 1, 9110, 41'820}}) {
     EXPECT_TRUE(old.plan()) << old.workers << " on " << old.machines;
   }
+}
+
+// Expected to fail: journal/bugs/fewer-rows-fit-than-promised.md
+TEST(OldFleets, HoldTheRowsThatTheThirdReleasePromised) {
+  const auto rows = [](std::size_t machines, std::size_t workers) {
+    Fleet fleet = make_fleet(machines, workers);
+    fleet.settings = {};
+    return plan_memory(fleet, 0, nullptr).value().matrix_bytes /
+           (blocks_for(workers) * sizeof(MatrixBlock));
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(rows(500, 4000), 730U), "730");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(rows(1000, 8000), 200U), "200");
 }
 
 TEST(OldFleets, CanPublishAtTheLeastBoundsOfTheThirdRelease) {

@@ -1,0 +1,23 @@
+# Known bug 2, on real processes: on waking from a hypervisor's pause, expired messages are handed over and reliable answers are wrong
+
+- Rank: 2
+- State: open
+- Found by: an independent tester (a model), known bugs
+- Promises: see below
+- Test: tests/bugs/pause-first-moments.sh, expected to fail
+- Cost: none yet
+
+## How it showed, and its likely cause
+
+- Kind: wrong answer. M36 and api.md: "`receive` never returns it after that time", "An age is never too short"; K2. promises.md excuses it (E59, D6).
+- Takes: a pause with stopped clocks, of a machine whose worker is working through a queue.
+- Saw: after a pause of 6 s, for 41 and 53 ms in two runs: 38 and 49 messages with 4 s to live were handed over 6.2 s old, and as many reliable `silent(3 s)` left out a worker that had stopped 6 s before.
+  In one run each: if its network comes back 1 s late (CUT=1): 1,033 messages, and reliable wrong answers for 0.63 s. In a fleet of two (MACHINES=2 CUT=5) it stays reliable and wrong for all the 3 s watched.
+  The control (the clocks run on) passes.
+- Cause: `HiddenPauses::observe` (src/protocol/liveness/hidden_pauses.cpp) needs a neighbour's frame, and clients do not wait for it. One machine is half of two, so it never turns unreliable.
+- Fix: the first milliseconds may have no cure but words in api.md and the headers (D6). The rest can shrink: no reliable answer, and no expiring message from another machine handed over,
+  while no neighbour has been heard for some 100 ms, also in a fleet of two.
+
+## Fix
+
+No fix has been tried yet.
