@@ -154,10 +154,12 @@ bool Feed::is_shown_past(const Source& source) const {
 }
 
 void Feed::review(MachineId machine) {
-  const Origin& origin = origins_[machine];
+  Origin& origin = origins_[machine];
   lacks_any_[machine] = origin.whole < origin.head || origin.is_paging;
-  if (!lacks_any_[machine]) show(machine, origin.told_until);
-  retaking_[machine] = retaking_[machine] && lacks_any_[machine];
+  if (lacks_any_[machine]) return;
+  show(machine, origin.told_until);
+  retaking_[machine] = false;
+  if (origin.retaken_to) retake_since(machine, *origin.retaken_to);
 }
 
 void Feed::expect(MachineId machine) const {
@@ -176,6 +178,12 @@ void Feed::take(const Source& source, Reader& in) {
   // The tables outlive an agent, and a neighbour may greet the next one with an old bulletin. That
   // would put back claims which had ended by the time shown. It counts as missed.
   if (origin->head == 0 && !traits_.only_rises && is_shown_past(source)) return;
+  // What was missed comes first, or the feed would age until its whole log had been taken again.
+  if (origin->lacks_no_change && piece.from > origin->head) {
+    origin->retaken_to = std::exchange(origin->whole, origin->head);
+    origin->is_paging = false;
+    skip_to(*origin, origin->head);
+  }
   // A repair may have overtaken it.
   if ((traits_.only_rises || piece.to > origin->whole) && !apply(source, piece)) return in.fail();
   if (piece.from <= origin->whole && !origin->is_paging) {
@@ -217,16 +225,19 @@ void Feed::take_repair(const Source& source, const Ask& /*ask*/, Lane& /*lane*/,
 }
 
 void Feed::retake(MachineId machine) {
-  if (machine == context_.self) return;
+  if (machine != context_.self) retake_since(machine, 0);
+}
+
+void Feed::retake_since(MachineId machine, std::uint64_t version) {
   Origin& origin = entry_for(origins_, machine);
   const bool lacks_no_change = !traits_.only_rises && !lacks_any_[machine];
-  origin.whole = 0;
+  origin.whole = version;
+  origin.retaken_to.reset();
   origin.is_paging = true;
   origin.paged_as_of = 0;
   if (!origin.lacks_no_change) skip_to(origin, origin.head);
   origin.lacks_no_change |= lacks_no_change;
-  retaking_[machine] = true;
-  review(machine);
+  retaking_[machine] = lacks_any_[machine] = true;
 }
 
 bool Feed::is_retaking() const {

@@ -85,6 +85,8 @@ class Feed : public BulletinPart, Repairable {
     // The repair is only of what this machine dropped, and the tail has every change since it
     // began.
     bool lacks_no_change = false;
+    // How far a retake had got when it was put aside for a gap.
+    std::optional<std::uint64_t> retaken_to = {};
     std::uint64_t paged_as_of = 0;  // The log's version when the latest page was written.
     // The tail's pieces, unless entries only rise. A repair may be older than they, and undo them.
     Buffer tail_pieces;
@@ -111,6 +113,7 @@ class Feed : public BulletinPart, Repairable {
   [[nodiscard]] bool is_shown_past(const Source& source) const;
   void catch_up_with_tail(Origin& origin, const Source& source);
   void review(MachineId machine);
+  void retake_since(MachineId machine, std::uint64_t version);
   void show(MachineId machine, Time told_until) const;
   void ask(MachineId machine);
 
