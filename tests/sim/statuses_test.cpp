@@ -91,11 +91,11 @@ TEST_F(StatusesWithoutRelays, WaitForCompanyOnlyWhileNoSenderWaits) {
     EXPECT_LT(wait_for_outcome(true), 3 * kMillisecond);
   }
   keep_busy(2 * kSecond);
-  // Company can come at any moment, so one try may be quick by chance.
-  Time total = 0;
+  // Company can come at any moment, so a try may be quick by chance.
+  int held_back = 0;
   for (int round = 0; round < 8; ++round, keep_busy(50 * kMillisecond))
-    total += wait_for_outcome(false);
-  EXPECT_GT(total / 8, 5 * kMillisecond);
+    held_back += wait_for_outcome(false) > 5 * kMillisecond ? 1 : 0;
+  EXPECT_GE(held_back, 7);
 }
 
 // All of them are in one tally.
