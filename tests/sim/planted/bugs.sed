@@ -99,7 +99,7 @@ s/\.hears_most = hears_most/& \&\& (!PLANTED("one_bit_for_all") || heard == std:
 s/Life\{\.alive_at = kLongAgo/Life{.alive_at = PLANTED("age_from_own_start") ? context_.now : kLongAgo/
 
 # in protocol/gossip/feed.cpp
-s/if \(!lacks_any_\[machine\]\) show/if (!lacks_any_[machine] || PLANTED("gap_is_fresh")) show/
+s/if \(lacks_any_\[machine\]\) return;/if (PLANTED("gap_is_fresh")) show(machine, origin.told_until);\n&/
 s/if \(lacks_any_\.none\(\)/& || (traits_.only_rises ? PLANTED("no_repair") : PLANTED("no_keeper_repair"))/
 
 # in protocol/rows/matrix.cpp
