@@ -202,7 +202,8 @@ class Worker : public Queries {
   /// For a runtime whose tasks share threads or move between them. From now on, what this thread
   /// is told of failures and lost outcomes, and answers for, belongs to `task`: any number below
   /// 2^63 that no other task of the process has had. 0 is the thread itself again. A handle
-  /// that is destroyed by a task answers for nothing.
+  /// that is destroyed by a task answers for nothing, and a task's `close` does not look for a
+  /// signal handler or `exit` on its stack.
   static void call_as(std::uint64_t task);
 
   /// Takes no more messages into the queue, so that the rest can be drained. Their senders hold
@@ -223,9 +224,10 @@ class Worker : public Queries {
   /// Wakes all waiting threads, flushes, and ends the incarnation whatever the result. `outcomes`
   /// then has every range not yet reported, with `unknown` for messages still under way.
   /// Unread messages fail back to their senders. It confirms only its own thread's message, and
-  /// only if it is orderly: not called in a `catch` block, or while an exception unwinds. If
-  /// another thread has the last message, this waits up to a second for it to receive again, which
-  /// confirms it, or to end, which does not.
+  /// only if it is orderly: not in a `catch` block or a signal handler, and not run by an
+  /// exception, `pthread_exit`, `pthread_cancel` or a call of `exit`. If another thread has the
+  /// last message, this waits up to a second for it to receive again, which confirms it, or to end,
+  /// which does not.
   [[nodiscard]] virtual Result<> close(Deadline deadline) = 0;
 
   /// A level-triggered descriptor for poll or epoll, readable while any of `interest` holds, and

@@ -17,9 +17,9 @@ the signal handlers that were installed. Where it saw none, it confirmed. Each w
   itself must confirm: outcomes come in order, so the channel would otherwise get no more of them.
 - The iterator of a `for` holds a native object that notes whether an exception is on its way when it is dropped. That
   finds `try: for m in worker: ... except KeyboardInterrupt: pass`, where no frame ends.
-- Where a function catches an exception itself, its frame may stand at an instruction that no other way leads to from
-  the receive. `_flow.py` looks for a plain way in the bytecode. A loop that has run out is not taken for one, if an
-  `except` leads there too and the iterator was not seen to go quietly.
+- A function that catches an exception itself keeps no trace of it. So its frame must stand where no way through an
+  `except`, or through a `with` that may swallow, leads from the receive: see
+  [python-catch-without-trace](../bugs/python-catch-without-trace.md).
 - Word of a failure goes by the same tests, under a name for each handler (`Worker::call_as`).
 
 A signal handler is known by its argument, which is its own caller's frame: the language promises that. If it has
@@ -39,14 +39,7 @@ dropped the argument, CPython still holds the tuple `(number, frame)`, which `gc
 CPU time for each message of a backlog, before and after, in one run each on an overloaded host: `receive` 0.5 and 1.3 µs,
 `for` 0.4 and 2.2, a receive in a helper function 0.5 and 6.2, `MANUAL` with its `confirm` 4.4 and 12, asyncio 1.3 and 2.8.
 
-## What stays
-
-A function that catches an exception, and could have come to the same place without one, leaves no trace: for example
-`try: while not stop: handle(worker.receive())`. To call every such `try` doubtful would make the last message of
-ordinary polling loops `unknown`. Only tracing sees the exception, and before Python 3.12 that slows the whole program.
-
 ## Tests
 
 `test_delivered_means_done` in tests/python/test_endings.py is a table of five kinds of handler, six endings, six closers
-and two ways to read. 122 of its 360 rows were seen to fail before. Two are what stays, and are expected to fail. The rest
-pass on CPython 3.11, 3.12, 3.13 and 3.14.
+and two ways to read. 122 of its 360 rows were seen to fail before.

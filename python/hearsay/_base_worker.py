@@ -309,17 +309,19 @@ AnyWorker = TypeVar("AnyWorker", bound=BaseWorker)
 
 class Loop(Generic[AnyWorker]):
     """The iterator of a `for` over a worker. It is dropped as the loop is left, and so learns of
-    an exception that leaves it, also where the same function then catches that."""
+    an exception that leaves it, or else where it was left with none."""
 
-    _escapes: list[type[BaseException] | None] | None = None
+    _escapes: list[type[BaseException]] | None = None
 
     def __init__(self, worker: AnyWorker) -> None:
         self._worker = worker
 
     def _locate(self, frame: FrameType | None) -> Place:
         place = self._worker._confirming.locate(frame)
+        place.is_of_loop = True
         if place.escapes is not self._escapes:
             # First, or an interruption right here would be held against the last message.
             self._worker._confirming.come_back(self._worker._handle, place)
-            self._witness, self._escapes = _native.witness(place.escapes), place.escapes
+            self._witness = _native.witness((place.escapes, place.stands))
+            self._escapes = place.escapes
         return place

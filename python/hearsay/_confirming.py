@@ -99,13 +99,13 @@ class Tracking(Individual, ABC):
     def locate(self, frame: FrameType | None) -> Place:
         last = self._last
         if last is not None and frame is not None and last.frame is frame:
-            if frame.f_lasti == last.offsets[0] and not any(last.escapes):
+            if frame.f_lasti == last.offsets[0] and not last.escapes:
                 return last
         place = Place(frame)
-        # The loops that the handler is in go on telling the same list.
+        # The loops that the handler is in go on telling the same two.
         hand = self._hands.get(place.handler)
-        if hand is not None and hand.place is not None and not any(hand.place.escapes):
-            place.escapes = hand.place.escapes
+        if hand is not None and hand.place is not None and not hand.place.escapes:
+            place.escapes, place.stands = hand.place.escapes, hand.place.stands
         return place
 
     def come_back(self, worker: object, place: Place) -> list[Message]:
@@ -115,6 +115,8 @@ class Tracking(Individual, ABC):
                 return hand.messages  # They share the fate of the interrupted message.
             hand = self._take_up(place)
         self._last = place
+        if place.stands:
+            place.stands.clear()
         if place.task is not None:
             place.count_cancels()
         self._put_down(worker, hand)

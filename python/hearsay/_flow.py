@@ -1,7 +1,7 @@
-"""What the place where a frame stands says of how it got there.
+"""The ways through one function's bytecode.
 
-An exception that a function catches leaves no trace in its frame. But the frame may then stand
-where no other way leads.
+An exception that a function catches leaves no trace in its frame. So a frame shows that none was
+caught only by standing where no way through an `except` leads.
 """
 
 from __future__ import annotations
@@ -9,7 +9,7 @@ from __future__ import annotations
 import bisect
 import dis
 import functools
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Container, Iterator
 from types import CodeType, FrameType
 
 # A return that a later Python calls something else is taken for an exception, which is safe.
@@ -23,19 +23,27 @@ _NO_NEXT = _RETURNS | {
     "JUMP_BACKWARD_NO_INTERRUPT",
 }
 _JUMPS = {*dis.hasjrel, *dis.hasjabs}
+# These are entered by an exception when nothing is wrong, and pass any other on.
+_ENDS_OF_ITERATION = {"END_ASYNC_FOR", "CLEANUP_THROW"}
+# How the names begin of instructions that only move values about, and so cut no work short.
+_MOVES = (
+    *("LOAD_", "STORE_FAST", "STORE_NAME", "STORE_GLOBAL", "STORE_DEREF", "POP_TOP", "PUSH_NULL"),
+    *("COPY", "SWAP", "NOP", "EXTENDED_ARG", "KW_NAMES", "PRECALL", "JUMP_FORWARD", "RETURN_"),
+    *("POP_JUMP_FORWARD", "POP_JUMP_IF", "TO_BOOL", "END_SEND", "END_FOR"),
+)
 
 
-class _Flow:
+class Flow:
     """One function's instructions, by their positions in it."""
 
     def __init__(self, code: CodeType) -> None:
         bytecode = dis.Bytecode(code)
-        instructions = list(bytecode)
-        self.names = [one.opname for one in instructions]
-        self._offsets = [one.offset for one in instructions]
-        self._jumps = {
+        self.instructions = list(bytecode)
+        self.names = [one.opname for one in self.instructions]
+        self._offsets = [one.offset for one in self.instructions]
+        self.jumps = {
             index: self.index_of(one.argval)
-            for index, one in enumerate(instructions)
+            for index, one in enumerate(self.instructions)
             if one.opcode in _JUMPS
         }
         self._handlers = {
@@ -45,66 +53,88 @@ class _Flow:
         }
 
     def index_of(self, offset: int) -> int:
-        return bisect.bisect_right(self._offsets, offset) - 1
+        index = bisect.bisect_right(self._offsets, offset) - 1
+        # A frame of Python 3.11 may stand at either half of a call.
+        return index + (index >= 0 and self.names[index] == "PRECALL")
 
     def plain_steps(self, index: int) -> Iterator[int]:
         if self.names[index] not in _NO_NEXT and index + 1 < len(self.names):
             yield index + 1
-        if index in self._jumps:
-            yield self._jumps[index]
-        # This is how an `async for` ends, with nothing wrong.
-        if index in self._handlers and self.names[self._handlers[index]] == "END_ASYNC_FOR":
+        if index in self.jumps:
+            yield self.jumps[index]
+        if index in self._handlers and self.names[self._handlers[index]] in _ENDS_OF_ITERATION:
             yield self._handlers[index]
 
-    def steps_through_except(self, index: int) -> Iterator[int]:
-        """It takes a `with` block to let an exception go on, as nearly all do."""
-        if self.names[index] != "WITH_EXCEPT_START":
-            yield from self.plain_steps(index)
-        if index in self._handlers:
-            yield self._handlers[index]
-
-    def end_of_loop(self, index: int) -> int | None:
-        """Where a loop goes once its iterator has no more, if that is asked for here."""
-        end = self._jumps[index] if self.names[index] == "FOR_ITER" else self._handlers.get(index)
-        is_loop = end is not None and (
-            self.names[index] == "FOR_ITER" or self.names[end] == "END_ASYNC_FOR"
-        )
-        return end if is_loop else None
-
-    def reach(
-        self, start: int, steps: Callable[[int], Iterable[int]], may_run_out: bool = True
-    ) -> set[int]:
-        """Unless `may_run_out`, the loop that asks for an item at `start` always gets one."""
-        end = None if may_run_out else self.end_of_loop(start)
+    def plain_reach(self, start: int) -> set[int]:
         found, left = {start}, [start]
         while left:
-            index = left.pop()
-            for step in steps(index):
-                if step not in found and not (step == end and self.end_of_loop(index) == end):
-                    found.add(step)
-                    left.append(step)
+            fresh = set(self.plain_steps(left.pop())) - found
+            found |= fresh
+            left += fresh
         return found
 
+    def end_of_await(self, start: int) -> int | None:
+        """Where the function goes on, if it is awaiting something at `start`, or is about to."""
+        if self.names[start] == "YIELD_VALUE" and self.names[start - 1] == "SEND":
+            return self.jumps[start - 1]
+        if self.names[start + 1 : start + 4] == ["GET_AWAITABLE", "LOAD_CONST", "SEND"]:
+            return self.jumps[start + 3]
+        return self.jumps[start] if self.names[start] == "SEND" else None
 
-_flow_of = functools.lru_cache(maxsize=256)(_Flow)
+    def with_blocks(self) -> Iterator[tuple[int, int]]:
+        """For each, where it takes its context manager, and where it tells that of an exception."""
+        for index, name in enumerate(self.names):
+            body = index + 1 if name == "BEFORE_WITH" else None
+            if name == "BEFORE_ASYNC_WITH":
+                body = self.end_of_await(index)
+            if body is not None:
+                handler = self._handlers.get(body + (self.names[body] == "END_SEND"))
+                if handler is not None and self.names[handler + 1] == "WITH_EXCEPT_START":
+                    yield index, handler + 1
 
+    def leads_through_catch(self, start: int, end: int, stop: int, passing: Container[int]) -> bool:
+        """Whether a way from `start` to `end` has an exception, and does not come back to `stop`.
 
-@functools.lru_cache(maxsize=1024)
-def _has_plain_way(code: CodeType, start: int, end: int, loop_ended_well: bool) -> bool:
-    flow = _flow_of(code)
-    start, end = flow.index_of(start), flow.index_of(end)
-    if end in flow.reach(start, flow.plain_steps, may_run_out=loop_ended_well):
+        The `with` blocks that are told of one at the places in `passing` let it go on.
+        """
+        found = {(start, False)}
+        left = [(start, False)]
+        while left:
+            index, has_caught = left.pop()
+            steps = [] if index in passing else [(to, has_caught) for to in self.plain_steps(index)]
+            handler = self._handlers.get(index)
+            if handler is not None and not self.names[index].startswith(_MOVES):
+                steps.append((handler, has_caught or self.names[handler] not in _ENDS_OF_ITERATION))
+            for step in steps:
+                if step not in found and step[0] != stop:
+                    found.add(step)
+                    left.append(step)
+        return (end, True) in found
+
+    def catches_at_a_yield(self) -> bool:
+        """Whether the generator can return after an exception has been thrown into it."""
+        returns = [index for index, name in enumerate(self.names) if name in _RETURNS]
+        handlers = [to for at, to in self._handlers.items() if self.names[at] == "YIELD_VALUE"]
+        return any(
+            end in self.plain_reach(handler) or self.leads_through_catch(handler, end, -1, ())
+            for handler in handlers
+            if self.names[handler] != "CLEANUP_THROW"
+            for end in returns
+        )
+
+    def returns_nothing_true(self) -> bool:
+        targets = set(self.jumps.values())
+        for index, name in enumerate(self.names):
+            if name in _RETURNS:
+                source = self.instructions[index - (name == "RETURN_VALUE")]
+                if not source.opname.endswith("_CONST") or source.argval:
+                    return False
+                if name == "RETURN_VALUE" and index in targets:
+                    return False
         return True
-    # A loop over a worker seldom runs out with a message in hand, so an `except` is the likelier.
-    return end in flow.reach(start, flow.plain_steps) and end not in flow.reach(
-        start, flow.steps_through_except, may_run_out=False
-    )
 
 
-def has_caught(frame: FrameType, since: int, loop_ended_well: bool) -> bool:
-    """Whether it takes an exception to get from that offset to where the frame stands."""
-    now = frame.f_lasti
-    return now != since and not _has_plain_way(frame.f_code, since, now, loop_ended_well)
+flow_of = functools.lru_cache(maxsize=256)(Flow)
 
 
 def has_returned(frame: FrameType) -> bool:
@@ -113,7 +143,7 @@ def has_returned(frame: FrameType) -> bool:
 
 def has_yielded(frame: FrameType) -> bool:
     """Whether a generator waits at a `yield`, or was closed there."""
-    flow = _flow_of(frame.f_code)
+    flow = flow_of(frame.f_code)
     index = flow.index_of(frame.f_lasti)
     return flow.names[index - (flow.names[index] == "RESUME")] == "YIELD_VALUE"
 
@@ -123,6 +153,6 @@ def is_on_its_way(error: BaseException) -> bool:
     if error.__traceback__ is None:
         return True
     frame = error.__traceback__.tb_frame
-    flow = _flow_of(frame.f_code)
-    ahead = {flow.names[one] for one in flow.reach(flow.index_of(frame.f_lasti), flow.plain_steps)}
+    flow = flow_of(frame.f_code)
+    ahead = {flow.names[one] for one in flow.plain_reach(flow.index_of(frame.f_lasti))}
     return "RERAISE" in ahead or "POP_EXCEPT" not in ahead

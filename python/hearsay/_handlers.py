@@ -17,7 +17,8 @@ from itertools import pairwise
 from types import FrameType
 from typing import Any, TypeAlias
 
-from ._flow import has_caught, has_returned, has_yielded, is_on_its_way
+from ._catching import Stand, has_plain_way, may_have_caught
+from ._flow import has_returned, has_yielded, is_on_its_way
 
 # A thread, a greenlet or an asyncio task; an event loop, for its callbacks; or the frame of an
 # async generator whose steps run in tasks of their own.
@@ -121,15 +122,21 @@ def _has_signal_handler(frames: Iterable[FrameType], thorough: bool) -> bool:
 class Place:
     """Where the program has made a call: by which handler, and from within which functions."""
 
-    __slots__ = ("handler", "task", "frame", "frames", "offsets", "error", "cancels", "escapes")
+    __slots__ = (
+        *("handler", "task", "frame", "frames", "offsets", "error", "cancels"),
+        *("escapes", "stands", "is_of_loop"),
+    )
 
     def __init__(self, frame: FrameType | None) -> None:
         # The caller's, if any later call from the same instruction of it has the same place.
         self.frame = None if frame is None or frame.f_code.co_flags & _GENERATORS else frame
         self.frames: list[FrameType] = []  # The innermost first.
         self.error = sys.exception()  # That the program was handling.
-        # How loops over the worker have been left since: by an exception of this class, or by none.
-        self.escapes: list[type[BaseException] | None] = []
+        # The exceptions that have left a loop over the worker since.
+        self.escapes: list[type[BaseException]] = []
+        # Where each frame stood, by its `id`, when such a loop was left in any other way.
+        self.stands: dict[int, tuple[int, bool]] = {}
+        self.is_of_loop = False
         while frame is not None:
             self.frames.append(frame)
             frame = frame.f_back
@@ -171,15 +178,26 @@ class Place:
         running = set(running)
         return [frame not in running and not _has_ended_well(frame) for frame in self.frames]
 
-    def _has_caught(self) -> bool:
-        ended_well = None in self.escapes
-        return any(has_caught(*call, ended_well) for call in zip(self.frames, self.offsets))
+    def _may_have_caught(self) -> bool:
+        is_iterator = self.is_of_loop  # Said of each frame's callee in turn.
+        for frame, call in zip(self.frames, self.offsets):
+            if frame.f_lasti != call:
+                if not has_plain_way(frame.f_code, call, frame.f_lasti):
+                    return True
+                stand = self.stands.get(id(frame))
+                # A runner only calls handlers, and their own frames show whether they raised.
+                if _package_of(frame) not in _RUNNERS and may_have_caught(
+                    frame, call, not is_iterator, None if stand is None else Stand(*stand)
+                ):
+                    return True
+            is_iterator = bool(frame.f_code.co_flags & _GENERATORS)
+        return False
 
     def has_returned(self, with_no_exception: bool) -> bool:
         """For a handler that has ended: whether all of those functions have returned."""
-        if any(self.escapes) or self._is_cancelled() or any(self._raised(())):
+        if self.escapes or self._is_cancelled() or any(self._raised(())):
             return False
-        return not (with_no_exception and self._has_caught())
+        return not (with_no_exception and self._may_have_caught())
 
     def is_interrupted_by(self, now: Place, thorough: bool = False) -> bool:
         """Whether `now` is in a signal handler that has begun since."""
@@ -199,7 +217,7 @@ class Place:
     def is_cut_short_at(self, now: Place) -> bool:
         """By an error that is still on its way, or by Ctrl-C, an exit or a cancellation, which
         unlike an error that is caught say nothing of the work."""
-        if not all(issubclass(escape, Exception) for escape in self.escapes if escape):
+        if not all(issubclass(escape, Exception) for escape in self.escapes):
             return True
         error, seen = now.error, {id(self.error)}
         while error is not None and id(error) not in seen:
@@ -217,10 +235,10 @@ class Place:
         )
 
     def is_finished_at(self, now: Place) -> bool:
-        """Whether it has got there with no sign of any exception, and is in no signal handler."""
+        """Whether it has got there by no exception, and is in no signal handler."""
         return self.goes_on_at(now) and not (
-            any(self.escapes)
+            self.escapes
             or (now.error is not None and now.error is not self.error)
-            or self._has_caught()
+            or self._may_have_caught()
             or self.is_interrupted_by(now, thorough=True)
         )

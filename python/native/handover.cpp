@@ -93,18 +93,38 @@ PyObject* hand_over(PyObject* self, PyObject* arguments) {
                                                      PyTuple_GetItem(arguments, 1));
 }
 
+// A frame that already has a stand keeps it. One that gets none is only doubted more.
+void note_stands(PyObject* stands, bool is_clear) {
+  Owned frame(Py_XNewRef(reinterpret_cast<PyObject*>(PyEval_GetFrame())));
+  for (; frame && frame.get() != Py_None; is_clear = false) {
+    const Owned name(PyLong_FromVoidPtr(frame.get()));
+    const Owned offset(name ? PyObject_GetAttrString(frame.get(), "f_lasti") : nullptr);
+    const Owned stand(offset ? PyTuple_Pack(2, offset.get(), is_clear ? Py_True : Py_False)
+                             : nullptr);
+    if (!stand) return;
+    if (PyDict_Contains(stands, name.get()) == 0 &&
+        PyDict_SetItem(stands, name.get(), stand.get()) != 0)
+      return;
+    frame.reset(PyObject_GetAttrString(frame.get(), "f_back"));
+  }
+}
+
 // Dropping a generator raises GeneratorExit in it, whether or not anything is wrong.
 void testify(PyObject* self) {
-  const bool can_tell =
-      PyErr_Occurred() == nullptr || PyErr_ExceptionMatches(PyExc_GeneratorExit) == 0;
+  const bool is_clear = PyErr_Occurred() == nullptr;
+  const bool has_raised = !is_clear && PyErr_ExceptionMatches(PyExc_GeneratorExit) == 0;
   PyObject* type = nullptr;
   PyObject* value = nullptr;
   PyObject* traceback = nullptr;
   PyErr_Fetch(&type, &value, &traceback);
-  auto* const escapes = static_cast<PyObject*>(PyCapsule_GetPointer(self, nullptr));
-  PyObject* const word = type != nullptr ? type : Py_None;
-  if (can_tell && PySequence_Contains(escapes, word) != 1) PyList_Append(escapes, word);
-  Py_DECREF(escapes);
+  auto* const records = static_cast<PyObject*>(PyCapsule_GetPointer(self, nullptr));
+  PyObject* const escapes = PyTuple_GetItem(records, 0);
+  if (!has_raised) {
+    if (Py_IsInitialized() != 0) note_stands(PyTuple_GetItem(records, 1), is_clear);
+  } else if (PySequence_Contains(escapes, type) != 1) {
+    PyList_Append(escapes, type);
+  }
+  Py_DECREF(records);
   PyErr_Restore(type, value, traceback);
 }
 
@@ -150,9 +170,9 @@ bool add_handovers(PyObject* module) {
          add("outcomes", outcomes);
 }
 
-PyObject* witness(PyObject* escapes) {
-  PyObject* made = PyCapsule_New(escapes, nullptr, testify);
-  if (made != nullptr) Py_INCREF(escapes);
+PyObject* witness(PyObject* records) {
+  PyObject* made = PyCapsule_New(records, nullptr, testify);
+  if (made != nullptr) Py_INCREF(records);
   return made;
 }
 

@@ -23,7 +23,8 @@ auto call_as(std::uint64_t reader, Call call) {
 // Adds `try_receive`, `receive_now` and `outcomes`. Returns false with an exception set.
 bool add_handovers(PyObject* module);
 
-// An object which, when it is dropped, lists the class of the exception on its way, or None.
-PyObject* witness(PyObject* escapes);
+// Takes a list and a dictionary. When the result is dropped, it adds to the list the class of the
+// exception on its way, or else to the dictionary where each running frame stands.
+PyObject* witness(PyObject* records);
 
 }  // namespace hearsay::python

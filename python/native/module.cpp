@@ -146,6 +146,14 @@ PyObject* flush_first(hearsay_worker* worker, std::uint64_t count, Time timeout)
   return finished(timeout.ns == 0 ? flush() : without_gil(flush));
 }
 
+// Any task will do. Naming one keeps the library from walking a greenlet's stack.
+PyObject* begin_close(hearsay_worker* worker) {
+  hearsay_call_as(1);
+  hearsay_worker_begin_close(worker);
+  hearsay_call_as(0);
+  return none();
+}
+
 // It ends the last payload's life, so it keeps the GIL, and does not wait.
 PyObject* close(hearsay_worker* worker, std::uint64_t reader) {
   return finished(call_as(reader, [&] { return hearsay_worker_close(worker, 0); }));
@@ -270,7 +278,7 @@ PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<kPlain<hearsay_worker_stop_receiving>>("stop_receiving"),
                            exported<busy_for>("busy_for"),
                            exported<flush_first>("flush_first"),
-                           exported<kPlain<hearsay_worker_begin_close>>("begin_close"),
+                           exported<begin_close>("begin_close"),
                            exported<close>("close"),
                            exported<end_in_order>("end_in_order"),
                            exported<worker_fd>("worker_fd"),

@@ -7,6 +7,8 @@
 #include <hearsay/worker.hpp>
 #include <random>
 
+#include "os/thread_end.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -35,8 +37,13 @@ std::uint64_t this_process() {
   return name;
 }
 
-bool is_handling_exception() {
-  return std::uncaught_exceptions() != 0 || std::current_exception() != nullptr;
+bool is_unwinding() {
+  return std::uncaught_exceptions() != 0 || std::current_exception() != nullptr ||
+         os::is_unwinding_by_force();
+}
+
+bool may_be_cut_short() {
+  return is_unwinding() || (!is_task_named() && os::is_run_by_signal_or_exit());
 }
 
 void Worker::call_as(std::uint64_t task) { named_task = task; }

@@ -19,7 +19,7 @@ SeatedWorker::~SeatedWorker() {
   if (stage_ == Stage::closed) {
     // An exception may have come between taking a failure and acting on it.
     Failures& failures = endpoint_.ledger().failures();
-    if (is_handling_exception() || is_task_named()) {
+    if (is_unwinding() || is_task_named()) {
       failures.leave_taken();
     } else {
       failures.forget_taken();
@@ -95,8 +95,8 @@ void SeatedWorker::enter_stage(Stage stage) {
 // later one answers for.
 void SeatedWorker::finish_own_message() {
   const bool is_receiver = receiver_ == calling_thread();
-  if (is_handling_exception()) {
-    has_closed_over_exception_ = true;
+  if (may_be_cut_short()) {
+    has_closed_cut_short_ = true;
     is_hand_cut_short_ |= is_receiver;
   }
   if (stage_ != Stage::closed && is_receiver && !is_hand_cut_short_) endpoint_.finish_message();
@@ -119,7 +119,7 @@ Result<> SeatedWorker::close(Deadline deadline) {
   Call call(*this);
   Ledger& ledger = endpoint_.ledger();
   finish_own_message();
-  if (!has_closed_over_exception_) ledger.failures().closing(calling_task());
+  if (!has_closed_cut_short_) ledger.failures().closing(calling_task());
   if (std::exchange(close_called_, true)) return fail(Errc::closed);
   const auto obstacle = call.obstacle(stage_);
   seat_.readiness.end(call.now);

@@ -103,7 +103,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   DeadlineRounding rounding_;
   Stage stage_ = Stage::open;
   bool close_called_ = false;
-  bool has_closed_over_exception_ = false;  // Or begun to, on any thread.
+  bool has_closed_cut_short_ = false;  // Or begun to, on any thread.
   bool is_hand_cut_short_ = false;
   Caller receiver_ = 0;  // The thread that was given the last message.
   std::int32_t receivers_kernel_id_ = 0;

@@ -128,7 +128,7 @@ async def work_in_task():
     work()
 
 
-async def consume_in_task():
+async def consume_and_catch_in_task():
     try:
         if STYLE == "for":
             async for _ in worker:
@@ -143,8 +143,23 @@ async def consume_in_task():
                     return
                 break
     except BaseException:
-        if CLOSER != "with, caught":
-            raise
+        pass
+
+
+async def consume_in_task():
+    try:
+        if STYLE == "for":
+            async for _ in worker:
+                await work_in_task()
+                if ENDING == "return":
+                    return
+                break
+        else:
+            while await worker.receive():
+                await work_in_task()
+                if ENDING == "return":
+                    return
+                break
     finally:
         if CLOSER == "own finally":
             await worker.close(0)
@@ -164,7 +179,8 @@ async def in_tasks():
         atexit.register(lambda: asyncio.run(worker.close(0)))
     async with worker if CLOSER.startswith("with") else contextlib.nullcontext():
         try:
-            await asyncio.wait([asyncio.create_task(consume_in_task())])
+            consume = consume_and_catch_in_task if CLOSER == "with, caught" else consume_in_task
+            await asyncio.wait([asyncio.create_task(consume())])
         finally:
             if CLOSER == "finally":
                 await worker.close(0)

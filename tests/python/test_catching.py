@@ -3,12 +3,16 @@
 import asyncio
 import contextlib
 import itertools
+import os
+import tempfile
+import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import PATIENCE, fates, in_event_loop
 
-from hearsay import AsyncWorker, Confirm, Fate
+from hearsay import AsyncWorker, Confirm, Fate, Worker
 
 
 def work(error):
@@ -136,6 +140,123 @@ def test_a_caught_interruption_is_no_return(w0, w1, consume, error):
     assert fates(w0) == [Fate.UNKNOWN if error else Fate.DELIVERED]
 
 
+def around_a_loop_with_a_flag(worker, error):
+    stop = False
+    try:
+        while not stop:
+            worker.receive(PATIENCE)
+            work(error)
+            stop = True
+    except KeyboardInterrupt:
+        pass
+    work(None)
+
+
+def by_setting_the_flag(worker, error):
+    stop = False
+    for _ in worker:
+        try:
+            stop = not work(error)
+        except KeyboardInterrupt:
+            stop = True
+        if stop:
+            break
+
+
+def by_suppress_and_going_on(worker, error):
+    with contextlib.suppress(KeyboardInterrupt):
+        worker.receive(PATIENCE)
+        work(error)
+    work(None)
+
+
+@contextlib.contextmanager
+def quietly():
+    try:
+        yield
+    except KeyboardInterrupt:
+        pass
+
+
+def by_a_generators_context_manager(worker, error):
+    with quietly():
+        worker.receive(PATIENCE)
+        work(error)
+    work(None)
+
+
+class Quiet(contextlib.nullcontext):
+    def __exit__(self, kind, *_):
+        return kind is KeyboardInterrupt
+
+    def again(self):
+        return self
+
+
+def by_a_context_manager_that_a_harmless_one_gives(worker, error):
+    harmless = contextlib.nullcontext
+    with harmless(Quiet()).enter_result.again():
+        worker.receive(PATIENCE)
+        work(error)
+    work(None)
+
+
+def after_a_helper_has_returned_the_message(worker, error):
+    (lambda: worker.receive(PATIENCE))()
+    try:
+        work(error)
+    except KeyboardInterrupt:
+        pass
+    work(None)
+
+
+def after_the_loop_has_been_left(worker, error):
+    try:
+        for _ in worker:
+            break
+        work(error)
+    except KeyboardInterrupt:
+        pass
+    work(None)
+
+
+def inside_a_built_in_function(worker, error):
+    jobs = map(lambda _: work(error), itertools.islice(iter(worker.receive, None), 1))
+    try:
+        list(jobs)
+    except KeyboardInterrupt:
+        pass
+    work(None)
+
+
+@pytest.mark.parametrize(
+    "consume",
+    [
+        around_a_loop_with_a_flag,
+        by_setting_the_flag,
+        by_suppress_and_going_on,
+        by_a_generators_context_manager,
+        by_a_context_manager_that_a_harmless_one_gives,
+        after_a_helper_has_returned_the_message,
+        after_the_loop_has_been_left,
+        inside_a_built_in_function,
+    ],
+)
+def test_a_catch_that_leaves_no_trace_is_no_return(w0, w1, consume):
+    w0.send(1, b"")
+    with w1:
+        consume(w1, KeyboardInterrupt)
+    assert fates(w0) == [Fate.UNKNOWN]
+
+
+def test_confirm_settles_what_a_catch_leaves_in_doubt(w0, w1):
+    w0.send(1, b"")
+    with w1:
+        with contextlib.suppress(KeyboardInterrupt):
+            w1.confirm(w1.receive(PATIENCE).id)
+    assert fates(w0) == [Fate.DELIVERED]
+
+
 def polling(worker):
     count = 0
     while count < 2:
@@ -168,9 +289,10 @@ def through_a_context_manager(worker):
         finally:
             pass
 
-    for error in (LookupError, None):
-        with contextlib.suppress(LookupError), next_message():
-            work(error)
+    with contextlib.suppress(LookupError), next_message():
+        work(LookupError)
+    with next_message():
+        work(None)
 
 
 def from_two_places(worker):
@@ -182,9 +304,44 @@ def from_two_places(worker):
     worker.receive(PATIENCE)
 
 
+def until_a_last_message_with_errors_logged(worker):
+    while True:
+        if worker.receive(PATIENCE).id.number == 2:
+            break
+        try:
+            work(LookupError)
+        except LookupError:
+            pass
+    work(None)
+
+
+def leaving_a_loop_inside_a_try(worker):
+    try:
+        for count, _ in enumerate(worker):
+            work(None)
+            if count == 1:
+                break
+    except KeyboardInterrupt:
+        pass
+    work(None)
+
+
+def in_blocks_that_let_exceptions_pass(worker):
+    state = types.SimpleNamespace(lock=threading.Lock())
+    worker.receive(PATIENCE)
+    worker.receive(PATIENCE)
+    with state.lock, worker.busy(1), open(os.devnull, "w", encoding="ascii") as out:
+        with contextlib.closing(out), tempfile.TemporaryDirectory():
+            work(None)
+    work(None)
+
+
 @pytest.mark.parametrize(
     "consume",
     [
+        until_a_last_message_with_errors_logged,
+        leaving_a_loop_inside_a_try,
+        in_blocks_that_let_exceptions_pass,
         polling,
         counting_in_a_with_block,
         asking_for_a_reply_in_an_except_block,
@@ -197,6 +354,28 @@ def test_ordinary_exceptions_spoil_nothing(w0, w1, consume):
     with w1:
         consume(w1)
     assert fates(w0) == [Fate.DELIVERED] * 2
+
+
+def test_the_outer_of_two_workers_confirms_after_the_inner_has_closed(fleet, w0):
+    w0.send(1, b"")
+    with Worker(fleet, "w1") as outer, Worker(fleet, "w2"):
+        work(None if outer.receive(PATIENCE) else LookupError)
+    assert fates(w0) == [Fate.DELIVERED]
+
+
+@in_event_loop
+async def test_a_task_that_polls_confirms_its_last_message(fleet, w0):
+    w0.send(1, b"")
+    async with AsyncWorker(fleet, "w1") as worker:
+        message = None
+        while message is None:
+            try:
+                message = await worker.receive(0.01)
+            except TimeoutError:
+                continue
+            async with asyncio.Lock():
+                await asyncio.sleep(0)
+    assert fates(w0) == [Fate.DELIVERED]
 
 
 @in_event_loop

@@ -15,13 +15,7 @@ KINDS = ["main", "thread", "pool", "greenlet", "task"]
 ORDERLY = ["return", "break"]
 ENDINGS = [*ORDERLY, "raise", "cancel", "signal exits", "signal closes"]
 CLOSERS = ["with", "with, caught", "finally", "own finally", "atexit", "another"]
-# The coroutine that called `receive` catches the exception, and goes on just as after a `break`.
-TRACELESS = [("task", ending, "with, caught", "receive") for ending in ("raise", "signal exits")]
-OPEN = pytest.mark.xfail(strict=True, reason="nothing shows that there was an exception")
-ROWS = [
-    pytest.param(*row, marks=[OPEN] * (row in TRACELESS))
-    for row in itertools.product(KINDS, ENDINGS, CLOSERS, ["for", "receive"])
-]
+ROWS = list(itertools.product(KINDS, ENDINGS, CLOSERS, ["for", "receive"]))
 
 
 @pytest.fixture(scope="module")

@@ -1,0 +1,98 @@
+"""What a function calls or enters at some instruction, as far as its variables show."""
+
+from __future__ import annotations
+
+import contextlib
+import dis
+import inspect
+import sys
+from types import FrameType, FunctionType
+
+from ._flow import Flow, flow_of
+
+UNKNOWN = object()
+CALLS = {"CALL", "CALL_KW", "CALL_FUNCTION_EX"}
+
+_VARIABLES = {"LOAD_FAST", "LOAD_FAST_CHECK", "LOAD_DEREF", "LOAD_NAME", "LOAD_GLOBAL"}
+_ATTRIBUTES = {"LOAD_ATTR", "LOAD_METHOD"}
+_FILLERS = {"PUSH_NULL", "EXTENDED_ARG"}
+# The context managers of these packages let every exception go on.
+_PASSING = sys.stdlib_module_names - {"contextlib", "unittest"} | {"_io", "_thread", "hearsay"}
+# The code of the functions that these make of a generator.
+_DECORATED = {
+    decorate(iter).__code__  # type: ignore[operator]
+    for decorate in (contextlib.contextmanager, contextlib.asynccontextmanager)
+}
+
+
+def _effect(flow: Flow, index: int) -> int:
+    one = flow.instructions[index]
+    return dis.stack_effect(one.opcode, one.arg)
+
+
+def _head_of(frame: FrameType, flow: Flow, last: int) -> object:
+    """The value of the dotted name that the expression ending at `last` is, or calls."""
+    first, depth, targets = last + 1, 0, set(flow.jumps.values())
+    while depth < 1:
+        first -= 1
+        if first < 0 or first in flow.jumps or (first < last and first + 1 in targets):
+            return UNKNOWN
+        depth += _effect(flow, first)
+    value, depth, index = UNKNOWN, 0, first
+    while index <= last:
+        name, operand = flow.names[index], flow.instructions[index].argval
+        if name in _VARIABLES and value is UNKNOWN:
+            scopes = [frame.f_locals] * (name != "LOAD_GLOBAL")
+            if name in ("LOAD_NAME", "LOAD_GLOBAL"):
+                scopes += [frame.f_globals, frame.f_builtins]
+            value = next((scope[operand] for scope in scopes if operand in scope), UNKNOWN)
+        elif name in _ATTRIBUTES and value is not UNKNOWN:
+            value = inspect.getattr_static(value, operand, UNKNOWN)
+        elif name not in _FILLERS:
+            break
+        if value is UNKNOWN and name not in _FILLERS:
+            return UNKNOWN
+        depth += _effect(flow, index)
+        index += 1
+    # What is left must be the arguments of one call, with the name and its `self` below them.
+    for argument in range(index, last):
+        if depth < 2:
+            return UNKNOWN
+        depth += _effect(flow, argument)
+    return value if index > last or (depth >= 2 and flow.names[last] in CALLS) else UNKNOWN
+
+
+def callee_at(frame: FrameType, index: int) -> object:
+    flow = flow_of(frame.f_code)
+    return _head_of(frame, flow, index) if flow.names[index] in CALLS else UNKNOWN
+
+
+def _package_of(value: object) -> str:
+    return str(getattr(value, "__module__", None)).partition(".")[0]
+
+
+def _lets_exceptions_pass(head: object, is_called: bool, method: str) -> bool:
+    if is_called and not isinstance(head, type):
+        if isinstance(head, FunctionType) and head.__code__ in _DECORATED:
+            generator = getattr(vars(head).get("__wrapped__"), "__code__", None)
+            return generator is not None and not flow_of(generator).catches_at_a_yield()
+        return inspect.isroutine(head) and _package_of(head) in _PASSING - {"builtins"}
+    kind = head if isinstance(head, type) and is_called else type(head)
+    leave = inspect.getattr_static(kind, method, None)
+    if isinstance(leave, FunctionType) and flow_of(leave.__code__).returns_nothing_true():
+        return True
+    return leave is not None and _package_of(kind) in _PASSING
+
+
+def passing_blocks(frame: FrameType) -> frozenset[int]:
+    """Where the function tells of an exception a context manager that is known to let it go on."""
+    flow = flow_of(frame.f_code)
+    return frozenset(
+        told
+        for entry, told in flow.with_blocks()
+        if _lets_exceptions_pass(
+            _head_of(frame, flow, entry - 1),
+            flow.names[entry - 1] in CALLS,
+            "__exit__" if flow.names[entry] == "BEFORE_WITH" else "__aexit__",
+        )
+    )

@@ -1,0 +1,58 @@
+// Usage: ending_consumer FLEET ENDING
+// Takes one message as w1, and leaves closing to a guard or a hook. It prints "done" if it has
+// handled the message.
+#include <pthread.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <hearsay/hearsay.hpp>
+#include <string_view>
+#include <thread>
+
+namespace {
+
+hearsay::Worker* worker = nullptr;
+
+void close_worker() { std::ignore = worker->close(hearsay::kNever); }
+
+struct Closer {
+  ~Closer() { close_worker(); }
+};
+
+// NOLINTBEGIN(concurrency-mt-unsafe)
+void handle(std::string_view ending) {
+  if (!worker->receive(hearsay::kNever)) std::abort();
+  if (ending == "pthread_exit") pthread_exit(nullptr);
+  if (ending == "pthread_cancel") {
+    pthread_cancel(pthread_self());
+    pthread_testcancel();
+  }
+  if (ending == "exit") std::exit(0);
+  if (ending == "quick_exit") std::quick_exit(0);
+  if (ending == "signal") std::ignore = std::raise(SIGUSR1);
+  std::puts("done");
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
+}  // namespace
+
+int main(int count, char** arguments) {
+  if (count != 3) return 2;
+  worker = hearsay::Worker::open({.fleet = arguments[1], .name = "w1"}).value().release();
+  const std::string_view ending = arguments[2];
+  if (ending.find("thread") != std::string_view::npos) {
+    std::thread([ending] {
+      const Closer closer;
+      handle(ending);
+    }).join();
+    return 0;
+  }
+  if (std::atexit(close_worker) != 0 || std::at_quick_exit(close_worker) != 0) return 2;
+  std::ignore = std::signal(SIGUSR1, [](int) {
+    close_worker();
+    _exit(0);
+  });
+  handle(ending);
+}

@@ -1,0 +1,16 @@
+"""A `close` in C++ confirms nothing when it runs because its thread was taken from its work."""
+
+import pytest
+
+ORDERLY = ["main_returns", "thread_returns"]
+CUT_SHORT = ["pthread_exit", "pthread_cancel", "exit", "quick_exit", "signal"]
+
+
+@pytest.mark.parametrize("ending", ORDERLY + CUT_SHORT)
+def test_delivered_means_done(shell, ending):
+    shell.boot("--machines 1 --workers 2")
+    consumer = shell.start(f"fleet.toml {ending}", program="ending_consumer")
+    said = shell.run("send --from w0 --to w1 job", int(ending in CUT_SHORT))
+    assert consumer.finish() == 0
+    assert consumer.text() == ("done\n" if ending in ORDERLY else "")
+    assert ("unknown" in said) == (ending in CUT_SHORT)
