@@ -148,6 +148,9 @@ class Worker : public Queries {
   [[nodiscard]] virtual std::vector<Result<MessageId>> send_to_all(
       std::span<const WorkerId> peers, Bytes payload, std::optional<Deadline> deadline = {},
       const SendOptions& options = {}) = 0;
+  /// For a binding that makes one wait out of many sends. Adds `count` to `Stats::refused`. From
+  /// the first call on, a send that fails with `no_room` or `timed_out` is counted only by this.
+  virtual void count_refusals(std::uint64_t count) = 0;
 
   /// The next message. By the time it is returned, `knows(q)` is at least what the sender's was,
   /// for every `q`. Fails with `empty`.

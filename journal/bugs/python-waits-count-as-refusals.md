@@ -1,11 +1,11 @@
 # Python: a blocking `send` that succeeds is counted as refused
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), clients
 - Promises: C24, P1
-- Test: tests/bugs/python-waits-count-as-refusals.sh, expected to fail
-- Cost: none
+- Test: tests/python/test_refusals.py; `test_a_wait_for_room_is_no_refusal` in tests/cli/test_messages.py
+- Cost: One more call for bindings, `Worker::count_refusals`
 
 ## How it showed
 
@@ -17,4 +17,9 @@ Python waits in slices, so as to handle signals, and the library counts each sli
 
 ## Fix
 
-Not tried. It takes a way for a binding to say that it will try again, which the C API lacks.
+A program that waits in slices takes over the counting of sends that found no room, by `count_refusals`. Python counts each
+once, when it raises `NoRoom` or `TimedOut`. `hearsay send` had the same mistake.
+
+A flag for "I will try again" would not do: a task that times out behind others in a line makes no attempt at all, and
+had not been counted. `test_a_daemon_thread_may_be_sending_at_exit` had used the false count to learn that the channel
+was full. It now waits for `NoRoom`.

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any
 from . import _native
 from ._base_worker import NO_MESSAGE_IN_TIME, UNCOPIED, BaseWorker, Loop, NewsAbout, Steps, opener
 from ._errors import Closed, Empty, Error, TimedOut
-from ._fanout import NO_ROOM_IN_TIME, Fanout
+from ._fanout import Fanout
 from ._handlers import Place
 from ._lines import Lines, Ticket
 from ._native import Message
@@ -130,7 +130,7 @@ class AsyncWorker(BaseWorker):
         if life is None and peer not in self._lines:
             if (sent := _native.try_send(self._live, peer, payload)) is not None:
                 return sent
-        deadline, waits = Deadline(timeout), slices(timeout, NO_ROOM_IN_TIME, ROOM_SLICE)
+        deadline, waits = Deadline(timeout), self._room_slices(timeout, ROOM_SLICE)
         with Ticket(self._lines, [peer]) as ticket:
             while not ticket.is_first(peer) or not (
                 sent := _native.send(self._live, peer, payload, 0, left_of(life))

@@ -15,6 +15,7 @@ from . import _native
 from ._confirming import Individual, confirming
 from ._errors import Closed, Error, Evicted, InvalidArgument, NoRoom, TimedOut, Undelivered
 from ._failures import Readers
+from ._fanout import NO_ROOM, NO_ROOM_IN_TIME
 from ._handlers import Handler, Place, current_task
 from ._native import Message
 from ._queries import Path, Queries
@@ -98,6 +99,7 @@ class BaseWorker(Queries):
         self._live = self._handle = handle
         self._busy: list[Deadline] = []
         self._busy_lock = threading.RLock()
+        _native.count_refusals(handle, 0)  # A wait for room is made of many attempts.
         self.id = _native.worker_id(self._handle)
         self.incarnation = _native.incarnation(self._handle)
 
@@ -124,8 +126,17 @@ class BaseWorker(Queries):
             else _native.send(self._live, peer, payload, 0, expires)
         )
         if sent is None:
-            raise NoRoom("the channel has used its share of the send buffer")
+            _native.count_refusals(self._handle, 1)
+            raise NoRoom(NO_ROOM)
         return sent
+
+    def _room_slices(self, timeout: float | None, longest: float) -> Iterator[float]:
+        """The waits of one send, which counts as refused if they run out."""
+        try:
+            yield from slices(timeout, NO_ROOM_IN_TIME, longest)
+        except TimedOut:
+            _native.count_refusals(self._handle, 1)
+            raise
 
     def try_receive(self) -> Message | None:
         """The next message, or None if there is none."""

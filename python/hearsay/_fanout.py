@@ -63,6 +63,8 @@ class Fanout:
         self._left = [index for index in self._left if isinstance(found[index], (NoRoom, TimedOut))]
         if self._left and self.deadline.left() > 0:
             return False
+        if self._left:
+            _native.count_refusals(worker, len(self._left))
         if self._may_wait:
             found.update((index, TimedOut(NO_ROOM_IN_TIME)) for index in self._left)
         return True

@@ -20,7 +20,7 @@ from ._base_worker import (
     opener,
 )
 from ._errors import Closed, Empty, Error
-from ._fanout import NO_ROOM_IN_TIME, Fanout
+from ._fanout import Fanout
 from ._handlers import Place, current_task
 from ._native import Message
 from ._queries import BlockingQueries, Path
@@ -81,7 +81,7 @@ class Worker(BaseWorker, BlockingQueries):
             else _native.send(self._live, peer, payload, 0, life.left())
         )
         if sent is None:
-            waits = slices(timeout, NO_ROOM_IN_TIME, ROOM_SLICE if shares_its_thread() else SLICE)
+            waits = self._room_slices(timeout, ROOM_SLICE if shares_its_thread() else SLICE)
             while sent is None:
                 wait = self._share_wait(Interest.ROOM, next(waits))
                 sent = _native.send(self._live, peer, payload, wait, left_of(life))

@@ -102,6 +102,10 @@ hearsay_code hearsay_worker_send_to_all(hearsay_worker* worker, const hearsay_wo
   });
 }
 
+void hearsay_worker_count_refusals(hearsay_worker* worker, uint64_t count) {
+  object(worker)->count_refusals(count);
+}
+
 hearsay_code hearsay_worker_try_receive(hearsay_worker* worker, hearsay_message* message) {
   return guard([&] { return store(object(worker)->try_receive(), message); });
 }

@@ -33,6 +33,7 @@ class Sender {
         worker_(open_worker({.fleet = options.fleet, .name = options.from}, options.timeout)) {
     // It reads nothing, so its messages should wait for the next incarnation.
     worker_->stop_receiving();
+    worker_->count_refusals(0);  // It waits for room in slices, so as to notice Ctrl-C.
   }
 
   void send_all() {

@@ -150,8 +150,8 @@ void Endpoint::note_event(Time now) {
   if (now >= interval_ends_) begin_event(std::max(stamp_.event + 1, state_.published().event), now);
 }
 
-void Endpoint::count_refusal() {
-  mailbox_.header->refusals.store(++stats_.refused, std::memory_order_relaxed);
+void Endpoint::count_refusals(std::uint64_t count) {
+  mailbox_.header->refusals.store(stats_.refused += count, std::memory_order_relaxed);
 }
 
 // Once for each send at most, so that an idle worker which keeps looking costs the fleet nothing.

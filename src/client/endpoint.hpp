@@ -79,8 +79,8 @@ class Endpoint final : public Asker {
   void stop_receiving();
   // Stopped, and no message is or will be waiting.
   [[nodiscard]] bool drained() const;
-  // Counts a refusal that was passed on to the program.
-  void count_refusal();
+  // Counts refusals that were passed on to the program.
+  void count_refusals(std::uint64_t count);
 
   // Outcomes and flushing.
   Ledger& ledger() { return ledger_; }

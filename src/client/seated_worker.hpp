@@ -32,6 +32,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   std::vector<Result<MessageId>> send_to_all(std::span<const WorkerId> peers, Bytes payload,
                                              std::optional<Deadline> deadline,
                                              const SendOptions& options) override;
+  void count_refusals(std::uint64_t count) override;
   Result<Message> try_receive() override;
   Result<Message> receive(Deadline deadline) override;
   Result<> wait_for_message(Deadline deadline) override;
@@ -103,6 +104,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   DeadlineRounding rounding_;
   Stage stage_ = Stage::open;
   bool close_called_ = false;
+  bool counts_lack_of_room_ = true;
   bool has_closed_cut_short_ = false;  // Or begun to, on any thread.
   bool is_hand_cut_short_ = false;
   Caller receiver_ = 0;  // The thread that was given the last message.

@@ -44,7 +44,16 @@ std::function<void()> SeatedWorker::life_sign() {
 void SeatedWorker::count_send(Call& call, const Result<MessageId>& result) {
   call.made_progress = result.has_value();
   if (result) conversation_.on_send(*result);
-  if (!result && result.error().retryable() && stage_ == Stage::open) endpoint_.count_refusal();
+  if (result || !result.error().retryable() || stage_ != Stage::open) return;
+  if (counts_lack_of_room_ || !(lacks_room(result) || result.error().code == Errc::timed_out))
+    endpoint_.count_refusals(1);
+}
+
+void SeatedWorker::count_refusals(std::uint64_t count) {
+  if (origin_.forked()) return;
+  const Call call(*this);
+  counts_lack_of_room_ = false;
+  if (!call.obstacle(Stage::open)) endpoint_.count_refusals(count);
 }
 
 // These four build their result where the caller wants it. Moving one costs as much as the send.

@@ -54,6 +54,17 @@ def test_a_long_stream_waits_for_room_and_loses_nothing(shell):
     assert receiver.text().splitlines() == ["w0: " + line for line in lines]
 
 
+def test_a_wait_for_room_is_no_refusal(shell):
+    shell.boot("--machines 2 --delivery-timeout 600s")
+    (shell.folder / "lines").write_bytes((b"x" * 100_000 + b"\n") * 500)
+    with (shell.folder / "lines").open() as lines:
+        sender = shell.start("send --from w0 --to w1 --timeout 600s", stdin=lines)
+    eventually(lambda: any(q["send_buffer_bytes"] for q in shell.json("status -m m0")["queues"]))
+    time.sleep(1)  # Several of the slices that it waits in.
+    assert [queue["refusals"] for queue in shell.json("status -m m0")["queues"]] == [0]
+    assert sender.poll() is None
+
+
 def test_a_message_for_an_absent_worker_is_reported_as_not_delivered(shell):
     shell.boot("--machines 2 --delivery-timeout 300ms")
     assert "Messages 1 to 2: not delivered" in shell.run("send --from w0 --to w1", 1, b"a\nb")

@@ -34,14 +34,15 @@ def test_closing_works_while_the_interpreter_exits(fleet, w0, last_act):
 def test_a_daemon_thread_may_be_sending_at_exit(fleet):
     # Development mode stops the interpreter if memory is freed without the GIL.
     program = """
-        import threading, time, hearsay
+        import contextlib, threading, time, hearsay
         worker = hearsay.Worker(FLEET, "w0")
         def flood():
             while True:
                 worker.send(3, bytearray(1 << 20))
         threading.Thread(target=flood, daemon=True).start()
-        while worker.stats().refused == 0:
-            time.sleep(0.01)
+        with contextlib.suppress(hearsay.NoRoom):
+            while True:
+                worker.try_send(3, bytes(1 << 20))
         class Lingerer:
             def __del__(self, sleep=time.sleep):
                 sleep(0.3)  # The sender's wait ends meanwhile.
