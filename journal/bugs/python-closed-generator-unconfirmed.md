@@ -1,11 +1,11 @@
 # Python: after `break` from a generator that has a `try` around its `yield`, an orderly `close` does not confirm the last message
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), later fixes to clients and answers
-- Promises: see below
-- Test: tests/bugs/python-closed-generator-unconfirmed.sh, expected to fail
-- Cost: none yet
+- Promises: P13
+- Test: tests/python/test_generators.py
+- Cost: none
 
 ## How it showed, and its likely cause
 
@@ -18,4 +18,16 @@
 
 ## Fix
 
-No fix has been tried yet.
+A `try` passes GeneratorExit on just as it does an error, so the generator's frame alone proves nothing. Its reader's does.
+A generator that has ended at a `RERAISE` counts as closed at its `yield` if all of this holds:
+
+- The reader's loop calls the generator function itself, so nobody else could have resumed it or been given its error.
+- No way leads from an error at that loop to where the reader stands, not even one that comes round to the loop again.
+- No error of the generator's clean-up could leave at that `RERAISE`. Python drops such an error.
+- No way through a catch leads from the receive to a `yield`.
+
+Any other shape, such as `enumerate(jobs(worker))` with a `try` in `jobs`, is still `unknown`, and the manual says so.
+Four tests failed before. The others make each step of a generator fail, and demand `unknown`.
+
+Weighed, and left: holding the generator, which would put off its `finally`; and a weak reference to it, whose callback
+would see it at its `yield`, but the stable ABI has no way from a frame to its generator.

@@ -1,10 +1,10 @@
 # asyncio: a message taken in a loop callback, or by an async generator under `wait_for`, is not confirmed when the program leaves `with` normally
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: P6, P13
-- Test: tests/bugs/python-loop-hand-outlives-close.sh, expected to fail; `test_a_callback_of_the_loop_is_over_when_a_task_closes` in tests/python/test_catching.py
+- Test: `test_a_callback_of_the_loop_is_over_when_a_task_closes` in tests/python/test_catching.py; `test_the_task_that_awaits_a_step_under_wait_for_has_its_message` and `test_that_task_may_close` in tests/python/test_generators.py
 - Cost: none
 
 ## How it showed
@@ -18,7 +18,12 @@ With no coroutine on the stack the handler was the thread, which still ran.
 
 ## Fix
 
-The callbacks of a loop are a handler of their own, which is over whenever a task of that loop runs. That half is fixed:
-its test failed before and passes now. The generator's half stays, as the cost of
-[python-async-generator-shares-a-hand](python-async-generator-shares-a-hand.md): nothing says which task has the
-message, so to confirm it would be the guess that was removed. The script still fails for that half.
+The callbacks of a loop are a handler of their own, which is over whenever a task of that loop runs.
+
+The generator's half was first left as the cost of [python-async-generator-shares-a-hand](python-async-generator-shares-a-hand.md),
+since nothing seemed to say which task has the message. Something does: the step's task has a callback that releases a
+future, whose callback wakes the task in `wait_for`. These are private, so the result counts only if that task's innermost
+frame is `wait_for` and its argument is the step. That task is then the handler, with its waiting frames, just as from
+Python 3.12 on, where `wait_for` makes no task. In any other case the generator is the handler, as before.
+
+Both tests of it failed on 3.11 before.

@@ -21,3 +21,7 @@ The handler is the thread, which still runs.
 Not changed. The frames do show that the job has returned, but `await asyncio.to_thread(helper)` returns with the
 message unhandled in just the same way, and would then be falsely `delivered`. The manual had called a job a handler,
 and now says that a pool's thread has not returned while it waits.
+
+A second look tried to tell the two apart by the job's last instruction: a job that returns the constant `None` has not
+returned the message. But it may have put it in a queue, so that is no proof either. It would turn programs that now get
+`unknown` into ones that get a false `delivered`, to spare a call of `confirm`.

@@ -11,7 +11,7 @@ the signal handlers that were installed. Where it saw none, it confirmed. Each w
   been cancelled since the receive.
 - The handler's own `close` confirms only if no new exception is being handled, each of those frames is still running or has
   returned, and no frame that is new since is a signal handler's. This is settled at the call, not in the coroutine.
-- Its own next receive confirms, unless an exception was caught by the standard library or gevent (a pool's job), or
+- Its own next receive confirms, unless an exception was caught by [a library](../bugs/python-other-pools-confirm.md) (a pool's job), or
   is still on its way, or was not an `Exception` and left the loop or is being handled, or the receive is in a signal
   handler. An error that the program catches
   itself must confirm: outcomes come in order, so the channel would otherwise get no more of them.

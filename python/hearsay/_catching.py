@@ -8,7 +8,7 @@ from types import CodeType, FrameType
 from typing import NamedTuple
 
 from ._flow import flow_of
-from ._operands import CALLS, callee_at, passing_blocks
+from ._operands import CALLS, callee_at, looped_over, passing_blocks
 
 
 class Stand(NamedTuple):
@@ -47,12 +47,14 @@ def _is_clear(frame: FrameType, call: int, has_returned: bool) -> bool:
     return callee is next or (has_returned and not is_native)
 
 
-def may_have_caught(frame: FrameType, call: int, has_returned: bool, stand: Stand | None) -> bool:
-    """Between that offset and where the frame is now, by way of `stand`.
+def may_have_caught(
+    frame: FrameType, call: int, now: int, has_returned: bool, stand: Stand | None
+) -> bool:
+    """Between those two offsets, by way of `stand`.
 
     `has_returned` says that what it called there was a plain function, and not an iterator.
     """
-    code, now = frame.f_code, frame.f_lasti
+    code = frame.f_code
 
     def has_way(is_clear: bool, passing: frozenset[int]) -> bool:
         start = Stand(call, is_clear)
@@ -69,4 +71,34 @@ def may_have_caught(frame: FrameType, call: int, has_returned: bool, stand: Stan
     # Most functions need no look at their variables.
     return has_way(False, frozenset()) and has_way(
         _is_clear(frame, call, has_returned), passing_blocks(frame)
+    )
+
+
+def _may_have_caught_from(frame: FrameType, loop: int) -> bool:
+    """An exception of the iterator that it asks there, even if it has asked again since."""
+    flow = flow_of(frame.f_code)
+    handler, now = flow.catcher_of(flow.index_of(loop)), flow.index_of(frame.f_lasti)
+    return handler is not None and flow.leads_through_catch(
+        handler, now, -1, passing_blocks(frame), has_caught=True
+    )
+
+
+def was_dropped(
+    generator: FrameType, call: int, has_returned: bool, reader: FrameType, loop: int
+) -> bool:
+    """Whether the generator was closed at a `yield`, unless its reader has raised too.
+
+    A `try` passes GeneratorExit on just as it does an error. But if the reader's loop has made the
+    generator, an error can have gone nowhere else.
+    """
+    code = generator.f_code
+    flow = flow_of(code)
+    return (
+        flow.ends_clean_up(flow.index_of(generator.f_lasti))
+        and getattr(looped_over(reader, loop), "__code__", None) is code
+        and not _may_have_caught_from(reader, loop)
+        and not any(
+            may_have_caught(generator, call, flow.instructions[index].offset, has_returned, None)
+            for index in flow.yields()
+        )
     )

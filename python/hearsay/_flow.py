@@ -10,6 +10,7 @@ import bisect
 import dis
 import functools
 from collections.abc import Container, Iterator
+from itertools import pairwise
 from types import CodeType, FrameType
 
 # A return that a later Python calls something else is taken for an exception, which is safe.
@@ -25,6 +26,8 @@ _NO_NEXT = _RETURNS | {
 _JUMPS = {*dis.hasjrel, *dis.hasjabs}
 # These are entered by an exception when nothing is wrong, and pass any other on.
 _ENDS_OF_ITERATION = {"END_ASYNC_FOR", "CLEANUP_THROW"}
+# These look at an exception, pass it on or leave its block, and do no work that could fail.
+_UNWINDING = ("PUSH_EXC_INFO", "CHECK_EXC_MATCH", "POP_EXCEPT", "RERAISE", "JUMP_BACKWARD")
 # How the names begin of instructions that only move values about, and so cut no work short.
 _MOVES = (
     *("LOAD_", "STORE_FAST", "STORE_NAME", "STORE_GLOBAL", "STORE_DEREF", "POP_TOP", "PUSH_NULL"),
@@ -92,13 +95,22 @@ class Flow:
                 if handler is not None and self.names[handler + 1] == "WITH_EXCEPT_START":
                     yield index, handler + 1
 
-    def leads_through_catch(self, start: int, end: int, stop: int, passing: Container[int]) -> bool:
+    def catcher_of(self, index: int) -> int | None:
+        """Where an error that is raised there goes."""
+        handler = self._handlers.get(index)
+        while handler is not None and self.names[handler] in _ENDS_OF_ITERATION:
+            handler = self._handlers.get(handler)
+        return handler
+
+    def leads_through_catch(
+        self, start: int, end: int, stop: int, passing: Container[int], has_caught: bool = False
+    ) -> bool:
         """Whether a way from `start` to `end` has an exception, and does not come back to `stop`.
 
         The `with` blocks that are told of one at the places in `passing` let it go on.
         """
-        found = {(start, False)}
-        left = [(start, False)]
+        found = {(start, has_caught)}
+        left = list(found)
         while left:
             index, has_caught = left.pop()
             steps = [] if index in passing else [(to, has_caught) for to in self.plain_steps(index)]
@@ -116,11 +128,30 @@ class Flow:
         returns = [index for index, name in enumerate(self.names) if name in _RETURNS]
         handlers = [to for at, to in self._handlers.items() if self.names[at] == "YIELD_VALUE"]
         return any(
-            end in self.plain_reach(handler) or self.leads_through_catch(handler, end, -1, ())
+            self.leads_through_catch(handler, end, -1, (), has_caught=True)
             for handler in handlers
             if self.names[handler] != "CLEANUP_THROW"
             for end in returns
         )
+
+    def yields(self) -> list[int]:
+        """Those that give an item, and are no part of an `await` or a `yield from`."""
+        pairs = enumerate(pairwise(self.names), 1)
+        return [index for index, (last, name) in pairs if name == "YIELD_VALUE" and last != "SEND"]
+
+    def ends_clean_up(self, end: int) -> bool:
+        """Whether what is thrown in at a `yield` can leave there, and no error of clean-up can."""
+        found = {(self._handlers[at], False) for at in self.yields() if at in self._handlers}
+        left = list(found)
+        while left:
+            index, has_failed = left.pop()
+            steps = {(to, has_failed) for to in self.plain_steps(index)}
+            handler, name = self._handlers.get(index), self.names[index]
+            if handler is not None and not name.startswith(_MOVES):
+                steps.add((handler, has_failed or not name.startswith(_UNWINDING)))
+            left += steps - found
+            found |= steps
+        return self.names[end] == "RERAISE" and (end, False) in found and (end, True) not in found
 
     def returns_nothing_true(self) -> bool:
         targets = set(self.jumps.values())

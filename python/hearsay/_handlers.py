@@ -17,16 +17,16 @@ from itertools import pairwise
 from types import FrameType
 from typing import Any, TypeAlias
 
-from ._catching import Stand, has_plain_way, may_have_caught
+from ._catching import Stand, has_plain_way, may_have_caught, was_dropped
 from ._flow import has_returned, has_yielded, is_on_its_way
+from ._packages import RUNNERS, is_the_programs, package_of
+from ._steps import waiting_for
 
 # A thread, a greenlet or an asyncio task; an event loop, for its callbacks; or the frame of an
 # async generator whose steps run in tasks of their own.
 Handler: TypeAlias = Any
 
 _GENERATORS = CO_GENERATOR | CO_ASYNC_GENERATOR
-# What these catch, as a pool does for a job, the program has not dealt with.
-_RUNNERS = sys.stdlib_module_names - {"contextlib"} | {"gevent"}
 
 
 def current_thread() -> Handler:
@@ -68,23 +68,32 @@ def _has_ended_well(frame: FrameType) -> bool:
     return has_returned(frame) or bool(frame.f_code.co_flags & _GENERATORS and has_yielded(frame))
 
 
-def _package_of(frame: FrameType) -> str:
-    return str(frame.f_globals.get("__name__")).partition(".")[0]
+def _is_at_work(frame: FrameType) -> bool:
+    """A coroutine of asyncio's own, such as `wait_for`, only passes a result on."""
+    return bool(frame.f_code.co_flags & CO_COROUTINE) and package_of(frame) != "asyncio"
 
 
-def _handler_of(frames: list[FrameType]) -> tuple[Handler, int]:
-    """Who runs this stack, and how many of its frames are that one's and not an event loop's."""
+def _handler_of(frames: list[FrameType]) -> tuple[Handler, list[FrameType]]:
+    """Who runs this stack, and the frames that are that one's and not an event loop's."""
     if (loop := asyncio._get_running_loop()) is not None:
+        task, own = asyncio.current_task(loop), None
         for count in range(len(frames), 0, -1):
-            flags = frames[count - 1].f_code.co_flags
-            if flags & CO_ASYNC_GENERATOR:
-                return frames[count - 1], count
-            if flags & CO_COROUTINE and (task := asyncio.current_task(loop)) is not None:
-                return task, count
+            frame = frames[count - 1]
+            if frame.f_code.co_flags & CO_ASYNC_GENERATOR:
+                reader, outer = waiting_for(task) or (None, [])
+                if any(map(_is_at_work, outer)):
+                    return reader, frames[:count] + outer
+                return frame, frames[:count]
+            if task is not None and frame.f_code.co_flags & CO_COROUTINE:
+                own = own or frames[:count]
+                if _is_at_work(frame):
+                    break
+        if own:
+            return task, own
         for count, frame in enumerate(frames):
-            if _package_of(frame) == "asyncio":
-                return loop, count
-    return current_thread(), len(frames)
+            if package_of(frame) == "asyncio":
+                return loop, frames[:count]
+    return current_thread(), frames
 
 
 def _arguments(frame: FrameType) -> list[object] | None:
@@ -140,8 +149,7 @@ class Place:
         while frame is not None:
             self.frames.append(frame)
             frame = frame.f_back
-        self.handler, count = _handler_of(self.frames)
-        del self.frames[count:]
+        self.handler, self.frames = _handler_of(self.frames)
         self.task = self.handler if _is_task(self.handler) else None
         self.cancels = 0
         if self.task is not None:
@@ -176,22 +184,39 @@ class Place:
     def _raised(self, running: Iterable[FrameType]) -> list[bool]:
         """For each frame, whether it has ended by an exception."""
         running = set(running)
-        return [frame not in running and not _has_ended_well(frame) for frame in self.frames]
+        return [
+            frame not in running and not _has_ended_well(frame) and not self._was_dropped(index)
+            for index, frame in enumerate(self.frames)
+        ]
+
+    def _was_dropped(self, index: int) -> bool:
+        """Whether that frame is of a generator that only its loop's end has ended."""
+        frame = self.frames[index]
+        if not frame.f_code.co_flags & _GENERATORS or index + 1 == len(self.frames):
+            return False
+        reader = self.frames[index + 1], self.offsets[index + 1]
+        return was_dropped(frame, self.offsets[index], self._is_plain_call(index), *reader)
+
+    def _is_plain_call(self, index: int) -> bool:
+        """Whether what that frame called was a plain function, and not an iterator."""
+        if index == 0:
+            return not self.is_of_loop
+        return not self.frames[index - 1].f_code.co_flags & _GENERATORS
+
+    def _may_have_caught_in(self, index: int) -> bool:
+        frame, call = self.frames[index], self.offsets[index]
+        if frame.f_lasti == call or self._was_dropped(index):
+            return False
+        if not has_plain_way(frame.f_code, call, frame.f_lasti):
+            return True
+        stand = self.stands.get(id(frame))
+        # A runner only calls handlers, and their own frames show whether they raised.
+        return package_of(frame) not in RUNNERS and may_have_caught(
+            frame, call, frame.f_lasti, self._is_plain_call(index), stand and Stand(*stand)
+        )
 
     def _may_have_caught(self) -> bool:
-        is_iterator = self.is_of_loop  # Said of each frame's callee in turn.
-        for frame, call in zip(self.frames, self.offsets):
-            if frame.f_lasti != call:
-                if not has_plain_way(frame.f_code, call, frame.f_lasti):
-                    return True
-                stand = self.stands.get(id(frame))
-                # A runner only calls handlers, and their own frames show whether they raised.
-                if _package_of(frame) not in _RUNNERS and may_have_caught(
-                    frame, call, not is_iterator, None if stand is None else Stand(*stand)
-                ):
-                    return True
-            is_iterator = bool(frame.f_code.co_flags & _GENERATORS)
-        return False
+        return any(map(self._may_have_caught_in, range(len(self.frames))))
 
     def has_returned(self, with_no_exception: bool) -> bool:
         """For a handler that has ended: whether all of those functions have returned."""
@@ -210,7 +235,7 @@ class Place:
         """Whether an exception has ended the work, and the program has not caught it itself."""
         raised = self._raised(now.frames)
         return any(raised[-1:]) or any(
-            inner and not outer and _package_of(frame) in _RUNNERS
+            inner and not outer and not is_the_programs(frame, self.frames[0])
             for (inner, outer), frame in zip(pairwise(raised), self.frames[1:])
         )
 

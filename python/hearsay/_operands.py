@@ -67,6 +67,20 @@ def callee_at(frame: FrameType, index: int) -> object:
     return _head_of(frame, flow, index) if flow.names[index] in CALLS else UNKNOWN
 
 
+def looped_over(frame: FrameType, offset: int) -> object:
+    """The function whose result a loop asks for an item there."""
+    flow = flow_of(frame.f_code)
+    index = flow.index_of(offset)
+    if flow.names[index - 2 : index + 1] == ["GET_ANEXT", "LOAD_CONST", "SEND"]:
+        index -= 2
+    index -= 1
+    while flow.names[index] == "EXTENDED_ARG":
+        index -= 1
+    if flow.names[index] not in ("GET_ITER", "GET_AITER") or index in flow.jumps.values():
+        return UNKNOWN
+    return callee_at(frame, index - 1)
+
+
 def _package_of(value: object) -> str:
     return str(getattr(value, "__module__", None)).partition(".")[0]
 

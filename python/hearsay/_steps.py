@@ -1,0 +1,37 @@
+"""Who gets what an async generator yields, when its step runs in a task of its own.
+
+Before Python 3.12, `wait_for` makes such a task. The callbacks that will wake its caller say who
+that is. They are private, so what they lead to is checked, and anything else gives no answer.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from types import FrameType
+from typing import Any
+
+
+def _callbacks_of(future: object) -> list[object]:
+    return [callback for callback, _ in getattr(future, "_callbacks", None) or ()]
+
+
+def _frames_of(task: Any) -> list[FrameType]:
+    """Those of a task that is waiting, the innermost first."""
+    frames, coroutine = [], task.get_coro()
+    while (frame := getattr(coroutine, "cr_frame", None)) is not None:
+        frames.append(frame)
+        coroutine = coroutine.cr_await
+    return frames[::-1]
+
+
+def waiting_for(step: object) -> tuple[object, list[FrameType]] | None:
+    """The task that is in a `wait_for` of this one, and its frames."""
+    for release in _callbacks_of(step):
+        for waiter in getattr(release, "args", ())[:1]:
+            for wake in _callbacks_of(waiter):
+                task = getattr(wake, "__self__", None)
+                frames = _frames_of(task) if hasattr(task, "get_coro") else []
+                if frames and frames[0].f_code is asyncio.tasks.wait_for.__code__:
+                    if frames[0].f_locals.get("fut") is step:
+                        return task, frames
+    return None
