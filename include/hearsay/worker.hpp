@@ -139,7 +139,8 @@ class Worker : public Queries {
   /// `unknown_worker` cannot. A worker may send to itself.
   [[nodiscard]] virtual Result<MessageId> try_send(WorkerId peer, Bytes payload,
                                                    const SendOptions& options = {}) = 0;
-  /// The same, but waits for room. Fails with `timed_out` instead of `no_room`.
+  /// The same, but waits for room. Fails with `timed_out` instead of `no_room`. Meanwhile, later
+  /// sends of smaller payloads to that peer find no room, so that they cannot take it all.
   [[nodiscard]] virtual Result<MessageId> send(WorkerId peer, Bytes payload, Deadline deadline,
                                                const SendOptions& options = {}) = 0;
   /// Sends one payload to each of `peers`, and keeps it once. Gives an id or a refusal for each, in
@@ -149,7 +150,8 @@ class Worker : public Queries {
       std::span<const WorkerId> peers, Bytes payload, std::optional<Deadline> deadline = {},
       const SendOptions& options = {}) = 0;
   /// For a binding that makes one wait out of many sends. Adds `count` to `Stats::refused`. From
-  /// the first call on, a send that fails with `no_room` or `timed_out` is counted only by this.
+  /// the first call on, a send that fails with `no_room` or `timed_out` is counted only by this,
+  /// and one that has timed out keeps its place before smaller ones for 50 ms.
   virtual void count_refusals(std::uint64_t count) = 0;
 
   /// The next message. By the time it is returned, `knows(q)` is at least what the sender's was,

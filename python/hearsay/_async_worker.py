@@ -78,7 +78,7 @@ def keep_alive(reference: weakref.ref[AsyncWorker]) -> None:
 
 
 class AsyncWorker(BaseWorker):
-    """A worker whose waiting calls are coroutines. Open it with `async with` or `await`.
+    """A worker whose waiting calls are coroutines. Open it, once, with `async with` or `await`.
 
     It belongs to one event loop, where any number of tasks may use it. A cancelled `send` has sent
     nothing, and a cancelled `receive` has taken nothing. It counts as alive while that loop runs.
@@ -97,6 +97,7 @@ class AsyncWorker(BaseWorker):
         self._options = opener(fleet, name, news_about), timeout, Confirm(confirm)
         self._name = name
         self._opening = asyncio.Lock()
+        self._has_opened = False
         self._fetching = asyncio.Semaphore(MOST_FETCHES)
         self._readable = Readable()
         self._lines = Lines()  # For room at each peer, for messages and for flushes.
@@ -106,10 +107,14 @@ class AsyncWorker(BaseWorker):
     async def __aenter__(self) -> AsyncWorker:
         attempt, timeout, confirm = self._options
         async with self._opening:
-            if self._handle is None:
+            if not self._has_opened:
                 self._succeed(self._name)
                 self._adopt(await open_in_background(attempt, timeout), confirm)
+                self._has_opened = True
                 keep_alive(weakref.ref(self))
+            elif self._live is None:
+                # Calls that still wait would take another incarnation's answers for their own.
+                raise Closed("an AsyncWorker opens only once: make a new one")
         return self
 
     def __await__(self) -> Generator[Any, None, AsyncWorker]:

@@ -95,7 +95,6 @@ class BaseWorker(Queries):
 
     def _adopt(self, handle: object, confirm: Confirm) -> None:
         self._confirming, self._readers = confirming(confirm), Readers()
-        self._closure, self._flush_failure = None, ""
         self._live = self._handle = handle
         self._busy: list[Deadline] = []
         self._busy_lock = threading.RLock()

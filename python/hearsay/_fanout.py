@@ -15,6 +15,7 @@ if TYPE_CHECKING:
 
 NO_ROOM = "the channel has used its share of the send buffer"
 NO_ROOM_IN_TIME = "the channel had no room in time"
+LEAST_WAIT = 1e-6
 
 
 class Fanout:
@@ -55,6 +56,8 @@ class Fanout:
             return True
         due = [index for index in self._left if has_turn(self.peers[index])]
         peers = [self.peers[index] for index in due]
+        if self._may_wait:  # Only a call that waits keeps smaller sends from taking all the room.
+            wait = max(wait, LEAST_WAIT)
         ids, why = _native.send_to_all(worker, peers, self._payload, wait, left_of(self._life))
         for index, id in zip(due, ids):
             found[index] = from_code(id, why) if isinstance(id, str) else id

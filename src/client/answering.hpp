@@ -92,7 +92,9 @@ class Answering : public Interface {
       handle().glance(
           [&](const ViewReader& reader, Time) { return reader.note_fetched(q, version, event); });
     };
-    return make_snapshot({[this] { return handle().check_in(); }, note_fetched}, options, deadline);
+    const auto is_new = [this](const View& view, WorkerId q) { return is_newcomer(view, q); };
+    return make_snapshot({[this] { return handle().check_in(); }, note_fetched, is_new}, options,
+                         deadline);
   }
 
   std::vector<Member> members() final {
@@ -116,8 +118,17 @@ class Answering : public Interface {
       : view_(std::move(view)),
         groups_(view_.view().groups),
         directory_(std::move(directory)),
+        first_digest_(view_.view().header->fleet_digest.load()),
         interest_(view_.site().folder) {
-    directory_->follow(view_.view().header->fleet_digest.load());
+    directory_->follow(first_digest_);
+  }
+
+  // For an id that the view has just been seen to lack: whether it was in the fleet file that this
+  // handle read, and the agent had not got to that. The agent sets its digest after its members.
+  [[nodiscard]] bool is_newcomer(const View& view, WorkerId id) const {
+    if (view.header->fleet_digest.load() == first_digest_)
+      return !directory_->worker_name(id).empty();
+    return id < view.column_count() && view.is_member(id);
   }
 
   // Under the handle's lock: moves on to the view that has replaced a removed one.
@@ -155,6 +166,7 @@ class Answering : public Interface {
 
   std::atomic<const ColumnGroup*> groups_;
   std::unique_ptr<Directory> directory_;
+  const std::uint64_t first_digest_;
   RowInterest interest_;  // Guarded by the handle's lock.
 };
 

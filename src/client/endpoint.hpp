@@ -69,6 +69,10 @@ class Endpoint final : public Asker {
   // Tries each peer whose result is `no_room`, and says whether none is left.
   bool try_send_to_all(std::span<const WorkerId> peers, Bytes payload, Time now, Time expires_at,
                        std::span<Result<MessageId>> results);
+  // For a send that has found no room, and will try again before that time.
+  void claim_room(WorkerId peer, Bytes payload, Time until) {
+    buffer_.claim_room(peer, payload.size(), until);
+  }
   Result<Message> try_receive(Time now);
   Result<> confirm(const MessageId& id);
   Stamp tick(Time now);

@@ -165,6 +165,13 @@ bool SendBuffer::extend(std::size_t blocks) {
   return true;
 }
 
+std::size_t SendBuffer::reserve_for(std::size_t columns, std::size_t busy,
+                                    bool with_last_sixteenth) const {
+  const std::size_t kept = std::min(columns, most_kept_);
+  return kept - std::min(kept, busy) +
+         (with_last_sixteenth ? (limit_ - std::min<std::size_t>(limit_, kept)) / 16 : 0);
+}
+
 // A channel may hold about as much as it leaves free, so each stuck channel takes at most half of
 // what the ones before it left. The last sixteenth is for small messages on idle channels. Beyond
 // all that, one block stays free for each idle channel, which it gave back when it became idle.
@@ -174,13 +181,17 @@ bool SendBuffer::admits(WorkerId receiver, std::size_t blocks, std::size_t colum
   const std::size_t held = receiver < queues_.size() ? queues_[receiver].blocks : 0;
   // Once the fleet has grown, fewer blocks may be free than should be kept.
   if (held == 0 && blocks == 1) return free_blocks() != 0;
-  const std::size_t kept = std::min(columns, most_kept_);
-  const std::size_t busy = busy_.size() + (held == 0 ? 1 : 0);
-  std::size_t reserve = kept - std::min(kept, busy);
-  if (held != 0 || blocks > kSmallBlocks)
-    reserve += (limit_ - std::min<std::size_t>(limit_, kept)) / 16;
+  const std::size_t reserve =
+      reserve_for(columns, busy_.size() + (held == 0 ? 1 : 0), held != 0 || blocks > kSmallBlocks);
   return held + blocks + reserve <= free_blocks() + counted_free &&
          (counted_free == 0 || reserve < free_blocks());
+}
+
+// The most that is sure to be admitted once the channel's own messages have gone.
+std::size_t SendBuffer::room_once_drained(WorkerId receiver, std::size_t columns) const {
+  const std::size_t free =
+      free_blocks() + (receiver < queues_.size() ? queues_[receiver].blocks : 0);
+  return free - std::min(free, reserve_for(columns, busy_.size(), true));
 }
 
 SendBuffer::Held& SendBuffer::held(std::uint32_t block) {
@@ -240,6 +251,7 @@ void SendBuffer::end_freeing() {
 }
 
 void SendBuffer::tend(Time now) {
+  claims_.expire(now);
   const bool has_spare = std::max(with_spare_, extent_) > reserved();
   // A sender that carries on at a pace which the reserved part can bear has ended its burst too.
   if (std::exchange(submitted_seen_, submitted_) != submitted_ &&
@@ -270,6 +282,7 @@ bool SendBuffer::take_spare() {
                                              std::size_t shared, std::size_t columns, Spare spare) {
   columns_ = columns;
   reclaim();
+  if (claims_.must_give_way(receiver, blocks, room_once_drained(receiver, columns))) return false;
   do {
     while (admits(receiver, blocks, columns, shared)) {
       const std::uint32_t target = target_;
@@ -283,7 +296,7 @@ bool SendBuffer::take_spare() {
 [[gnu::flatten]] bool SendBuffer::make_room(WorkerId receiver, std::size_t payload_bytes,
                                             std::size_t columns, Spare spare) {
   const std::size_t blocks = send_blocks_for(payload_bytes);
-  return (submitted_ % 128 != 0 && blocks <= free_.size() &&
+  return (submitted_ % 128 != 0 && blocks <= free_.size() && claims_.empty() &&
           admits(receiver, blocks, columns, 0)) ||
          find_room(receiver, blocks, 0, columns, spare);
 }
@@ -296,6 +309,7 @@ bool SendBuffer::make_room_for_copy(WorkerId receiver, std::size_t payload_bytes
 [[gnu::flatten]] void SendBuffer::submit(Bytes payload) {
   const std::size_t blocks = send_blocks_for(payload.size());
   const Envelope& envelope = next_envelope();
+  if (!claims_.empty()) claims_.settle(envelope.receiver, blocks);
   const std::uint32_t first = free_.take();
   if (envelope.copy > 1) {
     mailbox_.chain[first] = shared_.next;

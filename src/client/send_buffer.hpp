@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/free_blocks.hpp"
+#include "client/room_claims.hpp"
 #include "ipc/mailbox.hpp"
 
 namespace hearsay {
@@ -30,6 +31,10 @@ class SendBuffer {
   bool make_room(WorkerId receiver, std::size_t payload_bytes, std::size_t columns, Spare spare);
   // The same for a copy of the last message, whose blocks count against this channel's share too.
   bool make_room_for_copy(WorkerId receiver, std::size_t payload_bytes, std::size_t columns);
+  // Until then, or until such a message is submitted, smaller ones leave the channel's room to it.
+  void claim_room(WorkerId receiver, std::size_t payload_bytes, Time until) {
+    claims_.claim(receiver, send_blocks_for(payload_bytes), until);
+  }
   // There must be room for these two. Fill in the envelope where it will lie, and then hand the
   // message to the agent. An `envelope.copy` over 1 makes it a copy.
   Envelope& next_envelope() { return *reinterpret_cast<Envelope*>(mailbox_.block(free_.lowest())); }
@@ -71,8 +76,11 @@ class SendBuffer {
     return std::min(agents_limit(), std::max(reserved(), with_spare_));
   }
   void inherit(std::uint32_t first, std::map<std::uint32_t, std::size_t>& shared);
+  [[nodiscard]] std::size_t reserve_for(std::size_t columns, std::size_t busy,
+                                        bool with_last_sixteenth) const;
   [[nodiscard]] bool admits(WorkerId receiver, std::size_t blocks, std::size_t columns,
                             std::size_t counted_free) const;
+  [[nodiscard]] std::size_t room_once_drained(WorkerId receiver, std::size_t columns) const;
   bool find_room(WorkerId receiver, std::size_t blocks, std::size_t shared, std::size_t columns,
                  Spare spare);
   bool take_spare();
@@ -115,6 +123,7 @@ class SendBuffer {
   Held shared_;                    // The blocks that the next copy would share.
   std::uint64_t submitted_seen_ = 0;
   Time sent_at_ = 0;  // When that count was last seen to have risen, with the buffer in heavy use.
+  RoomClaims claims_;
 };
 
 }  // namespace hearsay

@@ -14,6 +14,22 @@ constexpr Time kLookUpEvery = Fetcher::kLease / 3;
 // Nobody is told when a desk is given up.
 constexpr Time kLookForDeskEvery = 2 * kMillisecond;
 
+bool has_member(const View& view, std::size_t q) {
+  return q < view.column_count() && view.is_member(q);
+}
+
+// Whether the agent has taken up all of those workers.
+Result<bool> has_members(const SnapshotOwner& owner, const View& view,
+                         std::span<const WorkerId> subjects) {
+  bool has_all = true;
+  for (const WorkerId q : subjects) {
+    if (has_member(view, q)) continue;
+    if (!owner.is_newcomer(view, q)) return fail(Errc::unknown_worker);
+    has_all = false;
+  }
+  return has_all;
+}
+
 // All that is held of one machine's run folder.
 struct Visit {
   MappedView view;
@@ -26,12 +42,13 @@ struct Visit {
 class DeskSnapshot final : public StateStream {
  public:
   DeskSnapshot(SnapshotOwner owner, std::vector<WorkerId> subjects, const SnapshotOptions& options,
-               Deadline deadline)
+               Deadline deadline, bool has_newcomers)
       : owner_(std::move(owner)),
         subjects_(std::move(subjects)),
         incarnation_(options.incarnation),
         with_bytes_(options.with_bytes),
-        deadline_(deadline) {}
+        deadline_(deadline),
+        has_newcomers_(has_newcomers) {}
   DeskSnapshot(const DeskSnapshot&) = delete;
   ~DeskSnapshot() override {
     if (visit_ && !origin_.forked()) visit_->fetcher.give_back_desks();
@@ -40,6 +57,7 @@ class DeskSnapshot final : public StateStream {
   Result<std::optional<State>> next(Deadline deadline) override;
 
  private:
+  Result<> await_newcomers(Time until);
   Result<> follow_view();
   [[nodiscard]] tl::unexpected<Error> explain_timeout() const;
 
@@ -49,8 +67,26 @@ class DeskSnapshot final : public StateStream {
   Incarnation incarnation_;
   bool with_bytes_;
   Deadline deadline_;
+  bool has_newcomers_;
   std::optional<Visit> visit_;
 };
+
+Result<> DeskSnapshot::await_newcomers(Time until) {
+  while (has_newcomers_) {
+    const Result<bool> has_all = owner_.check_in().and_then(
+        [&](const MappedView& mapped) { return has_members(owner_, mapped.view(), subjects_); });
+    if (!has_all) return fail(has_all.error());
+    if (*has_all) break;
+    const Time now = os::now();
+    if (now >= until) {
+      return fail(Errc::timed_out,
+                  "the deadline passed: this machine's agent has not taken up that worker");
+    }
+    os::sleep_until(std::min(until, now + kLookForDeskEvery));
+  }
+  has_newcomers_ = false;
+  return {};
+}
 
 Result<> DeskSnapshot::follow_view() {
   const Result<MappedView> view = owner_.check_in();
@@ -91,6 +127,7 @@ tl::unexpected<Error> DeskSnapshot::explain_timeout() const {
 Result<std::optional<State>> DeskSnapshot::next(Deadline deadline) {
   if (origin_.forked()) return fail(Errc::forked);
   const Time until = os::to_time(std::min(deadline, deadline_));
+  if (const Result<> awaited = await_newcomers(until); !awaited) return fail(awaited.error());
   while (visit_ || !subjects_.empty()) {
     if (const Result<> followed = follow_view(); !followed) return fail(followed.error());
     Visit& visit = *visit_;
@@ -119,15 +156,14 @@ Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,
   const Result<MappedView> mapped = owner.check_in();
   if (!mapped) return fail(mapped.error());
   const View view = mapped->view();
-  const auto is_member = [&](std::size_t q) {
-    return q < view.column_count() && view.is_member(q);
-  };
-  if (!std::ranges::all_of(options.workers, is_member)) return fail(Errc::unknown_worker);
+  const Result<bool> has_all = has_members(owner, view, options.workers);
+  if (!has_all) return fail(has_all.error());
   std::vector<WorkerId> subjects(options.workers.begin(), options.workers.end());
   for (std::size_t q = 0; options.workers.empty() && q < view.column_count(); ++q) {
-    if (is_member(q)) subjects.push_back(static_cast<WorkerId>(q));
+    if (has_member(view, q)) subjects.push_back(static_cast<WorkerId>(q));
   }
-  return std::make_unique<DeskSnapshot>(std::move(owner), std::move(subjects), options, deadline);
+  return std::make_unique<DeskSnapshot>(std::move(owner), std::move(subjects), options, deadline,
+                                        !*has_all);
 }
 
 }  // namespace hearsay

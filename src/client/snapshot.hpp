@@ -13,6 +13,7 @@ struct SnapshotOwner {
   // Shows life, and returns the view that the handle now reads, or why it cannot go on.
   std::function<Result<MappedView>()> check_in;
   std::function<void(WorkerId, Stamp version, Stamp event)> note_fetched;
+  std::function<bool(const View&, WorkerId)> is_newcomer;
 };
 
 Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,

@@ -9,6 +9,9 @@ namespace {
 constexpr Time kSenderNap = 150 * kMicrosecond;
 constexpr unsigned kSenderNaps = 10;
 constexpr std::size_t kLargestNappingPayload = 1024;
+// A waiting send tries again at least once in `kLifeEvery`, and a binding soon after each slice.
+constexpr Time kLongestClaim = 3 * kLifeEvery;
+constexpr Time kBetweenSlices = 50 * kMillisecond;
 constexpr Time kReceiverNap = 20 * kMicrosecond;
 constexpr std::uint64_t kStreamMessages = 256;
 
@@ -56,6 +59,19 @@ void SeatedWorker::count_refusals(std::uint64_t count) {
   if (!call.obstacle(Stage::open)) endpoint_.count_refusals(count);
 }
 
+// A worker that the agent has yet to take up has no room so far.
+void SeatedWorker::allow_for_newcomer(Result<MessageId>& result, WorkerId peer) {
+  if (result || result.error().code != Errc::unknown_worker || !is_newcomer(view_.view(), peer))
+    return;
+  result = fail(Errc::no_room, "this machine's agent has not yet taken up that worker");
+}
+
+void SeatedWorker::claim_room(const Call& call, WorkerId peer, Bytes payload, Deadline deadline) {
+  const Time until = std::clamp(os::to_time(deadline), call.now, call.now + kLongestClaim) +
+                     (counts_lack_of_room_ ? 0 : kBetweenSlices);
+  if (until > call.now) endpoint_.claim_room(peer, payload, view_.view().time_at(until));
+}
+
 // These four build their result where the caller wants it. Moving one costs as much as the send.
 Result<MessageId> SeatedWorker::try_send(WorkerId peer, Bytes payload, const SendOptions& options) {
   if (origin_.forked()) return fail(Errc::forked);
@@ -65,6 +81,7 @@ Result<MessageId> SeatedWorker::try_send(WorkerId peer, Bytes payload, const Sen
     Result<MessageId> result =
         endpoint_.try_send(peer, payload, call.view_time(),
                            view_.view().time_at(os::to_time_no_later(options.expires)));
+    allow_for_newcomer(result, peer);
     count_send(call, result);
     return result;
   }();
@@ -79,6 +96,7 @@ Result<MessageId> SeatedWorker::send(WorkerId peer, Bytes payload, Deadline dead
     const Time expires_at = view_.view().time_at(os::to_time_no_later(options.expires));
     Result<MessageId> result =
         endpoint_.try_send(peer, payload, call.view_time(), expires_at, Spare::leave);
+    allow_for_newcomer(result, peer);
     if (lacks_room(result)) await_room(call, result, peer, payload, deadline, expires_at);
     count_send(call, result);
     return result;
@@ -90,6 +108,8 @@ void SeatedWorker::await_room(Call& call, Result<MessageId>& result, WorkerId pe
                               Deadline deadline, Time expires_at) {
   const auto attempt = [&](Spare spare) {
     result = endpoint_.try_send(peer, payload, call.view_time(), expires_at, spare);
+    allow_for_newcomer(result, peer);
+    if (lacks_room(result)) claim_room(call, peer, payload, deadline);
     return !lacks_room(result);
   };
   if (payload.size() <= kLargestNappingPayload && endpoint_.has_deep_send_buffer()) {
@@ -121,7 +141,13 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
   const Result<> called = while_open([&](Call& call) -> Result<> {
     const Time expires_at = view_.view().time_at(os::to_time_no_later(options.expires));
     const auto attempt = [&] {
-      return endpoint_.try_send_to_all(peers, payload, call.view_time(), expires_at, results);
+      endpoint_.try_send_to_all(peers, payload, call.view_time(), expires_at, results);
+      for (std::size_t index = 0; index < peers.size(); ++index) {
+        allow_for_newcomer(results[index], peers[index]);
+        if (deadline && lacks_room(results[index]))
+          claim_room(call, peers[index], payload, *deadline);
+      }
+      return std::ranges::none_of(results, lacks_room);
     };
     if (!deadline) {
       attempt();
@@ -137,7 +163,7 @@ std::vector<Result<MessageId>> SeatedWorker::send_to_all(std::span<const WorkerI
 
 Result<Message> SeatedWorker::refuse_receive(Errc obstacle) {
   const bool closing = stage_ == Stage::finishing || stage_ == Stage::flushing;
-  if (closing && receiver_ == calling_thread()) endpoint_.finish_message();
+  if (closing && receiver_ == calling_thread() && !is_hand_cut_short_) endpoint_.finish_message();
   return fail(obstacle);
 }
 

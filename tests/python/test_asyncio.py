@@ -253,3 +253,21 @@ async def test_any_number_of_fetches_take_few_descriptors(fleet, w1):
         found = await asyncio.gather(*(fetch() for _ in range(300)))
     assert {state for state, _ in found} == {b"state"}
     assert max(count for _, count in found) < before + 200
+
+
+@pytest.mark.parametrize("error", [None, LookupError])
+@in_event_loop
+async def test_a_worker_that_has_ended_does_not_open_again(fleet, error):
+    worker = await AsyncWorker(fleet, "w0")
+    with contextlib.suppress(LookupError):
+        async with worker:
+            if error:
+                await worker.send(3, b"")
+                flushes = [asyncio.create_task(worker.flush()) for _ in range(20)]
+                await asyncio.sleep(0)
+                raise error
+            flushes = []
+    with pytest.raises(hearsay.Closed, match="make a new one"):
+        await worker
+    ends = await asyncio.gather(*flushes, return_exceptions=True)
+    assert all(isinstance(end, hearsay.Closed) for end in ends)

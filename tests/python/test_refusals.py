@@ -61,3 +61,26 @@ async def test_tasks_that_time_out_are_refused_once_wherever_they_stand_in_line(
         assert worker.stats().refused == 3
     finally:
         worker.abandon()
+
+
+@pytest.mark.parametrize("to_all", [False, True])
+@in_event_loop
+async def test_a_small_send_gives_way_to_a_large_one_that_waits_in_slices(fleet, to_all):
+    worker = await AsyncWorker(fleet, "w0")
+    try:
+        large = bytes(worker.max_message_bytes)
+        with contextlib.suppress(NoRoom):
+            while True:
+                worker.try_send(ABSENT, large)
+        send, peer = (worker.send_to_all, [ABSENT]) if to_all else (worker.send, ABSENT)
+        waiting = asyncio.create_task(send(peer, large, PATIENCE))
+        # The room that is left takes thousands of these.
+        with pytest.raises(NoRoom):
+            for _ in range(200):
+                await asyncio.sleep(0.005)
+                worker.try_send(ABSENT, b"")
+        waiting.cancel()
+        await asyncio.wait([waiting])
+        await worker.send(ABSENT, b"", PATIENCE)
+    finally:
+        worker.abandon()

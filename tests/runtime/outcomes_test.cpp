@@ -139,6 +139,7 @@ TEST_F(Outcomes, ACloseThatBeganOverAnExceptionStaysSo) {
   } catch (const std::runtime_error&) {
     worker->begin_close();
   }
+  EXPECT_EQ(code_of(worker->try_receive()), Errc::closed);
   must(worker->close(patiently()));
   worker.reset();
   EXPECT_EQ(code_of(peer->flush(patiently())), Errc::undelivered);

@@ -1,0 +1,65 @@
+// The sends that wait for room, in the order in which they began to.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <hearsay/types.hpp>
+#include <span>
+
+#include "base/time.hpp"
+
+namespace hearsay {
+
+// Room is freed a little at a time, so small sends could take it all, for ever. They therefore give
+// way to a larger one that has waited longer on their channel. A claim is known by its channel and
+// size, and lasts for a stated time, so a binding's wait can span many calls and end unannounced.
+class RoomClaims {
+ public:
+  [[nodiscard]] bool empty() const { return count_ == 0; }
+
+  // One that is there already keeps its place. Past the capacity, a send takes its chances.
+  void claim(WorkerId receiver, std::size_t blocks, Time until) {
+    for (Entry& entry : entries()) {
+      if (entry.receiver != receiver || entry.blocks != blocks) continue;
+      entry.until = std::max(entry.until, until);
+      return;
+    }
+    if (count_ < entries_.size()) entries_[count_++] = {receiver, blocks, until};
+  }
+  // Such a send has been accepted.
+  void settle(WorkerId receiver, std::size_t blocks) {
+    erase_if([&](const Entry& one) { return one.receiver == receiver && one.blocks == blocks; });
+  }
+  void expire(Time now) {
+    erase_if([&](const Entry& one) { return one.until <= now; });
+  }
+
+  // Claims of more than `most` blocks do not count, since no giving way would make room for them.
+  [[nodiscard]] bool must_give_way(WorkerId receiver, std::size_t blocks, std::size_t most) {
+    for (const Entry& entry : entries()) {
+      if (entry.receiver != receiver) continue;
+      if (entry.blocks == blocks) return false;
+      if (entry.blocks > blocks && entry.blocks <= most) return true;
+    }
+    return false;
+  }
+
+ private:
+  struct Entry {
+    WorkerId receiver = 0;
+    std::size_t blocks = 0;
+    Time until = 0;
+  };
+
+  std::span<Entry> entries() { return std::span(entries_).first(count_); }
+  template <class Predicate>
+  void erase_if(Predicate is_over) {
+    const std::span<Entry> all = entries();
+    count_ = std::remove_if(all.begin(), all.end(), is_over) - all.begin();
+  }
+
+  std::size_t count_ = 0;
+  std::array<Entry, 64> entries_;
+};
+
+}  // namespace hearsay
