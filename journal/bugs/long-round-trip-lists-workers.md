@@ -1,11 +1,11 @@
 # Over a round trip of 600 ms with no loss, a reliable `silent(1s)` lists running workers
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), field
 - Promises: L10, K2
-- Test: tests/bugs/long-round-trip-lists-workers.sh, expected to fail
-- Cost: none yet
+- Test: `ALongRoundTripGetsNoRunningWorkerReliablyListed` in tests/sim/slow_links_test.cpp
+- Cost: `silent` is not reliable while only the length of a way puts a worker past the threshold, though that is no trouble of the asker's own. 4 KiB in the view
 
 ## How it showed, and its likely cause
 
@@ -17,4 +17,6 @@
 
 ## Fix
 
-No fix has been tried yet.
+Clocks need not agree, so a time that has crossed a link is too old by the whole round trip, not by one way. A worker whose age is within that much of the threshold may be on either side of it. To list it may be wrong, and so may leaving it out.
+
+The view now keeps how old the promptest bulletin of each machine looked. If a worker is listed as `machine_unheard` only by that much, the answer is not reliable. The least is used, and not the latest, so that a starved machine does not spoil every answer. Under 16 ms it counts as none.

@@ -1,11 +1,11 @@
 # Known bug 2, on real processes: on waking from a hypervisor's pause, expired messages are handed over and reliable answers are wrong
 
 - Rank: 2
-- State: open
+- State: impossible
 - Found by: an independent tester (a model), known bugs
 - Promises: see below
 - Test: tests/bugs/pause-first-moments.sh, expected to fail
-- Cost: none yet
+- Cost: none
 
 ## How it showed, and its likely cause
 
@@ -20,4 +20,11 @@
 
 ## Fix
 
-No fix has been tried yet.
+Nothing was changed. Take two histories of one machine, alike up to a moment. In the first, its neighbours' next frames are late, or it is cut off. In the second it is paused there with all its clocks, and woken an hour later. Every clock, register and byte on the machine is the same in both until a frame comes. So it does the same in both, and whatever it hands over or calls reliable in the first is wrong in the second.
+
+To be right in the second, each `receive` of a message that expires and each answer would have to wait for a round trip that began after the call. A pause can come just after that too. So no rule closes the window.
+
+It could be shortened where no frame comes at all, and that was weighed:
+
+- A fleet of three or more is already unreliable after 0.7 s. The same for a fleet of two would make the survivor of any outage unreliable for as long as that lasts, so that such a fleet could never report a lost machine.
+- Holding back messages that expire while no neighbour is heard would stop the reader's one queue, and so the channels of its living senders, for up to 30 days. That breaks promise 6 at every cut, to spare a pause that comes with one.

@@ -8,6 +8,7 @@ A claimant repeats nothing that its own table has. So a machine that drops a cla
 | A keeper that found no place | From the machines that had any dropped, once the table has been short for 0.4 s: a **recount** |
 | Holders and readers, while the dead still had their places | From every machine, when an agent that was catching up finds a loss (`HolderFeed::retake_after_late_loss`) |
 | Holders and readers, before this machine saw a loss that their own had | Not asked for: the last 1,024 that were turned away are kept, and tried again at a loss (`Holders::place_turned_away`) |
+| Holders and readers that were pushed out by one since lost, or for the sake of a doubt | From every machine, for that subject alone: a **recall** (`Holders::make_recalls`) |
 
 A table of keepers has two bounds on what it left out: the best claim, and the best about an earlier incarnation. An answer below its bound is not reliable. Only a recount lowers a bound, so doubt ends when it is settled, and no sooner.
 That replaced a timer of 1.5 s, which could be renewed for ever or run out too soon, and a repeat of each claim by a draw of 1 in 50.

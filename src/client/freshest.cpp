@@ -100,6 +100,8 @@ class Judge {
                          options_.incarnation < all[1].incarnation;
       is_in_last_place = index == kLastGeneration;
       inquiry_.read(index < all.size() ? all[index] : kNone, preview, evidence);
+      // Nobody has moved on from the newest, so its places are filled again.
+      if (index == 0) evidence.lost_floor = 0;
     });
     if (!whole || may_be_forgotten) {
       out.coverage.reliable = false;

@@ -52,6 +52,7 @@ Inquiry::Inquiry(View view, std::size_t asker, std::span<const WorkerId> exclude
       as_of_(view.header->pulse.load().as_of(now)),
       threshold_(view.header->silence_threshold.load(std::memory_order_relaxed)),
       claims_as_of_(view.header->claims_as_of.load(std::memory_order_acquire)),
+      has_doubts_(now < view.header->doubts_until.load(std::memory_order_acquire)),
       columns_(view.column_count()),
       has_machines_behind_(view.header->machines_behind.load(std::memory_order_relaxed) != 0),
       lacks_previews_(view.header->lacks_previews.load(std::memory_order_relaxed)) {}
@@ -98,7 +99,7 @@ void Inquiry::read(const Generation& generation, const Preview& preview, Evidenc
   evidence.lost_floor = generation.lost_floor;
   evidence.lost_at = generation.lost_at;
   evidence.has_unnoticed_loss = false;
-  evidence.has_doubted = generation.has_doubted;
+  evidence.has_doubted = generation.has_doubted || has_doubts_;
   if (generation.incarnation == 0) return;
   const Lead& lead = evidence.lead;
   expect_lives(lead.winners);
@@ -253,7 +254,8 @@ bool Inquiry::prove(WorkerId subject, Evidence& evidence) const {
   // A machine that has booted since sees only that there are no readers.
   const bool lacks_readers = !view_.is_member(subject) &&
                              ((is_below_last && !is_unknown(evidence.lost_at)) ||
-                              (evidence.ceiling != 0 && field.most(&Candidate::send_count) == 0));
+                              (evidence.ceiling != 0 && field.most(&Candidate::send_count) == 0) ||
+                              view_.column(subject).lasting.copy().has_lost_readings);
   return has_all && !lacks_readers &&
          !((is_below_best || is_below_last) && is_refilling(evidence)) &&
          !awaits_last_claims(subject, field.incarnation());

@@ -79,6 +79,7 @@ class Inquiry {
   Time as_of_;
   Time threshold_;
   Time claims_as_of_;
+  bool has_doubts_;
   std::size_t columns_;
   bool has_machines_behind_;
   bool lacks_previews_;

@@ -68,6 +68,15 @@ std::optional<Cause> cause_if_unheard(const Life& life, Cause cause, Time as_of,
   return cause == Cause::none ? Cause::machine_unheard : cause;
 }
 
+// Clocks need not agree, so a time from another machine is too old by up to the round trip. The
+// worker may then be within the threshold or past it, and nothing here can tell which.
+bool may_be_listed_for_distance(const View& view, const Life& life, Time last, Time now,
+                                Duration threshold) {
+  const Time transit =
+      view.header->least_transits[life.machine % kMaxMachines].load() * kTransitUnit;
+  return transit != 0 && age_of(last, now - transit) < threshold;
+}
+
 }  // namespace
 
 Stamp ViewReader::knows(WorkerId q) const {
@@ -115,7 +124,12 @@ Coverage ViewReader::coverage(Time now) const {
     if (answer.workers.size() == kShortList) answer.workers.reserve(kShortList + count - index);
     const Presence& entry = answer.workers.emplace_back() =
         presence_of(view_, q, life, *cause, now);
-    if (entry.is_excused()) answer.workers.pop_back();
+    if (entry.is_excused()) {
+      answer.workers.pop_back();
+    } else if (cause == Cause::machine_unheard &&
+               may_be_listed_for_distance(view_, life, last, now, threshold)) {
+      answer.coverage.reliable = false;
+    }
   }
   return answer;
 }

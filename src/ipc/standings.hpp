@@ -63,6 +63,8 @@ struct LastingLives {
 
   std::array<Incarnation, kCapacity> incarnations{};  // The newest first.
   std::array<std::uint16_t, kCapacity> lived_ms{};
+  // It is retired, and a reader that had no place has forgotten it. So the last may be missing.
+  bool has_lost_readings = false;
   // On its own machine: the last that was seen to run, and since when.
   Incarnation timed = 0;
   Time began_at = 0;

@@ -202,6 +202,8 @@ inline constexpr Time kFeedBehind = kSecond;
 // No reliable answer names a keeper by a feed that is this old.
 inline constexpr Time kFeedFarBehind = 2 * kSecond;
 
+inline constexpr Time kTransitUnit = 16 * kMillisecond;
+
 // A neighbour's system clock minus this machine's clock was between these two, at that time.
 struct ClockOffset {
   std::uint64_t copy = 0;  // Of the neighbour's identity, which is new at each boot.
@@ -257,7 +259,11 @@ struct ViewHeader {
   std::atomic<bool> lacks_previews;  // The fleet has them, but nobody here has asked lately.
   // The tables of holders lack nothing that a machine which is heard had claimed by then.
   std::atomic<Time> claims_as_of;
+  // Until then any table may have kept places for the heirs of holders that some machine doubts.
+  std::atomic<Time> doubts_until;
   std::array<FeedTimes, kMaxMachines> feeds;
+  // How old even the promptest bulletin of each machine's agent looked, in `kTransitUnit`.
+  std::array<std::atomic<std::uint8_t>, kMaxMachines> least_transits;
   Dealings dealings;
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
 };

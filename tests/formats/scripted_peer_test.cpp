@@ -76,7 +76,7 @@ class ScriptedPeer : public testing::Test {
     host.node->on_connected(kLink, host.now);
     const Buffer hello =
         record(1, U16{5}, U16{5}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun}, kCopy, errand,
-               digest_of(fleet), Var{1024}, Var{65536}, host.now, Var{0}, Var{0});
+               digest_of(fleet), Var{1024}, Var{65536}, host.now, Var{0}, Var{0}, Var{0}, Var{0});
     host.node->on_bytes(kLink, hello.bytes(), host.now);
     host.step();
   }
@@ -382,6 +382,19 @@ TEST_F(ScriptedPeer, AKeeperIsMarkedWhileItsFeedHasAGap) {
   EXPECT_FALSE(ask().keepers[0].behind);
 }
 
+// As after an agent has asked for all of a feed again: the view vouches for more than it holds. The
+// page answers an earlier ask, and is older than the changes that have come since.
+TEST_F(ScriptedPeer, AnOldPageDoesNotPutBackAKeepersClaimThatHasEnded) {
+  join(1, section(2, piece(2, 3, keeping(2))));
+  host.view().header->feeds[1].keepers.store(host.now);
+  const Buffer from_the_start = fields(U8{2}, Var{0}, Var{0});
+  say_in_session(repair(from_the_start, Var{1}, Var{0}, Var{1}, Var{1500}, keeping(1)));
+  for (const Holder& keeper : queries().freshest(0, {}, host.now).keepers)
+    EXPECT_TRUE(keeper.stamp.event == 2 || keeper.behind);
+  say_in_session(repair(from_the_start, Var{3}, piece(0, 3, keeping(2))));
+  EXPECT_EQ(queries().freshest(0, {}, host.now).keepers[0].stamp.event, 2U);
+}
+
 // What a later version may add: records, topics, flags, and fields at the end of a record.
 TEST_F(ScriptedPeer, RecordsThatAreNotKnownAreSkipped) {
   join();
@@ -412,7 +425,7 @@ TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
   host.node->on_connected(kOther, host.now);
   const Buffer hello = record(1, kOldestWireVersion, kNewestWireVersion, fleet.id, Var{2}, Var{0},
                               Var{kEpoch}, Var{kRun}, kCopy, U8{0}, digest_of(fleet), Var{1024},
-                              Var{65536}, host.now, Var{0}, Var{0}, "a field");
+                              Var{65536}, host.now, Var{0}, Var{0}, Var{0}, Var{0}, "a field");
   const Buffer head = fields(Var{2}, Var{kEpoch}, Var{kRun}, Var{1});
   const Buffer news = fields(head, U8{1 | 8}, section(900, "a topic"));
   const Buffer rows = fields(head, clock(), U8{99}, "a form");

@@ -68,8 +68,8 @@ std::string describe_view() {
             AT(clock_shift), AT(silence_threshold), AT(fleet_digest), AT(members), AT(optional),
             AT(deadline_grain), AT(hidden_time), AT(arena_round), AT(namespace_offset), AT(pulse),
             AT(changes_written), AT(residents), AT(permits), AT(changes), AT(status),
-            AT(machines_behind), AT(lacks_previews), AT(claims_as_of), AT(feeds), AT(dealings),
-            AT(offsets));
+            AT(machines_behind), AT(lacks_previews), AT(claims_as_of), AT(doubts_until), AT(feeds),
+            AT(least_transits), AT(dealings), AT(offsets));
   STRUCTURE(Dealings, AT(shunned), AT(met), AT(inventory), AT(is_boot_known), AT(known_moves));
   STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(whole_sum), AT(is_caught_up));
   STRUCTURE(ClockOffset, AT(copy), AT(least), AT(most), AT(at), AT(machine), AT(is_known));

@@ -25,15 +25,21 @@ class HiddenPause : public testing::TestWithParam<WorkerId> {
   void pause(
       Time duration, const std::function<void()>& before_stop = [] {}) {
     guest.pause_agent(true);
+    const Time stopped_at = guest.system_time();
     before_stop();
     auto process = std::move(rig.workers[GetParam()]);
-    const Time stopped_at = guest.system_time();
     rig.run_for(duration);
     const Time missed = guest.system_time() - stopped_at;
     guest.clocks.origin -= missed;
     guest.clocks.wall_origin -= missed;
     rig.workers[GetParam()] = std::move(process);
     guest.pause_agent(false);
+  }
+  void reboot(WorkerId machine) {
+    rig.workers[machine].reset();
+    rig.computers[machine].power_off();
+    rig.computers[machine].power_on();
+    ASSERT_TRUE(rig.computers[machine].start_agent());
   }
   void send_expiring(WorkerId from, WorkerId to, Time lifetime) {
     const Time now = rig.computer_of(from).now();
@@ -110,6 +116,33 @@ TEST_P(HiddenPause, AnAgentThatStartsAfterItStillFindsIt) {
   EXPECT_GE(made_up(guest), 10 * kSecond);
   EXPECT_LT(made_up(guest), 10 * kSecond + 50 * kMillisecond);
   EXPECT_FALSE(receives(GetParam()));
+}
+
+TEST_P(HiddenPause, NeighboursThatHaveBootedDuringItShowIt) {
+  send_expiring(2, GetParam(), 9 * kSecond);
+  rig.run_for(100 * kMillisecond);
+  pause(10 * kSecond, [&] {
+    auto process = std::move(rig.workers[GetParam()]);
+    rig.run_for(3 * kSecond);
+    rig.workers[GetParam()] = std::move(process);
+    for (WorkerId other = 0; other < kMachines; ++other) {
+      if (other != GetParam()) reboot(other);
+    }
+  });
+  rig.run_for(3 * kSecond);
+  EXPECT_GE(made_up(guest), 13 * kSecond);
+  EXPECT_LT(made_up(guest), 13 * kSecond + 100 * kMillisecond);
+  EXPECT_FALSE(receives(GetParam()));
+}
+
+TEST_P(HiddenPause, NeighboursThatBootWithOtherWallClocksShowNone) {
+  for (WorkerId other = 0; other < kMachines; ++other) {
+    if (other == GetParam()) continue;
+    rig.computers[other].clocks.wall_origin += 3600 * kSecond;
+    reboot(other);
+  }
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(made_up(guest), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Machines, HiddenPause, testing::Values(0, 1));

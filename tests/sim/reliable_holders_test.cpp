@@ -140,6 +140,103 @@ TEST_F(ReliableHolders, AMachineThatSleptThroughTheLossOfTheBestLearnsOfTheSurvi
   EXPECT_TRUE(observe(4, {.incarnation = lost}).coverage.reliable);
 }
 
+// Only machine 4 hears the claim of the reader on machine 3, so no other's table is shaken.
+TEST_F(ReliableHolders, AReaderThatWasPushedOutByOneSinceLostComesBack) {
+  pass_on(kSubject, {2, 1, 6, 11});
+  rig.require_delivery(kSubject, 3);
+  for (const std::size_t machine : {0, 1, 2}) rig.cut(rig.computers[3], rig.computers[machine]);
+  ASSERT_TRUE(rig.run_until([&] { return observe(4).readers[0].worker == 3; }, kSecond));
+  cut_power(3);
+  rig.run_for(4 * kSecond);
+  const Freshest answer = observe(4, {.exclude = Ids{1, 6, 11}});
+  EXPECT_TRUE(answer.coverage.reliable);
+  EXPECT_EQ(ids_of(answer.readers), Ids{2});
+}
+
+// For a while after a worker is added, agents keep places for its heirs. One that has started since
+// knows nothing of that.
+TEST_F(ReliableHolders, AMachineWithNoDoubtsAllowsForThoseOfOthers) {
+  Fleet fleet = rig.computers[0].fleet;
+  const WorkerId added = fleet.workers.emplace_back(fleet.workers[1]).id = 4 * kMachines + 1;
+  fleet.workers.back().name = "added";
+  rig.computers[4].kill_agent();
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  ASSERT_TRUE(rig.computers[4].start_agent());
+  rig.workers.resize(added + 1);
+  start(added);
+  rig.run_for(kSecond);
+  pass_on(kSubject, {2, 3});
+  rig.endpoint(kSubject).tick(rig.computers[0].now());
+  pass_on(kSubject, {5});
+  pass_on(5, {10});
+  pass_on(5, {added});
+  rig.run_for(2 * kSecond);
+  const Freshest answer = observe(4, {.exclude = Ids{5, 10}});
+  EXPECT_TRUE(answer.coverage.reliable);
+  EXPECT_EQ(answer.holders[0].worker, added);
+}
+
+// Or it would come when the subject rests, and make an answer unreliable long after the loss.
+TEST_F(ReliableHolders, ALostReadingOfAnEarlierIncarnationIsToldWhileItsSuccessorIsBusy) {
+  pass_on(kSubject, {2, 3, 4});
+  ASSERT_TRUE(rig.endpoint(kSubject).try_send(7, as_bytes("x"), rig.computers[0].now()));
+  rig.workers[kSubject]->ring_if_needed();
+  rig.run_for(kSecond);
+  const Incarnation earlier = restart(kSubject);
+  const auto send_in_turn = [&](int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+      for (const WorkerId receiver : {1, 3, 4}) {
+        rig.require_delivery(kSubject, receiver);
+        rig.run_for(30 * kMillisecond);
+      }
+    }
+  };
+  send_in_turn(20);
+  ASSERT_TRUE(rig.receive(7).has_value());
+  crash(7);
+  send_in_turn(30);
+  EXPECT_EQ(observe(4, {.incarnation = earlier}).lost_reader.worker, 7);
+}
+
+// Worker 7 has no place, and has moved on to the successor before its machine hears of the loss.
+TEST_F(ReliableHolders, ALossJustBeforeTheSubjectRestartsIsNotForgotten) {
+  pass_on(kSubject, {1});
+  pass_on(1, {7});
+  const Stamp known = rig.endpoint(7).knows(kSubject);
+  pass_on(kSubject, {1, 3, 4, 8});
+  rig.cut(rig.computers[2], rig.computers[4]);
+  crash(4);
+  rig.run_for(150 * kMillisecond);
+  const Incarnation earlier = restart(kSubject);
+  pass_on(kSubject, {7});
+  rig.run_for(3 * kSecond);
+  const Freshest answer = observe(3, {.exclude = Ids{1, 3, 8}, .incarnation = earlier});
+  EXPECT_TRUE(!answer.coverage.reliable || answer.holders[0].stamp >= known);
+  EXPECT_TRUE(observe(3, {.exclude = Ids{1}, .incarnation = earlier}).coverage.reliable);
+}
+
+// The last readers are lost with their machines' memories, and machine 4 has booted since.
+TEST_F(ReliableHolders, AForgottenReaderOfARetiredSubjectIsNotReliablyLeftOut) {
+  rig.computers[2].tuning.residents.always_take_back_contacts = true;
+  rig.computers[2].kill_agent();
+  ASSERT_TRUE(rig.computers[2].start_agent());
+  pass_on(kSubject, {1});
+  ASSERT_TRUE(rig.send(kSubject, 7, as_bytes("x")));
+  pass_on(kSubject, {3, 8, 13, 18});
+  ASSERT_TRUE(rig.receive(7).has_value());
+  Fleet fleet = rig.computers[0].fleet;
+  fleet.workers[kSubject].retired = true;
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  EXPECT_FALSE(rig.run_until([&] { return rig.receive(7).has_value(); }, 3 * kSecond));
+  for (const std::size_t machine : {0, 3}) cut_power(machine);
+  rig.run_for(3 * kSecond);
+  cut_power(4);
+  restore_power(4);
+  rig.run_for(4 * kSecond);
+  const Freshest answer = observe(4);
+  EXPECT_TRUE(!answer.coverage.reliable || answer.readers[0].worker == 7);
+}
+
 // The others have filled the retired reader's place long before machine 4 sees that it is free.
 TEST_F(ReliableHolders, AMachineThatLearnsOfALossLateTakesTheClaimThatItTurnedAway) {
   pass_on(kSubject, {1, 2, 3, 6, 7});

@@ -47,6 +47,26 @@ TEST_F(SlowLink, ALongRoundTripKeepsItsLink) {
   expect_all_delivered(load.run({{{0, 1}, {1, 2}, 300, 50}}, 10 * kSecond), 5 * kSecond);
 }
 
+TEST_F(SlowLink, ALongRoundTripGetsNoRunningWorkerReliablyListed) {
+  set_round_trip(900 * kMillisecond);
+  ASSERT_NO_FATAL_FAILURE(start());
+  const auto ask = [&](Time threshold) {
+    const Computer& near = rig.computers[0];
+    return ViewReader(*near.view(), nullptr).silent(Duration(threshold), Silence::life, near.now());
+  };
+  const auto is_wrong_or_unusable = [&] {
+    const Silent strict = ask(kSecond);
+    const Silent patient = ask(2 * kSecond);
+    return (strict.coverage.reliable && !strict.workers.empty()) || !patient.coverage.reliable ||
+           !patient.workers.empty();
+  };
+  EXPECT_FALSE(rig.run_until(is_wrong_or_unusable, 5 * kSecond));
+  rig.cut(rig.computers[0], rig.computers[1]);
+  rig.run_for(2 * kSecond);
+  EXPECT_TRUE(ask(kSecond).coverage.reliable);
+  EXPECT_EQ(ask(kSecond).workers.size(), 2);
+}
+
 TEST_F(SlowLink, ALargeMessageCrossesANarrowOne) {
   set_round_trip(40 * kMillisecond);
   narrow_to(32'000, 500 * kMillisecond);

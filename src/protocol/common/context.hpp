@@ -47,8 +47,8 @@ struct Context : MachineContext {
 
   // A worker's row, which had that stamp of the subject, has moved on to a later incarnation.
   std::function<void(const Row& row, WorkerId subject, Stamp stamp)> on_superseded;
-  // A worker is about to forget what it has read of that retired one.
-  std::function<void(WorkerId subject)> on_forgetting;
+  // Whether the reader may forget what it has read of that retired worker.
+  std::function<bool(WorkerId reader, WorkerId subject)> may_forget;
 
   // Moves `now` on by time that the system's clock has missed.
   std::function<void(Time)> make_up_time;

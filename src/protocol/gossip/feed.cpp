@@ -153,6 +153,15 @@ bool Feed::is_shown_past(const Source& source) const {
          (context_.view.header->feeds[source.machine].*traits_.shown).load() > source.written_at;
 }
 
+// The answer to an earlier ask can be older than changes that the view already vouches for. Only a
+// tail that reaches back to it could put those back.
+bool Feed::would_undo_shown(const Origin& origin, MachineId machine, std::uint64_t version,
+                            const Piece& page) const {
+  return !traits_.only_rises && traits_.shown != nullptr && version < origin.head &&
+         !(origin.lacks_no_change && version >= origin.tail) &&
+         page.told_until < (context_.view.header->feeds[machine].*traits_.shown).load();
+}
+
 void Feed::review(MachineId machine) {
   Origin& origin = origins_[machine];
   lacks_any_[machine] = origin.whole < origin.head || origin.is_paging;
@@ -204,6 +213,7 @@ void Feed::take_repair(const Source& source, const Ask& /*ask*/, Lane& /*lane*/,
   // Without a bulletin from that boot, its ages cannot be placed.
   Origin* origin = in.ok() && !is_unknown(source.written_at) ? follow(source) : nullptr;
   if (origin == nullptr || piece.from > origin->whole || piece.to < origin->whole) return;
+  if (would_undo_shown(*origin, source.machine, version, piece)) return;
   if (!apply(source, piece)) return in.fail();
   origin->is_paging = piece.to < version;
   origin->whole = piece.to;

@@ -111,6 +111,8 @@ class Feed : public BulletinPart, Repairable {
   void apply_tail(const Origin& origin, Source source, std::uint64_t after);
   void join_tail(Origin& origin, const Source& source);
   [[nodiscard]] bool is_shown_past(const Source& source) const;
+  [[nodiscard]] bool would_undo_shown(const Origin& origin, MachineId machine,
+                                      std::uint64_t version, const Piece& page) const;
   void catch_up_with_tail(Origin& origin, const Source& source);
   void review(MachineId machine);
   void retake_since(MachineId machine, std::uint64_t version);

@@ -60,12 +60,16 @@ void HolderFeed::take_entries(const Source& source, Reader& in) {
   if (std::exchange(timing.epoch, epoch) != epoch) timing.worst_offset = kEndOfTime;
   timing.worst_offset = std::min(timing.worst_offset, clocks_.here(source.machine, epoch, 0));
   take_claims(context_, source, in, [&](const HolderClaim& claim) {
-    claim.subject_incarnation != 0 ? holders_.offer(claim)
-                                   : holders_.note_objection(claim.holding.worker);
+    claim.subject_incarnation != 0 ? holders_.offer(claim) : holders_.take_remark(claim);
   });
 }
 
-void HolderFeed::put_news(bool /*is_regular*/, Buffer& out) {
+void HolderFeed::put_news(bool is_regular, Buffer& out) {
+  standing_.clear();
+  if (is_regular && context_.now - doubts_told_at_ >= kDoubtFade / 4)
+    holders_.list_doubts(standing_);
+  if (!standing_.empty()) doubts_told_at_ = context_.now;
+  put_claims(context_, standing_, out);
   put_claims(context_, holders_.outgoing(), out);
   for (const HolderClaim& claim : holders_.outgoing()) log({0, claim.subject});
   holders_.note_announced();
@@ -77,13 +81,15 @@ bool HolderFeed::put_standing(FeedKey key, Buffer& out) {
   holders_.list_lost_readers(key.place, standing_);
   const bool names_any = holders_.list_standing(key.place, standing_) || !standing_.empty();
   if (names_any) holders_.list_past_lives(key.place, standing_);
+  const bool has_forgotten = holders_.list_forgotten(key.place, standing_);
   put_claims(context_, standing_, out);
-  return names_any;
+  return names_any || has_forgotten;
 }
 
 void HolderFeed::begin_repair(Buffer& out) {
   standing_.clear();
   holders_.list_own_ages(standing_);
+  holders_.list_doubts(standing_);
   put_claims(context_, standing_, out);
 }
 

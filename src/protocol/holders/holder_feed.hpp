@@ -48,6 +48,7 @@ class HolderFeed final : public Feed {
   std::vector<Timing> timings_;
   std::vector<HolderClaim> standing_;
   Time announce_at_ = kEndOfTime;
+  Time doubts_told_at_ = kLongAgo;
   bool has_begun_ = false;
   // Of this agent's last gap, unless it has asked for all claims since: from when it was not
   // listening, and until when a loss that it finds may be one that others saw meanwhile.

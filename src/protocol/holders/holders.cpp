@@ -23,7 +23,8 @@ void Holders::grow() {
   context_.grow_table(notices_);
   context_.grow_table(read_at_);
   context_.grow_table(lives_seen_);
-  for (WorkerSet* set : {&straggling_, &earlier_, &to_restate_, &risen_, &maybe_last_, &shaken_})
+  for (WorkerSet* set :
+       {&straggling_, &earlier_, &to_restate_, &to_recall_, &risen_, &maybe_last_, &shaken_})
     set->grow(context_.columns);
   for (WorkerSet* set : {&touched_, &read_, &uninspected_}) set->grow(context_.columns, true);
 }
@@ -329,6 +330,7 @@ void Holders::inspect(WorkerId subject) {
   if (has_earlier && (restarted || is_shaken)) straggling_.add(subject);
   if (restarted || is_shaken) note_reading(subject);
   if (tables_.progress(subject).doubt_fades_at != 0) uninspected_.add(subject);
+  if (tables_.take_need_of_recall(subject)) to_recall_.add(subject);
   if (!is_shaken) return;
   audits_[subject].due_at = 0;
   shaken_.add(subject);
@@ -367,17 +369,6 @@ Time Holders::claimed_until() const {
   if (context_.now - passes_began_[1] > kLongestPromptPasses)
     until = std::min(until, passes_began_[1]);
   return until;
-}
-
-void Holders::review_doubts() {
-  doubts_.review();
-  for (const WorkerId worker : doubts_.objections()) {
-    if (!may_volunteer() || !context_.budgets.claims.has_plenty(context_.now)) return;
-    const Time now_ms = context_.now / kMillisecond;
-    outgoing_.push_back({worker, 0, {roster_.life(worker).incarnation, 0, 0, worker, now_ms}});
-    pay_to_volunteer();
-    doubts_.note_objection(worker);
-  }
 }
 
 // A holder that is lost or in doubt leaves a place in any table, and one of this machine's that
@@ -425,7 +416,9 @@ void Holders::tick() {
   follow_roster();
   words_due_ = std::min(words_due_ + words_per_tick(), touched_.blocks());
   restate_those_due();
-  if (ticks_ % (2 * announcement_gap(context_) / kTick) == 0) claim_forgotten();
+  if (ticks_ % (2 * announcement_gap(context_) / kTick) != 0) return;
+  claim_forgotten();
+  make_recalls();
 }
 
 }  // namespace hearsay

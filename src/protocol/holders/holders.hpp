@@ -19,6 +19,14 @@ inline Time announcement_gap(const Context& context) {
   return context.policy.claims.period(context.fleet.machines.size() <= 64 ? kTick : 2 * kTick);
 }
 
+// What a claim about no incarnation says, as its event.
+enum class Remark : std::uint8_t {
+  objection,  // The origin's fleet file leaves the holder out.
+  doubts,     // The origin has had doubts for a while.
+  recall,     // The origin may have dropped claims about the subject that now have a place.
+  forgotten,  // A worker has forgotten a reading of the retired subject that had no place.
+};
+
 class Holders {
  public:
   Holders(Context& context, const Roster& roster, const Residents& residents)
@@ -28,7 +36,7 @@ class Holders {
         doubts_(context, roster),
         tables_(context, roster, doubts_) {
     context.on_superseded = std::bind_front(&Holders::note_superseded, this);
-    context.on_forgetting = std::bind_front(&Holders::note_forgetting, this);
+    context.may_forget = std::bind_front(&Holders::has_claimed_readings, this);
   }
   void grow();
 
@@ -75,8 +83,10 @@ class Holders {
     has_unknown_holder_[origin] = false;
     return had_one;
   }
-  // Another machine cannot name this worker.
-  void note_objection(WorkerId worker) { doubts_.note_objection(worker); }
+  // Another machine's claim about no incarnation.
+  void take_remark(const HolderClaim& claim);
+  // Appends the remark that this machine has doubts, if they have lasted.
+  void list_doubts(std::vector<HolderClaim>& claims) const;
 
   // The agent has not run for a while, or not since `from` if it is new. What its workers know may
   // have been learnt that long ago.
@@ -94,6 +104,8 @@ class Holders {
   // send count. The subject's own machine forgets those when it boots. Also appends one for each
   // earlier incarnation in the standings, with its `lost_floor` as the send count.
   void list_past_lives(WorkerId subject, std::vector<HolderClaim>& claims) const;
+  // Appends the remark that readings of the subject are forgotten, and says whether they are.
+  bool list_forgotten(WorkerId subject, std::vector<HolderClaim>& claims) const;
   // Appends one for each of its workers, which says only when another last learnt a new event of
   // it.
   void list_own_ages(std::vector<HolderClaim>& claims) const;
@@ -105,7 +117,7 @@ class Holders {
 
   [[nodiscard]] bool awaits_announcement() const { return has_news_ || !nominated_.empty(); }
   void answer_nominations();
-  // The claims for the next bulletin. One about no incarnation is an objection to its holder.
+  // The claims for the next bulletin. One about no incarnation is a `Remark`.
   [[nodiscard]] std::span<const HolderClaim> outgoing() const { return outgoing_; }
   // Whether any of them is a new winner, which should not wait.
   [[nodiscard]] bool has_news() const { return has_news_; }
@@ -138,16 +150,16 @@ class Holders {
   struct Audit {
     std::uint32_t life = 0;  // The low half of the subject's incarnation.
     std::uint8_t hesitations = 0;
+    std::uint8_t recall_hesitations = 0;
     std::uint64_t event = 0;
     std::uint64_t send_count = 0;
     Time due_at = 0;
   };
 
-  // What a worker here could claim, until it learnt of a later incarnation or lost its contact.
+  // What a worker here could claim, until it learnt of a later incarnation.
   struct Forgotten {
     Stamp stamp;
     Incarnation incarnation = 0;
-    std::uint64_t send_count = 0;
     WorkerId worker = 0;
     WorkerId subject = 0;
     std::uint8_t hesitations = 0;
@@ -174,7 +186,7 @@ class Holders {
   [[nodiscard]] bool is_overdue(HolderClaim claim) const;
   void audit(WorkerId subject);
   void note_superseded(const Row& row, WorkerId subject, Stamp stamp);
-  void note_forgetting(WorkerId subject);
+  bool has_claimed_readings(WorkerId reader, WorkerId subject);
   void remember(const HolderClaim& claim);
   void claim_forgotten();
   bool claim_lost_readings(WorkerId subject, bool is_busy);
@@ -188,6 +200,9 @@ class Holders {
   void follow_roster();
   void restate_later(WorkerId subject);
   void restate_those_due();
+  [[nodiscard]] HolderClaim make_remark(Remark remark, WorkerId about) const;
+  void make_recalls();
+  void note_forgotten(WorkerId subject);
   void review_pace();
   [[nodiscard]] Time hold_off(WorkerId subject) const {
     return tables_.progress(subject).is_previewed ? previewed_hold_off_ : hold_off_;
@@ -212,6 +227,7 @@ class Holders {
   WorkerSet uninspected_;
   WorkerSet maybe_last_;  // Read from since `review_last_readings` last found them stopped.
   WorkerSet to_restate_;  // Those in `restatements_`.
+  WorkerSet to_recall_;   // Those for which no machine has recalled since the need arose.
   // The subjects of which its workers have learnt more. It is kept up only while previews come.
   WorkerSet risen_;
   bool takes_previews_ = false;

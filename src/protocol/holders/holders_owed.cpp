@@ -17,11 +17,14 @@ bool Holders::is_overdue(HolderClaim claim) const {
 void Holders::audit(WorkerId subject) {
   if (context_.now < audits_[subject].due_at || is_waking()) return;
   tables_.settle(subject);
+  claim_lost_readings(subject, true);
   gather(subject, true, {});
   const Incarnation newest = std::max(tables_.best(subject).incarnation,
                                       candidates_.empty() ? 0 : candidates_[0].subject_incarnation);
   const Time patience = std::max(claim_patience(context_.columns), 5 * announcement_gap(context_));
-  Audit next{.life = static_cast<std::uint32_t>(newest), .due_at = context_.now + patience};
+  Audit next{.life = static_cast<std::uint32_t>(newest),
+             .recall_hesitations = audits_[subject].recall_hesitations,
+             .due_at = context_.now + patience};
   bool has_turn = false;
   for (const HolderClaim& candidate : candidates_) {
     if (candidate.subject_incarnation < newest) {
@@ -43,7 +46,6 @@ void Holders::remember(const HolderClaim& claim) {
   const Holding& held = claim.holding;
   forgotten_.push_back({{claim.subject_incarnation, held.event},
                         held.incarnation,
-                        held.send_count,
                         static_cast<WorkerId>(held.worker),
                         claim.subject});
 }
@@ -57,11 +59,29 @@ void Holders::note_superseded(const Row& row, WorkerId subject, Stamp stamp) {
       {subject, stamp.incarnation, {(*owner)->permit().incarnation, stamp.event, 0, (*owner)->id}});
 }
 
-void Holders::note_forgetting(WorkerId subject) {
+// Tables outlive an agent, so a reading is safe once it is in them. One that has no place might get
+// one later, when nobody could claim it.
+bool Holders::has_claimed_readings(WorkerId reader, WorkerId subject) {
+  if (subject >= audits_.size() || !roster_.shows_life(reader)) return false;
+  tables_.settle(subject);
   gather(subject, true, {});
-  for (const HolderClaim& candidate : candidates_) {
-    if (candidate.holding.send_count != 0) remember(candidate);
+  bool is_any_left_out = false;
+  for (HolderClaim claim : candidates_) {
+    if (claim.holding.worker != reader || claim.holding.send_count == 0) continue;
+    if (tables_.rank(claim) != Rank::none) {
+      note_reading(subject);
+      return false;
+    }
+    claim.holding.event = 0;
+    is_any_left_out |= !tables_.has_place(claim);
   }
+  if (is_any_left_out && !context_.view.column(subject).lasting.peek().has_lost_readings) {
+    if (!may_volunteer()) return false;
+    note_forgotten(subject);
+    list_forgotten(subject, outgoing_);
+    pay_to_volunteer();
+  }
+  return true;
 }
 
 void Holders::claim_forgotten() {
@@ -70,7 +90,7 @@ void Holders::claim_forgotten() {
     forgotten_.pop_front();
     tables_.settle(one.subject);
     const HolderClaim claim =
-        make_claim(one.subject, one.stamp, {one.incarnation, 0, one.send_count, one.worker});
+        make_claim(one.subject, one.stamp, {one.incarnation, 0, 0, one.worker});
     if (tables_.rank(claim) == Rank::none) continue;
     context_.takes_turn(one.hesitations) ? volunteer(claim) : forgotten_.push_back(one);
   }
@@ -91,7 +111,8 @@ bool Holders::claim_lost_readings(WorkerId subject, bool is_busy) {
     const HolderClaim claim =
         make_claim(subject, stamp, {read.reader, 0, read.send_count, resident->id});
     if (!tables_.is_last_reading(claim)) continue;
-    if (is_busy || is_waking() || !may_volunteer()) return true;
+    const bool may_be_overtaken = is_busy && stamp.incarnation >= tables_.best(subject).incarnation;
+    if (may_be_overtaken || is_waking() || !may_volunteer()) return true;
     volunteer(claim);
   }
   return false;

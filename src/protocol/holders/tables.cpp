@@ -9,8 +9,8 @@ constexpr Generation kEmpty;
 constexpr std::size_t kLastPlace = std::tuple_size_v<Standings> - 1;
 // Two machines, counted both with the holders in doubt and without.
 constexpr int kWide = 4;
-// Another machine's doubt can end a second later, and only then does it claim what that kept out.
-constexpr Time kDoubtFade = 2 * kSecond;
+// From a loss until every machine has offered what it has for the place, with room to spare.
+constexpr Time kRefilledAfter = 3 * kSecond;
 // What some twenty slow hops can add to an age.
 constexpr Time kLargestCorrection = 250 * kMillisecond;
 
@@ -36,6 +36,7 @@ class Tables::Lineup {
 
   [[nodiscard]] bool has_lost() const { return has_lost_; }
   [[nodiscard]] bool has_doubted() const { return has_doubted_; }
+  [[nodiscard]] bool has_dropped_in_doubt() const { return has_dropped_in_doubt_; }
   [[nodiscard]] bool is_shaken() const { return has_lost_ || has_doubted_; }
 
   // How well the entries are spread over machines, up to `kWide`.
@@ -72,6 +73,7 @@ class Tables::Lineup {
       if (loser < kLeastExact) {
         for (loser = count_ - 1; machines(loser, true) < machines(kNobody, true);) --loser;
       }
+      has_dropped_in_doubt_ = has_doubted_ && loser != count_ - 1;
       remove(loser);
       if (loser == place) return Rank::none;
     }
@@ -133,6 +135,7 @@ class Tables::Lineup {
   bool is_of_readers_;
   bool has_lost_ = false;
   bool has_doubted_ = false;
+  bool has_dropped_in_doubt_ = false;
   std::size_t count_ = 0;
   std::array<Entry, Ranking::kCapacity + 1> entries_;
 };
@@ -362,12 +365,15 @@ void Tables::note_losses(WorkerId subject, Generation& generation) {
     if (is_lost(held)) note_lost_reader(generation, held);
   }
   const Holdings& holders = generation.holders;
-  if (&generation == of(subject).data() || holders.back().incarnation == 0) return;
+  progress_[subject].has_lost_when_full |=
+      holders.back().incarnation != 0 || generation.readers.back().incarnation != 0;
+  if (holders.back().incarnation == 0) return;
   std::array<MachineId, Ranking::kCapacity> machines{};
   std::ranges::transform(holders, machines.begin(),
                          [&](const Holding& held) { return roster_.machine_of(held.worker); });
-  const std::size_t exact =
-      generation.has_doubted ? kLeastExact : count_exact(machines, roster_.machine_of(subject));
+  const std::size_t exact = generation.has_doubted || doubts_.are_shown()
+                                ? kLeastExact
+                                : count_exact(machines, roster_.machine_of(subject));
   generation.lost_floor = std::max(generation.lost_floor, holders[exact - 1].event);
 }
 
@@ -388,7 +394,11 @@ void Tables::make_place(WorkerId subject, Standings& all, std::size_t place) {
   } else {
     note_dropped(subject, all[1].incarnation);
   }
-  if (place == 0) all[1] = all[0];
+  if (place != 0) return;
+  all[1] = all[0];
+  // The places of those that were lost long ago have been filled.
+  if (all[1].lost_places == 0 && context_.now - all[1].lost_at > kRefilledAfter)
+    all[1].lost_floor = 0;
 }
 
 void Tables::take_verdict(WorkerId subject) {
@@ -427,6 +437,11 @@ bool Tables::is_last_reading(const HolderClaim& claim) const {
 void Tables::enter(const HolderClaim& claim) {
   const Placing placing = plan(claim, true);
   if (!placing.holders) return note_dropped(claim.subject, claim.subject_incarnation);
+  if (placing.holders->has_dropped_in_doubt() ||
+      (placing.readers && placing.readers->has_dropped_in_doubt())) {
+    progress_[claim.subject].has_dropped_in_doubt = true;
+    doubts_.show();
+  }
   const Holding& fresh = claim.holding;
   const Generation& old = placing.is_new ? kEmpty : of(claim.subject)[placing.generation];
   const bool is_new_event = placing.is_new || fresh.event > old.best_event;
@@ -462,6 +477,13 @@ void Tables::enter(const HolderClaim& claim) {
   if (placing.generation != 0) return;
   if (placing.is_new) progress_[claim.subject].improved_at[1] = context_.now;
   note_spread(claim.subject, placing.holders->spread() == kWide);
+}
+
+bool Tables::take_need_of_recall(WorkerId subject) {
+  Progress& progress = progress_[subject];
+  const bool is_doubt_over =
+      !doubts_.has_any() && std::exchange(progress.has_dropped_in_doubt, false);
+  return std::exchange(progress.has_lost_when_full, false) || is_doubt_over;
 }
 
 bool Tables::inspect(WorkerId subject) {

@@ -40,6 +40,10 @@ class Tables {
     bool is_previewed = false;    // By the last cue.
     bool has_winners = true;      // The lead may have some.
     bool awaits_verdict = false;  // An incarnation was dropped before its life was known.
+    // A claim that is gone from here may have a place now that a holder is lost, or will have once
+    // this machine's doubts are over.
+    bool has_lost_when_full = false;
+    bool has_dropped_in_doubt = false;
   };
 
   Tables(Context& context, const Roster& roster, const Doubts& doubts)
@@ -75,6 +79,9 @@ class Tables {
   // Call after lives or doubts have changed. Returns whether the tables name a worker that is lost
   // or in doubt, or lately did.
   bool inspect(WorkerId subject);
+
+  // Whether, since the last call, claims that were dropped here may have come to deserve a place.
+  bool take_need_of_recall(WorkerId subject);
 
   [[nodiscard]] const Standings& of(WorkerId subject) const {
     return context_.view.column(subject).standings.peek();

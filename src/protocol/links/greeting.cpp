@@ -7,6 +7,9 @@
 namespace hearsay {
 namespace {
 
+// As many as a `Time` holds.
+constexpr std::uint64_t kLongestMs = kEndOfTime / kMillisecond;
+
 std::uint32_t hash_of(std::string_view name) {
   return static_cast<std::uint32_t>(XXH3_64bits(name.data(), name.size()));
 }
@@ -23,7 +26,8 @@ std::uint64_t digest_of(const Fleet& fleet) {
   return XXH3_64bits(names.data(), names.size());
 }
 
-void put_hello(Buffer& out, const Context& context, const Link& link, std::uint64_t digest) {
+void put_hello(Buffer& out, const Context& context, const Link& link, std::uint64_t digest,
+               Time running_for) {
   put_record(out, Record::hello, [&] {
     // These three fields keep their place in every version.
     out.fixed(kOldestWireVersion);
@@ -39,6 +43,9 @@ void put_hello(Buffer& out, const Context& context, const Link& link, std::uint6
     out.fixed(context.now);
     out.varint(static_cast<std::uint64_t>(context.hidden_time()));
     out.varint(static_cast<std::uint64_t>(link.dial_time / kMicrosecond));
+    out.varint(static_cast<std::uint64_t>(running_for / kMillisecond));
+    out.varint(
+        static_cast<std::uint64_t>(std::max<Time>(context.host.wall_clock(), 0) / kMillisecond));
   });
 }
 
@@ -61,6 +68,8 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
   const Time sent_at = take_time(in);
   const Time hidden_time = take_hidden_time(in);
   const Time dial_time = in.below<Time>(std::uint64_t{1} << 40) * kMicrosecond;
+  const Time running_for = in.below<Time>(kLongestMs) * kMillisecond;
+  const Time wall_clock = in.below<Time>(kLongestMs) * kMillisecond;
   if (!in.ok()) return refuse("its greeting is malformed");
   if (fleet_id != context.fleet.id) return refuse("it belongs to another fleet");
 
@@ -82,7 +91,7 @@ Result<Hello> take_hello(Reader& in, const Context& context, Link& link) {
     return refuse("its " + std::string(setting) + " is " + std::to_string(theirs) +
                   ", and this machine's is " + std::to_string(ours));
   }
-  return Hello{digest, sent_at, hidden_time};
+  return Hello{digest, sent_at, hidden_time, running_for, wall_clock};
 }
 
 void put_names(Buffer& out, const Fleet& fleet) {

@@ -9,6 +9,8 @@ struct Hello {
   std::uint64_t digest = 0;
   Time sent_at = 0;
   Time hidden_time = 0;  // The part of `sent_at` that the peer's system clock has missed.
+  Time running_for = 0;  // Since its agent started.
+  Time wall_clock = 0;
 };
 
 inline Time take_hidden_time(Reader& in) { return in.below<Time>(std::uint64_t{1} << 59); }
@@ -17,7 +19,8 @@ inline Time take_hidden_time(Reader& in) { return in.below<Time>(std::uint64_t{1
 std::uint64_t digest_of(const Fleet& fleet);
 
 // The dialler speaks first, and names the machine that it meant to reach.
-void put_hello(Buffer& out, const Context& context, const Link& link, std::uint64_t digest);
+void put_hello(Buffer& out, const Context& context, const Link& link, std::uint64_t digest,
+               Time running_for);
 // Fills in the link's peer, and returns the rest. An error's detail says why not to talk.
 Result<Hello> take_hello(Reader& in, const Context& context, Link& link);
 

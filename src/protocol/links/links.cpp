@@ -34,7 +34,7 @@ Links::Links(Context& context, LinkListener& listener)
     : context_(context),
       listener_(listener),
       digest_(digest_of(context.fleet)),
-      pauses_(*context.view.header) {}
+      pauses_(*context.view.header, context.now, context.host.wall_clock()) {}
 
 Link* Links::find(LinkId id) const {
   const auto found = links_.find(id);
@@ -122,7 +122,7 @@ void Links::write(Link& link, Buffer& queue, std::size_t count) {
 }
 
 void Links::greet(Link& link) {
-  put_hello(preface_, context_, link, digest_);
+  put_hello(preface_, context_, link, digest_, pauses_.running_for(context_.now));
   link.health.note_sent(preface_.size(), false, context_.now);
   write(link, preface_, preface_.size());
   context_.host.flush(link.id);
@@ -179,7 +179,10 @@ void Links::observe_clock(Link& link, Time sent_at, Time hidden_time) {
 
 void Links::handle_hello(Link& link, Reader& in) {
   const Result<Hello> hello = take_hello(in, context_, link);
-  if (hello) observe_clock(link, hello->sent_at, hello->hidden_time);
+  if (hello) {
+    pauses_.greet(link.peer, link.identity, hello->running_for, hello->wall_clock, context_.now);
+    observe_clock(link, hello->sent_at, hello->hidden_time);
+  }
   // Answer even to refuse, so that the other end can say why too.
   if (!link.dialled) greet(link);
   if (!hello) return refuse(link, hello.error());

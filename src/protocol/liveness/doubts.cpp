@@ -13,6 +13,10 @@ void Doubts::note_objection(WorkerId worker) {
                        context_.now + context_.tuning.answers.objection_gap};
 }
 
+void Doubts::show() const {
+  context_.view.header->doubts_until.store(context_.now + kDoubtFade, std::memory_order_release);
+}
+
 void Doubts::set(WorkerId worker, bool doubted) {
   if (covers(worker) == doubted) return;
   doubted ? doubted_.add(worker) : doubted_.remove(worker);
@@ -28,6 +32,7 @@ void Doubts::review() {
   const Time overdue = roster_.as_of() - context_.policy.claims.period(
                                              std::max(kDoubtNotice, threshold - kDoubtNotice));
   objections_.clear();
+  bool is_any_living = false;
   for (std::size_t index = 0; index < context_.columns; ++index) {
     const auto worker = static_cast<WorkerId>(index);
     const bool lives = roster_.shows_life(worker);
@@ -40,7 +45,11 @@ void Doubts::review() {
       disputed_.remove(worker);
     }
     set(worker, disputed_.has(worker) || (lives && roster_.alive_at(worker) <= overdue));
+    is_any_living |= lives && covers(worker);
   }
+  if (has_any() && !is_any_living) ++version_;
+  since_ = is_any_living ? std::min(since_, now) : kEndOfTime;
+  if (have_lasted()) show();
   if (objections_.empty()) {
     hesitations_ = 0;
   } else if (!context_.takes_turn(hesitations_)) {

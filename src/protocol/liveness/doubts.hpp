@@ -2,12 +2,18 @@
 //
 // A holder is in doubt while its signs of life are overdue, and while any machine's fleet file
 // leaves it out. Only that machine can know the second, so it says so: an objection.
+//
+// Machines still differ in their doubts, and one that doubts withholds claims which another's table
+// would keep. So a machine whose doubts last says that it has some, and every view shows it.
 #pragma once
 
 #include "protocol/common/worker_set.hpp"
 #include "protocol/liveness/roster.hpp"
 
 namespace hearsay {
+
+// Another machine's doubt can end a second later, and only then does it claim what that kept out.
+inline constexpr Time kDoubtFade = 2 * kSecond;
 
 class Doubts {
  public:
@@ -21,8 +27,20 @@ class Doubts {
   // The running workers that this machine should object to now, the longest unmentioned first.
   [[nodiscard]] std::span<const WorkerId> objections() const { return objections_; }
 
+  // Some machine's doubts have kept a claim from its place.
+  void show() const;
+  // Whether any living worker is in doubt, and whether that has been so for too long to pass for
+  // lag.
+  [[nodiscard]] bool has_any() const { return since_ != kEndOfTime; }
+  [[nodiscard]] bool have_lasted() const {
+    return has_any() && context_.now - since_ >= kDoubtNotice;
+  }
+  [[nodiscard]] bool are_shown() const {
+    return context_.now < context_.view.header->doubts_until.load(std::memory_order_relaxed);
+  }
+
   [[nodiscard]] bool covers(std::size_t worker) const { return doubted_.has(worker); }
-  // Rises when a living worker comes into doubt or out of it.
+  // Rises when a living worker comes into doubt or out of it, and when none is left.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   // Rises when one of this machine's comes out of it.
   [[nodiscard]] std::uint64_t cleared_here() const { return cleared_here_; }
@@ -42,6 +60,7 @@ class Doubts {
   WorkerSet disputed_;  // So that a review reads only those disputes.
   std::vector<Dispute> disputes_;
   std::vector<WorkerId> objections_;
+  Time since_ = kEndOfTime;  // Every review since has found a living worker in doubt.
   std::uint8_t hesitations_ = 0;
   std::uint64_t version_ = 0;
   std::uint64_t cleared_here_ = 0;

@@ -111,6 +111,12 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   clocks_.note(machine, epoch, clock, written_at);
   roster_.note_heard(machine, written_at);
   Origin& origin = entry_for(origins_, machine);
+  const Time transit = context_.now - written_at;
+  if (origin.roll_epoch != epoch || transit < origin.least_transit) {
+    origin.least_transit = transit;
+    context_.view.header->least_transits[machine].store(
+        static_cast<std::uint8_t>(std::min<Time>(transit / kTransitUnit, UINT8_MAX)));
+  }
   const Life heading{.machine_heard_at = written_at, .machine_epoch = epoch, .machine = machine};
   const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
   if (hash == origin.roll && read_signs(heading, signs)) return;

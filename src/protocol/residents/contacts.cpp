@@ -102,7 +102,6 @@ void Contacts::take_back(bool worker_runs, const std::function<bool(WorkerId)>& 
     if (owner == kNobody || !is_retired(owner)) continue;
     any_retired = true;
     if (!release(owner)) continue;
-    if (context_.on_forgetting) context_.on_forgetting(owner);
     shown(owner).store(kContactForgotten);
     draining_.push_back(std::exchange(slots_[owner], 0));
     owner = kNobody;

@@ -47,6 +47,7 @@ bool Resident::release_contact(WorkerId worker) {
   const bool all_handled = accepted.binding < permit_.incarnation || confirmed >= accepted.mark ||
                            (inbox.letters_left() == 0 && confirmed >= contact.read.load().mark);
   if (!all_handled || correspondent(worker).owed || grants.room_of(worker) || gaps.uses_disk() ||
+      (context_.may_forget && !context_.may_forget(id, worker)) ||
       !outbox.release_channel(worker)) {
     return false;
   }

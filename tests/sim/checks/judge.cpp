@@ -18,6 +18,16 @@ void Judge::watch(Computer& computer) {
   health.survey();
 }
 
+// A clone whose wall clock has been set forward is just like a machine that has booted during a
+// pause.
+bool Judge::may_look_like_pause() const {
+  const Time now = site_.timeline.now();
+  return std::ranges::any_of(site_.computers, [&](const Computer& one) {
+    return one.clocks.wall(now) > Clocks().wall(now) + 100 * kMillisecond &&
+           std::ranges::count(site_.computers, one.machine(), &Computer::machine) > 1;
+  });
+}
+
 void Judge::after_step(Computer& computer) {
   lives.notice_permits(computer);
   messages.notice_arrivals(computer);
@@ -25,7 +35,7 @@ void Judge::after_step(Computer& computer) {
   health.notice(computer);
   states.notice_damage(computer);
   states.notice_fleet(computer);
-  if (computer.now() != computer.system_time())
+  if (computer.now() != computer.system_time() && !may_look_like_pause())
     violate("clock", "the agent on c{} has made up for a pause that its clock saw",
             computer.index());
   if (computer.agent()->metrics().malformed_input != 0) {

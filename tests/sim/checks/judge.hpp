@@ -25,6 +25,7 @@ class Judge {
   States states;
 
  private:
+  [[nodiscard]] bool may_look_like_pause() const;
   void after_step(Computer& computer);
   void audit_later();
   // Looks every half second, until there is no complaint or the time is up.

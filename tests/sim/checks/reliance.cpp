@@ -111,13 +111,15 @@ void Reliance::check_usable(const Questioner& asker, const FreshestOptions& opti
   const std::size_t left_out = options.exclude.size() + (asker.life != nullptr ? 1 : 0);
   const bool has_rows = lives_.of(q).size() == 1 &&
                         asker.computer.tuning.answers.most_arena_bytes == 0 &&
-                        !view.column(q).standings.peek()[0].has_doubted;
+                        !view.column(q).standings.peek()[0].has_doubted &&
+                        view.header->doubts_until.load() <= asker.computer.now();
   const bool is_of_newest =
       answer.holders[0].stamp.incarnation == view.lead(q).peek().best.incarnation;
   if (left_out > (has_rows ? 3 : 1) || (lives_.of(q).size() > 2 && !is_of_newest)) return;
   // Who knew an earlier incarnation is forgotten, once it is not among the best.
   const auto has_forgotten = [](const Generation& one) { return one.lost_floor != 0; };
-  if (!is_of_newest && std::ranges::any_of(view.column(q).standings.peek(), has_forgotten)) return;
+  const auto earlier = std::span(view.column(q).standings.peek()).subspan(1);
+  if (!is_of_newest && std::ranges::any_of(earlier, has_forgotten)) return;
   // Pages as small as some seeds have can fall behind a busy feed for good.
   if (answer.machines_behind != 0 && asker.computer.tuning.answers.repair_page_bytes < 1024) return;
   ++tally_.calm_answers;
