@@ -17,4 +17,6 @@ The limit was on a request's bytes, but the parser keeps about 80 for each field
 
 ## Fix
 
-A limit on fields, and series are written 128 at a time. The same callers now add 0.3 MiB, and the peak after the scrape is 35. The memory plan still has no entry for a scrape, which comes out of the allowance for the process.
+A limit on fields, and series are written 128 at a time. The same callers now add 0.3 MiB, and the peak after the scrape is 35. What a scrape takes has [its own file](scrape-passes-memory-plan.md).
+
+The test was checked afterwards: with `kMostFields` at 100,000 it fails.

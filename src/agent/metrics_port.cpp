@@ -32,13 +32,19 @@ Result<> MetricsPort::start(const std::string& address) {
     if (!loaded) return fail(loaded.error());
     auto view = MappedView::open(site_);
     if (!view) return fail(view.error());
-    observer_ = std::make_unique<ViewObserver>(std::move(*view),
-                                               std::make_unique<Directory>(*loaded, site_.folder));
+    // The pages of this second mapping count again as the agent's resident memory.
+    constexpr std::size_t kMostMapped = 512 << 10;
+    observer_ = std::make_unique<ViewObserver>(
+        std::move(*view), std::make_unique<Directory>(*loaded, site_.folder), kMostMapped);
   }
   auto server = http::MetricsServer::start(
       address, [this] { return observer_->status(); },
       [this](WorkerId id) { return observer_->directory().worker_name(id); },
-      [this](const Status& status) { return http::worker_figures(*observer_, status); },
+      [this](const Status& status) {
+        return http::worker_figures(*observer_, status, [this](WorkerId first, std::size_t most) {
+          return observer_->directory().members(first, most);
+        });
+      },
       [this](const Status& status) { return http::excused_machines(*observer_, status).size(); },
       [this] { return is_stopping_.load(); });
   if (!server) return fail(server.error());

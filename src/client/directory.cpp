@@ -51,11 +51,12 @@ std::string Directory::name_in(const std::vector<Entry>& entries, std::uint16_t 
   return std::string(found != entries.end() && found->id == id ? name_of(*found) : "");
 }
 
-std::vector<Member> Directory::members() const {
+std::vector<Member> Directory::members(WorkerId first, std::size_t most) const {
   const std::lock_guard lock(mutex_);
   std::vector<Member> members;
-  members.reserve(workers_.size());
-  for (const Entry& worker : workers_) {
+  const std::span rest(std::ranges::lower_bound(workers_, first, {}, &Entry::id), workers_.end());
+  members.reserve(std::min(most, rest.size()));
+  for (const Entry& worker : rest.first(std::min(most, rest.size()))) {
     members.push_back({worker.id, std::string(name_of(worker)), worker.machine,
                        name_in(machines_, worker.machine)});
   }

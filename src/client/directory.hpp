@@ -16,7 +16,8 @@ class Directory {
   // Reads the agent's listing if it has taken up a new fleet file, as its `fleet_digest` shows.
   void follow(std::uint64_t digest);
 
-  [[nodiscard]] std::vector<Member> members() const;
+  // In order of id.
+  [[nodiscard]] std::vector<Member> members(WorkerId first = 0, std::size_t most = SIZE_MAX) const;
   [[nodiscard]] Result<WorkerId> find(std::string_view name) const;
   static tl::unexpected<Error> lacks(const std::filesystem::path& file, std::string_view worker);
   // Empty if there is none.

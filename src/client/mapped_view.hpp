@@ -36,7 +36,10 @@ class MappedView {
   [[nodiscard]] Time now() const;
   // The same for a worker, which keeps within the agent's `groups_limit` by means of `budget`.
   [[nodiscard]] View view_within(PageBudget& budget) const {
-    const std::uint32_t limit = view_.header->groups_limit.load(std::memory_order_relaxed);
+    return view_within(budget, view_.header->groups_limit.load(std::memory_order_relaxed));
+  }
+  // A limit of 0 is none.
+  [[nodiscard]] View view_within(PageBudget& budget, std::size_t limit) const {
     if (limit == 0) return view_;
     budget.set_limit(limit);
     View limited = view_;

@@ -7,8 +7,9 @@ namespace hearsay {
 
 class ViewObserver final : public Answering<Observer, ViewObserver> {
  public:
-  ViewObserver(MappedView view, std::unique_ptr<Directory> directory)
-      : Answering(std::move(view), std::move(directory)) {}
+  // With a `groups_limit`, no more of the view's columns than that is resident at a time.
+  ViewObserver(MappedView view, std::unique_ptr<Directory> directory, std::size_t groups_limit = 0)
+      : Answering(std::move(view), std::move(directory)), groups_limit_(groups_limit) {}
 
  private:
   friend Answering;
@@ -19,21 +20,23 @@ class ViewObserver final : public Answering<Observer, ViewObserver> {
     const Time now = os::now();
     follow_view(now);
     arena_hold_.take(view_);
-    return question(ViewReader(view_.view(), nullptr), view_.view().time_at(now));
+    return question(reader(), view_.view().time_at(now));
   }
   template <class Question>
   auto glance(Question question) {
     const std::lock_guard lock(mutex_);
     if (kernel_tick_.has_passed()) follow_view(glanced_at_ = os::now());
     arena_hold_.take(view_);
-    return question(ViewReader(view_.view(), nullptr),
-                    view_.view().time_at(glanced_at_) + os::KernelTick::kLongest);
+    return question(reader(), view_.view().time_at(glanced_at_) + os::KernelTick::kLongest);
   }
   Result<MappedView> check_in() {
     return consult([&](const ViewReader&, Time) { return view_; });
   }
   static std::function<void()> life_sign() { return {}; }
+  ViewReader reader() { return {view_.view_within(page_budget_, groups_limit_), nullptr}; }
 
+  std::size_t groups_limit_;
+  PageBudget page_budget_{[this] { view_.unmap_pages(); }};
   std::mutex mutex_;
   os::KernelTick kernel_tick_;
   Time glanced_at_ = 0;

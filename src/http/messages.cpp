@@ -1,9 +1,13 @@
 #include "http/messages.hpp"
 
+#include <fmt/format.h>
+
 #define ZLIB_CONST
 #include <zlib.h>
 
 #include <boost/beast/http/rfc7230.hpp>
+#include <boost/beast/http/write.hpp>
+#include <sstream>
 
 #include "fleet/text.hpp"
 
@@ -13,6 +17,8 @@ namespace {
 namespace beast = boost::beast::http;
 
 constexpr std::size_t kCompressedFrom = 16 << 10;
+constexpr std::size_t kStreamedFrom = 128 << 10;
+constexpr std::size_t kStreamBytes = 384 << 10;  // A part, and a compressor.
 
 // A percent sign that starts no escape stands for itself, as in browsers.
 std::string unescape(std::string_view text, char plus) {
@@ -49,63 +55,108 @@ bool accepts_gzip(const RequestMessage& request) {
   return true;
 }
 
-std::string gzip(std::string_view text) {
-  constexpr int kWithGzipHeader = 16;
-  constexpr int kDefaultMemoryLevel = 8;
-  z_stream stream{};
-  if (deflateInit2(&stream, Z_BEST_SPEED, Z_DEFLATED, MAX_WBITS + kWithGzipHeader,
-                   kDefaultMemoryLevel, Z_DEFAULT_STRATEGY) != Z_OK) {
-    throw std::bad_alloc();
+class Gzip {
+ public:
+  Gzip() {
+    constexpr int kWithGzipHeader = 16;
+    constexpr int kDefaultMemoryLevel = 8;
+    if (deflateInit2(&stream_, Z_BEST_SPEED, Z_DEFLATED, MAX_WBITS + kWithGzipHeader,
+                     kDefaultMemoryLevel, Z_DEFAULT_STRATEGY) != Z_OK) {
+      throw std::bad_alloc();
+    }
   }
-  const std::unique_ptr<z_stream, int (*)(z_stream*)> ending(&stream, deflateEnd);
-  std::vector<Bytef> packed(deflateBound(&stream, text.size()));
-  stream.next_in = reinterpret_cast<const Bytef*>(text.data());
-  stream.avail_in = static_cast<uInt>(text.size());
-  stream.next_out = packed.data();
-  stream.avail_out = static_cast<uInt>(packed.size());
-  deflate(&stream, Z_FINISH);  // One call is enough with `deflateBound` bytes of room.
-  return {packed.data(), stream.next_out};
+  Gzip(const Gzip&) = delete;
+  ~Gzip() { deflateEnd(&stream_); }
+
+  // Never empty, unless `text` is and more will follow.
+  std::string pack(std::string_view text, bool is_last) {
+    stream_.next_in = reinterpret_cast<const Bytef*>(text.data());
+    stream_.avail_in = static_cast<uInt>(text.size());
+    std::string packed;
+    do {
+      std::array<char, 16 << 10> piece{};
+      stream_.next_out = reinterpret_cast<Bytef*>(piece.data());
+      stream_.avail_out = piece.size();
+      deflate(&stream_, is_last ? Z_FINISH : Z_SYNC_FLUSH);
+      packed.append(piece.data(), piece.size() - stream_.avail_out);
+    } while (stream_.avail_out == 0);
+    return packed;
+  }
+
+ private:
+  z_stream stream_{};
+};
+
+using Header = beast::response_header<>;
+
+Header header_of(const Reply& reply) {
+  Header header;
+  header.result(reply.status);
+  header.set(beast::field::allow, "GET, HEAD");
+  header.set(beast::field::cache_control, "no-store");
+  header.set(beast::field::content_type, reply.content_type);
+  header.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+  header.set("X-Content-Type-Options", "nosniff");
+  header.set(beast::field::connection, "close");
+  return header;
 }
 
-ResponseMessage message_of(Reply reply) {
-  ResponseMessage response;
-  response.result(reply.status);
-  response.set(beast::field::allow, "GET, HEAD");
-  response.set(beast::field::cache_control, "no-store");
-  response.set(beast::field::content_type, reply.content_type);
-  response.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
-  response.set("X-Content-Type-Options", "nosniff");
-  response.keep_alive(false);
-  response.content_length(reply.body.size());
-  response.body() = std::move(reply.body);
-  return response;
+std::string text_of(const Header& header) { return (std::ostringstream() << header).str(); }
+
+// With chunks, a client can tell a body that was cut short. HTTP/1.0 has none.
+Reply::Parts stream_of(Reply reply, std::shared_ptr<Gzip> gzip, bool has_chunks) {
+  return [reply = std::move(reply), gzip = std::move(gzip), has_chunks]() mutable {
+    if (!reply.more) return std::string();
+    std::string part = reply.body.empty() ? reply.more() : std::exchange(reply.body, {});
+    const bool is_last = part.empty();
+    if (is_last) reply.more = nullptr;
+    if (gzip) part = gzip->pack(part, is_last);
+    if (!has_chunks) return part;
+    return (part.empty() ? "" : fmt::format("{:x}\r\n{}\r\n", part.size(), part)) +
+           (is_last ? "0\r\n\r\n" : "");
+  };
 }
 
-ResponseMessage get(const RequestMessage& request, const Server::Handler& handler) {
-  try {
-    Reply reply = handler(take_apart(request));
-    const bool compressed = reply.body.size() >= kCompressedFrom && accepts_gzip(request);
-    if (compressed) reply.body = gzip(reply.body);
-    ResponseMessage response = message_of(std::move(reply));
-    if (compressed) response.set(beast::field::content_encoding, "gzip");
-    return response;
-  } catch (const std::exception& error) {
-    return message_of({500, std::string(error.what()) + '\n'});
+Response response_to(const RequestMessage& request, Reply reply) {
+  while (reply.more && reply.body.size() < kStreamedFrom) {
+    const std::string part = reply.more();
+    if (part.empty()) reply.more = nullptr;
+    reply.body += part;
   }
+  Header header = header_of(reply);
+  std::shared_ptr<Gzip> gzip;
+  if (reply.body.size() >= kCompressedFrom && accepts_gzip(request)) {
+    gzip = std::make_shared<Gzip>();
+    header.set(beast::field::content_encoding, "gzip");
+  }
+  const bool has_body = request.method() != beast::verb::head;
+  if (!reply.more) {
+    if (gzip) reply.body = gzip->pack(reply.body, true);
+    header.set(beast::field::content_length, std::to_string(reply.body.size()));
+    if (!has_body) return {text_of(header)};
+    return {text_of(header) + reply.body, reply.body.size()};
+  }
+  const bool has_chunks = request.version() >= 11;
+  if (has_chunks) header.set(beast::field::transfer_encoding, "chunked");
+  if (!has_body) return {text_of(header)};
+  Reply::Parts parts = stream_of(std::move(reply), std::move(gzip), has_chunks);
+  return {text_of(header) + parts(), kStreamBytes, std::move(parts)};
 }
 
 }  // namespace
 
-ResponseMessage respond(const RequestMessage& request, const Server::Handler& handler) {
+Response respond(const RequestMessage& request, const Server::Handler& handler) {
   if (request.method() != beast::verb::get && request.method() != beast::verb::head)
-    return message_of({405, "this server is read-only: use GET\n"});
-  ResponseMessage response = get(request, handler);
-  if (request.method() == beast::verb::head) std::string().swap(response.body());
-  return response;
+    return response_to(request, {405, "this server is read-only: use GET\n"});
+  try {
+    return response_to(request, handler(take_apart(request)));
+  } catch (const std::exception& error) {
+    return response_to(request, {500, std::string(error.what()) + '\n'});
+  }
 }
 
-ResponseMessage refuse_malformed() {
-  return message_of({400, "the request is malformed, or too long\n"});
+Response refuse_malformed() {
+  return response_to({}, {400, "the request is malformed, or too long\n"});
 }
 
 }  // namespace hearsay::http

@@ -21,6 +21,11 @@ double seconds(Duration duration) {
                                  : std::chrono::duration<double>(duration).count();
 }
 
+// The first two lines of a family are its help and type.
+std::string without_heading(const std::string& lines) {
+  return lines.substr(lines.find('\n', lines.find('\n') + 1) + 1);
+}
+
 class Exposition {
  public:
   void gauge(std::string_view name, std::string_view help, double value, Labels labels = {}) {
@@ -59,8 +64,7 @@ class Exposition {
     const std::string& write() {
       const std::string lines = prometheus::TextSerializer().Serialize({waiting});
       waiting.metric.clear();
-      // The first two are the family's help and type.
-      return text.append(lines, text.empty() ? 0 : lines.find('\n', lines.find('\n') + 1) + 1);
+      return text.append(text.empty() ? lines : without_heading(lines));
     }
   };
 
@@ -183,20 +187,44 @@ void add_queues(Exposition& out, const Status& status, const MetricsServer::Work
   }
 }
 
-void add_workers(Exposition& out, const std::vector<WorkerFigures>& workers) {
-  for (const auto& [member, presence, is_in_crash_loop] : workers) {
-    Labels labels{{"worker_id", std::to_string(member.id)},
-                  {"worker", member.name},
-                  {"machine", member.machine_name}};
+enum class WorkerFamily : std::uint8_t { restarts, crash_loop, unheard, up, end };
+
+void add_worker(Exposition& out, WorkerFamily family, const WorkerFigures& worker) {
+  const auto& [member, presence, is_in_crash_loop] = worker;
+  Labels labels{{"worker_id", std::to_string(member.id)},
+                {"worker", member.name},
+                {"machine", member.machine_name}};
+  if (family == WorkerFamily::restarts) {
     out.counter("worker_restarts", "A worker's restarts since its machine booted",
                 presence.restarts, labels);
+  } else if (family == WorkerFamily::crash_loop) {
     out.gauge("worker_crash_loop", "1 while a worker keeps crashing", is_in_crash_loop, labels);
+  } else if (family == WorkerFamily::unheard) {
     out.gauge("worker_unheard_seconds", "Time since a worker's state last reached anyone else",
               seconds(presence.unheard_for), labels);
+  } else {
     labels.push_back(
         {"cause", presence.is_excused() ? "excused" : std::string(name(presence.cause))});
     out.gauge("worker_up", "1 while a worker shows life", presence.cause == Cause::none, labels);
   }
+}
+
+// The format wants each family's lines together, so this goes through the workers once for each.
+Reply::Parts worker_lines(FigurePages pages) {
+  return [pages = std::move(pages), family = WorkerFamily{}, first = WorkerId{}]() mutable {
+    for (; family != WorkerFamily::end; first = 0) {
+      const std::vector<WorkerFigures> page = pages(first);
+      if (page.empty()) {
+        family = static_cast<WorkerFamily>(static_cast<int>(family) + 1);
+        continue;
+      }
+      Exposition out;
+      for (const WorkerFigures& worker : page) add_worker(out, family, worker);
+      const bool is_begun = std::exchange(first, page.back().member.id + 1) != 0;
+      return is_begun ? without_heading(out.text()) : out.text();
+    }
+    return std::string();
+  };
 }
 
 void add_stuck_channels(Exposition& out, const Status& status) {
@@ -254,11 +282,11 @@ Reply MetricsServer::answer(const Request& request) {
             excused_ ? excused_(status) : 0);
   add_links(out, status);
   add_queues(out, status, names_);
-  if (workers_) add_workers(out, workers_(status));
   add_stuck_channels(out, status);
   add_waits(out, status);
   add_agent_figures(out, status);
-  return {200, out.text(), "text/plain; version=0.0.4; charset=utf-8"};
+  return {200, out.text(), "text/plain; version=0.0.4; charset=utf-8",
+          workers_ ? worker_lines(workers_(status)) : nullptr};
 }
 
 }  // namespace hearsay::http

@@ -14,7 +14,7 @@ class MetricsServer {
   // should wait for the agent's thread: /ready must still answer when that is stuck.
   using StatusSource = std::function<Status()>;
   using WorkerNames = std::function<std::string(WorkerId)>;
-  using WorkerSource = std::function<std::vector<WorkerFigures>(const Status&)>;
+  using WorkerSource = std::function<FigurePages(const Status&)>;
   using ExcusedMachines = std::function<std::size_t(const Status&)>;
   using IsStopping = std::function<bool()>;
 

@@ -1,6 +1,7 @@
 // What a handler of HTTP requests is given, and gives back.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -16,9 +17,13 @@ struct Request {
 };
 
 struct Reply {
+  using Parts = std::function<std::string()>;
+
   int status = 200;
   std::string body;
   std::string content_type = "text/plain; charset=utf-8";
+  // Gives what follows `body`, a part at a time as the client reads, and then an empty string.
+  Parts more = {};
 };
 
 }  // namespace hearsay::http

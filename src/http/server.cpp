@@ -1,4 +1,4 @@
-// Boost.Beast reads and writes HTTP on non-blocking sockets, and one `poll` waits for them all.
+// Boost.Beast reads HTTP from non-blocking sockets, and one `poll` waits for them all.
 // Asio's own waiting would open descriptors that a forked child keeps.
 #include "http/server.hpp"
 
@@ -6,10 +6,8 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/core/buffers_prefix.hpp>
-#include <boost/beast/core/buffers_range.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
-#include <boost/beast/http/write.hpp>
 #include <list>
 
 #include "http/messages.hpp"
@@ -28,26 +26,16 @@ constexpr auto kRequestTimeout = 5s;
 // Since a reply last moved. However slow the link, one that moves is never cut off.
 constexpr auto kReplyTimeout = 30s;
 
-// Beast's SyncStream. A call that would have to wait fails with `would_block`.
+// Beast's SyncReadStream. A call that would have to wait fails with `would_block`.
 struct Stream {
   template <class Buffers>
   std::size_t read_some(const Buffers& buffers, error_code& error) {
     const asio::mutable_buffer first = boost::beast::buffers_front(buffers);
     return outcome(recv(socket.get(), first.data(), first.size(), 0), error);
   }
-  template <class Buffers>
-  std::size_t write_some(const Buffers& buffers, error_code& error) {
-    std::vector<iovec> parts;
-    for (const asio::const_buffer part : boost::beast::buffers_range_ref(buffers))
-      parts.push_back({const_cast<void*>(part.data()), part.size()});
-    const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-    return outcome(sendmsg(socket.get(), &message, MSG_NOSIGNAL), error);
-  }
-  // Beast requires the forms that throw, and never calls them.
+  // Beast requires the form that throws, and never calls it.
   template <class Buffers>
   std::size_t read_some(const Buffers&);
-  template <class Buffers>
-  std::size_t write_some(const Buffers&);
 
   static std::size_t outcome(ssize_t count, error_code& error) {
     error = count > 0    ? error_code()
@@ -68,8 +56,8 @@ struct Connection {
   Deadline deadline = Clock::now() + kRequestTimeout;
   boost::beast::flat_buffer buffer{Server::kMostRequestBytes};
   beast::request_parser<beast::empty_body> parser;
-  ResponseMessage response;
-  beast::response_serializer<beast::string_body> serializer{response};
+  Response response;
+  std::size_t written = 0;  // Of `response.bytes`.
 };
 using Queue = std::list<Connection>;  // In order of deadline.
 
@@ -171,20 +159,36 @@ class Server::Loop {
     write(connection);
   }
 
+  // At most one part in a turn, so that a fast reader of a long reply holds up nobody.
   void write(Queue::iterator connection) {
-    error_code error;
-    beast::write(connection->stream, connection->serializer, error);
-    if (error == asio::error::would_block) {
+    std::string& bytes = connection->response.bytes;
+    std::size_t& written = connection->written;
+    const ssize_t count = send(connection->stream.socket.get(), &bytes[written],
+                               bytes.size() - written, MSG_NOSIGNAL);
+    const bool is_broken = count < 0 && errno != EAGAIN;
+    written += std::max<ssize_t>(count, 0);
+    if (written == bytes.size()) {
+      // An assignment could keep the old part's memory.
+      next_part(connection->response.more).swap(bytes);
+      written = 0;
+    }
+    if (is_broken || bytes.empty()) {
+      answered_.erase(connection);
+    } else {
       connection->deadline = Clock::now() + kReplyTimeout;
       answered_.splice(answered_.end(), answered_, connection);
-    } else {
-      answered_.erase(connection);
     }
+  }
+
+  static std::string next_part(const Reply::Parts& more) try {
+    return more ? more() : std::string();
+  } catch (const std::exception&) {
+    return {};
   }
 
   [[nodiscard]] std::size_t reply_bytes() const {
     std::size_t bytes = 0;
-    for (const Connection& connection : answered_) bytes += connection.response.body().size();
+    for (const Connection& connection : answered_) bytes += connection.response.memory;
     return bytes;
   }
 

@@ -19,17 +19,24 @@ std::vector<MachineId> exported_machines(const Status& status) {
   return exported;
 }
 
-std::vector<WorkerFigures> worker_figures(Queries& queries, const Status& status) {
-  const std::vector<MachineId> machines = exported_machines(status);
-  const std::vector<CrashLoop> loops = queries.health().crash_loops;
-  std::vector<WorkerFigures> figures;
-  for (Member& member : queries.members()) {
-    if (!std::ranges::binary_search(machines, member.machine)) continue;
-    const WorkerId id = member.id;
-    figures.push_back({std::move(member), queries.presence(id),
-                       std::ranges::binary_search(loops, id, {}, &CrashLoop::worker)});
-  }
-  return figures;
+FigurePages worker_figures(Queries& queries, const Status& status, MemberPages members) {
+  constexpr std::size_t kPage = 128;
+  std::vector<WorkerId> loops;
+  for (const CrashLoop& loop : queries.health().crash_loops) loops.push_back(loop.worker);
+  return [&queries, machines = exported_machines(status), loops = std::move(loops),
+          members = std::move(members)](WorkerId first) {
+    std::vector<WorkerFigures> figures;
+    for (std::vector<Member> page; figures.empty() && !(page = members(first, kPage)).empty();) {
+      first = page.back().id + 1;
+      for (Member& member : page) {
+        if (!std::ranges::binary_search(machines, member.machine)) continue;
+        const WorkerId id = member.id;
+        figures.push_back(
+            {std::move(member), queries.presence(id), std::ranges::binary_search(loops, id)});
+      }
+    }
+    return figures;
+  };
 }
 
 }  // namespace hearsay::http

@@ -2,6 +2,7 @@
 // also when its own machine is gone.
 #pragma once
 
+#include <functional>
 #include <hearsay/observer.hpp>
 
 namespace hearsay::http {
@@ -19,6 +20,11 @@ struct WorkerFigures {
 // whose view is not reliable, only witnesses stand in for an unheard machine.
 std::vector<MachineId> exported_machines(const Status& status);
 
-std::vector<WorkerFigures> worker_figures(Queries& queries, const Status& status);
+// These give a few workers at a time, in order from an id on, and none only at the end. One agent
+// may export the whole fleet, whose figures would not fit its memory bound.
+using MemberPages = std::function<std::vector<Member>(WorkerId first, std::size_t most)>;
+using FigurePages = std::function<std::vector<WorkerFigures>(WorkerId first)>;
+
+FigurePages worker_figures(Queries& queries, const Status& status, MemberPages members);
 
 }  // namespace hearsay::http

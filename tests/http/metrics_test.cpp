@@ -37,8 +37,12 @@ Status busy_agent() {
 httplib::Response get(const Status& status, const char* path) {
   const auto names = [](WorkerId id) { return id == 7 ? "ingest-7" : "a\"b\\c\nd"; };
   const auto workers = [](const Status&) {
-    const Presence crashed{.cause = Cause::crashed, .unheard_for = Duration::max(), .restarts = 4};
-    return std::vector<WorkerFigures>{{{7, "ingest-7", 0, "m0"}, crashed, true}};
+    return [](WorkerId first) -> std::vector<WorkerFigures> {
+      const Presence crashed{
+          .cause = Cause::crashed, .unheard_for = Duration::max(), .restarts = 4};
+      if (first > 7) return {};
+      return {{{7, "ingest-7", 0, "m0"}, crashed, true}};
+    };
   };
   const auto server = MetricsServer::start(
                           "127.0.0.1:0", [&] { return status; }, names, workers)
