@@ -21,4 +21,6 @@ That memory is in use, so it cannot be won back. But the plan allows 6 MiB for a
 
 Both tests landed without having been seen to fail. They were checked afterwards, with that margin (`kSlack`) set to 0: all six files of the first fail, and all four of the second. With it they pass.
 
-**Still open:** from about 4,000 workers on, a file whose `agent_memory` is within 7.5 MiB of 0.2's least may not start. The agent says which bound would do, and nothing is lost. More of the allowance is not safe to give.
+**Still open:** from about 4,000 workers on, a file whose `agent_memory` is within 7.5 MiB of 0.2's least may not start. The agent says which bound would do, and nothing is lost. More of the allowance is not safe to give. `fleet check` now [counts on part of the margin](least-bounds-rose.md).
+
+The 512 KiB for each link was looked at as a source, since such a fleet has 44 links. It has nothing spare: one frame can hold 480 KiB, and waits whole in a link that is blocked. Smaller frames at tight bounds were not tried.

@@ -72,15 +72,19 @@ struct Least {
   std::size_t machines, workers;
   std::uint64_t max_message, max_state, worker, agent;
 
-  // Nothing unless a machine can both start and restart.
-  [[nodiscard]] std::optional<MemoryPlan> plan() const {
+  [[nodiscard]] Fleet fleet() const {
     Fleet fleet = make_fleet(machines, workers);
     fleet.settings = {.max_message_bytes = max_message << 10,
                       .max_state_bytes = max_state << 10,
                       .worker_memory = worker << 10,
                       .agent_memory = agent << 10};
-    const Result<MemoryPlan> made = plan_memory(fleet, 0, nullptr);
-    return made && plan_memory(fleet, 0, &made->geometry) ? std::optional(*made) : std::nullopt;
+    return fleet;
+  }
+
+  // Nothing unless a machine can both start and restart.
+  [[nodiscard]] std::optional<MemoryPlan> plan() const {
+    const Result<MemoryPlan> made = plan_memory(fleet(), 0, nullptr);
+    return made && plan_memory(fleet(), 0, &made->geometry) ? std::optional(*made) : std::nullopt;
   }
 };
 
@@ -114,6 +118,17 @@ TEST(OldFleets, CanPublishAtTheLeastBoundsOfTheThirdRelease) {
                                                        {1000, 8000, 64, 64, 14'862, 181'300}}) {
     const std::optional<MemoryPlan> plan = old.plan();
     EXPECT_TRUE(plan && plan->geometry.state.has_buffers) << old.workers << " on " << old.machines;
+  }
+}
+
+TEST(OldFleets, PassTheCheckAtTheLeastBoundsOfTheThirdRelease) {
+  for (const Least& old : std::initializer_list<Least>{{7, 238, 1024, 64, 32 << 10, 256 << 10},
+                                                       {3, 6, 1024, 64, 10'844, 48'876},
+                                                       {3, 600, 1, 1, 8725, 172'420},
+                                                       {500, 4000, 1024, 64, 15'034, 158'117},
+                                                       {1000, 8000, 64, 64, 14'862, 181'300}}) {
+    const Result<> fits = check_memory(old.fleet(), 0, old.workers / old.machines, Mailboxes::lean);
+    EXPECT_TRUE(fits) << old.workers << " on " << old.machines << ": " << fits.error().detail;
   }
 }
 

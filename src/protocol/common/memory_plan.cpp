@@ -134,13 +134,15 @@ Mailboxes kind_of(const Geometry& geometry) {
 
 // Of the allowances for the two processes themselves, which are generous. A file that an earlier
 // release passed may have no room for what has grown since. So a machine gives this up before it
-// gives up `publish`, or its start. It is never spent on buffers, and `hearsay fleet` counts on
-// none.
+// gives up `publish`, or its start. It is never spent on buffers.
 struct Slack {
   std::size_t worker = 0;
   std::size_t agent = 0;
 };
 constexpr Slack kSlack{512 * kKiB, 2 * kMiB};
+// What the view has grown by since version 0.3, for up to 10,000 worker ids. `hearsay fleet` counts
+// on so much of the slack, for lean mailboxes alone.
+constexpr Slack kCheckedSlack{256 * kKiB, 1280 * kKiB};
 
 Result<> check_with(Slack slack, const Fleet& fleet, MachineId machine, std::size_t workers,
                     Mailboxes kind, const Geometry* fixed) {
@@ -176,7 +178,8 @@ Result<> check_with(Slack slack, const Fleet& fleet, MachineId machine, std::siz
 
 Result<> check_memory(const Fleet& fleet, MachineId machine, std::size_t workers, Mailboxes kind,
                       const Geometry* fixed) {
-  return check_with({}, fleet, machine, workers, kind, fixed);
+  return check_with(kind == Mailboxes::lean ? kCheckedSlack : Slack{}, fleet, machine, workers,
+                    kind, fixed);
 }
 
 Mailboxes mailboxes_for(const Fleet& fleet, MachineId machine, std::size_t workers) {
