@@ -63,8 +63,9 @@ std::string Names::home_of(WorkerId id) const {
 
 bool Names::reload() {
   const auto version = os::FileVersion::of(file_);
-  if (std::exchange(last_read_, version) == version) return false;
+  if (std::exchange(last_read_, version) == version && Clock::now() < retry_at_) return false;
   auto newer = LoadedFleet::load(file_);
+  retry_at_ = newer ? kNever : Clock::now() + std::chrono::seconds(2);
   if (!newer || !check_successor(fleet(), newer->fleet)) return false;
   loaded_ = std::move(*newer);
   return true;

@@ -38,6 +38,7 @@ class Names {
   std::filesystem::path file_;
   LoadedFleet loaded_;
   os::FileVersion last_read_ = loaded_.version;
+  Deadline retry_at_ = kNever;  // A failure may pass, as a lack of descriptors does.
 };
 
 // Does not wait for an agent to start. An empty `machine` takes the first on this host.

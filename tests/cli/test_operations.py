@@ -4,7 +4,9 @@ import fcntl
 import json
 import os
 import re
+import resource
 import signal
+import time
 from pathlib import Path
 from urllib.request import ProxyHandler, build_opener
 
@@ -212,3 +214,13 @@ def test_an_agent_outlives_sighup(shell):
     shell.run("fleet add worker later --on m0")
     shell.agents["m0"].wait_for("took up the changed fleet file")
     assert shell.agents["m0"].poll() is None
+
+
+def test_up_reads_the_fleet_file_again_after_a_passing_error(shell):
+    up = shell.up("--machines 1")
+    limits = resource.prlimit(up.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(up.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    shell.run("fleet add machine m1 local")
+    time.sleep(1)  # It looks several times a second.
+    resource.prlimit(up.pid, resource.RLIMIT_NOFILE, limits)
+    shell.until("status -m m1")
