@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "cli/table.hpp"
 
@@ -93,6 +94,26 @@ StopAdvice advise_on_stopping(const Names& names, const Status& status) {
   if (status.state != AgentState::waiting) count_copies(status, is_retired, advice);
   mention_backlog(status, advice);
   return advice;
+}
+
+StopAdvice advise_on_stopping_now(const Names& names, Queries& agent) {
+  using namespace std::chrono_literals;
+  // The agent writes its status, and reviews its copies, several times a second.
+  constexpr Duration kStatusLag = 300ms;
+  constexpr Duration kLongestWait = 1s + 3 * kStatusLag;
+  const Deadline began = Clock::now();
+  for (;; std::this_thread::sleep_for(20ms)) {
+    const Duration waited = Clock::now() - began;
+    const Status status = agent.status();
+    const Duration covered = waited - std::min(waited, status.coverage.agent_age);
+    const auto is_settled = [&](const MachineStatus& machine) {
+      return machine.unheard_for < covered - kStatusLag || machine.unheard_for > kLongestWait;
+    };
+    StopAdvice advice = advise_on_stopping(names, status);
+    if (!advice.obstacles.empty() || waited >= kLongestWait ||
+        std::ranges::all_of(status.machines, is_settled))
+      return advice;
+  }
 }
 
 }  // namespace hearsay::cli

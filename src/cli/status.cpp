@@ -148,15 +148,14 @@ Exit show_route(const Names& names, const Status& status, const std::string& mac
   return to.heard && (to.hops != 0 || target == status.machine) ? Exit::ok : Exit::no;
 }
 
-Exit show_safety(const Names& names, const Status& status, bool json) {
-  const StopAdvice advice = advise_on_stopping(names, status);
+Exit show_safety(const Names& names, MachineId machine, const StopAdvice& advice, bool json) {
   if (json) {
-    print_json({{"machine", names.machine(status.machine)},
+    print_json({{"machine", names.machine(machine)},
                 {"safe_to_stop", advice.obstacles.empty()},
                 {"reasons", advice.obstacles},
                 {"notes", advice.notes}});
   } else {
-    fmt::print("{} is {}safe to stop.\n", names.machine(status.machine),
+    fmt::print("{} is {}safe to stop.\n", names.machine(machine),
                advice.obstacles.empty() ? "" : "not ");
     for (const std::string& line : advice.obstacles) fmt::print("{}\n", line);
     for (const std::string& line : advice.notes) fmt::print("{}\n", line);
@@ -166,8 +165,10 @@ Exit show_safety(const Names& names, const Status& status, bool json) {
 
 Exit run(const Options& options) {
   const Names names(options.fleet);
-  const Status status = observe(names, options.machine)->status();
-  if (options.safe_to_stop) return show_safety(names, status, options.json);
+  const auto agent = observe(names, options.machine);
+  const Status status = agent->status();
+  if (options.safe_to_stop)
+    return show_safety(names, status.machine, advise_on_stopping_now(names, *agent), options.json);
   if (options.route) return show_route(names, status, *options.route, options.json);
   if (options.json) {
     print_json(status_json(names, status));

@@ -1,8 +1,10 @@
 """Saved state through power losses, new disks and retirements, with real agents and files."""
 
 import shutil
+import signal
 from pathlib import Path
 
+import pytest
 from conftest import eventually
 
 MACHINES = ["m0", "m1", "m2"]
@@ -50,6 +52,15 @@ def test_a_machine_is_not_safe_to_stop_while_another_cannot_keep_its_copy(shell)
     file.rmdir()
     shell.until("status -m m0 --safe-to-stop")
     eventually(lambda: file.is_file() and b"precious" in file.read_bytes())
+
+
+@pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGKILL])
+def test_a_machine_is_not_safe_to_stop_just_after_another_has_gone(shell, stop):
+    shell.boot("--machines 3")
+    shell.until("status -m m1 --safe-to-stop")
+    shell.agents["m0"].send_signal(stop)
+    shell.agents["m0"].finish()
+    shell.run("status -m m1 --safe-to-stop", 1)
 
 
 def test_a_retired_machine_is_safe_to_stop_once_it_has_handed_its_copies_on(shell):
