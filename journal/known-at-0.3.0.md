@@ -17,6 +17,17 @@ The table says where each stands now. The text below it is a record, and does no
 Of the leads in D, testers reproduced those about K34, a subject listed after its reboot, a retired sender's contact, `Failures::take` and `closing`, `restore` and `await_permit`. Each is in the index.
 A retired worker on a written-off machine does open and send, but no promise forbids that. The missing holder of K19, stalled pledges and slow rows at 8 MiB were tried, and did not show. The rest were not tried.
 
+Leads about the operator's tools, from reading the fixes:
+
+| Lead | Verdict |
+|---|---|
+| `restore` trusts the clock of the snapshot's host | Reproduced both ways, and [fixed](bugs/restore-trusts-snapshot-clock.md) |
+| A second `restore` with one of three machines down says `failed` | Reproduced, and left. It changes nothing, and says `kept` once the machine is back. Two copies in reach look the same as [a version that was never saved](bugs/restore-again-says-kept.md), and the manual says so |
+| A scrape is not in the memory plan | Reproduced, and [fixed](bugs/scrape-passes-memory-plan.md) |
+| `send --from` and `publish --as` fail that worker's waiting messages | Reproduced |
+| `Names::reload` never retries | Reproduced, and [fixed](bugs/up-never-rereads-fleet-file.md) |
+| The test of HTTP fields may be unable to fail | Refuted: it fails without the limit |
+
 SIM is journal/bugs-found-by-the-simulator.md. A seed gives the same run only on its own commit, and those marked * ran on states that were never commits. Promise numbers are those of docs/promises.md.
 
 ## A. Open faults in the product

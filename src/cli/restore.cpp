@@ -37,14 +37,15 @@ enum class Order : std::uint8_t { not_later, later, unsure };
 
 // Whether the saved state is later than a version that the fleet has. With no stamp it is not.
 // A stamp ranks first by the worker's moves, which a fleet file from a backup counts anew. So a
-// version from a boot after the snapshot is the later one, whatever its stamp.
+// version with fewer moves and a later era may be from before the move, or from a later boot. Only
+// the clock of the snapshot's host could tell, and nothing checks that.
 Order compare(const SavedState& saved, Stamp current, const Options& options) {
   if (saved.stamp <= current) return Order::not_later;
   const std::uint64_t era = era_of(current.incarnation);
   const bool is_from_before = era <= era_of(saved.stamp.incarnation);
-  if (saved.taken_at)
-    return is_from_before || start_of_era(era) <= *saved.taken_at ? Order::later : Order::not_later;
-  return is_from_before && options.saved.unchecked ? Order::later : Order::unsure;
+  if (is_from_before && saved.taken_at) return Order::later;
+  const bool seems_older = is_from_before || start_of_era(era) <= saved.taken_at.value_or(0);
+  return seems_older && options.saved.unchecked ? Order::later : Order::unsure;
 }
 
 // Nothing if the saved state is the newest that exists.
@@ -64,9 +65,8 @@ std::optional<Restoration> reason_to_leave(const Fleet& fleet, const SavedState&
   if (order == Order::unsure) {
     return Restoration{
         "failed", current.stamp,
-        fmt::format(
-            "its version has a lower stamp, but the file may be another fleet's; {} replaces it",
-            options.saved.unchecked ? "`hearsay publish`" : "--unchecked"),
+        fmt::format("its version has a lower stamp, but may be the newer one; {} replaces it",
+                    options.saved.unchecked ? "`hearsay publish`" : "--unchecked"),
         Exit::no_view};
   }
   return Restoration{
@@ -111,6 +111,32 @@ std::map<WorkerId, Restoration> find_those_to_leave(const Names& names,
   return results;
 }
 
+// Moved workers that their new machines, though heard, do not report. A run there would go by an
+// older fleet file, and leave them to this host.
+std::set<WorkerId> find_homeless(const Names& names, const std::map<WorkerId, SavedState>& saved,
+                                 const std::map<WorkerId, Restoration>& settled,
+                                 const ThisHost& host, const Options& options) {
+  const auto home_of = [&](WorkerId id) { return names.fleet().worker(id)->machine; };
+  std::set<WorkerId> homeless;
+  for (const auto& [id, state] : saved) {
+    if (names.fleet().worker(id)->moves != 0 && !settled.contains(id) && !host.has(home_of(id)))
+      homeless.insert(id);
+  }
+  const auto observer = observe(names, options.machine);
+  const Deadline began = Clock::now();
+  for (const Deadline deadline = deadline_after(options.timeout);
+       !homeless.empty() && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(kLookAgainAfter);
+    const Duration waited = Clock::now() - began;
+    const std::vector<MachineStatus> machines = observer->status().machines;
+    std::erase_if(homeless, [&](WorkerId id) {
+      const auto home = std::ranges::find(machines, home_of(id), &MachineStatus::machine);
+      return (home != machines.end() && !home->heard) || observer->presence(id).report_age < waited;
+    });
+  }
+  return homeless;
+}
+
 Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState saved,
                         const Options& options) {
   try {
@@ -153,15 +179,23 @@ void print_results(const Names& names, const std::map<WorkerId, Restoration>& re
 Exit restore(const Options& options) {
   const Names names(options.fleet);
   const Fleet& fleet = names.fleet();
-  const ThisHost host = await_agents(names, options.machine, deadline_after(options.timeout));
+  ThisHost host = await_agents(names, options.machine, deadline_after(options.timeout));
   const auto is_local = [&](WorkerId id) {
     return host.running.contains(fleet.worker(id)->machine);
   };
   const auto saved = read_saved_states(options.saved, fleet, is_local);
 
-  // Opening a worker ends its messages' wait and needs it stopped, so it is done only where needed.
+  // Opening a worker needs it stopped, so it is done only where needed.
   std::map<WorkerId, Restoration> results = find_those_to_leave(names, saved, host, options);
+  const std::set<WorkerId> homeless = find_homeless(names, saved, results, host, options);
+  note_latecomers(names, options.machine, host);
   const auto settle = [&](WorkerId id, const SavedState& state) -> Restoration {
+    if (homeless.contains(id)) {
+      return {"failed",
+              {},
+              names.home_of(id) + " has not taken up the fleet file that moves it there",
+              Exit::no_view};
+    }
     if (!host.has(fleet.worker(id)->machine))
       return {"elsewhere", {}, "run this on " + names.home_of(id)};
     // Under a new stamp, an old state would pass for the newest.
@@ -170,7 +204,7 @@ Exit restore(const Options& options) {
     if (is_local(id)) return restore_one(fleet, names.worker(id), state, options);
     return {"failed",
             {},
-            "the agent of " + names.home_of(id) + " is not running on this host",
+            "the agent of " + names.home_of(id) + " was not running on this host",
             Exit::no_view};
   };
   for (const auto& [id, state] : saved) {

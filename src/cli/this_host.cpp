@@ -31,11 +31,12 @@ bool is_own(Address address, const std::set<std::string>& own_hosts) {
 }
 
 bool has_no_agent(const os::RunFolder& folder) {
+  if (!is_there(folder.path)) return true;
   const auto lock = os::LockFile::open(folder.agent_lock(), os::LockFile::IfMissing::fail);
   return lock && !lock->held_by_another();
 }
 
-// `moved` keeps only the machines that are heard, though their run folders here are not in use.
+// `moved` keeps only the machines that are heard, though they have no run folder in use here.
 ThisHost look_around(const Names& names, const std::string& only, std::set<MachineId>& moved) {
   const Fleet& fleet = names.fleet();
   ThisHost host;
@@ -62,12 +63,11 @@ ThisHost look_around(const Names& names, const std::string& only, std::set<Machi
            is_named_like(address.host, name) || is_there(fleet.state_dir_of(machine)) ||
            is_own(address, own_hosts) || is_own(must(parse_address(machine.listen)), own_hosts);
   };
-  // An agent makes its run folder before it can be heard, so this must be looked at second.
   for (const MachineEntry* machine : others) {
-    if (is_there(fleet.run_dir_of(*machine)) ||
-        (!heard.contains(machine->id) && seems_here(*machine)))
+    if (is_there(fleet.run_dir_of(*machine)) || seems_here(*machine))
       host.missing.insert(machine->id);
   }
+  // An agent makes its run folder before it can be heard, so this must be looked at second.
   std::erase_if(moved, [&](MachineId id) {
     return !heard.contains(id) || !has_no_agent({fleet.run_dir_of(*fleet.machine(id))});
   });
@@ -95,7 +95,14 @@ ThisHost await_agents(const Names& names, const std::string& only, Deadline dead
     const bool is_proof = Clock::now() >= proof_at;
     ThisHost host = look_around(names, only, moved);
     if (is_proof) std::erase_if(host.missing, [&](MachineId id) { return moved.contains(id); });
-    if (host.missing.empty() || Clock::now() >= deadline) return host;
+    if ((host.missing.empty() && !host.running.empty()) || Clock::now() >= deadline) return host;
+  }
+}
+
+void note_latecomers(const Names& names, const std::string& only, ThisHost& host) {
+  std::set<MachineId> moved;
+  for (const MachineId id : look_around(names, only, moved).running) {
+    if (!host.running.contains(id)) host.missing.insert(id);
   }
 }
 

@@ -22,8 +22,10 @@ std::string host_name();
 // Either may lack the other's domain.
 bool is_named_like(std::string_view machine, const std::string& host);
 
-// Waits while any is missing, since `hearsay up &` may have come just before. If `only` names a
-// machine, no other counts.
+// Waits while none runs or any is missing, since `hearsay up &` may have come just before. If
+// `only` names a machine, no other counts.
 ThisHost await_agents(const Names& names, const std::string& only, Deadline deadline);
+// Adds those that have started here since to the missing. No other sign of them need have shown.
+void note_latecomers(const Names& names, const std::string& only, ThisHost& host);
 
 }  // namespace hearsay::cli

@@ -1,6 +1,7 @@
 """`restore`. The files in released/ were saved by 0.2.0 and 0.3.0, and must never change."""
 
 import json
+import os
 import shutil
 import socket
 import subprocess
@@ -8,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import eventually
+from conftest import BIN, eventually
 
 RELEASED = Path(__file__).parent / "released"
 FOLDER = RELEASED / "0.3.0/snapshot"
@@ -91,6 +92,18 @@ def back_up(shell, options="", code=0):
     shell.run(f"snapshot --out saved --json {options}", code)
     (shell.folder / "saved.jsonl").write_bytes(shell.last.stdout)
     return shell.last.stdout
+
+
+def back_up_with_clock(shell, days_ahead):
+    if days_ahead == 0:
+        return back_up(shell)
+    if os.environ.get("SANITIZERS"):
+        pytest.skip("it preloads a library")
+    clock = (
+        f"LD_PRELOAD={BIN.parent}/lib/libskewed_clock.so SKEWED_CLOCK={days_ahead * 864 * 10**8}"
+    )
+    shell.run(f"{clock} {BIN}/hearsay snapshot --json", program=shutil.which("env"))
+    return (shell.folder / "saved.jsonl").write_bytes(shell.last.stdout)
 
 
 def kill_all_but_the_first(shell):
@@ -260,15 +273,17 @@ def test_a_version_without_its_copies_is_not_called_kept(shell):
     assert shell.json("fetch w0")["copies"] == 3
 
 
-@pytest.mark.parametrize("same_id", [False, True])
-def test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing(shell, same_id):
+@pytest.mark.parametrize(("same_id", "days_ahead"), [(False, 0), (True, 0), (True, 1)])
+def test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing(
+    shell, same_id, days_ahead
+):
     file = shell.folder / "fleet.toml"
     shell.run("init --machines 2 --workers 1")
     first = file.read_text()
     shell.run("fleet move worker w0 --to m1")
     shell.start_agents("m0", "m1")
     shell.until("publish --as w0 'from the backup'")
-    back_up(shell)
+    back_up_with_clock(shell, days_ahead)
     stop_and_wipe(shell)
     file.write_text(first if same_id else first.replace(shell.fleet()["id"], "ab", 1))
     shell.start_agents("m0", "m1")
@@ -276,7 +291,9 @@ def test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing(she
     shell.run("publish --as w0 'a month of work'")
     shell.run("fleet move worker w0 --to m1")
     eventually(lambda: "w0" in shell.run("status -m m1", None))
-    assert restore(shell, "saved.jsonl") == {"w0": "kept"}
+    assert restore(shell, "saved.jsonl", 4 * same_id) == {"w0": "failed" if same_id else "kept"}
+    if same_id and not days_ahead:
+        assert restore(shell, "saved.jsonl --unchecked", 4) == {"w0": "failed"}
     assert fetch(shell, "w0") == b"a month of work"
 
 
@@ -317,8 +334,10 @@ def test_a_slow_reader_does_not_cut_a_snapshot_short(shell):
     assert len((first + snapshot.stdout.read()).splitlines()) == 24 and snapshot.finish() == 0
 
 
-@pytest.mark.parametrize("moves", [False, True])
-def test_a_backup_replaces_an_older_version_whichever_machine_booted_first(shell, moves):
+@pytest.mark.parametrize(("moves", "days_ahead"), [(False, 0), (True, 0), (True, -1)])
+def test_a_backup_replaces_an_older_version_whichever_machine_booted_first(
+    shell, moves, days_ahead
+):
     shell.run("init --machines 3 --workers 1")
     shell.start_agents("m1", "m2")
     shell.agents["m1"].wait_for("have recorded this start")
@@ -330,13 +349,19 @@ def test_a_backup_replaces_an_older_version_whichever_machine_booted_first(shell
     if moves:
         shell.run("fleet move worker w0 --to m1")
     shell.until("publish --as w0 new")
-    back_up(shell)
+    back_up_with_clock(shell, days_ahead)
     stop_and_wipe(shell)
     (shell.folder / "image").rename(state)
     shell.start_agents(*shell.agents)
     assert shell.until("fetch w0") == "old"
-    assert restore(shell, "saved.jsonl") == {"w0": "restored"}
-    assert fetch(shell, "w0") == b"new"
+    if moves:
+        # Only a clock says that this version is from before the move.
+        assert restore(shell, "saved.jsonl", 4) == {"w0": "failed"}
+    if days_ahead:
+        assert restore(shell, "saved.jsonl --unchecked", 4) == {"w0": "failed"}
+    else:
+        assert restore(shell, "saved.jsonl" + " --unchecked" * moves) == {"w0": "restored"}
+        assert fetch(shell, "w0") == b"new"
 
 
 @pytest.mark.parametrize("sign", ["listen", "name"])

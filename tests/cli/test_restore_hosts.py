@@ -1,0 +1,80 @@
+"""`restore` leaves a worker to another host only if that is where it lives."""
+
+import json
+import os
+import re
+import shutil
+import time
+from pathlib import Path
+
+from conftest import Background, Shell, eventually
+
+BACKUP = Path(__file__).parent / "released/0.3.0/snapshot.jsonl"
+
+
+def results_of(process: Background) -> dict[str, str]:
+    return {line["worker"]: line["result"] for line in map(json.loads, process.text().splitlines())}
+
+
+def hide_machines(shell: Shell) -> None:
+    """Writes aliases.toml, by which no machine seems to be on this host until it runs."""
+    text = (shell.folder / "fleet.toml").read_text()
+    (shell.folder / "aliases.toml").write_text(re.sub(r"127.0.0.1:(\d+)", r"a\1.test:\1", text))
+
+
+def start_agent_as_of_another_host(shell: Shell, machine: str) -> None:
+    run_dir = shell.fleet()["run_dir"]
+    text = (shell.folder / "fleet.toml").read_text().replace(run_dir, run_dir + "/there")
+    (shell.folder / "there.toml").write_text(text)
+    shell.agents[machine] = shell.start(f"agent -m {machine} -f there.toml")
+
+
+def test_the_first_agent_of_a_host_is_waited_for(shell: Shell) -> None:
+    shell.run("init --machines 1 --workers 6")
+    hide_machines(shell)
+    restore = shell.start(f"restore {BACKUP} -f aliases.toml --timeout 50s --json")
+    time.sleep(1)
+    shell.start_agents("m0")
+    assert restore.finish() == 0 and set(results_of(restore).values()) == {"restored"}
+
+
+def test_an_agent_that_starts_while_the_backup_is_read_is_of_this_host(shell: Shell) -> None:
+    shell.run("init --machines 5 --workers 6")
+    hide_machines(shell)
+    shell.start_agents("m0", "m1", "m2", "m3")
+    shell.wait_until_all_heard()
+    os.mkfifo(shell.folder / "pipe")
+    restore = shell.start("restore pipe -f aliases.toml --json")
+    with (shell.folder / "pipe").open("wb") as pipe:
+        shell.start_agents("m4")
+        shell.wait_until_all_heard()
+        pipe.write(BACKUP.read_bytes())
+    assert restore.finish() == 4 and results_of(restore)["w4"] == "failed"
+
+
+def test_a_machine_that_is_still_heard_after_its_stop_is_waited_for(shell: Shell) -> None:
+    shell.boot("--machines 5 --workers 6")
+    shell.until("snapshot")
+    shell.agents["m4"].kill()
+    shell.agents["m4"].wait()
+    shutil.rmtree(Path(shell.fleet()["run_dir"]) / "m4")
+    restore = shell.start(f"restore {BACKUP} --timeout 50s --json")
+    time.sleep(0.3)
+    shell.start_agents("m4")
+    assert restore.finish() == 0 and results_of(restore)["w4"] == "restored"
+
+
+def test_a_moved_worker_is_not_left_to_a_host_that_has_not_heard_of_the_move(shell: Shell) -> None:
+    shell.run("init --machines 3 --workers 6")
+    shell.start_agents("m0", "m2")
+    eventually(Path(shell.fleet()["run_dir"]).exists)
+    start_agent_as_of_another_host(shell, "m1")
+    shell.until("snapshot")
+    shell.run("fleet move worker w0 --to m1")
+    shell.agents["m0"].wait_for("took up")
+    restore = shell.start(f"restore {BACKUP} -m m0 --timeout 3s --json")
+    assert restore.finish() == 4 and results_of(restore)["w0"] == "failed"
+
+    shell.run("fleet move worker w0 --to m1 -f there.toml")
+    restore = shell.start(f"restore {BACKUP} -m m0 --timeout 50s --json")
+    assert restore.finish() == 0 and results_of(restore)["w0"] == "elsewhere"
