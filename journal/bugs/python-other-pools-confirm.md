@@ -22,5 +22,8 @@ The test is now the other way round: the catcher must be shown to be the program
 that called `receive`, or code that was imported from the same folder as either, unless all installed packages share it.
 Four rows of the test failed before.
 
+A run by hand with the pools of Twisted and AnyIO gave `delivered` on 0.3.0, and `unknown` now. So did a Trio task that still
+worked on its message when another received.
+
 A pool that is copied in beside the program's modules cannot be told from the program. To count only the calling package
 would hold back a channel's outcomes whenever `service.py` catches an error of `consumer.py`.
