@@ -8,13 +8,20 @@
 namespace hearsay::sim {
 namespace {
 
+WorkerId subject_of(const CopyFile::Block& block) {
+  constexpr std::size_t kSubjectAt = 20;
+  return Reader(Bytes(*block).subspan(kSubjectAt)).fixed<WorkerId>();
+}
+
+bool serves_in(const Fleet& fleet, const Computer& computer) {
+  return computer.serving() && !fleet.machine(computer.machine())->retired;
+}
+
 // Whether a power loss now would leave that version, or a later one, on the computer.
 bool has_synced(const Computer& computer, WorkerId subject, Stamp stamp) {
-  constexpr std::size_t kSubjectAt = 20;
   CopyScan scan(computer.fleet.id);
   for (const CopyFile::Block& block : computer.disk.copies.synced()) {
-    if (block && Reader(Bytes(*block).subspan(kSubjectAt)).fixed<WorkerId>() == subject)
-      std::ignore = scan.feed(*block);
+    if (block && subject_of(block) == subject) std::ignore = scan.feed(*block);
   }
   const std::vector<CopyScan::Copy> copies = scan.finish();
   return !copies.empty() && copies.back().label.stamp >= stamp;
@@ -109,34 +116,62 @@ void States::check_nothing_missed(const Computer& asker, const Fetch& fetch, con
   }
 }
 
-void States::notice_damage(const Computer& computer) {
-  const std::uint64_t count = computer.agent()->metrics().copies_damaged;
-  if (count != 0 && std::exchange(damaged_[computer.index()], count) != count)
-    damage_found_at_ = timeline_.now();
+void States::blocks_harmed(const Computer& computer, const CopyFile::Image& blocks) {
+  disk_lost(computer);
+  for (const CopyFile::Block& block : blocks) {
+    if (block) damage_[computer.index()].subjects.insert(subject_of(block));
+  }
 }
 
-// Damage shows only when a copy is read, which this snapshot may be the first to do. That copy must
-// then be made again within a second.
-void States::require_survivors(const Fleet& fleet, int repeats) {
-  bool is_mending = false;
-  const auto is_member = [&](const Computer& computer) {
-    return computer.serving() && !fleet.machine(computer.machine())->retired;
-  };
-  const auto asker = std::ranges::find_if(site_.computers, is_member);
+void States::notice_damage(const Computer& computer) {
+  const std::uint64_t count = computer.agent()->metrics().copies_damaged;
+  if (count == 0) return;
+  Damage& damage = damage_[computer.index()];
+  if (std::exchange(damage.found, count) != count) damage.found_at = timeline_.now();
+}
+
+std::size_t States::copies_just_found_damaged(WorkerId subject) const {
+  return std::ranges::count_if(damage_ | std::views::values, [&](const Damage& damage) {
+    return damage.subjects.contains(subject) && timeline_.now() - damage.found_at < kSecond;
+  });
+}
+
+void States::take_snapshot(const Fleet& fleet, const std::function<void(const State&)>& check) {
+  const auto asker =
+      std::ranges::find_if(site_.computers, std::bind_front(serves_in, std::cref(fleet)));
   std::vector<WorkerId> subjects;
   for (const WorkerEntry& worker : fleet.workers) {
     if (!worker.retired) subjects.push_back(worker.id);
   }
-  const auto wanted =
-      std::min<std::size_t>(kCopies, std::ranges::count_if(site_.computers, is_member));
   Fetch fetch{{*asker, subjects}, 0, timeline_.now()};
-  const auto check = [&](const State& state) {
-    check_fetched(*asker, fetch, state);
+  const auto is_done = [&] {
+    while (const auto state = fetch.process.poll()) {
+      check_fetched(*asker, fetch, *state);
+      check(*state);
+    }
+    return fetch.process.is_done();
+  };
+  if (!timeline_.run_until(is_done, kRecovery, 5 * kMillisecond))
+    violate("no progress", "a snapshot on c{} does not end", asker->index());
+}
+
+void States::require_none_denied(const Fleet& fleet) {
+  take_snapshot(fleet, [](const State& /*state*/) {});
+}
+
+// Damage shows only when a copy is read, which this snapshot may be the first to do. Only a copy
+// that was really harmed may then be lacking, and it must be made again within a second.
+void States::require_survivors(const Fleet& fleet, int repeats) {
+  bool is_mending = false;
+  const auto wanted = std::min<std::size_t>(
+      kCopies,
+      std::ranges::count_if(site_.computers, std::bind_front(serves_in, std::cref(fleet))));
+  take_snapshot(fleet, [&](const State& state) {
     if (state.out_of_reach) violate("lost state", "w{} is out of reach at peace", state.worker);
     if (state.stamp.known() && state.copies < wanted) {
-      is_mending = repeats != 0 && timeline_.now() - damage_found_at_ < kSecond;
-      if (!is_mending)
+      if (repeats == 0 || state.copies + copies_just_found_damaged(state.worker) < wanted)
         violate("copies", "w{} at {} has {} copies", state.worker, state.stamp, state.copies);
+      is_mending = true;
     }
     for (const auto& [stamp, version] : versions_[state.worker]) {
       if (!must_survive(version)) continue;
@@ -145,13 +180,7 @@ void States::require_survivors(const Fleet& fleet, int repeats) {
       violate("lost state", "w{} is at {}, though {} had {} copies", state.worker, state.stamp,
               stamp, version.copies);
     }
-  };
-  const auto is_done = [&] {
-    while (const auto state = fetch.process.poll()) check(*state);
-    return fetch.process.is_done();
-  };
-  if (!timeline_.run_until(is_done, kRecovery, 5 * kMillisecond))
-    violate("no progress", "a snapshot on c{} does not end", asker->index());
+  });
   if (!is_mending) return;
   timeline_.run_for(kSecond);
   require_survivors(fleet, repeats - 1);

@@ -30,6 +30,8 @@ class States {
     Time& lost_at = disks_lost_at_[computer.index()];
     lost_at = std::max(lost_at, timeline_.now());
   }
+  // The same, under a running agent, which learns of it only when it reads those blocks.
+  void blocks_harmed(const Computer& computer, const CopyFile::Image& blocks);
   // The same, but only after its agent said that it was safe. Any number of those count as one.
   void disk_safely_emptied() { safely_emptied_at_ = timeline_.now(); }
   // Between these, a clone counts as one lost disk, whatever else befalls it.
@@ -45,6 +47,8 @@ class States {
   // After each step of its agent.
   void notice_damage(const Computer& computer);
   void notice_fleet(const Computer& computer);
+  // Takes a snapshot, which must give each saved version or say that it may be out of reach.
+  void require_none_denied(const Fleet& fleet);
   // Takes a snapshot of a fleet that has been at peace, and requires all that must have survived.
   void require_survivors(const Fleet& fleet, int repeats = 3);
 
@@ -68,6 +72,11 @@ class States {
     Incarnation incarnation = 0;
     Time began_at = 0;
   };
+  struct Damage {
+    std::set<WorkerId> subjects;  // Whose blocks were harmed.
+    std::uint64_t found = 0;      // How many copies the agent has found so,
+    Time found_at = kLongAgo;     // and when the last.
+  };
 
   [[nodiscard]] bool is_reached(WorkerId q, Stamp stamp);
   void check_keeper(const Questioner& asker, WorkerId q, const Holder& keeper);
@@ -75,6 +84,8 @@ class States {
   void check_fetched(const Computer& computer, const Fetch& fetch, const State& state);
   void check_nothing_missed(const Computer& asker, const Fetch& fetch, const State& state);
   [[nodiscard]] bool must_survive(const Version& version) const;
+  void take_snapshot(const Fleet& fleet, const std::function<void(const State&)>& check);
+  [[nodiscard]] std::size_t copies_just_found_damaged(WorkerId subject) const;
 
   Site& site_;
   Timeline& timeline_;
@@ -92,9 +103,7 @@ class States {
       named_;  // The last rise that each was told of.
   std::set<const Lifetime*> told_of_cuts_;
   bool stopped_ = false;
-  std::map<std::size_t, std::uint64_t>
-      damaged_;  // By computer: the copies that its agent found so.
-  Time damage_found_at_ = kLongAgo;
+  std::map<std::size_t, Damage> damage_;  // By computer.
 };
 
 }  // namespace hearsay::sim

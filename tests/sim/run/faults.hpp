@@ -12,6 +12,8 @@ class Faults {
   // Strikes again and again until `heal`.
   void begin();
   void heal();
+  // Whether a retired machine has gone that agents may rightly miss, or was only just written off.
+  [[nodiscard]] bool is_write_off_due() const;
   // After the heal: gives agents the time to ask for write-offs, and to act on them.
   void await_write_offs();
 

@@ -285,11 +285,14 @@ void Faults::read_log(std::string_view line) {
   publish([] {});
 }
 
+bool Faults::is_write_off_due() const {
+  return timeline_.now() < written_off_at_ + kSecond ||
+         std::ranges::any_of(gone_, [&](const auto& one) { return may_be_missed(one.second); });
+}
+
 void Faults::await_write_offs() {
-  const auto is_none_missed = [&] {
-    return std::ranges::none_of(gone_, [&](const auto& one) { return may_be_missed(one.second); });
-  };
-  timeline_.run_until(is_none_missed, healed_at_ + kAdviceDue - timeline_.now(), 50 * kMillisecond);
+  timeline_.run_until([&] { return !is_write_off_due(); },
+                      healed_at_ + kAdviceDue - timeline_.now(), 50 * kMillisecond);
   timeline_.run_for(std::max<Time>(0, written_off_at_ + kSecond - timeline_.now()));
 }
 
@@ -303,6 +306,18 @@ void Faults::change_witness() {
   changing_machines_ = true;
   machine.witness = !machine.witness;
   timeline_.trace("m{} is {} a witness", machine.id, machine.witness ? "now" : "no longer");
+  publish([this] { changing_machines_ = false; });
+}
+
+// Both steps in one file, as an agent sees them that skips the file between.
+void Faults::replace_witness() {
+  const auto machines = active_machines();
+  MachineEntry& a = *random_.pick(machines);
+  MachineEntry& b = *random_.pick(machines);
+  if (changing_machines_ || a.witness == b.witness) return;
+  changing_machines_ = true;
+  timeline_.trace("m{} and m{} swap as witnesses", a.id, b.id);
+  std::swap(a.witness, b.witness);
   publish([this] { changing_machines_ = false; });
 }
 

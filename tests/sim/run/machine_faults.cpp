@@ -250,8 +250,12 @@ void Faults::damage_copies() {
   Computer& computer = any_computer();
   CopyFile& file = computer.disk.copies;
   timeline_.trace("the copies on c{} are damaged", computer.index());
-  random_.one_in(3) ? file.replace(file.any_backup()) : file.damage();
-  cluster_.judge.states.disk_lost(computer);
+  if (random_.one_in(3)) {
+    cluster_.judge.states.blocks_harmed(computer, file.synced());
+    file.replace(file.any_backup());
+  } else {
+    cluster_.judge.states.blocks_harmed(computer, {file.damage()});
+  }
 }
 
 // As `hearsay status --safe-to-stop` judges published state.

@@ -73,7 +73,10 @@ void run(Cluster& cluster, Faults& faults) {
   demand(timeline, "stale freshest", 0, [&] { return audit.stale_freshest(); });
   demand(timeline, "stale row", kRowsDue - kFreshestDue, [&] { return audit.stale_row(); });
   timeline.run_for(kSilence);
-  faults.await_write_offs();
+  if (faults.is_write_off_due()) {
+    judge.states.require_none_denied(cluster.fleet);
+    faults.await_write_offs();
+  }
   judge.states.require_survivors(cluster.fleet);
 }
 

@@ -79,12 +79,12 @@ CopyFile::Image CopyFile::any_backup() {
   return random_.one_in(2) ? Image{} : random_.pick(backups_);
 }
 
-void CopyFile::damage() {
-  if (synced_.empty()) return;
+CopyFile::Block CopyFile::damage() {
+  if (synced_.empty()) return nullptr;
   Block& block = random_.pick(synced_);
   auto harmed = std::make_shared<Contents>(block ? *block : Contents{});
   (*harmed)[random_.below(kCopyBlockBytes)] ^= static_cast<std::byte>(1U << random_.below(8));
-  block = std::move(harmed);
+  return std::exchange(block, std::move(harmed));
 }
 
 }  // namespace hearsay::sim

@@ -28,8 +28,8 @@ class CopyFile {
   void replace(Image image);
   // As it was at some earlier time, or empty.
   [[nodiscard]] Image any_backup();
-  // Flips a bit in some block.
-  void damage();
+  // Flips a bit in some block, and returns that block as it was.
+  Block damage();
 
   int unreadable = 0;                  // While not 0, every read fails, and nothing is harmed.
   std::set<std::uint32_t> bad_blocks;  // Reads of each fail until it is written.
