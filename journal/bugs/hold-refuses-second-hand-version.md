@@ -1,11 +1,11 @@
 # After the resolution falls to 0, `hold` refuses a saved version that came at second hand
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), known
 - Promises: S36
-- Test: tests/bugs/hold-refuses-second-hand-version.sh, expected to fail
-- Cost: none
+- Test: `VersionsAfterAFall.*` in tests/sim/versions_test.cpp
+- Cost: In a fleet that has run above a resolution of 0, `hold` keeps the margin of 256 at 0 too
 
 ## How it showed
 
@@ -14,15 +14,13 @@ fell to 0, that one's `hold` refused it.
 
 ## Cause
 
-`Endpoint::may_hold` allows a version's lead over its event by the present resolution. Nothing at the second worker
+`Endpoint::may_hold` allowed a version's lead over its event by the present resolution. Nothing at the second worker
 tells the stamp from a wrong one.
 
 ## Fix
 
-Three were weighed, and none was built.
+`hold` refuses such a stamp only in a fleet where no version can lead. An agent notes that one can when it runs above 0, or finds one in its store. It keeps that in shared memory and tells its neighbours with the floors, which a machine gathers before it starts a worker. After a power loss of all, the disks bring it back if such a version is left. Otherwise the word spreads by a hop a second.
 
-- To allow the lead always is safe, since the agent vets such stamps. But every small fleet, which runs at 0, would lose the promised refusal of a stamp that is slightly wrong, and that stamp would replace the keeper's true claim.
-- To remember that the resolution was once above 0 lasts only as long as the handle or the machine's shared memory.
-- To have `hold` fetch the version's stamp before it refuses is exact, but makes a call wait for the network that never did.
+A stamp that is slightly wrong is then vetted and never shown, as at any other resolution. A fleet that has always run at 0 refuses it as before.
 
-The manual's way round still holds: fetch the version after the change.
+Three other ways were weighed. To allow the lead always would cost every small fleet the promised refusal. To remember it on one machine alone ends with a reboot. To fetch before refusing makes a call wait for the network that never did.

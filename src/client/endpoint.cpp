@@ -86,7 +86,7 @@ void Endpoint::note_fetched(WorkerId q, Stamp version, Stamp event) {
 }
 
 bool Endpoint::may_hold(WorkerId q, Stamp stamp) const {
-  return event_behind(stamp, most_version_lead(view_)) <= knows(q) ||
+  return event_behind(stamp, most_lead_so_far(view_)) <= knows(q) ||
          (q < early_versions_.size() && stamp <= early_versions_[q]);
 }
 

@@ -18,6 +18,11 @@ inline std::uint64_t most_version_lead(View view) {
   return view.header->event_resolution.load(std::memory_order_relaxed) > 0 ? kMostVersionLead : 0;
 }
 
+// The same for any version that may still be about.
+inline std::uint64_t most_lead_so_far(View view) {
+  return view.header->dealings.may_versions_lead ? kMostVersionLead : most_version_lead(view);
+}
+
 // The newest event that a worker has certainly reached if it has published `version`.
 inline Stamp event_behind(Stamp version, std::uint64_t most_lead) {
   if (version.event == 0) return {};

@@ -47,9 +47,9 @@ struct Dealings {
   MachineBits shunned;  // Named in a pledge that may still stand.
   MachineBits met;      // Has sent a copy, an offer or a receipt since this machine booted.
   Inventory inventory;
-  // Enough machines have taken notice of this boot, and of the moves with this sum.
-  std::atomic<bool> is_boot_known;
-  std::atomic<std::uint64_t> known_moves;
+  std::atomic<bool> is_boot_known;         // Enough machines have taken notice of this boot.
+  std::atomic<bool> may_versions_lead;     // As in `MachineContext`.
+  std::atomic<std::uint64_t> known_moves;  // The sum of the moves that enough have taken notice of.
 };
 
 }  // namespace hearsay

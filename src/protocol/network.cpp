@@ -91,6 +91,7 @@ void Network::release_arrivals() {
 void Network::on_record(Link& link, Record type, Reader& in) {
   switch (type) {
     case Record::moves:
+    case Record::versions_lead:
     case Record::floors:
     case Record::reserve:
     case Record::verdict:

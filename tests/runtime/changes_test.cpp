@@ -208,8 +208,16 @@ TEST(Reloading, AFetchTeachesOnlyVersionsThatWereEventsWhenTheyWerePublished) {
   EXPECT_EQ(must(asker->fetch(0, patiently())).stamp, version);
   EXPECT_LE(asker->knows(0), publisher->knows(0));
 
-  // It can be held all the same, and nothing above it.
-  EXPECT_FALSE(asker->hold(0, {version.incarnation, version.event + 1}));
+  // It can be held all the same. A stamp above it is refused, or else found out and never shown.
+  EXPECT_FALSE(asker->hold(0, {version.incarnation, asker->knows(0).event + 257}));
+  ASSERT_TRUE(asker->hold(0, version));
+  ASSERT_TRUE(eventually([&] { return !asker->freshest(0).keepers.empty(); }));
+  ASSERT_TRUE(asker->hold(0, {version.incarnation, version.event + 1}));
+  EXPECT_TRUE(eventually([&] {
+    const Ranking keepers = asker->freshest(0).keepers;
+    EXPECT_TRUE(keepers.empty() || keepers[0].stamp <= version);
+    return keepers.empty();
+  }));
   ASSERT_TRUE(asker->hold(0, version));
   EXPECT_TRUE(eventually([&] {
     const Ranking keepers = asker->freshest(0).keepers;

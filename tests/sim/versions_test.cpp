@@ -100,6 +100,67 @@ TEST_F(Versions, MoreOfThemThanTheNetworkCarriesLeaveLargeMessagesTheirShare) {
   }
 }
 
+class VersionsAfterAFall : public Versions {
+ protected:
+  void fall() {
+    for (Computer& computer : rig.computers) computer.install(fleet_with(0));
+    rig.run_for(2 * kSecond);
+    ASSERT_EQ(rig.computers[2].view()->header->event_resolution, 0);
+  }
+  void reboot(std::initializer_list<std::size_t> machines) {
+    for (const std::size_t machine : machines) {
+      for (std::size_t id = machine; id < kWorkers; id += 3) rig.workers[id].reset();
+      rig.computers[machine].power_off();
+      rig.computers[machine].power_on();
+      for (std::size_t id = machine; id < kWorkers; id += 3) {
+        rig.workers[id] = std::make_unique<WorkerProcess>(
+            rig.computers[machine], static_cast<WorkerId>(id), Confirm::automatic);
+      }
+    }
+    ASSERT_TRUE(rig.boot());
+  }
+  Stamp publish_ahead() {
+    publish();
+    const Stamp version = publish();
+    rig.workers[0]->ring_if_needed();
+    rig.run_for(kSecond);
+    return version;
+  }
+  // w1 has fetched it, and tells w2.
+  bool is_held_at_second_hand(Stamp version) {
+    reader(1).note_fetched(0, version, event_behind(version, kMostVersionLead));
+    rig.require_delivery(1, 2);
+    EXPECT_LT(rig.endpoint(2).knows(0), version);
+    return rig.endpoint(2).hold(0, version, now(2)).has_value();
+  }
+};
+
+TEST_F(VersionsAfterAFall, CanBeHeldAtSecondHand) {
+  const Stamp version = publish_ahead();
+  fall();
+  EXPECT_TRUE(is_held_at_second_hand(version));
+  EXPECT_FALSE(rig.endpoint(2).hold(0, {version.incarnation, version.event + 300}, now(2)));
+  const Stamp later = publish();
+  EXPECT_EQ(own(), later);
+}
+
+TEST_F(VersionsAfterAFall, CanBeHeldOnAMachineThatHasNoCopyAndNeverRanAboveZero) {
+  const Stamp version = publish_ahead();
+  fall();
+  // This takes its place on every disk.
+  publish_ahead();
+  reboot({2});
+  EXPECT_TRUE(is_held_at_second_hand(version));
+}
+
+TEST_F(VersionsAfterAFall, CanBeHeldAfterAPowerLossOfAll) {
+  const Stamp version = publish_ahead();
+  fall();
+  reboot({0, 1, 2});
+  rig.run_for(kSecond);
+  EXPECT_TRUE(is_held_at_second_hand(version));
+}
+
 class TextbookVersions : public Versions {
  protected:
   TextbookVersions() : Versions(0) {}
@@ -110,6 +171,15 @@ TEST_F(TextbookVersions, AreEvents) {
   const Stamp version = publish();
   EXPECT_EQ(version.event, before.event + 1);
   EXPECT_EQ(own(), version);
+}
+
+TEST_F(TextbookVersions, CannotBeHeldOneAboveWhatIsKnown) {
+  const Stamp version = publish();
+  rig.require_delivery(0, 1);
+  rig.run_for(2 * kSecond);
+  Stamp wrong = std::max(version, rig.endpoint(1).knows(0));
+  ++wrong.event;
+  EXPECT_FALSE(rig.endpoint(1).hold(0, wrong, now(1)));
 }
 
 }  // namespace

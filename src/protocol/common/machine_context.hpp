@@ -39,6 +39,9 @@ struct MachineContext {
   MachineId self;
   Topology topology;
   Stays stays;
+  // Some machine has run at a resolution above 0, or keeps a version from then, which may be ahead
+  // of its worker's events. Each tells its neighbours, since the stamp may reach any worker.
+  bool may_versions_lead = false;
   std::mt19937_64 random;
   Time now;
   Time started_at;

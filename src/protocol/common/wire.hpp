@@ -28,6 +28,7 @@ enum class Record : std::uint8_t {
   row_report = 13,
   slice = 14,
   moves = 17,
+  versions_lead = 18,
   base = 20,
   awaiting = 21,
   // End to end, inside a session.

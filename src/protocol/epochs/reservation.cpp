@@ -98,6 +98,7 @@ void Reservation::put_owed(Link& link) {
   // First, so that a machine that boots has these before it may start any worker.
   if (const Buffer moves = moves_beyond_file(); !moves.empty())
     put_record(link.control, Record::moves, [&] { link.control.append(moves.bytes()); });
+  if (context_.may_versions_lead) put_record(link.control, Record::versions_lead, [] {});
   // A first proposal spreads only by votes. One that is refused, as a clone's, must leave no trace:
   // the original would take it for a sign that the clone had run.
   const auto left_out = context_.ready() ? std::nullopt : std::optional(context_.self);
@@ -117,6 +118,8 @@ void Reservation::on_record(Link& link, Record type, Reader& in) {
     if (Peer* peer = peer_on(link)) peer->gathered = true;
   } else if (type == Record::moves) {
     context_.stays.merge(in);
+  } else if (type == Record::versions_lead) {
+    context_.may_versions_lead = true;
   } else if (type == Record::reserve && link.errand) {
     if (const std::uint64_t era = in.below(kEraLimit); in.ok()) vote(link, era);
   } else if (type == Record::verdict && link.errand) {
@@ -315,6 +318,7 @@ void Reservation::tick() {
   }
   if (std::exchange(stays_version_, context_.stays.version()) != context_.stays.version())
     floors_rose_ |= !moves_beyond_file().empty();
+  floors_rose_ |= context_.may_versions_lead && !std::exchange(has_told_of_lead_, true);
   if (floors_rose_ && context_.now - floors_spread_at_ > kSecond) {
     for (Link* link : links_.neighbours()) link->floors_owed = true;
     floors_rose_ = false;

@@ -39,7 +39,7 @@ class Reservation {
   void on_record(Link& link, Record type, Reader& in);
   void on_stored(const Result<>& result);
   // Appends the table of floors to the link's next frame, if that peer has yet to get it. With it
-  // go the moves that are known here and are not in the fleet file.
+  // go the moves that are known here and are not in the fleet file, and `may_versions_lead`.
   void put_owed(Link& link);
   void tick();
 
@@ -97,6 +97,7 @@ class Reservation {
   std::uint64_t tried_version_ = 0;
   Time stored_at_ = 0;
   std::uint64_t stays_version_ = 0;
+  bool has_told_of_lead_ = false;
   bool floors_rose_ = false;
   Time floors_spread_at_ = 0;
 };

@@ -70,15 +70,27 @@ void StateService::poll() {
 void StateService::follow_store() {
   const bool has_worked = std::exchange(jobs_done_, store_.jobs_done()) != store_.jobs_done();
   const std::vector<Store::Key> changed = store_.take_changed();
-  for (const Store::Key& key : changed) replication_.on_changed(key);
+  for (const Store::Key& key : changed) {
+    replication_.on_changed(key);
+    const Store::Version* version = store_.find(key.first, key.second);
+    context_.may_versions_lead |= version != nullptr && !version->is_event;
+  }
   if (!has_worked && changed.empty()) return;
   publications_.retry();
   receipts_.wake_askers();
   answers_.wake_askers();
 }
 
+void StateService::follow_leads() {
+  ViewHeader& view = *context_.view.header;
+  std::atomic<bool>& shown = view.dealings.may_versions_lead;
+  context_.may_versions_lead |= shown || view.event_resolution > 0;
+  if (context_.may_versions_lead && !shown) shown.store(true);
+}
+
 void StateService::serve() {
   follow_store();
+  follow_leads();
   recovery_.serve();
   if (recovery_.is_caught_up()) store_.give_up_unread();
   claims_.serve();

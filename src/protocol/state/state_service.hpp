@@ -44,6 +44,7 @@ class StateService final : SurveyUser {
   [[nodiscard]] bool may_have_run(MachineId machine) const override;
   [[nodiscard]] bool may_have_copies(MachineId machine) const;
   void follow_store();
+  void follow_leads();
 
   Context& context_;
   const Floors& floors_;
