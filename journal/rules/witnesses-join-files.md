@@ -12,4 +12,6 @@ A joint consensus on the file would do the same with a new protocol, and files c
 
 **Cost.** While half of the witnesses or more are unheard, every fetch is `out_of_reach`, with its bytes, and a moved worker cannot save. With five witnesses any two machines may be down. A fleet with one witness now needs it.
 
-**Limit.** Two changes of witness behind one cut still split the fleet. `fleet check --after` refuses such a file, but cannot see whether every machine got the last.
+A cloned witness counts on both sides, and [needs a rule of its own](../bugs/clone-and-new-file-split-fleet.md).
+
+**Limit.** [Two changes of witness behind one cut](../bugs/living-witnesses-given-up.md) still split the fleet. `fleet check --after` refuses such a file, but cannot see whether every machine got the last.

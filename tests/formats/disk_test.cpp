@@ -61,6 +61,23 @@ TEST(DiskFormat, TheRecordTellsItsOwnProposalFromAnotherCopysHigherFloor) {
   EXPECT_EQ(loaded.proposed_here(7).era, 0U);
 }
 
+// Releases before 0.4 pass over an entry with era 0, so they can still read the record.
+TEST(DiskFormat, TheRecordKeepsTheSettledMachinesAsAnEntryThatIsNoFloor) {
+  Floors floors;
+  floors.settle(0x0807'0605'0403'0201);
+  floors.raise(0, {.era = 50, .copy = 3});
+  Buffer record;
+  floors.save(record, sample_fleet().id);
+  constexpr auto kEntry = std::to_array<std::uint8_t>({0, 0, 1, 2, 3, 4, 5, 6, 7, 8});
+  EXPECT_TRUE(std::ranges::equal(record.bytes().subspan(29, kEntry.size()),
+                                 std::as_bytes(std::span(kEntry))));
+  Floors loaded;
+  ASSERT_TRUE(loaded.load(record.bytes(), sample_fleet()));
+  EXPECT_EQ(loaded.settled(), floors.settled());
+  EXPECT_EQ(loaded.of(0).era, 50U);
+  EXPECT_EQ(loaded.proposed_here(0).era, 0U);
+}
+
 constexpr Stamp kStamp{0x0001'7f51'e501'018e, 7};
 
 std::string two_blocks_of_text() { return std::string(kCopyPieceBytes, 'a') + "the end"; }

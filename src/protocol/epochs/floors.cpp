@@ -12,7 +12,7 @@ constexpr std::uint64_t kFloorsMagic = 0x524f'4c46'5953'5248;  // "HRSYFLOR"
 constexpr std::uint32_t kFloorsFormat = 2;
 
 void put_floor(Buffer& out, std::size_t machine, Floor floor) {
-  if (floor.era == 0) return;
+  if (floor.era == 0 && floor.copy == 0) return;
   out.varint(machine);
   out.varint(floor.era);
   out.fixed(floor.copy);
@@ -49,6 +49,19 @@ void Floors::account_for(const MachineList& retired) {
   version_of_account_ = ++version_;
 }
 
+void Floors::settle(std::uint64_t digest) {
+  if (std::exchange(settled_, digest) != digest) ++version_;
+}
+
+MachineList Floors::strangers_to(const Fleet& fleet) const {
+  MachineList strangers;
+  for (std::size_t index = 0; index < floors_.size(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    if (floors_[index].era != 0 && fleet.machine(machine) == nullptr) strangers.insert(machine);
+  }
+  return strangers;
+}
+
 void Floors::put(Buffer& out, std::optional<MachineId> left_out) const {
   for (std::size_t machine = 0; machine < floors_.size(); ++machine) {
     if (machine != left_out) put_floor(out, machine, floors_[machine]);
@@ -64,13 +77,15 @@ bool Floors::merge(Reader& in) {
   return rose;
 }
 
-// | magic | checksum of the rest | format | fleet id | retired machines | floors ... | proposal |
+// | magic | checksum of the rest | format | fleet id | retired | settled | floors ... | proposal |
 void Floors::save(Buffer& out, std::uint64_t fleet_id) const {
   out.fixed(kFloorsMagic);
   out.fixed(std::uint64_t{0});
   out.fixed(kFloorsFormat);
   out.fixed(fleet_id);
   put_machines(out, accounted_for_);
+  // An entry with era 0 is no floor, and releases before 0.4 pass over it.
+  put_floor(out, 0, {0, settled_});
   put(out);
   put_floor(out, proposer_, proposal_);
   out.patch(8, std::uint64_t{XXH3_64bits(out.data() + 16, out.size() - 16)});
@@ -96,8 +111,15 @@ Result<> Floors::load(Bytes record, const Fleet& fleet) {
   if (format != 1) account_for(take_machines(in));
   while (!in.empty()) {
     const auto [machine, floor] = take_floor(in);
-    // The proposal is the one entry for a machine that has had one already.
-    if (in.ok()) of(machine).era != 0 ? propose(machine, floor) : void(raise(machine, floor));
+    if (!in.ok()) break;
+    if (floor.era == 0) {
+      settle(floor.copy);
+    } else if (of(machine).era != 0) {
+      // The proposal is the one entry for a machine that has had one already.
+      propose(machine, floor);
+    } else {
+      raise(machine, floor);
+    }
   }
   return {};
 }

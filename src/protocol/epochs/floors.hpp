@@ -1,6 +1,6 @@
 // A machine's floor is the highest era that it is known to have proposed, so its next must be
-// higher. This table has one for each machine, this one included. With the retired
-// machines that no longer matter, it is the incarnation record.
+// higher. This table has one for each machine, this one included. With a few facts of the fleet's
+// past, such as the retired machines that no longer matter, it is the incarnation record.
 #pragma once
 
 #include "protocol/common/machine_list.hpp"
@@ -28,8 +28,8 @@ class Floors {
   [[nodiscard]] Floor of(MachineId machine) const {
     return machine < floors_.size() ? floors_[machine] : Floor{};
   }
-  // One more than the last machine that has a floor.
-  [[nodiscard]] std::size_t machine_limit() const { return floors_.size(); }
+  // The machines that have a floor and are not in that file.
+  [[nodiscard]] MachineList strangers_to(const Fleet& fleet) const;
   // The last era that an agent on this disk proposed for that machine. Its floor may be another
   // copy's, even one that was refused.
   [[nodiscard]] Floor proposed_here(MachineId machine) const {
@@ -44,6 +44,9 @@ class Floors {
   [[nodiscard]] const MachineList& accounted_for() const { return accounted_for_; }
   [[nodiscard]] bool is_account_saved() const { return saved_version_ >= version_of_account_; }
   void account_for(const MachineList& retired);
+  // The last `Membership::digest` that the fleet was known to agree on, or 0. It is not passed on.
+  [[nodiscard]] std::uint64_t settled() const { return settled_; }
+  void settle(std::uint64_t digest);
   // Rises with every change.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   // The first version that has every boot.
@@ -60,6 +63,7 @@ class Floors {
   std::vector<Floor> floors_;
   std::vector<std::uint32_t> boots_;
   MachineList accounted_for_;
+  std::uint64_t settled_ = 0;
   MachineId proposer_ = 0;
   Floor proposal_;
   std::uint64_t version_ = 1;

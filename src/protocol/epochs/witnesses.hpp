@@ -21,6 +21,12 @@ class Witnesses {
   [[nodiscard]] bool are_most(std::predicate<MachineId> auto counts) const {
     return 2 * std::ranges::count_if(all_, counts) > std::ssize(all_);
   }
+  // Whether those meet every majority even without `self`, as far as any can: with one or two
+  // witnesses, all the others must do.
+  [[nodiscard]] bool are_most_besides(MachineId self, std::predicate<MachineId> auto counts) const {
+    return are_most([&](MachineId one) { return one != self && counts(one); }) ||
+           std::ranges::all_of(all_, [&](MachineId one) { return one == self || counts(one); });
+  }
 
  private:
   std::vector<MachineId> all_;

@@ -53,8 +53,21 @@ void OwnNotice::give_again() {
 
 // They must all have it at one time, or they could have forgotten it in turn.
 OwnNotice::Taken OwnNotice::taken_by(MachineId machine) const {
-  if (machine == context_.self) return {true, true};
+  if (machine == context_.self) return {true, true, membership_.digest()};
   return machine < taken_.size() && placement_.has_route(machine) ? taken_[machine] : Taken{};
+}
+
+// The original may count by another file, unless the witnesses here know of none.
+bool OwnNotice::do_witnesses_know_boot() const {
+  const Witnesses witnesses(context_.fleet);
+  const auto knows = [&](MachineId one) { return taken_by(one).boot; };
+  const auto agrees = [&](MachineId one) {
+    return taken_by(one).membership == membership_.digest();
+  };
+  return witnesses.are_most_besides(context_.self, knows) ||
+         (witnesses.are_most(agrees) && std::ranges::all_of(witnesses.all(), [&](MachineId one) {
+            return agrees(one) || !knows(one);
+          }));
 }
 
 void OwnNotice::count() {
@@ -79,7 +92,8 @@ void OwnNotice::count() {
   if (2 * other_witnesses < witnesses) never_started = 0;
   lack_boot -= never_started;
   // The original is one more on the far side.
-  if (lack_boot == 0 || 2 * (lack_boot + 1) <= members) dealings().is_boot_known.store(true);
+  const bool do_most_know = lack_boot == 0 || 2 * (lack_boot + 1) <= members;
+  if (do_most_know && do_witnesses_know_boot()) dealings().is_boot_known.store(true);
   // The old home counts by its own file, with which this one may have only the witnesses in common.
   const bool do_enough_know =
       (lack_moves == never_started || 2 * lack_moves <= members) &&
@@ -106,8 +120,10 @@ void OwnNotice::tick() {
   if (dealings().is_boot_known && are_moves_known() && !is_count_due_) return;
   for (const MachineEntry& machine : context_.fleet.machines) {
     const Taken taken = entry_for(taken_, machine.id);
+    const bool lacks_boot =
+        !taken.boot || (machine.witness && taken.membership != membership_.digest());
     const bool is_wanted =
-        (!dealings().is_boot_known && !taken.boot) || (!are_moves_known() && !taken.moves);
+        (!dealings().is_boot_known && lacks_boot) || (!are_moves_known() && !taken.moves);
     if (is_wanted && machine.id != context_.self && placement_.has_route(machine.id)) {
       requests_.open(
           kind_, {machine.id, {}},
@@ -125,8 +141,9 @@ void OwnNotice::explain_wait() {
   if (warn_at_ == 0 || context_.now < warn_at_) return;
   warn_at_ = context_.now + 12 * kWarnAfter;
   context_.warn(
-      "this machine saves no published state until more than half of the other machines have "
-      "recorded its boot, since it could be a clone: start those that are down, or retire them");
+      "this machine saves no published state until more than half of the other machines, and "
+      "enough witnesses, have recorded its boot, since it could be a clone: start those that are "
+      "down, or retire them");
 }
 
 // It is written even if enough others have answered, since this may be a moved worker's old home.
@@ -144,10 +161,11 @@ Requester::Written OwnNotice::write(const Request& /*request*/, Session& session
 void OwnNotice::on_taken(MachineId machine, Reader& in) {
   const std::uint64_t number = in.varint();
   const bool has_moves = in.byte() != 0;
+  const auto membership = in.fixed<std::uint64_t>();
   if (!in.ok() || number != number_) return;
-  entry_for(taken_, machine) = {true, has_moves};
+  entry_for(taken_, machine) = {true, has_moves, membership};
   // Otherwise it is asked again at the deadline.
-  if (has_moves) requests_.close(kind_, machine, {});
+  if (has_moves && membership == membership_.digest()) requests_.close(kind_, machine, {});
 }
 
 void OwnNotice::on_reset(MachineId machine) {
@@ -212,6 +230,7 @@ bool TakenNotices::fill(Session& session) {
   put_record(lane.out, Record::notice_taken, [&] {
     lane.out.varint(owed->second.number);
     lane.out.byte(owed->second.has_moves ? 1 : 0);
+    lane.out.fixed(membership_.is_in_doubt() ? std::uint64_t{0} : membership_.digest());
   });
   owed_.erase(owed);
   return false;

@@ -6,6 +6,7 @@
 // those that have not taken it are too few to be that majority. See journal/copies-on-disk.md.
 #pragma once
 
+#include "protocol/state/membership.hpp"
 #include "protocol/state/pledges.hpp"
 
 namespace hearsay {
@@ -14,11 +15,13 @@ namespace hearsay {
 class OwnNotice final : Requester {
  public:
   OwnNotice(Context& context, Requests& requests, const Placement& placement,
-            Replication& replication, std::function<bool(MachineId)> may_have_run)
+            const Membership& membership, Replication& replication,
+            std::function<bool(MachineId)> may_have_run)
       : context_(context),
         requests_(requests),
         kind_(requests.enrol(*this)),
         placement_(placement),
+        membership_(membership),
         replication_(replication),
         may_have_run_(std::move(may_have_run)) {}
 
@@ -33,6 +36,7 @@ class OwnNotice final : Requester {
   struct Taken {
     bool boot = false;
     bool moves = false;
+    std::uint64_t membership = 0;  // That machine's, or 0 if it is in doubt.
   };
 
   Written write(const Request& request, Session& session) override;
@@ -41,6 +45,7 @@ class OwnNotice final : Requester {
   void start();
   [[nodiscard]] Taken taken_by(MachineId machine) const;
   [[nodiscard]] bool may_still_vouch(MachineId machine) const;
+  [[nodiscard]] bool do_witnesses_know_boot() const;
   void count();
   void explain_wait();
 
@@ -48,6 +53,7 @@ class OwnNotice final : Requester {
   Requests& requests_;
   Requests::Kind kind_;
   const Placement& placement_;
+  const Membership& membership_;
   Replication& replication_;
   std::function<bool(MachineId)> may_have_run_;
 
@@ -63,8 +69,13 @@ class OwnNotice final : Requester {
 class TakenNotices {
  public:
   TakenNotices(Context& context, Sessions& sessions, const Routes& routes, const Floors& floors,
-               const Roster& roster)
-      : context_(context), sessions_(sessions), routes_(routes), floors_(floors), roster_(roster) {}
+               const Roster& roster, const Membership& membership)
+      : context_(context),
+        sessions_(sessions),
+        routes_(routes),
+        floors_(floors),
+        roster_(roster),
+        membership_(membership) {}
 
   // Call before the new agent is heard.
   void on_restart(MachineId machine) {
@@ -94,6 +105,7 @@ class TakenNotices {
   const Routes& routes_;
   const Floors& floors_;
   const Roster& roster_;
+  const Membership& membership_;
   std::vector<Time> last_agent_heard_at_;  // By machine.
   std::map<MachineId, Owed> owed_;
 };

@@ -10,11 +10,13 @@ constexpr Time kLongestGap = 4 * kSecond;
 
 }  // namespace
 
-Recovery::Recovery(Context& context, const Floors& floors, const Roster& roster, const Store& store,
-                   Surveys& surveys, OwnNotice& notice)
+Recovery::Recovery(Context& context, const Floors& floors, const Roster& roster,
+                   const Membership& membership, const Store& store, Surveys& surveys,
+                   OwnNotice& notice)
     : context_(context),
       floors_(floors),
       roster_(roster),
+      membership_(membership),
       store_(store),
       surveys_(surveys),
       notice_(notice),
@@ -47,7 +49,7 @@ void Recovery::follow_fleet() {
   own_ = std::move(own);
   if (is_any_missing) {
     start_again();
-  } else if (!surveys_.are_retired_accounted_for() && awaited_ == 0) {
+  } else if (!is_change_done() && awaited_ == 0) {
     // In case its agent does not run. One finding does for all, so they do not all ask at once.
     gap_ = kLongestGap;
     ask_at_ = context_.now + static_cast<Time>(context_.random() % kLongestGap);
@@ -62,17 +64,32 @@ std::vector<Stay> Recovery::stays(bool only_whole) const {
   return found;
 }
 
+bool Recovery::is_heard(MachineId machine) const {
+  const Time heard_at = roster_.heard_at(machine);
+  return machine == context_.self || (heard_at != 0 && context_.now - heard_at < kHeardWithin);
+}
+
 // Any majority has a machine that a clone must have given notice to. Once one may have done so, it
 // needs only two others to save. A worker that has moved has given notice to most witnesses.
 bool Recovery::hears_enough() const {
   const Pulse& pulse = context_.view.header->pulse.live();
-  const auto is_heard = [&](MachineId witness) {
-    const Time heard_at = roster_.heard_at(witness);
-    return witness == context_.self || (heard_at != 0 && context_.now - heard_at < kHeardWithin);
-  };
-  return pulse.hears_most && witnesses_.are_most(is_heard) &&
+  return pulse.hears_most && witnesses_.are_most([&](MachineId one) { return is_heard(one); }) &&
          2 * pulse.machines_heard > pulse.machines &&
          (!has_clone_tried() || pulse.machines - pulse.machines_heard < kCopies - 1);
+}
+
+// Its clone may have the other witnesses, and a majority of the machines of another file. A survey
+// would miss too many to be conclusive, so only the short cut through this machine is closed.
+bool Recovery::leans_on_itself() const {
+  return !witnesses_.are_most_besides(context_.self, [&](MachineId one) {
+    return is_heard(one);
+  }) && membership_.is_in_doubt();
+}
+
+// Only a witness is asked whether the fleet agrees on its machines.
+bool Recovery::is_change_done() const {
+  return surveys_.are_retired_accounted_for() &&
+         !(membership_.is_changing() && context_.fleet.machine(context_.self)->witness);
 }
 
 void Recovery::note_boots() {
@@ -151,7 +168,9 @@ void Recovery::serve() {
     start_again();
   }
   const bool is_cut_off = !hears_enough();
-  may_be_replaced_ |= is_cut_off;
+  const bool is_leaning = !is_cut_off && leans_on_itself();
+  may_be_replaced_ |= is_cut_off || is_leaning;
+  if (std::exchange(was_leaning_, is_leaning) && !is_leaning) start_again();
   if (is_cut_off) suspect_clone();
   if (std::exchange(was_cut_off_, is_cut_off) && !is_cut_off) start_again();
   if (context_.now < ask_at_ || !store_.is_open()) return;
@@ -191,7 +210,8 @@ void Recovery::on_survey(const Survey& survey) {
   if (is_retired() && !context_.fleet.machine(context_.self)->written_off &&
       survey.done_with_retired < std::min(kCopies, context_.fleet.machines_in_service()))
     ++awaited;
-  if (has_all_sighted && survey.have_most_answered && survey.are_files_alike && !was_cut_off_)
+  if (has_all_sighted && survey.have_most_answered && survey.are_files_alike && !was_cut_off_ &&
+      !was_leaning_)
     may_be_replaced_ = false;
   if (rules_out_clone(survey)) may_have_clone_ = false;
   if ((survey.is_conclusive || survey.pledge) && survey.debtors == 0) is_caught_up_ = true;
@@ -215,8 +235,7 @@ void Recovery::on_survey(const Survey& survey) {
   }
   remember();
   await_copies(std::max<std::size_t>(awaited, is_caught_up_ ? 0 : 1));
-  if (is_final && awaited == 0 && !may_be_replaced() && surveys_.are_retired_accounted_for())
-    return;
+  if (is_final && awaited == 0 && !may_be_replaced() && is_change_done()) return;
   ask_at_ = context_.now + context_.jitter(gap_);
   gap_ = std::min(2 * gap_, is_retired() ? kLongestGap / 8 : kLongestGap);
 }

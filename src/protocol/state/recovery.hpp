@@ -14,8 +14,8 @@ namespace hearsay {
 
 class Recovery {
  public:
-  Recovery(Context& context, const Floors& floors, const Roster& roster, const Store& store,
-           Surveys& surveys, OwnNotice& notice);
+  Recovery(Context& context, const Floors& floors, const Roster& roster,
+           const Membership& membership, const Store& store, Surveys& surveys, OwnNotice& notice);
 
   void follow_fleet();
   // Call each turn, before any answer is given.
@@ -57,12 +57,16 @@ class Recovery {
     return floors_.of(context_.self).copy != context_.identity.copy;
   }
   [[nodiscard]] std::vector<Stay> stays(bool only_whole) const;
+  [[nodiscard]] bool is_heard(MachineId machine) const;
   [[nodiscard]] bool hears_enough() const;
+  [[nodiscard]] bool leans_on_itself() const;
+  [[nodiscard]] bool is_change_done() const;
   [[nodiscard]] bool is_retired() const { return context_.fleet.machine(context_.self)->retired; }
 
   Context& context_;
   const Floors& floors_;
   const Roster& roster_;
+  const Membership& membership_;
   const Store& store_;
   Surveys& surveys_;
   OwnNotice& notice_;
@@ -78,6 +82,7 @@ class Recovery {
   // Each machine's `Floors::boots` when that doubt began. Empty if it began with this one's boot.
   std::vector<std::uint64_t> boots_before_;
   bool was_cut_off_ = false;  // At the last turn.
+  bool was_leaning_ = false;
   std::uint64_t losses_ = 0;
   std::uint64_t setbacks_ = 0;
   bool was_boot_known_ = true;

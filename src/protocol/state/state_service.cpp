@@ -8,6 +8,7 @@ StateService::StateService(Context& context, const Routes& routes, Floors& floor
     : context_(context),
       floors_(floors),
       roster_(roster),
+      membership_(context, floors),
       store_(context),
       placement_(context, roster, routes, floors),
       tables_(context, roster, placement_),
@@ -18,11 +19,11 @@ StateService::StateService(Context& context, const Routes& routes, Floors& floor
                 [this](Store::Key key) { replication_.note_relied_on(key); }),
       publications_(context, residents, store_, replication_, claims_),
       held_pledges_(context, sessions, routes, floors, roster),
-      own_notice_(context, requests, placement_, replication_,
+      own_notice_(context, requests, placement_, membership_, replication_,
                   [this](MachineId machine) { return may_have_run(machine); }),
-      taken_notices_(context, sessions, routes, floors, roster),
+      taken_notices_(context, sessions, routes, floors, roster, membership_),
       surveys_(context, requests, placement_, floors, *this),
-      recovery_(context, floors, roster, store_, surveys_, own_notice_),
+      recovery_(context, floors, roster, membership_, store_, surveys_, own_notice_),
       survey_answers_(context, sessions, store_, replication_, held_pledges_, floors, recovery_),
       answers_(context, sessions, store_, placement_, replication_, publications_, recovery_),
       lookups_(context, requests, placement_, surveys_),
@@ -43,6 +44,7 @@ bool StateService::may_have_copies(MachineId machine) const {
 Result<> StateService::follow_fleet() {
   const Witnesses witnesses(context_.fleet);
   first_witness_ = witnesses.all().empty() ? 0 : witnesses.all().front();
+  membership_.follow_fleet();
   placement_.follow_fleet();
   receipts_.follow_fleet();
   replication_.follow_fleet();
@@ -117,6 +119,7 @@ void StateService::tick() {
 }
 
 void StateService::on_survey(const Survey& survey) {
+  if (survey.is_file_settled) membership_.settle();
   recovery_.on_survey(survey);
   lookups_.on_survey(survey);
 }

@@ -53,6 +53,7 @@ class StateService final : SurveyUser {
   MachineId first_witness_ = 0;
   std::uint64_t jobs_done_ = 0;
   Time hand_over_until_ = kEndOfTime;
+  Membership membership_;
   Store store_;
   Placement placement_;
   KeeperTables tables_;

@@ -13,15 +13,10 @@ void SurveyAnswers::wake_askers() {
 
 // The machines that the asker's file may lack. Every boot is in the floors of most witnesses.
 MachineList SurveyAnswers::strangers_to(const SurveyQuestion& question) const {
-  MachineList strangers;
+  MachineList strangers = floors_.strangers_to(context_.fleet);
   for (const MachineEntry& machine : context_.fleet.machines | std::views::reverse) {
     if (machine.id < question.machine_limit) break;
     strangers.insert(machine.id);
-  }
-  for (std::size_t index = 0; index < floors_.machine_limit(); ++index) {
-    const auto machine = static_cast<MachineId>(index);
-    if (floors_.of(machine).era != 0 && context_.fleet.machine(machine) == nullptr)
-      strangers.insert(machine);
   }
   return strangers;
 }

@@ -160,13 +160,15 @@ void Surveys::judge(Survey& survey) const {
     return (away == 0 && awaited.empty()) ||
            away + retired + count(Standing::catching_up) + in_doubt < copies;
   };
-  survey.have_most_answered =
-      answers + 2 * blind > away && Witnesses(context_.fleet).are_most([&](MachineId witness) {
-        return standing_of(witness) != Standing::away;
-      });
+  const Witnesses witnesses(context_.fleet);
+  const auto has_answered = [&](MachineId one) { return standing_of(one) != Standing::away; };
+  survey.have_most_answered = answers + 2 * blind > away && witnesses.are_most(has_answered);
   survey.is_conclusive = is_complete(count(Standing::in_doubt)) && survey.have_most_answered;
   survey.is_nearly_conclusive =
       !survey.is_conclusive && is_complete(0) && survey.have_most_answered;
+  survey.is_file_settled =
+      survey.are_files_alike &&
+      (survey.is_conclusive || witnesses.are_most_besides(context_.self, has_answered));
   survey.awaits_scans = !survey.is_conclusive && is_any_scanning_ && survey.have_most_answered;
   if (away == 0 && !is_complete(0)) survey.awaited_retired = awaited;
   if (survey.have_most_answered && does_pledge_cover(missing)) survey.pledge = pledge_;

@@ -41,6 +41,8 @@ struct Survey {
   std::size_t caught_up = 0;
   std::vector<MachineId> catching_up;
   bool are_files_alike = true;  // Every machine that answered has this one's fleet file.
+  // And the rest are too few to vouch under another, even with the original of a clone.
+  bool is_file_settled = false;
   // The members that have it on disk that this machine, which is retired, no longer matters.
   std::size_t done_with_retired = 0;
   std::size_t debtors = 0;  // Machines that have a version which this one should and does not.

@@ -136,8 +136,12 @@ void Faults::move_worker() {
 }
 
 void Faults::add_machine() {
+  if (!cloned_) grow();
+}
+
+void Faults::grow() {
   const std::size_t most = std::max<std::size_t>(42, cluster_.scenario.fleet.machines.size() + 2);
-  if (changing_machines_ || cloned_ || cluster_.fleet.machines.size() >= most) return;
+  if (changing_machines_ || cluster_.fleet.machines.size() >= most) return;
   changing_machines_ = true;
   const std::size_t known = cluster_.site.computers.size();
   const auto count =

@@ -1,4 +1,6 @@
 // Faults of agents, power, disks and clocks.
+#include <ranges>
+
 #include "sim/run/faults.hpp"
 #include "sim/world/agent_process.hpp"
 
@@ -161,6 +163,13 @@ void Faults::clone_machine() {
     const auto wanted = static_cast<std::size_t>(random_.between(3, 4));
     for (const Computer& other : cluster_.site.computers) {
       if (other.machine() != copy.machine()) (near.size() < wanted ? near : far).push_back(&other);
+    }
+    if (std::ranges::count(cluster_.scenario.faults, Fault::add_machine) != 0) {
+      // Added machines can give the copy a majority too, of a file that does not cross the cut.
+      for (const Computer* other : far) no_file_until_[other->index()] = timeline_.now() + duration;
+      grow();
+      for (const Computer& added : cluster_.site.computers | std::views::drop(copy.index() + 1))
+        near.push_back(&added);
     }
     for (const Computer* one : near) {
       for (const Computer* other : far) {

@@ -1,0 +1,182 @@
+// Cuts with a majority on each side. Machines cannot tell one from deaths, so these show when they
+// must wait, and that they do not wait otherwise.
+#include <gtest/gtest-spi.h>
+
+#include "sim/changing_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+template <std::size_t MachineCount, std::size_t WitnessCount>
+class Lookalikes : public SavedAmong<MachineCount, WitnessCount> {
+ protected:
+  void SetUp() override {
+    Saved::SetUp();
+    this->publish_and_wait(0, "first");
+  }
+  // Starts a computer with an empty disk, which cannot reach `far`. Returns its index.
+  std::size_t start_beyond(const Machines& far, std::size_t machine, const Fleet& file) {
+    Computer& computer = this->rig.add_computer(static_cast<MachineId>(machine), file);
+    this->part({computer.index()}, far);
+    EXPECT_TRUE(computer.start_agent());
+    return computer.index();
+  }
+  void reboot(const Machines& machines) {
+    this->power_off(machines);
+    for (const std::size_t machine : machines) this->boot(machine);
+  }
+  Stamp save_on(std::size_t computer) {
+    EXPECT_TRUE(this->opens_on(0, computer, 10 * kSecond));
+    const Stamp stamp = this->publish(0, "second");
+    return this->is_copied_within(0, 15 * kSecond) ? stamp : Stamp{};
+  }
+  // If w0 can save on that computer, the asker must not deny it.
+  void expect_no_save_denied(std::size_t computer, std::size_t asker) {
+    const Stamp saved = save_on(computer);
+    this->rig.run_for(3 * kSecond);
+    this->expect_not_denied(asker, 0, saved);
+  }
+};
+
+using LookalikesOfThree = Lookalikes<3, 3>;
+using LookalikesOfFive = Lookalikes<5, 5>;
+using LookalikesOfSeven = Lookalikes<7, 5>;
+using LookalikesWithThreeWitnesses = Lookalikes<7, 3>;
+
+TEST_F(LookalikesOfThree, AMachineAddedBehindACutGivesACloneNoMajority) {
+  const Machines far{0, 2};
+  part({1}, far);
+  const Fleet file = with_machines(first_file(), 4);
+  give(file, {1});
+  const std::size_t clone = start_beyond(far, 0, file);
+  start_beyond(far, 3, file);
+  expect_no_save_denied(clone, 2);
+}
+
+TEST_F(LookalikesOfFive, WitnessesRememberThroughAPowerLossThatTheFileIsNew) {
+  const Machines far{0, 3, 4};
+  part({1, 2}, far);
+  const Fleet file = with_machines(first_file(), 7);
+  give(file, {1, 2});
+  reboot({1, 2});
+  const std::size_t clone = start_beyond(far, 0, file);
+  for (const std::size_t added : {5, 6}) start_beyond(far, added, file);
+  expect_no_save_denied(clone, 3);
+}
+
+TEST_F(LookalikesOfFive, AnOriginalThatLacksTheNewFileDeniesNothingOfItsClones) {
+  const Machines far{0, 3, 4};
+  const Fleet file = with_machines(first_file(), 7);
+  give(file, {1, 2, 3, 4});
+  start_added(file);
+  rig.run_for(5 * kSecond);
+  part({1, 2, 5, 6}, far);
+  expect_no_save_denied(start_beyond(far, 0, file), 3);
+}
+
+TEST_F(LookalikesOfFive, ARetirementBehindACutGivesACloneNoMajority) {
+  const Machines far{0, 3, 4};
+  part({1, 2}, far);
+  const Fleet file = with_retirements(first_file(), {4}, 0);
+  give(file, {1, 2});
+  expect_no_save_denied(start_beyond(far, 0, file), 3);
+}
+
+TEST_F(LookalikesOfSeven, ARetirementBehindACutGivesTheOriginalNoMajority) {
+  const Machines far{0, 3, 4};
+  give(with_retirements(first_file(), {5, 6}, 0), far);
+  rig.run_for(kSecond);
+  part({1, 2, 5, 6}, far);
+  const Stamp saved = save_on(start_beyond(far, 0, first_file()));
+  ASSERT_TRUE(saved.known());
+  expect_not_denied(3, 0, saved);
+}
+
+// The file has settled although one witness never got it.
+TEST_F(LookalikesOfFive, OnceItHasGrownAWitnessCanBootAndSaveWithTwoOthersDown) {
+  power_off({4});
+  const Fleet file = with_machines(first_file(), 7);
+  give(file, {0, 1, 2, 3});
+  start_added(file);
+  rig.run_for(10 * kSecond);
+  power_off({3});
+  rig.run_for(3 * kSecond);
+  reboot({0});
+  const Stamp saved = save_on(0);
+  ASSERT_TRUE(saved.known());
+  expect_sure(5, 0, saved);
+}
+
+TEST_F(LookalikesOfSeven, AnswersAreSureWithTwoWitnessesDownWhileAFileGoesOut) {
+  const Stamp saved = save_on(0);
+  power_off({3, 4});
+  give(with_retirements(first_file(), {6}, 0), {0, 6});
+  rig.run_for(3 * kSecond);
+  for (const std::size_t asker : {0, 2}) expect_sure(asker, 0, saved);
+}
+
+// To the three on this side, it is the first start of a fleet of five.
+TEST_F(LookalikesOfFive, ThreeEmptyDisksDoNotShowThatTheOtherTwoNeverStarted) {
+  const Machines far{0, 3, 4};
+  power_off({1, 2});
+  for (const std::size_t machine : {1, 2}) start_beyond(far, machine, first_file());
+  expect_no_save_denied(start_beyond(far, 0, first_file()), 4);
+}
+
+// To the five, two machines are down. To the two, five have died.
+TEST_F(LookalikesWithThreeWitnesses, TwoWitnessesCanGiveUpTheRestWhichThenDenyNothing) {
+  const Machines far{2, 3, 4, 5, 6};
+  part({0, 1}, far);
+  Fleet file = with_retirements(first_file(), far, 0);
+  for (const std::size_t machine : far) file.machines[machine].written_off = true;
+  give(file, {0, 1});
+  rig.run_for(3 * kSecond);
+  const Stamp saved = save_on(0);
+  ASSERT_TRUE(saved.known());
+  expect_sure(1, 0, saved);
+  expect_not_denied(4, 0, saved);
+}
+
+// To m0, m1 and the new m2, it is a fleet of three in which two disks were replaced.
+TEST_F(LookalikesOfThree, WitnessesThatMissedAGrowthAreNotDeniedByTheOtherFive) {
+  part({1}, {0, 2});
+  Machines grown{0, 2};
+  for (std::size_t added = 3; added < 7; ++added) {
+    const Fleet file = with_machines(first_file(), added + 1);
+    give(file, grown);
+    grown.insert(start_beyond({1}, added, file));
+    rig.run_for(8 * kSecond);
+  }
+  power_off({0});
+  const Machines far{2, 3, 4, 5, 6};
+  start_beyond(far, 2, first_file());
+  const Stamp saved = save_on(start_beyond(far, 0, first_file()));
+  ASSERT_TRUE(saved.known());
+  rig.run_for(3 * kSecond);
+  expect_not_denied(4, 0, saved);
+}
+
+// Expected to fail: journal/bugs/living-witnesses-given-up.md
+TEST_F(LookalikesOfFive, TwoClonedWitnessesSplitNoFleet) {
+  const Machines far{0, 3, 4};
+  part({1, 2}, far);
+  start_beyond(far, 3, first_file());
+  const std::size_t clone = start_beyond(far, 0, first_file());
+  EXPECT_NONFATAL_FAILURE(expect_no_save_denied(clone, 4), "vouches");
+}
+
+// Expected to fail: journal/bugs/living-witnesses-given-up.md
+TEST_F(LookalikesOfFive, WitnessesRetiredInTurnBehindACutSplitNoFleet) {
+  const Machines far{0, 3, 4};
+  part({1, 2}, far);
+  Fleet file = first_file();
+  for (const std::size_t witness : far) {
+    file = with_retirements(file, {witness}, 1);
+    give(file, {1, 2});
+    rig.run_for(3 * kSecond);
+  }
+  EXPECT_NONFATAL_FAILURE(expect_no_save_denied(1, 4), "vouches");
+}
+
+}  // namespace
+}  // namespace hearsay::sim
