@@ -58,7 +58,8 @@ class Queries {
       Deadline deadline, const SnapshotOptions& options = {}) = 0;
 
   /// The workers that have been silent for at least `threshold`, in order of id. By life, those
-  /// that have ended or not started are listed at once.
+  /// that have ended or not started are listed at once. One that is `machine_unheard` may be
+  /// running.
   [[nodiscard]] virtual Silent silent(Duration threshold, Silence kind = Silence::life) = 0;
   /// One worker's entry, silent or not. Its cause is judged by the fleet's `silence_threshold`.
   [[nodiscard]] virtual Presence presence(WorkerId q) = 0;

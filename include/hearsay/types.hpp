@@ -50,12 +50,12 @@ struct MessageId {
 
 enum class Errc : std::uint8_t {
   // The same call may succeed later.
-  empty = 1,        ///< No message is waiting, or no state was published.
+  empty = 1,        ///< No message is waiting, or no saved version exists.
   no_room,          ///< The channel has used its share of the send buffer.
   outcomes_unread,  ///< The channel has too many unread failures: call `outcomes`.
   timed_out,        ///< The deadline passed.
   no_agent,         ///< This machine's agent is not running, or is waiting for witnesses.
-  name_in_use,      ///< Another process has this worker or this agent open.
+  name_in_use,      ///< Another handle has this worker or this agent open.
   // The same call will fail again.
   too_large,         ///< Over `max_message_bytes`, or a state over `max_state_bytes`.
   unknown_worker,    ///< No such name or id in the fleet file, or it is retired.

@@ -92,7 +92,8 @@ struct WorkerOptions {
 struct SendOptions {
   static constexpr Duration kLongestLife = std::chrono::days(30);
 
-  /// The message is never handed over after this, but ends as `not_delivered`. On another machine
+  /// The message is never handed over after this, but ends as `not_delivered`. The exception is a
+  /// machine whose clocks stood still, until it hears a neighbour. On another machine
   /// it may expire early, by the way's delay, a few milliseconds and a thousandth of its life. A
   /// time beyond `kLongestLife` from now is refused with `invalid_argument`.
   Deadline expires = kNever;
@@ -177,10 +178,12 @@ class Worker : public Queries {
   /// "This is my state now." Never waits. The version's stamp is above this worker's earlier
   /// events and versions, and below its next `tick`; only at an `event_resolution` of 0 is it an
   /// event itself. Agents keep it on this machine and two others until a later one replaces it.
-  /// Fails with `too_large` over the fleet's `max_state_bytes`, 64 KiB by default.
+  /// Fails with `too_large` over the fleet's `max_state_bytes`, 64 KiB by default, or with
+  /// `bad_config` if the memory bounds leave no room for it.
   [[nodiscard]] virtual Result<Stamp> publish(Bytes state) = 0;
   /// Waits until that version, or a later one, is synced to disk on three machines, or on all of a
-  /// smaller fleet. It then survives the loss of any two disks, and a power loss of every machine.
+  /// smaller fleet. It then survives the loss of all but one of those disks, and a power loss of
+  /// every machine.
   /// Fails with `timed_out`, or with `invalid_argument` if this incarnation has not published so
   /// far.
   [[nodiscard]] virtual Result<> wait_for_copies(Stamp version, Deadline deadline) = 0;
@@ -214,7 +217,8 @@ class Worker : public Queries {
   /// Takes no more messages into the queue, so that the rest can be drained. Their senders hold
   /// them for the next incarnation, and fail them as `not_delivered` after `delivery_timeout`.
   virtual void stop_receiving() = 0;
-  /// Waits until every message sent before the call has an outcome. Fails with `timed_out`, or
+  /// Waits until every message sent before the call has an outcome. Fails with `timed_out`,
+  /// with `outcomes_unread` if too many failures are unread for the rest to come, or
   /// with `undelivered` if a message of this incarnation has failed, unless a flush had already
   /// failed for it when this one began.
   [[nodiscard]] virtual Result<> flush(Deadline deadline) = 0;

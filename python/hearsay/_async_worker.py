@@ -202,11 +202,14 @@ class AsyncWorker(BaseWorker):
         return AsyncMessages(self)
 
     async def flush(self, timeout: float | None = None) -> None:
-        """Waits until all that was sent has an outcome. Raises TimedOut or Undelivered."""
+        """Waits until all that was sent has an outcome.
+
+        Raises TimedOut, Undelivered or OutcomesUnread.
+        """
         await self._run(self._flushing(timeout), Deadline(timeout))
 
     async def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
-        """Waits until that version would survive the loss of two machines. Raises TimedOut."""
+        """Waits until three disks have that version, or all of a smaller fleet. Raises TimedOut."""
         waits = slices(timeout, UNCOPIED, POLL_SLICE)
         while not _native.wait_for_copies(self._live, *version, 0):
             await asyncio.sleep(next(waits))

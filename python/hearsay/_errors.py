@@ -15,7 +15,7 @@ class Retryable(Error):
 
 
 class Empty(Retryable):
-    """The worker has stopped receiving, and its queue is drained."""
+    """The worker has stopped receiving and its queue is drained, or no saved version exists."""
 
     code = "empty"
 

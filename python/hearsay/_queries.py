@@ -184,7 +184,7 @@ class BlockingQueries(Queries):
     def fetch(self, q: int, timeout: float | None = None, *, incarnation: int = 0) -> State:
         """The newest state of q in reach, or the last of that incarnation.
 
-        Raises Empty if none is known to exist, OutOfReach or TimedOut.
+        Raises Empty if no saved version exists, OutOfReach or TimedOut.
         """
         (state,) = self.snapshot(timeout, workers=[q], incarnation=incarnation)
         return require_version(state)

@@ -9,9 +9,9 @@ from typing import NamedTuple
 
 class Confirm(StrEnum):
     AUTOMATIC = auto()
-    """A message is confirmed by the next receive or `close` of the thread or task that got it."""
+    """By its handler's next receive or orderly `close`, or by anyone's once that has returned."""
     MANUAL = auto()
-    """By `confirm` alone, which also covers the earlier ones that the same thread or task got."""
+    """By `confirm`, with its sender's earlier ones that no third handler has or has raised over."""
     INDIVIDUAL = auto()
     """By `confirm` alone, which covers just the one. For messages passed on to other handlers."""
 

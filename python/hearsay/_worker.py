@@ -145,7 +145,10 @@ class Worker(BaseWorker, BlockingQueries):
         return Messages(self)
 
     def flush(self, timeout: float | None = None) -> None:
-        """Waits until all that was sent has an outcome. Raises TimedOut or Undelivered."""
+        """Waits until all that was sent has an outcome.
+
+        Raises TimedOut, Undelivered or OutcomesUnread.
+        """
         self._run(self._flushing(timeout))
 
     def close(self, timeout: float | None = 10) -> None:
@@ -163,7 +166,7 @@ class Worker(BaseWorker, BlockingQueries):
         )
 
     def wait_for_copies(self, version: Stamp, timeout: float | None = None) -> None:
-        """Waits until that version would survive the loss of two machines. Raises TimedOut."""
+        """Waits until three disks have that version, or all of a smaller fleet. Raises TimedOut."""
         polls = shares_its_thread()
         for wait in slices(timeout, UNCOPIED, POLL_SLICE if polls else SLICE):
             if _native.wait_for_copies(self._live, *version, 0 if polls else wait):
