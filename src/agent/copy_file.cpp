@@ -81,11 +81,25 @@ BlockList CopyFile::read(const CopyJob& job) {
   return unread;
 }
 
+// With no journal, a failed sync may have lost the disk's note of where new blocks are, and a write
+// to the same blocks would not make that note again. So the file gives them up: at once, in case
+// this agent ends, and again before the next try.
 Result<> CopyFile::write(const CopyJob& job) {
-  if (job.file_blocks < blocks_) {
-    blocks_ = job.file_blocks;
+  if (job.file_blocks < blocks_ || has_failed_) {
+    blocks_ = std::min(blocks_, job.file_blocks);
     if (ftruncate(file_.get(), offset_of(blocks_)) != 0) return os::refused("cut", path_.native());
   }
+  const std::uint32_t synced = blocks_;
+  Result<> outcome = put_and_sync(job);
+  has_failed_ = !outcome;
+  if (has_failed_) {
+    blocks_ = synced;
+    std::ignore = ftruncate(file_.get(), offset_of(blocks_));
+  }
+  return outcome;
+}
+
+Result<> CopyFile::put_and_sync(const CopyJob& job) {
   for (std::size_t first = 0, end = 0; first < job.blocks.size(); first = end) {
     end = end_of_run(job, first);
     Bytes rest = job.bytes.subspan(first * kCopyBlockBytes, (end - first) * kCopyBlockBytes);

@@ -18,12 +18,14 @@ class CopyFile {
   BlockList read(const CopyJob& job);
   bool read_run(std::uint32_t first, std::span<std::byte> into);
   Result<> write(const CopyJob& job);
+  Result<> put_and_sync(const CopyJob& job);
   [[nodiscard]] Result<bool> is_gone() const;
 
   std::filesystem::path path_;
   os::Descriptor file_;
   os::Descriptor uncached_;   // The same, for reads. Closed where the file system cannot do that.
   std::uint32_t blocks_ = 0;  // The file has at least so many.
+  bool has_failed_ = false;   // The last write, so it may have more.
 };
 
 }  // namespace hearsay::agent

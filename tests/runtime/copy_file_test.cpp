@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 #include <xxhash.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "agent/old_store.hpp"
@@ -97,6 +98,25 @@ TEST_F(RealCopies, NoWriteSucceedsOnceTheFileIsRemovedOrCutShort) {
     EXPECT_FALSE(end.outcome);
     EXPECT_TRUE(end.is_file_gone);
   }
+}
+
+TEST_F(RealCopies, AFailedWriteGivesUpTheBlocksThatItAdded) {
+  CopyFile file(path);
+  ASSERT_TRUE(file.perform({}).outcome);
+  std::vector<std::byte> bytes(2 * kCopyBlockBytes, std::byte{1});
+  ASSERT_TRUE(file.perform({CopyJob::Kind::write, BlockList{0, 1}, bytes, 2}).outcome);
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &usual), 0);
+  const rlimit tight{3 * kCopyBlockBytes, usual.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &tight);
+  const CopyJobEnd end = file.perform({CopyJob::Kind::write, BlockList{2, 3}, bytes, 4});
+  setrlimit(RLIMIT_FSIZE, &usual);
+  std::signal(SIGXFSZ, handler);
+  EXPECT_FALSE(end.outcome || end.is_file_gone);
+  EXPECT_EQ(std::filesystem::file_size(path), 2 * kCopyBlockBytes);
+  EXPECT_TRUE(file.perform({CopyJob::Kind::write, BlockList{2, 3}, bytes, 4}).outcome);
+  EXPECT_EQ(std::filesystem::file_size(path), 4 * kCopyBlockBytes);
 }
 
 template <class T>
