@@ -17,4 +17,8 @@ An era has 65,536 numbers, of which a witness gets a share, and the next needs t
 
 ## Fix
 
-None is possible without limit: numbers that no witness has recorded could be used again after a lost disk, and any reservation is finite. A larger one would need a new layout of the numbers. The manual now gives the limit, and the agent warns once half are used and no new era comes. The test shows the warning. The script still fails.
+No number of starts can be promised without limit. Let a cut-off machine start a worker `n` times, and then lose its disk and have its clock set back. Promise 3 covers that while the witnesses keep theirs. Its successor sees the same witnesses and the same clock whatever `n` was, so it has the same numbers to choose from. It must be above all `n`, and no choice is for every `n`. So the cut-off machine must stop at a bound that the witnesses knew before the cut.
+
+That proves a limit, but not this one. A reservation of many eras would raise it, say a hundredfold. It was not tried: witnesses would have to refuse ranges that overlap, which changes their record and the model, and a quick reboot would wait for its clock to pass the range.
+
+The manual gives the limit, and the agent warns once half are used and no new era comes. The test shows the warning. The script still fails.

@@ -1,7 +1,7 @@
 # In a fleet that grew from three machines to seven, two machines down make every fetch out of reach
 
 - Rank: 3
-- State: open
+- State: given up
 - Found by: an independent tester (a model), fixes to saved state
 - Promises: S9
 - Test: tests/bugs/grown-fleet-unsure-with-two-down.sh, expected to fail; `test_check_warns_a_fleet_that_has_outgrown_its_witnesses` in tests/cli/test_files.py
@@ -17,4 +17,20 @@ It still had three witnesses. Two of them that are cut off can start added machi
 
 ## Fix
 
-Not fixed. `fleet check` now warns such a fleet to add witnesses. A fix would be on the writing side: added machines would keep no copies until most of the earlier ones knew of them, and likewise for retirements. That was not tried. See [the rule](../rules/witnesses-join-files.md). The test shows only the warning, and the script still fails.
+Not fixed. `fleet check` warns such a fleet to add witnesses. With five, any two machines may be down.
+
+**The attempt.** Readers also took five answers, all with one file and no word of other machines, in place of [most witnesses](../rules/witnesses-join-files.md). Writers called nothing saved while five machines, in order of id, were out of reach before the third that was in reach. Ids only grow, so that covers every earlier file with no memory of it. Both halves were built and run on tests/sim/lookalikes_test.cpp.
+
+| Built | Any two of seven down | Two witnesses give up the other five |
+|---|---|---|
+| Neither | Out of reach | They save, and the five deny nothing |
+| Readers | Sure | They save, and **the five give the old version as sure** |
+| Both | Sure | **They never save again** |
+
+No rule does better than one of those rows. The five see the same whether the two are off or cut off, and the two see the same whether the five are dead or cut off. So if the five are sure, the two must not save, even after a write-off, which F16 promises.
+
+The last row also has a way to a false answer. One witness never got the larger file. It is cut off, another dies, and the operator replaces that one and the third. Those three have a file of three machines, and no reason to wait. `WitnessesThatMissedAGrowthAreNotDeniedByTheOtherFive` shows it. Readers would have to know that every witness once had their file.
+
+So the fix would trade a wait, which ends when one machine is back or two witnesses are added, for a stop that nothing ends. It was taken out. The tests of both histories stay.
+
+To have `fleet add machine` add witnesses was weighed too. It cannot know whether the last file has gone out, so four additions would change two witnesses at once.

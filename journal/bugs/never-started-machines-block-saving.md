@@ -17,4 +17,16 @@ A boot must be known to half of the witnesses besides the machine itself before 
 
 ## Fix
 
-None is possible. Each of the three could be a clone, whose original is cut off with the two others. Those three would be a majority of the machines and of the witnesses, and would deny what was saved here. No message tells that from two machines that never started. The manual now has the condition, and the agent logs why it waits. The test shows the log. The script still fails.
+None is possible. Take three histories of five machines.
+
+| | m0, m1, m2 | m3, m4 | Demanded |
+|---|---|---|---|
+| A | Start on empty disks | Have never started | The three save |
+| B | m0 runs on. m1 and m2 lose power | Run | m0, m3 and m4 give sure answers (S9) |
+| C | As in B. Then three new hosts start under those names, behind a cut | Run | No saved version is denied (S4) |
+
+The new hosts of C see just what the three of A see: empty disks, and no answer from m3 or m4. The old three see just what they see in B. So if A saves, C denies a saved version. Only one disk counts as lost after that save, the clone's.
+
+`LookalikesOfFive.ThreeEmptyDisksDoNotShowThatTheOtherTwoNeverStarted` is C. With the condition taken out, m4 gave the old version as sure.
+
+The manual has the condition, and the agent logs why it waits. The script still fails.

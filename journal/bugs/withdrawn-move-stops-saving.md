@@ -17,4 +17,11 @@ Agents pass on every move that they have heard of, and nothing lowers it.
 
 ## Fix
 
-None is possible: a move that was taken back looks like one whose new home is cut off. The worker is now evicted, and its machine logs the cause and the cure. See [the rule](../rules/moves-is-a-fence.md). The test shows the log and the cure.
+None is possible. The first argument was that the new home might be cut off, which does not fit the script: there every machine answers. This one does.
+
+- A: the file reaches m4 alone, and is taken back.
+- B: it also reaches the new home, which is cut off just then. The worker starts there, with a number that has one more move. That machine then boots from a backup with the old file.
+
+Afterwards every disk and every agent is the same in both. If the old home starts the worker by its file in A, it does so in B, and the number falls with one disk rolled back, against promise 3. Nor can it count a move of its own: the operator's next `fleet move` would give another machine the same count, and [the fence](../rules/moves-is-a-fence.md) could not part the two. Only a file can say whose that move is.
+
+The worker is evicted, and its machine logs the cause and the cure. The test shows both.

@@ -139,16 +139,13 @@ TEST_F(LookalikesWithThreeWitnesses, TwoWitnessesCanGiveUpTheRestWhichThenDenyNo
 
 // To m0, m1 and the new m2, it is a fleet of three in which two disks were replaced.
 TEST_F(LookalikesOfThree, WitnessesThatMissedAGrowthAreNotDeniedByTheOtherFive) {
-  part({1}, {0, 2});
-  Machines grown{0, 2};
-  for (std::size_t added = 3; added < 7; ++added) {
-    const Fleet file = with_machines(first_file(), added + 1);
-    give(file, grown);
-    grown.insert(start_beyond({1}, added, file));
-    rig.run_for(8 * kSecond);
-  }
+  const Fleet file = with_machines(first_file(), 7);
+  give(file, {0, 2});
+  start_added(file);
+  rig.run_for(15 * kSecond);
   power_off({0});
   const Machines far{2, 3, 4, 5, 6};
+  part({1}, far);
   start_beyond(far, 2, first_file());
   const Stamp saved = save_on(start_beyond(far, 0, first_file()));
   ASSERT_TRUE(saved.known());
