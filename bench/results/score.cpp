@@ -122,9 +122,24 @@ class Judge {
            (fault != nullptr && flag.time - 1s <= end_of(*fault));
   }
 
+  // Workers run on through an outage of their agent alone. Of one that was not the benchmark's
+  // doing, neither the kind nor the time is known for each machine.
+  [[nodiscard]] bool may_have_ended_with_its_machine(const Note& flag) const {
+    if (!machine_in_trouble(flag.subject)) return false;
+    if (report_.outages.empty() ||
+        std::ranges::count(report_.absent, report_.plan.machine_of[flag.subject]) > 0) {
+      return true;
+    }
+    return std::ranges::any_of(report_.outages, [&](const Outage& outage) {
+      using enum Outage::Kind;
+      return outage.kind == outside || ((outage.kind == kill || outage.kind == power) &&
+                                        flag.time >= outage.began - clock_margin_);
+    });
+  }
+
   // An entry says what its worker's agent saw at a stated time, so it is judged as of then.
   bool is_true(const Note& flag) {
-    if (machine_in_trouble(flag.subject)) return true;
+    if (may_have_ended_with_its_machine(flag)) return true;
     const auto cause = static_cast<Cause>(flag.value);
     const Fault* fault = fault_behind(flag);
     const bool in_fault = fault != nullptr && flag.as_of() - kTick <= end_of(*fault);

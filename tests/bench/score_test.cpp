@@ -165,6 +165,18 @@ TEST_F(Scoring, AnUnheardMachineBlamesNoWorkerButIsCounted) {
   EXPECT_EQ(score().unheard_flags, 1U);
 }
 
+TEST_F(Scoring, AnOutageExcusesBlameOnlyOnceItHasEndedWorkers) {
+  report_.plan = sample_plan(64, 4, {.queries = true});
+  report_.plan.failing = {3};
+  report_.outages = {{Outage::Kind::freeze, 2s, 4s}, {Outage::Kind::kill, 6s, 8s}};
+  const WorkerId stranded = Roster(report_.plan).stranded.at(0);
+  blame(stranded, Cause::crashed, 8s, 8s);
+  EXPECT_EQ(score().false_flags, 0U);
+  blame(stranded, Cause::crashed, 1s, 1s);
+  blame(stranded, Cause::stalled, 4s, 4s);
+  EXPECT_EQ(score().false_flags, 2U);
+}
+
 TEST_F(Scoring, OnlyAStallIsTrueOfAWorkerThatItsHostDidNotRun) {
   note_span(held_up, p_, 4s, 1500ms);
   blame(p_, Cause::stalled, 3600ms, 3600ms);
