@@ -115,7 +115,7 @@ struct Presence {
   Cause cause = Cause::none;
   Duration silent_for{};              ///< Since it last showed life, or `kUnknownAge`.
   Duration unheard_for{};             ///< Since its state was last heard (see `Silence`), likewise.
-  std::uint32_t restarts = 0;         ///< Since its machine booted.
+  std::uint32_t restarts = 0;         ///< Since its machine booted, or it moved.
   std::uint64_t unread = 0;           ///< Messages in its queue, as last reported.
   bool optional = false;              ///< The fleet file marks it so.
   Duration report_age = kUnknownAge;  ///< Since its own agent wrote the report that this rests on.

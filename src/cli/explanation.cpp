@@ -186,7 +186,7 @@ std::vector<std::string> sentences(const Names& names, const Explanation& explan
                                 utc_time(loop.last_age)));
   }
   if (presence.restarts != 0) {
-    lines.push_back(fmt::format("It has restarted {} since its machine booted.",
+    lines.push_back(fmt::format("It has restarted {} since its machine booted or it moved.",
                                 counted(presence.restarts, "time")));
   }
   describe_knowledge(names, explanation, lines);

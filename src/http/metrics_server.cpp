@@ -195,7 +195,7 @@ void add_worker(Exposition& out, WorkerFamily family, const WorkerFigures& worke
                 {"worker", member.name},
                 {"machine", member.machine_name}};
   if (family == WorkerFamily::restarts) {
-    out.counter("worker_restarts", "A worker's restarts since its machine booted",
+    out.counter("worker_restarts", "A worker's restarts since its machine booted or it moved",
                 presence.restarts, labels);
   } else if (family == WorkerFamily::crash_loop) {
     out.gauge("worker_crash_loop", "1 while a worker keeps crashing", is_in_crash_loop, labels);

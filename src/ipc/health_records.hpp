@@ -17,7 +17,7 @@ struct CrashRecord {
   Time first_at = 0;            // Of the streak.
   Time last_at = 0;
   std::uint32_t streak = 0;  // Crashes in a row, each within `CrashLoop::kWindow` of the last.
-  std::uint32_t total = 0;   // Since the machine booted.
+  std::uint32_t total = 0;   // Since the machine booted, or the worker moved.
 
   [[nodiscard]] bool is_recent(Time now) const {
     return streak != 0 && Duration(now - last_at) < CrashLoop::kWindow;

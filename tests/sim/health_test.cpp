@@ -33,8 +33,8 @@ class HealthOfAFleet : public testing::Test {
   // Faster than its agent looks for deaths.
   void crash_and_restart(WorkerId worker) {
     rig.workers[worker].reset();
-    auto next =
-        std::make_unique<WorkerProcess>(rig.computer_of(worker), worker, Confirm::automatic);
+    Computer& home = rig.computers[rig.computers[2].fleet.workers[worker].machine];
+    auto next = std::make_unique<WorkerProcess>(home, worker, Confirm::automatic);
     ASSERT_TRUE(rig.run_until([&] { return next->try_open(); }, kSecond, 50 * kMicrosecond));
     rig.workers[worker] = std::move(next);
   }
@@ -93,6 +93,28 @@ TEST_F(HealthOfAFleet, CrashesAreCountedAfreshOnceTheirMachineHasBooted) {
   ASSERT_TRUE(rig.computers[2].start_agent());
   rig.run_for(3 * kSecond);
   EXPECT_EQ(std::ranges::count(history(false, 0), Kind::crashed), 9);
+}
+
+TEST_F(HealthOfAFleet, AMoveAwayAndBackInventsNoCrashAndHidesNone) {
+  for (int crash = 0; crash < 3; ++crash) crash_and_restart(0);
+  rig.run_for(2 * kSecond);
+  Fleet fleet = rig.computers[0].fleet;
+  for (const MachineId machine : {1, 0}) {
+    rig.endpoint(0).begin_close();
+    rig.endpoint(0).finish_close();
+    rig.workers[0].reset();
+    fleet.workers[0].machine = machine;
+    ++fleet.workers[0].moves;
+    for (Computer& computer : rig.computers) computer.install(fleet);
+    rig.run_for(3 * kSecond);
+    crash_and_restart(0);
+    rig.run_for(kSecond);
+  }
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(std::ranges::count(history(false, 0), Kind::crashed), 3);
+  for (int crash = 0; crash < 2; ++crash) crash_and_restart(0);
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(std::ranges::count(history(false, 0), Kind::crashed), 5);
 }
 
 TEST_F(HealthOfAFleet, ARebootIsOneLossHoweverQuickItIs) {

@@ -38,8 +38,8 @@ class PresenceOfAWorker : public testing::Test {
   }
 
   void start(WorkerId worker) {
-    auto next =
-        std::make_unique<WorkerProcess>(rig.computer_of(worker), worker, Confirm::automatic);
+    auto next = std::make_unique<WorkerProcess>(rig.computers[fleet.workers[worker].machine],
+                                                worker, Confirm::automatic);
     ASSERT_TRUE(rig.run_until([&] { return next->try_open(); }, 5 * kSecond));
     rig.workers.resize(fleet.workers.size());
     rig.workers[worker] = std::move(next);
@@ -176,6 +176,47 @@ TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedAnIncarnation) {
     EXPECT_EQ(changes(),
               (restarts == 1 ? Kinds{Kind::restarted} : Kinds{Kind::missed, Kind::restarted}));
   }
+}
+
+TEST_F(PresenceOfAWorker, AWatchMissesNothingOfAWorkerThatMovesBack) {
+  for (const MachineId machine : {2, 1}) {
+    close(1);
+    rig.run_for(200 * kMillisecond);
+    fleet.workers[1].machine = machine;
+    ++fleet.workers[1].moves;
+    install({0, 1, 2});
+    start(1);
+    EXPECT_EQ(changes(), (Kinds{Kind::went_silent, Kind::restarted}));
+    EXPECT_EQ(presence().restarts, 0U);
+  }
+}
+
+TEST_F(PresenceOfAWorker, AWatchMissesNothingOfAStartOnAMachineThatHasYetToLearnOfAMove) {
+  rig.workers[1].reset();
+  start(1);
+  for (const int other : {0, 2}) rig.cut(rig.computers[1], rig.computers[other]);
+  rig.workers[1].reset();
+  start(1);
+  fleet.workers[1].machine = 2;
+  ++fleet.workers[1].moves;
+  install({0, 2});
+  for (const int other : {0, 2}) rig.mend(rig.computers[1], rig.computers[other]);
+  rig.run_for(3 * kSecond);
+  const Kinds kinds = changes();
+  EXPECT_EQ(std::ranges::count(kinds, Kind::restarted), 2);
+  EXPECT_EQ(std::ranges::count(kinds, Kind::missed), 0);
+}
+
+// Link states tell of the boot before any bulletin has reached the new agent.
+TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedTheFirstIncarnationOfABoot) {
+  rig.computers[0].kill_agent();
+  reboot();
+  start(1);
+  rig.workers[1].reset();
+  start(1);
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(std::ranges::count(changes(), Kind::missed), 1);
 }
 
 TEST_F(PresenceOfAWorker, ARestartOfTheAskersAgentRepeatsNoChange) {

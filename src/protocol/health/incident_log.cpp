@@ -85,21 +85,21 @@ void IncidentLog::add(IncidentEntry entry) {
   ring_.written.store(index + 1);
 }
 
-// A worker's total starts again with each boot of its machine, and on a new machine.
-IncidentLog::Told& IncidentLog::crashes_of(WorkerId worker) {
+// A worker's total starts again with each boot of its machine, and with each move.
+void IncidentLog::begin_count_for(WorkerId worker, Incarnation crashed) {
   Told& told = workers_[worker];
-  if (const LifeRecord& life = roster_.life(worker);
-      told.crashed >> kMovesShift != life.incarnation >> kMovesShift ||
-      serial_of(told.crashed) < life.machine_epoch) {
+  const std::uint64_t epoch = roster_.life(worker).machine_epoch;
+  if (told.crashed >> kMovesShift != crashed >> kMovesShift ||
+      (crashed != told.crashed && serial_of(told.crashed) < epoch)) {
     told.crashes = 0;
   }
-  return told;
 }
 
 void IncidentLog::note_crashes(WorkerId worker, const CrashRecord& crashes) {
   grow();
-  Told& told = crashes_of(worker);
+  Told& told = workers_[worker];
   if (crashes.incarnation < told.crashed) return;
+  begin_count_for(worker, crashes.incarnation);
   // The roster may have told of the last one already.
   const std::uint32_t counted =
       std::exchange(told.crashed, crashes.incarnation) == crashes.incarnation ? 1 : 0;
@@ -150,7 +150,7 @@ void IncidentLog::note_boot(const Life& taken) {
 }
 
 void IncidentLog::note_cause(const ChangeEntry& change) {
-  Told& told = crashes_of(change.worker);
+  Told& told = workers_[change.worker];
   const Time at = time_of(change);
   if (is_unknown(at)) return;
   if (const Life life = context_.view.life(change.worker);
@@ -162,6 +162,7 @@ void IncidentLog::note_cause(const ChangeEntry& change) {
   if (change.cause == Cause::stalled && !std::exchange(told.stalled, true))
     add(Kind::stalled, change.worker, at);
   if (change.cause == Cause::crashed && change.incarnation > told.crashed) {
+    begin_count_for(change.worker, change.incarnation);
     told.crashed = change.incarnation;
     ++told.crashes;
     add(Kind::crashed, change.worker, at);

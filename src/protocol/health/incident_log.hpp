@@ -39,7 +39,7 @@ class IncidentLog {
   std::uint16_t& place_of(const IncidentEntry& entry);
   [[nodiscard]] Time time_of(const ChangeEntry& change) const;
   void follow(const ChangeEntry& change);
-  Told& crashes_of(WorkerId worker);
+  void begin_count_for(WorkerId worker, Incarnation crashed);
   void note_boot(const Life& taken);
   void note_cause(const ChangeEntry& change);
   void follow_causes();

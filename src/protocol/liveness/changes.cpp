@@ -26,7 +26,7 @@ void Changes::tell(WorkerId worker, const Life& life, Standing standing, Cause c
   Told& told = told_[worker];
   if (life.incarnation != told.incarnation) {
     const bool is_first = told.incarnation == 0 && life.restarts == 0;
-    told = {life.incarnation, Standing::alive};
+    told = {life.incarnation, Standing::alive, life.restarts};
     record(is_first ? Kind::started : Kind::restarted, worker, Cause::none);
   }
   const Standing before = std::exchange(told.standing, standing);

@@ -26,11 +26,16 @@ class Changes {
   // An incarnation of the worker has come and gone unseen.
   void miss(WorkerId worker);
   [[nodiscard]] Standing told(WorkerId worker) const { return told_[worker].standing; }
+  // Of the last start that this agent has told, or 0.
+  [[nodiscard]] std::uint32_t told_restarts(WorkerId worker) const {
+    return told_[worker].restarts;
+  }
 
  private:
   struct Told {
     Incarnation incarnation = 0;
     Standing standing = Standing::pending;
+    std::uint32_t restarts = 0;
   };
 
   void record(Change::Kind kind, WorkerId worker, Cause cause);

@@ -5,10 +5,17 @@
 namespace hearsay {
 namespace {
 
-bool has_skipped_a_start(const Life& known, const Life& next) {
-  const bool is_same_count = known.incarnation != 0 && known.machine == next.machine &&
-                             known.machine_epoch == next.machine_epoch;
-  return next.restarts > (is_same_count ? known.restarts + 1 : 0);
+// `restarts` is the count that `known` had in its own machine's reports.
+bool has_skipped_a_start(const Life& known, std::uint32_t restarts, const Life& next) {
+  // What happened before this machine first heard of the worker is no change.
+  if (known.incarnation == 0 && known.machine_heard_at == 0) return false;
+  // A machine to which the worker is moving may have spoken for it since.
+  const bool is_same_boot = known.machine == next.machine
+                                ? known.machine_epoch == next.machine_epoch
+                                : serial_of(known.incarnation) >= next.machine_epoch;
+  const bool is_same_count = known.incarnation != 0 && is_same_boot &&
+                             known.incarnation >> kMovesShift == next.incarnation >> kMovesShift;
+  return next.restarts > (is_same_count ? restarts + 1 : 0);
 }
 
 }  // namespace
@@ -193,7 +200,8 @@ bool Roster::update(WorkerId worker, Life report) {
         report.incarnation == 0 ? known.alive_at : std::max(report.alive_at, known.alive_at);
     publish(worker, report);
   } else {
-    if (known.machine_heard_at != 0 && has_skipped_a_start(known, report)) changes_.miss(worker);
+    const std::uint32_t restarts = std::max(known.restarts, changes_.told_restarts(worker));
+    if (has_skipped_a_start(known, restarts, report)) changes_.miss(worker);
     publish(worker, report);
     set_flag(worker, Flag::alive);
     ++version_;

@@ -120,6 +120,11 @@ bool Resident::start(std::uint64_t request) {
   const bool remembers =
       permit_.first_binding != 0 && permit_.first_binding >> kMovesShift == *number >> kMovesShift;
   if (permit_.incarnation != 0) ++permit_.restarts;
+  // Other machines may have seen it elsewhere meanwhile, and cannot tell what an old count had.
+  if (permit_.incarnation >> kMovesShift != *number >> kMovesShift) {
+    permit_.restarts = 0;
+    permit_.crashes = {};
+  }
   if (!remembers) permit_.first_binding = *number;
   // One that was evicted may have had events since, which its unsent messages must carry.
   absorb([](WorkerId) {});

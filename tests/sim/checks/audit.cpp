@@ -7,15 +7,14 @@ namespace {
 
 // An age errs on the old side by up to a round trip for each hop.
 constexpr Time kAgeSlack = 50 * kMillisecond;
-// A message is dated by its departure, and what a query taught by when it could first be noticed.
-constexpr Time kNoticeSlack = 400 * kMillisecond;
+// A message is dated by its departure, and what only a query taught up to this much early.
+constexpr Time kQuerySlack = 800 * kMillisecond;
 constexpr Time kDrift = 2 * kMillisecond;
 
-// A machine's copy of the rows starts empty when this changes.
-Audit::Shape shape_of_rows(const Computer& computer) {
+// A machine's copy of the rows starts empty when this grows.
+std::size_t count_columns(const Computer& computer) {
   const std::optional<View> view = computer.view();
-  return view ? Audit::Shape(view->column_count(), view->header->matrix_limit.load())
-              : Audit::Shape();
+  return view ? view->column_count() : 0;
 }
 
 }  // namespace
@@ -30,7 +29,7 @@ Audit::Audit(Site& site, Tally& tally, Lives& lives, Health& health, Answers& an
   for (const Computer& computer : site.computers)
     coarsened_.push_back(computer.agent() != nullptr ? computer.agent()->metrics().rows_coarsened
                                                      : 0);
-  for (const Computer& computer : site.computers) shapes_.push_back(shape_of_rows(computer));
+  for (const Computer& computer : site.computers) columns_.push_back(count_columns(computer));
   for (const WorkerId worker : lives.ids()) {
     for (const Lifetime* life : lives.of(worker)) {
       if (life->endpoint != nullptr) notes_.push_back({life, life->row, life->read});
@@ -148,15 +147,10 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   ++tally_.unheard;
   const Time truth = site_.timeline.now() - last.at;
   const Time said = observer.queries.presence(q, observer.computer.now()).unheard_for.count();
-  // Claims wait longer where an event interval is longer than 100 ms, or was when they were made.
-  const Time interval = lives_.longest_interval();
-  const Time notice = kNoticeSlack + std::max<Time>(interval - 100 * kMillisecond, 0);
-  // A message is dated by its departure. What a query taught is dated by way of the subject's
-  // agent.
-  const Time early = std::max(notice + (last.on_its_way == 0 ? kAgeSlack : 0), last.on_its_way);
+  const Time early = last.on_its_way.value_or(kQuerySlack);
   if (said < truth + kAgeSlack + early) return std::nullopt;
-  return fmt::format("c{} has w{} unheard for {:.3f} s, and it is {:.3f} s",
-                     observer.computer.index(), q, seconds(said), seconds(truth));
+  return fmt::format("c{} has w{} unheard for {:.3f} s, and it is {:.3f} s, with {:.3f} s allowed",
+                     observer.computer.index(), q, seconds(said), seconds(truth), seconds(early));
 }
 
 Complaint Audit::stale_reader(const Questioner& observer, const Notes& seen,
@@ -199,7 +193,7 @@ Complaint Audit::stale_row() {
           // A row may lag only while rows are still being turned away for want of memory.
           if (is_short_of_memory) continue;
           // The audits that began after the fleet grew demand it.
-          if (shapes_.at(observer.computer.index()) != shape_of_rows(observer.computer)) continue;
+          if (columns_.at(observer.computer.index()) != count_columns(observer.computer)) continue;
           return fmt::format("c{} has w{}/{:x} knowing w{} at {}, though {} knew {} at {:.3f}",
                              observer.computer.index(), p, claim.incarnation, q, claim.stamp,
                              note->life->label(), note->row[q], seconds(started_at_));

@@ -11,8 +11,6 @@ inline constexpr Time kRowsDue = 5 * kSecond;
 
 class Audit {
  public:
-  using Shape = std::pair<std::size_t, std::size_t>;
-
   Audit(Site& site, Tally& tally, Lives& lives, Health& health, Answers& answers);
 
   // Each describes an answer that is behind.
@@ -48,7 +46,7 @@ class Audit {
   Time started_at_;
   std::vector<Note> notes_;
   std::vector<std::uint64_t> coarsened_;  // Rows, by each computer's agent.
-  std::vector<Shape> shapes_;             // By computer, at the start.
+  std::vector<std::size_t> columns_;      // By computer, at the start.
 };
 
 }  // namespace hearsay::sim

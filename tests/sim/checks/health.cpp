@@ -57,6 +57,7 @@ void Health::survey() {
 }
 
 void Health::notice(const Computer& computer) {
+  if (computer.agent() != nullptr) stepped_at_[computer.index()] = site_.timeline.now();
   if (serving_[computer.index()] != computer.serving()) survey();
 }
 

@@ -32,6 +32,7 @@ class Health {
   void survey();
   // After a step of the computer's agent, or its end.
   void notice(const Computer& computer);
+  [[nodiscard]] Time stepped_at(const Computer& computer) { return stepped_at_[computer.index()]; }
   // Treats all that is now well as if it had always been.
   void backdate();
 
@@ -78,6 +79,7 @@ class Health {
   Site& site_;
   std::vector<bool> serving_;
   std::vector<std::vector<Time>> joined_since_;
+  std::map<std::size_t, Time> stepped_at_;
   std::map<std::size_t, Peace> standings_;
   std::map<std::size_t, Peace> disks_;
   std::map<std::size_t, Peace> spills_;

@@ -187,8 +187,8 @@ void Lives::refresh(Lifetime& life) {
     if (!has_accepted) continue;
     note_news(q, *life.computer);
     const std::map<Mark, Time>& left = departures_[{q, life.worker}];
-    if (const auto run = left.lower_bound(life.accepted.at(q)); run != left.end())
-      learnings_[q].on_its_way = timeline_.now() - run->second;
+    const auto run = left.lower_bound(life.accepted.at(q));
+    learnings_[q].on_its_way = run != left.end() ? timeline_.now() - run->second : 0;
   }
 }
 

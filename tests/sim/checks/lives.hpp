@@ -71,7 +71,7 @@ struct Learning {
   Stamp stamp;
   Time at = 0;
   const Lifetime* by = nullptr;
-  Time on_its_way = 0;  // For how long the message that brought it was, if one did.
+  std::optional<Time> on_its_way;  // For how long the message that brought it was, if one did.
 };
 
 // When a worker's state reached anyone else.

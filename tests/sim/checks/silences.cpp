@@ -34,7 +34,13 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
     if (!change) break;
     if (change->kind == Change::Kind::missed) {
       // Unless the ring has been overrun, only an incarnation that came and went is missing.
-      if (watcher.cursor == before_it + 1) continue;
+      if (watcher.cursor == before_it + 1) {
+        watcher.skipped.insert(change->worker);
+        continue;
+      }
+      if (watcher.cursor - before_it <= kChangeRing)
+        violate("watch", "c{} has lost changes that its ring had room for", asker.computer.index());
+      watcher.skipped.clear();
       watcher.last.clear();
       watcher.has_missed = true;
       continue;
@@ -48,10 +54,29 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
       violate("watch", "w{}/{:x} {} after {:x}", change->worker, change->incarnation,
               name(change->kind), before.incarnation);
     }
+    check_skip(asker, before, *change, watcher.skipped.erase(change->worker) != 0);
     watcher.seen_at[change->worker] = timeline_.now();
     ++tally_.changes;
   }
   return watcher;
+}
+
+// `missed` comes just before a start, if the watch has been told nothing of an earlier one.
+void Silences::check_skip(const Questioner& asker, const Change& before, const Change& change,
+                          bool says_missed) const {
+  const Lifetime* started = lives_.find(change.worker, change.incarnation);
+  bool has_skipped = false;
+  // Only a machine that has not rebooted meanwhile can have counted it.
+  bool was_counted = false;
+  for (const Lifetime* life : lives_.of(change.worker)) {
+    if (life->incarnation <= before.incarnation || life->incarnation >= change.incarnation)
+      continue;
+    has_skipped = true;
+    was_counted |= before.incarnation != 0 && life->mailbox_file == started->mailbox_file;
+  }
+  if (says_missed ? has_skipped : !was_counted) return;
+  violate("watch", "c{} goes from w{}/{:x} to {:x} {} `missed`", asker.computer.index(),
+          change.worker, before.incarnation, change.incarnation, says_missed ? "with" : "without");
 }
 
 void Silences::ask(const Questioner& asker) {
@@ -160,7 +185,7 @@ void Silences::check_flag(const Questioner& asker, WorkerId q, const Presence* f
             seconds(true_silence(q)));
   }
   // A machine that has just woken may have been paused for all of that lag.
-  const bool has_run = asker.queries.coverage(here.now()).agent_age.count() < kWatchLag * 7 / 8;
+  const bool has_run = now - health_.stepped_at(here) < kWatchLag * 7 / 8;
   const Time last_told = watched ? watcher.seen_at.at(q) : 0;
   if (!seen_to_go && has_run && (watched || (flag != nullptr && !watcher.has_missed)) &&
       std::min(silence - kSilence, now - last_told) > kWatchLag) {

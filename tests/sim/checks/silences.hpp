@@ -28,10 +28,13 @@ class Silences {
     std::uint64_t cursor = 0;
     std::map<WorkerId, Change> last;
     std::map<WorkerId, Time> seen_at;
+    std::set<WorkerId> skipped;  // Named by a `missed`, and by no change since.
     bool has_missed = false;
   };
 
   const Watcher& catch_up(const Questioner& asker);
+  void check_skip(const Questioner& asker, const Change& before, const Change& change,
+                  bool says_missed) const;
   void check_ages(const Questioner& asker, WorkerId q);
   void check_usable(const Questioner& asker, bool reliable);
   void check_flag(const Questioner& asker, WorkerId q, const Presence* flag, bool reliable);
