@@ -1,11 +1,11 @@
 # After machines fail in a large fleet, a keeper can be marked `behind` for just over a second without need
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: the simulator
 - Promises: S34
-- Test: `Simulator.KeeperBehindWithoutNeed` in tests/sim/CMakeLists.txt, expected to fail
-- Cost: none yet
+- Test: `CrowdedKeepers.ARecountThatWaitsForALostMachineLeavesNoKeeperBehind` in tests/sim/crowded_keepers_test.cpp
+- Cost: none
 
 ## How it showed
 
@@ -13,8 +13,8 @@
 
 ## Cause
 
-Not traced. The mark errs on the safe side.
+A recount was taking a healthy machine's feed again, and no change of it had been missed. But the feed's age was renewed only when a page came, and the first ask waited for a second behind asks to machines that had just lost power.
 
 ## Fix
 
-The fix of [recount-holds-up-a-gap](recount-holds-up-a-gap.md) took that seed from 1.05 s to 1.005 s, and no further.
+While a retake lacks no change, each bulletin renews the age too. It does not while a page has overtaken the bulletins, since the changes in those are then not applied, and a key that the page left to a later one is stale. The earlier code renewed the age then too. That was found by reading, and has no test.

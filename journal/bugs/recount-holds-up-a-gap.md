@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the simulator
 - Promises: S34
-- Test: `Simulator.Scarce`, whose seed 98 failed without the fix
+- Test: `CrowdedKeepers.ARecountGivesWayToTheRepairOfAMissedChange` in tests/sim/crowded_keepers_test.cpp
 - Cost: none
 
 ## How it showed
@@ -19,4 +19,4 @@ A recount had just begun to take that machine's feed again from version 0, when 
 
 When a gap opens during a retake, the retake is put aside. The gap is repaired from where the feed was whole, and the retake then goes on from the page that it had reached.
 
-A change to the protocol shifts the seeds, so this still needs a staged test of its own.
+The staged test came later, and fails with the fix taken out.

@@ -67,12 +67,3 @@ add_executable(overloads overloads.cpp)
 target_link_libraries(overloads PRIVATE hearsay_sim_world)
 
 add_subdirectory(planted)
-
-# An open bug that a seed shows. A change to the protocol can shift the run away from it, which
-# proves nothing, so the test is then skipped.
-function(hearsay_expect_open_bug name seed check)
-  add_test(NAME Simulator.${name} COMMAND sh -c "\"$0\" --seed ${seed} --expect '${check}' || exit 77"
-    $<TARGET_FILE:hearsay-sim>)
-  set_tests_properties(Simulator.${name} PROPERTIES SKIP_RETURN_CODE 77 LABELS no_sanitizer)
-endfunction()
-hearsay_expect_open_bug(KeeperBehindWithoutNeed 71001022 "feed age")

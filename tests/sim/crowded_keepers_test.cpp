@@ -29,6 +29,38 @@ class CrowdedKeepers : public Asking {
     return !rig.run_until([&] { return std::ranges::any_of(machines, is_not); }, 3 * kSecond,
                           10 * kMillisecond);
   }
+
+  void restart_agent(std::size_t machine) {
+    rig.computers[machine].kill_agent();
+    ASSERT_TRUE(rig.computers[machine].start_agent());
+  }
+  bool is_recounting() {
+    return rig.computers[4].view()->keepers(kSubject).peek().left_out_before.known();
+  }
+  // Machine 1 has many claims to state again, one in each round trip.
+  void begin_long_recount() {
+    rig.computers[1].tuning.answers.repair_page_bytes = 1;
+    restart_agent(1);
+    for (WorkerId subject = 2; subject < 4 * kMachines; ++subject) {
+      for (const WorkerId keeper : {1, 6, 11, 16}) {
+        if (keeper == subject) continue;
+        rig.require_delivery(subject, keeper);
+        const Stamp stamp = rig.endpoint(keeper).knows(subject);
+        ASSERT_TRUE(rig.endpoint(keeper).hold(subject, stamp, rig.computers[1].now()));
+      }
+    }
+    hand_over({1, 6, 11, 16, 2, 3, 7, 8});
+    for (const Computer& a : rig.computers) {
+      for (const Computer& b : rig.computers)
+        rig.network.path(a.station, b.station).delay = 25 * kMillisecond;
+    }
+    for (const WorkerId keeper : {2, 3, 7, 8}) hold(keeper, {});
+    ASSERT_TRUE(rig.run_until([&] { return is_recounting(); }, 2 * kSecond));
+  }
+  void expect_none_behind_in_recount() {
+    EXPECT_FALSE(rig.run_until([&] { return observe(4).keepers[0].behind; }, 3 * kSecond / 2));
+    EXPECT_TRUE(is_recounting());
+  }
 };
 
 TEST_F(CrowdedKeepers, TheBestIsNamedAgainWhenItsMachineComesBack) {
@@ -91,29 +123,32 @@ TEST_F(CrowdedKeepers, NoneStaysMissingAfterMoreThanSixCameAndWent) {
   EXPECT_TRUE(observe(4).coverage.reliable);
 }
 
-// Machine 1 has many claims to state again, one in each round trip.
 TEST_F(CrowdedKeepers, ALongRecountLeavesNoKeeperBehind) {
-  rig.computers[1].tuning.answers.repair_page_bytes = 1;
-  rig.computers[1].kill_agent();
-  ASSERT_TRUE(rig.computers[1].start_agent());
-  for (WorkerId subject = 2; subject < 4 * kMachines; ++subject) {
-    for (const WorkerId keeper : {1, 6, 11, 16}) {
-      if (keeper == subject) continue;
-      rig.require_delivery(subject, keeper);
-      const Stamp stamp = rig.endpoint(keeper).knows(subject);
-      ASSERT_TRUE(rig.endpoint(keeper).hold(subject, stamp, rig.computers[1].now()));
-    }
-  }
-  hand_over({1, 6, 11, 16, 2, 3, 7, 8});
-  for (const Computer& a : rig.computers) {
-    for (const Computer& b : rig.computers)
-      rig.network.path(a.station, b.station).delay = 25 * kMillisecond;
-  }
-  for (const WorkerId keeper : {2, 3, 7, 8}) hold(keeper, {});
-  const KeeperTable& table = rig.computers[4].view()->keepers(kSubject).peek();
-  ASSERT_TRUE(rig.run_until([&] { return table.left_out_before.known(); }, 2 * kSecond));
-  EXPECT_FALSE(rig.run_until([&] { return observe(4).keepers[0].behind; }, 3 * kSecond / 2));
-  EXPECT_TRUE(table.left_out_before.known());
+  begin_long_recount();
+  expect_none_behind_in_recount();
+}
+
+TEST_F(CrowdedKeepers, ARecountThatWaitsForALostMachineLeavesNoKeeperBehind) {
+  rig.computers[4].tuning.answers.most_open_asks = 1;
+  rig.computers[4].tuning.answers.ask_timeout = 2 * kSecond;
+  restart_agent(4);
+  hand_over({5, 12});
+  begin_long_recount();
+  for (const std::size_t machine : {0, 2}) rig.computers[machine].pause_agent(true);
+  expect_none_behind_in_recount();
+}
+
+TEST_F(CrowdedKeepers, ARecountGivesWayToTheRepairOfAMissedChange) {
+  rig.computers[1].tuning.answers.recap_bytes = 0;
+  begin_long_recount();
+  rig.run_for(100 * kMillisecond);
+  for (const LinkId link : rig.computers[1].station.links) rig.network.swallow(link);
+  change_links(1, &Rig::cut);
+  hold(1, {});
+  rig.run_for(300 * kMillisecond);
+  change_links(1, &Rig::mend);
+  rig.run_for(kSecond);
+  expect_none_behind_in_recount();
 }
 
 TEST_F(CrowdedKeepers, AnAgeCanBeLongerThanTheAskersUptime) {

@@ -165,6 +165,9 @@ bool Feed::would_undo_shown(const Origin& origin, MachineId machine, std::uint64
 void Feed::review(MachineId machine) {
   Origin& origin = origins_[machine];
   lacks_any_[machine] = origin.whole < origin.head || origin.is_paging;
+  // A retake may wait long for its next page.
+  if (origin.lacks_no_change && origin.head >= origin.overtaken_to)
+    show(machine, origin.told_until);
   if (lacks_any_[machine]) return;
   show(machine, origin.told_until);
   retaking_[machine] = false;
@@ -219,10 +222,8 @@ void Feed::take_repair(const Source& source, const Ask& /*ask*/, Lane& /*lane*/,
   origin->whole = piece.to;
   if (origin->is_paging) {
     origin->paged_as_of = version;
-    if (origin->lacks_no_change) {
-      apply_tail(*origin, source, version);
-      show(source.machine, origin->told_until);
-    }
+    if (piece.to > origin->head) origin->overtaken_to = version;
+    if (origin->lacks_no_change) apply_tail(*origin, source, version);
     catch_up_with_tail(*origin, source);
     if (origin->is_paging) ask(source.machine);
   } else {

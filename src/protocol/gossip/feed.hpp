@@ -88,6 +88,9 @@ class Feed : public BulletinPart, Repairable {
     // How far a retake had got when it was put aside for a gap.
     std::optional<std::uint64_t> retaken_to = {};
     std::uint64_t paged_as_of = 0;  // The log's version when the latest page was written.
+    // A page has passed `head`, so bulletins up to its end are not applied. The keys that it left
+    // to later pages are stale until bulletins reach this version.
+    std::uint64_t overtaken_to = 0;
     // The tail's pieces, unless entries only rise. A repair may be older than they, and undo them.
     Buffer tail_pieces;
   };
