@@ -12,7 +12,13 @@ The table says where each stands now. The text below it is a record, and does no
 | 11, 20, 21, 23 | Partly fixed. A killed receiver's agent still forgets old gaps, and a hung disk still holds up spilled messages |
 | 10, 12, 13, 22 | Not fixed: [why](saved-state-limits.md) |
 | 24 | The excuse of a single copy is gone. The other two remain |
-| 18, 19, 25 to 32 | Not looked at again |
+| 25 | The check now allows only what the promise does: the message's time on its way, or 0.8 s after a query. It had allowed 0.4 s more than a quick message took, and any event interval |
+| 27 | The scorer no longer excuses blame of a failing machine's workers unless an outage has ended them. Its other excuses are the promise's: `machine_unheard`, a worker that was not run, and `report_age` |
+| 28 | As strict as the promise: where rows do not fit, that is a turn for each, and an unknown age in between. Not changed |
+| 29 | Two are tightened: a row may be missing only after the fleet grows, and a watch is excused by when its agent really ran, and not by what the view says. The wait for messages in flight, the purge and the unknown age are promised. The rest excuse no promised answer, but for the bound on `news` in an agent's last step, which stays. [`missed` is now checked](bugs/watch-skips-first-start-of-boot.md) too |
+| 18 | Two causes of a needless `behind` are fixed: [a gap during a recount](bugs/recount-holds-up-a-gap.md), and [a recount that waits](bugs/keeper-behind-without-need.md). Its own seeds cannot be replayed on today's code |
+| 19 | Open. In seed 90012058 on 800e4bc a new agent caught up for the whole 1.5 s, since feeds of holders grew as fast as pages of 32 bytes came. Real pages have 8 KiB, and it has not been seen with those |
+| 26, 30 to 32 | Not looked at again |
 
 Of the leads in D, testers reproduced those about K34, a subject listed after its reboot, a retired sender's contact, `Failures::take` and `closing`, `restore` and `await_permit`. Each is in the index.
 A retired worker on a written-off machine does open and send, but no promise forbids that. The missing holder of K19, stalled pledges and slow rows at 8 MiB were tried, and did not show. The rest were not tried.

@@ -13,8 +13,9 @@ The manual said 730 different rows at 4,000 workers, and 200 at 8,000. Measuring
 
 ## Cause
 
-Not traced. The rows get what the memory plan has left, so the figures probably date from before other parts of it grew.
+The rows get what the memory plan has left of a worker's 32 MiB. At 4,000 workers the view's tables take 7 MiB, the mailbox 11, the process 6 and room for the fleet to grow 2. That leaves about 5 MiB, and 730 rows need 6.7.
+At 8,000 the tables take 14 MiB, the send buffer is already below its modest size, and the agent is at its bound too. 200 rows would need 3.6 MiB in each.
 
 ## Fix
 
-No fix has been tried yet. The manual gives today's figures, but only the fall from 536 to 479 is the cost of a fix.
+None was tried. At 4,000 the rows could have the room for growth, or a third of the send buffer. At 8,000 only higher default bounds would do, and those are promised as well. The manual gives today's figures, but only the fall from 536 to 479 is the cost of a fix.
