@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), knowledge
 - Promises: K19
 - Test: `ReliableHolders.AskingDoesNotPushOutTheHolderOnAThirdMachine` in tests/sim/reliable_holders_test.cpp
-- Cost: a search of one column of the matrix, which makes `freshest_all` [slower](freshest-all-quadratic-for-worker.md) in such a fleet
+- Cost: a search of one column of the matrix, which [at first](freshest-all-quadratic-for-worker.md) made `freshest_all` much slower in such a fleet
 
 ## How it showed
 

@@ -1,11 +1,11 @@
 # `freshest_all` with no options scans a column of the matrix for each subject, when the asker is a worker
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), fixes to freshest
 - Promises: B8, K35
-- Test: tests/bugs/freshest-all-quadratic-for-worker.sh, expected to fail
-- Cost: none
+- Test: `AllSubjects.CostAWorkerLittleMoreThanAnObserver` in tests/sim/excerpts_test.cpp
+- Cost: that runner-up is the best of the first eight that are found, and no longer of all
 
 ## How it showed
 
@@ -17,4 +17,6 @@ The asker has the place that is saved for a second machine, so for each subject 
 
 ## Fix
 
-Not tried, for lack of time. One pass over the rows' masks of known cells for each 64 subjects would skip nearly all of those cells.
+One pass over the rows' masks of known cells serves 64 subjects, and only those cells are read. Where everyone knows the subject, the search ends after eight.
+
+TIMES

@@ -1,11 +1,11 @@
 # In a calm fleet whose rows do not all fit, a worker that excludes one other does not get a reliable `freshest`
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), fixes to freshest
 - Promises: B8, K17, K27
-- Test: tests/bugs/large-fleet-exclude-never-reliable.sh, expected to fail
-- Cost: none
+- Test: `Excerpts.*` in tests/sim/excerpts_test.cpp
+- Cost: 9 KiB in the view; while such a question is asked, a small ask to a few machines every 0.75 s; with an `observer_group`, one more name for each id in the run folder
 
 ## How it showed
 
@@ -17,6 +17,10 @@ Two places are saved for other machines, so only two are exact. The rest takes r
 
 ## Fix
 
-The proof now needs only the rows on the subject's machine and the better holders', which is a few dozen at 8 workers a machine. With 250 a machine and little memory they still do not fit, so the script still fails; the answer says that it is not reliable.
+A first fix needed only the rows on the subject's machine and the better holders'. With 250 workers a machine, or at 8,000 workers, even those do not fit.
 
-Four exact places besides the saved ones would close it, for about 200 more bytes for each id.
+The proof uses one cell of each row. So the asker's agent now pulls an **excerpt** from each of those machines: its eight best holders of that subject, with the time. One that is under 2 s old stands in for all of the machine's rows, unless the asker has left out all eight. The view has room for 32, which is about ten subjects at a time. Further subjects depend on their rows, as before.
+
+Four exact places besides the saved ones were not tried. They would raise the least memory bounds, make every machine read more claims, and only move the limit from two workers left out to four.
+
+Excerpts do not help when every holder in the table is left out, or one is in doubt: a better one could then be on any machine.

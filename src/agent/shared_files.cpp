@@ -111,7 +111,12 @@ Result<> SharedFiles::open_doors(const Fleet& fleet) {
     ask_doors_.emplace(std::move(*doors));
   }
   const std::size_t columns = std::max(doors_, columns_of(fleet));
-  return ask_doors_->add(doors_, columns).map([&] { doors_ = columns; });
+  return ask_doors_->add(doors_, columns).map([&] {
+    // A file system may limit the links to one file. Observers then depend on the rows alone.
+    std::ignore = ask_doors_->add(kAskedForExcerpts + doors_,
+                                  kAskedForExcerpts + std::min(columns, kMaxWorkers - 1));
+    doors_ = columns;
+  });
 }
 
 Result<> SharedFiles::publish_names(const Fleet& fleet) {

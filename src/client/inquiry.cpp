@@ -5,40 +5,9 @@
 namespace hearsay {
 namespace {
 
-// A reliable answer lacks nothing that a worker knew this long ago, unless its `feed_age` says so.
-constexpr Time kMostLag = 2 * kSecond;
 // From a loss until every machine has offered what it has for the place, and until that is here.
 constexpr Time kOfferTime = 700 * kMillisecond;
 constexpr Time kRefillTime = kSecond;
-
-// The best holders in a column of the matrix, with the best on each of two machines besides `home`.
-class Finds {
- public:
-  explicit Finds(MachineId home) : home_(home) {}
-
-  void offer(const Candidate& found) {
-    Candidate& least = *std::ranges::min_element(best_, {}, &Candidate::event);
-    if (found.event > least.event) least = found;
-    if (found.machine == home_) return;
-    auto rival = std::ranges::find_if(away_, [&](const Candidate& one) {
-      return one.incarnation != 0 && one.machine == found.machine;
-    });
-    if (rival == away_.end()) rival = std::ranges::min_element(away_, {}, &Candidate::event);
-    if (found.event > rival->event) *rival = found;
-  }
-  void add_to(Field& field) const {
-    for (const auto some : {std::span<const Candidate>(best_), std::span<const Candidate>(away_)}) {
-      for (const Candidate& one : some) {
-        if (one.incarnation != 0) field.add(one);
-      }
-    }
-  }
-
- private:
-  MachineId home_;
-  std::array<Candidate, Ranking::kCapacity> best_{};
-  std::array<Candidate, 2> away_{};
-};
 
 }  // namespace
 
@@ -147,43 +116,18 @@ void Inquiry::admit_lag(Field& field, Time most) const {
   field.least_age = std::max(field.least_age, Duration(std::min(most, now_ - since)));
 }
 
-// If the search `matters`, rows that are getting old are asked for.
-Inquiry::Search Inquiry::search_matrix(WorkerId subject, Field& field, bool matters,
-                                       Machines machines) const {
-  Finds finds(view_.vitals(subject).machine.load());
-  Search search;
-  std::vector<WorkerId> old;
-  for (std::size_t p = 0; p < columns_; ++p) {
-    const MachineId machine = view_.vitals(p).machine.load();
-    if (!machines.empty() && std::ranges::find(machines, machine) == machines.end()) continue;
-    const Incarnation running = view_.vitals(p).running.load();
-    if (p == subject || p == asker_ || !can_be_asked(p, running)) continue;
-    const auto worker = static_cast<WorkerId>(p);
-    const Claim claim = view_.matrix_cell(p, subject, now_);
-    const Duration age = claim.incarnation == running ? claim.age : kUnknownAge;
-    if (matters && age >= Duration(kMostLag / 2)) old.push_back(worker);
-    search.is_recent &= age < Duration(kMostLag);
-    search.newest = std::max(search.newest, claim.stamp.incarnation);
-    if (claim.incarnation == running && claim.stamp.incarnation == field.incarnation())
-      finds.offer({running, claim.stamp.event, 0, kLongAgo, worker, machine});
-  }
-  finds.add_to(field);
-  if (!old.empty() && want_rows_) want_rows_(old);
-  return search;
-}
-
 // A holder that is missing from the tables has at most `floor`. Returns whether none has more than
 // the field's best. A row that has moved on to a later incarnation cannot say.
 bool Inquiry::reach_floor(WorkerId subject, Field& field, std::uint64_t floor,
                           Machines machines) const {
   if (field.most(&Candidate::event) >= floor) return true;
-  const Search search = search_matrix(subject, field, true, machines);
+  const Search search = search_matrix(subject, field, machines);
   return field.most(&Candidate::event) >= floor ||
          (search.is_recent && search.newest <= field.incarnation());
 }
 
 bool Inquiry::rules_out_others(WorkerId subject, Field& field) const {
-  const Search search = search_matrix(subject, field, true);
+  const Search search = search_matrix(subject, field);
   return search.is_recent && search.newest <= (field.size() != 0 ? field.incarnation() : 0);
 }
 
@@ -209,7 +153,7 @@ bool Inquiry::make_up_for_left_out(WorkerId subject, Evidence& evidence) const {
   const auto away = holders.subspan(std::ranges::find_if(holders, is_away) - holders.begin());
   if (field.most(&Candidate::event) >= floor && find_outside_holder(named, home) == named.size() &&
       find_outside_holder(away, home) != away.size()) {
-    search_matrix(subject, field, false);
+    find_outsider(subject, named.empty() ? home : named[0]->machine, field);
   }
   // Any answer about a subject that goes on may lag.
   const bool is_recent = !named.empty() && now_ - named[0]->since < kMostLag &&

@@ -4,10 +4,13 @@
 // something proves it: its place in the table, the rows of all the rest, or the age of its event.
 #pragma once
 
-#include "client/field.hpp"
+#include "client/finds.hpp"
 #include "client/view_reader.hpp"
 
 namespace hearsay {
+
+// A reliable answer lacks nothing that a worker knew this long ago, unless its `feed_age` says so.
+inline constexpr Time kMostLag = 2 * kSecond;
 
 struct Evidence {
   Field field;
@@ -47,6 +50,16 @@ class Inquiry {
 
  private:
   using Machines = std::span<const MachineId>;  // Those to search, or none for all.
+  // That the workers of one boot of a machine need no rows, since an excerpt speaks for them.
+  struct Cover {
+    std::uint64_t machine_epoch = 0;  // 0 if none does.
+    Incarnation newest = 0;           // Of the subject, that any of them knows.
+  };
+  // Who knows anything of 64 subjects, by the matrix. A pass over the rows serves all of them.
+  struct Knowers {
+    std::size_t block = SIZE_MAX;
+    std::vector<std::pair<WorkerId, std::uint64_t>> masks;
+  };
   struct Search {
     bool is_recent = true;   // Every row that could be named is.
     Incarnation newest = 0;  // Of the subject, in any of them.
@@ -69,7 +82,12 @@ class Inquiry {
   bool make_up_for_left_out(WorkerId subject, Evidence& evidence) const;
   bool reach_floor(WorkerId subject, Field& field, std::uint64_t floor,
                    Machines machines = {}) const;
-  Search search_matrix(WorkerId subject, Field& field, bool matters, Machines machines = {}) const;
+  Search search_matrix(WorkerId subject, Field& field, Machines machines = {}) const;
+  [[nodiscard]] bool may_name(std::size_t p, Incarnation incarnation, WorkerId subject) const {
+    return p != subject && p != asker_ && can_be_asked(p, incarnation);
+  }
+  Cover read_excerpt(WorkerId subject, MachineId machine, Finds& finds) const;
+  void find_outsider(WorkerId subject, MachineId winners, Field& field) const;
 
   View view_;
   std::size_t asker_;
@@ -83,6 +101,7 @@ class Inquiry {
   std::size_t columns_;
   bool has_machines_behind_;
   bool lacks_previews_;
+  mutable Knowers knowers_;
 };
 
 }  // namespace hearsay

@@ -23,8 +23,10 @@ class RowInterest {
     if (worker < kMaxWorkers) name(worker, now);
   }
   // For rows that nobody has asked about by name, and that are of use only all together. They get a
-  // third of the arena in a round at most, so that they leave room for the others.
+  // third of the arena in a round at most, so that they leave room for the others. An ask for
+  // excerpts comes alone, and takes none of it.
   void note_needed(std::span<const WorkerId> rows, const View& view, Time now) {
+    if (rows.size() == 1 && rows[0] >= kAskedForExcerpts) return name(rows[0], now);
     if (now >= next_round_) begin_round(now);
     const std::size_t row_bytes = blocks_for(view.column_count()) * sizeof(MatrixBlock);
     const auto fresh = static_cast<std::size_t>(
@@ -67,7 +69,7 @@ class RowInterest {
   os::Descriptor doors_;  // For a user who may not write to the board.
   Time next_round_ = 0;
   std::size_t needed_ = 0;
-  std::bitset<kAskedAboutHolders + 1> named_;
+  std::bitset<2 * kMaxWorkers> named_;
 };
 
 }  // namespace hearsay

@@ -6,6 +6,7 @@
 
 #include "base/metrics.hpp"
 #include "ipc/dealings.hpp"
+#include "ipc/excerpts.hpp"
 #include "ipc/health_records.hpp"
 #include "ipc/life.hpp"
 #include "ipc/mailbox.hpp"
@@ -218,6 +219,8 @@ inline constexpr std::size_t kKeptOffsets = 31;
 
 // Clients name the workers whose rows they ask about, and this when they ask about holders.
 inline constexpr WorkerId kAskedAboutHolders = kMaxWorkers;
+// They name this plus a subject's id for its excerpts. The last id has none.
+inline constexpr WorkerId kAskedForExcerpts = kMaxWorkers + 1;
 
 struct ViewHeader {
   std::atomic<std::uint64_t> magic;  // Stored last, when the rest is ready.
@@ -266,6 +269,7 @@ struct ViewHeader {
   std::array<std::atomic<std::uint8_t>, kMaxMachines> least_transits;
   Dealings dealings;
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
+  std::array<Seqlock<Excerpt>, kExcerpts> excerpts;
 };
 
 // Finds the parts of a mapped view, whose header must be ready.
@@ -361,12 +365,18 @@ class View {
     return nullptr;
   }
 
+  // A bit for each cell in that block of the row that is not empty, but for the worker's own.
+  [[nodiscard]] std::uint64_t known_cells(std::size_t p, std::size_t block) const {
+    return row(p).read([&](const RowEntry& live) {
+      const MatrixBlock* found = find_block(live, block);
+      return found != nullptr ? found->known : 0;
+    });
+  }
+
   [[nodiscard]] Claim matrix_cell(std::size_t p, std::size_t q, Time now) const {
     return row(p).read([&](const RowEntry& live) {
       const RowEntry entry = live;
-      // A torn entry may point anywhere, and what is past the limit is not allocated.
       const std::size_t limit = header->matrix_limit.load(std::memory_order_relaxed);
-      const std::size_t at = entry.offset / 8 * 8 + q / kBlockCells * sizeof(MatrixBlock);
       const std::size_t cell = q % kBlockCells;
       Claim claim{
           entry.incarnation, {}, entry.incarnation != 0 ? age_of(entry.as_of, now) : kUnknownAge};
@@ -374,8 +384,9 @@ class View {
         claim.stamp = {entry.incarnation, entry.own_event};
         return claim;
       }
-      if (q / kBlockCells >= entry.blocks || at + sizeof(MatrixBlock) > limit) return claim;
-      const auto& block = *reinterpret_cast<const MatrixBlock*>(arena + at);
+      const MatrixBlock* found = find_block(entry, q / kBlockCells);
+      if (found == nullptr) return claim;
+      const MatrixBlock& block = *found;
       const std::uint64_t highs = block.highs_offsets[block.from_second >> cell & 1];
       if ((block.known >> cell & 1) == 0 || highs > limit - sizeof(Highs)) return claim;
       std::memcpy(&claim.stamp, arena + highs + cell * sizeof(Stamp), sizeof(Stamp));
@@ -390,6 +401,13 @@ class View {
   PageBudget* budget = nullptr;  // Of a worker whose bound has no room for all of the groups.
 
  private:
+  // A torn entry may point anywhere, and what is past the limit is not allocated.
+  [[nodiscard]] const MatrixBlock* find_block(const RowEntry entry, std::size_t block) const {
+    const std::size_t at = entry.offset / 8 * 8 + block * sizeof(MatrixBlock);
+    const std::size_t limit = header->matrix_limit.load(std::memory_order_relaxed);
+    if (block >= entry.blocks || at + sizeof(MatrixBlock) > limit) return nullptr;
+    return reinterpret_cast<const MatrixBlock*>(arena + at);
+  }
   template <class T>
   [[nodiscard]] T& visit(T& part) const {
     if (budget != nullptr) [[unlikely]]

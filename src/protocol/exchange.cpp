@@ -31,6 +31,7 @@ Exchange::Exchange(Context& context, Network& network)
       piggyback(context, residents, matrix),
       reporter(context, residents, reports),
       pulls(context, roster, sessions, matrix, repairs, reports, reporter),
+      excerpts(context, roster, residents, reporter, repairs),
       state(context, network.routes, network.reservation.floors(), residents, roster, sessions,
             requests, repairs),
       gossip(context, network.links, subscriptions, roster),
@@ -130,6 +131,10 @@ void Exchange::follow_gap() {
 void Exchange::take_interests() {
   std::array<WorkerId, 1024> asked;
   for (const WorkerId id : std::span(asked).first(context_.host.take_asked_rows(asked))) {
+    if (id >= kAskedForExcerpts) {
+      excerpts.note_interest(id - kAskedForExcerpts);
+      continue;
+    }
     subscriptions.note_interest(id == kAskedAboutHolders ? Audience::holders : Audience::rows);
     if (id < context_.columns) pulls.note_interest(id);
   }
@@ -228,6 +233,7 @@ void Exchange::tick(unsigned phase) {
   holder_feed.tick();
   health.tick();
   pulls.tick();
+  excerpts.tick();
   roster.review_gap(network_.routes);
   wait_sampler_.tick();
   gossip.tick(phase);

@@ -11,6 +11,7 @@
 #include "protocol/holders/holder_feed.hpp"
 #include "protocol/liveness/signs_of_life.hpp"
 #include "protocol/network.hpp"
+#include "protocol/rows/excerpt_pulls.hpp"
 #include "protocol/rows/row_pulls.hpp"
 #include "protocol/state/state_service.hpp"
 
@@ -59,6 +60,7 @@ class Exchange final : SessionUser {
   RowPiggyback piggyback;
   Reporter reporter;
   RowPulls pulls;
+  ExcerptPulls excerpts;
   StateService state;
   Gossip gossip;
   Nominations nominations;

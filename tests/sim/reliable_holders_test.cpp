@@ -71,9 +71,9 @@ TEST_F(ReliableHolders, AnAnswerThatRestsOnAnOldRowIsNotReliable) {
   std::ignore = ViewReader(view, nullptr)
                     .freshest(kSubject, {excluded}, rig.computers[4].now(),
                               [&](std::span<const WorkerId> rows) {
-                                wanted.assign(rows.begin(), rows.end());
+                                wanted.insert(wanted.end(), rows.begin(), rows.end());
                               });
-  EXPECT_EQ(wanted, Ids{5});
+  EXPECT_EQ(wanted, (Ids{5, kAskedForExcerpts + kSubject}));
   EXPECT_FALSE(observe(4, {excluded}).coverage.reliable);
   EXPECT_TRUE(observe(4, {.exclude = Ids{15}}).coverage.reliable);
 }

@@ -5,9 +5,9 @@
 
 namespace hearsay {
 
-// The numbers are on the wire. Rows travel in reports of their own, and only their repairs use it.
-enum class Topic : std::uint8_t { holders, row, keepers, health, life, previews };
-inline constexpr std::size_t kTopics = 6;
+// The numbers are on the wire. Only repairs use those of rows and excerpts.
+enum class Topic : std::uint8_t { holders, row, keepers, health, life, previews, excerpt };
+inline constexpr std::size_t kTopics = 7;
 
 constexpr std::size_t index_of(Topic topic) { return static_cast<std::size_t>(topic); }
 

@@ -22,6 +22,9 @@ class Reporter {
   // That row. With its own cell as others know it, it can be theirs too.
   [[nodiscard]] Row shareable_row(const RowOwner& owner) const;
 
+  // The rows here have all that their workers knew at this time.
+  [[nodiscard]] Time absorbed_at() const { return absorbed_at_; }
+
   // Call after the residents have absorbed what their workers learnt.
   void tick();
   // Call each turn.
