@@ -156,8 +156,8 @@ struct Change {
     came_back,    ///< The same incarnation shows life again.
     started,      ///< Its first incarnation that this machine has heard of.
     restarted,
-    /// Changes were lost, since the reader fell behind, or a worker started twice before this
-    /// machine heard of it. Ask `silent` and `presence` for the present state.
+    /// Changes were lost, since the reader fell behind, or a worker started or moved twice before
+    /// this machine heard of it. Ask `silent` and `presence` for the present state.
     missed,
     closed,  ///< An optional worker has closed, or is excused now. Any other goes silent instead.
   };

@@ -5,7 +5,7 @@
 - Found by: the simulator
 - Promises: L17
 - Test: `PresenceOfAWorker.AWatchMissesNothingOfAWorkerThatMovesBack` in tests/sim/presence_test.cpp
-- Cost: `restarts` starts again at 0 after a move back, as it did after any other move
+- Cost: `restarts` starts again at 0 after a move back, as it did after any other move. Two moves with no start between them give `missed`
 
 ## How it showed
 
@@ -20,3 +20,5 @@ The `watch` check had taken every `missed` for justified. Once it asked for an i
 The counts of restarts and crashes belong to one stay: a start with other `moves` clears them. The roster compares two counts only within a stay.
 
 One seed in 500 then showed a second way. A worker's new machine spoke for it before its old one, which was cut off, had told of one more start. The roster had lost the old count by then, so `Changes` now keeps it.
+
+Another showed a stay that no other machine had heard of. No count tells whether the worker ran in it, so two moves between two known starts always give `missed`. An unheard last start on the machine that a worker leaves is still told by nobody, as after a loss of power.

@@ -207,6 +207,21 @@ TEST_F(PresenceOfAWorker, AWatchMissesNothingOfAStartOnAMachineThatHasYetToLearn
   EXPECT_EQ(std::ranges::count(kinds, Kind::missed), 0);
 }
 
+TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedAStay) {
+  rig.computers[0].kill_agent();
+  for (const MachineId machine : {2, 1}) {
+    close(1);
+    fleet.workers[1].machine = machine;
+    ++fleet.workers[1].moves;
+    install({0, 1, 2});
+    start(1);
+  }
+  rig.run_for(15 * kSecond);
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(changes(), (Kinds{Kind::missed, Kind::restarted}));
+}
+
 // Link states tell of the boot before any bulletin has reached the new agent.
 TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedTheFirstIncarnationOfABoot) {
   rig.computers[0].kill_agent();

@@ -9,12 +9,15 @@ namespace {
 bool has_skipped_a_start(const Life& known, std::uint32_t restarts, const Life& next) {
   // What happened before this machine first heard of the worker is no change.
   if (known.incarnation == 0 && known.machine_heard_at == 0) return false;
+  const std::uint64_t known_moves = known.incarnation >> kMovesShift;
+  const std::uint64_t moves = next.incarnation >> kMovesShift;
+  // Nothing says whether it ran in a stay between the two.
+  if (known.incarnation != 0 && moves > known_moves + 1) return true;
   // A machine to which the worker is moving may have spoken for it since.
   const bool is_same_boot = known.machine == next.machine
                                 ? known.machine_epoch == next.machine_epoch
                                 : serial_of(known.incarnation) >= next.machine_epoch;
-  const bool is_same_count = known.incarnation != 0 && is_same_boot &&
-                             known.incarnation >> kMovesShift == next.incarnation >> kMovesShift;
+  const bool is_same_count = known.incarnation != 0 && is_same_boot && known_moves == moves;
   return next.restarts > (is_same_count ? restarts + 1 : 0);
 }
 

@@ -1,5 +1,7 @@
 #include "sim/checks/silences.hpp"
 
+#include "protocol/epochs/numbers.hpp"
+
 namespace hearsay::sim {
 namespace {
 
@@ -65,9 +67,13 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
 void Silences::check_skip(const Questioner& asker, const Change& before, const Change& change,
                           bool says_missed) const {
   const Lifetime* started = lives_.find(change.worker, change.incarnation);
-  bool has_skipped = false;
+  // It may have run in a stay of which nobody will ever tell.
+  const bool has_skipped_stay =
+      before.incarnation != 0 &&
+      change.incarnation >> kMovesShift > (before.incarnation >> kMovesShift) + 1;
+  bool has_skipped = has_skipped_stay;
   // Only a machine that has not rebooted meanwhile can have counted it.
-  bool was_counted = false;
+  bool was_counted = has_skipped_stay;
   for (const Lifetime* life : lives_.of(change.worker)) {
     if (life->incarnation <= before.incarnation || life->incarnation >= change.incarnation)
       continue;
