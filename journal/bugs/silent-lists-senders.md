@@ -17,4 +17,12 @@ A verdict on a machine rests on its own bulletins, and a starved agent's few tur
 
 ## Fix
 
-Not tried, for lack of time. No worker is blamed: the cause says that it may be running. A claim about a subject's new event could stand as its sign of life, but claims date the learning and not the event, so that needs care to keep ages from looking short.
+Not fixed. No worker is blamed: the cause says that it may be running.
+
+In a run of the script, 113 of 261 reliable answers listed such a worker, and in only 5 had the asker itself read the message. For the rest, two histories can look the same to the asker. In one, the starved agent wrote to a third machine and then lost the CPU, and that machine's claim is still on its way. In the other, the starved machine has died. Only an answer that is never reliable beside `machine_unheard` would be right in both, and [that was given up](../certainty-for-each-entry.md) since it hid dead workers.
+
+| Tried | Result |
+|---|---|
+| Not reliable while a listed worker has an event that was first learnt in the last three quarters of the threshold | 76 and 73 answers in two runs, none of them read by the asker. But 2 of 60 simulator seeds failed `unreliable`, since another machine's trouble then withholds the whole answer. Undone |
+
+Taking that learning for a sign of life would make ages short, since an agent goes on sending a dead worker's backlog. What is left to try is to send the time of sending with each run of messages. That would date a sign of life on the receiver's machine, and so mend the cases that an asker can see for itself.
