@@ -107,7 +107,7 @@ Exit run(const Options& options) {
                                    .confirm = Confirm::manual,
                                    .news_about = options.news_about,
                                    .news_about_all = options.news},
-                                  options.limits.timeout);
+                                  Role::receives_too, options.limits.timeout);
   own_outcomes(*worker);
   Unwritten unwritten(*worker);
   const Exit code = stream(options.limits, [&](Deadline deadline) {

@@ -140,8 +140,8 @@ std::set<WorkerId> find_homeless(const Names& names, const std::map<WorkerId, Sa
 Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState saved,
                         const Options& options) {
   try {
-    const auto worker = open_worker({.fleet = options.fleet, .name = name}, options.timeout);
-    worker->stop_receiving();
+    const auto worker =
+        open_worker({.fleet = options.fleet, .name = name}, Role::only_sends, options.timeout);
     const auto publish = [&]() -> Restoration {
       const State current = describe_versions(*worker, std::array{worker->id()}, options).at(0);
       // This fleet has not reached a stamp above the new incarnation, so that shows nothing.

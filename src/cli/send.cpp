@@ -30,9 +30,8 @@ class Sender {
   Sender(const Options& options, WorkerId peer)
       : options_(options),
         peer_(peer),
-        worker_(open_worker({.fleet = options.fleet, .name = options.from}, options.timeout)) {
-    // It reads nothing, so its messages should wait for the next incarnation.
-    worker_->stop_receiving();
+        worker_(open_worker({.fleet = options.fleet, .name = options.from}, Role::only_sends,
+                            options.timeout)) {
     worker_->count_refusals(0);  // It waits for room in slices, so as to notice Ctrl-C.
   }
 

@@ -38,9 +38,8 @@ Exit publish_state(const PublishOptions& options) {
   if (state.size() > limit) {
     throw Failure(Exit::usage, "the state is over max_state_bytes, which is " + rough_size(limit));
   }
-  const auto worker =
-      open_worker({.fleet = options.fleet, .name = options.worker}, options.timeout);
-  worker->stop_receiving();
+  const auto worker = open_worker({.fleet = options.fleet, .name = options.worker},
+                                  Role::only_sends, options.timeout);
   const Stamp stamp = must(worker->publish(as_bytes(state)));
   const Result<> copied = worker->wait_for_copies(stamp, deadline_after(options.timeout));
   std::ignore = worker->close(Clock::now());

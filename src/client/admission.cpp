@@ -17,6 +17,7 @@ struct Applicant {
   Site site;
   std::unique_ptr<Directory> directory;
   NewsSubjects news_subjects;
+  Role role = {};
 };
 
 Result<Applicant> identify(const WorkerOptions& options) {
@@ -111,7 +112,7 @@ Result<> await_permit(MappedView& view, const Seat& seat, const Applicant& appli
                       Time deadline) {
   MailboxHeader& header = *seat.mailbox.header;
   const std::uint64_t request =
-      Endpoint::request(seat.mailbox, view.now(), applicant.news_subjects);
+      Endpoint::request(seat.mailbox, view.now(), applicant.news_subjects, applicant.role);
   seat.agent_bell.ring();
   // However short the timeout, an agent that is running gets the time to answer. A signal ends
   // that extra time, so that a caller who polls in order to handle signals can do so.
@@ -146,9 +147,10 @@ Result<Admission> attempt(Applicant& applicant, Time deadline) {
 
 }  // namespace
 
-Result<Admission> admit(const WorkerOptions& options) {
+Result<Admission> admit(const WorkerOptions& options, Role role) {
   auto applicant = identify(options);
   if (!applicant) return fail(applicant.error());
+  applicant->role = role;
   const Time deadline = os::time_after(options.timeout);
   return os::retry_until(deadline, Errc::no_agent, [&] { return attempt(*applicant, deadline); });
 }

@@ -26,6 +26,9 @@ struct Admission {
 };
 
 // Fails as `Worker::open` does.
-Result<Admission> admit(const WorkerOptions& options);
+Result<Admission> admit(const WorkerOptions& options, Role role);
+
+// `Worker::open`, for the commands.
+Result<std::unique_ptr<Worker>> open_in_role(const WorkerOptions& options, Role role);
 
 }  // namespace hearsay

@@ -18,8 +18,9 @@ const Mailbox& taken_over(const Mailbox& mailbox, std::size_t columns) {
 
 }  // namespace
 
-std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now,
-                                const NewsSubjects& news_subjects) {
+std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now, const NewsSubjects& news_subjects,
+                                Role role) {
+  mailbox.header->only_sends.store(role == Role::only_sends ? 1 : 0);
   mailbox.header->news_subjects = news_subjects;
   mailbox.header->wants_names.store(news_subjects != NewsSubjects{} ? 1 : 0);
   mailbox.header->life.store(now);

@@ -21,7 +21,7 @@ class Endpoint final : public Asker {
   // `request` and ring the agent's bell. Wait (kWakeControl) until the permit names that request.
   // Then construct the endpoint.
   static std::uint64_t request(const Mailbox& mailbox, Time now,
-                               const NewsSubjects& news_subjects = {});
+                               const NewsSubjects& news_subjects = {}, Role role = {});
   Endpoint(View view, Mailbox mailbox, const Latch<Permit>& permit, Confirm confirm, Time now,
            Heir heir = {}, SpareMemory spare = {});
 

@@ -285,7 +285,11 @@ Stats SeatedWorker::stats() {
 }
 
 Result<std::unique_ptr<Worker>> Worker::open(const WorkerOptions& options) {
-  auto admission = admit(options);
+  return open_in_role(options, Role::receives_too);
+}
+
+Result<std::unique_ptr<Worker>> open_in_role(const WorkerOptions& options, Role role) {
+  auto admission = admit(options, role);
   if (!admission) return fail(admission.error());
   return std::make_unique<SeatedWorker>(std::move(*admission), options);
 }

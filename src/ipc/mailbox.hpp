@@ -134,13 +134,17 @@ inline constexpr std::uint32_t kRingForRest = 2;
 // The worker has freed a quarter of its inbox, or all of it.
 inline constexpr std::uint32_t kRingForRoom = 4;
 
+// An incarnation that only sends has stopped receiving from its start, so the messages that wait
+// for its worker go on waiting.
+enum class Role : std::uint8_t { receives_too, only_sends };
+
 struct MailboxHeader {
   std::atomic<std::uint64_t> magic;  // Agent.
 
   // Worker.
   alignas(64) std::atomic<std::uint64_t> request;  // Raised, under the lock, to start a life.
   std::atomic<Incarnation> closed;
-  std::atomic<Incarnation> stopping;
+  std::atomic<Incarnation> stopping;  // Also the agent, before it admits one that `only_sends`.
   std::atomic<Incarnation> done_reading;
   std::atomic<std::uint64_t> refusals;
   std::atomic<std::uint32_t> send_extent;    // It uses no send block from here on.
@@ -153,6 +157,7 @@ struct MailboxHeader {
   Latch<Stamp> stamp;
   std::atomic<std::uint8_t> wants_names;      // Whether any bit of `news_subjects` is set.
   std::atomic<std::uint8_t> awaits_outcomes;  // The agent clears it when it tells other machines.
+  std::atomic<std::uint8_t> only_sends;       // Stored before `request`: see `Role`.
   alignas(64) std::atomic<std::uint64_t> inbox_head;  // The inbox is free up to here.
   std::atomic<std::uint64_t> letters_taken;
   // The worker moves it past a letter to take that letter, and then records the reading and moves

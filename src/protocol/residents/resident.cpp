@@ -137,7 +137,12 @@ bool Resident::start(std::uint64_t request) {
   permit_.phase = Phase::running;
   permit_.inbox_start = inbox.state().tail;
   permit_.letters_start = inbox.state().letters;
-  stopping_ = done_reading_ = false;
+  done_reading_ = false;
+  stopping_ = mailbox.header->only_sends.load() != 0;
+  if (stopping_) {
+    mailbox.header->stopping.store(*number);
+    mailbox.header->stop_seen.store(*number);
+  }
   // The permit comes first: a new agent voids a queue that does not match it.
   save_permit();
   inbox.restart(permit_);
