@@ -17,10 +17,19 @@
 namespace hearsay::agent {
 namespace {
 
-// Call while `errno` still has the cause. A refusal proves nothing about what the file holds.
+// A reader that has not tried again for so long had given up, and a new error is a new matter.
+constexpr std::chrono::seconds kErrorsApart{2};
+
+// Call while `errno` still has the cause. A refusal proves nothing about what the file holds. Nor
+// does an error such as EIO or ESTALE until it has lasted, and that is `timed_out` meanwhile.
 tl::unexpected<Error> sorted(tl::unexpected<Error> error) {
   constexpr std::array kPassing{EMFILE, ENFILE, ENOMEM, ENOBUFS, EINTR, EAGAIN, EACCES, EPERM};
-  if (std::ranges::count(kPassing, errno) != 0) error.value().code = Errc::no_room;
+  constexpr std::array kGone{ENOENT, ENOTDIR, EISDIR};
+  if (std::ranges::count(kPassing, errno) != 0) {
+    error.value().code = Errc::no_room;
+  } else if (std::ranges::count(kGone, errno) == 0) {
+    error.value().code = Errc::timed_out;
+  }
   return error;
 }
 
@@ -52,6 +61,12 @@ std::filesystem::path SpillFiles::folder_of(WorkerId worker) const {
 }
 
 Result<> SpillFiles::write(WorkerId worker, std::uint64_t offset, Bytes bytes) {
+  Result<> written = try_write(worker, offset, bytes);
+  if (!written && written.error().code == Errc::timed_out) written.error().code = Errc::io;
+  return written;
+}
+
+Result<> SpillFiles::try_write(WorkerId worker, std::uint64_t offset, Bytes bytes) {
   const auto folder = folder_of(worker);
   struct statvfs disk {};
   if (statvfs(folder.c_str(), &disk) != 0) {
@@ -79,7 +94,12 @@ Result<> SpillFiles::check(WorkerId worker, std::uint64_t offset, std::uint64_t 
   for (std::uint64_t start = offset - offset % kSegmentBytes; start < end; start += kSegmentBytes) {
     const auto file = folder_of(worker) / std::to_string(start / kSegmentBytes);
     struct stat status {};
-    if (stat(file.c_str(), &status) != 0) return sorted(os::refused("find", file.native()));
+    if (stat(file.c_str(), &status) != 0) {
+      tl::unexpected<Error> error = sorted(os::refused("find", file.native()));
+      // Only reading tells whether it lasts.
+      if (error.value().code == Errc::timed_out) error.value().code = Errc::no_room;
+      return error;
+    }
     if (static_cast<std::uint64_t>(status.st_size) < std::min(end - start, kSegmentBytes)) {
       return fail(Errc::io, file.string() + " is cut short");
     }
@@ -88,7 +108,17 @@ Result<> SpillFiles::check(WorkerId worker, std::uint64_t offset, std::uint64_t 
 }
 
 Result<> SpillFiles::read(WorkerId worker, std::uint64_t offset, std::span<std::byte> into) const {
-  return transfer(folder_of(worker), offset, into, O_RDONLY, pread);
+  const auto began_at = std::chrono::steady_clock::now();
+  Result<> result = transfer(folder_of(worker), offset, into, O_RDONLY, pread);
+  if (result || result.error().code != Errc::timed_out) {
+    if (result) errors_.erase(worker);
+    return result;
+  }
+  const auto now = std::chrono::steady_clock::now();
+  Errors& errors = errors_.try_emplace(worker, Errors{now, now}).first->second;
+  if (began_at - std::exchange(errors.last, now) > kErrorsApart) errors.first = now;
+  result.error().code = now - errors.first < patience_ ? Errc::no_room : Errc::io;
+  return result;
 }
 
 void SpillFiles::discard_below(WorkerId worker, std::uint64_t offset) {
@@ -107,6 +137,7 @@ void SpillFiles::discard_below(WorkerId worker, std::uint64_t offset) {
 void SpillFiles::discard(WorkerId worker) {
   first_segments_.erase(worker);
   ends_.erase(worker);
+  errors_.erase(worker);
   std::error_code ignored;
   std::filesystem::remove_all(folder_of(worker), ignored);
 }
@@ -114,6 +145,7 @@ void SpillFiles::discard(WorkerId worker) {
 void SpillFiles::discard_all() {
   first_segments_.clear();
   ends_.clear();
+  errors_.clear();
   std::error_code ignored;
   std::filesystem::remove_all(folder_, ignored);
 }

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "checks.hpp"
 
 namespace hearsay::test {
@@ -27,6 +29,28 @@ TEST(SpillFiles, CrossSegmentsAndSurviveTheAgent) {
   EXPECT_TRUE(must(read(successor, 4, kBorder - 3000, text.size())) == text);
   EXPECT_THAT(message_of(read(successor, 4, kBorder, text.size())), HasSubstr("cut short"));
   EXPECT_FALSE(read(successor, 5, kBorder, 1));
+}
+
+TEST(SpillFiles, TakeAReadErrorForALossOnlyOnceItHasLasted) {
+  const TempFolder folder;
+  SpillFiles patient(folder.path(), 0, std::chrono::hours(1));
+  must(patient.write(1, 0, as_bytes("kept")));
+  const auto segment = folder.path() / "1" / "0";
+  std::filesystem::rename(segment, folder.path() / "aside");
+  // Its ELOOP stands for EIO and ESTALE, which take a real fault.
+  std::filesystem::create_symlink(segment, segment);
+  const auto refused = read(patient, 1, 0, 4);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, Errc::no_room);
+
+  const SpillFiles hasty(folder.path(), 0, std::chrono::milliseconds(20));
+  EXPECT_EQ(read(hasty, 1, 0, 4).error().code, Errc::no_room);
+  while (read(hasty, 1, 0, 4).error().code != Errc::io) std::this_thread::yield();
+
+  std::filesystem::remove(segment);
+  EXPECT_EQ(read(patient, 1, 0, 4).error().code, Errc::io);
+  std::filesystem::rename(folder.path() / "aside", segment);
+  EXPECT_EQ(must(read(patient, 1, 0, 4)), "kept");
 }
 
 TEST(SpillFiles, DiscardOnlyWhatIsAskedFor) {
