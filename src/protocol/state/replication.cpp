@@ -353,12 +353,15 @@ bool Replication::owes(MachineId machine) const {
 bool Replication::put_queued(Session& session, Store::Key key, Transfer& transfer) {
   if (store_.versions().at(key).is_missing()) transfer.queued = Send::offer;
   const bool is_copy = transfer.queued == Send::copy;
-  Lane& lane = is_copy ? session.bulk() : session.small();
+  // An offer that overtook a copy would be told that it is lacking, and it would be sent again.
+  const bool follows_copy = transfer.held_as_of < transfer.copy_sent_at;
+  Lane& lane = is_copy || follows_copy ? session.bulk() : session.small();
   if (!session.has_room(lane)) return false;
   const std::optional<Bytes> bytes = is_copy ? store_.read(key) : Bytes();
   if (!bytes) return false;
   transfer.awaited = std::exchange(transfer.queued, Send::nothing);
   transfer.sent_at = context_.now;
+  if (is_copy) transfer.copy_sent_at = context_.now;
   put_record(lane.out, is_copy ? Record::copy : Record::offer, [&] {
     const Store::Version& version = store_.versions().at(key);
     Offer{key.first, version.stamp, context_.now}.put(lane.out);

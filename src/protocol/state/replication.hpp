@@ -77,6 +77,7 @@ class Replication {
     Send awaited = Send::nothing;  // What was sent and has no receipt yet.
     bool is_last_refused = false;
     Time sent_at = kLongAgo;
+    Time copy_sent_at = kLongAgo;
     Stamp held;                  // By the last receipt,
     Time held_as_of = kLongAgo;  // and when its question left.
     // The event that it last refused, or 0. It is passed over until it has that, since a stand-in
