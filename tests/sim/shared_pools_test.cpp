@@ -1,4 +1,5 @@
 // Promises 5 and 6: a dead or slow machine holds only its share of what all channels use.
+#include "protocol/common/memory_plan.hpp"
 #include "sim/channel_fixture.hpp"
 #include "sim/world/load.hpp"
 
@@ -41,6 +42,26 @@ TEST_F(SharedPools, LargeMessagesToManyMachinesStayWithinTheBound) {
   Load load(*rig);
   const Load::Result result = load.run({{{0, 1}, {1, 40}, kLargest, 0}}, 500 * kMillisecond);
   EXPECT_GT(result.received, 100U);
+}
+
+// Each link's queue is long in its turn, and keeps that memory for a while.
+TEST_F(SharedPools, ARelayStaysWithinTheBound) {
+  constexpr WorkerId kMachines = 16;
+  Fleet first = make_fleet(kMachines, kMachines);
+  first.settings = {.agent_memory = 20 << 20};
+  while (!check_memory(first, 0, 1, Mailboxes::full)) first.settings.agent_memory += 1 << 20;
+  start(first);
+  for (std::size_t one = 1; one < kMachines; ++one) {
+    for (std::size_t other = 1; other < one; ++other) rig->cut(computer(one), computer(other));
+  }
+  rig->run_for(5 * kSecond);
+  Load load(*rig);
+  for (int turn = 0; turn < 60; ++turn) {
+    const auto to = static_cast<WorkerId>(1 + turn % (kMachines - 1));
+    for (WorkerId from = 1; from < kMachines; ++from) try_send(from, to, 200'000);
+    load.run({}, 20 * kMillisecond);
+  }
+  EXPECT_GT(metrics(0).segments_relayed, 1000U);
 }
 
 TEST_F(SharedPools, LargeMessagesForDeadMachinesHoldUpNoOthers) {

@@ -10,8 +10,6 @@ namespace hearsay::sim {
 namespace {
 
 constexpr std::size_t kSmallMessage = 200;
-// Enough to lose a relay or two on the way.
-constexpr Time kLongestWait = 2 * kSecond;
 
 }  // namespace
 
@@ -26,7 +24,6 @@ void Messages::sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes 
                     std::uint64_t events_ago) {
   timeline_.trace("send {}, {} bytes", label(id), payload.size());
   Channel& way = channels_[{sender.worker, peer}];
-  const bool idle = way.idle();
   auto& list = way.sent[sender.incarnation];
   if (id != MessageId{sender.worker, peer, sender.incarnation, list.size() + 1}) {
     violate("numbering", "{} follows {} messages", label(id), list.size());
@@ -42,7 +39,6 @@ void Messages::sent(Lifetime& sender, const MessageId& id, WorkerId peer, Bytes 
                   .event = sender.stamp().event - events_ago,
                   .send_count = ++state.send_count,
                   .sent_at = timeline_.now(),
-                  .on_idle_channel = idle,
                   .row = state.row});
   ++tally_.messages;
 }
@@ -156,21 +152,19 @@ void Messages::received(Lifetime& reader, const Message& message) {
   check_news(*sent, message.news);
   sent->row.reset();
   ++tally_.received;
-  if (due_reader(*sent) != nullptr) check_wait(*sent);
+  const Time last_read_at = std::exchange(way.read_at, timeline_.now());
+  if (due_reader(*sent) != nullptr) check_wait(*sent, last_read_at);
 }
 
-// Promise 6: only its own receiver's troubles may hold a message up.
-void Messages::check_wait(const SentMessage& message) {
+// Promise 6: only its own receiver's troubles may hold a message up. One that follows others is
+// timed from when the last of those was read.
+void Messages::check_wait(const SentMessage& message, Time last_read_at) {
   ++tally_.bound_to_arrive;
   const Lifetime& reader = *message.reader;
-  if (std::max(reader.lively_since, health_.queue(reader.worker).since()) > message.sent_at ||
-      !message.on_idle_channel) {
-    return;
-  }
+  if (std::max(reader.lively_since, health_.queue(reader.worker).since()) > message.sent_at) return;
   ++tally_.timed;
-  if (const Time wait = timeline_.now() - message.sent_at; wait > kLongestWait) {
-    violate("held up", "{} took {:.3f} s", label(message.id), seconds(wait));
-  }
+  const Time wait = timeline_.now() - std::max(message.sent_at, last_read_at);
+  if (wait > kLongestWait) violate("held up", "{} took {:.3f} s", label(message.id), seconds(wait));
 }
 
 // Order means nothing between two copies of a sender or of a receiver that ran at once, and

@@ -21,7 +21,6 @@ struct SentMessage {
   std::uint64_t send_count = 0;
   Time sent_at = 0;
   Time expires_at = kEndOfTime;
-  bool on_idle_channel = false;
   std::shared_ptr<const PlainRow> row;  // What the sender knew of others when it sent.
 
   std::optional<NewsBounds> news;
@@ -33,6 +32,8 @@ struct SentMessage {
   bool abandoned = false;  // It had no outcome when an incarnation of its sender closed.
 };
 
+// For the first message of a channel. Enough to lose a relay or two on the way.
+inline constexpr Time kLongestWait = 1500 * kMillisecond;
 // However large its backlog, an outcome may come no later than this after its usual deadline.
 inline constexpr Time kLongestDrain = 40 * kSecond;
 
@@ -67,7 +68,7 @@ class Messages {
   // Describes a message that still lacks the outcome that is due for it.
   [[nodiscard]] Complaint unsettled(const Fleet& fleet);
   // The same, but it leaves out one that is `late` by less than its receiver's machine has needed
-  // for its backlog since `quiet_at`.
+  // for its backlog since `quiet_at`, as long as its own channel keeps moving.
   [[nodiscard]] Complaint overdue(const Fleet& fleet, Time quiet_at, Time late);
 
  private:
@@ -76,6 +77,8 @@ class Messages {
     std::vector<SentMessage*> reads;  // In the order in which they were received.
     std::vector<SentMessage*> unconfirmed;
     std::map<const Lifetime*, Mark> purged_through;  // By reader.
+    Time read_at = 0;                                // Of the last of `reads`.
+    Time told_at = 0;                                // When its sender last learnt an outcome.
 
     [[nodiscard]] bool idle() const {
       return std::ranges::all_of(
@@ -95,7 +98,7 @@ class Messages {
   void check_order(const Channel& channel, const SentMessage& message) const;
   void check_not_dropped(const SentMessage& message);
   [[nodiscard]] bool was_dropped(const SentMessage& message, Fate fate);
-  void check_wait(const SentMessage& message);
+  void check_wait(const SentMessage& message, Time last_read_at);
   void check_news(const SentMessage& sent, const News& news);
   void settle(const Lifetime& told, SentMessage& message, Fate fate);
   [[nodiscard]] const Lifetime* due_reader(const SentMessage& message);

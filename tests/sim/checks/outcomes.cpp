@@ -67,6 +67,7 @@ void Messages::reported(const Lifetime& life, const std::vector<Outcome>& outcom
   for (const auto& [first, last, fate] : outcomes) {
     if (++runs[first.receiver] == kOutcomeRuns) full_record_read_at_ = timeline_.now();
     timeline_.trace("{} is told: {} to {} {}", life.label(), label(first), label(last), name(fate));
+    channel(first).told_at = timeline_.now();
     const bool own = last.incarnation == life.incarnation;
     const bool sound = own ? first.incarnation == life.incarnation && find(first) != nullptr &&
                                  find(last) != nullptr
@@ -178,7 +179,8 @@ Complaint Messages::overdue(const Fleet& fleet, Time quiet_at, Time late) {
 Complaint Messages::first_owed(const Fleet& fleet, const std::set<MachineId>& excused) {
   for (const auto& [ends, way] : channels_) {
     if (const WorkerEntry* receiver = fleet.worker(ends.second);
-        receiver != nullptr && excused.contains(receiver->machine)) {
+        receiver != nullptr && excused.contains(receiver->machine) &&
+        timeline_.now() - std::max(way.read_at, way.told_at) <= kLongestWait) {
       continue;
     }
     for (const auto& [incarnation, list] : way.sent) {

@@ -159,6 +159,7 @@ bool Program::open() {
   state_habits_.emplace(random_, judge_, *life_, endpoint());
   state_ = State::working;
   unconfirmed_.clear();
+  under_way_.clear();
   outcomes_calls_ = 0;
   told_of_loss_ =
       endpoint().ledger().failures().take_lost(kOnlyThread) && process_->inherit == Inherit::take;
@@ -194,6 +195,10 @@ bool Program::take_outcomes() {
   if (++outcomes_calls_ == 2) life_->told_of_lost_outcomes = told_of_loss_;
   const std::vector<Outcome> outcomes = endpoint().ledger().outcomes(kOnlyThread);
   judge_.messages.reported(*life_, outcomes);
+  for (const Outcome& outcome : outcomes) {
+    const auto found = under_way_.find(outcome.last.receiver);
+    if (found != under_way_.end() && found->second <= outcome.last) under_way_.erase(found);
+  }
   const bool bad_news = std::ranges::any_of(
       outcomes, [](const Outcome& outcome) { return outcome.fate != Fate::delivered; });
   return healed_ || !bad_news || !random_.one_in(habits_.fatal_failure_rarity);
@@ -208,7 +213,10 @@ void Program::read_messages() {
     judge_.states.check_entries(*life_, *message, process_->news_subjects);
     if (orders_.sending) state_habits_->on_message(*message);
     unconfirmed_.push_back(message->id);
-    if (orders_.sending && random_.one_in(habits_.reply_rarity)) send_one(message->sender);
+    if (orders_.sending && (orders_.takes_turns ? message->payload.size() % 2 == 1
+                                                : random_.one_in(habits_.reply_rarity))) {
+      send_one(message->sender);
+    }
   }
   if (habits_.confirm != Confirm::automatic && random_.one_in(2)) confirm_some();
 }
@@ -236,7 +244,7 @@ void Program::send_due() {
   const auto any_size = [&] {
     return random_.one_in(30) ? random_.between(0, largest) : random_.spread(1, 440) - 1;
   };
-  for (const WorkerId peer : std::exchange(replies_, {})) send(peer, any_size());
+  for (const WorkerId peer : std::exchange(replies_, {})) send_in_turn(peer, any_size(), false);
   while (flood_left_ != 0 && send(flood_peer_, random_.between(largest / 4, largest))) {
     --flood_left_;
   }
@@ -244,13 +252,25 @@ void Program::send_due() {
   if (timeline_.now() >= next_send_) {
     for (auto burst = random_.one_in(10) ? random_.spread(2, 20) : 1; burst > 0; --burst) {
       const bool loyal = habits_.favourite && !random_.one_in(4);
-      send(loyal ? *habits_.favourite : random_.pick(computer_.fleet.workers).id, any_size());
+      send_in_turn(loyal ? *habits_.favourite : random_.pick(computer_.fleet.workers).id,
+                   any_size(), true);
     }
-    if (random_.one_in(20))
+    if (!orders_.takes_turns && random_.one_in(20))
       send_to_several(random_.one_in(2) ? any_size() : random_.between(0, largest));
     next_send_ = timeline_.now() + random_.between(0, 2 * habits_.send_gap);
   }
   alarm_.ring_by(next_send_);
+}
+
+// A request has an odd size. A reply waits for its turn, and a request that has none is left out.
+void Program::send_in_turn(WorkerId peer, std::size_t bytes, bool is_request) {
+  if (!orders_.takes_turns) {
+    send(peer, bytes);
+  } else if (!under_way_.contains(peer)) {
+    send(peer, is_request ? (std::max<std::size_t>(bytes, 1) - 1) | 1 : bytes / 2 * 2);
+  } else if (!is_request && std::ranges::count(replies_, peer) == 0) {
+    replies_.push_back(peer);
+  }
 }
 
 bool Program::send(WorkerId peer, std::size_t bytes) {
@@ -261,6 +281,7 @@ bool Program::send(WorkerId peer, std::size_t bytes) {
       peer, payload, computer_.now(), expires ? computer_.now() + lifetime : kEndOfTime);
   if (id) {
     judge_.messages.sent(*life_, *id, peer, payload);
+    if (orders_.takes_turns) under_way_[peer] = *id;
     if (expires) judge_.messages.expires(*id, lifetime);
   } else {
     judge_.messages.refused(*life_, peer, bytes, id.error().code);

@@ -10,6 +10,9 @@ namespace hearsay::sim {
 // What all of a run's programs go by.
 struct Orders {
   Time send_gap = 0;
+  // Each has at most one request under way to a peer, which answers it. So no later message can
+  // free one that hangs.
+  bool takes_turns = false;
   bool sending = true;
   bool asking = true;
 };
@@ -65,6 +68,7 @@ class Program {
   bool take_outcomes();
   void confirm_some();
   void send_due();
+  void send_in_turn(WorkerId peer, std::size_t bytes, bool is_request);
   bool send(WorkerId peer, std::size_t bytes);
   void send_to_several(std::size_t bytes);
   void try_to_finish_closing();
@@ -87,6 +91,7 @@ class Program {
   State state_ = State::working;
   std::vector<MessageId> unconfirmed_;
   std::vector<WorkerId> replies_;
+  std::map<WorkerId, MessageId> under_way_;  // By peer, while it takes turns.
   Ledger::Target flush_target_;
   WorkerId flood_peer_ = 0;
   std::size_t flood_left_ = 0;
