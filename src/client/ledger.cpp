@@ -102,6 +102,7 @@ void Ledger::update(WorkerId peer, bool report) {
   const Contact contact = mailbox_.contact(peer);
   const SendState state = contact.send.load();
   const Mark reported = mailbox_.reported(peer).live();
+  channel.is_far_behind = state.is_far_behind != 0;
   if (state.settled <= reported) return;
 
   // Runs are counted back from the newest. Before the first failure there is one, not recorded.
@@ -179,11 +180,13 @@ std::uint64_t Ledger::next_number(WorkerId peer, bool expires) {
   }
   if (peer >= channels_.size()) channels_.resize(peer + std::size_t{1});
   Channel& channel = channels_[peer];
+  if (channel.is_far_behind) update(peer, false);
   if (expires) {
     channel.expires = true;
     make_room(peer);
   }
-  return channel.unread_failures >= kMaxUnreadFailures ? 0 : channel.sent + 1;
+  const bool is_refused = channel.unread_failures >= kMaxUnreadFailures || channel.is_far_behind;
+  return is_refused ? 0 : channel.sent + 1;
 }
 
 void Ledger::note_sent(WorkerId peer) {

@@ -55,9 +55,10 @@ class Ledger {
   // Small, since a send to one of thousands must fetch it.
   struct Channel {
     std::uint64_t sent = 0;
-    std::uint64_t settled : 58 = 0;         // Of this incarnation.
+    std::uint64_t settled : 57 = 0;         // Of this incarnation.
     std::uint64_t unread_failures : 3 = 0;  // It saturates.
     bool expires : 1 = false;               // Some of its messages do.
+    bool is_far_behind : 1 = false;         // As in `SendState`.
     bool listed : 1 = false;                // In `unreported_`.
     bool full : 1 = false;  // The agent can record no other fate until the outcomes are read.
   };

@@ -27,7 +27,9 @@ struct SendState {
   MachineId machine = 0;  // Where `binding` lives.
   // How many runs of outcomes the channel has had, going on at `kOutcomeRuns` when it wraps. With
   // none, all that is settled was delivered.
-  std::uint16_t runs = 0;
+  std::uint16_t runs : 15 = 0;
+  // So many more runs wait for room in the ring that the worker must send no more for now.
+  std::uint16_t is_far_behind : 1 = 0;
 };
 
 // A ring, published by `SendState::runs`. The messages after a mark share a fate, up to the next
@@ -52,7 +54,7 @@ struct Reading {
   std::uint32_t ordinal = 0;
 };
 
-using SendRegister = Register<SendState, offsetof(SendState, runs) + sizeof(SendState::runs)>;
+using SendRegister = Register<SendState, offsetof(SendState, machine) + 4>;
 using ReadingRegister = Register<Reading, offsetof(Reading, ordinal) + sizeof(Reading::ordinal)>;
 using PlaceRegister = Register<Place, offsetof(Place, ordinal) + sizeof(Place::ordinal)>;
 

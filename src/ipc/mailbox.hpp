@@ -117,8 +117,8 @@ struct InboxState {
 };
 
 // Two parts that only agents use, so that what one knows of messages' fates outlasts it.
-inline constexpr std::size_t kFateLogBytes = 1 << 20;
-inline constexpr std::size_t kGapNotesBytes = 1 << 20;
+inline constexpr std::size_t kFateLogBytes = 2 << 20;
+inline constexpr std::size_t kGapNotesBytes = 2 << 20;
 
 // Reasons to wake a worker. The first three are the public `Interest` bits.
 inline constexpr std::uint32_t kWakeCopies = 64;    // `StateHeader::copied` rose.
@@ -178,8 +178,8 @@ struct MailboxHeader {
   std::atomic<std::uint32_t> contacts_used;  // No slot from here on has been used.
   // Raised to ask the worker to let go of its contacts with retired workers.
   std::atomic<std::uint32_t> contacts_version;
-  std::atomic<std::uint32_t> fates_logged;    // The entries of the fate log.
-  std::atomic<std::uint32_t> gap_note_bytes;  // Left by an agent that has stopped.
+  std::atomic<std::uint32_t> fates_logged;  // The entries of the fate log.
+  std::atomic<std::uint32_t> gap_notes_at;  // Where the notes of the archive are, or 0.
 
   // A sleeper sets its reasons, then looks for work once more; the other side publishes work,
   // then takes the reasons. Both use sequentially consistent operations, so no wake-up is lost.

@@ -30,7 +30,7 @@ std::string describe_mailbox() {
   STRUCTURE(MailboxHeader, AT(magic), AT(request), AT(closed), AT(stopping), AT(done_reading),
             AT(refusals), AT(send_extent), AT(send_growth), AT(contacts_seen), AT(send_reserved),
             AT(send_ring), AT(contacts_used), AT(contacts_version), AT(fates_logged),
-            AT(gap_note_bytes), AT(agent_redo), AT(worker_redo), AT(life), AT(spins_until),
+            AT(gap_notes_at), AT(agent_redo), AT(worker_redo), AT(life), AT(spins_until),
             AT(submitted), AT(stamp), AT(wants_names), AT(awaits_outcomes), AT(news_subjects),
             AT(inbox_head), AT(letters_taken), AT(inbox_taken), AT(inbox_read), AT(inbox),
             AT(spilled_since), AT(failures_settled), AT(jumps), AT(releases), AT(stop_seen),
@@ -48,7 +48,7 @@ std::string describe_mailbox() {
   STRUCTURE(Outcome, AT(first), AT(last), AT(fate));
   STRUCTURE(MessageId, AT(sender), AT(receiver), AT(incarnation), AT(number));
   STRUCTURE(Accepted, AT(binding), AT(mark), AT(letters), AT(letters_before));
-  STRUCTURE(SendState, AT(settled), AT(accepted), AT(left), AT(binding), AT(machine), AT(runs));
+  STRUCTURE(SendState, AT(settled), AT(accepted), AT(left), AT(binding), AT(machine));
   STRUCTURE(OutcomeRuns, AT(after), AT(fates));
   STRUCTURE(Redo, AT(target), AT(size), AT(value));
   STRUCTURE(Reading, AT(reader), AT(mark), AT(event), AT(send_count));

@@ -12,6 +12,7 @@ class Channels : public testing::Test {
  protected:
   void start(const Fleet& first) {
     fleet = first;
+    fates_.clear();
     rig = std::make_unique<Rig>(fleet);
     ASSERT_TRUE(rig->boot(20 * kSecond));
     rig->run_for(3 * kSecond);

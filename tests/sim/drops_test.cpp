@@ -320,8 +320,15 @@ TEST_F(FarBehind, MoreGapsThanFitInMemoryOnAFullDiskCostNoOutcomeAndHoldUpNoOthe
   rig.require_delivery(kSender, kReader);
 }
 
-TEST_F(FarBehind, ANewAgentCallsTheOlderOnesUnknown) {
+TEST_F(FarBehind, ANewAgentKnowsThemAll) {
   leave_gaps();
+  restart_agents();
+  EXPECT_EQ(expect_nothing_false(), 0U);
+}
+
+TEST_F(FarBehind, ANewAgentWithoutNotesCallsTheOlderOnesUnknown) {
+  leave_gaps();
+  rig.workers[kReader]->mailbox().header->gap_notes_at = 0;
   restart_agents();
   EXPECT_GT(expect_nothing_false(), 0U);
   EXPECT_GE(count(kSender, Fate::not_delivered) + count(kOther, Fate::not_delivered),

@@ -82,10 +82,15 @@ TEST_F(KeptFates, OfACrashedSenderDoNotKeepItsLastMessagesFromASuccessor) {
 TEST_F(KeptFates, OfACrashedSenderGiveWayOnlyToASuccessor) {
   constexpr std::size_t kPairs = 30'000;
   start(roomy());
-  leave_gaps(kPairs);
+  queue_pairs(kPairs);
+  rig->endpoint(kReader).stop_receiving();
+  rig->workers[kReader]->ring_if_needed();
+  rig->run_for(100 * kMillisecond);
+  send(kSender, kReader);
+  ASSERT_EQ(read(kReader, kPairs, 4 * kSecond), kPairs);
+  read(kReader, 1, 100 * kMillisecond);
   close(kReader);
   rig->run_for(500 * kMillisecond);
-  send(kSender, kReader);
   rig->workers[kSender].reset();
   rig->run_for(8 * kSecond);
   rig->workers[kSender] = open(1, kSender);
@@ -116,6 +121,173 @@ TEST_F(KeptFates, OutlastAnOrderlyRestartOfTheReceiversAgent) {
   rig->run_for(kSecond);
   restart_agent(0);
   expect_exact(kPairs);
+}
+
+TEST_F(KeptFates, OutlastItWhileItsRunFolderIsFull) {
+  constexpr std::size_t kPairs = 50'000;
+  start(roomy());
+  computer(0).run_folder_room = 0;
+  leave_gaps(kPairs);
+  restart_agent(0);
+  rig->run_for(kSecond);
+  restart_agent(0);
+  expect_exact(kPairs);
+  rig->run_for(kSecond);
+  EXPECT_EQ(computer(0).disk.spill_bytes(kReader | kArchiveStream), 0U);
+}
+
+// It dies while gaps are made, and while they are read back.
+TEST_F(KeptFates, OutlastTheReceiversAgentWhereverItDies) {
+  constexpr std::size_t kPairs = 50'000;
+  for (const std::size_t room : {SIZE_MAX, std::size_t{0}}) {
+    start(roomy());
+    queue_pairs(kPairs);
+    computer(0).run_folder_room = room;
+    int deaths = 0;
+    const auto keep_dying = [&] {
+      if (computer(0).agent() != nullptr) return;
+      ASSERT_TRUE(computer(0).start_agent());
+      if (++deaths % 4 == 0) rig->run_for(kSecond);
+      if (computer(0).agent() != nullptr) computer(0).agent()->doom(1 + deaths * 7 % 60);
+    };
+    computer(0).kill_agent();
+    std::size_t count = 0;
+    const auto has_read_all = [&] {
+      keep_dying();
+      while (rig->receive(kReader)) ++count;
+      return count == kPairs;
+    };
+    ASSERT_TRUE(rig->run_until(has_read_all, 600 * kSecond));
+    EXPECT_GT(deaths, 10);
+    for (int round = 0; round < 8; ++round) {
+      computer(0).kill_agent();
+      ASSERT_TRUE(computer(0).start_agent());
+      fates(kSender, 2 * kPairs * (round + 1) / 10, 20 * kSecond);
+    }
+    expect_exact(kPairs);
+  }
+}
+
+TEST_F(KeptFates, WithNoRoomAnywhereHoldUpNoReader) {
+  start(roomy());
+  queue_pairs(5000);
+  computer(0).run_folder_room = 0;
+  computer(0).disk.full = 1;
+  EXPECT_EQ(read(kReader, 5000, kSecond), 5000U);
+  computer(0).run_folder_room = SIZE_MAX;
+  restart_agent(0);
+  expect_exact(5000);
+}
+
+// The sender is never more than 200 runs behind, and its log is never empty.
+TEST_F(KeptFates, TakeThePlacesOfThoseThatWereRead) {
+  constexpr std::size_t kStep = 50;
+  start(roomy());
+  leave_gaps(kStep);
+  std::size_t pairs = kStep;
+  for (; pairs < 6000; pairs += kStep) {
+    leave_gaps(kStep);
+    fates(kSender, 2 * pairs, kSecond);
+  }
+  EXPECT_LT(rig->workers[kSender]->mailbox().header->fates_logged.load(), 5 * kStep);
+  leave_gaps(kStep);
+  lose_readers_machine();
+  computer(1).kill_agent();
+  ASSERT_TRUE(computer(1).start_agent());
+  expect_exact(pairs + kStep);
+}
+
+// It reads its outcomes each millisecond, which is far less than its failures would need.
+TEST_F(KeptFates, OfASenderThatOutrunsThemDoNotHoldUpASuccessor) {
+  start(roomy());
+  const auto flood = [&] {
+    for (int pair = 0; pair < 100 && try_send(kSender, kReader); ++pair)
+      try_send(kSender, kReader, 1, 0);
+    fates(kSender);
+    while (rig->receive(kReader)) {
+    }
+    return false;
+  };
+  rig->run_until(flood, 3 * kSecond);
+  EXPECT_GT(fates(kSender).size(), 10'000U);
+  read(kReader, SIZE_MAX, 100 * kMillisecond);
+  close(kReader);
+  rig->workers[kReader] = open(0, kReader);
+  rig->run_for(200 * kMillisecond);
+  ASSERT_TRUE(rig->run_until([&] { return fates(kSender), try_send(kSender, kReader); }, kSecond));
+  EXPECT_EQ(read(kReader, 1, 500 * kMillisecond), 1U);
+}
+
+// The first message is not confirmed, so its sender can learn of none of the gaps behind it.
+TEST_F(KeptFates, StayWithinTheQuotaAndHoldUpOnlyTheirOwnSender) {
+  constexpr std::uint64_t kQuota = 128 << 10;
+  Fleet first = roomy();
+  first.settings.spill_quota = kQuota;
+  start(first);
+  rig->workers[kReader].reset();
+  rig->workers[kReader] = open(0, kReader, Confirm::manual);
+  rig->run_for(kSecond);
+  std::size_t sent = 0;
+  MessageId last;
+  const auto flood = [&] {
+    for (int count = 0; count < 200; ++count, ++sent) {
+      if (!try_send(kSender, kReader, 1, sent % 2 == 0 ? kEndOfTime : 0)) break;
+    }
+    while (const Result<Message> message = rig->receive(kReader)) last = message->id;
+    return false;
+  };
+  rig->run_until(flood, 3 * kSecond);
+  const Disk& disk = computer(0).disk;
+  EXPECT_GT(last.number, 50'000U);
+  EXPECT_LE(disk.spill_bytes(kReader) + disk.spill_bytes(kReader | kArchiveStream), kQuota);
+  EXPECT_LT(metrics(0).messages_turned_away, 100U);
+  send(3, kReader);
+  EXPECT_EQ(read(kReader, 1, 100 * kMillisecond), 1U);
+
+  const auto has_all = [&] {
+    EXPECT_TRUE(rig->endpoint(kReader).confirm(last));
+    rig->workers[kReader]->ring_if_needed();
+    while (const Result<Message> message = rig->receive(kReader)) last = message->id;
+    return fates(kSender).size() == sent;
+  };
+  ASSERT_TRUE(rig->run_until(has_all, 60 * kSecond));
+  EXPECT_EQ(std::ranges::count(fates(kSender), Fate::delivered), (sent + 1) / 2);
+}
+
+// Its sender has given them up in a cut, and so has no reason to ask about them.
+TEST_F(KeptFates, ThatNobodyWantsDoNotCloseTheirChannel) {
+  constexpr std::size_t kPairs = 45'000;
+  for (const bool reader_restarts : {false, true}) {
+    Fleet first = roomy();
+    first.settings.spill_quota = 128 << 10;
+    start(first);
+    rig->workers[kReader].reset();
+    rig->workers[kReader] = open(0, kReader, Confirm::manual);
+    std::size_t sent = 0;
+    const auto flood = [&] {
+      for (int count = 0; count < 200 && sent < 2 * kPairs; ++count, ++sent) {
+        if (!try_send(kSender, kReader, 1, sent % 2 == 0 ? kEndOfTime : 0)) break;
+      }
+      while (rig->receive(kReader)) {
+      }
+      return false;
+    };
+    rig->run_until(flood, 2 * kSecond);
+    ASSERT_LT(metrics(0).messages_accepted, sent);
+    isolate(0);
+    ASSERT_EQ(fates(kSender, sent, 30 * kSecond).size(), sent);
+    if (reader_restarts) {
+      rig->workers[kReader].reset();
+      rig->workers[kReader] = open(0, kReader);
+    }
+    rig->mend(computer(0), computer(1));
+    rig->run_for(3 * kSecond);
+    read(kReader, SIZE_MAX, 100 * kMillisecond);
+    for (int count = 0; count < 2; ++count) {
+      send(kSender, kReader);
+      EXPECT_EQ(read(kReader, 1, 3 * kSecond), 1U) << reader_restarts;
+    }
+  }
 }
 
 TEST_F(KeptFates, OutlastItWithCompactMailboxes) {

@@ -127,7 +127,8 @@ bool Inbound::fill(Session& session) {
       if (other.machine != session.peer || !std::exchange(other.owed, false)) return;
       ChannelStatus status = status_of(receiver, name, other.binding);
       if (status.reception == Reception::open) {
-        status.room = receiver->grants.room_of(name.sender);
+        status.room =
+            receiver->gaps.holds_back(name.sender) ? 0 : receiver->grants.room_of(name.sender);
         status.gather_ms = static_cast<std::uint16_t>(gathering_time(*receiver) / kMillisecond);
         if (std::exchange(other.turned_away, false)) status.reception = Reception::retry;
         if (status.room) session.small().expedite();
@@ -205,7 +206,7 @@ void Inbound::on_asks(Session& session, Reader& in) {
     if (receiver == nullptr) continue;
     if (receiver->mailbox.contact(name.sender).accepted.load().mark < in_flight)
       receiver->correspondent(name.sender).turned_away = true;
-    if (request.next == 0) continue;
+    if (request.next == 0 || receiver->gaps.holds_back(name.sender)) continue;
     receiver->grants.request(name.sender, request, session.round_trip(), context_.now);
     grant_room(*receiver);
   }
@@ -323,7 +324,8 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
   const WorkerId sender = run.name.sender;
   const Accepted accepted = receiver.mailbox.contact(sender).accepted.load();
   const Mark before = accepted.mark;
-  if ((!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) ||
+  if (receiver.gaps.holds_back(sender) ||
+      (!run.leads && before < Mark{run.first.incarnation, run.first.number - 1}) ||
       (run.expiring && !expiry_.can_place(session.peer))) {
     // If the one before did not fit, another try can wait until the sender asks.
     if (!context_.is_outgrown()) receiver.correspondent(sender).turned_away = true;

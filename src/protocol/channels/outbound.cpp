@@ -246,9 +246,10 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
       channel.refused = true;
       state.left = state.accepted;
     }
-    if (has_gaps) {
+    // Gaps that were settled by a timeout take the receiver's room until a question shows that.
+    if (has_gaps || (status.room == 0U && status.dropped != Mark{}))
       fates_.ask(status.name, state.machine);
-    } else if (status.reception == Reception::ended) {
+    if (!has_gaps && status.reception == Reception::ended) {
       recorded = recorded && settle(std::min(status.read, state.accepted), Fate::unknown) &&
                  settle(state.accepted, Fate::not_delivered);
     }

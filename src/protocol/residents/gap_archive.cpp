@@ -12,6 +12,8 @@ constexpr std::size_t kLargestGapBytes = 2 * (1 + sizeof(Mark));
 constexpr std::size_t kMostMemory = 256 << 10;
 // Past this on a full disk, a sender that is far behind may leave no more gaps.
 constexpr std::size_t kCrowdedMemory = kMostMemory / 8 * 7;
+// Each page also takes heap, and room in the notes.
+constexpr std::uint64_t kMostStored = 4 << 20;
 constexpr Time kWriteAgainAfter = 500 * kMillisecond;
 // A page that was read stays in memory this long for its sender's next question.
 constexpr Time kKeptFor = 4 * kSecond;
@@ -41,14 +43,7 @@ std::uint32_t sum_on(std::uint32_t sum, Bytes bytes) {
 
 GapArchive::GapArchive(Context& context, const Mailbox& mailbox, Inbox& inbox, WorkerId worker)
     : context_(context), mailbox_(mailbox), inbox_(inbox), stream_(worker | kArchiveStream) {
-  if (mailbox.header->drops.log.written.load() == 0 || take_notes()) return;
-  context.host.spill_discard(stream_, 0, true);
-  take_logged();
-  // Read after the ring, since the worker raises these before it overwrites an entry.
-  for (std::size_t sender = 0; sender < context.columns; ++sender) {
-    if (mailbox.slot(sender) != 0)
-      forget_through(static_cast<WorkerId>(sender), mailbox.contact(sender).drops.unlogged.load());
-  }
+  if (mailbox.header->drops.log.written.load() != 0) take_over();
 }
 
 void GapArchive::forget_through(WorkerId sender, Mark mark) {
@@ -99,13 +94,25 @@ void GapArchive::purge(WorkerId sender) {
     drops.purge(Purges::order(sender, context_.now));
 }
 
+bool GapArchive::is_crowded_by(WorkerId sender) const {
+  const std::uint64_t stored = file_end_ - free_places_.size() * kPageBytes + memory_;
+  if (stored < std::min(context_.fleet.settings.spill_quota / 2, kMostStored)) return false;
+  const auto found = channels_.find(sender);
+  // Until this queue has taken a message of the sender, that cannot ask about any gap.
+  return found != channels_.end() && found->second.size() > 1 &&
+         mailbox_.contact(sender).accepted.live().binding == inbox_.state().binding;
+}
+
 void GapArchive::set_tail(Page& page, std::vector<std::byte> tail) {
   memory_ += tail.size() - page.tail.size();
   page.tail = std::move(tail);
 }
 
 void GapArchive::free_place(Page& page) {
-  if (std::exchange(page.stored, 0) != 0) free_places_.push_back(page.offset);
+  if (std::exchange(page.stored, 0) != 0) {
+    free_places_.push_back(page.offset);
+    has_freed_place_ = true;
+  }
   page.checksum = 0;
 }
 
@@ -124,6 +131,7 @@ void GapArchive::forget(WorkerId sender) {
 }
 
 GapArchive::Found GapArchive::after(WorkerId sender, Mark settled, std::size_t most) {
+  if (is_loading_) return {.forgotten = {}, .gaps = {}, .is_all = false};
   take_logged();
   Found found{.forgotten = mailbox_.contact(sender).drops.forgotten.live(), .gaps = {}};
   const auto channel = channels_.find(sender);
@@ -223,6 +231,7 @@ void GapArchive::make_up_for(WorkerId sender, Mark last) {
 }
 
 void GapArchive::on_disk_done(SpillEnd end) {
+  if (notes_transfer_) return on_notes_done(end);
   const bool ok = end == SpillEnd::done;
   HEARSAY_ASSERT(transfer_);
   const auto [sender, page, is_read] = *std::exchange(transfer_, std::nullopt);
@@ -261,20 +270,27 @@ void GapArchive::on_disk_done(SpillEnd end) {
 }
 
 bool GapArchive::work(std::vector<WorkerId>& loaded) {
+  if (is_loading_) {
+    load_notes();
+    return false;
+  }
   take_logged();
   loaded.insert(loaded.end(), loaded_.begin(), loaded_.end());
   loaded_.clear();
-  if (!transfer_) start_transfer();
-  if (!transfer_ && file_end_ != 0 && free_places_.size() * kPageBytes == file_end_) {
+  keep_notes();
+  if (!uses_disk()) start_transfer();
+  if (!uses_disk() && file_end_ != 0 && free_places_.size() * kPageBytes == file_end_) {
     context_.host.spill_discard(stream_, 0, true);
     file_end_ = 0;
     free_places_ = {};
   }
+  inbox_.share_quota(file_end_);
   // While the disk or the senders catch up, the worker waits.
-  const bool is_full = memory_ > kMostMemory && (transfer_ || context_.now < write_again_at_);
+  const bool is_full = memory_ > kMostMemory && (uses_disk() || context_.now < write_again_at_);
   std::atomic<std::uint64_t>& archived = mailbox_.header->drops.log.archived;
-  if (archived.load(std::memory_order_relaxed) == taken_ || is_full) return false;
-  archived.store(taken_, std::memory_order_release);
+  const std::uint64_t released = entries_to_release();
+  if (archived.load(std::memory_order_relaxed) >= released || is_full) return false;
+  archived.store(released, std::memory_order_release);
   return true;
 }
 

@@ -2,8 +2,9 @@
 //
 // The worker logs each gap in a small ring, and waits rather than overwrite one that is not here
 // yet. A queue can leave millions before their sender looks, so they take about two bytes each, and
-// go to disk a page at a time. An agent that stops leaves notes of the archive in the mailbox.
-// After one that dies, the next finds only the ring, and calls what is older `unknown`.
+// go to disk a page at a time. The ring's places are given back only once notes of the archive
+// cover them, so the next agent finds all of it in those two, however this one ends. The notes lie
+// in the mailbox, or on disk while the run folder is full.
 #pragma once
 
 #include <list>
@@ -34,10 +35,15 @@ class GapArchive {
     return mailbox_.header->drops.any.load(std::memory_order_relaxed) != 0 && work(loaded);
   }
   void on_disk_done(SpillEnd end);
-  [[nodiscard]] bool uses_disk() const { return transfer_.has_value(); }
+  [[nodiscard]] bool uses_disk() const { return transfer_ || notes_transfer_; }
+  // Whether the queue must take no more from the sender, until it has learnt of some of its gaps.
+  // They may take half of the queue's quota, and each sender may always have a page.
+  [[nodiscard]] bool holds_back(WorkerId sender) const {
+    return file_end_ != 0 && is_crowded_by(sender);
+  }
   // The contact is about to be taken back.
   void forget(WorkerId sender);
-  // For the next agent. Make no call after it.
+  // A last try at notes that have found no room so far.
   void leave_notes();
 
  private:
@@ -60,10 +66,36 @@ class GapArchive {
     bool is_read;
   };
 
-  static constexpr std::size_t kPageBytes = 4096;
+  // Whole pages, of the mailbox's part for notes or of the stream. None if there are no notes.
+  struct Extent {
+    std::uint32_t first : 22 = 0;
+    std::uint32_t count : 9 = 0;
+    std::uint32_t is_on_disk : 1 = 0;
+  };
+  struct NotesTransfer {
+    Extent extent;
+    std::uint64_t taken;  // Of the ring's entries, as the notes have it.
+  };
 
-  bool take_notes();
-  bool read_notes(Reader in);
+  static constexpr std::size_t kPageBytes = 4096;
+  // New notes are written beside the old ones.
+  static constexpr std::uint32_t kMostNotePages = kGapNotesBytes / 2 / kPageBytes;
+
+  [[nodiscard]] bool is_crowded_by(WorkerId sender) const;
+  void take_over();
+  void load_notes();
+  void resume_from(Bytes notes);
+  bool read_notes(Reader whole);
+  [[nodiscard]] Buffer make_notes() const;
+  [[nodiscard]] std::span<std::byte> in_mailbox(Extent extent) const;
+  void keep_notes();
+  bool note_in_mailbox(Bytes notes);
+  void note_on_disk(Bytes notes);
+  void on_notes_done(SpillEnd end);
+  void put_off_notes();
+  void adopt_notes(Extent extent, std::uint64_t taken);
+  void free_extent(Extent extent);
+  [[nodiscard]] std::uint64_t entries_to_release() const;
   bool work(std::vector<WorkerId>& loaded);
   void take_logged();
   void read_log(std::uint64_t from, std::optional<WorkerId> sender);
@@ -98,6 +130,16 @@ class GapArchive {
   unsigned failed_writes_ = 0;  // In a row.
   std::uint64_t file_end_ = 0;
   std::vector<std::uint64_t> free_places_;
+
+  Extent notes_;
+  std::optional<NotesTransfer> notes_transfer_;  // Never at once with `transfer_`.
+  bool is_loading_ = false;                      // The last agent's notes have yet to be read.
+  std::uint64_t noted_ = 0;                      // No entry of the ring before this is needed.
+  std::size_t noted_memory_ = 0;
+  bool has_freed_place_ = false;  // The notes may name it, so they must not see it used again.
+  bool lacks_run_folder_ = false;
+  Time notes_due_at_ = kEndOfTime;
+  Time note_again_at_ = 0;
 };
 
 }  // namespace hearsay

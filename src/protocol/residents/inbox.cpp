@@ -108,12 +108,22 @@ std::byte* Inbox::ring_place(std::size_t size) {
   return mailbox_.inbox + offset;
 }
 
+void Inbox::share_quota(std::uint64_t bytes) {
+  const std::uint64_t quota = context_.fleet.settings.spill_quota;
+  bytes = std::min(bytes, quota / 2);
+  const std::uint64_t on_disk = state_.overflow_tail - discarded_;
+  if (std::exchange(gap_bytes_, bytes) >= bytes || on_disk + bytes <= quota) return;
+  // A sweep may have just moved `refilled`, and the next agent must not look for what has gone.
+  mailbox_.header->inbox.store(state_);
+  discard_read();
+}
+
 std::size_t Inbox::overflow_room() const {
   const std::uint64_t oldest =
       writing_ != 0 ? state_.written : std::max(state_.written, state_.refilled);
-  const std::uint64_t end = std::min(oldest + mailbox_.geometry.overflow_bytes,
+  const std::uint64_t end = std::min(oldest + mailbox_.geometry.overflow_bytes + gap_bytes_,
                                      state_.refilled + context_.fleet.settings.spill_quota);
-  return end - std::min(end, state_.overflow_tail);
+  return end - std::min(end, state_.overflow_tail + gap_bytes_);
 }
 
 bool Inbox::has_room(std::size_t payload_bytes) {
@@ -313,8 +323,9 @@ void Inbox::start_write() {
   const std::size_t capacity = mailbox_.geometry.overflow_bytes;
   const std::uint64_t start = std::max(state_.written, state_.refilled);
   if (state_.overflow_tail - start < capacity / 6) return;
+  const std::uint64_t quota = context_.fleet.settings.spill_quota;
   // The files keep bytes that were read for a while, but never at the cost of the quota.
-  if (state_.overflow_tail - discarded_ > context_.fleet.settings.spill_quota) discard_read();
+  if (state_.overflow_tail - discarded_ > quota - std::min(quota, gap_bytes_)) discard_read();
   state_.written = start;
   writing_ = std::min<std::uint64_t>(state_.overflow_tail - start, capacity - start % capacity);
   has_files_ = true;

@@ -53,6 +53,7 @@ bool Outbox::keep_fate(WorkerId receiver, Mark last, Fate fate) {
 // The worker sees only as much settled as the ring has.
 void Outbox::publish(WorkerId receiver, SendState state) {
   if (const FateLog::Span* logged = log_.find(receiver)) state.settled = logged->recorded;
+  state.is_far_behind = log_.is_far_behind(receiver) ? 1 : 0;
   mailbox_.contact(receiver).send.store(state);
   if (!std::exchange(settled_some_, false)) return;
   mailbox_.header->settled.mark(receiver);

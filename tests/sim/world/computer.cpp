@@ -26,13 +26,12 @@ void require_within_bounds(const Computer& computer) {
     if (!view || file->size() == 0) continue;
     // Only the agent touches these parts, and `used` counts them.
     const Mailbox mailbox(file->base(), view->header->geometry);
-    std::size_t agents_own = mailbox.geometry.overflow_bytes;
-    if (mailbox.header->fates_logged != 0 || mailbox.header->gap_note_bytes != 0) {
-      for (const std::span<std::byte> part : {mailbox.fate_log, mailbox.gap_notes})
-        agents_own += part.size() - std::min(part.size(), file->lacking(part));
-    }
-    if (file->allocated() + computer.view_file->allocated() - unmapped >
-        settings.worker_memory + agents_own) {
+    std::size_t limit = settings.worker_memory + mailbox.geometry.overflow_bytes;
+    const std::size_t mapped = file->allocated() + computer.view_file->allocated() - unmapped;
+    if (mapped <= limit) continue;
+    for (const std::span<std::byte> part : {mailbox.fate_log, mailbox.gap_notes})
+      limit += part.size() - std::min(part.size(), file->lacking(part));
+    if (mapped > limit) {
       violate("memory", "w{} maps more than its bound", worker);
     }
   }
