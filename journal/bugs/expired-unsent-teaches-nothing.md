@@ -17,6 +17,15 @@ Only runs carry knowledge, and this message never left.
 
 ## Fix
 
-None is possible. The receiver may stay cut off, or never run, and `not_delivered` is final, so the knowledge would have to be kept and offered without limit.
-Sending it when a cut happens to heal would raise a row with no message, against promise 2: a worker learns only from messages that arrive and from its own queries, and `news` names each rise with a message.
-The manual now says which messages it means. The script still fails.
+K34 as it stood cannot be kept by any protocol. A second model checked that:
+
+1. Cut the sender's machine off, let its worker learn a new stamp, and send a message that expires in the cut. No byte leaves, so only that machine has the stamp.
+2. Reboot it before the cut heals. Messages are not durable, so what is left is the same as in a run in which the message was never sent.
+3. The receiver cannot tell those two runs apart. In the second it must not learn the stamp, by promise 1. So it does not learn it in the first.
+
+A disk would not help: lose it in step 2, or never heal the cut. Nor can the sender be spared the `not_delivered`, since expiry is promised without the receiver's help.
+
+That proves less than this page first claimed. **The script's own case, a cut that heals with both machines intact, could be mended**, by a run with no message that carries the row.
+The first argument against that, that no row may rise without a message, is wrong: a message that expires in the queue does just that.
+It was not built. It needs a new kind of run, with its own acknowledgement, its own mark in the mailbox and its own rule for `news`. A program could still not rely on it, since no outcome would say whether or when it came.
+The next message of the channel brings all of that knowledge, by promise 2.
