@@ -106,6 +106,24 @@ TEST_F(SharedPools, AMachineThatIsALittleSlowDoesNotQueueWithTheSlowest) {
   EXPECT_GT(Load(*rig).run(far, 20 * kSecond).received, 1U);
 }
 
+TEST_F(SharedPools, ALateLetterGetsIntoAQueueThatAnotherSenderKeepsFull) {
+  Fleet first = make_fleet(3, 3);
+  first.settings = {.spill_quota = 4 << 20};
+  start(first);
+  for (Computer& other : rig->computers)
+    rig->network.path(computer(1).station, other.station).throttle = 1'250'000;
+  const auto has_come = [&] {
+    while (try_send(2, 0, 2000)) {
+    }
+    const Result<Message> message = rig->receive(0);
+    return message && message->sender == 1;
+  };
+  rig->run_until(has_come, 2 * kSecond);
+  send(1, 0, 1'000'000);
+  EXPECT_TRUE(rig->run_until(has_come, 20 * kSecond));
+  EXPECT_LE(metrics(1).messages_resent, 5U);
+}
+
 // Each takes far longer to arrive than its grant of room lasts.
 class LateLetters : public SharedPools, public testing::WithParamInterface<bool> {};
 

@@ -9,6 +9,8 @@ namespace hearsay {
 namespace {
 
 constexpr Time kLeaseCheckGap = 10 * kMillisecond;
+// A letter that was turned away may take this much longer than its lease to come again.
+constexpr Time kRefusalRemembered = 60 * kSecond;
 // What the pace has allowed is saved up for so long, since an idle agent looks only at its ticks.
 constexpr Time kPaceSlack = 30 * kMillisecond;
 // In all. A small ring at the end of a long path needs several ringfuls under way.
@@ -75,11 +77,11 @@ void RoomGrants::refuse(WorkerId sender, std::size_t letter, Time round_trip, Ti
   Account& account = accounts_[sender];
   set_granted(account, 0);
   at_own_risk_ /= 2;
-  account.refusals = static_cast<std::uint8_t>(std::min(account.refusals + 1, 6));
+  account.refusals = static_cast<std::uint8_t>(std::min(account.refusals + 1, 10));
 }
 
 // A sender that is gone must not keep its room. If it was only slow, its letters may be turned
-// away, and its next lease is then longer.
+// away, and its next lease is then twice as long. So its account must outlast the lease.
 void RoomGrants::end_leases(Time now) {
   std::size_t granted = 0;
   std::size_t waiting = 0;
@@ -94,7 +96,9 @@ void RoomGrants::end_leases(Time now) {
     }
     granted += account.granted;
     waiting += account.waits ? 1 : 0;
-    entry = ended && !account.waits ? accounts_.erase(entry) : std::next(entry);
+    const bool awaits_letter =
+        account.refusals != 0 && now - account.active_at <= lease + kRefusalRemembered;
+    entry = ended && !account.waits && !awaits_letter ? accounts_.erase(entry) : std::next(entry);
   }
   HEARSAY_ASSERT(granted == reserved_ && waiting == waiting_.size());
 }
