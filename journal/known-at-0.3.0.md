@@ -9,7 +9,7 @@ The table says where each stands now. The text below it is a record, and does no
 | 5 | The answer is not reliable until the claims have come |
 | 1, 14, 15 | One likely cause is [fixed](bugs/reader-never-catches-up.md). Not shown to be mended: the recorded run has been repeated only on one host, with up to 18 machines |
 | 2, 6, 16 | Open, with tests in tests/bugs |
-| 11, 20, 21, 23 | Partly fixed. A killed receiver's agent still forgets old gaps, and a hung disk still holds up spilled messages |
+| 11, 20, 21, 23 | Partly fixed. Gaps now [outlast a kill](bugs/full-run-dir-forgets-gaps.md). A full disk can still purge a channel. A hung disk still holds up spilled messages, as promise 4 says |
 | 10, 12, 13, 22 | Not fixed: [why](saved-state-limits.md) |
 | 24 | The excuse of a single copy is gone. The other two remain |
 | 25 | The check now allows only what the promise does: the message's time on its way, or 0.8 s after a query. It had allowed 0.4 s more than a quick message took, and any event interval |
@@ -22,6 +22,26 @@ The table says where each stands now. The text below it is a record, and does no
 
 Of the leads in D, testers reproduced those about K34, a subject listed after its reboot, a retired sender's contact, `Failures::take` and `closing`, `restore` and `await_permit`. Each is in the index.
 A retired worker on a written-off machine does open and send, but no promise forbids that. The missing holder of K19, stalled pledges and slow rows at 8 MiB were tried, and did not show. The rest were not tried.
+
+Leads about messages, from reading the fixes:
+
+| Lead | Verdict |
+|---|---|
+| A passing EIO or ESTALE discards a spill | [Fixed](bugs/read-error-discards-spill.md). Its test has ELOOP stand for them |
+| The fate log is freed only when all channels have drained | Reproduced and [fixed](bugs/fate-log-fills-with-read-entries.md) |
+| A slow link gets a copy twice | Reproduced and [fixed](bugs/slow-link-gets-copy-twice.md) |
+| Link and TLS buffers are counted by size, not capacity | True, but no bound was passed. At the least bounds, with floods among 16 and 36 real agents that were paused in turn, the peak was 36 of 49 MiB. A simulated relay for 15 machines took 45 of 49 (`ARelayStaysWithinTheBound`) |
+| Contacts beyond the plan are not capped | True by reading, and not staged. There is at most one for each id, of about 830 bytes, and the plan gives up send blocks for them. At the least bounds it has none to give. A cap is what made [messages hang](bugs/replaced-workers-message-hangs.md) |
+| The fence drops the first messages of a sender that crashed and then moved | True by reading, and [its known cost](rules/moves-is-a-fence.md). No promise breaks: the successor is told that earlier outcomes are lost. A mailbox with no mark cannot know what its worker read elsewhere |
+| `discard_read` punches its hole before `refilled` is stored | Refuted by reading. Only a sweep moves `refilled` without storing it, and `Inbox::advance` stores it later in the same poll, before any discard |
+| The notice of a clone allows only 0.5 s one way | Did not show. In the simulator an original that nobody heard still vouched after 3 s, but at six timings its clone took 1.6 s to save, and the original was unsure by then |
+
+Of the known bugs about messages:
+
+- **14 and 15** did not show in `fleet_waits` on 125 one-core machines in three zones, with three stalling and a fifth cut off one way for 6 s. Healthy pairs waited 230 ms at most, and their p99 was back within a second. That is not the size at which they were seen.
+- **26.** A backlog now excuses a channel only while that channel moves every 1.5 s. The cap of 40 s stays, since the promise gives a backlog no deadline at all. So do the 10 s for a sender that is reading full records.
+- **30** was not looked at. **31** passed twice on a host with a load of 46 on 32 cores, with under 5% refused. Its limit still depends on the host.
+- Both tests named `AReaderThatCatchesUp...` fail when a contact keeps only its last three readings, as it once did.
 
 Leads about the operator's tools, from reading the fixes:
 
