@@ -141,7 +141,7 @@ class Worker : public Queries {
   [[nodiscard]] virtual Result<MessageId> try_send(WorkerId peer, Bytes payload,
                                                    const SendOptions& options = {}) = 0;
   /// The same, but waits for room. Fails with `timed_out` instead of `no_room`. Meanwhile, later
-  /// sends of smaller payloads to that peer find no room, so that they cannot take it all.
+  /// sends of smaller payloads to that peer may overtake it only by its own size.
   [[nodiscard]] virtual Result<MessageId> send(WorkerId peer, Bytes payload, Deadline deadline,
                                                const SendOptions& options = {}) = 0;
   /// Sends one payload to each of `peers`, and keeps it once. Gives an id or a refusal for each, in

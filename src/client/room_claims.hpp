@@ -11,8 +11,10 @@
 namespace hearsay {
 
 // Room is freed a little at a time, so small sends could take it all, for ever. They therefore give
-// way to a larger one that has waited longer on their channel. A claim is known by its channel and
-// size, and lasts for a stated time, so a binding's wait can span many calls and end unannounced.
+// way to a larger one that has waited longer on their channel, once they have overtaken it by its
+// own size. That is more than it leaves unused of a channel that stands still, whose moving again
+// may depend on them. A claim is known by its channel and size, and lasts for a stated time, so a
+// binding's wait can span many calls and end unannounced.
 class RoomClaims {
  public:
   [[nodiscard]] bool empty() const { return count_ == 0; }
@@ -28,6 +30,9 @@ class RoomClaims {
   }
   // Such a send has been accepted.
   void settle(WorkerId receiver, std::size_t blocks) {
+    for (Entry& entry : entries()) {
+      if (entry.receiver == receiver && entry.blocks > blocks) entry.overtaken += blocks;
+    }
     erase_if([&](const Entry& one) { return one.receiver == receiver && one.blocks == blocks; });
   }
   void expire(Time now) {
@@ -39,7 +44,8 @@ class RoomClaims {
     for (const Entry& entry : entries()) {
       if (entry.receiver != receiver) continue;
       if (entry.blocks == blocks) return false;
-      if (entry.blocks > blocks && entry.blocks <= most) return true;
+      if (entry.blocks > blocks && entry.blocks <= most && entry.overtaken >= entry.blocks)
+        return true;
     }
     return false;
   }
@@ -49,6 +55,7 @@ class RoomClaims {
     WorkerId receiver = 0;
     std::size_t blocks = 0;
     Time until = 0;
+    std::size_t overtaken = 0;  // By this many blocks of smaller sends.
   };
 
   std::span<Entry> entries() { return std::span(entries_).first(count_); }

@@ -5,9 +5,9 @@ import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import PATIENCE, in_event_loop
+from conftest import PATIENCE, in_event_loop, new_fleet_file
 
-from hearsay import AsyncWorker, MessageId, NoRoom, TimedOut
+from hearsay import Agent, AsyncWorker, MessageId, NoRoom, TimedOut
 
 PAYLOAD = bytes(100_000)
 ABSENT = 3
@@ -64,23 +64,34 @@ async def test_tasks_that_time_out_are_refused_once_wherever_they_stand_in_line(
 
 
 @pytest.mark.parametrize("to_all", [False, True])
-@in_event_loop
-async def test_a_small_send_gives_way_to_a_large_one_that_waits_in_slices(fleet, to_all):
-    worker = await AsyncWorker(fleet, "w0")
-    try:
-        large = bytes(worker.max_message_bytes)
-        with contextlib.suppress(NoRoom):
+def test_a_large_send_that_waits_in_slices_gets_through_a_stream(tmp_path, to_all):
+    async def race(fleet):
+        sender, receiver = await AsyncWorker(fleet, "w0"), await AsyncWorker(fleet, "w2")
+
+        async def stream():
             while True:
-                worker.try_send(ABSENT, large)
-        send, peer = (worker.send_to_all, [ABSENT]) if to_all else (worker.send, ABSENT)
-        waiting = asyncio.create_task(send(peer, large, PATIENCE))
-        # The room that is left takes thousands of these.
-        with pytest.raises(NoRoom):
-            for _ in range(200):
-                await asyncio.sleep(0.005)
-                worker.try_send(ABSENT, b"")
-        waiting.cancel()
-        await asyncio.wait([waiting])
-        await worker.send(ABSENT, b"", PATIENCE)
-    finally:
-        worker.abandon()
+                with contextlib.suppress(NoRoom):
+                    while True:
+                        sender.try_send(2, bytes(200))
+                for _ in range(20):
+                    receiver.try_receive()
+                await asyncio.sleep(0.001)
+
+        streaming = asyncio.create_task(stream())
+        try:
+            while sender.stats().sent < 20_000:
+                await asyncio.sleep(0.01)
+            for _ in range(3):
+                if to_all:
+                    (sent,) = await sender.send_to_all([2], bytes(256 << 10), PATIENCE)
+                else:
+                    sent = await sender.send(2, bytes(256 << 10), PATIENCE)
+                assert isinstance(sent, MessageId)
+        finally:
+            streaming.cancel()
+            sender.abandon()
+            receiver.abandon()
+
+    with new_fleet_file(tmp_path, "--spill-quota", "4MiB") as fleet:
+        with Agent(fleet, "m0"), Agent(fleet, "m1"):
+            asyncio.run(race(fleet))

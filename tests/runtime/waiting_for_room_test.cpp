@@ -12,6 +12,9 @@ TEST(RoomClaims, GiveEachSizeItsTurnOnItsOwnChannel) {
   constexpr std::size_t kMost = 100;
   RoomClaims claims;
   claims.claim(1, 50, 10);
+  claims.settle(1, 49);
+  EXPECT_FALSE(claims.must_give_way(1, 1, kMost));
+  claims.settle(1, 1);
   claims.claim(1, 1, 20);
   EXPECT_TRUE(claims.must_give_way(1, 1, kMost));
   EXPECT_FALSE(claims.must_give_way(1, 50, kMost));
@@ -20,6 +23,8 @@ TEST(RoomClaims, GiveEachSizeItsTurnOnItsOwnChannel) {
 
   claims.settle(1, 50);
   claims.claim(1, 50, 30);
+  claims.settle(1, 25);
+  claims.settle(1, 25);
   EXPECT_FALSE(claims.must_give_way(1, 1, kMost));
   claims.expire(20);
   EXPECT_TRUE(claims.must_give_way(1, 1, kMost));
@@ -27,54 +32,69 @@ TEST(RoomClaims, GiveEachSizeItsTurnOnItsOwnChannel) {
   EXPECT_TRUE(claims.empty());
 }
 
-// The channel has no room for a large message, but has some for small ones.
 class WaitingForRoom : public testing::Test {
  protected:
-  WaitingForRoom() {
-    while (sender->try_send(1, as_bytes(large))) ++accepted;
-    must(sender->try_send(1, {}));
-    ++accepted;
+  // Returns once small sends have filled the channel to a slow receiver. They go on until the end.
+  void start_stream() {
+    reader = std::jthread([receiver = fleet.open(1)](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        std::ignore = receiver->try_receive();
+        std::this_thread::sleep_for(100us);
+      }
+    });
+    const auto fill = [this] {
+      const std::array<std::byte, 200> small{};
+      while (sender->try_send(1, small)) {
+      }
+    };
+    ASSERT_TRUE(eventually([&] {
+      fill();
+      return sender->stats().sent > 20'000;
+    }));
+    streamer = std::jthread([fill](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(100us)) fill();
+    });
   }
 
-  RunningFleet fleet{{.machines = 1, .workers = 3, .settings = kPatient}};
+  RunningFleet fleet{{.machines = 1,
+                      .workers = 2,
+                      .settings = {.delivery_timeout = 5min, .spill_quota = 4 << 20}}};
   std::unique_ptr<Worker> sender = fleet.open(0);
-  const std::string large = std::string(1 << 20, 'x');
-  std::uint64_t accepted = 0;
+  const std::string large = std::string(256 << 10, 'x');
+  std::jthread reader;
+  std::jthread streamer;
 };
 
-TEST_F(WaitingForRoom, ASmallSendGivesWayToALargeOneThatWaits) {
-  auto waiting = std::async([&] { return sender->send(1, as_bytes(large), patiently()); });
-  // The room that is left takes thousands of these.
-  constexpr std::uint64_t kMostTries = 500;
-  std::uint64_t small = 0;
-  for (; small < kMostTries && sender->try_send(1, {}); ++small) std::this_thread::sleep_for(20ms);
-  EXPECT_LT(small, kMostTries);
-  must(sender->try_send(2, {}));
-
-  const auto receiver = fleet.open(1);
-  for (std::uint64_t count = 0; count < accepted + small; ++count) receive(*receiver);
-  EXPECT_EQ(must(waiting.get()).number, accepted + small + 1);
-  send(*sender, 1, "");
-}
-
-TEST_F(WaitingForRoom, ASendThatHasGivenUpHoldsNothingBack) {
-  EXPECT_EQ(code_of(sender->send(1, as_bytes(large), Clock::now() + 20ms)), Errc::timed_out);
-  must(sender->send(1, {}, patiently()));
+TEST_F(WaitingForRoom, ALargeSendGetsThroughAStreamOfSmallOnes) {
+  start_stream();
+  for (int count = 0; count < 3; ++count) send(*sender, 1, large);
 }
 
 TEST_F(WaitingForRoom, ABindingKeepsItsPlaceBetweenItsSlices) {
   sender->count_refusals(0);
-  // Only a try that the host has not held up says anything.
-  Result<MessageId> small;
-  ASSERT_TRUE(eventually([&] {
-    const auto began = Clock::now();
-    EXPECT_EQ(code_of(sender->send(1, as_bytes(large), Deadline::min())), Errc::timed_out);
-    std::this_thread::sleep_for(12ms);
-    small = sender->try_send(1, {});
-    return Clock::now() - began < 35ms;
-  }));
-  EXPECT_EQ(code_of(small), Errc::no_room);
-  send(*sender, 1, "once that wait has ended unannounced");
+  start_stream();
+  for (int count = 0; count < 3; ++count) {
+    const Deadline until = patiently();
+    while (!sender->send(1, as_bytes(large), Deadline::min())) {
+      ASSERT_LT(Clock::now(), until);
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+}
+
+TEST_F(WaitingForRoom, SmallSendsMayUseWhatIsLeftOfAChannelThatStandsStill) {
+  // Half of the buffer is the most that one channel may hold.
+  const std::string largest(sender->max_message_bytes(), 'x');
+  while (sender->stats().send_buffer_bytes + largest.size() <
+         sender->stats().send_buffer_capacity / 2)
+    must(sender->try_send(1, as_bytes(std::string(50'000, 'x'))));
+  auto waiting = std::async([&] { return sender->send(1, as_bytes(largest), patiently()); });
+  for (int count = 0; count < 10; ++count) {
+    std::this_thread::sleep_for(20ms);
+    EXPECT_TRUE(sender->try_send(1, {}));
+  }
+  std::ignore = sender->close(Clock::now());
+  EXPECT_EQ(code_of(waiting.get()), Errc::closed);
 }
 
 TEST(NewWorkers, AreWaitedForUntilTheAgentHasTakenThemUp) {
