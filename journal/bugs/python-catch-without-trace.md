@@ -23,7 +23,7 @@ now asks whether any way through a catch does. That took the guess out, and thes
 
 - The call that gave the message is known to have returned, and instructions that only move values cut no work short. So
   `try: m = worker.receive(1)` with `except TimedOut: continue` leaves no doubt.
-- A way that comes round to the same call again ends there, since asking for more confirms anyway.
+- A way that comes round to the same receive again ends there, since the message would no longer be in hand.
 - The iterator of a `for` notes where each frame stood when it was dropped with no exception. Only ways through that
   point count, so a `try` around the whole loop leaves no doubt after a `break`.
 - A `with` block may swallow, unless its manager is found by name and shown not to: by an `__exit__` that returns only

@@ -34,6 +34,7 @@ _MOVES = (
     *("COPY", "SWAP", "NOP", "EXTENDED_ARG", "KW_NAMES", "PRECALL", "JUMP_FORWARD", "RETURN_"),
     *("POP_JUMP_FORWARD", "POP_JUMP_IF", "TO_BOOL", "END_SEND", "END_FOR"),
 )
+_ATTRIBUTES = {"LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR"}
 
 
 class Flow:
@@ -103,22 +104,39 @@ class Flow:
         return handler
 
     def leads_through_catch(
-        self, start: int, end: int, stop: int, passing: Container[int], has_caught: bool = False
+        self,
+        start: int,
+        end: int,
+        stop: int,
+        passing: Container[int],
+        has_caught: bool = False,
+        helper: int = -1,
     ) -> bool:
-        """Whether a way from `start` to `end` has an exception, and does not come back to `stop`.
+        """Whether a way from `start` to `end` has an exception, and makes no new call at `stop`.
 
-        The `with` blocks that are told of one at the places in `passing` let it go on.
+        The `with` blocks that are told of one at the places in `passing` let it go on. To come
+        to the call at `helper` with no exception is to be done with the message.
         """
+        approach = stop  # What leads up to that call only finds its function.
+        while approach > 0 and self.names[approach - 1].startswith(_MOVES):
+            approach -= 1
         found = {(start, has_caught)}
         left = list(found)
         while left:
             index, has_caught = left.pop()
             steps = [] if index in passing else [(to, has_caught) for to in self.plain_steps(index)]
             handler = self._handlers.get(index)
-            if handler is not None and not self.names[index].startswith(_MOVES):
+            name = self.names[index]
+            may_run_property = name in _ATTRIBUTES and not approach <= index < stop
+            if handler is not None and (may_run_property or not name.startswith(_MOVES)):
                 steps.append((handler, has_caught or self.names[handler] not in _ENDS_OF_ITERATION))
             for step in steps:
-                if step not in found and step[0] != stop:
+                if step[0] == stop and self.names[stop] == "FOR_ITER":
+                    # It may run out with no call, as `islice` does.
+                    step = stop if end == stop else self.jumps[stop], step[1]
+                elif step[0] == stop or step == (helper, False):
+                    continue
+                if step not in found:
                     found.add(step)
                     left.append(step)
         return (end, True) in found

@@ -195,7 +195,9 @@ class Place:
         if not frame.f_code.co_flags & _GENERATORS or index + 1 == len(self.frames):
             return False
         reader = self.frames[index + 1], self.offsets[index + 1]
-        return was_dropped(frame, self.offsets[index], self._is_plain_call(index), *reader)
+        return was_dropped(
+            frame, self.offsets[index], self._is_plain_call(index), index == 0, *reader
+        )
 
     def _is_plain_call(self, index: int) -> bool:
         """Whether what that frame called was a plain function, and not an iterator."""
@@ -212,7 +214,12 @@ class Place:
         stand = self.stands.get(id(frame))
         # A runner only calls handlers, and their own frames show whether they raised.
         return package_of(frame) not in RUNNERS and may_have_caught(
-            frame, call, frame.f_lasti, self._is_plain_call(index), stand and Stand(*stand)
+            frame,
+            call,
+            frame.f_lasti,
+            self._is_plain_call(index),
+            stand and Stand(*stand),
+            index == 0,
         )
 
     def _may_have_caught(self) -> bool:

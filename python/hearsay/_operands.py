@@ -30,6 +30,18 @@ def _effect(flow: Flow, index: int) -> int:
     return dis.stack_effect(one.opcode, one.arg)
 
 
+def _is_bound_twice(frame: FrameType, flow: Flow, variable: str) -> bool:
+    """Its present value is then no sign of an earlier one."""
+    code = frame.f_code
+    stores = sum(
+        one.opname.startswith("STORE_")
+        and one.opname != "STORE_ATTR"
+        and variable in (one.argval if isinstance(one.argval, tuple) else [one.argval])
+        for one in flow.instructions
+    )
+    return stores + (variable in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]) > 1
+
+
 def _head_of(frame: FrameType, flow: Flow, last: int) -> object:
     """The value of the dotted name that the expression ending at `last` is, or calls."""
     first, depth, targets = last + 1, 0, set(flow.jumps.values())
@@ -42,6 +54,8 @@ def _head_of(frame: FrameType, flow: Flow, last: int) -> object:
     while index <= last:
         name, operand = flow.names[index], flow.instructions[index].argval
         if name in _VARIABLES and value is UNKNOWN:
+            if _is_bound_twice(frame, flow, operand):
+                return UNKNOWN
             scopes = [frame.f_locals] * (name != "LOAD_GLOBAL")
             if name in ("LOAD_NAME", "LOAD_GLOBAL"):
                 scopes += [frame.f_globals, frame.f_builtins]
@@ -67,6 +81,15 @@ def callee_at(frame: FrameType, index: int) -> object:
     return _head_of(frame, flow, index) if flow.names[index] in CALLS else UNKNOWN
 
 
+def only_argument_at(frame: FrameType, index: int) -> object:
+    """The argument of the call there, or the function whose result it is."""
+    flow = flow_of(frame.f_code)
+    after = index - (flow.names[index - 1] == "PRECALL")
+    if flow.instructions[index].arg != 1 or after in flow.jumps.values():
+        return UNKNOWN
+    return _head_of(frame, flow, after - 1)
+
+
 def looped_over(frame: FrameType, offset: int) -> object:
     """The function whose result a loop asks for an item there."""
     flow = flow_of(frame.f_code)
@@ -89,7 +112,8 @@ def _lets_exceptions_pass(head: object, is_called: bool, method: str) -> bool:
     if is_called and not isinstance(head, type):
         if isinstance(head, FunctionType) and head.__code__ in _DECORATED:
             generator = getattr(vars(head).get("__wrapped__"), "__code__", None)
-            return generator is not None and not flow_of(generator).catches_at_a_yield()
+            is_generator = generator is not None and bool(flow_of(generator).yields())
+            return is_generator and not flow_of(generator).catches_at_a_yield()
         return inspect.isroutine(head) and _package_of(head) in _PASSING - {"builtins"}
     kind = head if isinstance(head, type) and is_called else type(head)
     leave = inspect.getattr_static(kind, method, None)
@@ -104,7 +128,8 @@ def passing_blocks(frame: FrameType) -> frozenset[int]:
     return frozenset(
         told
         for entry, told in flow.with_blocks()
-        if _lets_exceptions_pass(
+        if entry not in flow.jumps.values()
+        and _lets_exceptions_pass(
             _head_of(frame, flow, entry - 1),
             flow.names[entry - 1] in CALLS,
             "__exit__" if flow.names[entry] == "BEFORE_WITH" else "__aexit__",

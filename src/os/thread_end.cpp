@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <pthread.h>
+#include <unistd.h>
 #include <unwind.h>
 
 #include <cstddef>
@@ -33,7 +34,10 @@ std::uintptr_t c_function(const char* name) {
 struct StackWalk {
   bool has_signal = false;
   bool is_exiting = false;
-  int programs_frames = 0;  // Of those that led to the exit.
+  // Of the frames that led to the exit.
+  int librarys_frames = 0;
+  int programs_frames = 0;
+  bool has_program_called = false;
 };
 
 _Unwind_Reason_Code note_frame(_Unwind_Context* frame, void* argument) {
@@ -44,7 +48,10 @@ _Unwind_Reason_Code note_frame(_Unwind_Context* frame, void* argument) {
   const std::uintptr_t address = _Unwind_GetIPInfo(frame, &is_interrupted);
   if (address == 0) return _URC_END_OF_STACK;
   walk.has_signal |= is_interrupted != 0;
-  if (walk.is_exiting && object_at(address - 1) != object_at(exit)) ++walk.programs_frames;
+  if (walk.is_exiting) {
+    ++(object_at(address - 1) == object_at(exit) ? walk.librarys_frames : walk.programs_frames);
+    walk.has_program_called |= walk.librarys_frames == 0;
+  }
   const std::uintptr_t function = _Unwind_GetRegionStart(frame);
   walk.is_exiting |= function != 0 && (function == exit || function == quick_exit);
   return _URC_NO_REASON;
@@ -69,7 +76,9 @@ bool is_run_by_signal_or_exit() {
   StackWalk walk;
   _Unwind_Backtrace(note_frame, &walk);
   // Once `main` has returned, the C library calls `exit`, with only the entry point below it.
-  return walk.has_signal || walk.programs_frames > 1;
+  const bool has_main_returned =
+      gettid() == getpid() && !walk.has_program_called && walk.programs_frames <= 1;
+  return walk.has_signal || (walk.is_exiting && !has_main_returned);
 }
 
 }  // namespace hearsay::os

@@ -34,6 +34,12 @@ void handle(std::string_view ending) {
   if (ending == "signal") std::ignore = std::raise(SIGUSR1);
   std::puts("done");
 }
+
+// Nothing of the program's is below it on its stack.
+void* exit_at_once(void* /*unused*/) {
+  if (!worker->receive(hearsay::kNever)) std::abort();
+  std::exit(0);
+}
 // NOLINTEND(concurrency-mt-unsafe)
 
 }  // namespace
@@ -54,5 +60,9 @@ int main(int count, char** arguments) {
     close_worker();
     _exit(0);
   });
+  if (pthread_t other{}; ending == "exit_elsewhere") {
+    if (pthread_create(&other, nullptr, exit_at_once, nullptr) == 0) pthread_join(other, nullptr);
+    return 2;
+  }
   handle(ending);
 }

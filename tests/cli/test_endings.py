@@ -3,7 +3,7 @@
 import pytest
 
 ORDERLY = ["main_returns", "thread_returns"]
-CUT_SHORT = ["pthread_exit", "pthread_cancel", "exit", "quick_exit", "signal"]
+CUT_SHORT = ["pthread_exit", "pthread_cancel", "exit", "exit_elsewhere", "quick_exit", "signal"]
 
 
 @pytest.mark.parametrize("ending", ORDERLY + CUT_SHORT)

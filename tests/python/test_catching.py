@@ -229,9 +229,107 @@ def inside_a_built_in_function(worker, error):
     work(None)
 
 
+def by_a_manager_that_was_chosen(worker, error):
+    with contextlib.suppress(KeyboardInterrupt) if error else contextlib.nullcontext():
+        worker.receive(PATIENCE)
+        work(error)
+    work(None)
+
+
+def by_a_manager_whose_variable_has_changed(worker, error):
+    guard = contextlib.suppress(KeyboardInterrupt)
+    with guard:
+        worker.receive(PATIENCE)
+        work(error)
+    guard = contextlib.nullcontext()
+    work(None)
+
+
+@contextlib.contextmanager
+def quietly_by_a_wrapper():
+    return quietly.__wrapped__()
+
+
+def by_a_generator_behind_a_wrapper(worker, error):
+    with quietly_by_a_wrapper():
+        worker.receive(PATIENCE)
+        work(error)
+    work(None)
+
+
+def by_a_flag_that_a_generator_tests(worker, error):
+    def jobs():
+        while not stop:
+            yield worker.receive(PATIENCE)
+
+    stop = False
+    for _ in jobs():
+        try:
+            work(error)
+        except KeyboardInterrupt:
+            stop = True
+    work(None)
+
+
+def in_the_last_round_of_a_slice(worker, error):
+    for _ in itertools.islice(worker, 1):
+        try:
+            work(error)
+        except KeyboardInterrupt:
+            pass
+    work(None)
+
+
+def after_a_slice_has_run_out(worker, error):
+    for _ in itertools.islice(worker, 1):
+        pass
+    try:
+        work(error)
+    except KeyboardInterrupt:
+        pass
+    work(None)
+
+
+def in_a_property(worker, error):
+    job = type("Job", (), {"result": property(lambda _: work(error))})()
+    worker.receive(PATIENCE)
+    try:
+        result = job.result
+    except KeyboardInterrupt:
+        result = None
+    work(result)
+
+
+def inside_a_built_in_method(worker, error):
+    results, jobs = [], map(lambda _: work(error), itertools.islice(iter(worker.receive, None), 1))
+    try:
+        results.extend(jobs)
+    except KeyboardInterrupt:
+        pass
+    work(None)
+
+
+def inside_next(worker, error):
+    jobs = map(lambda _: work(error), worker)
+    try:
+        next(jobs)
+    except KeyboardInterrupt:
+        pass
+    work(None)
+
+
 @pytest.mark.parametrize(
     "consume",
     [
+        by_a_manager_that_was_chosen,
+        by_a_manager_whose_variable_has_changed,
+        by_a_generator_behind_a_wrapper,
+        by_a_flag_that_a_generator_tests,
+        in_the_last_round_of_a_slice,
+        after_a_slice_has_run_out,
+        in_a_property,
+        inside_a_built_in_method,
+        inside_next,
         around_a_loop_with_a_flag,
         by_setting_the_flag,
         by_suppress_and_going_on,

@@ -135,6 +135,34 @@ TEST_P(HiddenPause, NeighboursThatHaveBootedDuringItShowIt) {
   EXPECT_FALSE(receives(GetParam()));
 }
 
+TEST_P(HiddenPause, ASecondOneWithBootsIsCountedToo) {
+  for (int count = 0; count < 2; ++count) {
+    pause(10 * kSecond, [&] {
+      for (WorkerId other = 0; other < kMachines; ++other) {
+        if (other != GetParam()) reboot(other);
+      }
+    });
+    rig.run_for(5 * kSecond);
+  }
+  EXPECT_GE(made_up(guest), 20 * kSecond);
+  EXPECT_LT(made_up(guest), 20 * kSecond + 200 * kMillisecond);
+}
+
+TEST_P(HiddenPause, ACloneShowsNoneWhileItsOriginalIsHeard) {
+  for (const WorkerId other : {1U - GetParam(), 3U}) {
+    rig.workers[other].reset();
+    rig.computers[other].power_off();
+  }
+  Computer& clone = rig.add_computer(2, guest.fleet);
+  clone.clocks.wall_origin += 3600 * kSecond;
+  rig.cut(clone, guest);
+  ASSERT_TRUE(clone.start_agent());
+  rig.run_for(3 * kSecond);
+  rig.mend(clone, guest);
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(made_up(guest), 0);
+}
+
 TEST_P(HiddenPause, NeighboursThatBootWithOtherWallClocksShowNone) {
   for (WorkerId other = 0; other < kMachines; ++other) {
     if (other == GetParam()) continue;

@@ -36,6 +36,7 @@ void HiddenPauses::greet(MachineId peer, const Identity& identity, Time running_
   const Time wall_offset = std::min(wall_clock, kEndOfTime / 2) - now;
   const Time gained = wall_offset - known.wall_offset.value_or(wall_offset_);
   known.wall_offset = wall_offset;
+  known.greeted_at = now;
   if (offset.copy == identity.copy) return;
   known.met_at = now;
   if (!offset.is_known) return;
@@ -44,6 +45,7 @@ void HiddenPauses::greet(MachineId peer, const Identity& identity, Time running_
   if (least < kLeastSuspected || gained < least) return;
   if (suspected_ == 0) suspected_at_ = now;
   suspected_after_ = offset.at;
+  replaced_copy_ = offset.copy;
   suspected_ = std::min(std::max(suspected_, gained), kLatest);
 }
 
@@ -54,6 +56,20 @@ Time HiddenPauses::take_suspected(Time now) {
 }
 
 Time HiddenPauses::observe(MachineId peer, const Identity& identity, Time sent_at, Time now) {
+  const Time missed = measure(peer, identity, sent_at, now);
+  if (missed == 0) return 0;
+  // The wall clocks that were read since waking have the pause in them. To take it off one from
+  // just before only makes a later pause look longer.
+  for (Acquaintance& known : peers_) {
+    if (!known.wall_offset || now - known.greeted_at >= kSettling) continue;
+    *known.wall_offset -= missed;
+    known.greeted_at += missed;
+  }
+  return missed;
+}
+
+Time HiddenPauses::measure(MachineId peer, const Identity& identity, Time sent_at, Time now) {
+  if (identity.copy == replaced_copy_) suspected_ = 0;
   ClockOffset& offset = entry_for(offsets_, peer);
   if (offset.copy != identity.copy) offset = {.copy = identity.copy};
   if (offset.is_known && entry_for(peers_, peer).met_at <= suspected_after_) suspected_ = 0;

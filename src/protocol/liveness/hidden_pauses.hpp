@@ -37,9 +37,11 @@ class HiddenPauses {
     Time met_at = 0;                  // When its present clock was first read.
     Time spoke_at = kLongAgo;         // It was running then, or later.
     std::optional<Time> wall_offset;  // Its wall clock minus this machine's clock.
+    Time greeted_at = kLongAgo;       // When that was taken.
   };
 
   Time take_suspected(Time now);
+  Time measure(MachineId peer, const Identity& identity, Time sent_at, Time now);
 
   std::span<Latch<ClockOffset>, kKeptOffsets> kept_;
   std::vector<ClockOffset> offsets_;  // By machine. They outlast links, as a pause does.
@@ -53,6 +55,7 @@ class HiddenPauses {
   Time suspected_ = 0;
   Time suspected_at_ = 0;
   Time suspected_after_ = 0;         // It began no earlier.
+  std::uint64_t replaced_copy_ = 0;  // If that speaks again, the new one is a clone.
   std::vector<Acquaintance> peers_;  // By machine.
 };
 

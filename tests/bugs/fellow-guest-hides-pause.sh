@@ -1,0 +1,50 @@
+#!/bin/bash
+# Expected to fail: journal/bugs/fellow-guest-hides-pause.md
+# promises.md: a paused machine counts the lost time "once it hears a neighbour that was not paused with it ... One that has booted meanwhile counts if its
+# agent started before the pause ended, and its wall clock was not set back." (A pause here: SIGSTOP, and a preloaded library that holds the clocks back.)
+# One hypervisor pauses m1 and m2 for 10 s. Meanwhile m0 reboots. CONTROL=1: m0 does not reboot.
+# Expected: 3 s after waking, no expired message is handed over, and the age of w4, which died before the pause, counts it or is not reliable.
+. "$(dirname "$0")/common.sh"
+g++ -O1 -shared -fPIC -x c++ - -o behind.so <<'E' || exit 99
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
+#define NEXT(f) ((decltype(&f))dlsym(RTLD_NEXT, #f))
+static int lag() { static auto* seconds = (volatile char*)mmap(0, 1, PROT_READ, MAP_SHARED, open("lag", O_RDONLY), 0); return *seconds; }
+static timespec on(timespec t) { return {t.tv_sec + lag(), t.tv_nsec}; }
+extern "C" {
+int clock_gettime(clockid_t c, timespec* t) { static auto f = NEXT(clock_gettime); int l; do { l = lag(); f(c, t); } while (l != lag()); if (c != CLOCK_MONOTONIC_RAW && c != 2 && c != 3) t->tv_sec -= l; return 0; }
+int clock_nanosleep(clockid_t c, int abs, const timespec* t, timespec* r) { timespec u = abs ? on(*t) : *t; return NEXT(clock_nanosleep)(c, abs, &u, r); }
+int pthread_cond_clockwait(pthread_cond_t* v, pthread_mutex_t* m, clockid_t c, const timespec* t) { timespec u = on(*t); return NEXT(pthread_cond_clockwait)(v, m, c, &u); }
+int timerfd_settime(int d, int abs, const itimerspec* t, itimerspec* o) { itimerspec u = *t; if (abs && u.it_value.tv_sec) u.it_value = on(u.it_value); return NEXT(timerfd_settime)(d, abs, &u, o); }
+long syscall(long n, long a, long b, long c, long d, long e, long g) { timespec u; if (n == SYS_futex && (b & 127) == 9 && d) u = on(*(timespec*)d), d = (long)&u; return NEXT(syscall)(n, a, b, c, d, e, g); } }
+E
+build p <<'E'
+#include <hearsay/hearsay.hpp>
+#include <cstring>
+#include <thread>
+#include <unistd.h>
+using namespace hearsay; using namespace std;
+double real() { timespec t; clock_gettime(CLOCK_MONOTONIC_RAW, &t); return t.tv_sec + t.tv_nsec / 1e9; }
+auto open(const char* n) { auto w = Worker::open({.fleet = "fleet.toml", .name = n}); if (!w) _Exit(99); return move(*w); }
+int main(int, char** v) { auto w = open(v[1]);
+  if (w->id() == 0) { this_thread::sleep_for(1s); for (int i = 0; i < 20; i++) { double t = real(); if (!w->try_send(1, as_bytes(string_view((char*)&t, 8)), {.expires = Clock::now() + 9s})) return 99; } pause(); }
+  auto other = open("w4"); while (w->stats().unread < 20) (void)other->tick(), this_thread::sleep_for(2ms);
+  other.reset(); const double died = real(); this_thread::sleep_for(300ms); fclose(fopen("queued", "w"));
+  for (double last = real(), t; (t = real()) - last < 5; last = t) (void)w->tick(), this_thread::sleep_for(2ms);
+  for (double woke = real(); real() < woke + 3;) (void)w->tick(), this_thread::sleep_for(2ms);
+  int late = 0; double oldest = 0, sent; while (auto m = w->try_receive()) memcpy(&sent, m->payload.data(), 8), late++, oldest = real() - sent;
+  const double truth = real() - died; const auto s = w->silent(8s); const double age = chrono::duration<double>(w->presence(4).silent_for).count();
+  if (s.coverage.machines_heard != 3) return 99;
+  printf("%d messages with 9 s to live were handed over after %.1f s; a worker that died %.1f s ago is %.1f s silent, reliable=%d, 3 of 3 machines heard\n", late, oldest, truth, age, s.coverage.reliable);
+  return late || (s.coverage.reliable && age < truth - 0.5); }
+E
+printf '\0' > lag; GUEST="env LD_PRELOAD=$T/behind.so"; init --machines 3 --workers 6
+queue() { ./p w0 & w0=$!; disown; $GUEST ./p w1 & w1=$!; PIDS+=($w0 $w1); for i in {1..200}; do [ -e queued ] || sleep 0.05; done; [ -e queued ] || exit 99; }
+off() { for m; do kill -9 ${AGENT[$m]}; done; sleep 0.5; for m; do rm -rf "$R"/$m*; done; }
+agent m0; WRAP=$GUEST agent m1; WRAP=$GUEST agent m2; sleep 2
+queue; kill -STOP ${AGENT[m1]} ${AGENT[m2]} $w1; sleep 10.1 & pause=$!; [ -n "$CONTROL" ] || { kill -9 $w0; off m0; agent m0; }
+wait $pause; printf '\12' 1<> lag; kill -CONT ${AGENT[m1]} ${AGENT[m2]} $w1; wait $w1
