@@ -79,7 +79,7 @@ def test_a_large_send_that_waits_in_slices_gets_through_a_stream(tmp_path, to_al
 
         streaming = asyncio.create_task(stream())
         try:
-            while sender.stats().sent < 20_000:
+            while receiver.stats().received < 10_000:  # By then the queue is full.
                 await asyncio.sleep(0.01)
             for _ in range(3):
                 if to_all:
