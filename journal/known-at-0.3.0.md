@@ -10,8 +10,8 @@ The table says where each stands now. The text below it is a record, and does no
 | 1, 14, 15 | One likely cause is [fixed](bugs/reader-never-catches-up.md). Not shown to be mended: the recorded run has been repeated only on one host, with up to 18 machines |
 | 2, 6, 16 | Open, with tests in tests/bugs |
 | 11, 20, 21, 23 | Partly fixed. Gaps now [outlast a kill](bugs/full-run-dir-forgets-gaps.md). A full disk can still purge a channel. A hung disk still holds up spilled messages, as promise 4 says |
-| 10, 12, 13, 22 | Not fixed: [why](saved-state-limits.md) |
-| 24 | The excuse of a single copy is gone. The other two remain |
+| 10, 12, 13, 22 | Checked again. One more case was found and fixed. [Each of the rest](saved-state-limits.md) is proved, a choice, or (13) not reproduced |
+| 24 | The excuse of a single copy is gone. [The others](saved-state-limits.md#the-simulator) now allow only what promise 8 does |
 | 25 | The check now allows only what the promise does: the message's time on its way, or 0.8 s after a query. It had allowed 0.4 s more than a quick message took, and any event interval |
 | 27 | The scorer no longer excuses blame of a failing machine's workers unless an outage has ended them. Its other excuses are the promise's: `machine_unheard`, a worker that was not run, and `report_age` |
 | 28 | As strict as the promise: where rows do not fit, that is a turn for each, and an unknown age in between. Not changed |
@@ -53,6 +53,8 @@ Leads about the operator's tools, from reading the fixes:
 | `send --from` and `publish --as` fail that worker's waiting messages | Reproduced |
 | `Names::reload` never retries | Reproduced, and [fixed](bugs/up-never-rereads-fleet-file.md) |
 | The test of HTTP fields may be unable to fail | Refuted: it fails without the limit |
+
+The leads about saved state [have their findings](saved-state-limits.md#leads): the retry with no journal was reproduced and fixed, and stalled pledges were refuted.
 
 SIM is journal/bugs-found-by-the-simulator.md. A seed gives the same run only on its own commit, and those marked * ran on states that were never commits. Promise numbers are those of docs/promises.md.
 
