@@ -29,7 +29,7 @@ class Fanout:
         self.peers = list(peers)
         self.deadline = Deadline(timeout)
         self._payload = payload
-        self._may_wait = bool(timeout)
+        self._may_wait = timeout != 0
         self._life = None if expires is None else Deadline(expires)
         self._found: dict[int, MessageId | Error] = {}
         self._left = list(range(len(self.peers)))  # The indices of the peers without room so far.

@@ -63,8 +63,8 @@ async def test_tasks_that_time_out_are_refused_once_wherever_they_stand_in_line(
         worker.abandon()
 
 
-@pytest.mark.parametrize("to_all", [False, True])
-def test_a_large_send_that_waits_in_slices_gets_through_a_stream(tmp_path, to_all):
+@pytest.mark.parametrize("to_all, timeout", [(False, None), (True, None), (True, 3600)])
+def test_a_large_send_that_waits_in_slices_gets_through_a_stream(tmp_path, to_all, timeout):
     async def race(fleet):
         sender, receiver = await AsyncWorker(fleet, "w0"), await AsyncWorker(fleet, "w2")
 
@@ -83,9 +83,9 @@ def test_a_large_send_that_waits_in_slices_gets_through_a_stream(tmp_path, to_al
                 await asyncio.sleep(0.01)
             for _ in range(3):
                 if to_all:
-                    (sent,) = await sender.send_to_all([2], bytes(256 << 10), PATIENCE)
+                    (sent,) = await sender.send_to_all([2], bytes(256 << 10), timeout)
                 else:
-                    sent = await sender.send(2, bytes(256 << 10), PATIENCE)
+                    sent = await sender.send(2, bytes(256 << 10), timeout)
                 assert isinstance(sent, MessageId)
         finally:
             streaming.cancel()
@@ -94,4 +94,4 @@ def test_a_large_send_that_waits_in_slices_gets_through_a_stream(tmp_path, to_al
 
     with new_fleet_file(tmp_path, "--spill-quota", "4MiB") as fleet:
         with Agent(fleet, "m0"), Agent(fleet, "m1"):
-            asyncio.run(race(fleet))
+            asyncio.run(asyncio.wait_for(race(fleet), PATIENCE))
