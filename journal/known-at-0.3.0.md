@@ -50,7 +50,7 @@ Leads about the operator's tools, from reading the fixes:
 | `restore` trusts the clock of the snapshot's host | Reproduced both ways, and [fixed](bugs/restore-trusts-snapshot-clock.md) |
 | A second `restore` with one of three machines down says `failed` | Reproduced, and left. It changes nothing, and says `kept` once the machine is back. Two copies in reach look the same as [a version that was never saved](bugs/restore-again-says-kept.md), and the manual says so |
 | A scrape is not in the memory plan | Reproduced, and [fixed](bugs/scrape-passes-memory-plan.md) |
-| `send --from` and `publish --as` fail that worker's waiting messages | Reproduced |
+| `send --from` and `publish --as` fail that worker's waiting messages | Reproduced, and [fixed](bugs/borrowed-name-fails-waiting-messages.md) |
 | `Names::reload` never retries | Reproduced, and [fixed](bugs/up-never-rereads-fleet-file.md) |
 | The test of HTTP fields may be unable to fail | Refuted: it fails without the limit |
 
