@@ -39,5 +39,15 @@ TEST_F(StopsAmongSeven, AKeeperWithAFullDiskHoldsUpNobodysPledge) {
   }
 }
 
+TEST_F(StopsAmongSeven, APublisherThatKeepsRestartingHoldsUpNoStopOrRetirement) {
+  const auto start_and_save = [&] {
+    ASSERT_TRUE(opens_on(0, 0));
+    publish_and_wait(0, "again");
+  };
+  EXPECT_TRUE(become_safe({0, 1, 2, 3, 4, 5, 6}, start_and_save));
+  install(with_retirements(first_file(), {6}, 0));
+  EXPECT_TRUE(become_safe({6}, start_and_save));
+}
+
 }  // namespace
 }  // namespace hearsay::sim

@@ -146,7 +146,7 @@ void Replication::on_changed(Store::Key key) {
   const auto found = progress_.find(key);
   if (found == progress_.end()) {
     // Until its first review, nothing is known of its other copies.
-    context_.metrics.copies_lacking += store_.versions().count(key);
+    context_.metrics.copies_lacking += store_.versions().contains(key) && !is_just_copied(key);
     return;
   }
   if (!store_.versions().contains(key)) {
@@ -159,6 +159,14 @@ void Replication::on_changed(Store::Key key) {
   if (found->second.is_published_here) review(key);
 }
 
+// A new incarnation's copy, whose other keepers there has been no time to ask. Where workers keep
+// starting there is always one. This ends sooner than a keeper's death would be noticed.
+bool Replication::is_just_copied(Store::Key key) const {
+  const Time since = store_.versions().at(key).first_stored_at;
+  return since > marked_at_ && context_.now - since < 3 * tuning_.copy_review_gap &&
+         residents_.find(key.first) == nullptr;
+}
+
 // A busy publisher's newest version is always on its way, so that alone is no lack.
 bool Replication::is_lacking(Store::Key key, Stamp copied) {
   Progress& progress = progress_.at(key);
@@ -169,7 +177,8 @@ bool Replication::is_lacking(Store::Key key, Stamp copied) {
   }
   const bool is_late = context_.now - progress.goal_since > 3 * tuning_.copy_hold_down;
   const Placement::Machines machines = place(key, progress);
-  return !copied.known() || (copied < progress.goal && is_late) ||
+  const bool may_be_unknown = is_just_copied(key) && machines.count == placement_.wanted();
+  return (!copied.known() && !may_be_unknown) || (copied < progress.goal && is_late) ||
          !std::ranges::all_of(machines.span(),
                               [&](MachineId machine) { return placement_.has_route(machine); });
 }
@@ -221,7 +230,7 @@ void Replication::tick() {
     });
     const Stamp copied = review(key);
     lacking += is_lacking(key, copied) ? 1 : 0;
-    has_all = has_all && has_its_copies(key, progress_.at(key));
+    has_all = has_all && (is_just_copied(key) || has_its_copies(key, progress_.at(key)));
     drop_if_needless(key, copied);
     let_go_if_saved(key, copied);
   }
@@ -256,6 +265,7 @@ void Replication::recount() {
 }
 
 void Replication::mark_newest() {
+  marked_at_ = context_.now;
   for (auto& [key, progress] : progress_) {
     const Store::Version* version = store_.find(key.first, key.second);
     for (Transfer& transfer : progress.transfers)

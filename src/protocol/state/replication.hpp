@@ -115,6 +115,7 @@ class Replication {
   [[nodiscard]] bool is_kept_by(MachineId machine, Store::Key key, const Progress& progress) const;
   [[nodiscard]] bool has_its_copies(Store::Key key, const Progress& progress) const;
   void forget_receipts(MachineId machine);
+  [[nodiscard]] bool is_just_copied(Store::Key key) const;
   [[nodiscard]] bool is_lacking(Store::Key key, Stamp copied);
   void drop_if_needless(Store::Key key, Stamp copied);
   void tell_publisher(WorkerId subject, Stamp copied);
@@ -133,6 +134,7 @@ class Replication {
   std::set<WorkerId> withheld_;
   Time review_at_ = 0;
   Time recounted_at_ = kLongAgo;
+  Time marked_at_ = kLongAgo;
   Time dropped_at_ = kLongAgo;
   bool has_all_copies_ = false;
   bool is_leaving_ = false;
