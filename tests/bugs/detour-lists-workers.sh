@@ -5,7 +5,7 @@
 # the far side: 880 ms there and back. Every worker keeps sending, and nothing is lost. Expected: from 6 s after the cut, a reliable `silent(1 s)` lists nobody.
 # CONTROL=1: that link is cut from the start, so the way is just as long, but was never shorter.
 . "$(dirname "$0")/common.sh"; export PYTHONPATH=$PREFIX/python PYTHONDONTWRITEBYTECODE=1
-cat > cut <<'E'
+cat > ./cut <<'E'
 nft "add table inet cut; add chain inet cut in { type filter hook input priority 0; }; add rule inet cut in ip saddr { 10.9.1.1, 10.9.1.2 } ip daddr { 10.9.1.1, 10.9.1.2 } drop"
 E
 [ -z "$CONTROL" ] || sh cut || exit 99

@@ -44,7 +44,7 @@ int main(int, char** v) { auto w = open(v[1]);
 E
 printf '\0' > lag; GUEST="env LD_PRELOAD=$T/behind.so"; init --machines 3 --workers 6
 queue() { ./p w0 & w0=$!; disown; $GUEST ./p w1 & w1=$!; PIDS+=($w0 $w1); for i in {1..200}; do [ -e queued ] || sleep 0.05; done; [ -e queued ] || exit 99; }
-off() { for m; do kill -9 ${AGENT[$m]}; done; sleep 0.5; for m; do rm -rf "$R"/$m*; done; }
+off() { for m; do kill -9 ${AGENT[$m]}; done; sleep 0.5; for m; do rm -rf "${R:?}"/$m*; done; }
 agent m0; WRAP=$GUEST agent m1; WRAP=$GUEST agent m2; sleep 2
 queue; kill -STOP ${AGENT[m1]} ${AGENT[m2]} $w1; sleep 10.1 & pause=$!; [ -n "$CONTROL" ] || { kill -9 $w0; off m0; agent m0; }
 wait $pause; printf '\12' 1<> lag; kill -CONT ${AGENT[m1]} ${AGENT[m2]} $w1; wait $w1

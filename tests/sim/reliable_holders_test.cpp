@@ -176,6 +176,22 @@ TEST_F(ReliableHolders, AMachineWithNoDoubtsAllowsForThoseOfOthers) {
   EXPECT_EQ(answer.holders[0].worker, added);
 }
 
+// Each is overdue for a moment, and one of them always is.
+TEST_F(ReliableHolders, BystandersThatSeldomCallSpoilNoAnswer) {
+  pass_on(kSubject, {1, 2, 3, 4});
+  std::map<WorkerId, std::unique_ptr<WorkerProcess>> idle;
+  for (const WorkerId worker : {11, 12, 13}) idle[worker] = std::move(rig.workers[worker]);
+  for (int round = 0; round < 8; ++round) {
+    for (auto& [worker, process] : idle) {
+      rig.workers[worker].swap(process);
+      rig.run_for(50 * kMillisecond);
+      rig.workers[worker].swap(process);
+      rig.run_for(200 * kMillisecond);
+    }
+    EXPECT_TRUE(round < 4 || observe(4, {.exclude = Ids{2, 3, 4}}).coverage.reliable) << round;
+  }
+}
+
 // Or it would come when the subject rests, and make an answer unreliable long after the loss.
 TEST_F(ReliableHolders, ALostReadingOfAnEarlierIncarnationIsToldWhileItsSuccessorIsBusy) {
   pass_on(kSubject, {2, 3, 4});

@@ -3,7 +3,7 @@
 namespace hearsay {
 
 void Doubts::grow() {
-  for (WorkerSet* set : {&doubted_, &disputed_}) set->grow(context_.columns);
+  for (WorkerSet* set : {&doubted_, &disputed_, &steady_}) set->grow(context_.columns);
   context_.grow_table(disputes_);
 }
 
@@ -33,6 +33,7 @@ void Doubts::review() {
                                              std::max(kDoubtNotice, threshold - kDoubtNotice));
   objections_.clear();
   bool is_any_living = false;
+  bool is_any_steady = false;
   for (std::size_t index = 0; index < context_.columns; ++index) {
     const auto worker = static_cast<WorkerId>(index);
     const bool lives = roster_.shows_life(worker);
@@ -46,9 +47,16 @@ void Doubts::review() {
     }
     set(worker, disputed_.has(worker) || (lives && roster_.alive_at(worker) <= overdue));
     is_any_living |= lives && covers(worker);
+    if (!lives || !covers(worker)) steady_.remove(worker);
+    is_any_steady |= steady_.has(worker);
   }
-  if (has_any() && !is_any_living) ++version_;
-  since_ = is_any_living ? std::min(since_, now) : kEndOfTime;
+  if (std::exchange(has_any_, is_any_living) && !is_any_living) ++version_;
+  if (has_any_ && !is_any_steady) {
+    since_ = now;
+    for (std::size_t worker = 0; worker < context_.columns; ++worker) {
+      if (covers(worker) && roster_.shows_life(worker)) steady_.add(worker);
+    }
+  }
   if (have_lasted()) show();
   if (objections_.empty()) {
     hesitations_ = 0;

@@ -31,9 +31,9 @@ class Doubts {
   void show() const;
   // Whether any living worker is in doubt, and whether that has been so for too long to pass for
   // lag.
-  [[nodiscard]] bool has_any() const { return since_ != kEndOfTime; }
+  [[nodiscard]] bool has_any() const { return has_any_; }
   [[nodiscard]] bool have_lasted() const {
-    return has_any() && context_.now - since_ >= kDoubtNotice;
+    return has_any_ && context_.now - since_ >= kDoubtNotice;
   }
   [[nodiscard]] bool are_shown() const {
     return context_.now < context_.view.header->doubts_until.load(std::memory_order_relaxed);
@@ -60,7 +60,10 @@ class Doubts {
   WorkerSet disputed_;  // So that a review reads only those disputes.
   std::vector<Dispute> disputes_;
   std::vector<WorkerId> objections_;
-  Time since_ = kEndOfTime;  // Every review since has found a living worker in doubt.
+  // Every review since then has found these living workers in doubt.
+  WorkerSet steady_;
+  Time since_ = 0;
+  bool has_any_ = false;
   std::uint8_t hesitations_ = 0;
   std::uint64_t version_ = 0;
   std::uint64_t cleared_here_ = 0;
