@@ -1,5 +1,5 @@
 // What the queries return. Ages are measured on the asker's own clock, and count a suspend. They
-// err on the long side.
+// err on the long side, but for a machine whose clocks stood still, until it hears a neighbour.
 #pragma once
 
 #include <array>
@@ -26,7 +26,8 @@ struct Coverage {
   std::uint32_t machines = 0;
   Duration agent_age{};  ///< Since this machine's agent last updated the answers.
   /// False only for this machine's own troubles: its agent has been down or stalled for 250 ms, has
-  /// only just come back, or hears fewer than half of the machines. `freshest` has further causes.
+  /// only just come back, or has heard fewer than half of the machines in 0.7 s. `freshest` has
+  /// further causes, and `silent` one: only a long round trip puts a worker past the threshold.
   bool reliable = false;
 };
 
@@ -34,7 +35,8 @@ struct Coverage {
 struct Claim {
   Incarnation incarnation = 0;  ///< Of the worker that knew.
   Stamp stamp;
-  /// The answer has all that the worker knew this long ago. Keep asking, and it stays under 1 s.
+  /// The answer has all that the worker knew this long ago. Keep asking, and it stays under 1 s
+  /// while the rows that are asked about fit the memory and 1 MiB a second.
   Duration age = kUnknownAge;
 };
 
