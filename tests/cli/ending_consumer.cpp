@@ -22,7 +22,8 @@ struct Closer {
 };
 
 // NOLINTBEGIN(concurrency-mt-unsafe)
-void handle(std::string_view ending) {
+// AddressSanitizer would leave its marks on the frames that a cancellation unwinds.
+[[gnu::no_sanitize_address]] void handle(std::string_view ending) {
   if (!worker->receive(hearsay::kNever)) std::abort();
   if (ending == "pthread_exit") pthread_exit(nullptr);
   if (ending == "pthread_cancel") {

@@ -9,6 +9,8 @@ namespace {
 bool has_skipped_a_start(const Life& known, std::uint32_t restarts, const Life& next) {
   // What happened before this machine first heard of the worker is no change.
   if (known.incarnation == 0 && known.machine_heard_at == 0) return false;
+  // The count is lost if its new machine speaks for it, and this agent then restarts.
+  if (next.incarnation == known.incarnation + 1) return false;
   const std::uint64_t known_moves = known.incarnation >> kMovesShift;
   const std::uint64_t moves = next.incarnation >> kMovesShift;
   // Nothing says whether it ran in a stay between the two.

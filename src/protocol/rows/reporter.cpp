@@ -55,7 +55,9 @@ bool Reporter::should_offer(const Resident& resident, Progress& progress) {
   const std::size_t chances = kNewSources << 2 * (is_dry ? progress.dry_cuts : 0);
   progress.dry_cuts = stands && is_dry ? std::min(progress.dry_cuts + 1, kMostDryCuts) : 0;
   if (!uses_landmarks() || !(stands || is_source(progress))) return false;
-  const std::size_t odds = context_.fleet.machines.size() * residents_.size();
+  // A lost source must be replaced at once, so idle workers here do not lengthen the odds then.
+  const std::size_t rivals = is_dry ? std::max<std::size_t>(busy_, 1) : residents_.size();
+  const std::size_t odds = context_.fleet.machines.size() * rivals;
   return (is_source(progress) || context_.random() % odds < chances) &&
          reports_.landmarks().has_room_for(resident.id) && reports_.allowance().allows_landmark();
 }
@@ -172,6 +174,8 @@ void Reporter::cut() {
     const Resident* resident = residents_.find(entry.first);
     return resident == nullptr || !resident->permit().hosted;
   });
+  busy_ = static_cast<std::size_t>(std::ranges::count_if(
+      progress_, [](const auto& entry) { return entry.second.changing_for != 0; }));
   for (const auto& resident : residents_) {
     if (!resident->permit().hosted) continue;
     if (resident->permit().incarnation == 0) continue;

@@ -102,6 +102,7 @@ class Reporter {
   std::vector<WorkerId> due_;     // For a whole row, the stalest last.
   Time absorbed_at_ = kLongAgo;
   Time cut_at_ = 0;
+  std::size_t busy_ = 0;  // The workers whose rows had changed at the last cut.
   Time inventory_at_ = 0;
   Time filled_at_ = 0;  // When a row was last filling.
   Time send_at_ = 0;
