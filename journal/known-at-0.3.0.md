@@ -8,7 +8,8 @@ The table says where each stands now. The text below it is a record, and does no
 | 3, 4, 7, 8, 9, 17 | Fixed. [The index](bugs/README.md) has each |
 | 5 | The answer is not reliable until the claims have come |
 | 1, 14, 15 | One likely cause is [fixed](bugs/reader-never-catches-up.md). Not shown to be mended: the recorded run has been repeated only on one host, with up to 18 machines |
-| 2, 6, 16 | Open, with tests in tests/bugs |
+| 2 | Its first moments [cannot be closed](bugs/pause-first-moments.md). A pause across reboots is [counted in most cases](bugs/pause-outlives-neighbours.md) |
+| 6, 16 | Open, with tests in tests/bugs |
 | 11, 20, 21, 23 | Partly fixed. Gaps now [outlast a kill](bugs/full-run-dir-forgets-gaps.md). A full disk can still purge a channel. A hung disk still holds up spilled messages, as promise 4 says |
 | 10, 12, 13, 22 | Checked again. One more case was found and fixed. [Each of the rest](saved-state-limits.md) is proved, a choice, or (13) not reproduced |
 | 24 | The excuse of a single copy is gone. [The others](saved-state-limits.md#the-simulator) now allow only what promise 8 does |
