@@ -19,4 +19,4 @@ With no sign of any machine, `await_agents` had nothing to wait for, and its emp
 
 It waits until at least one agent runs. And it looks again after reading, so the workers of an agent that has come since are `failed`. Both tests failed before, and the script and its control hold.
 
-A host's second machine can still go unnoticed, if it has no folder yet, is known only by an alias, and starts after that last look. Nothing on the host shows it then. `-m` names it.
+A host's second machine [could still go unnoticed](restore-misses-second-machine.md).

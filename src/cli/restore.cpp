@@ -204,7 +204,7 @@ Exit restore(const Options& options) {
     if (is_local(id)) return restore_one(fleet, names.worker(id), state, options);
     return {"failed",
             {},
-            "the agent of " + names.home_of(id) + " was not running on this host",
+            "the agent of " + names.home_of(id) + " may belong on this host, but was not running",
             Exit::no_view};
   };
   for (const auto& [id, state] : saved) {
@@ -230,7 +230,9 @@ Exit restore(const Options& options) {
 void add_restore(CLI::App& app) {
   auto [command, options] =
       add_command(app, "restore", "Publish again the states that `snapshot` saved", restore);
-  command.add_option("saved", options.saved.path, "The folder of `--out`, or a file of `--json`")
+  command
+      .add_option("saved", options.saved.path,
+                  "The folder of `--out`, or a file of `--json`; - for standard input")
       ->required();
   command.add_flag("--unchecked", options.saved.unchecked,
                    "Take what is there, even if some states may be missing or old");

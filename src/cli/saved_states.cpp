@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <fstream>
+#include <iostream>
 
 #include "cli/json.hpp"
 #include "cli/manifest.hpp"
@@ -101,6 +102,8 @@ class SavedReader {
       const std::string name = file.filename();
       // No worker's name starts so, and file managers leave such files behind.
       if (name.starts_with('.')) continue;
+      // Such as the lost+found of a volume.
+      if (fs::is_directory(file) && worker_named(name) == nullptr) continue;
       const std::string place = one_line(file.string());
       if (!fs::is_regular_file(file)) refuse(place, "this is not a file");
       check_size(place, fs::file_size(file));
@@ -121,9 +124,8 @@ class SavedReader {
     warn("version 0.3 wrote this folder, and did not note whether any state was out of its reach");
   }
 
-  void read_lines() {
+  void read_lines(std::istream& in) {
     const fs::path& file = input_.path;
-    std::ifstream in(file);
     if (!in) throw_errno("read " + file.string());
     std::string line(2 * fleet_.settings.max_state_bytes + kMostLineOverhead, 0);
     for (std::size_t number = 1; in.peek() != EOF; ++number) {
@@ -251,9 +253,16 @@ class SavedReader {
 
 std::map<WorkerId, SavedState> read_saved_states(const SavedInput& input, const Fleet& fleet,
                                                  const std::function<bool(WorkerId)>& wanted) {
-  if (!fs::exists(input.path)) refuse(input.path, "there is no such folder or file");
   SavedReader reader(input, fleet, wanted);
-  fs::is_directory(input.path) ? reader.read_folder() : reader.read_lines();
+  if (input.path == "-") {
+    reader.read_lines(std::cin);
+  } else if (fs::is_directory(input.path)) {
+    reader.read_folder();
+  } else {
+    if (!fs::exists(input.path)) refuse(input.path, "there is no such folder or file");
+    std::ifstream file(input.path);
+    reader.read_lines(file);
+  }
   if (reader.states.empty()) warn(input.path.string() + " holds no state");
   return std::move(reader.states);
 }

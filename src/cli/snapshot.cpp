@@ -40,8 +40,10 @@ class Writer {
     if (!options.folder) return;
     // A folder holds one snapshot, so that no file of an earlier one passes for part of this.
     std::filesystem::create_directories(*options.folder);
-    if (!std::filesystem::is_empty(*options.folder))
-      throw Failure(Exit::usage, *options.folder + " is not empty: name a new folder");
+    for (const auto& entry : std::filesystem::directory_iterator(*options.folder)) {
+      if (entry.path().filename() != "lost+found")
+        throw Failure(Exit::usage, *options.folder + " is not empty: name a new folder");
+    }
   }
 
   void add(const std::string& worker, const State& state) {

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <map>
 #include <thread>
 
 #include "fleet/text.hpp"
@@ -22,12 +23,20 @@ bool is_there(const std::filesystem::path& folder) {
 }
 
 // Names are not looked up: a fleet has thousands, and they may lead to a bridge that each host has.
-bool is_own(Address address, const std::set<std::string>& own_hosts) {
-  if (address.is_wildcard()) return false;
-  if (address.is_loopback() || own_hosts.contains(address.host)) return true;
+bool could_listen_here(Address address) {
+  if (!address.numeric) return true;
   address.port = 0;
-  return address.numeric &&
-         resolve(address).and_then([](const SocketAddresses& found) { return listen_on(found); });
+  return resolve(address)
+      .and_then([](const SocketAddresses& found) { return listen_on(found); })
+      .has_value();
+}
+
+// Its own address may not be up yet, so the signs that it belongs here count too.
+bool could_run_here(const Fleet& fleet, const MachineEntry& machine, const std::string& host) {
+  return is_there(fleet.run_dir_of(machine)) || is_there(fleet.state_dir_of(machine)) ||
+         is_named_like(machine.name, host) ||
+         is_named_like(must(parse_address(machine.address)).host, host) ||
+         could_listen_here(must(parse_address(machine.listen)));
 }
 
 bool has_no_agent(const os::RunFolder& folder) {
@@ -36,41 +45,21 @@ bool has_no_agent(const os::RunFolder& folder) {
   return lock && !lock->held_by_another();
 }
 
-// `moved` keeps only the machines that are heard, though they have no run folder in use here.
-ThisHost look_around(const Names& names, const std::string& only, std::set<MachineId>& moved) {
-  const Fleet& fleet = names.fleet();
-  ThisHost host;
-  std::set<MachineId> heard;
-  std::set<std::string> own_hosts;
-  std::vector<const MachineEntry*> others;
-  for (const MachineEntry& machine : fleet.machines) {
-    if (machine.retired || (!only.empty() && machine.name != only)) continue;
-    const std::optional<Status> status = local_status(names, machine);
-    if (!status) {
-      others.push_back(&machine);
-      continue;
-    }
-    host.running.insert(machine.id);
-    own_hosts.insert(must(parse_address(machine.address)).host);
-    for (const MachineStatus& other : status->machines) {
-      if (other.heard) heard.insert(other.machine);
-    }
-  }
+// Takes every machine that could run here for missing.
+ThisHost look_around(const Names& names, const std::string& only, std::set<MachineId>& heard) {
   const std::string name = host_name();
-  const auto seems_here = [&](const MachineEntry& machine) {
-    const Address address = must(parse_address(machine.address));
-    return machine.name == only || is_named_like(machine.name, name) ||
-           is_named_like(address.host, name) || is_there(fleet.state_dir_of(machine)) ||
-           is_own(address, own_hosts) || is_own(must(parse_address(machine.listen)), own_hosts);
-  };
-  for (const MachineEntry* machine : others) {
-    if (is_there(fleet.run_dir_of(*machine)) || seems_here(*machine))
-      host.missing.insert(machine->id);
+  ThisHost host;
+  for (const MachineEntry& machine : names.fleet().machines) {
+    if (machine.retired || (!only.empty() && machine.name != only)) continue;
+    if (const std::optional<Status> status = local_status(names, machine)) {
+      host.running.insert(machine.id);
+      for (const MachineStatus& other : status->machines) {
+        if (other.heard) heard.insert(other.machine);
+      }
+    } else if (!only.empty() || could_run_here(names.fleet(), machine, name)) {
+      host.missing.insert(machine.id);
+    }
   }
-  // An agent makes its run folder before it can be heard, so this must be looked at second.
-  std::erase_if(moved, [&](MachineId id) {
-    return !heard.contains(id) || !has_no_agent({fleet.run_dir_of(*fleet.machine(id))});
-  });
   return host;
 }
 
@@ -88,20 +77,38 @@ bool is_named_like(std::string_view machine, const std::string& host) {
 }
 
 ThisHost await_agents(const Names& names, const std::string& only, Deadline deadline) {
-  std::set<MachineId> moved;
-  for (const MachineEntry& machine : names.fleet().machines) moved.insert(machine.id);
-  for (const Deadline proof_at = Clock::now() + kHeardAfterDeath;;
-       std::this_thread::sleep_for(kLookAgainAfter)) {
-    const bool is_proof = Clock::now() >= proof_at;
-    ThisHost host = look_around(names, only, moved);
-    if (is_proof) std::erase_if(host.missing, [&](MachineId id) { return moved.contains(id); });
-    if ((host.missing.empty() && !host.running.empty()) || Clock::now() >= deadline) return host;
+  const Fleet& fleet = names.fleet();
+  std::map<MachineId, Deadline> absent_since;
+  std::set<MachineId> elsewhere;
+  for (;; std::this_thread::sleep_for(kLookAgainAfter)) {
+    const Deadline now = Clock::now();
+    std::set<MachineId> heard;
+    ThisHost host = look_around(names, only, heard);
+    bool awaits_proof = false;
+    for (const MachineEntry& machine : fleet.machines) {
+      // An agent makes its run folder before it can be heard, so this must be looked at second.
+      if (!host.missing.contains(machine.id) || !has_no_agent({fleet.run_dir_of(machine)})) {
+        absent_since.erase(machine.id);
+        elsewhere.erase(machine.id);
+        continue;
+      }
+      const Deadline since = absent_since.try_emplace(machine.id, Clock::now()).first->second;
+      if (!heard.contains(machine.id)) continue;
+      if (now - since >= kHeardAfterDeath) {
+        elsewhere.insert(machine.id);
+      } else {
+        awaits_proof |= since <= deadline;
+      }
+    }
+    for (const MachineId id : elsewhere) host.missing.erase(id);
+    if (host.missing.empty() && !host.running.empty()) return host;
+    if (now >= deadline && !awaits_proof) return host;
   }
 }
 
 void note_latecomers(const Names& names, const std::string& only, ThisHost& host) {
-  std::set<MachineId> moved;
-  for (const MachineId id : look_around(names, only, moved).running) {
+  std::set<MachineId> heard;
+  for (const MachineId id : look_around(names, only, heard).running) {
     if (!host.running.contains(id)) host.missing.insert(id);
   }
 }

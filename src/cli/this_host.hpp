@@ -9,7 +9,7 @@ namespace hearsay::cli {
 
 struct ThisHost {
   std::set<MachineId> running;
-  // Their addresses or folders are here, but their agents neither answer here nor run elsewhere.
+  // They could run here, but their agents neither answer here nor are heard to run elsewhere.
   std::set<MachineId> missing;
 
   [[nodiscard]] bool has(MachineId id) const {
@@ -23,7 +23,8 @@ std::string host_name();
 bool is_named_like(std::string_view machine, const std::string& host);
 
 // Waits while none runs or any is missing, since `hearsay up &` may have come just before. If
-// `only` names a machine, no other counts.
+// `only` names a machine, no other counts. The proof that a machine which is heard runs elsewhere
+// takes 3 s, whatever the deadline.
 ThisHost await_agents(const Names& names, const std::string& only, Deadline deadline);
 // Adds those that have started here since to the missing. No other sign of them need have shown.
 void note_latecomers(const Names& names, const std::string& only, ThisHost& host);

@@ -205,6 +205,29 @@ def test_a_damaged_folder_is_named_and_restores_nothing(shell):
     assert fetch(shell, "w1") == b"a whole state"
 
 
+def test_the_top_folder_of_a_volume_holds_a_backup(shell):
+    shell.boot("--machines 2 --workers 2")
+    shell.run("publish --as w1 text")
+    (shell.folder / "volume/lost+found").mkdir(parents=True)
+    shell.run("snapshot --out volume")
+    assert "not empty" in shell.run("snapshot --out volume", 2)
+    lose_every_disk(shell)
+    (shell.folder / "volume/w0").mkdir()
+    assert "not a file" in shell.run("restore volume", 2)
+    (shell.folder / "volume/w0").rmdir()
+    assert restore(shell, "volume") == {"w1": "restored"}
+
+
+def test_lines_are_read_from_standard_input(shell):
+    shell.boot("--machines 2 --workers 2")
+    shell.run("publish --as w1 text")
+    lines = back_up(shell)
+    lose_every_disk(shell)
+    assert "1 of the snapshot's 2" in shell.run("restore -", 2, lines.splitlines()[0])
+    assert shell.json("restore -", stdin=lines)["result"] == "restored"
+    assert fetch(shell, "w1") == b"text"
+
+
 def test_lines_that_are_missing_or_damaged_restore_nothing(shell):
     shell.boot("--machines 2 --workers 3")
     for name in ["w0", "w1"]:
@@ -357,8 +380,10 @@ def test_a_backup_replaces_an_older_version_whichever_machine_booted_first(
     if moves:
         # Only a clock says that this version is from before the move.
         assert restore(shell, "saved.jsonl", 4) == {"w0": "failed"}
+        assert fetch(shell, "w0") == b"old"
     if days_ahead:
         assert restore(shell, "saved.jsonl --unchecked", 4) == {"w0": "failed"}
+        assert fetch(shell, "w0") == b"old"
     else:
         assert restore(shell, "saved.jsonl" + " --unchecked" * moves) == {"w0": "restored"}
         assert fetch(shell, "w0") == b"new"

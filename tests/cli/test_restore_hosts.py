@@ -78,3 +78,33 @@ def test_a_moved_worker_is_not_left_to_a_host_that_has_not_heard_of_the_move(she
     shell.run("fleet move worker w0 --to m1 -f there.toml")
     restore = shell.start(f"restore {BACKUP} -m m0 --timeout 50s --json")
     assert restore.finish() == 0 and results_of(restore)["w0"] == "elsewhere"
+
+
+def test_a_second_machine_that_leaves_no_sign_here_is_not_called_elsewhere(shell: Shell) -> None:
+    shell.run("init --machines 6 --workers 6")
+    shell.run("fleet move worker w4 --to m5")
+    hide_machines(shell)
+    shell.start_agents("m0", "m1", "m2", "m3", "m4")
+    shell.until("snapshot")
+    restore = shell.start(f"restore {BACKUP} -f aliases.toml --timeout 3s --json")
+    assert restore.finish() == 4 and results_of(restore)["w4"] == "failed"
+
+    restore = shell.start(f"restore {BACKUP} -f aliases.toml --timeout 50s --json")
+    time.sleep(1)
+    shell.start_agents("m5")
+    assert restore.finish() == 0 and results_of(restore)["w4"] == "restored"
+
+
+def test_a_named_machine_that_is_heard_only_later_is_left_to_its_host(shell: Shell) -> None:
+    shell.run("init --machines 3 --workers 6")
+    hide_machines(shell)
+    restore = shell.start(f"restore {BACKUP} -f aliases.toml --timeout 50s --json")
+    time.sleep(1)
+    shell.start_agents("m0", "m2")
+    eventually(Path(shell.fleet()["run_dir"]).exists)
+    start_agent_as_of_another_host(shell, "m1")
+    assert restore.finish() == 0 and results_of(restore)["w1"] == "elsewhere"
+    # The proof of that takes longer than this timeout.
+    restore = shell.start(f"restore {BACKUP} -f aliases.toml --timeout 2s --json")
+    restore.finish()
+    assert results_of(restore)["w1"] == "elsewhere"
