@@ -1,20 +1,20 @@
-# With an `event_resolution` of a second, `unheard_for` can be 0.1 s longer than its stated bound
+# With a long `event_resolution`, `unheard_for` can be seconds longer than its stated bound
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: the simulator
 - Promises: L3
-- Test: none: seed 758 on ae0c317 shows it, and later commits have shifted that run
+- Test: `Grounds.ALongIntervalDoesNotAgeWhatAQueryTaught`
 - Cost: none
 
 ## How it showed
 
-`stale freshest`: 2.287 s, where the truth was 1.387 s and 0.8 s more is allowed.
+`stale freshest`: 2.287 s, where the truth was 1.387 s and 0.8 s more is allowed (seed 758 on ae0c317). It was first listed as 0.1 s too long at a resolution of a second. A sweep then showed it in one seed of 500, and by up to 4 s.
 
 ## Cause
 
-Not traced. `Testimony::learnt_after` allows for a claim that has waited a whole interval, though claims now wait 0.4 s at most.
+`Testimony::learnt_after` allowed for a claim that had waited a whole event interval. Claims had since been made to wait 0.4 s at most, and this second copy of the rule was missed.
 
 ## Fix
 
-Not tried. The age errs on the safe side.
+Both use `interval_awaited`. The simulator's `short age` guards the other direction.

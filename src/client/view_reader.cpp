@@ -61,10 +61,12 @@ Coverage coverage_of(const Pulse& pulse, Time now) {
 
 // The cause with which to list a worker whose state is not known to have been heard within the
 // threshold. Nothing while its agent, which is heard, has yet to say that it was not.
-std::optional<Cause> cause_if_unheard(const Life& life, Cause cause, Time as_of, Time threshold) {
+std::optional<Cause> cause_if_unheard(const View& view, const Life& life, Cause cause, Time as_of,
+                                      Time threshold) {
   if (life.is_surely_unheard(threshold)) return cause;
-  if (life.is_machine_heard(as_of) || age_of(life.heard_after, as_of).count() < threshold)
-    return std::nullopt;
+  if (age_of(life.heard_after, as_of).count() < threshold) return std::nullopt;
+  if (life.is_machine_heard(as_of))
+    return view.is_undecided(life.machine) ? std::optional(Cause::machine_unheard) : std::nullopt;
   return cause == Cause::none ? Cause::machine_unheard : cause;
 }
 
@@ -118,7 +120,7 @@ Coverage ViewReader::coverage(Time now) const {
       // Only one that never started has been silent for decades.
       if (threshold.count() >= -kLongAgo && cause != Cause::never_started) continue;
     }
-    if (!of_life) cause = cause_if_unheard(life, *cause, as_of, threshold.count());
+    if (!of_life) cause = cause_if_unheard(view_, life, *cause, as_of, threshold.count());
     if (!cause || (of_life && cause == Cause::none && threshold.count() > 0)) continue;
     // A long list that grew by doubling would take fresh pages at every call.
     if (answer.workers.size() == kShortList) answer.workers.reserve(kShortList + count - index);

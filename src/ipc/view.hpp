@@ -267,6 +267,9 @@ struct ViewHeader {
   std::array<FeedTimes, kMaxMachines> feeds;
   // How old even the promptest bulletin of each machine's agent looked, in `kTransitUnit`.
   std::array<std::atomic<std::uint8_t>, kMaxMachines> least_transits;
+  // A bit for each machine that is heard, but whose agent has not judged for `kHeardWithin` whether
+  // its workers' state is heard.
+  std::array<std::atomic<std::uint64_t>, blocks_for(kMaxMachines)> undecided;
   Dealings dealings;
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
   std::array<Seqlock<Excerpt>, kExcerpts> excerpts;
@@ -337,6 +340,9 @@ class View {
   [[nodiscard]] bool is_optional(std::size_t worker) const {
     return (header->optional[worker / kBlockCells].load(std::memory_order_relaxed) &
             bit_of(worker)) != 0;
+  }
+  [[nodiscard]] bool is_undecided(MachineId machine) const {
+    return (header->undecided[machine % kMaxMachines / kBlockCells].load() & bit_of(machine)) != 0;
   }
   // The agent stores the vitals first, so they are at least as new as the rest.
   [[nodiscard]] Life life(std::size_t worker) const {

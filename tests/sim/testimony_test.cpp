@@ -304,6 +304,28 @@ TEST_F(Grounds, AMachineThatHasJustBootedDoesNotSayWhoWasUnheardBefore) {
   EXPECT_TRUE(rig->run_until(is_listed_since, 2 * kSecond));
 }
 
+TEST_F(Grounds, AnUnheardWorkerStaysListedWhileItsRebootedMachineCatchesUp) {
+  boot();
+  rig->require_delivery(0, 1);
+  rig->workers[0].reset();
+  rig->computers[0].power_off();
+  rig->run_for(3 * kSecond);
+  rig->computers[0].power_on();
+  ASSERT_TRUE(rig->computers[0].start_agent());
+  EXPECT_FALSE(rig->run_until([&] { return !entry(Silence::state); }, 4 * kSecond, kMillisecond));
+  EXPECT_EQ(entry(Silence::state).value().cause, Cause::never_started);
+}
+
+TEST_F(Grounds, AnUnheardWorkerStaysListedWhileItsAgentCatchesUpAfterAPause) {
+  boot();
+  rig->require_delivery(0, 1);
+  rig->run_for(2 * kSecond);
+  rig->computers[0].pause_agent(true);
+  rig->run_for(2 * kSecond);
+  rig->computers[0].pause_agent(false);
+  EXPECT_FALSE(rig->run_until([&] { return !entry(Silence::state); }, 3 * kSecond, kMillisecond));
+}
+
 // Its second copy leaves with the sender's row as it is by then.
 TEST_F(Grounds, AnOldMessageThatBringsALaterEventIsNews) {
   for (Time phase = 0; phase < 25 * kMillisecond; phase += 6 * kMillisecond) {
@@ -456,6 +478,22 @@ TEST_F(Grounds, AnEventThatOnlyAQueryTaughtCountsFromWhenItWasMade) {
       asker().presence(0, now()).unheard_for.count() - (rig->timeline.now() - made_at);
   EXPECT_GE(excess, 0);
   EXPECT_LT(excess, 50 * kMillisecond);
+}
+
+TEST_F(Grounds, ALongIntervalDoesNotAgeWhatAQueryTaught) {
+  boot([](Settings& settings) { settings.event_resolution = Duration(20 * kSecond); });
+  rig->require_delivery(0, 1);
+  rig->require_delivery(1, 0);
+  const Stamp event = rig->endpoint(0).tick(rig->computers[0].now());
+  rig->run_for(3 * kSecond);
+  ASSERT_LT(rig->endpoint(1).knows(0), event);
+  const Time learnt_at = rig->timeline.now();
+  rig->endpoint(2).learn(0, event);
+  rig->run_for(2 * kSecond);
+  const Time excess =
+      asker().presence(0, now()).unheard_for.count() - (rig->timeline.now() - learnt_at);
+  EXPECT_GE(excess, 0);
+  EXPECT_LT(excess, 800 * kMillisecond);
 }
 
 // The receiver's machine is still heard, so the message may yet arrive.

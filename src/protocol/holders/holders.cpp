@@ -11,9 +11,6 @@ constexpr Time kPass = 4 * kTick;  // What a review of all subjects usually take
 constexpr Time kLongestPromptGap = 4 * kTick;
 constexpr Time kLongestPromptPasses = 6 * kPass;
 constexpr std::size_t kMostTurnedAway = 1024;
-// A subject's next event may be a minute away, and a claim that nobody nominated cannot wait for
-// it.
-constexpr Time kLongestIntervalAwaited = 400 * kMillisecond;
 constexpr Time kReviewPause = kMillisecond;
 
 }  // namespace
@@ -78,8 +75,7 @@ void Holders::place_turned_away() {
 // A hold-off is longer than the gap between a busy subject's claims, and their way here.
 void Holders::review_pace() {
   const Time gap = announcement_gap(context_);
-  const Time resolution = context_.view.header->event_resolution.load(std::memory_order_relaxed);
-  const Time interval = std::max(std::min(resolution, kLongestIntervalAwaited), gap);
+  const Time interval = std::max(interval_awaited(context_), gap);
   const Time deferral = has_previews(context_) ? context_.policy.claims.period(4 * kTick) : 0;
   hold_off_ = interval + 2 * gap + deferral;
   previewed_hold_off_ = hold_off_ + context_.tuning.answers.claim_gap_for_all;

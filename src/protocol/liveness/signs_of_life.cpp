@@ -9,6 +9,8 @@ namespace hearsay {
 namespace {
 
 constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
+// Ends the section of an agent that cannot yet say whose state is unheard.
+constexpr unsigned kUndecided = 1;
 
 }  // namespace
 
@@ -17,6 +19,9 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
   put_clock(out, context_.now);
   roll_.clear();
   signs_.clear();
+  // Only other machines' claims can tell a new boot when its workers were last heard.
+  has_caught_up_ |=
+      context_.identity.run != 1 || (context_.ready() && roster_.as_of() == context_.now);
   for (const auto& resident : residents_) {
     if (!resident->is_reported_here()) continue;
     const Life life = resident->life();
@@ -28,10 +33,7 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
     signs.phase = life.phase;
     signs.unread = life.unread;
     resident->outbox.testimony.note_saved(resident->mailbox.header->state.copied.live());
-    signs.heard_before = resident->outbox.testimony.heard_before();
-    // Only other machines' claims can tell a new boot when its workers were last heard.
-    if (context_.identity.run == 1 && roster_.as_of() != context_.now)
-      signs.heard_before = context_.now;
+    signs.heard_before = has_caught_up_ ? resident->outbox.testimony.heard_before() : context_.now;
     signs.machine_heard_at = resident->outbox.testimony.vouched_until();
     put_signs(signs_, resident->id, signs, context_.now);
     roll_.varint(resident->id);
@@ -45,6 +47,12 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
   }
   out.sized(roll_.bytes());
   out.sized(signs_.bytes());
+  if (!has_caught_up_) out.byte(kUndecided);
+}
+
+void SignsOfLife::show_undecided(MachineId machine, bool is_undecided) const {
+  if (context_.view.is_undecided(machine) != is_undecided)
+    context_.view.header->undecided[machine / kBlockCells].fetch_xor(bit_of(machine));
 }
 
 // Returns whether the roster took all of it.
@@ -106,11 +114,15 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const Time clock = take_clock(in);
   const Bytes roll = in.sized();
   const Reader signs(in.sized());
+  const bool is_undecided = !in.empty() && in.byte() == kUndecided;
   if (!in.ok()) return;
   const std::uint64_t epoch = edition.epoch;
   clocks_.note(machine, epoch, clock, written_at);
   roster_.note_heard(machine, written_at);
   Origin& origin = entry_for(origins_, machine);
+  // To abstain is no better than to be unheard, and is borne for as long.
+  if (!is_undecided) origin.decided_at = written_at;
+  if (written_at - origin.decided_at >= kHeardWithin) show_undecided(machine, true);
   const Time transit = context_.now - written_at;
   if (origin.roll_epoch != epoch || transit < origin.least_transit) {
     origin.least_transit = transit;
@@ -119,9 +131,11 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   }
   const Life heading{.machine_heard_at = written_at, .machine_epoch = epoch, .machine = machine};
   const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
-  if (hash == origin.roll && read_signs(heading, signs)) return;
-  origin.roll = read_roll(heading, Reader(roll), signs) ? hash : 0;
-  if (std::exchange(origin.roll_epoch, epoch) != epoch) roster_.end_earlier_boots(heading);
+  if (hash != origin.roll || !read_signs(heading, signs)) {
+    origin.roll = read_roll(heading, Reader(roll), signs) ? hash : 0;
+    if (std::exchange(origin.roll_epoch, epoch) != epoch) roster_.end_earlier_boots(heading);
+  }
+  if (!is_undecided) show_undecided(machine, false);
 }
 
 }  // namespace hearsay

@@ -30,9 +30,11 @@ class SignsOfLife final : public BulletinPart {
   struct Origin {
     std::uint64_t roll = 0;  // Its hash, if the roster agrees with all of it.
     std::uint64_t roll_epoch = 0;
-    Time least_transit = 0;  // Of that boot's bulletins.
+    Time least_transit = 0;      // Of that boot's bulletins.
+    Time decided_at = kLongAgo;  // When it last judged whether its workers' state is heard.
   };
 
+  void show_undecided(MachineId machine, bool is_undecided) const;
   bool read_roll(const Life& heading, Reader roll, Reader signs);
   bool read_signs(const Life& heading, Reader signs);
 
@@ -44,6 +46,7 @@ class SignsOfLife final : public BulletinPart {
   std::vector<Origin> origins_;
   Buffer roll_;
   Buffer signs_;
+  bool has_caught_up_ = false;
 };
 
 }  // namespace hearsay

@@ -4,7 +4,7 @@ namespace hearsay {
 namespace {
 
 // A holder's agent dates what its worker has learnt up to this much later. While the last claim is
-// fresh, it may wait for an event interval and the second instead.
+// fresh, it may wait for `interval_awaited` and the second instead.
 constexpr Time kNoticeLag = 400 * kMillisecond;
 constexpr Time kLagPastInterval = 300 * kMillisecond;
 // About a second of a worker that has a new event at every tick.
@@ -79,7 +79,7 @@ Time Testimony::made_after(Stamp event) const {
 }
 
 Time Testimony::learnt_after(const Lead& lead) const {
-  const Time wait = context_.view.header->event_resolution.load() + kLagPastInterval;
+  const Time wait = interval_awaited(context_) + kLagPastInterval;
   const bool has_waited = lead.learnt_at - heard_before_ < wait;
   const Time lag = has_waited ? std::max(wait, kNoticeLag) : kNoticeLag;
   return std::max(lead.learnt_at - lag, made_after(lead.best));

@@ -10,6 +10,13 @@
 
 namespace hearsay {
 
+// How long a claim that nobody nominated waits for its subject's next event, which may be a minute
+// away.
+inline Time interval_awaited(const Context& context) {
+  return std::min(context.view.header->event_resolution.load(std::memory_order_relaxed),
+                  400 * kMillisecond);
+}
+
 class Testimony {
  public:
   // What may have become of the messages that a worker has in flight.

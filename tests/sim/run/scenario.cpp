@@ -182,11 +182,11 @@ std::string Scenario::describe() const {
   const std::optional<Duration> resolution = fleet.settings.event_resolution;
   return fmt::format(
       "{} machines, {} workers, resolution {}, timeout {} s, largest message {}, quota {}, "
-      "delay {} us, {:.1f} s of faults: {}",
+      "delay {} us, pages of {} bytes, {:.1f} s of faults: {}",
       fleet.machines.size(), fleet.workers.size(),
       resolution ? format_duration(*resolution) : "left open", fleet.settings.delivery_timeout / 1s,
       fleet.settings.max_message_bytes, fleet.settings.spill_quota, network.delay / kMicrosecond,
-      seconds(duration), fmt::join(names, " "));
+      tuning.answers.repair_page_bytes, seconds(duration), fmt::join(names, " "));
 }
 
 }  // namespace hearsay::sim
