@@ -116,6 +116,40 @@ TEST_F(KeptIncarnations, AReaderThatCatchesUpIsTheLastOfWhicheverIsKept) {
 }
 
 // The successor is the first of its machine's boot, so it has no restarts.
+// Nobody else knows how long it has lived until its reader has made room for two successors.
+TEST_F(KeptIncarnations, OneThatOutlivedItsMoveBehindACutDoesNotComeBackWithoutItsReader) {
+  pass_on(kSubject, {3});
+  restart(kSubject);
+  const Incarnation left_behind = current();
+  pass_on(kSubject, {3});
+  change_links(0, &Rig::cut);
+  // The rig keeps a worker alive in any place.
+  std::swap(rig.workers[kSubject], rig.workers[5]);
+  Fleet fleet = rig.computers[1].fleet;
+  fleet.workers[kSubject].machine = 1;
+  ++fleet.workers[kSubject].moves;
+  for (std::size_t machine = 1; machine < kMachines; ++machine)
+    rig.computers[machine].install(fleet);
+  for (int successor = 0; successor < 2; ++successor) {
+    rig.workers[kSubject].reset();
+    auto process = std::make_unique<WorkerProcess>(rig.computers[1], kSubject, Confirm::automatic);
+    ASSERT_TRUE(rig.run_until([&] { return process->try_open(); }, 10 * kSecond));
+    rig.workers[kSubject] = std::move(process);
+    pass_on(kSubject, {3});
+  }
+  crash(kSubject);
+  rig.run_for(8 * kSecond);
+  rig.workers[5].reset();
+  rig.computers[0].install(fleet);
+  change_links(0, &Rig::mend);
+  rig.run_for(6 * kSecond);
+  for (std::size_t machine = 0; machine < kMachines; ++machine) {
+    const Freshest answer = observe(machine, {.incarnation = left_behind});
+    EXPECT_TRUE(!answer.coverage.reliable || ids_of(answer.readers) == Ids{3}) << machine;
+    EXPECT_TRUE(observe(machine).coverage.reliable) << machine;
+  }
+}
+
 TEST_F(KeptIncarnations, ALateReaderIsNamedThoughABusySuccessorCameWithAReboot) {
   const Incarnation first = current();
   pass_on(kSubject, {1});

@@ -406,6 +406,7 @@ void Holders::review_last_readings() {
 
 void Holders::tick() {
   if (touched_.blocks() == 0) return;
+  admit_dropped_readings();
   review_pace();
   if (context_.policy.claims.is_shed()) review_last_readings();
   if (++ticks_ % context_.policy.claims.factor != 0) return;

@@ -189,6 +189,7 @@ class Holders {
   bool has_claimed_readings(WorkerId reader, WorkerId subject);
   void remember(const HolderClaim& claim);
   void claim_forgotten();
+  void admit_dropped_readings();
   bool claim_lost_readings(WorkerId subject, bool is_busy);
   void volunteer(const HolderClaim& claim);
   bool consider(WorkerId subject);

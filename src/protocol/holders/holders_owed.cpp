@@ -96,6 +96,25 @@ void Holders::claim_forgotten() {
   }
 }
 
+// An incarnation may be found to have lasted only after a worker here has dropped its reading for
+// later ones. A floor that no holder can reach tells every machine that its readers are incomplete.
+void Holders::admit_dropped_readings() {
+  for (const WorkerId subject : tables_.take_displaced()) {
+    const Generation& kept = tables_.of(subject).back();
+    const auto may_have_dropped = [&](const auto& resident) {
+      const Contact contact = resident->mailbox.contact(subject);
+      const Reading oldest = contact.read_earlier.before_last.load();
+      return roster_.is_alive(resident->id, oldest.reader) &&
+             oldest.mark.incarnation != kept.incarnation &&
+             contact.read_earlier.last.load().mark.incarnation > kept.incarnation;
+    };
+    if (kept.best_event == 0 || std::ranges::none_of(residents_, may_have_dropped)) continue;
+    Holding holding{kept.incarnation, kept.best_event, UINT64_MAX, subject};
+    holding.set_since(kLongAgo);
+    volunteer({subject, kept.incarnation, holding});
+  }
+}
+
 // A worker may end before anything has been claimed for it. Returns whether such a claim waits.
 bool Holders::claim_lost_readings(WorkerId subject, bool is_busy) {
   for (const auto& resident : residents_) {

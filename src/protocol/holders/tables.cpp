@@ -389,6 +389,7 @@ void Tables::make_place(WorkerId subject, Standings& all, std::size_t place) {
   } else if (place == kLastPlace) {
     // Its earlier claims may have been turned away.
     lacks_claims_ = true;
+    if (std::ranges::count(displaced_, subject) == 0) displaced_.push_back(subject);
   } else if (lasting(subject).outlasts(all[1].incarnation, all[kLastPlace].incarnation)) {
     all[kLastPlace] = all[1];
   } else {

@@ -94,6 +94,8 @@ class Tables {
   [[nodiscard]] Time last_loss_at() const { return last_loss_at_; }
   // Whether, since the last call, an incarnation that had no place has been found to need one.
   bool take_lack_of_claims() { return std::exchange(lacks_claims_, false); }
+  // The subjects whose last place that incarnation took, since the last call.
+  std::vector<WorkerId> take_displaced() { return std::exchange(displaced_, {}); }
   [[nodiscard]] const Progress& progress(WorkerId subject) const { return progress_[subject]; }
 
  private:
@@ -126,6 +128,7 @@ class Tables {
   std::vector<Progress> progress_;
   Time last_loss_at_ = kLongAgo;
   bool lacks_claims_ = false;
+  std::vector<WorkerId> displaced_;
 };
 
 }  // namespace hearsay
