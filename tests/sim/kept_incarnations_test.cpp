@@ -150,6 +150,29 @@ TEST_F(KeptIncarnations, OneThatOutlivedItsMoveBehindACutDoesNotComeBackWithoutI
   }
 }
 
+TEST_F(KeptIncarnations, AMachineThatBootsDoesNotTakeADroppedOneForOneThatNobodyRead) {
+  rig.run_for(4 * kSecond);
+  pass_on(kSubject, {3});
+  restart(kSubject);
+  const Incarnation dropped = current();
+  pass_on(kSubject, {1});
+  for (int successor = 0; successor < 2; ++successor) {
+    restart(kSubject);
+    rig.require_delivery(kSubject, 4);
+    rig.run_for(200 * kMillisecond);
+  }
+  // No machine that stays up then has a claim to repeat.
+  for (const std::size_t machine : {0, 3, 4}) cut_power(machine);
+  rig.run_for(2 * kSecond);
+  for (const std::size_t machine : {0, 3, 4}) restore_power(machine);
+  start(kSubject);
+  rig.run_for(3 * kSecond);
+  pass_on(kSubject, {2});
+  const Freshest answer = observe(4, {.incarnation = dropped});
+  EXPECT_TRUE(!answer.coverage.reliable || ids_of(answer.readers) == Ids{1});
+  EXPECT_TRUE(observe(4).coverage.reliable);
+}
+
 TEST_F(KeptIncarnations, ALateReaderIsNamedThoughABusySuccessorCameWithAReboot) {
   const Incarnation first = current();
   pass_on(kSubject, {1});

@@ -96,7 +96,7 @@ class Holders {
   [[nodiscard]] Time last_loss_at() const { return tables_.last_loss_at(); }
   bool take_lack_of_claims() { return tables_.take_lack_of_claims(); }
   // Appends this machine's claims that are in the subject's tables. Returns whether those name any
-  // of its workers, living or not.
+  // of its workers, living or not, or would if they had kept every incarnation.
   bool list_standing(WorkerId subject, std::vector<HolderClaim>& claims);
   // Appends the subject's lost readers, if they or it are of this machine.
   void list_lost_readers(WorkerId subject, std::vector<HolderClaim>& claims) const;
@@ -190,6 +190,7 @@ class Holders {
   void remember(const HolderClaim& claim);
   void claim_forgotten();
   void admit_dropped_readings();
+  [[nodiscard]] bool has_reader_of_dropped(WorkerId subject) const;
   bool claim_lost_readings(WorkerId subject, bool is_busy);
   void volunteer(const HolderClaim& claim);
   bool consider(WorkerId subject);

@@ -23,7 +23,24 @@ bool Holders::list_standing(WorkerId subject, std::vector<HolderClaim>& claims) 
       }
     }
   }
-  return names_any;
+  return names_any || has_reader_of_dropped(subject);
+}
+
+// A machine whose tables are not full takes a missing incarnation for one that nobody learnt of.
+bool Holders::has_reader_of_dropped(WorkerId subject) const {
+  const Standings& kept = tables_.of(subject);
+  if (kept.back().incarnation == 0) return false;
+  for (const auto& resident : residents_) {
+    const Contact contact = resident->mailbox.contact(subject);
+    for (const Reading& read : {contact.read.load(), contact.read_earlier.last.load(),
+                                contact.read_earlier.before_last.load()}) {
+      if (roster_.is_alive(resident->id, read.reader) &&
+          read.mark.incarnation < kept[1].incarnation &&
+          read.mark.incarnation != kept.back().incarnation)
+        return true;
+    }
+  }
+  return false;
 }
 
 void Holders::list_lost_readers(WorkerId subject, std::vector<HolderClaim>& claims) const {
