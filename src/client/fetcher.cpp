@@ -52,7 +52,8 @@ bool Fetcher::move_lease(Held& held, std::uint64_t until_ms) const {
 // After that it only shows that it is in use, and a client with no desk at all may take it.
 void Fetcher::renew_leases(Time now) {
   for (auto held = held_.begin(); held != held_.end();) {
-    const std::uint64_t until = milliseconds_of(held->has_delivered ? now : now + kLease);
+    const std::uint64_t until =
+        milliseconds_of(held->has_delivered ? now : now + lease_of(held->index));
     if (held->index < desks_.open_count() &&
         move_lease(*held, std::max<std::uint64_t>(until, held->lease.until_ms))) {
       ++held;
@@ -68,26 +69,70 @@ void Fetcher::renew_leases(Time now) {
 void Fetcher::give_back_desks() {
   for (Held& held : held_) move_lease(held, 0);
   held_.clear();
+  end_wait();
 }
 
-// Of the desks from `first` on, tries for the one whose lease ended longest ago. False if none
-// has ended.
-bool Fetcher::take_desk(std::size_t first, Time ended_by, Time now) {
+// Clients that seldom poll would void each other's answers for ever under short leases. Under long
+// ones they would hold up the rest, if they could have every desk.
+std::size_t Fetcher::long_desks() const {
+  return std::max<std::size_t>(1, desks_.open_count() / 2);
+}
+
+Time Fetcher::lease_of(std::size_t desk) const { return desk < long_desks() ? patience_ : kLease; }
+
+// No honest client leases further ahead, and a damaged lease must not stand for ever.
+bool Fetcher::has_ended(std::size_t desk, DeskLease lease, Time ended_by, Time now) const {
+  const Time longest = 10 * kLease + (desk < long_desks() ? kLongestLease : 0);
+  return lease.until_ms <= milliseconds_of(ended_by) ||
+         lease.until_ms > milliseconds_of(now + longest);
+}
+
+bool Fetcher::is_behind(DeskWait other, Time now) const {
+  const std::uint64_t until_ms = std::uint64_t{other.since_ms} + other.for_ms;
+  return other.since_ms < served_at_ms_ && until_ms > milliseconds_of(now) &&
+         until_ms <= milliseconds_of(now + 10 * kLease + kLongestLease);
+}
+
+void Fetcher::show_wait(Time now) {
+  constexpr std::uint64_t kLongestMs = (1U << 24) - 1;
+  const std::uint64_t until_ms = milliseconds_of(now + patience_);
+  served_at_ms_ = std::max(served_at_ms_, until_ms - std::min(until_ms, kLongestMs));
+  std::atomic<DeskWait>& longest = desks_.header().longest_wait;
+  if (DeskWait other = longest.load(); !is_behind(other, now))
+    longest.compare_exchange_strong(other, {served_at_ms_, until_ms - served_at_ms_});
+}
+
+void Fetcher::end_wait() {
+  std::atomic<DeskWait>& longest = desks_.header().longest_wait;
+  if (DeskWait own = longest.load(); own.since_ms == served_at_ms_)
+    longest.compare_exchange_strong(own, {});
+}
+
+// One free desk is left to whoever has waited longer, or clients that ask again at once would keep
+// them all. It is one that any client can use.
+std::size_t Fetcher::first_desk_to_take(Time now) const {
+  if (!is_behind(desks_.header().longest_wait.load(), now)) return 0;
+  std::size_t desk = 0;
+  while (desk < long_desks() && !has_ended(desk, desks_.desk(desk).lease.load(), now, now)) ++desk;
+  return std::min(desk + 1, long_desks());
+}
+
+// Of the desks from `first` to `end`, tries for the one whose lease ended longest ago. False if
+// none has ended.
+bool Fetcher::take_desk(std::size_t first, std::size_t end, Time ended_by, Time now) {
   std::optional<std::size_t> best;
   DeskLease before;
-  for (std::size_t index = first, end = desks_.open_count(); index < end; ++index) {
+  for (std::size_t index = first; index < end; ++index) {
     const DeskLease lease = desks_.desk(index).lease.load();
-    // No honest client leases further ahead, and a damaged lease must not stand for ever.
-    const bool has_ended = lease.until_ms <= milliseconds_of(ended_by) ||
-                           lease.until_ms > milliseconds_of(now + 10 * kLease);
-    if (!has_ended || (best && lease.until_ms >= before.until_ms)) continue;
+    if (!has_ended(index, lease, ended_by, now) || (best && lease.until_ms >= before.until_ms))
+      continue;
     best = index;
     before = lease;
   }
   if (!best) return false;
   DeskLease lease = before;
   ++lease.number;
-  lease.until_ms = milliseconds_of(now + kLease);
+  lease.until_ms = milliseconds_of(now + lease_of(*best));
   if (desks_.desk(*best).lease.compare_exchange_strong(before, lease))
     held_.push_back({.index = *best, .lease = lease});
   return true;
@@ -96,11 +141,17 @@ bool Fetcher::take_desk(std::size_t first, Time ended_by, Time now) {
 // Further desks are only taken from clients that are not using them.
 void Fetcher::take_desks(Time now) {
   const StateGeometry& geometry = desks_.geometry;
+  const std::size_t first = first_desk_to_take(now);
+  const std::size_t end = desks_.open_count();
   while (held_.empty()) {
-    if (!take_desk(0, now, now)) return;
+    if (patience_ > kLease && take_desk(first, long_desks(), now, now)) continue;
+    if (!take_desk(first, end, now, now)) return show_wait(now);
   }
+  end_wait();
+  const std::size_t further =
+      std::max<std::size_t>(first, geometry.desks - geometry.snapshot_desks);
   while (held_.size() < std::min<std::size_t>(left_, geometry.snapshot_desks + 1U)) {
-    if (!take_desk(geometry.desks - geometry.snapshot_desks, now - kLease, now)) return;
+    if (!take_desk(further, end, now - kLease, now)) return;
   }
 }
 
@@ -206,13 +257,21 @@ std::optional<State> Fetcher::read(Held& held) {
 }
 
 std::optional<State> Fetcher::poll(Time now) {
+  if (!polled_at_) served_at_ms_ = milliseconds_of(now);
+  // Calls that follow a state at once say nothing of how often it is run.
+  const Time gap = now - std::exchange(polled_at_, now).value_or(now);
+  patience_ = std::clamp(std::max(2 * gap, patience_ - gap), kLease,
+                         desks_.open_count() > 1 ? kLongestLease : kLease);
   renew_leases(now);
   std::optional<State> state;
   for (std::size_t tried = 0; !state && tried < held_.size(); ++tried) {
     state = read(held_[reading_ %= held_.size()]);
     if (!state) ++reading_;
   }
-  if (state) --left_;
+  if (state) {
+    --left_;
+    served_at_ms_ = milliseconds_of(now);
+  }
   if (!waiting_.empty() && (!state || ++read_since_post_ == kPostEvery)) {
     take_desks(now);
     post_waiting();

@@ -18,6 +18,8 @@ class Fetcher {
  public:
   // A client that has not polled for this long may lose its desks. It then asks again.
   static constexpr Time kLease = 100 * kMillisecond;
+  // One that polls less often may have up to this, on the first half of the desks alone.
+  static constexpr Time kLongestLease = 60 * kSecond;
 
   // Here an empty `options.workers` means none. `unmap_areas` takes the desks' areas out of this
   // process's resident memory.
@@ -53,7 +55,14 @@ class Fetcher {
 
   bool move_lease(Held& held, std::uint64_t until_ms) const;
   void renew_leases(Time now);
-  bool take_desk(std::size_t first, Time ended_by, Time now);
+  [[nodiscard]] std::size_t long_desks() const;
+  [[nodiscard]] Time lease_of(std::size_t desk) const;
+  [[nodiscard]] bool has_ended(std::size_t desk, DeskLease lease, Time ended_by, Time now) const;
+  bool take_desk(std::size_t first, std::size_t end, Time ended_by, Time now);
+  [[nodiscard]] bool is_behind(DeskWait other, Time now) const;
+  void show_wait(Time now);
+  void end_wait();
+  [[nodiscard]] std::size_t first_desk_to_take(Time now) const;
   void take_desks(Time now);
   [[nodiscard]] std::size_t guess_units() const;
   bool post(Held& held, WorkerId subject, std::size_t units);
@@ -69,6 +78,9 @@ class Fetcher {
   std::array<std::uint32_t, kDeskPlaces + 1> states_by_units_{};
   std::size_t reading_ = 0;  // The place in `held_` that gave the last state.
   std::size_t read_since_post_ = 0;
+  std::optional<Time> polled_at_;
+  Time patience_ = kLease;          // Long enough to reach its next poll.
+  std::uint64_t served_at_ms_ = 0;  // When it began, or got its last state.
   Stamp reached_;
   PageBudget pages_;
   bool ring_ = false;

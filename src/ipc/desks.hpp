@@ -28,6 +28,12 @@ struct DeskLease {
   std::uint64_t until_ms : 40 = 0;  // 0 once it is given back.
 };
 
+// The client that has gone longest without a state, of those that have no desk.
+struct DeskWait {
+  std::uint64_t since_ms : 40 = 0;
+  std::uint64_t for_ms : 24 = 0;  // It is taken for gone after that.
+};
+
 struct DeskRequest {
   std::uint64_t lease : 24 = 0;  // Under any but the desk's own, the request is void.
   std::uint64_t serial : 17 = 0;
@@ -72,7 +78,8 @@ struct DesksHeader {
   // Agent: the last so many desks are closed for good, since the memory bounds have no room for
   // them. It stores this before it releases their areas.
   std::atomic<std::uint32_t> closed;
-  DirtySet posted;  // Clients: desks with new requests.
+  std::atomic<DeskWait> longest_wait;  // Clients.
+  DirtySet posted;                     // Clients: desks with new requests.
 };
 
 // Fixed when a machine's shared memory is first made.

@@ -94,6 +94,45 @@ TEST_F(SharedDesks, SlowReadersHoldUpNoOtherAndAllGetOn) {
   EXPECT_TRUE(rig.run_until(all_are_done, 30 * kSecond, 20 * kMillisecond));
 }
 
+// As the tasks of one event loop do: each asks again in the turn that brings its answer.
+TEST_F(SharedDesks, ClientsThatAskAgainAtOnceDoNotKeepTheDesksFromOthers) {
+  publish_all([](WorkerId) { return 1; });
+  const std::array<WorkerId, 1> subject{7};
+  std::vector<std::optional<FetchProcess>> tasks(3U * asker.view()->header->geometry.state.desks);
+  std::vector<int> answers(tasks.size());
+  for (int turn = 0; turn < 1000; ++turn) {
+    for (std::size_t task = 0; task < tasks.size(); ++task) {
+      if (tasks[task] && !tasks[task]->poll()) continue;
+      answers[task] += tasks[task] ? 1 : 0;
+      tasks[task].emplace(asker, subject).poll();
+    }
+    rig.run_for(kMillisecond);
+  }
+  EXPECT_GE(std::ranges::min(answers), 10);
+}
+
+TEST_F(SharedDesks, ClientsThatSeldomPollDoNotVoidEachOthersAnswersOrHoldUpAQuickOne) {
+  publish_all([](WorkerId) { return 1; });
+  const std::array<WorkerId, 1> subject{7};
+  for (const Time gap : {150 * kMillisecond, 2 * kSecond}) {
+    std::array<std::deque<FetchProcess>, 2> loops;
+    for (auto& loop : loops) {
+      while (loop.size() < asker.view()->header->geometry.state.desks)
+        loop.emplace_back(asker, subject);
+    }
+    for (std::size_t turn = 0; turn < 24; ++turn) {
+      for (FetchProcess& process : loops[turn % 2]) process.poll();
+      const Time next_turn = rig.timeline.now() + gap;
+      FetchProcess quick(asker, subject);
+      ASSERT_TRUE(rig.run_until([&] { return quick.poll().has_value(); }, gap, kMillisecond));
+      EXPECT_LE(rig.timeline.now() + gap - next_turn, Fetcher::kLease + 20 * kMillisecond);
+      rig.run_for(next_turn - rig.timeline.now());
+    }
+    for (const auto& loop : loops)
+      EXPECT_TRUE(std::ranges::all_of(loop, &FetchProcess::is_done)) << gap;
+  }
+}
+
 TEST_F(SharedDesks, RepliesThatAreLateHoldUpNoOtherRequest) {
   publish_all([](WorkerId) { return 16 << 10; });
   rig.computers[5].pause_agent(true);
