@@ -18,7 +18,7 @@ The table says where each stands now. The text below it is a record, and does no
 | 28 | As strict as the promise: where rows do not fit, that is a turn for each, and an unknown age in between. Not changed |
 | 29 | Two are tightened: a row may be missing only after the fleet grows, and a watch is excused by when its agent really ran, and not by what the view says. The wait for messages in flight, the purge and the unknown age are promised. The rest excuse no promised answer, but for the bound on `news` in an agent's last step, which stays. [`missed` is now checked](bugs/watch-skips-first-start-of-boot.md) too |
 | 18 | Two causes of a needless `behind` are fixed: [a gap during a recount](bugs/recount-holds-up-a-gap.md), and [a recount that waits](bugs/keeper-behind-without-need.md). Its own seeds cannot be replayed on today's code |
-| 19 | Open. In seed 90012058 on 800e4bc a new agent caught up for the whole 1.5 s, since feeds of holders grew as fast as pages of 32 bytes came. Real pages have 8 KiB, and it has not been seen with those |
+| 19 | One cause is [fixed](bugs/repair-never-gains-on-log.md). The other seed cannot be replayed on today's code |
 | 26, 30 to 32 | Not looked at again |
 
 Of the leads in D, testers reproduced those about K34, a subject listed after its reboot, a retired sender's contact, `Failures::take` and `closing`, `restore` and `await_permit`. Each is in the index.

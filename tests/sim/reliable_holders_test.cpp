@@ -31,6 +31,26 @@ TEST_F(ReliableHolders, TheReceiverOfAStreamIsGivenWhoeverItPassesItOnTo) {
   }
 }
 
+// A page holds one subject, and ten change in each round trip.
+TEST_F(ReliableHolders, ARepairEndsThoughItsLogGrowsFasterThanItsPagesCome) {
+  rig.computers[1].tuning.answers.repair_page_bytes = 1;
+  rig.computers[1].kill_agent();
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  rig.computers[4].kill_agent();
+  for (const Computer& other : rig.computers)
+    rig.network.path(other.station, rig.computers[4].station).delay = 50 * kMillisecond;
+  const auto keep_busy = [&](Time duration) {
+    for (const Time end = rig.timeline.now() + duration; rig.timeline.now() < end;) {
+      for (const WorkerId subject : {0, 2, 3, 5, 7, 8, 10, 12, 13, 15})
+        rig.require_delivery(subject, 1);
+    }
+  };
+  keep_busy(kSecond);
+  ASSERT_TRUE(rig.computers[4].start_agent());
+  keep_busy(4 * kSecond);
+  EXPECT_EQ(observe(4).machines_behind, 0);
+}
+
 TEST_F(ReliableHolders, TheAskerCountsAsExcluded) {
   pass_on(kSubject, {1, 2});
   rig.endpoint(kSubject).tick(rig.computers[0].now());

@@ -10,6 +10,8 @@ constexpr std::uint64_t kVersionLimit = std::uint64_t{1} << 55;
 constexpr std::size_t kMostTailBytes = 2 << 10;
 // So that relays still keep the bulletin for a new subscriber.
 constexpr std::size_t kMostRecapBytes = 1 << 10;
+// Well within a record that needs no grant.
+constexpr std::size_t kMostPageBytes = 32 << 10;
 
 }  // namespace
 
@@ -60,14 +62,22 @@ void Feed::recap(Piece& piece) {
   piece.entries = recap_.bytes();
 }
 
-void Feed::put_repair(const Ask& ask, const Session& /*session*/, Lane& lane) {
+// A key that changes goes to the log's end. So a page has more keys than have changed since the one
+// before it, or a busy log would never run out.
+void Feed::put_repair(const Ask& ask, const Session& session, Lane& lane) {
   const std::uint64_t from = std::min(ask.held, log_.version());
+  Origin::Page& last = entry_for(origins_, session.peer).served;
+  const std::uint64_t changes = from != 0 && from == last.to ? log_.version() - last.as_of : 0;
   entries_.clear();
   begin_repair(entries_);
   const std::size_t enough = entries_.size() + context_.tuning.answers.repair_page_bytes;
+  std::uint64_t keys = 0;
   const std::uint64_t to = log_.visit_since(
       from, [&](FeedKey key) { return put_standing(key, entries_); },
-      [&] { return entries_.size() >= enough; });
+      [&] {
+        return (++keys > changes && entries_.size() >= enough) || entries_.size() >= kMostPageBytes;
+      });
+  last = {to != log_.version() ? to : 0, log_.version()};
   lane.out.varint(log_.version());
   put_piece({from, to, told_until(), entries_.bytes()}, context_.now, lane.out);
 }

@@ -72,6 +72,11 @@ class Feed : public BulletinPart, Repairable {
   };
   // Every version up to `whole` has come, and every one after `tail` up to `head`.
   struct Origin {
+    struct Page {
+      std::uint64_t to = 0;  // 0 if it was a repair's last.
+      std::uint64_t as_of = 0;
+    };
+
     std::uint64_t epoch = 0;
     std::uint64_t run = 0;
     std::uint64_t whole = 0;
@@ -93,6 +98,7 @@ class Feed : public BulletinPart, Repairable {
     std::uint64_t overtaken_to = 0;
     // The tail's pieces, unless entries only rise. A repair may be older than they, and undo them.
     Buffer tail_pieces;
+    Page served = {};  // The latest of this machine's own feed that went to that one.
   };
 
   // A bulletin that had changes.
