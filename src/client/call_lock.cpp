@@ -29,10 +29,7 @@ bool CallLock::spin() {
   const Time until = os::now() + kLongestSpin;
   do {
     for (int tries = 0; tries < 8; ++tries) {
-      if (!taken_.load(std::memory_order_relaxed) &&
-          !taken_.exchange(true, std::memory_order_acquire)) {
-        return true;
-      }
+      if (holder_.load(std::memory_order_relaxed) == nullptr && try_lock()) return true;
       relax();
     }
   } while (os::now() < until);

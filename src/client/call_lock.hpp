@@ -15,17 +15,26 @@ namespace hearsay {
 class CallLock {
  public:
   void lock() {
-    if (taken_.exchange(true, std::memory_order_acquire)) contend();
+    if (!try_lock()) contend();
   }
-  void unlock() { taken_.store(false, std::memory_order_release); }
+  void unlock() { holder_.store(nullptr, std::memory_order_release); }
+  // Then a signal handler has broken into a call, which cannot end before the handler does.
+  [[nodiscard]] bool is_held_by_caller() const {
+    return holder_.load(std::memory_order_relaxed) == __builtin_thread_pointer();
+  }
   // For the holder: it has sent or received a message.
   void note_message() { ++messages_; }
 
  private:
+  bool try_lock() {
+    void* nobody = nullptr;
+    return holder_.compare_exchange_strong(nobody, __builtin_thread_pointer(),
+                                           std::memory_order_acquire, std::memory_order_relaxed);
+  }
   void contend();
   bool spin();
 
-  std::atomic<bool> taken_ = false;
+  std::atomic<void*> holder_ = nullptr;
   std::atomic<Time> busy_until_ = 0;
   // Guarded by the lock. The rate of messages is measured only while there is contention.
   std::uint64_t messages_ = 0;

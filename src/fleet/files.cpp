@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "os/accounts.hpp"
+#include "os/cancellation.hpp"
 #include "os/descriptor.hpp"
 
 namespace hearsay {
@@ -113,6 +114,7 @@ Result<> replace(const std::filesystem::path& file, std::string_view text, Outla
 }  // namespace
 
 Result<std::string> read_config(const std::filesystem::path& file, Readers readers) {
+  const os::Uncancelled uncancelled;
   const os::Descriptor opened = open_to_read(file);
   struct stat status {};
   if (!opened || fstat(opened.get(), &status) != 0) return refused(Errc::bad_config, "read", file);

@@ -6,6 +6,8 @@
 
 #include <array>
 
+#include "os/cancellation.hpp"
+
 namespace hearsay::os {
 
 Result<Bell> Bell::open(const std::filesystem::path& file) {
@@ -20,11 +22,13 @@ Result<Bell> Bell::open(const std::filesystem::path& file) {
 }
 
 void Bell::ring() const {
+  const Uncancelled uncancelled;
   // It fails only if the FIFO is full, and then that is readable already.
   [[maybe_unused]] const ssize_t written = ::write(fifo_.get(), "", 1);
 }
 
 void Bell::silence() const {
+  const Uncancelled uncancelled;
   // Only one read: it drains any normal number of rings, and a writer that floods the FIFO cannot
   // hold the caller in a loop.
   std::array<char, 4096> rings;

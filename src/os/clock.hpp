@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/time.hpp"
+#include "os/cancellation.hpp"
 
 namespace hearsay::os {
 
@@ -78,6 +79,7 @@ inline timespec to_timespec(Time time) { return {time / kSecond, time % kSecond}
 
 // A signal may end it early.
 inline void sleep_until(Time instant) {
+  const Uncancelled uncancelled;
   const timespec until = to_timespec(instant);
   clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &until, nullptr);
 }

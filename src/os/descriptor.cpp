@@ -11,6 +11,8 @@
 #include <thread>
 #include <vector>
 
+#include "os/cancellation.hpp"
+
 namespace hearsay::os {
 namespace {
 
@@ -75,6 +77,7 @@ Origin::Origin() {
 }
 
 Descriptor::Descriptor(const std::function<int()>& open) {
+  const Uncancelled uncancelled;
   std::unique_lock lock(registry().mutex);
   ++registry().changing;
   lock.unlock();
@@ -97,6 +100,7 @@ Descriptor& Descriptor::operator=(Descriptor&& other) noexcept {
 void Descriptor::close() {
   const int fd = std::exchange(fd_, -1);
   if (fd < 0 || origin_.forked()) return;
+  const Uncancelled uncancelled;
   const int cause = errno;
   std::unique_lock lock(registry().mutex);
   registry().owned[fd] = false;

@@ -8,6 +8,7 @@
 
 #include <cstring>
 
+#include "os/cancellation.hpp"
 #include "os/folders.hpp"
 #include "os/procfs.hpp"
 
@@ -85,6 +86,7 @@ Result<> Mapping::allocate(std::span<std::byte> part) const {
   const bool has_huge_pages = fstat(file_.get(), &status) == 0 &&
                               status.st_blksize > sysconf(_SC_PAGESIZE) && tmpfs_id(path_);
   if (has_huge_pages && populate(part, status.st_size)) return {};
+  const Uncancelled uncancelled;
   if (TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, part.data() - data_, std::ssize(part))) != 0) {
     return refused(fmt::format("allocate {} bytes for", part.size()), path_.native());
   }
@@ -108,6 +110,7 @@ bool Mapping::populate(std::span<std::byte> part, std::int64_t file_size) const 
 
 void Mapping::release(std::span<std::byte> part) const {
   // tmpfs never fails here. On a file system that cannot punch holes, the part stays allocated.
+  const Uncancelled uncancelled;
   fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, part.data() - data_,
             std::ssize(part));
 }

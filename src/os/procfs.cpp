@@ -8,12 +8,14 @@
 #include <array>
 #include <charconv>
 
+#include "os/cancellation.hpp"
 #include "os/descriptor.hpp"
 
 namespace hearsay::os {
 namespace {
 
 Result<std::string> read_line(const char* file) {
+  const Uncancelled uncancelled;
   const auto opened = open_file(file, O_RDONLY);
   if (!opened) return fail(opened.error());
   std::array<char, 128> text{};
