@@ -37,13 +37,9 @@ std::uint64_t this_process() {
   return name;
 }
 
-bool is_unwinding() {
-  return std::uncaught_exceptions() != 0 || std::current_exception() != nullptr ||
-         os::is_unwinding_by_force();
-}
-
 bool may_be_cut_short() {
-  return is_unwinding() || (!is_task_named() && os::is_run_by_signal_or_exit());
+  return std::uncaught_exceptions() != 0 || std::current_exception() != nullptr ||
+         os::is_unwinding_by_force() || (!is_task_named() && os::stack_leaves_doubt());
 }
 
 void Worker::call_as(std::uint64_t task) { named_task = task; }

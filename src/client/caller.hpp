@@ -15,9 +15,8 @@ Caller calling_task();
 bool is_task_named();
 // Random, and drawn anew in a forked child.
 std::uint64_t this_process();
-// Whether the caller is here by an exception or its thread's cancellation.
-bool is_unwinding();
-// That, or by a signal or an exit. A runtime that names its tasks must look for those two itself.
+// Whether the caller may be here by an exception, its thread's cancellation, a signal or an exit. A
+// runtime that names its tasks must look for the last two itself.
 bool may_be_cut_short();
 
 }  // namespace hearsay

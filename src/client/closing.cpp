@@ -17,9 +17,9 @@ SeatedWorker::~SeatedWorker() {
     tether_->worker = nullptr;
   }
   if (stage_ == Stage::closed) {
-    // An exception may have come between taking a failure and acting on it.
+    // An exception or an exit may have come between taking a failure and acting on it.
     Failures& failures = endpoint_.ledger().failures();
-    if (is_unwinding() || is_task_named()) {
+    if (is_task_named() || may_be_cut_short()) {
       failures.leave_taken();
     } else {
       failures.forget_taken();

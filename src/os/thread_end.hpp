@@ -8,7 +8,9 @@ namespace hearsay::os {
 bool is_unwinding_by_force();
 
 // True in a signal handler, and in what `exit` or `quick_exit` runs, unless `main` has returned.
-// It walks the stack, which is not whole under a runtime that copies its tasks' stacks.
-bool is_run_by_signal_or_exit();
+// It walks the stack, and is also true if that does not lead back to the thread's start, or has
+// a function whose exceptions this library cannot see. It must not
+// be called under a runtime that copies its tasks' stacks.
+bool stack_leaves_doubt();
 
 }  // namespace hearsay::os

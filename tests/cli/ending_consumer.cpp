@@ -2,14 +2,20 @@
 // Takes one message as w1, and leaves closing to a guard or a hook. It prints "done" if it has
 // handled the message.
 #include <pthread.h>
+#include <ucontext.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <hearsay/hearsay.hpp>
 #include <string_view>
 #include <thread>
+
+// It has no unwind tables.
+extern "C" void call_without_tables(void (*function)());
+extern "C" void call_in_private_catch(void (*function)());
 
 namespace {
 
@@ -41,6 +47,27 @@ void* exit_at_once(void* /*unused*/) {
   if (!worker->receive(hearsay::kNever)) std::abort();
   std::exit(0);
 }
+
+// The first fibre is left in mid-message, and another closes.
+void close_in_a_fibre() {
+  static std::array<std::byte, 1 << 20> stack;
+  ucontext_t first{};
+  ucontext_t second{};
+  if (!worker->receive(hearsay::kNever) || getcontext(&second) != 0) std::abort();
+  second.uc_stack = {.ss_sp = stack.data(), .ss_size = stack.size()};
+  second.uc_link = &first;
+  makecontext(&second, close_worker, 0);
+  if (swapcontext(&first, &second) != 0) std::abort();
+}
+
+// It closes with a message on its way, and prints how many failures it is then told of.
+void take_failures(std::string_view ending) {
+  static const std::unique_ptr<hearsay::Worker> owner(worker);
+  if (ending != "only_take" && !worker->try_send(0, {})) std::abort();
+  std::ignore = worker->close(hearsay::Clock::now());
+  std::printf("%zu\n", worker->outcomes().size());
+  if (ending == "take_and_exit") std::exit(0);
+}
 // NOLINTEND(concurrency-mt-unsafe)
 
 }  // namespace
@@ -55,6 +82,22 @@ int main(int count, char** arguments) {
       handle(ending);
     }).join();
     return 0;
+  }
+  if (ending.find("take") != std::string_view::npos) {
+    take_failures(ending);
+    return 0;
+  }
+  if (ending == "private_catch") {
+    if (worker->receive(hearsay::kNever)) call_in_private_catch(close_worker);
+    return 0;
+  }
+  if (ending == "fibre") {
+    close_in_a_fibre();
+    return 0;
+  }
+  if (ending == "exit_without_tables") {
+    if (std::atexit([] { call_without_tables(close_worker); }) != 0) return 2;
+    handle("exit");
   }
   if (std::atexit(close_worker) != 0 || std::at_quick_exit(close_worker) != 0) return 2;
   std::ignore = std::signal(SIGUSR1, [](int) {
