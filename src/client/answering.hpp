@@ -119,16 +119,24 @@ class Answering : public Interface {
         groups_(view_.view().groups),
         directory_(std::move(directory)),
         first_digest_(view_.view().header->fleet_digest.load()),
+        opened_at_(view_.now()),
         interest_(view_.site().folder) {
     directory_->follow(first_digest_);
   }
 
   // For an id that the view has just been seen to lack: whether it was in the fleet file that this
-  // handle read, and the agent had not got to that. The agent sets its digest after its members.
+  // handle read, and the agent has not taken that up.
+  [[nodiscard]] bool is_left_out(const View& view, WorkerId id) const {
+    return view.header->fleet_digest.load() == first_digest_ &&
+           !directory_->worker_name(id).empty();
+  }
+  // Likewise, and it may yet. One that has run for long enough, and has not just woken, has refused
+  // the file or reads another. The agent sets its digest after its members.
   [[nodiscard]] bool is_newcomer(const View& view, WorkerId id) const {
-    if (view.header->fleet_digest.load() == first_digest_)
-      return !directory_->worker_name(id).empty();
-    return id < view.column_count() && view.is_member(id);
+    constexpr Time kTakeUpWithin = 10 * kSecond;
+    if (!is_left_out(view, id)) return id < view.column_count() && view.is_member(id);
+    const Pulse pulse = view.header->pulse.load();
+    return pulse.beat - opened_at_ < kTakeUpWithin || pulse.listened_until != 0;
   }
 
   // Under the handle's lock: moves on to the view that has replaced a removed one.
@@ -167,6 +175,7 @@ class Answering : public Interface {
   std::atomic<const ColumnGroup*> groups_;
   std::unique_ptr<Directory> directory_;
   const std::uint64_t first_digest_;
+  const Time opened_at_;
   RowInterest interest_;  // Guarded by the handle's lock.
 };
 

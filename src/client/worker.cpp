@@ -61,9 +61,14 @@ void SeatedWorker::count_refusals(std::uint64_t count) {
 
 // A worker that the agent has yet to take up has no room so far.
 void SeatedWorker::allow_for_newcomer(Result<MessageId>& result, WorkerId peer) {
-  if (result || result.error().code != Errc::unknown_worker || !is_newcomer(view_.view(), peer))
-    return;
-  result = fail(Errc::no_room, "this machine's agent has not yet taken up that worker");
+  if (result || result.error().code != Errc::unknown_worker) return;
+  if (is_newcomer(view_.view(), peer)) {
+    result = fail(Errc::no_room, "this machine's agent has not yet taken up that worker");
+  } else if (is_left_out(view_.view(), peer)) {
+    result = fail(Errc::unknown_worker,
+                  "this machine's agent has not taken up the fleet file with that worker: its log "
+                  "may say why");
+  }
 }
 
 void SeatedWorker::claim_room(const Call& call, WorkerId peer, Bytes payload, Deadline deadline) {

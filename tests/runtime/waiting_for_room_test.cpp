@@ -122,5 +122,19 @@ TEST(NewWorkers, AreWaitedForUntilTheAgentHasTakenThemUp) {
   EXPECT_EQ(receive(*fleet.open(2)), "hi");
 }
 
+TEST(NewWorkers, AreNotWaitedForOnceTheAgentHasHadTimeToTakeThemUp) {
+  const RunningFleet fleet({.machines = 1, .workers = 2, .settings = kPatient});
+  Fleet ahead = fleet.fleet();
+  ahead.workers.push_back({.id = 2, .name = "w2"});
+  must(save_fleet(ahead, fleet.folder() / "ahead.toml"));
+  const auto sender = must(Worker::open({fleet.folder() / "ahead.toml", "w0"}));
+
+  auto fetched = std::async([&] { return sender->fetch(2, patiently()); });
+  const auto sent = sender->send(2, {}, patiently());
+  ASSERT_EQ(code_of(sent), Errc::unknown_worker);
+  EXPECT_NE(sent.error().detail.find("its log"), std::string::npos);
+  EXPECT_EQ(code_of(fetched.get()), Errc::unknown_worker);
+}
+
 }  // namespace
 }  // namespace hearsay::test
