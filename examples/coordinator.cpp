@@ -44,6 +44,17 @@ class Coordinator {
     for (const hearsay::Member& member : worker_.members()) look_at(member.id);
   }
 
+  void take_change(const hearsay::Change& change) {
+    using Kind = hearsay::Change::Kind;
+    if (change.kind == Kind::missed) return look_at_all();
+    look_at(change.worker);
+    const bool is_start = change.kind == Kind::started || change.kind == Kind::restarted;
+    if (is_start && change.worker != worker_.id() &&
+        change.incarnation < seen_[change.worker].incarnation) {
+      recoveries_[{change.worker, change.incarnation}] = {};
+    }
+  }
+
   void look_at(WorkerId subject) {
     const hearsay::Presence now = worker_.presence(subject);
     if (subject == worker_.id() || now.incarnation == 0) return;
@@ -52,6 +63,11 @@ class Coordinator {
       // A supervisor may restart it before its death is ever seen.
       if (seen.incarnation != 0 && !has_ended(seen.cause))
         recoveries_[{subject, seen.incarnation}] = {};
+      // Whole lives may have passed as well.
+      for (Incarnation life = life_before(subject, now.incarnation);
+           seen.incarnation != 0 && life > seen.incarnation; life = life_before(subject, life)) {
+        recoveries_[{subject, life}] = {};
+      }
       seen = {.incarnation = now.incarnation};
     }
     // A worker that is only silent may run on, so what was recovered then is not its last state.
@@ -107,6 +123,11 @@ class Coordinator {
   };
 
   static bool has_ended(Cause cause) { return cause == Cause::crashed || cause == Cause::closed; }
+
+  // Or 0 if none can be asked about.
+  Incarnation life_before(WorkerId subject, Incarnation life) {
+    return worker_.freshest(subject, {.incarnation = life}).earlier;
+  }
 
   std::string doubt_about(const Life& life) {
     const Seen& seen = seen_[life.first];
@@ -178,13 +199,7 @@ hearsay::Error coordinate(hearsay::Worker& worker) {
   std::array<pollfd, 2> sources{{{worker.fd(), POLLIN}, {(*watch)->fd(), POLLIN}}};
   for (;;) {
     poll(sources.data(), sources.size(), -1);
-    while (const auto change = (*watch)->try_next()) {
-      if (change->kind == hearsay::Change::Kind::missed) {
-        coordinator.look_at_all();
-      } else {
-        coordinator.look_at(change->worker);
-      }
-    }
+    while (const auto change = (*watch)->try_next()) coordinator.take_change(*change);
     auto message = worker.try_receive();
     for (; message; message = worker.try_receive()) {
       if (const auto note = example::decode(message->payload)) {

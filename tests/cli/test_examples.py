@@ -132,3 +132,32 @@ def test_keepers_take_the_states_of_a_restarted_peer_and_still_have_its_last_lif
     eventually(lambda: scene.coordinator.text().count("recovered w1") == 2)
     states = sorted(map(int, re.findall(r"recovered w1 at state (\d+)", scene.coordinator.text())))
     assert states[0] in (first, first + 1) and states[1] in (second, second + 1)
+
+
+@pytest.mark.parametrize("is_heard", [True, False])
+def test_the_coordinator_recovers_a_life_that_began_and_ended_while_it_did_not_look(
+    shell, is_heard
+):
+    def live():
+        subject = shell.start("fleet.toml w1 --publish", "example_worker")
+        subject.wait_for("published state 3\n")
+        return subject
+
+    def end(subject):
+        subject.kill()
+        subject.wait()
+
+    shell.boot("--machines 4 --workers 2 --silence-threshold 10min")
+    subject = live()
+    shell.until("fetch w1")
+    coordinator = shell.start("fleet.toml w0", "example_coordinator")
+    coordinator.wait_for("watching 2 workers")
+    coordinator.send_signal(signal.SIGSTOP)
+    if not is_heard:
+        shell.agents["m0"].send_signal(signal.SIGSTOP)
+    end(subject)
+    end(live())
+    live()
+    shell.agents["m0"].send_signal(signal.SIGCONT)
+    coordinator.send_signal(signal.SIGCONT)
+    eventually(lambda: len(re.findall("(recovered|lost the state of) w1", coordinator.text())) >= 2)
