@@ -202,7 +202,8 @@ hearsay_code hearsay_worker_send_to_all(hearsay_worker* worker, const hearsay_wo
                                         size_t count, const void* payload, size_t size,
                                         int64_t timeout_ns, int64_t lifetime_ns,
                                         hearsay_sent* results);
-/* For a binding that makes one wait out of many sends: see Worker::count_refusals. */
+/* For a binding that makes one wait out of many sends: see Worker::count_refusals. Give each of
+ * them a timeout above 0, or it keeps no place in line for room. */
 void hearsay_worker_count_refusals(hearsay_worker* worker, uint64_t count);
 
 hearsay_code hearsay_worker_try_receive(hearsay_worker* worker, hearsay_message* message);

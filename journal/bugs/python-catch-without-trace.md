@@ -39,7 +39,8 @@ Weighed, and left:
 `through_a_context_manager` expected `delivered` of a loop whose every round ran under `suppress`. An error in its last
 round would have been `delivered` too, which is this bug. Its two rounds are now written out, and only the first suppresses.
 The table's task rows had an `except` in every row that re-raised in most. It is now only in the rows that catch. No row's
-expected outcome changed, but only because their programs did: as they were, those seven orderly cases now end `unknown`.
+expected outcome changed, but only because their programs did: as they were, those seven orderly cases now end `unknown`. The old programs are back beside the new,
+as the kind `task that may catch` and `test_a_loop_that_suppresses_in_every_round_leaves_its_last_in_doubt`. They assert that `delivered` means done.
 
 C++ cannot look at its callers. There a `close` after the `catch` block has ended is the program's own word, as the next
 `receive` is, and the manual says so.

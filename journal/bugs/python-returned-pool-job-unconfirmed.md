@@ -25,3 +25,5 @@ and now says that a pool's thread has not returned while it waits.
 A second look tried to tell the two apart by the job's last instruction: a job that returns the constant `None` has not
 returned the message. But it may have put it in a queue, so that is no proof either. It would turn programs that now get
 `unknown` into ones that get a false `delivered`, to spare a call of `confirm`.
+
+A third look tried the message's reference count: if only the worker still holds it, the job has not handed it on. But it may have handed on what it decoded from it. Nothing in the process tells a result from an unhandled job.

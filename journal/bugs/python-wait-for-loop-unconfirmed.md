@@ -1,10 +1,10 @@
 # Python: a loop that polls with `wait_for`, or retries round `with Worker(...)`, leaves its last message `unknown`
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: P13
-- Test: tests/bugs/python-wait-for-loop-unconfirmed.sh, expected to fail
+- Test: tests/python/test_polling.py
 - Cost: none
 
 ## How it showed
@@ -17,4 +17,9 @@ It is a cost of [python-catch-without-trace](python-catch-without-trace.md), on 
 
 ## Fix
 
-Not tried. The await of `wait_for` could be taken as part of the receive, and a way could end at the worker's own `with`.
+Each has a proof of its own:
+
+- When the receive's coroutine begins, it notes the frame of a `wait_for` that awaits it for its caller. If that frame has returned, the work began after the await. The bytecode alone would not do, since a signal can end `wait_for` after the message was taken.
+- To leave the worker's `with` block in any way ends the worker. So if it was entered before the receive, no way to the close leads through its start.
+
+`async with asyncio.timeout(...)` around the receive still leaves the doubt: its exit runs with the message in hand, and no frame of that is kept.

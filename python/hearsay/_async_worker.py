@@ -24,7 +24,7 @@ from ._queries import Path
 from ._readable import Readable
 from ._snapshot import NO_STATE_IN_TIME, POLL_SLICE, require_version
 from ._values import Confirm, Interest, MessageId, Stamp, State
-from ._waiting import ROOM_SLICE, Deadline, left_of, open_patiently, slices
+from ._waiting import ROOM_SLICE, Deadline, left_of, open_patiently, room_wait, slices
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -115,6 +115,7 @@ class AsyncWorker(BaseWorker):
             elif self._live is None:
                 # Calls that still wait would take another incarnation's answers for their own.
                 raise Closed("an AsyncWorker opens only once: make a new one")
+        self._confirming.enter(sys._getframe().f_back)
         return self
 
     def __await__(self) -> Generator[Any, None, AsyncWorker]:
@@ -138,7 +139,7 @@ class AsyncWorker(BaseWorker):
         deadline, waits = Deadline(timeout), self._room_slices(timeout, ROOM_SLICE)
         with Ticket(self._lines, [peer]) as ticket:
             while not ticket.is_first(peer) or not (
-                sent := _native.send(self._live, peer, payload, 0, left_of(life))
+                sent := _native.send(self._live, peer, payload, room_wait(timeout), left_of(life))
             ):
                 await self._wait(ticket, Interest.ROOM, next(waits), deadline)
         return sent
@@ -181,6 +182,7 @@ class AsyncWorker(BaseWorker):
         return self._receive(place, timeout)
 
     async def _receive(self, place: Place, timeout: float | None) -> Message:
+        place.note_relay(sys._getframe())
         if next(self._turn_is_over):
             await asyncio.sleep(0)
         # Whatever is in the hand by now came from another receive that the task has under way.

@@ -8,7 +8,15 @@ from types import CodeType, FrameType, FunctionType, MethodType
 from typing import NamedTuple
 
 from ._flow import flow_of
-from ._operands import CALLS, callee_at, looped_over, only_argument_at, passing_blocks
+from ._operands import (
+    CALLS,
+    callee_at,
+    is_hearsays,
+    iterated_at,
+    looped_over,
+    only_argument_at,
+    passing_blocks,
+)
 
 
 class Stand(NamedTuple):
@@ -16,6 +24,17 @@ class Stand(NamedTuple):
 
     offset: int
     is_clear: bool  # What it was doing there is known to have ended with no exception.
+
+
+class Call(NamedTuple):
+    """One of the calls that led to a receive."""
+
+    frame: FrameType
+    offset: int
+    is_plain: bool  # What it called was a plain function, and not an iterator.
+    inner: Call | None  # That one's own call, unless it was the receive.
+    entry: int | None  # Where the frame had entered the worker's `with` block, which it never left.
+    awaited: int | None  # Where it awaited a `wait_for` of the receive, which has returned.
 
 
 @functools.lru_cache(maxsize=1024)
@@ -31,6 +50,7 @@ def _has_way_through_catch(
     end: int,
     receive: int | None,
     helper: int | None,
+    entry: int | None,
     passing: frozenset[int],
 ) -> bool:
     """No way goes through another `receive`, after which the message would not be in hand."""
@@ -44,9 +64,12 @@ def _has_way_through_catch(
         first = flow.end_of_await(first) or first
     elif start.is_clear and name == "FOR_ITER" and start.offset == receive:  # It has run out.
         first = flow.jumps[first]
-    stop = -1 if receive is None else flow.index_of(receive)
-    again = -1 if helper is None else flow.index_of(helper)
-    return flow.leads_through_catch(first, flow.index_of(end), stop, passing, helper=again)
+    stop, again, barrier = (
+        -1 if at is None else flow.index_of(at) for at in (receive, helper, entry)
+    )
+    return flow.leads_through_catch(
+        first, flow.index_of(end), stop, passing, helper=again, barrier=barrier
+    )
 
 
 def _is_clear(frame: FrameType, call: int, has_returned: bool) -> bool:
@@ -62,34 +85,46 @@ def _is_clear(frame: FrameType, call: int, has_returned: bool) -> bool:
     return has_returned and isinstance(callee, (FunctionType, MethodType))
 
 
-def may_have_caught(
-    frame: FrameType,
-    call: int,
-    now: int,
-    has_returned: bool,
-    stand: Stand | None,
-    is_innermost: bool,
-) -> bool:
-    """Between those two offsets, by way of `stand`.
+def _would_receive_again(call: Call) -> bool:
+    """Whether to make that call again is to receive before any work is done.
 
-    `has_returned` says that what it called there was a plain function, and not an iterator. Only
-    the innermost frame is sure to receive when it makes the same call again.
+    A function that is not called by its own name may be another one the next time.
     """
-    code = frame.f_code
-    if stand == Stand(call, is_clear=False):  # It was still in that call.
+    while True:
+        frame, inner = call.frame, call.inner
+        index = flow_of(frame.f_code).index_of(call.offset)
+        callee = callee_at(frame, index, by_own_name=True)
+        if inner is None:
+            return is_hearsays(callee) or is_hearsays(iterated_at(frame, index))
+        code = inner.frame.f_code
+        if callee is next:  # A generator's own frame shows what has become of its next step.
+            return getattr(only_argument_at(frame, index), "gi_code", None) is code
+        if getattr(callee, "__code__", None) is not code:
+            return False
+        if not flow_of(code).goes_straight_to(flow_of(code).index_of(inner.offset)):
+            return False
+        call = inner
+
+
+def may_have_caught(call: Call, now: int, stand: Stand | None) -> bool:
+    """Between that call and the offset `now`, by way of `stand`."""
+    frame, offset, code = call.frame, call.offset, call.frame.f_code
+    if stand == Stand(offset, is_clear=False):  # It was still in that call.
         stand = None
-    is_loop = flow_of(code).names[flow_of(code).index_of(call)] in ("FOR_ITER", "GET_ANEXT")
+    is_loop = flow_of(code).names[flow_of(code).index_of(offset)] in ("FOR_ITER", "GET_ANEXT")
 
     def has_way(is_clear: bool, passing: frozenset[int]) -> bool:
-        start = Stand(call, is_clear)
+        start = Stand(call.awaited if is_clear and call.awaited else offset, is_clear)
         legs = [(start, now)] if stand is None else [(start, stand.offset), (stand, now)]
-        receive = call if is_innermost and (is_clear or is_loop) else None
-        helper = call if is_clear else None
-        return any(_has_way_through_catch(code, *leg, receive, helper, passing) for leg in legs)
+        helper = offset if is_clear and _would_receive_again(call) else None
+        receive = None if call.inner else offset if is_loop else helper
+        return any(
+            _has_way_through_catch(code, *leg, receive, helper, call.entry, passing) for leg in legs
+        )
 
     # Most functions need no look at their variables.
     return has_way(False, frozenset()) and has_way(
-        _is_clear(frame, call, has_returned), passing_blocks(frame)
+        _is_clear(frame, offset, call.is_plain), passing_blocks(frame)
     )
 
 
@@ -102,29 +137,19 @@ def _may_have_caught_from(frame: FrameType, loop: int) -> bool:
     )
 
 
-def was_dropped(
-    generator: FrameType,
-    call: int,
-    has_returned: bool,
-    is_innermost: bool,
-    reader: FrameType,
-    loop: int,
-) -> bool:
-    """Whether the generator was closed at a `yield`, unless its reader has raised too.
+def was_dropped(call: Call, reader: FrameType, loop: int) -> bool:
+    """Whether the generator that made the call was closed at a `yield`, unless its reader raised.
 
     A `try` passes GeneratorExit on just as it does an error. But if the reader's loop has made the
     generator, an error can have gone nowhere else.
     """
-    code = generator.f_code
+    generator, code = call.frame, call.frame.f_code
     flow = flow_of(code)
     return (
         flow.ends_clean_up(flow.index_of(generator.f_lasti))
         and getattr(looped_over(reader, loop), "__code__", None) is code
         and not _may_have_caught_from(reader, loop)
         and not any(
-            may_have_caught(
-                generator, call, flow.instructions[index].offset, has_returned, None, is_innermost
-            )
-            for index in flow.yields()
+            may_have_caught(call, flow.instructions[at].offset, None) for at in flow.yields()
         )
     )

@@ -18,6 +18,7 @@ from types import FrameType
 
 from . import _native
 from ._errors import InvalidArgument
+from ._flow import block_being_entered
 from ._handlers import Handler, Place, is_running
 from ._native import Message
 from ._values import Confirm, MessageId
@@ -62,6 +63,9 @@ class Individual:
         """The place of a call from that frame."""
         return self._nowhere
 
+    def enter(self, frame: FrameType | None) -> None:
+        """That frame may be entering the worker's `with` block. To leave it ends the worker."""
+
     def come_back(self, worker: object, place: Place) -> list[Message] | None:
         """A handler asks for a message. Returns the list for the native call to add it to."""
         return None
@@ -95,6 +99,11 @@ class Tracking(Individual, ABC):
         self._ended: list[Hand] = []
         self._last: Place | None = None
         self._receives = 0
+        self._entry: tuple[FrameType, int] | None = None
+
+    def enter(self, frame: FrameType | None) -> None:
+        if frame is not None and (offset := block_being_entered(frame)) is not None:
+            self._entry = frame, offset
 
     def locate(self, frame: FrameType | None) -> Place:
         last = self._last
@@ -102,6 +111,7 @@ class Tracking(Individual, ABC):
             if frame.f_lasti == last.offsets[0] and not last.escapes:
                 return last
         place = Place(frame)
+        place.entry = self._entry
         # The loops that the handler is in go on telling the same two.
         hand = self._hands.get(place.handler)
         if hand is not None and hand.place is not None and not hand.place.escapes:

@@ -8,14 +8,13 @@ from typing import TYPE_CHECKING
 from . import _native
 from ._errors import Closed, Error, NoRoom, TimedOut, from_code
 from ._values import MessageId
-from ._waiting import ROOM_SLICE, Deadline, left_of
+from ._waiting import ROOM_SLICE, Deadline, left_of, room_wait
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
 
 NO_ROOM = "the channel has used its share of the send buffer"
 NO_ROOM_IN_TIME = "the channel had no room in time"
-LEAST_WAIT = 1e-6
 
 
 class Fanout:
@@ -29,7 +28,7 @@ class Fanout:
         self.peers = list(peers)
         self.deadline = Deadline(timeout)
         self._payload = payload
-        self._may_wait = timeout != 0
+        self._timeout = timeout
         self._life = None if expires is None else Deadline(expires)
         self._found: dict[int, MessageId | Error] = {}
         self._left = list(range(len(self.peers)))  # The indices of the peers without room so far.
@@ -56,8 +55,7 @@ class Fanout:
             return True
         due = [index for index in self._left if has_turn(self.peers[index])]
         peers = [self.peers[index] for index in due]
-        if self._may_wait:  # Only a call that waits keeps smaller sends from taking all the room.
-            wait = max(wait, LEAST_WAIT)
+        wait = room_wait(self._timeout, wait)
         ids, why = _native.send_to_all(worker, peers, self._payload, wait, left_of(self._life))
         for index, id in zip(due, ids):
             found[index] = from_code(id, why) if isinstance(id, str) else id
@@ -68,6 +66,6 @@ class Fanout:
             return False
         if self._left:
             _native.count_refusals(worker, len(self._left))
-        if self._may_wait:
+        if self._timeout != 0:
             found.update((index, TimedOut(NO_ROOM_IN_TIME)) for index in self._left)
         return True

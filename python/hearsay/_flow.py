@@ -34,6 +34,7 @@ _MOVES = (
     *("COPY", "SWAP", "NOP", "EXTENDED_ARG", "KW_NAMES", "PRECALL", "JUMP_FORWARD", "RETURN_"),
     *("POP_JUMP_FORWARD", "POP_JUMP_IF", "TO_BOOL", "END_SEND", "END_FOR"),
 )
+_PROLOGUE = ("MAKE_CELL", "RESUME", "GET_ITER")
 _ATTRIBUTES = {"LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR"}
 
 
@@ -77,6 +78,13 @@ class Flow:
             left += fresh
         return found
 
+    def goes_straight_to(self, end: int) -> bool:
+        """Whether the function begins with that instruction, but for finding its operands."""
+        return all(
+            name.startswith((*_MOVES, *_PROLOGUE)) and index not in self.jumps
+            for index, name in enumerate(self.names[:end])
+        )
+
     def end_of_await(self, start: int) -> int | None:
         """Where the function goes on, if it is awaiting something at `start`, or is about to."""
         if self.names[start] == "YIELD_VALUE" and self.names[start - 1] == "SEND":
@@ -111,11 +119,13 @@ class Flow:
         passing: Container[int],
         has_caught: bool = False,
         helper: int = -1,
+        barrier: int = -1,
     ) -> bool:
         """Whether a way from `start` to `end` has an exception, and makes no new call at `stop`.
 
         The `with` blocks that are told of one at the places in `passing` let it go on. To come
-        to the call at `helper` with no exception is to be done with the message.
+        to the call at `helper` with no exception is to be done with the message. No way leads
+        through `barrier`.
         """
         approach = stop  # What leads up to that call only finds its function.
         while approach > 0 and self.names[approach - 1].startswith(_MOVES):
@@ -134,7 +144,7 @@ class Flow:
                 if step[0] == stop and self.names[stop] == "FOR_ITER":
                     # It may run out with no call, as `islice` does.
                     step = stop if end == stop else self.jumps[stop], step[1]
-                elif step[0] == stop or step == (helper, False):
+                elif step[0] in (stop, barrier) or step == (helper, False):
                     continue
                 if step not in found:
                     found.add(step)
@@ -184,6 +194,16 @@ class Flow:
 
 
 flow_of = functools.lru_cache(maxsize=256)(Flow)
+
+
+def block_being_entered(frame: FrameType) -> int | None:
+    """The offset at which that `with` block starts."""
+    flow = flow_of(frame.f_code)
+    index = flow.index_of(frame.f_lasti)
+    if flow.names[index] == "SEND":
+        index -= 3
+    is_entry = flow.names[index] in ("BEFORE_WITH", "BEFORE_ASYNC_WITH")
+    return flow.instructions[index].offset if is_entry else None
 
 
 def has_returned(frame: FrameType) -> bool:

@@ -17,10 +17,10 @@ from itertools import pairwise
 from types import FrameType
 from typing import Any, TypeAlias
 
-from ._catching import Stand, has_plain_way, may_have_caught, was_dropped
+from ._catching import Call, Stand, has_plain_way, may_have_caught, was_dropped
 from ._flow import has_returned, has_yielded, is_on_its_way
 from ._packages import RUNNERS, is_the_programs, package_of
-from ._steps import waiting_for
+from ._steps import wait_for_around, waiting_for
 
 # A thread, a greenlet or an asyncio task; an event loop, for its callbacks; or the frame of an
 # async generator whose steps run in tasks of their own.
@@ -133,7 +133,7 @@ class Place:
 
     __slots__ = (
         *("handler", "task", "frame", "frames", "offsets", "error", "cancels"),
-        *("escapes", "stands", "is_of_loop"),
+        *("escapes", "stands", "is_of_loop", "entry", "relay"),
     )
 
     def __init__(self, frame: FrameType | None) -> None:
@@ -146,6 +146,10 @@ class Place:
         # Where each frame stood, by its `id`, when such a loop was left in any other way.
         self.stands: dict[int, tuple[int, bool]] = {}
         self.is_of_loop = False
+        # The frame that is in the worker's `with` block, and where that starts.
+        self.entry: tuple[FrameType, int] | None = None
+        # The `wait_for` through which the caller gets the message, and where it awaits that.
+        self.relay: tuple[FrameType, int] | None = None
         while frame is not None:
             self.frames.append(frame)
             frame = frame.f_back
@@ -162,6 +166,14 @@ class Place:
         """Those that the task has had so far say nothing of the work that follows."""
         task: Any = self.task
         self.cancels = task.cancelling() - getattr(task, "_must_cancel", False)
+
+    def note_relay(self, receive: FrameType) -> None:
+        """The coroutine of the receive has begun, in that frame."""
+        self.relay = None
+        if self.frames and receive.f_back is not self.frames[0]:
+            relay, caller = wait_for_around(receive) or (None, None)
+            if relay is not None and caller is self.frames[0]:
+                self.relay = relay, caller.f_lasti
 
     def end_at_owner(self, owned: object) -> None:
         """Leaves out the frames around the outermost one whose variables lead to that object.
@@ -194,10 +206,19 @@ class Place:
         frame = self.frames[index]
         if not frame.f_code.co_flags & _GENERATORS or index + 1 == len(self.frames):
             return False
-        reader = self.frames[index + 1], self.offsets[index + 1]
-        return was_dropped(
-            frame, self.offsets[index], self._is_plain_call(index), index == 0, *reader
-        )
+        return was_dropped(self._call(index), self.frames[index + 1], self.offsets[index + 1])
+
+    def _call(self, index: int) -> Call:
+        calls: list[Call] = []
+        awaited = self.relay[1] if self.relay and has_returned(self.relay[0]) else None
+        for at, frame in enumerate(self.frames[: index + 1]):
+            entry = self.entry[1] if self.entry and self.entry[0] is frame else None
+            inner = calls[-1] if calls else None
+            calls.append(
+                Call(frame, self.offsets[at], self._is_plain_call(at), inner, entry, awaited)
+            )
+            awaited = None
+        return calls[-1]
 
     def _is_plain_call(self, index: int) -> bool:
         """Whether what that frame called was a plain function, and not an iterator."""
@@ -214,12 +235,7 @@ class Place:
         stand = self.stands.get(id(frame))
         # A runner only calls handlers, and their own frames show whether they raised.
         return package_of(frame) not in RUNNERS and may_have_caught(
-            frame,
-            call,
-            frame.f_lasti,
-            self._is_plain_call(index),
-            stand and Stand(*stand),
-            index == 0,
+            self._call(index), frame.f_lasti, stand and Stand(*stand)
         )
 
     def _may_have_caught(self) -> bool:

@@ -42,7 +42,7 @@ def _is_bound_twice(frame: FrameType, flow: Flow, variable: str) -> bool:
     return stores + (variable in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]) > 1
 
 
-def _head_of(frame: FrameType, flow: Flow, last: int) -> object:
+def _head_of(frame: FrameType, flow: Flow, last: int, by_own_name: bool = False) -> object:
     """The value of the dotted name that the expression ending at `last` is, or calls."""
     first, depth, targets = last + 1, 0, set(flow.jumps.values())
     while depth < 1:
@@ -50,7 +50,7 @@ def _head_of(frame: FrameType, flow: Flow, last: int) -> object:
         if first < 0 or first in flow.jumps or (first < last and first + 1 in targets):
             return UNKNOWN
         depth += _effect(flow, first)
-    value, depth, index = UNKNOWN, 0, first
+    value, last_name, depth, index = UNKNOWN, None, 0, first
     while index <= last:
         name, operand = flow.names[index], flow.instructions[index].argval
         if name in _VARIABLES and value is UNKNOWN:
@@ -64,10 +64,16 @@ def _head_of(frame: FrameType, flow: Flow, last: int) -> object:
             value = inspect.getattr_static(value, operand, UNKNOWN)
         elif name not in _FILLERS:
             break
-        if value is UNKNOWN and name not in _FILLERS:
-            return UNKNOWN
+        if name not in _FILLERS:
+            last_name = operand
+            if value is UNKNOWN:
+                return UNKNOWN
         depth += _effect(flow, index)
         index += 1
+    if by_own_name and not (
+        inspect.isroutine(value) and getattr(value, "__name__", "") == last_name
+    ):
+        return UNKNOWN
     # What is left must be the arguments of one call, with the name and its `self` below them.
     for argument in range(index, last):
         if depth < 2:
@@ -76,9 +82,9 @@ def _head_of(frame: FrameType, flow: Flow, last: int) -> object:
     return value if index > last or (depth >= 2 and flow.names[last] in CALLS) else UNKNOWN
 
 
-def callee_at(frame: FrameType, index: int) -> object:
+def callee_at(frame: FrameType, index: int, by_own_name: bool = False) -> object:
     flow = flow_of(frame.f_code)
-    return _head_of(frame, flow, index) if flow.names[index] in CALLS else UNKNOWN
+    return _head_of(frame, flow, index, by_own_name) if flow.names[index] in CALLS else UNKNOWN
 
 
 def only_argument_at(frame: FrameType, index: int) -> object:
@@ -104,8 +110,23 @@ def looped_over(frame: FrameType, offset: int) -> object:
     return callee_at(frame, index - 1)
 
 
+def iterated_at(frame: FrameType, index: int) -> object:
+    """What a `for` loop over a plain name asks for an item there."""
+    flow = flow_of(frame.f_code)
+    if (
+        flow.names[index - 1 : index + 1] != ["GET_ITER", "FOR_ITER"]
+        or flow.names[index - 2] in CALLS
+    ):
+        return UNKNOWN
+    return _head_of(frame, flow, index - 2)
+
+
 def _package_of(value: object) -> str:
     return str(getattr(value, "__module__", None)).partition(".")[0]
+
+
+def is_hearsays(value: object) -> bool:
+    return _package_of(value) == "hearsay"
 
 
 def _lets_exceptions_pass(head: object, is_called: bool, method: str) -> bool:

@@ -1,4 +1,4 @@
-"""Who gets what an async generator yields, when its step runs in a task of its own.
+"""Who gets what a receive or an async generator gives, when its step runs in a task of its own.
 
 Before Python 3.12, `wait_for` makes such a task. The callbacks that will wake its caller say who
 that is. They are private, so what they lead to is checked, and anything else gives no answer.
@@ -34,4 +34,16 @@ def waiting_for(step: object) -> tuple[object, list[FrameType]] | None:
                 if frames and frames[0].f_code is asyncio.tasks.wait_for.__code__:
                     if frames[0].f_locals.get("fut") is step:
                         return task, frames
+    return None
+
+
+def wait_for_around(coroutine: FrameType) -> tuple[FrameType, FrameType | None] | None:
+    """The frames of a `wait_for` of that very coroutine, which is running, and of its caller."""
+    if (back := coroutine.f_back) is not None and back.f_code is asyncio.tasks.wait_for.__code__:
+        return back, back.f_back
+    step = asyncio.current_task()
+    if step is not None and getattr(step.get_coro(), "cr_frame", None) is coroutine:
+        _, frames = waiting_for(step) or (None, [])
+        if len(frames) > 1:
+            return frames[0], frames[1]
     return None

@@ -38,6 +38,12 @@ def left_of(deadline: Deadline | None) -> float | None:
     return None if deadline is None else deadline.left()
 
 
+def room_wait(timeout: float | None, seconds: float = 0) -> float:
+    """For one attempt of a send with that timeout. Only one that is above 0 keeps smaller sends
+    from taking all the room."""
+    return 0 if timeout is not None and timeout <= 0 else max(seconds, 2e-9)
+
+
 def slices(timeout: float | None, failure: str, longest: float = SLICE) -> Iterator[float]:
     """Cuts a timeout into at least one short wait, and then raises TimedOut."""
     deadline = Deadline(timeout)

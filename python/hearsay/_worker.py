@@ -6,7 +6,7 @@ import sys
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Self
 
 from . import _native
 from ._base_worker import (
@@ -34,6 +34,7 @@ from ._waiting import (
     left_of,
     open_patiently,
     pause,
+    room_wait,
     shares_its_thread,
     slices,
     wait_readable,
@@ -83,7 +84,7 @@ class Worker(BaseWorker, BlockingQueries):
         if sent is None:
             waits = self._room_slices(timeout, ROOM_SLICE if shares_its_thread() else SLICE)
             while sent is None:
-                wait = self._share_wait(Interest.ROOM, next(waits))
+                wait = room_wait(timeout, self._share_wait(Interest.ROOM, next(waits)))
                 sent = _native.send(self._live, peer, payload, wait, left_of(life))
         return sent
 
@@ -179,6 +180,10 @@ class Worker(BaseWorker, BlockingQueries):
         if interest is not None:
             self._interest = interest
         return _native.worker_fd(self._live, self._interest)
+
+    def __enter__(self) -> Self:
+        self._confirming.enter(sys._getframe().f_back)
+        return self
 
     def __exit__(self, error_type: type[BaseException] | None, *error: object) -> None:
         if error_type is None:

@@ -76,6 +76,9 @@ PyObject* open_worker(const char* fleet, const char* name, const Payload& news_a
   return code == HEARSAY_OK ? worker_capsule(worker) : raise(code);
 }
 
+// A timeout this short only says that the caller will wait and try again.
+bool is_instant(Time timeout) { return timeout.ns >= 0 && timeout.ns < 100; }
+
 PyObject* try_send(hearsay_worker* worker, hearsay_worker_id peer, const Payload& payload) {
   hearsay_message_id id{};
   const auto code = hearsay_worker_try_send(worker, peer, payload.view.buf, payload.view.len, &id);
@@ -89,7 +92,7 @@ PyObject* send(hearsay_worker* worker, hearsay_worker_id peer, const Payload& pa
     return hearsay_worker_send_expiring(worker, peer, payload.view.buf, payload.view.len,
                                         timeout.ns, lifetime.ns, &id);
   };
-  return result_unless(HEARSAY_TIMED_OUT, timeout.ns == 0 ? call() : without_gil(call), id);
+  return result_unless(HEARSAY_TIMED_OUT, is_instant(timeout) ? call() : without_gil(call), id);
 }
 
 // Gives an id or the name of a code for each peer, and the first refusal's message.
@@ -100,7 +103,7 @@ PyObject* send_to_all(hearsay_worker* worker, const WorkerIds& peers, const Payl
     return hearsay_worker_send_to_all(worker, peers.data(), peers.size(), payload.view.buf,
                                       payload.view.len, timeout.ns, lifetime.ns, sent.data());
   };
-  const hearsay_code code = timeout.ns == 0 ? call() : without_gil(call);
+  const hearsay_code code = is_instant(timeout) ? call() : without_gil(call);
   const Owned why(PyUnicode_FromString(code == HEARSAY_OK ? "" : hearsay_last_error()));
   const Owned results(why ? PyList_New(0) : nullptr);
   if (!results) return nullptr;

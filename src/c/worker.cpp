@@ -11,6 +11,15 @@ Bytes bytes(const void* payload, size_t size) {
   return {static_cast<const std::byte*>(payload), size};
 }
 
+// One that does not wait must claim no room, even for a binding whose waits are made of slices.
+Result<MessageId> send_within(Worker& worker, WorkerId peer, Bytes payload, int64_t timeout_ns,
+                              const SendOptions& options) {
+  if (timeout_ns != 0) return worker.send(peer, payload, deadline(timeout_ns), options);
+  Result<MessageId> sent = worker.try_send(peer, payload, options);
+  if (!sent && sent.error().code == Errc::no_room) sent = fail(Errc::timed_out);
+  return sent;
+}
+
 }  // namespace
 
 hearsay_code hearsay_worker_open_with_news(const char* fleet, const char* name,
@@ -70,7 +79,7 @@ hearsay_code hearsay_worker_send(hearsay_worker* worker, hearsay_worker_id peer,
                                  const void* payload, size_t size, int64_t timeout_ns,
                                  hearsay_message_id* id) {
   return guard([&] {
-    return store(object(worker)->send(peer, bytes(payload, size), deadline(timeout_ns)), id);
+    return store(send_within(*object(worker), peer, bytes(payload, size), timeout_ns, {}), id);
   });
 }
 
@@ -79,8 +88,7 @@ hearsay_code hearsay_worker_send_expiring(hearsay_worker* worker, hearsay_worker
                                           int64_t lifetime_ns, hearsay_message_id* id) {
   return guard([&] {
     const SendOptions options{.expires = deadline(lifetime_ns)};
-    return store(object(worker)->send(peer, bytes(payload, size), deadline(timeout_ns), options),
-                 id);
+    return store(send_within(*object(worker), peer, bytes(payload, size), timeout_ns, options), id);
   });
 }
 

@@ -6,6 +6,8 @@ Takes one message as w1, and prints "done" if it has handled it. test_endings.py
 import sys
 
 FLEET, KIND, ENDING, CLOSER, STYLE = sys.argv[1:]
+MAY_CATCH = KIND == "task that may catch"
+KIND = "task" if MAY_CATCH else KIND
 if KIND == "greenlet":
     from gevent import monkey
 
@@ -165,6 +167,28 @@ async def consume_in_task():
             await worker.close(0)
 
 
+async def consume_and_raise_again_in_task():
+    try:
+        if STYLE == "for":
+            async for _ in worker:
+                await work_in_task()
+                if ENDING == "return":
+                    return
+                break
+        else:
+            while await worker.receive():
+                await work_in_task()
+                if ENDING == "return":
+                    return
+                break
+    except BaseException:
+        if CLOSER != "with, caught":
+            raise
+    finally:
+        if CLOSER == "own finally":
+            await worker.close(0)
+
+
 async def take_over_in_task():
     with contextlib.suppress(hearsay.Closed):
         worker.try_receive()
@@ -180,6 +204,8 @@ async def in_tasks():
     async with worker if CLOSER.startswith("with") else contextlib.nullcontext():
         try:
             consume = consume_and_catch_in_task if CLOSER == "with, caught" else consume_in_task
+            if MAY_CATCH:
+                consume = consume_and_raise_again_in_task
             await asyncio.wait([asyncio.create_task(consume())])
         finally:
             if CLOSER == "finally":

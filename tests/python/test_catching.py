@@ -318,9 +318,63 @@ def inside_next(worker, error):
     work(None)
 
 
+def in_the_next_call_of_the_helper(worker, error):
+    def step():
+        if jobs:
+            return not work(error)
+        jobs.append(worker.receive(PATIENCE))
+
+    jobs, stop = [], False
+    while not stop:
+        try:
+            stop = step()
+        except KeyboardInterrupt:
+            stop = True
+    work(None)
+
+
+def in_the_next_call_of_a_helper_that_receives_last(worker, error):
+    def fetch():
+        return worker.receive(PATIENCE)
+
+    def step():
+        work(jobs and error)
+        jobs.append(fetch())
+
+    jobs, stop = [], False
+    while not stop:
+        try:
+            step()
+        except KeyboardInterrupt:
+            stop = True
+    work(None)
+
+
+def in_the_next_stage_after_a_helper(worker, error):
+    for stage in (lambda: worker.receive(PATIENCE), lambda: work(error)):
+        try:
+            stage()
+        except KeyboardInterrupt:
+            pass
+    work(None)
+
+
+def in_the_next_stage(worker, error):
+    for stage in (worker.receive, lambda _: work(error)):
+        try:
+            stage(PATIENCE)
+        except KeyboardInterrupt:
+            pass
+    work(None)
+
+
 @pytest.mark.parametrize(
     "consume",
     [
+        in_the_next_call_of_the_helper,
+        in_the_next_call_of_a_helper_that_receives_last,
+        in_the_next_stage_after_a_helper,
+        in_the_next_stage,
         by_a_manager_that_was_chosen,
         by_a_manager_whose_variable_has_changed,
         by_a_generator_behind_a_wrapper,
@@ -363,6 +417,20 @@ def polling(worker):
         except TimeoutError:
             continue
         count += 1
+
+
+def polling_by_a_helper(worker):
+    def next_payload():
+        return worker.receive(timeout=0.01).payload
+
+    count = 0
+    while count < 2:
+        try:
+            next_payload()
+        except TimeoutError:
+            continue
+        count += 1
+    work(None)
 
 
 def counting_in_a_with_block(worker):
@@ -441,6 +509,7 @@ def in_blocks_that_let_exceptions_pass(worker):
         leaving_a_loop_inside_a_try,
         in_blocks_that_let_exceptions_pass,
         polling,
+        polling_by_a_helper,
         counting_in_a_with_block,
         asking_for_a_reply_in_an_except_block,
         through_a_context_manager,
@@ -452,6 +521,27 @@ def test_ordinary_exceptions_spoil_nothing(w0, w1, consume):
     with w1:
         consume(w1)
     assert fates(w0) == [Fate.DELIVERED] * 2
+
+
+@pytest.mark.parametrize("last_error", [None, LookupError])
+def test_a_loop_that_suppresses_in_every_round_leaves_its_last_in_doubt(w0, w1, last_error):
+    @contextlib.contextmanager
+    def next_message():
+        try:
+            yield w1.receive(PATIENCE)
+        finally:
+            pass
+
+    def consume():
+        for error in (LookupError, last_error):
+            with contextlib.suppress(LookupError), next_message():
+                work(error)
+
+    w0.send_to_all([1, 1], b"")
+    with w1:
+        consume()
+    allowed = [Fate.UNKNOWN] if last_error else [Fate.UNKNOWN, Fate.DELIVERED]
+    assert fates(w0) in [[Fate.DELIVERED, last] for last in allowed]
 
 
 def test_the_outer_of_two_workers_confirms_after_the_inner_has_closed(fleet, w0):

@@ -11,7 +11,7 @@ from conftest import PATIENCE, fates, new_fleet_file
 import hearsay
 from hearsay import Fate
 
-KINDS = ["main", "thread", "pool", "greenlet", "task"]
+KINDS = ["main", "thread", "pool", "greenlet", "task", "task that may catch"]
 ORDERLY = ["return", "break"]
 ENDINGS = [*ORDERLY, "raise", "cancel", "signal exits", "signal closes"]
 CLOSERS = ["with", "with, caught", "finally", "own finally", "atexit", "another"]
@@ -40,7 +40,11 @@ def test_delivered_means_done(sender, kind, ending, closer, style):
             out, err = consumer.communicate(timeout=PATIENCE)
         finally:
             consumer.kill()
-    if ending in ORDERLY:
+    if (kind, ending, style) == ("task that may catch", "break", "receive"):
+        # It ends where a catch could have led, so either fate is true.
+        assert fates(w0) in ([Fate.DELIVERED], [Fate.UNKNOWN])
+        assert (out, err) == ("began\ndone\n", "")
+    elif ending in ORDERLY:
         assert (fates(w0), out, err) == ([Fate.DELIVERED], "began\ndone\n", "")
     else:
         assert (fates(w0), out) == ([Fate.UNKNOWN], "began\n"), err

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -45,6 +46,21 @@ def test_each_message_that_finds_no_room_is_refused_once(w0):
     assert w0.stats().refused == 5
     w0.send_to_all([ABSENT, 0], PAYLOAD, WAIT)
     assert w0.stats().refused == 6
+
+
+@pytest.mark.parametrize("by_send", [False, True])
+def test_a_large_send_that_does_not_wait_keeps_no_room_from_small_ones(w0, open_worker, by_send):
+    send = functools.partial(w0.send, timeout=0) if by_send else w0.try_send
+    receiver, sent = open_worker("w2"), 0
+    with contextlib.suppress(NoRoom, TimedOut):
+        while send(2, PAYLOAD, expires=PATIENCE):
+            sent += 1
+    for _ in range(sent):
+        receiver.receive(PATIENCE)
+    receiver.try_receive()
+    w0.flush(PATIENCE)
+    for _ in range(20):
+        w0.try_send(2, PAYLOAD[:10_000])
 
 
 @in_event_loop

@@ -1,0 +1,20 @@
+# Python: a message that one call of a helper receives, and the next fails to handle, is confirmed
+
+- Rank: 1
+- State: fixed
+- Found by: the model that fixed the clients, from a lead
+- Promises: P13, M3
+- Test: the four `in_the_next_` cases of `test_a_catch_that_leaves_no_trace_is_no_return` in tests/python/test_catching.py
+- Cost: a polling loop whose helper does anything before it receives, or is called by another name than its own, leaves its last message `unknown`
+
+## How it showed
+
+A loop called `step()` under `except KeyboardInterrupt`. One call received, and the next was interrupted in the work. The message was `delivered`. So it was in a loop over stages, of which the first received.
+
+## Cause
+
+The fix of [python-catch-without-trace](python-catch-without-trace.md) took every return to the same call for another receive.
+
+## Fix
+
+It counts as one only if each function on the way is called by its own name, and goes straight to its own call. A first version left out helpers that begin with `for message in worker`, which an older test caught.
