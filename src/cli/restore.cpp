@@ -137,6 +137,16 @@ std::set<WorkerId> find_homeless(const Names& names, const std::map<WorkerId, Sa
   return homeless;
 }
 
+// Under a stamp below the saved one, whatever the worker went on to save would look older than the
+// backup, and a later run would replace it.
+Restoration refuse_lower_stamp(const SavedState& saved, Incarnation own) {
+  const std::string_view cause =
+      saved.stamp.incarnation >> kMovesShift > own >> kMovesShift
+          ? "the fleet file lacks a move that the snapshot has: use the snapshot's file"
+          : "its machine booted with a clock that is behind the saved stamp: set it, and reboot";
+  return {"failed", {}, fmt::format("{}, or give --unchecked", cause), Exit::no_view};
+}
+
 Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState saved,
                         const Options& options) {
   try {
@@ -144,8 +154,11 @@ Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState 
         open_worker({.fleet = options.fleet, .name = name}, Role::only_sends, options.timeout);
     const auto publish = [&]() -> Restoration {
       const State current = describe_versions(*worker, std::array{worker->id()}, options).at(0);
-      // This fleet has not reached a stamp above the new incarnation, so that shows nothing.
-      if (saved.stamp.incarnation >= worker->incarnation()) saved.stamp = {};
+      if (const Incarnation own = worker->incarnation(); saved.stamp.incarnation >= own) {
+        if (saved.taken_at && !options.saved.unchecked) return refuse_lower_stamp(saved, own);
+        // This fleet has not reached that era, so the stamp shows nothing.
+        if (era_of(saved.stamp.incarnation) >= era_of(own)) saved.stamp = {};
+      }
       if (auto left = reason_to_leave(fleet, saved, current, options)) return *left;
       const Stamp stamp = must(worker->publish(as_bytes(saved.bytes)));
       must(worker->wait_for_copies(stamp, deadline_after(options.timeout)));

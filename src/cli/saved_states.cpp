@@ -200,8 +200,8 @@ class SavedReader {
                         ", so this is of another fleet or was left by an unfinished snapshot");
     }
     if (worker->retired) return warn(name + " is retired, so its state is left out");
-    // Whatever gave a stamp with more moves than the worker has made, it was not this fleet file.
-    if (stamp.incarnation >> kMovesShift > worker->moves) stamp = {};
+    // With more moves than the worker has made, a line that names no fleet is taken for another's.
+    if (!seal_ && stamp.incarnation >> kMovesShift > worker->moves) stamp = {};
     if (bytes)
       states[worker->id] = {stamp, taken_at(), std::string(wanted_(worker->id) ? *bytes : "")};
     if (unsure) doubt(*worker, stamp, kWasOutOfReach);

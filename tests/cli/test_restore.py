@@ -94,15 +94,20 @@ def back_up(shell, options="", code=0):
     return shell.last.stdout
 
 
-def back_up_with_clock(shell, days_ahead):
-    if days_ahead == 0:
-        return back_up(shell)
+def with_clock(days_ahead):
+    """The arguments with which `env` runs the program."""
     if os.environ.get("SANITIZERS"):
         pytest.skip("it preloads a library")
     clock = (
         f"LD_PRELOAD={BIN.parent}/lib/libskewed_clock.so SKEWED_CLOCK={days_ahead * 864 * 10**8}"
     )
-    shell.run(f"{clock} {BIN}/hearsay snapshot --json", program=shutil.which("env"))
+    return f"{clock} {BIN}/hearsay"
+
+
+def back_up_with_clock(shell, days_ahead):
+    if days_ahead == 0:
+        return back_up(shell)
+    shell.run(with_clock(days_ahead) + " snapshot --json", program=shutil.which("env"))
     return (shell.folder / "saved.jsonl").write_bytes(shell.last.stdout)
 
 
@@ -310,7 +315,7 @@ def test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing(
     stop_and_wipe(shell)
     file.write_text(first if same_id else first.replace(shell.fleet()["id"], "ab", 1))
     shell.start_agents("m0", "m1")
-    shell.until("restore saved.jsonl")
+    shell.until("restore saved.jsonl" + " --unchecked" * same_id)
     shell.run("publish --as w0 'a month of work'")
     shell.run("fleet move worker w0 --to m1")
     eventually(lambda: "w0" in shell.run("status -m m1", None))
@@ -318,6 +323,45 @@ def test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing(
     if same_id and not days_ahead:
         assert restore(shell, "saved.jsonl --unchecked", 4) == {"w0": "failed"}
     assert fetch(shell, "w0") == b"a month of work"
+
+
+def test_a_fleet_file_that_lacks_a_move_keeps_no_older_version_in_silence(shell):
+    shell.boot("--machines 3 --workers 1")
+    shell.run("publish --as w0 monday")
+    state, file = shell.folder / "fleet.state", shell.folder / "fleet.toml"
+    shutil.copytree(state, shell.folder / "image", ignore=shutil.ignore_patterns("incarnations.*"))
+    first = file.read_text()
+    shell.run("fleet move worker w0 --to m1")
+    shell.until("publish --as w0 friday")
+    back_up(shell)
+    stop_and_wipe(shell)
+    (shell.folder / "image").rename(state)
+    file.write_text(first)
+    shell.start_agents(*shell.agents)
+    assert shell.until("fetch w0") == "monday"
+    assert restore(shell, "saved.jsonl", 4) == {"w0": "failed"}
+    assert fetch(shell, "w0") == b"monday"
+    assert restore(shell, "saved.jsonl --unchecked") == {"w0": "restored"}
+    assert fetch(shell, "w0") == b"friday"
+
+
+def test_nothing_is_restored_under_a_stamp_that_the_backup_would_later_beat(shell):
+    shell.boot("--machines 3 --workers 1")
+    shell.run("publish --as w0 old")
+    back_up(shell)
+    stop_and_wipe(shell)
+    for machine in shell.agents:
+        command = with_clock(-1) + f" agent -m {machine}"
+        shell.agents[machine] = shell.start(command, program=shutil.which("env"))
+    shell.until("snapshot")
+    assert restore(shell, "saved.jsonl", 4) == {"w0": "failed"}
+    assert b"clock" in shell.last.stdout
+    shell.run("fetch w0", 1)
+    assert restore(shell, "saved.jsonl --unchecked") == {"w0": "restored"}
+    shell.run("publish --as w0 new")
+    assert restore(shell, "saved.jsonl", 4) == {"w0": "failed"}
+    assert restore(shell, "saved.jsonl --unchecked") == {"w0": "kept"}
+    assert fetch(shell, "w0") == b"new"
 
 
 def test_a_machine_of_this_host_is_waited_for_and_never_called_elsewhere(shell):
