@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "client/view_reader.hpp"
+#include "ipc/incarnation.hpp"
 
 namespace hearsay {
 namespace {
@@ -46,6 +47,14 @@ bool may_have_news(const View& view, std::size_t q, Time now) {
   return is_loop || incarnation != 0;
 }
 
+// The count of a loop begins again with each move and boot, of which no report tells. So does that
+// of restarts, and any later start is of another stay or epoch.
+bool are_still_counted(const CrashRecord& crashes, const Life& life) {
+  return life.restarts != 0 &&
+         crashes.incarnation >> kMovesShift >= life.incarnation >> kMovesShift &&
+         serial_of(crashes.incarnation) >= life.machine_epoch;
+}
+
 }  // namespace
 
 Health ViewReader::health(Time now) const {
@@ -54,7 +63,8 @@ Health ViewReader::health(Time now) const {
     if (!view_.is_member(q) || !may_have_news(view_, q, now)) continue;
     const auto worker = static_cast<WorkerId>(q);
     const HealthRecord report = view_.health(q).copy();
-    if (const CrashRecord& crashes = report.crashes; crashes.is_loop(now)) {
+    if (const CrashRecord& crashes = report.crashes;
+        crashes.is_loop(now) && are_still_counted(crashes, view_.life(q))) {
       answer.crash_loops.push_back(
           {worker, crashes.streak, age_of(crashes.first_at, now), age_of(crashes.last_at, now)});
     }

@@ -117,6 +117,41 @@ TEST_F(HealthOfAFleet, AMoveAwayAndBackInventsNoCrashAndHidesNone) {
   EXPECT_EQ(std::ranges::count(history(false, 0), Kind::crashed), 5);
 }
 
+TEST_F(HealthOfAFleet, ACrashLoopEndsWithAMoveOrAReboot) {
+  const auto loops = [&] {
+    std::vector<std::size_t> counts;
+    for (Computer& computer : rig.computers) {
+      const ViewReader reader(*computer.view(), nullptr);
+      counts.push_back(reader.health(computer.now()).crash_loops.size());
+    }
+    return counts;
+  };
+  const std::vector<std::size_t> none(3, 0);
+  const auto loop_and_end_by = [&](const auto& change) {
+    for (int crash = 0; crash < 3; ++crash) crash_and_restart(0);
+    rig.workers[0].reset();
+    rig.run_for(2 * kSecond);
+    EXPECT_EQ(loops(), std::vector<std::size_t>(3, 1));
+    change();
+    EXPECT_EQ(loops(), none);
+    for (int start = 0; start < 2; ++start) {
+      crash_and_restart(0);
+      rig.run_for(2 * kSecond);
+      EXPECT_EQ(loops(), none);
+      rig.endpoint(0).begin_close();
+      rig.endpoint(0).finish_close();
+    }
+  };
+  loop_and_end_by([&] { reboot(rig.computers[0]); });
+  loop_and_end_by([&] {
+    Fleet fleet = rig.computers[0].fleet;
+    fleet.workers[0].machine = 1;
+    ++fleet.workers[0].moves;
+    for (Computer& computer : rig.computers) computer.install(fleet);
+    rig.run_for(3 * kSecond);
+  });
+}
+
 TEST_F(HealthOfAFleet, ARebootIsOneLossHoweverQuickItIs) {
   reboot(rig.computers[0]);
   reboot(rig.computers[1], 3 * kSecond);

@@ -7,16 +7,14 @@
 // remember eras. An agent's epoch is the first serial number that it reserved.
 #pragma once
 
+#include "ipc/incarnation.hpp"
 #include "ipc/view.hpp"
 
 namespace hearsay {
 
 inline constexpr unsigned kEraShift = 16;
-inline constexpr unsigned kMovesShift = 54;
-inline constexpr std::uint64_t kEpochLimit = std::uint64_t{1} << kMovesShift;
 inline constexpr std::uint64_t kEraLimit = kEpochLimit >> kEraShift;
 
-constexpr std::uint64_t serial_of(Incarnation incarnation) { return incarnation % kEpochLimit; }
 constexpr std::uint64_t era_of(Incarnation incarnation) {
   return serial_of(incarnation) >> kEraShift;
 }

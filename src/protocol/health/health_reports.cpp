@@ -117,6 +117,19 @@ BacklogRecord HealthReports::backlog_of(Resident& resident, const Local& local) 
   return backlog;
 }
 
+// For a worker that has left, until its new machine speaks for it.
+void HealthReports::withdraw(const Resident& resident, Buffer& out) {
+  if (context_.view.vitals(resident.id).machine.load() != context_.self ||
+      !context_.view.health(resident.id).peek().crashes.is_loop(context_.now)) {
+    return;
+  }
+  const HealthRecord report{.incarnation = resident.permit().incarnation,
+                            .reported_at = context_.now};
+  put_report(out, resident.id, report);
+  take_in(resident.id, report);
+  log({0, resident.id});
+}
+
 void HealthReports::put_news(bool is_regular, Buffer& out) {
   if (!is_regular) return;
   const Time now = context_.now;
@@ -127,6 +140,7 @@ void HealthReports::put_news(bool is_regular, Buffer& out) {
   }
   for (const auto& resident : residents_) {
     const Permit& permit = resident->permit();
+    if (!permit.hosted) withdraw(*resident, out);
     if (!permit.hosted || (!is_due && permit.crashes.total == 0)) continue;
     Local& local = locals_[resident->id];
     const bool has_crashed =

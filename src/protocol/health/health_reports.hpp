@@ -36,6 +36,7 @@ class HealthReports final : public Feed {
 
   [[nodiscard]] static std::int32_t growth_of(const Local& local);
   [[nodiscard]] BacklogRecord backlog_of(Resident& resident, const Local& local) const;
+  void withdraw(const Resident& resident, Buffer& out);
   // Writes the reports that are due, and takes them in as any other machine will.
   void put_news(bool is_regular, Buffer& out) override;
   bool put_standing(FeedKey key, Buffer& out) override;
