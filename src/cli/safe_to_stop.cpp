@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/table.hpp"
+#include "ipc/dealings.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -35,6 +36,18 @@ void count_witnesses(const Names& names, const Status& status, StopAdvice& advic
   } else if (left < majority) {
     lines.emplace_back("A fleet needs three witnesses to spare one.");
   }
+}
+
+void count_machines(const Status& status, StopAdvice& advice) {
+  const auto away =
+      static_cast<std::size_t>(std::ranges::count_if(status.machines, [&](const auto& one) {
+        return !one.heard && one.machine != status.machine;
+      }));
+  if (do_most_know_boot(away, status.machines.size())) return;
+  advice.obstacles.push_back(fmt::format(
+      "It does not hear {} of the {} other machines. After a boot it saves nothing until more "
+      "than half of them have recorded that.",
+      away, status.machines.size() - 1));
 }
 
 void count_copies(const Status& status, bool is_retired, StopAdvice& advice) {
@@ -88,7 +101,10 @@ StopAdvice advise_on_stopping(const Names& names, const Status& status) {
                     status.coverage.machines_heard, counted(status.coverage.machines, "machine"),
                     rough(status.coverage.agent_age)));
   }
-  if (!is_retired) count_witnesses(names, status, advice);
+  if (!is_retired) {
+    count_witnesses(names, status, advice);
+    count_machines(status, advice);
+  }
   if (!is_retired && names.fleet().machine(status.machine)->retired)
     advice.obstacles.emplace_back("Its agent has not yet taken up the file that retires it.");
   if (status.state != AgentState::waiting) count_copies(status, is_retired, advice);

@@ -52,4 +52,10 @@ struct Dealings {
   std::atomic<std::uint64_t> known_moves;  // The sum of the moves that enough have taken notice of.
 };
 
+// Whether enough machines know of a boot while so many do not. A clone's original would be one more
+// on the far side.
+constexpr bool do_most_know_boot(std::size_t lacking, std::size_t members) {
+  return lacking == 0 || 2 * (lacking + 1) <= members;
+}
+
 }  // namespace hearsay

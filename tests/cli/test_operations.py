@@ -123,6 +123,17 @@ def test_status_follows_witnesses_as_they_come_and_go(shell):
     shell.until("status --route m2", 1)
 
 
+def test_a_machine_is_not_safe_to_stop_if_too_few_would_record_its_next_boot(shell):
+    shell.run("init --machines 7")
+    shell.start_agents(*(f"m{index}" for index in range(7)))
+    shell.wait_until_all_heard()
+    for name in ("m6", "m5", "m4"):
+        shell.until("status -m m0 --safe-to-stop")
+        shell.agents[name].terminate()
+        assert shell.agents[name].finish() == 0
+    eventually(lambda: "3 of the 6 other machines" in shell.run("status -m m0 --safe-to-stop", 1))
+
+
 def test_status_does_not_pass_off_a_frozen_agents_answers_as_current(shell):
     shell.boot("--machines 2")
     shell.agents["m0"].send_signal(signal.SIGSTOP)
