@@ -70,7 +70,8 @@ class Queries {
   /// The least that any of `group` knows of `q`, and who lags.
   [[nodiscard]] virtual KnownBy known_by(std::span<const WorkerId> group, WorkerId q) = 0;
 
-  /// The workers that are not retired, in order of id. Follows changes to the fleet file.
+  /// The workers that are not retired, in order of id. Follows changes to the fleet file, and a
+  /// move that has not reached this machine's file once the worker has started there.
   [[nodiscard]] virtual std::vector<Member> members() = 0;
   /// The id of the worker with this name. Fails with `unknown_worker`.
   [[nodiscard]] virtual Result<WorkerId> find(std::string_view name) = 0;

@@ -42,7 +42,7 @@ Result<> MetricsPort::start(const std::string& address) {
       [this](WorkerId id) { return observer_->directory().worker_name(id); },
       [this](const Status& status) {
         return http::worker_figures(*observer_, status, [this](WorkerId first, std::size_t most) {
-          return observer_->directory().members(first, most);
+          return observer_->members_from(first, most);
         });
       },
       [this](const Status& status) { return http::excused_machines(*observer_, status).size(); },

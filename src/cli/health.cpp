@@ -99,8 +99,9 @@ void print_health(const Names& names, Health health, const Silent& silent) {
 }
 
 Exit show_health(const ViewOptions& options) {
-  const Names names(options.fleet);
+  Names names(options.fleet);
   const auto observer = observe(names, options.machine);
+  names.take_homes(*observer);
   const Health health = observer->health();
   // Unlike `silent`, this lists a worker from the moment that it crashes.
   Silent silent;

@@ -148,12 +148,13 @@ void print_winners(const Names& names, Observer& observer, const std::vector<Fre
 }
 
 Exit freshest(const FreshestQuery& options) {
-  const Names names(options.fleet);
+  Names names(options.fleet);
   const std::vector<WorkerId> exclude = names.ids_of(options.exclude);
   const FreshestOptions filter{.exclude = exclude,
                                .previous_incarnation = options.previous,
                                .incarnation = options.incarnation};
   const auto observer = observe(names, options.machine);
+  names.take_homes(*observer);
   const bool all = !options.worker;
   const std::vector<WorkerId> subject =
       all ? std::vector<WorkerId>() : names.ids_of({*options.worker});
@@ -206,10 +207,11 @@ struct SilentOptions : ViewOptions {
 };
 
 Exit silent(const SilentOptions& options) {
-  const Names names(options.fleet);
+  Names names(options.fleet);
   const Duration threshold = options.threshold.value_or(names.fleet().settings.silence_threshold);
-  const Silent answer = observe(names, options.machine)
-                            ->silent(threshold, options.state ? Silence::state : Silence::life);
+  const auto observer = observe(names, options.machine);
+  names.take_homes(*observer);
+  const Silent answer = observer->silent(threshold, options.state ? Silence::state : Silence::life);
   if (options.json) {
     const auto convert = [&](const Presence& presence) { return presence_json(names, presence); };
     print_json({{"threshold_ms", milliseconds(threshold)},

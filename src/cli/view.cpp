@@ -56,9 +56,19 @@ std::vector<std::string> Names::machines(std::span<const MachineId> ids) const {
   return names;
 }
 
-std::string Names::home_of(WorkerId id) const {
+std::optional<MachineId> Names::home_id(WorkerId id) const {
+  if (const auto found = homes_.find(id); found != homes_.end()) return found->second;
   const WorkerEntry* entry = fleet().worker(id);
-  return entry != nullptr ? machine(entry->machine) : "?";
+  return entry != nullptr ? std::optional(entry->machine) : std::nullopt;
+}
+
+std::string Names::home_of(WorkerId id) const {
+  const std::optional<MachineId> home = home_id(id);
+  return home ? machine(*home) : "?";
+}
+
+void Names::take_homes(Queries& agent) {
+  for (const Member& member : agent.members()) homes_[member.id] = member.machine;
 }
 
 bool Names::reload() {

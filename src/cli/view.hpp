@@ -2,6 +2,7 @@
 #pragma once
 
 #include <hearsay/observer.hpp>
+#include <map>
 
 #include "cli/failure.hpp"
 #include "fleet/loaded_fleet.hpp"
@@ -26,7 +27,10 @@ class Names {
   [[nodiscard]] std::string worker(WorkerId id) const;
   [[nodiscard]] std::string machine(MachineId id) const;
   [[nodiscard]] std::vector<std::string> machines(std::span<const MachineId> ids) const;
+  [[nodiscard]] std::optional<MachineId> home_id(WorkerId id) const;
   [[nodiscard]] std::string home_of(WorkerId id) const;
+  // From now on, a worker's home is where that agent has it now, whatever this file says.
+  void take_homes(Queries& agent);
 
   // Reads the file again if it has changed. Like an agent, keeps the old fleet unless the new one
   // may replace it.
@@ -37,6 +41,7 @@ class Names {
  private:
   std::filesystem::path file_;
   LoadedFleet loaded_;
+  std::map<WorkerId, MachineId> homes_;
   os::FileVersion last_read_ = loaded_.version;
   Deadline retry_at_ = kNever;  // A failure may pass, as a lack of descriptors does.
 };

@@ -28,7 +28,7 @@ void add_health_json(const Names& names, const Explanation& found, Json& json) {
 }
 
 Exit run(const Options& options) {
-  const Names names(options.fleet);
+  Names names(options.fleet);
   const WorkerEntry& worker = active_worker(names.fleet(), options.worker);
   const auto observer = observe(names, options.machine);
 
@@ -39,13 +39,14 @@ Exit run(const Options& options) {
   }
   // First, since it may wait, and the rest should be of now.
   const Published published = find_published(*observer, std::array{worker.id});
+  names.take_homes(*observer);
   Explanation found = http::explain(*observer, worker.id, agents);
   found.health.history.resize(std::min(found.health.history.size(), kIncidentsShown));
   std::vector<std::string> lines = sentences(names, found);
   if (found.presence.cause == Cause::never_started && found.presence.incarnation == 0 &&
       published.version_of(worker.id) != nullptr) {
     lines.front() = fmt::format("{} has not started since it moved to {} or that machine booted.",
-                                worker.name, names.machine(worker.machine));
+                                worker.name, names.home_of(worker.id));
   }
   if (const auto line = describe_published(names, published, worker.id))
     lines.insert(lines.begin() + 1, *line);
@@ -54,9 +55,9 @@ Exit run(const Options& options) {
                          worker.name, names.machine(asked.machine),
                          fmt::join(names.machines(asked.waiting_for), ", "))};
   } else if (found.presence.cause != Cause::machine_unheard &&
-             std::ranges::count(agents, worker.machine, &Status::machine) == 0) {
+             std::ranges::count(agents, names.home_id(worker.id), &Status::machine) == 0) {
     lines.push_back(fmt::format("Run this on {} to see the channels that it sends on.",
-                                names.machine(worker.machine)));
+                                names.home_of(worker.id)));
   }
 
   if (options.json) {

@@ -97,9 +97,11 @@ class Answering : public Interface {
                          deadline);
   }
 
-  std::vector<Member> members() final {
+  std::vector<Member> members() final { return members_from(0, SIZE_MAX); }
+  std::vector<Member> members_from(WorkerId first, std::size_t most) {
     if (origin_.forked()) return {};
-    return directory().members();
+    const Directory& names = directory();
+    return ask([&](const ViewReader& reader, Time) { return names.members(reader, first, most); });
   }
   Result<WorkerId> find(std::string_view name) final {
     if (origin_.forked()) return fail(Errc::forked);

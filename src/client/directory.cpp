@@ -24,7 +24,8 @@ void Directory::fill(std::string listing) {
   for (std::string_view rest = listing_; const auto listed = take_listed_name(rest);) {
     (listed->kind == ListedName::Kind::machine ? machines_ : workers_)
         .push_back({static_cast<std::uint32_t>(listed->name.data() - listing_.data()),
-                    static_cast<std::uint16_t>(listed->name.size()), listed->id, listed->machine});
+                    static_cast<std::uint16_t>(listed->name.size()), listed->id, listed->machine,
+                    listed->moves});
   }
   by_name_.resize(workers_.size());
   std::iota(by_name_.begin(), by_name_.end(), 0);
@@ -51,14 +52,17 @@ std::string Directory::name_in(const std::vector<Entry>& entries, std::uint16_t 
   return std::string(found != entries.end() && found->id == id ? name_of(*found) : "");
 }
 
-std::vector<Member> Directory::members(WorkerId first, std::size_t most) const {
+std::vector<Member> Directory::members(const ViewReader& reader, WorkerId first,
+                                       std::size_t most) const {
   const std::lock_guard lock(mutex_);
   std::vector<Member> members;
   const std::span rest(std::ranges::lower_bound(workers_, first, {}, &Entry::id), workers_.end());
   members.reserve(std::min(most, rest.size()));
   for (const Entry& worker : rest.first(std::min(most, rest.size()))) {
-    members.push_back({worker.id, std::string(name_of(worker)), worker.machine,
-                       name_in(machines_, worker.machine)});
+    const MachineId machine = reader.home_of(worker.id, worker.machine, worker.moves);
+    std::string machine_name = name_in(machines_, machine);
+    if (machine_name.empty()) machine_name = fmt::format("#{}", machine);
+    members.push_back({worker.id, std::string(name_of(worker)), machine, std::move(machine_name)});
   }
   return members;
 }

@@ -4,6 +4,7 @@
 #include <hearsay/answers.hpp>
 #include <mutex>
 
+#include "client/view_reader.hpp"
 #include "fleet/loaded_fleet.hpp"
 
 namespace hearsay {
@@ -16,8 +17,9 @@ class Directory {
   // Reads the agent's listing if it has taken up a new fleet file, as its `fleet_digest` shows.
   void follow(std::uint64_t digest);
 
-  // In order of id.
-  [[nodiscard]] std::vector<Member> members(WorkerId first = 0, std::size_t most = SIZE_MAX) const;
+  // In order of id. One that has started after a move that the file lacks is where it started.
+  [[nodiscard]] std::vector<Member> members(const ViewReader& reader, WorkerId first,
+                                            std::size_t most) const;
   [[nodiscard]] Result<WorkerId> find(std::string_view name) const;
   static tl::unexpected<Error> lacks(const std::filesystem::path& file, std::string_view worker);
   // Empty if there is none.
@@ -30,6 +32,7 @@ class Directory {
     std::uint16_t name_length;
     std::uint16_t id;
     MachineId machine;
+    std::uint16_t moves;
   };
 
   void fill(std::string listing);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 
+#include "ipc/incarnation.hpp"
 #include "ipc/view.hpp"
 
 namespace hearsay {
@@ -49,6 +50,12 @@ class ViewReader {
   [[nodiscard]] Coverage coverage(Time now) const;
   [[nodiscard]] Health health(Time now) const;
   [[nodiscard]] Status status(Time now) const;
+  // The listed machine, unless `q` has started after a later move than the listed ones.
+  [[nodiscard]] MachineId home_of(WorkerId q, MachineId listed, std::uint16_t moves) const {
+    if (q >= view_.column_count() || view_.vitals(q).machine.load() == listed) return listed;
+    const Life life = view_.life(q);
+    return life.incarnation >> kMovesShift > moves ? life.machine : listed;
+  }
 
   void note_fetched(WorkerId q, Stamp version, Stamp event) const {
     if (asker_ != nullptr && q < view_.column_count()) asker_->note_fetched(q, version, event);

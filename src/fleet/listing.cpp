@@ -11,8 +11,9 @@ namespace {
 using Kind = ListedName::Kind;
 
 void add_line(std::string& listing, const ListedName& listed) {
-  listing += fmt::format("{} {} {} {}\n", static_cast<char>(listed.kind), listed.id, listed.machine,
+  listing += fmt::format("{} {} {} {}", static_cast<char>(listed.kind), listed.id, listed.machine,
                          listed.name);
+  listing += listed.moves != 0 ? fmt::format(" {}\n", listed.moves) : "\n";
 }
 
 // The order of the lines.
@@ -29,7 +30,8 @@ std::string format_listing(const Fleet& fleet) {
   for (const WorkerEntry& worker : fleet.workers) {
     add_line(listing, worker.retired
                           ? ListedName{Kind::retired, worker.id}
-                          : ListedName{Kind::worker, worker.id, worker.machine, worker.name});
+                          : ListedName{Kind::worker, worker.id, worker.machine, worker.name,
+                                       static_cast<std::uint16_t>(worker.moves)});
   }
   return listing;
 }
@@ -54,8 +56,10 @@ std::optional<ListedName> take_listed_name(std::string_view& listing) {
   const std::string_view kind = take_until(line, ' ');
   const auto id = parse_number<std::uint16_t>(take_until(line, ' '));
   const auto machine = parse_number<MachineId>(take_until(line, ' '));
-  if (kind.size() != 1 || !id || !machine) return std::nullopt;
-  return ListedName{static_cast<ListedName::Kind>(kind.front()), *id, *machine, line};
+  const std::string_view name = take_until(line, ' ');
+  const auto moves = parse_number<std::uint16_t>(line.empty() ? "0" : line);
+  if (kind.size() != 1 || !id || !machine || !moves) return std::nullopt;
+  return ListedName{static_cast<ListedName::Kind>(kind.front()), *id, *machine, name, *moves};
 }
 
 }  // namespace hearsay

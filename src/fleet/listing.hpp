@@ -3,7 +3,7 @@
 // memory.
 //
 // Each line is "<kind> <id> <machine id> <name>". Machines come first, then workers, each in order
-// of id. A retired worker's line has no name.
+// of id. A retired worker's line has no name. One that has moved ends in " <moves>".
 #pragma once
 
 #include "fleet/fleet.hpp"
@@ -17,6 +17,7 @@ struct ListedName {
   std::uint16_t id = 0;
   MachineId machine = 0;
   std::string_view name;
+  std::uint16_t moves = 0;
 };
 
 std::string format_listing(const Fleet& fleet);

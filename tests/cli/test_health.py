@@ -138,3 +138,20 @@ def test_an_optional_worker_comes_and_goes_without_an_incident(shell):
         eventually(lambda: shell.cause("w0") == "closed")
     assert "It is optional" in shell.run("why w0")
     assert "No incident" in shell.run("history")
+
+
+def test_a_machine_that_lacks_the_file_of_a_move_blames_the_new_home(shell):
+    shell.run("init --machines 4 --workers 2")
+    (shell.folder / "late.toml").write_text((shell.folder / "fleet.toml").read_text())
+    shell.run("fleet move worker w1 --to m2")
+    shell.agents["m0"] = shell.start("agent -m m0 -f late.toml")
+    shell.start_agents("m1", "m2", "m3")
+    shell.wait_until_all_heard()
+    shell.listener("w1")
+    assert "w1 is alive on m2" in shell.run("why w1 -m m0 -f late.toml", None)
+    shell.agents["m2"].kill()
+    eventually(lambda: shell.cause("w1") == "machine_unheard")
+    for command in ["why w1", "health", "silent", "history w1"]:
+        line = f"{command} -m m0 -f late.toml"
+        eventually(lambda: "m2" in shell.run(line, None))  # noqa: B023
+        assert "m1" not in shell.last.stdout.decode()
