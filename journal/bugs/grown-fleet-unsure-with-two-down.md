@@ -4,7 +4,7 @@
 - State: given up
 - Found by: an independent tester (a model), fixes to saved state
 - Promises: S9
-- Test: tests/bugs/grown-fleet-unsure-with-two-down.sh, expected to fail; `test_check_warns_a_fleet_that_has_outgrown_its_witnesses` in tests/cli/test_files.py
+- Test: tests/bugs/grown-fleet-unsure-with-two-down.sh, expected to fail; `test_growing_a_fleet_names_each_witness_that_it_needs` in tests/cli/test_files.py; `LookalikesOfThree.OnceGrownToSevenAnyTwoMayBeDown`
 - Cost: none
 
 ## How it showed
@@ -17,7 +17,7 @@ It still had three witnesses. Two of them that are cut off can start added machi
 
 ## Fix
 
-Not fixed. `fleet check` warns such a fleet to add witnesses. With five, any two machines may be down.
+Not fixed for a fleet that keeps three witnesses. Each edit of its machines, and `fleet check`, now says how many it lacks and gives the next command, and the manual has that step. A fleet that follows it saves and is sure with each of the 21 pairs down.
 
 **The attempt.** Readers also took five answers, all with one file and no word of other machines, in place of [most witnesses](../rules/witnesses-join-files.md). Writers called nothing saved while five machines, in order of id, were out of reach before the third that was in reach. Ids only grow, so that covers every earlier file with no memory of it. Both halves were built and run on tests/sim/lookalikes_test.cpp.
 
@@ -34,3 +34,7 @@ The last row also has a way to a false answer. One witness never got the larger 
 So the fix would trade a wait, which ends when one machine is back or two witnesses are added, for a stop that nothing ends. It was taken out. The tests of both histories stay.
 
 To have `fleet add machine` add witnesses was weighed too. It cannot know whether the last file has gone out, so four additions would change two witnesses at once.
+
+**A second model's attempt.** Agents now [check changes of witness themselves](../rules/witnesses-join-files.md), which might have made that safe. It was tried on the rig, with a file as such additions would write it. m0 and m1 of three were cut off, m2 got a new disk, and four machines were added, two as witnesses. They saved, and m1 gave the old version as sure. No disk on that side knew the earlier witnesses. As it is, none of those five can boot.
+
+Agents could also count five witnesses where the file marks three. That was weighed and not built. It is the second row of the table, and would choose it for an operator who marked three on purpose.

@@ -30,3 +30,5 @@ The new hosts of C see just what the three of A see: empty disks, and no answer 
 `LookalikesOfFive.ThreeEmptyDisksDoNotShowThatTheOtherTwoNeverStarted` is C. With the condition taken out, m4 gave the old version as sure.
 
 The manual has the condition, and the agent logs why it waits. The script still fails.
+
+**Checked by a second model: it holds.** The three of A and of C get the same bytes from their disks and their links. A time of creation in the fleet file would only make C less likely. In C the operator does replace most of the witnesses, but m3 and m4 are given up by nobody, and today they deny nothing. To let A save would trade a wait for a wrong version.

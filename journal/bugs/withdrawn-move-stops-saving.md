@@ -25,3 +25,5 @@ None is possible. The first argument was that the new home might be cut off, whi
 Afterwards every disk and every agent is the same in both. If the old home starts the worker by its file in A, it does so in B, and the number falls with one disk rolled back, against promise 3. Nor can it count a move of its own: the operator's next `fleet move` would give another machine the same count, and [the fence](../rules/moves-is-a-fence.md) could not part the two. Only a file can say whose that move is.
 
 The worker is evicted, and its machine logs the cause and the cure. The test shows both.
+
+**Checked by a second model: it holds,** as long as numbers may not fall. A survey could show that the other stay never saved, but not that it never started, and promise 3 is about starts. A third way fails too: if the old home took the higher count with a new era, the next real move would have that count as well, and only clocks would order the two. The manual does not allow the step: `fleet check --after` refuses the old file.

@@ -29,6 +29,26 @@ struct Options {
   bool json = false;
 };
 
+// A fleet that has grown keeps the witnesses that it began with. An edit cannot add them, since it
+// does not know whether the last file has reached every machine.
+void warn_about_witnesses(const Fleet& fleet) {
+  const auto witnesses =
+      static_cast<std::size_t>(std::ranges::count(fleet.machines, true, &MachineEntry::witness));
+  const std::size_t spare = (witnesses - 1) / 2;
+  const std::size_t wanted = std::min(kDefaultWitnesses, fleet.machines_in_service());
+  if (spare >= (wanted - 1) / 2) return;
+  std::vector<MachineEntry> chosen = fleet.machines;
+  choose_witnesses(chosen);
+  const auto next = std::ranges::find_if(chosen, [&](const MachineEntry& machine) {
+    return machine.witness && !fleet.machine(machine.id)->witness;
+  });
+  warn(fmt::format(
+      "with {} of its {} witnesses down, no agent can boot and every fetch is out of reach. It "
+      "needs {} more, one at a time: once every machine runs with this file, run `hearsay fleet "
+      "add witness {}`",
+      spare + 1, witnesses, (wanted - 1) / 2 * 2 + 1 - witnesses, next->name));
+}
+
 // `Change` edits the fleet and says what it did.
 template <std::string (*Change)(Fleet&, const Options&)>
 Exit edit(const Options& options) {
@@ -57,6 +77,7 @@ Exit edit(const Options& options) {
   }
   must(write_config_like(options.fleet, options.fleet, patched.value_or(rewritten)));
   fmt::print("{}\nCopy {} to every machine; running agents reload it.\n", report, options.fleet);
+  if (checked->machines != current.machines) warn_about_witnesses(*checked);
   return Exit::ok;
 }
 
@@ -230,18 +251,6 @@ void warn_about_state(const Fleet& before, const Fleet& fleet) {
   const auto left = fleet.machines_in_service();
   if (left < 3)
     warn(fmt::format("published state will be kept on only {}", counted(left, "machine")));
-}
-
-// A fleet that has grown keeps the witnesses that it began with.
-void warn_about_witnesses(const Fleet& fleet) {
-  const auto witnesses =
-      static_cast<std::size_t>(std::ranges::count(fleet.machines, true, &MachineEntry::witness));
-  const std::size_t spare = (witnesses - 1) / 2;
-  if (spare >= std::min<std::size_t>(2, (fleet.machines_in_service() - 1) / 2)) return;
-  warn(fmt::format(
-      "with {} of its {} witnesses down, no agent can boot and every fetch is out of reach: add "
-      "more with `hearsay fleet add witness`, one at a time",
-      spare + 1, witnesses));
 }
 
 Exit check(const Options& options) {

@@ -28,6 +28,17 @@ def test_check_warns_a_fleet_that_has_outgrown_its_witnesses(shell):
     assert "with 2 of its 3 witnesses down" in shell.run("fleet check")
 
 
+def test_growing_a_fleet_names_each_witness_that_it_needs(shell):
+    shell.run("init --machines 3")
+    for machine in range(3, 7):
+        said = shell.run(f"fleet add machine m{machine} 127.0.0.1:750{machine}")
+    for left, witness in [(2, "m3"), (1, "m4")]:
+        assert f"needs {left} more" in said
+        assert f"run `hearsay fleet add witness {witness}`" in said
+        said = shell.run(f"fleet add witness {witness}")
+    assert "witnesses down" not in said
+
+
 def test_init_writes_a_private_key_and_explicit_witnesses_once(shell):
     made = shell.json("init --machines 7 --workers 9 --delivery-timeout 1.5s --state-dir disk")
     fleet = shell.fleet()
