@@ -15,7 +15,7 @@ Each of these was checked by a second model with the fixes of 0.4.0. "Proof" giv
 | 13 | Fetches failed on 500 machines, while a fifth or a third had lost power | Neither shown nor refuted, for want of the machines. With a third down, one version in 27 has no copy in reach, and `out_of_reach` is then the only true answer |
 | 22 | Numbers fall with a lost disk, a clock set back and a witness's lost disk together | Proof. All that answers the new boot is as if the last had never been. To wait for every witness would end it, and one dead witness would then stop all boots |
 | 22 | Two copies with no common witness draw the same number by chance, and a clone of memory repeats numbers | Proof. Neither hears of the other, so only their random draws differ, and in a clone of memory those are made already |
-| 22 | Two changes of witness behind one cut split the fleet | [Proof](bugs/living-witnesses-given-up.md). It breaks promise 8 too, which now says so |
+| 22 | Two changes of witness behind one cut split the fleet | [Fixed](bugs/minority-of-witnesses-splits-fleet.md) for saved state, unless [a majority is given up](bugs/living-witnesses-given-up.md). Promise 8 says that |
 
 ## The words of promises 3 and 8
 

@@ -8,10 +8,22 @@ Each side of a change counted a majority of its own file, and majorities of two 
 - Each answer says how many copies a save takes under its file, and the asker counts on the least.
 - A keeper's first receipt of a session lists the machines that its file retires, and the publisher passes them over. If fewer than three would be left, it does so only once they are accounted for, or replacing one of three machines would stop the others' saves until they had the file.
 
-A joint consensus on the file would do the same with a new protocol, and files could then not go out in any order.
+A joint consensus on the whole file would do the same with a new protocol, and files could then not go out in any order.
 
 **Cost.** While half of the witnesses or more are unheard, every fetch is `out_of_reach`, with its bytes, and a moved worker cannot save. With five witnesses any two machines may be down. A fleet with one witness now needs it.
 
-A cloned witness counts on both sides, and [needs a rule of its own](../bugs/clone-and-new-file-split-fleet.md).
+## Several changes of witness
 
-**Limit.** [Two changes of witness behind one cut](../bugs/living-witnesses-given-up.md) still split the fleet. `fleet check --after` refuses such a file, but cannot see whether every machine got the last.
+`fleet check --after` cannot see whether the last file went out. So each agent keeps on disk the witnesses that the fleet last agreed on, and tells them with those of its file in each answer to a survey or a notice. Every such set must be outvoted as well: most of it is here, or half across a single change, or all the rest are written off. Machines whose retirement is accounted for are left out of it.
+
+## Clones
+
+A cloned witness counts on both sides, and [needs a rule of its own](../bugs/clone-and-new-file-split-fleet.md). A machine is **proven** once its boot is known.
+
+- Only proven machines take notice of a move, settle a file, or outvote earlier witnesses.
+- A boot whose takers are not all proven allows for one more clone among them, which makes the two lost disks of promise 8.
+- A machine does not vouch for its own workers if it has its majority only by retirements that are not accounted for.
+
+Each gives way when no machine is missed, or a fleet could not start. The far side then has only machines that were given up.
+
+**Limit.** [A majority of the witnesses that is given up while it runs](../bugs/living-witnesses-given-up.md) still splits the fleet.

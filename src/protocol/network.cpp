@@ -43,11 +43,12 @@ bool Network::hears_rival(MachineId machine, std::uint64_t copy) const {
 }
 
 void Network::on_open(Link& link) {
-  if (!link.errand && link.identity.epoch < link_states.identity(link.peer).epoch) {
+  const std::uint64_t newest =
+      std::max(link_states.identity(link.peer).epoch, reservation.floors().last_run(link.peer));
+  if (!link.errand && link.identity.epoch < newest) {
     // An older copy of a machine is told so, and is good for nothing else.
     link.errand = true;
-    put_record(link.control, Record::superseded,
-               [&] { link.control.varint(link_states.identity(link.peer).epoch); });
+    put_record(link.control, Record::superseded, [&] { link.control.varint(newest); });
   }
   reservation.on_open(link);
 }
@@ -64,6 +65,11 @@ void Network::give_way(const std::string& witness) {
   context_.failure = Error{
       Errc::superseded,
       "another copy of this machine has started since this one did: " + witness + " has heard it"};
+}
+
+void Network::give_way_to(std::uint64_t epoch, const Link& link) {
+  if (epoch > context_.identity.epoch && context_.ready())
+    give_way(context_.machine_name(link.peer));
 }
 
 void Network::on_link_state(Link& link, Reader& in) {
@@ -95,11 +101,11 @@ void Network::on_record(Link& link, Record type, Reader& in) {
     case Record::floors:
     case Record::reserve:
     case Record::verdict:
-      return reservation.on_record(link, type, in);
+      reservation.on_record(link, type, in);
+      // After a power loss, only disks remember a later copy that has gone.
+      return give_way_to(reservation.floors().last_run(context_.self), link);
     case Record::superseded:
-      if (in.varint() > context_.identity.epoch && context_.ready())
-        give_way(context_.machine_name(link.peer));
-      return;
+      return give_way_to(in.varint(), link);
     default:
       if (link.errand) return;
   }

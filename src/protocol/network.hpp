@@ -64,6 +64,8 @@ class Network final : LinkListener {
   void on_close(Link& link) override;
   void on_record(Link& link, Record type, Reader& in) override;
   void on_frame(Link& link) override;
+  // Some copy of this machine has run with that epoch, as the link's peer knows.
+  void give_way_to(std::uint64_t epoch, const Link& link);
   void on_link_state(Link& link, Reader& in);
   [[nodiscard]] bool hears_rival(MachineId machine, std::uint64_t copy) const;
   void on_segment(Link& link, Reader& in);

@@ -62,20 +62,45 @@ TEST(DiskFormat, TheRecordTellsItsOwnProposalFromAnotherCopysHigherFloor) {
 }
 
 // Releases before 0.4 pass over an entry with era 0, so they can still read the record.
-TEST(DiskFormat, TheRecordKeepsTheSettledMachinesAsAnEntryThatIsNoFloor) {
+TEST(DiskFormat, TheRecordKeepsTheSettledMachinesAsEntriesThatAreNoFloors) {
   Floors floors;
-  floors.settle(0x0807'0605'0403'0201);
+  floors.settle(0x0807'0605'0403'0201, {0, 9});
   floors.raise(0, {.era = 50, .copy = 3});
   Buffer record;
   floors.save(record, sample_fleet().id);
-  constexpr auto kEntry = std::to_array<std::uint8_t>({0, 0, 1, 2, 3, 4, 5, 6, 7, 8});
+  constexpr auto kEntry =
+      std::to_array<std::uint8_t>({0, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 1, 2, 3, 4, 5, 6, 7, 8});
   EXPECT_TRUE(std::ranges::equal(record.bytes().subspan(29, kEntry.size()),
                                  std::as_bytes(std::span(kEntry))));
   Floors loaded;
   ASSERT_TRUE(loaded.load(record.bytes(), sample_fleet()));
   EXPECT_EQ(loaded.settled(), floors.settled());
+  EXPECT_EQ(loaded.settled_witnesses(), floors.settled_witnesses());
   EXPECT_EQ(loaded.of(0).era, 50U);
   EXPECT_EQ(loaded.proposed_here(0).era, 0U);
+}
+
+TEST(DiskFormat, TheRecordTellsTheLastRunFromALaterProposal) {
+  Floors floors;
+  floors.settle(0x0807'0605'0403'0201, {2});
+  floors.raise(2, {.era = 50, .copy = 3});
+  ASSERT_TRUE(floors.note_run(2, (50 << 16) + 7));
+  floors.raise(2, {.era = 60, .copy = 5});
+  floors.raise(3, {.era = 70, .copy = 7});
+  Buffer record;
+  floors.save(record, sample_fleet().id);
+  Floors loaded;
+  ASSERT_TRUE(loaded.load(record.bytes(), sample_fleet()));
+  Buffer table;
+  loaded.put(table);
+  Reader in(table.bytes());
+  Floors told;
+  ASSERT_TRUE(told.merge(in));
+  EXPECT_EQ(told.last_run(2), floors.last_run(2));
+  EXPECT_EQ(told.last_run(3), 0U);
+  EXPECT_EQ(told.of(2).era, 60U);
+  EXPECT_EQ(loaded.settled(), floors.settled());
+  EXPECT_EQ(loaded.proposed_here(2).era, 0U);
 }
 
 constexpr Stamp kStamp{0x0001'7f51'e501'018e, 7};

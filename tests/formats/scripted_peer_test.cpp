@@ -455,8 +455,9 @@ TEST_F(ScriptedPeer, ALandmarkNamedZeroIsRefused) {
 
 TEST_F(ScriptedPeer, AWitnessVotes) {
   greet(1);
-  EXPECT_TRUE(heard(record(9, Var{0}, Var{era_of(host.identity().epoch)}, host.identity().copy)));
-  say(record(9, Var{1}, Var{900}, std::uint64_t{7}));
+  EXPECT_TRUE(
+      heard(record(9, Var{0}, Var{era_of(host.identity().epoch)}, host.identity().copy, Var{0})));
+  say(record(9, Var{1}, Var{900}, std::uint64_t{7}, Var{0}));
   say(record(10, Var{800}));
   EXPECT_TRUE(heard(record(11, Var{800}, U8{1}, Var{900})));
   say(record(10, Var{901}));

@@ -374,6 +374,7 @@ TEST_F(FourMachines, ThoseLeftAfterARetirementSaveAgainThoughTheyHadPledged) {
   for (const std::size_t machine : {0, 1}) cut_power(machine);
   Fleet fleet = rig.computers[2].fleet;
   fleet.machines[0].retired = fleet.workers[0].retired = true;
+  fleet.machines[0].written_off = true;  // Or it could be running beside the originals of the two.
   fleet.machines[0].witness = false;
   fleet.machines[3].witness = true;
   install(fleet);

@@ -25,6 +25,16 @@ class Lookalikes : public SavedAmong<MachineCount, WitnessCount> {
     this->power_off(machines);
     for (const std::size_t machine : machines) this->boot(machine);
   }
+  // One witness a file, as `fleet check --after` demands. Returns the last.
+  Fleet retire_in_turn(const Machines& machines, std::size_t heir, const Machines& told) {
+    Fleet file = this->first_file();
+    for (const std::size_t machine : machines) {
+      file = with_retirements(file, {machine}, heir);
+      this->give(file, told);
+      this->rig.run_for(5 * kSecond);
+    }
+    return file;
+  }
   Stamp save_on(std::size_t computer) {
     EXPECT_TRUE(this->opens_on(0, computer, 10 * kSecond));
     const Stamp stamp = this->publish(0, "second");
@@ -39,8 +49,10 @@ class Lookalikes : public SavedAmong<MachineCount, WitnessCount> {
 };
 
 using LookalikesOfThree = Lookalikes<3, 3>;
+using LookalikesOfFour = Lookalikes<4, 4>;
 using LookalikesOfFive = Lookalikes<5, 5>;
 using LookalikesOfSeven = Lookalikes<7, 5>;
+using LookalikesOfNine = Lookalikes<9, 5>;
 using LookalikesWithThreeWitnesses = Lookalikes<7, 3>;
 
 TEST_F(LookalikesOfThree, AMachineAddedBehindACutGivesACloneNoMajority) {
@@ -153,26 +165,182 @@ TEST_F(LookalikesOfThree, WitnessesThatMissedAGrowthAreNotDeniedByTheOtherFive) 
   expect_not_denied(4, 0, saved);
 }
 
-// Expected to fail: journal/bugs/living-witnesses-given-up.md
 TEST_F(LookalikesOfFive, TwoClonedWitnessesSplitNoFleet) {
   const Machines far{0, 3, 4};
   part({1, 2}, far);
   start_beyond(far, 3, first_file());
-  const std::size_t clone = start_beyond(far, 0, first_file());
-  EXPECT_NONFATAL_FAILURE(expect_no_save_denied(clone, 4), "vouches");
+  expect_no_save_denied(start_beyond(far, 0, first_file()), 4);
 }
 
-// Expected to fail: journal/bugs/living-witnesses-given-up.md
+TEST_F(LookalikesOfFive, TwoClonesAndAGrowthSplitNoFleet) {
+  const Machines far{0, 3, 4};
+  part({1, 2}, far);
+  const Fleet file = with_machines(first_file(), 7);
+  give(file, {1, 2});
+  for (const std::size_t machine : {3, 5, 6}) start_beyond(far, machine, file);
+  expect_no_save_denied(start_beyond(far, 0, file), 4);
+}
+
+// No worker runs on the clone, but it takes notice of the added machines.
+TEST_F(LookalikesOfFive, ACloneMakesNoAddedMachineAKeeper) {
+  const Machines far{2, 3, 4};
+  part({0, 1}, far);
+  const Fleet file = with_machines(first_file(), 9);
+  give(file, {0, 1});
+  for (const std::size_t machine : {2, 5, 6, 7, 8}) start_beyond(far, machine, file);
+  expect_no_save_denied(0, 3);
+}
+
+// To m2, one machine has died and two have booted.
+TEST_F(LookalikesOfFour, TwoClonesAndARetirementSplitNoFleet) {
+  const Machines far{0, 1, 3};
+  part({2}, far);
+  const Fleet file = with_retirements(first_file(), {0}, 2);
+  give(file, {2});
+  for (const std::size_t machine : {1, 3}) start_beyond(far, machine, file);
+  expect_no_save_denied(2, 1);
+}
+
+TEST_F(LookalikesOfSeven, ACloneGivesAnotherNoMajorityOfTheMachines) {
+  const Machines far{0, 3, 4, 5};
+  part({1, 2, 6}, far);
+  start_beyond(far, 5, first_file());
+  expect_no_save_denied(start_beyond(far, 0, first_file()), 4);
+}
+
+TEST_F(LookalikesOfSeven, ACloneGivesAMoveNoMajority) {
+  const Machines far{0, 3, 4, 6};
+  part({1, 2, 5}, far);
+  const Fleet file = with_move(first_file(), 0, 1);
+  give(file, {1, 2, 5});
+  start_beyond(far, 3, file);
+  expect_no_save_denied(1, 4);
+}
+
 TEST_F(LookalikesOfFive, WitnessesRetiredInTurnBehindACutSplitNoFleet) {
   const Machines far{0, 3, 4};
   part({1, 2}, far);
-  Fleet file = first_file();
-  for (const std::size_t witness : far) {
-    file = with_retirements(file, {witness}, 1);
-    give(file, {1, 2});
-    rig.run_for(3 * kSecond);
+  retire_in_turn(far, 1, {1, 2});
+  expect_no_save_denied(1, 4);
+}
+
+// The worker does not move, and its machine does not boot.
+TEST_F(LookalikesOfFive, TwoThatRetireTheRestBehindACutSaveNothingThatThoseDeny) {
+  const Machines far{2, 3, 4};
+  part({0, 1}, far);
+  retire_in_turn(far, 1, {0, 1});
+  expect_no_save_denied(0, 4);
+}
+
+TEST_F(LookalikesOfFive, WitnessesAddedInTurnBehindACutSplitNoFleet) {
+  const Machines far{0, 3, 4};
+  part({1, 2}, far);
+  Fleet file = with_machines(with_move(first_file(), 0, 1), 8);
+  Machines near{1, 2};
+  for (const std::size_t added : {5, 6}) {
+    file.machines[added].witness = true;
+    give(file, near);
+    near.insert(start_beyond(far, added, file));
+    rig.run_for(5 * kSecond);
   }
-  EXPECT_NONFATAL_FAILURE(expect_no_save_denied(1, 4), "vouches");
+  start_beyond(far, 7, file);
+  expect_no_save_denied(1, 4);
+}
+
+// m0 is down while the witnesses become m2 alone, and comes back with the first file.
+TEST_F(LookalikesOfThree, AMachineThatMissedSomeFilesCountsTheOthersWitnessesToo) {
+  power_off({0});
+  Fleet file = first_file();
+  for (const std::size_t changed : {0, 1}) {
+    file.machines[changed].witness = false;
+    give(file, {1, 2});
+    rig.run_for(10 * kSecond);
+  }
+  boot(0);
+  rig.run_for(10 * kSecond);
+  file = with_move(with_machines(file, 6), 0, 2);
+  const Machines far{0, 1};
+  part({2}, far);
+  give(file, {2});
+  for (const std::size_t added : {3, 4, 5}) start_beyond(far, added, file);
+  expect_no_save_denied(2, 0);
+}
+
+TEST_F(LookalikesOfNine, OriginalsThatRetireTheirClonesNeighboursVouchForNothing) {
+  const Machines far{0, 1, 3, 4};
+  part({2, 5, 6, 7, 8}, far);
+  give(with_retirements(first_file(), {5, 6, 7, 8}, 0), far);
+  start_beyond(far, 3, first_file());
+  const Stamp saved = save_on(start_beyond(far, 0, first_file()));
+  ASSERT_TRUE(saved.known());
+  rig.run_for(3 * kSecond);
+  expect_not_denied(4, 0, saved);
+}
+
+TEST_F(LookalikesOfFive, TwoSaveAgainOnceTheDeadAreWrittenOff) {
+  const Machines dead{0, 3, 4};
+  power_off(dead);
+  Fleet file = retire_in_turn(dead, 1, {1, 2});
+  for (const std::size_t machine : dead) file.machines[machine].written_off = true;
+  give(file, {1, 2});
+  const Stamp saved = save_on(1);
+  ASSERT_TRUE(saved.known());
+  expect_sure(2, 0, saved);
+}
+
+TEST_F(LookalikesOfSeven, EveryWitnessCanBeChangedWhileTwoAreDead) {
+  power_off({3, 4});
+  Fleet file = first_file();
+  for (const std::size_t changed : {5, 3, 6, 4, 0, 1, 2}) {
+    file.machines[changed].witness = !file.machines[changed].witness;
+    give(file, {0, 1, 2, 5, 6});
+  }
+  rig.run_for(10 * kSecond);
+  reboot({0});
+  const Stamp saved = save_on(0);
+  ASSERT_TRUE(saved.known());
+  expect_sure(5, 0, saved);
+}
+
+TEST_F(LookalikesOfSeven, SixThatBootTogetherSaveWithoutTheSeventh) {
+  power_off({4});
+  reboot({0, 1, 2, 3, 5, 6});
+  EXPECT_TRUE(save_on(0).known());
+}
+
+// It grows as `fleet add machine` advises.
+TEST_F(LookalikesOfThree, OnceGrownToSevenAnyTwoMayBeDown) {
+  Fleet file = with_machines(first_file(), 7);
+  install(file);
+  start_added(file);
+  for (const std::size_t witness : {3, 4}) {
+    rig.run_for(3 * kSecond);
+    file.machines[witness].witness = true;
+    install(file);
+  }
+  for (std::size_t one = 0; one < 7; ++one) {
+    for (std::size_t other = 0; other < one; ++other) {
+      SCOPED_TRACE(testing::Message() << "without m" << other << " and m" << one);
+      rig.run_for(10 * kSecond);
+      Stamp saved = save_on(0);
+      power_off({one, other});
+      rig.run_for(2 * kSecond);
+      if (other != 0) saved = save_on(0);
+      ASSERT_TRUE(saved.known());
+      expect_sure(one == 6 ? (other == 5 ? 4 : 5) : 6, 0, saved);
+      for (const std::size_t machine : {one, other}) boot(machine);
+    }
+  }
+}
+
+// To the five on this side, three dead witnesses were replaced as the manual says.
+// Expected to fail: journal/bugs/living-witnesses-given-up.md
+TEST_F(LookalikesOfFive, AMajorityThatIsReplacedWhileItRunsSplitsNoFleet) {
+  const Machines far{0, 3, 4};
+  part({1, 2}, far);
+  for (const std::size_t machine : {3, 4}) start_beyond(far, machine, first_file());
+  const std::size_t clone = start_beyond(far, 0, first_file());
+  EXPECT_NONFATAL_FAILURE(expect_no_save_denied(clone, 4), "vouches");
 }
 
 }  // namespace

@@ -199,5 +199,29 @@ TEST_F(RefusedClones, DoNotKeepTheOriginalFromStoppingWhileTwoAreAway) {
   EXPECT_TRUE(rig.run_until([&] { return is_safe_to_stop(6); }, 10 * kSecond));
 }
 
+using ReplacedMachines = SavedAmong<5>;
+
+TEST_F(ReplacedMachines, StopOnTheirReturnThoughAllWhoHeardTheReplacementHaveBooted) {
+  const Machines others{1, 2, 3, 4};
+  part({0}, others);
+  rig.run_for(2 * kSecond);
+  Computer& replacement = rig.add_computer(0, first_file());
+  part({0}, {replacement.index()});
+  ASSERT_TRUE(replacement.start_agent());
+  ASSERT_TRUE(opens_on(0, replacement.index()));
+  const Stamp saved = publish_and_wait(0, "on the replacement");
+  power_off({replacement.index(), 1, 2, 3, 4});
+  for (const std::size_t machine : others) boot(machine);
+  rig.run_for(5 * kSecond);
+  Computer& original = rig.computers[0];
+  for (const std::size_t machine : others) rig.mend(original, rig.computers[machine]);
+  ASSERT_TRUE(rig.run_until([&] { return original.agent() == nullptr; }, 5 * kSecond));
+  ASSERT_TRUE(original.start_agent());
+  ASSERT_TRUE(opens_on(0, 0));
+  const Stamp last = publish_and_wait(0, "on the original");
+  EXPECT_GT(last, saved);
+  expect_sure(1, 0, last);
+}
+
 }  // namespace
 }  // namespace hearsay::sim

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "protocol/common/context.hpp"
+#include "protocol/epochs/numbers.hpp"
 
 namespace hearsay {
 namespace {
@@ -22,6 +23,8 @@ std::pair<MachineId, Floor> take_floor(Reader& in) {
   return {take_machine(in), {in.below(kEraLimit), in.fixed<std::uint64_t>()}};
 }
 
+constexpr std::uint64_t end_of(Floor floor) { return (floor.era + 1) << kEraShift; }
+
 }  // namespace
 
 bool Floors::raise(MachineId machine, Floor floor) {
@@ -37,6 +40,13 @@ bool Floors::raise(MachineId machine, Floor floor) {
   return true;
 }
 
+bool Floors::note_run(MachineId machine, std::uint64_t epoch) {
+  if (epoch <= last_run(machine) || epoch >= end_of(of(machine))) return false;
+  entry_for(runs_, machine) = epoch;
+  version_of_boots_ = ++version_;
+  return true;
+}
+
 void Floors::propose(MachineId self, Floor floor) {
   raise(self, floor);
   proposer_ = self;
@@ -49,8 +59,11 @@ void Floors::account_for(const MachineList& retired) {
   version_of_account_ = ++version_;
 }
 
-void Floors::settle(std::uint64_t digest) {
-  if (std::exchange(settled_, digest) != digest) ++version_;
+void Floors::settle(std::uint64_t digest, const MachineList& witnesses) {
+  if (settled_ == digest && settled_witnesses_ == witnesses) return;
+  settled_ = digest;
+  settled_witnesses_ = witnesses;
+  ++version_;
 }
 
 MachineList Floors::strangers_to(const Fleet& fleet) const {
@@ -63,8 +76,11 @@ MachineList Floors::strangers_to(const Fleet& fleet) const {
 }
 
 void Floors::put(Buffer& out, std::optional<MachineId> left_out) const {
-  for (std::size_t machine = 0; machine < floors_.size(); ++machine) {
-    if (machine != left_out) put_floor(out, machine, floors_[machine]);
+  for (std::size_t index = 0; index < floors_.size(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
+    if (machine == left_out || floors_[index].era == 0) continue;
+    put_floor(out, machine, floors_[index]);
+    out.varint(last_run(machine) == 0 ? 0 : end_of(floors_[index]) - last_run(machine));
   }
 }
 
@@ -72,21 +88,29 @@ bool Floors::merge(Reader& in) {
   bool rose = false;
   while (!in.empty()) {
     const auto [machine, floor] = take_floor(in);
-    if (in.ok() && raise(machine, floor)) rose = true;
+    const std::uint64_t run_below = in.below(end_of(floor));
+    if (!in.ok()) break;
+    rose |= raise(machine, floor);
+    rose |= run_below != 0 && note_run(machine, end_of(floor) - run_below);
   }
   return rose;
 }
 
-// | magic | checksum of the rest | format | fleet id | retired | settled | floors ... | proposal |
+// | magic | checksum of the rest | format | fleet id | retired | settled | floors, runs | proposal
+// |
 void Floors::save(Buffer& out, std::uint64_t fleet_id) const {
   out.fixed(kFloorsMagic);
   out.fixed(std::uint64_t{0});
   out.fixed(kFloorsFormat);
   out.fixed(fleet_id);
   put_machines(out, accounted_for_);
-  // An entry with era 0 is no floor, and releases before 0.4 pass over it.
-  put_floor(out, 0, {0, settled_});
-  put(out);
+  // An entry with era 0 is no floor, and releases before 0.4 pass over it. It has the
+  // digest, which is odd, or else twice an epoch.
+  for (const MachineId witness : settled_witnesses_) put_floor(out, witness, {0, settled_});
+  for (std::size_t machine = 0; machine < floors_.size(); ++machine) {
+    put_floor(out, machine, floors_[machine]);
+    put_floor(out, machine, {0, 2 * last_run(static_cast<MachineId>(machine))});
+  }
   put_floor(out, proposer_, proposal_);
   out.patch(8, std::uint64_t{XXH3_64bits(out.data() + 16, out.size() - 16)});
 }
@@ -112,8 +136,11 @@ Result<> Floors::load(Bytes record, const Fleet& fleet) {
   while (!in.empty()) {
     const auto [machine, floor] = take_floor(in);
     if (!in.ok()) break;
-    if (floor.era == 0) {
-      settle(floor.copy);
+    if (floor.era == 0 && floor.copy % 2 == 0) {
+      note_run(machine, floor.copy / 2);
+    } else if (floor.era == 0) {
+      settled_ = floor.copy;
+      settled_witnesses_.insert(machine);
     } else if (of(machine).era != 0) {
       // The proposal is the one entry for a machine that has had one already.
       propose(machine, floor);

@@ -19,14 +19,21 @@ class Floors {
   void save(Buffer& out, std::uint64_t fleet_id) const;
 
   void put(Buffer& out, std::optional<MachineId> left_out = {}) const;
-  // Says whether any floor rose.
+  // Says whether any floor or last run rose.
   bool merge(Reader& in);
   bool raise(MachineId machine, Floor floor);
+  // A copy of the machine has run with that epoch. Its floor must cover that already.
+  bool note_run(MachineId machine, std::uint64_t epoch);
   // Raises this machine's own, and notes that it did.
   void propose(MachineId self, Floor floor);
 
   [[nodiscard]] Floor of(MachineId machine) const {
     return machine < floors_.size() ? floors_[machine] : Floor{};
+  }
+  // The highest epoch that any copy of the machine is known to have run with. A floor alone may be
+  // from a copy that was refused.
+  [[nodiscard]] std::uint64_t last_run(MachineId machine) const {
+    return machine < runs_.size() ? runs_[machine] : 0;
   }
   // The machines that have a floor and are not in that file.
   [[nodiscard]] MachineList strangers_to(const Fleet& fleet) const;
@@ -44,9 +51,11 @@ class Floors {
   [[nodiscard]] const MachineList& accounted_for() const { return accounted_for_; }
   [[nodiscard]] bool is_account_saved() const { return saved_version_ >= version_of_account_; }
   void account_for(const MachineList& retired);
-  // The last `Membership::digest` that the fleet was known to agree on, or 0. It is not passed on.
+  // The last `Membership::digest` that the fleet was known to agree on, or 0, and the witnesses
+  // that it stood for. They are not passed on.
   [[nodiscard]] std::uint64_t settled() const { return settled_; }
-  void settle(std::uint64_t digest);
+  [[nodiscard]] const MachineList& settled_witnesses() const { return settled_witnesses_; }
+  void settle(std::uint64_t digest, const MachineList& witnesses);
   // Rises with every change.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   // The first version that has every boot.
@@ -61,9 +70,11 @@ class Floors {
 
  private:
   std::vector<Floor> floors_;
+  std::vector<std::uint64_t> runs_;
   std::vector<std::uint32_t> boots_;
   MachineList accounted_for_;
   std::uint64_t settled_ = 0;
+  MachineList settled_witnesses_;
   MachineId proposer_ = 0;
   Floor proposal_;
   std::uint64_t version_ = 1;

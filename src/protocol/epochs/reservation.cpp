@@ -78,6 +78,7 @@ Reservation::Peer* Reservation::peer_on(const Link& link) {
 void Reservation::remember(MachineId machine, const Identity& identity) {
   // Every machine learns this identity from the same link state, so the floor is not passed on.
   floors_.raise(machine, {era_of(identity.epoch), identity.copy});
+  if (machine != context_.self) floors_.note_run(machine, identity.epoch);
 }
 
 void Reservation::on_open(Link& link) {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "fleet/fleet.hpp"
+#include "protocol/common/machine_list.hpp"
 
 namespace hearsay {
 
@@ -12,12 +12,11 @@ class Witnesses {
  public:
   explicit Witnesses(const Fleet& fleet) {
     for (const MachineEntry& machine : fleet.machines) {
-      if (machine.witness && !machine.retired) all_.push_back(machine.id);
+      if (machine.witness && !machine.retired) all_.insert(machine.id);
     }
   }
 
-  // In order of id.
-  [[nodiscard]] const std::vector<MachineId>& all() const { return all_; }
+  [[nodiscard]] const MachineList& all() const { return all_; }
   [[nodiscard]] bool are_most(std::predicate<MachineId> auto counts) const {
     return 2 * std::ranges::count_if(all_, counts) > std::ssize(all_);
   }
@@ -29,7 +28,7 @@ class Witnesses {
   }
 
  private:
-  std::vector<MachineId> all_;
+  MachineList all_;
 };
 
 }  // namespace hearsay

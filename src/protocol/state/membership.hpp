@@ -1,35 +1,68 @@
-// Whether a majority of this file's machines is one under every file that may still be in force.
+// Whether a majority under this file is one under every file that may still be in force.
 //
 // Files have only their witnesses in common, and a cloned witness counts on both sides of a cut. So
 // with a clone, it is the majority of the machines that parts the sides, and that holds only while
-// both count the same machines. Each witness has it on disk which machines the fleet last agreed
-// on. While its file has others, a witness is not counted on its own side.
-// See journal/bugs/clone-and-new-file-split-fleet.md.
+// both count the same machines. Each agent has it on disk which machines and witnesses the fleet
+// last agreed on. While its file has other machines, a witness is not counted on its own side.
+// While it is several changes of witness ahead, the earlier witnesses count as well.
+// See journal/rules/witnesses-join-files.md.
 #pragma once
+
+#include <functional>
 
 #include "protocol/common/context.hpp"
 #include "protocol/epochs/floors.hpp"
+#include "protocol/epochs/witnesses.hpp"
 
 namespace hearsay {
 
+// The sets of witnesses by which some machines may be counting.
+using WitnessSets = std::set<MachineList>;
+
 class Membership {
  public:
-  Membership(const Context& context, Floors& floors) : context_(context), floors_(floors) {}
+  using Test = std::function<bool(MachineId)>;
+
+  Membership(const Context& context, Floors& floors)
+      : context_(context), floors_(floors), witnesses_(context.fleet) {}
 
   // An empty disk knows of no other machines than its first file's.
   void follow_fleet();
   // See `Survey::is_file_settled`.
-  void settle() { floors_.settle(digest_); }
+  void settle() { floors_.settle(digest_, witnesses_.all()); }
 
   // Of the machines in service, and of which are witnesses. Never 0.
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
+  // Of the workers and their homes as well. The view's own leaves out who the witnesses are.
+  [[nodiscard]] std::uint64_t file_digest() const {
+    return digest_ ^ context_.view.header->fleet_digest.load();
+  }
+  [[nodiscard]] const Witnesses& witnesses() const { return witnesses_; }
   [[nodiscard]] bool is_changing() const { return floors_.settled() != digest_; }
-  // The same, or else this file lacks a machine that has run.
+  [[nodiscard]] bool are_witnesses_changing() const {
+    return is_changing() && floors_.settled_witnesses() != witnesses_.all();
+  }
+  // It is changing, or else this file lacks a machine that has run.
   [[nodiscard]] bool is_in_doubt() const;
 
+  void put_sets(Buffer& out) const;
+  static WitnessSets take_sets(Reader& in);
+  // The witnesses that may be a majority elsewhere, although most of this file's are here: by the
+  // set that was last agreed on, or by one of `told`. Only a machine that `is_proven` to be no
+  // clone counts against them, but one that `is_here` at all is not waited for.
+  [[nodiscard]] MachineList rivals(const WitnessSets& told, const Test& is_here,
+                                   const Test& is_proven) const;
+  [[nodiscard]] bool has_rivals(const Test& is_here) const {
+    return is_changing() && !rivals({}, is_here, is_here).empty();
+  }
+
  private:
+  [[nodiscard]] MachineList rivals_among(MachineList set, const Test& is_here,
+                                         const Test& is_proven) const;
+
   const Context& context_;
   Floors& floors_;
+  Witnesses witnesses_;
   std::uint64_t digest_ = 0;
 };
 

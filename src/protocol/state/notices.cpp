@@ -1,12 +1,11 @@
 #include "protocol/state/notices.hpp"
 
 #include "protocol/epochs/numbers.hpp"
-#include "protocol/epochs/witnesses.hpp"
 
 namespace hearsay {
 namespace {
 
-// A machine that lacks the fleet file is asked again this often.
+// A machine that lacks the fleet file, or whose own boot is not known, is asked again this often.
 constexpr Time kAskAgainAfter = 500 * kMillisecond;
 // A machine that is still heard this long after a boot was noted here has heard of it too.
 constexpr Time kSpreadTime = 100 * kMillisecond;
@@ -21,6 +20,7 @@ constexpr Time kWarnAfter = 5 * kSecond;
 void OwnNotice::start() {
   ++number_;
   taken_.clear();
+  witness_sets_.clear();
   enough_since_ = kEndOfTime;
   is_count_due_ = true;
   for (const MachineEntry& machine : context_.fleet.machines)
@@ -53,21 +53,50 @@ void OwnNotice::give_again() {
 
 // They must all have it at one time, or they could have forgotten it in turn.
 OwnNotice::Taken OwnNotice::taken_by(MachineId machine) const {
-  if (machine == context_.self) return {true, true, membership_.digest()};
+  if (machine == context_.self) return {true, true, false, membership_.digest()};
   return machine < taken_.size() && placement_.has_route(machine) ? taken_[machine] : Taken{};
 }
 
-// The original may count by another file, unless the witnesses here know of none.
-bool OwnNotice::do_witnesses_know_boot() const {
-  const Witnesses witnesses(context_.fleet);
-  const auto knows = [&](MachineId one) { return taken_by(one).boot; };
+// Whether the witnesses here know of no other machines that the original could count by.
+bool OwnNotice::are_machines_agreed() const {
+  const Witnesses& witnesses = membership_.witnesses();
   const auto agrees = [&](MachineId one) {
     return taken_by(one).membership == membership_.digest();
   };
-  return witnesses.are_most_besides(context_.self, knows) ||
-         (witnesses.are_most(agrees) && std::ranges::all_of(witnesses.all(), [&](MachineId one) {
-            return agrees(one) || !knows(one);
-          }));
+  return witnesses.are_most(agrees) && std::ranges::all_of(witnesses.all(), [&](MachineId one) {
+           return agrees(one) || !taken_by(one).boot;
+         });
+}
+
+bool OwnNotice::do_witnesses_know_boot() const {
+  const auto knows = [&](MachineId one) { return taken_by(one).boot; };
+  const auto is_proven = [&](MachineId one) { return taken_by(one).is_proven; };
+  return (membership_.witnesses().are_most_besides(context_.self, knows) ||
+          are_machines_agreed()) &&
+         membership_.rivals(witness_sets_, knows, is_proven).empty();
+}
+
+// Promise 8 covers two lost disks, so one more that has booted may be a clone, whose original is on
+// the far side too. If nobody is missed, the far side has only originals, which cannot be helped.
+bool OwnNotice::allows_for_second_clone() const {
+  std::size_t missed = 0;
+  bool are_all_proven = true;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (machine.retired || machine.id == context_.self) continue;
+    const Taken taken = taken_by(machine.id);
+    missed += !taken.boot && may_have_run_(machine.id) ? 1 : 0;
+    are_all_proven &= !taken.boot || taken.is_proven;
+  }
+  const auto is_proven = [&](MachineId one) { return taken_by(one).is_proven; };
+  return are_all_proven || missed == 0 || membership_.witnesses().are_most(is_proven) ||
+         (2 * (missed + 2) <= context_.fleet.machines_in_service() && are_machines_agreed());
+}
+
+// The old home counts by its own file, with which this one may have only the witnesses in common.
+bool OwnNotice::do_witnesses_know_moves() const {
+  const auto knows = [&](MachineId one) { return taken_by(one).moves; };
+  return membership_.witnesses().are_most(knows) &&
+         membership_.rivals(witness_sets_, knows, knows).empty();
 }
 
 void OwnNotice::count() {
@@ -93,11 +122,10 @@ void OwnNotice::count() {
   lack_boot -= never_started;
   // The original is one more on the far side.
   const bool do_most_know = lack_boot == 0 || 2 * (lack_boot + 1) <= members;
-  if (do_most_know && do_witnesses_know_boot()) dealings().is_boot_known.store(true);
-  // The old home counts by its own file, with which this one may have only the witnesses in common.
+  if (do_most_know && do_witnesses_know_boot() && allows_for_second_clone())
+    dealings().is_boot_known.store(true);
   const bool do_enough_know =
-      (lack_moves == never_started || 2 * lack_moves <= members) &&
-      Witnesses(context_.fleet).are_most([&](MachineId one) { return taken_by(one).moves; });
+      (lack_moves == never_started || 2 * lack_moves <= members) && do_witnesses_know_moves();
   enough_since_ = do_enough_know ? std::min(enough_since_, context_.now) : kEndOfTime;
   if (do_enough_know && std::ranges::none_of(context_.fleet.machines, [&](const auto& machine) {
         return may_still_vouch(machine.id);
@@ -121,14 +149,12 @@ void OwnNotice::tick() {
   for (const MachineEntry& machine : context_.fleet.machines) {
     const Taken taken = entry_for(taken_, machine.id);
     const bool lacks_boot =
-        !taken.boot || (machine.witness && taken.membership != membership_.digest());
+        !taken.is_proven || (machine.witness && taken.membership != membership_.digest());
     const bool is_wanted =
         (!dealings().is_boot_known && lacks_boot) || (!are_moves_known() && !taken.moves);
-    if (is_wanted && machine.id != context_.self && placement_.has_route(machine.id)) {
-      requests_.open(
-          kind_, {machine.id, {}},
-          context_.now + (taken.boot ? kAskAgainAfter : context_.tuning.state.resend_after));
-    }
+    const bool is_due = !taken.boot || context_.now - taken.at >= kAskAgainAfter;
+    if (is_wanted && is_due && machine.id != context_.self && placement_.has_route(machine.id))
+      requests_.open(kind_, {machine.id, {}}, context_.now + context_.tuning.state.resend_after);
   }
   is_count_due_ = false;
   count();
@@ -143,7 +169,7 @@ void OwnNotice::explain_wait() {
   context_.warn(
       "this machine saves no published state until more than half of the other machines, and "
       "enough witnesses, have recorded its boot, since it could be a clone: start those that are "
-      "down, or retire them");
+      "down, or retire them and write them off");
 }
 
 // It is written even if enough others have answered, since this may be a moved worker's old home.
@@ -161,11 +187,14 @@ Requester::Written OwnNotice::write(const Request& /*request*/, Session& session
 void OwnNotice::on_taken(MachineId machine, Reader& in) {
   const std::uint64_t number = in.varint();
   const bool has_moves = in.byte() != 0;
+  const bool is_proven = in.byte() != 0;
   const auto membership = in.fixed<std::uint64_t>();
+  WitnessSets witness_sets = Membership::take_sets(in);
   if (!in.ok() || number != number_) return;
-  entry_for(taken_, machine) = {true, has_moves, membership};
-  // Otherwise it is asked again at the deadline.
-  if (has_moves && membership == membership_.digest()) requests_.close(kind_, machine, {});
+  // The old home may be hearing a clone's original, which knows of no move.
+  entry_for(taken_, machine) = {true, has_moves && is_proven, is_proven, membership, context_.now};
+  witness_sets_.merge(witness_sets);
+  requests_.close(kind_, machine, {});
 }
 
 void OwnNotice::on_reset(MachineId machine) {
@@ -230,7 +259,9 @@ bool TakenNotices::fill(Session& session) {
   put_record(lane.out, Record::notice_taken, [&] {
     lane.out.varint(owed->second.number);
     lane.out.byte(owed->second.has_moves ? 1 : 0);
+    lane.out.byte(context_.view.header->dealings.is_boot_known ? 1 : 0);
     lane.out.fixed(membership_.is_in_doubt() ? std::uint64_t{0} : membership_.digest());
+    membership_.put_sets(lane.out);
   });
   owed_.erase(owed);
   return false;

@@ -36,7 +36,9 @@ class OwnNotice final : Requester {
   struct Taken {
     bool boot = false;
     bool moves = false;
+    bool is_proven = false;        // That machine's own boot is known, so it is no hidden clone.
     std::uint64_t membership = 0;  // That machine's, or 0 if it is in doubt.
+    Time at = 0;
   };
 
   Written write(const Request& request, Session& session) override;
@@ -45,7 +47,10 @@ class OwnNotice final : Requester {
   void start();
   [[nodiscard]] Taken taken_by(MachineId machine) const;
   [[nodiscard]] bool may_still_vouch(MachineId machine) const;
+  [[nodiscard]] bool are_machines_agreed() const;
   [[nodiscard]] bool do_witnesses_know_boot() const;
+  [[nodiscard]] bool allows_for_second_clone() const;
+  [[nodiscard]] bool do_witnesses_know_moves() const;
   void count();
   void explain_wait();
 
@@ -60,6 +65,7 @@ class OwnNotice final : Requester {
   std::vector<Stay> moved_;  // The workers here that have ever moved.
   std::uint64_t number_ = 0;
   std::vector<Taken> taken_;  // By machine, within its present session.
+  WitnessSets witness_sets_;  // Of those that have taken it.
   bool is_count_due_ = false;
   Time enough_since_ = kEndOfTime;  // When enough machines came to have the moves.
   Time warn_at_ = 0;                // 0 unless the boot is being waited for.

@@ -7,9 +7,9 @@
 
 #include <functional>
 
-#include "protocol/epochs/floors.hpp"
 #include "protocol/liveness/roster.hpp"
 #include "protocol/routing/routes.hpp"
+#include "protocol/state/membership.hpp"
 
 namespace hearsay {
 
@@ -20,8 +20,12 @@ class Placement {
   using Machines = FixedList<MachineId, kCopies>;
 
   Placement(const Context& context, const Roster& roster, const Routes& routes,
-            const Floors& floors)
-      : context_(context), roster_(roster), routes_(routes), floors_(floors) {}
+            const Floors& floors, const Membership& membership)
+      : context_(context),
+        roster_(roster),
+        routes_(routes),
+        floors_(floors),
+        membership_(membership) {}
   void follow_fleet();
   // Another machine's file retires these.
   void note_retired(const MachineList& machines);
@@ -31,6 +35,11 @@ class Placement {
   // Fewer than `wanted` if too few machines are `usable`.
   [[nodiscard]] Machines of(WorkerId subject, const std::function<bool(MachineId)>& usable) const;
   [[nodiscard]] std::size_t wanted() const { return std::min(kCopies, ring_.size()); }
+  // Whether so many copies save a version. Machines with an earlier file would not miss two.
+  [[nodiscard]] bool is_wanted_enough() const {
+    return wanted() == kCopies ||
+           !membership_.has_rivals([&](MachineId one) { return has_route(one); });
+  }
   // By the fleet file, unless the worker has been heard of under a later one.
   [[nodiscard]] MachineId home_of(WorkerId subject) const;
   // Whether that is this machine, and no later file is known to have moved the worker.
@@ -61,6 +70,7 @@ class Placement {
   const Roster& roster_;
   const Routes& routes_;
   const Floors& floors_;
+  const Membership& membership_;
   std::vector<Place> ring_;
   MachineList retired_elsewhere_;  // Of those in the ring.
   std::size_t zones_ = 0;

@@ -19,8 +19,7 @@ Recovery::Recovery(Context& context, const Floors& floors, const Roster& roster,
       membership_(membership),
       store_(store),
       surveys_(surveys),
-      notice_(notice),
-      witnesses_(context.fleet) {
+      notice_(notice) {
   if (context.view.header->dealings.is_boot_known) note_boots();
 }
 
@@ -31,13 +30,20 @@ void Recovery::start_again() {
   await_copies(std::max<std::size_t>(copies_awaited_, 1));
 }
 
+// It is not safe to stop while its boot is unknown, or it and the next to boot could wait for each
+// other.
 void Recovery::await_copies(std::size_t count) {
   copies_awaited_ = count;
-  context_.metrics.copies_awaited = count;
+  context_.metrics.copies_awaited =
+      std::max<std::size_t>(count, was_boot_known_ || is_retired() ? 0 : 1);
 }
 
 void Recovery::follow_fleet() {
-  witnesses_ = Witnesses(context_.fleet);
+  leaving_.clear();
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (surveys_.is_unaccounted_for(machine) && !machine.written_off)
+      leaving_.push_back(machine.id);
+  }
   std::map<WorkerId, Own> own;
   bool is_any_missing = !is_caught_up_ || is_retired();
   for (const WorkerEntry& worker : context_.fleet.workers) {
@@ -73,22 +79,36 @@ bool Recovery::is_heard(MachineId machine) const {
 // needs only two others to save. A worker that has moved has given notice to most witnesses.
 bool Recovery::hears_enough() const {
   const Pulse& pulse = context_.view.header->pulse.live();
-  return pulse.hears_most && witnesses_.are_most([&](MachineId one) { return is_heard(one); }) &&
-         2 * pulse.machines_heard > pulse.machines &&
+  const auto hears = [&](MachineId one) { return is_heard(one); };
+  return pulse.hears_most && membership_.witnesses().are_most(hears) &&
+         !membership_.has_rivals(hears) && 2 * pulse.machines_heard > pulse.machines &&
          (!has_clone_tried() || pulse.machines - pulse.machines_heard < kCopies - 1);
 }
 
 // Its clone may have the other witnesses, and a majority of the machines of another file. A survey
 // would miss too many to be conclusive, so only the short cut through this machine is closed.
 bool Recovery::leans_on_itself() const {
-  return !witnesses_.are_most_besides(context_.self, [&](MachineId one) {
+  return !membership_.witnesses().are_most_besides(context_.self, [&](MachineId one) {
     return is_heard(one);
   }) && membership_.is_in_doubt();
 }
 
-// Only a witness is asked whether the fleet agrees on its machines.
+// Likewise if it has its majority only by retiring machines that may be with its clone.
+bool Recovery::leans_on_retirements() const {
+  const Pulse& pulse = context_.view.header->pulse.live();
+  std::size_t heard = pulse.machines_heard;
+  std::size_t machines = pulse.machines;
+  for (const MachineId machine : leaving_) {
+    if (floors_.accounted_for().contains(machine)) continue;
+    ++machines;
+    heard += is_heard(machine) ? 1 : 0;
+  }
+  return 2 * heard <= machines;
+}
+
+// Only a witness is asked whether the fleet agrees on its machines, but any for its witnesses.
 bool Recovery::is_change_done() const {
-  return surveys_.are_retired_accounted_for() &&
+  return surveys_.are_retired_accounted_for() && !membership_.are_witnesses_changing() &&
          !(membership_.is_changing() && context_.fleet.machine(context_.self)->witness);
 }
 
@@ -167,8 +187,9 @@ void Recovery::serve() {
     ++reopenings_;
     start_again();
   }
+  await_copies(copies_awaited_);
   const bool is_cut_off = !hears_enough();
-  const bool is_leaning = !is_cut_off && leans_on_itself();
+  const bool is_leaning = !is_cut_off && (leans_on_itself() || leans_on_retirements());
   may_be_replaced_ |= is_cut_off || is_leaning;
   if (std::exchange(was_leaning_, is_leaning) && !is_leaning) start_again();
   if (is_cut_off) suspect_clone();
@@ -178,6 +199,33 @@ void Recovery::serve() {
   awaited_ = surveys_.request_debtors(setbacks_ + reopenings_);
   for (const auto& [subject, own] : own_) {
     if (!own.is_whole || may_be_replaced_) surveys_.request(subject);
+  }
+}
+
+void Recovery::explain_wait(const Survey& survey) const {
+  const auto names_of = [&](const auto& machines) {
+    std::vector<std::string> names;
+    names.reserve(machines.size());
+    for (const MachineId machine : machines) names.push_back(context_.machine_name(machine));
+    return fmt::to_string(fmt::join(names, ", "));
+  };
+  if (!survey.awaited_retired.empty()) {
+    context_.warn("retired machines that do not answer (" + names_of(survey.awaited_retired) +
+                  ") may have the only copies of some published state, so "
+                  "fetches can be out of reach: start their agents, or give each up with `hearsay "
+                  "fleet write-off`");
+  }
+  if (!survey.rivals.empty()) {
+    context_.warn("witnesses under another fleet file (" + names_of(survey.rivals) +
+                  ") do not answer, and may be running on by themselves, so fetches can be out of "
+                  "reach and saves can wait: start their agents, or switch each off, retire it and "
+                  "give it up with `hearsay fleet write-off`");
+  }
+  if (survey.awaited_unstarted != 0 && !survey.is_conclusive) {
+    context_.warn(fmt::format(
+        "{} of the fleet's machines may never have started, but too few witnesses can show that, "
+        "so fetches can be out of reach: start their agents, or retire them and write them off",
+        survey.awaited_unstarted));
   }
 }
 
@@ -216,23 +264,7 @@ void Recovery::on_survey(const Survey& survey) {
   if (rules_out_clone(survey)) may_have_clone_ = false;
   if ((survey.is_conclusive || survey.pledge) && survey.debtors == 0) is_caught_up_ = true;
   // By now a survey that only came at a bad moment would have been followed by a better one.
-  if (!survey.awaited_retired.empty() && gap_ == kLongestGap) {
-    std::vector<std::string> names;
-    names.reserve(survey.awaited_retired.size());
-    for (const MachineId machine : survey.awaited_retired)
-      names.push_back(context_.machine_name(machine));
-    context_.warn("retired machines that do not answer (" + fmt::to_string(fmt::join(names, ", ")) +
-                  ") may have the only copies of some published state, so "
-                  "fetches can be out of reach: start their agents, or give each up with `hearsay "
-                  "fleet write-off`");
-  }
-  if (survey.awaited_unstarted != 0 && !survey.is_conclusive && gap_ == kLongestGap) {
-    context_.warn(fmt::format(
-        "{} of the fleet's machines may never have started, but too few witnesses can show that, "
-        "so "
-        "fetches can be out of reach: start their agents, or retire them and write them off",
-        survey.awaited_unstarted));
-  }
+  if (gap_ == kLongestGap) explain_wait(survey);
   remember();
   await_copies(std::max<std::size_t>(awaited, is_caught_up_ ? 0 : 1));
   if (is_final && awaited == 0 && !may_be_replaced() && is_change_done()) return;

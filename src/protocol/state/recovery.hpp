@@ -6,7 +6,6 @@
 // nothing, unless the disk holds all of the inventory that the last agent left in shared memory.
 #pragma once
 
-#include "protocol/epochs/witnesses.hpp"
 #include "protocol/state/notices.hpp"
 #include "protocol/state/surveys.hpp"
 
@@ -52,6 +51,7 @@ class Recovery {
   void follow_disk();
   void suspect_clone();
   void note_boots();
+  void explain_wait(const Survey& survey) const;
   [[nodiscard]] bool rules_out_clone(const Survey& survey) const;
   [[nodiscard]] bool has_clone_tried() const {
     return floors_.of(context_.self).copy != context_.identity.copy;
@@ -60,6 +60,7 @@ class Recovery {
   [[nodiscard]] bool is_heard(MachineId machine) const;
   [[nodiscard]] bool hears_enough() const;
   [[nodiscard]] bool leans_on_itself() const;
+  [[nodiscard]] bool leans_on_retirements() const;
   [[nodiscard]] bool is_change_done() const;
   [[nodiscard]] bool is_retired() const { return context_.fleet.machine(context_.self)->retired; }
 
@@ -70,8 +71,8 @@ class Recovery {
   const Store& store_;
   Surveys& surveys_;
   OwnNotice& notice_;
-  Witnesses witnesses_;
   std::map<WorkerId, Own> own_;
+  std::vector<MachineId> leaving_;  // Retired, and still waited for when the file came.
   bool has_inherited_ = false;
   bool is_caught_up_ = false;
   // Some saved version of a worker that is whole may be only in memory, which the next agent lacks.

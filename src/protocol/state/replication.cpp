@@ -76,7 +76,7 @@ void Replication::tell_publisher(WorkerId subject, Stamp copied) {
   Resident* publisher = residents_.find(subject);
   if (publisher == nullptr || copied.incarnation != publisher->permit().incarnation) return;
   if (!context_.view.header->dealings.is_boot_known || withheld_.contains(subject) ||
-      context_.stays.is_over(subject, copied.incarnation)) {
+      context_.stays.is_over(subject, copied.incarnation) || !placement_.is_wanted_enough()) {
     return;
   }
   Latch<Stamp>& shown = publisher->mailbox.header->state.copied;

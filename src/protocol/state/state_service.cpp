@@ -10,7 +10,7 @@ StateService::StateService(Context& context, const Routes& routes, Floors& floor
       roster_(roster),
       membership_(context, floors),
       store_(context),
-      placement_(context, roster, routes, floors),
+      placement_(context, roster, routes, floors, membership_),
       tables_(context, roster, placement_),
       vetting_(context, store_, lookups_),
       claims_(context, residents, roster, repairs, tables_, vetting_),
@@ -22,9 +22,10 @@ StateService::StateService(Context& context, const Routes& routes, Floors& floor
       own_notice_(context, requests, placement_, membership_, replication_,
                   [this](MachineId machine) { return may_have_run(machine); }),
       taken_notices_(context, sessions, routes, floors, roster, membership_),
-      surveys_(context, requests, placement_, floors, *this),
+      surveys_(context, requests, placement_, membership_, floors, *this),
       recovery_(context, floors, roster, membership_, store_, surveys_, own_notice_),
-      survey_answers_(context, sessions, store_, replication_, held_pledges_, floors, recovery_),
+      survey_answers_(context, sessions, store_, replication_, held_pledges_, floors, membership_,
+                      recovery_),
       answers_(context, sessions, store_, placement_, replication_, publications_, recovery_),
       lookups_(context, requests, placement_, surveys_),
       fetches_(context, lookups_),
@@ -43,7 +44,7 @@ bool StateService::may_have_copies(MachineId machine) const {
 
 Result<> StateService::follow_fleet() {
   const Witnesses witnesses(context_.fleet);
-  first_witness_ = witnesses.all().empty() ? 0 : witnesses.all().front();
+  first_witness_ = witnesses.all().empty() ? 0 : *witnesses.all().begin();
   membership_.follow_fleet();
   placement_.follow_fleet();
   receipts_.follow_fleet();

@@ -31,7 +31,8 @@ bool SurveyAnswers::put_part(Buffer& out, MachineId asker, Owed& owed) const {
   out.varint(std::min(kCopies, context_.fleet.machines_in_service()));
   put_machines(out, strangers_to(question));
   put_machines(out, floors_.is_account_saved() ? floors_.accounted_for() : MachineList{});
-  out.fixed(context_.view.header->fleet_digest.load());
+  membership_.put_sets(out);
+  out.fixed(membership_.file_digest());
   put_age(out, context_.now - replication_.dropped_at());
   (question.asks_for_debts ? pledges_.standing(asker) : Pledge{}).put(out);
   auto next = store_.versions().lower_bound(owed.next);
@@ -54,6 +55,7 @@ bool SurveyAnswers::put_part(Buffer& out, MachineId asker, Owed& owed) const {
                 (store_.is_blind() ? kIsBlind : 0) | (store_.is_scanning() ? kIsScanning : 0) |
                 (owes ? kOwes : 0) | (replication_.has_all_copies() ? 0 : kLacksCopies) |
                 (pledges_.is_inherited(asker) ? kIsPledgeInherited : 0) |
+                (context_.view.header->dealings.is_boot_known ? kIsBootKnown : 0) |
                 (recovery_.may_have_clone() ? kMayHaveClone : 0) |
                 (asker == context_.self || pledges_.is_latest_boot(asker) ? 0 : kKnowsOfClone)));
   return true;

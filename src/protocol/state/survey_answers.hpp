@@ -8,13 +8,15 @@ namespace hearsay {
 class SurveyAnswers {
  public:
   SurveyAnswers(Context& context, Sessions& sessions, const Store& store, Replication& replication,
-                const HeldPledges& pledges, Floors& floors, Recovery& recovery)
+                const HeldPledges& pledges, Floors& floors, const Membership& membership,
+                Recovery& recovery)
       : context_(context),
         sessions_(sessions),
         store_(store),
         replication_(replication),
         pledges_(pledges),
         floors_(floors),
+        membership_(membership),
         recovery_(recovery) {}
 
   // Call each tick.
@@ -40,6 +42,7 @@ class SurveyAnswers {
   Replication& replication_;
   const HeldPledges& pledges_;
   Floors& floors_;
+  const Membership& membership_;
   Recovery& recovery_;
   std::map<MachineId, Owed> owed_;  // A machine runs one survey at a time.
 };

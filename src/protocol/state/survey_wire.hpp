@@ -35,6 +35,7 @@ enum SurveyFlag : std::uint16_t {
   kMayHaveClone = 64,
   kKnowsOfClone = 128,  // Of the asker.
   kIsScanning = 256,    // It is blind only until it has read its disk.
+  kIsBootKnown = 512,
 };
 
 }  // namespace hearsay

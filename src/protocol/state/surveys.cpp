@@ -1,7 +1,5 @@
 #include "protocol/state/surveys.hpp"
 
-#include "protocol/epochs/witnesses.hpp"
-
 namespace hearsay {
 namespace {
 
@@ -46,10 +44,12 @@ void Surveys::begin() {
                .machine_limit = context_.fleet.machines.back().id + std::size_t{1}};
   for (const auto& [subject, sightings] : running_->sightings) question_.filter.add(subject);
   began_at_ = context_.now;
-  digest_ = context_.view.header->fleet_digest.load();
+  digest_ = membership_.file_digest();
   has_copy_moved_ = is_any_copy_lacking_ = is_any_scanning_ = false;
   fewest_copies_ = kCopies;
   strangers_.clear();
+  witness_sets_.clear();
+  is_boot_known_.assign(question_.machine_limit, false);
   most_machines_ = context_.fleet.machines.size();
   retired_at_start_ = retired_machines(context_.fleet);
   pledge_.reset();
@@ -112,7 +112,7 @@ std::size_t Surveys::count_strangers() const {
 // Whether one that answered would know of each start. A majority of the witnesses recorded it, and
 // two of those may have lost their disks. A blank disk looks just like one that saw no start.
 bool Surveys::would_witnesses_remember() const {
-  const Witnesses witnesses(context_.fleet);
+  const Witnesses& witnesses = membership_.witnesses();
   const auto has_answered = [&](MachineId one) { return standing_of(one) != Standing::away; };
   return witnesses.are_most([&](MachineId one) {
     return standing_of(one) < Standing::catching_up;
@@ -160,15 +160,20 @@ void Surveys::judge(Survey& survey) const {
     return (away == 0 && awaited.empty()) ||
            away + retired + count(Standing::catching_up) + in_doubt < copies;
   };
-  const Witnesses witnesses(context_.fleet);
+  const Witnesses& witnesses = membership_.witnesses();
   const auto has_answered = [&](MachineId one) { return standing_of(one) != Standing::away; };
-  survey.have_most_answered = answers + 2 * blind > away && witnesses.are_most(has_answered);
+  const auto is_proven = [&](MachineId one) { return has_answered(one) && is_boot_known_[one]; };
+  if (witnesses.are_most(has_answered)) {
+    survey.rivals = membership_.rivals(witness_sets_, has_answered, is_proven);
+    survey.have_most_answered = answers + 2 * blind > away && survey.rivals.empty();
+  }
   survey.is_conclusive = is_complete(count(Standing::in_doubt)) && survey.have_most_answered;
   survey.is_nearly_conclusive =
       !survey.is_conclusive && is_complete(0) && survey.have_most_answered;
-  survey.is_file_settled =
-      survey.are_files_alike &&
-      (survey.is_conclusive || witnesses.are_most_besides(context_.self, has_answered));
+  survey.is_file_settled = survey.are_files_alike && survey.rivals.empty() &&
+                           (std::ranges::all_of(witnesses.all(), has_answered) ||
+                            witnesses.are_most_besides(context_.self, is_proven) ||
+                            (survey.is_conclusive && witnesses.are_most(is_proven)));
   survey.awaits_scans = !survey.is_conclusive && is_any_scanning_ && survey.have_most_answered;
   if (away == 0 && !is_complete(0)) survey.awaited_retired = awaited;
   if (survey.have_most_answered && does_pledge_cover(missing)) survey.pledge = pledge_;
@@ -181,7 +186,7 @@ void Surveys::finish() {
     return machine.id >= standings_.size() || standings_[machine.id] == Standing::unasked;
   };
   if (!has_copy_moved_ && std::ranges::none_of(context_.fleet.machines, is_unasked)) {
-    survey.are_files_alike &= digest_ == context_.view.header->fleet_digest.load();
+    survey.are_files_alike &= digest_ == membership_.file_digest();
     judge(survey);
     if (survey.is_conclusive && survey.are_files_alike && !is_any_copy_lacking_)
       floors_.account_for(retired_at_start_);
@@ -225,6 +230,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   const std::size_t copies = in.below(kCopies + 1);
   MachineList strangers = take_machines(in);
   const MachineList accounted_for = take_machines(in);
+  WitnessSets witness_sets = Membership::take_sets(in);
   const auto digest = in.fixed<std::uint64_t>();
   const Time since_drop = take_age(in);
   Pledge pledge = Pledge::take(in);
@@ -247,6 +253,8 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   most_machines_ = std::max(most_machines_, machines);
   fewest_copies_ = std::min(fewest_copies_, copies);
   strangers_.merge(strangers);
+  witness_sets_.merge(witness_sets);
+  is_boot_known_[machine] = (flags & kIsBootKnown) != 0;
   is_any_scanning_ |= (flags & kIsScanning) != 0;
   floors_.account_for(accounted_for);
   is_any_copy_lacking_ |= (flags & kLacksCopies) != 0;

@@ -35,6 +35,7 @@ struct Survey {
   bool knows_of_clone = false;  // Some machine knows of a later boot of this one.
   // The absent retired machines, if nothing else keeps it from being conclusive.
   std::vector<MachineId> awaited_retired;
+  MachineList rivals;  // As in `Membership`, if most of this file's witnesses answered.
   // How many machines are missed that may never have started, if no other member is.
   std::size_t awaited_unstarted = 0;
   // The other members that answered.
@@ -58,12 +59,13 @@ class SurveyUser {
 
 class Surveys final : Requester {
  public:
-  Surveys(Context& context, Requests& requests, const Placement& placement, Floors& floors,
-          SurveyUser& user)
+  Surveys(Context& context, Requests& requests, const Placement& placement,
+          const Membership& membership, Floors& floors, SurveyUser& user)
       : context_(context),
         requests_(requests),
         kind_(requests.enrol(*this)),
         placement_(placement),
+        membership_(membership),
         floors_(floors),
         user_(user) {}
 
@@ -114,6 +116,7 @@ class Surveys final : Requester {
   Requests& requests_;
   Requests::Kind kind_;
   const Placement& placement_;
+  const Membership& membership_;
   Floors& floors_;
   SurveyUser& user_;
 
@@ -129,6 +132,8 @@ class Surveys final : Requester {
   std::size_t most_machines_ = 0;    // In any fleet file that an answer came from.
   std::size_t fewest_copies_ = 0;    // That a save takes under any of those files.
   MachineList strangers_;            // Named by answers, and perhaps not in this machine's file.
+  WitnessSets witness_sets_;         // Likewise named by answers.
+  std::vector<bool> is_boot_known_;  // By machine.
   bool is_any_scanning_ = false;
   MachineList retired_at_start_;
   std::optional<Pledge> pledge_;  // What every answer so far has of this machine's.
