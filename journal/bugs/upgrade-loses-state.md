@@ -28,4 +28,4 @@ No code was changed, and the script still fails. Its control, which follows the 
 
 So `empty` stays. It is true, as it is after the loss of all three disks, but it does not tell that there once was a state. The steps of the upgrade say not to reboot first, and to take a snapshot under `hearsay up`.
 
-**Checked by a second model: the bytes cannot be had, and the sure `empty` is a choice.** `out_of_reach` could be given, at the cost above. But the upgrade loses nothing here: the same fleet, stopped in the same way and started again with 0.2 itself, also said that no state is known. 0.2 never called a version saved, so promise 8 does not reach back to it.
+**Checked by a second model: the bytes cannot be had, and the sure `empty` is a choice.** `out_of_reach` could be given, at the cost above. But the upgrade loses nothing here: the same fleet, stopped in the same way and started again with 0.2 itself, also said that no state is known. 0.2 promised that a version survives the loss of two machines, and this is the loss of all.
