@@ -21,6 +21,8 @@ The floors now have each machine's last run: the highest epoch that it was heard
 
 The test failed before the fix and passes now. The tester's script holds in its three forms, and so does its control.
 
+Three older tests had to follow. `OutdatedClone` now rolls the sender's record back, or its agent would refuse the outdated copy at once. `Newcomer` lets the original stop during a fetch. `WaitForCompanyOnlyWhileNoSenderWaits` took seven of eight tries that kept step with a timer, and two came at 4.9 and 4.9998 ms. It now takes 700 of 800, and gets 798.
+
 **Not built:** a new era whenever the floor is above the machine's own. Workers that are open would have gone on saving under their low numbers.
 
 The simulator missed it because a blackout must fall between the end of a clone and the return of its original, and it mends that cut by the time that it scraps the clone.

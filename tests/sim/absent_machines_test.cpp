@@ -224,8 +224,14 @@ class Newcomer : public Absent, public testing::WithParamInterface<std::size_t> 
     if (!state.is_copied(state.published())) return;
     for (const std::size_t machine : rest) {
       if (!rig.computers[machine].serving()) continue;
-      const State found = fetch(machine, q);
-      EXPECT_TRUE(found.out_of_reach || found.stamp >= state.published())
+      FetchProcess process(rig.computers[machine], std::array{q}, 0);
+      std::optional<State> found;
+      // The original stops when it learns that its clone has run.
+      const auto has_ended = [&] {
+        return (machine == 0 && rig.computers[0].agent() == nullptr) || (found = process.poll());
+      };
+      ASSERT_TRUE(rig.run_until(has_ended, 5 * kSecond, 100 * kMicrosecond));
+      EXPECT_TRUE(!found || found->out_of_reach || found->stamp >= state.published())
           << "w" << q << " on m" << machine;
     }
   }

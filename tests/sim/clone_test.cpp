@@ -12,6 +12,7 @@ class OutdatedClone : public testing::Test {
   void SetUp() override {
     for (Computer* computer : {&sender, &witness, &outdated}) ASSERT_TRUE(computer->start_agent());
     rig.timeline.run_for(2 * kSecond);
+    const auto old_record = sender.disk.record();
     rig.cut(outdated, sender);
     rig.cut(outdated, witness);
     rig.timeline.run_for(kSecond);
@@ -21,6 +22,8 @@ class OutdatedClone : public testing::Test {
     rig.run_for(kSecond);
     witness.power_off();
     sender.kill_agent();
+    // Otherwise its next agent would remember the current copy, and refuse the other.
+    sender.disk.restore(old_record);
   }
 
   void be_refused() {

@@ -91,11 +91,11 @@ TEST_F(StatusesWithoutRelays, WaitForCompanyOnlyWhileNoSenderWaits) {
     EXPECT_LT(wait_for_outcome(true), 3 * kMillisecond);
   }
   keep_busy(2 * kSecond);
-  // Company can come at any moment, so a try may be quick by chance.
+  // Company can come at any moment, so a try may be quick by chance, and a few in a row keep step.
   int held_back = 0;
-  for (int round = 0; round < 8; ++round, keep_busy(50 * kMillisecond))
+  for (int round = 0; round < 800; ++round, keep_busy(50 * kMillisecond))
     held_back += wait_for_outcome(false) > 5 * kMillisecond ? 1 : 0;
-  EXPECT_GE(held_back, 7);
+  EXPECT_GE(held_back, 700);
 }
 
 // All of them are in one tally.

@@ -120,8 +120,7 @@ void OwnNotice::count() {
   // No machine can start without one of those witnesses, which tells it of this boot.
   if (2 * other_witnesses < witnesses) never_started = 0;
   lack_boot -= never_started;
-  // The original is one more on the far side.
-  const bool do_most_know = lack_boot == 0 || 2 * (lack_boot + 1) <= members;
+  const bool do_most_know = do_most_know_boot(lack_boot, members);
   if (do_most_know && do_witnesses_know_boot() && allows_for_second_clone())
     dealings().is_boot_known.store(true);
   const bool do_enough_know =
