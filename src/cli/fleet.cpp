@@ -12,6 +12,7 @@
 #include "fleet/ports.hpp"
 #include "fleet/save.hpp"
 #include "fleet/text.hpp"
+#include "os/accounts.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -23,7 +24,7 @@ struct Options {
   std::vector<std::string> names;
   std::string machine;
   MachineEntry entry;
-  std::string previous;
+  std::optional<std::string> previous;
   bool with_workers = false;
   bool optional = false;
   bool json = false;
@@ -253,18 +254,33 @@ void warn_about_state(const Fleet& before, const Fleet& fleet) {
     warn(fmt::format("published state will be kept on only {}", counted(left, "machine")));
 }
 
+// Each agent looks them up on its own host. A host that runs none shows nothing about those.
+void check_groups(const Fleet& fleet) {
+  const auto runs_here = [&](const MachineEntry& machine) {
+    std::error_code ignored;
+    return std::filesystem::exists(fleet.run_dir_of(machine), ignored);
+  };
+  for (const std::string& group : {fleet.access.worker_group, fleet.access.observer_group}) {
+    if (group.empty() || os::group_id(group)) continue;
+    if (std::ranges::any_of(fleet.machines, runs_here)) must(os::group_id(group));
+    warn("agents take this file only where the group " + group + " exists, which is not here");
+  }
+}
+
 Exit check(const Options& options) {
   const Fleet fleet = must(load_fleet(options.fleet));
   must(check_capacity(fleet));
   warn_about_witnesses(fleet);
-  if (!options.previous.empty()) {
+  if (options.previous) {
+    if (options.previous->empty()) throw Failure(Exit::usage, "--after needs the name of a file");
     // Its relative paths meant what they would mean in this file's place.
-    const std::string text = must(read_config(options.previous, Readers::anyone));
+    const std::string text = must(read_config(*options.previous, Readers::anyone));
     const auto as_if =
-        folder_of(options.fleet) / std::filesystem::path(options.previous).filename();
+        folder_of(options.fleet) / std::filesystem::path(*options.previous).filename();
     const Fleet before = must(parse_fleet(text, as_if));
     must(check_next_step(before, fleet));
     must(check_capacity_after(before, fleet));
+    check_groups(fleet);
     warn_about_state(before, fleet);
     if (before.access.agent_user.empty() && !fleet.access.agent_user.empty())
       warn("agents take this file only if they run as " + fleet.access.agent_user);
@@ -338,7 +354,8 @@ void add_fleet(CLI::App& app) {
   CLI::App& fleet = add_verb(app, "fleet", "Check the fleet file, or change a running fleet");
 
   auto [command, options] = add_command(fleet, "check", "Check the file and list the fleet", check);
-  command.add_option("--after", options.previous, "Also check that it may replace this older file")
+  add_text_option(command, "--after", options.previous,
+                  "Also check that it may replace this older file")
       ->type_name("FILE");
   add_json_flag(command, options.json);
 

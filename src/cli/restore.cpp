@@ -33,7 +33,7 @@ struct Restoration {
   bool may_pass = false;
 };
 
-enum class Order : std::uint8_t { not_later, later, unsure };
+enum class Order : std::uint8_t { not_later, later, seems_later, unsure };
 
 // Whether the saved state is later than a version that the fleet has. With no stamp it is not.
 // A stamp ranks first by the worker's moves, which a fleet file from a backup counts anew. So a
@@ -43,9 +43,9 @@ Order compare(const SavedState& saved, Stamp current, const Options& options) {
   if (saved.stamp <= current) return Order::not_later;
   const std::uint64_t era = era_of(current.incarnation);
   const bool is_from_before = era <= era_of(saved.stamp.incarnation);
-  if (is_from_before && saved.taken_at) return Order::later;
-  const bool seems_older = is_from_before || start_of_era(era) <= saved.taken_at.value_or(0);
-  return seems_older && options.saved.unchecked ? Order::later : Order::unsure;
+  if (is_from_before && saved.names_fleet) return Order::later;
+  if (!is_from_before && start_of_era(era) > saved.taken_at) return Order::unsure;
+  return options.saved.unchecked ? Order::later : Order::seems_later;
 }
 
 // Nothing if the saved state is the newest that exists.
@@ -62,11 +62,11 @@ std::optional<Restoration> reason_to_leave(const Fleet& fleet, const SavedState&
   if (current.out_of_reach || order_to(current.newer) != Order::later)
     return Restoration{"failed", {}, "a newer version may be out of reach", Exit::no_view, true};
   if (order == Order::later) return std::nullopt;
-  if (order == Order::unsure) {
+  if (order != Order::not_later) {
     return Restoration{
         "failed", current.stamp,
         fmt::format("its version has a lower stamp, but may be the newer one; {} replaces it",
-                    options.saved.unchecked ? "`hearsay publish`" : "--unchecked"),
+                    order == Order::unsure ? "`hearsay publish`" : "--unchecked"),
         Exit::no_view};
   }
   return Restoration{
@@ -155,7 +155,7 @@ Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState 
     const auto publish = [&]() -> Restoration {
       const State current = describe_versions(*worker, std::array{worker->id()}, options).at(0);
       if (const Incarnation own = worker->incarnation(); saved.stamp.incarnation >= own) {
-        if (saved.taken_at && !options.saved.unchecked) return refuse_lower_stamp(saved, own);
+        if (saved.names_fleet && !options.saved.unchecked) return refuse_lower_stamp(saved, own);
         // This fleet has not reached that era, so the stamp shows nothing.
         if (era_of(saved.stamp.incarnation) >= era_of(own)) saved.stamp = {};
       }

@@ -1,6 +1,8 @@
 #include "cli/saved_states.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <fstream>
@@ -87,6 +89,12 @@ void check_against(Manifest& manifest, const std::string& place, const std::stri
   }
   if (listed.mapped() != Manifest::Entry::of(bytes))
     refuse(place, "this is damaged: its checksum is not the one that was saved");
+}
+
+std::int64_t written_at_ms(const fs::path& path) {
+  struct stat status {};
+  if ((path == "-" ? fstat(STDIN_FILENO, &status) : stat(path.c_str(), &status)) != 0) return 0;
+  return status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / kMillisecond;
 }
 
 class SavedReader {
@@ -179,9 +187,11 @@ class SavedReader {
     return id ? fleet_.worker(*id) : fleet_.worker(name);
   }
 
-  [[nodiscard]] std::optional<Time> taken_at() const {
-    if (!seal_) return std::nullopt;
-    return std::clamp<Time>(seal_->taken_at_ms, 0, kEndOfTime / kMillisecond) * kMillisecond;
+  [[nodiscard]] SavedState state_at(Stamp stamp) const {
+    const std::int64_t ms = seal_ ? seal_->taken_at_ms : written_at_ms_;
+    return {.stamp = stamp,
+            .names_fleet = seal_.has_value(),
+            .taken_at = std::clamp<Time>(ms, 0, kEndOfTime / kMillisecond) * kMillisecond};
   }
 
   void check_size(const std::string& place, std::size_t bytes) const {
@@ -202,14 +212,13 @@ class SavedReader {
     if (worker->retired) return warn(name + " is retired, so its state is left out");
     // With more moves than the worker has made, a line that names no fleet is taken for another's.
     if (!seal_ && stamp.incarnation >> kMovesShift > worker->moves) stamp = {};
-    if (bytes)
-      states[worker->id] = {stamp, taken_at(), std::string(wanted_(worker->id) ? *bytes : "")};
+    if (bytes) (states[worker->id] = state_at(stamp)).bytes = wanted_(worker->id) ? *bytes : "";
     if (unsure) doubt(*worker, stamp, kWasOutOfReach);
   }
 
   void doubt(const WorkerEntry& worker, Stamp newest, std::string_view why) {
     if (input_.unchecked) return warn(fmt::format("{}: {}", worker.name, why));
-    states[worker.id] = {.stamp = newest, .taken_at = taken_at(), .doubt = std::string(why)};
+    (states[worker.id] = state_at(newest)).doubt = why;
   }
 
   void require_unchecked(const std::string& cause) const {
@@ -247,6 +256,7 @@ class SavedReader {
   const std::function<bool(WorkerId)>& wanted_;
   std::set<std::string> entries_;  // The names read, with or without a state.
   std::optional<Seal> seal_;
+  const std::int64_t written_at_ms_ = written_at_ms(input_.path);
 };
 
 }  // namespace

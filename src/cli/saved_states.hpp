@@ -11,8 +11,9 @@ namespace hearsay::cli {
 struct SavedState {
   // The newest version that the snapshot knew of. Not known in a folder, nor from another fleet.
   Stamp stamp = {};
-  // By the wall clock. Nothing unless the snapshot says so, and names its fleet.
-  std::optional<Time> taken_at = {};
+  bool names_fleet = false;
+  // By the wall clock. If the snapshot does not say, when its file was last written.
+  Time taken_at = 0;
   std::string bytes = {};
   // Why the worker may have had a later state than `bytes`. Empty if it had none.
   std::string doubt = {};

@@ -5,6 +5,7 @@
 #include "cli/json.hpp"
 #include "cli/manifest.hpp"
 #include "cli/table.hpp"
+#include "client/mapped_view.hpp"
 #include "fleet/files.hpp"
 #include "fleet/listing.hpp"
 #include "os/clock.hpp"
@@ -29,6 +30,21 @@ std::map<WorkerId, std::string> workers_in_force(const Fleet& fleet, Queries& ag
   return workers;
 }
 
+// Those that have started by other machines' fleet files.
+std::vector<WorkerId> heard_of_only(const Fleet& fleet, Queries& agent,
+                                    const std::map<WorkerId, std::string>& listed) {
+  const MappedView mapped =
+      must(MappedView::open(Site::of(fleet, *fleet.machine(agent.status().machine))));
+  const View view = mapped.view();
+  std::vector<WorkerId> workers;
+  for (std::size_t index = 0; index < view.column_count(); ++index) {
+    const auto id = static_cast<WorkerId>(index);
+    if (!listed.contains(id) && fleet.worker(id) == nullptr && view.life(id).incarnation != 0)
+      workers.push_back(id);
+  }
+  return workers;
+}
+
 // Writes each entry in the forms that were asked for.
 class Writer {
  public:
@@ -39,7 +55,7 @@ class Writer {
     manifest_.fleet = seal_.fleet;
     if (!options.folder) return;
     // A folder holds one snapshot, so that no file of an earlier one passes for part of this.
-    std::filesystem::create_directories(*options.folder);
+    must(os::make_folders(*options.folder));
     for (const auto& entry : std::filesystem::directory_iterator(*options.folder)) {
       if (entry.path().filename() != "lost+found")
         throw Failure(Exit::usage, *options.folder + " is not empty: name a new folder");
@@ -110,6 +126,9 @@ Exit take_snapshot(const Options& options) {
       names.fleet().workers, std::back_inserter(unknown),
       [&](const WorkerEntry& one) { return !one.retired && !workers.contains(one.id); });
 
+  for (const WorkerId id : heard_of_only(names.fleet(), *observer, workers))
+    unknown.push_back({.id = id, .name = names.worker(id)});
+
   std::vector<WorkerId> ids;
   for (const auto& [id, name] : workers) {
     if (!name.empty()) ids.push_back(id);
@@ -122,7 +141,9 @@ Exit take_snapshot(const Options& options) {
       writer.add(workers.at(state->worker), *state);
   }
   for (const WorkerEntry& worker : unknown) {
-    warn(fmt::format("{} has {}, but the agent's fleet file does not", options.fleet, worker.name));
+    warn(fmt::format("{} has {}, but the agent's fleet file does not",
+                     names.fleet().worker(worker.id) != nullptr ? options.fleet : "another machine",
+                     worker.name));
     writer.add(worker.name, {.worker = worker.id, .out_of_reach = true});
   }
   return writer.finish();

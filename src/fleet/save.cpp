@@ -133,10 +133,17 @@ std::optional<std::string> patch_fleet(std::string_view text, const Fleet& next,
   if (!current) return std::nullopt;
   const toml::table document = toml::parse(text);
 
+  // A file that marks no witness leaves them to a choice that more machines would change.
+  std::vector<MachineEntry> marked = current->machines;
+  for (MachineEntry& machine : marked) {
+    if (current->machines != next.machines)
+      machine.witness = document["machines"][machine.name]["witness"].value_or(false);
+  }
+
   std::vector<std::string> lines;
   std::istringstream in{std::string(text)};
   for (std::string line; std::getline(in, line);) lines.push_back(line);
-  patch_section(lines, *document["machines"].as_table(), current->machines, next.machines, next);
+  patch_section(lines, *document["machines"].as_table(), marked, next.machines, next);
   if (const toml::table* workers = document["workers"].as_table()) {
     patch_section(lines, *workers, current->workers, next.workers, next);
   } else if (!next.workers.empty()) {

@@ -34,6 +34,8 @@ Result<> check_owner(const std::filesystem::path& folder, uid_t owner, bool root
   return {};
 }
 
+}  // namespace
+
 Result<> make_folders(const std::filesystem::path& folder) {
   if (access(folder.c_str(), F_OK) == 0 || !folder.has_relative_path()) return {};
   if (auto made = make_folders(folder.parent_path()); !made) return made;
@@ -43,8 +45,6 @@ Result<> make_folders(const std::filesystem::path& folder) {
   if (fsync(parent->get()) != 0) return refused("sync", folder.parent_path().native());
   return {};
 }
-
-}  // namespace
 
 Result<> check_own_folder(const std::filesystem::path& folder, uid_t owner) {
   return check_owner(folder.parent_path(), owner, true).and_then([&] {

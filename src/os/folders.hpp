@@ -14,8 +14,9 @@ namespace hearsay::os {
 // `errno` is then ENOENT if it is only missing.
 Result<> check_own_folder(const std::filesystem::path& folder, uid_t owner = geteuid());
 
-// Makes the folder and its parents so that they survive a power loss, checks it, and closes it to
-// other users.
+// Makes the folder and its parents so that they survive a power loss. New ones are private.
+Result<> make_folders(const std::filesystem::path& folder);
+// The same, and then checks it, and closes it to other users.
 Result<> make_private_folder(const std::filesystem::path& folder);
 
 // The agent's lock, the bells, the board and the doors are never removed: a process may be about to

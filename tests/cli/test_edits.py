@@ -1,5 +1,6 @@
 """What `init` and edits must keep as it is, and what `fleet check --after` must refuse."""
 
+import os
 import shutil
 
 import pytest
@@ -93,3 +94,31 @@ def test_a_machine_that_moves_takes_its_ports_along(shell, before, move, listen,
 def test_a_move_does_not_guess_a_further_interface(shell, key):
     shell.run(f"init --host '192.0.2.1 {key}=10.0.0.1:9'")
     assert f"give --{key} too" in shell.run("fleet move machine m0 192.0.2.2", 2)
+
+
+def test_a_file_that_marks_no_witness_keeps_its_comments(shell):
+    shell.run("init --machines 3")
+    file = shell.folder / "fleet.toml"
+    file.write_text(file.read_text().replace(", witness = true", "") + "# Ours.\n")
+    shell.run("fleet add machine m3 local")
+    assert "# Ours." in file.read_text()
+    witnesses = [name for name, entry in shell.fleet()["machines"].items() if entry.get("witness")]
+    assert witnesses == ["m0", "m1", "m2"]
+
+
+def test_check_after_an_empty_name_is_not_passed(shell):
+    shell.run("init")
+    shell.run("fleet check --after ''", None)
+    assert shell.last.returncode != 0
+
+
+def test_check_after_does_not_pass_a_group_that_the_agents_here_would_refuse(shell):
+    shell.run("init")
+    file = shell.folder / "fleet.toml"
+    (shell.folder / "old.toml").write_text(file.read_text())
+    access = f'[access]\nagent_user = "{os.geteuid()}"\nworker_group = "no-such-group"\n'
+    (shell.folder / "new.toml").write_text(file.read_text() + access)
+    assert "no-such-group" in shell.run("fleet check -f new.toml --after old.toml")
+    shell.start_agents("m0")
+    shell.wait_until_all_heard()
+    assert "no-such-group" in shell.run("fleet check -f new.toml --after old.toml", 3)

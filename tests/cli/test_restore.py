@@ -391,6 +391,19 @@ def test_a_snapshot_names_workers_as_its_agent_does(shell):
     assert "newer.toml has later" in shell.run("snapshot -f newer.toml", 4)
 
 
+def test_a_snapshot_does_not_pass_over_a_worker_that_only_other_machines_list(shell):
+    shell.run("init --machines 3 --workers 1")
+    shutil.copy(shell.folder / "fleet.toml", shell.folder / "older.toml")
+    shell.run("fleet add worker late --on m1")
+    shell.agents["m0"] = shell.start("agent -m m0 -f older.toml")
+    shell.start_agents("m1", "m2")
+    shell.until("publish --as late text")
+    eventually(lambda: "#1" in shell.run("snapshot -m m0 -f older.toml", None))
+    back_up(shell, "-m m0 -f older.toml", 4)
+    lose_every_disk(shell)
+    assert restore(shell, "saved.jsonl", 4) == restore(shell, "saved", 4) == {"late": "failed"}
+
+
 def test_a_slow_reader_does_not_cut_a_snapshot_short(shell):
     shell.boot("--machines 1 --workers 24")
     for index in range(24):
@@ -431,6 +444,28 @@ def test_a_backup_replaces_an_older_version_whichever_machine_booted_first(
     else:
         assert restore(shell, "saved.jsonl" + " --unchecked" * moves) == {"w0": "restored"}
         assert fetch(shell, "w0") == b"new"
+
+
+def test_lines_with_no_time_go_by_that_of_their_file(shell):
+    shell.run("init --machines 2 --workers 1")
+    shell.start_agents("m0", "m1")
+    shell.until("publish --as w0 old")
+    line = shell.json("fetch w0")
+    shell.run("fleet move worker w0 --to m1")
+    shell.agents["m1"].wait_for("took up")
+    # From after the move, to a machine that had booted a second earlier.
+    incarnation = int(line["stamp"]["incarnation"]) + (1 << 54) - (100 << 16)
+    line["stamp"]["incarnation"], line["hex"] = str(incarnation), b"new".hex()
+    saved = shell.folder / "saved"
+    saved.write_text(json.dumps(line))
+    os.utime(saved, (0, time.time() - 3600))
+    assert restore(shell, "saved", 4) == {"w0": "failed"}
+    assert b"--unchecked" not in shell.last.stdout
+    assert restore(shell, "saved --unchecked", 4) == {"w0": "failed"}
+    saved.touch()
+    assert restore(shell, "saved", 4) == {"w0": "failed"}
+    assert restore(shell, "saved --unchecked") == {"w0": "restored"}
+    assert fetch(shell, "w0") == b"new"
 
 
 @pytest.mark.parametrize("sign", ["listen", "name"])
