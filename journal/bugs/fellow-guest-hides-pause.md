@@ -1,11 +1,11 @@
 # Two machines that are paused together never count the pause, if their other neighbours reboot meanwhile
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), fixes to the answers
 - Promises: M36, L1
-- Test: tests/bugs/fellow-guest-hides-pause.sh, expected to fail
-- Cost: none
+- Test: `OneThatWasPausedWithItDoesNotHideIt` and `AnOriginalThatIsHeardAgainAfterItsCloneShowsNone` in tests/sim/hidden_pause_test.cpp
+- Cost: a clone whose wall clock is ahead now passes for a pause in a fleet of any size, on a machine that does not hear its original
 
 ## How it showed
 
@@ -17,4 +17,11 @@ What is left of [pause-outlives-neighbours](pause-outlives-neighbours.md). Any n
 
 ## Fix
 
-Not tried. Only the replaced copy's own word could end it. Then a clone with a wall clock that is ahead would pass for a pause in any fleet, which errs on the safe side, but needs a sweep of the simulator's clones.
+Only the word of the replaced copy now ends that suspicion. The machine is not reliable while it lasts, which is 0.4 s at most.
+
+- Other neighbours had also been what kept an original from passing for the successor of its own clone. So the last two copies of each neighbour are remembered, and one that is heard again is judged by its own system clock.
+- Each suspicion is now kept apart, and lessened by whatever is made up meanwhile.
+- A neighbour's wall clock is kept as a lead over its system clock, also for the next agent. That leaves out drift while the two were linked, and replaces the correction of [second-pause-not-counted](second-pause-not-counted.md).
+
+The simulator excused every made-up pause in any run where a cloned machine's wall clock was ahead. It now needs another machine whose wall clock has gained as much between boots or copies, and either a clone or a recent cut or outage. It does not check that the original was out of hearing: tests/sim/hidden_pause_test.cpp does.
+The machine then counts as having been suspended, and its running workers are no longer checked for `blamed`, since a `busy_for` may end early.

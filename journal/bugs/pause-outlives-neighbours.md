@@ -22,5 +22,5 @@
 A greeting now says for how long its agent has run, and what its wall clock reads. A new copy shows a pause if it has run for longer than this machine has missed the old one, and its wall clock has gained at least as much. The gain is then made up, unless a neighbour that was known before speaks within 0.4 s.
 
 - The running time alone was tried first. It took clones for pauses in 24 seeds of 3,000, and once a late frame of the old copy, which is now dated by when it was sent.
-- With both, one of those seeds was left: a clone with a stepped clock, heard by a machine that was cut off from the rest. That is the same history as a pause, and the pause is the safe reading. The simulator's `clock` check now excuses any run in which a cloned machine's wall clock is ahead, which is wider than that case.
+- With both, one of those seeds was left: a clone with a stepped clock, heard by a machine that was cut off from the rest. That is the same history as a pause, and the pause is the safe reading. [The rule has since changed](fellow-guest-hides-pause.md).
 - A wall clock alone proves nothing, since clocks may be set. So a pause still goes uncounted if every neighbour's agent started only after it, or their wall clocks were set back: the same bytes come from a fleet that rebooted with no pause.

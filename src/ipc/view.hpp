@@ -211,6 +211,7 @@ struct ClockOffset {
   Time least = 0;
   Time most = 0;
   Time at = 0;
+  Time wall_lead = 0;  // Its wall clock minus its system clock, at its last greeting.
   MachineId machine = 0;
   bool is_known = false;
 };

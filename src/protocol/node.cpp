@@ -245,6 +245,7 @@ void RunningNode::tick() {
   context_.view.header->deadline_grain.store(network_.pacer.deadline_grain(),
                                              std::memory_order_relaxed);
   if (context_.ready()) exchange_.tick(phase);
+  if (network_.links.is_clock_in_doubt()) exchange_.roster.note_gap(context_.now, kTick);
   exchange_.roster.tick(context_.ready() ? AgentState::running : AgentState::waiting, pid_);
   if (context_.now - status_at_ >= 9 * kTick + kTick / 2 || next_tick_ == 0 ||
       status_links_ != network_.links.neighbours_version()) {
@@ -286,6 +287,7 @@ void RunningNode::hand_over() {
 Wait RunningNode::turn(Time now) {
   advance(now);
   if (context_.failure) return {now + kTick, true};
+  network_.links.review_clock();
   if (const auto range = network_.reservation.take_range()) take_up(*range);
   network_.update();
   if (!network_.pacer.is_between_slots() || !context_.ready() || exchange_.is_refilling()) {

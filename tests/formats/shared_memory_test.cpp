@@ -69,10 +69,11 @@ std::string describe_view() {
             AT(deadline_grain), AT(hidden_time), AT(arena_round), AT(namespace_offset), AT(pulse),
             AT(changes_written), AT(residents), AT(permits), AT(changes), AT(status),
             AT(machines_behind), AT(lacks_previews), AT(claims_as_of), AT(doubts_until), AT(feeds),
-            AT(least_transits), AT(dealings), AT(offsets), AT(excerpts));
+            AT(least_transits), AT(undecided), AT(dealings), AT(offsets), AT(excerpts));
   STRUCTURE(Dealings, AT(shunned), AT(met), AT(inventory), AT(is_boot_known), AT(known_moves));
   STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(whole_sum), AT(is_caught_up));
-  STRUCTURE(ClockOffset, AT(copy), AT(least), AT(most), AT(at), AT(machine), AT(is_known));
+  STRUCTURE(ClockOffset, AT(copy), AT(least), AT(most), AT(at), AT(wall_lead), AT(machine),
+            AT(is_known));
   STRUCTURE(Excerpt, AT(as_of), AT(machine_epoch), AT(subject), AT(machine), AT(entries));
   STRUCTURE(Excerpt::Entry, AT(stamp), AT(incarnation), AT(worker));
   STRUCTURE(Preview, AT(subject_incarnation), AT(holding));

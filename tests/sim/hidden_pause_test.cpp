@@ -35,11 +35,20 @@ class HiddenPause : public testing::TestWithParam<WorkerId> {
     rig.workers[GetParam()] = std::move(process);
     guest.pause_agent(false);
   }
-  void reboot(WorkerId machine) {
+  void power_off(WorkerId machine) {
     rig.workers[machine].reset();
     rig.computers[machine].power_off();
+  }
+  void power_on(WorkerId machine) {
     rig.computers[machine].power_on();
     ASSERT_TRUE(rig.computers[machine].start_agent());
+  }
+  void reboot(WorkerId machine) {
+    power_off(machine);
+    power_on(machine);
+  }
+  [[nodiscard]] bool is_reliable() const {
+    return guest.view()->header->pulse.load().is_reliable(guest.now());
   }
   void send_expiring(WorkerId from, WorkerId to, Time lifetime) {
     const Time now = rig.computer_of(from).now();
@@ -149,10 +158,7 @@ TEST_P(HiddenPause, ASecondOneWithBootsIsCountedToo) {
 }
 
 TEST_P(HiddenPause, ACloneShowsNoneWhileItsOriginalIsHeard) {
-  for (const WorkerId other : {1U - GetParam(), 3U}) {
-    rig.workers[other].reset();
-    rig.computers[other].power_off();
-  }
+  for (const WorkerId other : {1U - GetParam(), 3U}) power_off(other);
   Computer& clone = rig.add_computer(2, guest.fleet);
   clone.clocks.wall_origin += 3600 * kSecond;
   rig.cut(clone, guest);
@@ -169,6 +175,91 @@ TEST_P(HiddenPause, NeighboursThatBootWithOtherWallClocksShowNone) {
     rig.computers[other].clocks.wall_origin += 3600 * kSecond;
     reboot(other);
   }
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(made_up(guest), 0);
+}
+
+TEST_P(HiddenPause, OneThatWasPausedWithItDoesNotHideIt) {
+  const auto fellow = std::move(rig.workers[3]);
+  Computer& host_mate = rig.computers[3];
+  host_mate.pause_agent(true);
+  pause(10 * kSecond, [&] {
+    for (const WorkerId other : {1U - GetParam(), 2U}) reboot(other);
+  });
+  host_mate.clocks.origin -= 10 * kSecond;
+  host_mate.clocks.wall_origin -= 10 * kSecond;
+  host_mate.pause_agent(false);
+  rig.run_for(5 * kSecond);
+  for (const Computer* one : {&guest, &host_mate}) {
+    EXPECT_GE(made_up(*one), 10 * kSecond);
+    EXPECT_LT(made_up(*one), 10 * kSecond + 100 * kMillisecond);
+  }
+}
+
+TEST_P(HiddenPause, NeighboursThatWentDownLongBeforeItShowItBeforeAnyAnswerIsReliable) {
+  for (Computer& other : rig.computers) {
+    if (&other != &guest) power_off(other.machine());
+  }
+  rig.run_for(4 * kSecond);
+  pause(3 * kSecond, [&] {
+    auto process = std::move(rig.workers[GetParam()]);
+    rig.run_for(7 * kSecond);
+    rig.workers[GetParam()] = std::move(process);
+    for (Computer& other : rig.computers) {
+      if (&other != &guest) power_on(other.machine());
+    }
+  });
+  ASSERT_TRUE(rig.run_until([&] { return is_reliable(); }, 5 * kSecond));
+  EXPECT_GE(made_up(guest), 10 * kSecond);
+  rig.run_for(5 * kSecond);
+  EXPECT_LT(made_up(guest), 10 * kSecond + 100 * kMillisecond);
+}
+
+// The witness is younger than the silence, as in a fleet whose machines have all rebooted in turn.
+TEST_P(HiddenPause, ALateNeighbourWhoseWallClockIsAheadShowsNoneWhileAnotherIsHeard) {
+  Computer& late = rig.computers[2];
+  power_off(2);
+  for (const WorkerId other : {1U - GetParam(), 3U}) reboot(other);
+  rig.run_for(5 * kSecond);
+  late.clocks.wall_origin += 3600 * kSecond;
+  rig.cut(late, guest);
+  power_on(2);
+  rig.run_for(3 * kSecond);
+  rig.mend(late, guest);
+  EXPECT_FALSE(rig.run_until([&] { return !is_reliable(); }, 5 * kSecond));
+  EXPECT_EQ(made_up(guest), 0);
+}
+
+TEST_P(HiddenPause, WallClocksThatNeverAgreedShowNoneToANewAgent) {
+  for (Computer& other : rig.computers) {
+    if (&other == &guest) continue;
+    other.clocks.wall_origin += 3600 * kSecond;
+    reboot(other.machine());
+  }
+  rig.run_for(3 * kSecond);
+  guest.kill_agent();
+  for (Computer& other : rig.computers) {
+    if (&other != &guest) reboot(other.machine());
+  }
+  rig.run_for(3 * kSecond);
+  ASSERT_TRUE(guest.start_agent());
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(made_up(guest), 0);
+  EXPECT_TRUE(is_reliable());
+}
+
+TEST_P(HiddenPause, AnOriginalThatIsHeardAgainAfterItsCloneShowsNone) {
+  Computer& original = rig.computers[2];
+  Computer& clone = rig.add_computer(2, guest.fleet);
+  for (const Computer& other : rig.computers) {
+    if (&other != &original) rig.cut(original, other);
+  }
+  rig.run_for(2 * kSecond);
+  clone.clocks.wall_origin -= 3600 * kSecond;
+  ASSERT_TRUE(clone.start_agent());
+  rig.run_for(3 * kSecond);
+  clone.power_off();
+  rig.mend(original, guest);
   rig.run_for(5 * kSecond);
   EXPECT_EQ(made_up(guest), 0);
 }

@@ -34,7 +34,7 @@ Links::Links(Context& context, LinkListener& listener)
     : context_(context),
       listener_(listener),
       digest_(digest_of(context.fleet)),
-      pauses_(*context.view.header, context.now, context.host.wall_clock()) {}
+      pauses_(*context.view.header, context.now) {}
 
 Link* Links::find(LinkId id) const {
   const auto found = links_.find(id);
@@ -165,22 +165,24 @@ void Links::refuse(Link& link, const Error& error) {
   close(link);
 }
 
+void Links::make_up_time(Time missed) {
+  if (missed == 0) return;
+  for (const auto& [id, link] : links_) link->clock.skip(missed);
+  context_.make_up_time(missed);
+}
+
 // The link's clock must never see a time from after a pause that has not been made up for. The peer
 // would be told, and place this machine's earlier instants too late.
 void Links::observe_clock(Link& link, Time sent_at, Time hidden_time) {
-  const Time missed =
-      pauses_.observe(link.peer, link.identity, sent_at - hidden_time, context_.now);
-  if (missed != 0) {
-    for (const auto& [id, other] : links_) other->clock.skip(missed);
-    context_.make_up_time(missed);
-  }
+  make_up_time(pauses_.observe(link.peer, link.identity, sent_at - hidden_time, context_.now));
   link.clock.observe(sent_at, context_.now);
 }
 
 void Links::handle_hello(Link& link, Reader& in) {
   const Result<Hello> hello = take_hello(in, context_, link);
   if (hello) {
-    pauses_.greet(link.peer, link.identity, hello->running_for, hello->wall_clock, context_.now);
+    pauses_.greet(link.peer, link.identity, hello->running_for, hello->sent_at - hello->hidden_time,
+                  hello->wall_clock, context_.now);
     observe_clock(link, hello->sent_at, hello->hidden_time);
   }
   // Answer even to refuse, so that the other end can say why too.

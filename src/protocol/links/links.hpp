@@ -39,6 +39,9 @@ class Links {
   void on_reload();
   // Times links out, and gives back idle buffers.
   void tick();
+  // Call first in every turn, since it may move the clock.
+  void review_clock() { make_up_time(pauses_.review(context_.now)); }
+  [[nodiscard]] bool is_clock_in_doubt() const { return pauses_.is_in_doubt(); }
 
   // Writes what is queued, unless the system still holds the last frames. Returns the frame's size.
   std::size_t send_frame(Link& link);
@@ -60,6 +63,7 @@ class Links {
   template <class Handle>
   bool feed(Link& link, RecordStream& stream, Bytes bytes, Handle handle);
   void handle(Link& link, Record type, Reader& in);
+  void make_up_time(Time missed);
   void observe_clock(Link& link, Time sent_at, Time hidden_time);
   void handle_hello(Link& link, Reader& in);
   void handle_frame(Link& link, Reader& in);

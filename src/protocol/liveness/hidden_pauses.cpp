@@ -10,8 +10,13 @@ constexpr Time kKeepEvery = 250 * kMillisecond;
 // How long a frame that an earlier agent read may have been on its way.
 constexpr Time kLongestWait = 5 * kSecond;
 constexpr Time kLeastSuspected = 100 * kMillisecond;
-// Every neighbour sends several frames in this time.
-constexpr Time kSuspicion = 400 * kMillisecond;
+// A machine that boots is heard sooner than this, unless something is in the way.
+constexpr Time kLateGreeting = kSecond;
+// Every neighbour sends a frame in the first of these times, and several in the second. A link that
+// was down is dialled again in the third.
+constexpr Time kNextWord = 150 * kMillisecond;
+constexpr Time kWaitForReplaced = 400 * kMillisecond;
+constexpr Time kWaitForOthers = 1200 * kMillisecond;
 constexpr Time kGreetingTime = 50 * kMillisecond;
 // Whatever a peer says, the clock stays within what the wire takes.
 constexpr Time kLatest = Time{1} << 58;
@@ -21,60 +26,87 @@ Time drift_in(Time span) { return span / 1000; }
 
 }  // namespace
 
-HiddenPauses::HiddenPauses(ViewHeader& view, Time now, Time wall_clock)
-    : kept_(view.offsets), started_at_(now), wall_offset_(wall_clock - now) {
+bool HiddenPauses::Suspicion::has_overlap() const { return overlap >= kLeastSuspected; }
+
+HiddenPauses::HiddenPauses(ViewHeader& view, Time now)
+    : kept_(view.offsets), started_at_(now), reviewed_at_(now) {
   for (Latch<ClockOffset>& kept : kept_) {
     if (const ClockOffset& offset = kept.live(); offset.is_known)
-      entry_for(offsets_, offset.machine) = offset;
+      entry_for(peers_, offset.machine).present.offset = offset;
   }
+}
+
+HiddenPauses::Copy& HiddenPauses::turn_to(MachineId peer, const Identity& identity, Time now) {
+  auto& [present, other] = entry_for(peers_, peer);
+  if (present.offset.copy == identity.copy) return present;
+  if (present.offset.is_known || other.offset.copy == identity.copy) std::swap(present, other);
+  if (present.offset.copy != identity.copy)
+    present = {.offset = {.copy = identity.copy, .machine = peer}, .met_at = now};
+  return present;
 }
 
 void HiddenPauses::greet(MachineId peer, const Identity& identity, Time running_for,
-                         Time wall_clock, Time now) {
-  const ClockOffset& offset = entry_for(offsets_, peer);
-  Acquaintance& known = entry_for(peers_, peer);
-  const Time wall_offset = std::min(wall_clock, kEndOfTime / 2) - now;
-  const Time gained = wall_offset - known.wall_offset.value_or(wall_offset_);
-  known.wall_offset = wall_offset;
-  known.greeted_at = now;
-  if (offset.copy == identity.copy) return;
-  known.met_at = now;
-  if (!offset.is_known) return;
-  const Time last_word = is_unknown(known.spoke_at) ? offset.at - kLongestWait : known.spoke_at;
-  const Time least = running_for - drift_in(running_for) - (now - last_word);
-  if (least < kLeastSuspected || gained < least) return;
-  if (suspected_ == 0) suspected_at_ = now;
-  suspected_after_ = offset.at;
-  replaced_copy_ = offset.copy;
-  suspected_ = std::min(std::max(suspected_, gained), kLatest);
+                         Time system_clock, Time wall_clock, Time now) {
+  const auto& [present, replaced] = entry_for(peers_, peer);
+  const bool is_new = present.offset.copy != identity.copy && replaced.offset.copy != identity.copy;
+  wall_clock = std::min(wall_clock, kEndOfTime / 2);
+  turn_to(peer, identity, now).offset.wall_lead = wall_clock - system_clock;
+  const ClockOffset& before = replaced.offset;
+  if (!is_new || !before.is_known) return;
+  const Time last_word =
+      is_unknown(replaced.spoke_at) ? before.at - kLongestWait : replaced.spoke_at;
+  const Suspicion found{
+      .replaced_copy = before.copy,
+      .gained = std::min(wall_clock - now - before.wall_lead - before.least, kLatest),
+      .overlap = running_for - drift_in(running_for) - (now - last_word),
+      .known_by = std::max(before.at, now - kSettling),
+      .was_alone = now - heard_at_ > kNextWord};
+  if (found.gained < std::max(found.overlap, kLeastSuspected)) return;
+  if (!found.has_overlap() && running_for < kLateGreeting) return;
+  if (std::ranges::count(suspicions_, before.copy, &Suspicion::replaced_copy) == 0)
+    suspicions_.push_back(found);
 }
 
-Time HiddenPauses::take_suspected(Time now) {
-  if (suspected_ == 0 || now - suspected_at_ < kSuspicion) return 0;
-  const Time missed = std::exchange(suspected_, 0);
-  return std::max<Time>(std::min(missed + drift_in(missed) + kGreetingTime, kLatest - now), 0);
+Time HiddenPauses::review(Time now) {
+  // Nobody could be heard while this agent was stalled.
+  const Time listened = std::min(now - std::exchange(reviewed_at_, now), kNextWord / 2);
+  Time missed = 0;
+  for (Suspicion& one : suspicions_) {
+    one.listened += listened;
+    if (one.listened >= (one.has_overlap() ? kWaitForReplaced : kWaitForOthers))
+      missed = std::max(missed, one.gained + kGreetingTime);
+  }
+  return count(missed, now);
+}
+
+bool HiddenPauses::is_in_doubt() const {
+  return std::ranges::any_of(suspicions_, [](const Suspicion& one) {
+    return one.was_alone || one.has_overlap() || one.listened >= kNextWord;
+  });
+}
+
+// It errs on the long side, so that no age is short and nothing expires late.
+Time HiddenPauses::count(Time missed, Time now) {
+  if (missed <= 0) return 0;
+  missed += drift_in(missed);
+  for (Suspicion& one : suspicions_) {
+    one.gained -= missed;
+    one.overlap -= missed;
+  }
+  std::erase_if(suspicions_, [](const Suspicion& one) { return one.gained < kLeastSuspected; });
+  return std::max<Time>(std::min(missed, kLatest - now), 0);
 }
 
 Time HiddenPauses::observe(MachineId peer, const Identity& identity, Time sent_at, Time now) {
-  const Time missed = measure(peer, identity, sent_at, now);
-  if (missed == 0) return 0;
-  // The wall clocks that were read since waking have the pause in them. To take it off one from
-  // just before only makes a later pause look longer.
-  for (Acquaintance& known : peers_) {
-    if (!known.wall_offset || now - known.greeted_at >= kSettling) continue;
-    *known.wall_offset -= missed;
-    known.greeted_at += missed;
-  }
-  return missed;
-}
-
-Time HiddenPauses::measure(MachineId peer, const Identity& identity, Time sent_at, Time now) {
-  if (identity.copy == replaced_copy_) suspected_ = 0;
-  ClockOffset& offset = entry_for(offsets_, peer);
-  if (offset.copy != identity.copy) offset = {.copy = identity.copy};
-  if (offset.is_known && entry_for(peers_, peer).met_at <= suspected_after_) suspected_ = 0;
-  if (const Time missed = take_suspected(now); missed != 0 || !offset.is_known) return missed;
-  peers_[peer].spoke_at = std::min(sent_at - offset.most, now);
+  Copy& speaker = turn_to(peer, identity, now);
+  const ClockOffset& offset = speaker.offset;
+  std::erase_if(suspicions_, [&](const Suspicion& one) {
+    return one.replaced_copy == identity.copy ||
+           (!one.has_overlap() && offset.is_known && speaker.met_at <= one.known_by);
+  });
+  if (!offset.is_known) return 0;
+  heard_at_ = now;
+  speaker.spoke_at = std::min(sent_at - offset.most, now);
   const Time ahead = sent_at - now;
   const Time drift = drift_in(now - offset.at);
   if (ahead > offset.most + drift + kMargin) {
@@ -82,15 +114,13 @@ Time HiddenPauses::measure(MachineId peer, const Identity& identity, Time sent_a
   } else if (now >= settling_until_) {
     return 0;
   }
-  // It errs on the long side, so that no age is short and nothing expires late.
-  const Time rise = ahead - offset.least + drift;
-  const Time missed = std::max<Time>(std::min(rise + drift_in(rise), kLatest - now), 0);
+  const Time missed = count(ahead - offset.least + drift, now);
   if (settling_until_ == kEndOfTime) settling_until_ = now + missed + kSettling;
   return missed;
 }
 
 void HiddenPauses::bound(MachineId peer, Time least, Time most, Time now) {
-  ClockOffset& offset = entry_for(offsets_, peer);
+  ClockOffset& offset = peers_[peer].present.offset;
   if (offset.is_known && now < settling_until_) return;
   const Time drift = drift_in(now - offset.at);
   // Otherwise the peer's own clock has stood still.
@@ -99,12 +129,12 @@ void HiddenPauses::bound(MachineId peer, Time least, Time most, Time now) {
     most = std::min(most, offset.most + drift);
   }
   const bool is_due = !offset.is_known || now / kKeepEvery != offset.at / kKeepEvery;
-  offset = {offset.copy, std::min(least, most), most, now, peer, true};
+  offset = {offset.copy, std::min(least, most), most, now, offset.wall_lead, peer, true};
   if (is_due) kept_[peer % kKeptOffsets].store(offset);
 }
 
 Time HiddenPauses::most_ahead(MachineId peer, Time now) const {
-  const ClockOffset& offset = offsets_[peer];
+  const ClockOffset& offset = peers_[peer].present.offset;
   return offset.most + (offset.most - offset.least) + 2 * drift_in(now - offset.at) + kMargin;
 }
 

@@ -25,13 +25,22 @@ class Judge {
   States states;
 
  private:
-  [[nodiscard]] bool may_look_like_pause() const;
+  // What a machine's wall clocks have been set to, and how much each of its boots has made up.
+  struct WallClocks {
+    Time least = kEndOfTime;
+    Time most = -kEndOfTime;
+    std::map<std::uint64_t, Time> boots;
+  };
+
+  [[nodiscard]] bool may_look_like_pause(const Computer& computer, Time span);
+  void notice_clocks(const Computer& computer);
   void after_step(Computer& computer);
   void audit_later();
   // Looks every half second, until there is no complaint or the time is up.
   void expect(std::string_view check, Time within, const std::function<Complaint()>& complaint);
 
   Site& site_;
+  std::map<MachineId, WallClocks> wall_clocks_;
 };
 
 }  // namespace hearsay::sim

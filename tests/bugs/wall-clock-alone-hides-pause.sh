@@ -1,8 +1,7 @@
 #!/bin/bash
-# Expected to fail: journal/bugs/early-outage-hides-pause.md
-# promises.md: a paused machine counts the lost time "once it hears a neighbour that was not paused with it ... One that has booted meanwhile counts if its
-# agent started before the pause ended, and its wall clock was not set back." (A pause here: SIGSTOP, and a preloaded library that holds the clocks back.)
-# m0 and m2 lose power. 4 s later m1 is paused for 10 s. The two boot 3 s before it wakes. CONTROL=1: they lose power as the pause begins.
+# Expected to fail: journal/bugs/wall-clock-alone-hides-pause.md
+# (A pause here: SIGSTOP, and a preloaded library that holds the clocks back.)
+# m0 loses power. 4 s later m1 and m2 are paused for 10 s. m0 boots 3 s before they wake. CONTROL=1: it loses power as the pause begins.
 # Expected: 3 s after waking, no expired message is handed over, and the age of w4, which died before the pause, counts it or is not reliable.
 . "$(dirname "$0")/common.sh"
 g++ -O1 -shared -fPIC -x c++ - -o behind.so <<'E' || exit 99
@@ -45,6 +44,6 @@ E
 printf '\0' > lag; GUEST="env LD_PRELOAD=$T/behind.so"; init --machines 3 --workers 6
 queue() { ./p w0 & w0=$!; disown; $GUEST ./p w1 & w1=$!; PIDS+=($w0 $w1); for i in {1..200}; do [ -e queued ] || sleep 0.05; done; [ -e queued ] || exit 99; }
 off() { for m; do kill -9 ${AGENT[$m]}; done; sleep 0.5; for m; do rm -rf "${R:?}"/$m*; done; }
-agent m0; WRAP=$GUEST agent m1; agent m2; sleep 2
-queue; [ -n "$CONTROL" ] || { kill -9 $w0; off m0 m2; }; sleep 3.5; kill -STOP ${AGENT[m1]} $w1; sleep 10.1 & pause=$!; sleep 7 & boot=$!; [ -z "$CONTROL" ] || { kill -9 $w0; off m0 m2; }
-wait $boot; agent m0; agent m2; wait $pause; printf '\12' 1<> lag; kill -CONT ${AGENT[m1]} $w1; wait $w1
+agent m0; WRAP=$GUEST agent m1; WRAP=$GUEST agent m2; sleep 2
+queue; [ -n "$CONTROL" ] || { kill -9 $w0; off m0; }; sleep 3.5; kill -STOP ${AGENT[m1]} ${AGENT[m2]} $w1; sleep 10.1 & pause=$!; sleep 7 & boot=$!; [ -z "$CONTROL" ] || { kill -9 $w0; off m0; }
+wait $boot; agent m0; wait $pause; printf '\12' 1<> lag; kill -CONT ${AGENT[m1]} ${AGENT[m2]} $w1; wait $w1
