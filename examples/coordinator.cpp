@@ -30,7 +30,9 @@ struct Recovery {
   Clock::time_point next_attempt = Clock::now() + kKeepersKnownAfter;
   Clock::time_point give_up = Clock::now() + kGiveUpAfter;
   std::vector<WorkerId> asked;
-  std::string told;  // The last answer, which was not the final one.
+  Clock::duration patience = kAnswerTimeout;  // For a fetch.
+  bool is_unpublished = false;  // Only then can it be lost: machines that are away may come back.
+  std::string told;             // The last answer, which was not the final one.
 };
 
 using Life = std::pair<WorkerId, Incarnation>;
@@ -100,9 +102,8 @@ class Coordinator {
       auto& [life, recovery] = *entry;
       // When this machine is the one cut off, everyone looks dead and nobody can be asked.
       if (!worker_.coverage().reliable) recovery = {};
-      if (Clock::now() >= recovery.give_up) {
-        if (recovery.told.empty())
-          std::cout << "lost the state of " << name_of(life.first) << std::endl;
+      if (recovery.is_unpublished && Clock::now() >= recovery.give_up) {
+        std::cout << "lost the state of " << name_of(life.first) << std::endl;
         entry = recoveries_.erase(entry);
         continue;
       }
@@ -140,8 +141,16 @@ class Coordinator {
   bool fetch(const Life& life, Recovery& recovery) {
     const auto [subject, incarnation] = life;
     const auto state =
-        worker_.fetch(subject, Clock::now() + kAnswerTimeout, {.incarnation = incarnation});
-    if (!state) return false;
+        worker_.fetch(subject, Clock::now() + recovery.patience, {.incarnation = incarnation});
+    if (!state) {
+      const hearsay::Errc code = state.error().code;
+      recovery.is_unpublished =
+          code == hearsay::Errc::empty || code == hearsay::Errc::unknown_worker;
+      if (code == hearsay::Errc::timed_out)
+        recovery.patience = std::min<Clock::duration>(2 * recovery.patience, kGiveUpAfter);
+      return recovery.is_unpublished && !recovery.told.empty();
+    }
+    recovery.is_unpublished = false;
     const bool is_newest = !state->newer.known() && !state->out_of_reach;
     const std::string answer =
         std::string(hearsay::as_text(state->bytes)) + " from its agents" +

@@ -2,6 +2,7 @@
 
 import re
 import signal
+import time
 
 import pytest
 from conftest import eventually
@@ -161,3 +162,26 @@ def test_the_coordinator_recovers_a_life_that_began_and_ended_while_it_did_not_l
     shell.agents["m0"].send_signal(signal.SIGCONT)
     coordinator.send_signal(signal.SIGCONT)
     eventually(lambda: len(re.findall("(recovered|lost the state of) w1", coordinator.text())) >= 2)
+
+
+def test_the_coordinator_waits_for_a_state_that_is_out_of_reach(shell):
+    def keepers():
+        published = shell.json("freshest w6", None)["published"]
+        return published and len(published["machines"]) == 3 and published["machines"]
+
+    shell.boot("--machines 7 --workers 7")
+    subject = shell.start("fleet.toml w6 --publish", "example_worker")
+    away = eventually(keepers)
+    name = next(f"w{index}" for index in range(6) if f"m{index}" not in away)
+    coordinator = shell.start(f"fleet.toml {name}", "example_coordinator")
+    coordinator.wait_for("watching 7 workers")
+    for machine in away:
+        shell.agents[machine].send_signal(signal.SIGSTOP)
+    subject.kill()
+    time.sleep(15)  # It used to give up after 10 s.
+    for machine in away:
+        shell.agents[machine].send_signal(signal.SIGCONT)
+    eventually(
+        lambda: re.search(r"recovered w6 at state \d+ from its agents\n", coordinator.text())
+    )
+    assert "lost the state" not in coordinator.text()
