@@ -17,9 +17,9 @@ from . import _native
 from ._base_worker import NO_MESSAGE_IN_TIME, UNCOPIED, BaseWorker, Loop, NewsAbout, Steps, opener
 from ._errors import Closed, Empty, Error, TimedOut
 from ._fanout import Fanout
-from ._handlers import Place
 from ._lines import Lines, Ticket
 from ._native import Message
+from ._places import Place
 from ._queries import Path
 from ._readable import Readable
 from ._snapshot import NO_STATE_IN_TIME, POLL_SLICE, require_version

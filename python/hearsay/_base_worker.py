@@ -16,8 +16,9 @@ from ._confirming import Individual, confirming
 from ._errors import Closed, Error, Evicted, InvalidArgument, NoRoom, TimedOut, Undelivered
 from ._failures import Readers
 from ._fanout import NO_ROOM, NO_ROOM_IN_TIME
-from ._handlers import Handler, Place, current_task
+from ._handlers import Handler, current_task
 from ._native import Message
+from ._places import Place
 from ._queries import Path, Queries
 from ._values import Confirm, MessageId, Outcome, Stamp, Stats
 from ._waiting import Deadline, slices

@@ -14,6 +14,7 @@ from ._operands import (
     is_hearsays,
     iterated_at,
     looped_over,
+    may_dispatch,
     only_argument_at,
     passing_blocks,
 )
@@ -129,12 +130,19 @@ def may_have_caught(call: Call, now: int, stand: Stand | None) -> bool:
 
 
 def _may_have_caught_from(frame: FrameType, loop: int) -> bool:
-    """An exception of the iterator that it asks there, even if it has asked again since."""
+    """An exception of what it calls or asks there, even if it has asked again since."""
     flow = flow_of(frame.f_code)
     handler, now = flow.catcher_of(flow.index_of(loop)), flow.index_of(frame.f_lasti)
     return handler is not None and flow.leads_through_catch(
         handler, now, -1, passing_blocks(frame), has_caught=True
     )
+
+
+def may_have_caught_itself(frame: FrameType, call: int) -> bool:
+    """An error of a function that it called there. Compiled code in between, such as an event loop,
+    has no frame, and may have caught that instead."""
+    callee = callee_at(frame, flow_of(frame.f_code).index_of(call))
+    return _may_have_caught_from(frame, call) and not may_dispatch(callee)
 
 
 def was_dropped(call: Call, reader: FrameType, loop: int) -> bool:

@@ -8,7 +8,9 @@ statements that call nothing, nor as one Python function returns to another.
 
 from __future__ import annotations
 
+import asyncio
 import threading
+import weakref
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Iterator
@@ -18,9 +20,11 @@ from types import FrameType
 
 from . import _native
 from ._errors import InvalidArgument
-from ._flow import block_being_entered
-from ._handlers import Handler, Place, is_running
+from ._flow import block_being_entered, has_yielded
+from ._handlers import Handler, arguments_of, is_running
 from ._native import Message
+from ._places import Place
+from ._steps import has_only_callbacks
 from ._values import Confirm, MessageId
 
 # Each receive looks for handlers that have ended. With more at work than this, only some do.
@@ -58,6 +62,7 @@ class Individual:
     """`Confirm.INDIVIDUAL`, where it does not matter who has a message."""
 
     _nowhere = Place(None)
+    _confirmed = 0
 
     def locate(self, frame: FrameType | None) -> Place:
         """The place of a call from that frame."""
@@ -79,13 +84,14 @@ class Individual:
 
     def confirm(self, worker: object, frame: FrameType | None, id: MessageId) -> None:
         _native.confirm(worker, *id)
+        self._confirmed += 1
 
     def finish(self, worker: object, place: Place) -> None:
         """A handler closes the worker."""
 
     def awaits_others(self, worker: object, *closers: Handler) -> bool:
-        """Whether another handler is still at work, and may yet confirm its message."""
-        return False
+        """Whether another handler may still be at work, and may yet confirm its message."""
+        return _native.stats(worker).received > self._confirmed
 
     def let_go_of_ended(self) -> None:
         """Keeps no frame of a handler that has ended, since its variables may hold the worker."""
@@ -153,7 +159,11 @@ class Tracking(Individual, ABC):
     def let_go_of_ended(self, *running: Handler) -> None:
         for handler in list(self._hands):
             if handler not in running and not is_running(handler):
-                self._end(handler, may_have_returned=True)
+                # Neither of these shows what became of the message that it gave away.
+                has_handed_on = isinstance(handler, weakref.ref) or (
+                    isinstance(handler, FrameType) and has_yielded(handler)
+                )
+                self._end(handler, may_have_returned=not has_handed_on)
 
     def _is_interrupted(self, hand: Hand, place: Place) -> bool:
         return (
@@ -195,7 +205,10 @@ class Tracking(Individual, ABC):
         if hand is not None and not hand.is_empty() and (place := hand.filled_at()):
             hand.has_returned = may_have_returned and self._has_returned(place)
             hand.place = hand.runs_place = None
-            self._ended.append(hand)
+            self._keep_ended(hand)
+
+    def _keep_ended(self, hand: Hand) -> None:
+        self._ended.append(hand)
 
     def _forget(self, ended: Hand) -> None:
         with suppress(ValueError):  # Another thread was first.
@@ -211,6 +224,25 @@ class Tracking(Individual, ABC):
 
 class Automatic(Tracking):
     """A message is confirmed when its handler comes back for another, or has returned."""
+
+    def hand(self, place: Place) -> list[Message]:
+        """A receive that runs as a task may give its message to another than its caller."""
+        task = asyncio.current_task()
+        if task not in (None, place.handler) and not isinstance(place.handler, FrameType):
+            is_callback = isinstance(place.handler, asyncio.AbstractEventLoop)
+            if is_callback or not is_running(place.handler) or has_only_callbacks(task):
+                return self._hands.setdefault(weakref.ref(task), Hand(self._nowhere)).messages
+        return super().hand(place)
+
+    def _take_up(self, place: Place) -> Hand:
+        """A callback that was given such a task has that one's message."""
+        hand = super()._take_up(place)
+        if isinstance(place.handler, asyncio.AbstractEventLoop) and place.frames:
+            for task in filter(asyncio.isfuture, arguments_of(place.frames[-1]) or ()):
+                given = self._hands.pop(weakref.ref(task), None)
+                if given is not None and not self._nowhere.is_cut_short_at(place):
+                    hand.messages += given.messages
+        return hand
 
     def confirm(self, worker: object, frame: FrameType | None, id: MessageId) -> None:
         for hand in [*self._hands.values(), *self._ended]:
@@ -247,6 +279,8 @@ class Manual(Tracking):
         super().__init__()
         self._lock = threading.RLock()
         self._newest: dict[int, MessageId] = {}  # Of those in runs so far, by sender.
+        # A bit for each message that was all that a handler had when it raised, in words of 1,024.
+        self._failed: dict[tuple[int, int, int], int] = {}
 
     def confirm(self, worker: object, frame: FrameType | None, id: MessageId) -> None:
         id, place = MessageId(*id), self._near(frame)
@@ -262,6 +296,12 @@ class Manual(Tracking):
             newest = self._newest.get(id.sender)
             if newest is None or id.receiver != newest.receiver or id > newest or id.number <= 0:
                 return _native.confirm(worker, *id)  # It says what is wrong.
+            word, bit = _bit_of(id)
+            if self._failed.get(word, 0) & bit:
+                self._failed[word] ^= bit
+                _native.confirm(worker, *id)
+                if not self._failed[word]:
+                    del self._failed[word]
             own = self._hands.get(place.handler)
             covered = [one for one in hands if one is own or one.has_returned or _holds(one, id)]
             self._confirm_through(worker, covered, id)
@@ -269,6 +309,16 @@ class Manual(Tracking):
 
     def _set_aside(self, hand: Hand) -> None:
         self._put_down(None, hand)
+
+    def _keep_ended(self, hand: Hand) -> None:
+        with self._lock:
+            is_single = len(hand.messages) == 1 and not hand.runs
+            word, bit = _bit_of(hand.messages[0].id) if is_single else (None, 0)
+            self._put_down(None, hand)
+            if word is not None and not hand.has_returned:
+                self._failed[word] = self._failed.get(word, 0) | bit
+            else:
+                super()._keep_ended(hand)
 
     def _has_returned(self, place: Place) -> bool:
         """A batch often ends with a TimedOut that is caught."""
@@ -299,6 +349,10 @@ class Manual(Tracking):
                 else:
                     runs.append(Run(incarnation, number, number))
                 del hand.messages[:1]
+
+
+def _bit_of(id: MessageId) -> tuple[tuple[int, int, int], int]:
+    return (id.sender, id.incarnation, id.number // 1024), 1 << id.number % 1024
 
 
 def _holds(hand: Hand, id: MessageId) -> bool:

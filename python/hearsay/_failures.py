@@ -11,7 +11,8 @@ from dataclasses import dataclass
 from types import FrameType
 
 from . import _native
-from ._handlers import Handler, Place, is_running
+from ._handlers import Handler, is_running
+from ._places import Place
 from ._values import Outcome
 
 _names = itertools.count(1)

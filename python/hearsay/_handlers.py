@@ -1,32 +1,27 @@
-"""Who is calling, and whether the work that followed an earlier call has ended well.
-
-A thread keeps no record of how its work ended, and a pool hides it. But a frame that has ended
-still stands at its last instruction. So the frames of a call are kept while the program has
-something of that call in hand, and count as returned only if they stand at a return.
-"""
+"""Who is calling, which of the stack's frames are that one's, and whether it still runs."""
 
 from __future__ import annotations
 
 import asyncio
 import gc
+import os
 import sys
 import threading
-from collections.abc import Iterable
+import weakref
 from inspect import CO_ASYNC_GENERATOR, CO_COROUTINE, CO_GENERATOR, CO_VARARGS
-from itertools import pairwise
 from types import FrameType
 from typing import Any, TypeAlias
 
-from ._catching import Call, Stand, has_plain_way, may_have_caught, was_dropped
-from ._flow import has_returned, has_yielded, is_on_its_way
-from ._packages import RUNNERS, is_the_programs, package_of
-from ._steps import wait_for_around, waiting_for
+from ._flow import has_yielded
+from ._packages import package_of
+from ._steps import waiting_for
 
-# A thread, a greenlet or an asyncio task; an event loop, for its callbacks; or the frame of an
-# async generator whose steps run in tasks of their own.
+# A thread, a greenlet or an asyncio task; an event loop, for its callbacks; the frame of an
+# async generator whose steps run in tasks of their own; or a weak reference to a receive's own
+# task, for whichever callback gets its result.
 Handler: TypeAlias = Any
 
-_GENERATORS = CO_GENERATOR | CO_ASYNC_GENERATOR
+GENERATORS = CO_GENERATOR | CO_ASYNC_GENERATOR
 
 
 def current_thread() -> Handler:
@@ -43,16 +38,25 @@ def current_task() -> Handler:
         return current_thread()
 
 
-def _is_task(handler: Handler) -> bool:
+def is_task(handler: Handler) -> bool:
     """Not every task is of the class `asyncio.Task`."""
     return asyncio.isfuture(handler)
 
 
 def is_running(handler: Handler) -> bool:
-    if _is_task(handler):
+    if is_task(handler):
         return not handler.done()
     if isinstance(handler, FrameType):
-        return has_yielded(handler)
+        # A frame has its own reference to its code only once it has outlived its generator.
+        return has_yielded(handler) and not any(
+            held is handler.f_code for held in gc.get_referents(handler)
+        )
+    if isinstance(handler, weakref.ref):
+        return handler() is not None
+    if type(handler) is threading._DummyThread:  # Its `is_alive` is always true.
+        return handler.ident in sys._current_frames() or os.path.exists(
+            f"/proc/self/task/{handler.native_id}"
+        )
     if isinstance(handler, asyncio.AbstractEventLoop):  # A callback is never left half way.
         return handler.is_running() and asyncio._get_running_loop() is not handler
     if not hasattr(handler, "is_alive"):  # gevent replaces the class `Thread`.
@@ -63,40 +67,54 @@ def is_running(handler: Handler) -> bool:
     )
 
 
-def _has_ended_well(frame: FrameType) -> bool:
-    """A generator is closed at a `yield` when its reader is simply done."""
-    return has_returned(frame) or bool(frame.f_code.co_flags & _GENERATORS and has_yielded(frame))
-
-
 def _is_at_work(frame: FrameType) -> bool:
     """A coroutine of asyncio's own, such as `wait_for`, only passes a result on."""
     return bool(frame.f_code.co_flags & CO_COROUTINE) and package_of(frame) != "asyncio"
 
 
-def _handler_of(frames: list[FrameType]) -> tuple[Handler, list[FrameType]]:
+def _without_creator(task: Any, frames: list[FrameType]) -> list[FrameType]:
+    """An eager task takes its first step on the stack of the one that makes it."""
+    first = getattr(task.get_coro(), "cr_frame", None)
+    for count, frame in enumerate(frames):
+        if frame is first:
+            return frames[: count + 1]
+        if not frame.f_code.co_flags & CO_COROUTINE and package_of(frame) == "asyncio":
+            return frames[:count]
+    return frames
+
+
+def _through_wait_for(task: Handler) -> tuple[Handler, list[FrameType]] | None:
+    """The task that would run this one's code if `wait_for` made no tasks, and its frames."""
+    found, frames = None, []
+    while waiting := waiting_for(task):
+        task, outer = waiting
+        frames += outer
+        if any(map(_is_at_work, outer)):
+            found = task, frames.copy()
+    return found
+
+
+def handler_of(frames: list[FrameType]) -> tuple[Handler, list[FrameType]]:
     """Who runs this stack, and the frames that are that one's and not an event loop's."""
     if (loop := asyncio._get_running_loop()) is not None:
-        task, own = asyncio.current_task(loop), None
-        for count in range(len(frames), 0, -1):
-            frame = frames[count - 1]
-            if frame.f_code.co_flags & CO_ASYNC_GENERATOR:
-                reader, outer = waiting_for(task) or (None, [])
-                if any(map(_is_at_work, outer)):
-                    return reader, frames[:count] + outer
-                return frame, frames[:count]
-            if task is not None and frame.f_code.co_flags & CO_COROUTINE:
-                own = own or frames[:count]
+        if (task := asyncio.current_task(loop)) is not None:
+            own = _without_creator(task, frames)
+            reader, outer = _through_wait_for(task) or (None, [])
+            for count in range(len(own), 0, -1):
+                frame = own[count - 1]
+                if frame.f_code.co_flags & CO_ASYNC_GENERATOR and reader is None:
+                    return frame, own[:count]
                 if _is_at_work(frame):
                     break
-        if own:
-            return task, own
+            if own:
+                return reader or task, own + outer
         for count, frame in enumerate(frames):
             if package_of(frame) == "asyncio":
                 return loop, frames[:count]
     return current_thread(), frames
 
 
-def _arguments(frame: FrameType) -> list[object] | None:
+def arguments_of(frame: FrameType) -> list[object] | None:
     """Those that are positional, or None if the function has deleted one."""
     code, values = frame.f_code, frame.f_locals
     names = list(code.co_varnames[: code.co_argcount])
@@ -106,187 +124,3 @@ def _arguments(frame: FrameType) -> list[object] | None:
         return None
     found = [values[name] for name in names]
     return found + [item for value in found[-1:] if type(value) is tuple for item in value]
-
-
-def _has_signal_handler(frames: Iterable[FrameType], thorough: bool) -> bool:
-    """A signal handler is given the frame that it interrupts, which is also its caller's.
-
-    It may have dropped that argument. CPython itself still holds it, but to find that takes a walk
-    of the heap, which is made only if asked for or if an argument is missing.
-    """
-    callers = []
-    for frame in frames:
-        if (caller := frame.f_back) is not None:
-            callers.append(caller)
-            arguments = _arguments(frame)
-            thorough |= arguments is None
-            if any(argument is caller for argument in arguments or ()):
-                return True
-    return (thorough and bool(callers)) and any(
-        type(holder) is tuple and len(holder) == 2 and type(holder[0]) is int
-        for holder in gc.get_referrers(*callers)
-    )
-
-
-class Place:
-    """Where the program has made a call: by which handler, and from within which functions."""
-
-    __slots__ = (
-        *("handler", "task", "frame", "frames", "offsets", "error", "cancels"),
-        *("escapes", "stands", "is_of_loop", "entry", "relay"),
-    )
-
-    def __init__(self, frame: FrameType | None) -> None:
-        # The caller's, if any later call from the same instruction of it has the same place.
-        self.frame = None if frame is None or frame.f_code.co_flags & _GENERATORS else frame
-        self.frames: list[FrameType] = []  # The innermost first.
-        self.error = sys.exception()  # That the program was handling.
-        # The exceptions that have left a loop over the worker since.
-        self.escapes: list[type[BaseException]] = []
-        # Where each frame stood, by its `id`, when such a loop was left in any other way.
-        self.stands: dict[int, tuple[int, bool]] = {}
-        self.is_of_loop = False
-        # The frame that is in the worker's `with` block, and where that starts.
-        self.entry: tuple[FrameType, int] | None = None
-        # The `wait_for` through which the caller gets the message, and where it awaits that.
-        self.relay: tuple[FrameType, int] | None = None
-        while frame is not None:
-            self.frames.append(frame)
-            frame = frame.f_back
-        self.handler, self.frames = _handler_of(self.frames)
-        self.task = self.handler if _is_task(self.handler) else None
-        self.cancels = 0
-        if self.task is not None:
-            self.count_cancels()
-        if not self.frames:
-            self.frame = None
-        self.offsets = [one.f_lasti for one in self.frames]
-
-    def count_cancels(self) -> None:
-        """Those that the task has had so far say nothing of the work that follows."""
-        task: Any = self.task
-        self.cancels = task.cancelling() - getattr(task, "_must_cancel", False)
-
-    def note_relay(self, receive: FrameType) -> None:
-        """The coroutine of the receive has begun, in that frame."""
-        self.relay = None
-        if self.frames and receive.f_back is not self.frames[0]:
-            relay, caller = wait_for_around(receive) or (None, None)
-            if relay is not None and caller is self.frames[0]:
-                self.relay = relay, caller.f_lasti
-
-    def end_at_owner(self, owned: object) -> None:
-        """Leaves out the frames around the outermost one whose variables lead to that object.
-
-        But for these frames being kept, it would have gone when that one ended.
-        """
-        for count in range(len(self.frames), 0, -1):
-            near = list(self.frames[count - 1].f_locals.values())
-            for _ in range(3):  # The variable, an attribute, or one in a dictionary of those.
-                if any(one is owned for one in near):
-                    del self.frames[count:], self.offsets[count:]
-                    return
-                near = gc.get_referents(*near)
-
-    def _is_cancelled(self) -> bool:
-        """Also if the task has caught that, or is yet to notice."""
-        task = self.task
-        return task is not None and bool(task.cancelled() or task.cancelling() > self.cancels)
-
-    def _raised(self, running: Iterable[FrameType]) -> list[bool]:
-        """For each frame, whether it has ended by an exception."""
-        running = set(running)
-        return [
-            frame not in running and not _has_ended_well(frame) and not self._was_dropped(index)
-            for index, frame in enumerate(self.frames)
-        ]
-
-    def _was_dropped(self, index: int) -> bool:
-        """Whether that frame is of a generator that only its loop's end has ended."""
-        frame = self.frames[index]
-        if not frame.f_code.co_flags & _GENERATORS or index + 1 == len(self.frames):
-            return False
-        return was_dropped(self._call(index), self.frames[index + 1], self.offsets[index + 1])
-
-    def _call(self, index: int) -> Call:
-        calls: list[Call] = []
-        awaited = self.relay[1] if self.relay and has_returned(self.relay[0]) else None
-        for at, frame in enumerate(self.frames[: index + 1]):
-            entry = self.entry[1] if self.entry and self.entry[0] is frame else None
-            inner = calls[-1] if calls else None
-            calls.append(
-                Call(frame, self.offsets[at], self._is_plain_call(at), inner, entry, awaited)
-            )
-            awaited = None
-        return calls[-1]
-
-    def _is_plain_call(self, index: int) -> bool:
-        """Whether what that frame called was a plain function, and not an iterator."""
-        if index == 0:
-            return not self.is_of_loop
-        return not self.frames[index - 1].f_code.co_flags & _GENERATORS
-
-    def _may_have_caught_in(self, index: int) -> bool:
-        frame, call = self.frames[index], self.offsets[index]
-        if frame.f_lasti == call or self._was_dropped(index):
-            return False
-        if not has_plain_way(frame.f_code, call, frame.f_lasti):
-            return True
-        stand = self.stands.get(id(frame))
-        # A runner only calls handlers, and their own frames show whether they raised.
-        return package_of(frame) not in RUNNERS and may_have_caught(
-            self._call(index), frame.f_lasti, stand and Stand(*stand)
-        )
-
-    def _may_have_caught(self) -> bool:
-        return any(map(self._may_have_caught_in, range(len(self.frames))))
-
-    def has_returned(self, with_no_exception: bool) -> bool:
-        """For a handler that has ended: whether all of those functions have returned."""
-        if self.escapes or self._is_cancelled() or any(self._raised(())):
-            return False
-        return not (with_no_exception and self._may_have_caught())
-
-    def is_interrupted_by(self, now: Place, thorough: bool = False) -> bool:
-        """Whether `now` is in a signal handler that has begun since."""
-        if [one.f_code for one in now.frames] == [one.f_code for one in self.frames]:
-            return False
-        older = set(self.frames)
-        return _has_signal_handler((one for one in now.frames if one not in older), thorough)
-
-    def is_given_up_at(self, now: Place) -> bool:
-        """Whether an exception has ended the work, and the program has not caught it itself."""
-        raised = self._raised(now.frames)
-        return any(raised[-1:]) or any(
-            inner and not outer and not is_the_programs(frame, self.frames[0])
-            for (inner, outer), frame in zip(pairwise(raised), self.frames[1:])
-        )
-
-    def is_cut_short_at(self, now: Place) -> bool:
-        """By an error that is still on its way, or by Ctrl-C, an exit or a cancellation, which
-        unlike an error that is caught say nothing of the work."""
-        if not all(issubclass(escape, Exception) for escape in self.escapes):
-            return True
-        error, seen = now.error, {id(self.error)}
-        while error is not None and id(error) not in seen:
-            if not isinstance(error, Exception) or is_on_its_way(error):
-                return True
-            seen.add(id(error))
-            # Clean-up may catch an error of its own meanwhile. `raise ... from` has replaced one.
-            error = None if error.__suppress_context__ else error.__context__
-        return False
-
-    def goes_on_at(self, now: Place) -> bool:
-        """Whether the handler is still at its work there, though it may have caught an error."""
-        return not (
-            self.is_cut_short_at(now) or self._is_cancelled() or any(self._raised(now.frames))
-        )
-
-    def is_finished_at(self, now: Place) -> bool:
-        """Whether it has got there by no exception, and is in no signal handler."""
-        return self.goes_on_at(now) and not (
-            self.escapes
-            or (now.error is not None and now.error is not self.error)
-            or self._may_have_caught()
-            or self.is_interrupted_by(now, thorough=True)
-        )

@@ -6,7 +6,7 @@ import contextlib
 import dis
 import inspect
 import sys
-from types import FrameType, FunctionType
+from types import FrameType, FunctionType, MethodType
 
 from ._flow import Flow, flow_of
 
@@ -18,6 +18,16 @@ _ATTRIBUTES = {"LOAD_ATTR", "LOAD_METHOD"}
 _FILLERS = {"PUSH_NULL", "EXTENDED_ARG"}
 # The context managers of these packages let every exception go on.
 _PASSING = sys.stdlib_module_names - {"contextlib", "unittest"} | {"_io", "_thread", "hearsay"}
+# What these have of compiled code lets the errors of what it calls go on.
+_PLAIN_CALLERS = {
+    "builtins",
+    "functools",
+    "_functools",
+    "_contextvars",
+    "collections",
+    "operator",
+    "_operator",
+}
 # The code of the functions that these make of a generator.
 _DECORATED = {
     decorate(iter).__code__  # type: ignore[operator]
@@ -127,6 +137,17 @@ def _package_of(value: object) -> str:
 
 def is_hearsays(value: object) -> bool:
     return _package_of(value) == "hearsay"
+
+
+def may_dispatch(callee: object) -> bool:
+    """Whether it is known to be compiled code that may catch the errors of what it calls."""
+    if callee is UNKNOWN or isinstance(
+        callee, (FunctionType, MethodType, staticmethod, classmethod, property, type)
+    ):
+        return False
+    if isinstance(inspect.getattr_static(type(callee), "__call__", None), FunctionType):
+        return False
+    return _package_of(getattr(callee, "__objclass__", callee)) not in _PLAIN_CALLERS
 
 
 def _lets_exceptions_pass(head: object, is_called: bool, method: str) -> bool:

@@ -47,3 +47,17 @@ def wait_for_around(coroutine: FrameType) -> tuple[FrameType, FrameType | None] 
         if len(frames) > 1:
             return frames[0], frames[1]
     return None
+
+
+def has_only_callbacks(task: object) -> bool:
+    """Whether its result goes to functions of the program's, and to no task that awaits it."""
+    callbacks = [getattr(one, "func", one) for one in _callbacks_of(task)]
+    modules = [
+        getattr(one, "__module__", None) or "" for one in callbacks if hasattr(one, "__code__")
+    ]
+    is_awaited = any(asyncio.isfuture(getattr(one, "__self__", None)) for one in callbacks)
+    return (
+        bool(modules)
+        and not is_awaited
+        and not any(name.startswith("asyncio.") for name in modules)
+    )

@@ -8,6 +8,7 @@ import math
 import operator
 import select
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from types import ModuleType
@@ -104,6 +105,23 @@ class Interests:
             waiters.discard(waiter)
 
 
+def _yielding(call: Callable[[], T]) -> T:
+    """Makes a native call that may wait, and lets other greenlets run meanwhile."""
+    if not shares_its_thread() or not threading.main_thread().is_alive():
+        return call()
+
+    def outcome() -> T | Exception:  # The hub would print what the pool's thread raises.
+        try:
+            return call()
+        except Exception as error:
+            return error
+
+    result: T | Exception = sys.modules["gevent"].get_hub().threadpool.apply(outcome)
+    if isinstance(result, Exception):
+        raise result
+    return result
+
+
 def open_patiently(attempt: Callable[[], T], timeout: float | None) -> T:
     """Repeats an attempt that does not wait for the agent."""
     deadline, dying = Deadline(timeout), Deadline(DYING_TIME)
@@ -111,7 +129,7 @@ def open_patiently(attempt: Callable[[], T], timeout: float | None) -> T:
     while True:
         started = time.monotonic()
         try:
-            return attempt()
+            return _yielding(attempt)
         except (NoAgent, NameInUse) as error:
             if isinstance(error, NameInUse) and not has_collected:
                 # A worker that was dropped with a message in hand may be in a cycle of references.

@@ -21,8 +21,9 @@ from ._base_worker import (
 )
 from ._errors import Closed, Empty, Error
 from ._fanout import Fanout
-from ._handlers import Place, current_task
+from ._handlers import current_task
 from ._native import Message
+from ._places import Place
 from ._queries import BlockingQueries, Path
 from ._snapshot import POLL_SLICE
 from ._values import Confirm, Interest, MessageId, Stamp

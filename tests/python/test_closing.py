@@ -140,3 +140,23 @@ def test_a_close_shows_life_while_it_waits_for_a_handler(w0, w1, monkeypatch):
                 assert time.monotonic() < end
         finally:
             w1.confirm(id)
+
+
+def test_an_open_that_waits_for_its_agent_lets_other_greenlets_run(fleet):
+    program = """
+        from gevent import monkey; monkey.patch_all()
+        import gevent, hearsay
+        from hearsay import _native
+        sleep, native_open = monkey.get_original("time", "sleep"), _native.open_worker
+        other = gevent.spawn(print, "ran")
+
+        def slow_open(*arguments):
+            for _ in range(1000):
+                if other.dead:
+                    return native_open(*arguments)
+                sleep(0.01)
+
+        _native.open_worker = slow_open
+        hearsay.Worker(FLEET, "w1", timeout=60).close()
+    """
+    assert run(fleet, program) == "ran\n"
