@@ -74,10 +74,9 @@ def _is_at_work(frame: FrameType) -> bool:
 
 def _without_creator(task: Any, frames: list[FrameType]) -> list[FrameType]:
     """An eager task takes its first step on the stack of the one that makes it."""
-    first = getattr(task.get_coro(), "cr_frame", None)
+    if (first := getattr(task.get_coro(), "cr_frame", None)) in frames:
+        return frames[: frames.index(first) + 1]
     for count, frame in enumerate(frames):
-        if frame is first:
-            return frames[: count + 1]
         if not frame.f_code.co_flags & CO_COROUTINE and package_of(frame) == "asyncio":
             return frames[:count]
     return frames

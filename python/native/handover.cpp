@@ -3,6 +3,8 @@
 // Python code either, and what they cannot find the memory for is kept for the next call.
 #include "handover.hpp"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <optional>
 #include <span>
@@ -128,6 +130,22 @@ void testify(PyObject* self) {
   PyErr_Restore(type, value, traceback);
 }
 
+// Only a thread's destroying answers for anything, and the library then walks that thread's stack.
+// A greenlet's is not whole, so a new thread does it.
+void destroy(hearsay_worker* worker, bool is_in_order) {
+  const auto run = [](void* handle) -> void* {
+    hearsay_worker_destroy(static_cast<hearsay_worker*>(handle));
+    return nullptr;
+  };
+  if (pthread_t thread{}; is_in_order && pthread_create(&thread, nullptr, run, worker) == 0) {
+    pthread_join(thread, nullptr);
+    return;
+  }
+  hearsay_call_as(1);
+  run(worker);
+  hearsay_call_as(0);
+}
+
 }  // namespace
 
 PyObject* worker_capsule(hearsay_worker* worker) {
@@ -136,11 +154,8 @@ PyObject* worker_capsule(hearsay_worker* worker) {
   auto leftovers = std::make_unique<Leftovers>();
   PyObject* made = PyCapsule_New(worker, kKind<hearsay_worker>, [](PyObject* self) {
     const std::unique_ptr<Leftovers> left(&leftovers_of(self));
-    // Any task will do, since a task's destroying answers for nothing.
-    hearsay_call_as(left->ends_in_order && !left->outcomes ? 0 : 1);
-    hearsay_worker_destroy(
-        static_cast<hearsay_worker*>(PyCapsule_GetPointer(self, kKind<hearsay_worker>)));
-    hearsay_call_as(0);
+    destroy(static_cast<hearsay_worker*>(PyCapsule_GetPointer(self, kKind<hearsay_worker>)),
+            left->ends_in_order && !left->outcomes);
   });
   if (made == nullptr) return nullptr;
   std::ignore = owned.release();

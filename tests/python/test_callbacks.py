@@ -105,6 +105,19 @@ async def test_a_done_callback_confirms_only_by_asking_again(fleet, w0, starter,
     assert fates(w0) == [Fate.DELIVERED] * done + [Fate.UNKNOWN] * (failing is not None)
 
 
+@in_event_loop
+async def test_a_task_answers_for_a_receive_that_asyncio_calls_for_it(fleet, w0):
+    async def consume():
+        asyncio.Handle(lambda: worker.try_receive(), [], asyncio.get_running_loop())._run()
+        raise LookupError
+
+    w0.send(1, b"")
+    async with AsyncWorker(fleet, "w1") as worker:
+        eventually(lambda: worker.stats().unread)
+        await asyncio.wait([asyncio.create_task(consume())])
+    assert fates(w0) == [Fate.UNKNOWN]
+
+
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="it has no eager tasks")
 @pytest.mark.parametrize("by_factory", [False, True])
 @in_event_loop

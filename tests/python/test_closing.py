@@ -160,3 +160,29 @@ def test_an_open_that_waits_for_its_agent_lets_other_greenlets_run(fleet):
         hearsay.Worker(FLEET, "w1", timeout=60).close()
     """
     assert run(fleet, program) == "ran\n"
+
+
+def test_a_greenlet_that_drops_a_closed_worker_answers_for_its_failures(fleet):
+    program = """
+        from gevent import monkey; monkey.patch_all()
+        import gevent, hearsay
+
+        def live(sends):
+            worker = hearsay.Worker(FLEET, "w1", timeout=60)
+            if sends:
+                worker.send(3, b"")
+            close(worker)
+            gevent.sleep(0.01)
+            print(len(worker.outcomes()))
+            del worker
+
+        def close(worker):
+            try:
+                worker.close(0)
+            except hearsay.Error:
+                pass
+
+        for sends in (True, False):
+            gevent.spawn(live, sends).get()
+    """
+    assert run(fleet, program) == "1\n0\n"
