@@ -17,5 +17,5 @@ A lease ran for 100 ms, and only a poll renewed it. Each client took desks whose
 
 ## Fix
 
-A lease lasts for twice the client's own gap between polls, but only on the first half of the desks, so that a slow client still holds up no other. [The longest waiter](async-fetches-starved.md) is left a desk of that half.
+A lease lasts for twice the client's own gap between polls, but only on the first half of the desks, so that a slow client still holds up no other. [The longest waiter](async-fetches-starved.md) was left a desk of that half, which was [a mistake](slow-client-holds-fair-desks.md).
 A machine that has only one desk open keeps the short lease, and clients that poll less than once a minute can still rob each other.

@@ -3,6 +3,7 @@
 
 #include "agent/loop.hpp"
 #include "agent/openssl_user.hpp"
+#include "os/cancellation.hpp"
 #include "os/procfs.hpp"
 #include "os/threads.hpp"
 
@@ -25,6 +26,7 @@ class ThreadedAgent final : public Agent {
   explicit ThreadedAgent(std::shared_ptr<agent::LoopQueue> queue) : queue_(std::move(queue)) {}
 
   ~ThreadedAgent() override {
+    const os::Uncancelled uncancelled;
     if (origin_.forked()) {
       // The thread is the parent's: it can be neither joined nor detached here.
       std::construct_at(&thread_);

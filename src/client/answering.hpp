@@ -48,11 +48,17 @@ class Answering : public Interface {
   std::vector<Freshest> freshest_all(const FreshestOptions& options) final {
     return ask([&](const ViewReader& reader, Time now) {
       interest_.note_holders(now);
-      return reader.freshest_all(options, now, want_rows(now));
+      const std::span lacking = left_out(view_.view());
+      std::vector<Freshest> all = reader.freshest_all(options, now, want_rows(now));
+      for (const WorkerId q : lacking) {
+        const auto place = std::ranges::lower_bound(all, q, {}, &Freshest::subject);
+        if (place == all.end() || place->subject != q) all.emplace(place)->subject = q;
+      }
+      return all;
     });
   }
   Silent silent(Duration threshold, Silence kind) final {
-    return ask(
+    return ask_about_all(
         [&](const ViewReader& reader, Time now) { return reader.silent(threshold, kind, now); });
   }
   Presence presence(WorkerId q) final {
@@ -68,7 +74,7 @@ class Answering : public Interface {
     return ask([](const ViewReader& reader, Time now) { return reader.coverage(now); });
   }
   Health health() final {
-    return ask([](const ViewReader& reader, Time now) { return reader.health(now); });
+    return ask_about_all([](const ViewReader& reader, Time now) { return reader.health(now); });
   }
   Status status() final {
     return ask([](const ViewReader& reader, Time now) { return reader.status(now); });
@@ -93,8 +99,9 @@ class Answering : public Interface {
           [&](const ViewReader& reader, Time) { return reader.note_fetched(q, version, event); });
     };
     const auto is_new = [this](const View& view, WorkerId q) { return is_newcomer(view, q); };
-    return make_snapshot({[this] { return handle().check_in(); }, note_fetched, is_new}, options,
-                         deadline);
+    const auto lacking = [this](const View& view) { return left_out(view); };
+    return make_snapshot({[this] { return handle().check_in(); }, note_fetched, is_new, lacking},
+                         options, deadline);
   }
 
   std::vector<Member> members() final { return members_from(0, SIZE_MAX); }
@@ -124,6 +131,17 @@ class Answering : public Interface {
         opened_at_(view_.now()),
         interest_(view_.site().folder) {
     directory_->follow(first_digest_);
+    const View first = view_.view();
+    for (const Member& member : directory_->members({first, nullptr}, 0, SIZE_MAX)) {
+      if (member.id >= first.column_count() || !first.is_member(member.id))
+        left_out_.push_back(member.id);
+    }
+  }
+
+  // The workers of the fleet file that this handle read, if the agent has not taken that up.
+  [[nodiscard]] std::span<const WorkerId> left_out(const View& view) const {
+    if (view.header->fleet_digest.load() != first_digest_) return {};
+    return left_out_;
   }
 
   // For an id that the view has just been seen to lack: whether it was in the fleet file that this
@@ -174,11 +192,22 @@ class Answering : public Interface {
     return handle().consult(question);
   }
 
+  template <class Question>
+  auto ask_about_all(Question question) {
+    return ask([&](const ViewReader& reader, Time now) {
+      const bool has_all = left_out(view_.view()).empty();
+      auto answer = question(reader, now);
+      answer.coverage.reliable &= has_all;
+      return answer;
+    });
+  }
+
   std::atomic<const ColumnGroup*> groups_;
   std::unique_ptr<Directory> directory_;
   const std::uint64_t first_digest_;
   const Time opened_at_;
-  RowInterest interest_;  // Guarded by the handle's lock.
+  std::vector<WorkerId> left_out_;  // In order of id.
+  RowInterest interest_;            // Guarded by the handle's lock.
 };
 
 }  // namespace hearsay

@@ -108,7 +108,7 @@ void SeatedWorker::stop_reading() {
 }
 
 void SeatedWorker::begin_close() {
-  if (origin_.forked()) return;
+  if (origin_.forked() || mutex_.is_held_by_caller()) return;
   const Call call(*this);
   finish_own_message();
   if (stage_ == Stage::open) stop_reading();
@@ -116,6 +116,8 @@ void SeatedWorker::begin_close() {
 
 Result<> SeatedWorker::close(Deadline deadline) {
   if (origin_.forked()) return fail(Errc::forked);
+  // It has no detail, since the interrupted call may be in the allocator.
+  if (mutex_.is_held_by_caller()) return fail(Errc::invalid_argument);
   Call call(*this);
   Ledger& ledger = endpoint_.ledger();
   finish_own_message();

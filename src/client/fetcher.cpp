@@ -74,9 +74,7 @@ void Fetcher::give_back_desks() {
 
 // Clients that seldom poll would void each other's answers for ever under short leases. Under long
 // ones they would hold up the rest, if they could have every desk.
-std::size_t Fetcher::long_desks() const {
-  return std::max<std::size_t>(1, desks_.open_count() / 2);
-}
+std::size_t Fetcher::long_desks() const { return desks_.open_count() / 2; }
 
 Time Fetcher::lease_of(std::size_t desk) const { return desk < long_desks() ? patience_ : kLease; }
 
@@ -93,28 +91,32 @@ bool Fetcher::is_behind(DeskWait other, Time now) const {
          until_ms <= milliseconds_of(now + 10 * kLease + kLongestLease);
 }
 
+// Each kind of client waits for its own half of the desks, so a slow one delays no quick one's
+// turn.
 void Fetcher::show_wait(Time now) {
   constexpr std::uint64_t kLongestMs = (1U << 24) - 1;
   const std::uint64_t until_ms = milliseconds_of(now + patience_);
   served_at_ms_ = std::max(served_at_ms_, until_ms - std::min(until_ms, kLongestMs));
-  std::atomic<DeskWait>& longest = desks_.header().longest_wait;
+  std::atomic<DeskWait>& longest = desks_.header().longest_waits[patience_ > kLease ? 1 : 0];
   if (DeskWait other = longest.load(); !is_behind(other, now))
     longest.compare_exchange_strong(other, {served_at_ms_, until_ms - served_at_ms_});
 }
 
 void Fetcher::end_wait() {
-  std::atomic<DeskWait>& longest = desks_.header().longest_wait;
-  if (DeskWait own = longest.load(); own.since_ms == served_at_ms_)
-    longest.compare_exchange_strong(own, {});
+  for (std::atomic<DeskWait>& longest : desks_.header().longest_waits) {
+    if (DeskWait own = longest.load(); own.since_ms == served_at_ms_)
+      longest.compare_exchange_strong(own, {});
+  }
 }
 
-// One free desk is left to whoever has waited longer, or clients that ask again at once would keep
-// them all. It is one that any client can use.
-std::size_t Fetcher::first_desk_to_take(Time now) const {
-  if (!is_behind(desks_.header().longest_wait.load(), now)) return 0;
-  std::size_t desk = 0;
-  while (desk < long_desks() && !has_ended(desk, desks_.desk(desk).lease.load(), now, now)) ++desk;
-  return std::min(desk + 1, long_desks());
+// The first free desk of each half is left to whoever has waited longer for it, or clients that ask
+// again at once would keep them all.
+bool Fetcher::is_left_to_another(std::size_t desk, Time now) const {
+  const bool is_long = desk < long_desks();
+  if (!is_behind(desks_.header().longest_waits[is_long ? 1 : 0].load(), now)) return false;
+  std::size_t first = is_long ? 0 : long_desks();
+  while (first < desk && !has_ended(first, desks_.desk(first).lease.load(), now, now)) ++first;
+  return first == desk;
 }
 
 // Of the desks from `first` to `end`, tries for the one whose lease ended longest ago. False if
@@ -124,7 +126,8 @@ bool Fetcher::take_desk(std::size_t first, std::size_t end, Time ended_by, Time 
   DeskLease before;
   for (std::size_t index = first; index < end; ++index) {
     const DeskLease lease = desks_.desk(index).lease.load();
-    if (!has_ended(index, lease, ended_by, now) || (best && lease.until_ms >= before.until_ms))
+    if (!has_ended(index, lease, ended_by, now) || (best && lease.until_ms >= before.until_ms) ||
+        is_left_to_another(index, now))
       continue;
     best = index;
     before = lease;
@@ -141,17 +144,14 @@ bool Fetcher::take_desk(std::size_t first, std::size_t end, Time ended_by, Time 
 // Further desks are only taken from clients that are not using them.
 void Fetcher::take_desks(Time now) {
   const StateGeometry& geometry = desks_.geometry;
-  const std::size_t first = first_desk_to_take(now);
   const std::size_t end = desks_.open_count();
   while (held_.empty()) {
-    if (patience_ > kLease && take_desk(first, long_desks(), now, now)) continue;
-    if (!take_desk(first, end, now, now)) return show_wait(now);
+    if (patience_ > kLease && take_desk(0, long_desks(), now, now)) continue;
+    if (!take_desk(0, end, now, now)) return show_wait(now);
   }
   end_wait();
-  const std::size_t further =
-      std::max<std::size_t>(first, geometry.desks - geometry.snapshot_desks);
   while (held_.size() < std::min<std::size_t>(left_, geometry.snapshot_desks + 1U)) {
-    if (!take_desk(further, end, now - kLease, now)) return;
+    if (!take_desk(geometry.desks - geometry.snapshot_desks, end, now - kLease, now)) return;
   }
 }
 
@@ -261,7 +261,7 @@ std::optional<State> Fetcher::poll(Time now) {
   // Calls that follow a state at once say nothing of how often it is run.
   const Time gap = now - std::exchange(polled_at_, now).value_or(now);
   patience_ = std::clamp(std::max(2 * gap, patience_ - gap), kLease,
-                         desks_.open_count() > 1 ? kLongestLease : kLease);
+                         long_desks() != 0 ? kLongestLease : kLease);
   renew_leases(now);
   std::optional<State> state;
   for (std::size_t tried = 0; !state && tried < held_.size(); ++tried) {

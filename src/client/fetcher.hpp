@@ -62,7 +62,7 @@ class Fetcher {
   [[nodiscard]] bool is_behind(DeskWait other, Time now) const;
   void show_wait(Time now);
   void end_wait();
-  [[nodiscard]] std::size_t first_desk_to_take(Time now) const;
+  [[nodiscard]] bool is_left_to_another(std::size_t desk, Time now) const;
   void take_desks(Time now);
   [[nodiscard]] std::size_t guess_units() const;
   bool post(Held& held, WorkerId subject, std::size_t units);

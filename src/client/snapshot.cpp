@@ -42,13 +42,14 @@ struct Visit {
 class DeskSnapshot final : public StateStream {
  public:
   DeskSnapshot(SnapshotOwner owner, std::vector<WorkerId> subjects, const SnapshotOptions& options,
-               Deadline deadline, bool has_newcomers)
+               Deadline deadline, bool has_newcomers, std::span<const WorkerId> left_out)
       : owner_(std::move(owner)),
         subjects_(std::move(subjects)),
         incarnation_(options.incarnation),
         with_bytes_(options.with_bytes),
         deadline_(deadline),
-        has_newcomers_(has_newcomers) {}
+        has_newcomers_(has_newcomers),
+        left_out_(left_out.rbegin(), left_out.rend()) {}
   DeskSnapshot(const DeskSnapshot&) = delete;
   ~DeskSnapshot() override {
     if (visit_ && !origin_.forked()) visit_->fetcher.give_back_desks();
@@ -68,6 +69,7 @@ class DeskSnapshot final : public StateStream {
   bool with_bytes_;
   Deadline deadline_;
   bool has_newcomers_;
+  std::vector<WorkerId> left_out_;  // The agent cannot be asked about these.
   std::optional<Visit> visit_;
 };
 
@@ -128,6 +130,16 @@ Result<std::optional<State>> DeskSnapshot::next(Deadline deadline) {
   if (origin_.forked()) return fail(Errc::forked);
   const Time until = os::to_time(std::min(deadline, deadline_));
   if (const Result<> awaited = await_newcomers(until); !awaited) return fail(awaited.error());
+  if (!left_out_.empty()) {
+    State state{.worker = left_out_.back(),
+                .stamp = {},
+                .bytes = {},
+                .newer = {},
+                .out_of_reach = true,
+                .kept_on = {}};
+    left_out_.pop_back();
+    return state;
+  }
   while (visit_ || !subjects_.empty()) {
     if (const Result<> followed = follow_view(); !followed) return fail(followed.error());
     Visit& visit = *visit_;
@@ -159,11 +171,13 @@ Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,
   const Result<bool> has_all = has_members(owner, view, options.workers);
   if (!has_all) return fail(has_all.error());
   std::vector<WorkerId> subjects(options.workers.begin(), options.workers.end());
+  const std::span left_out = subjects.empty() ? owner.left_out(view) : std::span<const WorkerId>();
   for (std::size_t q = 0; options.workers.empty() && q < view.column_count(); ++q) {
-    if (has_member(view, q)) subjects.push_back(static_cast<WorkerId>(q));
+    if (has_member(view, q) && !std::ranges::binary_search(left_out, q))
+      subjects.push_back(static_cast<WorkerId>(q));
   }
   return std::make_unique<DeskSnapshot>(std::move(owner), std::move(subjects), options, deadline,
-                                        !*has_all);
+                                        !*has_all, left_out);
 }
 
 }  // namespace hearsay

@@ -42,6 +42,7 @@ class ViewWatch final : public Watch {
       if (const auto change = try_next()) return *change;
       if (Clock::now() >= deadline) return fail(Errc::timed_out);
       os::sleep_until(std::min(alarm_at_, os::to_time(deadline)));
+      pthread_testcancel();  // No `close` ends this wait.
     }
   }
 

@@ -78,8 +78,9 @@ struct DesksHeader {
   // Agent: the last so many desks are closed for good, since the memory bounds have no room for
   // them. It stores this before it releases their areas.
   std::atomic<std::uint32_t> closed;
-  std::atomic<DeskWait> longest_wait;  // Clients.
-  DirtySet posted;                     // Clients: desks with new requests.
+  // Clients: for the desks of short leases, and for those of long ones.
+  std::array<std::atomic<DeskWait>, 2> longest_waits;
+  DirtySet posted;  // Clients: desks with new requests.
 };
 
 // Fixed when a machine's shared memory is first made.

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "os/cancellation.hpp"
+
 namespace hearsay::os {
 
 Result<AskBoard> AskBoard::make(const std::filesystem::path& file) {
@@ -24,6 +26,7 @@ Result<AskBoard> AskBoard::open(const std::filesystem::path& file) {
 }
 
 void AskBoard::name(std::uint16_t id, Time now) const {
+  const Uncancelled uncancelled;
   const Cell cell = cell_for(now);
   [[maybe_unused]] const ssize_t written =
       pwrite(file_.get(), &cell, sizeof cell, static_cast<off_t>(id * sizeof cell));

@@ -9,6 +9,8 @@
 #include <charconv>
 #include <cstring>
 
+#include "os/cancellation.hpp"
+
 namespace hearsay::os {
 namespace {
 
@@ -62,6 +64,7 @@ Result<Descriptor> AskDoors::reach(const std::filesystem::path& folder) {
 }
 
 void AskDoors::name(const Descriptor& folder, std::uint16_t id) {
+  const Uncancelled uncancelled;
   std::array<char, sizeof "65535"> door{};
   std::to_chars(door.data(), &door.back(), id);
   const int opened = openat(folder.get(), door.data(), O_RDONLY | O_CLOEXEC);

@@ -84,13 +84,15 @@ inline void sleep_until(Time instant) {
   clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &until, nullptr);
 }
 
-// Repeats `attempt` while it fails with `transient`, and returns its last result.
+// Repeats `attempt` while it fails with `transient`, and returns its last result. A cancellation
+// acts between attempts.
 template <class Attempt>
 auto retry_until(Time deadline, Errc transient, Attempt attempt) {
   for (Time pause = kMillisecond;; pause = std::min(2 * pause, 25 * kMillisecond)) {
     auto result = attempt();
     if (result || result.error().code != transient || now() >= deadline) return result;
     sleep_until(std::min(now() + pause, deadline));
+    pthread_testcancel();
   }
 }
 

@@ -8,6 +8,7 @@
 #include <deque>
 #include <utility>
 
+#include "os/cancellation.hpp"
 #include "os/threads.hpp"
 
 namespace hearsay::os {
@@ -58,6 +59,7 @@ StandardError::StandardError() : queue_(std::make_shared<Queue>()) {
 }
 
 StandardError::~StandardError() {
+  const Uncancelled uncancelled;
   std::unique_lock lock(queue_->mutex);
   queue_->ending = true;
   queue_->changed.notify_all();

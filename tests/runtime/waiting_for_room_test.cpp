@@ -122,6 +122,33 @@ TEST(NewWorkers, AreWaitedForUntilTheAgentHasTakenThemUp) {
   EXPECT_EQ(receive(*fleet.open(2)), "hi");
 }
 
+TEST(NewWorkers, AreNotLeftOutOfAnAnswerAboutAllWorkersInSilence) {
+  RunningFleet fleet({.machines = 1, .workers = 1, .settings = kPatient});
+  Fleet ahead = fleet.fleet();
+  const auto add = [](Fleet& next) { next.workers.push_back({.id = 1, .name = "w1"}); };
+  add(ahead);
+  must(save_fleet(ahead, fleet.folder() / "ahead.toml"));
+  const auto asker = must(Worker::open({fleet.folder() / "ahead.toml", "w0"}));
+  ASSERT_TRUE(eventually([&] { return asker->coverage().reliable; }));
+  const auto unsure = [&] {
+    std::vector<WorkerId> workers;
+    const auto stream = must(asker->snapshot(patiently()));
+    while (const std::optional<State> state = must(stream->next())) {
+      if (state->out_of_reach) workers.push_back(state->worker);
+    }
+    return workers;
+  };
+  EXPECT_EQ(std::ranges::count(unsure(), 1), 1);
+  EXPECT_FALSE(asker->silent(1s).coverage.reliable);
+  EXPECT_FALSE(asker->health().coverage.reliable);
+  const std::vector<Freshest> all = asker->freshest_all();
+  ASSERT_EQ(all.size(), 2);
+  EXPECT_FALSE(all[1].coverage.reliable);
+
+  fleet.edit(add);
+  EXPECT_TRUE(eventually([&] { return asker->silent(1s).coverage.reliable && unsure().empty(); }));
+}
+
 TEST(NewWorkers, AreNotWaitedForOnceTheAgentHasHadTimeToTakeThemUp) {
   const RunningFleet fleet({.machines = 1, .workers = 2, .settings = kPatient});
   Fleet ahead = fleet.fleet();

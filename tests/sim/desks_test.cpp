@@ -95,20 +95,48 @@ TEST_F(SharedDesks, SlowReadersHoldUpNoOtherAndAllGetOn) {
 }
 
 // As the tasks of one event loop do: each asks again in the turn that brings its answer.
-TEST_F(SharedDesks, ClientsThatAskAgainAtOnceDoNotKeepTheDesksFromOthers) {
-  publish_all([](WorkerId) { return 1; });
-  const std::array<WorkerId, 1> subject{7};
-  std::vector<std::optional<FetchProcess>> tasks(3U * asker.view()->header->geometry.state.desks);
-  std::vector<int> answers(tasks.size());
-  for (int turn = 0; turn < 1000; ++turn) {
+struct FetchLoop {
+  explicit FetchLoop(Computer& home)
+      : computer(home),
+        tasks(3U * home.view()->header->geometry.state.desks),
+        answers(tasks.size()) {}
+
+  void turn() {
     for (std::size_t task = 0; task < tasks.size(); ++task) {
       if (tasks[task] && !tasks[task]->poll()) continue;
       answers[task] += tasks[task] ? 1 : 0;
-      tasks[task].emplace(asker, subject).poll();
+      tasks[task].emplace(computer, std::array<WorkerId, 1>{7}).poll();
     }
+  }
+
+  Computer& computer;
+  std::vector<std::optional<FetchProcess>> tasks;
+  std::vector<int> answers;
+};
+
+TEST_F(SharedDesks, ClientsThatAskAgainAtOnceDoNotKeepTheDesksFromOthers) {
+  publish_all([](WorkerId) { return 1; });
+  FetchLoop loop(asker);
+  for (int turn = 0; turn < 1000; ++turn) {
+    loop.turn();
     rig.run_for(kMillisecond);
   }
-  EXPECT_GE(std::ranges::min(answers), 10);
+  EXPECT_GE(std::ranges::min(loop.answers), 10);
+}
+
+TEST_F(SharedDesks, QuickClientsTakeTurnsWhileASlowOneHasAllTheLongLeases) {
+  publish_all([](WorkerId) { return 1; });
+  FetchLoop slow(asker);
+  for (int turn = 0; turn < 3; ++turn) {
+    rig.run_for(4 * kSecond);
+    slow.turn();
+  }
+  FetchLoop quick(asker);
+  for (int turn = 0; turn < 1000; ++turn) {
+    quick.turn();
+    rig.run_for(kMillisecond);
+  }
+  EXPECT_GE(std::ranges::min(quick.answers), 10);
 }
 
 TEST_F(SharedDesks, ClientsThatSeldomPollDoNotVoidEachOthersAnswersOrHoldUpAQuickOne) {
