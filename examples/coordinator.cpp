@@ -48,7 +48,11 @@ class Coordinator {
 
   void take_change(const hearsay::Change& change) {
     using Kind = hearsay::Change::Kind;
-    if (change.kind == Kind::missed) return look_at_all();
+    if (change.kind == Kind::missed) {
+      // Nothing names a life that was missed, unless another worker has learnt of it.
+      std::cout << "missed some changes: a short life may go unrecovered" << std::endl;
+      return look_at_all();
+    }
     look_at(change.worker);
     const bool is_start = change.kind == Kind::started || change.kind == Kind::restarted;
     if (is_start && change.worker != worker_.id() &&
@@ -59,15 +63,17 @@ class Coordinator {
 
   void look_at(WorkerId subject) {
     const hearsay::Presence now = worker_.presence(subject);
-    if (subject == worker_.id() || now.incarnation == 0) return;
+    if (subject == worker_.id()) return;
+    const bool is_first_look = !seen_.contains(subject);
     Seen& seen = seen_[subject];
+    if (now.incarnation == 0) return;
     if (seen.incarnation != now.incarnation) {
       // A supervisor may restart it before its death is ever seen.
       if (seen.incarnation != 0 && !has_ended(seen.cause))
         recoveries_[{subject, seen.incarnation}] = {};
       // Whole lives may have passed as well.
       for (Incarnation life = life_before(subject, now.incarnation);
-           seen.incarnation != 0 && life > seen.incarnation; life = life_before(subject, life)) {
+           !is_first_look && life > seen.incarnation; life = life_before(subject, life)) {
         recoveries_[{subject, life}] = {};
       }
       seen = {.incarnation = now.incarnation};

@@ -17,6 +17,6 @@ The walk of the stack ended early, and having seen no signal and no `exit` passe
 
 ## Fix
 
-The walk must reach the two functions of the C library that start a thread or `main`. And each function on the way that can catch or clean up must be in an object that shares this library's runtime.
+The walk must reach the two functions of the C library that start a thread or `main`. And each function on the way that can catch or clean up must [share this library's runtime](private-runtime-library-confirms.md).
 
 Asking for exceptions inline, in the header, was weighed. It would be exact for C++, but changes a virtual call, and does nothing for the C API.

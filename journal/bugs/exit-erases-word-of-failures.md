@@ -19,4 +19,4 @@ The destructor looked for an exception, but not for an exit or a signal, as `clo
 
 Both now make the same test.
 
-That made the destructor walk a greenlet's stack, for a Python worker that had been judged to end in order. A new thread now destroys such a worker: `test_a_greenlet_that_drops_a_closed_worker_answers_for_its_failures`.
+That caused [gevent-dropped-worker-segfaults](gevent-dropped-worker-segfaults.md).

@@ -5,7 +5,7 @@
 - Found by: the model that fixed the clients, from a lead
 - Promises: P13, M3
 - Test: the four `in_the_next_` cases of `test_a_catch_that_leaves_no_trace_is_no_return` in tests/python/test_catching.py
-- Cost: a polling loop whose helper does anything before it receives, or is called by another name than its own, leaves its last message `unknown`
+- Cost: a polling loop whose helper does anything before it receives, or is in a variable that may change, leaves its last message `unknown`
 
 ## How it showed
 
@@ -17,4 +17,6 @@ The fix of [python-catch-without-trace](python-catch-without-trace.md) took ever
 
 ## Fix
 
-It counts as one only if each function on the way is called by its own name, and goes straight to its own call. A first version left out helpers that begin with `for message in worker`, which an older test caught.
+It counts as one only if each function on the way is called by its own name or from a local variable that cannot change, and goes straight to its own call. A first version left out helpers that begin with `for message in worker`, which an older test caught.
+
+It also left out `recv = worker.receive` and lambdas, which an independent tester (a model) found: `polling_by_another_name` and `polling_by_a_lambda`. Loops that compute the receive's timeout inside the `try`, or reach it through an object's attribute, ended `unknown` before and still do. Any call or property there could be the work, so the manual's sentence now says which loops are sure.

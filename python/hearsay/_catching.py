@@ -87,14 +87,11 @@ def _is_clear(frame: FrameType, call: int, has_returned: bool) -> bool:
 
 
 def _would_receive_again(call: Call) -> bool:
-    """Whether to make that call again is to receive before any work is done.
-
-    A function that is not called by its own name may be another one the next time.
-    """
+    """Whether to make that call again is to receive before any work is done."""
     while True:
         frame, inner = call.frame, call.inner
         index = flow_of(frame.f_code).index_of(call.offset)
-        callee = callee_at(frame, index, by_own_name=True)
+        callee = callee_at(frame, index, is_lasting=True)
         if inner is None:
             return is_hearsays(callee) or is_hearsays(iterated_at(frame, index))
         code = inner.frame.f_code

@@ -25,10 +25,13 @@ GENERATORS = CO_GENERATOR | CO_ASYNC_GENERATOR
 
 
 def current_thread() -> Handler:
-    if (greenlets := sys.modules.get("greenlet")) is not None:
-        if (greenlet := greenlets.getcurrent()).parent is not None:
-            return greenlet
-    return threading.current_thread()
+    try:
+        if (greenlets := sys.modules.get("greenlet")) is not None:
+            if (greenlet := greenlets.getcurrent()).parent is not None:
+                return greenlet
+        return threading.current_thread()
+    except RuntimeError:  # Greenlets are gone, since the interpreter is exiting.
+        return threading.main_thread()
 
 
 def current_task() -> Handler:

@@ -40,19 +40,33 @@ def _effect(flow: Flow, index: int) -> int:
     return dis.stack_effect(one.opcode, one.arg)
 
 
-def _is_bound_twice(frame: FrameType, flow: Flow, variable: str) -> bool:
-    """Its present value is then no sign of an earlier one."""
-    code = frame.f_code
-    stores = sum(
-        one.opname.startswith("STORE_")
+def _stores_to(flow: Flow, variable: str) -> list[int]:
+    return [
+        index
+        for index, one in enumerate(flow.instructions)
+        if one.opname.startswith("STORE_")
         and one.opname != "STORE_ATTR"
         and variable in (one.argval if isinstance(one.argval, tuple) else [one.argval])
-        for one in flow.instructions
-    )
+    ]
+
+
+def _is_bound_twice(frame: FrameType, flow: Flow, variable: str) -> bool:
+    """Its present value is then no sign of an earlier one."""
+    code, stores = frame.f_code, len(_stores_to(flow, variable))
     return stores + (variable in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]) > 1
 
 
-def _head_of(frame: FrameType, flow: Flow, last: int, by_own_name: bool = False) -> object:
+def _is_settled(flow: Flow, load: int) -> bool:
+    """Whether that loads a local variable which is given its value before, and in no loop."""
+    load -= flow.names[load] == "PUSH_NULL"
+    variable = flow.instructions[load].argval
+    return flow.names[load] in ("LOAD_FAST", "LOAD_FAST_CHECK") and not any(
+        store > load or any(to <= store <= at for at, to in flow.jumps.items())
+        for store in _stores_to(flow, variable)
+    )
+
+
+def _head_of(frame: FrameType, flow: Flow, last: int, is_lasting: bool = False) -> object:
     """The value of the dotted name that the expression ending at `last` is, or calls."""
     first, depth, targets = last + 1, 0, set(flow.jumps.values())
     while depth < 1:
@@ -80,9 +94,8 @@ def _head_of(frame: FrameType, flow: Flow, last: int, by_own_name: bool = False)
                 return UNKNOWN
         depth += _effect(flow, index)
         index += 1
-    if by_own_name and not (
-        inspect.isroutine(value) and getattr(value, "__name__", "") == last_name
-    ):
+    is_own_name = inspect.isroutine(value) and getattr(value, "__name__", "") == last_name
+    if is_lasting and not (is_own_name or _is_settled(flow, index - 1)):
         return UNKNOWN
     # What is left must be the arguments of one call, with the name and its `self` below them.
     for argument in range(index, last):
@@ -92,9 +105,11 @@ def _head_of(frame: FrameType, flow: Flow, last: int, by_own_name: bool = False)
     return value if index > last or (depth >= 2 and flow.names[last] in CALLS) else UNKNOWN
 
 
-def callee_at(frame: FrameType, index: int, by_own_name: bool = False) -> object:
+def callee_at(frame: FrameType, index: int, is_lasting: bool = False) -> object:
+    """With `is_lasting`, only if the same call would find the same function again. That is taken to
+    be so if it is called by its own name, or from a variable that cannot change."""
     flow = flow_of(frame.f_code)
-    return _head_of(frame, flow, index, by_own_name) if flow.names[index] in CALLS else UNKNOWN
+    return _head_of(frame, flow, index, is_lasting) if flow.names[index] in CALLS else UNKNOWN
 
 
 def only_argument_at(frame: FrameType, index: int) -> object:

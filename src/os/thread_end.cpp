@@ -1,14 +1,22 @@
 #include "os/thread_end.hpp"
 
 #include <dlfcn.h>
-#include <link.h>
 #include <pthread.h>
 #include <unistd.h>
 #include <unwind.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+
+// The compiler's runtime exports these, but no header declares them. The names keep them apart from
+// the compiler's own declarations.
+extern "C" {
+const char* hearsay_find_unwind_entry(void* address, void* bases) __asm__("_Unwind_Find_FDE");
+void hearsay_cxx_personality() __asm__("__gxx_personality_v0");
+void hearsay_c_personality() __asm__("__gcc_personality_v0");
+}
 
 namespace hearsay::os {
 namespace {
@@ -33,27 +41,49 @@ std::uintptr_t c_function(const char* name) {
   return library == nullptr ? 0 : reinterpret_cast<std::uintptr_t>(dlsym(library, name));
 }
 
-bool needs_libstdcxx(const link_map& object) {
-  std::uintptr_t names = 0;
-  for (const auto* entry = object.l_ld; entry->d_tag != DT_NULL; ++entry) {
-    if (entry->d_tag == DT_STRTAB) names = entry->d_un.d_ptr;
-  }
-  if (names < object.l_addr) names += object.l_addr;  // Where the loader has not done so.
-  for (const auto* entry = object.l_ld; entry->d_tag != DT_NULL; ++entry) {
-    // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    const auto* const name = reinterpret_cast<const char*>(names + entry->d_un.d_val);
-    if (entry->d_tag == DT_NEEDED && std::strcmp(name, "libstdc++.so.6") == 0) return true;
-  }
-  return false;
+template <class Number>
+std::uintptr_t number_at(const void* place) {
+  Number number;
+  std::memcpy(&number, place, sizeof number);
+  return static_cast<std::uintptr_t>(number);
 }
 
-// Whether this library would know of that object's exceptions. It does not if they are another
-// language's, or are kept by a private copy of the C++ runtime.
-bool shares_exceptions(const link_map* object) {
-  static const link_map* const own = object_at(reinterpret_cast<std::uintptr_t>(&object_at));
-  static const link_map* const runtime =
-      object_at(reinterpret_cast<std::uintptr_t>(dlsym(RTLD_DEFAULT, "__cxa_get_globals")));
-  return object != nullptr && (object == own || object == runtime || needs_libstdcxx(*object));
+// The routine that handles exceptions for the code at that address, or 0 if its unwind table is not
+// of a usual form. The Linux Standard Base gives the layout, under "Exception Frames".
+std::uintptr_t personality_at(std::uintptr_t address) {
+  std::array<void*, 3> bases{};
+  // NOLINTBEGIN(performance-no-int-to-ptr)
+  const auto* const entry =
+      hearsay_find_unwind_entry(reinterpret_cast<void*>(address), bases.data());
+  if (entry == nullptr) return 0;
+  const char* next = entry + 4 - number_at<std::uint32_t>(entry + 4) + 9;  // Its CIE's letters.
+  if (std::strncmp(next, "zP", 2) != 0) return 0;
+  next += std::strlen(next) + 1;
+  for (int numbers = 4; numbers > 0; ++next) numbers -= (*next & 0x80) == 0 ? 1 : 0;
+  const auto encoding = static_cast<std::uint8_t>(*next++);
+  switch (encoding) {
+    case 0x00:
+      return number_at<std::uintptr_t>(next);
+    case 0x03:
+      return number_at<std::uint32_t>(next);
+    case 0x9b:  // These two give the distance to a pointer.
+      return number_at<std::uintptr_t>(next +
+                                       static_cast<std::ptrdiff_t>(number_at<std::int32_t>(next)));
+    case 0x9c:
+      return number_at<std::uintptr_t>(next +
+                                       static_cast<std::ptrdiff_t>(number_at<std::int64_t>(next)));
+    default:
+      return 0;
+  }
+  // NOLINTEND(performance-no-int-to-ptr)
+}
+
+// Whether this library would know of an exception that the code there has caught. It would not if
+// that is another language's, or another copy of the C++ runtime's. C catches none.
+bool shares_exceptions(std::uintptr_t address) {
+  const std::uintptr_t routine = personality_at(address);
+  return routine == reinterpret_cast<std::uintptr_t>(&hearsay_cxx_personality) ||
+         routine == reinterpret_cast<std::uintptr_t>(&hearsay_c_personality);
 }
 
 struct StackWalk {
@@ -82,11 +112,10 @@ _Unwind_Reason_Code note_frame(_Unwind_Context* frame, void* argument) {
   const std::uintptr_t address = _Unwind_GetIPInfo(frame, &is_interrupted);
   walk.has_ended = address == 0;
   if (walk.has_ended) return _URC_END_OF_STACK;
-  const link_map* const object = object_at(address - 1);
-  const bool is_librarys = object == object_at(exit);
+  const bool is_librarys = object_at(address - 1) == object_at(exit);
   // A function that catches or cleans up has a table for that.
   walk.may_hide_exception |= !is_librarys && _Unwind_GetLanguageSpecificData(frame) != nullptr &&
-                             !shares_exceptions(object);
+                             !shares_exceptions(address - 1);
   walk.in_library = walk.in_library << 1 | (is_librarys ? 1 : 0);
   walk.has_signal |= is_interrupted != 0;
   if (walk.is_exiting) {

@@ -10,11 +10,14 @@
 #include <cstdio>
 #include <cstdlib>
 #include <hearsay/hearsay.hpp>
+#include <stdexcept>
 #include <string_view>
 #include <thread>
 
 // It has no unwind tables.
 extern "C" void call_without_tables(void (*function)());
+extern "C" void call_with_clean_up(void (*function)());
+extern "C" bool is_in_doubt_in_private();
 extern "C" void call_in_private_catch(void (*function)());
 
 namespace {
@@ -74,6 +77,13 @@ void take_failures(std::string_view ending) {
 
 int main(int count, char** arguments) {
   if (count != 3) return 2;
+  if (std::string_view(arguments[2]) == "catch_over_private") {
+    try {
+      throw std::runtime_error("the job was not done");
+    } catch (const std::exception&) {
+      return is_in_doubt_in_private() ? 0 : 1;
+    }
+  }
   worker = hearsay::Worker::open({.fleet = arguments[1], .name = "w1"}).value().release();
   const std::string_view ending = arguments[2];
   if (ending.find("thread") != std::string_view::npos) {
@@ -89,6 +99,11 @@ int main(int count, char** arguments) {
   }
   if (ending == "private_catch") {
     if (worker->receive(hearsay::kNever)) call_in_private_catch(close_worker);
+    return 0;
+  }
+  if (ending == "under_c_clean_up") {
+    handle(ending);
+    call_with_clean_up(close_worker);
     return 0;
   }
   if (ending == "fibre") {

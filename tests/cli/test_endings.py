@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-ORDERLY = ["main_returns", "thread_returns"]
+ORDERLY = ["main_returns", "thread_returns", "under_c_clean_up"]
 CUT_SHORT = ["pthread_exit", "pthread_cancel", "exit", "exit_elsewhere", "quick_exit", "signal"]
 CUT_SHORT += ["exit_without_tables", "fibre", "private_catch"]
 
@@ -28,3 +28,9 @@ def test_an_exit_leaves_word_of_a_failure_to_the_successor(shell, ending, told_a
     shell.boot("--machines 1 --workers 2")
     assert shell.run(f"fleet.toml {ending}", program="ending_consumer") == "1\n"
     assert shell.run("fleet.toml only_take", program="ending_consumer") == f"{told_again}\n"
+
+
+def test_a_library_with_its_own_runtime_does_not_vouch_for_its_hosts_catch(shell):
+    if os.environ.get("SANITIZERS"):
+        pytest.skip("they do not follow another runtime")
+    shell.run("fleet.toml catch_over_private", program="ending_consumer")

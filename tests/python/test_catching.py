@@ -433,6 +433,31 @@ def polling_by_a_helper(worker):
     work(None)
 
 
+def polling_by_another_name(worker):
+    def poll(source):
+        count = 0
+        while count < 2:
+            try:
+                source(0.01)
+            except TimeoutError:
+                continue
+            count += 1
+        work(None)
+
+    poll(worker.receive)
+
+
+def polling_by_a_lambda(worker):
+    count, get = 0, lambda: worker.receive(0.01)
+    while count < 2:
+        try:
+            get()
+        except TimeoutError:
+            continue
+        count += 1
+    work(None)
+
+
 def counting_in_a_with_block(worker):
     with contextlib.nullcontext():
         for _ in zip(range(2), worker):
@@ -509,6 +534,8 @@ def in_blocks_that_let_exceptions_pass(worker):
         leaving_a_loop_inside_a_try,
         in_blocks_that_let_exceptions_pass,
         polling,
+        polling_by_another_name,
+        polling_by_a_lambda,
         polling_by_a_helper,
         counting_in_a_with_block,
         asking_for_a_reply_in_an_except_block,

@@ -186,3 +186,16 @@ def test_a_greenlet_that_drops_a_closed_worker_answers_for_its_failures(fleet):
             gevent.spawn(live, sends).get()
     """
     assert run(fleet, program) == "1\n0\n"
+
+
+def test_a_closed_worker_that_is_left_until_exit_under_gevent_goes_quietly(fleet):
+    program = """
+        from gevent import monkey; monkey.patch_all()
+        import contextlib, hearsay
+        worker = hearsay.Worker(FLEET, "w1", timeout=60)
+        worker.send(3, b"")
+        with contextlib.suppress(hearsay.Error):
+            worker.close(0)
+        print(len(worker.outcomes()))
+    """
+    assert run(fleet, program) == "1\n"
