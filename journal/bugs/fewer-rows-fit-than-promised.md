@@ -1,11 +1,11 @@
 # With the default bounds, far fewer rows fit than the manual of 0.3.0 promised
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: the model that was fixing `freshest`
 - Promises: K10
-- Test: `OldFleets.HoldTheRowsThatTheThirdReleasePromised` in tests/sim/old_fleets_test.cpp, expected to fail
-- Cost: none yet
+- Test: `OldFleets.HoldTheRowsThatTheThirdReleasePromised` in tests/sim/old_fleets_test.cpp, and `Channels.ARowsPagesCountTowardsWhatAWorkerMaps` in tests/sim/frugal_test.cpp
+- Cost: From about 3,500 workers, one that reads nearly all rows and all tables unmaps the view now and then, which slows its queries. The agent has up to 7 MiB less for its other buffers
 
 ## How it showed
 
@@ -18,4 +18,13 @@ At 8,000 the tables take 14 MiB, the send buffer is already below its modest siz
 
 ## Fix
 
-None was tried. At 4,000 the rows could have the room for growth, or a third of the send buffer. At 8,000 only higher default bounds would do, and those are promised as well. The manual gives today's figures, but only the fall from 536 to 479 is the cost of a fix.
+The guess was that the rows must take memory from the send buffer, or that only higher bounds would do. But only the agent needs all of them resident. A worker could already map its tables a part at a time, and the arena is now under the same limit. So the arena gets a quarter of `worker_memory`, as far as the agent has room, and no worker maps more than before. Limiting the tables alone would have slowed every `silent`.
+
+At 8,000 the agent is short too, so its landmarks [keep fewer highs](old-fleet-file-refused.md).
+
+| Workers, 8 on a machine | Different rows before | Now |
+|---|---|---|
+| 4,000 | 479 | 766 |
+| 8,000 | 3 | 353 |
+
+These are the plan's figures. No send buffer is smaller. The first test failed before, and now also leaves out the eighth that the highs take.

@@ -17,6 +17,6 @@ Fixes added 32 KiB to the view's header, and 128 bytes for each worker id.
 
 ## Fix
 
-Those bytes are in use, and were not won back. But agents already start and publish on such files, by giving up [a margin](old-fleet-file-refused.md) that `Bounds.TheSmallestThatStartHold` presses on real processes. So the check now counts on 1.25 of its 2 MiB, and on 256 of a worker's 512 KiB. No file's plan changes. From about 10,000 worker ids the least `agent_memory` is still above that of 0.3.0, by up to 3 MiB.
+Those bytes are in use, and were not won back. But agents already start and publish on such files, by giving up [a margin](old-fleet-file-refused.md) that `Bounds.TheSmallestThatStartHold` presses on real processes. So the check now counts on 256 of a worker's 512 KiB, and for an agent on 192 KiB and 160 bytes an id. No file's plan changes. At first it counted on a flat 1.25 MiB, which was too little from about 10,000 ids. For small fleets it was too much: it passed bounds that 0.3.0 refused, with no room for a useful send buffer.
 
 The first try lowered the plan's allowance for the process instead. That let buffers grow at every bound, and the simulator's `memory` check failed in 15 of 1,000 seeds.

@@ -234,7 +234,7 @@ struct ViewHeader {
   // Read on every call, and seldom written.
   alignas(64) std::atomic<std::uint32_t> columns;  // Rises after the files have grown.
   std::atomic<std::uint32_t> matrix_limit;         // The bytes of the arena that are allocated.
-  std::atomic<std::uint32_t> groups_limit;  // The bytes of them that a worker may map; 0 for all.
+  std::atomic<std::uint32_t> groups_limit;  // What a worker may map of it and them; 0 for all.
   std::atomic<std::uint32_t> superseded;    // Another copy of the machine has won.
   std::atomic<Time> event_resolution;
   std::atomic<Time> clock_shift;  // Added to this machine's clock, it gives the fleet's.
@@ -289,11 +289,14 @@ class View {
            blocks_for(column_count) * sizeof(ColumnGroup);
   }
 
+  // Resident beyond `ViewHeader::groups_limit`: the header, and a few pages that references which
+  // were taken before an unmapping bring back.
+  static constexpr std::size_t kUnlimitedBytes = sizeof(ViewHeader) + 4 * PageBudget::kWindowBytes;
+
   // The most of it that is resident in a worker, with that `ViewHeader::groups_limit`.
   static constexpr std::size_t worker_bytes(const Geometry& geometry, std::size_t column_count,
                                             std::size_t groups_limit) {
-    // References that were taken before its pages were unmapped bring a few back uncounted.
-    const std::size_t limited = bytes(geometry, 0) + groups_limit + 4 * PageBudget::kWindowBytes;
+    const std::size_t limited = kUnlimitedBytes + groups_limit;
     return std::min(bytes(geometry, column_count), groups_limit == 0 ? SIZE_MAX : limited);
   }
 
@@ -396,7 +399,8 @@ class View {
       const MatrixBlock& block = *found;
       const std::uint64_t highs = block.highs_offsets[block.from_second >> cell & 1];
       if ((block.known >> cell & 1) == 0 || highs > limit - sizeof(Highs)) return claim;
-      std::memcpy(&claim.stamp, arena + highs + cell * sizeof(Stamp), sizeof(Stamp));
+      const auto* stamps = reinterpret_cast<const Stamp*>(arena + highs / 8 * 8);
+      std::memcpy(&claim.stamp, &visit(stamps[cell]), sizeof(Stamp));
       claim.stamp.event |= block.lows[cell];
       return claim;
     });
@@ -405,7 +409,7 @@ class View {
   ViewHeader* header;
   std::byte* arena;
   ColumnGroup* groups;
-  PageBudget* budget = nullptr;  // Of a worker whose bound has no room for all of the groups.
+  PageBudget* budget = nullptr;  // Of a worker whose bound has no room for all of the view.
 
  private:
   // A torn entry may point anywhere, and what is past the limit is not allocated.
@@ -413,7 +417,7 @@ class View {
     const std::size_t at = entry.offset / 8 * 8 + block * sizeof(MatrixBlock);
     const std::size_t limit = header->matrix_limit.load(std::memory_order_relaxed);
     if (block >= entry.blocks || at + sizeof(MatrixBlock) > limit) return nullptr;
-    return reinterpret_cast<const MatrixBlock*>(arena + at);
+    return &visit(*reinterpret_cast<const MatrixBlock*>(arena + at));
   }
   template <class T>
   [[nodiscard]] T& visit(T& part) const {

@@ -48,16 +48,17 @@ std::shared_ptr<Base> Bases::successor(std::uint64_t random) const {
   return base;
 }
 
-bool Bases::keep(const BaseRef& base) {
+bool Bases::keep(const BaseRef& base, std::size_t most) {
   if (base->rank <= dropped_ || find(base->rank.id) != nullptr) return false;
   const auto rank_of = [](const BaseRef& one) { return one->rank; };
   kept_.insert(std::ranges::upper_bound(kept_, base->rank, std::greater(), rank_of), base);
   highest_ = kept_.front();
+  most = std::min(most, most_kept_);
   // While workers start, bases keep highs alive that no row needs any more.
-  const std::size_t room = most_kept_ * Reference::bytes_for(highest_->blocks());
+  const std::size_t room = most * Reference::bytes_for(highest_->blocks());
   std::size_t held = 0;
   std::size_t count = 1;
-  for (; count < std::min(kept_.size(), most_kept_); ++count) {
+  for (; count < std::min(kept_.size(), most); ++count) {
     const Row& row = kept_[count]->row();
     held += Reference::bytes_for(row.blocks()) +
             sizeof(Highs) * row.blocks_with_other_highs(kept_[count - 1]->row());

@@ -61,7 +61,8 @@ class Bases {
   // A copy of the highest base, or an empty one, that ranks above all. It is yet to be kept.
   [[nodiscard]] std::shared_ptr<Base> successor(std::uint64_t random) const;
   // False if it is kept already, or ranks below one that was dropped. So each is new only once.
-  bool keep(const BaseRef& base);
+  // Keeps no more than `most`, if that is fewer than usual.
+  bool keep(const BaseRef& base, std::size_t most = kKept);
 
   // The memory of the bases, without their highs, if none is longer than this.
   [[nodiscard]] std::size_t bytes(std::size_t blocks) const {

@@ -1,5 +1,4 @@
 // Fleet files that version 0.1.2 accepted must still fit their memory bounds.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/common/memory_plan.hpp"
@@ -88,34 +87,51 @@ struct Least {
   }
 };
 
-TEST(OldFleets, OfUpToAThousandWorkersStartAtTheLeastBoundsOfTheSecondRelease) {
+TEST(OldFleets, StartAtTheLeastBoundsOfTheSecondRelease) {
   for (const Least& old : std::initializer_list<Least>{{1, 2, 1, 1, 7200, 22'370},
                                                        {3, 6, 1024, 64, 10'593, 47'812},
                                                        {3, 600, 1, 1, 8557, 166'288},
                                                        {3, 90, 1024, 1024, 10'740, 223'910},
                                                        {1, 1000, 1, 1, 9110, 1'102'060},
-                                                       {125, 1000, 1, 1, 9110, 41'820}}) {
+                                                       {125, 1000, 1, 1, 9110, 41'820},
+                                                       {217, 217, 1, 1, 7653, 30'499},
+                                                       {512, 512, 1024, 64, 11'653, 54'490},
+                                                       {500, 4000, 1024, 64, 14'793, 150'822},
+                                                       {1000, 8000, 1, 1, 14'422, 172'656},
+                                                       {500, 32'700, 1, 1, 33'215, 2'334'498},
+                                                       {4096, 32'700, 1024, 64, 36'608, 1'201'177},
+                                                       {32, 32'000, 1, 1, 32'678, 31'091'182}}) {
     EXPECT_TRUE(old.plan()) << old.workers << " on " << old.machines;
   }
 }
 
-// Expected to fail: journal/bugs/fewer-rows-fit-than-promised.md
+// The arena gives an eighth to highs.
 TEST(OldFleets, HoldTheRowsThatTheThirdReleasePromised) {
   const auto rows = [](std::size_t machines, std::size_t workers) {
     Fleet fleet = make_fleet(machines, workers);
     fleet.settings = {};
-    return plan_memory(fleet, 0, nullptr).value().matrix_bytes /
-           (blocks_for(workers) * sizeof(MatrixBlock));
+    const MemoryPlan plan = plan_memory(fleet, 0, nullptr).value();
+    EXPECT_EQ(plan_memory(fleet, 0, &plan.geometry).value().matrix_bytes, plan.matrix_bytes);
+    EXPECT_GE(plan.send_blocks, ample_send_blocks(fleet.settings.max_message_bytes));
+    // Beside the process itself, and a mailbox without the part that only the agent touches.
+    EXPECT_LE(View::worker_bytes(plan.geometry, workers, plan.groups_limit) +
+                  Mailbox::memory(plan.geometry, workers, plan.contacts) -
+                  plan.geometry.overflow_bytes + (6 << 20),
+              fleet.settings.worker_memory);
+    return plan.matrix_bytes / 8 * 7 / (blocks_for(workers) * sizeof(MatrixBlock));
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(rows(500, 4000), 730U), "730");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(rows(1000, 8000), 200U), "200");
+  EXPECT_GE(rows(125, 1000), 1000U);
+  EXPECT_GE(rows(500, 4000), 730U);
+  EXPECT_GE(rows(1000, 8000), 200U);
 }
 
 TEST(OldFleets, CanPublishAtTheLeastBoundsOfTheThirdRelease) {
   for (const Least& old : std::initializer_list<Least>{{3, 6, 1024, 64, 10'844, 48'876},
                                                        {3, 600, 1, 1, 8725, 172'420},
                                                        {500, 4000, 1024, 64, 15'034, 158'117},
-                                                       {1000, 8000, 64, 64, 14'862, 181'300}}) {
+                                                       {1000, 8000, 64, 64, 14'862, 181'300},
+                                                       {2000, 16'000, 1024, 64, 24'140, 468'079},
+                                                       {4096, 32'700, 1, 1, 33'330, 1'153'366}}) {
     const std::optional<MemoryPlan> plan = old.plan();
     EXPECT_TRUE(plan && plan->geometry.state.has_buffers) << old.workers << " on " << old.machines;
   }
@@ -126,8 +142,11 @@ TEST(OldFleets, PassTheCheckAtTheLeastBoundsOfTheThirdRelease) {
                                                        {3, 6, 1024, 64, 10'844, 48'876},
                                                        {3, 600, 1, 1, 8725, 172'420},
                                                        {500, 4000, 1024, 64, 15'034, 158'117},
-                                                       {1000, 8000, 64, 64, 14'862, 181'300}}) {
-    const Result<> fits = check_memory(old.fleet(), 0, old.workers / old.machines, Mailboxes::lean);
+                                                       {1000, 8000, 64, 64, 14'862, 181'300},
+                                                       {2000, 16'000, 1024, 64, 24'140, 468'079},
+                                                       {4096, 32'700, 1, 1, 33'330, 1'153'366}}) {
+    const Result<> fits = check_memory(
+        old.fleet(), 0, (old.workers + old.machines - 1) / old.machines, Mailboxes::lean);
     EXPECT_TRUE(fits) << old.workers << " on " << old.machines << ": " << fits.error().detail;
   }
 }
@@ -144,7 +163,7 @@ TEST(OldFleets, HaveSpareKeepersOnlyWhereTheBoundHasRoomForThem) {
     while (plan_for(kib - step)) kib -= step;
   }
   EXPECT_FALSE(plan_for(kib)->has_subject_notes);
-  EXPECT_TRUE(plan_for(kib + 4096)->has_subject_notes);
+  EXPECT_TRUE(plan_for(kib + 12'288)->has_subject_notes);
 }
 
 }  // namespace

@@ -21,6 +21,10 @@ inline constexpr std::size_t kWorkerProcessBytes = 6 * kMiB;
 inline constexpr std::size_t kParsedEntryBytes = 256;
 inline constexpr std::size_t kAgentProcessBytes = 19 * kMiB;
 inline constexpr std::size_t kBytesPerLink = 512 * kKiB;
+// Of those, by frames of 192 KiB in place of 480. Only a fleet that may have more links than in
+// version 0.2 counts on that. A smaller one keeps it as a margin.
+inline constexpr std::size_t kFrugalLinkSaving = 256 * kKiB;
+inline constexpr std::size_t kMostMachinesWithOldLinks = 216;
 // Heap for each worker id: in a worker, in the agent, and in the agent for each of its workers.
 inline constexpr std::size_t kWorkerColumnBytes = 112;
 inline constexpr std::size_t kAgentColumnBytes = 512;
@@ -55,6 +59,10 @@ struct Sizing {
   bool compact;
   std::size_t least_ring = 8 * kKiB;
 };
+
+inline std::size_t room_under(std::size_t bound, std::size_t cost) {
+  return bound - std::min(bound, cost);
+}
 
 inline std::uint32_t pages(std::size_t bytes) {
   return static_cast<std::uint32_t>((bytes + 4095) / 4096 * 4096);
@@ -91,6 +99,12 @@ inline Geometry least_geometry(const Sizing& sizing, std::size_t columns) {
   return geometry_for(sizing, columns, 1, least_matrix_bytes(columns));
 }
 
+inline std::size_t ample_matrix_bytes(const Settings& settings, std::size_t columns) {
+  return std::clamp(columns * 3 * kKiB,
+                    std::min<std::size_t>(4 * settings.max_message_bytes, 2 * kMiB), 16 * kMiB) +
+         least_matrix_bytes(columns);
+}
+
 // One stuck channel then leaves room for the largest message. This comes before a larger matrix.
 inline Geometry modest_geometry(const Sizing& sizing, std::size_t columns) {
   Geometry geometry = least_geometry(sizing, columns);
@@ -122,6 +136,8 @@ class Costs {
   // From now on, buffers must have room for rows of this many columns, however few there are yet.
   void allow_rows_of(std::size_t columns) { row_columns_ = columns; }
   void limit_groups(std::size_t bytes) { groups_limit_ = bytes; }
+  // The arena gets so much more than any geometry says. Workers map no more for it.
+  void add_to_arena(std::size_t bytes) { added_to_arena_ = bytes; }
   bool drop_desk() { return state_.drop_desk(); }
   void commit(const Commitments& commitments) {
     residents_ += commitments.departed;
@@ -135,7 +151,7 @@ class Costs {
         geometry.send_blocks, extents_.empty() ? 0 : std::ranges::max(extents_));
     const std::size_t running =
         state_.worker_bytes() + mailbox(geometry, columns) - geometry.overflow_bytes +
-        View::worker_bytes(geometry, columns, groups_limit_) + columns * kWorkerColumnBytes +
+        mapped_view(geometry, columns) + columns * kWorkerColumnBytes +
         most_blocks * kWorkerBlockBytes +
         (most_blocks - geometry.send_blocks) * (kSharedBlockBytes - kSendBlockBytes);
     return kWorkerProcessBytes + std::max(running, entries_ * kParsedEntryBytes);
@@ -151,17 +167,32 @@ class Costs {
       blocks_owed += extent - std::min(extent, geometry.send_blocks);
     }
     return kAgentProcessBytes + state_.agent_bytes(columns) + links_ * kBytesPerLink +
-           View::bytes(geometry, columns) + columns * kAgentColumnBytes + residents_ * resident +
-           blocks_owed * (kSharedBlockBytes + kResidentBlockBytes) + least_references(columns) +
-           6 * least_buffer(columns);
+           View::bytes(geometry, columns) + added_to_arena_ + columns * kAgentColumnBytes +
+           residents_ * resident + blocks_owed * (kSharedBlockBytes + kResidentBlockBytes) +
+           least_references(columns) + 6 * least_buffer(columns);
   }
   // One row each way for each machine and link. Dropping sessions frees none of the highs that
   // residents, their reports, landmarks and links hold, so there is room for all of those.
   [[nodiscard]] std::size_t least_references(std::size_t columns) const {
     const std::size_t blocks = blocks_for(columns);
-    return (2 * machines_ + 2 * links_ + 16 + Bases::kKept) * Reference::bytes_for(blocks) +
-           (8 * residents_ + 2 * links_ + 68) * blocks * sizeof(Highs) +
+    return (2 * machines_ + 2 * links_ + 16 + Comforts().bases) * Reference::bytes_for(blocks) +
+           (8 * residents_ + 2 * links_ + 36 + Comforts().landmark_highs) * blocks * sizeof(Highs) +
            4 * machines_ * sizeof(Highs);
+  }
+  // How much less than that an agent needs with these comforts.
+  [[nodiscard]] static std::size_t references_saved(const Comforts& comforts, std::size_t columns) {
+    const std::size_t blocks = blocks_for(columns);
+    return (Comforts().bases - comforts.bases) * Reference::bytes_for(blocks) +
+           (Comforts().landmark_highs - comforts.landmark_highs) * blocks * sizeof(Highs);
+  }
+  [[nodiscard]] std::size_t saved_if_frugal(std::size_t columns) const {
+    return references_saved(kFrugal, columns) +
+           (machines_ > kMostMachinesWithOldLinks ? links_ * kFrugalLinkSaving : 0);
+  }
+  // In a worker.
+  [[nodiscard]] std::size_t mapped_view(const Geometry& geometry, std::size_t columns) const {
+    return View::worker_bytes(geometry, columns,
+                              groups_limit_ == 0 ? 0 : groups_limit_ + geometry.matrix_bytes);
   }
   // Of each of the three buffer budgets. A buffer may hold twice the memory that it uses.
   [[nodiscard]] std::size_t least_buffer(std::size_t columns) const {
@@ -187,15 +218,12 @@ class Costs {
   }
   // All that a worker has to spare, if the agent can give that to each with half of its own.
   [[nodiscard]] std::uint32_t spare_blocks(const Geometry& geometry, std::size_t columns) const {
-    const auto left = [](std::size_t bound, std::size_t cost) {
-      return bound - std::min(bound, cost);
-    };
     const std::size_t blocks = std::min(
-        {left(settings_.worker_memory, worker(geometry, columns)) /
+        {room_under(settings_.worker_memory, worker(geometry, columns)) /
              (kSharedBlockBytes + kWorkerBlockBytes),
-         left(settings_.agent_memory, agent(geometry, columns)) / 2 /
+         room_under(settings_.agent_memory, agent(geometry, columns)) / 2 /
              std::max<std::size_t>(residents_, 1) / (kSharedBlockBytes + kResidentBlockBytes),
-         left(kMostSpareBytes / kSendBlockBytes, geometry.send_blocks)});
+         room_under(kMostSpareBytes / kSendBlockBytes, geometry.send_blocks)});
     return static_cast<std::uint32_t>(blocks / 64 * 64);
   }
   // An entry of a fate log takes 28 bytes, and its channel 96 more. Each log may fill a page.
@@ -222,6 +250,7 @@ class Costs {
   std::size_t links_;
   std::size_t row_columns_ = 0;
   std::size_t groups_limit_ = kLeastGroupsLimit;
+  std::size_t added_to_arena_ = 0;
   std::span<const std::uint32_t> extents_;
 };
 

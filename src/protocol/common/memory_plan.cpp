@@ -27,10 +27,7 @@ Geometry choose_geometry(const Settings& settings, const Costs& costs, std::size
   Geometry least = modest_geometry(costs.sizing(), columns);
   while (least.send_blocks > fewest_blocks && !costs.fits(least, columns)) least.send_blocks -= 64;
   const std::size_t least_matrix = least_matrix_bytes(columns);
-  const std::size_t ample_matrix =
-      std::clamp(columns * 3 * kKiB,
-                 std::min<std::size_t>(4 * settings.max_message_bytes, 2 * kMiB), 16 * kMiB) +
-      least_matrix;
+  const std::size_t ample_matrix = ample_matrix_bytes(settings, columns);
   HEARSAY_ASSERT(ample_matrix <= kMostMatrixBytes);
   for (const std::size_t planned : {with_headroom(columns), columns}) {
     for (std::size_t step = 20; step > 0; --step) {
@@ -81,17 +78,47 @@ std::size_t most_columns(const Costs& costs, std::size_t columns) {
 
 // Unmapping the view as it goes slows a worker's queries, so that is the last resort. Leaves the
 // limit in force in `costs`.
-std::uint32_t choose_groups_limit(const Settings& settings, Costs& costs, std::size_t columns) {
+void choose_groups_limit(const Settings& settings, Costs& costs, std::size_t columns) {
   const Geometry least = least_geometry(costs.sizing(), columns);
   costs.limit_groups(0);
-  if (costs.worker(least, columns) <= settings.worker_memory) return 0;
+  if (costs.worker(least, columns) <= settings.worker_memory) return;
   // It gets what is left beside a send buffer in which a stuck channel holds up no other.
   costs.limit_groups(kLeastGroupsLimit);
   const std::size_t taken = costs.worker(modest_geometry(costs.sizing(), columns), columns);
-  const std::size_t limit = kLeastGroupsLimit + settings.worker_memory -
-                            std::min<std::size_t>(settings.worker_memory, taken);
-  costs.limit_groups(limit);
-  return static_cast<std::uint32_t>(limit);
+  costs.limit_groups(kLeastGroupsLimit + room_under(settings.worker_memory, taken));
+}
+
+// Where a worker has no room to map a quarter of its bound in rows, the agent holds that many all
+// the same, as far as its own bound allows. Returns the bytes that this adds, and leaves them in
+// `costs`, less what fewer landmarks save.
+std::size_t add_unmapped_rows(MemoryPlan& plan, const Settings& settings, Costs& costs,
+                              const Geometry& used, std::size_t columns, std::size_t most) {
+  const std::size_t every_row =
+      columns * blocks_for(columns) * sizeof(MatrixBlock) / 7 * 8 + least_matrix_bytes(columns);
+  const std::size_t goal = std::min<std::size_t>(
+      {settings.worker_memory / 4, ample_matrix_bytes(settings, columns), every_row, most});
+  const std::size_t wanted = room_under(goal, used.matrix_bytes);
+  // A worker needs some room to map them by turns.
+  if (costs.mapped_view(used, columns) < View::kUnlimitedBytes + kLeastGroupsLimit) return 0;
+  const std::size_t spare = room_under(
+      settings.agent_memory, costs.agent(used, columns) + costs.file_bytes_for(kColumnsAhead));
+  // Landmarks are of little use beside an arena that has no room for them.
+  if (spare != 0 && spare < wanted) plan.comforts.landmark_highs = kFrugal.landmark_highs;
+  const std::size_t saved = Costs::references_saved(plan.comforts, columns);
+  const std::size_t added = std::min(wanted, spare + saved) / 4096 * 4096;
+  costs.add_to_arena(room_under(added, saved));
+  return added;
+}
+
+// As `ViewHeader::groups_limit`. `used` is without the unmapped rows.
+std::uint32_t mapping_limit(const MemoryPlan& plan, const Settings& settings, const Costs& costs,
+                            const Geometry& used, std::size_t columns) {
+  const std::size_t taken =
+      costs.worker(used, columns) + blocks_for(kColumnsAhead) * sizeof(IdGroup);
+  const std::size_t room =
+      costs.mapped_view(used, columns) + room_under(settings.worker_memory, taken);
+  if (room >= View::bytes({.matrix_bytes = plan.matrix_bytes}, columns)) return 0;
+  return static_cast<std::uint32_t>(room - View::kUnlimitedBytes);
 }
 
 // Returns the bytes that this takes.
@@ -106,7 +133,8 @@ std::size_t allocate_ahead(MemoryPlan& plan, const Costs& costs, const Geometry&
 void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& costs,
                     const Geometry& used, std::size_t columns) {
   const std::size_t taken = costs.agent(used, columns) + allocate_ahead(plan, costs, used, columns);
-  std::size_t extra = settings.agent_memory - std::min<std::size_t>(settings.agent_memory, taken);
+  if (taken > settings.agent_memory) plan.comforts = kFrugal;
+  std::size_t extra = room_under(settings.agent_memory, taken);
   if (!used.state.has_buffers) {
     plan.has_subject_notes = extra >= columns * kSubjectNoteBytes;
     if (plan.has_subject_notes) extra -= columns * kSubjectNoteBytes;
@@ -114,7 +142,8 @@ void share_out_heap(MemoryPlan& plan, const Settings& settings, const Costs& cos
   const std::size_t cache = std::min<std::size_t>(extra / 8, settings.agent_memory / 32);
   plan.store_bytes = costs.state().store_bytes() + cache;
   extra -= cache * 5 / 4;
-  plan.reference_bytes = costs.least_references(columns) + extra * 9 / 16;
+  plan.reference_bytes = costs.least_references(columns) -
+                         Costs::references_saved(plan.comforts, columns) + extra * 9 / 16;
   plan.logged_fates = costs.logged_fates(extra / 16);
   plan.stream_bytes = costs.least_buffer(columns) + extra / 12;
   plan.reassembly_bytes = costs.least_buffer(columns) + extra / 24;
@@ -138,11 +167,13 @@ Mailboxes kind_of(const Geometry& geometry) {
 struct Slack {
   std::size_t worker = 0;
   std::size_t agent = 0;
+  std::size_t agent_for_each_id = 0;
+  bool is_frugal = false;  // Also what the agent saves by that.
 };
-constexpr Slack kSlack{512 * kKiB, 2 * kMiB};
-// What the view has grown by since version 0.3, for up to 10,000 worker ids. `hearsay fleet` counts
-// on so much of the slack, for lean mailboxes alone.
-constexpr Slack kCheckedSlack{256 * kKiB, 1280 * kKiB};
+constexpr Slack kSlack{.worker = 512 * kKiB, .agent = 2 * kMiB, .is_frugal = true};
+// What the view has grown by since version 0.3. `hearsay fleet` counts on so much of the slack, for
+// lean mailboxes alone.
+constexpr Slack kCheckedSlack{.worker = 256 * kKiB, .agent = 192 * kKiB, .agent_for_each_id = 160};
 
 Result<> check_with(Slack slack, const Fleet& fleet, MachineId machine, std::size_t workers,
                     Mailboxes kind, const Geometry* fixed) {
@@ -165,10 +196,11 @@ Result<> check_with(Slack slack, const Fleet& fleet, MachineId machine, std::siz
   }
   // A higher bound may bring larger rings, which it must cover too.
   Settings enough = settings;
-  for (std::size_t least = costs.agent(geometry, columns) - slack.agent;
-       least > enough.agent_memory;) {
+  const std::size_t spared = slack.agent + columns * slack.agent_for_each_id +
+                             (slack.is_frugal ? costs.saved_if_frugal(columns) : 0);
+  for (std::size_t least = costs.agent(geometry, columns) - spared; least > enough.agent_memory;) {
     enough.agent_memory = (least + kMiB - 1) / kMiB * kMiB;
-    least = costs.agent(least_geometry({enough, kind, fixed}, columns), columns) - slack.agent;
+    least = costs.agent(least_geometry({enough, kind, fixed}, columns), columns) - spared;
   }
   if (enough.agent_memory == settings.agent_memory) return {};
   return too_small("agent_memory", settings.agent_memory, enough.agent_memory);
@@ -241,7 +273,7 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
     costs.allow_rows_of(plan.max_columns);
   } while (!costs.fits(modest_geometry(costs.sizing(), columns), columns) && costs.drop_desk());
   plan.open_desks = costs.state().geometry().desks;
-  plan.groups_limit = choose_groups_limit(settings, costs, columns);
+  choose_groups_limit(settings, costs, columns);
 
   Geometry used = with_room_for_idle_channels(choose_geometry(settings, costs, columns), settings,
                                               costs, columns);
@@ -251,6 +283,10 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   used.inbox_bytes = plan.geometry.inbox_bytes;
   used.overflow_bytes = plan.geometry.overflow_bytes;
   used.matrix_bytes = std::min(used.matrix_bytes, plan.geometry.matrix_bytes);
+  plan.matrix_bytes =
+      used.matrix_bytes + add_unmapped_rows(plan, settings, costs, used, columns,
+                                            fixed != nullptr ? fixed->matrix_bytes : SIZE_MAX);
+  if (fixed == nullptr) plan.geometry.matrix_bytes = plan.matrix_bytes;
   const std::uint32_t reserved = used.send_blocks;
   // New memory leaves headroom, so that ordinary growth takes no blocks away.
   used.send_blocks +=
@@ -272,7 +308,7 @@ Result<MemoryPlan> plan_memory(const Fleet& fleet, MachineId machine, const Geom
   plan.has_room = has_room();
   plan.send_blocks = used.send_blocks;
   plan.reserved_send_blocks = std::min(reserved, used.send_blocks);
-  plan.matrix_bytes = used.matrix_bytes;
+  plan.groups_limit = mapping_limit(plan, settings, costs, used, columns);
   share_out_heap(plan, settings, costs, used, columns);
   return plan;
 }

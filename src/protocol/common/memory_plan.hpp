@@ -30,6 +30,20 @@ struct Commitments {
   friend bool operator==(const Commitments&, const Commitments&) = default;
 };
 
+// What an agent keeps only for speed. A frugal one keeps less, where its bound has no room for
+// more.
+struct Comforts {
+  // The sets of highs that its landmarks may hold. They share one, except while workers start.
+  std::size_t landmark_highs = 32;
+  std::size_t bases = 64;
+  // A frame's small records, and again its bulk, end with the first that reaches this. A blocked
+  // link holds a whole frame.
+  std::size_t half_frame_bytes = 256 << 10;
+
+  friend bool operator==(const Comforts&, const Comforts&) = default;
+};
+inline constexpr Comforts kFrugal{.landmark_highs = 4, .bases = 16, .half_frame_bytes = 96 << 10};
+
 struct MemoryPlan {
   Geometry geometry;
   // How much of that may be used.
@@ -53,6 +67,7 @@ struct MemoryPlan {
   std::size_t store_bytes = 0;   // The index and cache of published state.
   std::size_t logged_fates = 0;  // For each worker, in its mailbox and on the heap.
   std::size_t link_bytes = 0;    // Segments waiting for a link.
+  Comforts comforts = {};
 };
 
 // Plans for the fleet as `machine` sees it. `fixed` is the geometry of shared memory that already

@@ -17,7 +17,6 @@ constexpr std::size_t kMaxUnsent = 64 << 10;
 // large window, and its cost is mostly that of its frames.
 constexpr std::size_t kLeastBulkFrame = 96 << 10;
 constexpr std::size_t kMostBulkFrame = 224 << 10;
-constexpr std::size_t kSmallPerFrame = 256 << 10;
 constexpr std::size_t kLargestRecord = 96 << 10;  // Not counting a row in it.
 
 // The length of the whole records at the front of `queue` that first reach `limit`.
@@ -344,8 +343,10 @@ Links::Load Links::choose_load(Link& link) const {
   if (room == 0) return {};
   if (link.sliced.empty()) {
     // Bulk gets a segment into every frame that has any, so that neither kind starves the other.
-    const std::size_t small = whole_records(link.small.unsent(), std::min(room, kSmallPerFrame));
-    const std::size_t bulk_frame = std::clamp(room / 8, kLeastBulkFrame, kMostBulkFrame);
+    const std::size_t half = context_.plan.comforts.half_frame_bytes;
+    const std::size_t small = whole_records(link.small.unsent(), std::min(room, half));
+    const std::size_t bulk_frame =
+        std::min(std::clamp(room / 8, kLeastBulkFrame, kMostBulkFrame), half);
     const std::size_t bulk =
         whole_records(link.bulk.bytes(), std::min(room - std::min(small, room - 1), bulk_frame));
     if (small + bulk <= link.window.limit()) return {.small = small, .bulk = bulk};

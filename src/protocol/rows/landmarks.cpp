@@ -29,6 +29,12 @@ class Sources {
 void Landmarks::add(std::uint64_t name, WorkerId source, SharedRow row) {
   if (all_.size() == kKept) all_.pop_back();
   all_.push_front({name, source, context_.now, std::move(row)});
+  const std::size_t room = context_.plan.comforts.landmark_highs * blocks_for(context_.columns);
+  std::size_t held = all_.front().row->blocks();
+  for (std::size_t count = 1; count < all_.size(); ++count) {
+    held += all_[count].row->blocks_with_other_highs(*all_[count - 1].row);
+    if (held > room) all_.resize(count);
+  }
 }
 
 const Landmark* Landmarks::find(std::uint64_t name) const {

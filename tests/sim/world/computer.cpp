@@ -18,10 +18,11 @@ void require_within_bounds(const Computer& computer) {
   }
   const std::optional<View> view = computer.view();
   // A real worker unmaps the pages of the view that are past `groups_limit`.
-  const std::size_t unmapped =
-      !view ? 0
-            : View::bytes({}, view->column_count()) -
-                  View::worker_bytes({}, view->column_count(), view->header->groups_limit.load());
+  const Geometry arena{.matrix_bytes = view ? view->header->matrix_limit.load() : 0};
+  const std::size_t unmapped = !view ? 0
+                                     : View::bytes(arena, view->column_count()) -
+                                           View::worker_bytes(arena, view->column_count(),
+                                                              view->header->groups_limit.load());
   for (const auto& [worker, file] : computer.mailbox_files) {
     if (!view || file->size() == 0) continue;
     // Only the agent touches these parts, and `used` counts them.
