@@ -137,6 +137,15 @@ TEST_F(Moved, ItIsNotCalledOutOfReachOnceItsNewHomeIsHeard) {
             Cause::never_started);
 }
 
+TEST_F(Moved, ACrashThatItsAgentSeesOnlyWithTheMoveIsNoClose) {
+  rig.computers[1].kill_agent();
+  rig.workers[1].reset();
+  install(with_move(first_file(), 1, 2));
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(rig.computers[1].view()->permit(1)->load().phase, Phase::crashed);
+}
+
 TEST_F(Moved, ItsOldHomeDoesNotDateItsLastRowAsFresh) {
   rig.require_delivery(1, 0);
   const auto age = [&] {

@@ -448,6 +448,16 @@ TEST_F(Saved, HungDisksArePassedOverAndHoldUpNoMessage) {
   EXPECT_EQ(as_text(fetch(a_machine_outside(machines), 0).bytes), "new");
 }
 
+TEST_F(Saved, ADiskThatStaysHungKeepsCountingAsFailing) {
+  publish_and_wait(0, "old");
+  rig.computers[0].disk.hung_until = kEndOfTime;
+  publish(0, "new");
+  rig.run_for(5 * kSecond);
+  EXPECT_EQ(metrics(0).copy_disk_failures, 0U);
+  rig.run_for(20 * kSecond);
+  EXPECT_EQ(metrics(0).copy_disk_failures, 2U);
+}
+
 TEST_F(Saved, AVersionThatCannotBeReadIsNamedAsNewer) {
   const Stamp stamp = publish_and_wait(0, "precious");
   const std::set<std::size_t> machines = keeping();

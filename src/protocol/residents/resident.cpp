@@ -203,11 +203,11 @@ bool Resident::follow_life(bool look_for_death) {
 void Resident::evict() {
   evicted_at = context_.now;
   permit_.hosted = false;
-  if (permit_.phase == Phase::running) {
-    permit_.first_binding = 0;
-    permit_.phase = Phase::closed;
-  }
-  end(permit_.phase);
+  if (permit_.phase != Phase::running) return end(permit_.phase);
+  permit_.first_binding = 0;
+  const bool has_crashed =
+      !context_.host.is_open(id) && mailbox.header->closed.load() != permit_.incarnation;
+  end(has_crashed ? Phase::crashed : Phase::closed);
 }
 
 void Resident::host(std::uint16_t moves) {

@@ -186,6 +186,7 @@ class Store {
   // The job under way. The disk's thread uses `job_blocks_` and `job_bytes_` until it ends.
   Job job_ = Job::none;
   Time job_began_at_ = 0;
+  Time hang_counted_at_ = 0;
   bool last_job_wrote_ = false;
   BlockList job_blocks_;
   Buffer job_bytes_;

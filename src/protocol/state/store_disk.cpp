@@ -94,6 +94,12 @@ void Store::begin(Job job) {
 }
 
 void Store::serve() {
+  // A job that never ends would otherwise leave no trace.
+  if (const Time since = std::max(job_began_at_, hang_counted_at_);
+      is_hung() && context_.now - since > 10 * tuning_.disk_timeout) {
+    hang_counted_at_ = context_.now;
+    ++context_.metrics.copy_disk_failures;
+  }
   if (job_ != Job::none || context_.failure) return;
   const bool may_try = context_.now >= retry_at_;
   if (!is_open_) {
