@@ -5,7 +5,7 @@
 - Found by: the model that was fixing `freshest`
 - Promises: K10
 - Test: `OldFleets.HoldTheRowsThatTheThirdReleasePromised` in tests/sim/old_fleets_test.cpp, and `Channels.ARowsPagesCountTowardsWhatAWorkerMaps` in tests/sim/frugal_test.cpp
-- Cost: From about 3,500 workers, one that reads nearly all rows and all tables unmaps the view now and then, which slows its queries. The agent has up to 7 MiB less for its other buffers
+- Cost: From about 3,000 workers, one that reads nearly all rows and all tables unmaps the view now and then, which slows its queries. The agent has up to 7 MiB less for its other buffers
 
 ## How it showed
 

@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), the operator's tools
 - Promises: U12
 - Test: `test_nothing_is_restored_under_a_stamp_that_the_backup_would_later_beat` in tests/cli/test_restore.py
-- Cost: On a machine with a blank disk whose clock is behind the saved stamp, `restore` needs `--unchecked`
+- Cost: On a machine with a blank disk whose clock is behind the saved stamp, `restore` needs the worker's `moves` raised
 
 ## How it showed
 
@@ -19,4 +19,4 @@ The first run published under a stamp below the line's. From then on nothing cou
 
 A line of this fleet is published only under a higher stamp than its own, so every later version beats it. Otherwise the worker is `failed`, and the clock is named. The test failed before. The tester's script now stops at its first `restore`, with that message, and its control holds.
 
-`--unchecked` publishes anyway, and the manual says not to restore that snapshot again. Having the agent reserve an era above the line's would avoid that, but lets any worker's user push a machine's numbers ahead of every clock.
+At first `--unchecked` published anyway, [which was wrong](restore-advice-destroys-newer.md). Having the agent reserve an era above the line's would need no step by the operator, but lets any worker's user push a machine's numbers ahead of every clock.

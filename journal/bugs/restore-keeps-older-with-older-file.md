@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), the operator's tools
 - Promises: U12, U14
 - Test: `test_a_fleet_file_that_lacks_a_move_keeps_no_older_version_in_silence` in tests/cli/test_restore.py
-- Cost: With such a file, the moved worker's line needs `--unchecked`
+- Cost: With such a file, the worker's `moves` must be raised first
 
 ## How it showed
 
@@ -17,4 +17,4 @@ A stamp with more moves than the file's was thrown away, and a line with no stam
 
 ## Fix
 
-The stamp is kept, and [the same rule](restore-again-after-slow-clock.md) applies: the worker is `failed`, and the fleet file is named. The test failed before, and the script and its control hold. `test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing` now gives `--unchecked` to its first run, where the file has the same id and fewer moves. What it asserts is unchanged.
+The stamp is kept, and [the same rule](restore-again-after-slow-clock.md) applies: the worker is `failed`, and the fleet file is named. The test failed before, and the script and its control hold. In `test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing`, the first run now fails where the file has the same id and fewer moves.

@@ -138,13 +138,17 @@ std::set<WorkerId> find_homeless(const Names& names, const std::map<WorkerId, Sa
 }
 
 // Under a stamp below the saved one, whatever the worker went on to save would look older than the
-// backup, and a later run would replace it.
-Restoration refuse_lower_stamp(const SavedState& saved, Incarnation own) {
-  const std::string_view cause =
-      saved.stamp.incarnation >> kMovesShift > own >> kMovesShift
-          ? "the fleet file lacks a move that the snapshot has: use the snapshot's file"
-          : "its machine booted with a clock that is behind the saved stamp: set it, and reboot";
-  return {"failed", {}, fmt::format("{}, or give --unchecked", cause), Exit::no_view};
+// backup, and a later run would replace it. So no flag allows that. Moves rank above any clock.
+Restoration refuse_lower_stamp(const SavedState& saved, Incarnation own, const State& current) {
+  const std::uint64_t moves = saved.stamp.incarnation >> kMovesShift;
+  std::string detail =
+      fmt::format("{}. To restore it, give it moves = {} in the fleet file",
+                  moves > own >> kMovesShift
+                      ? "the fleet file lacks a move that the snapshot has"
+                      : "the saved stamp is ahead of the clock that its machine booted with",
+                  moves + 1);
+  if (current.stamp.known()) detail += ", but that gives up its version, which may be newer";
+  return {"failed", current.stamp, detail, Exit::no_view};
 }
 
 Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState saved,
@@ -154,10 +158,9 @@ Restoration restore_one(const Fleet& fleet, const std::string& name, SavedState 
         open_worker({.fleet = options.fleet, .name = name}, Role::only_sends, options.timeout);
     const auto publish = [&]() -> Restoration {
       const State current = describe_versions(*worker, std::array{worker->id()}, options).at(0);
-      if (const Incarnation own = worker->incarnation(); saved.stamp.incarnation >= own) {
-        if (saved.names_fleet && !options.saved.unchecked) return refuse_lower_stamp(saved, own);
-        // This fleet has not reached that era, so the stamp shows nothing.
-        if (era_of(saved.stamp.incarnation) >= era_of(own)) saved.stamp = {};
+      if (saved.stamp.incarnation >= worker->incarnation()) {
+        if (saved.names_fleet) return refuse_lower_stamp(saved, worker->incarnation(), current);
+        saved.stamp = {};  // It may be another fleet's.
       }
       if (auto left = reason_to_leave(fleet, saved, current, options)) return *left;
       const Stamp stamp = must(worker->publish(as_bytes(saved.bytes)));

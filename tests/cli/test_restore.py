@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -315,8 +316,12 @@ def test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing(
     stop_and_wipe(shell)
     file.write_text(first if same_id else first.replace(shell.fleet()["id"], "ab", 1))
     shell.start_agents("m0", "m1")
-    shell.until("restore saved.jsonl" + " --unchecked" * same_id)
+    shell.until("snapshot")
+    for flag in ["", " --unchecked"]:
+        restore(shell, "saved.jsonl" + flag, 4 * same_id)
     shell.run("publish --as w0 'a month of work'")
+    for flag in ["", " --unchecked"]:
+        assert restore(shell, "saved.jsonl" + flag, 4 * same_id) != {"w0": "restored"}
     shell.run("fleet move worker w0 --to m1")
     eventually(lambda: "w0" in shell.run("status -m m1", None))
     assert restore(shell, "saved.jsonl", 4 * same_id) == {"w0": "failed" if same_id else "kept"}
@@ -325,9 +330,23 @@ def test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing(
     assert fetch(shell, "w0") == b"a month of work"
 
 
+def raise_moves_as_advised(shell):
+    advice = re.search(r"moves = \d+", shell.last.stdout.decode()).group()
+    file, draft = shell.folder / "fleet.toml", shell.folder / "draft.toml"
+    draft.write_text(file.read_text().replace('machine = "m0"', f'machine = "m0", {advice}'))
+    shell.run("fleet check -f draft.toml --after fleet.toml")
+    draft.rename(file)
+    for agent in shell.agents.values():
+        agent.wait_for("took up")
+
+
 def test_a_fleet_file_that_lacks_a_move_keeps_no_older_version_in_silence(shell):
-    shell.boot("--machines 3 --workers 1")
-    shell.run("publish --as w0 monday")
+    shell.run("init --machines 3 --workers 1")
+    shell.start_agents("m0", "m2")
+    shell.agents["m0"].wait_for("have recorded this start")
+    time.sleep(0.2)  # So that m1 has the later era, and only the fleet file is in the way.
+    shell.start_agents("m1")
+    shell.until("publish --as w0 monday")
     state, file = shell.folder / "fleet.state", shell.folder / "fleet.toml"
     shutil.copytree(state, shell.folder / "image", ignore=shutil.ignore_patterns("incarnations.*"))
     first = file.read_text()
@@ -339,9 +358,13 @@ def test_a_fleet_file_that_lacks_a_move_keeps_no_older_version_in_silence(shell)
     file.write_text(first)
     shell.start_agents(*shell.agents)
     assert shell.until("fetch w0") == "monday"
-    assert restore(shell, "saved.jsonl", 4) == {"w0": "failed"}
+    for flag in ["", " --unchecked"]:
+        assert restore(shell, "saved.jsonl" + flag, 4) == {"w0": "failed"}
+    assert b"may be newer" in shell.last.stdout
     assert fetch(shell, "w0") == b"monday"
-    assert restore(shell, "saved.jsonl --unchecked") == {"w0": "restored"}
+    restore(shell, "saved.jsonl", 4)
+    raise_moves_as_advised(shell)
+    assert restore(shell, "saved.jsonl") == {"w0": "restored"}
     assert fetch(shell, "w0") == b"friday"
 
 
@@ -354,13 +377,21 @@ def test_nothing_is_restored_under_a_stamp_that_the_backup_would_later_beat(shel
         command = with_clock(-1) + f" agent -m {machine}"
         shell.agents[machine] = shell.start(command, program=shutil.which("env"))
     shell.until("snapshot")
-    assert restore(shell, "saved.jsonl", 4) == {"w0": "failed"}
-    assert b"clock" in shell.last.stdout
     shell.run("fetch w0", 1)
-    assert restore(shell, "saved.jsonl --unchecked") == {"w0": "restored"}
+    for flag in ["", " --unchecked"]:
+        assert restore(shell, "saved.jsonl" + flag, 4) == {"w0": "failed"}
+    assert b"clock" in shell.last.stdout
+    raise_moves_as_advised(shell)
+    assert restore(shell, "saved.jsonl") == {"w0": "restored"}
     shell.run("publish --as w0 new")
-    assert restore(shell, "saved.jsonl", 4) == {"w0": "failed"}
-    assert restore(shell, "saved.jsonl --unchecked") == {"w0": "kept"}
+    for agent in shell.agents.values():
+        agent.terminate()
+        agent.finish()
+    shutil.rmtree(shell.fleet()["run_dir"])
+    shell.start_agents(*shell.agents)
+    shell.until("snapshot")
+    for flag in ["", " --unchecked"]:
+        assert restore(shell, "saved.jsonl" + flag) == {"w0": "kept"}
     assert fetch(shell, "w0") == b"new"
 
 

@@ -150,6 +150,15 @@ TEST_F(HealthOfAFleet, ACrashLoopEndsWithAMoveOrAReboot) {
     for (Computer& computer : rig.computers) computer.install(fleet);
     rig.run_for(3 * kSecond);
   });
+  loop_and_end_by([&] {
+    Fleet fleet = rig.computers[0].fleet;
+    for (const MachineId machine : {2, 1}) {
+      fleet.workers[0].machine = machine;
+      ++fleet.workers[0].moves;
+      for (Computer& computer : rig.computers) computer.install(fleet);
+      rig.run_for(3 * kSecond);
+    }
+  });
 }
 
 TEST_F(HealthOfAFleet, ARebootIsOneLossHoweverQuickItIs) {
@@ -170,6 +179,23 @@ TEST_F(HealthOfAFleet, ALostMachineKeepsItsTimeThroughRestartsOfTheAskersAgent) 
   }
   ASSERT_EQ(history(true, 1), std::vector{Kind::machine_lost});
   EXPECT_NEAR(seconds(health().history.back().age.count()), 13.3, 0.4);
+}
+
+TEST_F(HealthOfAFleet, AHigherThresholdEndsNoStall) {
+  auto paused = std::move(rig.workers[0]);
+  rig.run_for(3 * kSecond);
+  Fleet fleet = rig.computers[0].fleet;
+  const auto raise_threshold = [&](Duration threshold, Time wait) {
+    fleet.settings.silence_threshold = threshold;
+    for (Computer& computer : rig.computers) computer.install(fleet);
+    rig.run_for(wait);
+    EXPECT_EQ(history(false, 0), std::vector{Kind::stalled});
+  };
+  raise_threshold(8s, 8 * kSecond);
+  raise_threshold(60s, 3 * kSecond);
+  rig.workers[0] = std::move(paused);
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(history(false, 0), (std::vector{Kind::stalled, Kind::resumed}));
 }
 
 TEST_F(HealthOfAFleet, AStallAndACloseWhileTheirAgentIsDownReachTheHistory) {

@@ -36,6 +36,7 @@ IncidentLog::IncidentLog(const Context& context, const Roster& roster)
     const Life life = context.view.life(worker);
     workers_.push_back({.crashed = record.peek().crashes.incarnation,
                         .closed = life.phase == Phase::closed ? life.incarnation : 0,
+                        .stalled_since = life.alive_at,
                         .crashes = record.peek().crashes.total,
                         .known = life.incarnation != 0});
   }
@@ -123,8 +124,18 @@ Time IncidentLog::time_of(const ChangeEntry& change) const {
   return change.cause == Cause::stalled ? overdue : change.at;
 }
 
+// Reports of one sign of life may date it a little differently.
+bool IncidentLog::has_resumed(WorkerId worker) const {
+  return roster_.alive_at(worker) > workers_[worker].stalled_since + kLeastStall;
+}
+
 void IncidentLog::follow(const ChangeEntry& change) {
   Told& told = workers_[change.worker];
+  // A higher threshold takes a stalled worker off the list for a while, with no sign of life.
+  if (told.stalled && !has_resumed(change.worker) &&
+      (change.kind == Change::Kind::came_back || change.cause == Cause::stalled)) {
+    return;
+  }
   const bool was_stalled = std::exchange(told.stalled, false);
   // An optional worker is meant to come and go.
   const bool was_excused = std::exchange(told.excused, change.kind == Change::Kind::closed);
@@ -159,8 +170,10 @@ void IncidentLog::note_cause(const ChangeEntry& change) {
   if (change.cause == Cause::closed &&
       std::exchange(told.closed, change.incarnation) != change.incarnation)
     add(Kind::closed, change.worker, at);
-  if (change.cause == Cause::stalled && !std::exchange(told.stalled, true))
+  if (change.cause == Cause::stalled && !std::exchange(told.stalled, true)) {
+    told.stalled_since = roster_.alive_at(change.worker);
     add(Kind::stalled, change.worker, at);
+  }
   if (change.cause == Cause::crashed && change.incarnation > told.crashed) {
     begin_count_for(change.worker, change.incarnation);
     told.crashed = change.incarnation;
@@ -174,6 +187,11 @@ void IncidentLog::note_cause(const ChangeEntry& change) {
 void IncidentLog::follow_causes() {
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   for (const WorkerEntry& entry : context_.fleet.workers) {
+    if (Told& told = workers_[entry.id];
+        told.stalled && roster_.shows_life(entry.id) && has_resumed(entry.id)) {
+      told.stalled = false;
+      add(Kind::resumed, entry.id, context_.now);
+    }
     if (entry.retired || roster_.shows_life(entry.id) || workers_[entry.id].excused) continue;
     const Life life = context_.view.life(entry.id);
     const Cause cause = life.cause(roster_.as_of(), threshold);

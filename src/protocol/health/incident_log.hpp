@@ -21,6 +21,7 @@ class IncidentLog {
   struct Told {
     Incarnation crashed = 0;
     Incarnation closed = 0;
+    Time stalled_since = kLongAgo;  // Its last sign of life before its latest stall.
     std::uint32_t crashes = 0;
     bool stalled = false;
     bool excused = false;
@@ -30,6 +31,7 @@ class IncidentLog {
   enum class Hearing : std::uint8_t { awaited, heard, never_heard, lost };
 
   void grow();
+  [[nodiscard]] bool has_resumed(WorkerId worker) const;
   void add(Incident::Kind kind, std::uint16_t subject, Time at) {
     add({.times = 1, .first_at = at, .at = at, .subject = subject, .kind = kind});
   }

@@ -121,10 +121,7 @@ bool Resident::start(std::uint64_t request) {
       permit_.first_binding != 0 && permit_.first_binding >> kMovesShift == *number >> kMovesShift;
   if (permit_.incarnation != 0) ++permit_.restarts;
   // Other machines may have seen it elsewhere meanwhile, and cannot tell what an old count had.
-  if (permit_.incarnation >> kMovesShift != *number >> kMovesShift) {
-    permit_.restarts = 0;
-    permit_.crashes = {};
-  }
+  if (permit_.incarnation >> kMovesShift != *number >> kMovesShift) permit_.restarts = 0;
   if (!remembers) permit_.first_binding = *number;
   // One that was evicted may have had events since, which its unsent messages must carry.
   absorb([](WorkerId) {});
@@ -212,6 +209,7 @@ void Resident::evict() {
 
 void Resident::host(std::uint16_t moves) {
   if (permit_.hosted && permit_.moves == moves) return;
+  if (permit_.incarnation >> kMovesShift != moves) permit_.crashes = {};
   permit_.hosted = true;
   permit_.moves = moves;
   save_permit();
