@@ -38,6 +38,7 @@ bool Reservation::is_witness(MachineId machine) const {
 void Reservation::begin() {
   if (std::exchange(wanted_, true)) return;
   warn_at_ = context_.now + kWarnAfter;
+  clock_due_at_ = context_.now + kEraLength * static_cast<Time>(kMostErasToWait);
   if (step_ == Step::idle) start_gathering();
 }
 
@@ -184,6 +185,14 @@ void Reservation::on_verdict(Link& link, Reader& in) {
   }
 }
 
+// Otherwise starts that keep failing would each store a higher era, until the clock looked wrong
+// and was no longer waited for.
+bool Reservation::awaits_clock() const {
+  const std::uint64_t clock = era_at(context_.host.wall_clock());
+  return own_floor() > clock && own_floor() <= clock + kMostErasToWait &&
+         context_.now < clock_due_at_;
+}
+
 void Reservation::propose() {
   const std::uint64_t floor = floors_.of(context_.self).era;
   const std::uint64_t clock = era_at(context_.host.wall_clock());
@@ -276,7 +285,8 @@ void Reservation::advance() {
   };
   if (step_ == Step::gathering && std::ranges::all_of(peers_, &Peer::gathered)) {
     has_gathered_ = true;
-    wanted_ ? propose() : finish();
+    if (!wanted_) finish();
+    if (wanted_ && !awaits_clock()) propose();
   }
   if (step_ == Step::storing && floors_.saved_version() >= proposal_version_) {
     step_ = Step::asking;

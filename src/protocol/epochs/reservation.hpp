@@ -4,7 +4,8 @@
 // A reservation has three steps:
 //   gathering  Ask the neighbours and the witnesses for the highest era that they remember.
 //   storing    Propose an era above those, above the local record and above the wall clock, and
-//              sync it to the local disk.
+//              sync it to the local disk. A clock that is just behind the floor is waited for
+//              first.
 //   asking     Have a majority of the witnesses sync it too. One that remembers a higher era, or
 //   the
 //              same era from another copy of this machine, refuses, and a higher one is proposed.
@@ -69,6 +70,7 @@ class Reservation {
   void contact_peers();
   void advance();
   [[nodiscard]] SerialRange won_range() const;
+  [[nodiscard]] bool awaits_clock() const;
   void propose();
   void store();
   void vote(Link& link, std::uint64_t era);
@@ -86,6 +88,7 @@ class Reservation {
   std::vector<Peer> peers_;
   std::uint64_t proposal_ = 0;
   std::uint64_t proposal_version_ = 0;  // The first version of `floors_` that has the proposal.
+  Time clock_due_at_ = 0;  // A clock that has not reached the floor by then is not running.
   Time usable_at_ = 0;
   Time warn_at_ = 0;
   std::optional<SerialRange> range_;
