@@ -9,7 +9,7 @@ Cluster::Cluster(std::uint64_t seed, Scenario plan, bool tracing)
     : scenario(std::move(plan)),
       site(seed, scenario.network),
       judge(site, scenario.all_ids()),
-      orders{.send_gap = scenario.send_gap, .takes_turns = seed % 5 == 4},
+      orders{.send_gap = scenario.send_gap, .takes_turns = scenario.takes_turns},
       fleet(scenario.fleet) {
   site.timeline.tracing = tracing;
   judge.lives.outranked = [this](const Computer& computer, const Lifetime& higher) {

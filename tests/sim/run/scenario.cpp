@@ -129,7 +129,7 @@ std::map<std::string, Fault> faults_by_name() {
   return faults;
 }
 
-Scenario draw_scenario(std::uint64_t seed, const Choices& chosen) {
+Scenario draw_scenario(std::uint64_t seed, const Choices& chosen, bool may_be_light) {
   Random random(~seed);
   Scenario scenario;
   scenario.tuning = draw_tuning(seed);
@@ -139,8 +139,11 @@ Scenario draw_scenario(std::uint64_t seed, const Choices& chosen) {
   std::optional<Duration>& resolution = scenario.fleet.settings.event_resolution;
   if (resolution != 0ms && scenario.tuning.bases.most_workers_without_intervals == 0)
     resolution.reset();
-  if (Random own(seed); resolution == 100ms && own.one_in(3))
+  scenario.is_light = scenario.takes_turns = may_be_light && seed % 5 == 4;
+  if (Random own(seed); may_be_light && resolution == 100ms && own.one_in(3)) {
     resolution = own.pick<Duration>({1s, 5s, 20s});
+    scenario.is_light = true;
+  }
   scenario.network = {.delay = random.spread(50 * kMicrosecond, 10 * kMillisecond),
                       .window = static_cast<std::size_t>(random.spread(64 << 10, 4 << 20)),
                       .bytes_per_second = random.spread(20'000'000, 2'000'000'000)};

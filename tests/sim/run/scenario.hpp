@@ -74,6 +74,8 @@ struct Scenario {
   Time duration = 0;  // Of the faults.
   Time fault_gap = 0;
   std::vector<Fault> faults;  // Each as often as its weight.
+  bool takes_turns = false;   // As in `Orders`.
+  bool is_light = false;      // That or its resolution gives it fewer messages or events.
   Time send_gap = 0;          // Of a typical worker.
 
   [[nodiscard]] std::vector<WorkerId> all_ids() const;
@@ -86,6 +88,7 @@ struct Choices {
   std::optional<std::size_t> machines;
 };
 
-Scenario draw_scenario(std::uint64_t seed, const Choices& chosen);
+// Unless `may_be_light`, it neither takes turns nor has a long resolution.
+Scenario draw_scenario(std::uint64_t seed, const Choices& chosen, bool may_be_light);
 
 }  // namespace hearsay::sim

@@ -80,10 +80,8 @@ void run(Cluster& cluster, Faults& faults) {
   judge.states.require_survivors(cluster.fleet);
 }
 
-}  // namespace
-
-Report simulate(std::uint64_t seed, const Choices& chosen, bool tracing) {
-  Cluster cluster(seed, draw_scenario(seed, chosen), tracing);
+Report report_on(std::uint64_t seed, const Scenario& scenario, bool tracing) {
+  Cluster cluster(seed, scenario, tracing);
   Timeline& timeline = cluster.site.timeline;
   timeline.trace("{}", cluster.scenario.describe());
   Faults faults(cluster);
@@ -102,6 +100,18 @@ Report simulate(std::uint64_t seed, const Choices& chosen, bool tracing) {
   report.digest = timeline.digest();
   report.tally = cluster.judge.tally;
   return report;
+}
+
+}  // namespace
+
+Report simulate(std::uint64_t seed, const Choices& chosen, bool tracing) {
+  const Scenario scenario = draw_scenario(seed, chosen, true);
+  const Report first = report_on(seed, scenario, tracing);
+  if (!scenario.is_light || !first.check.empty()) return first;
+  Report second = report_on(seed, draw_scenario(seed, chosen, false), tracing);
+  second.digest ^= first.digest;
+  second.tally.add(first.tally);
+  return second;
 }
 
 }  // namespace hearsay::sim

@@ -14,7 +14,8 @@ struct Report {
   Tally tally;
 };
 
-// One whole run: faults, then a heal, after which all must settle.
+// One whole run: faults, then a heal, after which all must settle. A seed with a light load has a
+// second run with the usual one.
 Report simulate(std::uint64_t seed, const Choices& chosen, bool tracing);
 
 }  // namespace hearsay::sim
