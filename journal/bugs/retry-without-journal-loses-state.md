@@ -17,4 +17,4 @@ The failed sync lost the write of that map. The retry wrote to the same blocks, 
 
 ## Fix
 
-After a failure the file is cut back to its last synced length, so the retry maps its blocks anew. The staged case lost the version in 2 runs of 2 before, and in none of 4 since. The test shows only the cut, since the loss needs a loop device and a power loss.
+After a failure the file is cut back to its last synced length, so the retry maps its blocks anew. The staged case lost the version in 2 runs of 2 before, and in none of 4 since. The test fails with that cut taken out. It shows only the cut, since the loss needs a loop device and a power loss.

@@ -14,7 +14,7 @@ A joint consensus on the whole file would do the same with a new protocol, and f
 
 ## Several changes of witness
 
-`fleet check --after` cannot see whether the last file went out. So each agent keeps on disk the witnesses that the fleet last agreed on, and tells them with those of its file in each answer to a survey or a notice. Every such set must be outvoted as well: most of it is here, or half across a single change, or all the rest are written off. Machines whose retirement is accounted for are left out of it.
+`fleet check --after` cannot see whether the last file went out. So each agent keeps on disk the witnesses that the fleet last agreed on, and tells them with those of its file in each answer to a survey or a notice. Every such set must be outvoted as well: most of it is here, or half across a single change, or all the rest are written off. Machines whose retirement is accounted for are left out of it. Once most witnesses of the file have agreed on it, and are proven, no earlier set counts. Without that, one machine that had been off for a change held up the whole fleet if the earlier witnesses had since gone.
 
 ## Clones
 

@@ -53,6 +53,7 @@ using LookalikesOfFour = Lookalikes<4, 4>;
 using LookalikesOfFive = Lookalikes<5, 5>;
 using LookalikesOfSeven = Lookalikes<7, 5>;
 using LookalikesOfNine = Lookalikes<9, 5>;
+using LookalikesWithOneWitness = Lookalikes<7, 1>;
 using LookalikesWithThreeWitnesses = Lookalikes<7, 3>;
 
 TEST_F(LookalikesOfThree, AMachineAddedBehindACutGivesACloneNoMajority) {
@@ -300,6 +301,41 @@ TEST_F(LookalikesOfSeven, EveryWitnessCanBeChangedWhileTwoAreDead) {
   const Stamp saved = save_on(0);
   ASSERT_TRUE(saved.known());
   expect_sure(5, 0, saved);
+}
+
+// m6 is off while the witness changes, and comes back when the first one has gone.
+TEST_F(LookalikesWithOneWitness, AMachineThatMissedAChangeDoesNotWaitForTheEarlierWitness) {
+  power_off({6});
+  Fleet file = first_file();
+  for (const std::size_t changed : {1, 0}) {
+    file.machines[changed].witness = !file.machines[changed].witness;
+    install(file);
+    rig.run_for(10 * kSecond);
+  }
+  file = with_move(file, 0, 2);
+  install(file);
+  rig.run_for(5 * kSecond);
+  power_off({0});
+  boot(6);
+  rig.run_for(5 * kSecond);
+  reboot({2});
+  const Stamp saved = save_on(2);
+  ASSERT_TRUE(saved.known());
+  expect_sure(6, 0, saved);
+}
+
+// m2 takes notice of the boot before the file is agreed on. m1 takes it after m2 has gone.
+TEST_F(LookalikesOfThree, ABootDoesNotWaitForWitnessesThatOnlyAMachineWhichHasGoneCountedBy) {
+  power_off({0});
+  install(with_retirements(first_file(), {2}, 0));
+  rig.run_for(3 * kSecond);
+  boot(0);
+  await_serving(0);
+  rig.computers[1].kill_agent();
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  rig.run_for(1300 * kMillisecond);
+  power_off({2});
+  EXPECT_TRUE(save_on(0).known());
 }
 
 TEST_F(LookalikesOfSeven, SixThatBootTogetherSaveWithoutTheSeventh) {

@@ -22,11 +22,16 @@ bool Membership::is_in_doubt() const {
 void Membership::put_sets(Buffer& out) const {
   put_machines(out, witnesses_.all());
   put_machines(out, are_witnesses_changing() ? floors_.settled_witnesses() : MachineList{});
+  const bool has_agreed = !are_witnesses_changing() && witnesses_.all().contains(context_.self);
+  put_machines(out, has_agreed ? MachineList{context_.self} : MachineList{});
 }
 
 WitnessSets Membership::take_sets(Reader& in) {
-  WitnessSets sets{take_machines(in), take_machines(in)};
-  sets.erase(MachineList{});
+  const MachineList of_file = take_machines(in);
+  WitnessSets sets{.in_use = {of_file, take_machines(in)}};
+  sets.in_use.erase(MachineList{});
+  if (MachineList sender = take_machines(in); !sender.empty())
+    sets.agreed_by[of_file] = std::move(sender);
   return sets;
 }
 
@@ -50,8 +55,15 @@ MachineList Membership::rivals_among(MachineList set, const Test& is_here,
 
 MachineList Membership::rivals(const WitnessSets& told, const Test& is_here,
                                const Test& is_proven) const {
+  // A machine that was away for a change need not wait for witnesses that may since have gone.
+  const auto agreed = told.agreed_by.find(witnesses_.all());
+  if (agreed != told.agreed_by.end() && witnesses_.are_most([&](MachineId one) {
+        return agreed->second.contains(one) && is_proven(one);
+      })) {
+    return {};
+  }
   MachineList all = rivals_among(floors_.settled_witnesses(), is_here, is_proven);
-  for (const MachineList& set : told) all.merge(rivals_among(set, is_here, is_proven));
+  for (const MachineList& set : told.in_use) all.merge(rivals_among(set, is_here, is_proven));
   return all;
 }
 

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "protocol/common/context.hpp"
 #include "protocol/epochs/floors.hpp"
@@ -16,8 +17,17 @@
 
 namespace hearsay {
 
-// The sets of witnesses by which some machines may be counting.
-using WitnessSets = std::set<MachineList>;
+// What some machines have told of their witnesses.
+struct WitnessSets {
+  std::set<MachineList> in_use;                  // They may be counting by any of these.
+  std::map<MachineList, MachineList> agreed_by;  // The members of a set that have settled on it.
+
+  void clear() { *this = {}; }
+  void merge(WitnessSets& other) {
+    in_use.merge(other.in_use);
+    for (auto& [set, members] : other.agreed_by) agreed_by[set].merge(members);
+  }
+};
 
 class Membership {
  public:
