@@ -32,6 +32,8 @@ All were staged on the simulator's rig, not on the real programs. An operator to
 
 **A wrong first try** let a single change of witness pass unchecked, since majorities meet across it. With clones they do not: 143 fetches in 6,000 seeds were denied, each after clones and one retirement. **A second** let a witness count itself in settling a file, which an older test caught.
 
+**Two stalls came of the fix, and are mended.** A machine that had been off for a change held up the fleet if the earlier witnesses had since gone: `AMachineThatMissedAChangeDoesNotWaitForTheEarlierWitness`. And a boot waited for good on the witnesses of a taker that had gone, in seed 580 on fa7e1e7: `ABootDoesNotWaitForWitnessesThatOnlyAMachineWhichHasGoneCountedBy`. The first test failed before, and the second fails with the old rule put back.
+
 The rule for two boots made a rolling reboot stall, since `--safe-to-stop` said yes before the last boot was known. It now waits for that.
 
 `FourMachines.ThoseLeftAfterARetirementSaveAgainThoughTheyHadPledged` now also writes off the dead machine. Without that its history is the near side of `TwoClonesAndARetirementSplitNoFleet`.

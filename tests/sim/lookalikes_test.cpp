@@ -326,15 +326,17 @@ TEST_F(LookalikesWithOneWitness, AMachineThatMissedAChangeDoesNotWaitForTheEarli
 
 // m2 takes notice of the boot before the file is agreed on. m1 takes it after m2 has gone.
 TEST_F(LookalikesOfThree, ABootDoesNotWaitForWitnessesThatOnlyAMachineWhichHasGoneCountedBy) {
-  power_off({0});
-  install(with_retirements(first_file(), {2}, 0));
+  const Fleet file = with_retirements(first_file(), {2}, 0);
+  replace_disk(0);
+  give(file, {1});
   rig.run_for(3 * kSecond);
-  boot(0);
-  await_serving(0);
   rig.computers[1].kill_agent();
   ASSERT_TRUE(rig.computers[1].start_agent());
-  rig.run_for(1300 * kMillisecond);
-  power_off({2});
+  boot(0);
+  rig.run_for(300 * kMillisecond);
+  give(file, {0, 2});
+  rig.run_for(kSecond);
+  rig.computers[2].kill_agent();
   EXPECT_TRUE(save_on(0).known());
 }
 

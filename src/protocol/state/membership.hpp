@@ -57,6 +57,10 @@ class Membership {
 
   void put_sets(Buffer& out) const;
   static WitnessSets take_sets(Reader& in);
+  // Whether they name only this file's witnesses.
+  [[nodiscard]] bool is_own(const WitnessSets& sets) const {
+    return sets.in_use.size() == 1 && sets.in_use.contains(witnesses_.all());
+  }
   // The witnesses that may be a majority elsewhere, although most of this file's are here: by the
   // set that was last agreed on, or by one of `told`. Only a machine that `is_proven` to be no
   // clone counts against them, but one that `is_here` at all is not waited for.

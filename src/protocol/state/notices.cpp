@@ -57,6 +57,20 @@ OwnNotice::Taken OwnNotice::taken_by(MachineId machine) const {
   return machine < taken_.size() && placement_.has_route(machine) ? taken_[machine] : Taken{};
 }
 
+// One that has gone is not waited for on its own word, which it can no longer take back.
+WitnessSets OwnNotice::told_by_takers() const {
+  WitnessSets all;
+  for (auto [machine, sets] : witness_sets_) {
+    if (taken_by(machine).boot) all.merge(sets);
+  }
+  return all;
+}
+
+bool OwnNotice::counts_by_others(MachineId machine) const {
+  const auto told = witness_sets_.find(machine);
+  return told != witness_sets_.end() && !membership_.is_own(told->second);
+}
+
 // Whether the witnesses here know of no other machines that the original could count by.
 bool OwnNotice::are_machines_agreed() const {
   const Witnesses& witnesses = membership_.witnesses();
@@ -73,7 +87,7 @@ bool OwnNotice::do_witnesses_know_boot() const {
   const auto is_proven = [&](MachineId one) { return taken_by(one).is_proven; };
   return (membership_.witnesses().are_most_besides(context_.self, knows) ||
           are_machines_agreed()) &&
-         membership_.rivals(witness_sets_, knows, is_proven).empty();
+         membership_.rivals(told_by_takers(), knows, is_proven).empty();
 }
 
 // Promise 8 covers two lost disks, so one more that has booted may be a clone, whose original is on
@@ -96,7 +110,7 @@ bool OwnNotice::allows_for_second_clone() const {
 bool OwnNotice::do_witnesses_know_moves() const {
   const auto knows = [&](MachineId one) { return taken_by(one).moves; };
   return membership_.witnesses().are_most(knows) &&
-         membership_.rivals(witness_sets_, knows, knows).empty();
+         membership_.rivals(told_by_takers(), knows, knows).empty();
 }
 
 void OwnNotice::count() {
@@ -149,8 +163,8 @@ void OwnNotice::tick() {
     const Taken taken = entry_for(taken_, machine.id);
     const bool lacks_boot =
         !taken.is_proven || (machine.witness && taken.membership != membership_.digest());
-    const bool is_wanted =
-        (!dealings().is_boot_known && lacks_boot) || (!are_moves_known() && !taken.moves);
+    const bool is_wanted = (!dealings().is_boot_known && lacks_boot) ||
+                           (!are_moves_known() && !taken.moves) || counts_by_others(machine.id);
     const bool is_due = !taken.boot || context_.now - taken.at >= kAskAgainAfter;
     if (is_wanted && is_due && machine.id != context_.self && placement_.has_route(machine.id))
       requests_.open(kind_, {machine.id, {}}, context_.now + context_.tuning.state.resend_after);
@@ -192,7 +206,9 @@ void OwnNotice::on_taken(MachineId machine, Reader& in) {
   if (!in.ok() || number != number_) return;
   // The old home may be hearing a clone's original, which knows of no move.
   entry_for(taken_, machine) = {true, has_moves && is_proven, is_proven, membership, context_.now};
-  witness_sets_.merge(witness_sets);
+  witness_sets_.erase(machine);
+  if (!membership_.is_own(witness_sets) || !witness_sets.agreed_by.empty())
+    witness_sets_[machine] = std::move(witness_sets);
   requests_.close(kind_, machine, {});
 }
 

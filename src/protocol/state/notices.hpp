@@ -47,6 +47,8 @@ class OwnNotice final : Requester {
   void start();
   [[nodiscard]] Taken taken_by(MachineId machine) const;
   [[nodiscard]] bool may_still_vouch(MachineId machine) const;
+  [[nodiscard]] WitnessSets told_by_takers() const;
+  [[nodiscard]] bool counts_by_others(MachineId machine) const;
   [[nodiscard]] bool are_machines_agreed() const;
   [[nodiscard]] bool do_witnesses_know_boot() const;
   [[nodiscard]] bool allows_for_second_clone() const;
@@ -64,8 +66,8 @@ class OwnNotice final : Requester {
 
   std::vector<Stay> moved_;  // The workers here that have ever moved.
   std::uint64_t number_ = 0;
-  std::vector<Taken> taken_;  // By machine, within its present session.
-  WitnessSets witness_sets_;  // Of those that have taken it.
+  std::vector<Taken> taken_;                       // By machine, within its present session.
+  std::map<MachineId, WitnessSets> witness_sets_;  // Of the takers that had anything to tell.
   bool is_count_due_ = false;
   Time enough_since_ = kEndOfTime;  // When enough machines came to have the moves.
   Time warn_at_ = 0;                // 0 unless the boot is being waited for.
