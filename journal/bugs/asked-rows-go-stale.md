@@ -19,4 +19,13 @@ At 5% of a core the machine stayed heard, and 14 of 18,048 answers were over 1 s
 
 ## Fix
 
-None was tried. At 2% no pull can be answered in time. At 5% earlier pulls could close the gap, with CPU that the agent would take from messages.
+The guess was that the agents' own rationing is to blame. So a trial build took all of it away: it pulled at the usual age from a machine that had refused, went on asking one that was unheard, and answered every pull. One run each, on a loaded host:
+
+| The agent's share of a core | Answers over 1 s old, as it is | In the trial |
+|---|---|---|
+| 2% | 4.7%, up to 18 s | 2.9%, up to 4.6 s |
+| 3.5% | 0.3%, up to 2.4 s | 0.3%, up to 1.9 s |
+
+So that is not the cause, and the trial was dropped, since it takes CPU from messages. On a quieter host, no answer was over 0.7 s old at 5% or at 10%.
+
+Not tried: sending the rows that are asked about ahead of each bulletin, so that a machine is never heard without them. That would make a starved machine unheard sooner, and would not help the rows of one that is unheard.
