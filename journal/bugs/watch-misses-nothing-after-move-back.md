@@ -22,3 +22,5 @@ The counts of restarts and crashes belong to one stay: a start with other `moves
 One seed in 500 then showed a second way. A worker's new machine spoke for it before its old one, which was cut off, had told of one more start. The roster had lost the old count by then, so `Changes` now keeps it.
 
 Another showed a stay that no other machine had heard of. No count tells whether the worker ran in it, so two moves between two known starts always give `missed`. An unheard last start on the machine that a worker leaves is still told by nobody, as after a loss of power.
+
+`AWatchSaysWhenItHasMissedAStay` fails without that rule. `AWatchMissesNothingOfAStartOnAMachineThatHasYetToLearnOfAMove` fails without the count that `Changes` keeps, if [a later fix](watch-says-missed-after-agent-restart.md) is taken out too.

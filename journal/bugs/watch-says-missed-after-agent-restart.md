@@ -4,7 +4,7 @@
 - State: fixed
 - Found by: the simulator
 - Promises: K2
-- Test: `Simulator.SeedsFrom251`, whose seed 361 failed on 5c2164b. It has no staged test
+- Test: `PresenceOfAWorker.AWatchMissesNothingOfSuchAStartAfterItsOwnAgentRestarts` in tests/sim/presence_test.cpp, which fails without the fix
 - Cost: none
 
 ## How it showed

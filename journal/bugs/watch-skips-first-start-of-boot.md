@@ -17,4 +17,4 @@ The roster passed over a worker whose report had no time, which it took for one 
 
 ## Fix
 
-A worker of which an incarnation is known has been heard of.
+A worker of which an incarnation is known has been heard of. The test fails without that.

@@ -207,6 +207,26 @@ TEST_F(PresenceOfAWorker, AWatchMissesNothingOfAStartOnAMachineThatHasYetToLearn
   EXPECT_EQ(std::ranges::count(kinds, Kind::missed), 0);
 }
 
+// Its new machine's word has cleared the count of restarts, and the agent that knew it is gone.
+TEST_F(PresenceOfAWorker, AWatchMissesNothingOfSuchAStartAfterItsOwnAgentRestarts) {
+  rig.workers[1].reset();
+  start(1);
+  for (const int other : {0, 2}) rig.cut(rig.computers[1], rig.computers[other]);
+  rig.workers[1].reset();
+  start(1);
+  fleet.workers[1].machine = 2;
+  ++fleet.workers[1].moves;
+  install({0, 2});
+  rig.computers[0].kill_agent();
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(kSecond);
+  for (const int other : {0, 2}) rig.mend(rig.computers[1], rig.computers[other]);
+  rig.run_for(3 * kSecond);
+  const Kinds kinds = changes();
+  EXPECT_EQ(std::ranges::count(kinds, Kind::restarted), 2);
+  EXPECT_EQ(std::ranges::count(kinds, Kind::missed), 0);
+}
+
 TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedAStay) {
   rig.computers[0].kill_agent();
   for (const MachineId machine : {2, 1}) {
