@@ -6,6 +6,8 @@ namespace {
 // Besides its `feed_age`.
 constexpr Time kMostReliableLag = 2 * kSecond;
 constexpr Time kNoteGap = 250 * kMillisecond;
+// While a worker is new, a question with three left out need not be reliable.
+constexpr Time kNewFor = 12 * kSecond;
 constexpr std::size_t kMostMoments = 24;
 
 Time lag_of(const Ranking& ranking) {
@@ -107,15 +109,17 @@ void Reliance::check_usable(const Questioner& asker, const FreshestOptions& opti
     return;
   }
   // Tables have four places, and three incarnations. Past the second place only rows may tell, and
-  // they have one incarnation and need room. Doubts about a new worker outlast the calm.
+  // they have one incarnation and need room.
   const std::size_t left_out = options.exclude.size() + (asker.life != nullptr ? 1 : 0);
-  const bool has_rows = lives_.of(q).size() == 1 &&
-                        asker.computer.tuning.answers.most_arena_bytes == 0 &&
-                        !view.column(q).standings.peek()[0].has_doubted &&
-                        view.header->doubts_until.load() <= asker.computer.now();
+  const bool has_rows =
+      lives_.of(q).size() == 1 && asker.computer.tuning.answers.most_arena_bytes == 0;
+  const bool has_new_workers = std::ranges::any_of(lives_.ids(), [&](WorkerId worker) {
+    return health_.placement(worker).since() > std::max<Time>(timeline_.now() - kNewFor, 0);
+  });
+  const std::size_t most_left_out = !has_rows ? 1 : has_new_workers ? 2 : 3;
   const bool is_of_newest =
       answer.holders[0].stamp.incarnation == view.lead(q).peek().best.incarnation;
-  if (left_out > (has_rows ? 3 : 1) || (lives_.of(q).size() > 2 && !is_of_newest)) return;
+  if (left_out > most_left_out || (lives_.of(q).size() > 2 && !is_of_newest)) return;
   // Who knew an earlier incarnation is forgotten, once it is not among the best.
   const auto has_forgotten = [](const Generation& one) { return one.lost_floor != 0; };
   const auto earlier = std::span(view.column(q).standings.peek()).subspan(1);
