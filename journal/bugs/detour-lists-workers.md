@@ -1,11 +1,11 @@
 # Once the way to a machine has grown longer, a reliable `silent(1s)` lists running workers for the round trip alone
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), fixes to the answers
 - Promises: L10, K2
-- Test: tests/bugs/detour-lists-workers.sh, expected to fail
-- Cost: none
+- Test: `Distance.ADetourGetsNoRunningWorkerListed` and `Distance.NorDoesALinkThatHasGrownLonger` in tests/sim/distance_test.cpp
+- Cost: a byte in each bulletin. A watch tells of a far worker's silence later, by the round trip
 
 ## How it showed
 
@@ -17,4 +17,5 @@ The fix of [long-round-trip-lists-workers](long-round-trip-lists-workers.md) goe
 
 ## Fix
 
-Not tried. The least of the last seconds would let one starved machine spoil every answer. Better, each hop would add its link's least round trip to the bulletin.
+Each bulletin says how long its own way was: see [the rule](../rules/distance-is-no-silence.md). The same mistake made a watch tell of far workers going silent and coming back, and missed a link that grew longer without breaking.
+Both tests failed before the fix. The script went from 355 wrong answers to none, and its control holds.

@@ -1,11 +1,11 @@
 # Over a round trip near a second, a reliable `freshest` leaves out a running best holder
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), fixes to the answers
 - Promises: K2
-- Test: tests/bugs/freshest-omits-far-holder.sh, expected to fail
-- Cost: none
+- Test: `Distance.AFarHolderIsNamedUntilItIsSilent` in tests/sim/distance_test.cpp
+- Cost: a far holder that has gone silent is named for a round trip longer
 
 ## How it showed
 
@@ -17,4 +17,5 @@ The far holder looks silent by the distance alone. Only `silent` [allows for tha
 
 ## Fix
 
-Not tried.
+Agents and askers both [take the way's length off](../rules/distance-is-no-silence.md) before they count a holder as silent. Calling the answer unreliable would have been simpler, but it would then never be reliable in such a fleet.
+The test failed before the fix. In the script all 750 answers are now reliable and right, and its control holds.

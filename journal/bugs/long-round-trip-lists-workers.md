@@ -20,3 +20,5 @@
 Clocks need not agree, so a time that has crossed a link is too old by the whole round trip, not by one way. A worker whose age is within that much of the threshold may be on either side of it. To list it may be wrong, and so may leaving it out.
 
 The view now keeps how old the promptest bulletin of each machine looked. If a worker is listed as `machine_unheard` only by that much, the answer is not reliable. The least is used, and not the latest, so that a starved machine does not spoil every answer. Under 16 ms it counts as none.
+
+That [missed a way that grows longer](detour-lists-workers.md), and [a rule](../rules/distance-is-no-silence.md) has replaced it.

@@ -55,8 +55,8 @@ bool Inquiry::was_just_lost(const Holding& lost) const {
   if (lost.worker >= columns_) return false;
   const LifeRecord life = view_.column(lost.worker).life.load();
   const bool has_ended = life.incarnation != lost.incarnation || life.phase != Phase::running;
-  const Time lost_at =
-      has_ended ? life.last_end_at : view_.vitals(lost.worker).alive_at.load() + threshold_;
+  const Time alive_at = view_.vitals(lost.worker).alive_at.load() + view_.transit(life.machine);
+  const Time lost_at = has_ended ? life.last_end_at : alive_at + threshold_;
   return as_of_ - lost_at < kRefillTime;
 }
 

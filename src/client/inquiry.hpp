@@ -71,7 +71,9 @@ class Inquiry {
   [[nodiscard]] bool is_running(std::size_t p, Incarnation incarnation) const {
     if (incarnation == 0 || p >= columns_) return false;
     const Vitals& vitals = view_.vitals(p);
-    return vitals.running.load() == incarnation && as_of_ - vitals.alive_at.load() < threshold_;
+    if (vitals.running.load() != incarnation) return false;
+    const Time silence = as_of_ - vitals.alive_at.load();
+    return silence < threshold_ || silence - view_.transit(vitals.machine.load()) < threshold_;
   }
   void expect_lives(std::span<const Holding> holdings) const;
   bool enter(const Holding& held, Evidence& evidence) const;

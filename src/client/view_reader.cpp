@@ -65,18 +65,19 @@ std::optional<Cause> cause_if_unheard(const View& view, const Life& life, Cause 
                                       Time threshold) {
   if (life.is_surely_unheard(threshold)) return cause;
   if (age_of(life.heard_after, as_of).count() < threshold) return std::nullopt;
-  if (life.is_machine_heard(as_of))
+  if (life.is_machine_heard(as_of - life.transit))
     return view.is_undecided(life.machine) ? std::optional(Cause::machine_unheard) : std::nullopt;
   return cause == Cause::none ? Cause::machine_unheard : cause;
 }
 
-// Clocks need not agree, so a time from another machine is too old by up to the round trip. The
-// worker may then be within the threshold or past it, and nothing here can tell which.
-bool may_be_listed_for_distance(const View& view, const Life& life, Time last, Time now,
+// The worker may then be within the threshold or past it, and nothing here can tell which. By
+// state, any other cause comes with its own agent's verdict.
+bool may_be_listed_for_distance(const Life& life, Silence kind, Cause cause, Time now,
                                 Duration threshold) {
-  const Time transit =
-      view.header->least_transits[life.machine % kMaxMachines].load() * kTransitUnit;
-  return transit != 0 && age_of(last, now - transit) < threshold;
+  if (life.transit == 0) return false;
+  if (kind == Silence::life) return life.may_show_life(now, threshold.count());
+  return cause == Cause::machine_unheard &&
+         age_of(life.heard_after, now - life.transit) < threshold;
 }
 
 }  // namespace
@@ -128,8 +129,7 @@ Coverage ViewReader::coverage(Time now) const {
         presence_of(view_, q, life, *cause, now);
     if (entry.is_excused()) {
       answer.workers.pop_back();
-    } else if (cause == Cause::machine_unheard &&
-               may_be_listed_for_distance(view_, life, last, now, threshold)) {
+    } else if (may_be_listed_for_distance(life, kind, *cause, now, threshold)) {
       answer.coverage.reliable = false;
     }
   }

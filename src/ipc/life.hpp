@@ -8,8 +8,13 @@
 
 namespace hearsay {
 
-// A machine counts as heard for this long after its last bulletin was written.
+// A machine counts as heard for this long after its last bulletin was written, and its transit.
 inline constexpr Time kHeardWithin = kSecond;
+
+// Clocks need not agree, so a time from another machine looks older by the round trip of its way
+// here: its transit. Ages keep that error, since they must not be short. No verdict rests on it.
+inline constexpr Time kTransitUnit = 16 * kMillisecond;
+inline constexpr Time kMostTransit = UINT8_MAX * kTransitUnit;
 
 // A stall must be seen before the threshold is reached, since the report takes this long to arrive.
 inline constexpr Time kReportLag = 400 * kMillisecond;
@@ -27,6 +32,7 @@ struct Life {
   Binding binding = 0;
   Time alive_at = 0;
   Time machine_heard_at = 0;  // When the report was written.
+  Time transit = 0;           // Of its machine's latest bulletin.
   // For how long the agent, while running itself, had seen no life in it. At most `kSureStall`.
   Time quiet_for = 0;
   // Its state was last heard between these two.
@@ -40,6 +46,10 @@ struct Life {
 
   [[nodiscard]] bool shows_life(Time as_of, Time threshold) const {
     return phase == Phase::running && as_of - alive_at < threshold;
+  }
+  // The same, or only the distance may make it look otherwise.
+  [[nodiscard]] bool may_show_life(Time as_of, Time threshold) const {
+    return shows_life(as_of - transit, threshold);
   }
   [[nodiscard]] bool is_machine_heard(Time as_of) const {
     return machine_heard_at != 0 && as_of - machine_heard_at < kHeardWithin;

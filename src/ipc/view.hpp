@@ -203,8 +203,6 @@ inline constexpr Time kFeedBehind = kSecond;
 // No reliable answer names a keeper by a feed that is this old.
 inline constexpr Time kFeedFarBehind = 2 * kSecond;
 
-inline constexpr Time kTransitUnit = 16 * kMillisecond;
-
 // A neighbour's system clock minus this machine's clock was between these two, at that time.
 struct ClockOffset {
   std::uint64_t copy = 0;  // Of the neighbour's identity, which is new at each boot.
@@ -266,7 +264,8 @@ struct ViewHeader {
   // Until then any table may have kept places for the heirs of holders that some machine doubts.
   std::atomic<Time> doubts_until;
   std::array<FeedTimes, kMaxMachines> feeds;
-  // How old even the promptest bulletin of each machine's agent looked, in `kTransitUnit`.
+  // How old even the promptest bulletin would look by the way that each machine's latest came, in
+  // `kTransitUnit`.
   std::array<std::atomic<std::uint8_t>, kMaxMachines> least_transits;
   // A bit for each machine that is heard, but whose agent has not judged for `kHeardWithin` whether
   // its workers' state is heard.
@@ -348,6 +347,9 @@ class View {
   [[nodiscard]] bool is_undecided(MachineId machine) const {
     return (header->undecided[machine % kMaxMachines / kBlockCells].load() & bit_of(machine)) != 0;
   }
+  [[nodiscard]] Time transit(MachineId machine) const {
+    return header->least_transits[machine % kMaxMachines].load() * kTransitUnit;
+  }
   // The agent stores the vitals first, so they are at least as new as the rest.
   [[nodiscard]] Life life(std::size_t worker) const {
     const LifeRecord record = column(worker).life.load();
@@ -356,6 +358,7 @@ class View {
             .binding = record.binding,
             .alive_at = vitals(worker).alive_at.load(),
             .machine_heard_at = heard_at,
+            .transit = transit(record.machine),
             .quiet_for = vitals(worker).quiet_ms.load() * kMillisecond,
             .heard_after = heard(worker).after.load(),
             .heard_before = heard(worker).before.load(),

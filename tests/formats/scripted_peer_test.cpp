@@ -91,7 +91,7 @@ class ScriptedPeer : public testing::Test {
   }
 
   Buffer bulletin(U8 flags, const auto&... sections) {
-    return record(6, host.now, Var{1}, Var{kEpoch}, Var{kRun}, Var{++sequence_}, flags,
+    return record(6, host.now, Var{0}, Var{1}, Var{kEpoch}, Var{kRun}, Var{++sequence_}, flags,
                   sections...);
   }
   [[nodiscard]] Buffer life() const {
@@ -395,6 +395,36 @@ TEST_F(ScriptedPeer, AnOldPageDoesNotPutBackAKeepersClaimThatHasEnded) {
   EXPECT_EQ(queries().freshest(0, {}, host.now).keepers[0].stamp.event, 2U);
 }
 
+// Worker 1 loses its place among the keepers of worker 2 while it is silent, so the agent asks for
+// all of the feed when it is back. The first page leaves a key to a later one.
+TEST_F(ScriptedPeer, BulletinsThatAPageHasOvertakenDoNotRenewAFeedsAge) {
+  const auto keeps_worker_2 = [](std::uint64_t keeper) {
+    return fields(Var{2}, Var{keeper}, step(kEpoch, kRemote), U8{5}, step(kEpoch, kRemote),
+                  Var{keeper}, Var{0}, Var{30});
+  };
+  const auto say_keepers = [&](const Buffer& news) {
+    say(bulletin(2, section(4, life()), section(0, piece(1, 1)), section(2, news)));
+  };
+  const auto keeper = [&] { return queries().freshest(0, {}, host.now).keepers[0]; };
+  join(1, section(2, piece(0, 1, keeping(1))));
+  for (const Time end = host.now + 2 * kSecond; host.now < end;) say({});
+  Buffer crowd;
+  for (const std::uint64_t id : {1, 3, 4, 5, 6, 7, 8}) crowd.append(keeps_worker_2(id).bytes());
+  say(bulletin(1, section(2, piece(1, 8, crowd))));
+  const Buffer ask = fields(U8{2}, Var{0}, Var{0});
+  for (int tick = 0; tick < 4; ++tick) say_keepers(piece(8, 8));
+  ASSERT_TRUE(heard(record(37, ask)));
+
+  const Time replaced_at = host.now;
+  say_in_session(repair(ask, Var{10}, piece(0, 9, crowd)));
+  for (int tick = 0; tick < 4; ++tick) say({});
+  say_keepers(piece(8, 9, keeping(2)));
+  EXPECT_TRUE(keeper().stamp.event == 2 || keeper().feed_age.count() >= host.now - replaced_at);
+  say_keepers(piece(9, 10, keeping(3)));
+  EXPECT_EQ(keeper().stamp.event, 3U);
+  EXPECT_LT(keeper().feed_age.count(), 2 * kTick);
+}
+
 // What a later version may add: records, topics, flags, and fields at the end of a record.
 TEST_F(ScriptedPeer, RecordsThatAreNotKnownAreSkipped) {
   join();
@@ -429,8 +459,8 @@ TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
   const Buffer head = fields(Var{2}, Var{kEpoch}, Var{kRun}, Var{1});
   const Buffer news = fields(head, U8{1 | 8}, section(900, "a topic"));
   const Buffer rows = fields(head, clock(), U8{99}, "a form");
-  host.node->on_bytes(kOther, fields(hello, record(6, host.now, news), record(13, rows)).bytes(),
-                      host.now);
+  host.node->on_bytes(
+      kOther, fields(hello, record(6, host.now, Var{0}, news), record(13, rows)).bytes(), host.now);
   EXPECT_TRUE(heard(news));
   EXPECT_TRUE(heard(rows));
 }

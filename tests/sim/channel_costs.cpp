@@ -149,7 +149,7 @@ class Mirrored {
     timed(0, [&] { exchange_.poll(false); });
     serving_.clear();
     for (std::size_t machine = 0; machine < due_.size(); ++machine) {
-      exchange_.roster.note_heard(static_cast<MachineId>(machine), context_.now);
+      exchange_.roster.note_heard(static_cast<MachineId>(machine), context_.now, 0);
       if (due_[machine] > context_.now) continue;
       due_[machine] = kEndOfTime;
       serving_.push_back(static_cast<MachineId>(machine));

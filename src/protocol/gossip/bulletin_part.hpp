@@ -31,6 +31,7 @@ struct Source {
   MachineId machine = 0;
   Edition edition;      // A repair's has no sequence.
   Time written_at = 0;  // On this machine's clock, and never too late.
+  Time transit = 0;     // A bulletin's: how much older the length of its way alone makes it look.
 };
 
 // The two ends of one topic's sections.

@@ -21,19 +21,20 @@ constexpr std::array kOrder{Topic::life, Topic::health, Topic::keepers, Topic::h
 }  // namespace
 
 // Returns its size.
-std::size_t Gossip::put_bulletin(Link& link, Time written_at, Bytes body) {
+std::size_t Gossip::put_bulletin(Link& link, Dating dating, Bytes body) {
   const std::size_t size = put_record(link.control, Record::bulletin, [&] {
-    link.control.fixed(written_at);
+    link.control.fixed(dating.written_at);
+    link.control.varint(static_cast<std::uint64_t>(dating.transit / kMillisecond));
     link.control.append(body);
   });
   context_.count_knowledge(&Metrics::bulletin_bytes, size);
   return size;
 }
 
-void Gossip::keep(MachineId machine, Time written_at, Bytes body) {
+void Gossip::keep(MachineId machine, Dating dating, Bytes body) {
   if (body.size() > kLargestKept) return;
   Origin& origin = entry_for(origins_, machine);
-  origin.kept_written_at = written_at;
+  origin.kept_dating = dating;
   origin.kept.assign(body.begin(), body.end());
 }
 
@@ -42,11 +43,11 @@ void Gossip::on_subscription(Link& link, Reader& in) {
   for_each_column(subscriptions_.on_subscription(link, in), [&](std::size_t machine) {
     if (machine >= origins_.size()) return;
     const Origin& origin = origins_[machine];
-    if (origin.kept.empty() || context_.now - origin.kept_written_at > kBulletinKeptFor ||
+    if (origin.kept.empty() || context_.now - origin.kept_dating.written_at > kBulletinKeptFor ||
         !Subscriptions::has_room(link) || !context_.budgets.life.allows(context_.now)) {
       return;
     }
-    const std::size_t size = put_bulletin(link, origin.kept_written_at, origin.kept);
+    const std::size_t size = put_bulletin(link, origin.kept_dating, origin.kept);
     // Under load, routes change often and miss nothing.
     context_.budgets.life.spend(static_cast<double>(size * context_.policy.claims.factor));
     link.send_by(context_.now);
@@ -55,10 +56,10 @@ void Gossip::on_subscription(Link& link, Reader& in) {
 
 // The time is restated at each hop on that machine's clock, and only ever made earlier. So a
 // bulletin that sat in a buffer is as old as it really is.
-void Gossip::pass_on(Audience audience, MachineId origin, Time written_at, bool urgent, Bytes body,
+void Gossip::pass_on(Audience audience, MachineId origin, Dating dating, bool urgent, Bytes body,
                      const Link* from) {
   subscriptions_.for_each_subscriber(audience, origin, from, [&](Link& link) {
-    put_bulletin(link, written_at, body);
+    put_bulletin(link, dating, body);
     if (urgent) link.send_by(context_.now);
   });
 }
@@ -75,7 +76,7 @@ void Gossip::write_previews() {
   parts_[index_of(Topic::previews)]->put(false, section_);
   start_body(kUrgent | static_cast<unsigned>(Audience::holders) << kAudienceShift);
   put_section(body_, index_of(Topic::previews), section_.bytes());
-  pass_on(Audience::holders, context_.self, context_.now, true, body_.bytes(), nullptr);
+  pass_on(Audience::holders, context_.self, {context_.now}, true, body_.bytes(), nullptr);
 }
 
 void Gossip::write(bool is_regular) {
@@ -92,9 +93,9 @@ void Gossip::write(bool is_regular) {
   if (is_regular) {
     lives_written_at_ = context_.now;
     hurried_ = false;
-    keep(context_.self, context_.now, body_.bytes());
+    keep(context_.self, {context_.now}, body_.bytes());
   }
-  pass_on(Audience::all, context_.self, context_.now, urgent, body_.bytes(), nullptr);
+  pass_on(Audience::all, context_.self, {context_.now}, urgent, body_.bytes(), nullptr);
 }
 
 void Gossip::read_sections(const Source& source, bool is_regular, Reader& in) {
@@ -118,8 +119,9 @@ void Gossip::read_sections(const Source& source, bool is_regular, Reader& in) {
 void Gossip::on_bulletin(Link& link, Reader& in) {
   const Time written_at =
       std::clamp(link.clock.earliest(take_time(in)), -(Time{1} << 59), context_.now);
+  const Time transit = std::min(take_age(in) + link.clock.transit(), kMostTransit);
   const Bytes body = in.rest();
-  const Source source{take_machine(in), Edition::take(in), written_at};
+  const Source source{take_machine(in), Edition::take(in), written_at, transit};
   const unsigned flags = in.byte();
   if (source.edition.sequence == 0) in.fail();
   if (!in.ok() || source.machine == context_.self) return;
@@ -138,10 +140,10 @@ void Gossip::on_bulletin(Link& link, Reader& in) {
     context_.view.header->machines_behind.fetch_add(1);
   read_sections(source, (flags & kRegular) != 0, in);
   if (!in.ok()) return;
-  if ((flags & kRegular) != 0) keep(source.machine, written_at, body);
+  if ((flags & kRegular) != 0) keep(source.machine, {written_at, transit}, body);
   // A way round a cut can have many hops, and each would wait up to four ticks for its link's turn.
   const bool urgent = (flags & kUrgent) != 0 || subscriptions_.is_mending(source.machine);
-  pass_on(audience, source.machine, written_at, urgent, body, &link);
+  pass_on(audience, source.machine, {written_at, transit}, urgent, body, &link);
 }
 
 Time Gossip::hurry_due() const {

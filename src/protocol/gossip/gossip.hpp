@@ -28,19 +28,24 @@ class Gossip {
   [[nodiscard]] Time next_due() const;
 
  private:
+  // What each hop restates, as in `Source`.
+  struct Dating {
+    Time written_at = 0;
+    Time transit = 0;
+  };
   struct Origin {
     Edition newest;
     std::vector<std::byte> kept;  // The last small regular bulletin.
-    Time kept_written_at = 0;
+    Dating kept_dating;
   };
 
   void start_body(unsigned flags);
   void write_previews();
   void write(bool is_regular);
   void read_sections(const Source& source, bool is_regular, Reader& in);
-  std::size_t put_bulletin(Link& link, Time written_at, Bytes body);
-  void keep(MachineId machine, Time written_at, Bytes body);
-  void pass_on(Audience audience, MachineId origin, Time written_at, bool urgent, Bytes body,
+  std::size_t put_bulletin(Link& link, Dating dating, Bytes body);
+  void keep(MachineId machine, Dating dating, Bytes body);
+  void pass_on(Audience audience, MachineId origin, Dating dating, bool urgent, Bytes body,
                const Link* from);
   void count_feeds_behind() const;
   [[nodiscard]] Time hurry_due() const;

@@ -214,7 +214,8 @@ void IncidentLog::follow_machines() {
     ring_.heard_at[machine.id] = heard_at;
     Hearing& hearing = entry_for(machines_, machine.id);
     if (hearing == Hearing::awaited && heard_at != 0) hearing = Hearing::heard;
-    if (hearing <= Hearing::heard && std::max(heard_at, context_.started_at) <= overdue) {
+    if (hearing <= Hearing::heard &&
+        std::max(heard_at + roster_.transit(machine.id), context_.started_at) <= overdue) {
       hearing = hearing == Hearing::heard ? Hearing::lost : Hearing::never_heard;
       if (hearing == Hearing::lost) add(Kind::machine_lost, machine.id, heard_at);
       lost.add(machine.name);

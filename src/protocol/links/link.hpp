@@ -30,6 +30,7 @@ class LinkClock {
     peer_bound_ = bound;
     known_ = true;
     least_round_trip_ = std::min(least_round_trip_, round_trip());
+    transits_[0] = std::min(transits_[0], this->bound() + tight_peer_bound_);
   }
   [[nodiscard]] bool is_known() const { return known_; }
 
@@ -43,12 +44,18 @@ class LinkClock {
   [[nodiscard]] Time round_trip() const { return std::max<Time>(0, bound() + peer_bound_); }
   // Over the link's whole life, so that no queue or stall counts.
   [[nodiscard]] Time least_round_trip() const { return known_ ? least_round_trip_ : 0; }
+  // How old the promptest frame of the last second or two looked by `earliest`. It follows a path
+  // that grows longer, but not the backlog that comes after a cut or a pause.
+  [[nodiscard]] Time transit() const {
+    return known_ ? std::max<Time>(0, std::min(transits_[0], transits_[1])) : 0;
+  }
 
  private:
   // A bound is at most two seconds old, and clocks drift by far less than this in that time.
   static constexpr Time kDriftMargin = kMillisecond;
 
   std::array<Time, 2> windows_{kEndOfTime, kEndOfTime};
+  std::array<Time, 2> transits_{kEndOfTime, kEndOfTime};  // However long ago the second was.
   Time window_began_ = 0;
   Time peer_bound_ = 0;
   Time tight_peer_bound_ = 0;

@@ -45,7 +45,8 @@ void Doubts::review() {
     } else if (disputed_.has(worker) && now >= disputes_[worker].until) {
       disputed_.remove(worker);
     }
-    set(worker, disputed_.has(worker) || (lives && roster_.alive_at(worker) <= overdue));
+    const Time transit = roster_.transit(roster_.machine_of(worker));
+    set(worker, disputed_.has(worker) || (lives && roster_.alive_at(worker) + transit <= overdue));
     is_any_living |= lives && covers(worker);
     if (!lives || !covers(worker)) steady_.remove(worker);
     is_any_steady |= steady_.has(worker);

@@ -38,7 +38,8 @@ void Roster::grow() {
     briefs_.emplace_back();
     const Life life = worker < published ? context_.view.life(worker) : Life{.alive_at = kLongAgo};
     publish(worker, life);
-    const bool alive = life.shows_life(as_of(), context_.fleet.settings.silence_threshold.count());
+    const bool alive =
+        life.may_show_life(as_of(), context_.fleet.settings.silence_threshold.count());
     set_flag(worker, alive ? Flag::alive : life.incarnation == 0 ? Flag::never_seen : Flag::silent);
     if (context_.view.is_member(worker))
       changes_.assume(worker, life.incarnation, standing(worker, life));
@@ -160,7 +161,7 @@ void Roster::judge(WorkerId worker, Time as_of) {
   const Life life = context_.view.life(worker);
   const Time threshold = context_.fleet.settings.silence_threshold.count();
   const Flag before = briefs_[worker].flag;
-  if (life.shows_life(as_of, threshold)) {
+  if (life.may_show_life(as_of, threshold)) {
     set_flag(worker, Flag::alive);
   } else if (before != Flag::never_seen || as_of - threshold >= quiet_since(worker)) {
     set_flag(worker, Flag::silent);
@@ -224,8 +225,8 @@ bool Roster::renew(WorkerId worker, const Life& report) {
   signs.heard_after = std::max(report.heard_after, context_.view.heard(worker).after.load());
   publish_signs(worker, signs);
   // In a starved fleet most signs are too old to matter by the time that they arrive.
-  const bool is_recent =
-      as_of() - signs.alive_at < context_.fleet.settings.silence_threshold.count();
+  const bool is_recent = as_of() - transit(brief.machine) - signs.alive_at <
+                         context_.fleet.settings.silence_threshold.count();
   if (brief.flag != Flag::alive && is_recent && lives_[worker].phase == Phase::running)
     judge(worker, as_of());
   return true;
@@ -241,10 +242,12 @@ void Roster::end_earlier_boots(const Life& heading) {
   }
 }
 
-void Roster::note_heard(MachineId machine, Time written_at) {
+void Roster::note_heard(MachineId machine, Time written_at, Time transit) {
   const bool was_reachable = is_reachable(machine);
   Time& heard = entry_for(heard_at_, machine);
   heard = std::max(heard, written_at);
+  context_.view.header->least_transits[machine].store(
+      static_cast<std::uint8_t>(transit / kTransitUnit), std::memory_order_release);
   if (is_reachable(machine) != was_reachable) ++version_;
 }
 
@@ -292,6 +295,7 @@ void Roster::review_gap(const Routes& routes) {
 }
 
 void Roster::tick(AgentState state, std::int32_t pid) {
+  // Fetches rely on these counts for what may have happened unseen, so no transit is taken off.
   const auto heard_within = [&](Time span) {
     return std::ranges::count_if(machines_, [&](MachineId id) {
       return heard_at(id) != 0 && context_.now - heard_at(id) < span;

@@ -31,7 +31,7 @@ class Roster {
   // Call on any news of a boot, with a report that names no incarnation. Its roll may come late,
   // and leaves out the workers that have been moved or retired.
   void end_earlier_boots(const Life& heading);
-  void note_heard(MachineId machine, Time written_at);
+  void note_heard(MachineId machine, Time written_at, Time transit);
   // Call each tick. Ends the wait that `note_gap` began, once the others have been heard.
   void review_gap(const Routes& routes);
   // While it is, an agent that has had a gap has not caught up.
@@ -47,6 +47,8 @@ class Roster {
   [[nodiscard]] Time alive_at(std::size_t worker) const {
     return context_.view.vitals(worker).alive_at.load(std::memory_order_relaxed);
   }
+  // Of the machine's latest bulletin. See `kTransitUnit`.
+  [[nodiscard]] Time transit(MachineId machine) const { return context_.view.transit(machine); }
   // Whether it may be named as a holder.
   [[nodiscard]] bool is_alive(std::size_t worker, Incarnation incarnation) const {
     return briefs_[worker].alive == incarnation && incarnation != 0;
@@ -70,11 +72,11 @@ class Roster {
     return machine < epochs_.size() ? epochs_[machine] : 0;
   }
   [[nodiscard]] bool is_heard(MachineId machine) const {
-    return heard_at(machine) != 0 && context_.now - heard_at(machine) < kHeardWithin;
+    return is_heard_within(machine, kHeardWithin);
   }
   // Whether to send messages there.
   [[nodiscard]] bool is_reachable(MachineId machine) const {
-    return heard_at(machine) != 0 && context_.now - heard_at(machine) < unheard_timeout();
+    return is_heard_within(machine, unheard_timeout());
   }
   [[nodiscard]] bool can_be_sent_to(std::size_t worker) const {
     return lives_[worker].phase == Phase::running && is_reachable(lives_[worker].machine);
@@ -101,6 +103,10 @@ class Roster {
     bool retired = false;
   };
 
+  [[nodiscard]] bool is_heard_within(MachineId machine, Time span) const {
+    const Time age = context_.now - heard_at(machine);
+    return heard_at(machine) != 0 && (age < span || age - transit(machine) < span);
+  }
   void resume_changes();
   void note_epoch(const LifeRecord& life);
   void set_flag(WorkerId worker, Flag flag);

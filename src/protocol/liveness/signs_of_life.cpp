@@ -110,7 +110,7 @@ void SignsOfLife::expect(MachineId machine) const {
 
 // A machine counts as heard only once it has said who lives, or answers turn reliable too soon.
 void SignsOfLife::take(const Source& source, Reader& in) {
-  const auto& [machine, edition, written_at] = source;
+  const auto& [machine, edition, written_at, transit] = source;
   const Time clock = take_clock(in);
   const Bytes roll = in.sized();
   const Reader signs(in.sized());
@@ -118,17 +118,11 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   if (!in.ok()) return;
   const std::uint64_t epoch = edition.epoch;
   clocks_.note(machine, epoch, clock, written_at);
-  roster_.note_heard(machine, written_at);
+  roster_.note_heard(machine, written_at, transit);
   Origin& origin = entry_for(origins_, machine);
   // To abstain is no better than to be unheard, and is borne for as long.
   if (!is_undecided) origin.decided_at = written_at;
   if (written_at - origin.decided_at >= kHeardWithin) show_undecided(machine, true);
-  const Time transit = context_.now - written_at;
-  if (origin.roll_epoch != epoch || transit < origin.least_transit) {
-    origin.least_transit = transit;
-    context_.view.header->least_transits[machine].store(
-        static_cast<std::uint8_t>(std::min<Time>(transit / kTransitUnit, UINT8_MAX)));
-  }
   const Life heading{.machine_heard_at = written_at, .machine_epoch = epoch, .machine = machine};
   const std::uint64_t hash = XXH3_64bits_withSeed(roll.data(), roll.size(), epoch);
   if (hash != origin.roll || !read_signs(heading, signs)) {

@@ -30,7 +30,6 @@ class SignsOfLife final : public BulletinPart {
   struct Origin {
     std::uint64_t roll = 0;  // Its hash, if the roster agrees with all of it.
     std::uint64_t roll_epoch = 0;
-    Time least_transit = 0;      // Of that boot's bulletins.
     Time decided_at = kLongAgo;  // When it last judged whether its workers' state is heard.
   };
 

@@ -1,0 +1,92 @@
+// No verdict on a worker rests on the length of the way to it.
+#include "sim/asking_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// The asker's machine is 4. Machines 0 and 3 are always beside it.
+class Distance : public Asking {
+ protected:
+  static constexpr std::size_t kAsker = 4;
+  static constexpr WorkerId kFar = 2;
+
+  void set_round_trip(std::size_t a, std::size_t b, Time round_trip) {
+    Station& one = rig.computers[a].station;
+    Station& other = rig.computers[b].station;
+    rig.network.path(one, other).delay = rig.network.path(other, one).delay = round_trip / 2;
+  }
+  void move_away(std::size_t machine, Time round_trip) {
+    for (std::size_t other = 0; other < kMachines; ++other) {
+      if (other != machine) set_round_trip(machine, other, round_trip);
+    }
+  }
+  // A link that was ever short has placed the two clocks well, so some must be long from the start.
+  void SetUp() override {}
+  void boot() {
+    ASSERT_TRUE(rig.boot(30 * kSecond));
+    rig.run_for(5 * kSecond);
+  }
+  [[nodiscard]] ViewReader asker() const { return {*rig.computers[kAsker].view(), nullptr}; }
+  [[nodiscard]] Silent silent(Time threshold) const {
+    return asker().silent(Duration(threshold), Silence::life, rig.computers[kAsker].now());
+  }
+  // Neither an answer nor a watch tells of a silence, and a patient question gets a sure answer.
+  void expect_nobody_listed() {
+    const std::uint64_t changes = asker().changes_end();
+    const auto is_wrong_or_unusable = [&] {
+      const Silent strict = silent(kSecond);
+      const Silent patient = silent(2 * kSecond);
+      return (strict.coverage.reliable && !strict.workers.empty()) || !patient.coverage.reliable ||
+             !patient.workers.empty();
+    };
+    EXPECT_FALSE(rig.run_until(is_wrong_or_unusable, 5 * kSecond));
+    EXPECT_EQ(asker().changes_end(), changes);
+  }
+};
+
+TEST_F(Distance, ADetourGetsNoRunningWorkerListed) {
+  move_away(1, 480 * kMillisecond);
+  ASSERT_NO_FATAL_FAILURE(boot());
+  for (const std::size_t near : {0, 3, 4}) rig.cut(rig.computers[kFar], rig.computers[near]);
+  rig.run_for(6 * kSecond);
+  expect_nobody_listed();
+}
+
+TEST_F(Distance, NorDoesALinkThatHasGrownLonger) {
+  ASSERT_NO_FATAL_FAILURE(boot());
+  move_away(kFar, 1400 * kMillisecond);
+  rig.run_for(10 * kSecond);
+  expect_nobody_listed();
+}
+
+TEST_F(Distance, AWayThatIsShortAgainDelaysNoFlag) {
+  move_away(kFar, 900 * kMillisecond);
+  ASSERT_NO_FATAL_FAILURE(boot());
+  move_away(kFar, kMillisecond);
+  rig.run_for(2 * kSecond);
+  cut_power(kFar);
+  rig.run_for(1025 * kMillisecond);
+  EXPECT_TRUE(silent(kSecond).coverage.reliable);
+  EXPECT_EQ(silent(kSecond).workers.size(), 4U);
+}
+
+TEST_F(Distance, AFarHolderIsNamedUntilItIsSilent) {
+  move_away(kFar, 980 * kMillisecond);
+  ASSERT_NO_FATAL_FAILURE(boot());
+  pass_on(kSubject, {1});
+  rig.endpoint(kSubject).tick(rig.computers[0].now());
+  pass_on(kSubject, {kFar});
+  rig.run_for(2 * kSecond);
+  const auto names = [&](WorkerId holder) {
+    const Freshest answer = observe(kAsker);
+    return answer.coverage.reliable && answer.holders[0].worker == holder;
+  };
+  EXPECT_FALSE(rig.run_until([&] { return !names(kFar); }, 5 * kSecond));
+  cut_power(kFar);
+  EXPECT_TRUE(rig.run_until([&] { return names(1); }, 3 * kSecond));
+  EXPECT_TRUE(silent(kSecond).coverage.reliable);
+  EXPECT_EQ(silent(kSecond).workers.size(), 4U);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
