@@ -17,4 +17,4 @@ A recount was taking a healthy machine's feed again, and no change of it had bee
 
 ## Fix
 
-While a retake lacks no change, each bulletin renews the age too. It does not while a page has overtaken the bulletins, since the changes in those are then not applied, and a key that the page left to a later one is stale. The earlier code renewed the age then too. That was found by reading. `ScriptedPeer.BulletinsThatAPageHasOvertakenDoNotRenewAFeedsAge` fails without that guard.
+While a retake lacks no change, each bulletin renews the age too. It does not while a page has overtaken the bulletins, since the changes in those are then not applied, and a key that the page left to a later one is stale. The earlier code renewed the age then too. That was found by reading. `ScriptedPeerInRetake.BulletinsThatAPageHasOvertakenDoNotRenewAFeedsAge` fails without that guard.

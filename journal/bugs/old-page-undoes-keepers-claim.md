@@ -19,4 +19,4 @@ A machine asked for all of a feed twice. The page that answered the first ask ca
 
 A page is dropped if it is older than what the view vouches for, unless the tail reaches back to it. The test sets the time shown by hand, since a scripted peer cannot make the agent ask twice.
 
-An independent tester (a model) saw ages up to 0.25 s too short on real agents, in 4 of 4 runs with short cuts. With this fix and [a later one](keeper-behind-without-need.md), one run of 100 s showed none.
+An independent tester (a model) saw ages up to 0.25 s too short on real agents, in 4 of 4 runs with short cuts. With this fix and [a later one](keeper-behind-without-need.md), one run of 100 s showed none, but [more runs did](keeper-feed-age-short-after-cut.md).

@@ -24,15 +24,32 @@ inline Duration keeper_feed_age(const View& view, WorkerId keeper, Time now) {
                   age_of(vitals.machine_heard_at.load(), now));
 }
 
+// The ages of one table's keepers. They must be taken while the table is read: a later look at a
+// feed could vouch for changes that the copy lacks.
+class KeeperAges {
+ public:
+  void note(std::size_t place, WorkerId keeper, Duration age) {
+    keepers_[place] = keeper;
+    ages_[place] = age;
+  }
+  [[nodiscard]] Duration of(const Keeping& held) const {
+    return ages_[std::ranges::find(keepers_, held.keeper) - keepers_.begin()];
+  }
+
+ private:
+  std::array<WorkerId, KeeperTable::kCapacity> keepers_{};
+  std::array<Duration, KeeperTable::kCapacity> ages_{};
+};
+
 // A keeper whose feed is far behind may have let go long ago, so it is left out. But if it is
 // better than all the others it stays, or an older state would pass for the newest. Returns how
 // many are left at the front of `ranked`, and whether all of those are in date.
-inline std::pair<std::size_t, bool> drop_far_behind(const View& view, std::span<Keeping> ranked,
-                                                    Time now) {
+inline std::pair<std::size_t, bool> drop_far_behind(std::span<Keeping> ranked,
+                                                    const KeeperAges& ages) {
   std::size_t count = 0;
   std::size_t late = 0;  // Those before the best that is in date.
   for (const Keeping held : ranked) {
-    const bool is_late = keeper_feed_age(view, held.keeper, now) >= Duration(kFeedFarBehind);
+    const bool is_late = ages.of(held) >= Duration(kFeedFarBehind);
     if (count == late) {
       while (!is_late && late != 0 && ranked[late - 1].stamp == held.stamp) count = --late;
       late += is_late ? 1 : 0;
@@ -51,6 +68,7 @@ template <class MayName>
 bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, Time now,
                   MayName may_name, Ranking& out, Stamp& best_proven) {
   std::array<Keeping, KeeperTable::kCapacity> table;
+  KeeperAges ages;
   std::size_t count = 0;
   bool may_lack = false;
   const bool whole = view.keepers(subject).read([&](const KeeperTable& all) {
@@ -59,6 +77,7 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
       if (!held.stamp.known()) break;
       if ((incarnation == 0 || held.stamp.incarnation == incarnation) &&
           may_name(held.keeper, held.incarnation)) {
+        ages.note(count, held.keeper, keeper_feed_age(view, held.keeper, now));
         table[count++] = held;
       }
     }
@@ -73,7 +92,7 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
     std::ranges::rotate(rest, rest.begin() + 1);
   }
   bool is_in_date = false;
-  std::tie(count, is_in_date) = drop_far_behind(view, std::span(table).first(count), now);
+  std::tie(count, is_in_date) = drop_far_behind(std::span(table).first(count), ages);
   if (count > Ranking::kCapacity) {
     const std::size_t outsider =
         find_outsider(std::span(table).first(count), view.vitals(subject).machine.load(),
@@ -88,7 +107,7 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
                                 .stamp = held.stamp,
                                 .age = age_of(held.since(), now),
                                 .send_count = held.detail};
-    date_by_feed(keeper_feed_age(view, held.keeper, now), out.entries[out.count - 1]);
+    date_by_feed(ages.of(held), out.entries[out.count - 1]);
   }
   return !may_lack && is_in_date && (count == 0 || unchecked <= table[0].stamp);
 }

@@ -20,7 +20,8 @@ Life current_life(const View& view, const Asker* asker, WorkerId q) {
   Life life = view.life(q);
   const Incarnation current =
       current_incarnation(life.incarnation, best_held(view, q).incarnation, asker, q);
-  if (life.incarnation != 0 && current != life.incarnation) {
+  const bool is_lost_too = life.phase == Phase::lost && current <= life.binding;
+  if (life.incarnation != 0 && current != life.incarnation && !is_lost_too) {
     // No machine has spoken for this one, and how its predecessor ended says nothing about it.
     life = {.alive_at = life.alive_at,
             .heard_after = life.heard_after,
@@ -65,8 +66,8 @@ std::optional<Cause> cause_if_unheard(const View& view, const Life& life, Cause 
                                       Time threshold) {
   if (life.is_surely_unheard(threshold)) return cause;
   if (age_of(life.heard_after, as_of).count() < threshold) return std::nullopt;
-  if (life.is_machine_heard(as_of - life.transit))
-    return view.is_undecided(life.machine) ? std::optional(Cause::machine_unheard) : std::nullopt;
+  if (life.is_machine_heard(as_of - life.transit) && !view.is_undecided(life.machine))
+    return std::nullopt;
   return cause == Cause::none ? Cause::machine_unheard : cause;
 }
 

@@ -396,25 +396,37 @@ TEST_F(ScriptedPeer, AnOldPageDoesNotPutBackAKeepersClaimThatHasEnded) {
 }
 
 // Worker 1 loses its place among the keepers of worker 2 while it is silent, so the agent asks for
-// all of the feed when it is back. The first page leaves a key to a later one.
-TEST_F(ScriptedPeer, BulletinsThatAPageHasOvertakenDoNotRenewAFeedsAge) {
-  const auto keeps_worker_2 = [](std::uint64_t keeper) {
-    return fields(Var{2}, Var{keeper}, step(kEpoch, kRemote), U8{5}, step(kEpoch, kRemote),
-                  Var{keeper}, Var{0}, Var{30});
-  };
-  const auto say_keepers = [&](const Buffer& news) {
+// all of the feed when it is back.
+class ScriptedPeerInRetake : public ScriptedPeer {
+ protected:
+  // Leaves the feed at version 8.
+  void crowd_out() {
+    join(1, section(2, piece(0, 1, keeping(1))));
+    for (const Time end = host.now + 2 * kSecond; host.now < end;) say({});
+    for (const std::uint64_t keeper : {1, 3, 4, 5, 6, 7, 8}) {
+      crowd.append(fields(Var{2}, Var{keeper}, step(kEpoch, kRemote), U8{5}, step(kEpoch, kRemote),
+                          Var{keeper}, Var{0}, Var{30})
+                       .bytes());
+    }
+    say(bulletin(1, section(2, piece(1, 8, crowd))));
+  }
+  void come_back(std::uint64_t version) {
+    for (int tick = 0; tick < 4; ++tick) say_keepers(piece(version, version));
+    ASSERT_TRUE(heard(record(37, ask)));
+  }
+  void say_keepers(const Buffer& news) {
     say(bulletin(2, section(4, life()), section(0, piece(1, 1)), section(2, news)));
-  };
-  const auto keeper = [&] { return queries().freshest(0, {}, host.now).keepers[0]; };
-  join(1, section(2, piece(0, 1, keeping(1))));
-  for (const Time end = host.now + 2 * kSecond; host.now < end;) say({});
-  Buffer crowd;
-  for (const std::uint64_t id : {1, 3, 4, 5, 6, 7, 8}) crowd.append(keeps_worker_2(id).bytes());
-  say(bulletin(1, section(2, piece(1, 8, crowd))));
-  const Buffer ask = fields(U8{2}, Var{0}, Var{0});
-  for (int tick = 0; tick < 4; ++tick) say_keepers(piece(8, 8));
-  ASSERT_TRUE(heard(record(37, ask)));
+  }
+  Holder keeper() { return queries().freshest(0, {}, host.now).keepers[0]; }
 
+  const Buffer ask = fields(U8{2}, Var{0}, Var{0});
+  Buffer crowd;
+};
+
+// The page leaves a key to a later one.
+TEST_F(ScriptedPeerInRetake, BulletinsThatAPageHasOvertakenDoNotRenewAFeedsAge) {
+  crowd_out();
+  come_back(8);
   const Time replaced_at = host.now;
   say_in_session(repair(ask, Var{10}, piece(0, 9, crowd)));
   for (int tick = 0; tick < 4; ++tick) say({});
@@ -423,6 +435,25 @@ TEST_F(ScriptedPeer, BulletinsThatAPageHasOvertakenDoNotRenewAFeedsAge) {
   say_keepers(piece(9, 10, keeping(3)));
   EXPECT_EQ(keeper().stamp.event, 3U);
   EXPECT_LT(keeper().feed_age.count(), 2 * kTick);
+}
+
+TEST_F(ScriptedPeerInRetake, ABulletinThatAnEarlierRepairOvertookPutsNothingBack) {
+  crowd_out();
+  say_in_session(repair(fields(U8{2}, Var{0}, Var{8}), Var{10}, piece(8, 10, keeping(3))));
+  come_back(8);
+  say_keepers(piece(8, 9, keeping(2)));
+  EXPECT_EQ(keeper().stamp.event, 3U);
+}
+
+// Its time is placed by a later bulletin than the one that the view goes by, so it can look newer.
+TEST_F(ScriptedPeerInRetake, APageFromBeforeItPutsNothingBack) {
+  crowd_out();
+  say(bulletin(1, section(2, piece(8, 9, keeping(2)))));
+  come_back(9);
+  for (int tick = 0; tick < 2; ++tick) say({});
+  say_in_session(repair(ask, Var{8}, piece(0, 1, keeping(1))));
+  say_keepers(piece(9, 9));
+  EXPECT_EQ(keeper().stamp.event, 2U);
 }
 
 // What a later version may add: records, topics, flags, and fields at the end of a record.

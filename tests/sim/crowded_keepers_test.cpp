@@ -1,4 +1,6 @@
 // Subjects with more keepers than a table holds, and the ages of keepers.
+#include <thread>
+
 #include "sim/asking_fixture.hpp"
 
 namespace hearsay::sim {
@@ -149,6 +151,29 @@ TEST_F(CrowdedKeepers, ARecountGivesWayToTheRepairOfAMissedChange) {
   change_links(1, &Rig::mend);
   rig.run_for(kSecond);
   expect_none_behind_in_recount();
+}
+
+// A thread stands in for the agent, which places a claim and then renews the feed's age.
+TEST_F(CrowdedKeepers, AClaimIsNotDatedByNewsThatCameAfterItWasRead) {
+  hand_over({1});
+  const View view = *rig.computers[4].view();
+  const Time now = rig.computers[4].now();
+  const Time first = view.header->feeds[1].keepers.load() - kSecond;
+  view.vitals(1).machine_heard_at.store(now);
+  const auto renew = [&](Time time) {
+    view.keepers(kSubject).edit(
+        [&](KeeperTable& all) { all.ranked[0].stamp.event = time - first + 1; });
+    view.header->feeds[1].keepers.store(time);
+  };
+  renew(first);
+  const std::jthread agent([&](const std::stop_token& stop) {
+    for (Time time = first; !stop.stop_requested() && time < now; std::this_thread::yield())
+      renew(++time);
+  });
+  for (int count = 0; count < 1'000'000; ++count) {
+    for (const Holder& keeper : observe(4).keepers)
+      ASSERT_GT(first + static_cast<Time>(keeper.stamp.event), now - keeper.feed_age.count());
+  }
 }
 
 TEST_F(CrowdedKeepers, AnAgeCanBeLongerThanTheAskersUptime) {

@@ -50,16 +50,33 @@ class PresenceOfAWorker : public testing::Test {
     rig.endpoint(worker).finish_close();
     rig.workers[worker].reset();
   }
-  void reboot() {
+  void reboot(std::size_t machine = 1) {
     rig.workers[1].reset();
-    rig.computers[1].power_off();
-    rig.computers[1].power_on();
-    ASSERT_TRUE(rig.computers[1].start_agent());
+    rig.computers[machine].power_off();
+    rig.computers[machine].power_on();
+    ASSERT_TRUE(rig.computers[machine].start_agent());
     rig.run_for(3 * kSecond);
   }
   void install(std::initializer_list<int> machines) {
     for (const int machine : machines) rig.computers[machine].install(fleet);
     rig.run_for(2 * kSecond);
+  }
+  // Only the holder's claim tells the asker's machine of the last incarnation.
+  void lose_unseen_successor(std::size_t home, WorkerId holder) {
+    close(1);
+    rig.run_for(kSecond);
+    rig.computers[0].kill_agent();
+    install({0, 1, 2});
+    start(1);
+    const Incarnation missed = rig.endpoint(1).incarnation();
+    ASSERT_TRUE(rig.endpoint(1).try_send(holder, {}, rig.computers[home].now()));
+    rig.workers[1]->ring_if_needed();
+    rig.run_for(kSecond);
+    reboot(home);
+    ASSERT_TRUE(rig.computers[0].start_agent());
+    rig.run_for(3 * kSecond);
+    EXPECT_EQ(presence().incarnation, missed);
+    EXPECT_EQ(presence().cause, Cause::never_started);
   }
   void mark_optional(bool optional) {
     fleet.workers[1].optional = optional;
@@ -90,6 +107,20 @@ TEST_F(PresenceOfAWorker, ARebootNamesNoEndThatNoAgentSaw) {
   EXPECT_EQ(changes(), Kinds{Kind::went_silent});
 }
 
+TEST_F(PresenceOfAWorker, ARebootEndsAnIncarnationThatTheAskerMissed) {
+  lose_unseen_successor(1, 2);
+}
+
+TEST_F(PresenceOfAWorker, ARebootEndsOneThatTheAskerMissedAfterAMove) {
+  fleet = make_fleet(3, 5);
+  install({0, 1, 2});
+  start(4);
+  rig.workers[2].reset();
+  fleet.workers[1].machine = 2;
+  ++fleet.workers[1].moves;
+  lose_unseen_successor(2, 4);
+}
+
 TEST_F(PresenceOfAWorker, OnlyAMachineThatIsHeardCanSayThatItHasNotStarted) {
   reboot();
   for (const int other : {0, 2}) rig.cut(rig.computers[1], rig.computers[other]);
@@ -118,6 +149,23 @@ TEST_F(PresenceOfAWorker, AnOptionalOneThatARebootTookIsSilent) {
   reboot();
   EXPECT_TRUE(presence().is_silent());
   EXPECT_EQ(changes(), Kinds{Kind::went_silent});
+}
+
+// With a machine down, the new boot waits long before it judges whose state is heard.
+TEST_F(PresenceOfAWorker, AnOptionalOneThatClosedStaysExcusedWhileItsMachineCatchesUp) {
+  mark_optional(true);
+  close(1);
+  rig.run_for(2 * kSecond);
+  rig.computers[1].power_off();
+  rig.computers[2].kill_agent();
+  rig.run_for(2 * kSecond);
+  rig.computers[1].power_on();
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  const auto is_listed = [&] {
+    const Silent answer = reader().silent(1s, Silence::state, rig.computers[0].now());
+    return std::ranges::count(answer.workers, 1, &Presence::worker) != 0;
+  };
+  EXPECT_FALSE(rig.run_until(is_listed, 3 * kSecond));
 }
 
 TEST_F(PresenceOfAWorker, RestartsCountFromItsMachinesBoot) {

@@ -167,9 +167,10 @@ bool Feed::is_shown_past(const Source& source) const {
 // tail that reaches back to it could put those back.
 bool Feed::would_undo_shown(const Origin& origin, MachineId machine, std::uint64_t version,
                             const Piece& page) const {
-  return !traits_.only_rises && traits_.shown != nullptr && version < origin.head &&
-         !(origin.lacks_no_change && version >= origin.tail) &&
-         page.told_until < (context_.view.header->feeds[machine].*traits_.shown).load();
+  if (traits_.only_rises || traits_.shown == nullptr || version >= origin.head) return false;
+  // Each bulletin then renews the time that is shown.
+  if (origin.lacks_no_change) return version < origin.tail;
+  return page.told_until < (context_.view.header->feeds[machine].*traits_.shown).load();
 }
 
 void Feed::review(MachineId machine) {
@@ -206,8 +207,9 @@ void Feed::take(const Source& source, Reader& in) {
     origin->is_paging = false;
     skip_to(*origin, origin->head);
   }
-  // A repair may have overtaken it.
-  if ((traits_.only_rises || piece.to > origin->whole) && !apply(source, piece)) return in.fail();
+  // A repair may have overtaken it: the one under way, or one that ended before a retake.
+  const bool is_news = piece.to > origin->whole && piece.to >= origin->head;
+  if ((traits_.only_rises || is_news) && !apply(source, piece)) return in.fail();
   if (piece.from <= origin->whole && !origin->is_paging) {
     origin->whole = std::max(origin->whole, piece.to);
   } else if (piece.to >= origin->head) {

@@ -199,6 +199,13 @@ bool Roster::update(WorkerId worker, Life report) {
     report.heard_before = latest.heard_before;
     report.unread = report.restarts = 0;
     if (report.phase == Phase::running) report.phase = Phase::lost;
+    // Only a claim may have told of its last incarnation, for which no agent will ever speak.
+    const Incarnation held = context_.view.lead(worker).peek().best.incarnation;
+    if (entry != nullptr && entry->machine == latest.machine && held > known.binding &&
+        held < (std::uint64_t{entry->moves} << kMovesShift | latest.machine_epoch)) {
+      report.binding = held;
+      report.phase = Phase::lost;
+    }
     publish(worker, report);
   } else if (report.incarnation == known.incarnation) {
     if (report.binding != known.binding) ++version_;

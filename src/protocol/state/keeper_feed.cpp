@@ -217,7 +217,7 @@ void KeeperFeed::review_crowded(Key key) {
   }
   if (entry.repeats == 0) return;
   --entry.repeats;
-  announce(key, polled_at_);
+  announce(key, placed_until());
 }
 
 void KeeperFeed::retake_from(const KeeperTables::Machines& machines) {

@@ -33,6 +33,7 @@ class Health {
   // After a step of the computer's agent, or its end.
   void notice(const Computer& computer);
   [[nodiscard]] Time stepped_at(const Computer& computer) { return stepped_at_[computer.index()]; }
+  [[nodiscard]] const auto& computers() const { return site_.computers; }
   // Treats all that is now well as if it had always been.
   void backdate();
 

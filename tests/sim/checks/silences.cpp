@@ -74,7 +74,12 @@ void Silences::check_skip(const Questioner& asker, const Change& before, const C
   bool has_skipped = has_skipped_stay;
   // Only a machine that has not rebooted meanwhile can have counted it.
   bool was_counted = has_skipped_stay;
+  const Lifetime* last = lives_.find(change.worker, before.incarnation);
   for (const Lifetime* life : lives_.of(change.worker)) {
+    // While a clone stood in, its original may have started the worker under lower numbers.
+    has_skipped |= last != nullptr && life->incarnation < before.incarnation &&
+                   life->permitted_at > last->permitted_at &&
+                   life->mailbox_file == started->mailbox_file;
     if (life->incarnation <= before.incarnation || life->incarnation >= change.incarnation)
       continue;
     has_skipped = true;
@@ -229,6 +234,18 @@ void Silences::check_cause(const Questioner& asker, const Presence& flag) {
   if (flag.cause == Cause::never_started && flag.report_age.count() >= kHeardWithin) {
     violate("cause", "c{} says that w{} has not started, on no recent word of its machine",
             asker.computer.index(), flag.worker);
+  }
+  const auto is_heard_home = [&](const Computer& one) {
+    return one.machine() == asker.computer.fleet.worker(flag.worker)->machine &&
+           health_.joined(one, asker.computer, timeline_.now());
+  };
+  // Word of an incarnation can overtake its own machine's report.
+  const bool is_new = named != nullptr && timeline_.now() - named->opened_at < kSilence;
+  if (flag.cause == Cause::machine_unheard && !is_new &&
+      std::ranges::any_of(health_.computers(), is_heard_home) &&
+      health_.placement(flag.worker).since() <= timeline_.now() - kRecovery) {
+    violate("cause", "c{} hears the machine of w{}/{:x}, but calls it unheard",
+            asker.computer.index(), flag.worker, flag.incarnation);
   }
   // Once the news has had time to spread, the cause must be the very one.
   const auto& lives = lives_.ranked(flag.worker);
