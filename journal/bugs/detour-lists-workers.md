@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), fixes to the answers
 - Promises: L10, K2
 - Test: `Distance.ADetourGetsNoRunningWorkerListed` and `Distance.NorDoesALinkThatHasGrownLonger` in tests/sim/distance_test.cpp
-- Cost: a byte in each bulletin. A watch tells of a far worker's silence later, by the round trip
+- Cost: a watch tells of a far worker's silence later, by the round trip
 
 ## How it showed
 

@@ -91,8 +91,8 @@ class ScriptedPeer : public testing::Test {
   }
 
   Buffer bulletin(U8 flags, const auto&... sections) {
-    return record(6, host.now, Var{0}, Var{1}, Var{kEpoch}, Var{kRun}, Var{++sequence_}, flags,
-                  sections...);
+    return record(6, host.now & ~Time{0xff}, Var{1}, Var{kEpoch}, Var{kRun}, Var{++sequence_},
+                  flags, sections...);
   }
   [[nodiscard]] Buffer life() const {
     const Buffer roll =
@@ -491,7 +491,8 @@ TEST_F(ScriptedPeer, ARelayPassesOnWhatItDoesNotKnow) {
   const Buffer news = fields(head, U8{1 | 8}, section(900, "a topic"));
   const Buffer rows = fields(head, clock(), U8{99}, "a form");
   host.node->on_bytes(
-      kOther, fields(hello, record(6, host.now, Var{0}, news), record(13, rows)).bytes(), host.now);
+      kOther, fields(hello, record(6, host.now & ~Time{0xff}, news), record(13, rows)).bytes(),
+      host.now);
   EXPECT_TRUE(heard(news));
   EXPECT_TRUE(heard(rows));
 }

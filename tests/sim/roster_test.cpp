@@ -82,7 +82,7 @@ TEST(Roster, AMessageDoesNotLeaveForAWorkerOfABootThatIsKnownToBeOver) {
   there.power_off();
   // An agent ignores a bulletin that names it as the origin.
   rig.network.tamper = [&](const Station& from, std::vector<std::byte>& records) {
-    constexpr std::size_t kOriginAt = 4 + sizeof(Time) + 1;
+    constexpr std::size_t kOriginAt = 4 + sizeof(Time);
     for (std::size_t at = 0; &from == &there.station && at < records.size();
          at += record_size(Bytes(records).subspan(at))) {
       if (static_cast<Record>(records[at]) == Record::bulletin) records[at + kOriginAt] = {};

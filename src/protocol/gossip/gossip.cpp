@@ -11,6 +11,9 @@ constexpr Time kBulletinKeptFor = 8 * kTick;
 // Enough for some hundred workers, or a few and many claims.
 constexpr std::size_t kLargestKept = 2 << 10;
 
+// The transit takes the lowest byte of a bulletin's time, since on a narrow link each byte counts.
+constexpr Time kTransitMask = UINT8_MAX;
+
 constexpr unsigned kUrgent = 1;
 constexpr unsigned kRegular = 2;
 constexpr unsigned kAudienceShift = 4;
@@ -23,8 +26,7 @@ constexpr std::array kOrder{Topic::life, Topic::health, Topic::keepers, Topic::h
 // Returns its size.
 std::size_t Gossip::put_bulletin(Link& link, Dating dating, Bytes body) {
   const std::size_t size = put_record(link.control, Record::bulletin, [&] {
-    link.control.fixed(dating.written_at);
-    link.control.varint(static_cast<std::uint64_t>(dating.transit / kMillisecond));
+    link.control.fixed((dating.written_at & ~kTransitMask) | dating.transit / kTransitUnit);
     link.control.append(body);
   });
   context_.count_knowledge(&Metrics::bulletin_bytes, size);
@@ -117,9 +119,11 @@ void Gossip::read_sections(const Source& source, bool is_regular, Reader& in) {
 }
 
 void Gossip::on_bulletin(Link& link, Reader& in) {
+  const Time dating = take_time(in);
   const Time written_at =
-      std::clamp(link.clock.earliest(take_time(in)), -(Time{1} << 59), context_.now);
-  const Time transit = std::min(take_age(in) + link.clock.transit(), kMostTransit);
+      std::clamp(link.clock.earliest(dating & ~kTransitMask), -(Time{1} << 59), context_.now);
+  const Time transit =
+      std::min((dating & kTransitMask) * kTransitUnit + link.clock.transit(), kMostTransit);
   const Bytes body = in.rest();
   const Source source{take_machine(in), Edition::take(in), written_at, transit};
   const unsigned flags = in.byte();
