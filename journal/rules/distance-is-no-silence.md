@@ -22,7 +22,7 @@ After a cut or a pause, a link's first frames are old. The second before the gap
 
 ## Cost
 
-No bytes: the transit takes the lowest byte of a bulletin's time. A byte of its own made `SlowLink.OneThatNarrowsSuddenlyFailsNothing` late. A far worker that has stalled or lost its machine is dropped from `freshest`, and told of by a watch, later by the round trip. Each link's is rounded down to 16 ms, and no more than 4 s counts.
+No bytes: the transit takes the lowest byte of a bulletin's time. A far worker that has stalled or lost its machine is dropped from `freshest`, and told of by a watch, later by the round trip. Each link's is rounded down to 16 ms, and no more than 4 s counts.
 
 ## Why the simulator missed it
 

@@ -14,8 +14,12 @@ class LinkWindow {
   explicit LinkWindow(const LinkTuning& tuning)
       : tuning_(tuning), bytes_(tuning.first_window), capacity_(tuning.first_capacity) {}
 
-  // For segments, in the next frame. The last of them may overrun it.
-  [[nodiscard]] std::size_t room() const { return left_of(bytes()); }
+  // For segments, in the next frame. The last of them may overrun it. A sliver counts as none, or
+  // each answer would call for a frame that is mostly its header.
+  [[nodiscard]] std::size_t room() const {
+    const std::size_t left = left_of(bytes());
+    return left >= std::min(bytes(), tuning_.least_window) / 4 ? left : 0;
+  }
   // What no frame's segments may overrun. Half is left for the next frame, so that the link does
   // not idle while this one is answered.
   [[nodiscard]] std::size_t limit() const {
