@@ -231,12 +231,12 @@ class Worker : public Queries {
   /// it only `flush_first`, `outcomes`, `fd`, the queries and `close` work.
   virtual void begin_close() = 0;
   /// Wakes all waiting threads, flushes, and ends the incarnation whatever the result. `outcomes`
-  /// then has every range not yet reported, with `unknown` for messages still under way.
-  /// Unread messages fail back to their senders. It confirms only its own thread's message, and
-  /// only if it is orderly: not in a `catch` block or a signal handler, and not run by an
-  /// exception, `pthread_exit`, `pthread_cancel` or a call of `exit`. If another thread has the
-  /// last message, this waits up to a second for it to receive again, which confirms it, or to end,
-  /// which does not.
+  /// then has every range not yet reported, with `unknown` for messages still under way. It may
+  /// pass the deadline to collect outcomes that its agent has. Unread messages fail back to their
+  /// senders. It confirms only its own thread's message, and only if it is orderly: not in a
+  /// `catch` block or a signal handler, and not run by an exception, `pthread_exit`,
+  /// `pthread_cancel` or a call of `exit`. If another thread has the last message, this waits up to
+  /// a second for it to receive again, which confirms it, or to end, which does not.
   [[nodiscard]] virtual Result<> close(Deadline deadline) = 0;
 
   /// A level-triggered descriptor for poll or epoll, readable while any of `interest` holds, and

@@ -61,11 +61,17 @@ LinkId Connections::dial(const MachineEntry& machine) {
   const Time now = os::now();
   links_[id] = {.peer = fmt::format("machine {} at {}", machine.name, machine.address),
                 .since = now,
+                .dialled_at = now,
                 .name = machine.address};
   resolving_.insert(id);
   book_.refresh(machine.address, now);
   connect_resolved(now);
   return id;
+}
+
+Time Connections::dial_answered_in(LinkId id) const {
+  const auto found = links_.find(id);
+  return found != links_.end() ? found->second.answered_in : 0;
 }
 
 void Connections::confirm_dial(LinkId id) {
@@ -170,6 +176,7 @@ void Connections::handle(const epoll_event& event) {
   if (link.stage == Stage::connecting) {
     if (connect_error(link.connection->socket()) != 0) return try_next_address(id, link);
     link.stage = Stage::shaking_hands;
+    if (link.answered_in == 0) link.answered_in = os::now() - link.dialled_at;
   }
   if ((event.events & EPOLLOUT) != 0 && !link.connection->on_writable()) return lose(id);
   if (event.events != EPOLLOUT) read(id, link);

@@ -42,6 +42,7 @@ class Connections {
   void set_keys(std::span<const Key> keys);
 
   LinkId dial(const MachineEntry& machine);
+  [[nodiscard]] Time dial_answered_in(LinkId id) const;
   void confirm_dial(LinkId id);
   void write(LinkId id, Bytes bytes);
   void flush(LinkId id);
@@ -63,6 +64,8 @@ class Connections {
     std::string peer;  // For the log.
     Time since = 0;    // When it was dialled or accepted, or last tried a new address.
     Time time_in_backlog = 0;
+    Time dialled_at = 0;
+    Time answered_in = 0;
     // Of a dial, until it is confirmed: any agent with the key can finish a handshake.
     std::string name;
     SocketAddresses addresses;  // The one being tried is last, and the next is before it.

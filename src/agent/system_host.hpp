@@ -25,6 +25,9 @@ class SystemHost final : public Host, public LinkEvents {
   [[nodiscard]] bool wind_down();
 
   LinkId dial(const MachineEntry& machine) override { return connections_.dial(machine); }
+  [[nodiscard]] Time dial_answered_in(LinkId link) const override {
+    return connections_.dial_answered_in(link);
+  }
   void confirm_dial(LinkId link) override { connections_.confirm_dial(link); }
   void write(LinkId link, Bytes bytes) override { connections_.write(link, bytes); }
   void flush(LinkId link) override { connections_.flush(link); }

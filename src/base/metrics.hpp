@@ -83,7 +83,8 @@
   X(slow_for_window, true, "Those over 250 ms, mostly for a window")                               \
   X(slow_for_route, true, "Those over 250 ms, mostly for a route")                                 \
   X(slow_for_starved_machine, true, "Those over 250 ms, mostly for a starved machine")             \
-  X(pledges_awaited, false, "Machines yet to learn that no state here depends on absent ones")
+  X(pledges_awaited, false, "Machines yet to learn that no state here depends on absent ones")     \
+  X(rows_without_message, true, "Rows taken in for messages that expired before they were queued")
 
 namespace hearsay {
 

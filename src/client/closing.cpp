@@ -7,6 +7,8 @@ namespace {
 // How long `close` waits for another thread to finish with its message. That thread may itself be
 // waiting for `close` to return.
 constexpr Time kHandlerGrace = kSecond;
+// An agent that runs refills a ring of outcomes well within this time.
+constexpr std::chrono::milliseconds kRefillGrace{250};
 
 }  // namespace
 
@@ -114,6 +116,23 @@ void SeatedWorker::begin_close() {
   if (stage_ == Stage::open) stop_reading();
 }
 
+// The agent hands over the outcomes that it has a ring at a time, and those that are left would be
+// `unknown`. So they are waited for even past the deadline, as long as they keep coming.
+Result<> SeatedWorker::last_flush(Call& call, Deadline deadline) {
+  Ledger& ledger = endpoint_.ledger();
+  Result<> result = flush(call, ledger.flush_target(), deadline);
+  if (result || result.error().code != Errc::timed_out) return result;
+  for (std::size_t seen = SIZE_MAX;
+       header().fates_logged.load() != 0 && ledger.untaken() != seen;) {
+    seen = ledger.untaken();
+    std::ignore = wait_for(call, kOutcomes, Clock::now() + kRefillGrace, [&] {
+      return header().fates_logged.load() == 0 ||
+             (ledger.has_outcomes() && ledger.untaken() != seen);
+    });
+  }
+  return flush(call, ledger.flush_target(), deadline);
+}
+
 Result<> SeatedWorker::close(Deadline deadline) {
   if (origin_.forked()) return fail(Errc::forked);
   // It has no detail, since the interrupted call may be in the allocator.
@@ -135,7 +154,7 @@ Result<> SeatedWorker::close(Deadline deadline) {
     }
     stop_reading();
   }
-  Result<> result = obstacle ? fail(*obstacle) : flush(call, ledger.flush_target(), deadline);
+  Result<> result = obstacle ? fail(*obstacle) : last_flush(call, deadline);
 
   final_stats_ = endpoint_.stats();
   endpoint_.finish_close();

@@ -395,6 +395,7 @@ std::optional<Bytes> Endpoint::payload_in_hand() const {
 }
 
 void Endpoint::begin_close() {
+  ledger_.begin_close();
   stop_receiving();
   // Nothing more will be read. Saying so now fails the unread back to their senders, so that two
   // workers that close at once do not wait for each other.

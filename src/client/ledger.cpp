@@ -14,6 +14,8 @@ constexpr unsigned kMaxUnreadFailures = 3;
 // Each run may be split at every jump, and around them.
 constexpr std::size_t kMostOutcomesAtOnce =
     kOutcomeRuns * (std::tuple_size_v<decltype(NumberJumps::newest)> + 3);
+// While closing: more than the agent can have kept.
+constexpr std::size_t kMostUntaken = 36'000;
 constexpr std::size_t kMostTargetBytes = 1 << 20;
 
 std::size_t bytes_of(const Ledger::Target& target) {
@@ -166,10 +168,15 @@ void Ledger::collect(bool report) {
 // would fill between any two calls of `outcomes`.
 void Ledger::make_room(WorkerId peer) {
   const Channel& channel = channels_[peer];
-  if (channel.expires && channel.unread_failures >= kMaxUnreadFailures && !failures_.has_plenty() &&
-      can_report()) {
-    update(peer, true);
-  }
+  const bool is_due =
+      (closing_ && channel.full && untaken_ < kMostUntaken) ||
+      (channel.expires && channel.unread_failures >= kMaxUnreadFailures && !failures_.has_plenty());
+  if (is_due && can_report()) update(peer, true);
+}
+
+void Ledger::begin_close() {
+  closing_ = true;
+  for (const WorkerId peer : unreported_) make_room(peer);
 }
 
 std::uint64_t Ledger::next_number(WorkerId peer, bool expires) {
@@ -217,6 +224,7 @@ bool Ledger::can_report() {
 
 void Ledger::report(const Outcome& outcome) {
   outcome.fate == Fate::delivered ? delivered_.push_back(outcome) : failures_.add(outcome);
+  ++untaken_;
 }
 
 void Ledger::report_listed() {
@@ -247,6 +255,7 @@ std::vector<Outcome> Ledger::outcomes(Caller caller) {
     failures_.take(caller, delivered_);
     std::ranges::sort(delivered_, {}, &Outcome::first);
   }
+  untaken_ = 0;
   return std::exchange(delivered_, {});
 }
 

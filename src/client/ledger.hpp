@@ -32,6 +32,11 @@ class Ledger {
   [[nodiscard]] Failures& failures() { return failures_; }
   // Moves the outcomes for retired workers out of their contacts, which the agent wants back.
   void set_aside_retired(const View& view);
+  // The worker is closing. From now on all outcomes are taken in unasked, since those that still
+  // wait for room in a ring would be `unknown` after `close`.
+  void begin_close();
+  // How many wait for a call of `outcomes`, having left their rings.
+  [[nodiscard]] std::size_t untaken() const { return untaken_; }
   // Takes whatever has no outcome yet as `unknown`, and keeps all that is unreported for
   // `outcomes`, which from now on leaves the channels to the successor.
   void close();
@@ -91,6 +96,8 @@ class Ledger {
   Failures failures_;
   std::vector<Outcome> delivered_;  // Reported, but not yet taken.
   bool gave_failure_ = false;       // The last call of `outcomes` did.
+  std::size_t untaken_ = 0;
+  bool closing_ = false;
   bool closed_ = false;
 
   std::uint64_t sent_ = 0;

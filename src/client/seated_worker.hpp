@@ -75,6 +75,7 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Result<> wait_for(Call& call, std::uint32_t reasons, Deadline deadline, Attempt attempt);
   Time start_spinning(Time now);
   Result<> flush(Call& call, Ledger::Target target, Deadline deadline);
+  Result<> last_flush(Call& call, Deadline deadline);
   [[nodiscard]] bool another_thread_has_message() const;
   void enter_stage(Stage stage);
   void finish_own_message();

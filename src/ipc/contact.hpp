@@ -27,9 +27,18 @@ struct SendState {
   MachineId machine = 0;  // Where `binding` lives.
   // How many runs of outcomes the channel has had, going on at `kOutcomeRuns` when it wraps. With
   // none, all that is settled was delivered.
-  std::uint16_t runs : 15 = 0;
+  std::uint16_t runs : 14 = 0;
+  // A message expired before it was accepted, and nothing has brought its knowledge since.
+  std::uint16_t owes_row : 1 = 0;
   // So many more runs wait for room in the ring that the worker must send no more for now.
   std::uint16_t is_far_behind : 1 = 0;
+
+  // The receiver has queued that message, and so knows all that the earlier ones would have taught.
+  void note_queued(Mark mark) {
+    if (mark <= accepted) return;
+    accepted = mark;
+    owes_row = 0;
+  }
 };
 
 // A ring, published by `SendState::runs`. The messages after a mark share a fate, up to the next

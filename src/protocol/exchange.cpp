@@ -44,6 +44,7 @@ Exchange::Exchange(Context& context, Network& network)
                nominations, fates),
       inbound(context, residents, holders, sessions,
               Expiry(context, network.routes, roster, clocks)),
+      owed_rows(context, residents, roster, requests, departures),
       context_(context),
       network_(network) {
   gossip.carry(Topic::life, signs);
@@ -224,6 +225,7 @@ void Exchange::tick(unsigned phase) {
   resolution.tick();
   base_turns.tick();
   nominations.tick();
+  owed_rows.tick();
   holders.tick();
   state.tick();
   take_interests();
@@ -350,6 +352,10 @@ void Exchange::on_record(Session& session, Lane& lane, Record type, Reader& in) 
     case Record::fates:
       outbound.apply_statuses();
       return fates.on_fates(session.peer, in);
+    case Record::owed_row:
+      return inbound.on_owed_row(session, lane, in);
+    case Record::row_taken:
+      return owed_rows.on_taken(session.peer, in);
     case Record::nominations:
       return inbound.on_nominations(in);
     case Record::rows:

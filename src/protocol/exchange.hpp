@@ -4,6 +4,7 @@
 #include "protocol/bases/base_turns.hpp"
 #include "protocol/channels/inbound.hpp"
 #include "protocol/channels/outbound.hpp"
+#include "protocol/channels/owed_rows.hpp"
 #include "protocol/gossip/gossip.hpp"
 #include "protocol/health/health_reports.hpp"
 #include "protocol/health/wait_meter.hpp"
@@ -70,6 +71,7 @@ class Exchange final : SessionUser {
   Fates fates;
   Outbound outbound;
   Inbound inbound;
+  OwedRows owed_rows;
 
  private:
   bool fill(Session& session, bool only_channels) override;

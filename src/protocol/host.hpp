@@ -22,6 +22,8 @@ class Host {
 
   // Ends in `on_connected` or `on_closed`.
   virtual LinkId dial(const MachineEntry& machine) = 0;
+  // How long the other end's system took to answer the dial, or 0 if it has yet to.
+  [[nodiscard]] virtual Time dial_answered_in(LinkId /*link*/) const { return 0; }
   // The dial has led to the machine that was meant. If a link ends before that, the machine's other
   // addresses are tried first next time.
   virtual void confirm_dial(LinkId /*link*/) {}

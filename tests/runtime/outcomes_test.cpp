@@ -426,5 +426,23 @@ TEST_F(Outcomes, VanishedFilesSpareTheMessageInHandAndFailTheRestOnceItIsConfirm
   pass(*sender, *receiver);
 }
 
+TEST_F(Outcomes, ACloseWithNoTimeToWaitStillGivesThoseThatTheAgentHas) {
+  constexpr std::uint64_t kPairs = 60;
+  const auto sender = fleet.open(0);
+  const auto receiver = fleet.open(1);
+  Numbers expected;
+  for (std::uint64_t pair = 0; pair < kPairs; ++pair) {
+    must(sender->send(1, {}, patiently(), {.expires = pair == 0 ? kNever : Clock::now()}));
+    send(*sender, 1, "kept");
+    if (pair != 0) expected.emplace_back(2 * pair + 1, 2 * pair + 1, Fate::not_delivered);
+    expected.emplace_back(pair == 0 ? 1 : 2 * pair + 2, 2 * pair + 2, Fate::delivered);
+  }
+  for (std::uint64_t count = 0; count <= kPairs; ++count)
+    must(receiver->confirm(must(receiver->receive(patiently())).id));
+  ASSERT_TRUE(fleet.counts(0, "outcomes_delivered", kPairs + 1));
+  EXPECT_EQ(code_of(sender->close(Clock::now())), Errc::undelivered);
+  EXPECT_EQ(numbers_of(sender->outcomes()), expected);
+}
+
 }  // namespace
 }  // namespace hearsay::test

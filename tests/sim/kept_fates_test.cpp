@@ -290,6 +290,19 @@ TEST_F(KeptFates, ThatNobodyWantsDoNotCloseTheirChannel) {
   }
 }
 
+TEST_F(KeptFates, AreAllToldToASenderThatCloses) {
+  start(roomy());
+  leave_gaps(1000);
+  rig->run_for(kSecond);
+  Endpoint& sender = rig->endpoint(kSender);
+  sender.begin_close();
+  Ledger::Target target = sender.ledger().flush_target();
+  ASSERT_TRUE(rig->run_until([&] { return sender.ledger().reached(target); }, kSecond));
+  EXPECT_EQ(sender.ledger().verdict(target).error().code, Errc::undelivered);
+  sender.finish_close();
+  expect_exact(1000);
+}
+
 TEST_F(KeptFates, OutlastItWithCompactMailboxes) {
   Fleet first = make_fleet(2, 200);
   first.settings = {.max_message_bytes = 1 << 10, .agent_memory = 64 << 20};

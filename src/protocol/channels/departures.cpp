@@ -75,6 +75,23 @@ std::size_t Departures::put_knowledge(Session& session, Lane& lane, Resident& se
   return size;
 }
 
+// It is marked as resent, so that it depends on nothing that the receiver may lack. `Testimony`
+// finds out about what it teaches as it does about a query.
+void Departures::send_row(Session& session, Resident& sender, WorkerId receiver, Binding binding) {
+  Lane& lane = session.small();
+  holders_.absorb(sender);
+  const RunHeader run{.name = {sender.id, receiver},
+                      .binding = binding,
+                      .first = sender.outbox.state_of(receiver).accepted,
+                      .knowledge = choose_knowledge(session, lane, sender, Channel{}, true),
+                      .resent = true};
+  put_record(lane.out, Record::owed_row, [&] {
+    run.put(lane.out);
+    put_knowledge(session, lane, sender, run);
+  });
+  if (run.knowledge == Knowledge::machine_row) lane.require_machine_row();
+}
+
 bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver, bool& tallied) {
   Outbox& outbox = sender.outbox;
   Channel& channel = outbox.channel(receiver);

@@ -30,6 +30,8 @@ class Departures {
   // Sends some messages from the channel's cursor, unless their lane has no room. Clears `tallied`
   // if the run cannot be.
   bool send_run(Session& session, Resident& sender, WorkerId receiver, bool& tallied);
+  // Sends the sender's row with no message. The small lane must have room.
+  void send_row(Session& session, Resident& sender, WorkerId receiver, Binding binding);
 
  private:
   [[nodiscard]] std::size_t ungranted_bytes() const;

@@ -16,7 +16,9 @@ constexpr std::size_t kMostFateAsks = 1024;
 std::vector<FateRun> fates_after(Resident& receiver, WorkerId sender, Mark settled,
                                  bool has_ended) {
   const Contact& contact = receiver.mailbox.contact(sender);
-  const Mark dropped = std::min(contact.drops.last(), contact.accepted.load().mark);
+  const Mark dropped =
+      std::min(std::max(contact.drops.last(), receiver.sweeper.expired_through(sender, settled)),
+               contact.accepted.load().mark);
   const Mark confirmed = contact.confirmed.load();
   const Reading reading = contact.read.load();
   const Mark read = has_ended ? reading.mark : receiver.inbox.handed_over(sender);
@@ -62,6 +64,7 @@ void Fates::on_asks(Session& session, Reader& in) {
     const Reception reception = receiver->reception(binding);
     if (accepted.binding > binding || reception == Reception::forgotten || !session.has_room(lane))
       continue;
+    receiver->sweeper.note_settled(name.sender, settled);
     std::vector<FateRun> runs;
     if (accepted.binding == binding)
       runs = fates_after(*receiver, name.sender, settled, reception == Reception::ended);

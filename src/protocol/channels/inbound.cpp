@@ -45,11 +45,18 @@ ChannelStatus Inbound::status_of(Resident* receiver, ChannelName name, Binding b
   status.reception = receiver->reception(binding);
   // From an earlier binding, this tells a sender only whether a successor has overtaken it.
   status.accepted = accepted.mark;
-  if (accepted.binding < binding) return status;
+  if (accepted.binding < binding) {
+    // Its sender must not take it for a receiver that came and went.
+    if (status.reception == Reception::ended && receiver->mailbox.header->only_sends.load() != 0)
+      status.reception = Reception::stopping;
+    return status;
+  }
   status.confirmed = std::min(contact.confirmed.load(), accepted.mark);
   // After `confirmed`, so that it covers every gap below that.
   if (receiver->mailbox.header->drops.any.load() != 0)
     status.dropped = std::min(contact.drops.last(), accepted.mark);
+  status.dropped =
+      std::max(status.dropped, receiver->sweeper.expired_through(name.sender, accepted.mark));
   if (status.reception == Reception::ended)
     status.read = std::min(contact.read.load().mark, accepted.mark);
   return status;

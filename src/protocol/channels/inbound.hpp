@@ -22,6 +22,8 @@ class Inbound {
         expiry_(expiry) {}
 
   void on_run(Session& session, Lane& lane, Reader& in);
+  // See `OwedRows`.
+  void on_owed_row(Session& session, Lane& lane, Reader& in);
   void on_asks(Session& session, Reader& in);
   void on_nominations(Reader& in);
   // A worker of that machine waits for outcomes.

@@ -108,11 +108,12 @@ bool Outbound::send_some(Session& session, Work& work, ChannelName name, bool& w
   }
   if (const LifeRecord& life = roster_.life(name.receiver); life.binding != channel.state.binding) {
     channel.state.binding = life.binding;
-    channel.stuck_since = 0;
+    channel.note_start();
     channel.start_afresh();
   }
   channel.state.machine = session.peer;
   if (!channel.bound()) {
+    sender->outbox.pass_over(name.receiver, sender->permit().first_binding);
     channel.tallied = 0;
     // A reader that has caught up answers by tallies, which would never end a request to gather.
     channel.gather_ms = 0;
@@ -223,6 +224,7 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
     channel.stuck_since = 0;
   }
   channel.outgrown = status.is_outgrown;
+  channel.note_answer(status.reception != Reception::stopping);
 
   // Marks past `left` belong to a successor of this sender on another machine, and say nothing
   // about the messages here.
@@ -240,14 +242,17 @@ void Outbound::apply(Resident& sender, const ChannelStatus& status) {
     channel.refused = status.reception >= Reception::stopping;
     channel.row_version = 0;
   } else {
-    state.accepted = std::max(state.accepted, status.accepted);
+    state.note_queued(status.accepted);
     if (status.reception >= Reception::stopping) {
       // What it did not accept it never will, so those are free to wait for a successor.
       channel.refused = true;
       state.left = state.accepted;
     }
     // Gaps that were settled by a timeout take the receiver's room until a question shows that.
-    if (has_gaps || (status.room == 0U && status.dropped != Mark{}))
+    // So do messages that were given up hide later ones that expire.
+    const bool may_hide = outbox.any_expire() && state.settled < state.accepted &&
+                          std::max(status.confirmed, status.dropped) < state.settled;
+    if (has_gaps || may_hide || (status.room == 0U && status.dropped != Mark{}))
       fates_.ask(status.name, state.machine);
     if (!has_gaps && status.reception == Reception::ended) {
       recorded = recorded && settle(std::min(status.read, state.accepted), Fate::unknown) &&
@@ -279,7 +284,8 @@ void Outbound::apply(const Delivered& delivered) {
   Mark last = outbox.message(channel.head).envelope.mark;
   last.number += messages - 1;
   if (last > state.left) return;
-  state.accepted = std::max(state.accepted, last);
+  state.note_queued(last);
+  channel.note_answer(true);
   if (channel.outgrown) channel.stuck_since = 0;
   channel.record_full = !outbox.settle(name.receiver, last, Fate::delivered);
   outbox.commit(name.receiver);

@@ -80,6 +80,7 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   const bool shut_out = !found && channel.outgrown && channel.in_flight();
   if (shut_out) found = Obstacle::receiver_unreachable;
   if (!found) {
+    if (roster_.life(receiver).binding > channel.state.binding) channel.note_start();
     channel.note_no_obstacle();
   } else if (channel.stuck_since == 0 ||
              (channel.obstacle == Obstacle::receiver_full && *found != channel.obstacle)) {

@@ -42,6 +42,8 @@ enum class Record : std::uint8_t {
   fate_asks = 40,
   fates = 41,
   tally = 42,
+  owed_row = 43,
+  row_taken = 44,
   trace = 47,
   copy = 48,
   receipt = 49,

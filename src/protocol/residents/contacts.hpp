@@ -28,6 +28,7 @@ class Contacts {
   [[nodiscard]] const std::vector<WorkerId>& owners() const { return owners_; }
   static constexpr WorkerId kNobody = 0xffff;
   [[nodiscard]] std::size_t reserved() const { return reserved_; }
+  [[nodiscard]] bool is_retired(WorkerId worker) const;
   [[nodiscard]] bool is_forgotten(WorkerId worker) const;
 
   // Makes an empty contact for a worker that has none, also beyond the plan. False if the system
@@ -43,7 +44,6 @@ class Contacts {
   [[nodiscard]] std::atomic<ContactSlot>& shown(WorkerId worker) const {
     return mailbox_.groups[worker / kBlockCells].slots[worker % kBlockCells];
   }
-  [[nodiscard]] bool is_retired(WorkerId worker) const;
 
   const Context& context_;
   Mailbox mailbox_;

@@ -27,6 +27,8 @@ Outbox::Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh
     if (receiver == Contacts::kNobody) continue;
     const SendState state = stored_state(receiver);
     if (state.settled < state.left && open_channel(receiver)) list(receiver);
+    any_expire_ = any_expire_ || state.settled < state.accepted;
+    if (state.owes_row != 0) list_debt(receiver);
     // The last agent may have died before it said so.
     if (state.settled != Mark{}) mailbox.header->settled.mark(receiver);
   }
@@ -103,7 +105,7 @@ void Outbox::rest(WorkerId receiver, bool spares_a_row) {
   Channel& channel = this->channel(receiver);
   HEARSAY_ASSERT(places_[receiver] != 0 && !channel.open());
   channel.record_full = channel.granted = channel.refused = channel.outgrown = false;
-  channel.gives_way = false;
+  channel.gives_way = channel.on_trial = false;
   channel.stuck_since = 0;
   is_in_use_[receiver] = is_held_[receiver] = false;
   if (!spares_a_row && channel.scheduled_for == kNoMachine)
@@ -243,6 +245,7 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
   Channel& channel = this->channel(receiver);
   SendState& state = channel.state;
   if (last <= state.settled) return true;
+  if (fate != Fate::delivered) owe_for_expired(receiver, last);
   if (!keep_fate(receiver, last, fate)) return false;
   Metrics& metrics = context_.metrics;
   (fate == Fate::delivered       ? metrics.outcomes_delivered
@@ -260,6 +263,17 @@ bool Outbox::settle(WorkerId receiver, Mark last, Fate fate) {
   state.accepted = std::max(state.accepted, last);
   state.left = std::max(state.left, last);
   return true;
+}
+
+// The worker reads no outcome from before its records begin, so any fate will do.
+void Outbox::pass_over(WorkerId receiver, Incarnation first) {
+  const Channel& channel = this->channel(receiver);
+  const Mark floor{first, 0};
+  if (channel.state.settled >= floor || messages_[channel.head].envelope.mark <= floor ||
+      !settle(receiver, floor, Fate::delivered))
+    return;
+  settled_some_ = false;
+  publish(receiver, channel.state);
 }
 
 void Outbox::commit(WorkerId receiver) {

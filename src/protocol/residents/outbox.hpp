@@ -60,6 +60,7 @@ struct alignas(kCacheLine) Channel {
   bool record_full : 1 = false;  // An outcome waits until the worker has read the earlier ones.
   bool gives_way : 1 = false;    // Outcomes that find no room become `unknown`.
   bool outgrown : 1 = false;     // As the last status said of the receiver's machine.
+  bool on_trial : 1 = false;     // It was stuck, and a new binding has yet to answer.
   std::uint16_t gather_ms = 0;   // As the last status asked, while anything is unsettled.
   ContactSlot slot = 0;
 
@@ -82,7 +83,13 @@ struct alignas(kCacheLine) Channel {
   // try succeeds, or frequent resets would put the timeout off for as long as they lasted.
   // The same goes for one whose runs do not fit their machine.
   void note_no_obstacle() {
-    if (obstacle != Obstacle::receiver_stopping && !outgrown) stuck_since = 0;
+    if (obstacle != Obstacle::receiver_stopping && !outgrown && !on_trial) stuck_since = 0;
+  }
+  // A start earns the messages more time only if it could have taken them.
+  void note_start() { on_trial = stuck_since != 0; }
+  void note_answer(bool takes_messages) {
+    if (on_trial && takes_messages) stuck_since = 0;
+    on_trial = false;
   }
   // Forgets what the receiver has said of itself.
   void start_afresh() {
@@ -95,6 +102,11 @@ static_assert(sizeof(Channel) == 2 * kCacheLine);
 
 class Outbox {
  public:
+  struct Debt {
+    WorkerId receiver = 0;
+    bool has_waited = false;  // For `OwedRows`.
+  };
+
   Outbox(Context& context, WorkerId sender, Contacts& contacts, bool fresh);
 
   // How many messages the worker has submitted that are not yet taken.
@@ -181,6 +193,7 @@ class Outbox {
     prefetch(&message + kMostExpected);
     return message.next;
   }
+  [[nodiscard]] bool any_expire() const { return any_expire_; }
   // The last of the messages at the channel's front that have all expired, if any.
   [[nodiscard]] Mark last_expired(const Channel& channel) const;
   // Every open channel, and perhaps some that no longer are.
@@ -200,12 +213,19 @@ class Outbox {
   // Gives every open message up to `last` this fate. False if the channel's ring and the fate log
   // are both full, until the worker has read some outcomes.
   bool settle(WorkerId receiver, Mark last, Fate fate);
+  // Call before a message leaves a channel that is not bound. Those of incarnations before `first`
+  // that are not here came from another mailbox, and what the receiver says of them is no news.
+  void pass_over(WorkerId receiver, Incarnation first);
   // Publishes the channel's state, then frees the blocks of the messages that it is done with.
   // Call it before anything that depends on the new state leaves.
   void commit(WorkerId receiver);
   // Moves fates from the log to the rings that the worker has read. Call each turn, and by the time
   // that it returns.
   Time record_logged();
+  // The channels that owe their receivers a row.
+  std::span<Debt> debts();
+  // The receiver has taken one that left after all messages up to `through` were sent.
+  void note_row_taken(WorkerId receiver, Mark through);
   // Whether the worker has left this machine, so that nobody may ever read its outcomes.
   void set_abandoned(bool is_abandoned) { is_abandoned_ = is_abandoned; }
   // The reasons to wake the worker that have come up since the last call.
@@ -231,6 +251,8 @@ class Outbox {
   }
   void cover_block(std::uint32_t block);
   bool open_channel(WorkerId receiver);
+  void list_debt(WorkerId receiver);
+  void owe_for_expired(WorkerId receiver, Mark last);
   bool record(WorkerId receiver, SendState& state, Mark after, Fate fate);
   bool keep_fate(WorkerId receiver, Mark last, Fate fate);
   void publish(WorkerId receiver, SendState state);
@@ -252,6 +274,7 @@ class Outbox {
   std::vector<std::uint16_t> free_places_;
   // For each payload that is shared, by its sender's count of sends before it: the messages left.
   std::map<Mark, int> sharers_;
+  std::vector<Debt> debts_;  // By receiver. Some may have been paid.
   std::vector<WorkerId> listed_;
   std::vector<bool> is_listed_;
   std::vector<bool> is_held_;
@@ -265,7 +288,7 @@ class Outbox {
   std::uint64_t blocks_held_ = 0;
   Time retry_at_ = 0;  // After the system had no memory for a contact.
   std::uint32_t wake_reasons_ = 0;
-  bool any_expire_ = false;    // Some message has had a time of expiry.
+  bool any_expire_ = false;    // Some message may have had a time of expiry.
   bool settled_some_ = false;  // Since the last commit.
   bool failed_some_ = false;
   bool is_abandoned_ = false;

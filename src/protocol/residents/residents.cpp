@@ -255,8 +255,9 @@ void Residents::forget(const Resident& resident) {
 
 void Residents::sweep() {
   std::erase_if(all_, [&](const std::unique_ptr<Resident>& resident) {
+    // Nobody will read the outcomes, so messages that are in their queues need nothing more.
     const bool needed =
-        resident->permit().hosted || belongs(resident->id) || !resident->outbox.listed().empty() ||
+        resident->permit().hosted || belongs(resident->id) || resident->outbox.bytes() != 0 ||
         resident->outbox.untaken() != 0 || resident->uses_disk() ||
         context_.now - resident->evicted_at < 2 * context_.fleet.settings.delivery_timeout.count();
     if (needed || context_.host.is_open(resident->id)) return false;

@@ -22,7 +22,19 @@ void Sweeper::note_expiring(const Letterhead& letter) {
   if (drops_.may_expire.load(std::memory_order_relaxed) == 0) drops_.may_expire.store(1);
 }
 
+void Sweeper::note_settled(WorkerId sender, Mark settled) {
+  const Contact contact = mailbox_.contact(sender);
+  if (drops_.may_expire.load() == 0 || inbox_.unread_from(sender) == 0 ||
+      std::max(contact.read.load().mark, contact.drops.last()) >= settled)
+    return;
+  Mark& through = given_up_[sender].through;
+  if (settled <= through) return;
+  through = settled;
+  due_at_ = 0;
+}
+
 void Sweeper::stop() {
+  given_up_.clear();
   sweep_.reset();
   fronts_.clear();
   inbox_.end_look();
@@ -57,6 +69,7 @@ void Sweeper::begin_if_due() {
   std::ranges::replace_if(
       purges, [&](Purges::Order order) { return Purges::time_of(order) > context_.now; }, 0);
   const std::uint64_t taken = inbox_.undecided();
+  if (inbox_.letters_left() == 0) given_up_.clear();
   if (purges == Purges::Orders{}) {
     if (drops_.may_expire.load(std::memory_order_relaxed) == 0 || context_.now < rests_until_)
       return;
@@ -70,6 +83,20 @@ void Sweeper::begin_if_due() {
   sweep_->blocked.grow(context_.columns);
 }
 
+void Sweeper::block(Sweep& sweep, const Letterhead& letter) {
+  sweep.blocked.add(letter.sender);
+  if (sweep.open) --*sweep.open;
+  due_at_ = std::min(due_at_, letter.expires_at());
+}
+
+void Sweeper::look_past(Sweep& sweep, const Letterhead& letter, std::vector<WorkerId>& voided) {
+  GivenUp& given_up = given_up_[letter.sender];
+  if (letter.mark <= std::max(given_up.through, given_up.expired)) return;
+  if (letter.expires_at() > context_.now) return block(sweep, letter);
+  given_up.expired = letter.mark;
+  if (voided.empty() || voided.back() != letter.sender) voided.push_back(letter.sender);
+}
+
 // Returns whether the letter is void. `in_ring` is its place, if the worker can reach it.
 bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::byte* in_ring,
                     std::vector<WorkerId>& voided) {
@@ -78,12 +105,20 @@ bool Sweeper::judge(Sweep& sweep, const Letterhead& letter, std::byte* in_ring,
   const auto mark = mailbox_.contact(sender).drops.voided;
   if (letter.mark <= mark.live().mark) return true;
   if (sweep.blocked.has(sender)) return false;
+  if (sweep.passed.contains(sender)) {
+    look_past(sweep, letter, voided);
+    return false;
+  }
 
   const auto purge = Purges::covering(sweep.purges, sender, letter.arrived_at);
   if (!purge && letter.expires_at() > context_.now) {
-    sweep.blocked.add(sender);
-    if (sweep.open) --*sweep.open;
-    due_at_ = std::min(due_at_, letter.expires_at());
+    const auto given_up = given_up_.find(sender);
+    if (given_up != given_up_.end() && letter.mark <= given_up->second.through) {
+      sweep.passed.insert(sender);
+      due_at_ = std::min(due_at_, letter.expires_at());
+    } else {
+      block(sweep, letter);
+    }
     note_front(letter, in_ring == nullptr ? sweep.spill_at : 0);
     return false;
   }

@@ -1,4 +1,6 @@
 // Messages that expire, and purges.
+#include <ranges>
+
 #include "sim/checks/messages.hpp"
 
 namespace hearsay::sim {
@@ -14,6 +16,49 @@ void Messages::expires(const MessageId& id, Time lifetime) {
   // The lifetime is on the sender's clock.
   find(id)->expires_at =
       timeline_.now() + lifetime + lifetime * Clocks::kMostDriftPpm / 999'000 + 1;
+  Time& first = first_expiry_.try_emplace(id.receiver, kEndOfTime).first->second;
+  first = std::min(first, timeline_.now() + lifetime - lifetime * Clocks::kMostDriftPpm / 999'000);
+}
+
+bool Messages::may_be_owed_row(WorkerId receiver) const {
+  const auto first = first_expiry_.find(receiver);
+  return first != first_expiry_.end() && first->second <= timeline_.now();
+}
+
+// Only a reboot or a move, of either end, excuses it. One that timed out first did not expire.
+Complaint Messages::untaught(const Fleet& fleet) {
+  const auto has_stayed = [&](WorkerId worker) {
+    return std::ranges::all_of(lives_.of(worker), [&](const Lifetime* life) {
+      return life->mailbox_file == lives_.of(worker).front()->mailbox_file;
+    });
+  };
+  const auto running = [&](WorkerId worker) -> const Lifetime* {
+    const WorkerEntry* entry = fleet.worker(worker);
+    return entry != nullptr && !entry->retired ? lives_.current(worker) : nullptr;
+  };
+  for (const auto& [ends, way] : channels_) {
+    const auto [from, to] = ends;
+    const Lifetime* sender = running(from);
+    const Lifetime* reader = running(to);
+    if (sender == nullptr || reader == nullptr || from == to) continue;
+    if (sender->has_column(to) && sender->mailbox().contact(to).send.load().owes_row != 0)
+      return fmt::format("{} still owes {} its row", sender->label(), reader->label());
+    if (!has_stayed(from) || !has_stayed(to)) continue;
+    for (const SentMessage& message : way.sent | std::views::values | std::views::join) {
+      if (message.outcome != Fate::not_delivered ||
+          message.expires_at - message.sent_at >= fleet.settings.delivery_timeout.count())
+        continue;
+      ++tally_.expired_rows;
+      for (const WorkerId q : lives_.ids()) {
+        const Stamp known =
+            q == from ? Stamp{message.id.incarnation, message.event} : (*message.row)[q];
+        if (q == to || reader->row[q] >= known) continue;
+        return fmt::format("{} expired, and {} has w{} at {} where its sender knew {}",
+                           label(message.id), reader->label(), q, reader->row[q], known);
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 void Messages::purged(const Lifetime& reader, WorkerId sender, Time before) {

@@ -62,7 +62,10 @@ void Messages::notice_arrivals(const Computer& computer) {
   AgentRecord& agent = agents_[{computer.index(), computer.agent_started_at}];
   // An agent that dies between a merge and its letter takes no further step.
   if (agent.taught) violate("taught", "{}", *agent.taught);
+  const std::uint64_t rows = computer.agent()->metrics().rows_without_message;
+  const bool took_row = std::exchange(agent.rows_without_message, rows) != rows;
   for (Lifetime* life : lives_.residents(computer)) {
+    const bool may_have_row = took_row && may_be_owed_row(life->worker);
     const InboxState state = life->mailbox().header->inbox.load();
     if (std::max(state.overflow_tail - state.refilled, computer.disk.spill_bytes(life->worker)) >
         computer.fleet.settings.spill_quota) {
@@ -76,12 +79,12 @@ void Messages::notice_arrivals(const Computer& computer) {
       before = std::min(before, state.letters - std::min<std::uint64_t>(state.letters, 2));
     const bool newest = lives_.of(life->worker).back() == life;
     if (state.letters > before && newest && life->permitted_at != timeline_.now()) {
-      arrivals.emplace_back(life, life->row, state.letters - before);
+      arrivals.emplace_back(life, life->row, state.letters - before + (may_have_row ? 1 : 0));
     }
     // A queue that is ended forgets the letters of the same step.
     const bool is_open = life->stopped_receiving_at == kEndOfTime && life->endpoint != nullptr &&
                          !life->endpoint->evicted() && state.binding == life->incarnation;
-    const bool may_learn = state.letters > before || !is_open;
+    const bool may_learn = state.letters > before || !is_open || may_have_row;
     const PlainRow known = may_learn ? PlainRow{} : life->row;
     lives_.refresh(*life);
     if (!may_learn && known != life->row) {

@@ -70,6 +70,8 @@ class Messages {
   // The same, but it leaves out one that is `late` by less than its receiver's machine has needed
   // for its backlog since `quiet_at`, as long as its own channel keeps moving.
   [[nodiscard]] Complaint overdue(const Fleet& fleet, Time quiet_at, Time late);
+  // Describes an expired message whose knowledge has yet to arrive, though it could.
+  [[nodiscard]] Complaint untaught(const Fleet& fleet);
 
  private:
   struct Channel {
@@ -98,6 +100,7 @@ class Messages {
   void check_order(const Channel& channel, const SentMessage& message) const;
   void check_not_dropped(const SentMessage& message);
   [[nodiscard]] bool was_dropped(const SentMessage& message, Fate fate);
+  [[nodiscard]] bool may_be_owed_row(WorkerId receiver) const;
   void check_wait(const SentMessage& message, Time last_read_at);
   void check_news(const SentMessage& sent, const News& news);
   void settle(const Lifetime& told, SentMessage& message, Fate fate);
@@ -113,9 +116,11 @@ class Messages {
   std::map<std::pair<WorkerId, WorkerId>, Channel> channels_;
   // By sender, or any, and receiver. An order also covers a channel that is first used just after.
   std::map<std::pair<WorkerId, WorkerId>, Time> purged_before_;
+  std::map<WorkerId, Time> first_expiry_;  // By receiver.
   std::map<const Lifetime*, Sender> senders_;
   struct AgentRecord {
     Complaint taught;
+    std::uint64_t rows_without_message = 0;
   };
   std::map<std::pair<std::size_t, Time>, AgentRecord> agents_;  // By computer and start.
   Time full_record_read_at_ = 0;

@@ -18,6 +18,7 @@
   X(inherited_failures)    \
   X(flushes)               \
   X(dropped)               \
+  X(expired_rows)          \
   X(claims)                \
   X(holders)               \
   X(readers)               \

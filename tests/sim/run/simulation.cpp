@@ -68,6 +68,8 @@ void run(Cluster& cluster, Faults& faults) {
            [&] { return judge.messages.overdue(cluster.fleet, quiet_at, timeline.now() - due); });
   }
   demand(timeline, "no outcome", timeout + kSecond, [&] { return cluster.leftover(); });
+  demand(timeline, "untaught", kLongestWait,
+         [&] { return judge.messages.untaught(cluster.fleet); });
   Audit audit = judge.start_audit();
   timeline.run_for(kFreshestDue);
   demand(timeline, "stale freshest", 0, [&] { return audit.stale_freshest(); });

@@ -204,6 +204,10 @@ LinkId AgentProcess::dial(const MachineEntry& machine) {
   return computer_.network.dial(computer_.station, machine.id);
 }
 
+Time AgentProcess::dial_answered_in(LinkId link) const {
+  return computer_.network.dial_answered_in(link);
+}
+
 void AgentProcess::write(LinkId link, Bytes bytes) {
   const Charge call = enter();
   computer_.network.write(link, bytes);

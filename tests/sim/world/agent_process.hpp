@@ -35,6 +35,7 @@ class AgentProcess final : public Host {
   [[nodiscard]] std::size_t memory() const;
 
   LinkId dial(const MachineEntry& machine) override;
+  [[nodiscard]] Time dial_answered_in(LinkId link) const override;
   void write(LinkId link, Bytes bytes) override;
   void flush(LinkId link) override;
   [[nodiscard]] std::size_t unsent(LinkId link) const override;

@@ -24,14 +24,16 @@ void Network::attach(Station& station) {
 
 LinkId Network::dial(Station& from, MachineId machine) {
   const LinkId link = sockets_.size();
-  sockets_.push_back({.station = &from, .open = true});
+  sockets_.push_back({.station = &from, .open = true, .dialled_at = timeline_.now()});
   sockets_.emplace_back();
   from.links.push_back(link);
   const Time give_up_at = timeline_.now() + kDialTimeout;
   // The handshakes of TCP and TLS each take a round trip.
   Time one_way = shape_.delay;
   for (const Station* to : stations_) {
-    if (to->machine == machine) one_way = std::max(one_way, path(from, *to).delay);
+    if (to->machine != machine) continue;
+    one_way = std::max(one_way, path(from, *to).delay);
+    if (answers(*to, from)) socket(link).answered_at = timeline_.now() + 2 * one_way;
   }
   timeline_.after(
       timeline_.random.between(2 * shape_.delay, 4 * shape_.delay) + 4 * (one_way - shape_.delay),
@@ -39,15 +41,21 @@ LinkId Network::dial(Station& from, MachineId machine) {
   return link;
 }
 
+Time Network::dial_answered_in(LinkId link) const {
+  const Socket& end = socket(link);
+  return timeline_.now() >= end.answered_at ? end.answered_at - end.dialled_at : 0;
+}
+
+bool Network::answers(const Station& to, const Station& from) {
+  return to.powered && !to.paused && path(from, to).cuts == 0 && path(to, from).cuts == 0;
+}
+
 void Network::try_connect(LinkId link, MachineId machine, Time give_up_at) {
   if (!socket(link).open) return;
   const Station& from = *socket(link).station;
   std::vector<Station*> answering;
   for (Station* to : stations_) {
-    if (to->machine == machine && to->powered && !to->paused && path(from, *to).cuts == 0 &&
-        path(*to, from).cuts == 0) {
-      answering.push_back(to);
-    }
+    if (to->machine == machine && answers(*to, from)) answering.push_back(to);
   }
   if (answering.empty() && timeline_.now() < give_up_at) {
     timeline_.after(kSecond, [=, this] { try_connect(link, machine, give_up_at); });

@@ -54,6 +54,7 @@ class Network {
   Path& path(const Station& from, const Station& to) { return paths_[from.index][to.index]; }
 
   LinkId dial(Station& from, MachineId machine);
+  [[nodiscard]] Time dial_answered_in(LinkId link) const;
   void write(LinkId link, Bytes bytes);
   void flush(LinkId link);
   [[nodiscard]] std::size_t unsent(LinkId link) const;
@@ -89,6 +90,8 @@ class Network {
     bool connected = false;  // Yet to be reported, as is `closed`.
     bool closed = false;
     bool listed = false;
+    Time dialled_at = 0;
+    Time answered_at = kEndOfTime;  // When the other kernel's answer to the dial comes.
 
     Buffer stream;  // From `read` on.
     std::uint64_t read = 0;
@@ -110,6 +113,7 @@ class Network {
   [[nodiscard]] const Socket& socket(LinkId link) const { return sockets_[link]; }
   Path& path_from(LinkId link) { return path(*socket(link).station, *peer_station(link)); }
 
+  bool answers(const Station& to, const Station& from);
   void try_connect(LinkId link, MachineId machine, Time give_up_at);
   void transmit(LinkId link);
   void squeeze(LinkId link, Bottleneck& bottleneck, std::uint64_t limit);

@@ -28,6 +28,7 @@ class WorkerProcess {
   Inherit inherit = Inherit::take;  // Until it is open.
 
   NewsSubjects news_subjects{};  // Set it before opening.
+  Role role = Role::receives_too;
 
  private:
   [[nodiscard]] View view() const { return View(view_->base()); }

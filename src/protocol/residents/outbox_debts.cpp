@@ -1,0 +1,41 @@
+// The part of `Outbox` that keeps track of the rows which it owes: see `OwedRows`.
+#include "protocol/residents/outbox.hpp"
+
+namespace hearsay {
+
+void Outbox::list_debt(WorkerId receiver) {
+  const auto place = std::ranges::lower_bound(debts_, receiver, {}, &Debt::receiver);
+  if (place == debts_.end() || place->receiver != receiver) debts_.insert(place, {receiver});
+}
+
+// The debt is stored before the fate, which a new agent may find without any further store.
+void Outbox::owe_for_expired(WorkerId receiver, Mark last) {
+  Channel& channel = this->channel(receiver);
+  if (!any_expire_ || channel.state.owes_row != 0 || receiver == testimony.worker) return;
+  for (std::uint32_t index = channel.head; index != kNoMessage; index = messages_[index].next) {
+    const Envelope& envelope = messages_[index].envelope;
+    if (envelope.mark > last) return;
+    if (envelope.mark <= channel.state.accepted || envelope.expires_at > context_.now) continue;
+    channel.state.owes_row = 1;
+    publish(receiver, channel.state);
+    return list_debt(receiver);
+  }
+}
+
+std::span<Outbox::Debt> Outbox::debts() {
+  std::erase_if(debts_, [&](const Debt& debt) {
+    return state_of(debt.receiver).owes_row == 0 || contacts_.is_retired(debt.receiver);
+  });
+  return debts_;
+}
+
+// A message that was given up since that row left may have been sent since, too.
+void Outbox::note_row_taken(WorkerId receiver, Mark through) {
+  SendState state = state_of(receiver);
+  if (state.owes_row == 0 || through < state.accepted) return;
+  state.owes_row = 0;
+  if (places_[receiver] != 0) channel(receiver).state.owes_row = 0;
+  publish(receiver, state);
+}
+
+}  // namespace hearsay

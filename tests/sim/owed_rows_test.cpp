@@ -1,0 +1,104 @@
+// The knowledge of a message that expires before it is queued arrives all the same.
+#include "sim/channel_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// Each is on a machine of its own.
+constexpr WorkerId kTeller = 0;
+constexpr WorkerId kLearner = 1;
+constexpr WorkerId kThird = 2;
+constexpr Time kShortLife = 300 * kMillisecond;
+
+class ExpiredUnsent : public Channels {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(start(make_fleet(3, 3)));
+    rig->require_delivery(kThird, kTeller);
+  }
+  Stamp known_of_third(WorkerId worker) { return rig->endpoint(worker).knows(kThird); }
+  bool learns_within(Time limit) {
+    const Stamp told = known_of_third(kTeller);
+    return rig->run_until([&] { return known_of_third(kLearner) >= told; }, limit);
+  }
+  void expire_in_cut() {
+    isolate(kLearner);
+    rig->run_for(1500 * kMillisecond);
+    send(kTeller, kLearner, 1, kShortLife);
+    ASSERT_EQ(fates(kTeller, 1, kSecond), std::vector{Fate::not_delivered});
+    ASSERT_LT(known_of_third(kLearner), known_of_third(kTeller));
+  }
+  void heal() {
+    for (const WorkerId other : {kTeller, kThird}) rig->mend(computer(kLearner), computer(other));
+  }
+};
+
+TEST_F(ExpiredUnsent, TeachesOnceWhenTheCutHeals) {
+  ASSERT_NO_FATAL_FAILURE(expire_in_cut());
+  heal();
+  EXPECT_TRUE(learns_within(5 * kSecond));
+  rig->run_for(kSecond);
+  rig->require_delivery(kThird, kTeller);
+  EXPECT_FALSE(learns_within(3 * kSecond));
+  EXPECT_FALSE(rig->receive(kLearner));
+}
+
+TEST_F(ExpiredUnsent, TeachesAfterALongCutAndRestartsOfBothAgents) {
+  ASSERT_NO_FATAL_FAILURE(expire_in_cut());
+  rig->run_for(20 * kSecond);
+  for (const WorkerId end : {kTeller, kLearner}) {
+    computer(end).kill_agent();
+    ASSERT_TRUE(computer(end).start_agent());
+  }
+  heal();
+  EXPECT_TRUE(learns_within(8 * kSecond));
+}
+
+TEST_F(ExpiredUnsent, TeachesAReceiverThatStartsLater) {
+  rig->workers[kLearner].reset();
+  rig->run_for(kSecond);
+  send(kTeller, kLearner, 1, kShortLife);
+  ASSERT_EQ(fates(kTeller, 1, kSecond), std::vector{Fate::not_delivered});
+  rig->workers[kLearner] = open(kLearner, kLearner);
+  EXPECT_TRUE(learns_within(kSecond));
+}
+
+TEST_F(ExpiredUnsent, TeachesAReceiverWhoseQueueIsFull) {
+  for (int refusals = 0; refusals < 100; rig->run_for(10 * kMillisecond))
+    refusals = try_send(kLearner, kLearner, 15'000) ? 0 : refusals + 1;
+  send(kTeller, kLearner, 15'000, kShortLife);
+  ASSERT_EQ(fates(kTeller, 1, 2 * kSecond), std::vector{Fate::not_delivered});
+  ASSERT_EQ(metrics(kTeller).messages_sent, 1);
+  EXPECT_TRUE(learns_within(kSecond));
+  EXPECT_EQ(metrics(kLearner).rows_without_message, 1);
+}
+
+TEST_F(ExpiredUnsent, SaysThatEntriesWentWithIt) {
+  rig->workers[kLearner].reset();
+  rig->workers[kLearner] =
+      std::make_unique<WorkerProcess>(computer(kLearner), kLearner, Confirm::automatic);
+  rig->workers[kLearner]->news_subjects.fill(~std::uint64_t{0});
+  ASSERT_TRUE(rig->boot());
+  ASSERT_NO_FATAL_FAILURE(expire_in_cut());
+  heal();
+  ASSERT_TRUE(learns_within(5 * kSecond));
+  send(kTeller, kLearner);
+  rig->run_for(kSecond);
+  const Result<Message> message = rig->receive(kLearner);
+  ASSERT_TRUE(message);
+  EXPECT_TRUE(message->news.entries_cut);
+}
+
+TEST_F(ExpiredUnsent, LeavesTheNewsToALaterMessageThatWaits) {
+  ASSERT_NO_FATAL_FAILURE(expire_in_cut());
+  send(kTeller, kLearner);
+  heal();
+  rig->run_for(4 * kSecond);
+  const Result<Message> message = rig->receive(kLearner);
+  ASSERT_TRUE(message);
+  EXPECT_EQ(message->news.verdict, News::Verdict::newer);
+  EXPECT_EQ(metrics(kLearner).rows_without_message, 0);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
