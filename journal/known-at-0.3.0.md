@@ -19,7 +19,9 @@ The table says where each stands now. The text below it is a record, and does no
 | 29 | Two are tightened: a row may be missing only after the fleet grows, and a watch is excused by when its agent really ran, and not by what the view says. The wait for messages in flight, the purge and the unknown age are promised. The rest excuse no promised answer, but for the bound on `news` in an agent's last step, which stays. [`missed` is now checked](bugs/watch-skips-first-start-of-boot.md) too |
 | 18 | Two causes of a needless `behind` are fixed: [a gap during a recount](bugs/recount-holds-up-a-gap.md), and [a recount that waits](bugs/keeper-behind-without-need.md). Its own seeds cannot be replayed on today's code |
 | 19 | One cause is [fixed](bugs/repair-never-gains-on-log.md). The other seed cannot be replayed on today's code |
-| 26, 30 to 32 | Not looked at again |
+| 26 | Narrowed, as said below. The cap of 40 s stays |
+| 30, 31 | Open: both still depend on the host, and no cause in the product was looked for again |
+| 32 | Not looked at again |
 
 Of the leads in D, testers reproduced those about K34, a subject listed after its reboot, a retired sender's contact, `Failures::take` and `closing`, `restore` and `await_permit`. Each is in the index.
 A retired worker on a written-off machine does open and send, but no promise forbids that. The missing holder of K19, stalled pledges and slow rows at 8 MiB were tried, and did not show. The rest were not tried.
@@ -33,6 +35,11 @@ Leads about messages, from reading the fixes:
 | A slow link gets a copy twice | Reproduced and [fixed](bugs/slow-link-gets-copy-twice.md) |
 | Link and TLS buffers are counted by size, not capacity | True, but no bound was passed. At the least bounds, with floods among 16 and 36 real agents that were paused in turn, the peak was 36 of 49 MiB. A simulated relay for 15 machines took 45 of 49 (`ARelayStaysWithinTheBound`) |
 | Contacts beyond the plan are not capped | True by reading, and not staged. There is at most one for each id, of about 830 bytes, and the plan gives up send blocks for them. At the least bounds it has none to give. A cap is what made [messages hang](bugs/replaced-workers-message-hangs.md) |
+| The index of a queue's gaps is outside the memory plan | True by reading, and neither staged nor fixed. It takes about 100 bytes for each 2,000 gaps on disk. That is 100 KB when senders are held back, and up to 3 MB if every other letter of a full 8 GiB queue has expired. The gaps in memory add 32 KB, or 256 KB on a full disk. All are for each worker |
+| Gaps may take the disk's last 64 MiB | [Fixed](bugs/gaps-take-last-disk-room.md): they leave 1 MiB |
+| A full disk can still purge a channel | Not tried again. Promise 4 states it |
+| Two tests were never seen to fail | Both do. The one of read errors fails if every error is a loss, and `ThatNobodyWantsDoNotCloseTheirChannel` if a sender with no room does not ask for fates |
+| Seed 100401920 on 05039e0: `held up` behind a message to a machine that had lost power | From its trace, the links to that machine were down only after 2.7 s, as promise 7 allows after stalls. The earlier message timed out that much later. The check does not allow for that, and was left as it is |
 | The fence drops the first messages of a sender that crashed and then moved | True by reading, and [its known cost](rules/moves-is-a-fence.md). No promise breaks: the successor is told that earlier outcomes are lost. A mailbox with no mark cannot know what its worker read elsewhere |
 | `discard_read` punches its hole before `refilled` is stored | Refuted by reading. Only a sweep moves `refilled` without storing it, and `Inbox::advance` stores it later in the same poll, before any discard |
 | The notice of a clone allows only 0.5 s one way | Did not show. In the simulator an original that nobody heard still vouched after 3 s, but at six timings its clone took 1.6 s to save, and the original was unsure by then |

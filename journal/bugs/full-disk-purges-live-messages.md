@@ -17,5 +17,5 @@ The archive could not write, although the reader had passed 64 bytes of spill fo
 
 ## Fix
 
-When a write of the archive fails, the queue gives back what has been read, and the write is tried again at once. The archive need leave nothing free. The test failed before the fix. The script failed before, and holds now.
+When a write of the archive fails, the queue gives back what has been read, and the write is tried again at once. The archive need leave [only 1 MiB](gaps-take-last-disk-room.md) free. The test failed before the fix. The script failed before, and holds now.
 The purge remains as the last resort on a disk that takes nothing even then, since a reader that waited would hold up every sender.

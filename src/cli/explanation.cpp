@@ -134,7 +134,8 @@ void describe_health(const Names& names, const Explanation& explanation,
   }
 }
 
-std::string describe_stuck(const Names& names, const StuckChannel& channel) {
+std::string describe_stuck(const Names& names, const StuckChannel& channel,
+                           const Presence& subject) {
   const std::string sender = names.worker(channel.sender);
   const std::string receiver = names.worker(channel.receiver);
   std::string cause;
@@ -147,6 +148,12 @@ std::string describe_stuck(const Names& names, const StuckChannel& channel) {
       break;
     case Obstacle::receiver_full:
       cause = "the queue of " + receiver + " is full";
+      if (channel.receiver == subject.worker && subject.unread == 0) {
+        cause += fmt::format(
+            ", though nothing is unread. Outcomes of dropped messages take its room until {} "
+            "reads them, and it cannot while {} leaves an earlier message unconfirmed",
+            sender, receiver);
+      }
       break;
     case Obstacle::receiver_stopping:
       cause = receiver + " has stopped taking messages";
@@ -202,7 +209,7 @@ std::vector<std::string> sentences(const Names& names, const Explanation& explan
         fmt::format("It has had {} refused.", counted(explanation.queue->refusals, "send")));
   }
   for (const StuckChannel& channel : explanation.stuck) {
-    lines.push_back(describe_stuck(names, channel));
+    lines.push_back(describe_stuck(names, channel, presence));
   }
   const std::uint64_t listed =
       std::ranges::count(explanation.stuck, presence.worker, &StuckChannel::sender);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "checks.hpp"
+#include "protocol/residents/spill_end.hpp"
 
 namespace hearsay::test {
 namespace {
@@ -51,6 +52,17 @@ TEST(SpillFiles, TakeAReadErrorForALossOnlyOnceItHasLasted) {
   EXPECT_EQ(read(patient, 1, 0, 4).error().code, Errc::io);
   std::filesystem::rename(folder.path() / "aside", segment);
   EXPECT_EQ(must(read(patient, 1, 0, 4)), "kept");
+}
+
+// What must stay free is set so that this disk's room lies between the two limits, or below both.
+TEST(SpillFiles, LeaveRoomForTheIncarnationRecordEvenFromGaps) {
+  const TempFolder folder;
+  const std::uint64_t free = std::filesystem::space(folder.path()).available;
+  SpillFiles crowded(folder.path(), 8 * free);
+  EXPECT_FALSE(crowded.write(1, 0, as_bytes("letters")));
+  EXPECT_TRUE(crowded.write(1 | kArchiveStream, 0, as_bytes("gaps")));
+  SpillFiles full(folder.path(), 512 * free);
+  EXPECT_FALSE(full.write(1 | kArchiveStream, 0, as_bytes("gaps")));
 }
 
 TEST(SpillFiles, DiscardOnlyWhatIsAskedFor) {
