@@ -232,7 +232,7 @@ void Links::handle_frame(Link& link, Reader& in) {
     const Time left_at = context_.policy.starved ? looked_at : std::min(echo, looked_at);
     const Time round_trip = std::clamp(looked_at - left_at, kMicrosecond, 60 * kSecond);
     link.health.note_round_trip(round_trip);
-    const Time path = std::min(link.clock.least_round_trip(), kSecond);
+    const Time path = std::min(link.clock.least_round_trip(), kStageTimeout);
     link.window.note_round_trip(round_trip, left_at, path, context_.now);
     link.window.note_read(unread - link.health.unread(), round_trip, path, context_.now);
   }
@@ -321,7 +321,10 @@ void Links::tick() {
     link->health.note_held_nearby(held);
     const Time age = context_.awake.time_since(link->since, now);
     if (link->stage != Link::Stage::open) {
-      if (age > kStageTimeout) close(*link);
+      // A dial takes two round trips, and each may have the whole time.
+      const bool is_dialling = link->stage == Link::Stage::dialling;
+      const Time first_trip = is_dialling ? context_.host.dial_answered_in(id) : 0;
+      if (age > kStageTimeout + first_trip) close(*link);
     } else if (link->errand) {
       if (age > kErrandLifetime) close(*link);
     } else if (link->health.down_for(now) > kLongestDown) {
