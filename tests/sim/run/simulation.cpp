@@ -108,7 +108,7 @@ Report report_on(std::uint64_t seed, const Scenario& scenario, bool tracing) {
 
 Report simulate(std::uint64_t seed, const Choices& chosen, bool tracing) {
   const Scenario scenario = draw_scenario(seed, chosen, true);
-  const Report first = report_on(seed, scenario, tracing);
+  Report first = report_on(seed, scenario, tracing);
   if (!scenario.is_light || !first.check.empty()) return first;
   Report second = report_on(seed, draw_scenario(seed, chosen, false), tracing);
   second.digest ^= first.digest;
