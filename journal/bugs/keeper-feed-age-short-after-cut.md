@@ -24,6 +24,6 @@ Reading the code found three more ways. None was seen in a run.
 
 ## Fix
 
-The ages are read inside the table's seqlock, so a change in between makes the asker read both again. A bulletin below the feed's head is not applied, such a page is dropped, and the repeat is queued as of the vetting's start. Each test failed before its fix.
+The ages are read inside the table's seqlock, so a change in between makes the asker read both again. A bulletin below the feed's head is not applied, such a page is dropped, and the repeat is queued as of the vetting's start. Each test failed before its fix. Two runs of the script then showed nothing, which alone proves little.
 
 A holder's `feed_age` is still read afterwards. It says only what this machine has, which is true when it is read.

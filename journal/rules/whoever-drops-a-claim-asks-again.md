@@ -18,3 +18,5 @@ For one round trip after a keeper comes back it is still missing, as if word of 
 
 The first recount froze the age of each feed that it asked for, so a long one marked healthy keepers `behind` (`feed age`, seed 985). Such a feed lacks no change, so each page now renews it, after the changes that overtook the page have been applied again.
 `CrowdedKeepers.ALongRecountLeavesNoKeeperBehind` failed before that. `NoneStaysMissingAfterMoreThanSixCameAndWent` shows the older hole that the draw of 1 in 50 was meant to cover.
+
+Recalls cost little where they were measured. With `return_costs` on 64 machines and 512 workers, a third of which lose power, bulletins took 261 KB/s in the first two seconds, and 254 without recalls. Larger fleets were not run.
