@@ -130,6 +130,8 @@ would not be bound by it. The next boot is not, so a pledge reaches over one boo
 
 It costs a record between every two machines when a further one goes, so an agent waits 20 ms for each machine of the fleet first. That was not measured on a large fleet. A machine that meets only those it shuns saves nothing with them.
 
+Any restart voided a pledge, and it did nothing for a machine that had left earlier. [Leavers](rules/leavers-hold-nothing-alone.md) make up for both.
+
 Still unsure: machines that boot together while others are away, and one that boots before it could pledge. The first is partly knowable, but a machine that has booted holds no pledge, and may have released one.
 
 ## Clones

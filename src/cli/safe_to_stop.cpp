@@ -62,7 +62,7 @@ void count_copies(const Status& status, bool is_retired, StopAdvice& advice) {
   if (!is_retired && status.metric("pledges_awaited") != 0) {
     advice.obstacles.emplace_back(
         "Two or more machines are away, and it has not yet shown the rest that none of its "
-        "published state depends on them.");
+        "published state depends on them, or one that is back is still catching up.");
   }
   if (status.metric("copies_awaited") == 0) return;
   advice.obstacles.emplace_back(

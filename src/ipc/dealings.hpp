@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 
 #include "fleet/fleet.hpp"
 
@@ -24,6 +25,13 @@ class SharedBits {
   void clear() {
     for (std::atomic<std::uint64_t>& word : words_) word.store(0);
   }
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (std::size_t index = 0; index < words_.size(); ++index) {
+      for (std::uint64_t word = words_[index].load(); word != 0; word &= word - 1)
+        visit(64 * index + static_cast<std::size_t>(std::countr_zero(word)));
+    }
+  }
 
  private:
   static std::uint64_t bit(std::size_t index) { return std::uint64_t{1} << index % 64; }
@@ -43,10 +51,23 @@ struct Inventory {
   std::atomic<bool> is_caught_up;
 };
 
+// See protocol/state/leavers.hpp.
+struct LeaverBits {
+  MachineBits left;
+  MachineBits back;     // Of those: it, or a pledge that named it, may have been in use since.
+  MachineBits booted;   // Of those: it has booted since.
+  MachineBits pledged;  // Its pledge names all of those, so it joins them if it goes.
+  MachineBits touched;  // What would have made it `back` has happened since this machine settled.
+  // Hashes of the boots that those were last known to be in.
+  std::atomic<std::uint64_t> boots_of_left;
+  std::atomic<std::uint64_t> boots_of_pledged;
+};
+
 struct Dealings {
   MachineBits shunned;  // Named in a pledge that may still stand.
   MachineBits met;      // Has sent a copy, an offer or a receipt since this machine booted.
   Inventory inventory;
+  LeaverBits leavers;
   std::atomic<bool> is_boot_known;         // Enough machines have taken notice of this boot.
   std::atomic<bool> may_versions_lead;     // As in `MachineContext`.
   std::atomic<std::uint64_t> known_moves;  // The sum of the moves that enough have taken notice of.

@@ -70,7 +70,10 @@ std::string describe_view() {
             AT(changes_written), AT(residents), AT(permits), AT(changes), AT(status),
             AT(machines_behind), AT(lacks_previews), AT(claims_as_of), AT(doubts_until), AT(feeds),
             AT(least_transits), AT(undecided), AT(dealings), AT(offsets), AT(excerpts));
-  STRUCTURE(Dealings, AT(shunned), AT(met), AT(inventory), AT(is_boot_known), AT(known_moves));
+  STRUCTURE(Dealings, AT(shunned), AT(met), AT(inventory), AT(leavers), AT(is_boot_known),
+            AT(known_moves));
+  STRUCTURE(LeaverBits, AT(left), AT(back), AT(booted), AT(pledged), AT(touched), AT(boots_of_left),
+            AT(boots_of_pledged));
   STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(whole_sum), AT(is_caught_up));
   STRUCTURE(ClockOffset, AT(copy), AT(least), AT(most), AT(at), AT(wall_lead), AT(machine),
             AT(is_known));

@@ -56,6 +56,8 @@ enum class Record : std::uint8_t {
   pledge_taken = 56,
   notice = 57,
   notice_taken = 58,
+  settled_question = 59,
+  settled = 60,
 };
 
 // The machines that a bulletin or a row report is for: all, or those where someone is asking.

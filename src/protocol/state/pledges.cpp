@@ -13,8 +13,9 @@ constexpr Time kWaitPerMachine = 20 * kMillisecond;
 constexpr std::size_t kToldOfReturn = 3;
 
 constexpr unsigned kStands = 1;
-// Its word ends no pledge, since the original could still hold that.
-constexpr unsigned kMayBeClone = 2;
+// The sender may be a clone, whose original could still hold the pledge. Or it shuns the maker, and
+// may count as a leaver whose word is not missed.
+constexpr unsigned kEndsNothing = 2;
 
 }  // namespace
 
@@ -44,10 +45,11 @@ std::uint64_t sum_of(std::span<const Stay> stays) {
 
 void Pledge::put(Buffer& out) const {
   put_machines(out, absent);
+  put_machines(out, leavers);
   put_stays(out, whole);
 }
 
-Pledge Pledge::take(Reader& in) { return {take_machines(in), take_stays(in)}; }
+Pledge Pledge::take(Reader& in) { return {take_machines(in), take_machines(in), take_stays(in)}; }
 
 void OwnPledge::revise() {
   revised_in_ = ++number_;
@@ -68,6 +70,7 @@ void OwnPledge::note_return(MachineId machine) {
   if (!returned_.try_emplace(machine, number_ + 1).second) return;
   ++number_;
   pledge_.absent.erase(machine);
+  pledge_.leavers.erase(machine);
   for (const MachineEntry& other : context_.fleet.machines) requests_.close(kind_, other.id, {});
 }
 
@@ -99,25 +102,35 @@ void OwnPledge::tick(bool is_caught_up, const std::function<std::vector<Stay>()>
   // In a fleet of four, the two that would be left are no majority, so each could have a clone.
   const bool is_needed =
       absent.size() >= kFewestAbsent || (!absent.empty() && others.size() == kCopies - 1);
-  if (is_needed && is_overdue && others.size() >= std::max(kCopies - 1, absent.size())) {
+  // Until it has caught up, a return would only make it end the pledge by which it may do so.
+  if (is_needed && is_caught_up && is_overdue &&
+      others.size() >= std::max(kCopies - 1, absent.size())) {
     name(absent);
     is_all_named = true;
   }
+  LeaverTally leavers = leavers_();
   if (is_needed && is_caught_up) {
-    if (std::vector<Stay> stays = whole(); stays != pledge_.whole) {
+    std::erase_if(leavers.gone, [&](MachineId one) { return !pledge_.absent.contains(one); });
+    if (std::vector<Stay> stays = whole();
+        stays != pledge_.whole || leavers.gone != pledge_.leavers) {
       pledge_.whole = std::move(stays);
+      pledge_.leavers = std::move(leavers.gone);
       revise();
     }
   }
 
   const auto lacks_it = [&](MachineId machine) { return !holders_.contains(machine); };
   const auto lacking = static_cast<std::size_t>(std::ranges::count_if(others, lacks_it));
-  context_.metrics.pledges_awaited = !is_needed ? 0 : is_all_named ? lacking : others.size();
+  context_.metrics.pledges_awaited = leavers.unsettled + (!is_needed     ? 0
+                                                          : is_all_named ? lacking
+                                                                         : others.size());
   is_true_ = is_needed && is_all_named && is_caught_up && (lacking != 0 || !returned_.empty()) &&
              replication_.is_recounted();
-  for (std::size_t index = 0; index < others.size(); ++index) {
-    if ((is_true_ && lacks_it(others[index])) || (!returned_.empty() && index < kToldOfReturn))
-      requests_.open(kind_, {others[index], {}}, context_.now + context_.tuning.state.resend_after);
+  std::size_t told = 0;
+  for (const MachineId machine : others) {
+    const bool is_told = !returned_.empty() && !is_retired(machine) && told++ < kToldOfReturn;
+    if ((is_true_ && lacks_it(machine)) || is_told)
+      requests_.open(kind_, {machine, {}}, context_.now + context_.tuning.state.resend_after);
   }
 }
 
@@ -139,8 +152,10 @@ void OwnPledge::on_taken(MachineId machine, Reader& in) {
   const bool stands = (flags & kStands) != 0;
   // A pledge that names that machine could stand without its word.
   if (!in.ok() || shunned().has(machine)) return;
+  // No survey waits for ever for the word of a retired machine.
+  const bool ends = (flags & kEndsNothing) == 0 && !is_retired(machine);
   const std::size_t lifted = std::erase_if(returned_, [&](const auto& entry) {
-    const bool is_lifted = entry.second <= number && (flags & kMayBeClone) == 0;
+    const bool is_lifted = entry.second <= number && ends;
     if (is_lifted) shunned().remove(entry.first);
     return is_lifted;
   });
@@ -174,6 +189,7 @@ Pledge HeldPledges::standing(MachineId machine) const {
     const Time last = std::max(dealt_at, roster_.heard_at(absent));
     return last != 0 && last + kHeardWithin > found->second.taken_at;
   });
+  std::erase_if(pledge.leavers, [&](MachineId one) { return !pledge.absent.contains(one); });
   return pledge;
 }
 
@@ -193,10 +209,11 @@ bool HeldPledges::fill(Session& session) {
   if (owed == owed_.end()) return false;
   Lane& lane = session.small();
   if (!session.has_room(lane)) return true;
+  const Dealings& dealings = context_.view.header->dealings;
+  const bool ends = dealings.is_boot_known && !dealings.shunned.has(session.peer);
   put_record(lane.out, Record::pledge_taken, [&] {
     lane.out.varint(owed->second.first);
-    lane.out.byte((owed->second.second ? kStands : 0) |
-                  (context_.view.header->dealings.is_boot_known ? 0 : kMayBeClone));
+    lane.out.byte((owed->second.second ? kStands : 0) | (ends ? 0 : kEndsNothing));
   });
   owed_.erase(owed);
   return false;

@@ -35,10 +35,17 @@ inline constexpr std::size_t kFewestHolders = 2;
 
 struct Pledge {
   MachineList absent;
+  MachineList leavers;      // Those of them that the machine knows for leavers.
   std::vector<Stay> whole;  // Its own workers of which the machine had every saved version.
 
   void put(Buffer& out) const;
   static Pledge take(Reader& in);
+};
+
+// What a pledge needs to know of the leavers.
+struct LeaverTally {
+  MachineList gone;
+  std::size_t unsettled = 0;  // Are back, and could not catch up if this machine went now.
 };
 
 // This machine's.
@@ -46,13 +53,15 @@ class OwnPledge final : Requester {
  public:
   // `matters` says whether a machine that is away may have copies.
   OwnPledge(Context& context, Requests& requests, const Placement& placement,
-            Replication& replication, std::function<bool(MachineId)> matters)
+            Replication& replication, std::function<bool(MachineId)> matters,
+            std::function<LeaverTally()> leavers)
       : context_(context),
         requests_(requests),
         kind_(requests.enrol(*this)),
         placement_(placement),
         replication_(replication),
-        matters_(std::move(matters)) {}
+        matters_(std::move(matters)),
+        leavers_(std::move(leavers)) {}
 
   void tick(bool is_caught_up, const std::function<std::vector<Stay>()>& whole);
   void on_taken(MachineId machine, Reader& in);
@@ -61,6 +70,10 @@ class OwnPledge final : Requester {
  private:
   Written write(const Request& request, Session& session) override;
   [[nodiscard]] MachineBits& shunned() const { return context_.view.header->dealings.shunned; }
+  [[nodiscard]] bool is_retired(MachineId machine) const {
+    const MachineEntry* entry = context_.fleet.machine(machine);
+    return entry != nullptr && entry->retired;
+  }
   void name(const std::vector<MachineId>& absent);
   void note_return(MachineId machine);
   void revise();
@@ -71,6 +84,7 @@ class OwnPledge final : Requester {
   const Placement& placement_;
   Replication& replication_;
   std::function<bool(MachineId)> matters_;
+  std::function<LeaverTally()> leavers_;
 
   Pledge pledge_;
   bool is_true_ = false;

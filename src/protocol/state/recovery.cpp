@@ -12,20 +12,22 @@ constexpr Time kLongestGap = 4 * kSecond;
 
 Recovery::Recovery(Context& context, const Floors& floors, const Roster& roster,
                    const Membership& membership, const Store& store, Surveys& surveys,
-                   OwnNotice& notice)
+                   OwnNotice& notice, Leavers& leavers)
     : context_(context),
       floors_(floors),
       roster_(roster),
       membership_(membership),
       store_(store),
       surveys_(surveys),
-      notice_(notice) {
+      notice_(notice),
+      leavers_(leavers) {
   if (context.view.header->dealings.is_boot_known) note_boots();
 }
 
 void Recovery::start_again() {
   awaited_ = 0;
   ask_at_ = 0;
+  knows_leavers_ = false;
   gap_ = kShortestGap;
   await_copies(std::max<std::size_t>(copies_awaited_, 1));
 }
@@ -233,9 +235,12 @@ void Recovery::on_survey(const Survey& survey) {
   if (awaited_ == 0 || survey.number < awaited_) return;
   awaited_ = 0;
   answered_at_ = context_.now;
+  const bool has_missed_nothing = survey.is_conclusive || survey.leavers;
   // Under another file, a worker of this machine may still be publishing on its last one.
-  const bool is_final = survey.is_conclusive && survey.are_files_alike;
-  std::size_t awaited = survey.debtors;
+  const bool is_final = has_missed_nothing && survey.are_files_alike;
+  knows_leavers_ =
+      survey.leavers ? leavers_.adopt(*survey.leavers, survey.began_at) : survey.is_conclusive;
+  std::size_t awaited = survey.debtors + (has_missed_nothing && !knows_leavers_ ? 1 : 0);
   bool has_all_sighted = true;
   for (auto& [subject, own] : own_) {
     const auto sightings = survey.sightings.find(subject);
@@ -262,7 +267,7 @@ void Recovery::on_survey(const Survey& survey) {
       !was_leaning_)
     may_be_replaced_ = false;
   if (rules_out_clone(survey)) may_have_clone_ = false;
-  if ((survey.is_conclusive || survey.pledge) && survey.debtors == 0) is_caught_up_ = true;
+  if ((has_missed_nothing || survey.pledge) && survey.debtors == 0) is_caught_up_ = true;
   // By now a survey that only came at a bad moment would have been followed by a better one.
   if (gap_ == kLongestGap) explain_wait(survey);
   remember();

@@ -6,6 +6,7 @@
 // nothing, unless the disk holds all of the inventory that the last agent left in shared memory.
 #pragma once
 
+#include "protocol/state/leavers.hpp"
 #include "protocol/state/notices.hpp"
 #include "protocol/state/surveys.hpp"
 
@@ -14,7 +15,8 @@ namespace hearsay {
 class Recovery {
  public:
   Recovery(Context& context, const Floors& floors, const Roster& roster,
-           const Membership& membership, const Store& store, Surveys& surveys, OwnNotice& notice);
+           const Membership& membership, const Store& store, Surveys& surveys, OwnNotice& notice,
+           Leavers& leavers);
 
   void follow_fleet();
   // Call each turn, before any answer is given.
@@ -26,6 +28,10 @@ class Recovery {
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
   // Whether it has caught up, and has also fetched all that belongs here by the present file.
   [[nodiscard]] bool awaits_nothing() const { return is_caught_up_ && copies_awaited_ == 0; }
+  // And it needs nobody to take it for a leaver any more.
+  [[nodiscard]] bool is_settled() const {
+    return awaits_nothing() && knows_leavers_ && !was_cut_off_;
+  }
   // While this machine heard few others, its workers may have been moved and have saved elsewhere.
   // It then vouches for none of them, until most machines have shown that they were not.
   [[nodiscard]] bool may_be_replaced() const { return may_be_replaced_ || may_have_clone_; }
@@ -71,10 +77,12 @@ class Recovery {
   const Store& store_;
   Surveys& surveys_;
   OwnNotice& notice_;
+  Leavers& leavers_;
   std::map<WorkerId, Own> own_;
   std::vector<MachineId> leaving_;  // Retired, and still waited for when the file came.
   bool has_inherited_ = false;
   bool is_caught_up_ = false;
+  bool knows_leavers_ = false;  // Or too few are unaccounted for to need them.
   // Some saved version of a worker that is whole may be only in memory, which the next agent lacks.
   bool is_disk_behind_ = false;
   std::size_t copies_awaited_ = 0;

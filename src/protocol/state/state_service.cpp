@@ -19,18 +19,22 @@ StateService::StateService(Context& context, const Routes& routes, Floors& floor
                 [this](Store::Key key) { replication_.note_relied_on(key); }),
       publications_(context, residents, store_, replication_, claims_),
       held_pledges_(context, sessions, routes, floors, roster),
+      leavers_(context, requests, placement_, floors, held_pledges_,
+               [this](MachineId machine) { return may_have_copies(machine); }),
       own_notice_(context, requests, placement_, membership_, replication_,
                   [this](MachineId machine) { return may_have_run(machine); }),
       taken_notices_(context, sessions, routes, floors, roster, membership_),
       surveys_(context, requests, placement_, membership_, floors, *this),
-      recovery_(context, floors, roster, membership_, store_, surveys_, own_notice_),
-      survey_answers_(context, sessions, store_, replication_, held_pledges_, floors, membership_,
-                      recovery_),
+      recovery_(context, floors, roster, membership_, store_, surveys_, own_notice_, leavers_),
+      survey_answers_(context, sessions, store_, replication_, held_pledges_, leavers_, floors,
+                      membership_, recovery_),
       answers_(context, sessions, store_, placement_, replication_, publications_, recovery_),
       lookups_(context, requests, placement_, surveys_),
       fetches_(context, lookups_),
-      own_pledge_(context, requests, placement_, replication_,
-                  [this](MachineId machine) { return may_have_copies(machine); }) {}
+      own_pledge_(
+          context, requests, placement_, replication_,
+          [this](MachineId machine) { return may_have_copies(machine); },
+          [this] { return leavers_.tally(); }) {}
 
 // A machine whose id is below every witness's may have run before any of them was added.
 bool StateService::may_have_run(MachineId machine) const {
@@ -95,6 +99,7 @@ void StateService::serve() {
   follow_store();
   follow_leads();
   recovery_.serve();
+  leavers_.serve(recovery_.is_settled());
   if (recovery_.is_caught_up()) store_.give_up_unread();
   claims_.serve();
   surveys_.serve();
@@ -110,6 +115,7 @@ void StateService::tick() {
   answers_.wake_askers();
   survey_answers_.wake_askers();
   surveys_.tick();
+  leavers_.tick();
   // A new pledge takes the place of the one by which this machine may still be catching up.
   own_pledge_.tick(recovery_.awaits_nothing(), [this] { return recovery_.whole(); });
   claims_.tick();
@@ -154,14 +160,21 @@ void StateService::on_record(Session& session, Record type, Reader& in) {
     case Record::copy:
     case Record::offer:
       held_pledges_.note_dealing(session.peer);
+      leavers_.note_contact(session.peer);
       return receipts_.on_record(session.peer, type, in);
     case Record::receipt:
       held_pledges_.note_dealing(session.peer);
+      leavers_.note_contact(session.peer);
       return replication_.on_receipt(session.peer, in);
     case Record::pledge:
-      return held_pledges_.on_pledge(session.peer, in);
+      held_pledges_.on_pledge(session.peer, in);
+      return leavers_.note_pledge(session.peer);
     case Record::pledge_taken:
       return own_pledge_.on_taken(session.peer, in);
+    case Record::settled_question:
+      return leavers_.on_question(session.peer);
+    case Record::settled:
+      return leavers_.on_settled(session.peer);
     case Record::notice:
       return taken_notices_.on_notice(session.peer, in);
     case Record::notice_taken:

@@ -63,6 +63,7 @@ class StateService final : SurveyUser {
   Receipts receipts_;
   Publications publications_;
   HeldPledges held_pledges_;
+  Leavers leavers_;
   OwnNotice own_notice_;
   TakenNotices taken_notices_;
   Surveys surveys_;

@@ -35,6 +35,9 @@ bool SurveyAnswers::put_part(Buffer& out, MachineId asker, Owed& owed) const {
   out.fixed(membership_.file_digest());
   put_age(out, context_.now - replication_.dropped_at());
   (question.asks_for_debts ? pledges_.standing(asker) : Pledge{}).put(out);
+  (question.asks_for_debts ? leavers_.report(store_.losses() != 0 || store_.is_blind())
+                           : LeaverReport{})
+      .put(out);
   auto next = store_.versions().lower_bound(owed.next);
   for (std::size_t count = 0; next != store_.versions().end() && count < kSightingsAtOnce; ++next) {
     const auto& [key, version] = *next;

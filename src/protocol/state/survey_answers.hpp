@@ -8,13 +8,14 @@ namespace hearsay {
 class SurveyAnswers {
  public:
   SurveyAnswers(Context& context, Sessions& sessions, const Store& store, Replication& replication,
-                const HeldPledges& pledges, Floors& floors, const Membership& membership,
-                Recovery& recovery)
+                const HeldPledges& pledges, const Leavers& leavers, Floors& floors,
+                const Membership& membership, Recovery& recovery)
       : context_(context),
         sessions_(sessions),
         store_(store),
         replication_(replication),
         pledges_(pledges),
+        leavers_(leavers),
         floors_(floors),
         membership_(membership),
         recovery_(recovery) {}
@@ -41,6 +42,7 @@ class SurveyAnswers {
   const Store& store_;
   Replication& replication_;
   const HeldPledges& pledges_;
+  const Leavers& leavers_;
   Floors& floors_;
   const Membership& membership_;
   Recovery& recovery_;

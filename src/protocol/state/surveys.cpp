@@ -43,7 +43,7 @@ void Surveys::begin() {
                .setbacks = setbacks_,
                .machine_limit = context_.fleet.machines.back().id + std::size_t{1}};
   for (const auto& [subject, sightings] : running_->sightings) question_.filter.add(subject);
-  began_at_ = context_.now;
+  running_->began_at = began_at_ = context_.now;
   digest_ = membership_.file_digest();
   has_copy_moved_ = is_any_copy_lacking_ = is_any_scanning_ = false;
   fewest_copies_ = kCopies;
@@ -53,6 +53,7 @@ void Surveys::begin() {
   most_machines_ = context_.fleet.machines.size();
   retired_at_start_ = retired_machines(context_.fleet);
   pledge_.reset();
+  leaver_answers_.clear();
   is_pledge_inherited_ = false;
   standings_.clear();
   // A retired machine may still be handing its copies on.
@@ -177,6 +178,12 @@ void Surveys::judge(Survey& survey) const {
   survey.awaits_scans = !survey.is_conclusive && is_any_scanning_ && survey.have_most_answered;
   if (away == 0 && !is_complete(0)) survey.awaited_retired = awaited;
   if (survey.have_most_answered && does_pledge_cover(missing)) survey.pledge = pledge_;
+  if (question_.asks_for_debts && survey.have_most_answered && !survey.knows_of_clone &&
+      copies == kCopies && count_strangers() == 0) {
+    std::erase_if(missing, [&](MachineId one) { return leaver_answers_.contains(one); });
+    survey.leavers =
+        prove_leavers(context_.fleet, {missing.begin(), missing.end()}, leaver_answers_);
+  }
 }
 
 void Surveys::finish() {
@@ -234,6 +241,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   const auto digest = in.fixed<std::uint64_t>();
   const Time since_drop = take_age(in);
   Pledge pledge = Pledge::take(in);
+  LeaverReport leavers = LeaverReport::take(in);
   const bool is_awaited = running_ && number == running_->number && machine < standings_.size() &&
                           standings_[machine] == Standing::asked;
   while (!in.empty()) {
@@ -272,6 +280,12 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
     if ((flags & kIsCaughtUp) == 0) running_->catching_up.push_back(machine);
     running_->done_with_retired += accounted_for.contains(context_.self) ? 1 : 0;
     running_->caught_up += (flags & kIsCaughtUp) != 0 ? 1 : 0;
+  }
+  if (question_.asks_for_debts && entry != nullptr &&
+      (!entry->retired || is_unaccounted_for(*entry))) {
+    leaver_answers_[machine] = {std::move(leavers),
+                                (flags & (kIsCaughtUp | kIsBlind)) == kIsCaughtUp,
+                                (flags & kMayHaveClone) != 0};
   }
   Standing standing = (flags & kMayHaveClone) != 0 ? Standing::in_doubt : Standing::caught_up;
   if ((flags & kIsCaughtUp) == 0) standing = Standing::catching_up;

@@ -5,6 +5,7 @@
 // is about, and one runs at a time, so those who ask meanwhile share the next.
 #pragma once
 
+#include "protocol/state/leaver_proof.hpp"
 #include "protocol/state/pledges.hpp"
 #include "protocol/state/survey_wire.hpp"
 
@@ -19,6 +20,7 @@ struct Survey {
   };
 
   std::uint64_t number = 0;
+  Time began_at = 0;
   std::map<WorkerId, std::vector<Sighting>> sightings;  // Of each subject, newest first.
   // No saved version can have been missed: either every machine answered, or fewer than a version
   // has copies are unaccounted for. Those are out of reach, or may have lost what they had. Most
@@ -31,6 +33,8 @@ struct Survey {
   bool awaits_scans = false;  // It may be, once some machines have read their disks.
   // Set if, by this machine's pledge, all that it may have lost is on machines that answered.
   std::optional<Pledge> pledge;
+  // Set if it can have missed nothing, since all that are unaccounted for are leavers.
+  std::optional<LeaverProof> leavers;
   bool have_most_answered = false;
   bool knows_of_clone = false;  // Some machine knows of a later boot of this one.
   // The absent retired machines, if nothing else keeps it from being conclusive.
@@ -137,6 +141,7 @@ class Surveys final : Requester {
   bool is_any_scanning_ = false;
   MachineList retired_at_start_;
   std::optional<Pledge> pledge_;  // What every answer so far has of this machine's.
+  std::map<MachineId, LeaverAnswer> leaver_answers_;
   bool is_pledge_inherited_ = false;
   bool has_copy_moved_ = false;
   bool is_any_copy_lacking_ = false;
