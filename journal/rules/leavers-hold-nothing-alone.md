@@ -42,6 +42,7 @@ Only catching up uses the proof. A fetch that needs a survey is still `out_of_re
 - **A leaver that comes back voids the pledges that name it.** One that started within a second of another's stop kept that one out. Only a later dealing with the maker does harm.
 - **A machine that is back can report its own marks.** It learns late of boots that are long over.
 - **The end of a pledge should mark those it named.** A machine that comes back may release one whose last words it hears. The maker's own mark is enough.
+- **A machine joins when it is missed.** One that reboots within a second never is, so its boot lets it join too.
 - **A leaver that is back and unheard has gone again.** It may only just have booted.
 
 ## Cost

@@ -152,6 +152,16 @@ TEST_F(Leaving, OneMayBootJustAsAnotherStops) {
   }
 }
 
+TEST_F(Leaving, OneMayRebootBeforeItIsMissed) {
+  stop_in_turn({11, 10, 9});
+  ASSERT_TRUE(gives_yes(8));
+  replace_disk(8);
+  for (const std::size_t machine : {8, 10}) {
+    boot(machine);
+    expect_caught_up(machine);
+  }
+}
+
 TEST_F(Leaving, NoneIsSafeToStopWhileOneThatIsBackCatchesUp) {
   stop_in_turn({11, 10, 9});
   set_links({6, 7}, all_but({6, 7}), false);

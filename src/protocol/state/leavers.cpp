@@ -85,6 +85,8 @@ void Leavers::mark_back(MachineId machine) {
 
 void Leavers::note_boot(MachineId machine, std::uint64_t before) {
   const bool is_next = floors_.boots(machine) == before + 1;
+  // It may have gone and come back before it was missed.
+  if (bits().pledged.has(machine) && !members_.contains(machine)) add(machine, false);
   // Nobody can answer for a boot in between.
   if (!is_next || bits().booted.has(machine)) remove(machine);
   bits().pledged.remove(machine);
