@@ -132,7 +132,7 @@ void testify(PyObject* self) {
 
 // Only a thread's destroying answers for anything, and the library then walks that thread's stack.
 // A greenlet's is not whole, so a new thread does it.
-void destroy(hearsay_worker* worker, bool is_in_order) {
+void destroy_worker(hearsay_worker* worker, bool is_in_order) {
   const auto run = [](void* handle) -> void* {
     hearsay_worker_destroy(static_cast<hearsay_worker*>(handle));
     return nullptr;
@@ -154,8 +154,8 @@ PyObject* worker_capsule(hearsay_worker* worker) {
   auto leftovers = std::make_unique<Leftovers>();
   PyObject* made = PyCapsule_New(worker, kKind<hearsay_worker>, [](PyObject* self) {
     const std::unique_ptr<Leftovers> left(&leftovers_of(self));
-    destroy(static_cast<hearsay_worker*>(PyCapsule_GetPointer(self, kKind<hearsay_worker>)),
-            left->ends_in_order && !left->outcomes);
+    destroy_worker(static_cast<hearsay_worker*>(PyCapsule_GetPointer(self, kKind<hearsay_worker>)),
+                   left->ends_in_order && !left->outcomes);
   });
   if (made == nullptr) return nullptr;
   std::ignore = owned.release();

@@ -16,7 +16,7 @@ TEST(Interruptions, NoCallOnAWorkerActsOnACancellation) {
   std::thread([&] {
     pthread_cancel(pthread_self());
     auto first = fleet.open(0);
-    first->fd(kMessages);
+    std::ignore = first->fd(kMessages);
     pass(*first, *second);
     pass(*second, *first);
     must(first->wait_for_copies(must(first->publish(as_bytes("x"))), patiently()));

@@ -179,6 +179,32 @@ TEST_P(HiddenPause, NeighboursThatBootWithOtherWallClocksShowNone) {
   EXPECT_EQ(made_up(guest), 0);
 }
 
+// A time server steps the neighbour's clock, and perhaps this machine's, after they have met.
+TEST_P(HiddenPause, AWallClockThatWasSetRightLongAgoShowsNone) {
+  constexpr Time kSlow = 3600 * kSecond;
+  Computer& neighbour = rig.computers[2];
+  for (const bool are_both_slow : {false, true}) {
+    neighbour.clocks.wall_origin -= kSlow;
+    guest.clocks.wall_origin -= are_both_slow ? kSlow : 0;
+    neighbour.kill_agent();
+    ASSERT_TRUE(neighbour.start_agent());
+    rig.run_for(2 * kSecond);
+    neighbour.clocks.wall_origin += kSlow;
+    guest.clocks.wall_origin += are_both_slow ? kSlow : 0;
+    rig.run_for(2 * kSecond);
+    for (const Computer& other : rig.computers) rig.cut(guest, other);
+    reboot(2);
+    rig.run_for(3 * kSecond);
+    rig.mend(guest, neighbour);
+    rig.run_for(6 * kSecond);
+    EXPECT_EQ(made_up(guest), 0);
+    for (const Computer& other : rig.computers) {
+      if (&other != &neighbour) rig.mend(guest, other);
+    }
+    rig.run_for(4 * kSecond);
+  }
+}
+
 TEST_P(HiddenPause, OneThatWasPausedWithItDoesNotHideIt) {
   const auto fellow = std::move(rig.workers[3]);
   Computer& host_mate = rig.computers[3];

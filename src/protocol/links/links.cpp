@@ -211,7 +211,7 @@ void Links::handle_frame(Link& link, Reader& in) {
   ++context_.metrics.frames_received;
   observe_clock(link, sent_at, hidden_time);
   pauses_.bound(link.peer, sent_at - hidden_time - context_.now, peer_bound - hidden_time,
-                context_.now);
+                context_.host.wall_clock(), context_.now);
   link.clock.learn_peer_bound(peer_bound,
                               pauses_.most_ahead(link.peer, context_.now) + hidden_time);
   link.peer_clock_shift = shift;

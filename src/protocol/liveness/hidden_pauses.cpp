@@ -50,7 +50,8 @@ void HiddenPauses::greet(MachineId peer, const Identity& identity, Time running_
   const auto& [present, replaced] = entry_for(peers_, peer);
   const bool is_new = present.offset.copy != identity.copy && replaced.offset.copy != identity.copy;
   wall_clock = std::min(wall_clock, kEndOfTime / 2);
-  turn_to(peer, identity, now).offset.wall_lead = wall_clock - system_clock;
+  Copy& greeter = turn_to(peer, identity, now);
+  greeter.offset.wall_lead = greeter.greeted_lead = wall_clock - system_clock;
   const ClockOffset& before = replaced.offset;
   if (!is_new || !before.is_known) return;
   const Time last_word =
@@ -119,7 +120,7 @@ Time HiddenPauses::observe(MachineId peer, const Identity& identity, Time sent_a
   return missed;
 }
 
-void HiddenPauses::bound(MachineId peer, Time least, Time most, Time now) {
+void HiddenPauses::bound(MachineId peer, Time least, Time most, Time own_wall_clock, Time now) {
   ClockOffset& offset = peers_[peer].present.offset;
   if (offset.is_known && now < settling_until_) return;
   const Time drift = drift_in(now - offset.at);
@@ -129,7 +130,9 @@ void HiddenPauses::bound(MachineId peer, Time least, Time most, Time now) {
     most = std::min(most, offset.most + drift);
   }
   const bool is_due = !offset.is_known || now / kKeepEvery != offset.at / kKeepEvery;
-  offset = {offset.copy, std::min(least, most), most, now, offset.wall_lead, peer, true};
+  // A wall clock that was slow at its greeting may have been set right since, which is no gain.
+  const Time wall_lead = std::max(peers_[peer].present.greeted_lead, own_wall_clock - now - most);
+  offset = {offset.copy, std::min(least, most), most, now, wall_lead, peer, true};
   if (is_due) kept_[peer % kKeptOffsets].store(offset);
 }
 
