@@ -1,7 +1,7 @@
 # Reliable `silent`, by life and by state, lists workers whose messages are being read
 
 - Rank: 2
-- State: impossible
+- State: open
 - Found by: an independent tester (a model), known
 - Promises: B9, K2
 - Test: tests/bugs/silent-lists-senders.sh, expected to fail
