@@ -75,7 +75,9 @@ std::optional<Cause> cause_if_unheard(const View& view, const Life& life, Cause 
 // state, any other cause comes with its own agent's verdict.
 bool may_be_listed_for_distance(const Life& life, Silence kind, Cause cause, Time now,
                                 Duration threshold) {
-  if (life.transit == 0) return false;
+  // `kReportLag` leaves room for this much, and a starved hop on a short way can take it.
+  constexpr Time kLeastDistance = 50 * kMillisecond;
+  if (life.transit < kLeastDistance) return false;
   if (kind == Silence::life) return life.may_show_life(now, threshold.count());
   return cause == Cause::machine_unheard &&
          age_of(life.heard_after, now - life.transit) < threshold;
