@@ -44,6 +44,8 @@ def test_every_disk_is_replaced_in_turn_as_safe_to_stop_allows(shell):
 def test_a_machine_is_not_safe_to_stop_while_another_cannot_keep_its_copy(shell):
     shell.boot("--machines 3")
     shell.run("publish --as w0 precious")
+    # Otherwise the first no may be that it is still catching up after its boot.
+    shell.until("status -m m0 --safe-to-stop")
     file = copies_of(shell, "m1")
     file.unlink()
     file.mkdir()
