@@ -7,17 +7,10 @@ import inspect
 from types import CodeType, FrameType, FunctionType, MethodType
 from typing import NamedTuple
 
-from ._flow import flow_of
-from ._operands import (
-    CALLS,
-    callee_at,
-    is_hearsays,
-    iterated_at,
-    looped_over,
-    may_dispatch,
-    only_argument_at,
-    passing_blocks,
-)
+from ._flow import CALLS, flow_of
+from ._managers import passing_blocks
+from ._operands import callee_at, iterated_at, looped_over, only_argument_at
+from ._packages import is_hearsays
 
 
 class Stand(NamedTuple):
@@ -126,20 +119,13 @@ def may_have_caught(call: Call, now: int, stand: Stand | None) -> bool:
     )
 
 
-def _may_have_caught_from(frame: FrameType, loop: int) -> bool:
+def may_have_caught_from(frame: FrameType, offset: int) -> bool:
     """An exception of what it calls or asks there, even if it has asked again since."""
     flow = flow_of(frame.f_code)
-    handler, now = flow.catcher_of(flow.index_of(loop)), flow.index_of(frame.f_lasti)
+    handler, now = flow.catcher_of(flow.index_of(offset)), flow.index_of(frame.f_lasti)
     return handler is not None and flow.leads_through_catch(
         handler, now, -1, passing_blocks(frame), has_caught=True
     )
-
-
-def may_have_caught_itself(frame: FrameType, call: int) -> bool:
-    """An error of a function that it called there. Compiled code in between, such as an event loop,
-    has no frame, and may have caught that instead."""
-    callee = callee_at(frame, flow_of(frame.f_code).index_of(call))
-    return _may_have_caught_from(frame, call) and not may_dispatch(callee)
 
 
 def was_dropped(call: Call, reader: FrameType, loop: int) -> bool:
@@ -153,7 +139,7 @@ def was_dropped(call: Call, reader: FrameType, loop: int) -> bool:
     return (
         flow.ends_clean_up(flow.index_of(generator.f_lasti))
         and getattr(looped_over(reader, loop), "__code__", None) is code
-        and not _may_have_caught_from(reader, loop)
+        and not may_have_caught_from(reader, loop)
         and not any(
             may_have_caught(call, flow.instructions[at].offset, None) for at in flow.yields()
         )

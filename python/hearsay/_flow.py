@@ -35,7 +35,8 @@ _MOVES = (
     *("POP_JUMP_FORWARD", "POP_JUMP_IF", "TO_BOOL", "END_SEND", "END_FOR"),
 )
 _PROLOGUE = ("MAKE_CELL", "RESUME", "GET_ITER")
-_ATTRIBUTES = {"LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR"}
+ATTRIBUTES = {"LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR"}
+CALLS = {"CALL", "CALL_KW", "CALL_FUNCTION_EX"}
 
 
 class Flow:
@@ -56,6 +57,8 @@ class Flow:
             for entry in bytecode.exception_entries  # type: ignore[attr-defined]
             for index in range(self.index_of(entry.start), self.index_of(entry.end - 1) + 1)
         }
+        # Where a way may come from another instruction than the one before.
+        self.meetings = {*self.jumps.values(), *self._handlers.values()}
 
     def index_of(self, offset: int) -> int:
         index = bisect.bisect_right(self._offsets, offset) - 1
@@ -137,7 +140,7 @@ class Flow:
             steps = [] if index in passing else [(to, has_caught) for to in self.plain_steps(index)]
             handler = self._handlers.get(index)
             name = self.names[index]
-            may_run_property = name in _ATTRIBUTES and not approach <= index < stop
+            may_run_property = name in ATTRIBUTES and not approach <= index < stop
             if handler is not None and (may_run_property or not name.startswith(_MOVES)):
                 steps.append((handler, has_caught or self.names[handler] not in _ENDS_OF_ITERATION))
             for step in steps:
@@ -182,13 +185,12 @@ class Flow:
         return self.names[end] == "RERAISE" and (end, False) in found and (end, True) not in found
 
     def returns_nothing_true(self) -> bool:
-        targets = set(self.jumps.values())
         for index, name in enumerate(self.names):
             if name in _RETURNS:
                 source = self.instructions[index - (name == "RETURN_VALUE")]
                 if not source.opname.endswith("_CONST") or source.argval:
                     return False
-                if name == "RETURN_VALUE" and index in targets:
+                if name == "RETURN_VALUE" and index in self.meetings:
                     return False
         return True
 

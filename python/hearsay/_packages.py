@@ -17,6 +17,15 @@ def package_of(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__")).partition(".")[0]
 
 
+def home_of(value: object) -> str:
+    """The package of a function or class, or of an object's class."""
+    return str(getattr(value, "__module__", None)).partition(".")[0]
+
+
+def is_hearsays(value: object) -> bool:
+    return home_of(value) == "hearsay"
+
+
 def _folder_of(module: dict[str, Any]) -> PurePath | None:
     """The one that the module with these variables was imported from."""
     if not isinstance(file := module.get("__file__"), str):

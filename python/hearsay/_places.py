@@ -14,12 +14,13 @@ from itertools import pairwise
 from types import FrameType
 from typing import Any
 
+from ._callees import runs_directly
 from ._catching import (
     Call,
     Stand,
     has_plain_way,
     may_have_caught,
-    may_have_caught_itself,
+    may_have_caught_from,
     was_dropped,
 )
 from ._flow import has_returned, has_yielded, is_on_its_way
@@ -189,9 +190,12 @@ class Place:
 
     def _has_the_program_caught_in(self, index: int) -> bool:
         """What that frame called has raised, and it has not."""
-        frame = self.frames[index]
-        return is_the_programs(frame, self.frames[0]) and (
-            not self._is_plain_call(index) or may_have_caught_itself(frame, self.offsets[index])
+        frame, offset = self.frames[index], self.offsets[index]
+        return (
+            is_the_programs(frame, self.frames[0])
+            and runs_directly(frame, offset, self.frames[index - 1].f_code)
+            # A generator is told of its reader's errors too, which are caught elsewhere.
+            and (not self._is_plain_call(index) or may_have_caught_from(frame, offset))
         )
 
     def is_cut_short_at(self, now: Place) -> bool:

@@ -8,12 +8,15 @@ from conftest import PATIENCE, fates
 from hearsay import Fate
 
 POOL = """
+def run(job):
+    try:
+        job()
+    except Exception:
+        pass
+
 def run_all(*jobs):
     for job in jobs:
-        try:
-            job()
-        except Exception:
-            pass
+        run(job)
 """
 JOBS = f"""
 def make(worker):

@@ -1,0 +1,120 @@
+"""The expressions that a function's bytecode works out, as far as they are names and calls."""
+
+from __future__ import annotations
+
+import dis
+import functools
+from itertools import takewhile
+from types import CodeType
+from typing import NamedTuple, TypeAlias
+
+from ._flow import ATTRIBUTES, CALLS, flow_of
+
+
+class Name(NamedTuple):
+    """A variable, with the attributes that follow it."""
+
+    load: int  # The position of the instruction that loads it.
+    variable: str
+    attributes: tuple[str, ...] = ()
+
+
+class Called(NamedTuple):
+    callee: Expression
+    arguments: tuple[Expression, ...]
+
+
+# Code stands for a function that is made on the spot, and None for all that is not understood.
+Expression: TypeAlias = Name | Called | CodeType | None
+
+# The empty one of the two places below a call's arguments.
+_NULL = Name(-1, "")
+_VARIABLES = {"LOAD_FAST", "LOAD_FAST_CHECK", "LOAD_DEREF", "LOAD_NAME", "LOAD_GLOBAL"}
+_FILLERS = {"EXTENDED_ARG", "KW_NAMES", "NOP", "PRECALL"}
+_TAKERS = {
+    *("GET_ITER", "GET_AITER", "GET_YIELD_FROM_ITER", "GET_AWAITABLE"),
+    *("BEFORE_WITH", "BEFORE_ASYNC_WITH"),
+}
+# These stand between a loop and its source, those of the second line only in a comprehension.
+_BEFORE_A_LOOP = {
+    *("GET_ITER", "GET_AITER", "EXTENDED_ARG"),
+    *("LOAD_FAST_AND_CLEAR", "SWAP", "BUILD_LIST", "BUILD_SET", "BUILD_MAP"),
+}
+
+
+def _step(stack: list[Expression], index: int, one: dis.Instruction) -> None:
+    def pop(count: int) -> list[Expression]:
+        return [stack.pop() if stack else None for _ in range(count)][::-1]
+
+    name, operand = one.opname, one.argval
+    effect = dis.stack_effect(one.opcode, one.arg)
+    if name == "PUSH_NULL":
+        stack.append(_NULL)
+    elif name in _VARIABLES:
+        stack += [_NULL] * (effect - 1) + [Name(index, operand)]
+    elif name == "LOAD_FAST_LOAD_FAST":
+        stack += [Name(index, variable) for variable in operand]
+    elif name == "LOAD_SUPER_ATTR":
+        stack += [None] * (len(pop(3)) + effect)
+    elif name in ATTRIBUTES:
+        (owner,) = pop(1)
+        known = None
+        if isinstance(owner, Name):
+            known = owner._replace(attributes=(*owner.attributes, operand))
+        stack += [_NULL] * effect + [known]
+    elif name in CALLS:
+        taken = pop(operand + 2 if name == "CALL" else 1 - effect)
+        callee, *arguments = (each for each in taken if each is not _NULL)
+        stack.append(Called(callee, tuple(arguments)))
+    elif name in ("MAKE_FUNCTION", "SET_FUNCTION_ATTRIBUTE"):
+        stack.append(pop(1 - effect)[-1])
+    elif effect == 1 and name.startswith(("LOAD_CONST", "LOAD_CLOSURE", "BUILD_")):
+        stack.append(operand if isinstance(operand, CodeType) else None)
+    elif name == "SWAP":
+        stack.clear()
+    else:  # It may have replaced the value that it leaves on top, and those that it adds.
+        stack += [None] * (len(pop(1 + max(0, -effect))) + effect)
+
+
+@functools.lru_cache(maxsize=256)
+def _results_of(code: CodeType) -> list[Expression]:
+    flow = flow_of(code)
+    stack: list[Expression] = []
+    results: list[Expression] = []
+    for index, one in enumerate(flow.instructions):
+        if index in flow.meetings:
+            stack.clear()
+        if one.opname not in _FILLERS:
+            _step(stack, index, one)
+        results.append(stack[-1] if stack else None)
+    return results
+
+
+def result_at(code: CodeType, index: int) -> Expression:
+    """What the instruction at that position leaves on top of the stack."""
+    return _results_of(code)[index]
+
+
+def operand_at(code: CodeType, index: int) -> Expression:
+    """What it finds there. Where ways meet, that is not known."""
+    return None if index < 1 or index in flow_of(code).meetings else result_at(code, index - 1)
+
+
+def call_at(code: CodeType, index: int) -> Called:
+    """One of nothing known, if that instruction is no call."""
+    result = result_at(code, index) if flow_of(code).names[index] in CALLS else None
+    return result if isinstance(result, Called) else Called(None, ())
+
+
+def source_at(code: CodeType, index: int) -> Expression:
+    """What is looped over, awaited or entered there."""
+    names = flow_of(code).names
+    if names[index] == "YIELD_VALUE":  # Where a task that is waiting stands.
+        index -= 1
+    if names[index] == "SEND":
+        index -= 2
+        index -= names[index - 1] == "BEFORE_ASYNC_WITH"
+    if names[index] in ("FOR_ITER", "GET_ANEXT"):
+        for earlier in takewhile(lambda at: names[at] in _BEFORE_A_LOOP, range(index)[::-1]):
+            index = earlier if names[earlier] in _TAKERS else index
+    return operand_at(code, index) if names[index] in _TAKERS else None
