@@ -30,6 +30,7 @@ class Judge {
     const WorkerId q = out.subject;
     if (q >= columns_) return;
     out.machines_behind = machines_behind_;
+    out.coverage.reliable &= view_.header->feeds_cut_short.load(std::memory_order_acquire) == 0;
     Evidence evidence;
     Field& field = evidence.field;
     if (options_.incarnation != 0) {
@@ -74,12 +75,16 @@ class Judge {
  private:
   void name_keepers(Freshest& out, Incarnation of) const {
     Stamp proven;
+    Stamp unlisted;
     out.coverage.reliable &= rank_keepers(
         view_, out.subject, of, now_,
-        [&](std::size_t p, Incarnation incarnation) {
-          return inquiry_.can_be_asked(p, incarnation);
+        [&](const Keeping& held) {
+          if (inquiry_.is_unlisted(held.keeper, held.incarnation))
+            unlisted = std::max(unlisted, held.stamp);
+          return inquiry_.can_be_asked(held.keeper, held.incarnation);
         },
         out.keepers, proven);
+    out.coverage.reliable &= unlisted <= out.keepers[0].stamp;
     if (asker_ != nullptr) asker_->learn(out.subject, proven);
   }
 

@@ -39,11 +39,11 @@ void Inquiry::expect_lives(std::span<const Holding> holdings) const {
 bool Inquiry::enter(const Holding& held, Evidence& evidence) const {
   if (held.incarnation == 0) return true;
   const bool runs = is_running(held.worker, held.incarnation);
-  const bool is_available = runs && view_.is_member(held.worker);
-  if (!is_available && held.send_count > evidence.lost_reader.send_count)
+  if (held.send_count > evidence.lost_reader.send_count && (!runs || view_.is_retired(held.worker)))
     evidence.lost_reader = held;
   if (!runs) return false;
-  const bool may_be_named = is_available && held.worker != asker_ && !is_excluded(held.worker);
+  const bool may_be_named =
+      view_.is_member(held.worker) && held.worker != asker_ && !is_excluded(held.worker);
   (may_be_named ? evidence.field : evidence.left_out)
       .add({held.incarnation, held.event, held.send_count, held.since(),
             static_cast<WorkerId>(held.worker), view_.vitals(held.worker).machine.load()});
@@ -107,6 +107,14 @@ bool Inquiry::awaits_last_claims(WorkerId subject, Incarnation incarnation) cons
   if (life.incarnation == 0 || (!is_earlier && is_running(subject, life.incarnation))) return false;
   const Time ended_at = is_earlier ? life.last_end_at : view_.vitals(subject).alive_at.load();
   return claims_as_of_ < ended_at + kOfferTime;
+}
+
+bool Inquiry::is_beaten_by_unlisted(const Evidence& evidence) const {
+  return std::ranges::any_of(evidence.left_out.entries(), [&](const Candidate& one) {
+    return is_unlisted(one.worker, one.incarnation) &&
+           (one.event > evidence.field.most(&Candidate::event) ||
+            one.send_count > evidence.field.most(&Candidate::send_count));
+  });
 }
 
 // Nobody knew a later event before the winner's was first learnt.
@@ -200,7 +208,7 @@ bool Inquiry::prove(WorkerId subject, Evidence& evidence) const {
                              ((is_below_last && !is_unknown(evidence.lost_at)) ||
                               (evidence.ceiling != 0 && field.most(&Candidate::send_count) == 0) ||
                               view_.column(subject).lasting.copy().has_lost_readings);
-  return has_all && !lacks_readers &&
+  return has_all && !lacks_readers && !is_beaten_by_unlisted(evidence) &&
          !((is_below_best || is_below_last) && is_refilling(evidence)) &&
          !awaits_last_claims(subject, field.incarnation());
 }

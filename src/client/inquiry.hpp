@@ -39,6 +39,13 @@ class Inquiry {
   [[nodiscard]] bool can_be_asked(std::size_t p, Incarnation incarnation) const {
     return is_running(p, incarnation) && view_.is_member(p) && !is_excluded(p);
   }
+  // Whether it runs and is not excluded, but only a newer fleet file than this machine's has it.
+  // Nobody here can send to such a one, so it is not named, and no answer that it beats is
+  // reliable.
+  [[nodiscard]] bool is_unlisted(std::size_t p, Incarnation incarnation) const {
+    return is_running(p, incarnation) && !view_.is_member(p) && !view_.is_retired(p) &&
+           !is_excluded(p);
+  }
   // `evidence.lead` must have been read before the generation, which may be torn.
   void read(const Generation& generation, const Preview& preview, Evidence& evidence) const;
   // Adds the holders that only the matrix shows, where they may matter. Returns whether the best
@@ -61,7 +68,7 @@ class Inquiry {
     std::vector<std::pair<WorkerId, std::uint64_t>> masks;
   };
   struct Search {
-    bool is_recent = true;   // Every row that could be named is.
+    bool is_recent = true;   // Every row that could be named is, and none is unlisted.
     Incarnation newest = 0;  // Of the subject, in any of them.
   };
 
@@ -80,6 +87,7 @@ class Inquiry {
   [[nodiscard]] bool was_just_lost(const Holding& lost) const;
   [[nodiscard]] bool is_refilling(const Evidence& evidence) const;
   [[nodiscard]] bool awaits_last_claims(WorkerId subject, Incarnation incarnation) const;
+  [[nodiscard]] bool is_beaten_by_unlisted(const Evidence& evidence) const;
   void admit_lag(Field& field, Time most) const;
   bool make_up_for_left_out(WorkerId subject, Evidence& evidence) const;
   bool reach_floor(WorkerId subject, Field& field, std::uint64_t floor,

@@ -41,7 +41,10 @@ Inquiry::Search Inquiry::search_matrix(WorkerId subject, Field& field, Machines 
         static_cast<std::size_t>(std::ranges::find(machines, machine) - machines.begin());
     if (!machines.empty() && index == machines.size()) continue;
     const Incarnation running = view_.vitals(p).running.load();
-    if (!may_name(p, running, subject)) continue;
+    if (!may_name(p, running, subject)) {
+      search.is_recent &= p == subject || !is_unlisted(p, running);
+      continue;
+    }
     const auto worker = static_cast<WorkerId>(p);
     const Claim claim = view_.matrix_cell(p, subject, now_);
     const Duration age = claim.incarnation == running ? claim.age : kUnknownAge;

@@ -61,7 +61,7 @@ inline std::pair<std::size_t, bool> drop_far_behind(std::span<Keeping> ranked,
   return {count, late == 0};
 }
 
-// `may_name(worker, incarnation)` leaves out those that are silent, restarted or excluded. An
+// `may_name(keeping)` leaves out those that are silent, restarted or excluded. An
 // `incarnation` of 0 takes the state of any. Returns false if a better keeper may be missing, or
 // if the best is far behind. Keepers whose stamps could not be checked come last, with none.
 template <class MayName>
@@ -75,8 +75,7 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
     count = 0;
     for (const Keeping held : all.ranked) {
       if (!held.stamp.known()) break;
-      if ((incarnation == 0 || held.stamp.incarnation == incarnation) &&
-          may_name(held.keeper, held.incarnation)) {
+      if ((incarnation == 0 || held.stamp.incarnation == incarnation) && may_name(held)) {
         ages.note(count, held.keeper, keeper_feed_age(view, held.keeper, now));
         table[count++] = held;
       }

@@ -241,6 +241,8 @@ struct ViewHeader {
   // A bit for each worker that is in this machine's fleet file, and not retired.
   std::array<std::atomic<std::uint64_t>, blocks_for(kMaxWorkers)> members;
   std::array<std::atomic<std::uint64_t>, blocks_for(kMaxWorkers)> optional;  // Likewise.
+  // A worker that is neither a member nor retired is one that only newer fleet files have.
+  std::array<std::atomic<std::uint64_t>, blocks_for(kMaxWorkers)> retired;
   // Workers may put a deadline off until the next multiple of this. 0 unless the machine is busy.
   std::atomic<Time> deadline_grain;
   // For how long the system's clock has stood still, as other machines have shown. Every instant in
@@ -259,6 +261,8 @@ struct ViewHeader {
   IncidentRing incidents;
   alignas(64) std::atomic<std::uint32_t> machines_behind;  // Heard, but with a feed that is.
   std::atomic<bool> lacks_previews;  // The fleet has them, but nobody here has asked lately.
+  // A bit for each topic whose feeds may have told of workers that this machine had no room for.
+  std::atomic<std::uint8_t> feeds_cut_short;
   // The tables of holders lack nothing that a machine which is heard had claimed by then.
   std::atomic<Time> claims_as_of;
   // Until then any table may have kept places for the heirs of holders that some machine doubts.
@@ -338,6 +342,10 @@ class View {
   }
   [[nodiscard]] bool is_member(std::size_t worker) const {
     return (header->members[worker / kBlockCells].load(std::memory_order_relaxed) &
+            bit_of(worker)) != 0;
+  }
+  [[nodiscard]] bool is_retired(std::size_t worker) const {
+    return (header->retired[worker / kBlockCells].load(std::memory_order_relaxed) &
             bit_of(worker)) != 0;
   }
   [[nodiscard]] bool is_optional(std::size_t worker) const {

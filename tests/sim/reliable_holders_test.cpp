@@ -51,6 +51,72 @@ TEST_F(ReliableHolders, ARepairEndsThoughItsLogGrowsFasterThanItsPagesCome) {
   EXPECT_EQ(observe(4).machines_behind, 0);
 }
 
+// Every machine but the asker's has a file with one more worker.
+class NewHolder : public Asking {
+ protected:
+  void add(WorkerId id) {
+    fleet.workers.push_back(make_worker(id, id % kMachines));
+    for (std::size_t machine = 0; machine < 4; ++machine) rig.computers[machine].install(fleet);
+    rig.workers.resize(id + 1);
+    start(id);
+  }
+  void keep(WorkerId keeper) {
+    Endpoint& endpoint = rig.endpoint(keeper);
+    ASSERT_TRUE(endpoint.hold(kSubject, endpoint.knows(kSubject), rig.computer_of(keeper).now()));
+  }
+  void expect_doubt_until_the_file_comes(Ranking Freshest::*ranking) {
+    const WorkerId id = fleet.workers.back().id;
+    rig.run_for(3 * kSecond);
+    EXPECT_FALSE(observe(4).coverage.reliable);
+    EXPECT_EQ(observe(4).lost_reader.incarnation, 0U);
+    rig.computers[4].run_folder_room = SIZE_MAX;
+    rig.computers[4].install(fleet);
+    ASSERT_TRUE(rig.run_until([&] { return observe(4).coverage.reliable; }, 3 * kSecond));
+    EXPECT_EQ((observe(4).*ranking)[0].worker, id);
+  }
+
+  Fleet fleet = with_resolution(0);
+};
+
+TEST_F(NewHolder, ThatIsTheBestLeavesNoAnswerReliableWithoutIt) {
+  pass_on(kSubject, {1});
+  add(21);
+  pass_on(kSubject, {21});
+  crash(kSubject);
+  expect_doubt_until_the_file_comes(&Freshest::holders);
+}
+
+TEST_F(NewHolder, ThatIsTheBestKeeperLeavesNoAnswerReliableWithoutIt) {
+  pass_on(kSubject, {1});
+  keep(1);
+  add(21);
+  pass_on(kSubject, {2});
+  pass_on(2, {21});
+  keep(21);
+  expect_doubt_until_the_file_comes(&Freshest::keepers);
+}
+
+TEST_F(NewHolder, ThatIsNoBetterIsLeftOutOfAReliableAnswer) {
+  add(21);
+  pass_on(kSubject, {2});
+  pass_on(2, {21});
+  rig.run_for(3 * kSecond);
+  EXPECT_TRUE(observe(4).coverage.reliable);
+  EXPECT_EQ(ids_of(observe(4).holders), Ids{2});
+}
+
+TEST_F(NewHolder, ThatHasNoRoomIsNamedOnceThereIsSome) {
+  pass_on(kSubject, {1});
+  keep(1);
+  rig.computers[4].run_folder_room = 0;
+  add(1001);
+  pass_on(kSubject, {1001});
+  keep(1001);
+  crash(kSubject);
+  expect_doubt_until_the_file_comes(&Freshest::keepers);
+  EXPECT_EQ(observe(4).holders[0].worker, 1001);
+}
+
 TEST_F(ReliableHolders, TheAskerCountsAsExcluded) {
   pass_on(kSubject, {1, 2});
   rig.endpoint(kSubject).tick(rig.computers[0].now());

@@ -275,7 +275,27 @@ void Feed::ask(MachineId machine) {
   repairs_.ask(machine, {traits_.topic, 0, origins_[machine].whole});
 }
 
+// Entries about workers that have no room here are dropped, though their versions count as had. The
+// view says so, to askers and to the next agent, until all have been taken again.
+void Feed::follow_room() {
+  std::atomic<std::uint8_t>& cut_short = context_.view.header->feeds_cut_short;
+  const auto bit = static_cast<std::uint8_t>(1U << index_of(traits_.topic));
+  if (context_.is_outgrown()) {
+    cut_short.fetch_or(bit);
+    has_retaken_for_room_ = false;
+  } else if ((cut_short.load() & bit) == 0) {
+    return;
+  } else if (!std::exchange(has_retaken_for_room_, true)) {
+    for (const MachineEntry& machine : context_.fleet.machines) {
+      if (!machine.retired) retake(machine.id);
+    }
+  } else if (roster_.as_of() == context_.now && !is_retaking()) {
+    cut_short.fetch_and(static_cast<std::uint8_t>(~bit));
+  }
+}
+
 void Feed::repair() {
+  if (traits_.shown != nullptr) follow_room();
   show(context_.self, placed_until());
   if (lacks_any_.none()) return;
   // A starved fleet misses bulletins all the time, and repairs would starve it further.

@@ -127,6 +127,7 @@ class Feed : public BulletinPart, Repairable {
   void retake_since(MachineId machine, std::uint64_t version);
   void show(MachineId machine, Time told_until) const;
   void ask(MachineId machine);
+  void follow_room();
 
   Repairs& repairs_;
   Traits traits_;
@@ -138,6 +139,7 @@ class Feed : public BulletinPart, Repairable {
   Buffer entries_;
   std::deque<Told> lately_told_;
   bool is_recap_due_ = false;
+  bool has_retaken_for_room_ = false;
   Buffer recap_;
 };
 

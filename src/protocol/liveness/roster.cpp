@@ -75,6 +75,8 @@ void Roster::follow_fleet() {
     entry.optional ? optional.fetch_or(bit_of(entry.id)) : optional.fetch_and(~bit_of(entry.id));
     std::atomic<std::uint64_t>& members = context_.view.header->members[entry.id / kBlockCells];
     entry.retired ? members.fetch_and(~bit_of(entry.id)) : members.fetch_or(bit_of(entry.id));
+    std::atomic<std::uint64_t>& retired = context_.view.header->retired[entry.id / kBlockCells];
+    entry.retired ? retired.fetch_or(bit_of(entry.id)) : retired.fetch_and(~bit_of(entry.id));
     briefs_[entry.id].retired = entry.retired;
     set_flag(entry.id, briefs_[entry.id].flag);
     tell(entry.id, context_.view.life(entry.id), as_of());
