@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), core
 - Promises: M6, M37
 - Test: `KeptFates.AreAllToldToASenderThatCloses` in tests/sim/kept_fates_test.cpp, and `Outcomes.ACloseWithNoTimeToWaitStillGivesThoseThatTheAgentHas` in tests/runtime/outcomes_test.cpp
-- Cost: `close` may pass its deadline while it collects those outcomes. They take up to 4 MB until the program takes them
+- Cost: `close` may pass its deadline while it collects those outcomes. They take [about 0.2 MB](close-passes-memory-bound.md) until the program takes them
 
 ## How it showed
 

@@ -114,10 +114,11 @@ class Buffer {
     if (used + count <= capacity_ && begin_ >= used / 2) {
       std::memmove(memory_.get(), data(), used);
     } else {
-      capacity_ = std::max<std::size_t>(256, used + used / 2 + count);
-      auto larger = std::make_unique_for_overwrite<std::byte[]>(capacity_);
+      const std::size_t capacity = std::max<std::size_t>(256, used + used / 2 + count);
+      auto larger = std::make_unique_for_overwrite<std::byte[]>(capacity);
       if (used != 0) std::memcpy(larger.get(), data(), used);
       memory_ = std::move(larger);
+      capacity_ = capacity;
     }
     begin_ = 0;
     end_ = used;

@@ -1,8 +1,19 @@
 #include "client/failures.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace hearsay {
+namespace {
+
+// Makes room for `count` more, in growing steps.
+template <class Item>
+void reserve_more(std::vector<Item>& items, std::size_t count) {
+  if (items.capacity() - items.size() < count)
+    items.reserve(items.size() + std::max(items.size(), count));
+}
+
+}  // namespace
 
 Failures::Failures(const Mailbox& mailbox, const Permit& permit, Heir heir, std::size_t columns)
     : log_(mailbox.header->failures),
@@ -45,14 +56,20 @@ std::atomic<Incarnation>* Failures::find_place(const Outcome& failure) {
   return &place.holder;
 }
 
+void Failures::reserve(std::size_t count) {
+  reserve_more(untaken_, count);
+  unplaced_.reserve(count);
+}
+
 void Failures::add(const Outcome& failure) {
   const bool stays = heir_.inherit == Inherit::leave && failure.last.incarnation != incarnation_;
-  std::atomic<Incarnation>* holder = find_place(failure);
-  if (holder == nullptr) {
-    holder = stays ? &log_.lost : &log_.overflowed;
-    holder->store(incarnation_);
+  if (std::atomic<Incarnation>* holder = find_place(failure)) {
+    untaken_.push_back({failure, stays ? nullptr : holder});
+    return;
   }
-  untaken_.push_back({failure, stays ? nullptr : holder});
+  (stays ? log_.lost : log_.overflowed).store(incarnation_);
+  overflow_is_untaken_ |= !stays;
+  unplaced_.add(failure);
 }
 
 void Failures::note_taken(const Taken& taken) {
@@ -65,13 +82,15 @@ void Failures::note_taken(const Taken& taken) {
 }
 
 void Failures::take(Caller caller, std::vector<Outcome>& out) {
-  out.reserve(out.size() + untaken_.size());
-  reserve_more(taken_, std::min(untaken_.size(), places_.size() + 1));
+  out.reserve(out.size() + untaken());
+  reserve_more(taken_, untaken_.size() + 1);
   for (const Kept& kept : untaken_) {
     out.push_back(kept.outcome);
     if (kept.holder != nullptr) note_taken({kept.holder, caller, closed_});
   }
   untaken_.clear();
+  unplaced_.move_to(out);
+  if (std::exchange(overflow_is_untaken_, false)) note_taken({&log_.overflowed, caller, closed_});
   if (closed_ && heir_.inherit == Inherit::take)
     log_.collected_by.store(incarnation_ ^ heir_.process);
 }
@@ -98,8 +117,8 @@ void Failures::forget(Done done) {
   });
   if (forgotten == 0) return;
   first_free_ = 0;
-  if (!overflow_stays_ && std::ranges::count(taken_, &log_.overflowed, &Taken::holder) == 0 &&
-      std::ranges::count(untaken_, &log_.overflowed, &Kept::holder) == 0) {
+  if (!overflow_stays_ && !overflow_is_untaken_ &&
+      std::ranges::count(taken_, &log_.overflowed, &Taken::holder) == 0) {
     release(log_.overflowed);
   }
 }

@@ -1,20 +1,13 @@
 // Keeps word of each failure in the mailbox until the program has taken it and lived on.
 #pragma once
 
-#include <algorithm>
 #include <vector>
 
 #include "client/caller.hpp"
+#include "client/packed_outcomes.hpp"
 #include "ipc/view.hpp"
 
 namespace hearsay {
-
-// Makes room for `count` more, in growing steps.
-template <class Item>
-void reserve_more(std::vector<Item>& items, std::size_t count) {
-  if (items.capacity() - items.size() < count)
-    items.reserve(items.size() + std::max(items.size(), count));
-}
 
 // How an incarnation treats what its predecessors left.
 struct Heir {
@@ -28,12 +21,12 @@ class Failures {
   Failures(const Mailbox& mailbox, const Permit& permit, Heir heir, std::size_t columns);
 
   // So that adding this many cannot fail for want of memory.
-  void reserve(std::size_t count) { reserve_more(untaken_, count); }
+  void reserve(std::size_t count);
   // Logs a failure. Do so before the channel's `reported` mark passes it.
   void add(const Outcome& failure);
-  [[nodiscard]] bool any_untaken() const { return !untaken_.empty(); }
+  [[nodiscard]] std::size_t untaken() const { return untaken_.size() + unplaced_.size(); }
   // Whether as many wait as the log has places, so that no more should be added unasked.
-  [[nodiscard]] bool has_plenty() const { return untaken_.size() >= places_.size(); }
+  [[nodiscard]] bool has_plenty() const { return untaken() >= places_.size(); }
   // Appends the failures that no caller has had yet. If memory runs out, it takes none.
   void take(Caller caller, std::vector<Outcome>& out);
   // Whether records were lost. That word is taken along with the caller's next outcomes, since a
@@ -75,7 +68,9 @@ class Failures {
   std::span<LoggedFailure> places_;
   Incarnation incarnation_;
   Heir heir_;
-  std::vector<Kept> untaken_;
+  std::vector<Kept> untaken_;         // Those that have a place in the log.
+  PackedOutcomes unplaced_;           // The rest.
+  bool overflow_is_untaken_ = false;  // The log's `overflowed` stands for one of those.
   // At most three for each place, however many callers take failures and never come back.
   std::vector<Taken> taken_;
   std::size_t first_free_ = 0;   // No place before it is free.

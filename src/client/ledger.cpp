@@ -169,7 +169,7 @@ void Ledger::collect(bool report) {
 void Ledger::make_room(WorkerId peer) {
   const Channel& channel = channels_[peer];
   const bool is_due =
-      (closing_ && channel.full && untaken_ < kMostUntaken) ||
+      (closing_ && channel.full && untaken() < kMostUntaken) ||
       (channel.expires && channel.unread_failures >= kMaxUnreadFailures && !failures_.has_plenty());
   if (is_due && can_report()) update(peer, true);
 }
@@ -204,12 +204,12 @@ void Ledger::note_sent(WorkerId peer) {
 bool Ledger::has_outcomes() {
   collect();
   // Asking for one more call lets an event loop show that it has acted on a failure.
-  return !unreported_.empty() || !delivered_.empty() || failures_.any_untaken() || gave_failure_;
+  return !unreported_.empty() || untaken() != 0 || gave_failure_;
 }
 
 // A report that failed half way would be made again, and the channels after it not at all.
 void Ledger::reserve_for_report() {
-  reserve_more(delivered_, kOutcomeRuns);
+  delivered_.reserve(kOutcomeRuns);
   failures_.reserve(kMostOutcomesAtOnce);
 }
 
@@ -223,8 +223,7 @@ bool Ledger::can_report() {
 }
 
 void Ledger::report(const Outcome& outcome) {
-  outcome.fate == Fate::delivered ? delivered_.push_back(outcome) : failures_.add(outcome);
-  ++untaken_;
+  outcome.fate == Fate::delivered ? delivered_.add(outcome) : failures_.add(outcome);
 }
 
 void Ledger::report_listed() {
@@ -250,13 +249,13 @@ void Ledger::set_aside_retired(const View& view) {
 std::vector<Outcome> Ledger::outcomes(Caller caller) {
   failures_.came_back(caller);
   if (!closed_) report_listed();
-  gave_failure_ = failures_.any_untaken();
-  if (gave_failure_) {
-    failures_.take(caller, delivered_);
-    std::ranges::sort(delivered_, {}, &Outcome::first);
-  }
-  untaken_ = 0;
-  return std::exchange(delivered_, {});
+  gave_failure_ = failures_.untaken() != 0;
+  std::vector<Outcome> found;
+  found.reserve(untaken());
+  if (gave_failure_) failures_.take(caller, found);
+  delivered_.move_to(found);
+  if (gave_failure_) std::ranges::sort(found, {}, &Outcome::first);
+  return found;
 }
 
 void Ledger::close() {

@@ -36,7 +36,7 @@ class Ledger {
   // wait for room in a ring would be `unknown` after `close`.
   void begin_close();
   // How many wait for a call of `outcomes`, having left their rings.
-  [[nodiscard]] std::size_t untaken() const { return untaken_; }
+  [[nodiscard]] std::size_t untaken() const { return delivered_.size() + failures_.untaken(); }
   // Takes whatever has no outcome yet as `unknown`, and keeps all that is unreported for
   // `outcomes`, which from now on leaves the channels to the successor.
   void close();
@@ -94,9 +94,8 @@ class Ledger {
   std::vector<WorkerId> unreported_;
   std::uint64_t failures_settled_ = 0;  // As of the last look that a send made.
   Failures failures_;
-  std::vector<Outcome> delivered_;  // Reported, but not yet taken.
-  bool gave_failure_ = false;       // The last call of `outcomes` did.
-  std::size_t untaken_ = 0;
+  PackedOutcomes delivered_;   // Reported, but not yet taken.
+  bool gave_failure_ = false;  // The last call of `outcomes` did.
   bool closing_ = false;
   bool closed_ = false;
 

@@ -1,4 +1,6 @@
 // Memory bounds, by peak resident size as the kernel reports it.
+#include <malloc.h>
+
 #include <fstream>
 #include <regex>
 
@@ -257,6 +259,37 @@ TEST(Confirming, MessagesThatAreNeverConfirmedCostAWorkerLittleMemory) {
         pass(sized(30'000, 3000));
         EXPECT_LT(os::resident_bytes(), before + 2 * kMiB);
       }));
+}
+
+// They come out of the allowance for the process itself, which has about 1 MiB to spare. The heap
+// is measured, since a first `close` also makes code resident that is in that allowance anyway.
+TEST(Closing, WithAllTheOutcomesThatItsAgentKeepsCostsAWorkerLittleMemory) {
+  constexpr std::uint64_t kPairs = 17'000;
+  const test::TempFleet files({.workers = 2});
+  const Process agent({sibling_program("hearsay"), "agent", "--quiet", "--fleet", files.file()});
+  const auto sender = must(Worker::open({files.file(), "w0", Confirm::manual, 60s}));
+  const auto receiver = must(Worker::open({files.file(), "w1", Confirm::manual, 60s}));
+  for (std::uint64_t pair = 0; pair < kPairs; ++pair) {
+    must(sender->send(1, {}, patiently(), {.expires = pair == 0 ? kNever : Clock::now()}));
+    must(sender->send(1, {}, patiently()));
+  }
+  MessageId last;
+  while (last.number != 2 * kPairs) last = must(receiver->receive(patiently())).id;
+  must(receiver->confirm(last));
+
+  const auto heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const std::size_t before = heap_bytes();
+  EXPECT_EQ(sender->close(patiently()).error().code, Errc::undelivered);
+  fmt::print("close holds {} KiB\n", (heap_bytes() - before) >> 10);
+  EXPECT_LT(heap_bytes(), before + kMiB / 4);
+  std::uint64_t number = 0;
+  for (const Outcome& outcome : sender->outcomes()) {
+    ASSERT_EQ(outcome.first, (MessageId{0, 1, sender->incarnation(), number + 1}));
+    number = outcome.last.number;
+    ASSERT_EQ(outcome.fate, number > 1 && number % 2 == 1 ? Fate::not_delivered : Fate::delivered);
+    ASSERT_TRUE(number == 2 || outcome.last == outcome.first);
+  }
+  EXPECT_EQ(number, 2 * kPairs);
 }
 
 // Batch systems limit a job's memory by limiting its addresses.

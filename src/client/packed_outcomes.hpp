@@ -1,0 +1,82 @@
+// Outcomes that wait for the program. A closing worker collects tens of thousands, and they must
+// fit its memory bound. So each keeps only how it differs from a single message that would follow
+// the one before, which usually takes three or four bytes.
+#pragma once
+
+#include <hearsay/worker.hpp>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace hearsay {
+
+class PackedOutcomes {
+ public:
+  [[nodiscard]] std::size_t size() const { return count_; }
+
+  // So that adding this many cannot fail for want of memory.
+  void reserve(std::size_t count) { bytes_.prepare(count * kMostBytes); }
+
+  void add(const Outcome& outcome) {
+    reserve(1);
+    const std::size_t head = bytes_.size();
+    bytes_.byte(static_cast<unsigned>(outcome.fate));
+    bytes_.byte(0);
+    unsigned differing = 0;
+    unsigned bit = 1;
+    Outcome copy = outcome;
+    for_each_field(newest_, copy, [&](std::uint64_t field, std::uint64_t expected) {
+      if (field != expected) {
+        differing |= bit;
+        bytes_.step(expected, field);
+      }
+      bit *= 2;
+    });
+    bytes_.patch(head + 1, static_cast<std::uint8_t>(differing));
+    newest_ = outcome.last;
+    ++count_;
+  }
+
+  // Appends them all, in the order in which they were added. If memory runs out, it moves none.
+  void move_to(std::vector<Outcome>& out) {
+    out.reserve(out.size() + count_);
+    MessageId before;
+    for (Reader reader(bytes_.bytes()); !reader.empty(); before = out.back().last) {
+      Outcome& outcome = out.emplace_back();
+      outcome.fate = static_cast<Fate>(reader.byte());
+      unsigned differing = reader.byte();
+      for_each_field(before, outcome, [&]<class Field>(Field& field, std::uint64_t expected) {
+        field = static_cast<Field>(differing % 2 != 0 ? reader.step(expected) : expected);
+        differing /= 2;
+      });
+    }
+    bytes_.clear();
+    bytes_.trim(kKeptBytes);
+    newest_ = {};
+    count_ = 0;
+  }
+
+ private:
+  static constexpr std::size_t kMostBytes = 2 + 6 * 10;
+  static constexpr std::size_t kKeptBytes = 16 << 10;
+
+  // What is expected of a field depends only on those before it.
+  template <class Visit>
+  static void for_each_field(const MessageId& before, Outcome& outcome, Visit visit) {
+    auto& [first, last, fate] = outcome;
+    visit(first.sender, before.sender);
+    visit(first.receiver, before.receiver);
+    visit(first.incarnation, before.incarnation);
+    visit(first.number, before.number + 1);
+    last.sender = first.sender;
+    last.receiver = first.receiver;
+    visit(last.incarnation, first.incarnation);
+    visit(last.number, first.number);
+  }
+
+  Buffer bytes_;
+  MessageId newest_;
+  std::size_t count_ = 0;
+};
+
+}  // namespace hearsay
