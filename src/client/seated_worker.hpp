@@ -268,10 +268,13 @@ auto SeatedWorker::consult(Question question) {
 // the program polls `fd`, which every call must bring up to date.
 template <class Question>
 auto SeatedWorker::glance(Question question) {
-  if (const std::lock_guard lock(mutex_);
-      stage_ != Stage::closed && !seat_.readiness.in_use() && !kernel_tick_.has_passed())
-    return question(ViewReader(bounded_view(), &endpoint_),
-                    view_.view().time_at(called_at_) + os::KernelTick::kLongest);
+  if (const std::lock_guard lock(mutex_); stage_ != Stage::closed && !seat_.readiness.in_use()) {
+    if (!kernel_tick_.has_passed()) {
+      return question(ViewReader(bounded_view(), &endpoint_),
+                      view_.view().time_at(called_at_) + os::KernelTick::kLongest);
+    }
+    called_at_ = os::now();  // Another thread may come before `consult`, and will see no tick.
+  }
   return consult(question);
 }
 

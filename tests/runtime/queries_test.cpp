@@ -160,6 +160,35 @@ TEST_F(Asking, AnObserverOutlivesTheAgentAndItsSharedMemory) {
 }
 
 // An observer of another user cannot open the board either.
+// With the agents gone, the row grows older by just the time that passes.
+TEST(Ages, AreNotShortWhenThreadsWakeAnIdleWorkerTogether) {
+  constexpr int kThreads = 3;
+  constexpr auto kIdle = 200ms;
+  RunningFleet fleet({.machines = 2, .workers = 40});
+  const auto subject = fleet.open(1);
+  std::vector<std::unique_ptr<Worker>> askers;
+  for (WorkerId id = 0; id < 40; id += 2) askers.push_back(fleet.open(id));
+  ASSERT_TRUE(eventually([&] { return askers[0]->knows(1, 1).age != kUnknownAge; }));
+  fleet.stop(0);
+  const Duration first_age = askers[0]->knows(1, 1).age;
+  ASSERT_NE(first_age, kUnknownAge);
+  const Deadline start = Clock::now();
+  for (int round = 0; round < 15 && !HasFailure(); ++round) {
+    std::this_thread::sleep_for(kIdle);
+    for (const auto& asker : askers) {
+      const Duration least = first_age + (Clock::now() - start) - kIdle / 2;
+      std::atomic<int> ready = 0;
+      std::array<std::jthread, kThreads> threads;
+      for (std::jthread& thread : threads) {
+        thread = std::jthread([&] {
+          for (++ready; ready < kThreads;) std::this_thread::yield();
+          EXPECT_GE(asker->knows(1, 1).age / 1ms, least / 1ms);
+        });
+      }
+    }
+  }
+}
+
 TEST(Doors, AnObserverThatCannotWriteStillTellsTheAgentWhatItAsksAbout) {
   RunningFleet fleet({.machines = 8,
                       .workers = 264,
