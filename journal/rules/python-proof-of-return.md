@@ -12,7 +12,7 @@ the signal handlers that were installed. Where it saw none, it confirmed. Each w
 - The handler's own `close` confirms only if no new exception is being handled, each of those frames is still running or has
   returned, and no frame that is new since is a signal handler's. This is settled at the call, not in the coroutine.
 - Its own next receive confirms, unless an exception was caught by [a library](../bugs/python-other-pools-confirm.md) (a pool's job), or
-  is still on its way, or was not an `Exception` and left the loop or is being handled, or the receive is in a signal
+  cancelled its task, or is still on its way, or was not an `Exception` and left the loop or is being handled, or the receive is in a signal
   handler. An error that the program catches
   itself must confirm: outcomes come in order, so the channel would otherwise get no more of them.
 - The iterator of a `for` holds a native object that notes whether an exception is on its way when it is dropped. That

@@ -190,6 +190,7 @@ class BaseWorker(Queries):
 
     def stop_receiving(self) -> None:
         """Takes no more messages into the queue, so that the rest can be drained."""
+        self._confirming.begin_drain(sys._getframe().f_back)
         if not self._readers.is_closing:
             _native.stop_receiving(self._handle)
 

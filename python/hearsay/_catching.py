@@ -7,9 +7,10 @@ import inspect
 from types import CodeType, FrameType, FunctionType, MethodType
 from typing import NamedTuple
 
+from ._expressions import Listed, operand_at
 from ._flow import CALLS, flow_of
 from ._managers import passing_blocks
-from ._operands import callee_at, iterated_at, looped_over, only_argument_at
+from ._operands import callee_at, iterated_at, looped_over, only_argument_at, value_of
 from ._packages import is_hearsays
 
 
@@ -25,7 +26,7 @@ class Call(NamedTuple):
 
     frame: FrameType
     offset: int
-    is_plain: bool  # What it called was a plain function, and not an iterator.
+    has_returned: bool  # What it called was a plain function, and has not raised.
     inner: Call | None  # That one's own call, unless it was the receive.
     entry: int | None  # Where the frame had entered the worker's `with` block, which it never left.
     awaited: int | None  # Where it awaited a `wait_for` of the receive, which has returned.
@@ -46,11 +47,12 @@ def _has_way_through_catch(
     helper: int | None,
     entry: int | None,
     passing: frozenset[int],
+    may_come_round: bool,
 ) -> bool:
     """No way goes through another `receive`, after which the message would not be in hand."""
     flow = flow_of(code)
     first, name = flow.index_of(start.offset), flow.names[flow.index_of(start.offset)]
-    if first == flow.index_of(end) and name != "FOR_ITER":
+    if first == flow.index_of(end) and name != "FOR_ITER" and not may_come_round:
         return False
     if start.is_clear and (name in CALLS or name == "SEND"):
         first = flow.end_of_await(first) or first + 1
@@ -97,8 +99,21 @@ def _would_receive_again(call: Call) -> bool:
         call = inner
 
 
-def may_have_caught(call: Call, now: int, stand: Stand | None) -> bool:
-    """Between that call and the offset `now`, by way of `stand`."""
+def _clauses_for_errors(frame: FrameType) -> frozenset[int]:
+    """Where those `except` blocks begin that are known to take nothing but an `Exception`."""
+    found = set()
+    for test, block in flow_of(frame.f_code).except_clauses():
+        taken = operand_at(frame.f_code, test)
+        names = taken.items if isinstance(taken, Listed) else [taken]
+        kinds = [value_of(frame, name) for name in names]
+        if all(isinstance(kind, type) and issubclass(kind, Exception) for kind in kinds):
+            found.add(block)
+    return frozenset(found)
+
+
+def may_have_caught(call: Call, now: int, stand: Stand | None, errors_too: bool = True) -> bool:
+    """Between that call, which is over, and the offset `now`, by way of `stand`. Without
+    `errors_too`, only Ctrl-C, an exit or a cancellation counts."""
     frame, offset, code = call.frame, call.offset, call.frame.f_code
     if stand == Stand(offset, is_clear=False):  # It was still in that call.
         stand = None
@@ -110,12 +125,14 @@ def may_have_caught(call: Call, now: int, stand: Stand | None) -> bool:
         helper = offset if is_clear and _would_receive_again(call) else None
         receive = None if call.inner else offset if is_loop else helper
         return any(
-            _has_way_through_catch(code, *leg, receive, helper, call.entry, passing) for leg in legs
+            _has_way_through_catch(code, *leg, receive, helper, call.entry, passing, stand is None)
+            for leg in legs
         )
 
     # Most functions need no look at their variables.
     return has_way(False, frozenset()) and has_way(
-        _is_clear(frame, offset, call.is_plain), passing_blocks(frame)
+        _is_clear(frame, offset, call.has_returned),
+        passing_blocks(frame) | (frozenset() if errors_too else _clauses_for_errors(frame)),
     )
 
 

@@ -86,6 +86,9 @@ class Individual:
         _native.confirm(worker, *id)
         self._confirmed += 1
 
+    def begin_drain(self, frame: FrameType | None) -> None:
+        """That frame calls `stop_receiving`."""
+
     def finish(self, worker: object, place: Place) -> None:
         """A handler closes the worker."""
 
@@ -126,7 +129,7 @@ class Tracking(Individual, ABC):
 
     def come_back(self, worker: object, place: Place) -> list[Message]:
         hand = self._hands.get(place.handler)
-        if hand is None or hand.place is not place:
+        if hand is None or hand.place is not place or (place.task and place.has_caught_a_cancel()):
             if hand is not None and self._is_interrupted(hand, place):
                 return hand.messages  # They share the fate of the interrupted message.
             hand = self._take_up(place)
@@ -253,13 +256,25 @@ class Automatic(Tracking):
         _native.confirm(worker, *id)
         self._drop_if_empty(self._near(frame).handler)
 
+    def begin_drain(self, frame: FrameType | None) -> None:
+        """A drain is what follows a Ctrl-C that was caught, of which its receives see nothing."""
+        now = Place(frame)
+        hand = self._hands.get(now.handler)
+        if hand and hand.messages and (before := hand.place) is not None:
+            if not before.is_interrupted_by(now) and before.may_be_cut_short_at(now):
+                self._end(now.handler, may_have_returned=False)
+
     def finish(self, worker: object, place: Place) -> None:
         hand = self._hands.get(place.handler)
         if hand and hand.messages and hand.place is not None and hand.place.is_finished_at(place):
             self._put_down(worker, hand)
 
     def _is_given_up(self, before: Place, now: Place) -> bool:
-        return before.is_cut_short_at(now) or before.is_given_up_at(now)
+        return (
+            before.has_caught_a_cancel()
+            or before.is_cut_short_at(now)
+            or before.is_given_up_at(now)
+        )
 
     def _sweep(self, worker: object, *running: Handler) -> None:
         self.let_go_of_ended(*running)

@@ -24,8 +24,14 @@ class Called(NamedTuple):
     arguments: tuple[Expression, ...]
 
 
+class Listed(NamedTuple):
+    """A tuple that is written out."""
+
+    items: tuple[Expression, ...]
+
+
 # Code stands for a function that is made on the spot, and None for all that is not understood.
-Expression: TypeAlias = Name | Called | CodeType | None
+Expression: TypeAlias = Name | Called | Listed | CodeType | None
 
 # The empty one of the two places below a call's arguments.
 _NULL = Name(-1, "")
@@ -66,6 +72,8 @@ def _step(stack: list[Expression], index: int, one: dis.Instruction) -> None:
         taken = pop(operand + 2 if name == "CALL" else 1 - effect)
         callee, *arguments = (each for each in taken if each is not _NULL)
         stack.append(Called(callee, tuple(arguments)))
+    elif name == "BUILD_TUPLE":
+        stack.append(Listed(tuple(pop(operand))))
     elif name in ("MAKE_FUNCTION", "SET_FUNCTION_ATTRIBUTE"):
         stack.append(pop(1 - effect)[-1])
     elif effect == 1 and name.startswith(("LOAD_CONST", "LOAD_CLOSURE", "BUILD_")):

@@ -107,6 +107,12 @@ class Flow:
                 if handler is not None and self.names[handler + 1] == "WITH_EXCEPT_START":
                     yield index, handler + 1
 
+    def except_clauses(self) -> Iterator[tuple[int, int]]:
+        """For each that names types, where it tests for them, and where its block begins."""
+        for index, name in enumerate(self.names):
+            if name in ("CHECK_EXC_MATCH", "CHECK_EG_MATCH"):
+                yield index, min(at for at in self.jumps if at > index) + 1
+
     def catcher_of(self, index: int) -> int | None:
         """Where an error that is raised there goes."""
         handler = self._handlers.get(index)
@@ -126,9 +132,9 @@ class Flow:
     ) -> bool:
         """Whether a way from `start` to `end` has an exception, and makes no new call at `stop`.
 
-        The `with` blocks that are told of one at the places in `passing` let it go on. To come
-        to the call at `helper` with no exception is to be done with the message. No way leads
-        through `barrier`.
+        Only an exception leads on from the places in `passing`, as where a `with` block that
+        swallows none is told of one. To come to the call at `helper` with no exception is to be
+        done with the message. No way leads through `barrier`.
         """
         approach = stop  # What leads up to that call only finds its function.
         while approach > 0 and self.names[approach - 1].startswith(_MOVES):

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import gc
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import pairwise
 from types import FrameType
 from typing import Any
@@ -32,6 +32,11 @@ from ._steps import wait_for_around
 def _has_ended_well(frame: FrameType) -> bool:
     """A generator is closed at a `yield` when its reader is simply done."""
     return has_returned(frame) or bool(frame.f_code.co_flags & GENERATORS and has_yielded(frame))
+
+
+def _cancels_of(task: Any) -> int:
+    """Those that have reached its code."""
+    return int(task.cancelling() - getattr(task, "_must_cancel", False))
 
 
 def _has_signal_handler(frames: Iterable[FrameType], thorough: bool) -> bool:
@@ -90,8 +95,11 @@ class Place:
 
     def count_cancels(self) -> None:
         """Those that the task has had so far say nothing of the work that follows."""
-        task: Any = self.task
-        self.cancels = task.cancelling() - getattr(task, "_must_cancel", False)
+        self.cancels = _cancels_of(self.task)
+
+    def has_caught_a_cancel(self) -> bool:
+        """Whether the task has had one since, and not withdrawn it as `asyncio.timeout` does."""
+        return self.task is not None and _cancels_of(self.task) > self.cancels
 
     def note_relay(self, receive: FrameType) -> None:
         """The coroutine of the receive has begun, in that frame."""
@@ -134,15 +142,14 @@ class Place:
             return False
         return was_dropped(self._call(index), self.frames[index + 1], self.offsets[index + 1])
 
-    def _call(self, index: int) -> Call:
+    def _call(self, index: int, raised: Sequence[bool] = ()) -> Call:
         calls: list[Call] = []
         awaited = self.relay[1] if self.relay and has_returned(self.relay[0]) else None
         for at, frame in enumerate(self.frames[: index + 1]):
             entry = self.entry[1] if self.entry and self.entry[0] is frame else None
             inner = calls[-1] if calls else None
-            calls.append(
-                Call(frame, self.offsets[at], self._is_plain_call(at), inner, entry, awaited)
-            )
+            is_back = self._is_plain_call(at) and not any(raised[at - 1 : at])
+            calls.append(Call(frame, self.offsets[at], is_back, inner, entry, awaited))
             awaited = None
         return calls[-1]
 
@@ -152,26 +159,34 @@ class Place:
             return not self.is_of_loop
         return not self.frames[index - 1].f_code.co_flags & GENERATORS
 
-    def _may_have_caught_in(self, index: int) -> bool:
+    def _may_have_caught_in(self, index: int, raised: Sequence[bool], errors_too: bool) -> bool:
         frame, call = self.frames[index], self.offsets[index]
-        if frame.f_lasti == call or self._was_dropped(index):
+        if self._was_dropped(index):
             return False
-        if not has_plain_way(frame.f_code, call, frame.f_lasti):
+        if errors_too and not has_plain_way(frame.f_code, call, frame.f_lasti):
             return True
         stand = self.stands.get(id(frame))
         # A runner only calls handlers, and their own frames show whether they raised.
         return package_of(frame) not in RUNNERS and may_have_caught(
-            self._call(index), frame.f_lasti, stand and Stand(*stand)
+            self._call(index, raised), frame.f_lasti, stand and Stand(*stand), errors_too
         )
 
-    def _may_have_caught(self) -> bool:
-        return any(map(self._may_have_caught_in, range(len(self.frames))))
+    def _may_have_caught(self, running: Sequence[FrameType], errors_too: bool = True) -> bool:
+        """The frames around a function that still runs have not moved. Any other may have, even
+        if it stands where it did: it may have gone round a loop."""
+        raised = self._raised(running)
+        for index, frame in enumerate(self.frames):
+            if self._may_have_caught_in(index, raised, errors_too):
+                return True
+            if frame in running and not frame.f_code.co_flags & GENERATORS:
+                break
+        return False
 
     def has_returned(self, with_no_exception: bool) -> bool:
         """For a handler that has ended: whether all of those functions have returned."""
         if self.escapes or self._is_cancelled() or any(self._raised(())):
             return False
-        return not (with_no_exception and self._may_have_caught())
+        return not (with_no_exception and self._may_have_caught(()))
 
     def is_interrupted_by(self, now: Place, thorough: bool = False) -> bool:
         """Whether `now` is in a signal handler that has begun since."""
@@ -212,6 +227,10 @@ class Place:
             error = None if error.__suppress_context__ else error.__context__
         return False
 
+    def may_be_cut_short_at(self, now: Place) -> bool:
+        """Also by Ctrl-C or the like that has been caught, and has left no trace."""
+        return self.is_cut_short_at(now) or self._may_have_caught(now.frames, errors_too=False)
+
     def goes_on_at(self, now: Place) -> bool:
         """Whether the handler is still at its work there, though it may have caught an error."""
         return not (
@@ -223,6 +242,6 @@ class Place:
         return self.goes_on_at(now) and not (
             self.escapes
             or (now.error is not None and now.error is not self.error)
-            or self._may_have_caught()
+            or self._may_have_caught(now.frames)
             or self.is_interrupted_by(now, thorough=True)
         )

@@ -619,6 +619,7 @@ async def test_an_earlier_cancellation_spoils_nothing(fleet, w0):
             with contextlib.suppress(asyncio.CancelledError):
                 asyncio.current_task().cancel()
                 await asyncio.Future()
+            worker.confirm(message.id)
         async for _ in no_items():
             pass
 
