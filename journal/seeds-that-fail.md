@@ -7,9 +7,7 @@ A seed gives the same run only on its own commit. None of these showed lost stat
 | 05039e0 | 100507445 | `false state flag` | It follows a pause that was made up beside a clone whose clock was ahead |
 | 05039e0 | 100511842, 100519087 | `stale freshest` | `unheard_for` is 2 ms past the check's slack of 50 ms, on links of 5 to 10 ms |
 | 05039e0 | 100513788, 100518659 | `feed age` | A keeper is needlessly `behind`, among 35 machines with pages of 32 bytes |
-| 05039e0 | 100515249 | `order` | The reader is an earlier stay, started on its cut-off old home. It takes a buffered message of a sender that has moved |
 | 05039e0 | 100519430 | `stale freshest` | No runner-up is on a third machine. Not traced |
-| 05039e0 | 100401920 | `held up` | A dead machine's links went down after 2.7 s, which promise 7 allows |
 | 41a954f | 103002659 | `unreliable` | Not traced |
 
-The first seven seeds are all that failed of 20,000 in a row, from 100500001.
+Of 20,000 seeds in a row on 05039e0, from 100500001, seven failed. One of those, 100515249, is [fixed](bugs/stale-mark-admits-moved-sender.md).

@@ -7,8 +7,8 @@ Each agent now keeps the most moves that it knows each worker to have, in `Stays
 - Whoever knows of a later stay evicts the worker, and grants it no incarnation.
 - A receipt carries the moves that its giver knows, and the publisher is not told of the copies of an earlier stay. The copy is still taken, since repair must carry that stay's last version to the new home.
 - An old home vouches for nothing of that worker, and dates none of its rows.
-- A mailbox with no mark for a channel takes no message of an earlier stay.
+- A receiver's incarnation that has had no message of a channel takes none of an earlier stay.
 
-**Cost.** A worker is evicted when any machine in reach gets the file, not only its own. A moved sender's message that is still under way may fail if its receiver has had none from it.
+**Cost.** A worker is evicted when any machine in reach gets the file, not only its own. A moved sender's message that is still under way may fail if its receiver's present incarnation has had none from it.
 
 **Limit.** A worker can start without word from its old machine, and a cut-off machine can restart its workers. So an old home that has met nobody who knows of the move can still start the worker with a lower number. No protocol gives all three.

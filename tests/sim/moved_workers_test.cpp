@@ -116,6 +116,34 @@ TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneToAReceiverThatHasMovedToo) {
   EXPECT_EQ(received_within(5 * kSecond), std::vector<std::string>{});
 }
 
+// The receiver's old home is cut off, and knows only of the sender's move.
+TEST_F(Moved, ItsOldMessageDoesNotFollowANewOneToAReceiverThatStartsAgainAtItsOldHome) {
+  const Fleet together = with_move(first_file(), 0, 1);
+  install(together);
+  ASSERT_TRUE(opens_on(0, 1));
+  const auto send_from = [&](std::size_t machine, std::string_view text) {
+    ASSERT_TRUE(rig.endpoint(0).try_send(1, as_bytes(text), rig.computers[machine].now()));
+    rig.workers[0]->ring_if_needed();
+  };
+  send_from(1, "first");
+  EXPECT_EQ(received_within(kSecond), std::vector<std::string>{"first"});
+  rig.computers[1].kill_agent();
+  send_from(1, "second");
+  const Fleet apart = with_move(together, 0, 2);
+  install(apart);
+  isolate(1);
+  give(with_move(apart, 1, 3), {0, 2, 3, 4});
+  ASSERT_TRUE(opens_on(0, 2));
+  ASSERT_TRUE(opens_on(1, 3));
+  rig.run_for(2 * kSecond);
+  send_from(2, "third");
+  EXPECT_EQ(received_within(3 * kSecond), std::vector<std::string>{"third"});
+  rig.workers[1].reset();
+  ASSERT_TRUE(rig.computers[1].start_agent());
+  ASSERT_TRUE(opens_on(1, 1));
+  EXPECT_EQ(received_within(5 * kSecond), std::vector<std::string>{});
+}
+
 TEST_F(Moved, MessagesWaitForItThoughTheirAgentMissedItsEnd) {
   rig.computers[0].kill_agent();
   rig.workers[1].reset();
@@ -127,6 +155,26 @@ TEST_F(Moved, MessagesWaitForItThoughTheirAgentMissedItsEnd) {
   rig.run_for(500 * kMillisecond);
   ASSERT_TRUE(opens_on(1, 2));
   EXPECT_EQ(received_within(kSecond), std::vector<std::string>{"patient"});
+}
+
+TEST_F(Moved, AMessageLeftOnItsDeadMachineHoldsUpLaterOnesForFiveSecondsAtAnyTimeout) {
+  Fleet file = first_file();
+  file.settings.delivery_timeout = std::chrono::minutes(10);
+  install(file);
+  ASSERT_TRUE(rig.send(0, 1, as_bytes("stranded")));
+  rig.run_for(kSecond);
+  power_off({1});
+  rig.run_for(2 * kSecond);
+  ASSERT_TRUE(rig.send(0, 1, as_bytes("later")));
+  install(with_move(file, 1, 2));
+  ASSERT_TRUE(opens_on(1, 2));
+  // The old machine may still come back with the true outcome.
+  EXPECT_EQ(received_within(2 * kSecond), std::vector<std::string>{});
+  EXPECT_EQ(received_within(2500 * kMillisecond), std::vector<std::string>{"later"});
+  const std::vector<Outcome> outcomes = rig.endpoint(0).ledger().outcomes();
+  ASSERT_FALSE(outcomes.empty());
+  EXPECT_EQ(outcomes.front().fate, Fate::unknown);
+  EXPECT_EQ(outcomes.front().last.number, 1U);
 }
 
 TEST_F(Moved, ItIsNotCalledOutOfReachOnceItsNewHomeIsHeard) {

@@ -19,12 +19,11 @@ bool answer_once(Session& session, const ChannelStatus& status) {
   return true;
 }
 
-// Whether the mailbox has accepted nothing of the channel since its worker came here, or this
-// machine booted. It then cannot tell what an earlier incarnation of its worker has read.
+// Whether this incarnation has accepted nothing of the channel. An older mark may not show all that
+// its worker has read, since that may have run elsewhere meanwhile, unknown to this machine.
 bool lacks_mark(const Resident* receiver, const RunHeader& run) {
   return receiver != nullptr && receiver->reception(run.binding) == Reception::open &&
-         receiver->mailbox.contact(run.name.sender).accepted.load().binding <
-             receiver->permit().first_binding;
+         receiver->mailbox.contact(run.name.sender).accepted.load().binding < run.binding;
 }
 
 }  // namespace

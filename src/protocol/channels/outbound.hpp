@@ -84,6 +84,8 @@ class Outbound final : Requester {
   void review(Resident& sender, WorkerId receiver);
   bool fail_expired(Resident& sender, WorkerId receiver);
   [[nodiscard]] Time timed_out_before() const;
+  [[nodiscard]] bool is_stranded(const Channel& channel, WorkerId receiver) const;
+  bool give_up_stranded(Resident& sender, WorkerId receiver);
   bool expire(Resident& sender, WorkerId receiver, Time since, bool unreachable);
 
   Context& context_;

@@ -10,6 +10,8 @@ constexpr Time kCatchUp = kSecond;
 constexpr Time kRanUnheard = 9 * kTick;
 // A cut that ends just in time takes this long to give a route again.
 constexpr Time kLastDial = 7 * kTick;
+// A moved worker's old machine gets this long to tell the true outcomes, however long the timeout.
+constexpr Time kWaitForOldHome = 5 * kSecond;
 
 }  // namespace
 
@@ -36,6 +38,30 @@ Time Outbound::timed_out_before() const {
   const bool has_caught_up = context_.now - context_.awake_since >= kCatchUp;
   return (has_caught_up ? context_.now : context_.awake.ago(kCatchUp, context_.now)) -
          context_.fleet.settings.delivery_timeout.count();
+}
+
+// Whether its messages have left for a machine that has long been unheard, and the receiver now
+// runs on another. After a cut of this machine's own, the old one may be heard a moment after the
+// new.
+bool Outbound::is_stranded(const Channel& channel, WorkerId receiver) const {
+  const LifeRecord& life = roster_.life(receiver);
+  if (!channel.bound() || life.binding >> kMovesShift <= channel.state.binding >> kMovesShift ||
+      roster_.is_reachable(channel.state.machine) || !roster_.can_be_sent_to(receiver)) {
+    return false;
+  }
+  const Time lost_at = roster_.heard_at(channel.state.machine) + kRanUnheard + kLastDial;
+  return context_.now - std::max(lost_at, context_.started_at) >= kWaitForOldHome &&
+         context_.now - std::max(life.last_end_at, context_.awake_since) >= kCatchUp;
+}
+
+// Returns false if the record of outcomes is full.
+bool Outbound::give_up_stranded(Resident& sender, WorkerId receiver) {
+  Channel& channel = sender.outbox.channel(receiver);
+  if (!is_stranded(channel, receiver)) return true;
+  if (!sender.outbox.settle(receiver, channel.state.left, Fate::unknown)) return false;
+  sender.outbox.commit(receiver);
+  channel.give_up_flight();
+  return true;
 }
 
 // Outcomes are given in order, so what waits behind accepted messages waits for theirs. Returns
@@ -65,7 +91,8 @@ bool Outbound::expire(Resident& sender, WorkerId receiver, Time since, bool unre
 void Outbound::review(Resident& sender, WorkerId receiver) {
   const Time now = context_.now;
   Channel& channel = sender.outbox.channel(receiver);
-  if (!fail_expired(sender, receiver)) channel.record_full = true;
+  if (!give_up_stranded(sender, receiver) || !fail_expired(sender, receiver))
+    channel.record_full = true;
   const MachineId machine = machine_of(channel, receiver);
   std::optional<Obstacle> found = obstacle(channel, receiver);
   const bool full = awaits_room(sender, channel);
