@@ -113,6 +113,31 @@ TEST(TwoSites, TrafficKeepsOffLinksThatAreMeasuredToBeFar) {
             25 * kMillisecond);
 }
 
+// The middle machine is near both others, which are far from each other.
+TEST(FarLinks, LeadRoundTheOnlyNearRelayWhenThatStalls) {
+  Rig rig(make_fleet(3, 3));
+  for (const std::size_t from : {0, 2}) {
+    rig.network.path(rig.computers[from].station, rig.computers[2 - from].station).delay =
+        10 * kMillisecond;
+  }
+  ASSERT_TRUE(rig.boot());
+  rig.run_for(6 * kSecond);
+  rig.require_delivery(0, 2);
+  ASSERT_GT(rig.computers[1].agent()->metrics().segments_relayed, 0U);
+  // Its links hold frames up and then deliver them, which puts off their being called down.
+  for (const Time delay : {300 * kMillisecond, 30 * kMillisecond}) {
+    for (const std::size_t end : {0, 2})
+      rig.network.path(rig.computers[1].station, rig.computers[end].station).delay = delay;
+    for (int count = 0; count < 2; ++count) {
+      for (const WorkerId end : {0, 2}) rig.require_delivery(end, 1);
+    }
+  }
+  rig.computers[1].pause_agent(true);
+  rig.run_for(400 * kMillisecond);
+  ASSERT_TRUE(rig.send(0, 2, {}));
+  EXPECT_TRUE(rig.run_until([&] { return rig.receive(2).has_value(); }, 1500 * kMillisecond));
+}
+
 // Delay is made not to count, and so only shows which way the traffic went.
 TEST(TwoSites, TrafficStaysInItsZone) {
   Fleet fleet = make_fleet(26, 26);

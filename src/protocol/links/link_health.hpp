@@ -49,6 +49,7 @@ class LinkHealth {
   [[nodiscard]] bool is_reprieved(Time now) const {
     return down_for(now) + expected_stall() > 0 && !is_delayed();
   }
+  [[nodiscard]] Time silent_for(Time now) const;  // In either direction.
   [[nodiscard]] Time deaf_for(Time now) const { return now - heard_at_; }
   [[nodiscard]] std::uint64_t sent() const { return sent_; }
   [[nodiscard]] std::uint64_t unread() const { return sent_ - peer_read_; }
@@ -62,7 +63,6 @@ class LinkHealth {
   [[nodiscard]] bool is_delayed() const { return added_delay() > tuning_.harmless_delay; }
 
  private:
-  [[nodiscard]] Time silent_for(Time now) const;
   [[nodiscard]] Time expected_stall() const;
   [[nodiscard]] Time silence_timeout() const;
 

@@ -9,6 +9,7 @@ constexpr std::size_t kRelayedLimit = 2 << 20;
 // The hops that a segment may make besides its way. A step aside can lead back to the same machine,
 // so there is none after these, or the segment would be dropped as looping though it has a way.
 constexpr std::size_t kSpareHops = 12;
+constexpr Time kSilenceWorthAFarStep = 300 * kMillisecond;
 
 bool is_bulk(SegmentHeader header) { return (header.flags & SegmentHeader::kBulk) != 0; }
 
@@ -89,7 +90,13 @@ Link* Relay::pick(std::uint64_t places, MachineId destination) const {
 Link* Relay::side_step(std::uint64_t blocked, std::uint64_t shunned) const {
   const LinkGrades& grades = routes_.grades();
   std::uint64_t good = grades.usable & ~grades.suspect & ~shunned & ~blocked;
-  if ((blocked & grades.far) == 0) good &= ~grades.far;
+  if ((blocked & grades.far) == 0) {
+    // A near link that is late for a moment is still the quickest way. One that is silent may take
+    // seconds to be called down.
+    const Link& link = *links_.neighbours()[std::countr_zero(blocked)];
+    good = link.health.silent_for(context_.now) > kSilenceWorthAFarStep ? avoiding(good, grades.far)
+                                                                        : good & ~grades.far;
+  }
   if (good == 0) return nullptr;
   std::uint64_t lines = 0;
   for (unsigned dimension = 0; dimension < kMaxDimensions; ++dimension) {
