@@ -43,6 +43,24 @@ TEST(RoomGrants, AmongThousandsOfSendersEachGrantTakesASmallBacklogWhole) {
   EXPECT_EQ(grants.room_of(granted.front()), kRequest.all);
 }
 
+// Its letters came in time, and lost their room to others. Then it has nothing left to send.
+TEST(RoomGrants, RefusalsOfLettersThatWereNotLateLengthenNoLease) {
+  constexpr std::uint32_t kRing = 2 << 20;
+  constexpr QueueLevel kEmpty{.room = kRing, .largest = kRing, .ring = kRing};
+  const TransportTuning tuning;
+  RoomGrants grants(tuning);
+  std::vector<WorkerId> granted;
+  Time now = kSecond;
+  for (int count = 0; count < 10; ++count, now += 10 * kMillisecond) {
+    grants.refuse(0, kRing / 4 * 3, 0, now);
+    grants.serve(kEmpty, now, granted);
+  }
+  ASSERT_EQ(granted.size(), 10U);
+  grants.request(1, {kRing / 2, kRing / 2}, 0, now);
+  grants.serve(kEmpty, now + 2 * tuning.room_lease, granted);
+  EXPECT_EQ(granted.back(), 1);
+}
+
 TEST_F(Overload, ALinkThatManyShareIsKeptFullAndNothingFails) {
   constexpr std::int64_t kRate = 2'500'000;
   start(26, 26, {});

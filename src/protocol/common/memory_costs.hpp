@@ -143,6 +143,7 @@ class Costs {
     residents_ += commitments.departed;
     extents_ = commitments.send_extents;
     contacts_ = commitments.contacts;
+    gap_bytes_ = commitments.gap_bytes;
   }
 
   [[nodiscard]] std::size_t worker(const Geometry& geometry, std::size_t columns) const {
@@ -169,7 +170,7 @@ class Costs {
     return kAgentProcessBytes + state_.agent_bytes(columns) + links_ * kBytesPerLink +
            View::bytes(geometry, columns) + added_to_arena_ + columns * kAgentColumnBytes +
            residents_ * resident + blocks_owed * (kSharedBlockBytes + kResidentBlockBytes) +
-           least_references(columns) + 6 * least_buffer(columns);
+           least_references(columns) + 6 * least_buffer(columns) + gap_bytes_;
   }
   // One row each way for each machine and link. Dropping sessions frees none of the highs that
   // residents, their reports, landmarks and links hold, so there is room for all of those.
@@ -246,6 +247,7 @@ class Costs {
   std::size_t entries_;
   std::size_t retired_;
   std::size_t contacts_ = 0;
+  std::size_t gap_bytes_ = 0;
   std::size_t machines_;
   std::size_t links_;
   std::size_t row_columns_ = 0;

@@ -22,9 +22,10 @@ inline constexpr std::size_t kColumnsAhead = 256;
 
 // Memory that a running machine cannot give back yet.
 struct Commitments {
-  std::size_t columns = 0;   // Tables never shrink, and grow with other machines' files too.
-  std::size_t departed = 0;  // Mailboxes of workers that have been moved or retired.
-  std::size_t contacts = 0;  // The most in any mailbox, if that is more than the file calls for.
+  std::size_t columns = 0;    // Tables never shrink, and grow with other machines' files too.
+  std::size_t departed = 0;   // Mailboxes of workers that have been moved or retired.
+  std::size_t contacts = 0;   // The most in any mailbox, if that is more than the file calls for.
+  std::size_t gap_bytes = 0;  // For gaps that their senders have yet to learn of.
   std::vector<std::uint32_t> send_extents = {};  // Of every mailbox: the blocks that are in use.
 
   friend bool operator==(const Commitments&, const Commitments&) = default;

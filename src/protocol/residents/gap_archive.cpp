@@ -8,17 +8,17 @@ namespace hearsay {
 namespace {
 
 constexpr std::size_t kLargestGapBytes = 2 * (1 + sizeof(Mark));
-// While the disk is full or slow, the gaps may take this much.
-constexpr std::size_t kMostMemory = 256 << 10;
-// Past this on a full disk, a sender that is far behind may leave no more gaps.
-constexpr std::size_t kCrowdedMemory = kMostMemory / 8 * 7;
+// Of their memory, this much is left to the senders that are not far behind.
+constexpr std::size_t kSharedMemory = 32 << 10;
+// A channel's or a page's nodes on the heap, and its entry in the notes.
+constexpr std::size_t kIndexBytes = 160;
 // Each page also takes heap, and room in the notes.
 constexpr std::uint64_t kMostStored = 4 << 20;
 constexpr Time kWriteAgainAfter = 500 * kMillisecond;
 // A page that was read stays in memory this long for its sender's next question.
 constexpr Time kKeptFor = 4 * kSecond;
 // Such pages may take this much. Their senders may be gone, and other reads wait behind them.
-constexpr std::size_t kMostAwaited = kMostMemory / 4;
+constexpr std::size_t kMostAwaited = 64 << 10;
 
 void put_step(Buffer& out, Mark from, Mark to) {
   const std::uint64_t step = to.number - from.number;
@@ -83,24 +83,59 @@ void GapArchive::add(const Gap& gap) {
   page.tail.insert(page.tail.end(), coded_.bytes().begin(), coded_.bytes().end());
   page.last = gap.through;
   memory_ += coded_.size();
-  if (failed_writes_ > 1 && memory_ > kCrowdedMemory && pages.size() > 1) purge(gap.sender);
+  if (is_out_of_room() && is_far_behind(pages)) to_purge_.insert(gap.sender);
 }
 
-// The rest of its channel is then one gap. To stop the reader instead would hold up all others, and
-// perhaps for good, since their unread letters may be what fills the disk.
-void GapArchive::purge(WorkerId sender) {
+bool GapArchive::is_out_of_room() const {
+  return failed_writes_ > 1 && memory_ > kMostMemory - kSharedMemory;
+}
+
+bool GapArchive::is_far_behind(const Pages& pages) const {
+  return pages.size() > 1 ||
+         (!pages.empty() && pages.front().size() * channels_.size() > kSharedMemory);
+}
+
+// The last resort on a full disk: the rest of each such channel is then one gap. To stop the reader
+// instead would hold up all others, and perhaps for good, since their unread letters may be what
+// fills the disk. Only a few purges run at once. Returns whether any such letter is left.
+bool GapArchive::purge_those_far_behind() {
+  std::erase_if(to_purge_, [&](WorkerId sender) {
+    return !is_out_of_room() || inbox_.unread_from(sender) == 0;
+  });
   Drops& drops = mailbox_.header->drops;
-  if (!Purges::covering(drops.purges.load(), sender, 0))
-    drops.purge(Purges::order(sender, context_.now));
+  for (const WorkerId sender : to_purge_) {
+    if (!Purges::covering(drops.purges.load(), sender, 0))
+      drops.purge(Purges::order(sender, context_.now));
+  }
+  return !to_purge_.empty();
 }
 
 bool GapArchive::is_crowded_by(WorkerId sender) const {
   const std::uint64_t stored = file_end_ - free_places_.size() * kPageBytes + memory_;
-  if (stored < std::min(context_.fleet.settings.spill_quota / 2, kMostStored)) return false;
-  const auto found = channels_.find(sender);
+  const bool lacks_quota = stored >= std::min(context_.fleet.settings.spill_quota / 2, kMostStored);
+  const bool lacks_memory = memory_ > kMostMemory / 2;
+  const auto found = lacks_quota || lacks_memory ? channels_.find(sender) : channels_.end();
   // Until this queue has taken a message of the sender, that cannot ask about any gap.
-  return found != channels_.end() && found->second.size() > 1 &&
+  return found != channels_.end() &&
+         (lacks_memory ? is_far_behind(found->second) : found->second.size() > 1) &&
          mailbox_.contact(sender).accepted.live().binding == inbox_.state().binding;
+}
+
+// A tail may have twice the room that it uses, and is in the notes as well.
+std::size_t GapArchive::memory() const {
+  const std::size_t notes_page = notes_.count != 0 ? kPageBytes : 0;
+  return (2 * channels_.size() + file_end_ / kPageBytes) * kIndexBytes + 3 * memory_ + notes_page +
+         moving_.capacity();
+}
+
+void GapArchive::forget_retired(const Contacts& contacts) {
+  if (file_end_ == 0 || transfer_) return;
+  for (auto next = channels_.begin(); next != channels_.end();) {
+    const auto& [sender, pages] = *next++;
+    if (!contacts.is_retired(sender) || std::ranges::none_of(pages, &Page::stored)) continue;
+    forget_through(sender, pages.back().last);
+    forget(sender);
+  }
 }
 
 void GapArchive::set_tail(Page& page, std::vector<std::byte> tail) {
@@ -285,8 +320,9 @@ bool GapArchive::work(std::vector<WorkerId>& loaded) {
     free_places_ = {};
   }
   inbox_.share_quota(file_end_);
-  // While the disk or the senders catch up, the worker waits.
-  const bool is_full = memory_ > kMostMemory && (uses_disk() || context_.now < write_again_at_);
+  // While the purges, the disk or the senders catch up, the worker waits.
+  const bool is_full = purge_those_far_behind() ||
+                       (memory_ > kMostMemory && (uses_disk() || context_.now < write_again_at_));
   std::atomic<std::uint64_t>& archived = mailbox_.header->drops.log.archived;
   const std::uint64_t released = entries_to_release();
   if (archived.load(std::memory_order_relaxed) >= released || is_full) return false;

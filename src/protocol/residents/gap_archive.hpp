@@ -9,9 +9,11 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "base/bytes.hpp"
 #include "protocol/common/context.hpp"
+#include "protocol/residents/contacts.hpp"
 #include "protocol/residents/inbox.hpp"
 
 namespace hearsay {
@@ -37,10 +39,15 @@ class GapArchive {
   void on_disk_done(SpillEnd end);
   [[nodiscard]] bool uses_disk() const { return transfer_ || notes_transfer_; }
   // Whether the queue must take no more from the sender, until it has learnt of some of its gaps.
-  // They may take half of the queue's quota, and each sender may always have a page.
+  // They may take half of the queue's quota, and each sender may always have a page of that. The
+  // limit is lower while the disk does not take them.
   [[nodiscard]] bool holds_back(WorkerId sender) const {
-    return file_end_ != 0 && is_crowded_by(sender);
+    return (file_end_ != 0 || memory_ > kMostMemory / 2) && is_crowded_by(sender);
   }
+  // An estimate of its heap and its notes.
+  [[nodiscard]] std::size_t memory() const;
+  // Their gaps on disk would keep a part of the quota for good.
+  void forget_retired(const Contacts& contacts);
   // The contact is about to be taken back.
   void forget(WorkerId sender);
   // A last try at notes that have found no room so far.
@@ -78,9 +85,13 @@ class GapArchive {
   };
 
   static constexpr std::size_t kPageBytes = 4096;
+  // While the disk is full or slow, the gaps may take this much.
+  static constexpr std::size_t kMostMemory = 256 << 10;
   // New notes are written beside the old ones.
   static constexpr std::uint32_t kMostNotePages = kGapNotesBytes / 2 / kPageBytes;
 
+  [[nodiscard]] bool is_out_of_room() const;
+  [[nodiscard]] bool is_far_behind(const Pages& pages) const;
   [[nodiscard]] bool is_crowded_by(WorkerId sender) const;
   void take_over();
   void load_notes();
@@ -100,7 +111,7 @@ class GapArchive {
   void take_logged();
   void read_log(std::uint64_t from, std::optional<WorkerId> sender);
   void add(const Gap& gap);
-  void purge(WorkerId sender);
+  bool purge_those_far_behind();
   [[nodiscard]] bool is_in_transfer(const Page& page) const {
     return transfer_ && &*transfer_->page == &page;
   }
@@ -121,6 +132,7 @@ class GapArchive {
   std::size_t memory_ = 0;   // In all tails.
   bool any_wanted_ = false;
   std::vector<WorkerId> loaded_;
+  std::set<WorkerId> to_purge_;
   Buffer coded_;
 
   std::optional<Transfer> transfer_;

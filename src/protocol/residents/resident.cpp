@@ -58,6 +58,7 @@ bool Resident::release_contact(WorkerId worker) {
 }
 
 void Resident::take_back_contacts() {
+  gaps.forget_retired(contacts);
   contacts.take_back(permit_.phase == Phase::running,
                      [this](WorkerId worker) { return release_contact(worker); });
 }

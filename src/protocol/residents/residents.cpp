@@ -132,8 +132,18 @@ bool Residents::follow_stay(Resident& resident) {
   return is_evicted;
 }
 
+// The allowance for the process covers one step. The figure moves by no less, since each move takes
+// a new plan.
+std::size_t Residents::gap_bytes() const {
+  constexpr std::size_t kStep = 1 << 20;
+  std::size_t used = 0;
+  for (const auto& resident : all_) used += resident->gaps.memory();
+  const std::size_t planned = planned_for_.gap_bytes;
+  return used <= planned + kStep && planned <= used + kStep / 2 ? planned : used / kStep * kStep;
+}
+
 Commitments Residents::commitments() const {
-  Commitments now{.columns = context_.columns};
+  Commitments now{.columns = context_.columns, .gap_bytes = gap_bytes()};
   const std::size_t in_plan = planned_contacts(retired_workers(context_.fleet), context_.columns);
   for (const auto& resident : all_) {
     now.departed += belongs(resident->id) ? 0 : 1;
@@ -276,6 +286,7 @@ void Residents::sweep() {
     return resident->contacts.reserved() > std::max(planned_for_.contacts, context_.plan.contacts);
   });
   const bool settled = waiting_.empty() && planned_for_.departed == 0 && !has_more_contacts &&
+                       gap_bytes() == planned_for_.gap_bytes &&
                        std::ranges::none_of(planned_for_.send_extents, over_limit);
   if (!settled && commitments() != planned_for_) {
     replan(commitments());

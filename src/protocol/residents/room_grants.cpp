@@ -59,6 +59,7 @@ void RoomGrants::use(WorkerId sender, std::size_t bytes, Time now) {
   account.used = static_cast<std::uint32_t>(std::min<std::size_t>(account.used + bytes, 1 << 30));
   account.active_at = now;
   account.refusals = 0;
+  account.has_lapsed = false;
 }
 
 void RoomGrants::request(WorkerId sender, RoomRequest request, Time round_trip, Time now) {
@@ -77,7 +78,9 @@ void RoomGrants::refuse(WorkerId sender, std::size_t letter, Time round_trip, Ti
   Account& account = accounts_[sender];
   set_granted(account, 0);
   at_own_risk_ /= 2;
-  account.refusals = static_cast<std::uint8_t>(std::min(account.refusals + 1, 10));
+  // A letter that came in time shows no need for a longer lease.
+  if (std::exchange(account.has_lapsed, false) || account.refusals == 0)
+    account.refusals = static_cast<std::uint8_t>(std::min(account.refusals + 1, 10));
 }
 
 // A sender that is gone must not keep its room. If it was only slow, its letters may be turned
@@ -93,6 +96,7 @@ void RoomGrants::end_leases(Time now) {
     if (ended && account.granted != 0) {
       set_granted(account, 0);
       account.request = {};
+      account.has_lapsed = true;
     }
     granted += account.granted;
     waiting += account.waits ? 1 : 0;

@@ -74,6 +74,7 @@ class RoomGrants {
     std::uint32_t used = 0;  // In all. It saturates.
     std::uint8_t refusals = 0;
     bool waits = false;
+    bool has_lapsed = false;  // A grant of its has, since its last letter came.
     Time round_trip = 0;
     Time active_at = 0;
   };

@@ -1,0 +1,20 @@
+# A retired sender's gaps kept up to half of a queue's quota for good
+
+- Rank: 3
+- State: fixed
+- Found by: the model that fixed messages, from a reviewer's suspicion
+- Promises: M8
+- Test: `UnlearntGaps.OfARetiredSenderGiveTheirQuotaBack` in tests/sim/gap_bounds_test.cpp
+- Cost: A sender that is retired while its gaps are on the receiver's disk gets `unknown` for those that it has not learnt of
+
+## How it showed
+
+In the simulator, the archive's file stayed whole after its only sender was retired.
+
+## Cause
+
+Only a sender's question lets gaps go, or the end of its contact. A contact is taken back only when places are short.
+
+## Fix
+
+The agent forgets the gaps of a retired sender that has any on disk. The test failed before the fix.

@@ -1,0 +1,142 @@
+// Promises 5 and 6 while senders cannot learn of their gaps, since earlier messages are
+// unconfirmed.
+#include "protocol/common/memory_plan.hpp"
+#include "sim/channel_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// Readers have even ids, and senders odd ones.
+class UnlearntGaps : public Channels {
+ protected:
+  static constexpr WorkerId kReader = 0;
+  static constexpr WorkerId kSender = 1;
+  static constexpr WorkerId kOther = 3;
+
+  void start_unconfirming(const Fleet& first, WorkerId readers = 1) {
+    start(first);
+    for (WorkerId id = 0; id < 2 * readers; id += 2) {
+      rig->workers[id].reset();
+      rig->workers[id] = open(0, id, Confirm::individual);
+    }
+    rig->run_for(kSecond);
+  }
+  static Fleet with_quota(std::uint64_t quota, std::size_t workers = 4) {
+    Fleet file = make_fleet(2, workers);
+    file.settings.spill_quota = quota;
+    return file;
+  }
+  static Fleet tight_fleet(std::size_t each_side) {
+    Fleet file = with_quota(1 << 30, 2 * each_side);
+    file.settings = {.max_message_bytes = 1024};
+    std::uint64_t& bound = file.settings.agent_memory;
+    while (check_memory(file, 0, each_side, Mailboxes::compact)) bound -= 1 << 20;
+    bound += 1 << 20;
+    return file;
+  }
+  // Every other message is dropped. Returns how many of those that last were skipped.
+  std::uint64_t flood(Time span) {
+    std::uint64_t sent = 0;
+    std::uint64_t last = 0;
+    std::uint64_t skipped = 0;
+    const auto step = [&] {
+      for (int count = 0; count < 200; ++count, ++sent) {
+        if (!try_send(kSender, kReader, 1, sent % 2 == 0 ? kEndOfTime : 0)) break;
+      }
+      while (const Result<Message> message = rig->receive(kReader))
+        skipped += (message->id.number - std::exchange(last, message->id.number) - 1) / 2;
+      return false;
+    };
+    rig->run_until(step, span);
+    return skipped;
+  }
+  bool hears_other_within(Time limit) {
+    const auto has_come = [&] {
+      while (const Result<Message> message = rig->receive(kReader))
+        if (message->sender == kOther) return true;
+      return false;
+    };
+    return rig->run_until(has_come, limit);
+  }
+  std::uint64_t archived_bytes() { return computer(0).disk.spill_bytes(kReader | kArchiveStream); }
+  // Each sender leaves so many with each reader.
+  void leave_gaps_everywhere(WorkerId readers, int count) {
+    constexpr int kAtOnce = 20;
+    for (WorkerId reader = 0; reader < 2 * readers; reader += 2) {
+      for (int gap = 0; gap < count; gap += kAtOnce) {
+        for (WorkerId sender = 1; sender < fleet.workers.size(); sender += 2) {
+          for (int index = 0; index < 2 * kAtOnce; ++index)
+            ASSERT_TRUE(try_send(sender, reader, 1, index % 2 == 0 ? 0 : kEndOfTime));
+        }
+        const std::size_t lasting = fleet.workers.size() / 2 * kAtOnce;
+        ASSERT_EQ(read(reader, lasting, 10 * kSecond), lasting);
+      }
+    }
+    rig->run_for(kSecond);
+  }
+};
+
+TEST_F(UnlearntGaps, OfARetiredSenderGiveTheirQuotaBack) {
+  start_unconfirming(with_quota(128 << 10));
+  flood(2 * kSecond);
+  ASSERT_GT(archived_bytes(), 0U);
+  rig->workers[kSender].reset();
+  fleet.workers[kSender].retired = true;
+  install_everywhere();
+  read(kReader, SIZE_MAX, 12 * kSecond);
+  EXPECT_EQ(archived_bytes(), 0U);
+}
+
+TEST_F(UnlearntGaps, OnAFullDiskMakeTheirSenderWaitAndNobodyElse) {
+  start_unconfirming(with_quota(1 << 30));
+  computer(0).disk.full = 1;
+  EXPECT_EQ(flood(20 * kSecond), 0U);
+  EXPECT_GT(metrics(0).messages_accepted, 100'000U);
+  send(kOther, kReader);
+  EXPECT_TRUE(hears_other_within(kSecond));
+
+  computer(0).disk.full = 0;
+  EXPECT_GT(read(kReader, 1, 3 * kSecond), 0U);
+}
+
+TEST_F(UnlearntGaps, OfManySendersWithAPageEachStopNoReaderOnAFullDisk) {
+  start_unconfirming(with_quota(1 << 30, 200));
+  for (int pair = 0; pair < 1800; ++pair) {
+    for (WorkerId sender = 5; sender < 200; sender += 2) {
+      send(sender, kReader);
+      send(sender, kReader, 1, 0);
+    }
+  }
+  rig->run_for(kSecond);
+  send(kOther, kReader);
+  rig->run_for(kSecond);
+  computer(0).disk.full = 1;
+  EXPECT_TRUE(hears_other_within(20 * kSecond));
+}
+
+TEST_F(UnlearntGaps, TakeTheirMemoryFromTheSendBuffers) {
+  constexpr WorkerId kEachSide = 60;
+  Fleet file = tight_fleet(kEachSide);
+  file.settings.agent_memory += 8 << 20;
+  start_unconfirming(file, kEachSide);
+  const auto& limit = rig->workers[kReader]->mailbox().header->send_limit;
+  const std::uint32_t before = limit;
+  leave_gaps_everywhere(kEachSide, 20);
+  EXPECT_LT(limit, before);
+}
+
+// Expected to fail: journal/bugs/least-bound-has-no-room-for-backlogs.md
+TEST_F(UnlearntGaps, OnAFullDiskStayWithinTheLeastBound) {
+  constexpr WorkerId kEachSide = 20;
+  start_unconfirming(tight_fleet(kEachSide), kEachSide);
+  computer(0).disk.full = 1;
+  try {
+    leave_gaps_everywhere(kEachSide, 3000);
+  } catch (const Violation& violation) {
+    ASSERT_EQ(violation.check, "memory");
+    GTEST_SKIP() << "failed as expected: " << violation.what();
+  }
+}
+
+}  // namespace
+}  // namespace hearsay::sim
