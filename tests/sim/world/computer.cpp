@@ -1,5 +1,6 @@
 #include "sim/world/computer.hpp"
 
+#include "protocol/common/memory_costs.hpp"
 #include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
@@ -7,6 +8,17 @@ namespace {
 
 // A real agent also has code, libraries, stacks and TLS to fit in its bound.
 constexpr std::size_t kUnsimulatedBytes = 20 << 20;
+
+// A real worker unmaps the rows and columns that are past `groups_limit`. The agent gets no credit
+// for a limit that no worker could keep, or for pages that it has not allocated.
+std::size_t mapped_of_view(const View& view, std::size_t allocated) {
+  const std::size_t limit = view.header->groups_limit.load();
+  if (limit == 0) return allocated;
+  const Geometry arena{.matrix_bytes = view.header->matrix_limit.load()};
+  const std::size_t in_use = std::min(allocated, View::bytes(arena, view.column_count()));
+  const std::size_t kept = View::kUnlimitedBytes + std::max(limit, memory_costs::kLeastGroupsLimit);
+  return allocated - (in_use - std::min(in_use, kept));
+}
 
 // Promise 5.
 void require_within_bounds(const Computer& computer) {
@@ -17,21 +29,20 @@ void require_within_bounds(const Computer& computer) {
             used, settings.agent_memory);
   }
   const std::optional<View> view = computer.view();
-  // A real worker unmaps the pages of the view that are past `groups_limit`.
-  const Geometry arena{.matrix_bytes = view ? view->header->matrix_limit.load() : 0};
-  const std::size_t unmapped = !view ? 0
-                                     : View::bytes(arena, view->column_count()) -
-                                           View::worker_bytes(arena, view->column_count(),
-                                                              view->header->groups_limit.load());
+  if (!view) return;
+  const std::size_t of_view = mapped_of_view(*view, computer.view_file->allocated());
   for (const auto& [worker, file] : computer.mailbox_files) {
-    if (!view || file->size() == 0) continue;
-    // Only the agent touches these parts, and `used` counts them.
+    if (file->size() == 0) continue;
     const Mailbox mailbox(file->base(), view->header->geometry);
+    const std::size_t mapped = file->allocated() + of_view;
+    // Only the agent touches the overflow ring and the next two parts, and `used` counts them.
     std::size_t limit = settings.worker_memory + mailbox.geometry.overflow_bytes;
-    const std::size_t mapped = file->allocated() + computer.view_file->allocated() - unmapped;
     if (mapped <= limit) continue;
-    for (const std::span<std::byte> part : {mailbox.fate_log, mailbox.gap_notes})
-      limit += part.size() - std::min(part.size(), file->lacking(part));
+    const auto held_in = [&](std::span<std::byte> part) {
+      return part.size() - std::min(part.size(), file->lacking(part));
+    };
+    if (mailbox.header->fates_logged != 0) limit += held_in(mailbox.fate_log);
+    if (mailbox.header->gap_notes_at != 0) limit += held_in(mailbox.gap_notes);
     if (mapped > limit) {
       violate("memory", "w{} maps more than its bound", worker);
     }
