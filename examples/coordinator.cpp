@@ -3,9 +3,10 @@
 //   example_coordinator fleet.toml w0
 //
 // It fetches what the worker published. If that is nothing, it asks the worker's first keeper, and
-// the runner-up if that one does not answer.
+// the runner-up if that one does not answer. It calls a state lost only if nobody may have it.
 #include <poll.h>
 
+#include <algorithm>
 #include <hearsay/worker.hpp>
 #include <iostream>
 #include <map>
@@ -25,13 +26,20 @@ using hearsay::WorkerId;
 constexpr auto kKeepersKnownAfter = 500ms;
 constexpr auto kAnswerTimeout = 500ms;
 constexpr auto kGiveUpAfter = 10s;
+// Agents keep a version of so many lives before the last.
+constexpr std::uint32_t kEarlierLivesKept = 3;
+constexpr const char* kMayBeStale = ", but a newer one may be out of reach";
 
 struct Recovery {
-  Clock::time_point next_attempt = Clock::now() + kKeepersKnownAfter;
-  Clock::time_point give_up = Clock::now() + kGiveUpAfter;
-  std::vector<WorkerId> asked;
+  Clock::time_point began = Clock::now();
+  Clock::time_point next_attempt = began + kKeepersKnownAfter;
+  Clock::time_point last_hope = began;        // When somebody last may have had it.
+  std::vector<WorkerId> unanswered;           // The keepers asked in this round.
+  std::vector<WorkerId> without;              // Those that have said that they lack it.
   Clock::duration patience = kAnswerTimeout;  // For a fetch.
   bool is_unpublished = false;  // Only then can it be lost: machines that are away may come back.
+  bool is_guess = false;        // There may have been no such life.
+  bool is_late = false;         // And has been called so.
   std::string told;             // The last answer, which was not the final one.
 };
 
@@ -49,7 +57,6 @@ class Coordinator {
   void take_change(const hearsay::Change& change) {
     using Kind = hearsay::Change::Kind;
     if (change.kind == Kind::missed) {
-      // Nothing names a life that was missed, unless another worker has learnt of it.
       std::cout << "missed some changes: a short life may go unrecovered" << std::endl;
       return look_at_all();
     }
@@ -76,6 +83,7 @@ class Coordinator {
            !is_first_look && life > seen.incarnation; life = life_before(subject, life)) {
         recoveries_[{subject, life}] = {};
       }
+      if (!is_first_look) guess_lives(subject, seen.incarnation, now);
       seen = {.incarnation = now.incarnation};
     }
     // A worker that is only silent may run on, so what was recovered then is not its last state.
@@ -90,12 +98,17 @@ class Coordinator {
   void take_answer(WorkerId keeper, const example::Note& note) {
     const auto found = recoveries_.find({note.subject, note.incarnation});
     if (found == recoveries_.end()) return;
+    Recovery& recovery = found->second;
     if (note.kind == "have") {
+      const bool is_first = !recovery.unanswered.empty() && recovery.unanswered[0] == keeper;
       std::cout << "recovered " << name_of(note.subject) << " at state " << note.state << " from "
-                << name_of(keeper) << doubt_about(found->first) << std::endl;
+                << name_of(keeper) << (is_first ? doubt_about(found->first) : kMayBeStale)
+                << std::endl;
       recoveries_.erase(found);
     } else if (note.kind == "none") {
-      found->second.next_attempt = Clock::now();
+      std::erase(recovery.unanswered, keeper);
+      recovery.without.push_back(keeper);
+      recovery.next_attempt = Clock::now();
     }
   }
 
@@ -107,19 +120,9 @@ class Coordinator {
     for (auto entry = recoveries_.begin(); entry != recoveries_.end();) {
       auto& [life, recovery] = *entry;
       // When this machine is the one cut off, everyone looks dead and nobody can be asked.
-      if (!worker_.coverage().reliable) recovery = {};
-      if (recovery.is_unpublished && Clock::now() >= recovery.give_up) {
-        std::cout << "lost the state of " << name_of(life.first) << std::endl;
-        entry = recoveries_.erase(entry);
-        continue;
-      }
-      const bool is_due = Clock::now() >= recovery.next_attempt;
-      if (is_due && fetch(life, recovery)) {
-        entry = recoveries_.erase(entry);
-        continue;
-      }
-      if (is_due && recovery.told.empty()) ask_next_keeper(life, recovery);
-      ++entry;
+      if (!worker_.coverage().reliable) recovery = {.is_guess = recovery.is_guess};
+      const bool is_over = Clock::now() >= recovery.next_attempt && attempt(life, recovery);
+      entry = is_over ? recoveries_.erase(entry) : std::next(entry);
     }
   }
 
@@ -134,6 +137,45 @@ class Coordinator {
   // Or 0 if none can be asked about.
   Incarnation life_before(WorkerId subject, Incarnation life) {
     return worker_.freshest(subject, {.incarnation = life}).earlier;
+  }
+
+  // Nothing names a life that only published, and that this machine never heard of. But while its
+  // agent runs, a worker's starts mostly get consecutive numbers, and a wrong guess finds nothing.
+  void guess_lives(WorkerId subject, Incarnation seen, const hearsay::Presence& now) {
+    const auto guess = [&](Incarnation life) {
+      if (seen < life && life < now.incarnation)
+        recoveries_.try_emplace({subject, life}, Recovery{.is_guess = true});
+    };
+    for (std::uint32_t step = 1; step <= kEarlierLivesKept; ++step) {
+      if (seen != 0) guess(seen + step);
+      if (step <= now.restarts) guess(now.incarnation - step);
+    }
+  }
+
+  // Returns whether the recovery is over.
+  bool attempt(const Life& life, Recovery& recovery) {
+    const bool is_final = fetch(life, recovery);
+    recovery.next_attempt = Clock::now() + kAnswerTimeout;
+    if (is_final || !recovery.told.empty()) return is_final;
+    if (recovery.is_guess) return recovery.is_unpublished;
+    const bool has_keeper = ask_next_keeper(life, recovery);
+    if (has_keeper || !recovery.is_unpublished || may_have_silent_keeper(life.first))
+      recovery.last_hope = Clock::now();
+    if (Clock::now() >= recovery.last_hope + kGiveUpAfter) {
+      std::cout << "lost the state of " << name_of(life.first) << std::endl;
+      return true;
+    }
+    if (Clock::now() >= recovery.began + 2 * kGiveUpAfter && !std::exchange(recovery.is_late, true))
+      std::cout << "still looking for the state of " << name_of(life.first) << std::endl;
+    return false;
+  }
+
+  // `freshest` leaves silent keepers out, and they may come back.
+  bool may_have_silent_keeper(WorkerId subject) const {
+    return std::ranges::any_of(seen_, [&](const auto& entry) {
+      const Cause cause = entry.second.cause;
+      return entry.first != subject && (cause == Cause::stalled || cause == Cause::machine_unheard);
+    });
   }
 
   std::string doubt_about(const Life& life) {
@@ -158,18 +200,19 @@ class Coordinator {
     }
     recovery.is_unpublished = false;
     const bool is_newest = !state->newer.known() && !state->out_of_reach;
-    const std::string answer =
-        std::string(hearsay::as_text(state->bytes)) + " from its agents" +
-        (is_newest ? doubt_about(life) : ", but a newer one may be out of reach");
+    const std::string answer = std::string(hearsay::as_text(state->bytes)) + " from its agents" +
+                               (is_newest ? doubt_about(life) : kMayBeStale);
     if (std::exchange(recovery.told, answer) != answer)
       std::cout << "recovered " << name_of(subject) << " at state " << answer << std::endl;
-    recovery.next_attempt = Clock::now() + kAnswerTimeout;
     return is_newest;
   }
 
-  void ask_next_keeper(const Life& life, Recovery& recovery) {
+  // Returns whether one may still have it. Each round begins with the best again, since a question
+  // or its answer can be lost.
+  bool ask_next_keeper(const Life& life, Recovery& recovery) {
     const auto [subject, incarnation] = life;
-    std::vector<WorkerId> passed_over = recovery.asked;
+    std::vector<WorkerId> passed_over = recovery.without;
+    passed_over.insert(passed_over.end(), recovery.unanswered.begin(), recovery.unanswered.end());
     passed_over.push_back(worker_.id());
     const hearsay::Freshest found =
         worker_.freshest(subject, {.exclude = passed_over, .incarnation = incarnation});
@@ -179,14 +222,15 @@ class Coordinator {
         !found.readers.empty() &&
         (found.keepers.empty() || found.readers[0].send_count > found.keepers[0].send_count);
     const hearsay::Ranking& best = is_reader_ahead ? found.readers : found.keepers;
-    if (best.empty()) return;
+    if (best.empty())
+      return !std::exchange(recovery.unanswered, {}).empty() && ask_next_keeper(life, recovery);
 
     const WorkerId keeper = best[0].worker;
     const std::string question = example::encode({"ask", subject, incarnation});
-    recovery.asked.push_back(keeper);
-    if (!worker_.try_send(keeper, hearsay::as_bytes(question))) return;
-    std::cout << "asking " << name_of(keeper) << " about " << name_of(subject) << std::endl;
-    recovery.next_attempt = Clock::now() + kAnswerTimeout;
+    recovery.unanswered.push_back(keeper);
+    if (worker_.try_send(keeper, hearsay::as_bytes(question)))
+      std::cout << "asking " << name_of(keeper) << " about " << name_of(subject) << std::endl;
+    return true;
   }
 
   const std::string& name_of(WorkerId id) {

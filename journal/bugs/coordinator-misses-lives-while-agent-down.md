@@ -1,11 +1,11 @@
 # examples/coordinator.cpp cannot recover a life that only published, and began and ended while its agent was down
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), fixes to the clients
 - Promises: B8
-- Test: tests/bugs/coordinator-misses-lives-while-agent-down.sh, expected to fail
-- Cost: none
+- Test: `test_the_coordinator_recovers_lives_that_published_while_its_agent_was_down` in tests/cli/test_examples.py
+- Cost: up to six fetches in vain where a worker's numbers have jumped
 
 ## How it showed
 
@@ -17,4 +17,6 @@ What is left of [example-coordinator-skips-a-life](example-coordinator-skips-a-l
 
 ## Fix
 
-Not fixed. It needs such a call, with a change of the wire. The example now says when it has missed changes, and follows `earlier` also for a worker that had not started at its first look.
+The example says when it has missed changes, and follows `earlier` also for a worker that had not started at its first look.
+A worker's starts mostly get consecutive numbers, so it also fetches the three after the life that it last saw and the three before the present one. A wrong guess gives `empty`, and is dropped.
+The test failed before. What is left is [coordinator-misses-lives-it-cannot-guess](coordinator-misses-lives-it-cannot-guess.md).

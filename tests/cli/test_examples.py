@@ -185,3 +185,55 @@ def test_the_coordinator_waits_for_a_state_that_is_out_of_reach(shell):
         lambda: re.search(r"recovered w6 at state \d+ from its agents\n", coordinator.text())
     )
     assert "lost the state" not in coordinator.text()
+
+
+def test_the_coordinator_asks_a_keeper_again_that_was_away(shell):
+    shell.boot("--machines 3 --workers 3")
+    shell.start("fleet.toml w2", "example_worker")
+    subject = shell.start("fleet.toml w1 w2", "example_worker")
+    coordinator = shell.start("fleet.toml w0", "example_coordinator")
+    coordinator.wait_for("watching 3 workers")
+    eventually(lambda: shell.json("freshest w1", None)["keepers"])
+    shell.agents["m2"].kill()
+    shell.agents["m2"].wait()
+    subject.kill()
+    coordinator.wait_for("the state of w1")
+    shell.start_agents("m2")
+    eventually(lambda: re.search("(lost the state of|recovered) w1", coordinator.text()))
+    assert "lost the state of w1" not in coordinator.text()
+
+
+def test_the_coordinator_calls_a_state_lost_that_nobody_keeps(shell):
+    shell.boot("--machines 2 --workers 2")
+    subject = shell.start("fleet.toml w1", "example_worker")
+    coordinator = shell.start("fleet.toml w0", "example_coordinator")
+    coordinator.wait_for("watching 2 workers")
+    eventually(lambda: shell.cause("w1") == "none")
+    subject.kill()
+    coordinator.wait_for("lost the state of w1")
+
+
+def test_the_coordinator_recovers_lives_that_published_while_its_agent_was_down(shell):
+    def live(name, count):
+        subject = shell.start(f"fleet.toml {name} --publish", "example_worker")
+        subject.wait_for(f"published state {count}\n")
+        return subject
+
+    def end(name, subject):
+        life = shell.json(f"why {name} -m m{name[1]}", None)["incarnation"]
+        subject.kill()
+        subject.wait()
+        fetch = f"fetch {name} -m m3 --incarnation {life}"
+        return f"recovered {name} at state {shell.until(fetch)} "
+
+    shell.boot("--machines 5 --workers 3")
+    first = live("w1", 3)
+    coordinator = shell.start("fleet.toml w0", "example_coordinator")
+    coordinator.wait_for("watching 3 workers")
+    shell.agents["m0"].terminate()
+    shell.agents["m0"].wait()
+    lines = [end("w1", first), end("w1", live("w1", 20)), end("w2", live("w2", 20))]
+    live("w1", 1)
+    live("w2", 1)
+    shell.start_agents("m0")
+    eventually(lambda: all(line in coordinator.text() for line in lines))
