@@ -1,11 +1,11 @@
 # Some Python polling loops with a `try` round only the receive leave their last message `unknown`
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: P13
-- Test: `tests/bugs/python-try-round-receive-unconfirmed.sh`
-- Cost: none
+- Test: `test_a_try_round_a_receive_leaves_doubt_only_if_work_is_in_it` in tests/python/test_polling.py
+- Cost: a property in that `try`, even as the timeout, counts as work
 
 ## How it showed
 
@@ -17,4 +17,7 @@ Finding the callee or its arguments counts as work that may have raised, so the 
 
 ## Fix
 
-The three shapes that a recent fix had broken are mended. A computed timeout, a method helper and a subclass's `receive` are left, and err on the safe side.
+Three shapes had been broken by an earlier fix, and were mended first. A computed timeout, a method helper and a subclass's `receive` needed a rule for what leads up to a receive (python/hearsay/_approaches.py).
+An instruction there does no work if it finds an attribute that is no property, calls `super`, or computes with plain numbers, `min`, `max` and the standard clocks. The same holds before a helper that goes straight to a receive.
+
+The old rule passed any attribute. The new test showed that this gave a false `delivered`, if a property did the work just before the next receive in the same `try`. Two of its rows failed for that, and four for this bug.

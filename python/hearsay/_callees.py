@@ -22,7 +22,16 @@ from types import (
     MethodType,
 )
 
-from ._expressions import Called, Expression, Name, call_at, operand_at, result_at, source_at
+from ._expressions import (
+    Called,
+    Expression,
+    Inherited,
+    Name,
+    call_at,
+    operand_at,
+    result_at,
+    source_at,
+)
 from ._flow import ATTRIBUTES, CALLS, flow_of
 from ._managers import GENERATORS_MANAGERS, is_made_by_contextlib
 from ._operands import is_bound_twice, may_change, stores_to, value_of
@@ -76,6 +85,8 @@ class _Search:
     def by_using(self, used: Expression, methods: tuple[str, ...]) -> bool:
         if isinstance(used, Name):
             return self._by_name(used, methods)
+        if isinstance(used, Inherited):
+            return _has_code(value_of(self._frame, used), methods, self._code)
         if not isinstance(used, Called):
             return used is self._code
         maker = value_of(self._frame, used.callee)

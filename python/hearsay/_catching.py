@@ -7,6 +7,7 @@ import inspect
 from types import CodeType, FrameType, FunctionType, MethodType
 from typing import NamedTuple
 
+from ._approaches import approach_to
 from ._expressions import Listed, operand_at
 from ._flow import CALLS, flow_of
 from ._managers import passing_blocks
@@ -45,6 +46,7 @@ def _has_way_through_catch(
     end: int,
     receive: int | None,
     helper: int | None,
+    approach: range,
     entry: int | None,
     passing: frozenset[int],
     may_come_round: bool,
@@ -64,7 +66,7 @@ def _has_way_through_catch(
         -1 if at is None else flow.index_of(at) for at in (receive, helper, entry)
     )
     return flow.leads_through_catch(
-        first, flow.index_of(end), stop, passing, helper=again, barrier=barrier
+        first, flow.index_of(end), stop, passing, helper=again, barrier=barrier, approach=approach
     )
 
 
@@ -81,6 +83,10 @@ def _is_clear(frame: FrameType, call: int, has_returned: bool) -> bool:
     return has_returned and isinstance(callee, (FunctionType, MethodType))
 
 
+def _approach_to(call: Call) -> range:
+    return approach_to(call.frame, flow_of(call.frame.f_code).index_of(call.offset))
+
+
 def _would_receive_again(call: Call) -> bool:
     """Whether to make that call again is to receive before any work is done."""
     while True:
@@ -94,7 +100,7 @@ def _would_receive_again(call: Call) -> bool:
             return getattr(only_argument_at(frame, index), "gi_code", None) is code
         if getattr(callee, "__code__", None) is not code:
             return False
-        if not flow_of(code).goes_straight_to(flow_of(code).index_of(inner.offset)):
+        if not flow_of(code).begins_with(_approach_to(inner)):
             return False
         call = inner
 
@@ -124,8 +130,11 @@ def may_have_caught(call: Call, now: int, stand: Stand | None, errors_too: bool 
         legs = [(start, now)] if stand is None else [(start, stand.offset), (stand, now)]
         helper = offset if is_clear and _would_receive_again(call) else None
         receive = None if call.inner else offset if is_loop else helper
+        approach = range(0) if helper is None or is_loop else _approach_to(call)
         return any(
-            _has_way_through_catch(code, *leg, receive, helper, call.entry, passing, stand is None)
+            _has_way_through_catch(
+                code, *leg, receive, helper, approach, call.entry, passing, stand is None
+            )
             for leg in legs
         )
 

@@ -30,8 +30,20 @@ class Listed(NamedTuple):
     items: tuple[Expression, ...]
 
 
+class Computed(NamedTuple):
+    """By an operator. With no operands, it is a number that is written out."""
+
+    operands: tuple[Expression, ...]
+
+
+class Inherited(NamedTuple):
+    """An attribute of `super()`."""
+
+    attribute: str
+
+
 # Code stands for a function that is made on the spot, and None for all that is not understood.
-Expression: TypeAlias = Name | Called | Listed | CodeType | None
+Expression: TypeAlias = Name | Called | Listed | Computed | Inherited | CodeType | None
 
 # The empty one of the two places below a call's arguments.
 _NULL = Name(-1, "")
@@ -61,17 +73,26 @@ def _step(stack: list[Expression], index: int, one: dis.Instruction) -> None:
     elif name == "LOAD_FAST_LOAD_FAST":
         stack += [Name(index, variable) for variable in operand]
     elif name == "LOAD_SUPER_ATTR":
-        stack += [None] * (len(pop(3)) + effect)
+        del stack[-3:]
+        has_arguments = (one.arg or 0) & 2
+        stack += [_NULL] * (effect + 2) + [None if has_arguments else Inherited(operand)]
     elif name in ATTRIBUTES:
         (owner,) = pop(1)
-        known = None
+        known: Expression = None
         if isinstance(owner, Name):
             known = owner._replace(attributes=(*owner.attributes, operand))
+        elif isinstance(owner, Called) and isinstance(owner.callee, Name):
+            if owner.callee[1:] == ("super", ()) and not owner.arguments:
+                known = Inherited(operand)
         stack += [_NULL] * effect + [known]
     elif name in CALLS:
         taken = pop(operand + 2 if name == "CALL" else 1 - effect)
         callee, *arguments = (each for each in taken if each is not _NULL)
         stack.append(Called(callee, tuple(arguments)))
+    elif name == "BINARY_OP":
+        stack.append(Computed(tuple(pop(2))))
+    elif name == "LOAD_CONST" and type(operand) in (int, float):
+        stack.append(Computed(()))
     elif name == "BUILD_TUPLE":
         stack.append(Listed(tuple(pop(operand))))
     elif name in ("MAKE_FUNCTION", "SET_FUNCTION_ATTRIBUTE"):
@@ -101,6 +122,12 @@ def _results_of(code: CodeType) -> list[Expression]:
 def result_at(code: CodeType, index: int) -> Expression:
     """What the instruction at that position leaves on top of the stack."""
     return _results_of(code)[index]
+
+
+def made_at(code: CodeType, index: int) -> Expression:
+    """The same, if the instruction has worked that out and done nothing else."""
+    name = flow_of(code).names[index]
+    return result_at(code, index) if name in (*CALLS, *ATTRIBUTES, "BINARY_OP") else None
 
 
 def operand_at(code: CodeType, index: int) -> Expression:

@@ -34,7 +34,7 @@ _MOVES = (
     *("COPY", "SWAP", "NOP", "EXTENDED_ARG", "KW_NAMES", "PRECALL", "JUMP_FORWARD", "RETURN_"),
     *("POP_JUMP_FORWARD", "POP_JUMP_IF", "TO_BOOL", "END_SEND", "END_FOR"),
 )
-_PROLOGUE = ("MAKE_CELL", "RESUME", "GET_ITER")
+_PROLOGUE = ("MAKE_CELL", "RESUME")
 ATTRIBUTES = {"LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR"}
 CALLS = {"CALL", "CALL_KW", "CALL_FUNCTION_EX"}
 
@@ -81,11 +81,14 @@ class Flow:
             left += fresh
         return found
 
-    def goes_straight_to(self, end: int) -> bool:
-        """Whether the function begins with that instruction, but for finding its operands."""
-        return all(
-            name.startswith((*_MOVES, *_PROLOGUE)) and index not in self.jumps
-            for index, name in enumerate(self.names[:end])
+    def is_move(self, index: int) -> bool:
+        """To load an attribute may be to run a property."""
+        return self.names[index].startswith(_MOVES) and self.names[index] not in ATTRIBUTES
+
+    def begins_with(self, part: range) -> bool:
+        """Whether the function goes straight through those instructions before any other."""
+        return not any(index < part.stop for index in self.jumps) and all(
+            self.is_move(index) or self.names[index] in _PROLOGUE for index in range(part.start)
         )
 
     def end_of_await(self, start: int) -> int | None:
@@ -129,25 +132,21 @@ class Flow:
         has_caught: bool = False,
         helper: int = -1,
         barrier: int = -1,
+        approach: Container[int] = (),
     ) -> bool:
         """Whether a way from `start` to `end` has an exception, and makes no new call at `stop`.
 
         Only an exception leads on from the places in `passing`, as where a `with` block that
         swallows none is told of one. To come to the call at `helper` with no exception is to be
-        done with the message. No way leads through `barrier`.
+        done with the message. No way leads through `barrier`, or by an error from `approach`.
         """
-        approach = stop  # What leads up to that call only finds its function.
-        while approach > 0 and self.names[approach - 1].startswith(_MOVES):
-            approach -= 1
         found = {(start, has_caught)}
         left = list(found)
         while left:
             index, has_caught = left.pop()
             steps = [] if index in passing else [(to, has_caught) for to in self.plain_steps(index)]
             handler = self._handlers.get(index)
-            name = self.names[index]
-            may_run_property = name in ATTRIBUTES and not approach <= index < stop
-            if handler is not None and (may_run_property or not name.startswith(_MOVES)):
+            if handler is not None and not self.is_move(index) and index not in approach:
                 steps.append((handler, has_caught or self.names[handler] not in _ENDS_OF_ITERATION))
             for step in steps:
                 if step[0] == stop and self.names[stop] == "FOR_ITER":

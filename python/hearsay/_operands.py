@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import inspect
+from itertools import dropwhile
 from types import CodeType, FrameType
 
-from ._expressions import Called, Expression, Name, call_at, source_at
+from ._expressions import Called, Expression, Inherited, Name, call_at, source_at
 from ._flow import flow_of
 
 UNKNOWN = object()
@@ -36,8 +37,19 @@ def may_change(code: CodeType, name: Name) -> bool:
     )
 
 
+def _inherited(frame: FrameType, attribute: str) -> object:
+    code, values = frame.f_code, frame.f_locals
+    if not code.co_argcount or stores_to(code, code.co_varnames[0]):
+        return UNKNOWN
+    kinds = type(values.get(code.co_varnames[0])).__mro__
+    later = list(dropwhile(lambda kind: kind is not values.get("__class__"), kinds))[1:]
+    return next((vars(kind)[attribute] for kind in later if attribute in vars(kind)), UNKNOWN)
+
+
 def value_of(frame: FrameType, name: Expression) -> object:
     """What a name stands for now. No property is run to find that."""
+    if isinstance(name, Inherited):
+        return _inherited(frame, name.attribute)
     if not isinstance(name, Name) or is_bound_twice(frame.f_code, name.variable):
         return UNKNOWN
     load = flow_of(frame.f_code).names[name.load]

@@ -67,6 +67,11 @@ def fates_after(statement, w0, w1, error):
         def loop(self):
             return dispatch
 
+    class Heir(Job):
+        def run(self):
+            with contextlib.suppress(LookupError):
+                super().run()
+
     class Made:
         def __init__(self):
             step()
@@ -143,6 +148,7 @@ def test_a_callback_that_returns_to_a_loop_in_c_is_done(w0, w1, statement):
         "job.run(1, key=2)",
         "job.run_static()",
         "job.result",
+        "Heir().run()",
         "Made()",
         "bound_step()",
         "context.run(step, 1)",

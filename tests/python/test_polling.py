@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import sys
+import time
 
 import pytest
 from conftest import PATIENCE, fates, in_event_loop
@@ -124,3 +125,79 @@ def test_a_block_that_was_anothers_at_the_receive_rules_out_no_catch(w0, w1):
         except Evicted:
             pass
     assert fates(w0) == [Fate.UNKNOWN]
+
+
+class Work:
+    """Any use of it is work, which fails once there is a message."""
+
+    def __init__(self, worker):
+        self.worker = worker
+
+    def __call__(self, *_):
+        work(self.worker.stats().received and TimeoutError)
+        return PATIENCE
+
+    __sub__ = __call__
+    result = property(__call__)
+
+    def __iter__(self):
+        yield self()
+
+    def next_job(self):
+        return self.worker.receive(PATIENCE)
+
+    def work_and_next_job(self):
+        return self.worker.receive(self())
+
+
+class Counting(Worker):
+    count = 0
+
+    def receive(self, timeout):
+        message = super().receive(timeout)
+        self.count += 1
+        return message
+
+
+class Working(Worker):
+    def receive(self, timeout):
+        Work(self)()
+        return super().receive(timeout)
+
+
+class CountingAndWorking(Counting, Working):
+    pass
+
+
+@pytest.mark.parametrize(
+    "kind, statement, fate",
+    [
+        (Worker, "worker.receive(end - time.monotonic())", Fate.DELIVERED),
+        (Worker, "worker.receive(timeout=max(0, end - time.monotonic()) + 1)", Fate.DELIVERED),
+        (Worker, "job.next_job()", Fate.DELIVERED),
+        (Counting, "worker.receive(60)", Fate.DELIVERED),
+        (Worker, "worker.receive(job())", Fate.UNKNOWN),
+        (Worker, "worker.receive(job - 1)", Fate.UNKNOWN),
+        (Worker, "worker.receive(max(job))", Fate.UNKNOWN),
+        (Worker, "worker.receive(job.result)", Fate.UNKNOWN),
+        (Worker, "job.result; worker.receive(60)", Fate.UNKNOWN),
+        (Worker, "job.work_and_next_job()", Fate.UNKNOWN),
+        (Working, "worker.receive(60)", Fate.UNKNOWN),
+        (CountingAndWorking, "worker.receive(60)", Fate.UNKNOWN),
+    ],
+)
+def test_a_try_round_a_receive_leaves_doubt_only_if_work_is_in_it(fleet, w0, kind, statement, fate):
+    source = f"""def consume(worker, job, end, turns):
+        while turns:
+            turns -= 1
+            try:
+                {statement}
+            except TimeoutError:
+                continue
+        str()"""
+    exec(source, names := {"time": time})
+    w0.send(1, b"")
+    with kind(fleet, "w1") as worker:
+        turns = 1 if fate == Fate.DELIVERED else 2
+        names["consume"](worker, Work(worker), time.monotonic() + PATIENCE, turns)
+    assert fates(w0) == [fate]
