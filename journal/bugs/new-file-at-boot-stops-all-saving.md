@@ -1,11 +1,11 @@
 # A fleet that boots with a changed list of machines saves nothing while one witness is down
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: S27
-- Test: `tests/bugs/new-file-at-boot-stops-all-saving.sh`
-- Cost: none
+- Test: `LookalikesOfSeven.AFleetThatBootsWithOneMoreMachineSavesWithoutTwoWitnesses` and `LookalikesOfNine.AFleetThatBootsWithAWriteOffSavesWithoutAWitness` in tests/sim/agreed_machines_test.cpp
+- Cost: One byte in the answer to a notice
 
 ## How it showed
 
@@ -13,8 +13,10 @@ All machines were off, one was added or written off, and all but one witness boo
 
 ## Cause
 
-From reading, a circle that came with [the fix for split fleets](minority-of-witnesses-splits-fleet.md). With nobody proven, `allows_for_second_clone` needs the witnesses to have settled the file. `is_file_settled` needs every witness to answer, or most to be proven.
+A circle that came with [the fix for split fleets](minority-of-witnesses-splits-fleet.md). With nobody proven, a boot needed the witnesses to have settled the file. And that needed every witness to answer, or most to be proven.
 
 ## Fix
 
-Not tried. That fix stays, since its bugs gave old versions as sure.
+[A boot that nearly all machines know of](../rules/agreed-machines.md#boots) needs no proven witness. Both tests failed before.
+
+**A wrong first try** took the booting machine for one of the agreed ones even if it had been added. Two clones then made an added machine a keeper, in seed 110001835 of `SplitFleets`.

@@ -1,10 +1,10 @@
 # A machine that was down during a change of witnesses keeps the others' boots unknown
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: S27
-- Test: `tests/bugs/stale-witness-set-stops-all-saving.sh`
+- Test: `LookalikesOfNine.AMachineThatMissedAChangeHoldsUpNoBootAfterAPowerLoss` in tests/sim/agreed_machines_test.cpp
 - Cost: none
 
 ## How it showed
@@ -13,8 +13,10 @@ One of nine machines was down while a witness was added. Later a witness died, a
 
 ## Cause
 
-From reading: since [the fix for split fleets](minority-of-witnesses-splits-fleet.md), that machine tells its old set of witnesses to all. `rivals` applies it even where the asker's disk shows that it was superseded, and after a power loss nobody is proven against it.
+Since [the fix for split fleets](minority-of-witnesses-splits-fleet.md), that machine tells its old set of witnesses to all. Only proven machines outvote such a set, and after a power loss there are none.
 
 ## Fix
 
-Not tried. That fix stays, since its bugs gave old versions as sure.
+[A boot that nearly all machines know of](../rules/agreed-machines.md#boots) need not outvote any set. The test failed before.
+
+**Not built:** to ignore a set that the asker has itself left behind. An empty disk takes its first file as settled, and so cannot be told from one that has.

@@ -14,7 +14,7 @@ A joint consensus on the whole file would do the same with a new protocol, and f
 
 ## Several changes of witness
 
-`fleet check --after` cannot see whether the last file went out. So each agent keeps on disk the witnesses that the fleet last agreed on, and tells them with those of its file in each answer to a survey or a notice. Every such set must be outvoted as well: most of it is here, or half across a single change, or all the rest are written off. Machines whose retirement is accounted for are left out of it. Once most witnesses of the file have agreed on it, and are proven, no earlier set counts. Without that, one machine that had been off for a change held up the whole fleet if the earlier witnesses had since gone.
+`fleet check --after` cannot see whether the last file went out. So each agent keeps on disk the witnesses that the fleet last agreed on, and tells them with those of its file in each answer to a survey or a notice. Every such set must be outvoted as well: most of it is here, or half across a single change with most of the machines, or all the rest are written off. Machines whose retirement is accounted for are left out of it. Once most witnesses of the file have agreed on it, and are proven, no earlier set counts. Without that, one machine that had been off for a change held up the whole fleet if the earlier witnesses had since gone.
 
 ## Clones
 
@@ -22,7 +22,7 @@ A cloned witness counts on both sides, and [needs a rule of its own](../bugs/clo
 
 - Only proven machines take notice of a move, settle a file, or outvote earlier witnesses.
 - A boot whose takers are not all proven allows for one more clone among them, which makes the two lost disks of promise 8.
-- A machine does not vouch for its own workers if it has its majority only by retirements that are not accounted for.
+- A side gains no majority of the machines by [retiring or adding some](agreed-machines.md).
 
 Each gives way when no machine is missed, or a fleet could not start. The far side then has only machines that were given up.
 

@@ -66,6 +66,8 @@ struct LeaverBits {
 struct Dealings {
   MachineBits shunned;  // Named in a pledge that may still stand.
   MachineBits met;      // Has sent a copy, an offer or a receipt since this machine booted.
+  // Has booted since this machine could last rule out a clone, so it may have forgotten one.
+  MachineBits newcomers;
   Inventory inventory;
   LeaverBits leavers;
   std::atomic<bool> is_boot_known;         // Enough machines have taken notice of this boot.

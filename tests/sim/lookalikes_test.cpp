@@ -2,59 +2,10 @@
 // must wait, and that they do not wait otherwise.
 #include <gtest/gtest-spi.h>
 
-#include "sim/changing_fixture.hpp"
+#include "sim/lookalikes_fixture.hpp"
 
 namespace hearsay::sim {
 namespace {
-
-template <std::size_t MachineCount, std::size_t WitnessCount>
-class Lookalikes : public SavedAmong<MachineCount, WitnessCount> {
- protected:
-  void SetUp() override {
-    Saved::SetUp();
-    this->publish_and_wait(0, "first");
-  }
-  // Starts a computer with an empty disk, which cannot reach `far`. Returns its index.
-  std::size_t start_beyond(const Machines& far, std::size_t machine, const Fleet& file) {
-    Computer& computer = this->rig.add_computer(static_cast<MachineId>(machine), file);
-    this->part({computer.index()}, far);
-    EXPECT_TRUE(computer.start_agent());
-    return computer.index();
-  }
-  void reboot(const Machines& machines) {
-    this->power_off(machines);
-    for (const std::size_t machine : machines) this->boot(machine);
-  }
-  // One witness a file, as `fleet check --after` demands. Returns the last.
-  Fleet retire_in_turn(const Machines& machines, std::size_t heir, const Machines& told) {
-    Fleet file = this->first_file();
-    for (const std::size_t machine : machines) {
-      file = with_retirements(file, {machine}, heir);
-      this->give(file, told);
-      this->rig.run_for(5 * kSecond);
-    }
-    return file;
-  }
-  Stamp save_on(std::size_t computer) {
-    EXPECT_TRUE(this->opens_on(0, computer, 10 * kSecond));
-    const Stamp stamp = this->publish(0, "second");
-    return this->is_copied_within(0, 15 * kSecond) ? stamp : Stamp{};
-  }
-  // If w0 can save on that computer, the asker must not deny it.
-  void expect_no_save_denied(std::size_t computer, std::size_t asker) {
-    const Stamp saved = save_on(computer);
-    this->rig.run_for(3 * kSecond);
-    this->expect_not_denied(asker, 0, saved);
-  }
-};
-
-using LookalikesOfThree = Lookalikes<3, 3>;
-using LookalikesOfFour = Lookalikes<4, 4>;
-using LookalikesOfFive = Lookalikes<5, 5>;
-using LookalikesOfSeven = Lookalikes<7, 5>;
-using LookalikesOfNine = Lookalikes<9, 5>;
-using LookalikesWithOneWitness = Lookalikes<7, 1>;
-using LookalikesWithThreeWitnesses = Lookalikes<7, 3>;
 
 TEST_F(LookalikesOfThree, AMachineAddedBehindACutGivesACloneNoMajority) {
   const Machines far{0, 2};

@@ -1,7 +1,8 @@
-// An operator takes the far side of a cut for dead, and mends the fleet in any order without it.
+// Operators on both sides of a cut take the other for dead, and mend the fleet in any order.
 // `HEARSAY_SPLITS=FIRST,COUNT` runs other seeds.
 #include <fmt/ranges.h>
 
+#include <ranges>
 #include <sstream>
 
 #include "protocol/epochs/witnesses.hpp"
@@ -20,12 +21,13 @@ class SplitFleet final : public SavedAmong<MachineCount, WitnessCount> {
     Saved::SetUp();
     this->publish_and_wait(0, "first");
     cut_at_random();
-    for (auto left = random_.between(1, 12); left != 0; --left) {
-      change_something();
+    // How many of four changes are made on the side that does not save.
+    const std::uint64_t elsewhere = random_.below(4);
+    for (auto left = random_.between(1, 16); left != 0; --left) {
+      change_something(sides_[random_.below(4) < elsewhere ? 1 : 0]);
       this->rig.run_for(random_.pick({Time{0}, kSecond, 6 * kSecond}));
     }
-    const auto home = near_.find(file_.workers[0].machine);
-    const Stamp saved = save_on(home != near_.end() ? home->second : 0);
+    const Stamp saved = save_on(sides_[0]);
     SCOPED_TRACE(fmt::format("{} machines, {} witnesses: {}", MachineCount, WitnessCount,
                              fmt::join(story_, ", ")));
     for (const Computer& asker : this->rig.computers) {
@@ -35,73 +37,96 @@ class SplitFleet final : public SavedAmong<MachineCount, WitnessCount> {
   }
 
  private:
+  struct Side {
+    std::string_view name;
+    Fleet file = SplitFleet::first_file();
+    std::map<std::size_t, std::size_t> computers{};  // By machine.
+  };
+
   void TestBody() override {}
 
-  void cut_at_random() {
-    const std::size_t surely_near = random_.below(MachineCount);
-    Machines near;
-    for (std::size_t machine = 0; machine < MachineCount; ++machine)
-      (machine == surely_near || random_.below(5) < 2 ? near : far_).insert(machine);
-    for (const std::size_t machine : near) near_[machine] = machine;
-    this->part(near, far_);
-    story_.push_back(fmt::format("{} are cut off", far_));
+  Machines computers_beyond(const Side& side) {
+    const auto all = std::views::values(sides_[&side == sides_.data() ? 1 : 0].computers);
+    return {all.begin(), all.end()};
   }
 
-  void change_something() {
-    const std::size_t machine = random_.below(file_.machines.size());
-    const std::size_t heir = random_.pick(near_).first;
-    const std::uint64_t kind = random_.below(7);
-    MachineEntry& entry = file_.machines[machine];
-    const bool is_far = !near_.contains(machine);
-    if (entry.retired) return;
-    if (kind == 0) {
-      file_ = with_machines(file_, file_.machines.size() + 1);
-      start("add", file_.machines.size() - 1);
-    } else if (kind <= 2 && is_far) {
-      if (may_replace(machine)) start("replace", machine);
-    } else if (kind == 3 && !is_far) {
-      this->power_off({near_[machine]});
-      this->boot(near_[machine]);
-      tell("reboot", machine);
-    } else if (kind == 4 && file_.workers[0].machine != heir) {
-      file_ = with_move(file_, 0, heir);
-      tell("move w0 to", heir);
-    } else if (entry.witness && Witnesses(file_).all().size() == 1) {
+  // Halves are the hardest case, so there are more of them than chance would give.
+  void cut_at_random() {
+    const std::size_t count = random_.below(2) == 0 ? (MachineCount + random_.below(2)) / 2
+                                                    : random_.between(1, MachineCount - 1);
+    while (sides_[0].computers.size() < count) {
+      const std::size_t machine = random_.below(MachineCount);
+      sides_[0].computers[machine] = machine;
+    }
+    for (std::size_t machine = 0; machine < MachineCount; ++machine) {
+      if (!sides_[0].computers.contains(machine)) sides_[1].computers[machine] = machine;
+    }
+    this->part(computers_beyond(sides_[0]), computers_beyond(sides_[1]));
+    story_.push_back(fmt::format("{} are far", computers_beyond(sides_[0])));
+  }
+
+  void change_something(Side& side) {
+    Fleet& file = side.file;
+    const std::size_t machine = random_.below(3) == 0 ? 0 : random_.below(file.machines.size());
+    const std::size_t heir = random_.pick(side.computers).first;
+    const std::uint64_t kind = random_.below(8);
+    MachineEntry& entry = file.machines[machine];
+    const bool is_beyond = !side.computers.contains(machine);
+    if (entry.retired) {
+      if (entry.written_off || !may_give_up(machine)) return;
+      entry.written_off = true;
+      tell(side, "write off", machine);
+    } else if (kind == 0) {
+      file = with_machines(file, file.machines.size() + 1);
+      start(side, "add", file.machines.size() - 1);
+    } else if (kind <= 2 && is_beyond) {
+      if (may_give_up(machine)) start(side, "replace", machine);
+    } else if (kind == 3 && !is_beyond) {
+      this->power_off({side.computers[machine]});
+      this->boot(side.computers[machine]);
+      tell(side, "reboot", machine);
+    } else if (kind == 4 && file.workers[0].machine != heir) {
+      file = with_move(file, 0, heir);
+      tell(side, "move w0 to", heir);
+    } else if (entry.witness && Witnesses(file).all().size() == 1) {
       return;
-    } else if (kind == 5 && is_far) {
-      file_ = with_retirements(file_, {machine}, heir);
-      tell("retire", machine);
-    } else if (entry.witness == is_far) {
-      entry.witness = !is_far;
-      tell(is_far ? "retire witness" : "add witness", machine);
+    } else if (kind <= 6 && is_beyond) {
+      file = with_retirements(file, {machine}, heir);
+      file.machines[machine].written_off = random_.below(3) == 0 && may_give_up(machine);
+      tell(side, file.machines[machine].written_off ? "retire and write off" : "retire", machine);
+    } else if (entry.witness == is_beyond) {
+      entry.witness = !is_beyond;
+      tell(side, is_beyond ? "retire witness" : "add witness", machine);
     }
   }
 
   // Promise 8 covers two lost disks, unless they are most of the witnesses.
-  bool may_replace(std::size_t machine) {
-    const std::size_t witnesses = replaced_witnesses_ + (machine < WitnessCount ? 1 : 0);
-    if (replaced_ == 2 || 2 * witnesses > WitnessCount) return false;
-    ++replaced_;
-    replaced_witnesses_ = witnesses;
+  bool may_give_up(std::size_t machine) {
+    const std::size_t witnesses = lost_witnesses_ + (machine < WitnessCount ? 1 : 0);
+    if (lost_ == 2 || 2 * witnesses > WitnessCount) return false;
+    ++lost_;
+    lost_witnesses_ = witnesses;
     return true;
   }
 
-  void start(std::string_view what, std::size_t machine) {
-    Computer& computer = this->rig.add_computer(static_cast<MachineId>(machine), file_);
-    this->part({computer.index()}, far_);
+  void start(Side& side, std::string_view what, std::size_t machine) {
+    Computer& computer = this->rig.add_computer(static_cast<MachineId>(machine), side.file);
+    this->part({computer.index()}, computers_beyond(side));
     EXPECT_TRUE(computer.start_agent());
-    near_[machine] = computer.index();
-    tell(what, machine);
+    side.computers[machine] = computer.index();
+    tell(side, what, machine);
   }
 
-  void tell(std::string_view what, std::size_t machine) {
-    story_.push_back(
-        fmt::format("{} m{} at {} s", what, machine, this->rig.timeline.now() / kSecond));
-    for (const auto& [id, computer] : near_) this->give(file_, {computer});
+  void tell(const Side& side, std::string_view what, std::size_t machine) {
+    story_.push_back(fmt::format("{}: {} m{} at {} s", side.name, what, machine,
+                                 this->rig.timeline.now() / kSecond));
+    for (const auto& [id, computer] : side.computers) this->give(side.file, {computer});
   }
 
-  Stamp save_on(std::size_t computer) {
-    if (!this->opens_on(0, computer, 10 * kSecond)) return {};
+  // Nothing if the worker's machine is not on that side.
+  Stamp save_on(const Side& side) {
+    const auto home = side.computers.find(side.file.workers[0].machine);
+    if (home == side.computers.end() || !this->opens_on(0, home->second, 10 * kSecond)) return {};
     const Stamp stamp = this->publish(0, "second");
     if (!this->is_copied_within(0, 15 * kSecond)) return {};
     this->rig.run_for(random_.pick({Time{0}, 3 * kSecond}));
@@ -109,11 +134,9 @@ class SplitFleet final : public SavedAmong<MachineCount, WitnessCount> {
   }
 
   Random& random_;
-  Fleet file_ = SplitFleet::first_file();
-  Machines far_;
-  std::map<std::size_t, std::size_t> near_;  // Each machine's computer on the operator's side.
-  std::size_t replaced_ = 0;
-  std::size_t replaced_witnesses_ = 0;
+  std::array<Side, 2> sides_{Side{"near"}, Side{"far"}};
+  std::size_t lost_ = 0;
+  std::size_t lost_witnesses_ = 0;
   std::vector<std::string> story_;
 };
 
@@ -134,9 +157,9 @@ TEST(SplitFleets, NeitherSideDeniesWhatTheOtherHasSaved) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Random random(seed);
     saves += random.pick<bool (*)(Random&)>(
-        {split_fleet<3, 3>, split_fleet<4, 4>, split_fleet<5, 1>, split_fleet<5, 3>,
-         split_fleet<5, 5>, split_fleet<6, 5>, split_fleet<7, 3>, split_fleet<7, 5>,
-         split_fleet<9, 5>})(random);
+        {split_fleet<3, 3>, split_fleet<4, 3>, split_fleet<4, 4>, split_fleet<5, 1>,
+         split_fleet<5, 3>, split_fleet<5, 5>, split_fleet<6, 4>, split_fleet<6, 5>,
+         split_fleet<7, 3>, split_fleet<7, 5>, split_fleet<9, 5>})(random);
   }
   EXPECT_GE(saves, count / 4) << "too few runs saved anything to deny";
 }

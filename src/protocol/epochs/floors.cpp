@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::uint64_t kFloorsMagic = 0x524f'4c46'5953'5248;  // "HRSYFLOR"
 constexpr std::uint32_t kFloorsFormat = 2;
+constexpr std::uint64_t kLastAgreedMachine = 1;
 
 void put_floor(Buffer& out, std::size_t machine, Floor floor) {
   if (floor.era == 0 && floor.copy == 0) return;
@@ -66,6 +67,12 @@ void Floors::settle(std::uint64_t digest, const MachineList& witnesses) {
   ++version_;
 }
 
+void Floors::agree_on(std::size_t machine_limit) {
+  if (machine_limit <= agreed_limit_) return;
+  agreed_limit_ = machine_limit;
+  ++version_;
+}
+
 MachineList Floors::strangers_to(const Fleet& fleet) const {
   MachineList strangers;
   for (std::size_t index = 0; index < floors_.size(); ++index) {
@@ -105,8 +112,9 @@ void Floors::save(Buffer& out, std::uint64_t fleet_id) const {
   out.fixed(fleet_id);
   put_machines(out, accounted_for_);
   // An entry with era 0 is no floor, and releases before 0.4 pass over it. It has the
-  // digest, which is odd, or else twice an epoch.
+  // digest, which is odd, or `kLastAgreedMachine`, or else twice an epoch.
   for (const MachineId witness : settled_witnesses_) put_floor(out, witness, {0, settled_});
+  if (agreed_limit_ != 0) put_floor(out, agreed_limit_ - 1, {0, kLastAgreedMachine});
   for (std::size_t machine = 0; machine < floors_.size(); ++machine) {
     put_floor(out, machine, floors_[machine]);
     put_floor(out, machine, {0, 2 * last_run(static_cast<MachineId>(machine))});
@@ -138,6 +146,8 @@ Result<> Floors::load(Bytes record, const Fleet& fleet) {
     if (!in.ok()) break;
     if (floor.era == 0 && floor.copy % 2 == 0) {
       note_run(machine, floor.copy / 2);
+    } else if (floor.era == 0 && floor.copy == kLastAgreedMachine) {
+      agree_on(machine + std::size_t{1});
     } else if (floor.era == 0) {
       settled_ = floor.copy;
       settled_witnesses_.insert(machine);

@@ -56,6 +56,10 @@ class Floors {
   [[nodiscard]] std::uint64_t settled() const { return settled_; }
   [[nodiscard]] const MachineList& settled_witnesses() const { return settled_witnesses_; }
   void settle(std::uint64_t digest, const MachineList& witnesses);
+  // The machines with lower ids are in a file that the fleet is known to have agreed on. It is 0
+  // on an empty disk, and is passed on.
+  [[nodiscard]] std::size_t agreed_limit() const { return agreed_limit_; }
+  void agree_on(std::size_t machine_limit);
   // Rises with every change.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   // The first version that has every boot.
@@ -75,6 +79,7 @@ class Floors {
   MachineList accounted_for_;
   std::uint64_t settled_ = 0;
   MachineList settled_witnesses_;
+  std::size_t agreed_limit_ = 0;
   MachineId proposer_ = 0;
   Floor proposal_;
   std::uint64_t version_ = 1;

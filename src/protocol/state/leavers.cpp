@@ -32,6 +32,7 @@ Leavers::Leavers(Context& context, Requests& requests, const Placement& placemen
       pledges_(pledges),
       matters_(std::move(matters)),
       members_(list_of(bits().left)),
+      retirements_(placement.retirements()),
       is_successor_(!list_of(context.view.header->dealings.met).empty()) {
   for (std::size_t index = 0; index < kMaxMachines; ++index) {
     const auto machine = static_cast<MachineId>(index);
@@ -46,7 +47,7 @@ Leavers::Leavers(Context& context, Requests& requests, const Placement& placemen
 }
 
 std::uint64_t Leavers::sum_of_boots(const MachineBits& machines) const {
-  std::uint64_t sum = 0;
+  std::uint64_t sum = retirements_;
   machines.for_each([&](std::size_t machine) {
     const std::array<std::uint64_t, 2> words{machine,
                                              floors_.of(static_cast<MachineId>(machine)).copy};
@@ -100,7 +101,18 @@ void Leavers::note_boot(MachineId machine, std::uint64_t before) {
   if (is_first && members_.size() >= kCopies - 1) add(machine, true);
 }
 
+// They void the pledges by which more than two have joined.
+void Leavers::follow_retirements() {
+  retirements_ = placement_.retirements();
+  bits().pledged.clear();
+  if (members_.size() >= kCopies) {
+    for (const MachineId machine : list_of(bits().left)) remove(machine);
+  }
+  floors_version_ = 0;
+}
+
 void Leavers::follow_boots() {
+  if (retirements_ != placement_.retirements()) follow_retirements();
   if (std::exchange(floors_version_, floors_.version_of_boots()) == floors_.version_of_boots())
     return;
   for (std::size_t index = 0; index < kMaxMachines; ++index) {
@@ -198,6 +210,7 @@ LeaverReport Leavers::report(bool has_lost_any) const {
   LeaverReport report;
   report.may_have_lost = has_lost_any || is_successor_;
   report.touched = list_of(bits().touched);
+  if (retirements_ != placement_.retirements()) return report;
   for (const MachineId machine : members_) {
     const std::uint64_t followed = machine < boots_.size() ? boots_[machine] : 0;
     const bool is_back = bits().back.has(machine);

@@ -41,6 +41,7 @@ class Leavers final : Requester {
   [[nodiscard]] LeaverBits& bits() const { return context_.view.header->dealings.leavers; }
   [[nodiscard]] std::uint64_t sum_of_boots(const MachineBits& machines) const;
   void note_sums() const;
+  void follow_retirements();
   void follow_boots();
   void note_boot(MachineId machine, std::uint64_t before);
   [[nodiscard]] bool does_pledge_name_all(MachineId machine) const;
@@ -57,6 +58,7 @@ class Leavers final : Requester {
   Test matters_;
 
   MachineList members_;               // As in shared memory.
+  std::size_t retirements_;           // As in `Pledge`.
   std::vector<std::uint64_t> boots_;  // Each machine's `Floors::boots`, as last followed.
   std::uint64_t floors_version_ = 0;
   std::vector<Time> stirred_at_;  // By machine: when it last booted, or came to be back.

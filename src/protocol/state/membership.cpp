@@ -7,16 +7,34 @@ namespace hearsay {
 void Membership::follow_fleet() {
   witnesses_ = Witnesses(context_.fleet);
   Buffer members;
+  leaving_.clear();
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (!machine.retired) members.varint(2U * machine.id + (machine.witness ? 1 : 0));
+    if (machine.retired && !has_left(machine)) leaving_.push_back(machine.id);
   }
   digest_ = XXH3_64bits(members.data(), members.size()) | 1;
   if (floors_.settled() == 0) settle();
 }
 
-bool Membership::is_in_doubt() const {
-  return is_changing() ||
-         !std::ranges::includes(floors_.accounted_for(), floors_.strangers_to(context_.fleet));
+bool Membership::lacks_machine_that_has_run() const {
+  return !std::ranges::includes(floors_.accounted_for(), floors_.strangers_to(context_.fleet));
+}
+
+bool Membership::are_members_agreed_on() const {
+  return floors_.agreed_limit() >= machine_limit() &&
+         std::ranges::includes(floors_.accounted_for(), leaving_);
+}
+
+Attendance Membership::attendance(const Test& is_here, const Test& counts) const {
+  Attendance all;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    // An empty disk knows of no other machines than its first file's.
+    if (floors_.agreed_limit() != 0 && !is_agreed_on(machine.id)) break;
+    if (has_left(machine)) continue;
+    ++(counts(machine.id) ? all.here : all.missed);
+    if (!is_here(machine.id) && !machine.written_off) all.awaited.insert(machine.id);
+  }
+  return all;
 }
 
 void Membership::put_sets(Buffer& out) const {
@@ -24,6 +42,7 @@ void Membership::put_sets(Buffer& out) const {
   put_machines(out, are_witnesses_changing() ? floors_.settled_witnesses() : MachineList{});
   const bool has_agreed = !are_witnesses_changing() && witnesses_.all().contains(context_.self);
   put_machines(out, has_agreed ? MachineList{context_.self} : MachineList{});
+  out.varint(floors_.agreed_limit());
 }
 
 WitnessSets Membership::take_sets(Reader& in) {
@@ -32,6 +51,7 @@ WitnessSets Membership::take_sets(Reader& in) {
   sets.in_use.erase(MachineList{});
   if (MachineList sender = take_machines(in); !sender.empty())
     sets.agreed_by[of_file] = std::move(sender);
+  if (const std::size_t limit = in.below(kMaxMachines + 1); in.ok()) floors_.agree_on(limit);
   return sets;
 }
 
@@ -41,10 +61,13 @@ MachineList Membership::rivals_among(MachineList set, const Test& is_here,
   std::erase_if(set, [&](MachineId one) { return floors_.accounted_for().contains(one); });
   std::vector<MachineId> changed;
   std::ranges::set_symmetric_difference(set, witnesses_.all(), std::back_inserter(changed));
-  // Half of them meet every majority, but not another half. Across one change, the majorities of
-  // this file's own witnesses see to that.
-  const auto proven = static_cast<std::size_t>(std::ranges::count_if(set, is_proven));
-  if (changed.empty() || 2 * proven + (changed.size() == 1 ? 1 : 0) > set.size()) return {};
+  const auto proven = std::ranges::count_if(set, is_proven);
+  if (changed.empty() || 2 * proven > std::ssize(set)) return {};
+  // Across one change, half of them will do. But the other half can make a change of its own, so
+  // most of the machines must be here too.
+  if (changed.size() == 1 && 2 * proven == std::ssize(set)) {
+    if (const Attendance machines = attendance(is_here); machines.here > machines.missed) return {};
+  }
   // Only the operator can know that a machine is dead.
   std::erase_if(set, [&](MachineId one) {
     const MachineEntry* entry = context_.fleet.machine(one);

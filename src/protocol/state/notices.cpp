@@ -7,8 +7,6 @@ namespace {
 
 // A machine that lacks the fleet file, or whose own boot is not known, is asked again this often.
 constexpr Time kAskAgainAfter = 500 * kMillisecond;
-// A machine that is still heard this long after a boot was noted here has heard of it too.
-constexpr Time kSpreadTime = 100 * kMillisecond;
 // A link that carries bytes only one way is given up after about the first, or by the second if it
 // has been losing packets.
 constexpr Time kUsualMuteLink = 500 * kMillisecond;
@@ -71,15 +69,33 @@ bool OwnNotice::counts_by_others(MachineId machine) const {
   return told != witness_sets_.end() && !membership_.is_own(told->second);
 }
 
+bool OwnNotice::has_agreed(MachineId machine) const {
+  const Taken taken = taken_by(machine);
+  return taken.membership == membership_.digest() && !taken.is_changing;
+}
+
 // Whether the witnesses here know of no other machines that the original could count by.
 bool OwnNotice::are_machines_agreed() const {
   const Witnesses& witnesses = membership_.witnesses();
-  const auto agrees = [&](MachineId one) {
-    return taken_by(one).membership == membership_.digest();
-  };
+  const auto agrees = [&](MachineId one) { return has_agreed(one); };
   return witnesses.are_most(agrees) && std::ranges::all_of(witnesses.all(), [&](MachineId one) {
            return agrees(one) || !taken_by(one).boot;
          });
+}
+
+// Whether nobody else can vouch under any file, even with the originals of two of those
+// here. That takes no proven machine, of which there is none after a power loss.
+bool OwnNotice::are_the_rest_too_few() const {
+  std::size_t agreed_on = 0;
+  std::size_t rest = 0;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (membership_.has_left(machine)) continue;
+    const bool has_file = taken_by(machine.id).membership == membership_.digest();
+    rest += has_file ? 0 : 1;
+    agreed_on += has_file && !machine.retired && membership_.is_agreed_on(machine.id) ? 1 : 0;
+  }
+  return agreed_on > 2 && !are_enough_to_vouch(rest + 2, agreed_on - 2) &&
+         membership_.witnesses().are_most([&](MachineId one) { return taken_by(one).boot; });
 }
 
 bool OwnNotice::do_witnesses_know_boot() const {
@@ -135,8 +151,9 @@ void OwnNotice::count() {
   if (2 * other_witnesses < witnesses) never_started = 0;
   lack_boot -= never_started;
   const bool do_most_know = do_most_know_boot(lack_boot, members);
-  if (do_most_know && do_witnesses_know_boot() && allows_for_second_clone())
-    dealings().is_boot_known.store(true);
+  const bool rules_out_others =
+      are_the_rest_too_few() || (do_witnesses_know_boot() && allows_for_second_clone());
+  if (do_most_know && rules_out_others) dealings().is_boot_known.store(true);
   const bool do_enough_know =
       (lack_moves == never_started || 2 * lack_moves <= members) && do_witnesses_know_moves();
   enough_since_ = do_enough_know ? std::min(enough_since_, context_.now) : kEndOfTime;
@@ -161,8 +178,8 @@ void OwnNotice::tick() {
   if (dealings().is_boot_known && are_moves_known() && !is_count_due_) return;
   for (const MachineEntry& machine : context_.fleet.machines) {
     const Taken taken = entry_for(taken_, machine.id);
-    const bool lacks_boot =
-        !taken.is_proven || (machine.witness && taken.membership != membership_.digest());
+    const bool lacks_boot = !taken.is_proven || taken.membership != membership_.digest() ||
+                            (machine.witness && taken.is_changing);
     const bool is_wanted = (!dealings().is_boot_known && lacks_boot) ||
                            (!are_moves_known() && !taken.moves) || counts_by_others(machine.id);
     const bool is_due = !taken.boot || context_.now - taken.at >= kAskAgainAfter;
@@ -202,10 +219,16 @@ void OwnNotice::on_taken(MachineId machine, Reader& in) {
   const bool has_moves = in.byte() != 0;
   const bool is_proven = in.byte() != 0;
   const auto membership = in.fixed<std::uint64_t>();
-  WitnessSets witness_sets = Membership::take_sets(in);
+  const bool is_changing = in.byte() != 0;
+  WitnessSets witness_sets = membership_.take_sets(in);
   if (!in.ok() || number != number_) return;
   // The old home may be hearing a clone's original, which knows of no move.
-  entry_for(taken_, machine) = {true, has_moves && is_proven, is_proven, membership, context_.now};
+  entry_for(taken_, machine) = {.boot = true,
+                                .moves = has_moves && is_proven,
+                                .is_proven = is_proven,
+                                .membership = membership,
+                                .is_changing = is_changing,
+                                .at = context_.now};
   witness_sets_.erase(machine);
   if (!membership_.is_own(witness_sets) || !witness_sets.agreed_by.empty())
     witness_sets_[machine] = std::move(witness_sets);
@@ -275,7 +298,9 @@ bool TakenNotices::fill(Session& session) {
     lane.out.varint(owed->second.number);
     lane.out.byte(owed->second.has_moves ? 1 : 0);
     lane.out.byte(context_.view.header->dealings.is_boot_known ? 1 : 0);
-    lane.out.fixed(membership_.is_in_doubt() ? std::uint64_t{0} : membership_.digest());
+    lane.out.fixed(membership_.lacks_machine_that_has_run() ? std::uint64_t{0}
+                                                            : membership_.digest());
+    lane.out.byte(membership_.is_changing() ? 1 : 0);
     membership_.put_sets(lane.out);
   });
   owed_.erase(owed);

@@ -11,11 +11,14 @@
 
 namespace hearsay {
 
+// A machine that is still heard this long after a boot was noted here has heard of it too.
+inline constexpr Time kSpreadTime = 100 * kMillisecond;
+
 // This machine's.
 class OwnNotice final : Requester {
  public:
   OwnNotice(Context& context, Requests& requests, const Placement& placement,
-            const Membership& membership, Replication& replication,
+            Membership& membership, Replication& replication,
             std::function<bool(MachineId)> may_have_run)
       : context_(context),
         requests_(requests),
@@ -37,7 +40,8 @@ class OwnNotice final : Requester {
     bool boot = false;
     bool moves = false;
     bool is_proven = false;        // That machine's own boot is known, so it is no hidden clone.
-    std::uint64_t membership = 0;  // That machine's, or 0 if it is in doubt.
+    std::uint64_t membership = 0;  // That machine's, or 0 if its file lacks one that has run.
+    bool is_changing = false;
     Time at = 0;
   };
 
@@ -49,7 +53,9 @@ class OwnNotice final : Requester {
   [[nodiscard]] bool may_still_vouch(MachineId machine) const;
   [[nodiscard]] WitnessSets told_by_takers() const;
   [[nodiscard]] bool counts_by_others(MachineId machine) const;
+  [[nodiscard]] bool has_agreed(MachineId machine) const;
   [[nodiscard]] bool are_machines_agreed() const;
+  [[nodiscard]] bool are_the_rest_too_few() const;
   [[nodiscard]] bool do_witnesses_know_boot() const;
   [[nodiscard]] bool allows_for_second_clone() const;
   [[nodiscard]] bool do_witnesses_know_moves() const;
@@ -60,7 +66,7 @@ class OwnNotice final : Requester {
   Requests& requests_;
   Requests::Kind kind_;
   const Placement& placement_;
-  const Membership& membership_;
+  Membership& membership_;
   Replication& replication_;
   std::function<bool(MachineId)> may_have_run_;
 

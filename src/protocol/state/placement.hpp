@@ -13,8 +13,6 @@
 
 namespace hearsay {
 
-inline constexpr std::size_t kCopies = 3;
-
 class Placement {
  public:
   using Machines = FixedList<MachineId, kCopies>;
@@ -31,6 +29,8 @@ class Placement {
   void note_retired(const MachineList& machines);
   // Whether a later file has retired it, so that fetches may not wait for what it keeps.
   [[nodiscard]] bool is_passed_over(MachineId machine) const;
+  // Those that are accounted for.
+  [[nodiscard]] std::size_t retirements() const { return floors_.accounted_for().size(); }
 
   // Fewer than `wanted` if too few machines are `usable`.
   [[nodiscard]] Machines of(WorkerId subject, const std::function<bool(MachineId)>& usable) const;
@@ -38,7 +38,8 @@ class Placement {
   // Whether so many copies save a version. Machines with an earlier file would not miss two.
   [[nodiscard]] bool is_wanted_enough() const {
     return wanted() == kCopies ||
-           !membership_.has_rivals([&](MachineId one) { return has_route(one); });
+           (membership_.is_shrinking_known() &&
+            !membership_.has_rivals([&](MachineId one) { return has_route(one); }));
   }
   // By the fleet file, unless the worker has been heard of under a later one.
   [[nodiscard]] MachineId home_of(WorkerId subject) const;

@@ -47,9 +47,12 @@ void Pledge::put(Buffer& out) const {
   put_machines(out, absent);
   put_machines(out, leavers);
   put_stays(out, whole);
+  out.varint(retirements);
 }
 
-Pledge Pledge::take(Reader& in) { return {take_machines(in), take_machines(in), take_stays(in)}; }
+Pledge Pledge::take(Reader& in) {
+  return {take_machines(in), take_machines(in), take_stays(in), in.below(kMaxMachines + 1)};
+}
 
 void OwnPledge::revise() {
   revised_in_ = ++number_;
@@ -108,6 +111,7 @@ void OwnPledge::tick(bool is_caught_up, const std::function<std::vector<Stay>()>
     name(absent);
     is_all_named = true;
   }
+  if (std::exchange(pledge_.retirements, placement_.retirements()) != pledge_.retirements) revise();
   LeaverTally leavers = leavers_();
   if (is_needed && is_caught_up) {
     std::erase_if(leavers.gone, [&](MachineId one) { return !pledge_.absent.contains(one); });
@@ -179,7 +183,8 @@ Pledge HeldPledges::standing(MachineId machine) const {
   const auto found = held_.find(machine);
   // A boot between the maker's and the asker's was bound by nothing.
   if (found == held_.end() || !is_latest_boot(machine) ||
-      floors_.boots(machine) > found->second.boots + 1) {
+      floors_.boots(machine) > found->second.boots + 1 ||
+      floors_.accounted_for().size() > found->second.pledge.retirements) {
     return {};
   }
   Pledge pledge = found->second.pledge;

@@ -37,6 +37,9 @@ struct Pledge {
   MachineList absent;
   MachineList leavers;      // Those of them that the machine knows for leavers.
   std::vector<Stay> whole;  // Its own workers of which the machine had every saved version.
+  // How many retirements were accounted for. A machine that leaves later may be the one that ended
+  // the pledge, and no survey would miss its word.
+  std::size_t retirements = 0;
 
   void put(Buffer& out) const;
   static Pledge take(Reader& in);

@@ -20,8 +20,11 @@ Recovery::Recovery(Context& context, const Floors& floors, const Roster& roster,
       store_(store),
       surveys_(surveys),
       notice_(notice),
-      leavers_(leavers) {
-  if (context.view.header->dealings.is_boot_known) note_boots();
+      leavers_(leavers),
+      is_doubt_from_boot_(!context.view.header->dealings.is_boot_known),
+      newcomers_(context.view.header->dealings.newcomers) {
+  for (const MachineEntry& machine : context.fleet.machines)
+    entry_for(boots_seen_, machine.id) = floors.boots(machine.id);
 }
 
 void Recovery::start_again() {
@@ -41,11 +44,6 @@ void Recovery::await_copies(std::size_t count) {
 }
 
 void Recovery::follow_fleet() {
-  leaving_.clear();
-  for (const MachineEntry& machine : context_.fleet.machines) {
-    if (surveys_.is_unaccounted_for(machine) && !machine.written_off)
-      leaving_.push_back(machine.id);
-  }
   std::map<WorkerId, Own> own;
   bool is_any_missing = !is_caught_up_ || is_retired();
   for (const WorkerEntry& worker : context_.fleet.workers) {
@@ -55,7 +53,7 @@ void Recovery::follow_fleet() {
     is_any_missing |= !is_whole;
   }
   own_ = std::move(own);
-  if (is_any_missing) {
+  if (is_any_missing || holds_up_saves()) {
     start_again();
   } else if (!is_change_done() && awaited_ == 0) {
     // In case its agent does not run. One finding does for all, so they do not all ask at once.
@@ -95,33 +93,56 @@ bool Recovery::leans_on_itself() const {
   }) && membership_.is_in_doubt();
 }
 
-// Likewise if it has its majority only by retiring machines that may be with its clone.
-bool Recovery::leans_on_retirements() const {
+// Likewise if it has enough only by adding machines, or by retiring some that may be with its
+// clone.
+bool Recovery::hears_too_few_to_vouch() const {
   const Pulse& pulse = context_.view.header->pulse.live();
-  std::size_t heard = pulse.machines_heard;
-  std::size_t machines = pulse.machines;
-  for (const MachineId machine : leaving_) {
-    if (floors_.accounted_for().contains(machine)) continue;
-    ++machines;
-    heard += is_heard(machine) ? 1 : 0;
-  }
-  return 2 * heard <= machines;
+  const auto hears = [&](MachineId one) { return is_heard(one); };
+  return !are_enough_to_vouch(pulse.machines_heard, pulse.machines - pulse.machines_heard) ||
+         (!membership_.are_members_agreed_on() && !membership_.attendance(hears).may_vouch());
 }
 
-// Only a witness is asked whether the fleet agrees on its machines, but any for its witnesses.
+// Only a witness is asked whether the fleet agrees on its file, but any for who counts.
 bool Recovery::is_change_done() const {
-  return surveys_.are_retired_accounted_for() && !membership_.are_witnesses_changing() &&
+  return membership_.are_members_agreed_on() && !membership_.are_witnesses_changing() &&
          !(membership_.is_changing() && context_.fleet.machine(context_.self)->witness);
 }
 
-void Recovery::note_boots() {
-  boots_before_.clear();
-  for (const MachineEntry& machine : context_.fleet.machines)
-    entry_for(boots_before_, machine.id) = floors_.boots(machine.id);
+void Recovery::follow_boots() {
+  if (std::exchange(version_of_boots_, floors_.version_of_boots()) == floors_.version_of_boots())
+    return;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    const std::uint64_t boots = floors_.boots(machine.id);
+    const std::uint64_t before = std::exchange(entry_for(boots_seen_, machine.id), boots);
+    if (before == boots || machine.id == context_.self) continue;
+    // A first boot takes nobody's place. And no clone is older than this machine's own boot.
+    if ((before == 0 && !may_have_clone_) ||
+        (is_doubt_from_boot_ && !context_.view.header->dealings.is_boot_known))
+      continue;
+    newcomers_.add(machine.id);
+    last_boot_at_ = context_.now;
+  }
 }
 
-void Recovery::suspect_clone() {
-  if (!std::exchange(may_have_clone_, true)) note_boots();
+void Recovery::forget_newcomers() {
+  newcomers_.clear();
+  last_boot_at_ = 0;
+}
+
+// A clone can take its original's place as a cut begins, so that a majority is heard throughout.
+void Recovery::check_newcomers() {
+  if (may_have_clone_ || last_boot_at_ == 0) return;
+  const auto are_most_heard_since = [&](Time since) {
+    const auto counts = [&](MachineId one) {
+      return one == context_.self ||
+             (!newcomers_.has(one) && roster_.heard_at(one) > std::max<Time>(since, 0));
+    };
+    return membership_.attendance(counts).is_majority();
+  };
+  if (are_most_heard_since(last_boot_at_ + kSpreadTime)) return forget_newcomers();
+  if (are_most_heard_since(context_.now - kHeardWithin)) return;
+  may_be_replaced_ = may_have_clone_ = true;
+  start_again();
 }
 
 // A machine that has booted since the doubt began may have lost a clone's notice with its disk. One
@@ -129,11 +150,22 @@ void Recovery::suspect_clone() {
 bool Recovery::rules_out_clone(const Survey& survey) const {
   if (was_cut_off_ || (survey.knows_of_clone && !has_clone_tried())) return false;
   const auto remembers = [&](MachineId machine) {
-    if (boots_before_.empty()) return context_.view.header->dealings.is_boot_known.load();
-    return machine < boots_before_.size() && boots_before_[machine] == floors_.boots(machine);
+    return is_doubt_from_boot_ ? context_.view.header->dealings.is_boot_known.load()
+                               : !newcomers_.has(machine);
   };
+  const auto is_sure = [&](MachineId one) {
+    return one == context_.self || survey.caught_up.contains(one);
+  };
+  const auto is_here = [&](MachineId one) {
+    return is_sure(one) || survey.catching_up.contains(one) ||
+           (context_.fleet.machine(one)->retired && is_heard(one));
+  };
+  const auto counts = [&](MachineId one) {
+    return is_sure(one) || (is_here(one) && remembers(one));
+  };
+  if (!membership_.attendance(is_here, counts).is_majority()) return false;
   const std::size_t members = context_.fleet.machines_in_service();
-  const std::size_t sure = survey.caught_up + (is_retired() ? 0 : 1);
+  const std::size_t sure = survey.caught_up.size() + (is_retired() ? 0 : 1);
   return sure + survey.catching_up.size() == members ||
          2 * (sure + std::ranges::count_if(survey.catching_up, remembers)) > members;
 }
@@ -152,9 +184,10 @@ void Recovery::inherit() {
 }
 
 void Recovery::remember() const {
-  if (!has_inherited_ || losses_ != store_.losses()) return;
   Inventory& inventory = context_.view.header->dealings.inventory;
-  inventory.whole_sum.store(is_disk_behind_ ? 0 : sum_of(whole()));
+  if (is_disk_behind_) inventory.whole_sum.store(0);
+  if (!has_inherited_ || losses_ != store_.losses()) return;
+  if (!is_disk_behind_) inventory.whole_sum.store(sum_of(whole()));
   inventory.is_caught_up.store(is_caught_up_);
 }
 
@@ -168,11 +201,13 @@ void Recovery::follow_disk() {
 void Recovery::serve() {
   if (store_.is_open() && !std::exchange(has_inherited_, true)) inherit();
   follow_disk();
+  follow_boots();
+  check_newcomers();
   // What a clone of this machine has been given is missing here, just as if the disk had lost it.
   const std::uint64_t boots = floors_.boots(context_.self);
   const bool has_clone_run = std::exchange(boots_, boots) != boots && has_clone_tried();
   if (has_clone_run) {
-    suspect_clone();
+    may_have_clone_ = true;
     notice_.give_again();
   }
   if (std::exchange(losses_, store_.losses()) != store_.losses() || has_clone_run) {
@@ -191,10 +226,10 @@ void Recovery::serve() {
   }
   await_copies(copies_awaited_);
   const bool is_cut_off = !hears_enough();
-  const bool is_leaning = !is_cut_off && (leans_on_itself() || leans_on_retirements());
+  const bool is_leaning = !is_cut_off && (leans_on_itself() || hears_too_few_to_vouch());
   may_be_replaced_ |= is_cut_off || is_leaning;
   if (std::exchange(was_leaning_, is_leaning) && !is_leaning) start_again();
-  if (is_cut_off) suspect_clone();
+  if (is_cut_off) may_have_clone_ = true;
   if (std::exchange(was_cut_off_, is_cut_off) && !is_cut_off) start_again();
   if (context_.now < ask_at_ || !store_.is_open()) return;
   ask_at_ = kEndOfTime;
@@ -218,7 +253,7 @@ void Recovery::explain_wait(const Survey& survey) const {
                   "fleet write-off`");
   }
   if (!survey.rivals.empty()) {
-    context_.warn("witnesses under another fleet file (" + names_of(survey.rivals) +
+    context_.warn("machines that count under another fleet file (" + names_of(survey.rivals) +
                   ") do not answer, and may be running on by themselves, so fetches can be out of "
                   "reach and saves can wait: start their agents, or switch each off, retire it and "
                   "give it up with `hearsay fleet write-off`");
@@ -266,7 +301,10 @@ void Recovery::on_survey(const Survey& survey) {
   if (has_all_sighted && survey.have_most_answered && survey.are_files_alike && !was_cut_off_ &&
       !was_leaning_)
     may_be_replaced_ = false;
-  if (rules_out_clone(survey)) may_have_clone_ = false;
+  if (may_have_clone_ && rules_out_clone(survey)) {
+    may_have_clone_ = is_doubt_from_boot_ = false;
+    forget_newcomers();
+  }
   if ((has_missed_nothing || survey.pledge) && survey.debtors == 0) is_caught_up_ = true;
   // By now a survey that only came at a bad moment would have been followed by a better one.
   if (gap_ == kLongestGap) explain_wait(survey);

@@ -36,7 +36,10 @@ class Recovery {
   // It then vouches for none of them, until most machines have shown that they were not.
   [[nodiscard]] bool may_be_replaced() const { return may_be_replaced_ || may_have_clone_; }
   // The same for a clone of the machine, which would have its share of all workers' copies too.
-  [[nodiscard]] bool may_have_clone() const { return may_have_clone_; }
+  // To one that has just booted, it may have one until most of the others know of that boot.
+  [[nodiscard]] bool may_have_clone(MachineId asker) const {
+    return may_have_clone_ || newcomers_.has(asker);
+  }
   // Whether the subject is a worker of this machine, and the store has all its saved versions.
   [[nodiscard]] bool has_all_of(WorkerId subject) const {
     const auto found = own_.find(subject);
@@ -55,8 +58,9 @@ class Recovery {
   void inherit();
   void remember() const;
   void follow_disk();
-  void suspect_clone();
-  void note_boots();
+  void follow_boots();
+  void check_newcomers();
+  void forget_newcomers();
   void explain_wait(const Survey& survey) const;
   [[nodiscard]] bool rules_out_clone(const Survey& survey) const;
   [[nodiscard]] bool has_clone_tried() const {
@@ -66,8 +70,11 @@ class Recovery {
   [[nodiscard]] bool is_heard(MachineId machine) const;
   [[nodiscard]] bool hears_enough() const;
   [[nodiscard]] bool leans_on_itself() const;
-  [[nodiscard]] bool leans_on_retirements() const;
+  [[nodiscard]] bool hears_too_few_to_vouch() const;
   [[nodiscard]] bool is_change_done() const;
+  [[nodiscard]] bool holds_up_saves() const {
+    return context_.fleet.machines_in_service() < kCopies && !membership_.is_shrinking_known();
+  }
   [[nodiscard]] bool is_retired() const { return context_.fleet.machine(context_.self)->retired; }
 
   Context& context_;
@@ -79,7 +86,6 @@ class Recovery {
   OwnNotice& notice_;
   Leavers& leavers_;
   std::map<WorkerId, Own> own_;
-  std::vector<MachineId> leaving_;  // Retired, and still waited for when the file came.
   bool has_inherited_ = false;
   bool is_caught_up_ = false;
   bool knows_leavers_ = false;  // Or too few are unaccounted for to need them.
@@ -88,8 +94,11 @@ class Recovery {
   std::size_t copies_awaited_ = 0;
   bool may_be_replaced_ = true;
   bool may_have_clone_ = true;
-  // Each machine's `Floors::boots` when that doubt began. Empty if it began with this one's boot.
-  std::vector<std::uint64_t> boots_before_;
+  bool is_doubt_from_boot_;  // That doubt began with this machine's own boot.
+  MachineBits& newcomers_;
+  Time last_boot_at_ = 0;                  // Of one of those; 0 if there is none.
+  std::vector<std::uint64_t> boots_seen_;  // Each machine's `Floors::boots`.
+  std::uint64_t version_of_boots_ = 0;
   bool was_cut_off_ = false;  // At the last turn.
   bool was_leaning_ = false;
   std::uint64_t losses_ = 0;

@@ -59,7 +59,7 @@ bool SurveyAnswers::put_part(Buffer& out, MachineId asker, Owed& owed) const {
                 (owes ? kOwes : 0) | (replication_.has_all_copies() ? 0 : kLacksCopies) |
                 (pledges_.is_inherited(asker) ? kIsPledgeInherited : 0) |
                 (context_.view.header->dealings.is_boot_known ? kIsBootKnown : 0) |
-                (recovery_.may_have_clone() ? kMayHaveClone : 0) |
+                (recovery_.may_have_clone(asker) ? kMayHaveClone : 0) |
                 (asker == context_.self || pledges_.is_latest_boot(asker) ? 0 : kKnowsOfClone)));
   return true;
 }

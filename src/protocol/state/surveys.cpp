@@ -41,12 +41,13 @@ void Surveys::begin() {
   question_ = {.number = numbers_,
                .asks_for_debts = std::exchange(next_asks_for_debts_, false),
                .setbacks = setbacks_,
-               .machine_limit = context_.fleet.machines.back().id + std::size_t{1}};
+               .machine_limit = membership_.machine_limit()};
   for (const auto& [subject, sightings] : running_->sightings) question_.filter.add(subject);
   running_->began_at = began_at_ = context_.now;
   digest_ = membership_.file_digest();
   has_copy_moved_ = is_any_copy_lacking_ = is_any_scanning_ = false;
   fewest_copies_ = kCopies;
+  want_no_more_.clear();
   strangers_.clear();
   witness_sets_.clear();
   is_boot_known_.assign(question_.machine_limit, false);
@@ -166,7 +167,11 @@ void Surveys::judge(Survey& survey) const {
   const auto is_proven = [&](MachineId one) { return has_answered(one) && is_boot_known_[one]; };
   if (witnesses.are_most(has_answered)) {
     survey.rivals = membership_.rivals(witness_sets_, has_answered, is_proven);
-    survey.have_most_answered = answers + 2 * blind > away && survey.rivals.empty();
+    const bool are_most_here = answers + 2 * blind > away;
+    if (Attendance earlier = membership_.attendance(has_answered);
+        are_most_here && !earlier.is_majority())
+      survey.rivals.merge(earlier.awaited);
+    survey.have_most_answered = are_most_here && survey.rivals.empty();
   }
   survey.is_conclusive = is_complete(count(Standing::in_doubt)) && survey.have_most_answered;
   survey.is_nearly_conclusive =
@@ -175,8 +180,10 @@ void Surveys::judge(Survey& survey) const {
                            (std::ranges::all_of(witnesses.all(), has_answered) ||
                             witnesses.are_most_besides(context_.self, is_proven) ||
                             (survey.is_conclusive && witnesses.are_most(is_proven)));
+  survey.are_machines_agreed =
+      survey.is_file_settled && membership_.attendance(has_answered, is_proven).may_vouch();
   survey.awaits_scans = !survey.is_conclusive && is_any_scanning_ && survey.have_most_answered;
-  if (away == 0 && !is_complete(0)) survey.awaited_retired = awaited;
+  if (away == 0 && !is_complete(count(Standing::in_doubt))) survey.awaited_retired = awaited;
   if (survey.have_most_answered && does_pledge_cover(missing)) survey.pledge = pledge_;
   if (question_.asks_for_debts && survey.have_most_answered && !survey.knows_of_clone &&
       copies == kCopies && count_strangers() == 0) {
@@ -197,6 +204,17 @@ void Surveys::finish() {
     judge(survey);
     if (survey.is_conclusive && survey.are_files_alike && !is_any_copy_lacking_)
       floors_.account_for(retired_at_start_);
+    if (survey.are_machines_agreed) floors_.agree_on(question_.machine_limit);
+    // Under any file, a conclusive survey hears most of the machines and most of the witnesses.
+    const auto wants_no_more = [&](MachineId one) { return want_no_more_.contains(one); };
+    const auto do_most_know = [&](const MachineList& set) {
+      return 2 * std::ranges::count_if(set, wants_no_more) > std::ssize(set);
+    };
+    if (digest_ == membership_.file_digest() && wants_no_more(context_.self) &&
+        (membership_.attendance(wants_no_more).is_majority() ||
+         std::ranges::all_of(witness_sets_.in_use, do_most_know))) {
+      membership_.note_shrinking_known();
+    }
     return user_.on_survey(survey);
   }
   for (const auto& [subject, sightings] : survey.sightings) request(subject);
@@ -237,7 +255,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   const std::size_t copies = in.below(kCopies + 1);
   MachineList strangers = take_machines(in);
   const MachineList accounted_for = take_machines(in);
-  WitnessSets witness_sets = Membership::take_sets(in);
+  WitnessSets witness_sets = membership_.take_sets(in);
   const auto digest = in.fixed<std::uint64_t>();
   const Time since_drop = take_age(in);
   Pledge pledge = Pledge::take(in);
@@ -260,6 +278,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   if ((flags & kIsLastPart) == 0) return;
   most_machines_ = std::max(most_machines_, machines);
   fewest_copies_ = std::min(fewest_copies_, copies);
+  if (copies <= placement_.wanted()) want_no_more_.insert(machine);
   strangers_.merge(strangers);
   witness_sets_.merge(witness_sets);
   is_boot_known_[machine] = (flags & kIsBootKnown) != 0;
@@ -277,9 +296,8 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   running_->knows_of_clone |= (flags & kKnowsOfClone) != 0;
   const MachineEntry* entry = context_.fleet.machine(machine);
   if (machine != context_.self && entry != nullptr && !entry->retired && (flags & kIsBlind) == 0) {
-    if ((flags & kIsCaughtUp) == 0) running_->catching_up.push_back(machine);
+    ((flags & kIsCaughtUp) != 0 ? running_->caught_up : running_->catching_up).insert(machine);
     running_->done_with_retired += accounted_for.contains(context_.self) ? 1 : 0;
-    running_->caught_up += (flags & kIsCaughtUp) != 0 ? 1 : 0;
   }
   if (question_.asks_for_debts && entry != nullptr &&
       (!entry->retired || is_unaccounted_for(*entry))) {

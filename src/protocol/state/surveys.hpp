@@ -39,15 +39,18 @@ struct Survey {
   bool knows_of_clone = false;  // Some machine knows of a later boot of this one.
   // The absent retired machines, if nothing else keeps it from being conclusive.
   std::vector<MachineId> awaited_retired;
-  MachineList rivals;  // As in `Membership`, if most of this file's witnesses answered.
+  // As in `Membership`, if most of this file's witnesses answered. Or else the earlier machines, if
+  // most of this file's answered and most of those did not.
+  MachineList rivals;
   // How many machines are missed that may never have started, if no other member is.
   std::size_t awaited_unstarted = 0;
   // The other members that answered.
-  std::size_t caught_up = 0;
-  std::vector<MachineId> catching_up;
+  MachineList caught_up;
+  MachineList catching_up;
   bool are_files_alike = true;  // Every machine that answered has this one's fleet file.
   // And the rest are too few to vouch under another, even with the original of a clone.
   bool is_file_settled = false;
+  bool are_machines_agreed = false;  // And the same holds with the originals of two.
   // The members that have it on disk that this machine, which is retired, no longer matters.
   std::size_t done_with_retired = 0;
   std::size_t debtors = 0;  // Machines that have a version which this one should and does not.
@@ -63,8 +66,8 @@ class SurveyUser {
 
 class Surveys final : Requester {
  public:
-  Surveys(Context& context, Requests& requests, const Placement& placement,
-          const Membership& membership, Floors& floors, SurveyUser& user)
+  Surveys(Context& context, Requests& requests, const Placement& placement, Membership& membership,
+          Floors& floors, SurveyUser& user)
       : context_(context),
         requests_(requests),
         kind_(requests.enrol(*this)),
@@ -79,11 +82,6 @@ class Surveys final : Requester {
   // Whether some version may have one of its copies only on that retired machine.
   [[nodiscard]] bool is_unaccounted_for(const MachineEntry& machine) const {
     return machine.retired && !floors_.accounted_for().contains(machine.id);
-  }
-  [[nodiscard]] bool are_retired_accounted_for() const {
-    return std::ranges::none_of(context_.fleet.machines, [&](const MachineEntry& machine) {
-      return is_unaccounted_for(machine);
-    });
   }
   // Call each turn, and `tick` each tick.
   void serve();
@@ -120,7 +118,7 @@ class Surveys final : Requester {
   Requests& requests_;
   Requests::Kind kind_;
   const Placement& placement_;
-  const Membership& membership_;
+  Membership& membership_;
   Floors& floors_;
   SurveyUser& user_;
 
@@ -135,6 +133,7 @@ class Surveys final : Requester {
   std::vector<Standing> standings_;  // By machine.
   std::size_t most_machines_ = 0;    // In any fleet file that an answer came from.
   std::size_t fewest_copies_ = 0;    // That a save takes under any of those files.
+  MachineList want_no_more_;         // Copies than this machine's file does.
   MachineList strangers_;            // Named by answers, and perhaps not in this machine's file.
   WitnessSets witness_sets_;         // Likewise named by answers.
   std::vector<bool> is_boot_known_;  // By machine.

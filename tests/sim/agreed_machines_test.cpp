@@ -1,0 +1,130 @@
+// A side of a cut gains no majority by changing the fleet file, and a fleet that boots with nearly
+// all of its machines saves whatever the file has changed.
+#include "sim/lookalikes_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+// m0's clone saves beyond the cut, and the near side changes the file.
+template <std::size_t MachineCount, std::size_t WitnessCount>
+class ClonedBeyondACut : public Lookalikes<MachineCount, WitnessCount> {
+ protected:
+  void SetUp() override {
+    Lookalikes<MachineCount, WitnessCount>::SetUp();
+    for (std::size_t machine = 0; machine < MachineCount; ++machine)
+      (machine < MachineCount / 2 ? near : far).insert(machine);
+    this->part(near, far);
+    const std::size_t clone = this->start_beyond(near, 0, file);
+    saved = this->save_on(clone);
+    ASSERT_TRUE(saved.known());
+    far.insert(clone);
+  }
+  void add_machine(bool is_witness) {
+    file = with_machines(file, file.machines.size() + 1);
+    file.machines.back().witness = is_witness;
+    near.insert(this->start_beyond(far, file.machines.back().id, file));
+    expect_file_denies_nothing();
+  }
+  void expect_file_denies_nothing() {
+    this->give(file, near);
+    this->rig.run_for(8 * kSecond);
+    for (const std::size_t asker : near) this->expect_not_denied(asker, 0, saved);
+  }
+
+  Fleet file = ClonedBeyondACut::first_file();
+  Machines near;
+  Machines far;
+  Stamp saved;
+};
+using ClonedAmongFour = ClonedBeyondACut<4, 4>;
+using ClonedAmongSeven = ClonedBeyondACut<7, 5>;
+
+TEST_F(ClonedAmongFour, HalfGainsNoMajorityByARetirementOrOneWriteOff) {
+  file = with_retirements(file, {3}, 0);
+  expect_file_denies_nothing();
+  file.machines[3].written_off = true;
+  expect_file_denies_nothing();
+}
+
+TEST_F(ClonedAmongSeven, ThreeGainNoMajorityBySwappingMachines) {
+  file = with_retirements(file, {3, 5, 6}, 0);
+  expect_file_denies_nothing();
+  for (const bool is_witness : {false, true}) add_machine(is_witness);
+}
+
+TEST_F(LookalikesWithFourWitnesses, HalvesThatEachRetireAWitnessSplitNoFleet) {
+  const Machines near{2, 3};
+  const Machines far{0, 1, 4};
+  part(near, far);
+  give(with_witnesses(first_file(), {0, 1, 2}), far);
+  const Fleet file = with_machines(with_witnesses(with_move(first_file(), 0, 2), {1, 2, 3}), 8);
+  give(file, near);
+  for (const std::size_t added : {5, 6, 7}) start_beyond(far, added, file);
+  expect_no_save_denied(2, 0);
+}
+
+// m1 hears two of three at every moment.
+TEST_F(LookalikesOfThree, ACloneThatStartsAsACutBeginsGivesNobodyAMajority) {
+  part({0, 2}, {1});
+  start_beyond({0, 2}, 0, first_file());
+  rig.run_for(kSecond);
+  give(with_retirements(first_file(), {1}, 0), {0, 2});
+  expect_no_save_denied(0, 1);
+}
+
+// To the five on this side, two machines have stayed off after a power loss.
+TEST_F(LookalikesOfSeven, FourWithTheOriginalsOfTwoClonesVouchForNothing) {
+  const Machines far{0, 1, 3, 4};
+  part({2, 5, 6}, far);
+  start_beyond(far, 1, first_file());
+  const Stamp saved = save_on(start_beyond(far, 0, first_file()));
+  ASSERT_TRUE(saved.known());
+  for (const std::size_t asker : far) expect_not_denied(asker, 0, saved);
+}
+
+TEST_F(LookalikesOfSeven, AnyFiveSaveAfterAPowerLoss) {
+  for (std::size_t one = 2; one < 7; ++one) {
+    for (std::size_t other = 1; other < one; ++other) {
+      SCOPED_TRACE(testing::Message() << "without m" << other << " and m" << one);
+      Machines five{0, 1, 2, 3, 4, 5, 6};
+      for (const std::size_t machine : {one, other}) five.erase(machine);
+      power_off({one, other});
+      reboot(five);
+      const Stamp saved = save_on(0);
+      ASSERT_TRUE(saved.known());
+      expect_sure(*five.rbegin(), 0, saved);
+      for (const std::size_t machine : {one, other}) boot(machine);
+      rig.run_for(10 * kSecond);
+    }
+  }
+}
+
+TEST_F(LookalikesOfSeven, AFleetThatBootsWithOneMoreMachineSavesWithoutTwoWitnesses) {
+  power_off({0, 1, 2, 3, 4, 5, 6});
+  const Fleet file = with_machines(first_file(), 8);
+  install(file);
+  for (const std::size_t machine : {0, 1, 2, 5, 6}) boot(machine);
+  start_added(file);
+  EXPECT_TRUE(save_on(0).known());
+}
+
+TEST_F(LookalikesOfNine, AFleetThatBootsWithAWriteOffSavesWithoutAWitness) {
+  power_off({0, 1, 2, 3, 4, 5, 6, 7, 8});
+  Fleet file = with_retirements(first_file(), {8}, 0);
+  file.machines[8].written_off = true;
+  install(file);
+  for (const std::size_t machine : {0, 1, 2, 3, 5, 6, 7}) boot(machine);
+  EXPECT_TRUE(save_on(0).known());
+}
+
+TEST_F(LookalikesOfNine, AMachineThatMissedAChangeHoldsUpNoBootAfterAPowerLoss) {
+  power_off({8});
+  install(with_witnesses(first_file(), {0, 1, 2, 3, 4, 5}));
+  rig.run_for(12 * kSecond);
+  power_off({0, 1, 2, 3, 4, 5, 6, 7});
+  for (const std::size_t machine : {8, 0, 1, 2, 3, 5, 6, 7}) boot(machine);
+  EXPECT_TRUE(save_on(0).known());
+}
+
+}  // namespace
+}  // namespace hearsay::sim

@@ -1,0 +1,104 @@
+// What an agent once knew of saved state must not be taken to hold for longer than it does.
+#include "sim/changing_fixture.hpp"
+
+namespace hearsay::sim {
+namespace {
+
+template <std::size_t MachineCount, std::size_t WitnessCount>
+class StaleWord : public SavedAmong<MachineCount, WitnessCount> {
+ protected:
+  void stop_agents(const Machines& machines) {
+    for (const std::size_t machine : machines) this->rig.computers[machine].kill_agent();
+  }
+  void start_agents(const Machines& machines) {
+    for (const std::size_t machine : machines)
+      ASSERT_TRUE(this->rig.computers[machine].start_agent());
+  }
+  void expect_never_denied(std::size_t asker, Stamp saved) {
+    for (int count = 0; count < 10; ++count) {
+      this->rig.run_for(kSecond);
+      this->expect_not_denied(asker, 0, saved);
+    }
+  }
+};
+
+using StaleWordOfThree = StaleWord<3, 3>;
+using StaleWordOfSix = StaleWord<6, 5>;
+using StaleWordOfSeven = StaleWord<7, 5>;
+
+TEST_F(StaleWordOfThree, AnAgentThatRestartsStillKnowsWhoHasBootedSinceItWasCutOff) {
+  publish_and_wait(0, "first");
+  part({0}, {1, 2});
+  rig.run_for(2 * kSecond);
+  Computer& clone = rig.add_computer(0, first_file());
+  part({0}, {clone.index()});
+  ASSERT_TRUE(clone.start_agent());
+  ASSERT_TRUE(opens_on(0, clone.index(), 10 * kSecond));
+  const Stamp saved = publish_and_wait(0, "second");
+  power_off({1, clone.index()});
+  replace_disk(2);
+  rig.computers[2].disk.restore({});
+  rig.mend(rig.computers[0], rig.computers[2]);
+  boot(2);
+  expect_never_denied(2, saved);
+  stop_agents({0});
+  start_agents({0});
+  expect_never_denied(2, saved);
+}
+
+TEST_F(StaleWordOfThree, TwoCopiesSaveNothingUntilMostMachinesKnowThatTheFleetHasShrunk) {
+  publish_and_wait(0, "first");
+  stop_agents({2});
+  const Fleet file = with_retirements(first_file(), {2}, 0);
+  give(file, {0});
+  rig.run_for(2 * kSecond);
+  publish(0, "second");
+  EXPECT_FALSE(is_copied_within(0, 10 * kSecond)) << "m1 and m2 would count on three";
+  give(file, {1});
+  EXPECT_TRUE(is_copied_within(0, 6 * kSecond));
+}
+
+// m3 and m4 hold the pledge that m1 made while m0 and m2 were down. Only m5 hears it end.
+TEST_F(StaleWordOfSix, APledgeStaysEndedWhenTheMachineThatEndedItIsRetired) {
+  stop_agents({0, 2});
+  rig.run_for(4 * kSecond);
+  for (const std::size_t machine : {3, 4}) rig.computers[machine].pause_agent(true);
+  rig.run_for(8 * kSecond);
+  start_agents({0, 2});
+  rig.run_for(5 * kSecond);
+  install(with_retirements(first_file(), {5}, 0));
+  rig.run_for(10 * kSecond);
+  stop_agents({5});
+  const Stamp saved = publish_and_wait(0, "on m0, m1 and m2");
+  stop_agents({0, 1, 2});
+  rig.computers[1].disk.copies.replace({});
+  start_agents({1});
+  for (const std::size_t machine : {3, 4}) rig.computers[machine].pause_agent(false);
+  expect_never_denied(1, saved);
+}
+
+TEST_F(StaleWordOfSeven, AnAgentThatNeverReadItsDiskLeavesItsSuccessorNothingToVouchFor) {
+  publish_and_wait(0, "first");
+  rig.run_for(kSecond);
+  Computer& home = rig.computers[0];
+  stop_agents({0});
+  home.disk.hung_until = kEndOfTime;
+  start_agents({0});
+  rig.run_for(3 * kSecond);
+  const Stamp saved = publish_and_wait(0, "on three other disks");
+  for (int life = 0; life < 2; ++life) {
+    ASSERT_TRUE(opens_on(0, 0));
+    publish_and_wait(0, "in the mailbox too");
+  }
+  const State latest = fetch(6, 0);
+  stop_agents({0});
+  stop_agents({latest.kept_on.begin(), latest.kept_on.begin() + latest.copies});
+  home.disk.hung_until = 0;
+  start_agents({0});
+  rig.run_for(3 * kSecond);
+  const State state = fetch(0, 0, saved.incarnation);
+  EXPECT_TRUE(state.out_of_reach || state.stamp == saved);
+}
+
+}  // namespace
+}  // namespace hearsay::sim
