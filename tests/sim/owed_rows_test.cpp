@@ -100,5 +100,23 @@ TEST_F(ExpiredUnsent, LeavesTheNewsToALaterMessageThatWaits) {
   EXPECT_EQ(metrics(kLearner).rows_without_message, 0);
 }
 
+// A large one takes longer to come than a row would, if that were offered at the same moment.
+TEST_F(ExpiredUnsent, LeavesTheNewsToALaterMessageThatIsStillOnItsWay) {
+  for (Time phase = 0; phase < 250 * kMillisecond; phase += 25 * kMillisecond) {
+    ASSERT_NO_FATAL_FAILURE(SetUp());
+    rig->run_for(phase + kMillisecond);
+    for (const WorkerId other : {kLearner, kThird})
+      rig->network.path(computer(kTeller).station, computer(other).station).throttle = 150'000;
+    ASSERT_NO_FATAL_FAILURE(expire_in_cut());
+    send(kTeller, kLearner, 15'000);
+    heal();
+    rig->run_for(4 * kSecond);
+    const Result<Message> message = rig->receive(kLearner);
+    ASSERT_TRUE(message);
+    EXPECT_EQ(message->news.verdict, News::Verdict::newer) << phase;
+    EXPECT_EQ(metrics(kLearner).rows_without_message, 0) << phase;
+  }
+}
+
 }  // namespace
 }  // namespace hearsay::sim
