@@ -198,3 +198,12 @@ Old and new refute the same number of answers in such a record with planted lags
 ## `valve` on a quiet host
 
 Seed 519092 failed five rules on time on a saturated host, and two on a busy one. With nothing else running, one run on `be685cb` passed, and the proxy stalled for at most 35 ms.
+
+## After the fixes for 0.4.0
+
+Both ran once on 58b5d21, on a shared host of 32 cores whose load was between 10 and 40.
+
+| Run | Result |
+|---|---|
+| `SEED=111000001 tests/chaos/one-host`, 9 machines on four cores, with its rules unchanged | Every rule held. 6.8 million messages were sent, and `healthy_channels_move` was checked 196 times |
+| `SEED=111000001 tests/chaos/run`, all 27 variants | Every rule held |

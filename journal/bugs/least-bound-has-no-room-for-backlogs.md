@@ -19,5 +19,5 @@ Both [take their memory from the other budgets](gaps-outside-memory-plan.md), an
 
 ## Fix
 
-Not found. Making senders wait sooner halved the memory on a full disk, but a backlog that is already queued still makes gaps. To reserve the worst case would raise the least bounds, so old fleet files would be refused.
+Not found. Senders now wait at half the memory on a full disk, but a backlog that is already queued still makes gaps. To reserve the worst case would raise the least bounds, so old fleet files would be refused.
 To forget gaps would turn true outcomes into `unknown`, and a cap on contacts [kept new workers out](unconfirmed-retired-senders-block-new.md).

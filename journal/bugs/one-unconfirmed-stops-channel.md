@@ -1,10 +1,10 @@
 # One unconfirmed message can stop its channel as "full", while the queue is empty
 
 - Rank: 3
-- State: impossible
+- State: open
 - Found by: an independent tester (a model), fixes to messages
 - Promises: M8
-- Test: `KeptFates.StayWithinTheQuotaAndHoldUpOnlyTheirOwnSender` in tests/sim/kept_fates_test.cpp shows the wait. The words of `why` have no test
+- Test: `tests/bugs/one-unconfirmed-stops-channel.sh`, expected to fail. The words of `why` have no test
 - Cost: the manual now states the wait
 
 ## How it showed
@@ -17,5 +17,9 @@ Outcomes come in order, so all gaps behind the unconfirmed message must be kept.
 
 ## Fix
 
-Exact outcomes in order and a bounded disk leave only a wait. Where it begins is a choice: the 4 MiB keep the index of the gaps small, and were not raised.
+Exact outcomes in order and a bounded disk leave only a wait, so some limit must stay. This was first called impossible for that reason. But the default quota is 8 GiB, and the wait begins at 4 MiB, which is a choice.
+
+We did not raise it. The notes that carry the archive through a crash list every page in about 45 bytes, are written whole after every 512 gaps (8 in a compact mailbox), and hold 1 MiB. So the limit could reach about 80 MiB at most, at twenty times the cost for each gap, and the bug would remain. To reach the quota, the index must go to disk too. That was not tried.
+The script uses a small quota to be quick. `QUOTA=8GiB` shows the 4 MiB.
+
 `why` of the receiver now gives this cause, and the manual the limit.
