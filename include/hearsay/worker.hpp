@@ -199,8 +199,8 @@ class Worker : public Queries {
   ///
   /// A failure counts as acted on when the thread that was given it calls `outcomes` again or
   /// makes an orderly `close`. If the incarnation ends before that, its successor is told again.
-  /// One given after `close` also counts once the process destroys the handle or opens the
-  /// successor. If this throws `std::bad_alloc`, it has taken nothing.
+  /// One given after `close` also counts once the process destroys the handle in an orderly way,
+  /// or opens the successor. If this throws `std::bad_alloc`, it has taken nothing.
   [[nodiscard]] virtual std::vector<Outcome> outcomes() = 0;
   /// Whether any message of earlier incarnations that has no outcome must be taken as `unknown`.
   /// It becomes true when this machine boots, when the worker moves here, or when over 512 failed
@@ -235,8 +235,8 @@ class Worker : public Queries {
   /// pass the deadline to collect outcomes that its agent has. Unread messages fail back to their
   /// senders. It confirms only its own thread's message, and only if it is orderly: not in a
   /// `catch` block or a signal handler, and not run by an exception, `pthread_exit`,
-  /// `pthread_cancel` or a call of `exit`. If another thread has the last message, this waits up to
-  /// a second for it to receive again, which confirms it, or to end, which does not.
+  /// `pthread_cancel`, `exit` or callers that it cannot see. If another thread has the last one,
+  /// this waits up to a second for it to receive again, which confirms it, or end, which does not.
   [[nodiscard]] virtual Result<> close(Deadline deadline) = 0;
 
   /// A level-triggered descriptor for poll or epoll, readable while any of `interest` holds, and

@@ -12,11 +12,13 @@ from types import FrameType
 from typing import TYPE_CHECKING, Generic, TypeVar
 
 from . import _native
-from ._confirming import Individual, confirming
+from ._automatic import Automatic
+from ._confirming import Individual
 from ._errors import Closed, Error, Evicted, InvalidArgument, NoRoom, TimedOut, Undelivered
 from ._failures import Readers
 from ._fanout import NO_ROOM, NO_ROOM_IN_TIME
 from ._handlers import Handler, current_task
+from ._manual import Manual
 from ._native import Message
 from ._places import Place
 from ._queries import Path, Queries
@@ -61,6 +63,11 @@ def opener(fleet: Path, name: str, news_about: NewsAbout) -> Callable[[], object
     return lambda: _native.open_worker(*names)
 
 
+_MODES: dict[Confirm, Callable[[], Individual]] = {
+    Confirm.AUTOMATIC: Automatic,
+    Confirm.MANUAL: Manual,
+    Confirm.INDIVIDUAL: Individual,
+}
 _closed: set[weakref.ref[BaseWorker]] = set()
 
 
@@ -95,7 +102,7 @@ class BaseWorker(Queries):
     _flush_failure = ""  # Why the last flush failed.
 
     def _adopt(self, handle: object, confirm: Confirm) -> None:
-        self._confirming, self._readers = confirming(confirm), Readers()
+        self._confirming, self._readers = _MODES[confirm](), Readers()
         self._live = self._handle = handle
         self._busy: list[Deadline] = []
         self._busy_lock = threading.RLock()

@@ -33,13 +33,14 @@ from ._expressions import (
     source_at,
 )
 from ._flow import ATTRIBUTES, CALLS, flow_of
+from ._handlers import GENERATORS
 from ._managers import GENERATORS_MANAGERS, is_made_by_contextlib
 from ._operands import is_bound_twice, may_change, stores_to, value_of
 
 # The methods by which an object is called, and those by which it is used in any other way.
 _CALL = ("__call__",)
 _USE = ("__iter__", "__next__", "__enter__", "__aiter__", "__anext__", "__aenter__", "__await__")
-_RESUMABLE = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_RESUMABLE = GENERATORS | inspect.CO_COROUTINE
 
 # These are compiled, but catch no error. The first call their first argument, and the others may
 # call or loop over any.

@@ -123,7 +123,7 @@ def may_have_caught(call: Call, now: int, stand: Stand | None, errors_too: bool 
     frame, offset, code = call.frame, call.offset, call.frame.f_code
     if stand == Stand(offset, is_clear=False):  # It was still in that call.
         stand = None
-    is_loop = flow_of(code).names[flow_of(code).index_of(offset)] in ("FOR_ITER", "GET_ANEXT")
+    is_loop = flow_of(code).is_loop(flow_of(code).index_of(offset))
 
     def has_way(is_clear: bool, passing: frozenset[int]) -> bool:
         start = Stand(call.awaited if is_clear and call.awaited else offset, is_clear)

@@ -1,6 +1,7 @@
 """Who has which message, so that each is confirmed once, and only when it has been handled.
 
-The native worker always confirms single messages. These classes build the three modes on that.
+The native worker always confirms single messages. The three modes are built on that, and these
+are the parts that they share.
 
 A signal handler can raise, or another thread run, after any call. But neither happens between
 statements that call nothing, nor as one Python function returns to another.
@@ -8,24 +9,19 @@ statements that call nothing, nor as one Python function returns to another.
 
 from __future__ import annotations
 
-import asyncio
-import threading
 import weakref
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from types import FrameType
 
 from . import _native
-from ._errors import InvalidArgument
 from ._flow import block_being_entered, has_yielded
-from ._handlers import Handler, arguments_of, is_running
+from ._handlers import Handler, is_running
 from ._native import Message
 from ._places import Place
-from ._steps import has_only_callbacks
-from ._values import Confirm, MessageId
+from ._values import MessageId
 
 # Each receive looks for handlers that have ended. With more at work than this, only some do.
 HANDLERS_PER_RECEIVE = 64
@@ -223,172 +219,3 @@ class Tracking(Individual, ABC):
     @abstractmethod
     def _put_down(self, worker: object, hand: Hand) -> None:
         """Its handler has come back for more."""
-
-
-class Automatic(Tracking):
-    """A message is confirmed when its handler comes back for another, or has returned."""
-
-    def hand(self, place: Place) -> list[Message]:
-        """A receive that runs as a task may give its message to another than its caller."""
-        task = asyncio.current_task()
-        if task not in (None, place.handler) and not isinstance(place.handler, FrameType):
-            is_callback = isinstance(place.handler, asyncio.AbstractEventLoop)
-            if is_callback or not is_running(place.handler) or has_only_callbacks(task):
-                return self._hands.setdefault(weakref.ref(task), Hand(self._nowhere)).messages
-        return super().hand(place)
-
-    def _take_up(self, place: Place) -> Hand:
-        """A callback that was given such a task has that one's message."""
-        hand = super()._take_up(place)
-        if isinstance(place.handler, asyncio.AbstractEventLoop) and place.frames:
-            for task in filter(asyncio.isfuture, arguments_of(place.frames[-1]) or ()):
-                given = self._hands.pop(weakref.ref(task), None)
-                if given is not None and not self._nowhere.is_cut_short_at(place):
-                    hand.messages += given.messages
-        return hand
-
-    def confirm(self, worker: object, frame: FrameType | None, id: MessageId) -> None:
-        for hand in [*self._hands.values(), *self._ended]:
-            for message in list(hand.messages):
-                if message.id == id:
-                    with suppress(ValueError):
-                        hand.messages.remove(message)
-        _native.confirm(worker, *id)
-        self._drop_if_empty(self._near(frame).handler)
-
-    def begin_drain(self, frame: FrameType | None) -> None:
-        """A drain is what follows a Ctrl-C that was caught, of which its receives see nothing."""
-        now = Place(frame)
-        hand = self._hands.get(now.handler)
-        if hand and hand.messages and (before := hand.place) is not None:
-            if not before.is_interrupted_by(now) and before.may_be_cut_short_at(now):
-                self._end(now.handler, may_have_returned=False)
-
-    def finish(self, worker: object, place: Place) -> None:
-        hand = self._hands.get(place.handler)
-        if hand and hand.messages and hand.place is not None and hand.place.is_finished_at(place):
-            self._put_down(worker, hand)
-
-    def _is_given_up(self, before: Place, now: Place) -> bool:
-        return (
-            before.has_caught_a_cancel()
-            or before.is_cut_short_at(now)
-            or before.is_given_up_at(now)
-        )
-
-    def _sweep(self, worker: object, *running: Handler) -> None:
-        self.let_go_of_ended(*running)
-        for hand in list(self._ended):
-            if hand.has_returned:
-                self._put_down(worker, hand)
-            self._forget(hand)
-
-    def _put_down(self, worker: object, hand: Hand) -> None:
-        _native.confirm_all(worker, hand.messages)
-
-
-class Manual(Tracking):
-    """`confirm` covers the channel's earlier messages, except those that another handler has."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self._lock = threading.RLock()
-        self._newest: dict[int, MessageId] = {}  # Of those in runs so far, by sender.
-        # A bit for each message that was all that a handler had when it raised, in words of 1,024.
-        self._failed: dict[tuple[int, int, int], int] = {}
-
-    def confirm(self, worker: object, frame: FrameType | None, id: MessageId) -> None:
-        id, place = MessageId(*id), self._near(frame)
-        own = self._hands.get(place.handler)
-        if own and (before := own.filled_at()) and before is not place:
-            if before.is_given_up_at(place):
-                self._end(place.handler, may_have_returned=False)
-        self.let_go_of_ended(place.handler)
-        with self._lock:
-            hands = [*self._hands.values(), *self._ended]
-            for hand in hands:
-                self._put_down(worker, hand)
-            newest = self._newest.get(id.sender)
-            if newest is None or id.receiver != newest.receiver or id > newest or id.number <= 0:
-                return _native.confirm(worker, *id)  # It says what is wrong.
-            word, bit = _bit_of(id)
-            if self._failed.get(word, 0) & bit:
-                self._failed[word] ^= bit
-                _native.confirm(worker, *id)
-                if not self._failed[word]:
-                    del self._failed[word]
-            own = self._hands.get(place.handler)
-            covered = [one for one in hands if one is own or one.has_returned or _holds(one, id)]
-            self._confirm_through(worker, covered, id)
-        self._drop_if_empty(place.handler)
-
-    def _set_aside(self, hand: Hand) -> None:
-        self._put_down(None, hand)
-
-    def _keep_ended(self, hand: Hand) -> None:
-        with self._lock:
-            is_single = len(hand.messages) == 1 and not hand.runs
-            word, bit = _bit_of(hand.messages[0].id) if is_single else (None, 0)
-            self._put_down(None, hand)
-            if word is not None and not hand.has_returned:
-                self._failed[word] = self._failed.get(word, 0) | bit
-            else:
-                super()._keep_ended(hand)
-
-    def _has_returned(self, place: Place) -> bool:
-        """A batch often ends with a TimedOut that is caught."""
-        return place.has_returned(with_no_exception=False)
-
-    def _confirm_through(self, worker: object, hands: list[Hand], id: MessageId) -> None:
-        """Each message just once, since the native worker may only be counting them."""
-        number = 0
-        for hand in hands:
-            for incarnation, number in _take_through(hand, id):
-                _native.confirm(worker, id.sender, id.receiver, incarnation, number)
-            if hand.place is None and hand.is_empty():
-                self._forget(hand)
-        if number == 0:  # No message has this number, but a closed worker must still say so.
-            with suppress(InvalidArgument):
-                _native.confirm(worker, id.sender, id.receiver, id.incarnation, 0)
-
-    def _put_down(self, worker: object, hand: Hand) -> None:
-        """Keeps only the ids. If this is interrupted, the next call goes on from there."""
-        with self._lock:
-            while hand.messages:
-                hand.runs_place = hand.place
-                sender, _, incarnation, number = id = hand.messages[0].id
-                self._newest[sender] = max(id, self._newest.get(sender, id))
-                runs = hand.runs.setdefault(sender, deque())
-                if runs and runs[-1].incarnation == incarnation and number <= runs[-1].last + 1:
-                    runs[-1].last = number
-                else:
-                    runs.append(Run(incarnation, number, number))
-                del hand.messages[:1]
-
-
-def _bit_of(id: MessageId) -> tuple[tuple[int, int, int], int]:
-    return (id.sender, id.incarnation, id.number // 1024), 1 << id.number % 1024
-
-
-def _holds(hand: Hand, id: MessageId) -> bool:
-    for run in hand.runs.get(id.sender, ()):
-        if (run.incarnation, run.last) >= id[2:]:
-            return (run.incarnation, run.first) <= id[2:]
-    return False
-
-
-def _take_through(hand: Hand, id: MessageId) -> Iterator[tuple[int, int]]:
-    """Takes the channel's messages up to `id` out of the hand, each just as it is given."""
-    runs = hand.runs.get(id.sender)
-    while runs and ((run := runs[0]).incarnation, run.first) <= id[2:]:
-        run.first += 1
-        if run.first > run.last:
-            del runs[0]
-        yield run.incarnation, run.first - 1
-    if not runs:
-        hand.runs.pop(id.sender, None)
-
-
-def confirming(mode: Confirm) -> Individual:
-    modes = {Confirm.AUTOMATIC: Automatic, Confirm.MANUAL: Manual, Confirm.INDIVIDUAL: Individual}
-    return modes[Confirm(mode)]()

@@ -143,13 +143,9 @@ def call_at(code: CodeType, index: int) -> Called:
 
 def source_at(code: CodeType, index: int) -> Expression:
     """What is looped over, awaited or entered there."""
-    names = flow_of(code).names
-    if names[index] == "YIELD_VALUE":  # Where a task that is waiting stands.
-        index -= 1
-    if names[index] == "SEND":
-        index -= 2
-        index -= names[index - 1] == "BEFORE_ASYNC_WITH"
-    if names[index] in ("FOR_ITER", "GET_ANEXT"):
+    flow = flow_of(code)
+    names, index = flow.names, flow.start_of_await(index)
+    if flow.is_loop(index):
         for earlier in takewhile(lambda at: names[at] in _BEFORE_A_LOOP, range(index)[::-1]):
             index = earlier if names[earlier] in _TAKERS else index
     return operand_at(code, index) if names[index] in _TAKERS else None

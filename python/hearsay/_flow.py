@@ -99,6 +99,16 @@ class Flow:
             return self.jumps[start + 3]
         return self.jumps[start] if self.names[start] == "SEND" else None
 
+    def start_of_await(self, index: int) -> int:
+        """The instruction whose result the function is awaiting there, or else that position."""
+        send = index - (self.names[index] == "YIELD_VALUE")
+        if self.names[send] != "SEND":
+            return index
+        return send - 2 - (self.names[send - 3] == "BEFORE_ASYNC_WITH")
+
+    def is_loop(self, index: int) -> bool:
+        return self.names[index] in ("FOR_ITER", "GET_ANEXT")
+
     def with_blocks(self) -> Iterator[tuple[int, int]]:
         """For each, where it takes its context manager, and where it tells that of an exception."""
         for index, name in enumerate(self.names):
@@ -206,9 +216,7 @@ flow_of = functools.lru_cache(maxsize=256)(Flow)
 def block_being_entered(frame: FrameType) -> int | None:
     """The offset at which that `with` block starts."""
     flow = flow_of(frame.f_code)
-    index = flow.index_of(frame.f_lasti)
-    if flow.names[index] == "SEND":
-        index -= 3
+    index = flow.start_of_await(flow.index_of(frame.f_lasti))
     is_entry = flow.names[index] in ("BEFORE_WITH", "BEFORE_ASYNC_WITH")
     return flow.instructions[index].offset if is_entry else None
 

@@ -8,6 +8,7 @@ import os
 import sys
 import threading
 import weakref
+from collections.abc import Iterable
 from inspect import CO_ASYNC_GENERATOR, CO_COROUTINE, CO_GENERATOR, CO_VARARGS
 from types import FrameType
 from typing import Any, TypeAlias
@@ -126,3 +127,23 @@ def arguments_of(frame: FrameType) -> list[object] | None:
         return None
     found = [values[name] for name in names]
     return found + [item for value in found[-1:] if type(value) is tuple for item in value]
+
+
+def has_signal_handler(frames: Iterable[FrameType], thorough: bool) -> bool:
+    """A signal handler is given the frame that it interrupts, which is also its caller's.
+
+    It may have dropped that argument. CPython itself still holds it, but to find that takes a walk
+    of the heap, which is made only if asked for or if an argument is missing.
+    """
+    callers = []
+    for frame in frames:
+        if (caller := frame.f_back) is not None:
+            callers.append(caller)
+            arguments = arguments_of(frame)
+            thorough |= arguments is None
+            if any(argument is caller for argument in arguments or ()):
+                return True
+    return (thorough and bool(callers)) and any(
+        type(holder) is tuple and len(holder) == 2 and type(holder[0]) is int
+        for holder in gc.get_referrers(*callers)
+    )

@@ -93,11 +93,8 @@ def only_argument_at(frame: FrameType, index: int) -> object:
 def looped_over(frame: FrameType, offset: int) -> object:
     """The function whose result a loop asks for an item there."""
     flow = flow_of(frame.f_code)
-    index = flow.index_of(offset)
-    if flow.names[index - 2 : index + 1] == ["GET_ANEXT", "LOAD_CONST", "SEND"]:
-        index -= 2
-    is_loop = flow.names[index] in ("FOR_ITER", "GET_ANEXT")
-    source = source_at(frame.f_code, index) if is_loop else None
+    index = flow.start_of_await(flow.index_of(offset))
+    source = source_at(frame.f_code, index) if flow.is_loop(index) else None
     return value_of(frame, source.callee) if isinstance(source, Called) else UNKNOWN
 
 

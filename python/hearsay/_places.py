@@ -24,7 +24,7 @@ from ._catching import (
     was_dropped,
 )
 from ._flow import has_returned, has_yielded, is_on_its_way
-from ._handlers import GENERATORS, arguments_of, handler_of, is_task
+from ._handlers import GENERATORS, handler_of, has_signal_handler, is_task
 from ._packages import RUNNERS, is_the_programs, package_of
 from ._steps import wait_for_around
 
@@ -37,26 +37,6 @@ def _has_ended_well(frame: FrameType) -> bool:
 def _cancels_of(task: Any) -> int:
     """Those that have reached its code."""
     return int(task.cancelling() - getattr(task, "_must_cancel", False))
-
-
-def _has_signal_handler(frames: Iterable[FrameType], thorough: bool) -> bool:
-    """A signal handler is given the frame that it interrupts, which is also its caller's.
-
-    It may have dropped that argument. CPython itself still holds it, but to find that takes a walk
-    of the heap, which is made only if asked for or if an argument is missing.
-    """
-    callers = []
-    for frame in frames:
-        if (caller := frame.f_back) is not None:
-            callers.append(caller)
-            arguments = arguments_of(frame)
-            thorough |= arguments is None
-            if any(argument is caller for argument in arguments or ()):
-                return True
-    return (thorough and bool(callers)) and any(
-        type(holder) is tuple and len(holder) == 2 and type(holder[0]) is int
-        for holder in gc.get_referrers(*callers)
-    )
 
 
 class Place:
@@ -123,7 +103,7 @@ class Place:
                 near = gc.get_referents(*near)
 
     def _is_cancelled(self) -> bool:
-        """Also if the task has caught that, or is yet to notice."""
+        """Also if the task has ended by that, or is yet to notice."""
         task = self.task
         return task is not None and bool(task.cancelled() or task.cancelling() > self.cancels)
 
@@ -193,7 +173,7 @@ class Place:
         if [one.f_code for one in now.frames] == [one.f_code for one in self.frames]:
             return False
         older = set(self.frames)
-        return _has_signal_handler((one for one in now.frames if one not in older), thorough)
+        return has_signal_handler((one for one in now.frames if one not in older), thorough)
 
     def is_given_up_at(self, now: Place) -> bool:
         """Whether an exception has ended the work, and the program has not caught it itself."""

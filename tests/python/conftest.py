@@ -81,6 +81,11 @@ def fates(sender):
     ]
 
 
+def work(error):
+    if error:
+        raise error
+
+
 def run(fleet, program):
     source = f"FLEET = {str(fleet)!r}\n" + textwrap.dedent(program)
     command = [sys.executable, "-X", "dev", "-c", source]

@@ -54,23 +54,51 @@ def work():
     print("done", flush=True)
 
 
-def consume():
+# The package judges a function by its bytecode, so the loop must be in the very function that
+# catches, and a row must have no `except` but its own. Hence `consume` is put together from text.
+CONSUME = """
+{async_}def consume():
     try:
         if STYLE == "for":
-            for _ in worker:
-                work()
-                if ENDING == "return":
-                    return
-                break
+            {async_}for _ in worker:{body}
         else:
-            while worker.receive():
-                work()
+            while {await_}worker.receive():{body}
+"""
+BODY = """
+                {await_}{work}()
                 if ENDING == "return":
                     return
-                break
+                break"""
+CATCH = """
+    except BaseException:
+        pass
+"""
+CATCH_OR_RAISE = """
+    except BaseException:
+        if CLOSER != "with, caught":
+            raise
+"""
+FINALLY = """
     finally:
         if CLOSER == "own finally":
-            worker.close(0)
+            {await_}worker.close(0)
+"""
+
+
+def make_consume():
+    words, ending = {"async_": "", "await_": "", "work": "work"}, FINALLY
+    if KIND == "task":
+        words = {"async_": "async ", "await_": "await ", "work": "work_in_task"}
+    if MAY_CATCH:
+        ending = CATCH_OR_RAISE + FINALLY
+    elif KIND == "task" and CLOSER == "with, caught":
+        ending = CATCH
+    made = {}
+    exec((CONSUME + ending).format(body=BODY.format(**words), **words), globals(), made)
+    return made["consume"]
+
+
+consume = make_consume()
 
 
 def run_handler():
@@ -130,65 +158,6 @@ async def work_in_task():
     work()
 
 
-async def consume_and_catch_in_task():
-    try:
-        if STYLE == "for":
-            async for _ in worker:
-                await work_in_task()
-                if ENDING == "return":
-                    return
-                break
-        else:
-            while await worker.receive():
-                await work_in_task()
-                if ENDING == "return":
-                    return
-                break
-    except BaseException:
-        pass
-
-
-async def consume_in_task():
-    try:
-        if STYLE == "for":
-            async for _ in worker:
-                await work_in_task()
-                if ENDING == "return":
-                    return
-                break
-        else:
-            while await worker.receive():
-                await work_in_task()
-                if ENDING == "return":
-                    return
-                break
-    finally:
-        if CLOSER == "own finally":
-            await worker.close(0)
-
-
-async def consume_and_raise_again_in_task():
-    try:
-        if STYLE == "for":
-            async for _ in worker:
-                await work_in_task()
-                if ENDING == "return":
-                    return
-                break
-        else:
-            while await worker.receive():
-                await work_in_task()
-                if ENDING == "return":
-                    return
-                break
-    except BaseException:
-        if CLOSER != "with, caught":
-            raise
-    finally:
-        if CLOSER == "own finally":
-            await worker.close(0)
-
-
 async def take_over_in_task():
     with contextlib.suppress(hearsay.Closed):
         worker.try_receive()
@@ -203,9 +172,6 @@ async def in_tasks():
         atexit.register(lambda: asyncio.run(worker.close(0)))
     async with worker if CLOSER.startswith("with") else contextlib.nullcontext():
         try:
-            consume = consume_and_catch_in_task if CLOSER == "with, caught" else consume_in_task
-            if MAY_CATCH:
-                consume = consume_and_raise_again_in_task
             await asyncio.wait([asyncio.create_task(consume())])
         finally:
             if CLOSER == "finally":

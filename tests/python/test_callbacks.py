@@ -11,14 +11,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import PATIENCE, eventually, fates, in_event_loop
+from conftest import PATIENCE, eventually, fates, in_event_loop, work
 
 from hearsay import AsyncWorker, Confirm, Fate, Message
-
-
-def work(error):
-    if error:
-        raise error
 
 
 @pytest.mark.parametrize("depth", [1, 2])

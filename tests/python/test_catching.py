@@ -10,14 +10,9 @@ import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import PATIENCE, fates, in_event_loop
+from conftest import PATIENCE, fates, in_event_loop, work
 
 from hearsay import AsyncWorker, Confirm, Fate, Worker
-
-
-def work(error):
-    if error:
-        raise error
 
 
 def payloads(worker):

@@ -4,14 +4,9 @@ import asyncio
 import contextlib
 
 import pytest
-from conftest import PATIENCE, fates, in_event_loop
+from conftest import PATIENCE, fates, in_event_loop, work
 
 from hearsay import AsyncWorker, Empty, Fate, Worker
-
-
-def work(error):
-    if error:
-        raise error
 
 
 def drain(worker):

@@ -6,14 +6,9 @@ import sys
 import time
 
 import pytest
-from conftest import PATIENCE, fates, in_event_loop
+from conftest import PATIENCE, fates, in_event_loop, work
 
 from hearsay import AsyncWorker, Evicted, Fate, Worker
-
-
-def work(error):
-    if error:
-        raise error
 
 
 async def by_wait_for(worker, error):
