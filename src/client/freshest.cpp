@@ -75,16 +75,16 @@ class Judge {
  private:
   void name_keepers(Freshest& out, Incarnation of) const {
     Stamp proven;
-    Stamp unlisted;
+    Keeping unlisted;
     out.coverage.reliable &= rank_keepers(
         view_, out.subject, of, now_,
         [&](const Keeping& held) {
-          if (inquiry_.is_unlisted(held.keeper, held.incarnation))
-            unlisted = std::max(unlisted, held.stamp);
+          if (inquiry_.is_unlisted(held.keeper, held.incarnation) && held.beats(unlisted))
+            unlisted = held;
           return inquiry_.can_be_asked(held.keeper, held.incarnation);
         },
         out.keepers, proven);
-    out.coverage.reliable &= unlisted <= out.keepers[0].stamp;
+    out.coverage.reliable &= !is_later(unlisted, out.keepers[0].stamp, out.keepers[0].send_count);
     if (asker_ != nullptr) asker_->learn(out.subject, proven);
   }
 

@@ -24,6 +24,11 @@ inline Duration keeper_feed_age(const View& view, WorkerId keeper, Time now) {
                   age_of(vitals.machine_heard_at.load(), now));
 }
 
+// Sends may share a stamp. A count of 0 is not known, and so is not earlier.
+inline bool is_later(const Keeping& held, Stamp stamp, std::uint64_t send_count) {
+  return held.stamp != stamp ? held.stamp > stamp : send_count != 0 && held.detail > send_count;
+}
+
 // The ages of one table's keepers. They must be taken while the table is read: a later look at a
 // feed could vouch for changes that the copy lacks.
 class KeeperAges {
@@ -51,7 +56,8 @@ inline std::pair<std::size_t, bool> drop_far_behind(std::span<Keeping> ranked,
   for (const Keeping held : ranked) {
     const bool is_late = ages.of(held) >= Duration(kFeedFarBehind);
     if (count == late) {
-      while (!is_late && late != 0 && ranked[late - 1].stamp == held.stamp) count = --late;
+      while (!is_late && late != 0 && !is_later(ranked[late - 1], held.stamp, held.detail))
+        count = --late;
       late += is_late ? 1 : 0;
     } else if (is_late) {
       continue;

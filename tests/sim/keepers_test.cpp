@@ -158,6 +158,49 @@ class KeepersOfVersions : public Keepers {
   }
 };
 
+// Worker 1 holds one message and a rival the next, under one stamp.
+class TiedKeepers : public KeepersOfVersions {
+ protected:
+  void tie_with(WorkerId rival) {
+    rig.run_for(kSecond);
+    for (const WorkerId to : {WorkerId{1}, rival, WorkerId{3}})
+      ASSERT_TRUE(rig.endpoint(0).try_send(to, {}, rig.computers[0].now()));
+    rig.workers[0]->ring_if_needed();
+    rig.run_for(kSecond);
+    for (const WorkerId to : {WorkerId{1}, rival, WorkerId{3}}) {
+      const auto message = rig.endpoint(to).try_receive(rig.computer_of(to).now());
+      ASSERT_TRUE(message);
+      ASSERT_TRUE(to == 3 || hold(to, 0, message->stamp));
+    }
+    rig.run_for(2 * kSecond);
+    const Ranking both = freshest(1, 0).keepers;
+    ASSERT_EQ(both[0].worker, rival);
+    ASSERT_EQ(both[0].stamp, both[1].stamp);
+  }
+};
+
+TEST_F(TiedKeepers, TheLaterMessageCountsThoughItsKeeperIsFarBehind) {
+  tie_with(2);
+  const Computer& asker = rig.computers[4];
+  asker.view()->header->feeds[2].keepers.store(asker.now() - kFeedFarBehind);
+  EXPECT_FALSE(freshest(4, 0).coverage.reliable);
+}
+
+TEST_F(TiedKeepers, TheLaterMessageCountsThoughTheFleetFileLacksItsKeeper) {
+  Fleet grown = fleet();
+  grown.workers.push_back(make_worker(8, 0));
+  for (const std::size_t machine : {0, 1}) rig.computers[machine].install(grown);
+  rig.workers.emplace_back();
+  restart(8);
+  tie_with(8);
+  rig.require_delivery(0, 3);
+  rig.run_for(3 * kSecond);
+  EXPECT_FALSE(freshest(4, 0).coverage.reliable);
+  ASSERT_TRUE(hold(8, 0, {}));
+  rig.run_for(kSecond);
+  EXPECT_TRUE(freshest(4, 0).coverage.reliable);
+}
+
 TEST_F(KeepersOfVersions, AnInventedOneIsNeverNamed) {
   const Stamp real = hand_over(0, 1);
   hand_over(0, 2);
