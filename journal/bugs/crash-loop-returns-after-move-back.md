@@ -17,4 +17,4 @@ Three crashes, a move, and a move back with no start between.
 
 ## Fix
 
-It is cleared when the new stay begins. The test failed before, and the script and its control hold. `restarts` still has the old count until the next start, or until another machine speaks for the worker.
+It is cleared when the new stay begins. The test failed before, and the script and its control hold. [`restarts` was mended later](restarts-outlive-a-move.md).

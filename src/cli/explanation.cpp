@@ -99,6 +99,10 @@ void describe_knowledge(const Names& names, const Explanation& explanation,
     lines.push_back(fmt::format("{} keeps its newest state: {}{}.", who(names, keepers[0]),
                                 describe(keepers[0].stamp), is_earlier ? ", an earlier one" : ""));
   }
+  if (!explanation.current.coverage.reliable ||
+      (explanation.current.holders.empty() && !explanation.previous.coverage.reliable)) {
+    lines.emplace_back("Who has heard of it or keeps its state is not reliably known here.");
+  }
 }
 
 std::string describe_backlog(const Explanation& explanation) {

@@ -128,7 +128,7 @@ Exit show_health(const ViewOptions& options) {
   }
   return verdict(silent.workers.empty() && health.crash_loops.empty() && health.backlogs.empty() &&
                      health.slow.empty(),
-                 health.coverage);
+                 health.coverage, names, *observer);
 }
 
 struct HistoryOptions : ViewOptions {
@@ -151,7 +151,7 @@ Exit show_history(const HistoryOptions& options) {
     }
   }
   if (health.history.empty() && !options.json) fmt::print("No incident is on record.\n");
-  return verdict(true, health.coverage);
+  return verdict(true, health.coverage, names, *observer);
 }
 
 std::string subject_of(const Names& names, const Incident& incident) {

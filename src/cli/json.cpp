@@ -52,7 +52,8 @@ Json freshest_json(const Names& names, const Freshest& answer) {
        {"lost_reader",
         answer.lost_reader.incarnation != 0 ? holder_json(answer.lost_reader) : Json()},
        {"earlier", incarnation_json(answer.earlier)},
-       {"machines_behind", answer.machines_behind}});
+       {"machines_behind", answer.machines_behind},
+       {"reliable", answer.coverage.reliable}});
 }
 
 Json state_json(const Names& names, const std::string& worker, const State& state) {

@@ -141,7 +141,9 @@ void print_winners(const Names& names, Observer& observer, const std::vector<Fre
                                  ? " (lost: " + names.worker(answer.lost_reader.worker) + ")"
                                  : "";
     table.add({names.worker(answer.subject), winner(answer.holders), winner(answer.readers) + lost,
-               winner(answer.keepers), describe(newest) + (is_earlier ? " (an earlier one)" : ""),
+               winner(answer.keepers),
+               describe(newest) + (is_earlier ? " (an earlier one)" : "") +
+                   (answer.coverage.reliable ? "" : " (not reliable)"),
                brief_published(names, published, answer.subject)});
   }
   table.print();
@@ -197,8 +199,11 @@ Exit freshest(const FreshestQuery& options) {
     fmt::print("Machines whose claims are late, and may be better than these: {}\n",
                answers.front().machines_behind);
   }
+  const auto unsure =
+      std::ranges::find_if(answers, [](const Freshest& one) { return !one.coverage.reliable; });
   return verdict(all || !answers.front().holders.empty(),
-                 all ? observer->coverage() : answers.front().coverage);
+                 unsure != answers.end() ? unsure->coverage : observer->coverage(), names,
+                 *observer);
 }
 
 struct SilentOptions : ViewOptions {
@@ -230,7 +235,7 @@ Exit silent(const SilentOptions& options) {
     }
     table.print();
   }
-  return verdict(answer.workers.empty(), answer.coverage);
+  return verdict(answer.workers.empty(), answer.coverage, names, *observer);
 }
 
 struct WatchOptions : ViewOptions {

@@ -119,4 +119,16 @@ Exit verdict(bool yes, const Coverage& coverage) {
   return Exit::no_view;
 }
 
+Exit verdict(bool yes, const Coverage& coverage, const Names& names, Observer& observer) {
+  if (coverage.reliable || !observer.coverage().reliable) return verdict(yes, coverage);
+  flush_output();
+  const std::vector<WorkerId> left_out = dynamic_cast<ViewObserver&>(observer).left_out();
+  warn(left_out.empty()
+           ? "this answer is not reliable: what this machine has heard so far does not settle it"
+           : fmt::format("this answer is not reliable: the agent's fleet file lacks {}, such as "
+                         "{}. Its log may say why",
+                         counted(left_out.size(), "worker"), names.worker(left_out.front())));
+  return Exit::no_view;
+}
+
 }  // namespace hearsay::cli

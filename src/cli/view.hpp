@@ -60,5 +60,7 @@ void warn_of(const Coverage& coverage);
 
 // The exit code of a yes-or-no question. Warns on standard error if the view is not reliable.
 Exit verdict(bool yes, const Coverage& coverage);
+// The same for an answer that can have doubts of its own. `observer` is from `observe`.
+Exit verdict(bool yes, const Coverage& coverage, const Names& names, Observer& observer);
 
 }  // namespace hearsay::cli

@@ -74,7 +74,7 @@ Exit run(const Options& options) {
   } else {
     fmt::print("{}\n", fmt::join(lines, "\n"));
   }
-  return verdict(found.healthy(), found.health.coverage);
+  return verdict(found.healthy(), found.health.coverage, names, *observer);
 }
 
 }  // namespace

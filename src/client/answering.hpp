@@ -48,21 +48,30 @@ class Answering : public Interface {
   std::vector<Freshest> freshest_all(const FreshestOptions& options) final {
     return ask([&](const ViewReader& reader, Time now) {
       interest_.note_holders(now);
-      const std::span lacking = left_out(view_.view());
+      const std::vector<WorkerId> lacking = directory_->left_out(view_.view());
       std::vector<Freshest> all = reader.freshest_all(options, now, want_rows(now));
       for (const WorkerId q : lacking) {
         const auto place = std::ranges::lower_bound(all, q, {}, &Freshest::subject);
-        if (place == all.end() || place->subject != q) all.emplace(place)->subject = q;
+        if (place != all.end() && place->subject == q) continue;
+        Freshest& unknown = *all.emplace(place);
+        unknown.subject = q;
+        unknown.coverage = reader.coverage(now);
+        unknown.coverage.reliable = false;
       }
       return all;
     });
   }
   Silent silent(Duration threshold, Silence kind) final {
-    return ask_about_all(
+    Silent answer = ask_about_all(
         [&](const ViewReader& reader, Time now) { return reader.silent(threshold, kind, now); });
+    forget_earlier_stays(answer.workers);
+    return answer;
   }
   Presence presence(WorkerId q) final {
-    return ask([&](const ViewReader& reader, Time now) { return reader.presence(q, now); });
+    Presence answer =
+        ask([&](const ViewReader& reader, Time now) { return reader.presence(q, now); });
+    forget_earlier_stays({&answer, 1});
+    return answer;
   }
   KnownBy known_by(std::span<const WorkerId> group, WorkerId q) final {
     return ask([&](const ViewReader& reader, Time now) {
@@ -99,7 +108,7 @@ class Answering : public Interface {
           [&](const ViewReader& reader, Time) { return reader.note_fetched(q, version, event); });
     };
     const auto is_new = [this](const View& view, WorkerId q) { return is_newcomer(view, q); };
-    const auto lacking = [this](const View& view) { return left_out(view); };
+    const auto lacking = [this](const View& view) { return directory_->left_out(view); };
     return make_snapshot({[this] { return handle().check_in(); }, note_fetched, is_new, lacking},
                          options, deadline);
   }
@@ -115,10 +124,14 @@ class Answering : public Interface {
     return directory().find(name);
   }
 
+  // As in `Directory`.
+  std::vector<WorkerId> left_out() {
+    return ask([&](const ViewReader&, Time) { return directory_->left_out(view_.view()); });
+  }
+
   // Up to date. Reading the fleet file takes milliseconds, so it is done outside the lock.
   const Directory& directory() {
-    directory_->follow(
-        ask([&](const ViewReader&, Time) { return view_.view().header->fleet_digest.load(); }));
+    directory_->follow(digest());
     return *directory_;
   }
 
@@ -127,31 +140,18 @@ class Answering : public Interface {
       : view_(std::move(view)),
         groups_(view_.view().groups),
         directory_(std::move(directory)),
-        first_digest_(view_.view().header->fleet_digest.load()),
         opened_at_(view_.now()),
         interest_(view_.site().folder) {
-    directory_->follow(first_digest_);
-    const View first = view_.view();
-    for (const Member& member : directory_->members({first, nullptr}, 0, SIZE_MAX)) {
-      if (member.id >= first.column_count() || !first.is_member(member.id))
-        left_out_.push_back(member.id);
-    }
+    directory_->follow(view_.view().header->fleet_digest.load());
   }
 
-  // The workers of the fleet file that this handle read, if the agent has not taken that up.
-  [[nodiscard]] std::span<const WorkerId> left_out(const View& view) const {
-    if (view.header->fleet_digest.load() != first_digest_) return {};
-    return left_out_;
-  }
-
-  // For an id that the view has just been seen to lack: whether it was in the fleet file that this
-  // handle read, and the agent has not taken that up.
+  // Whether this handle knows of that worker, and the agent's fleet file lacks it.
   [[nodiscard]] bool is_left_out(const View& view, WorkerId id) const {
-    return view.header->fleet_digest.load() == first_digest_ &&
-           !directory_->worker_name(id).empty();
+    return !directory_->worker_name(id).empty() &&
+           std::ranges::binary_search(directory_->left_out(view), id);
   }
   // Likewise, and it may yet. One that has run for long enough, and has not just woken, has refused
-  // the file or reads another. The agent sets its digest after its members.
+  // the file or reads another.
   [[nodiscard]] bool is_newcomer(const View& view, WorkerId id) const {
     constexpr Time kTakeUpWithin = 10 * kSecond;
     if (!is_left_out(view, id)) return id < view.column_count() && view.is_member(id);
@@ -174,6 +174,18 @@ class Answering : public Interface {
  private:
   Handle& handle() { return static_cast<Handle&>(*this); }
 
+  std::uint64_t digest() {
+    return ask([&](const ViewReader&, Time) { return view_.view().header->fleet_digest.load(); });
+  }
+
+  // The view keeps the count of a stay that a move has ended, since watches go by it.
+  void forget_earlier_stays(std::span<Presence> answers) {
+    for (Presence& one : answers) {
+      if (one.restarts != 0 && directory_->has_moved_since(one.worker, one.incarnation, digest()))
+        one.restarts = 0;
+    }
+  }
+
   WantRows want_rows(Time now) {
     return [this, now](std::span<const WorkerId> rows) {
       interest_.note_needed(rows, view_.view(), now);
@@ -195,7 +207,7 @@ class Answering : public Interface {
   template <class Question>
   auto ask_about_all(Question question) {
     return ask([&](const ViewReader& reader, Time now) {
-      const bool has_all = left_out(view_.view()).empty();
+      const bool has_all = directory_->left_out(view_.view()).empty();
       auto answer = question(reader, now);
       answer.coverage.reliable &= has_all;
       return answer;
@@ -204,10 +216,8 @@ class Answering : public Interface {
 
   std::atomic<const ColumnGroup*> groups_;
   std::unique_ptr<Directory> directory_;
-  const std::uint64_t first_digest_;
   const Time opened_at_;
-  std::vector<WorkerId> left_out_;  // In order of id.
-  RowInterest interest_;            // Guarded by the handle's lock.
+  RowInterest interest_;  // Guarded by the handle's lock.
 };
 
 }  // namespace hearsay

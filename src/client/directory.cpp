@@ -9,6 +9,7 @@
 #include "fleet/files.hpp"
 #include "fleet/listing.hpp"
 #include "fleet/text.hpp"
+#include "ipc/incarnation.hpp"
 
 namespace hearsay {
 
@@ -17,17 +18,20 @@ Directory::Directory(const LoadedFleet& loaded, const os::RunFolder& folder)
   fill(merge_listings(format_listing(loaded.fleet), {}));
 }
 
+// If memory runs out, nothing has changed.
 void Directory::fill(std::string listing) {
-  listing_ = std::move(listing);
-  workers_.clear();
-  machines_.clear();
-  for (std::string_view rest = listing_; const auto listed = take_listed_name(rest);) {
-    (listed->kind == ListedName::Kind::machine ? machines_ : workers_)
-        .push_back({static_cast<std::uint32_t>(listed->name.data() - listing_.data()),
+  std::vector<Entry> workers;
+  std::vector<Entry> machines;
+  for (std::string_view rest = listing; const auto listed = take_listed_name(rest);) {
+    (listed->kind == ListedName::Kind::machine ? machines : workers)
+        .push_back({static_cast<std::uint32_t>(listed->name.data() - listing.data()),
                     static_cast<std::uint16_t>(listed->name.size()), listed->id, listed->machine,
                     listed->moves});
   }
-  by_name_.resize(workers_.size());
+  by_name_.resize(workers.size());
+  listing_ = std::move(listing);
+  workers_ = std::move(workers);
+  machines_ = std::move(machines);
   std::iota(by_name_.begin(), by_name_.end(), 0);
   std::ranges::sort(by_name_, {}, [&](std::uint16_t index) { return name_of(workers_[index]); });
 }
@@ -37,10 +41,26 @@ void Directory::follow(std::uint64_t digest) {
   if (digest_ == digest) return;
   const Result<std::string> listing = read_config(listing_file_, Readers::anyone);
   if (!listing) return;
-  // The file that was read may be older than the agent's, or newer: the agent may be about to take
-  // it up. So at first it only adds those that the agent has not heard of.
-  fill(merge_listings(*listing, digest_ ? std::string_view() : listing_));
+  // What is known here may be older than the agent's file, or newer by several. So a worker that
+  // the agent has not heard of stays.
+  fill(merge_listings(*listing, listing_));
   digest_ = digest;
+}
+
+std::vector<WorkerId> Directory::not_in(const View& view) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<WorkerId> ids;
+  for (const Entry& worker : workers_) {
+    if (worker.id >= view.column_count() || !view.is_member(worker.id)) ids.push_back(worker.id);
+  }
+  return ids;
+}
+
+std::vector<WorkerId> Directory::left_out(const View& view) {
+  if (not_in(view).empty()) return {};
+  // Only the listing tells a retired worker from one that the agent has not heard of.
+  follow(view.header->fleet_digest.load());
+  return not_in(view);
 }
 
 std::string_view Directory::name_of(const Entry& entry) const {
@@ -78,6 +98,17 @@ Result<WorkerId> Directory::find(std::string_view name) const {
 tl::unexpected<Error> Directory::lacks(const std::filesystem::path& file, std::string_view worker) {
   return fail(Errc::unknown_worker, fmt::format("{} has no worker named {}, or it is retired",
                                                 file.native(), quote(worker)));
+}
+
+bool Directory::has_moved_since(WorkerId id, Incarnation incarnation, std::uint64_t digest) {
+  try {
+    follow(digest);
+  } catch (const std::bad_alloc&) {
+    // `presence` cannot fail, so it lags until a later call has the memory.
+  }
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::lower_bound(workers_, id, {}, &Entry::id);
+  return found != workers_.end() && found->id == id && incarnation >> kMovesShift < found->moves;
 }
 
 std::string Directory::worker_name(WorkerId id) const {

@@ -16,12 +16,16 @@ class Directory {
 
   // Reads the agent's listing if it has taken up a new fleet file, as its `fleet_digest` shows.
   void follow(std::uint64_t digest);
+  // The workers known here that the agent's fleet file lacks, in order of id.
+  std::vector<WorkerId> left_out(const View& view);
 
   // In order of id. One that has started after a move that the file lacks is where it started.
   [[nodiscard]] std::vector<Member> members(const ViewReader& reader, WorkerId first,
                                             std::size_t most) const;
   [[nodiscard]] Result<WorkerId> find(std::string_view name) const;
   static tl::unexpected<Error> lacks(const std::filesystem::path& file, std::string_view worker);
+  // Whether the worker has been moved since that incarnation started. `digest` is for `follow`.
+  bool has_moved_since(WorkerId id, Incarnation incarnation, std::uint64_t digest);
   // Empty if there is none.
   [[nodiscard]] std::string worker_name(WorkerId id) const;
   [[nodiscard]] std::string machine_name(MachineId id) const;
@@ -36,6 +40,7 @@ class Directory {
   };
 
   void fill(std::string listing);
+  [[nodiscard]] std::vector<WorkerId> not_in(const View& view) const;
   [[nodiscard]] std::string_view name_of(const Entry& entry) const;
   [[nodiscard]] std::string name_in(const std::vector<Entry>& entries, std::uint16_t id) const;
 

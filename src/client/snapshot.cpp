@@ -171,7 +171,7 @@ Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,
   const Result<bool> has_all = has_members(owner, view, options.workers);
   if (!has_all) return fail(has_all.error());
   std::vector<WorkerId> subjects(options.workers.begin(), options.workers.end());
-  const std::span left_out = subjects.empty() ? owner.left_out(view) : std::span<const WorkerId>();
+  const auto left_out = subjects.empty() ? owner.left_out(view) : std::vector<WorkerId>();
   for (std::size_t q = 0; options.workers.empty() && q < view.column_count(); ++q) {
     if (has_member(view, q) && !std::ranges::binary_search(left_out, q))
       subjects.push_back(static_cast<WorkerId>(q));

@@ -15,7 +15,7 @@ struct SnapshotOwner {
   std::function<void(WorkerId, Stamp version, Stamp event)> note_fetched;
   std::function<bool(const View&, WorkerId)> is_newcomer;
   // The workers of the handle's fleet file that the agent lacks.
-  std::function<std::span<const WorkerId>(const View&)> left_out;
+  std::function<std::vector<WorkerId>(const View&)> left_out;
 };
 
 Result<std::unique_ptr<StateStream>> make_snapshot(SnapshotOwner owner,

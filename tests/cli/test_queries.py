@@ -173,3 +173,37 @@ def test_an_asker_whose_clock_is_not_the_agents_is_refused(shell):
     assert "w0" in shell.run(f"-T {ask}", 1, program=shutil.which("unshare"))
     refusal = shell.run(f"-T --boottime -5 {ask}", 4, program=shutil.which("unshare"))
     assert "time namespace" in refusal
+
+
+def test_a_worker_that_the_agent_lacks_is_not_denied_its_holders(shell):
+    shell.boot("--machines 1 --workers 1")
+    shell.until("freshest")
+    shutil.copy(shell.folder / "fleet.toml", shell.folder / "ahead.toml")
+    shell.run("fleet add worker new --on m0 -f ahead.toml")
+    eventually(lambda: "lacks 1 worker, such as new" in shell.run("freshest -f ahead.toml", 4))
+    [line] = [line for line in shell.last.stdout.decode().splitlines() if line.startswith("new")]
+    assert "not reliable" in line
+    for query in ("silent", "health", "why w0"):
+        eventually(lambda: "such as new" in shell.run(f"{query} -f ahead.toml", 4))
+
+
+def test_why_says_when_its_holders_are_not_reliable(shell):
+    shell.boot("--machines 1 --workers 1")
+    eventually(lambda: "not reliably known" not in shell.run("why w0", None))
+    shell.agents["m0"].send_signal(signal.SIGSTOP)
+    eventually(lambda: "not reliably known" in shell.run("why w0", None))
+    assert not shell.json("why w0", 4)["reliable"]
+
+
+@pytest.mark.parametrize("homes", [["m3"], ["m3", "m0"]])
+def test_restarts_count_from_a_move_even_before_the_next_start(shell, homes):
+    shell.run("init --machines 4 --workers 1")
+    shell.start_agents("m0", "m1", "m2")
+    for _ in range(3):
+        shell.until("receive --as w0 --timeout 10ms")
+    eventually(lambda: shell.json("why w0 -m m1", None).get("restarts") == 2)
+    for home in homes:
+        shell.run(f"fleet move worker w0 --to {home}")
+    eventually(lambda: shell.json("why w0 -m m1", None)["restarts"] == 0)
+    eventually(lambda: shell.json("silent -m m1", None)["workers"])
+    assert json.loads(shell.last.stdout)["workers"][0]["restarts"] == 0

@@ -149,6 +149,29 @@ TEST(NewWorkers, AreNotLeftOutOfAnAnswerAboutAllWorkersInSilence) {
   EXPECT_TRUE(eventually([&] { return asker->silent(1s).coverage.reliable && unsure().empty(); }));
 }
 
+TEST(NewWorkers, AreMissedUntilTheAgentHasThemAsMembersOrAsRetired) {
+  RunningFleet fleet({.machines = 1, .workers = 1, .settings = kPatient});
+  Fleet ahead = fleet.fleet();
+  ahead.workers.push_back({.id = 1, .name = "w1"});
+  ahead.workers.push_back({.id = 2, .name = "w2"});
+  must(save_fleet(ahead, fleet.folder() / "ahead.toml"));
+  const auto asker = must(Worker::open({fleet.folder() / "ahead.toml", "w0"}));
+
+  fleet.edit([&](Fleet& next) { next.workers.push_back(ahead.workers[1]); });
+  ASSERT_TRUE(eventually([&] { return asker->status().metric("fleet_reloads") == 1; }));
+  ASSERT_TRUE(eventually([&] { return asker->coverage().reliable; }));
+  EXPECT_FALSE(asker->silent(1s).coverage.reliable);
+  EXPECT_FALSE(asker->health().coverage.reliable);
+  EXPECT_EQ(asker->members().size(), 3);
+  const State first = must(must(asker->snapshot(patiently()))->next()).value();
+  EXPECT_TRUE(first.worker == 2 && first.out_of_reach);
+
+  fleet.edit([](Fleet& next) { next.workers.push_back({.id = 2, .name = "w2", .retired = true}); });
+  EXPECT_TRUE(eventually([&] { return asker->silent(1s).coverage.reliable; }));
+  EXPECT_EQ(asker->members().size(), 2);
+  EXPECT_EQ(code_of(asker->try_send(2, {})), Errc::unknown_worker);
+}
+
 TEST(NewWorkers, AreNotWaitedForOnceTheAgentHasHadTimeToTakeThemUp) {
   const RunningFleet fleet({.machines = 1, .workers = 2, .settings = kPatient});
   Fleet ahead = fleet.fleet();
