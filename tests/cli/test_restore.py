@@ -28,6 +28,11 @@ def restore(shell, line, code=0):
     return {line["worker"]: line["result"] for line in lines}
 
 
+def assert_no_flag_restores(shell, result="failed"):
+    for flag in ["", " --unchecked"]:
+        assert restore(shell, "saved.jsonl" + flag, 4 * (result == "failed")) == {"w0": result}
+
+
 def fetch(shell, worker):
     shell.run(f"fetch {worker}")
     return shell.last.stdout
@@ -80,6 +85,24 @@ def stop_and_wipe(shell):
         agent.wait()
     shutil.rmtree(shell.fleet()["run_dir"])
     shutil.rmtree(shell.folder / "fleet.state")
+
+
+def start_last(shell, last, *first):
+    """So that it has the latest era, though one is up to 150 ms ahead of the clock."""
+    shell.start_agents(*first)
+    shell.agents[first[0]].wait_for("have recorded this start")
+    time.sleep(0.2)
+    shell.start_agents(last)
+
+
+def image_the_disks(shell):
+    records = shutil.ignore_patterns("incarnations.*")
+    shutil.copytree(shell.folder / "fleet.state", shell.folder / "image", ignore=records)
+
+
+def go_back_to_the_image(shell):
+    stop_and_wipe(shell)
+    (shell.folder / "image").rename(shell.folder / "fleet.state")
 
 
 def lose_every_disk(shell):
@@ -317,11 +340,13 @@ def test_a_stamp_from_before_the_fleet_file_was_made_afresh_replaces_nothing(
     file.write_text(first if same_id else first.replace(shell.fleet()["id"], "ab", 1))
     shell.start_agents("m0", "m1")
     shell.until("snapshot")
-    for flag in ["", " --unchecked"]:
-        restore(shell, "saved.jsonl" + flag, 4 * same_id)
+    if same_id:
+        assert_no_flag_restores(shell)
+        shell.run("fetch w0", 1)
+    else:
+        assert restore(shell, "saved.jsonl") == {"w0": "restored"}
     shell.run("publish --as w0 'a month of work'")
-    for flag in ["", " --unchecked"]:
-        assert restore(shell, "saved.jsonl" + flag, 4 * same_id) != {"w0": "restored"}
+    assert_no_flag_restores(shell, "failed" if same_id else "kept")
     shell.run("fleet move worker w0 --to m1")
     eventually(lambda: "w0" in shell.run("status -m m1", None))
     assert restore(shell, "saved.jsonl", 4 * same_id) == {"w0": "failed" if same_id else "kept"}
@@ -342,24 +367,19 @@ def raise_moves_as_advised(shell):
 
 def test_a_fleet_file_that_lacks_a_move_keeps_no_older_version_in_silence(shell):
     shell.run("init --machines 3 --workers 1")
-    shell.start_agents("m0", "m2")
-    shell.agents["m0"].wait_for("have recorded this start")
-    time.sleep(0.2)  # So that m1 has the later era, and only the fleet file is in the way.
-    shell.start_agents("m1")
+    start_last(shell, "m1", "m0", "m2")  # So only the fleet file is in the way.
     shell.until("publish --as w0 monday")
-    state, file = shell.folder / "fleet.state", shell.folder / "fleet.toml"
-    shutil.copytree(state, shell.folder / "image", ignore=shutil.ignore_patterns("incarnations.*"))
+    image_the_disks(shell)
+    file = shell.folder / "fleet.toml"
     first = file.read_text()
     shell.run("fleet move worker w0 --to m1")
     shell.until("publish --as w0 friday")
     back_up(shell)
-    stop_and_wipe(shell)
-    (shell.folder / "image").rename(state)
+    go_back_to_the_image(shell)
     file.write_text(first)
     shell.start_agents(*shell.agents)
     assert shell.until("fetch w0") == "monday"
-    for flag in ["", " --unchecked"]:
-        assert restore(shell, "saved.jsonl" + flag, 4) == {"w0": "failed"}
+    assert_no_flag_restores(shell)
     assert b"may be newer" in shell.last.stdout
     assert fetch(shell, "w0") == b"monday"
     restore(shell, "saved.jsonl", 4)
@@ -378,8 +398,7 @@ def test_nothing_is_restored_under_a_stamp_that_the_backup_would_later_beat(shel
         shell.agents[machine] = shell.start(command, program=shutil.which("env"))
     shell.until("snapshot")
     shell.run("fetch w0", 1)
-    for flag in ["", " --unchecked"]:
-        assert restore(shell, "saved.jsonl" + flag, 4) == {"w0": "failed"}
+    assert_no_flag_restores(shell)
     assert b"clock" in shell.last.stdout
     raise_moves_as_advised(shell)
     assert restore(shell, "saved.jsonl") == {"w0": "restored"}
@@ -390,8 +409,7 @@ def test_nothing_is_restored_under_a_stamp_that_the_backup_would_later_beat(shel
     shutil.rmtree(shell.fleet()["run_dir"])
     shell.start_agents(*shell.agents)
     shell.until("snapshot")
-    for flag in ["", " --unchecked"]:
-        assert restore(shell, "saved.jsonl" + flag) == {"w0": "kept"}
+    assert_no_flag_restores(shell, "kept")
     assert fetch(shell, "w0") == b"new"
 
 
@@ -450,19 +468,14 @@ def test_a_backup_replaces_an_older_version_whichever_machine_booted_first(
     shell, moves, days_ahead
 ):
     shell.run("init --machines 3 --workers 1")
-    shell.start_agents("m1", "m2")
-    shell.agents["m1"].wait_for("have recorded this start")
-    time.sleep(0.2)  # An era is up to 150 ms ahead of the clock.
-    shell.start_agents("m0")
+    start_last(shell, "m0", "m1", "m2")
     shell.until("publish --as w0 old")
-    state = shell.folder / "fleet.state"
-    shutil.copytree(state, shell.folder / "image", ignore=shutil.ignore_patterns("incarnations.*"))
+    image_the_disks(shell)
     if moves:
         shell.run("fleet move worker w0 --to m1")
     shell.until("publish --as w0 new")
     back_up_with_clock(shell, days_ahead)
-    stop_and_wipe(shell)
-    (shell.folder / "image").rename(state)
+    go_back_to_the_image(shell)
     shell.start_agents(*shell.agents)
     assert shell.until("fetch w0") == "old"
     if moves:

@@ -45,6 +45,20 @@ class PresenceOfAWorker : public testing::Test {
     rig.workers[worker] = std::move(next);
     rig.run_for(kSecond);
   }
+  void restart(int times = 1) {
+    for (; times > 0; --times) {
+      rig.workers[1].reset();
+      start(1);
+    }
+  }
+  void move_to(MachineId machine) {
+    fleet.workers[1].machine = machine;
+    ++fleet.workers[1].moves;
+  }
+  void start_agent(std::size_t machine) {
+    ASSERT_TRUE(rig.computers[machine].start_agent());
+    rig.run_for(3 * kSecond);
+  }
   void close(WorkerId worker) {
     rig.endpoint(worker).begin_close();
     rig.endpoint(worker).finish_close();
@@ -54,8 +68,7 @@ class PresenceOfAWorker : public testing::Test {
     rig.workers[1].reset();
     rig.computers[machine].power_off();
     rig.computers[machine].power_on();
-    ASSERT_TRUE(rig.computers[machine].start_agent());
-    rig.run_for(3 * kSecond);
+    start_agent(machine);
   }
   void install(std::initializer_list<int> machines) {
     for (const int machine : machines) rig.computers[machine].install(fleet);
@@ -73,10 +86,23 @@ class PresenceOfAWorker : public testing::Test {
     rig.workers[1]->ring_if_needed();
     rig.run_for(kSecond);
     reboot(home);
-    ASSERT_TRUE(rig.computers[0].start_agent());
-    rig.run_for(3 * kSecond);
+    start_agent(0);
     EXPECT_EQ(presence().incarnation, missed);
     EXPECT_EQ(presence().cause, Cause::never_started);
+  }
+  void move_while_it_restarts_behind_a_cut() {
+    restart();
+    for (const int other : {0, 2}) rig.cut(rig.computers[1], rig.computers[other]);
+    restart();
+    move_to(2);
+    install({0, 2});
+  }
+  void mend_and_expect_both_restarts() {
+    for (const int other : {0, 2}) rig.mend(rig.computers[1], rig.computers[other]);
+    rig.run_for(3 * kSecond);
+    const Kinds kinds = changes();
+    EXPECT_EQ(std::ranges::count(kinds, Kind::restarted), 2);
+    EXPECT_EQ(std::ranges::count(kinds, Kind::missed), 0);
   }
   void mark_optional(bool optional) {
     fleet.workers[1].optional = optional;
@@ -116,8 +142,7 @@ TEST_F(PresenceOfAWorker, ARebootEndsOneThatTheAskerMissedAfterAMove) {
   install({0, 1, 2});
   start(4);
   rig.workers[2].reset();
-  fleet.workers[1].machine = 2;
-  ++fleet.workers[1].moves;
+  move_to(2);
   lose_unseen_successor(2, 4);
 }
 
@@ -134,8 +159,7 @@ TEST_F(PresenceOfAWorker, AMoveFromADeadMachineIsNoIncidentOfTheNewOne) {
   install({0, 1, 2});
   rig.workers[1].reset();
   rig.computers[1].power_off();
-  fleet.workers[1].machine = 2;
-  ++fleet.workers[1].moves;
+  move_to(2);
   install({0, 2});
   rig.run_for(2 * kSecond);
   EXPECT_EQ(presence().cause, Cause::never_started);
@@ -169,10 +193,7 @@ TEST_F(PresenceOfAWorker, AnOptionalOneThatClosedStaysExcusedWhileItsMachineCatc
 }
 
 TEST_F(PresenceOfAWorker, RestartsCountFromItsMachinesBoot) {
-  for (int restart = 0; restart < 3; ++restart) {
-    rig.workers[1].reset();
-    start(1);
-  }
+  restart(3);
   EXPECT_EQ(presence().restarts, 3U);
   reboot();
   EXPECT_EQ(presence().restarts, 0U);
@@ -215,12 +236,8 @@ TEST_F(PresenceOfAWorker, AWatchTellsOfOneThatRanBeforeTheFleetFileCame) {
 TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedAnIncarnation) {
   for (const int restarts : {1, 3}) {
     rig.computers[0].kill_agent();
-    for (int restart = 0; restart < restarts; ++restart) {
-      rig.workers[1].reset();
-      start(1);
-    }
-    ASSERT_TRUE(rig.computers[0].start_agent());
-    rig.run_for(3 * kSecond);
+    restart(restarts);
+    start_agent(0);
     EXPECT_EQ(changes(),
               (restarts == 1 ? Kinds{Kind::restarted} : Kinds{Kind::missed, Kind::restarted}));
   }
@@ -230,8 +247,7 @@ TEST_F(PresenceOfAWorker, AWatchMissesNothingOfAWorkerThatMovesBack) {
   for (const MachineId machine : {2, 1}) {
     close(1);
     rig.run_for(200 * kMillisecond);
-    fleet.workers[1].machine = machine;
-    ++fleet.workers[1].moves;
+    move_to(machine);
     install({0, 1, 2});
     start(1);
     EXPECT_EQ(changes(), (Kinds{Kind::went_silent, Kind::restarted}));
@@ -240,53 +256,29 @@ TEST_F(PresenceOfAWorker, AWatchMissesNothingOfAWorkerThatMovesBack) {
 }
 
 TEST_F(PresenceOfAWorker, AWatchMissesNothingOfAStartOnAMachineThatHasYetToLearnOfAMove) {
-  rig.workers[1].reset();
-  start(1);
-  for (const int other : {0, 2}) rig.cut(rig.computers[1], rig.computers[other]);
-  rig.workers[1].reset();
-  start(1);
-  fleet.workers[1].machine = 2;
-  ++fleet.workers[1].moves;
-  install({0, 2});
-  for (const int other : {0, 2}) rig.mend(rig.computers[1], rig.computers[other]);
-  rig.run_for(3 * kSecond);
-  const Kinds kinds = changes();
-  EXPECT_EQ(std::ranges::count(kinds, Kind::restarted), 2);
-  EXPECT_EQ(std::ranges::count(kinds, Kind::missed), 0);
+  move_while_it_restarts_behind_a_cut();
+  mend_and_expect_both_restarts();
 }
 
 // Its new machine's word has cleared the count of restarts, and the agent that knew it is gone.
 TEST_F(PresenceOfAWorker, AWatchMissesNothingOfSuchAStartAfterItsOwnAgentRestarts) {
-  rig.workers[1].reset();
-  start(1);
-  for (const int other : {0, 2}) rig.cut(rig.computers[1], rig.computers[other]);
-  rig.workers[1].reset();
-  start(1);
-  fleet.workers[1].machine = 2;
-  ++fleet.workers[1].moves;
-  install({0, 2});
+  move_while_it_restarts_behind_a_cut();
   rig.computers[0].kill_agent();
   ASSERT_TRUE(rig.computers[0].start_agent());
   rig.run_for(kSecond);
-  for (const int other : {0, 2}) rig.mend(rig.computers[1], rig.computers[other]);
-  rig.run_for(3 * kSecond);
-  const Kinds kinds = changes();
-  EXPECT_EQ(std::ranges::count(kinds, Kind::restarted), 2);
-  EXPECT_EQ(std::ranges::count(kinds, Kind::missed), 0);
+  mend_and_expect_both_restarts();
 }
 
 TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedAStay) {
   rig.computers[0].kill_agent();
   for (const MachineId machine : {2, 1}) {
     close(1);
-    fleet.workers[1].machine = machine;
-    ++fleet.workers[1].moves;
+    move_to(machine);
     install({0, 1, 2});
     start(1);
   }
   rig.run_for(15 * kSecond);
-  ASSERT_TRUE(rig.computers[0].start_agent());
-  rig.run_for(3 * kSecond);
+  start_agent(0);
   EXPECT_EQ(changes(), (Kinds{Kind::missed, Kind::restarted}));
 }
 
@@ -295,10 +287,8 @@ TEST_F(PresenceOfAWorker, AWatchSaysWhenItHasMissedTheFirstIncarnationOfABoot) {
   rig.computers[0].kill_agent();
   reboot();
   start(1);
-  rig.workers[1].reset();
-  start(1);
-  ASSERT_TRUE(rig.computers[0].start_agent());
-  rig.run_for(3 * kSecond);
+  restart();
+  start_agent(0);
   EXPECT_EQ(std::ranges::count(changes(), Kind::missed), 1);
 }
 

@@ -70,16 +70,20 @@ class Previews : public testing::TestWithParam<Time> {
 TEST_P(Previews, ComeOnlyWhileSomeoneAsks) {
   // At the coarse resolution every claim is for all, and only waits for a regular bulletin.
   const bool is_fine = GetParam() == 100 * kMillisecond;
-  const Time unasked_lag = (is_fine ? 400 : 40) * kMillisecond;
-  // A message that happens to go to the asker's machine cuts a lag short, so it takes many.
-  const Time unasked_span = (is_fine ? 8 : 2) * kSecond;
-  EXPECT_GT(run(unasked_span), unasked_lag);
+  const auto expect_none = [&] {
+    const Time early = run(1900 * kMillisecond);
+    EXPECT_GT(early, (is_fine ? 200 : 40) * kMillisecond);
+    // A message that happens to go to the asker's machine cuts a lag short, so the longest is rare.
+    if (!is_fine) return;
+    EXPECT_GT(std::max(early, run(6100 * kMillisecond)), 400 * kMillisecond);
+  };
+  expect_none();
   asker().asked_rows.insert(kAskedAboutHolders);
   run(kSecond);
   EXPECT_LT(run(2 * kSecond), 40 * kMillisecond);
   EXPECT_LT(answer().holders[0].feed_age.count(), 250 * kMillisecond);
   run(AnswerTuning().interest_lasts);
-  EXPECT_GT(run(unasked_span), unasked_lag);
+  expect_none();
 }
 
 TEST_P(Previews, ThatAreLostWithTheirNomineesDelayNoAnswerThatIsKnownHere) {
