@@ -1,11 +1,11 @@
 # With one of five machines away and one disk failing, `--safe-to-stop` allows a reboot after which nobody can save
 
 - Rank: 2
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: S27, U5
-- Test: `tests/bugs/safe-to-stop-counts-failed-disk.sh`
-- Cost: none
+- Test: `test_a_failing_disk_is_not_counted_on_to_record_the_next_boot`, and `NextBoot` in tests/sim/next_boot_test.cpp
+- Cost: A byte in the bulletins of a machine that has just booted or whose disk fails. A disk that refuses or hangs counts as a machine away, even if it is only too full for copies
 
 ## How it showed
 
@@ -17,4 +17,12 @@ After the reboot, `publish` timed out for every worker that was tried, for as lo
 
 ## Fix
 
-Not tried. A machine learns of another's failing disk only when that refuses one of its copies, so bulletins would have to say it.
+The agent gives the verdict, in `judge_next_boot`, and the command only prints it. Each machine says in its signs of life whether its last write of copies or of the incarnation record failed or hangs. The verdict counts only machines that are heard and say no such thing, by the tally that a real boot uses, and does the same for the witnesses.
+
+The test failed before, and the script and its control hold. `test_a_machine_is_not_safe_to_stop_while_another_cannot_keep_its_copy` can now get this reason first. So it waits for its own, and demands a no all the while.
+
+A machine whose own boot is not yet known says the same, since its word counts for less. Without that, `test_a_witness_is_replaced_and_its_machine_retired` failed once on a busy host: an earlier witness got a yes while two new boots still needed it, and nobody saved again.
+
+The verdict is about what is known now. A disk that has not been written to since it broke is like one that breaks just after the yes. A write every few seconds, only as a probe, was rejected: it would shorten that time and not end it.
+
+The simulator's operator does not ask for this verdict, so that it still reboots machines where a careful one would not.

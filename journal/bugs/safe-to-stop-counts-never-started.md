@@ -1,10 +1,10 @@
 # `--safe-to-stop` says no, with a false reason, while many listed machines have never started
 
 - Rank: 3
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), breaking fixes
 - Promises: U5
-- Test: `tests/bugs/safe-to-stop-counts-never-started.sh`
+- Test: `test_machines_that_have_never_started_do_not_make_it_unsafe_to_stop`
 - Cost: none
 
 ## How it showed
@@ -17,4 +17,4 @@ Five machines ran, and four more had been added ahead of their delivery. The adv
 
 ## Fix
 
-Not tried. The agent should give the verdict. The earlier fix stays, since its bug stopped all saving.
+[The agent gives the verdict](safe-to-stop-counts-failed-disk.md), and leaves those machines out as it does after a boot. The test failed before, and the script and its control hold.

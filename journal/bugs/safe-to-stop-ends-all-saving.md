@@ -17,4 +17,4 @@ A machine that has booted saves nothing until more than half of the others have 
 
 ## Fix
 
-The advice asks the agent's own rule, `do_most_know_boot`, about the machines that it hears. The simulator's operator has a rule of its own, and does not run this command.
+The advice goes by the agent's own rule, and [the agent now applies it](safe-to-stop-counts-failed-disk.md). The simulator's operator has a rule of its own, and does not run this command.

@@ -84,7 +84,9 @@
   X(slow_for_route, true, "Those over 250 ms, mostly for a route")                                 \
   X(slow_for_starved_machine, true, "Those over 250 ms, mostly for a starved machine")             \
   X(pledges_awaited, false, "Machines yet to learn that no state here depends on absent ones")     \
-  X(rows_without_message, true, "Rows taken in for messages that expired before they were queued")
+  X(rows_without_message, true, "Rows taken in for messages that expired before they were queued") \
+  X(next_boot_blocked, false, "1 if too few other machines could record a boot of this one")       \
+  X(peers_unfit, false, "Machines heard whose disk fails, or whose boot is not yet recorded")
 
 namespace hearsay {
 

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "cli/table.hpp"
-#include "ipc/dealings.hpp"
 
 namespace hearsay::cli {
 namespace {
@@ -38,16 +37,16 @@ void count_witnesses(const Names& names, const Status& status, StopAdvice& advic
   }
 }
 
-void count_machines(const Status& status, StopAdvice& advice) {
-  const auto away =
-      static_cast<std::size_t>(std::ranges::count_if(status.machines, [&](const auto& one) {
-        return !one.heard && one.machine != status.machine;
-      }));
-  if (do_most_know_boot(away, status.machines.size())) return;
+void explain_next_boot(const Status& status, StopAdvice& advice) {
+  if (status.metric("next_boot_blocked") == 0) return;
+  const auto away = std::ranges::count_if(status.machines, [&](const MachineStatus& one) {
+    return !one.heard && one.machine != status.machine;
+  });
   advice.obstacles.push_back(fmt::format(
-      "It does not hear {} of the {} other machines. After a boot it saves nothing until more "
-      "than half of them have recorded that.",
-      away, status.machines.size() - 1));
+      "Too few machines or witnesses could record its next boot, and it saves nothing until they "
+      "have. Of the {} others, it does not hear {}, and hears {} with a failing disk or an "
+      "unrecorded boot.",
+      status.machines.size() - 1, away, status.metric("peers_unfit")));
 }
 
 void count_copies(const Status& status, bool is_retired, StopAdvice& advice) {
@@ -103,7 +102,7 @@ StopAdvice advise_on_stopping(const Names& names, const Status& status) {
   }
   if (!is_retired) {
     count_witnesses(names, status, advice);
-    count_machines(status, advice);
+    explain_next_boot(status, advice);
   }
   if (!is_retired && names.fleet().machine(status.machine)->retired)
     advice.obstacles.emplace_back("Its agent has not yet taken up the file that retires it.");

@@ -131,7 +131,17 @@ def test_a_machine_is_not_safe_to_stop_if_too_few_would_record_its_next_boot(she
         shell.until("status -m m0 --safe-to-stop")
         shell.agents[name].terminate()
         assert shell.agents[name].finish() == 0
-    eventually(lambda: "3 of the 6 other machines" in shell.run("status -m m0 --safe-to-stop", 1))
+    eventually(
+        lambda: "6 others, it does not hear 3" in shell.run("status -m m0 --safe-to-stop", 1)
+    )
+
+
+def test_machines_that_have_never_started_do_not_make_it_unsafe_to_stop(shell):
+    shell.boot("--machines 5")
+    for index in range(5, 9):
+        shell.run(f"fleet add machine m{index} local")
+    eventually(lambda: len(shell.json("status -m m0", None)["machines"]) == 9)
+    shell.until("status -m m0 --safe-to-stop")
 
 
 def test_status_does_not_pass_off_a_frozen_agents_answers_as_current(shell):

@@ -20,6 +20,14 @@ def copies_of(shell, machine):
     return next(shell.folder.rglob(f"{machine}/copies"))
 
 
+def break_disk(shell, machine):
+    file = copies_of(shell, machine)
+    file.unlink()
+    file.mkdir()
+    shell.agents[machine].wait_for("cannot keep published state on this disk")
+    return file
+
+
 def test_a_saved_state_survives_a_power_loss_of_every_machine(shell):
     shell.boot("--machines 3")
     shell.run("publish --as w0 precious")
@@ -46,14 +54,28 @@ def test_a_machine_is_not_safe_to_stop_while_another_cannot_keep_its_copy(shell)
     shell.run("publish --as w0 precious")
     # Otherwise the first no may be that it is still catching up after its boot.
     shell.until("status -m m0 --safe-to-stop")
-    file = copies_of(shell, "m1")
-    file.unlink()
-    file.mkdir()
-    shell.agents["m1"].wait_for("cannot keep published state on this disk")
-    assert "other copies" in shell.until("status -m m0 --safe-to-stop", 1)
+    file = break_disk(shell, "m1")
+    shell.until("status -m m0 --safe-to-stop", 1)
+    # The failing disk itself may be the first reason. From then on, each answer must be no.
+    eventually(lambda: "other copies" in shell.run("status -m m0 --safe-to-stop", 1))
     file.rmdir()
     shell.until("status -m m0 --safe-to-stop")
     eventually(lambda: file.is_file() and b"precious" in file.read_bytes())
+
+
+def test_a_failing_disk_is_not_counted_on_to_record_the_next_boot(shell):
+    shell.boot("--machines 5 --workers 5")
+    shell.run("publish --as w3 precious")
+    for index in range(5):
+        shell.until(f"status -m m{index} --safe-to-stop")
+    file = break_disk(shell, "m3")
+    shell.until("status -m m0 --safe-to-stop")
+    cut_power(shell, "m4")
+    reason = "it does not hear 1, and hears 1 with a failing disk"
+    eventually(lambda: reason in shell.run("status -m m0 --safe-to-stop", None))
+    shell.run("status -m m0 --safe-to-stop", 1)
+    file.rmdir()
+    shell.until("status -m m0 --safe-to-stop")
 
 
 @pytest.mark.parametrize("stop", [signal.SIGTERM, signal.SIGKILL])

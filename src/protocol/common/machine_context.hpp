@@ -2,6 +2,7 @@
 // connect machines take this alone, so they can touch neither shared memory nor any worker's row.
 #pragma once
 
+#include <bitset>
 #include <random>
 
 #include "base/assert.hpp"
@@ -42,6 +43,10 @@ struct MachineContext {
   // Some machine has run at a resolution above 0, or keeps a version from then, which may be ahead
   // of its worker's events. Each tells its neighbours, since the stamp may reach any worker.
   bool may_versions_lead = false;
+  bool is_record_failing = false;  // The incarnation record's last write failed, or hangs.
+  // The machines that cannot be counted on to record a boot, by their own last word: the disk
+  // refuses or hangs, or their own boot is not yet known. This one is included.
+  std::bitset<kMaxMachines> unfit;
   std::mt19937_64 random;
   Time now;
   Time started_at;

@@ -228,6 +228,7 @@ void Reservation::store() {
 
 void Reservation::on_stored(const Result<>& result) {
   const std::uint64_t version = std::exchange(storing_version_, 0);
+  context_.is_record_failing = !result;
   if (!result) {
     // After a failed sync the file cannot be trusted, so no vote is sent. A peer that asks again
     // causes the whole record to be written anew.
@@ -322,6 +323,8 @@ void Reservation::tick() {
         "answer "
         "to record more: once it has used the rest, it cannot start again until they do");
   }
+  context_.is_record_failing |=
+      storing_version_ != 0 && context_.now - stored_at_ > context_.tuning.state.disk_timeout;
   const bool is_urgent = context_.ready() && tried_version_ < floors_.urgent_version();
   if (floors_.saved_version() != floors_.version() &&
       (is_urgent || context_.now - stored_at_ > kBackgroundStoreInterval)) {

@@ -9,8 +9,9 @@ namespace hearsay {
 namespace {
 
 constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
-// Ends the section of an agent that cannot yet say whose state is unheard.
-constexpr unsigned kUndecided = 1;
+// Flags, which end the section if any is set.
+constexpr unsigned kUndecided = 1;  // The agent cannot yet say whose state is unheard.
+constexpr unsigned kUnfit = 2;      // See `MachineContext::unfit`.
 
 }  // namespace
 
@@ -47,7 +48,9 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
   }
   out.sized(roll_.bytes());
   out.sized(signs_.bytes());
-  if (!has_caught_up_) out.byte(kUndecided);
+  const unsigned flags =
+      (has_caught_up_ ? 0 : kUndecided) | (context_.unfit[context_.self] ? kUnfit : 0);
+  if (flags != 0) out.byte(flags);
 }
 
 void SignsOfLife::show_undecided(MachineId machine, bool is_undecided) const {
@@ -114,8 +117,10 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const Time clock = take_clock(in);
   const Bytes roll = in.sized();
   const Reader signs(in.sized());
-  const bool is_undecided = !in.empty() && in.byte() == kUndecided;
+  const unsigned flags = in.empty() ? 0 : in.byte();
   if (!in.ok()) return;
+  const bool is_undecided = (flags & kUndecided) != 0;
+  context_.unfit[machine] = (flags & kUnfit) != 0;
   const std::uint64_t epoch = edition.epoch;
   clocks_.note(machine, epoch, clock, written_at);
   roster_.note_heard(machine, written_at, transit);

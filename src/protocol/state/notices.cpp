@@ -1,6 +1,7 @@
 #include "protocol/state/notices.hpp"
 
 #include "protocol/epochs/numbers.hpp"
+#include "protocol/state/next_boot.hpp"
 
 namespace hearsay {
 namespace {
@@ -130,32 +131,19 @@ bool OwnNotice::do_witnesses_know_moves() const {
 }
 
 void OwnNotice::count() {
-  std::size_t members = 0;
-  std::size_t witnesses = 0;
-  std::size_t other_witnesses = 0;  // That know of the boot.
-  std::size_t lack_boot = 0;
-  std::size_t lack_moves = 0;
-  std::size_t never_started = 0;
-  for (const MachineEntry& machine : context_.fleet.machines) {
-    if (machine.retired) continue;
-    ++members;
-    witnesses += machine.witness ? 1 : 0;
-    if (machine.id == context_.self) continue;
-    const Taken taken = taken_by(machine.id);
-    other_witnesses += machine.witness && taken.boot ? 1 : 0;
-    lack_boot += taken.boot ? 0 : 1;
-    lack_moves += taken.moves ? 0 : 1;
-    never_started += taken.boot || may_have_run_(machine.id) ? 0 : 1;
-  }
-  // No machine can start without one of those witnesses, which tells it of this boot.
-  if (2 * other_witnesses < witnesses) never_started = 0;
-  lack_boot -= never_started;
-  const bool do_most_know = do_most_know_boot(lack_boot, members);
+  const BootTally boot(
+      context_, [&](MachineId one) { return taken_by(one).boot; }, may_have_run_);
+  const auto lack_moves =
+      static_cast<std::size_t>(std::ranges::count_if(context_.fleet.machines, [&](const auto& one) {
+        return !one.retired && !taken_by(one.id).moves;
+      }));
+  const bool do_most_know = boot.do_most_know();
   const bool rules_out_others =
       are_the_rest_too_few() || (do_witnesses_know_boot() && allows_for_second_clone());
   if (do_most_know && rules_out_others) dealings().is_boot_known.store(true);
   const bool do_enough_know =
-      (lack_moves == never_started || 2 * lack_moves <= members) && do_witnesses_know_moves();
+      (lack_moves == boot.never_started || 2 * lack_moves <= boot.members) &&
+      do_witnesses_know_moves();
   enough_since_ = do_enough_know ? std::min(enough_since_, context_.now) : kEndOfTime;
   if (do_enough_know && std::ranges::none_of(context_.fleet.machines, [&](const auto& machine) {
         return may_still_vouch(machine.id);

@@ -1,5 +1,7 @@
 #include "protocol/state/state_service.hpp"
 
+#include "protocol/state/next_boot.hpp"
+
 namespace hearsay {
 
 StateService::StateService(Context& context, const Routes& routes, Floors& floors,
@@ -121,6 +123,10 @@ void StateService::tick() {
   claims_.tick();
   fetches_.tick();
   lookups_.tick();
+  context_.unfit[context_.self] = store_.is_failing() || context_.is_record_failing ||
+                                  !context_.view.header->dealings.is_boot_known;
+  judge_next_boot(context_, roster_, membership_,
+                  [this](MachineId machine) { return may_have_run(machine); });
   context_.metrics.copies_kept = store_.versions().size();
   context_.metrics.copy_file_bytes = store_.file_bytes();
 }
