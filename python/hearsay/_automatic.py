@@ -30,6 +30,8 @@ class Automatic(Tracking):
 
     def _take_up(self, place: Place) -> Hand:
         """A callback that was given such a task has that one's message."""
+        if (hand := self._hands.get(place.handler)) is not None and hand.awaits_check:
+            self._check_for_drain(hand, place)
         hand = super()._take_up(place)
         if isinstance(place.handler, asyncio.AbstractEventLoop) and place.frames:
             for task in filter(asyncio.isfuture, arguments_of(place.frames[-1]) or ()):
@@ -48,12 +50,20 @@ class Automatic(Tracking):
         self._drop_if_empty(self._near(frame).handler)
 
     def begin_drain(self, frame: FrameType | None) -> None:
-        """A drain is what follows a Ctrl-C that was caught, of which its receives see nothing."""
+        """A drain is what follows a Ctrl-C that was caught, of which its receives see nothing. So
+        each message in hand is checked once: the caller's now, and another's at its next receive.
+        """
         now = Place(frame)
-        hand = self._hands.get(now.handler)
-        if hand and hand.messages and (before := hand.place) is not None:
-            if not before.is_interrupted_by(now) and before.may_be_cut_short_at(now):
-                self._end(now.handler, may_have_returned=False)
+        for handler, hand in list(self._hands.items()):
+            if handler is now.handler and not self._is_interrupted(hand, now):
+                self._check_for_drain(hand, now)
+            elif hand.messages:
+                hand.awaits_check = True
+
+    def _check_for_drain(self, hand: Hand, now: Place) -> None:
+        hand.awaits_check = False
+        if hand.messages and hand.place is not None and hand.place.may_be_cut_short_at(now):
+            self._end(now.handler, may_have_returned=False)
 
     def finish(self, worker: object, place: Place) -> None:
         hand = self._hands.get(place.handler)

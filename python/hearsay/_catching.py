@@ -8,10 +8,10 @@ from types import CodeType, FrameType, FunctionType, MethodType
 from typing import NamedTuple
 
 from ._approaches import approach_to
-from ._expressions import Listed, operand_at
 from ._flow import CALLS, flow_of
+from ._interruptions import interruption_takers
 from ._managers import passing_blocks
-from ._operands import callee_at, iterated_at, looped_over, only_argument_at, value_of
+from ._operands import callee_at, iterated_at, looped_over, only_argument_at
 from ._packages import is_hearsays
 
 
@@ -31,12 +31,13 @@ class Call(NamedTuple):
     inner: Call | None  # That one's own call, unless it was the receive.
     entry: int | None  # Where the frame had entered the worker's `with` block, which it never left.
     awaited: int | None  # Where it awaited a `wait_for` of the receive, which has returned.
+    is_whole_turn: bool  # To make it again with no exception is to be done with what it gave.
 
 
 @functools.lru_cache(maxsize=1024)
 def has_plain_way(code: CodeType, start: int, end: int) -> bool:
     flow = flow_of(code)
-    return flow.index_of(end) in flow.plain_reach(flow.index_of(start))
+    return flow.index_of(end) in flow.reach(flow.index_of(start))
 
 
 @functools.lru_cache(maxsize=1024)
@@ -49,6 +50,7 @@ def _has_way_through_catch(
     approach: range,
     entry: int | None,
     passing: frozenset[int],
+    takers: frozenset[int] | None,
     may_come_round: bool,
 ) -> bool:
     """No way goes through another `receive`, after which the message would not be in hand."""
@@ -66,7 +68,14 @@ def _has_way_through_catch(
         -1 if at is None else flow.index_of(at) for at in (receive, helper, entry)
     )
     return flow.leads_through_catch(
-        first, flow.index_of(end), stop, passing, helper=again, barrier=barrier, approach=approach
+        first,
+        flow.index_of(end),
+        stop,
+        passing,
+        helper=again,
+        barrier=barrier,
+        approach=approach,
+        takers=takers,
     )
 
 
@@ -105,18 +114,6 @@ def _would_receive_again(call: Call) -> bool:
         call = inner
 
 
-def _clauses_for_errors(frame: FrameType) -> frozenset[int]:
-    """Where those `except` blocks begin that are known to take nothing but an `Exception`."""
-    found = set()
-    for test, block in flow_of(frame.f_code).except_clauses():
-        taken = operand_at(frame.f_code, test)
-        names = taken.items if isinstance(taken, Listed) else [taken]
-        kinds = [value_of(frame, name) for name in names]
-        if all(isinstance(kind, type) and issubclass(kind, Exception) for kind in kinds):
-            found.add(block)
-    return frozenset(found)
-
-
 def may_have_caught(call: Call, now: int, stand: Stand | None, errors_too: bool = True) -> bool:
     """Between that call, which is over, and the offset `now`, by way of `stand`. Without
     `errors_too`, only Ctrl-C, an exit or a cancellation counts."""
@@ -125,23 +122,25 @@ def may_have_caught(call: Call, now: int, stand: Stand | None, errors_too: bool 
         stand = None
     is_loop = flow_of(code).is_loop(flow_of(code).index_of(offset))
 
-    def has_way(is_clear: bool, passing: frozenset[int]) -> bool:
+    def has_way(is_clear: bool, passing: frozenset[int], takers: frozenset[int] | None) -> bool:
         start = Stand(call.awaited if is_clear and call.awaited else offset, is_clear)
         legs = [(start, now)] if stand is None else [(start, stand.offset), (stand, now)]
-        helper = offset if is_clear and _would_receive_again(call) else None
+        is_repeat = call.is_whole_turn and now == offset
+        helper = offset if is_clear and (is_repeat or _would_receive_again(call)) else None
         receive = None if call.inner else offset if is_loop else helper
         approach = range(0) if helper is None or is_loop else _approach_to(call)
         return any(
             _has_way_through_catch(
-                code, *leg, receive, helper, approach, call.entry, passing, stand is None
+                code, *leg, receive, helper, approach, call.entry, passing, takers, stand is None
             )
             for leg in legs
         )
 
     # Most functions need no look at their variables.
-    return has_way(False, frozenset()) and has_way(
+    return has_way(False, frozenset(), None) and has_way(
         _is_clear(frame, offset, call.has_returned),
-        passing_blocks(frame) | (frozenset() if errors_too else _clauses_for_errors(frame)),
+        passing_blocks(frame),
+        None if errors_too else interruption_takers(frame),
     )
 
 

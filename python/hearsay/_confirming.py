@@ -44,6 +44,7 @@ class Hand:
     has_returned: bool = False
     messages: list[Message] = field(default_factory=list)  # The native receive adds to it.
     runs: dict[int, deque[Run]] = field(default_factory=dict)  # For `MANUAL`, by sender.
+    awaits_check: bool = False  # Another has begun a drain while these messages were in it.
     runs_place: Place | None = None  # Of the last receive that added to those.
 
     def is_empty(self) -> bool:
@@ -125,7 +126,12 @@ class Tracking(Individual, ABC):
 
     def come_back(self, worker: object, place: Place) -> list[Message]:
         hand = self._hands.get(place.handler)
-        if hand is None or hand.place is not place or (place.task and place.has_caught_a_cancel()):
+        if (
+            hand is None
+            or hand.place is not place
+            or hand.awaits_check
+            or (place.task and place.has_caught_a_cancel())
+        ):
             if hand is not None and self._is_interrupted(hand, place):
                 return hand.messages  # They share the fate of the interrupted message.
             hand = self._take_up(place)

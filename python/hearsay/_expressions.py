@@ -49,6 +49,8 @@ Expression: TypeAlias = Name | Called | Listed | Computed | Inherited | CodeType
 _NULL = Name(-1, "")
 _VARIABLES = {"LOAD_FAST", "LOAD_FAST_CHECK", "LOAD_DEREF", "LOAD_NAME", "LOAD_GLOBAL"}
 _FILLERS = {"EXTENDED_ARG", "KW_NAMES", "NOP", "PRECALL"}
+# How the names begin of instructions that at most drop the top of the stack.
+_DROPS = ("POP_TOP", "POP_JUMP", "JUMP")
 _TAKERS = {
     *("GET_ITER", "GET_AITER", "GET_YIELD_FROM_ITER", "GET_AWAITABLE"),
     *("BEFORE_WITH", "BEFORE_ASYNC_WITH"),
@@ -99,10 +101,17 @@ def _step(stack: list[Expression], index: int, one: dis.Instruction) -> None:
         stack.append(pop(1 - effect)[-1])
     elif effect == 1 and name.startswith(("LOAD_CONST", "LOAD_CLOSURE", "BUILD_")):
         stack.append(operand if isinstance(operand, CodeType) else None)
+    elif name.startswith(_DROPS):
+        pop(-dis.stack_effect(one.opcode, one.arg, jump=False))
     elif name == "SWAP":
         stack.clear()
     else:  # It may have replaced the value that it leaves on top, and those that it adds.
         stack += [None] * (len(pop(1 + max(0, -effect))) + effect)
+
+
+def _common_to(stacks: list[list[Expression]]) -> list[Expression]:
+    levels = zip(*(stack[::-1] for stack in stacks))
+    return [first if all(one is first for one in rest) else None for first, *rest in levels][::-1]
 
 
 @functools.lru_cache(maxsize=256)
@@ -110,9 +119,15 @@ def _results_of(code: CodeType) -> list[Expression]:
     flow = flow_of(code)
     stack: list[Expression] = []
     results: list[Expression] = []
+    arrivals: dict[int, list[list[Expression]]] = {}  # The stacks that jumps bring.
     for index, one in enumerate(flow.instructions):
         if index in flow.meetings:
-            stack.clear()
+            ways = arrivals.pop(index, []) + [stack] * flow.goes_on(index - 1)
+            stack = [] if index in flow.reentries else _common_to(ways)
+        if index in flow.jumps:
+            effect = dis.stack_effect(one.opcode, one.arg, jump=True)
+            kept = stack[: effect or None] if one.opname.startswith(_DROPS) else []
+            arrivals.setdefault(flow.jumps[index], []).append(kept)
         if one.opname not in _FILLERS:
             _step(stack, index, one)
         results.append(stack[-1] if stack else None)

@@ -64,6 +64,7 @@ class Readers:
         now = Place(frame)
         for place in list(self._last_words.values()):
             if is_dropped or place.handler is now.handler or not is_running(place.handler):
+                place.is_last_word = True
                 place.end_at_owner(worker)
                 if not place.is_finished_at(now):
                     return True

@@ -59,24 +59,35 @@ class Flow:
         }
         # Where a way may come from another instruction than the one before.
         self.meetings = {*self.jumps.values(), *self._handlers.values()}
+        # Those to which one may come by an exception, or from further on.
+        self.reentries = {
+            *self._handlers.values(),
+            *(to for at, to in self.jumps.items() if to <= at),
+        }
 
     def index_of(self, offset: int) -> int:
         index = bisect.bisect_right(self._offsets, offset) - 1
         # A frame of Python 3.11 may stand at either half of a call.
         return index + (index >= 0 and self.names[index] == "PRECALL")
 
+    def goes_on(self, index: int) -> bool:
+        """Whether the next instruction can follow that one."""
+        return self.names[index] not in _NO_NEXT and index + 1 < len(self.names)
+
     def plain_steps(self, index: int) -> Iterator[int]:
-        if self.names[index] not in _NO_NEXT and index + 1 < len(self.names):
+        if self.goes_on(index):
             yield index + 1
         if index in self.jumps:
             yield self.jumps[index]
         if index in self._handlers and self.names[self._handlers[index]] in _ENDS_OF_ITERATION:
             yield self._handlers[index]
 
-    def plain_reach(self, start: int) -> set[int]:
+    def reach(self, start: int, by_exceptions_too: bool = False) -> set[int]:
         found, left = {start}, [start]
         while left:
-            fresh = set(self.plain_steps(left.pop())) - found
+            index = left.pop()
+            handler = self._handlers.get(index, index) if by_exceptions_too else index
+            fresh = {*self.plain_steps(index), handler} - found
             found |= fresh
             left += fresh
         return found
@@ -120,11 +131,16 @@ class Flow:
                 if handler is not None and self.names[handler + 1] == "WITH_EXCEPT_START":
                     yield index, handler + 1
 
-    def except_clauses(self) -> Iterator[tuple[int, int]]:
-        """For each that names types, where it tests for them, and where its block begins."""
+    def except_clauses(self) -> Iterator[tuple[int | None, int]]:
+        """For each, where it tests for types, unless it is bare, and where its block begins."""
         for index, name in enumerate(self.names):
+            bare = index + 1 if name == "PUSH_EXC_INFO" else None
             if name in ("CHECK_EXC_MATCH", "CHECK_EG_MATCH"):
-                yield index, min(at for at in self.jumps if at > index) + 1
+                branch = min(at for at in self.jumps if at > index)
+                yield index, branch + 1
+                bare = self.jumps[branch] if name == "CHECK_EXC_MATCH" else None
+            if bare is not None and self.names[bare] == "POP_TOP":
+                yield None, bare
 
     def catcher_of(self, index: int) -> int | None:
         """Where an error that is raised there goes."""
@@ -143,26 +159,32 @@ class Flow:
         helper: int = -1,
         barrier: int = -1,
         approach: Container[int] = (),
+        takers: Container[int] | None = None,
     ) -> bool:
         """Whether a way from `start` to `end` has an exception, and makes no new call at `stop`.
 
         Only an exception leads on from the places in `passing`, as where a `with` block that
         swallows none is told of one. To come to the call at `helper` with no exception is to be
         done with the message. No way leads through `barrier`, or by an error from `approach`.
+        With `takers`, only an exception counts that leads through one of those.
         """
         found = {(start, has_caught)}
         left = list(found)
         while left:
             index, has_caught = left.pop()
+            has_caught |= takers is not None and index in takers
             steps = [] if index in passing else [(to, has_caught) for to in self.plain_steps(index)]
             handler = self._handlers.get(index)
             if handler is not None and not self.is_move(index) and index not in approach:
-                steps.append((handler, has_caught or self.names[handler] not in _ENDS_OF_ITERATION))
+                counts = takers is None and self.names[handler] not in _ENDS_OF_ITERATION
+                steps.append((handler, has_caught or counts))
             for step in steps:
                 if step[0] == stop and self.names[stop] == "FOR_ITER":
                     # It may run out with no call, as `islice` does.
                     step = stop if end == stop else self.jumps[stop], step[1]
                 elif step[0] in (stop, barrier) or step == (helper, False):
+                    if step == (end, True) and end == stop:
+                        return True
                     continue
                 if step not in found:
                     found.add(step)
@@ -238,5 +260,5 @@ def is_on_its_way(error: BaseException) -> bool:
         return True
     frame = error.__traceback__.tb_frame
     flow = flow_of(frame.f_code)
-    ahead = {flow.names[one] for one in flow.plain_reach(flow.index_of(frame.f_lasti))}
+    ahead = {flow.names[one] for one in flow.reach(flow.index_of(frame.f_lasti))}
     return "RERAISE" in ahead or "POP_EXCEPT" not in ahead

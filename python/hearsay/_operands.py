@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import inspect
 from itertools import dropwhile
-from types import CodeType, FrameType
+from types import CodeType, FrameType, MemberDescriptorType
 
 from ._expressions import Called, Expression, Inherited, Name, call_at, source_at
 from ._flow import flow_of
@@ -29,12 +29,9 @@ def is_bound_twice(code: CodeType, variable: str) -> bool:
 
 
 def may_change(code: CodeType, name: Name) -> bool:
-    """Whether the function gives the variable its value later, or in a loop."""
-    jumps = flow_of(code).jumps
-    return any(
-        store > name.load or any(to <= store <= at for at, to in jumps.items())
-        for store in stores_to(code, name.variable)
-    )
+    """Whether the function may give the variable a value after it has loaded it there."""
+    stores = stores_to(code, name.variable)
+    return bool(stores) and not flow_of(code).reach(name.load, True).isdisjoint(stores)
 
 
 def _inherited(frame: FrameType, attribute: str) -> object:
@@ -44,6 +41,16 @@ def _inherited(frame: FrameType, attribute: str) -> object:
     kinds = type(values.get(code.co_varnames[0])).__mro__
     later = list(dropwhile(lambda kind: kind is not values.get("__class__"), kinds))[1:]
     return next((vars(kind)[attribute] for kind in later if attribute in vars(kind)), UNKNOWN)
+
+
+def _attribute_of(owner: object, attribute: str) -> object:
+    found = inspect.getattr_static(owner, attribute, UNKNOWN)
+    if not isinstance(found, MemberDescriptorType) or isinstance(owner, type):
+        return found
+    try:
+        return found.__get__(owner)  # One of its `__slots__`.
+    except (AttributeError, TypeError):
+        return UNKNOWN
 
 
 def value_of(frame: FrameType, name: Expression) -> object:
@@ -59,7 +66,7 @@ def value_of(frame: FrameType, name: Expression) -> object:
     value = next((scope[name.variable] for scope in scopes if name.variable in scope), UNKNOWN)
     for attribute in name.attributes:
         if value is not UNKNOWN:
-            value = inspect.getattr_static(value, attribute, UNKNOWN)
+            value = _attribute_of(value, attribute)
     return value
 
 

@@ -44,7 +44,7 @@ class Place:
 
     __slots__ = (
         *("handler", "task", "frame", "frames", "offsets", "error", "cancels"),
-        *("escapes", "stands", "is_of_loop", "entry", "relay"),
+        *("escapes", "stands", "is_of_loop", "entry", "relay", "is_last_word"),
     )
 
     def __init__(self, frame: FrameType | None) -> None:
@@ -57,6 +57,7 @@ class Place:
         # Where each frame stood, by its `id`, when such a loop was left in any other way.
         self.stands: dict[int, tuple[int, bool]] = {}
         self.is_of_loop = False
+        self.is_last_word = False  # Outcomes were read here after the worker had closed.
         # The frame that is in the worker's `with` block, and where that starts.
         self.entry: tuple[FrameType, int] | None = None
         # The `wait_for` through which the caller gets the message, and where it awaits that.
@@ -129,7 +130,8 @@ class Place:
             entry = self.entry[1] if self.entry and self.entry[0] is frame else None
             inner = calls[-1] if calls else None
             is_back = self._is_plain_call(at) and not any(raised[at - 1 : at])
-            calls.append(Call(frame, self.offsets[at], is_back, inner, entry, awaited))
+            offset = self.offsets[at]
+            calls.append(Call(frame, offset, is_back, inner, entry, awaited, self.is_last_word))
             awaited = None
         return calls[-1]
 
@@ -209,7 +211,15 @@ class Place:
 
     def may_be_cut_short_at(self, now: Place) -> bool:
         """Also by Ctrl-C or the like that has been caught, and has left no trace."""
-        return self.is_cut_short_at(now) or self._may_have_caught(now.frames, errors_too=False)
+        has_timed_out = any(
+            has_raised and package_of(frame) == "asyncio"  # As `wait_for` does.
+            for frame, has_raised in zip(self.frames, self._raised(now.frames))
+        )
+        return (
+            has_timed_out
+            or self.is_cut_short_at(now)
+            or self._may_have_caught(now.frames, errors_too=False)
+        )
 
     def goes_on_at(self, now: Place) -> bool:
         """Whether the handler is still at its work there, though it may have caught an error."""

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import PATIENCE, eventually, in_event_loop, run
+from conftest import PATIENCE, eventually, in_event_loop, run, work
 
 import hearsay
 from hearsay import AsyncWorker
@@ -199,3 +199,33 @@ def test_a_closed_worker_that_is_left_until_exit_under_gevent_goes_quietly(fleet
         print(len(worker.outcomes()))
     """
     assert run(fleet, program) == "1\n"
+
+
+@pytest.mark.parametrize("error", [None, LookupError])
+def test_sessions_in_a_retry_loop_answer_for_what_they_read_after_closing(fleet, w1, error):
+    class Service:
+        def session(self):
+            self.worker = hearsay.Worker(fleet, "w0")
+            self.worker.send(1, b"", expires=0)
+            with pytest.raises(hearsay.Undelivered):
+                self.worker.close(PATIENCE)
+            counts.append(len(self.worker.outcomes()))
+
+    def retry(service):
+        for _ in range(2):
+            try:
+                service.session()
+            except LookupError:
+                pass
+
+    def retry_with_the_work(service):
+        for _ in range(2):
+            try:
+                service.session()
+                work(error)
+            except LookupError:
+                pass
+
+    counts = []
+    (retry_with_the_work if error else retry)(Service())
+    assert counts == [1, 2 if error else 1]

@@ -72,6 +72,12 @@ def fates_after(statement, w0, w1, error):
             with contextlib.suppress(LookupError):
                 super().run()
 
+    class Slotted:
+        __slots__ = ["job"]
+
+    slotted = Slotted()
+    slotted.job = Job()
+
     class Made:
         def __init__(self):
             step()
@@ -84,6 +90,7 @@ def fates_after(statement, w0, w1, error):
 
     names = {
         "__name__": __name__,
+        "contextlib": contextlib,
         "itertools": itertools,
         "operator": operator,
         **locals(),
@@ -114,6 +121,7 @@ def fates_after(statement, w0, w1, error):
         "(dispatch if w1 else step)()",
         "(lambda: step)() and dispatch()",
         "{0: dispatch}.get(0, step)()",
+        "(w1 and dispatch or step)(*([] if w1 else ()))",
         "run = step\nrun = dispatch\nrun()",
         "for run in (dispatch, step):\n if run is dispatch: run()",
         "bound_dispatch()",
@@ -148,6 +156,9 @@ def test_a_callback_that_returns_to_a_loop_in_c_is_done(w0, w1, statement):
         "job.run(1, key=2)",
         "job.run_static()",
         "job.result",
+        "job.run(1 if w1 else 2, w1 and 3, *[], key=w1 or 4)",
+        "slotted.job.run(*[])",
+        "with contextlib.nullcontext(): pass\nmade = [job][0]\nmade.run(*[])",
         "Heir().run()",
         "Made()",
         "bound_step()",

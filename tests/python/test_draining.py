@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import signal
 
 import pytest
-from conftest import PATIENCE, fates, in_event_loop, work
+from conftest import PATIENCE, eventually, fates, in_event_loop, work
 
 from hearsay import AsyncWorker, Empty, Fate, Worker
 
@@ -55,8 +56,68 @@ def in_the_same_loop(worker, error):
             worker.stop_receiving()
 
 
+def by_a_bare_except(worker, error):
+    try:
+        work(worker.receive(PATIENCE) and error)
+    except:  # noqa: E722
+        pass
+    drain(worker)
+
+
+def as_an_error_of_its_own(worker, error):
+    try:
+        try:
+            work(worker.receive(PATIENCE) and error)
+        except KeyboardInterrupt:
+            raise LookupError
+    except LookupError:
+        pass
+    drain(worker)
+
+
+def signal_a_stop(worker, error):
+    def on_signal(number, frame):
+        worker.stop_receiving()
+        work(error)
+
+    before = signal.signal(signal.SIGUSR1, on_signal)
+    try:
+        signal.raise_signal(signal.SIGUSR1)
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def from_a_signal_handler_that_stops(worker, error):
+    try:
+        signal_a_stop(worker, worker.receive(PATIENCE) and error)
+    except KeyboardInterrupt:
+        pass
+    assert list(worker) == []
+
+
+def from_one_in_the_same_loop(worker, error):
+    while True:
+        try:
+            worker.receive(PATIENCE)
+            signal_a_stop(worker, error)
+        except Empty:
+            return
+        except KeyboardInterrupt:
+            pass
+
+
 @pytest.mark.parametrize(
-    "consume", [after_the_except_block, around_a_helper, by_suppress, in_the_same_loop]
+    "consume",
+    [
+        after_the_except_block,
+        around_a_helper,
+        by_suppress,
+        in_the_same_loop,
+        by_a_bare_except,
+        as_an_error_of_its_own,
+        from_a_signal_handler_that_stops,
+        from_one_in_the_same_loop,
+    ],
 )
 def test_a_drain_confirms_nothing_that_ctrl_c_cut_short(w0, w1, consume):
     w0.send(1, b"")
@@ -72,6 +133,35 @@ def catching_only_errors(worker, error):
     except (LookupError, OSError):
         pass
     drain(worker)
+
+
+ERRORS = (LookupError, OSError)
+
+
+def catching_errors_in_other_ways(worker, error):
+    for _ in worker:
+        with contextlib.suppress(OSError, LookupError):
+            work(error)
+        try:
+            work(error)
+        except ERRORS:
+            pass
+        try:
+            work(error)
+        except* LookupError:
+            pass
+        worker.stop_receiving()
+
+
+def stopped_by_a_signal_handler(worker, error):
+    try:
+        for _ in worker:
+            try:
+                signal_a_stop(worker, error)
+            except Exception:
+                pass
+    except KeyboardInterrupt:
+        pass
 
 
 def with_ctrl_c_caught_further_out(worker, error):
@@ -105,6 +195,8 @@ def at_a_messages_request(worker, error):
     "consume",
     [
         catching_only_errors,
+        catching_errors_in_other_ways,
+        stopped_by_a_signal_handler,
         with_ctrl_c_caught_further_out,
         after_a_loop_that_was_left,
         at_a_messages_request,
@@ -142,6 +234,90 @@ async def test_a_task_that_was_cancelled_confirms_nothing_by_asking_again(
     async with AsyncWorker(fleet, "w1") as worker:
         await asyncio.gather(consume(), return_exceptions=True)
     assert fates(w0) == [Fate.UNKNOWN if cancellation == "caught" else Fate.DELIVERED]
+
+
+@in_event_loop
+async def test_a_cancellation_spoils_no_later_message_of_the_same_receive(fleet, w0):
+    async def swallow_one():
+        asyncio.current_task().cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.Future()
+
+    async def consume():
+        for turn in range(3):
+            await worker.receive(PATIENCE)
+            if turn == 0:
+                await swallow_one()
+
+    w0.send_to_all([1] * 3, b"")
+    async with AsyncWorker(fleet, "w1") as worker:
+        eventually(lambda: worker.stats().unread == 3)
+        await asyncio.create_task(consume())
+    assert fates(w0) == [Fate.UNKNOWN, Fate.DELIVERED, Fate.DELIVERED]
+
+
+async def serve(worker, interrupt):
+    await worker.receive(PATIENCE)
+    interrupt()
+    await asyncio.Future()
+
+
+async def by_a_supervisor(worker):
+    def stop():
+        worker.stop_receiving()
+        task.cancel()
+
+    task = asyncio.current_task()
+    try:
+        await serve(worker, lambda: asyncio.get_running_loop().call_soon(stop))
+    except asyncio.CancelledError:
+        task.uncancel()
+    assert [message async for message in worker] == []
+
+
+async def by_a_time_limit(worker):
+    try:
+        async with asyncio.timeout(None) as limit:
+            await serve(worker, lambda: limit.reschedule(0))
+    except TimeoutError:
+        pass
+    assert await stop_and_list(worker) == []
+
+
+async def by_wait_for(worker):
+    try:
+        # The message is waiting, and this leaves the loop many turns to take it.
+        await asyncio.wait_for(serve(worker, str), 1)
+    except TimeoutError:
+        pass
+    assert await stop_and_list(worker) == []
+
+
+async def by_a_sibling(worker):
+    async def fail():
+        raise LookupError
+
+    try:
+        async with asyncio.TaskGroup() as group:
+            await serve(worker, lambda: group.create_task(fail()))
+    except Exception:
+        pass
+    assert await stop_and_list(worker) == []
+
+
+async def stop_and_list(worker):
+    worker.stop_receiving()
+    return [message async for message in worker]
+
+
+@pytest.mark.parametrize("consume", [by_a_supervisor, by_a_time_limit, by_wait_for, by_a_sibling])
+@in_event_loop
+async def test_a_drain_confirms_nothing_whose_cancellation_was_withdrawn(fleet, w0, consume):
+    async with AsyncWorker(fleet, "w1") as worker:
+        w0.send(1, b"")
+        eventually(lambda: worker.stats().unread)
+        await asyncio.create_task(consume(worker))
+    assert fates(w0) == [Fate.UNKNOWN]
 
 
 class Source:
