@@ -237,8 +237,10 @@ async def test_a_task_that_was_cancelled_confirms_nothing_by_asking_again(
 
 
 @in_event_loop
-async def test_a_cancellation_spoils_no_later_message_of_the_same_receive(fleet, w0):
+async def test_a_cancellation_spoils_no_later_message_of_the_same_receive(fleet, w0, open_worker):
     async def swallow_one():
+        other.send_to_all([1, 1], b"")  # The first message holds back word of its own channel.
+        eventually(lambda: worker.stats().unread == 2)
         asyncio.current_task().cancel()
         with contextlib.suppress(asyncio.CancelledError):
             await asyncio.Future()
@@ -249,11 +251,12 @@ async def test_a_cancellation_spoils_no_later_message_of_the_same_receive(fleet,
             if turn == 0:
                 await swallow_one()
 
-    w0.send_to_all([1] * 3, b"")
+    other = open_worker("w2")
+    w0.send(1, b"")
     async with AsyncWorker(fleet, "w1") as worker:
-        eventually(lambda: worker.stats().unread == 3)
+        eventually(lambda: worker.stats().unread)
         await asyncio.create_task(consume())
-    assert fates(w0) == [Fate.UNKNOWN, Fate.DELIVERED, Fate.DELIVERED]
+    assert (fates(w0), fates(other)) == ([Fate.UNKNOWN], [Fate.DELIVERED] * 2)
 
 
 async def serve(worker, interrupt):
