@@ -42,7 +42,7 @@ Exchange::Exchange(Context& context, Network& network)
       fates(context, residents, sessions, requests),
       outbound(context, residents, roster, sessions, requests, network.extra_links, departures,
                nominations, fates),
-      inbound(context, residents, holders, sessions,
+      inbound(context, residents, roster, holders, sessions,
               Expiry(context, network.routes, roster, clocks)),
       owed_rows(context, residents, roster, requests, departures),
       context_(context),

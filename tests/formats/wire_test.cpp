@@ -40,6 +40,10 @@ TEST(WireFormat, TheEncodersAreUnchanged) {
     RunHeader{kName, kBinding, {kSender, 1}, Knowledge::unchanged, true, false, false, true}.put(
         out);
   });
+  show("the head of a run with its sender's sign of life", [&](Buffer& out) {
+    RunHeader{.name = kName, .binding = kBinding, .first = {kSender, 1}, .alive_at = 60 * kSecond}
+        .put(out);
+  });
   show("a tally of three runs, the second an exception", [&](Buffer& out) {
     Tally{3, 2}.put(out);
   });

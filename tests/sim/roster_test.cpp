@@ -1,7 +1,6 @@
 // What an agent says of other machines' workers, across its own restarts and their reboots.
 #include <gtest/gtest.h>
 
-#include "protocol/common/wire.hpp"
 #include "sim/world/rig.hpp"
 
 namespace hearsay::sim {
@@ -80,14 +79,7 @@ TEST(Roster, AMessageDoesNotLeaveForAWorkerOfABootThatIsKnownToBeOver) {
   Computer& there = rig.computers[1];
   rig.workers[1].reset();
   there.power_off();
-  // An agent ignores a bulletin that names it as the origin.
-  rig.network.tamper = [&](const Station& from, std::vector<std::byte>& records) {
-    constexpr std::size_t kOriginAt = 4 + sizeof(Time);
-    for (std::size_t at = 0; &from == &there.station && at < records.size();
-         at += record_size(Bytes(records).subspan(at))) {
-      if (static_cast<Record>(records[at]) == Record::bulletin) records[at + kOriginAt] = {};
-    }
-  };
+  rig.lose_bulletins(there, rig.computers[0]);
   there.power_on();
   rig.workers[1] = std::make_unique<WorkerProcess>(there, 1, Confirm::automatic);
   ASSERT_TRUE(rig.boot());

@@ -29,6 +29,9 @@ enum class Knowledge : std::uint8_t {
 // Starts a run of consecutive messages on one channel. Its knowledge follows, and then for each
 // message the steps of its event and send count, and its payload.
 struct RunHeader {
+  // Coarse, since every run pays for its digits.
+  static constexpr Time kAliveUnit = 50 * kMillisecond;
+
   ChannelName name;
   Binding binding = 0;
   Mark first;
@@ -39,6 +42,9 @@ struct RunHeader {
   bool expiring = false;                    // Each message also has the step of its time of expiry.
   bool tallied = false;                     // See `Tally`.
   std::optional<RoomRequest> request = {};  // Last, and of a fixed size, so it can be patched.
+  // When that incarnation last showed life, on its machine's clock, or 0. Bulletins say so too, but
+  // go another way, and one from a starved agent can be seconds older than the messages beside it.
+  Time alive_at = 0;
 
   void put(Buffer& out) const {
     out.fixed(name);
@@ -46,7 +52,9 @@ struct RunHeader {
     out.step(binding, first.incarnation);
     out.varint(first.number);
     out.byte(static_cast<unsigned>(knowledge) | (leads ? 4U : 0U) | (resent ? 8U : 0U) |
-             (request ? 16U : 0U) | (expiring ? 32U : 0U) | (tallied ? 64U : 0U));
+             (request ? 16U : 0U) | (expiring ? 32U : 0U) | (tallied ? 64U : 0U) |
+             (alive_at > 0 ? 128U : 0U));
+    if (alive_at > 0) out.varint(static_cast<std::uint64_t>(alive_at / kAliveUnit));
     if (request) out.fixed(*request);
   }
   static RunHeader take(Reader& in) {
@@ -60,6 +68,7 @@ struct RunHeader {
     run.resent = (bits & 8) != 0;
     run.expiring = (bits & 32) != 0;
     run.tallied = (bits & 64) != 0;
+    if ((bits & 128) != 0) run.alive_at = in.below<Time>(kEndOfTime / 4 / kAliveUnit) * kAliveUnit;
     if ((bits & 16) != 0) run.request = in.fixed<RoomRequest>();
     if (run.first.incarnation == 0 || run.name.sender >= kMaxWorkers ||
         (run.tallied && run.request))

@@ -15,6 +15,15 @@ constexpr std::size_t kLeastRunBytes = 4 << 10;
 
 bool is_large(const Waiting& message) { return message.envelope.length > kLargestSmall; }
 
+// 0 if that incarnation has ended. A successor that has made its request shows life in its place.
+Time last_sign_of(const Resident& sender, Incarnation incarnation) {
+  const MailboxHeader& header = *sender.mailbox.header;
+  const Permit& permit = sender.permit();
+  if (permit.phase != Phase::running || permit.incarnation != incarnation) return 0;
+  const Time shown = std::clamp<Time>(header.life.load(), 0, kEndOfTime / 8);
+  return header.request.load() == permit.request ? shown : 0;
+}
+
 }  // namespace
 
 // The receiver's ring is most likely as large as this machine's.
@@ -108,6 +117,8 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
                     channel.bytes - outbox.message(channel.head).letter() > ungranted_bytes() / 2;
   const bool resent = message->envelope.mark <= channel.state.left;
   tallied = tallied && channel.lane == 0 && !asks;
+  const Time alive_at =
+      session.peer != context_.self ? last_sign_of(sender, message->envelope.mark.incarnation) : 0;
   const RunHeader run{.name = {sender.id, receiver},
                       .binding = channel.state.binding,
                       .first = message->envelope.mark,
@@ -116,7 +127,8 @@ bool Departures::send_run(Session& session, Resident& sender, WorkerId receiver,
                       .resent = resent,
                       .expiring = message->envelope.expires_at != kEndOfTime,
                       .tallied = tallied,
-                      .request = asks ? std::optional(RoomRequest{}) : std::nullopt};
+                      .request = asks ? std::optional(RoomRequest{}) : std::nullopt,
+                      .alive_at = alive_at};
   const bool exact = run.knowledge != Knowledge::machine_row;
   // A resent run may be overtaken or lost after its messages are known to be accepted.
   channel.row_version = exact && !run.resent ? sender.row.version() : 0;

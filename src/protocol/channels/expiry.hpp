@@ -1,5 +1,6 @@
-// How a message's time of expiry travels. It is sent as it stands on the sender's clock, and placed
-// on the receiver's by what bulletins say of the two. Every error makes it earlier.
+// How a message's time of expiry travels, and its sender's sign of life. Each is sent as it stands
+// on the sender's clock, and placed on the receiver's by what bulletins say of the two. Every error
+// makes it earlier.
 #pragma once
 
 #include "protocol/liveness/origin_clocks.hpp"
@@ -27,16 +28,26 @@ class Expiry {
   [[nodiscard]] std::uint32_t lifetime(MachineId machine, std::uint64_t on_the_wire) const {
     if (on_the_wire == 0) return 0;
     constexpr std::uint64_t kLatest = kEndOfTime / kMicrosecond / 4;
-    Time expires_at =
-        here(machine, static_cast<Time>(std::min(on_the_wire, kLatest)) * kMicrosecond);
-    // Linux lets a time server bend a clock's rate by 500 ppm, so two may differ by a thousandth.
-    if (machine != context_.self)
-      expires_at -= std::max<Time>(expires_at - roster_.heard_at(machine), 0) / 1000;
+    const Time expires_at = allow_for_drift(
+        machine, here(machine, static_cast<Time>(std::min(on_the_wire, kLatest)) * kMicrosecond));
     return static_cast<std::uint32_t>(
         std::clamp<Time>((expires_at - context_.now) / kMillisecond, 0, 0xfffffffe) + 1);
   }
 
+  // A moment that has passed. Nothing if it cannot be placed, or the two clocks have been set
+  // apart.
+  [[nodiscard]] std::optional<Time> past(MachineId machine, Time there) const {
+    const Time moment = here(machine, there);
+    if (!can_place(machine) || moment > context_.now) return std::nullopt;
+    return allow_for_drift(machine, moment);
+  }
+
  private:
+  // Linux lets a time server bend a clock's rate by 500 ppm, so two may differ by a thousandth.
+  [[nodiscard]] Time allow_for_drift(MachineId machine, Time moment) const {
+    if (machine == context_.self) return moment;
+    return moment - std::max<Time>(moment - roster_.heard_at(machine), 0) / 1000;
+  }
   [[nodiscard]] Time here(MachineId machine, Time there) const {
     if (machine == context_.self) return there;
     return clocks_.here(machine, routes_.identity(machine).epoch, there);

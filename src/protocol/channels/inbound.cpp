@@ -389,6 +389,8 @@ std::uint32_t Inbound::queue(Resident& receiver, const RunHeader& run, const Row
     grants.request(sender, *run.request, session.round_trip(), context_.now);
   }
   if (queued == 0) return 0;
+  if (const auto sign = run.alive_at != 0 ? expiry_.past(session.peer, run.alive_at) : std::nullopt)
+    roster_.note_message(sender, run.first.incarnation, *sign);
   receiver.inbox.publish(sender, {letter.mark.incarnation, letter.mark.number - 1}, queued);
   receiver.wake_for(kMessages);
   status_delay.note_arrival(run.name);

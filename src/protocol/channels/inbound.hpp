@@ -13,10 +13,11 @@ namespace hearsay {
 
 class Inbound {
  public:
-  Inbound(Context& context, const Residents& residents, Holders& holders, Sessions& sessions,
-          const Expiry& expiry)
+  Inbound(Context& context, const Residents& residents, Roster& roster, Holders& holders,
+          Sessions& sessions, const Expiry& expiry)
       : context_(context),
         residents_(residents),
+        roster_(roster),
         holders_(holders),
         sessions_(sessions),
         expiry_(expiry) {}
@@ -94,6 +95,7 @@ class Inbound {
 
   Context& context_;
   const Residents& residents_;
+  Roster& roster_;
   Holders& holders_;
   Sessions& sessions_;
   Expiry expiry_;

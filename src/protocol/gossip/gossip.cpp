@@ -171,7 +171,6 @@ void Gossip::update() {
   if (context_.now >= next_due()) write(hurried_);
 }
 
-// A machine that is not heard has no worker that an answer could name.
 void Gossip::count_feeds_behind() const {
   ViewHeader& view = *context_.view.header;
   std::uint32_t behind = 0;
@@ -179,8 +178,8 @@ void Gossip::count_feeds_behind() const {
     const FeedTimes& times = view.feeds[index];
     const Time oldest = std::min(times.holders.load(std::memory_order_relaxed),
                                  times.keepers.load(std::memory_order_relaxed));
-    behind +=
-        context_.now - oldest >= kFeedBehind && roster_.is_heard(static_cast<MachineId>(index));
+    behind += context_.now - oldest >= kFeedBehind &&
+              roster_.is_in_answers(static_cast<MachineId>(index));
   }
   view.machines_behind.store(behind, std::memory_order_relaxed);
 }

@@ -160,7 +160,7 @@ void HolderFeed::publish_claims_as_of() {
   ViewHeader& view = *context_.view.header;
   Time as_of = refill_ == Refill::none ? context_.now : kLongAgo;
   for (const MachineEntry& machine : context_.fleet.machines) {
-    if (roster_.is_heard(machine.id))
+    if (roster_.is_in_answers(machine.id))
       as_of = std::min(as_of, view.feeds[machine.id].holders.load(std::memory_order_relaxed));
   }
   view.claims_as_of.store(as_of, std::memory_order_release);

@@ -241,6 +241,25 @@ bool Roster::renew(WorkerId worker, const Life& report) {
   return true;
 }
 
+void Roster::note_message(WorkerId worker, Incarnation incarnation, Time alive_at) {
+  std::atomic<Time>& heard_after = context_.view.heard(worker).after;
+  if (alive_at > heard_after.load()) heard_after.store(alive_at, std::memory_order_release);
+  const LifeRecord& life = lives_[worker];
+  // A successor's signs must not keep its predecessor among the living.
+  const bool is_its_sign = life.phase == Phase::running
+                               ? incarnation == life.incarnation
+                               : life.incarnation != 0 && incarnation > life.incarnation;
+  if (!is_its_sign || alive_at <= this->alive_at(worker)) return;
+  const bool was_in_answers = is_in_answers(life.machine);
+  Time& sent_at = entry_for(sent_at_, life.machine);
+  sent_at = std::max(sent_at, alive_at);
+  // Until the next count, as for a machine that is heard again.
+  if (!was_in_answers && is_in_answers(life.machine))
+    context_.view.header->machines_behind.fetch_add(1);
+  context_.view.vitals(worker).alive_at.store(alive_at, std::memory_order_release);
+  if (briefs_[worker].flag != Flag::alive && life.phase == Phase::running) judge(worker, as_of());
+}
+
 void Roster::end_earlier_boots(const Life& heading) {
   for (std::size_t worker = 0; worker < lives_.size(); ++worker) {
     const LifeRecord& life = lives_[worker];

@@ -28,6 +28,9 @@ class Roster {
   // The same for a report in which only the times and the unread count are new. False, with
   // nothing changed, if another machine has spoken for the worker meanwhile.
   bool renew(WorkerId worker, const Life& report);
+  // A new message of that incarnation is about to be queued here. It left after `alive_at`, when
+  // its sender showed life.
+  void note_message(WorkerId worker, Incarnation incarnation, Time alive_at);
   // Call on any news of a boot, with a report that names no incarnation. Its roll may come late,
   // and leaves out the workers that have been moved or retired.
   void end_earlier_boots(const Life& heading);
@@ -73,6 +76,13 @@ class Roster {
   }
   [[nodiscard]] bool is_heard(MachineId machine) const {
     return is_heard_within(machine, kHeardWithin);
+  }
+  // The same, or one of its workers is by a message. Answers may then name that worker, and so must
+  // say if the machine's claims are late.
+  [[nodiscard]] bool is_in_answers(MachineId machine) const {
+    return is_heard(machine) ||
+           (machine < sent_at_.size() && sent_at_[machine] != 0 &&
+            context_.now - sent_at_[machine] - transit(machine) < kHeardWithin);
   }
   // Whether to send messages there.
   [[nodiscard]] bool is_reachable(MachineId machine) const {
@@ -124,6 +134,7 @@ class Roster {
   std::vector<Brief> briefs_;
   std::vector<MachineId> machines_;  // Those that are not retired.
   std::vector<Time> heard_at_;
+  std::vector<Time> sent_at_;  // The latest sign of life that came with a message, by machine.
   std::vector<std::uint64_t> epochs_;
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
   std::vector<Revival> revivals_;

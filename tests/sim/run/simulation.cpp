@@ -26,7 +26,11 @@ void run(Cluster& cluster, Faults& faults) {
   if (!timeline.random.one_in(4)) {
     demand(timeline, "no progress", kRecovery, laggard);
     timeline.run_for(kSecond);
-    judge.health.backdate();
+    // With the smallest pages, a large fleet may need all of the 1.5 s that catching up can take.
+    const auto has_caught_up = [](const Computer& one) {
+      return one.view() && one.view()->header->pulse.load().listened_until == 0;
+    };
+    if (std::ranges::all_of(cluster.site.computers, has_caught_up)) judge.health.backdate();
   }
   faults.begin();
   timeline.run_for(cluster.scenario.duration);

@@ -1,5 +1,7 @@
 #include "sim/world/rig.hpp"
 
+#include "protocol/common/wire.hpp"
+
 namespace hearsay::sim {
 
 Rig::Rig(const Fleet& fleet) : Site(1, {}) {
@@ -45,6 +47,18 @@ void Rig::starve(Computer& computer, Time percent) {
   computer.pause_agent(true);
   timeline.after(cycle * percent / 100, [&computer] { computer.pause_agent(false); });
   timeline.after(cycle, [this, &computer, percent] { starve(computer, percent); });
+}
+
+// An agent ignores a bulletin that names it as the origin.
+void Rig::lose_bulletins(const Computer& from, const Computer& to) {
+  network.tamper = [&from, &to](const Station& writer, std::vector<std::byte>& records) {
+    constexpr std::size_t kOriginAt = 4 + sizeof(Time);
+    for (std::size_t at = 0; &writer == &from.station && at < records.size();
+         at += record_size(Bytes(records).subspan(at))) {
+      if (static_cast<Record>(records[at]) == Record::bulletin)
+        records[at + kOriginAt] = static_cast<std::byte>(to.machine());
+    }
+  };
 }
 
 Result<MessageId> Rig::send(WorkerId from, WorkerId to, Bytes payload) {

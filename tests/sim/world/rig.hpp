@@ -21,6 +21,9 @@ class Rig : public Site {
   void cut(const Computer& a, const Computer& b) { change_cuts(a, b, 1); }
   void mend(const Computer& a, const Computer& b) { change_cuts(a, b, -1); }
 
+  // Until `network.tamper` is cleared. `to` must be the only neighbour that `from` reaches.
+  void lose_bulletins(const Computer& from, const Computer& to);
+
   // From now on its agent is stalled for this share of the time, up to 0.2 s at once.
   void starve(Computer& computer, Time percent);
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Expected to fail: journal/bugs/silent-lists-senders.md
+# Expected to fail: journal/bugs/starved-machine-looks-dead.md
 # Promises 1 and 7: an answer about silence "is right, or says that it is not reliable".
 # The agents of 8 of 24 machines share a CPU quota of 2% of a core (cgroup v1). All 48 workers send 400 messages a second, and each says when it was sent.
 # Expected: a reliable silent(1 s), by life or by state, lists no worker of which a message that was sent under 0.5 s ago has been read. CONTROL=1: no quota.
