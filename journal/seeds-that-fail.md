@@ -1,13 +1,17 @@
-# Simulator seeds that fail, and are not traced to a fix
+# Simulator seeds that failed in long sweeps
 
-A seed gives the same run only on its own commit. None of these showed lost state or a false outcome.
+A seed gives the same run only on its own commit. Of 20,000 in a row on 05039e0, from 100500001, seven failed. None showed lost state or a false outcome.
 
-| Commit | Seed | Check | What is known |
+| Commit | Seed | Check | Cause |
 |---|---|---|---|
-| 05039e0 | 100507445 | `false state flag` | It follows a pause that was made up beside a clone whose clock was ahead |
-| 05039e0 | 100511842, 100519087 | `stale freshest` | `unheard_for` is 2 ms past the check's slack of 50 ms, on links of 5 to 10 ms |
-| 05039e0 | 100513788, 100518659 | `feed age` | A keeper is needlessly `behind`, among 35 machines with pages of 32 bytes |
-| 05039e0 | 100519430 | `stale freshest` | No runner-up is on a third machine. Not traced |
-| 41a954f | 103002659 | `unreliable` | Not traced |
+| 05039e0 | 100515249 | `order` | [Fixed](bugs/stale-mark-admits-moved-sender.md) |
+| 05039e0 | 100513788, 100518659 | `feed age` | [Fixed](bugs/recount-puts-off-missed-change.md) |
+| 05039e0 | 100519087 | `stale freshest` | [Fixed](bugs/expired-message-dated-as-query.md) |
+| 05039e0 | 100519430 | `stale freshest` | [Fixed](bugs/lost-outsider-not-replaced.md) |
+| 58b5d21 | 114000369, 114003815 | `unreliable` | [Fixed](bugs/new-worker-doubted-too-long.md) |
+| 58b5d21 | 114006286 | `clock` | [Fixed](bugs/late-frame-makes-up-pause.md) |
+| 05039e0 | 100507445 | `false state flag` | [A clone's wall clock passed for a pause](bugs/wall-clock-ahead-looks-like-pause.md). Such a machine now counts as having been suspended |
+| 05039e0 | 100511842 | `stale freshest` | The check was wrong. It allowed an age 50 ms, where the promise is a round trip for each hop, and this way had four of up to 19 ms. It now allows the greater |
+| 41a954f | 103002659 | `unreliable` | The check was wrong. With three left out it demanded a reliable first answer, where the manual allows a second for rows that nobody had asked about. It now allows that second, once for each row in 10 s |
 
-Of 20,000 seeds in a row on 05039e0, from 100500001, seven failed. One of those, 100515249, is [fixed](bugs/stale-mark-admits-moved-sender.md).
+The commits of 106005258, 101000729 and 105000723 were not kept, so those cannot be run again.

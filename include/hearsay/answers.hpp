@@ -84,7 +84,7 @@ struct Freshest {
   Holder lost_reader;
   /// The next incarnation of the subject before this answer's that can be asked about, or 0.
   Incarnation earlier = 0;
-  /// Machines that are heard, but whose claims are `behind`. They may have better ones than these.
+  /// Machines whose claims are `behind`, but which are not silent. They may have better ones.
   std::uint32_t machines_behind = 0;
 };
 

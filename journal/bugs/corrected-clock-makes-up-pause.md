@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), breaking fixes
 - Promises: K2, M9
 - Test: `Machines/HiddenPause.AWallClockThatWasSetRightLongAgoShowsNone`
-- Cost: a machine whose own wall clock is ahead counts that much less of a pause that only booted neighbours show
+- Cost: none, since slow-neighbour-hides-pause
 
 ## How it showed
 
@@ -14,8 +14,8 @@ A neighbour had booted an hour slow and been set right. After its next boot this
 ## Cause
 
 [The fix for early outages](early-outage-hides-pause.md) takes a gain of a neighbour's wall clock for a pause. It measured that from the old boot's greeting, which often comes before a time server has set the clock.
-The same fix widened the simulator's excuse for made-up pauses, which by a reviewer's reading covers this bug. That excuse has not been narrowed again.
+The same fix widened the simulator's excuse for made-up pauses, which by a reviewer's reading covers this bug. It has been [narrowed since](wall-clock-ahead-looks-like-pause.md).
 
 ## Fix
 
-While a neighbour is heard, the gain is measured from the later of its wall clock at the greeting and this machine's own now. Asking only whether it was behind this one at the greeting would miss a fleet that boots slow together.
+While a neighbour is heard, the gain is measured from the later of its wall clock at the greeting and this machine's own now. Asking only whether it was behind this one at the greeting would miss a fleet that boots slow together. That guess [hid pauses](slow-neighbour-hides-pause.md), and neighbours now tell of each step instead.

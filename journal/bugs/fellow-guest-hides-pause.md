@@ -24,4 +24,4 @@ Only the word of the replaced copy now ends that suspicion. The machine is not r
 - A neighbour's wall clock is kept as a lead over its system clock, also for the next agent. That leaves out drift while the two were linked, and replaces the correction of [second-pause-not-counted](second-pause-not-counted.md).
 
 The simulator excused every made-up pause in any run where a cloned machine's wall clock was ahead. It now needs another machine whose wall clock has gained as much between boots or copies, and either a clone or a recent cut or outage. It does not check that the original was out of hearing: tests/sim/hidden_pause_test.cpp does.
-The machine then counts as having been suspended, and its running workers are no longer checked for `blamed`, since a `busy_for` may end early.
+The machine then counts as having been suspended, and its running workers are no longer checked for `blamed`, since a `busy_for` may end early. Both excuses have [since been narrowed](wall-clock-ahead-looks-like-pause.md).

@@ -24,7 +24,10 @@ Inquiry::Inquiry(View view, std::size_t asker, std::span<const WorkerId> exclude
       has_doubts_(now < view.header->doubts_until.load(std::memory_order_acquire)),
       columns_(view.column_count()),
       has_machines_behind_(view.header->machines_behind.load(std::memory_order_relaxed) != 0),
-      lacks_previews_(view.header->lacks_previews.load(std::memory_order_relaxed)) {}
+      lacks_previews_(view.header->lacks_previews.load(std::memory_order_relaxed)) {
+  const Time as_of = view.header->unheard_claims_as_of.load(std::memory_order_acquire);
+  lacks_claims_ = as_of != 0 && now - as_of >= kMostLag;
+}
 
 // Only the address is taken, so a torn id does no harm.
 void Inquiry::expect_lives(std::span<const Holding> holdings) const {
@@ -184,6 +187,15 @@ bool Inquiry::make_up_for_left_out(WorkerId subject, Evidence& evidence) const {
              readers[kPlaces - (evidence.has_doubted ? 2 : 1)]->send_count;
 }
 
+// Two machines whose holders tie may each have left the place of a lost one to the other.
+void Inquiry::replace_outsider(WorkerId subject, Field& field) const {
+  const Field::Order order = field.order_by(kKnowledge);
+  const auto named = std::span(order).first(field.size());
+  if (!named.empty() &&
+      find_outside_holder(named, view_.vitals(subject).machine.load()) == named.size())
+    find_outsider(subject, named[0]->machine, field);
+}
+
 bool Inquiry::prove(WorkerId subject, Evidence& evidence) const {
   Field& field = evidence.field;
   const Time quiet_for = now_ - evidence.lead.learnt_at;
@@ -195,6 +207,7 @@ bool Inquiry::prove(WorkerId subject, Evidence& evidence) const {
       evidence.left_out.most(&Candidate::send_count) > field.most(&Candidate::send_count);
   const bool has_all = (evidence.left_out.size() == 0 || make_up_for_left_out(subject, evidence)) &&
                        reach_floor(subject, field, evidence.lost_floor);
+  if (!is_unknown(evidence.lost_at)) replace_outsider(subject, field);
   const bool is_below_best = field.most(&Candidate::event) < evidence.ceiling;
   // In a large fleet, the runners-up of a busy subject may lag by more than `kMostLag`.
   const Time patience = claim_patience(columns_);
@@ -208,7 +221,7 @@ bool Inquiry::prove(WorkerId subject, Evidence& evidence) const {
                              ((is_below_last && !is_unknown(evidence.lost_at)) ||
                               (evidence.ceiling != 0 && field.most(&Candidate::send_count) == 0) ||
                               view_.column(subject).lasting.copy().has_lost_readings);
-  return has_all && !lacks_readers && !is_beaten_by_unlisted(evidence) &&
+  return has_all && !lacks_readers && !lacks_claims_ && !is_beaten_by_unlisted(evidence) &&
          !((is_below_best || is_below_last) && is_refilling(evidence)) &&
          !awaits_last_claims(subject, field.incarnation());
 }

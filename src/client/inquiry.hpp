@@ -97,6 +97,7 @@ class Inquiry {
     return p != subject && p != asker_ && can_be_asked(p, incarnation);
   }
   Cover read_excerpt(WorkerId subject, MachineId machine, Finds& finds) const;
+  void replace_outsider(WorkerId subject, Field& field) const;
   void find_outsider(WorkerId subject, MachineId winners, Field& field) const;
 
   View view_;
@@ -111,6 +112,7 @@ class Inquiry {
   std::size_t columns_;
   bool has_machines_behind_;
   bool lacks_previews_;
+  bool lacks_claims_ = false;  // Those of workers that count as alive, on an unheard machine.
   mutable Knowers knowers_;
 };
 

@@ -209,7 +209,7 @@ struct ClockOffset {
   Time least = 0;
   Time most = 0;
   Time at = 0;
-  Time wall_lead = 0;  // Its wall clock minus its system clock, at its last greeting.
+  Time wall_lead = 0;  // Its wall clock minus its system clock, as it last said.
   MachineId machine = 0;
   bool is_known = false;
 };
@@ -259,7 +259,7 @@ struct ViewHeader {
   std::array<Latch<ChangeEntry>, kChangeRing> changes;
   Seqlock<StatusBoard> status;
   IncidentRing incidents;
-  alignas(64) std::atomic<std::uint32_t> machines_behind;  // Heard, but with a feed that is.
+  alignas(64) std::atomic<std::uint32_t> machines_behind;  // In answers, with a feed that is.
   std::atomic<bool> lacks_previews;  // The fleet has them, but nobody here has asked lately.
   // A bit for each topic whose feeds may have told of workers that this machine had no room for.
   std::atomic<std::uint8_t> feeds_cut_short;
@@ -267,6 +267,9 @@ struct ViewHeader {
   std::atomic<Time> claims_as_of;
   // Until then any table may have kept places for the heirs of holders that some machine doubts.
   std::atomic<Time> doubts_until;
+  // The oldest feed of a machine that is not heard, and yet has workers that count as alive. 0 if
+  // there is none.
+  std::atomic<Time> unheard_claims_as_of;
   std::array<FeedTimes, kMaxMachines> feeds;
   // How old even the promptest bulletin would look by the way that each machine's latest came, in
   // `kTransitUnit`.

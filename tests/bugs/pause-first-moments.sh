@@ -6,23 +6,6 @@
 # Expected: after the pause no message is handed over, and no reliable answer leaves w2 out.
 # CUT=1: m1's network comes back 1 s after it wakes. MACHINES=2 with CUT=1: it is never made unreliable. CONTROL=1: the clocks run on.
 . "$(dirname "$0")/common.sh"
-g++ -O1 -shared -fPIC -x c++ - -o behind.so <<'E' || exit 99
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <pthread.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <sys/timerfd.h>
-#define NEXT(f) ((decltype(&f))dlsym(RTLD_NEXT, #f))
-static int lag() { static auto* seconds = (volatile char*)mmap(0, 1, PROT_READ, MAP_SHARED, open("lag", O_RDONLY), 0); return *seconds; }
-static timespec on(timespec t) { return {t.tv_sec + lag(), t.tv_nsec}; }
-extern "C" {
-int clock_gettime(clockid_t c, timespec* t) { static auto f = NEXT(clock_gettime); int l; do { l = lag(); f(c, t); } while (l != lag()); if (c != CLOCK_MONOTONIC_RAW && c != 2 && c != 3) t->tv_sec -= l; return 0; }
-int clock_nanosleep(clockid_t c, int abs, const timespec* t, timespec* r) { timespec u = abs ? on(*t) : *t; return NEXT(clock_nanosleep)(c, abs, &u, r); }
-int pthread_cond_clockwait(pthread_cond_t* v, pthread_mutex_t* m, clockid_t c, const timespec* t) { timespec u = on(*t); return NEXT(pthread_cond_clockwait)(v, m, c, &u); }
-int timerfd_settime(int d, int abs, const itimerspec* t, itimerspec* o) { itimerspec u = *t; if (abs && u.it_value.tv_sec) u.it_value = on(u.it_value); return NEXT(timerfd_settime)(d, abs, &u, o); }
-long syscall(long n, long a, long b, long c, long d, long e, long g) { timespec u; if (n == SYS_futex && (b & 127) == 9 && d) u = on(*(timespec*)d), d = (long)&u; return NEXT(syscall)(n, a, b, c, d, e, g); } }
-E
 build p <<'E'
 #include <hearsay/hearsay.hpp>
 #include <cstring>
@@ -42,12 +25,12 @@ int main(int, char** v) { auto opened = Worker::open({.fleet = "fleet.toml", .na
   printf("%d messages with 4 s to live were handed over %.1f s old, until %.3f s after waking; %d reliable answers left out a worker that stopped 6 s ago, until %.3f s\n", late, oldest, last_late, wrong, last_wrong);
   return late || wrong; }
 E
-printf '\0' > lag; GUEST="env LD_PRELOAD=$T/behind.so"; N=${MACHINES:-3}; init --machines $N --workers 3; for ((i = 0; i < N; i++)); do WRAP=$([ $i != 1 ] || echo $GUEST) agent m$i; done; sleep 1
-./p w0 & PIDS+=($!); disown; ./p w2 & w2=$!; disown; $GUEST ./p w1 & w1=$!; PIDS+=($w1 $w2); for i in {1..200}; do [ -e queued ] || sleep 0.05; done; [ -e queued ] || exit 99
+guests; N=${MACHINES:-3}; init --machines $N --workers 3; for ((i = 0; i < N; i++)); do WRAP=$([ $i != 1 ] || echo $GUEST) agent m$i; done; sleep 1
+./p w0 & PIDS+=($!); disown; ./p w2 & w2=$!; disown; $GUEST ./p w1 & w1=$!; PIDS+=($w1 $w2); await_file queued
 # A paused guest's kernel takes no packets either.
 kill -STOP ${AGENT[m1]} $w1 $w2; port=$(sed -n 's/^m1 .*address = "[^:]*:\([0-9]*\)".*/\1/p' fleet.toml)
 ports=$(ss -tnpH | awk -v p="pid=${AGENT[m1]}," '$0 ~ p { sub(/.*:/, "", $4); print $4 }' | sort -u | tr '\n' ,)$port
 others=$(sed -n '/^m1 /d; s/^m[0-9] .*address = "[^:]*:\([0-9]*\)".*/\1/p' fleet.toml | paste -sd,)
 nft "add table inet cut; add chain inet cut in { type filter hook input priority 0; }; add rule inet cut in tcp dport { $ports } drop; add rule inet cut in tcp flags syn tcp dport { $others } drop" || exit 99
-sleep 6.05; [ -n "$CONTROL" ] || printf '\6' 1<> lag
+sleep 6.05; [ -n "$CONTROL" ] || hold_back 6
 [ -n "$CUT" ] || nft delete table inet cut; kill -CONT ${AGENT[m1]} $w1; [ -z "$CUT" ] || { sleep $CUT; nft delete table inet cut; }; wait $w1

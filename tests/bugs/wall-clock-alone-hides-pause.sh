@@ -4,23 +4,6 @@
 # m0 loses power. 4 s later m1 and m2 are paused for 10 s. m0 boots 3 s before they wake. CONTROL=1: it loses power as the pause begins.
 # Expected: 3 s after waking, no expired message is handed over, and the age of w4, which died before the pause, counts it or is not reliable.
 . "$(dirname "$0")/common.sh"
-g++ -O1 -shared -fPIC -x c++ - -o behind.so <<'E' || exit 99
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <pthread.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <sys/timerfd.h>
-#define NEXT(f) ((decltype(&f))dlsym(RTLD_NEXT, #f))
-static int lag() { static auto* seconds = (volatile char*)mmap(0, 1, PROT_READ, MAP_SHARED, open("lag", O_RDONLY), 0); return *seconds; }
-static timespec on(timespec t) { return {t.tv_sec + lag(), t.tv_nsec}; }
-extern "C" {
-int clock_gettime(clockid_t c, timespec* t) { static auto f = NEXT(clock_gettime); int l; do { l = lag(); f(c, t); } while (l != lag()); if (c != CLOCK_MONOTONIC_RAW && c != 2 && c != 3) t->tv_sec -= l; return 0; }
-int clock_nanosleep(clockid_t c, int abs, const timespec* t, timespec* r) { timespec u = abs ? on(*t) : *t; return NEXT(clock_nanosleep)(c, abs, &u, r); }
-int pthread_cond_clockwait(pthread_cond_t* v, pthread_mutex_t* m, clockid_t c, const timespec* t) { timespec u = on(*t); return NEXT(pthread_cond_clockwait)(v, m, c, &u); }
-int timerfd_settime(int d, int abs, const itimerspec* t, itimerspec* o) { itimerspec u = *t; if (abs && u.it_value.tv_sec) u.it_value = on(u.it_value); return NEXT(timerfd_settime)(d, abs, &u, o); }
-long syscall(long n, long a, long b, long c, long d, long e, long g) { timespec u; if (n == SYS_futex && (b & 127) == 9 && d) u = on(*(timespec*)d), d = (long)&u; return NEXT(syscall)(n, a, b, c, d, e, g); } }
-E
 build p <<'E'
 #include <hearsay/hearsay.hpp>
 #include <cstring>
@@ -41,9 +24,9 @@ int main(int, char** v) { auto w = open(v[1]);
   printf("%d messages with 9 s to live were handed over after %.1f s; a worker that died %.1f s ago is %.1f s silent, reliable=%d, 3 of 3 machines heard\n", late, oldest, truth, age, s.coverage.reliable);
   return late || (s.coverage.reliable && age < truth - 0.5); }
 E
-printf '\0' > lag; GUEST="env LD_PRELOAD=$T/behind.so"; init --machines 3 --workers 6
-queue() { ./p w0 & w0=$!; disown; $GUEST ./p w1 & w1=$!; PIDS+=($w0 $w1); for i in {1..200}; do [ -e queued ] || sleep 0.05; done; [ -e queued ] || exit 99; }
+guests; init --machines 3 --workers 6
+queue() { ./p w0 & w0=$!; disown; $GUEST ./p w1 & w1=$!; PIDS+=($w0 $w1); await_file queued; }
 off() { for m; do kill -9 ${AGENT[$m]}; done; sleep 0.5; for m; do rm -rf "${R:?}"/$m*; done; }
 agent m0; WRAP=$GUEST agent m1; WRAP=$GUEST agent m2; sleep 2
 queue; [ -n "$CONTROL" ] || { kill -9 $w0; off m0; }; sleep 3.5; kill -STOP ${AGENT[m1]} ${AGENT[m2]} $w1; sleep 10.1 & pause=$!; sleep 7 & boot=$!; [ -z "$CONTROL" ] || { kill -9 $w0; off m0; }
-wait $boot; agent m0; wait $pause; printf '\12' 1<> lag; kill -CONT ${AGENT[m1]} ${AGENT[m2]} $w1; wait $w1
+wait $boot; agent m0; wait $pause; hold_back 10; kill -CONT ${AGENT[m1]} ${AGENT[m2]} $w1; wait $w1

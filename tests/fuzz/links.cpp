@@ -9,11 +9,11 @@ namespace {
 
 constexpr MachineId kBrokenMachine = 1;
 constexpr std::size_t kWorkers = 4;
-constexpr std::array kLinkRecords{Record::hello,       Record::names,        Record::frame,
-                                  Record::link_state,  Record::subscription, Record::bulletin,
-                                  Record::machine_row, Record::segment,      Record::floors,
-                                  Record::reserve,     Record::verdict,      Record::row_report,
-                                  Record::slice,       Record::base,         Record::awaiting};
+constexpr std::array kLinkRecords{
+    Record::hello,        Record::names,    Record::frame,       Record::link_state,
+    Record::subscription, Record::bulletin, Record::machine_row, Record::segment,
+    Record::floors,       Record::reserve,  Record::verdict,     Record::row_report,
+    Record::slice,        Record::base,     Record::awaiting,    Record::wall_clock};
 
 class Editor {
  public:

@@ -19,6 +19,8 @@ target_link_libraries(hearsay_sim_run PUBLIC hearsay_sim_world)
 add_executable(hearsay-sim)
 target_link_libraries(hearsay-sim PRIVATE hearsay_sim_run)
 
+set(pause_lookalikes --machines 3
+  --faults clone_machine step_clock power_loss isolate cut_pair pause_agent kill_agent)
 if(HEARSAY_SANITIZE MATCHES address)
   add_test(NAME Simulator.Seeds COMMAND hearsay-sim --jobs 1 --count 20)
 elseif(NOT HEARSAY_SANITIZE)
@@ -28,6 +30,7 @@ elseif(NOT HEARSAY_SANITIZE)
   endforeach()
   add_test(NAME Simulator.Turnover COMMAND hearsay-sim --jobs 1 --count 100 --faults
     replace_dead_machine retire_machine add_worker stall_agent lack_descriptors stop_reading flood)
+  add_test(NAME Simulator.PauseLookalikes COMMAND hearsay-sim --jobs 1 --count 300 ${pause_lookalikes})
   add_test(NAME Simulator.Cube COMMAND hearsay-sim --machines 150 --seed 3)
 endif()
 

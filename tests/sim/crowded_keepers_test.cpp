@@ -40,7 +40,7 @@ class CrowdedKeepers : public Asking {
     return rig.computers[4].view()->keepers(kSubject).peek().left_out_before.known();
   }
   // Machine 1 has many claims to state again, one in each round trip.
-  void begin_long_recount() {
+  void prepare_long_recount() {
     rig.computers[1].tuning.answers.repair_page_bytes = 1;
     restart_agent(1);
     for (WorkerId subject = 2; subject < 4 * kMachines; ++subject) {
@@ -56,6 +56,12 @@ class CrowdedKeepers : public Asking {
       for (const Computer& b : rig.computers)
         rig.network.path(a.station, b.station).delay = 25 * kMillisecond;
     }
+  }
+  void begin_long_recount() {
+    prepare_long_recount();
+    begin_recount();
+  }
+  void begin_recount() {
     for (const WorkerId keeper : {2, 3, 7, 8}) hold(keeper, {});
     ASSERT_TRUE(rig.run_until([&] { return is_recounting(); }, 2 * kSecond));
   }
@@ -149,6 +155,22 @@ TEST_F(CrowdedKeepers, ARecountGivesWayToTheRepairOfAMissedChange) {
   hold(1, {});
   rig.run_for(300 * kMillisecond);
   change_links(1, &Rig::mend);
+  rig.run_for(kSecond);
+  expect_none_behind_in_recount();
+}
+
+TEST_F(CrowdedKeepers, ARecountWaitsForTheRepairOfAChangeThatWasMissedBeforeIt) {
+  rig.computers[1].tuning.answers.recap_bytes = 0;
+  prepare_long_recount();
+  for (const LinkId link : rig.computers[1].station.links) rig.network.swallow(link);
+  change_links(1, &Rig::cut);
+  for (WorkerId subject = 7; subject < 4 * kMachines; ++subject) {
+    for (const WorkerId keeper : {1, 6})
+      ASSERT_TRUE(rig.endpoint(keeper).hold(subject, {}, rig.computers[1].now()));
+  }
+  rig.run_for(300 * kMillisecond);
+  change_links(1, &Rig::mend);
+  begin_recount();
   rig.run_for(kSecond);
   expect_none_behind_in_recount();
 }

@@ -1,4 +1,5 @@
 // A hypervisor pauses a machine, and its clocks stand still meanwhile.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/world/agent_process.hpp"
@@ -84,6 +85,20 @@ TEST_P(HiddenPause, AgesCountIt) {
   }
 }
 
+// The pause may be one that never was, and in a true one the worker could not work.
+TEST_P(HiddenPause, ABusyWorkerKeepsAllOfItsSpan) {
+  const auto busy = std::move(rig.workers[GetParam()]);
+  ASSERT_TRUE(busy->endpoint().busy_for(Duration(5 * kSecond), guest.now()));
+  pause(10 * kSecond);
+  const ViewReader asker(*guest.view(), nullptr);
+  const auto is_blamed = [&] {
+    return asker.presence(GetParam(), guest.now()).cause == Cause::stalled;
+  };
+  EXPECT_FALSE(rig.run_until(is_blamed, 5 * kSecond));
+  EXPECT_GE(made_up(guest), 10 * kSecond);
+  EXPECT_TRUE(rig.run_until(is_blamed, 1100 * kMillisecond));
+}
+
 TEST_P(HiddenPause, WhatItSentBeforeIsNotHandedOverLate) {
   for (const Time duration : {300 * kMillisecond, 10 * kSecond}) {
     pause(duration, [&] { send_expiring(GetParam(), 2, duration - 10 * kMillisecond); });
@@ -144,6 +159,22 @@ TEST_P(HiddenPause, NeighboursThatHaveBootedDuringItShowIt) {
   EXPECT_FALSE(receives(GetParam()));
 }
 
+TEST_P(HiddenPause, NeighboursWhoseWallClocksAreAlwaysBehindShowIt) {
+  for (Computer& other : rig.computers)
+    other.clocks.wall_origin -= &other != &guest ? 20 * kSecond : 0;
+  const auto reboot_others = [&] {
+    for (WorkerId other = 0; other < kMachines; ++other) {
+      if (other != GetParam()) reboot(other);
+    }
+  };
+  reboot_others();
+  rig.run_for(5 * kSecond);
+  pause(10 * kSecond, reboot_others);
+  rig.run_for(5 * kSecond);
+  EXPECT_GE(made_up(guest), 10 * kSecond);
+  EXPECT_LT(made_up(guest), 10 * kSecond + 100 * kMillisecond);
+}
+
 TEST_P(HiddenPause, ASecondOneWithBootsIsCountedToo) {
   for (int count = 0; count < 2; ++count) {
     pause(10 * kSecond, [&] {
@@ -169,6 +200,17 @@ TEST_P(HiddenPause, ACloneShowsNoneWhileItsOriginalIsHeard) {
   EXPECT_EQ(made_up(guest), 0);
 }
 
+// Expected to fail: journal/bugs/wall-clock-ahead-looks-like-pause.md
+TEST_P(HiddenPause, ALoneLateNeighbourWhoseWallClockIsAheadShowsNone) {
+  for (const Computer& other : rig.computers) rig.cut(guest, other);
+  rig.computers[2].clocks.wall_origin += 3600 * kSecond;
+  reboot(2);
+  rig.run_for(3 * kSecond);
+  rig.mend(guest, rig.computers[2]);
+  rig.run_for(6 * kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(made_up(guest), 0), "made_up");
+}
+
 TEST_P(HiddenPause, NeighboursThatBootWithOtherWallClocksShowNone) {
   for (WorkerId other = 0; other < kMachines; ++other) {
     if (other == GetParam()) continue;
@@ -177,6 +219,22 @@ TEST_P(HiddenPause, NeighboursThatBootWithOtherWallClocksShowNone) {
   }
   rig.run_for(5 * kSecond);
   EXPECT_EQ(made_up(guest), 0);
+}
+
+// Its agent stalls at each step of their greeting in turn.
+TEST_P(HiddenPause, ANeighbourThatWasHeardOnlyLateShowsNoneWhenItReboots) {
+  for (const WorkerId other : {1U - GetParam(), 3U}) rig.cut(guest, rig.computers[other]);
+  for (Time stall_at = 0; stall_at < 12 * kDelay; stall_at += kDelay) {
+    reboot(2);
+    rig.run_for(stall_at);
+    guest.pause_agent(true);
+    rig.run_for(200 * kMillisecond);
+    reboot(2);
+    rig.run_for(2 * kSecond);
+    guest.pause_agent(false);
+    rig.run_for(3 * kSecond);
+    ASSERT_EQ(made_up(guest), 0) << stall_at;
+  }
 }
 
 // A time server steps the neighbour's clock, and perhaps this machine's, after they have met.

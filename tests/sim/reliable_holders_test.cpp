@@ -4,6 +4,17 @@
 namespace hearsay::sim {
 namespace {
 
+// To machine 1. It has yet to be started.
+WorkerId add_worker(Rig& rig) {
+  Fleet fleet = rig.computers[0].fleet;
+  const auto added = static_cast<WorkerId>(fleet.workers.size() + 1);
+  fleet.workers.emplace_back(fleet.workers[1]).id = added;
+  fleet.workers.back().name = "added";
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  rig.workers.resize(added + 1);
+  return added;
+}
+
 class ReliableHolders : public Asking {
  protected:
   using Asking::Asking;
@@ -242,13 +253,9 @@ TEST_F(ReliableHolders, AReaderThatWasPushedOutByOneSinceLostComesBack) {
 // For a while after a worker is added, agents keep places for its heirs. One that has started since
 // knows nothing of that.
 TEST_F(ReliableHolders, AMachineWithNoDoubtsAllowsForThoseOfOthers) {
-  Fleet fleet = rig.computers[0].fleet;
-  const WorkerId added = fleet.workers.emplace_back(fleet.workers[1]).id = 4 * kMachines + 1;
-  fleet.workers.back().name = "added";
   rig.computers[4].kill_agent();
-  for (Computer& computer : rig.computers) computer.install(fleet);
+  const WorkerId added = add_worker(rig);
   ASSERT_TRUE(rig.computers[4].start_agent());
-  rig.workers.resize(added + 1);
   start(added);
   rig.run_for(kSecond);
   pass_on(kSubject, {2, 3});
@@ -260,6 +267,28 @@ TEST_F(ReliableHolders, AMachineWithNoDoubtsAllowsForThoseOfOthers) {
   const Freshest answer = observe(4, {.exclude = Ids{5, 10}});
   EXPECT_TRUE(answer.coverage.reliable);
   EXPECT_EQ(answer.holders[0].worker, added);
+}
+
+TEST_F(ReliableHolders, ThreeReadersMayBeLeftOutTwelveSecondsAfterAWorkerIsAdded) {
+  const Time added_at = rig.timeline.now();
+  const WorkerId added = add_worker(rig);
+  start(added);
+  pass_on(kSubject, {2, 3, 4, added});
+  rig.run_for(added_at + 12 * kSecond - rig.timeline.now());
+  for (std::size_t machine = 0; machine < kMachines; ++machine)
+    EXPECT_TRUE(observe(machine, {.exclude = Ids{3, 4, added}}).coverage.reliable) << machine;
+}
+
+// Worker 3 only ties, so nothing is claimed for it while the place is taken.
+TEST_F(ReliableHolders, ALostOutsidersPlaceIsFilledFromTheRows) {
+  pass_on(kSubject, {2});
+  pass_on(2, {1, 6, 11});
+  pass_on(2, {3});
+  ASSERT_EQ(std::ranges::count(ids_of(observe(4).holders), 3), 0);
+  rig.computers[3].pause_agent(true);
+  crash(2);
+  rig.run_for(300 * kMillisecond);
+  EXPECT_EQ(std::ranges::count(ids_of(observe(4).holders), 3), 1);
 }
 
 // Each is overdue for a moment, and one of them always is.
@@ -486,6 +515,32 @@ TEST_F(ReliablePreviews, TheWaitForAnHeirCountsFromTheLoss) {
   rig.run_for(1300 * kMillisecond);
   EXPECT_TRUE(observe(4).coverage.reliable);
   EXPECT_EQ(ids_of(observe(4).holders), Ids{1});
+}
+
+class PatientFleet : public Asking {
+ protected:
+  static Fleet with_long_threshold() {
+    Fleet fleet = with_resolution(0);
+    fleet.settings.silence_threshold = Duration(8 * kSecond);
+    return fleet;
+  }
+  PatientFleet() : Asking(with_long_threshold()) {}
+};
+
+TEST_F(PatientFleet, NoAnswerIsReliableWhileAWorkerIsNeitherHeardNorSilent) {
+  pass_on(kSubject, {1});
+  change_links(0, &Rig::cut);
+  rig.endpoint(kSubject).tick(rig.computers[0].now());
+  rig.require_delivery(kSubject, 5);
+  rig.run_for(2 * kSecond);
+  EXPECT_EQ(observe(2).machines_behind, 1U);
+  const auto is_reliable = [&] { return observe(2).coverage.reliable; };
+  EXPECT_FALSE(rig.run_until(is_reliable, 5 * kSecond));
+  EXPECT_TRUE(rig.run_until(is_reliable, 3 * kSecond));
+  EXPECT_EQ(observe(2).holders[0].worker, 1);
+  change_links(0, &Rig::mend);
+  EXPECT_TRUE(rig.run_until([&] { return is_reliable() && observe(2).holders[0].worker == 5; },
+                            5 * kSecond));
 }
 
 }  // namespace

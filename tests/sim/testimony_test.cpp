@@ -250,6 +250,26 @@ TEST_F(Grounds, AMessageThatWaitedIsHeardWhenItIsAccepted) {
   EXPECT_TRUE(entry(Silence::state).has_value());
 }
 
+// Its receiver's machine is busy, and so gives its fate before it says that it was accepted.
+TEST_F(Grounds, AMessageThatExpiresInItsQueueIsDatedByItsDeparture) {
+  boot([](Settings& settings) { settings.event_resolution = Duration(10 * kSecond); });
+  Computer& busy = rig->computers[1];
+  busy.tuning.transport.ack_delay = busy.tuning.transport.lazy_ack_delay = 400 * kMillisecond;
+  busy.kill_agent();
+  ASSERT_TRUE(busy.start_agent());
+  rig->run_for(2 * kSecond);
+  const auto chatter = [&] {
+    for (WorkerId sender = 2; sender < 8; ++sender) ASSERT_TRUE(rig->send(sender, 1, {}));
+  };
+  rig->endpoint(0).tick(rig->computers[0].now());
+  is_listed_while(chatter, 500 * kMillisecond);
+  const Time sent_at = rig->computers[0].now();
+  ASSERT_TRUE(rig->endpoint(0).try_send(1, {}, sent_at, sent_at + 5 * kMillisecond));
+  rig->workers[0]->ring_if_needed();
+  is_listed_while(chatter, kSecond);
+  EXPECT_LT(asker().presence(0, now()).unheard_for.count(), kSecond + kStep);
+}
+
 TEST_F(Grounds, AMessageThatWaitedForRoomIsDatedByTheCopyThatWasAccepted) {
   boot([](Settings& settings) { settings.spill_quota = 0; });
   const std::vector<std::byte> payload(rig->computers[0].fleet.settings.max_message_bytes);

@@ -37,6 +37,7 @@ TEST_F(UnvouchedSenders, AreListedOnlyOnceTheirMessagesEnd) {
   expect_unlisted_while_it_sends();
   EXPECT_TRUE(lists(6, Silence::life));
   EXPECT_EQ(observe(kAsker).machines_behind, 1U);
+  EXPECT_FALSE(observe(kAsker).coverage.reliable);
   rig.run_for(925 * kMillisecond);
   EXPECT_TRUE(lists(kSender, Silence::life));
   EXPECT_TRUE(lists(kSender, Silence::state));

@@ -140,10 +140,12 @@ bool Fates::record(Resident& sender, Answer& answer) {
   const SendState& state = channel.state;
   if (state.binding != answer.binding) return true;
   const SendState before = state;
+  // Its status may come later, and without it those that were queued would pass for unheard.
+  if (answer.accepted <= state.left) channel.state.note_queued(answer.accepted);
   std::deque<FateRun>& runs = answer.runs;
   while (!runs.empty() && sender.outbox.settle(receiver, runs.front().last, runs.front().fate))
     runs.pop_front();
-  if (state.settled == before.settled) return runs.empty();
+  if (state.settled == before.settled && state.accepted == before.accepted) return runs.empty();
   sender.outbox.commit(receiver);
   recorded_at_ = context_.now;
   // The receiver may never take in the row that left with those that are given up.

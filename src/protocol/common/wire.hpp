@@ -31,6 +31,7 @@ enum class Record : std::uint8_t {
   versions_lead = 18,
   base = 20,
   awaiting = 21,
+  wall_clock = 22,
   // End to end, inside a session.
   run = 32,
   statuses = 33,

@@ -253,14 +253,19 @@ void Feed::retake(MachineId machine) {
 
 void Feed::retake_since(MachineId machine, std::uint64_t version) {
   Origin& origin = entry_for(origins_, machine);
-  const bool lacks_no_change = !traits_.only_rises && !lacks_any_[machine];
+  retaking_[machine] = true;
+  // What was missed comes first here too.
+  if (!traits_.only_rises && lacks_any_[machine] && !origin.lacks_no_change) {
+    origin.retaken_to = version;
+    return;
+  }
   origin.whole = version;
   origin.retaken_to.reset();
   origin.is_paging = true;
   origin.paged_as_of = 0;
   if (!origin.lacks_no_change) skip_to(origin, origin.head);
-  origin.lacks_no_change |= lacks_no_change;
-  retaking_[machine] = lacks_any_[machine] = true;
+  origin.lacks_no_change = !traits_.only_rises;
+  lacks_any_[machine] = true;
 }
 
 bool Feed::is_retaking() const {

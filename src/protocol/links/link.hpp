@@ -119,6 +119,7 @@ struct Link {
   bool peer_presses = false;  // Its window is filling, so it needs answers at once.
   Time doubted_at = 0;        // When it was last down, or did badly soon after being down or new.
   Time used_at = 0;           // When it last brought a segment, or was `direct`.
+  Time told_wall_lead = 0;  // This machine's wall clock minus its system clock, as the peer has it.
   Time peer_clock_shift = 0;
   Time peer_cycle = 0;  // Of its slots, or 0 if it has CPU to spare.
 

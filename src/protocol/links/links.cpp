@@ -120,7 +120,38 @@ void Links::write(Link& link, Buffer& queue, std::size_t count) {
   queue.drop_front(count);
 }
 
+Time Links::wall_lead() const {
+  return std::max<Time>(context_.host.wall_clock(), 0) - (context_.now - context_.hidden_time());
+}
+
+// A neighbour that measured the next boot's wall clock from a stale reading would find a pause.
+void Links::tell_wall_lead() {
+  constexpr Time kLeastStep = 25 * kMillisecond;
+  const Time lead = wall_lead();
+  // A stall between the readings of the two clocks looks like a step, but not twice alike.
+  if (std::abs(lead - std::exchange(wall_lead_, lead)) >= kLeastStep) return;
+  for (const auto& [id, link] : links_) {
+    if (link->stage != Link::Stage::open || std::abs(lead - link->told_wall_lead) < kLeastStep)
+      continue;
+    link->told_wall_lead = lead;
+    put_record(link->control, Record::wall_clock, [&, &out = link->control] {
+      const Time system_clock = context_.now - context_.hidden_time();
+      out.fixed(system_clock);
+      out.varint(static_cast<std::uint64_t>((system_clock + lead) / kMillisecond));
+    });
+    link->send_by(context_.now);
+  }
+}
+
+void Links::handle_wall_clock(const Link& link, Reader& in) {
+  const Time system_clock = take_time(in);
+  const Time wall_clock = in.below<Time>(kEndOfTime / kMillisecond) * kMillisecond;
+  if (in.ok())
+    pauses_.note_wall_clock(link.peer, link.identity, system_clock, wall_clock, context_.now);
+}
+
 void Links::greet(Link& link) {
+  link.told_wall_lead = wall_lead();
   put_hello(preface_, context_, link, digest_, pauses_.running_for(context_.now));
   link.health.note_sent(preface_.size(), false, context_.now);
   write(link, preface_, preface_.size());
@@ -211,7 +242,7 @@ void Links::handle_frame(Link& link, Reader& in) {
   ++context_.metrics.frames_received;
   observe_clock(link, sent_at, hidden_time);
   pauses_.bound(link.peer, sent_at - hidden_time - context_.now, peer_bound - hidden_time,
-                context_.host.wall_clock(), context_.now);
+                context_.now);
   link.clock.learn_peer_bound(peer_bound,
                               pauses_.most_ahead(link.peer, context_.now) + hidden_time);
   link.peer_clock_shift = shift;
@@ -261,6 +292,7 @@ void Links::handle(Link& link, Record type, Reader& in) {
     return;
   }
   if (link.stage != Link::Stage::open) return in.fail();
+  if (type == Record::wall_clock) return handle_wall_clock(link, in);
   if (type == Record::slice && !link.errand) return handle_slice(link, in);
   listener_.on_record(link, type, in);
 }
@@ -313,6 +345,7 @@ void Links::on_reload() {
 
 void Links::tick() {
   const Time now = context_.now;
+  tell_wall_lead();
   Time held = 0;
   for (const Link* link : neighbours_) {
     if (link->verdict != LinkVerdict::down) held = std::max(held, link->health.longest_held());

@@ -64,6 +64,9 @@ class Links {
   bool feed(Link& link, RecordStream& stream, Bytes bytes, Handle handle);
   void handle(Link& link, Record type, Reader& in);
   void make_up_time(Time missed);
+  [[nodiscard]] Time wall_lead() const;
+  void tell_wall_lead();
+  void handle_wall_clock(const Link& link, Reader& in);
   void observe_clock(Link& link, Time sent_at, Time hidden_time);
   void handle_hello(Link& link, Reader& in);
   void handle_frame(Link& link, Reader& in);
@@ -95,6 +98,7 @@ class Links {
   bool changed_ = false;
   Time turn_at_ = 0;  // What is read now came at some time since.
   HiddenPauses pauses_;
+  Time wall_lead_ = 0;  // At the last tick.
   Buffer preface_;
 };
 

@@ -45,13 +45,18 @@ HiddenPauses::Copy& HiddenPauses::turn_to(MachineId peer, const Identity& identi
   return present;
 }
 
+void HiddenPauses::note_wall_clock(MachineId peer, const Identity& identity, Time system_clock,
+                                   Time wall_clock, Time now) {
+  turn_to(peer, identity, now).offset.wall_lead =
+      std::min(wall_clock, kEndOfTime / 2) - system_clock;
+}
+
 void HiddenPauses::greet(MachineId peer, const Identity& identity, Time running_for,
                          Time system_clock, Time wall_clock, Time now) {
   const auto& [present, replaced] = entry_for(peers_, peer);
   const bool is_new = present.offset.copy != identity.copy && replaced.offset.copy != identity.copy;
   wall_clock = std::min(wall_clock, kEndOfTime / 2);
-  Copy& greeter = turn_to(peer, identity, now);
-  greeter.offset.wall_lead = greeter.greeted_lead = wall_clock - system_clock;
+  note_wall_clock(peer, identity, system_clock, wall_clock, now);
   const ClockOffset& before = replaced.offset;
   if (!is_new || !before.is_known) return;
   const Time last_word =
@@ -62,7 +67,9 @@ void HiddenPauses::greet(MachineId peer, const Identity& identity, Time running_
       .overlap = running_for - drift_in(running_for) - (now - last_word),
       .known_by = std::max(before.at, now - kSettling),
       .was_alone = now - heard_at_ > kNextWord};
-  if (found.gained < std::max(found.overlap, kLeastSuspected)) return;
+  // The replaced copy's only frames may have waited for this agent. Then the gain can be that wait.
+  const Time surely_gained = found.gained - (before.most - before.least);
+  if (found.gained < found.overlap || surely_gained < kLeastSuspected) return;
   if (!found.has_overlap() && running_for < kLateGreeting) return;
   if (std::ranges::count(suspicions_, before.copy, &Suspicion::replaced_copy) == 0)
     suspicions_.push_back(found);
@@ -120,7 +127,7 @@ Time HiddenPauses::observe(MachineId peer, const Identity& identity, Time sent_a
   return missed;
 }
 
-void HiddenPauses::bound(MachineId peer, Time least, Time most, Time own_wall_clock, Time now) {
+void HiddenPauses::bound(MachineId peer, Time least, Time most, Time now) {
   ClockOffset& offset = peers_[peer].present.offset;
   if (offset.is_known && now < settling_until_) return;
   const Time drift = drift_in(now - offset.at);
@@ -130,9 +137,7 @@ void HiddenPauses::bound(MachineId peer, Time least, Time most, Time own_wall_cl
     most = std::min(most, offset.most + drift);
   }
   const bool is_due = !offset.is_known || now / kKeepEvery != offset.at / kKeepEvery;
-  // A wall clock that was slow at its greeting may have been set right since, which is no gain.
-  const Time wall_lead = std::max(peers_[peer].present.greeted_lead, own_wall_clock - now - most);
-  offset = {offset.copy, std::min(least, most), most, now, wall_lead, peer, true};
+  offset = {offset.copy, std::min(least, most), most, now, offset.wall_lead, peer, true};
   if (is_due) kept_[peer % kKeptOffsets].store(offset);
 }
 

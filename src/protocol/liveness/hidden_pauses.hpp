@@ -25,12 +25,15 @@ class HiddenPauses {
   // Call before the first `observe` on a link, with what the peer's clocks have read.
   void greet(MachineId peer, const Identity& identity, Time running_for, Time system_clock,
              Time wall_clock, Time now);
+  // The peer's wall clock has been set since, which is no gain.
+  void note_wall_clock(MachineId peer, const Identity& identity, Time system_clock, Time wall_clock,
+                       Time now);
 
   // A peer has read `sent_at` from its system clock, before `now`. Returns the time that this
   // machine has missed, which the caller must add to its clock.
   Time observe(MachineId peer, const Identity& identity, Time sent_at, Time now);
   // The peer's system clock minus this machine's clock is between these two.
-  void bound(MachineId peer, Time least, Time most, Time own_wall_clock, Time now);
+  void bound(MachineId peer, Time least, Time most, Time now);
   // The most that the same difference can be by now, however late the peer's last word was, and
   // even after a pause too short to notice. `bound` must have been called for the peer.
   [[nodiscard]] Time most_ahead(MachineId peer, Time now) const;
@@ -46,7 +49,6 @@ class HiddenPauses {
   struct Copy {
     ClockOffset offset;
     Time met_at = 0;
-    Time greeted_lead = 0;     // Its wall clock minus its system clock, as it greeted.
     Time spoke_at = kLongAgo;  // It was running then, or later.
   };
   // A clone and its original take turns.

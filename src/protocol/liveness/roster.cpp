@@ -99,6 +99,7 @@ void Roster::set_flag(WorkerId worker, Flag flag) {
           {brief.machine, was_silent && brief.last_alive == static_cast<std::uint32_t>(alive)});
     brief.last_alive = static_cast<std::uint32_t>(alive);
   }
+  if (alive != 0) has_living_[brief.machine] = true;
   if (flag != Flag::silent) least_alive_at_ = std::min(least_alive_at_, quiet_since(worker));
 }
 
@@ -250,14 +251,14 @@ void Roster::note_message(WorkerId worker, Incarnation incarnation, Time alive_a
                                ? incarnation == life.incarnation
                                : life.incarnation != 0 && incarnation > life.incarnation;
   if (!is_its_sign || alive_at <= this->alive_at(worker)) return;
-  const bool was_in_answers = is_in_answers(life.machine);
-  Time& sent_at = entry_for(sent_at_, life.machine);
-  sent_at = std::max(sent_at, alive_at);
-  // Until the next count, as for a machine that is heard again.
-  if (!was_in_answers && is_in_answers(life.machine))
-    context_.view.header->machines_behind.fetch_add(1);
   context_.view.vitals(worker).alive_at.store(alive_at, std::memory_order_release);
-  if (briefs_[worker].flag != Flag::alive && life.phase == Phase::running) judge(worker, as_of());
+  if (briefs_[worker].flag == Flag::alive || life.phase != Phase::running) return;
+  const bool was_in_answers = is_in_answers(life.machine);
+  judge(worker, as_of());
+  if (was_in_answers || !is_in_answers(life.machine)) return;
+  // Until the next count, as for a machine that is heard again.
+  context_.view.header->machines_behind.fetch_add(1);
+  show_unheard_claims();
 }
 
 void Roster::end_earlier_boots(const Life& heading) {
@@ -298,6 +299,24 @@ void Roster::judge_overdue() {
     if (briefs_[worker].flag != Flag::silent)
       least_alive_at_ = std::min(least_alive_at_, quiet_since(worker));
   }
+}
+
+void Roster::show_unheard_claims() {
+  if (std::exchange(living_version_, version_) != version_) {
+    has_living_.reset();
+    for (const Brief& brief : briefs_) {
+      if (brief.alive != 0) has_living_[brief.machine] = true;
+    }
+  }
+  ViewHeader& view = *context_.view.header;
+  Time as_of = 0;
+  for (const MachineId machine : machines_) {
+    if (!has_living_[machine] || is_heard(machine)) continue;
+    const FeedTimes& times = view.feeds[machine];
+    const Time oldest = std::max<Time>(std::min(times.holders.load(), times.keepers.load()), 1);
+    as_of = as_of != 0 ? std::min(as_of, oldest) : oldest;
+  }
+  view.unheard_claims_as_of.store(as_of, std::memory_order_release);
 }
 
 // Until then, a machine that is not heard may be missing only because this agent was not listening.
@@ -341,6 +360,7 @@ void Roster::tick(AgentState state, std::int32_t pid) {
                                      .state = state,
                                      .hears_most = hears_most});
   judge_overdue();
+  show_unheard_claims();
 }
 
 }  // namespace hearsay

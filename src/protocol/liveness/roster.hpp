@@ -1,6 +1,8 @@
 // Which workers are alive, and when each machine was last heard.
 #pragma once
 
+#include <bitset>
+
 #include "base/prefetch.hpp"
 #include "protocol/common/context.hpp"
 #include "protocol/liveness/changes.hpp"
@@ -77,12 +79,10 @@ class Roster {
   [[nodiscard]] bool is_heard(MachineId machine) const {
     return is_heard_within(machine, kHeardWithin);
   }
-  // The same, or one of its workers is by a message. Answers may then name that worker, and so must
-  // say if the machine's claims are late.
+  // The same, or one of its workers counts as alive: by a message, or by a long threshold. Answers
+  // may then name that worker, and so must say if the machine's claims are late.
   [[nodiscard]] bool is_in_answers(MachineId machine) const {
-    return is_heard(machine) ||
-           (machine < sent_at_.size() && sent_at_[machine] != 0 &&
-            context_.now - sent_at_[machine] - transit(machine) < kHeardWithin);
+    return has_living_[machine] || is_heard(machine);
   }
   // Whether to send messages there.
   [[nodiscard]] bool is_reachable(MachineId machine) const {
@@ -124,6 +124,7 @@ class Roster {
   void publish(WorkerId worker, const Life& life);
   [[nodiscard]] Time quiet_since(WorkerId worker) const;
   void judge_overdue();
+  void show_unheard_claims();
   void judge(WorkerId worker, Time as_of);
   [[nodiscard]] Standing standing(WorkerId worker, const Life& life) const;
   void tell(WorkerId worker, const Life& life, Time as_of);
@@ -134,7 +135,8 @@ class Roster {
   std::vector<Brief> briefs_;
   std::vector<MachineId> machines_;  // Those that are not retired.
   std::vector<Time> heard_at_;
-  std::vector<Time> sent_at_;  // The latest sign of life that came with a message, by machine.
+  std::bitset<kMaxMachines> has_living_;  // Cleared at the first tick after the last has gone.
+  std::uint64_t living_version_ = 0;
   std::vector<std::uint64_t> epochs_;
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
   std::vector<Revival> revivals_;

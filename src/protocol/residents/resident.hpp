@@ -59,6 +59,12 @@ class Resident {
   [[nodiscard]] Life life() const;
   // Until when the worker has said that it is busy, or 0 if it is not.
   [[nodiscard]] Time busy_until() const;
+  // The clock is about to be moved on for a pause. The worker has had none of that time.
+  void prolong_busy(Time missed) {
+    Time until = mailbox.header->busy_until.load();
+    if (until > context_.now && until < kEndOfTime / 2)
+      mailbox.header->busy_until.compare_exchange_strong(until, until + missed);
+  }
   // One that was evicted before it ever started is another machine's to report.
   [[nodiscard]] bool is_reported_here() const { return permit_.hosted || permit_.incarnation != 0; }
 

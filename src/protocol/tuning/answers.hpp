@@ -41,7 +41,8 @@ struct AnswerTuning {
   std::size_t review_effort = 512;
   // An objection is repeated, since an agent that restarts forgets it.
   Time objection_gap = kSecond;
-  Time objection_lasts = 10 * kSecond;
+  // With `kDoubtFade` and some lag, a new worker is then in no doubt after the manual's 12 s.
+  Time objection_lasts = 9 * kSecond;
   std::size_t claims_per_bulletin = 96;
   // Long enough for every machine to have seen the loss of a holder that one has seen.
   Time restate_after = 400 * kMillisecond;

@@ -102,6 +102,7 @@ Freshest Answers::freshest(const Questioner& asker, WorkerId q, const FreshestOp
   const Freshest answer =
       asker.queries.freshest(q, options, asker.computer.now(), [&](std::span<const WorkerId> rows) {
         asker.computer.asked_rows.insert(rows.begin(), rows.end());
+        reliance_.note_wanted(asker, rows, q);
       });
   reliance_.check(asker, options, answer);
   const bool listening = health_.joined(asker.computer, asker.computer, timeline_.now());

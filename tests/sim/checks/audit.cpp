@@ -1,11 +1,12 @@
 #include "sim/checks/audit.hpp"
 
+#include "protocol/common/topology.hpp"
 #include "sim/world/agent_process.hpp"
 
 namespace hearsay::sim {
 namespace {
 
-// An age errs on the old side by up to a round trip for each hop.
+// An age errs on the old side by up to a round trip for each hop. This covers short ways.
 constexpr Time kAgeSlack = 50 * kMillisecond;
 // A message is dated by its departure, and what only a query taught up to this much early.
 constexpr Time kQuerySlack = 800 * kMillisecond;
@@ -148,7 +149,12 @@ Complaint Audit::wrongly_unheard(const Questioner& observer, WorkerId q) {
   const Time truth = site_.timeline.now() - last.at;
   const Time said = observer.queries.presence(q, observer.computer.now()).unheard_for.count();
   const Time early = last.on_its_way.value_or(kQuerySlack);
-  if (said < truth + kAgeSlack + early) return std::nullopt;
+  const Computer& here = observer.computer;
+  const auto hops = static_cast<Time>(
+      Topology(here.fleet, here.machine(), here.tuning.network.shape).dimensions());
+  const Time slack =
+      std::max(kAgeSlack, hops * (2 * site_.network.shape().delay + kMillisecond) + kDrift);
+  if (said < truth + slack + early) return std::nullopt;
   return fmt::format("c{} has w{} unheard for {:.3f} s, and it is {:.3f} s, with {:.3f} s allowed",
                      observer.computer.index(), q, seconds(said), seconds(truth), seconds(early));
 }

@@ -10,48 +10,26 @@ Judge::Judge(Site& site, std::vector<WorkerId> ids)
       messages(site.timeline, tally, lives, health),
       answers(site.timeline, tally, lives, health),
       states(site, tally, lives, health),
-      site_(site) {}
+      site_(site),
+      pauses_(site.timeline) {}
 
 void Judge::watch(Computer& computer) {
   computer.on_step = [this, &computer] { after_step(computer); };
+  computer.on_heard = [this, &computer](const Voice& voice) {
+    pauses_.note_heard(computer, voice);
+  };
   computer.on_metrics = [this](const Metrics& metrics) { tally.add(metrics); };
   health.survey();
 }
 
-// Another machine's wall clock must have gained as much, from one of its boots or copies to
-// another. Unless that machine has had a clone, this one must also have been cut off or down
-// lately.
-bool Judge::may_look_like_pause(const Computer& computer, Time span) {
-  const Time now = site_.timeline.now();
-  const bool was_apart = !health.joined_to_all(computer, now);
-  return std::ranges::any_of(site_.computers, [&](const Computer& one) {
-    const WallClocks& seen = wall_clocks_[one.machine()];
-    const bool is_cloned =
-        std::ranges::count(site_.computers, one.machine(), &Computer::machine) > 1;
-    if (one.machine() == computer.machine() || seen.boots.size() < 2) return false;
-    const Time gain = seen.most - seen.least;
-    return (is_cloned || was_apart) && gain > 0 && span < gain + gain / 500 + kSecond;
-  });
-}
-
+// It has in effect been suspended.
 void Judge::notice_clocks(const Computer& computer) {
-  const Time now = site_.timeline.now();
-  WallClocks& seen = wall_clocks_[computer.machine()];
-  seen.least = std::min(seen.least, computer.clocks.wall_origin);
-  seen.most = std::max(seen.most, computer.clocks.wall_origin);
-  const Time made_up = computer.now() - computer.system_time();
-  const Time span = made_up - std::exchange(seen.boots[computer.boot_id], made_up);
-  if (span <= 0) return;
-  if (!may_look_like_pause(computer, span)) {
-    violate("clock", "the agent on c{} has made up for a pause of {:.3f} s that its clock saw",
-            computer.index(), seconds(span));
-  }
-  // It has in effect been suspended, and its workers' `busy_for` may run out early.
+  if (!pauses_.check(computer)) return;
+  ++tally.made_up_pauses;
   health.standing(computer).disturb();
   health.survey();
-  health.standing(computer).restore(now);
+  health.standing(computer).restore(site_.timeline.now());
   health.survey();
-  for (Lifetime* life : lives.residents(computer)) life->resumed_at = kEndOfTime / 2;
 }
 
 void Judge::after_step(Computer& computer) {

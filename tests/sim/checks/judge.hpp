@@ -3,6 +3,7 @@
 
 #include "sim/checks/audit.hpp"
 #include "sim/checks/messages.hpp"
+#include "sim/checks/pauses.hpp"
 #include "sim/checks/states.hpp"
 
 namespace hearsay::sim {
@@ -25,14 +26,6 @@ class Judge {
   States states;
 
  private:
-  // What a machine's wall clocks have been set to, and how much each of its boots has made up.
-  struct WallClocks {
-    Time least = kEndOfTime;
-    Time most = -kEndOfTime;
-    std::map<std::uint64_t, Time> boots;
-  };
-
-  [[nodiscard]] bool may_look_like_pause(const Computer& computer, Time span);
   void notice_clocks(const Computer& computer);
   void after_step(Computer& computer);
   void audit_later();
@@ -40,7 +33,7 @@ class Judge {
   void expect(std::string_view check, Time within, const std::function<Complaint()>& complaint);
 
   Site& site_;
-  std::map<MachineId, WallClocks> wall_clocks_;
+  Pauses pauses_;
 };
 
 }  // namespace hearsay::sim

@@ -63,7 +63,9 @@ void Messages::notice_arrivals(const Computer& computer) {
   // An agent that dies between a merge and its letter takes no further step.
   if (agent.taught) violate("taught", "{}", *agent.taught);
   const std::uint64_t rows = computer.agent()->metrics().rows_without_message;
-  const bool took_row = std::exchange(agent.rows_without_message, rows) != rows;
+  // Each teaches one worker.
+  std::uint64_t rows_taken = rows - std::exchange(agent.rows_without_message, rows);
+  const bool took_row = rows_taken != 0;
   for (Lifetime* life : lives_.residents(computer)) {
     const bool may_have_row = took_row && may_be_owed_row(life->worker);
     const InboxState state = life->mailbox().header->inbox.load();
@@ -84,10 +86,13 @@ void Messages::notice_arrivals(const Computer& computer) {
     // A queue that is ended forgets the letters of the same step.
     const bool is_open = life->stopped_receiving_at == kEndOfTime && life->endpoint != nullptr &&
                          !life->endpoint->evicted() && state.binding == life->incarnation;
-    const bool may_learn = state.letters > before || !is_open || may_have_row;
+    const bool may_learn = state.letters > before || !is_open;
     const PlainRow known = may_learn ? PlainRow{} : life->row;
     lives_.refresh(*life);
-    if (!may_learn && known != life->row) {
+    if (may_learn || known == life->row) continue;
+    if (may_have_row && rows_taken != 0) {
+      --rows_taken;
+    } else {
       agent.taught = fmt::format("{} learnt something at {:.6f} with no message or query",
                                  life->label(), seconds(timeline_.now()));
     }

@@ -8,6 +8,7 @@ constexpr Time kMostReliableLag = 2 * kSecond;
 constexpr Time kNoteGap = 250 * kMillisecond;
 // While a worker is new, a question with three left out need not be reliable.
 constexpr Time kNewFor = 12 * kSecond;
+constexpr Time kInterestLasts = 10 * kSecond;
 constexpr std::size_t kMostMoments = 24;
 
 Time lag_of(const Ranking& ranking) {
@@ -97,6 +98,19 @@ bool Reliance::is_calm(const Computer& computer) {
          });
 }
 
+// Rows that nobody has asked about may be old. Asking gets them within a second, and for ten.
+void Reliance::note_wanted(const Questioner& asker, std::span<const WorkerId> rows, WorkerId q) {
+  const Time now = timeline_.now();
+  const View view = *asker.computer.view();
+  for (const WorkerId p : rows) {
+    if (p >= view.column_count()) continue;
+    auto& [first, last] = wanted_.try_emplace({asker.computer.index(), p}, now, now).first->second;
+    if (now - std::exchange(last, now) > kInterestLasts) first = now;
+    awaits_rows_ |= now - first < kSecond &&
+                    view.matrix_cell(p, q, asker.computer.now()).age.count() >= kMostReliableLag;
+  }
+}
+
 // Saying that nothing is reliable would pass the other checks. Keepers have their own.
 void Reliance::check_usable(const Questioner& asker, const FreshestOptions& options,
                             const Freshest& answer) {
@@ -120,7 +134,7 @@ void Reliance::check_usable(const Questioner& asker, const FreshestOptions& opti
   const bool has_new_workers = std::ranges::any_of(lives_.ids(), [&](WorkerId worker) {
     return health_.placement(worker).since() > std::max<Time>(timeline_.now() - kNewFor, 0);
   });
-  const std::size_t most_left_out = !has_rows ? 1 : has_new_workers ? 2 : 3;
+  const std::size_t most_left_out = !has_rows || awaits_rows_ ? 1 : has_new_workers ? 2 : 3;
   const bool is_of_newest =
       answer.holders[0].stamp.incarnation == view.lead(q).peek().best.incarnation;
   if (left_out > most_left_out || (lives_.of(q).size() > 2 && !is_of_newest)) return;
@@ -140,6 +154,7 @@ void Reliance::check(const Questioner& asker, const FreshestOptions& options,
                      const Freshest& answer) {
   take_notes();
   check_usable(asker, options, answer);
+  awaits_rows_ = false;
   if (!answer.coverage.reliable || answer.subject >= asker.computer.view()->column_count()) return;
   const Incarnation named = answer.holders[0].stamp.incarnation;
   const Incarnation about =

@@ -11,6 +11,8 @@ class Reliance {
   Reliance(Timeline& timeline, Tally& tally, Lives& lives, Health& health)
       : timeline_(timeline), tally_(tally), lives_(lives), health_(health) {}
 
+  // Call while the question about `q` is being answered.
+  void note_wanted(const Questioner& asker, std::span<const WorkerId> rows, WorkerId q);
   void check(const Questioner& asker, const FreshestOptions& options, const Freshest& answer);
 
  private:
@@ -41,6 +43,9 @@ class Reliance {
   Lives& lives_;
   Health& health_;
   std::deque<Moment> past_;  // Oldest first.
+  // By computer and row: when a run of questions first and last wanted it.
+  std::map<std::pair<std::size_t, WorkerId>, std::pair<Time, Time>> wanted_;
+  bool awaits_rows_ = false;
 };
 
 }  // namespace hearsay::sim

@@ -19,6 +19,7 @@
   X(flushes)               \
   X(dropped)               \
   X(expired_rows)          \
+  X(made_up_pauses)        \
   X(claims)                \
   X(holders)               \
   X(readers)               \

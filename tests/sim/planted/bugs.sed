@@ -72,6 +72,14 @@ s/std::exchange\(news_, look\(\)\)/std::exchange(news_, PLANTED("always_in_doubt
 
 # in protocol/liveness/hidden_pauses.cpp
 s/ahead > offset\.most \+ drift \+ kMargin/(PLANTED("delay_is_a_pause") ? ahead > offset.least : &)/
+s/return one\.replaced_copy == identity\.copy/return (one.replaced_copy == identity.copy \&\& !PLANTED("original_is_no_witness"))/
+s/speaker\.met_at <= one\.known_by/& \&\& !PLANTED("neighbour_is_no_witness")/
+
+# in protocol/links/links.cpp
+s/^  tell_wall_lead\(\);/if (!PLANTED("stale_wall_clock")) &/
+
+# in protocol/channels/owed_rows.cpp
+s/merge\(\*receiver, run, row\);/if (!PLANTED("owed_row_ignored")) &\nfor (const auto\& one : residents_) if (PLANTED("owed_row_teaches_all")) merge(*one, run, row);/
 
 # in client/view_reader.cpp
 s/age_of\(life\.alive_at, now\),/age_of(life.alive_at, PLANTED("ages_stand_still") ? view.header->pulse.load().as_of(now) : now),/

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "ipc/reserves.hpp"
+#include "protocol/common/machine_context.hpp"
 
 namespace hearsay::sim {
 namespace {
@@ -67,6 +68,7 @@ Result<> AgentProcess::start() {
 std::optional<Time> AgentProcess::step() {
   const Time now = computer_.system_time();
   bool had_input = false;
+  follow_wall_clock();
   try {
     take_up_fleet();
     finish_disk_work(now);
@@ -122,6 +124,7 @@ bool AgentProcess::read_links(Time now) {
     if (!network.is_open(link)) continue;
     network.read(link, input_);
     if (input_.connected) in_node([&] { node_->on_connected(link, now); });
+    if (!input_.bytes.empty()) computer_.on_heard(input_.voice);
     for (Bytes rest = input_.bytes; !rest.empty() && network.is_open(link);) {
       const bool split = timeline_.random.one_in(8);
       const Bytes piece = split ? rest.first(timeline_.random.spread(1, rest.size())) : rest;
@@ -210,7 +213,20 @@ Time AgentProcess::dial_answered_in(LinkId link) const {
 
 void AgentProcess::write(LinkId link, Bytes bytes) {
   const Charge call = enter();
+  // Of a step of its wall clock, an agent tells within a few ticks.
+  const Time present = computer_.clocks.wall_origin;
+  computer_.network.set_voice(
+      link, {computer_.machine(), computer_.view()->header->tenure.load().identity.copy,
+             computer_.agent_started_at, present, std::min(present, settled_wall_origin_)});
   computer_.network.write(link, bytes);
+}
+
+void AgentProcess::follow_wall_clock() {
+  const Time awake = std::min(timeline_.now() - std::exchange(stepped_at_, timeline_.now()), kTick);
+  const Time present = computer_.clocks.wall_origin;
+  wall_steady_for_ = std::exchange(wall_origin_, present) == present ? wall_steady_for_ + awake : 0;
+  settled_wall_origin_ =
+      wall_steady_for_ >= 8 * kTick ? present : std::min(present, settled_wall_origin_);
 }
 
 void AgentProcess::flush(LinkId link) {

@@ -95,10 +95,15 @@ class AgentProcess final : public Host {
   void finish_disk_work(Time now);
   bool read_links(Time now);
   void take_up_fleet();
+  void follow_wall_clock();
 
   Computer& computer_;
   Timeline& timeline_;
   std::int64_t heap_ = 0;
+  Time stepped_at_ = 0;
+  Time wall_origin_ = 0;
+  Time wall_steady_for_ = 0;
+  Time settled_wall_origin_ = kEndOfTime;
   int calls_left_ = 0;
   int turns_without_rest_ = 0;
   bool fleet_changed_ = false;

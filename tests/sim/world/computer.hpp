@@ -84,6 +84,8 @@ class Computer {
   // The agent ended by itself: with its failure, or with nothing if it was doomed.
   std::function<void(std::optional<Error>)> on_exit = [](const std::optional<Error>&) {};
   std::function<void(std::string_view)> on_log = [](std::string_view) {};
+  // Before its agent is handed bytes.
+  std::function<void(const Voice&)> on_heard = [](const Voice&) {};
   // Each agent's figures, just before it ends.
   std::function<void(const Metrics&)> on_metrics = [](const Metrics&) {};
 

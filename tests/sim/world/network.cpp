@@ -72,6 +72,13 @@ void Network::try_connect(LinkId link, MachineId machine, Time give_up_at) {
   }
 }
 
+void Network::set_voice(LinkId link, Voice voice) {
+  Socket& end = socket(link);
+  if (!end.voices.empty()) voice.greeted_wall = end.voices.back().second.greeted_wall;
+  if (end.voices.empty() || end.voices.back().second != voice)
+    end.voices.emplace_back(end.read + end.stream.size(), voice);
+}
+
 void Network::write(LinkId link, Bytes bytes) {
   Socket& end = socket(link);
   if (!end.open || peer_station(link) == nullptr) {
@@ -199,6 +206,8 @@ void Network::read(LinkId link, Input& input) {
   input.bytes.assign(bytes.begin(), bytes.end());
   peer.stream.drop_front(bytes.size());
   peer.read = peer.arrived;
+  for (const auto& [from, voice] : peer.voices)
+    input.voice = from < peer.read ? voice : input.voice;
   resume(peer_of(link));
 }
 

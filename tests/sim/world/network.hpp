@@ -23,6 +23,17 @@ struct Station {
   std::function<void()> on_drained;
 };
 
+// The agent at one end of a link, as of some bytes that it has written.
+struct Voice {
+  MachineId machine = 0;
+  std::uint64_t boot = 0;
+  Time started_at = 0;  // A true time.
+  // Its `Clocks::wall_origin` as it greeted, and the least that it may have told since.
+  Time greeted_wall = 0;
+  Time told_wall = 0;
+  friend bool operator==(const Voice&, const Voice&) = default;
+};
+
 // One direction between two stations.
 struct Path {
   Time delay = 0;
@@ -45,11 +56,13 @@ class Network {
   struct Input {
     bool connected = false;
     std::vector<std::byte> bytes;
+    Voice voice;  // Of the last of them.
     bool closed = false;
   };
 
   Network(Timeline& timeline, NetworkShape shape) : timeline_(timeline), shape_(shape) {}
 
+  [[nodiscard]] const NetworkShape& shape() const { return shape_; }
   void attach(Station& station);
   Path& path(const Station& from, const Station& to) { return paths_[from.index][to.index]; }
 
@@ -57,6 +70,8 @@ class Network {
   [[nodiscard]] Time dial_answered_in(LinkId link) const;
   void write(LinkId link, Bytes bytes);
   void flush(LinkId link);
+  // For what is written from now on. Only the first `greeted_wall` counts.
+  void set_voice(LinkId link, Voice voice);
   [[nodiscard]] std::size_t unsent(LinkId link) const;
   // The bytes that the writing process still holds, flushed or not.
   [[nodiscard]] std::size_t buffered(LinkId link) const;
@@ -90,6 +105,7 @@ class Network {
     bool connected = false;  // Yet to be reported, as is `closed`.
     bool closed = false;
     bool listed = false;
+    std::vector<std::pair<std::uint64_t, Voice>> voices;  // Each from that offset on.
     Time dialled_at = 0;
     Time answered_at = kEndOfTime;  // When the other kernel's answer to the dial comes.
 

@@ -1,0 +1,43 @@
+// No simulated clock ever stands still, so every pause that an agent makes up for was none. It is
+// excused only if what that machine has heard is what docs/promises.md says looks like one.
+#pragma once
+
+#include "sim/world/computer.hpp"
+
+namespace hearsay::sim {
+
+class Pauses {
+ public:
+  explicit Pauses(const Timeline& timeline) : timeline_(timeline) {}
+
+  void note_heard(const Computer& listener, const Voice& voice);
+  // After a step of its agent. Returns whether that has made up for a pause.
+  bool check(const Computer& computer);
+
+ private:
+  // One boot of a neighbour. Times are true ones.
+  struct Acquaintance {
+    Voice voice;  // As last heard.
+    Time met_at = 0;
+    Time heard_at = 0;
+    Time heard_by = 0;  // The start of the listener's agent that heard it.
+  };
+  // A boot that has greeted with a wall clock ahead of an earlier one's.
+  struct Lookalike {
+    std::uint64_t boot = 0;
+    std::uint64_t replaced = 0;
+    Time at = 0;
+    Time gain = 0;
+    bool is_clone = false;  // Otherwise it is late.
+  };
+  struct Listener {
+    std::map<std::uint64_t, Acquaintance> boots;
+    std::vector<Lookalike> lookalikes;
+    Time made_up = 0;
+  };
+
+  const Timeline& timeline_;
+  std::map<std::shared_ptr<Mapping>, Listener> listeners_;  // By view, which has a boot's memory.
+};
+
+}  // namespace hearsay::sim
