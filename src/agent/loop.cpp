@@ -138,6 +138,14 @@ Result<> Loop::listen_and_start(Parts& parts) {
                                    [&] { return host_.connections().listen(*addresses); });
   if (!listening) return fail(Errc::io, listening.error().detail);
 
+  const auto aside = folders_.switch_to(parts.loaded.fleet.id);
+  if (!aside) return fail(aside.error());
+  if (*aside) {
+    log_.warn(
+        "the state folder was last used by another fleet, whose record and published state "
+        "are now in " +
+        (*aside)->string() + ": give each fleet its own state_dir");
+  }
   const auto imported = import_old_store(folders_.run, folders_.copy_file(), parts.loaded.fleet.id);
   if (!imported) return fail(imported.error());
   if (*imported != 0)

@@ -1,5 +1,6 @@
 #include "agent/machine_folders.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include "fleet/text.hpp"
 #include "os/clock.hpp"
 #include "os/procfs.hpp"
+#include "protocol/epochs/floors.hpp"
 
 namespace hearsay::agent {
 namespace {
@@ -19,6 +21,24 @@ Result<os::LockFile> lock_folder(const std::filesystem::path& lock, const Machin
     return os::LockFile::acquire(lock, "an agent of machine " + machine.name,
                                  os::now() + os::kDyingTime);
   });
+}
+
+// Durably, if the file is there, and never over one that has anything in it.
+Result<> move_between(const std::filesystem::path& from, const std::filesystem::path& to,
+                      std::string_view name) {
+  if (access((from / name).c_str(), F_OK) != 0 && errno == ENOENT) return {};
+  if (os::FileVersion::of(to / name).size != 0) {
+    return fail(Errc::io, fmt::format("{} would replace {}: remove the one that is not needed",
+                                      (from / name).native(), (to / name).native()));
+  }
+  if (rename((from / name).c_str(), (to / name).c_str()) != 0)
+    return os::refused("move", (from / name).native());
+  for (const std::filesystem::path& path : {to, from}) {
+    const auto folder = os::open_file(path / ".", O_RDONLY | O_DIRECTORY);
+    if (!folder) return fail(folder.error());
+    if (fsync(folder->get()) != 0) return os::refused("sync", path.native());
+  }
+  return {};
 }
 
 }  // namespace
@@ -39,6 +59,29 @@ Result<MachineFolders> MachineFolders::take(const Fleet& fleet, const MachineEnt
     return file.stem() == kRecordName && file.extension().native().size() == sizeof "XXXXXX";
   });
   return MachineFolders{run, state, std::move(*run_lock), std::move(*state_lock), std::move(*bell)};
+}
+
+// The record says whose the copies are, so it leaves last and comes back first.
+Result<std::optional<std::filesystem::path>> MachineFolders::switch_to(
+    std::uint64_t fleet_id) const {
+  const auto folder_of = [&](std::uint64_t id) { return state / ("fleet-" + format_fleet_id(id)); };
+  const Result<std::string> record = read_record();
+  if (!record) return fail(record.error());
+  std::optional<std::filesystem::path> aside;
+  Result<> moved;
+  if (const auto owner = Floors::fleet_of(as_bytes(*record)); owner && *owner != fleet_id) {
+    aside = folder_of(*owner);
+    moved = os::make_folders(*aside)
+                .and_then([&] { return move_between(state, *aside, kCopiesName); })
+                .and_then([&] { return move_between(state, *aside, kRecordName); });
+  }
+  const std::filesystem::path own = folder_of(fleet_id);
+  return moved.and_then([&] { return move_between(own, state, kRecordName); })
+      .and_then([&] { return move_between(own, state, kCopiesName); })
+      .map([&] {
+        rmdir(own.c_str());
+        return aside;
+      });
 }
 
 // LXC and systemd-nspawn show each start of a container a new boot id. But no tmpfs outlives a

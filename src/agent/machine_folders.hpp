@@ -9,6 +9,8 @@
 namespace hearsay::agent {
 
 struct MachineFolders {
+  static constexpr std::string_view kCopiesName = "copies";
+
   os::RunFolder run;
   std::filesystem::path state;
   os::LockFile run_lock;
@@ -19,7 +21,12 @@ struct MachineFolders {
   static Result<MachineFolders> take(const Fleet& fleet, const MachineEntry& machine);
 
   [[nodiscard]] std::filesystem::path spill_folder() const { return state / "spill"; }
-  [[nodiscard]] std::filesystem::path copy_file() const { return state / "copies"; }
+  [[nodiscard]] std::filesystem::path copy_file() const { return state / kCopiesName; }
+
+  // Moves another fleet's record and copies into a folder of their own, which it returns, and this
+  // fleet's back from theirs. Their blocks would count as free. Fails with `io`.
+  [[nodiscard]] Result<std::optional<std::filesystem::path>> switch_to(
+      std::uint64_t fleet_id) const;
 
   // Changes whenever the run folder's contents may be left from another boot.
   [[nodiscard]] Result<std::uint64_t> boot_id() const;

@@ -20,6 +20,12 @@ def put(folder, name, content):
     (folder / name).write_bytes(content)
 
 
+def init_as_last_release(shell):
+    init_as(shell, "24ae328c5a061513")
+    for saved in (RELEASED / "0.3.0" / "state").glob("*/*"):
+        put(shell.folder / "disk" / saved.parent.name, saved.name, saved.read_bytes())
+
+
 def check_all_is_fetched_whole_and_sure(shell, earlier):
     """w0 saved in that incarnation and in the next, w1 in one, and w2 never."""
     shell.start_agents(*MACHINES)
@@ -33,9 +39,25 @@ def check_all_is_fetched_whole_and_sure(shell, earlier):
 
 
 def test_what_the_last_release_saved_is_fetched_whole_and_sure(shell):
-    init_as(shell, "24ae328c5a061513")
-    for saved in (RELEASED / "0.3.0" / "state").glob("*/*"):
-        put(shell.folder / "disk" / saved.parent.name, saved.name, saved.read_bytes())
+    init_as_last_release(shell)
+    check_all_is_fetched_whole_and_sure(shell, 417266076236011)
+
+
+def test_another_fleet_in_the_same_folders_destroys_none_of_it(shell):
+    init_as_last_release(shell)
+    file = shell.folder / "fleet.toml"
+    own = file.read_text()
+    file.write_text(own.replace("24ae328c5a061513", "0123456789abcdef"))
+    shell.start_agents(*MACHINES)
+    shell.wait_until_all_heard()
+    shell.until("fetch w0 -m m0", 1)
+    shell.run("publish --as w0", stdin=b"y" * 60000)
+    for agent in shell.agents.values():
+        agent.terminate()
+        agent.finish()
+        assert "another fleet" in agent.err.read_text()
+    shutil.rmtree(shell.fleet()["run_dir"])
+    file.write_text(own)
     check_all_is_fetched_whole_and_sure(shell, 417266076236011)
 
 

@@ -217,6 +217,22 @@ TEST_F(LostCopies, OneThatWasDroppedDoesNotComeBackWithAScan) {
   for (const Computer& computer : rig.computers) EXPECT_TRUE(computer.serving());
 }
 
+TEST_F(LostCopies, AnEarlierIncarnationsOverALoweredLimitGoesWithAWarning) {
+  const Stamp large = publish_and_wait(0, text_of(0, kLargest));
+  ASSERT_TRUE(opens_on(0, 0));
+  const Stamp saved = publish_and_wait(0, "small");
+  power_off({0, 1, 2, 3, 4, 5, 6});
+  Fleet file = first_file();
+  file.settings.max_state_bytes = 100;
+  install(file);
+  const auto log = std::make_shared<std::string>();
+  rig.computers[0].on_log = [log](std::string_view line) { *log += line; };
+  for (std::size_t machine = 0; machine < 7; ++machine) boot(machine);
+  rig.run_for(5 * kSecond);
+  EXPECT_NE(log->find(std::to_string(large.incarnation) + ", which is over"), std::string::npos);
+  expect_sure(1, 0, saved);
+}
+
 using LargeFiles = SavedAmong<4>;
 
 TEST_F(LargeFiles, AreNotTakenForLostDisksWhenAgentsRestart) {

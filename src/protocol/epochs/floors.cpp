@@ -24,6 +24,13 @@ std::pair<MachineId, Floor> take_floor(Reader& in) {
   return {take_machine(in), {in.below(kEraLimit), in.fixed<std::uint64_t>()}};
 }
 
+// Takes the magic number and the checksum.
+bool take_whole_head(Reader& in) {
+  const auto magic = in.fixed<std::uint64_t>();
+  const auto checksum = in.fixed<std::uint64_t>();
+  return magic == kFloorsMagic && checksum == XXH3_64bits(in.rest().data(), in.rest().size());
+}
+
 constexpr std::uint64_t end_of(Floor floor) { return (floor.era + 1) << kEraShift; }
 
 }  // namespace
@@ -123,14 +130,16 @@ void Floors::save(Buffer& out, std::uint64_t fleet_id) const {
   out.patch(8, std::uint64_t{XXH3_64bits(out.data() + 16, out.size() - 16)});
 }
 
+std::optional<std::uint64_t> Floors::fleet_of(Bytes record) {
+  Reader in(record);
+  if (!take_whole_head(in) || in.fixed<std::uint32_t>() > kFloorsFormat) return std::nullopt;
+  return in.fixed<std::uint64_t>();
+}
+
 Result<> Floors::load(Bytes record, const Fleet& fleet) {
   if (record.empty()) return {};
   Reader in(record);
-  const auto magic = in.fixed<std::uint64_t>();
-  const auto checksum = in.fixed<std::uint64_t>();
-  if (magic != kFloorsMagic || checksum != XXH3_64bits(in.rest().data(), in.rest().size())) {
-    return fail(Errc::io, "the incarnation record is damaged");
-  }
+  if (!take_whole_head(in)) return fail(Errc::io, "the incarnation record is damaged");
   const auto format = in.fixed<std::uint32_t>();
   if (format == 0 || format > kFloorsFormat) {
     return fail(Errc::incompatible, "the incarnation record has format " + std::to_string(format) +

@@ -16,6 +16,8 @@ class Floors {
  public:
   // A damaged record, or another fleet's, gives `io`; one of a later format gives `incompatible`.
   Result<> load(Bytes record, const Fleet& fleet);
+  // Nothing if the record is missing or damaged.
+  static std::optional<std::uint64_t> fleet_of(Bytes record);
   void save(Buffer& out, std::uint64_t fleet_id) const;
 
   void put(Buffer& out, std::optional<MachineId> left_out = {}) const;

@@ -71,6 +71,9 @@ void Store::adopt_scanned(std::vector<Copy> copies) {
                                                 ", for which max_state_bytes must be at least " +
                                                 std::to_string(label.length)};
       return;
+    } else if (entry != nullptr && !entry->retired) {
+      context_.warn("dropping the state of " + entry->name + "'s earlier incarnation " +
+                    std::to_string(label.stamp.incarnation) + ", which is over max_state_bytes");
     }
   }
   if (unread_.empty()) return scan_.reset();
