@@ -3,6 +3,12 @@
 #include <xxhash.h>
 
 namespace hearsay {
+namespace {
+
+// In place of the digest of a file that this machine has never had. It is odd, as digests are.
+constexpr std::uint64_t kUnseenFile = 3;
+
+}  // namespace
 
 void Membership::follow_fleet() {
   witnesses_ = Witnesses(context_.fleet);
@@ -47,11 +53,18 @@ void Membership::put_sets(Buffer& out) const {
 
 WitnessSets Membership::take_sets(Reader& in) {
   const MachineList of_file = take_machines(in);
-  WitnessSets sets{.in_use = {of_file, take_machines(in)}};
+  const MachineList earlier = take_machines(in);
+  WitnessSets sets{.in_use = {of_file, earlier}};
   sets.in_use.erase(MachineList{});
   if (MachineList sender = take_machines(in); !sender.empty())
     sets.agreed_by[of_file] = std::move(sender);
-  if (const std::size_t limit = in.below(kMaxMachines + 1); in.ok()) floors_.agree_on(limit);
+  const std::size_t limit = in.below(kMaxMachines + 1);
+  if (!in.ok() || limit == 0) return sets;
+  // An empty disk's first file may be one that the fleet has yet to agree on.
+  const MachineList& agreed = earlier.empty() ? of_file : earlier;
+  if (floors_.agreed_limit() == 0 && !agreed.empty() && agreed != floors_.settled_witnesses())
+    floors_.settle(kUnseenFile, agreed);
+  floors_.agree_on(limit);
   return sets;
 }
 

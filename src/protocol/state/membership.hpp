@@ -101,7 +101,7 @@ class Membership {
   void note_shrinking_known() { shrunk_to_ = digest_; }
 
   void put_sets(Buffer& out) const;
-  // It also learns which machines are agreed on.
+  // It also learns which machines are agreed on, and on an empty disk which witnesses.
   WitnessSets take_sets(Reader& in);
   // Whether they name only this file's witnesses.
   [[nodiscard]] bool is_own(const WitnessSets& sets) const {

@@ -25,18 +25,25 @@ void Placement::follow_fleet() {
   note_retired(std::exchange(retired_elsewhere_, {}));
 }
 
+// One that this file lacks may be in the next, and is not told of again.
 void Placement::note_retired(const MachineList& machines) {
+  bool is_news = false;
   for (const MachineId machine : machines) {
     const MachineEntry* entry = context_.fleet.machine(machine);
-    if (entry != nullptr && !entry->retired) retired_elsewhere_.insert(machine);
+    if (entry == nullptr || !entry->retired) is_news |= retired_elsewhere_.insert(machine).second;
+  }
+  const auto is_left = [&](const Place& place) { return !is_passed_over(place.machine); };
+  if (is_news && std::cmp_less(std::ranges::count_if(ring_, is_left), wanted())) {
+    context_.warn(
+        "this machine saves no published state until it gets the later fleet file that others "
+        "have, which retires too many of the machines in its own");
   }
 }
 
-// If too few would be left to save anything, it is used for as long as fetches may wait for it.
+// Even if too few are left to save anything. It can be accounted for while this machine is away,
+// and no other keeper need know of that.
 bool Placement::is_passed_over(MachineId machine) const {
-  return floors_.accounted_for().contains(machine) ||
-         (retired_elsewhere_.contains(machine) &&
-          ring_.size() - retired_elsewhere_.size() >= kCopies);
+  return floors_.accounted_for().contains(machine) || retired_elsewhere_.contains(machine);
 }
 
 bool Placement::is_home(WorkerId subject) const {

@@ -73,7 +73,7 @@ class Placement {
   const Floors& floors_;
   const Membership& membership_;
   std::vector<Place> ring_;
-  MachineList retired_elsewhere_;  // Of those in the ring.
+  MachineList retired_elsewhere_;  // And not by this file.
   std::size_t zones_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "protocol/state/pledges.hpp"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 namespace hearsay {
@@ -11,6 +12,7 @@ constexpr std::size_t kFewestAbsent = kCopies - 1;
 constexpr Time kWaitPerMachine = 20 * kMillisecond;
 // One answer ends the shunning of a machine that is back.
 constexpr std::size_t kToldOfReturn = 3;
+constexpr Time kExplainShunningAfter = 5 * kSecond;
 
 constexpr unsigned kStands = 1;
 // The sender may be a clone, whose original could still hold the pledge. Or it shuns the maker, and
@@ -77,6 +79,23 @@ void OwnPledge::note_return(MachineId machine) {
   for (const MachineEntry& other : context_.fleet.machines) requests_.close(kind_, other.id, {});
 }
 
+// The wait is needed: see journal/bugs/shunned-majority-saves-nothing.md.
+void OwnPledge::explain_wait() {
+  std::vector<std::string> back;
+  for (const auto& [machine, number] : returned_) {
+    if (placement_.is_reachable(machine)) back.push_back(context_.machine_name(machine));
+  }
+  if (back.empty() || warn_at_ == kEndOfTime)
+    warn_at_ = back.empty() ? kEndOfTime : context_.now + kExplainShunningAfter;
+  if (context_.now < warn_at_) return;
+  warn_at_ = context_.now + 12 * kExplainShunningAfter;
+  context_.warn(fmt::format(
+      "this machine shares no published state with {}, so saves can wait: it promised that to "
+      "machines that are now down. Start one of those, or switch them off, retire them and write "
+      "them off",
+      fmt::join(back, ", ")));
+}
+
 void OwnPledge::tick(bool is_caught_up, const std::function<std::vector<Stay>()>& whole) {
   if (context_.now < review_at_) return;
   review_at_ = context_.now + context_.tuning.state.copy_review_gap;
@@ -102,6 +121,7 @@ void OwnPledge::tick(bool is_caught_up, const std::function<std::vector<Stay>()>
   if (may_hold < kFewestHolders) {
     for (const auto& [machine, number] : std::exchange(returned_, {})) shunned().remove(machine);
   }
+  explain_wait();
   // In a fleet of four, the two that would be left are no majority, so each could have a clone.
   const bool is_needed =
       absent.size() >= kFewestAbsent || (!absent.empty() && others.size() == kCopies - 1);

@@ -80,6 +80,7 @@ class OwnPledge final : Requester {
   void name(const std::vector<MachineId>& absent);
   void note_return(MachineId machine);
   void revise();
+  void explain_wait();
 
   Context& context_;
   Requests& requests_;
@@ -97,6 +98,7 @@ class OwnPledge final : Requester {
   // Shunned machines that are back, each with the first number that left it out.
   std::map<MachineId, std::uint64_t> returned_;
   Time review_at_ = 0;
+  Time warn_at_ = kEndOfTime;
 };
 
 // Those of the other machines.

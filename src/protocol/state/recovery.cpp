@@ -178,6 +178,7 @@ void Recovery::on_asked() {
 void Recovery::inherit() {
   const Inventory& inventory = context_.view.header->dealings.inventory;
   is_caught_up_ = inventory.is_caught_up && !has_clone_tried();
+  if (is_caught_up_) caught_up_at_ = context_.now;
   const bool are_whole = is_caught_up_ && inventory.whole_sum == sum_of(stays(false));
   for (auto& [subject, own] : own_) own.is_whole = are_whole;
   remember();
@@ -305,7 +306,9 @@ void Recovery::on_survey(const Survey& survey) {
     may_have_clone_ = is_doubt_from_boot_ = false;
     forget_newcomers();
   }
-  if ((has_missed_nothing || survey.pledge) && survey.debtors == 0) is_caught_up_ = true;
+  if ((has_missed_nothing || survey.pledge) && survey.debtors == 0 &&
+      !std::exchange(is_caught_up_, true))
+    caught_up_at_ = context_.now;
   // By now a survey that only came at a bad moment would have been followed by a better one.
   if (gap_ == kLongestGap) explain_wait(survey);
   remember();

@@ -26,6 +26,8 @@ class Recovery {
   void on_asked();
 
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
+  // When it last did, or took that over from the last agent.
+  [[nodiscard]] Time caught_up_at() const { return caught_up_at_; }
   // Whether it has caught up, and has also fetched all that belongs here by the present file.
   [[nodiscard]] bool awaits_nothing() const { return is_caught_up_ && copies_awaited_ == 0; }
   // And it needs nobody to take it for a leaver any more.
@@ -88,6 +90,7 @@ class Recovery {
   std::map<WorkerId, Own> own_;
   bool has_inherited_ = false;
   bool is_caught_up_ = false;
+  Time caught_up_at_ = kLongAgo;
   bool knows_leavers_ = false;  // Or too few are unaccounted for to need them.
   // Some saved version of a worker that is whole may be only in memory, which the next agent lacks.
   bool is_disk_behind_ = false;

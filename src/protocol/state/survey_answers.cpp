@@ -11,12 +11,17 @@ void SurveyAnswers::wake_askers() {
   for (const auto& [machine, owed] : owed_) sessions_.wake(machine, context_.now);
 }
 
-// The machines that the asker's file may lack. Every boot is in the floors of most witnesses.
+// The machines that the asker may not know to have run. Every boot is in the floors of most
+// witnesses.
 MachineList SurveyAnswers::strangers_to(const SurveyQuestion& question) const {
   MachineList strangers = floors_.strangers_to(context_.fleet);
   for (const MachineEntry& machine : context_.fleet.machines | std::views::reverse) {
     if (machine.id < question.machine_limit) break;
     strangers.insert(machine.id);
+  }
+  if (!question.asks_for_starts) return strangers;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (floors_.of(machine.id).era != 0) strangers.insert(machine.id);
   }
   return strangers;
 }
@@ -34,6 +39,7 @@ bool SurveyAnswers::put_part(Buffer& out, MachineId asker, Owed& owed) const {
   membership_.put_sets(out);
   out.fixed(membership_.file_digest());
   put_age(out, context_.now - replication_.dropped_at());
+  put_age(out, context_.now - recovery_.caught_up_at());
   (question.asks_for_debts ? pledges_.standing(asker) : Pledge{}).put(out);
   (question.asks_for_debts ? leavers_.report(store_.losses() != 0 || store_.is_blind())
                            : LeaverReport{})
@@ -81,7 +87,9 @@ bool SurveyAnswers::fill(Session& session) {
 void SurveyAnswers::on_question(MachineId machine, Reader& in) {
   SurveyQuestion question{.number = in.varint()};
   const MachineList accounted_for = take_machines(in);
-  question.asks_for_debts = in.byte() != 0;
+  const unsigned asked = in.byte();
+  question.asks_for_debts = (asked & 1) != 0;
+  question.asks_for_starts = (asked & 2) != 0;
   question.setbacks = in.varint();
   question.machine_limit = in.below(kMaxMachines + 1);
   for (std::uint64_t& word : question.filter.words) word = in.varint();

@@ -19,6 +19,7 @@ struct SubjectFilter {
 struct SurveyQuestion {
   std::uint64_t number = 0;
   bool asks_for_debts = false;
+  bool asks_for_starts = false;   // Only of witnesses, and only if some machine may never have run.
   std::uint64_t setbacks = 0;     // The asker's `Store::setbacks`, if it does.
   std::size_t machine_limit = 0;  // One more than the last id in the asker's fleet file.
   SubjectFilter filter;

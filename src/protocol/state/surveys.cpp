@@ -59,6 +59,7 @@ void Surveys::begin() {
   standings_.clear();
   // A retired machine may still be handing its copies on.
   for (const MachineEntry& machine : context_.fleet.machines) {
+    question_.asks_for_starts |= !machine.retired && !user_.may_have_run(machine.id);
     const bool may_answer = placement_.may_answer(machine.id, began_at_);
     entry_for(standings_, machine.id) = may_answer ? Standing::asked : Standing::away;
     if (may_answer)
@@ -114,6 +115,8 @@ std::size_t Surveys::count_strangers() const {
 // Whether one that answered would know of each start. A majority of the witnesses recorded it, and
 // two of those may have lost their disks. A blank disk looks just like one that saw no start.
 bool Surveys::would_witnesses_remember() const {
+  // Other witnesses may have been asked.
+  if (digest_ != membership_.file_digest()) return false;
   const Witnesses& witnesses = membership_.witnesses();
   const auto has_answered = [&](MachineId one) { return standing_of(one) != Standing::away; };
   return witnesses.are_most([&](MachineId one) {
@@ -134,7 +137,7 @@ void Surveys::judge(Survey& survey) const {
   std::size_t blind = 0;
   for (const MachineEntry& machine : context_.fleet.machines) {
     if (!is_away(machine.id) || machine.retired) continue;
-    ++(user_.may_have_run(machine.id) ? away : never_started);
+    ++(may_have_run(machine.id) ? away : never_started);
     blind += standing_of(machine.id) == Standing::blind ? 1 : 0;
   }
   const bool are_starts_known = never_started != 0 && answers >= kCopies &&
@@ -148,7 +151,7 @@ void Surveys::judge(Survey& survey) const {
   std::size_t retired = 0;
   for (const MachineEntry& machine : context_.fleet.machines) {
     const bool matters = machine.retired ? is_unaccounted_for(machine)
-                                         : !are_starts_known || user_.may_have_run(machine.id);
+                                         : !are_starts_known || may_have_run(machine.id);
     if (!is_away(machine.id) || !matters) continue;
     missing.push_back(machine.id);
     retired += machine.retired ? 1 : 0;
@@ -234,13 +237,15 @@ void Surveys::tick() {
   }
 }
 
-Requester::Written Surveys::write(const Request& /*request*/, Session& session) {
+Requester::Written Surveys::write(const Request& request, Session& session) {
   Lane& lane = session.small();
   if (!session.has_room(lane)) return Written::no_room;
   put_record(lane.out, Record::survey_question, [&] {
     lane.out.varint(question_.number);
     put_machines(lane.out, floors_.accounted_for());
-    lane.out.byte(question_.asks_for_debts ? 1 : 0);
+    const bool asks_for_starts =
+        question_.asks_for_starts && membership_.witnesses().all().contains(request.machine);
+    lane.out.byte((question_.asks_for_debts ? 1U : 0U) | (asks_for_starts ? 2U : 0U));
     lane.out.varint(question_.setbacks);
     lane.out.varint(question_.machine_limit);
     for (const std::uint64_t word : question_.filter.words) lane.out.varint(word);
@@ -258,6 +263,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   WitnessSets witness_sets = membership_.take_sets(in);
   const auto digest = in.fixed<std::uint64_t>();
   const Time since_drop = take_age(in);
+  const Time since_caught_up = take_age(in);
   Pledge pledge = Pledge::take(in);
   LeaverReport leavers = LeaverReport::take(in);
   const bool is_awaited = running_ && number == running_->number && machine < standings_.size() &&
@@ -290,6 +296,8 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   // longer can ask those too early and this one too late.
   const Time elapsed = context_.now - began_at_;
   has_copy_moved_ |= elapsed >= context_.tuning.state.drop_hold_down && since_drop <= elapsed;
+  // One that caught up meanwhile may count on copies that others got after they had answered.
+  const bool is_in_doubt = (flags & kMayHaveClone) != 0 || since_caught_up < elapsed;
   // One that may have lost its own copies cannot give back this machine's.
   if ((flags & kIsCaughtUp) == 0) pledge = {};
   if (machine != context_.self) note_pledge(std::move(pledge), (flags & kIsPledgeInherited) != 0);
@@ -302,10 +310,9 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   if (question_.asks_for_debts && entry != nullptr &&
       (!entry->retired || is_unaccounted_for(*entry))) {
     leaver_answers_[machine] = {std::move(leavers),
-                                (flags & (kIsCaughtUp | kIsBlind)) == kIsCaughtUp,
-                                (flags & kMayHaveClone) != 0};
+                                (flags & (kIsCaughtUp | kIsBlind)) == kIsCaughtUp, is_in_doubt};
   }
-  Standing standing = (flags & kMayHaveClone) != 0 ? Standing::in_doubt : Standing::caught_up;
+  Standing standing = is_in_doubt ? Standing::in_doubt : Standing::caught_up;
   if ((flags & kIsCaughtUp) == 0) standing = Standing::catching_up;
   settle(machine, (flags & kIsBlind) != 0 ? Standing::blind : standing);
 }

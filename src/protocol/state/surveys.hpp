@@ -28,7 +28,7 @@ struct Survey {
   // must most witnesses: they change one at a time, so they are what two fleet files have in
   // common.
   bool is_conclusive = false;
-  // It would be, but for machines that have yet to rule out a clone of theirs.
+  // It would be, but for machines that have yet to rule out a clone, or have only just caught up.
   bool is_nearly_conclusive = false;
   bool awaits_scans = false;  // It may be, once some machines have read their disks.
   // Set if, by this machine's pledge, all that it may have lost is on machines that answered.
@@ -107,6 +107,10 @@ class Surveys final : Requester {
   void finish();
   [[nodiscard]] Standing standing_of(MachineId machine) const {
     return machine < standings_.size() ? standings_[machine] : Standing::away;
+  }
+  // This machine's floors may be seconds behind the witnesses'.
+  [[nodiscard]] bool may_have_run(MachineId machine) const {
+    return user_.may_have_run(machine) || strangers_.contains(machine);
   }
   [[nodiscard]] std::size_t count_strangers() const;
   [[nodiscard]] bool would_witnesses_remember() const;
