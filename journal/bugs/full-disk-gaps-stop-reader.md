@@ -5,7 +5,7 @@
 - Found by: the model that fixed messages, from a reviewer's suspicion
 - Promises: O1, M12
 - Test: `UnlearntGaps.OnAFullDiskMakeTheirSenderWaitAndNobodyElse` and `OfManySendersWithAPageEachStopNoReaderOnAFullDisk` in tests/sim/gap_bounds_test.cpp
-- Cost: While the disk takes no gaps, senders that are far behind wait from about 65,000. With many such senders, the last resort can purge one that has less than a page of gaps
+- Cost: While the disk takes no gaps, senders that are far behind wait from about 65,000. If many such senders fill the memory for 3 s, the last resort can purge one that has less than a page of gaps
 
 ## How it showed
 
@@ -17,4 +17,6 @@ At 256 KiB of gaps in memory the reader waits. [The purge](full-disk-purges-live
 
 ## Fix
 
-From half of that memory, senders that have more than their share must wait, so the purge is left to backlogs that were queued before. It goes by the same share, and the reader waits only until it has been through all of them. Both tests failed before the fix.
+From half of that memory, senders that have more than their share must wait, so the purge is left to backlogs that were queued before. If the reader has still waited for 3 s, the purge goes by the same share, and the reader waits only until that has been through all of them. Both tests failed before the fix.
+
+Our first version did not wait those 3 s, and [purged senders that kept up](full-disk-purges-prompt-sender.md).

@@ -18,3 +18,4 @@ Only a sender's question lets gaps go, or the end of its contact. A contact is t
 ## Fix
 
 The agent forgets the gaps of a retired sender that has any on disk. The test failed before the fix.
+The file's places are then free for other gaps, but it goes only once none is in use, and counts against the quota until then.

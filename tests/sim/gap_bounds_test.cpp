@@ -62,9 +62,10 @@ class UnlearntGaps : public Channels {
   // Each sender leaves so many with each reader.
   void leave_gaps_everywhere(WorkerId readers, int count) {
     constexpr int kAtOnce = 20;
+    const auto workers = static_cast<WorkerId>(fleet.workers.size());
     for (WorkerId reader = 0; reader < 2 * readers; reader += 2) {
       for (int gap = 0; gap < count; gap += kAtOnce) {
-        for (WorkerId sender = 1; sender < fleet.workers.size(); sender += 2) {
+        for (WorkerId sender = 1; sender < workers; sender += 2) {
           for (int index = 0; index < 2 * kAtOnce; ++index)
             ASSERT_TRUE(try_send(sender, reader, 1, index % 2 == 0 ? 0 : kEndOfTime));
         }
@@ -114,6 +115,35 @@ TEST_F(UnlearntGaps, OfManySendersWithAPageEachStopNoReaderOnAFullDisk) {
   EXPECT_TRUE(hears_other_within(20 * kSecond));
 }
 
+TEST_F(UnlearntGaps, OfOthersCostASenderThatKeepsUpNoMessageOnAFullDisk) {
+  constexpr int kLasting = 1500;
+  start_unconfirming(with_quota(1 << 30, 200));
+  const auto send_pairs = [&](WorkerId sender, int count) {
+    for (int pair = 0; pair < count; ++pair) {
+      send(sender, kReader);
+      send(sender, kReader, 1, 0);
+    }
+    rig->run_for(10 * kMillisecond);
+  };
+  for (WorkerId sender = 5; sender < 200; sender += 2) send_pairs(sender, 2);
+  send_pairs(kSender, 150'000);
+  rig->run_for(kSecond);
+  send_pairs(kOther, kLasting);
+  rig->run_for(kSecond);
+  computer(0).disk.full = 1;
+  int got = 0;
+  const auto has_all = [&] {
+    while (const Result<Message> message = rig->receive(kReader)) {
+      if (message->sender != kOther) continue;
+      ++got;
+      EXPECT_TRUE(rig->endpoint(kReader).confirm(message->id));
+    }
+    fates(kOther);
+    return got == kLasting;
+  };
+  EXPECT_TRUE(rig->run_until(has_all, 20 * kSecond)) << got;
+}
+
 TEST_F(UnlearntGaps, TakeTheirMemoryFromTheSendBuffers) {
   constexpr WorkerId kEachSide = 60;
   Fleet file = tight_fleet(kEachSide);
@@ -133,7 +163,9 @@ TEST_F(UnlearntGaps, OnAFullDiskStayWithinTheLeastBound) {
   try {
     leave_gaps_everywhere(kEachSide, 3000);
   } catch (const Violation& violation) {
-    ASSERT_EQ(violation.check, "memory");
+    // Only this agent's bound, and only once the gaps have grown.
+    ASSERT_TRUE(std::string_view(violation.what()).starts_with("the agent on c0 holds"));
+    ASSERT_GT(metrics(0).spill_failures, 0U);
     GTEST_SKIP() << "failed as expected: " << violation.what();
   }
 }

@@ -14,6 +14,7 @@ constexpr std::size_t kSharedMemory = 32 << 10;
 constexpr std::size_t kIndexBytes = 160;
 // Each page also takes heap, and room in the notes.
 constexpr std::uint64_t kMostStored = 4 << 20;
+constexpr Time kTimeToLearn = 3 * kSecond;
 constexpr Time kWriteAgainAfter = 500 * kMillisecond;
 // A page that was read stays in memory this long for its sender's next question.
 constexpr Time kKeptFor = 4 * kSecond;
@@ -83,11 +84,17 @@ void GapArchive::add(const Gap& gap) {
   page.tail.insert(page.tail.end(), coded_.bytes().begin(), coded_.bytes().end());
   page.last = gap.through;
   memory_ += coded_.size();
-  if (is_out_of_room() && is_far_behind(pages)) to_purge_.insert(gap.sender);
+  if (is_out_of_room() && (pages.size() > 1 || (stays_full() && is_far_behind(pages))))
+    to_purge_.insert(gap.sender);
 }
 
 bool GapArchive::is_out_of_room() const {
   return failed_writes_ > 1 && memory_ > kMostMemory - kSharedMemory;
+}
+
+// A sender that keeps up can have a page of gaps too, but learns of them while the reader waits.
+bool GapArchive::stays_full() const {
+  return failed_writes_ > 1 && full_since_ <= context_.now - kTimeToLearn;
 }
 
 bool GapArchive::is_far_behind(const Pages& pages) const {
@@ -321,8 +328,10 @@ bool GapArchive::work(std::vector<WorkerId>& loaded) {
   }
   inbox_.share_quota(file_end_);
   // While the purges, the disk or the senders catch up, the worker waits.
+  full_since_ = memory_ > kMostMemory ? std::min(full_since_, context_.now) : kEndOfTime;
+  const std::size_t most = kMostMemory + (stays_full() ? kSharedMemory : 0);
   const bool is_full = purge_those_far_behind() ||
-                       (memory_ > kMostMemory && (uses_disk() || context_.now < write_again_at_));
+                       (memory_ > most && (uses_disk() || context_.now < write_again_at_));
   std::atomic<std::uint64_t>& archived = mailbox_.header->drops.log.archived;
   const std::uint64_t released = entries_to_release();
   if (archived.load(std::memory_order_relaxed) >= released || is_full) return false;

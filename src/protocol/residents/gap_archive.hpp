@@ -91,6 +91,7 @@ class GapArchive {
   static constexpr std::uint32_t kMostNotePages = kGapNotesBytes / 2 / kPageBytes;
 
   [[nodiscard]] bool is_out_of_room() const;
+  [[nodiscard]] bool stays_full() const;
   [[nodiscard]] bool is_far_behind(const Pages& pages) const;
   [[nodiscard]] bool is_crowded_by(WorkerId sender) const;
   void take_over();
@@ -133,6 +134,7 @@ class GapArchive {
   bool any_wanted_ = false;
   std::vector<WorkerId> loaded_;
   std::set<WorkerId> to_purge_;
+  Time full_since_ = kEndOfTime;  // Since when the tails have been past `kMostMemory`.
   Buffer coded_;
 
   std::optional<Transfer> transfer_;
