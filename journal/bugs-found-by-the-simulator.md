@@ -227,7 +227,7 @@ Three of 15,117 seeds from 4000001 failed, and seven of 4,106 scarce ones from 4
 | 4013502 | `no progress` | Probably state that cannot be handed on, which keeps a new worker's mailbox from fitting. Gone with the store in memory: see [copies on disk](copies-on-disk.md) |
 | 4001645 | `copies` | A claim that was left out of a full table is never repeated, so too few copies are counted. Gone with the claims: copies are now counted by receipts |
 | Scarce 4200945, 4200962, 4202048, 4202054, 4203648, 4203930 | `no outcome` | Two were still moving. In an earlier seed a very small lane allowed one message a round trip. It waited for a delayed acknowledgement each time: see [one verdict](one-verdict-for-a-link.md) |
-| Scarce 4201601 | `no outcome` | Not diagnosed. Of 600 scarce seeds at `fd429b0`, one has no outcome, and its flood is still moving. See below |
+| Scarce 4201601 | `no outcome` | Replayed later on `54d1008`: a dead sender's 344 messages of 10 KB were crossing a lane of 6,000 bytes, 11 to 23 a second without a stop, and its successor's waited behind them. Of 600 scarce seeds at `fd429b0`, one has no outcome, and its flood is still moving. See below |
 
 ## Seeds from 5,000,001
 

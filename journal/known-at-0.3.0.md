@@ -47,7 +47,7 @@ Leads about messages, from reading the fixes:
 Of the known bugs about messages:
 
 - **14 and 15** did not show in `fleet_waits` on 125 one-core machines in three zones, with three stalling and a fifth cut off one way for 6 s. Healthy pairs waited 230 ms at most, and their p99 was back within a second. That is not the size at which they were seen.
-- **26.** A backlog now excuses a channel only while that channel moves every 1.5 s. The cap of 40 s stays, since the promise gives a backlog no deadline at all. So do the 10 s for a sender that is reading full records.
+- **26.** A backlog now excuses a channel only while that channel moves every 1.5 s. The cap of 40 s stays, since the promise gives a backlog no deadline at all. So do the 10 s for a sender that is reading full records, but those no longer excuse a running sender's channel that stands still. The one seed that had not been diagnosed, scarce 4201601, [was a backlog that never stopped](bugs-found-by-the-simulator.md).
 - **30** was not looked at. **31** passed twice on a host with a load of 46 on 32 cores, with under 5% refused. Its limit still depends on the host.
 - Both tests named `AReaderThatCatchesUp...` fail when a contact keeps only its last three readings, as it once did.
 

@@ -55,8 +55,9 @@ class Messages {
   void received(Lifetime& reader, const Message& message);
   void confirmed(const Lifetime& reader, const MessageId& id, Confirm how);
   void reported(const Lifetime& life, const std::vector<Outcome>& outcomes);
-  // When a sender last read as many runs of one channel's outcomes as its record holds.
-  [[nodiscard]] Time full_record_read_at() const { return full_record_read_at_; }
+  // When a sender last read as many runs of one channel's outcomes as its record holds. That
+  // excuses nothing, and is long ago, while a running sender waits on a channel that stands still.
+  [[nodiscard]] Time full_record_read_at() const;
   // It has acted on the failures that it was given: all, or only its own.
   void lived_on(const Lifetime& life, Inherit inherit);
   void closed(const Lifetime& life);
@@ -82,6 +83,9 @@ class Messages {
     Time read_at = 0;                                // Of the last of `reads`.
     Time told_at = 0;                                // When its sender last learnt an outcome.
 
+    [[nodiscard]] bool moves(Time now) const {
+      return now - std::max(read_at, told_at) <= kLongestWait;
+    }
     [[nodiscard]] bool idle() const {
       return std::ranges::all_of(
           sent, [](const auto& entry) { return entry.second.back().outcome == Fate::delivered; });

@@ -166,6 +166,16 @@ std::map<MachineId, Time> Messages::backlog_times(Time since) {
   return times;
 }
 
+Time Messages::full_record_read_at() const {
+  for (const auto& [ends, way] : channels_) {
+    for (const auto& [incarnation, list] : way.sent) {
+      if (list.empty() || list.back().outcome || way.moves(timeline_.now())) continue;
+      if (list.back().sender->ended_at == kEndOfTime) return kLongAgo;
+    }
+  }
+  return full_record_read_at_;
+}
+
 Complaint Messages::unsettled(const Fleet& fleet) { return first_owed(fleet, {}); }
 
 Complaint Messages::overdue(const Fleet& fleet, Time quiet_at, Time late) {
@@ -179,8 +189,7 @@ Complaint Messages::overdue(const Fleet& fleet, Time quiet_at, Time late) {
 Complaint Messages::first_owed(const Fleet& fleet, const std::set<MachineId>& excused) {
   for (const auto& [ends, way] : channels_) {
     if (const WorkerEntry* receiver = fleet.worker(ends.second);
-        receiver != nullptr && excused.contains(receiver->machine) &&
-        timeline_.now() - std::max(way.read_at, way.told_at) <= kLongestWait) {
+        receiver != nullptr && excused.contains(receiver->machine) && way.moves(timeline_.now())) {
       continue;
     }
     for (const auto& [incarnation, list] : way.sent) {
