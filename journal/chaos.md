@@ -201,7 +201,7 @@ Seed 519092 failed five rules on time on a saturated host, and two on a busy one
 
 ## After the fixes for 0.4.0
 
-Both ran once on 58b5d21, on a shared host of 32 cores whose load was between 10 and 40.
+Both ran once on 58b5d21, on a shared host of 32 cores whose load was between 10 and 62.
 
 | Run | Result |
 |---|---|

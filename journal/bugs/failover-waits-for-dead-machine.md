@@ -4,8 +4,8 @@
 - State: fixed
 - Found by: the simulator, seeds 100401920 on 05039e0 and 114008575 on 58b5d21, and an independent tester (a model), core
 - Promises: M17, T23
-- Test: `Moved.AMessageLeftOnItsDeadMachineHoldsUpLaterOnesForFiveSecondsAtAnyTimeout` in tests/sim/moved_workers_test.cpp
-- Cost: Once a moved receiver runs, messages that left for its old machine are `unknown` when that has been unheard for 5.8 s, even if it comes back within a longer timeout
+- Test: `Moved.AMessageLeftOnAMachineThatIsWrittenOffHoldsUpLaterOnesForFiveSecondsAtAnyTimeout` in tests/sim/moved_workers_test.cpp
+- Cost: With a long timeout, the dead machine must be written off to end the wait
 
 ## How it showed
 
@@ -17,7 +17,8 @@ A channel stays with the machine that its messages left for until they time out.
 
 ## Fix
 
-If a later stay of the receiver runs, the old machine gets 5.8 s from when it was last heard. What left is then `unknown`, and the rest go to the successor. The test failed before the fix.
+If a later stay of the receiver runs and no route leads to the old machine, the timeout counts from when that was last heard. One that is written off gets 5 s. What left is then `unknown`, and the rest go to the successor. The test failed before the fix.
 
 We first took the seed for a fault of the check, since promise 7 allows the late links. The tester's case showed that the wait itself was needless, so the check is unchanged. Giving up at once would have cost the true outcomes after each short cut.
-For those few seconds `why` still names the receiver's new machine as the one that cannot be reached.
+The first version gave every old machine 5 s, which [broke the order after a pause](paused-old-home-reads-out-of-order.md), and [wanted a calm second](stranded-channel-needs-a-calm-second.md).
+`why` cannot tell which machine a channel waits for, so for a receiver that has been moved it now names both. Those words have no test.

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-Message 1 waited in a worker's queue. Its machine was cut off, and the worker was moved. The sender was told `unknown`, and the successor read message 2. A second later the old incarnation's `receive` returned message 1. A stopped agent does the same as a cut.
+Message 1 waited in a worker's queue. Its machine was cut off, and the worker was moved. The sender was told `unknown`, and the successor read message 2. A second later the old incarnation's `receive` returned message 1. A stopped agent or a pause does the same as a cut, if it outlasts `delivery_timeout`.
 
 ## Cause
 

@@ -149,6 +149,11 @@ std::string describe_stuck(const Names& names, const StuckChannel& channel,
       break;
     case Obstacle::receiver_unreachable:
       cause = "machine " + names.home_of(channel.receiver) + " cannot be reached";
+      // A channel stays with the machine that its messages left for.
+      if (const WorkerEntry* entry = names.fleet().worker(channel.receiver);
+          entry != nullptr && entry->moves != 0) {
+        cause += ", or else the one that " + receiver + " was moved from";
+      }
       break;
     case Obstacle::receiver_full:
       cause = "the queue of " + receiver + " is full";

@@ -104,6 +104,27 @@ TEST_F(EarlierMessages, ThatAreQueuedDoNotKeepARetiredSendersMemory) {
   EXPECT_EQ(read(kAddressee, 1, kSecond), 1U);
 }
 
+// The link is too busy for the message to leave while its receiver runs.
+TEST_F(EarlierMessages, ThatWaitForTheirTurnGetANewTimeoutFromEachStart) {
+  constexpr WorkerId kSink = 3;
+  Fleet first = make_fleet(2, 10);
+  first.settings = {.delivery_timeout = std::chrono::seconds(2)};
+  ASSERT_NO_FATAL_FAILURE(start(first));
+  rig->network.path(computer(0).station, computer(1).station).throttle = 125'000;
+  rig->workers[kAddressee].reset();
+  for (const WorkerId hog : {2, 4, 6, 8}) send(hog, kSink, 1'000'000);
+  rig->run_for(500 * kMillisecond);
+  send(kWriter, kAddressee, 1'000'000);
+  for (const Time life : {3 * kSecond, kMillisecond}) {
+    rig->workers[kAddressee].reset();
+    rig->run_for(700 * kMillisecond);
+    rig->workers[kAddressee] = open(1, kAddressee);
+    rig->run_for(life);
+    ASSERT_EQ(rig->workers[kWriter]->mailbox().contact(kAddressee).send.load().left.number, 0U);
+  }
+  EXPECT_EQ(read(kAddressee, 1, 60 * kSecond), 1U);
+}
+
 // Only a start that could take the message earns it more time.
 TEST_F(EarlierMessages, WaitNoLongerForStartsThatOnlySend) {
   const auto come_and_go = [&](Role role, Time life) {

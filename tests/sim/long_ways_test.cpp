@@ -65,6 +65,13 @@ TEST_P(LongWay, CarriesMessagesToARestartedAgent) {
   expect_delivery(1, round_trip());
 }
 
+TEST_P(LongWay, FailsNoMessageInAShortRestartOfAnAgent) {
+  computer(2).kill_agent();
+  computer(kFar).kill_agent();
+  ASSERT_TRUE(computer(kFar).start_agent());
+  expect_delivery(1, 10 * round_trip());
+}
+
 INSTANTIATE_TEST_SUITE_P(OfSeconds, LongWay, testing::Values(1100, 1400, 2000));
 
 }  // namespace

@@ -6,6 +6,11 @@ namespace {
 
 class Moved : public SavedAmong<5, 5, 5> {
  protected:
+  static Fleet without_machine_1(const Fleet& before) {
+    Fleet file = with_retirements(before, {1}, 2);
+    file.machines[1].written_off = true;
+    return file;
+  }
   // Reads w1's queue for a while.
   std::vector<std::string> received_within(Time span) {
     std::vector<std::string> texts;
@@ -157,7 +162,7 @@ TEST_F(Moved, MessagesWaitForItThoughTheirAgentMissedItsEnd) {
   EXPECT_EQ(received_within(kSecond), std::vector<std::string>{"patient"});
 }
 
-TEST_F(Moved, AMessageLeftOnItsDeadMachineHoldsUpLaterOnesForFiveSecondsAtAnyTimeout) {
+TEST_F(Moved, AMessageLeftOnAMachineThatIsWrittenOffHoldsUpLaterOnesForFiveSecondsAtAnyTimeout) {
   Fleet file = first_file();
   file.settings.delivery_timeout = std::chrono::minutes(10);
   install(file);
@@ -166,7 +171,7 @@ TEST_F(Moved, AMessageLeftOnItsDeadMachineHoldsUpLaterOnesForFiveSecondsAtAnyTim
   power_off({1});
   rig.run_for(2 * kSecond);
   ASSERT_TRUE(rig.send(0, 1, as_bytes("later")));
-  install(with_move(file, 1, 2));
+  install(without_machine_1(file));
   ASSERT_TRUE(opens_on(1, 2));
   // The old machine may still come back with the true outcome.
   EXPECT_EQ(received_within(2 * kSecond), std::vector<std::string>{});
@@ -175,6 +180,41 @@ TEST_F(Moved, AMessageLeftOnItsDeadMachineHoldsUpLaterOnesForFiveSecondsAtAnyTim
   ASSERT_FALSE(outcomes.empty());
   EXPECT_EQ(outcomes.front().fate, Fate::unknown);
   EXPECT_EQ(outcomes.front().last.number, 1U);
+}
+
+TEST_F(Moved, ItsDeadMachineIsGivenUpAmidStallsOfTheSendersAgentAndShortLives) {
+  Fleet file = first_file();
+  file.settings.delivery_timeout = std::chrono::minutes(10);
+  install(file);
+  ASSERT_TRUE(rig.send(0, 1, as_bytes("stranded")));
+  rig.run_for(kSecond);
+  power_off({1});
+  install(without_machine_1(file));
+  for (int count = 0; count < 12; ++count) {
+    ASSERT_TRUE(opens_on(1, 2));
+    rig.run_for(500 * kMillisecond);
+    rig.computers[0].pause_agent(true);
+    rig.run_for(250 * kMillisecond);
+    rig.computers[0].pause_agent(false);
+  }
+  EXPECT_EQ(rig.endpoint(0).ledger().outcomes().size(), 1U);
+}
+
+TEST_F(Moved, ItsSuccessorWaitsForAnOldHomeThatIsPausedWithinTheTimeout) {
+  Fleet file = first_file();
+  file.settings.delivery_timeout = std::chrono::minutes(10);
+  install(file);
+  ASSERT_TRUE(rig.send(0, 1, as_bytes("first")));
+  rig.run_for(kSecond);
+  rig.computers[1].pause_agent(true);
+  install(with_move(file, 1, 2));
+  const auto old = std::move(rig.workers[1]);
+  ASSERT_TRUE(opens_on(1, 2));
+  rig.run_for(2 * kSecond);
+  ASSERT_TRUE(rig.send(0, 1, as_bytes("second")));
+  EXPECT_EQ(received_within(20 * kSecond), std::vector<std::string>{});
+  rig.computers[1].pause_agent(false);
+  EXPECT_EQ(received_within(5 * kSecond), std::vector<std::string>{"second"});
 }
 
 TEST_F(Moved, ItIsNotCalledOutOfReachOnceItsNewHomeIsHeard) {

@@ -83,7 +83,10 @@ class Outbound final : Requester {
   void apply(const Delivered& delivered);
   void review(Resident& sender, WorkerId receiver);
   bool fail_expired(Resident& sender, WorkerId receiver);
-  [[nodiscard]] Time timed_out_before() const;
+  [[nodiscard]] Time judged_at() const;
+  [[nodiscard]] Time timed_out_before() const {
+    return judged_at() - context_.fleet.settings.delivery_timeout.count();
+  }
   [[nodiscard]] bool is_stranded(const Channel& channel, WorkerId receiver) const;
   bool give_up_stranded(Resident& sender, WorkerId receiver);
   bool expire(Resident& sender, WorkerId receiver, Time since, bool unreachable);

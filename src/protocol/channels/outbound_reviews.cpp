@@ -10,8 +10,11 @@ constexpr Time kCatchUp = kSecond;
 constexpr Time kRanUnheard = 9 * kTick;
 // A cut that ends just in time takes this long to give a route again.
 constexpr Time kLastDial = 7 * kTick;
-// A moved worker's old machine gets this long to tell the true outcomes, however long the timeout.
-constexpr Time kWaitForOldHome = 5 * kSecond;
+// A far machine also needs these round trips for that. Over a longer one no link is made.
+constexpr Time kTripsToDial = 4;
+constexpr Time kLongestDialledTrip = 2500 * kMillisecond;
+// A machine that is written off gets this long to tell the true outcomes, however long the timeout.
+constexpr Time kWaitForWrittenOff = 5 * kSecond;
 
 }  // namespace
 
@@ -34,24 +37,27 @@ bool Outbound::fail_expired(Resident& sender, WorkerId receiver) {
 }
 
 // Until it has caught up after a gap, it judges as of the last moment since which it has.
-Time Outbound::timed_out_before() const {
+Time Outbound::judged_at() const {
   const bool has_caught_up = context_.now - context_.awake_since >= kCatchUp;
-  return (has_caught_up ? context_.now : context_.awake.ago(kCatchUp, context_.now)) -
-         context_.fleet.settings.delivery_timeout.count();
+  return has_caught_up ? context_.now : context_.awake.ago(kCatchUp, context_.now);
 }
 
 // Whether its messages have left for a machine that has long been unheard, and the receiver now
-// runs on another. After a cut of this machine's own, the old one may be heard a moment after the
-// new.
+// runs on another. After a cut of this machine's own, routes come before any word of the move.
 bool Outbound::is_stranded(const Channel& channel, WorkerId receiver) const {
-  const LifeRecord& life = roster_.life(receiver);
-  if (!channel.bound() || life.binding >> kMovesShift <= channel.state.binding >> kMovesShift ||
-      roster_.is_reachable(channel.state.machine) || !roster_.can_be_sent_to(receiver)) {
+  const MachineId machine = channel.state.machine;
+  if (!channel.bound() ||
+      roster_.life(receiver).binding >> kMovesShift <= channel.state.binding >> kMovesShift ||
+      roster_.is_reachable(machine) || sessions_.has_route(machine) ||
+      !roster_.can_be_sent_to(receiver)) {
     return false;
   }
-  const Time lost_at = roster_.heard_at(channel.state.machine) + kRanUnheard + kLastDial;
-  return context_.now - std::max(lost_at, context_.started_at) >= kWaitForOldHome &&
-         context_.now - std::max(life.last_end_at, context_.awake_since) >= kCatchUp;
+  const Time lost_at = roster_.heard_at(machine) + kRanUnheard + kLastDial;
+  const MachineEntry* entry = context_.fleet.machine(machine);
+  // Any other may only be paused, and its queue would then be read after the successor's.
+  const bool is_gone = entry != nullptr && entry->written_off;
+  return std::max(lost_at, context_.started_at) <=
+         std::max(timed_out_before(), is_gone ? judged_at() - kWaitForWrittenOff : kLongAgo);
 }
 
 // Returns false if the record of outcomes is full.
@@ -106,6 +112,7 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   const bool unreachable = found == Obstacle::receiver_unreachable;
   const bool shut_out = !found && channel.outgrown && channel.in_flight();
   if (shut_out) found = Obstacle::receiver_unreachable;
+  if (found == Obstacle::receiver_not_running) channel.note_end();
   if (!found) {
     if (roster_.life(receiver).binding > channel.state.binding) channel.note_start();
     channel.note_no_obstacle();
@@ -115,10 +122,12 @@ void Outbound::review(Resident& sender, WorkerId receiver) {
   }
   if (found) channel.obstacle = *found;
   if (found && *found != Obstacle::receiver_full) {
+    const Time last_dial =
+        kLastDial + kTripsToDial * std::min(roster_.transit(machine), kLongestDialledTrip);
     // A message sent to a receiver that had long been gone waits its full time all the same.
     const Time since = !unreachable ? channel.stuck_since
                        : mute       ? unanswered + kLastDial
-                                    : std::max({roster_.heard_at(machine) + kRanUnheard + kLastDial,
+                                    : std::max({roster_.heard_at(machine) + kRanUnheard + last_dial,
                                                 context_.started_at, sessions_.excused_at(machine)});
     if (!expire(sender, receiver, since, unreachable || shut_out)) channel.record_full = true;
   }

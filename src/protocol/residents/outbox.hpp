@@ -87,6 +87,10 @@ struct alignas(kCacheLine) Channel {
   }
   // A start earns the messages more time only if it could have taken them.
   void note_start() { on_trial = stuck_since != 0; }
+  // One that ends before the channel has had its turn gets the benefit of the doubt.
+  void note_end() {
+    if (!bound()) note_answer(true);
+  }
   void note_answer(bool takes_messages) {
     if (on_trial && takes_messages) stuck_since = 0;
     on_trial = false;
