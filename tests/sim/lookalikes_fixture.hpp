@@ -39,10 +39,16 @@ class Lookalikes : public SavedAmong<MachineCount, WitnessCount> {
     return this->is_copied_within(0, 15 * kSecond) ? stamp : Stamp{};
   }
   // If w0 can save on that computer, the asker must not deny it.
-  void expect_no_save_denied(std::size_t computer, std::size_t asker) {
+  Stamp expect_no_save_denied(std::size_t computer, std::size_t asker) {
     const Stamp saved = save_on(computer);
     this->rig.run_for(3 * kSecond);
     this->expect_not_denied(asker, 0, saved);
+    return saved;
+  }
+  void expect_sure_of_a_save(std::size_t computer, std::size_t asker) {
+    const Stamp saved = save_on(computer);
+    ASSERT_TRUE(saved.known());
+    this->expect_sure(asker, 0, saved);
   }
 };
 

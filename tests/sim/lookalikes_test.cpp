@@ -66,9 +66,7 @@ TEST_F(LookalikesOfFive, OnceItHasGrownAWitnessCanBootAndSaveWithTwoOthersDown) 
   power_off({3});
   rig.run_for(3 * kSecond);
   reboot({0});
-  const Stamp saved = save_on(0);
-  ASSERT_TRUE(saved.known());
-  expect_sure(5, 0, saved);
+  expect_sure_of_a_save(0, 5);
 }
 
 TEST_F(LookalikesOfSeven, AnswersAreSureWithTwoWitnessesDownWhileAFileGoesOut) {
@@ -111,10 +109,7 @@ TEST_F(LookalikesOfThree, WitnessesThatMissedAGrowthAreNotDeniedByTheOtherFive) 
   const Machines far{2, 3, 4, 5, 6};
   part({1}, far);
   start_beyond(far, 2, first_file());
-  const Stamp saved = save_on(start_beyond(far, 0, first_file()));
-  ASSERT_TRUE(saved.known());
-  rig.run_for(3 * kSecond);
-  expect_not_denied(4, 0, saved);
+  EXPECT_TRUE(expect_no_save_denied(start_beyond(far, 0, first_file()), 4).known());
 }
 
 TEST_F(LookalikesOfFive, TwoClonedWitnessesSplitNoFleet) {
@@ -223,10 +218,7 @@ TEST_F(LookalikesOfNine, OriginalsThatRetireTheirClonesNeighboursVouchForNothing
   part({2, 5, 6, 7, 8}, far);
   give(with_retirements(first_file(), {5, 6, 7, 8}, 0), far);
   start_beyond(far, 3, first_file());
-  const Stamp saved = save_on(start_beyond(far, 0, first_file()));
-  ASSERT_TRUE(saved.known());
-  rig.run_for(3 * kSecond);
-  expect_not_denied(4, 0, saved);
+  EXPECT_TRUE(expect_no_save_denied(start_beyond(far, 0, first_file()), 4).known());
 }
 
 TEST_F(LookalikesOfFive, TwoSaveAgainOnceTheDeadAreWrittenOff) {
@@ -235,9 +227,7 @@ TEST_F(LookalikesOfFive, TwoSaveAgainOnceTheDeadAreWrittenOff) {
   Fleet file = retire_in_turn(dead, 1, {1, 2});
   for (const std::size_t machine : dead) file.machines[machine].written_off = true;
   give(file, {1, 2});
-  const Stamp saved = save_on(1);
-  ASSERT_TRUE(saved.known());
-  expect_sure(2, 0, saved);
+  expect_sure_of_a_save(1, 2);
 }
 
 TEST_F(LookalikesOfSeven, EveryWitnessCanBeChangedWhileTwoAreDead) {
@@ -249,9 +239,7 @@ TEST_F(LookalikesOfSeven, EveryWitnessCanBeChangedWhileTwoAreDead) {
   }
   rig.run_for(10 * kSecond);
   reboot({0});
-  const Stamp saved = save_on(0);
-  ASSERT_TRUE(saved.known());
-  expect_sure(5, 0, saved);
+  expect_sure_of_a_save(0, 5);
 }
 
 // m6 is off while the witness changes, and comes back when the first one has gone.
@@ -270,9 +258,7 @@ TEST_F(LookalikesWithOneWitness, AMachineThatMissedAChangeDoesNotWaitForTheEarli
   boot(6);
   rig.run_for(5 * kSecond);
   reboot({2});
-  const Stamp saved = save_on(2);
-  ASSERT_TRUE(saved.known());
-  expect_sure(6, 0, saved);
+  expect_sure_of_a_save(2, 6);
 }
 
 // m2 takes notice of the boot before the file is agreed on. m1 takes it after m2 has gone.
