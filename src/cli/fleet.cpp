@@ -32,13 +32,18 @@ struct Options {
 
 // A fleet that has grown keeps the witnesses that it began with. An edit cannot add them, since it
 // does not know whether the last file has reached every machine.
-void warn_about_witnesses(const Fleet& fleet) {
+void warn_about_witnesses(const Fleet& fleet, const Fleet& before) {
   const auto witnesses =
       static_cast<std::size_t>(std::ranges::count(fleet.machines, true, &MachineEntry::witness));
   const std::size_t spare = (witnesses - 1) / 2;
   const std::size_t wanted = std::min(kDefaultWitnesses, fleet.machines_in_service());
   if (spare >= (wanted - 1) / 2) return;
   std::vector<MachineEntry> chosen = fleet.machines;
+  // One that has just been given up as a witness may well be dead.
+  std::erase_if(chosen, [&](const MachineEntry& machine) {
+    const MachineEntry* earlier = before.machine(machine.id);
+    return !machine.witness && earlier != nullptr && earlier->witness;
+  });
   choose_witnesses(chosen);
   const auto next = std::ranges::find_if(chosen, [&](const MachineEntry& machine) {
     return machine.witness && !fleet.machine(machine.id)->witness;
@@ -47,7 +52,8 @@ void warn_about_witnesses(const Fleet& fleet) {
       "with {} of its {} witnesses down, no agent can boot and every fetch is out of reach. It "
       "needs {} more, one at a time: once every machine runs with this file, run `hearsay fleet "
       "add witness {}`",
-      spare + 1, witnesses, (wanted - 1) / 2 * 2 + 1 - witnesses, next->name));
+      spare + 1, witnesses, (wanted - 1) / 2 * 2 + 1 - witnesses,
+      next != chosen.end() ? next->name : "NAME"));
 }
 
 // `Change` edits the fleet and says what it did.
@@ -78,7 +84,7 @@ Exit edit(const Options& options) {
   }
   must(write_config_like(options.fleet, options.fleet, patched.value_or(rewritten)));
   fmt::print("{}\nCopy {} to every machine; running agents reload it.\n", report, options.fleet);
-  if (checked->machines != current.machines) warn_about_witnesses(*checked);
+  if (checked->machines != current.machines) warn_about_witnesses(*checked, current);
   return Exit::ok;
 }
 
@@ -270,7 +276,7 @@ void check_groups(const Fleet& fleet) {
 Exit check(const Options& options) {
   const Fleet fleet = must(load_fleet(options.fleet));
   must(check_capacity(fleet));
-  warn_about_witnesses(fleet);
+  warn_about_witnesses(fleet, fleet);
   if (options.previous) {
     if (options.previous->empty()) throw Failure(Exit::usage, "--after needs the name of a file");
     // Its relative paths meant what they would mean in this file's place.

@@ -54,6 +54,12 @@ def test_witnesses_change_one_at_a_time(shell):
     assert "whether m0, m5 are witnesses" in shell.run("fleet check --after old.toml", 3)
 
 
+@pytest.mark.parametrize(("machines", "advised"), [(7, "m5"), (5, "NAME")])
+def test_a_witness_that_was_just_given_up_is_not_advised_again(shell, machines, advised):
+    shell.run(f"init --machines {machines}")
+    assert f"add witness {advised}`" in shell.run("fleet retire witness m3")
+
+
 def test_witnesses_that_nobody_marked_count_too(shell):
     shell.run("init --machines 1")
     file = shell.folder / "fleet.toml"
