@@ -151,6 +151,10 @@ no restart took 0.9 s: 0.25 to stop, up to 0.4 before the driver started it, and
 
 Which of the two struck in the first runs is not known. The agent also synced the list of names in its run folder, on its loop, which matters only if that folder is on a disk.
 
+With both mended, two seeds passed at a load of about 30 on 32 cores. Confined to two cores, one of them failed `silent_spares_the_living` alone, though the proxy stalled for only 326 ms. The first listings, which were the ones traced, were all `machine_unheard`,
+each at the end of a rolling restart that took 1.0 to 1.35 s from "stopping" to "listening". Those answers were true: the rule takes for granted that a restart is over within a second. It was left so, since excusing
+a slow restart would have hidden the second cause above. So this variant needs its five cores. `chaos.short`, the one in CI, passed three seeds on one shared core.
+
 ## `stalled` in an old report
 
 `tight` with seed 574700 failed `silent_spares_the_living` twice in 1,248 checks. A worker had stalled, and its agent died 13 ms before it resumed. Askers whose own agent had been paused still said `stalled` 1.5 s later.

@@ -20,7 +20,8 @@ The table says where each stands now. The text below it is a record, and does no
 | 18 | Two causes of a needless `behind` are fixed: [a gap during a recount](bugs/recount-holds-up-a-gap.md), and [a recount that waits](bugs/keeper-behind-without-need.md). Its own seeds cannot be replayed on today's code |
 | 19 | One cause is [fixed](bugs/repair-never-gains-on-log.md). The other seed cannot be replayed on today's code |
 | 26 | Narrowed, as said below. The cap of 40 s stays |
-| 30, 31 | Open: both still depend on the host, and no cause in the product was looked for again |
+| 30 | Open: these variants still need their cores, and none is in CI. `grid-changes` [was traced](chaos.md#slow-restarts-on-a-loaded-host) to restarts of over a second, and true answers. `one` passed its seed again, at a load of 70. `valve` was not run again |
+| 31 | The script is at fault: it counts refusals, which promise 7 allows after any wait for a core. At a load of 67, 3% and 8% were refused, and nothing was lost. `Lanes.OneThatIsBoundByMemoryIsAcknowledgedAtOnce` guards the same fix in simulated time, and fails without it |
 | 32 | Not looked at again |
 
 Of the leads in D, testers reproduced those about K34, a subject listed after its reboot, a retired sender's contact, `Failures::take` and `closing`, `restore` and `await_permit`. Each is in the index.
