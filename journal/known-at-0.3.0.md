@@ -1,7 +1,7 @@
 # What was already admitted at 0.3.0
 
 An independent reader (a model) gathered these from the journal, the history, and the limits and looser checks that followed failing runs. Files in [bugs/](bugs/README.md) call them "known bugs", by these numbers.
-The table says where each stands now. The text below it is a record, and does not follow later changes.
+[Another page](leads.md) says where each stands now. The table and notes here are from a review halfway through the fixes, and the text below them is a record. Neither follows later changes.
 
 | Known bugs | Where they stand |
 |---|---|
