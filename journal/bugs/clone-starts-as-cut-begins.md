@@ -4,12 +4,12 @@
 - State: fixed
 - Found by: the simulator, in `SplitFleets`
 - Promises: S3, S4
-- Test: `LookalikesOfThree.ACloneThatStartsAsACutBeginsGivesNobodyAMajority` in tests/sim/agreed_machines_test.cpp
+- Test: `LookalikesOfFourWithThreeWitnesses.ClonesThatStartAsACutBeginsGiveNobodyAMajority` in tests/sim/agreed_machines_test.cpp
 - Cost: While some machine is away, one that boots may need a second survey to catch up
 
 ## How it showed
 
-One of three machines was cut off, and a replacement for another started beside it within a second. The other two retired it and saved. It gave the old version as sure. Among four, a clone on each side did the same with no retirement. Both were seen on the simulator's rig only.
+Four machines were cut in half, and within a second each half started a replacement for one of the other. One half saved, and the other gave the old version as sure. It was seen on the simulator's rig only.
 
 ## Cause
 

@@ -48,7 +48,10 @@ struct Inventory {
   SharedBits<kBlocks> first_blocks;      // Of the synced versions, modulo its size.
   std::atomic<std::uint64_t> label_sum;  // Of their labels' hashes.
   std::atomic<std::uint64_t> whole_sum;  // Of the workers of which it has every saved version.
+  std::atomic<std::uint64_t> run_sum;    // Of the eras of the last runs in the incarnation record.
   std::atomic<bool> is_caught_up;
+  std::atomic<bool>
+      has_forgotten;  // The record came back with less, and it has not caught up since.
 };
 
 // See protocol/state/leavers.hpp.

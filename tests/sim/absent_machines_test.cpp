@@ -231,7 +231,8 @@ class Newcomer : public Absent, public testing::WithParamInterface<std::size_t> 
         return (machine == 0 && rig.computers[0].agent() == nullptr) || (found = process.poll());
       };
       ASSERT_TRUE(rig.run_until(has_ended, 5 * kSecond, 100 * kMicrosecond));
-      EXPECT_TRUE(!found || found->out_of_reach || found->stamp >= state.published())
+      EXPECT_TRUE(found ? found->out_of_reach || found->stamp >= state.published()
+                        : rig.computers[0].view()->header->superseded != 0)
           << "w" << q << " on m" << machine;
     }
   }
@@ -380,12 +381,14 @@ TEST_F(FourMachines, ThoseLeftAfterARetirementSaveAgainThoughTheyHadPledged) {
   for (const std::size_t machine : {0, 1}) cut_power(machine);
   Fleet fleet = rig.computers[2].fleet;
   fleet.machines[0].retired = fleet.workers[0].retired = true;
-  fleet.machines[0].written_off = true;  // Or it could be running beside the originals of the two.
   fleet.machines[0].witness = false;
   fleet.machines[3].witness = true;
   install(fleet);
   for (const std::size_t machine : {1, 3}) boot(machine);
   publish(2, "with the three that are left");
+  EXPECT_FALSE(is_copied_within(2, 15 * kSecond)) << "m0 may run beside the originals of the two";
+  fleet.machines[0].written_off = true;
+  install(fleet);
   EXPECT_TRUE(is_copied_within(2, 15 * kSecond));
 }
 

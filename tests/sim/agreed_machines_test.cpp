@@ -5,6 +5,8 @@
 namespace hearsay::sim {
 namespace {
 
+using LookalikesOfFourWithThreeWitnesses = Lookalikes<4, 3>;
+
 // m0's clone saves beyond the cut, and the near side changes the file.
 template <std::size_t MachineCount, std::size_t WitnessCount>
 class ClonedBeyondACut : public Lookalikes<MachineCount, WitnessCount> {
@@ -63,13 +65,19 @@ TEST_F(LookalikesWithFourWitnesses, HalvesThatEachRetireAWitnessSplitNoFleet) {
   expect_no_save_denied(2, 0);
 }
 
-// m1 hears two of three at every moment.
-TEST_F(LookalikesOfThree, ACloneThatStartsAsACutBeginsGivesNobodyAMajority) {
-  part({0, 2}, {1});
-  start_beyond({0, 2}, 0, first_file());
-  rig.run_for(kSecond);
-  give(with_retirements(first_file(), {1}, 0), {0, 2});
-  expect_no_save_denied(0, 1);
+// Each side hears three of four at every moment.
+TEST_F(LookalikesOfFourWithThreeWitnesses, ClonesThatStartAsACutBeginsGiveNobodyAMajority) {
+  part({0, 1}, {2, 3});
+  const Fleet file = with_move(first_file(), 0, 2);
+  give(file, {2, 3});
+  const std::size_t clone = start_beyond({0, 1}, 0, file);
+  const std::size_t other = start_beyond({2, 3, clone}, 3, first_file());
+  give(file, {2, 3, clone});
+  give(first_file(), {0, 1, other});
+  const Stamp saved = save_on(0);
+  ASSERT_TRUE(saved.known());
+  for (int count = 0; count < 5; ++count, rig.run_for(kSecond))
+    for (const std::size_t asker : {2UL, 3UL, clone}) expect_not_denied(asker, 0, saved);
 }
 
 // To the five on this side, two machines have stayed off after a power loss.

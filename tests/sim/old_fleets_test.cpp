@@ -163,7 +163,9 @@ TEST(OldFleets, HaveSpareKeepersOnlyWhereTheBoundHasRoomForThem) {
     while (plan_for(kib - step)) kib -= step;
   }
   EXPECT_FALSE(plan_for(kib)->has_subject_notes);
-  EXPECT_TRUE(plan_for(kib + 12'288)->has_subject_notes);
+  // The room is counted from the least bound at which the agent need not be frugal.
+  while (plan_for(kib)->comforts.bases == kFrugal.bases) kib += 64;
+  EXPECT_TRUE(plan_for(kib + 4096)->has_subject_notes);
 }
 
 }  // namespace

@@ -14,6 +14,10 @@ class StaleWord : public SavedAmong<MachineCount, WitnessCount> {
     for (const std::size_t machine : machines)
       ASSERT_TRUE(this->rig.computers[machine].start_agent());
   }
+  void empty_disk(std::size_t machine) {
+    this->rig.computers[machine].disk.copies.replace({});
+    this->rig.computers[machine].disk.restore({});
+  }
   void expect_never_denied(std::size_t asker, Stamp saved) {
     for (int count = 0; count < 10; ++count) {
       this->rig.run_for(kSecond);
@@ -44,6 +48,37 @@ TEST_F(StaleWordOfThree, AnAgentThatRestartsStillKnowsWhoHasBootedSinceItWasCutO
   stop_agents({0});
   start_agents({0});
   expect_never_denied(2, saved);
+}
+
+TEST_F(StaleWordOfThree, ADiskThatIsReplacedWithoutARebootRemembersNoClone) {
+  publish_and_wait(0, "first");
+  stop_agents({2});
+  rig.run_for(2 * kSecond);
+  Computer& clone = rig.add_computer(2, first_file());
+  part({2}, {clone.index()});
+  ASSERT_TRUE(clone.start_agent());
+  rig.run_for(5 * kSecond);
+  const Stamp saved = publish_and_wait(0, "second");
+  stop_agents({0, 1, clone.index()});
+  empty_disk(1);
+  start_agents({1, 2});
+  expect_never_denied(1, saved);
+}
+
+TEST_F(StaleWordOfThree, ADiskThatIsReplacedWithoutARebootShowsNoMachineNeverToHaveRun) {
+  stop_agents({2});
+  Fleet file = with_move(with_machines(first_file(), 5), 0, 3);
+  install(file);
+  start_added(file);
+  rig.run_for(5 * kSecond);
+  ASSERT_TRUE(opens_on(0, 3));
+  const Stamp saved = publish_and_wait(0, "on m3, m4 and one more");
+  rig.run_for(5 * kSecond);
+  ASSERT_TRUE(std::ranges::includes(keeping(), Machines{3, 4}));
+  stop_agents({0, 1, 3, 4});
+  for (const std::size_t machine : {0, 1}) empty_disk(machine);
+  start_agents({0, 1, 2});
+  expect_never_denied(0, saved);
 }
 
 TEST_F(StaleWordOfThree, TwoCopiesSaveNothingUntilMostMachinesKnowThatTheFleetHasShrunk) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/epochs/numbers.hpp"
+
 namespace hearsay {
 namespace {
 
@@ -25,6 +27,24 @@ Recovery::Recovery(Context& context, const Floors& floors, const Roster& roster,
       newcomers_(context.view.header->dealings.newcomers) {
   for (const MachineEntry& machine : context.fleet.machines)
     entry_for(boots_seen_, machine.id) = floors.boots(machine.id);
+  if (sum_of_runs() < inventory().run_sum) {
+    inventory().is_caught_up.store(false);
+    inventory().has_forgotten.store(true);
+  }
+}
+
+// Each only rises, so a record that is empty or older has a lower sum.
+std::uint64_t Recovery::sum_of_runs() const {
+  std::uint64_t sum = 0;
+  for (std::size_t machine = 0; machine < kMaxMachines; ++machine)
+    sum += era_of(floors_.last_run(static_cast<MachineId>(machine)));
+  return sum;
+}
+
+void Recovery::follow_record() {
+  const std::uint64_t version = floors_.version_of_boots();
+  if (floors_.saved_version() >= version && std::exchange(summed_version_, version) != version)
+    inventory().run_sum.store(sum_of_runs());
 }
 
 void Recovery::start_again() {
@@ -150,6 +170,7 @@ void Recovery::check_newcomers() {
 bool Recovery::rules_out_clone(const Survey& survey) const {
   if (was_cut_off_ || (survey.knows_of_clone && !has_clone_tried())) return false;
   const auto remembers = [&](MachineId machine) {
+    if (survey.forgetful.contains(machine)) return false;
     return is_doubt_from_boot_ ? context_.view.header->dealings.is_boot_known.load()
                                : !newcomers_.has(machine);
   };
@@ -176,20 +197,19 @@ void Recovery::on_asked() {
 }
 
 void Recovery::inherit() {
-  const Inventory& inventory = context_.view.header->dealings.inventory;
-  is_caught_up_ = inventory.is_caught_up && !has_clone_tried();
+  is_caught_up_ = inventory().is_caught_up && !has_clone_tried();
   if (is_caught_up_) caught_up_at_ = context_.now;
-  const bool are_whole = is_caught_up_ && inventory.whole_sum == sum_of(stays(false));
+  const bool are_whole = is_caught_up_ && inventory().whole_sum == sum_of(stays(false));
   for (auto& [subject, own] : own_) own.is_whole = are_whole;
   remember();
 }
 
 void Recovery::remember() const {
-  Inventory& inventory = context_.view.header->dealings.inventory;
-  if (is_disk_behind_) inventory.whole_sum.store(0);
+  if (is_disk_behind_) inventory().whole_sum.store(0);
   if (!has_inherited_ || losses_ != store_.losses()) return;
-  if (!is_disk_behind_) inventory.whole_sum.store(sum_of(whole()));
-  inventory.is_caught_up.store(is_caught_up_);
+  if (!is_disk_behind_) inventory().whole_sum.store(sum_of(whole()));
+  inventory().is_caught_up.store(is_caught_up_);
+  if (is_caught_up_) inventory().has_forgotten.store(false);
 }
 
 // While the disk fails, versions are saved without it.
@@ -202,6 +222,7 @@ void Recovery::follow_disk() {
 void Recovery::serve() {
   if (store_.is_open() && !std::exchange(has_inherited_, true)) inherit();
   follow_disk();
+  follow_record();
   follow_boots();
   check_newcomers();
   // What a clone of this machine has been given is missing here, just as if the disk had lost it.

@@ -34,6 +34,8 @@ class Recovery {
   [[nodiscard]] bool is_settled() const {
     return awaits_nothing() && knows_leavers_ && !was_cut_off_;
   }
+  // It may have lost the notice of some boot, with a disk that was replaced while it stayed up.
+  [[nodiscard]] bool has_forgotten() const { return inventory().has_forgotten; }
   // While this machine heard few others, its workers may have been moved and have saved elsewhere.
   // It then vouches for none of them, until most machines have shown that they were not.
   [[nodiscard]] bool may_be_replaced() const { return may_be_replaced_ || may_have_clone_; }
@@ -55,6 +57,9 @@ class Recovery {
     bool is_whole = false;
   };
 
+  [[nodiscard]] Inventory& inventory() const { return context_.view.header->dealings.inventory; }
+  [[nodiscard]] std::uint64_t sum_of_runs() const;
+  void follow_record();
   void start_again();
   void await_copies(std::size_t count);
   void inherit();
@@ -102,7 +107,8 @@ class Recovery {
   Time last_boot_at_ = 0;                  // Of one of those; 0 if there is none.
   std::vector<std::uint64_t> boots_seen_;  // Each machine's `Floors::boots`.
   std::uint64_t version_of_boots_ = 0;
-  bool was_cut_off_ = false;  // At the last turn.
+  std::uint64_t summed_version_ = 0;  // Of the floors, when their runs were last summed.
+  bool was_cut_off_ = false;          // At the last turn.
   bool was_leaning_ = false;
   std::uint64_t losses_ = 0;
   std::uint64_t setbacks_ = 0;

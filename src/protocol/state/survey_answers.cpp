@@ -38,6 +38,7 @@ bool SurveyAnswers::put_part(Buffer& out, MachineId asker, Owed& owed) const {
   put_machines(out, floors_.is_account_saved() ? floors_.accounted_for() : MachineList{});
   membership_.put_sets(out);
   out.fixed(membership_.file_digest());
+  out.byte(recovery_.has_forgotten() ? 1 : 0);
   put_age(out, context_.now - replication_.dropped_at());
   put_age(out, context_.now - recovery_.caught_up_at());
   (question.asks_for_debts ? pledges_.standing(asker) : Pledge{}).put(out);

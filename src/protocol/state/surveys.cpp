@@ -262,6 +262,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   const MachineList accounted_for = take_machines(in);
   WitnessSets witness_sets = membership_.take_sets(in);
   const auto digest = in.fixed<std::uint64_t>();
+  const bool has_forgotten = in.byte() != 0;
   const Time since_drop = take_age(in);
   const Time since_caught_up = take_age(in);
   Pledge pledge = Pledge::take(in);
@@ -301,6 +302,7 @@ void Surveys::on_answer(MachineId machine, Reader& in) {
   // One that may have lost its own copies cannot give back this machine's.
   if ((flags & kIsCaughtUp) == 0) pledge = {};
   if (machine != context_.self) note_pledge(std::move(pledge), (flags & kIsPledgeInherited) != 0);
+  if (has_forgotten) running_->forgetful.insert(machine);
   running_->knows_of_clone |= (flags & kKnowsOfClone) != 0;
   const MachineEntry* entry = context_.fleet.machine(machine);
   if (machine != context_.self && entry != nullptr && !entry->retired && (flags & kIsBlind) == 0) {

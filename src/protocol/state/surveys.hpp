@@ -47,6 +47,7 @@ struct Survey {
   // The other members that answered.
   MachineList caught_up;
   MachineList catching_up;
+  MachineList forgetful;        // Those that have lost part of their incarnation record.
   bool are_files_alike = true;  // Every machine that answered has this one's fleet file.
   // And the rest are too few to vouch under another, even with the original of a clone.
   bool is_file_settled = false;
