@@ -26,6 +26,14 @@ Striking a machine off is always safe. This argument has had no second reader.
 
 Only catching up uses the proof. A fetch that needs a survey is still `out_of_reach` while three are unaccounted for.
 
+## The tests can fail
+
+| Rule broken | Fails, in `Leaving` |
+|---|---|
+| Any machine that goes may join | `ThreeThatGoTogetherAreNoLeavers`, `APledgeThatWasEndedBehindACutDoesNotCount` |
+| Any machine that has caught up vouches, whoever its leavers are | The same two |
+| A machine that shuns the maker may end its pledge | `ALaterLeaverEndsNoPledgeOfAnEarlierOne` |
+
 ## Not built
 
 | Option | Why not |
@@ -50,4 +58,4 @@ Only catching up uses the proof. A fetch that needs a survey is still `out_of_re
 2.5 KB of shared memory, three lists in each answer to a survey for debts, and two small records between a machine that comes back and each other.
 With two or more leavers, `--safe-to-stop` says no everywhere while one of them is back and catching up, since a stop then would leave it waiting.
 
-The set proves nothing once a third machine is away that did not join: it went together with another, or while one was catching up, or it came back and went or booted again before it had caught up. Pledges alone then work as before, until that machine is back or at most two are unaccounted for.
+[The set proves nothing](../bugs/no-leavers-after-three-go-together.md) once a third machine is away that did not join: it went together with another, or while one was catching up, or it came back and went or booted again before it had caught up. Pledges alone then work as before, until that machine is back or at most two are unaccounted for.

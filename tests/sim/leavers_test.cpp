@@ -1,5 +1,7 @@
 // Machines that are stopped one at a time catch up in any order, whatever the rest do meanwhile.
 // And a machine that did not leave in good order is never taken to have done so.
+#include <gtest/gtest-spi.h>
+
 #include <cstdlib>
 #include <numeric>
 #include <sstream>
@@ -182,6 +184,16 @@ TEST_F(Leaving, MachinesRebootInTurnByPledgesAloneAfterThreeHaveGoneTogether) {
     boot(machine);
     expect_caught_up(machine);
   }
+}
+
+// Expected to fail: journal/bugs/no-leavers-after-three-go-together.md
+TEST_F(Leaving, TwoThatStopInTurnAfterThreeHaveGoneTogetherCatchUpInAnyOrder) {
+  for (const std::size_t machine : {9, 10, 11}) cut_power(machine);
+  stop_in_turn({8, 7});
+  boot(8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(becomes_safe(8)) << "m8 waits for m7", "waits");
+  for (const std::size_t machine : {7, 9, 10, 11}) boot(machine);
+  for (const std::size_t machine : {7, 8}) expect_caught_up(machine);
 }
 
 TEST_F(Leaving, ThreeThatGoTogetherAreNoLeavers) {
