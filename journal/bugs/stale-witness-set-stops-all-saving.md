@@ -19,4 +19,6 @@ Since [the fix for split fleets](minority-of-witnesses-splits-fleet.md), that ma
 
 [A boot that nearly all machines know of](../rules/agreed-machines.md#boots) need not outvote any set. The test failed before.
 
+The finder's script had a second form, with two changes of witness and no power loss, and that holds too. `LookalikesOfThree.AMachineThatMissedTwoChangesHoldsUpNoBoot` stages it, but passed on the simulator's rig before the fix as well.
+
 **Not built:** to ignore a set that the asker has itself left behind. An empty disk takes its first file as settled, and so cannot be told from one that has.

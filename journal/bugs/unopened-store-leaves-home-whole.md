@@ -17,4 +17,4 @@ The note in shared memory that the disk has every saved version was cleared only
 
 ## Fix
 
-It is cleared as soon as the disk counts as failing. The test failed before.
+It is cleared as soon as the disk counts as failing, [for the next agent alone](slow-scan-forgets-whole.md). The test failed before.

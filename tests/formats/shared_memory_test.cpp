@@ -71,11 +71,12 @@ std::string describe_view() {
             AT(machines_behind), AT(lacks_previews), AT(feeds_cut_short), AT(claims_as_of),
             AT(doubts_until), AT(unheard_claims_as_of), AT(feeds), AT(least_transits),
             AT(undecided), AT(dealings), AT(offsets), AT(excerpts));
-  STRUCTURE(Dealings, AT(shunned), AT(met), AT(inventory), AT(leavers), AT(is_boot_known),
-            AT(known_moves));
+  STRUCTURE(Dealings, AT(shunned), AT(met), AT(newcomers), AT(inventory), AT(leavers),
+            AT(is_boot_known), AT(known_moves));
   STRUCTURE(LeaverBits, AT(left), AT(back), AT(booted), AT(pledged), AT(touched), AT(boots_of_left),
             AT(boots_of_pledged));
-  STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(whole_sum), AT(is_caught_up));
+  STRUCTURE(Inventory, AT(first_blocks), AT(label_sum), AT(whole_sum), AT(run_sum),
+            AT(is_caught_up), AT(has_forgotten));
   STRUCTURE(ClockOffset, AT(copy), AT(least), AT(most), AT(at), AT(wall_lead), AT(machine),
             AT(is_known));
   STRUCTURE(Excerpt, AT(as_of), AT(machine_epoch), AT(subject), AT(machine), AT(entries));

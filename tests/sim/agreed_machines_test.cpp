@@ -90,6 +90,84 @@ TEST_F(LookalikesOfSeven, FourWithTheOriginalsOfTwoClonesVouchForNothing) {
   for (const std::size_t asker : far) expect_not_denied(asker, 0, saved);
 }
 
+TEST_F(LookalikesOfThree, ADeadMachineIsSwappedForANewOneWithoutAWriteOff) {
+  const Stamp saved = save_on(0);
+  power_off({2});
+  rig.run_for(3 * kSecond);
+  Fleet file = with_machines(first_file(), 4);
+  install(file);
+  rig.run_for(6 * kSecond);
+  start_added(file);
+  file.machines[3].witness = true;
+  for (const Fleet& next : {file, with_retirements(file, {2}, 0)}) {
+    rig.run_for(6 * kSecond);
+    expect_sure(1, 0, saved);
+    install(next);
+  }
+  rig.run_for(6 * kSecond);
+  expect_sure(3, 0, saved);
+}
+
+TEST_F(LookalikesOfFive, ThreeMachinesAreAddedWhileOneIsDown) {
+  const Stamp saved = save_on(0);
+  power_off({4});
+  rig.run_for(3 * kSecond);
+  const Fleet file = with_machines(first_file(), 8);
+  install(file);
+  rig.run_for(2 * kSecond);
+  start_added(file);
+  rig.run_for(15 * kSecond);
+  expect_sure(7, 0, saved);
+  for (const std::size_t machine : {0, 5, 6, 7}) EXPECT_TRUE(is_safe_to_stop(machine)) << machine;
+}
+
+TEST_F(LookalikesOfFour, NoneIsSafeToStopUntilAWriteOffCanDoWithoutIt) {
+  const Stamp saved = save_on(0);
+  power_off({3});
+  rig.run_for(4 * kSecond);
+  Fleet file = with_retirements(first_file(), {3}, 0);
+  file.machines[3].written_off = true;
+  install(file);
+  rig.run_for(100 * kMillisecond);
+  ASSERT_TRUE(rig.run_until([&] { return is_safe_to_stop(2); }, 10 * kSecond));
+  power_off({2});
+  rig.run_for(10 * kSecond);
+  expect_sure(1, 0, saved);
+}
+
+TEST_F(LookalikesOfSeven, FourVouchAgainOnceOneOfTheOtherThreeIsWrittenOff) {
+  const Stamp saved = save_on(0);
+  power_off({4, 5, 6});
+  Fleet file = with_retirements(first_file(), {6}, 0);
+  file.machines[6].written_off = true;
+  install(file);
+  rig.run_for(10 * kSecond);
+  expect_sure(1, 0, saved);
+}
+
+TEST_F(LookalikesOfThree, AMachineThatMissedTwoChangesHoldsUpNoBoot) {
+  Fleet file = with_move(first_file(), 0, 2);
+  for (std::size_t count = 4; count <= 9; ++count) {
+    file = with_machines(file, count);
+    install(file);
+    start_added(file);
+  }
+  rig.run_for(10 * kSecond);
+  power_off({8});
+  for (const Machines& witnesses : {Machines{0, 1, 2, 3}, Machines{0, 1, 2, 3, 4}}) {
+    install(with_witnesses(file, witnesses));
+    rig.run_for(12 * kSecond);
+  }
+  for (const std::size_t machine : {0, 1}) {
+    power_off({machine});
+    rig.run_for(4 * kSecond);
+  }
+  boot(8);
+  rig.run_for(10 * kSecond);
+  reboot({2});
+  EXPECT_TRUE(save_on(2).known());
+}
+
 TEST_F(LookalikesOfSeven, AnyFiveSaveAfterAPowerLoss) {
   for (std::size_t one = 2; one < 7; ++one) {
     for (std::size_t other = 1; other < one; ++other) {

@@ -29,6 +29,7 @@ class StaleWord : public SavedAmong<MachineCount, WitnessCount> {
 using StaleWordOfThree = StaleWord<3, 3>;
 using StaleWordOfSix = StaleWord<6, 5>;
 using StaleWordOfSeven = StaleWord<7, 5>;
+using StaleWordOfNine = StaleWord<9, 5>;
 
 TEST_F(StaleWordOfThree, AnAgentThatRestartsStillKnowsWhoHasBootedSinceItWasCutOff) {
   publish_and_wait(0, "first");
@@ -110,6 +111,20 @@ TEST_F(StaleWordOfSix, APledgeStaysEndedWhenTheMachineThatEndedItIsRetired) {
   start_agents({1});
   for (const std::size_t machine : {3, 4}) rig.computers[machine].pause_agent(false);
   expect_never_denied(1, saved);
+}
+
+TEST_F(StaleWordOfNine, AnAgentThatIsSlowToReadItsDiskStillVouches) {
+  const Stamp saved = publish_and_wait(0, "first");
+  for (int life = 0; life < 2; ++life) ASSERT_TRUE(opens_on(0, 0));
+  rig.run_for(3 * kSecond);
+  const Machines running{0, 1, 2, 3, 4, 5};
+  power_off({6, 7, 8});
+  rig.run_for(5 * kSecond);
+  stop_agents(running);
+  rig.computers[0].disk.hung_until = rig.timeline.now() + 800 * kMillisecond;
+  start_agents(running);
+  rig.run_for(10 * kSecond);
+  expect_sure(1, 0, saved);
 }
 
 TEST_F(StaleWordOfSeven, AnAgentThatNeverReadItsDiskLeavesItsSuccessorNothingToVouchFor) {

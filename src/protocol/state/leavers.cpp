@@ -94,11 +94,11 @@ void Leavers::note_boot(MachineId machine, std::uint64_t before) {
   mark_back(machine);
   bits().booted.add(machine);
   entry_for(stirred_at_, machine) = context_.now;
-  // Before its first boot it had nothing. With fewer away, it catches up without this.
+  // Before its first boot it had nothing. With none away, it catches up without this.
   const MachineList& witnesses = floors_.settled_witnesses();
   const bool is_first =
       before == 0 && is_next && !witnesses.empty() && machine > *witnesses.begin();
-  if (is_first && members_.size() >= kCopies - 1) add(machine, true);
+  if (is_first && !members_.empty()) add(machine, true);
 }
 
 // They void the pledges by which more than two have joined.

@@ -59,11 +59,21 @@ void Recovery::start_again() {
 // other.
 void Recovery::await_copies(std::size_t count) {
   copies_awaited_ = count;
-  context_.metrics.copies_awaited =
-      std::max<std::size_t>(count, was_boot_known_ || is_retired() ? 0 : 1);
+  context_.metrics.copies_awaited = std::max<std::size_t>(
+      count, (was_boot_known_ || is_retired()) && !is_needed_to_vouch() ? 0 : 1);
+}
+
+void Recovery::note_added() {
+  const std::size_t before = std::exchange(machine_limit_, membership_.machine_limit());
+  if (added_.empty()) added_at_ = context_.now;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    if (before != 0 && machine.id >= before && floors_.of(machine.id).era == 0)
+      added_.insert(machine.id);
+  }
 }
 
 void Recovery::follow_fleet() {
+  note_added();
   std::map<WorkerId, Own> own;
   bool is_any_missing = !is_caught_up_ || is_retired();
   for (const WorkerEntry& worker : context_.fleet.workers) {
@@ -105,6 +115,24 @@ bool Recovery::hears_enough() const {
          (!has_clone_tried() || pulse.machines - pulse.machines_heard < kCopies - 1);
 }
 
+// Added machines help a clone only if a witness on its side has found their file agreed on. That
+// witness would have been heard here since the file came.
+bool Recovery::lacks_only_added() const {
+  if (added_.empty() || has_clone_tried()) return false;
+  std::size_t members = 0;
+  std::size_t heard = 0;
+  for (const MachineEntry& machine : context_.fleet.machines) {
+    const bool is_here = is_heard(machine.id);
+    if (!is_here && roster_.heard_at(machine.id) >= added_at_) return false;
+    if (membership_.has_left(machine) || added_.contains(machine.id)) continue;
+    ++members;
+    heard += is_here ? 1 : 0;
+  }
+  const auto hears = [&](MachineId one) { return is_heard(one); };
+  return 2 * heard > members && membership_.witnesses().are_most(hears) &&
+         !membership_.has_rivals(hears);
+}
+
 // Its clone may have the other witnesses, and a majority of the machines of another file. A survey
 // would miss too many to be conclusive, so only the short cut through this machine is closed.
 bool Recovery::leans_on_itself() const {
@@ -117,9 +145,20 @@ bool Recovery::leans_on_itself() const {
 // clone.
 bool Recovery::hears_too_few_to_vouch() const {
   const Pulse& pulse = context_.view.header->pulse.live();
-  const auto hears = [&](MachineId one) { return is_heard(one); };
-  return !are_enough_to_vouch(pulse.machines_heard, pulse.machines - pulse.machines_heard) ||
-         (!membership_.are_members_agreed_on() && !membership_.attendance(hears).may_vouch());
+  if (!are_enough_to_vouch(pulse.machines_heard, pulse.machines - pulse.machines_heard))
+    return true;
+  if (membership_.are_members_agreed_on()) return false;
+  const Attendance agreed = membership_.attendance([&](MachineId one) { return is_heard(one); });
+  // A disk that is written off is one of the two that may be lost, which leaves one clone at most.
+  return !(agreed.awaited.size() < agreed.missed ? agreed.is_majority() : agreed.may_vouch());
+}
+
+// Without this machine, the others would have too few of the earlier machines to end a change.
+bool Recovery::is_needed_to_vouch() const {
+  if (is_retired() || floors_.agreed_limit() == 0 || membership_.are_members_agreed_on())
+    return false;
+  const auto stays = [&](MachineId one) { return one != context_.self && is_heard(one); };
+  return !membership_.attendance(stays).is_majority();
 }
 
 // Only a witness is asked whether the fleet agrees on its file, but any for who counts.
@@ -199,7 +238,7 @@ void Recovery::on_asked() {
 void Recovery::inherit() {
   is_caught_up_ = inventory().is_caught_up && !has_clone_tried();
   if (is_caught_up_) caught_up_at_ = context_.now;
-  const bool are_whole = is_caught_up_ && inventory().whole_sum == sum_of(stays(false));
+  const bool are_whole = is_caught_up_ && inherited_whole_sum_ == sum_of(stays(false));
   for (auto& [subject, own] : own_) own.is_whole = are_whole;
   remember();
 }
@@ -251,7 +290,8 @@ void Recovery::serve() {
   const bool is_leaning = !is_cut_off && (leans_on_itself() || hears_too_few_to_vouch());
   may_be_replaced_ |= is_cut_off || is_leaning;
   if (std::exchange(was_leaning_, is_leaning) && !is_leaning) start_again();
-  if (is_cut_off) may_have_clone_ = true;
+  if (is_cut_off && !may_have_clone_) may_have_clone_ = !lacks_only_added();
+  if (!is_cut_off) std::erase_if(added_, [&](MachineId one) { return is_heard(one); });
   if (std::exchange(was_cut_off_, is_cut_off) && !is_cut_off) start_again();
   if (context_.now < ask_at_ || !store_.is_open()) return;
   ask_at_ = kEndOfTime;

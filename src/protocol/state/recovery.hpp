@@ -76,6 +76,9 @@ class Recovery {
   [[nodiscard]] std::vector<Stay> stays(bool only_whole) const;
   [[nodiscard]] bool is_heard(MachineId machine) const;
   [[nodiscard]] bool hears_enough() const;
+  void note_added();
+  [[nodiscard]] bool lacks_only_added() const;
+  [[nodiscard]] bool is_needed_to_vouch() const;
   [[nodiscard]] bool leans_on_itself() const;
   [[nodiscard]] bool hears_too_few_to_vouch() const;
   [[nodiscard]] bool is_change_done() const;
@@ -93,6 +96,11 @@ class Recovery {
   OwnNotice& notice_;
   Leavers& leavers_;
   std::map<WorkerId, Own> own_;
+  MachineList added_;  // Came with a file in this agent's life, and have not been heard.
+  Time added_at_ = 0;  // When the first of those came.
+  std::size_t machine_limit_ = 0;
+  // As the last agent left it. This one may clear it for the next before the disk has been read.
+  std::uint64_t inherited_whole_sum_ = inventory().whole_sum;
   bool has_inherited_ = false;
   bool is_caught_up_ = false;
   Time caught_up_at_ = kLongAgo;
