@@ -291,6 +291,29 @@ TEST_F(ReliableHolders, ALostOutsidersPlaceIsFilledFromTheRows) {
   EXPECT_EQ(std::ranges::count(ids_of(observe(4).holders), 3), 1);
 }
 
+TEST_F(ReliableHolders, ALostReaderThatHasMovedIsNamedAfterItsSubjectsReboot) {
+  ASSERT_TRUE(rig.send(kSubject, 4, {}));
+  pass_on(kSubject, {1, 2});
+  const Incarnation lost = crash(2);
+  rig.run_for(kSecond);
+  // A new reader clears its place in the tables, and any change then has them found in order.
+  ASSERT_TRUE(rig.receive(4));
+  rig.run_for(2 * kSecond);
+  crash(9);
+  rig.run_for(2 * kSecond);
+  Fleet fleet = rig.computers[0].fleet;
+  fleet.workers[2].machine = 3;
+  ++fleet.workers[2].moves;
+  for (Computer& computer : rig.computers) computer.install(fleet);
+  auto moved = std::make_unique<WorkerProcess>(rig.computers[3], 2, Confirm::automatic);
+  ASSERT_TRUE(rig.run_until([&] { return moved->try_open(); }, 5 * kSecond));
+  rig.run_for(2 * kSecond);
+  cut_power(0);
+  restore_power(0);
+  rig.run_for(3 * kSecond);
+  EXPECT_EQ(observe(0).lost_reader.incarnation, lost);
+}
+
 // Each is overdue for a moment, and one of them always is.
 TEST_F(ReliableHolders, BystandersThatSeldomCallSpoilNoAnswer) {
   pass_on(kSubject, {1, 2, 3, 4});

@@ -330,6 +330,13 @@ void Holders::inspect(WorkerId subject) {
   if (restarted || is_shaken) note_reading(subject);
   if (tables_.progress(subject).doubt_fades_at != 0) uninspected_.add(subject);
   if (tables_.take_need_of_recall(subject)) to_recall_.add(subject);
+  // Its old home no longer lists it, and this machine's feed has yet to.
+  const auto has_lost_newcomer = [&](const Generation& one) {
+    const Holding& lost = one.lost_reader;
+    return lost.incarnation != 0 && roster_.machine_of(lost.worker) == context_.self &&
+           lost.incarnation >> kMovesShift < roster_.life(lost.worker).incarnation >> kMovesShift;
+  };
+  if (seen == 0 && std::ranges::any_of(standings, has_lost_newcomer)) restate_later(subject);
   if (!is_shaken) return;
   audits_[subject].due_at = 0;
   shaken_.add(subject);

@@ -57,6 +57,7 @@ const Silences::Watcher& Silences::catch_up(const Questioner& asker) {
               name(change->kind), before.incarnation);
     }
     check_skip(asker, before, *change, watcher.skipped.erase(change->worker) != 0);
+    watcher.told.insert(lives_.find(change->worker, change->incarnation));
     watcher.seen_at[change->worker] = timeline_.now();
     ++tally_.changes;
   }
@@ -75,11 +76,13 @@ void Silences::check_skip(const Questioner& asker, const Change& before, const C
   // Only a machine that has not rebooted meanwhile can have counted it.
   bool was_counted = has_skipped_stay;
   const Lifetime* last = lives_.find(change.worker, before.incarnation);
+  const std::set<const Lifetime*>& told = watchers_.at(asker.computer.view_file).told;
   for (const Lifetime* life : lives_.of(change.worker)) {
-    // While a clone stood in, its original may have started the worker under lower numbers.
+    // While one copy of a machine was heard, the other may have started it under lower numbers.
     has_skipped |= last != nullptr && life->incarnation < before.incarnation &&
-                   life->permitted_at > last->permitted_at &&
-                   life->mailbox_file == started->mailbox_file;
+                   life->mailbox_file == started->mailbox_file &&
+                   (life->permitted_at > last->permitted_at ||
+                    (last->mailbox_file != started->mailbox_file && !told.contains(life)));
     if (life->incarnation <= before.incarnation || life->incarnation >= change.incarnation)
       continue;
     has_skipped = true;

@@ -29,6 +29,7 @@ class Silences {
     std::map<WorkerId, Change> last;
     std::map<WorkerId, Time> seen_at;
     std::set<WorkerId> skipped;  // Named by a `missed`, and by no change since.
+    std::set<const Lifetime*> told;
     bool has_missed = false;
   };
 
