@@ -1,7 +1,7 @@
 # The rows of a starved machine are over 1 s old although only 48 rows are asked about
 
 - Rank: 3
-- State: open
+- State: given up
 - Found by: an independent tester (a model), known
 - Promises: K12
 - Test: tests/bugs/asked-rows-go-stale.sh, expected to fail
@@ -28,4 +28,11 @@ The guess was that the agents' own rationing is to blame. So a trial build took 
 
 So that is not the cause, and the trial was dropped, since it takes CPU from messages. On a quieter host, no answer was over 0.7 s old at 5% or at 10%.
 
-Not tried: sending the rows that are asked about ahead of each bulletin, so that a machine is never heard without them. That would make a starved machine unheard sooner, and would not help the rows of one that is unheard.
+A second trial sent, after each stall and ahead of the next bulletin, every row that had been pulled in the last 30 s. Two runs each at 2%, side by side on a loaded host:
+
+| | Answers over 1 s old | The oldest |
+|---|---|---|
+| As it is | 1.5% and 2.5% | 6.2 s and 15.2 s |
+| In the trial | 0.5% and 0.7% | 1.8 s and 1.1 s |
+
+That helps, but the script still fails. It was dropped, since it sends whole rows to every machine, outside their budget, from the agent that can least afford it. Nor can it help while that machine is unheard: no row is fresher than its agent's last turn.

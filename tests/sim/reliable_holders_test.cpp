@@ -540,6 +540,39 @@ TEST_F(ReliablePreviews, TheWaitForAnHeirCountsFromTheLoss) {
   EXPECT_EQ(ids_of(observe(4).holders), Ids{1});
 }
 
+TEST_F(ReliableHolders, NoneIsStaleJustAfterACutHeals) {
+  for (const Computer& a : rig.computers) {
+    for (const Computer& b : rig.computers)
+      rig.network.path(a.station, b.station).delay = 20 * kMillisecond;
+  }
+  pass_on(kSubject, {1});
+  change_links(0, &Rig::cut);
+  rig.run_for(2 * kSecond);
+  rig.endpoint(kSubject).tick(rig.computers[0].now());
+  pass_on(kSubject, {5});
+  rig.run_for(5 * kSecond);
+  change_links(0, &Rig::mend);
+  const Computer& here = rig.computers[2];
+  const auto is_sure_and_back = [&] {
+    return observe(2).coverage.reliable &&
+           ViewReader(*here.view(), nullptr).presence(5, here.now()).cause == Cause::none;
+  };
+  ASSERT_TRUE(rig.run_until(is_sure_and_back, 5 * kSecond));
+  EXPECT_EQ(observe(2).holders[0].worker, 5);
+}
+
+TEST_F(ReliableHolders, NoneIsReliableOnceARaisedThresholdBringsUnheardWorkersBack) {
+  pass_on(kSubject, {1});
+  change_links(0, &Rig::cut);
+  rig.run_for(4 * kSecond);
+  ASSERT_TRUE(observe(2).coverage.reliable);
+  Fleet fleet = rig.computers[2].fleet;
+  fleet.settings.silence_threshold = Duration(60 * kSecond);
+  rig.computers[2].install(fleet);
+  rig.run_for(100 * kMillisecond);
+  EXPECT_FALSE(observe(2).coverage.reliable);
+}
+
 class PatientFleet : public Asking {
  protected:
   static Fleet with_long_threshold() {

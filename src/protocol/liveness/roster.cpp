@@ -60,6 +60,9 @@ void Roster::note_epoch(const LifeRecord& life) {
 
 void Roster::follow_fleet() {
   epochs_.clear();
+  // Clients go by the threshold alone, so a longer one brings silent workers back.
+  const bool is_more_patient = context_.fleet.settings.silence_threshold.count() >
+                               context_.view.header->silence_threshold.load();
   for (const WorkerEntry& entry : context_.fleet.workers) {
     if (!entry.retired && lives_[entry.id].machine == entry.machine) note_epoch(lives_[entry.id]);
     if (lives_[entry.id].incarnation == 0) {
@@ -79,6 +82,7 @@ void Roster::follow_fleet() {
     entry.retired ? retired.fetch_or(bit_of(entry.id)) : retired.fetch_and(~bit_of(entry.id));
     briefs_[entry.id].retired = entry.retired;
     set_flag(entry.id, briefs_[entry.id].flag);
+    if (is_more_patient && briefs_[entry.id].flag == Flag::silent) judge(entry.id, as_of());
     tell(entry.id, context_.view.life(entry.id), as_of());
   }
   machines_.clear();
@@ -273,6 +277,12 @@ void Roster::end_earlier_boots(const Life& heading) {
 
 void Roster::note_heard(MachineId machine, Time written_at, Time transit) {
   const bool was_reachable = is_reachable(machine);
+  // Its workers are about to show life, before the claims that were missed have come.
+  if (lacks_claims_[machine]) {
+    std::atomic<Time>& shown = context_.view.header->unheard_claims_as_of;
+    if (shown.load() == 0 || claims_as_of(machine) < shown.load())
+      shown.store(claims_as_of(machine));
+  }
   Time& heard = entry_for(heard_at_, machine);
   heard = std::max(heard, written_at);
   context_.view.header->least_transits[machine].store(
@@ -308,15 +318,20 @@ void Roster::show_unheard_claims() {
       if (brief.alive != 0) has_living_[brief.machine] = true;
     }
   }
-  ViewHeader& view = *context_.view.header;
   Time as_of = 0;
   for (const MachineId machine : machines_) {
-    if (!has_living_[machine] || is_heard(machine)) continue;
-    const FeedTimes& times = view.feeds[machine];
-    const Time oldest = std::max<Time>(std::min(times.holders.load(), times.keepers.load()), 1);
-    as_of = as_of != 0 ? std::min(as_of, oldest) : oldest;
+    if (is_heard(machine) && !lacks_claims_[machine]) continue;
+    const Time oldest = claims_as_of(machine);
+    lacks_claims_[machine] = !is_heard(machine) || context_.now - oldest >= kFeedBehind;
+    if (has_living_[machine] && lacks_claims_[machine])
+      as_of = as_of != 0 ? std::min(as_of, oldest) : oldest;
   }
-  view.unheard_claims_as_of.store(as_of, std::memory_order_release);
+  context_.view.header->unheard_claims_as_of.store(as_of, std::memory_order_release);
+}
+
+Time Roster::claims_as_of(MachineId machine) const {
+  const FeedTimes& times = context_.view.header->feeds[machine];
+  return std::max<Time>(std::min(times.holders.load(), times.keepers.load()), 1);
 }
 
 // Until then, a machine that is not heard may be missing only because this agent was not listening.

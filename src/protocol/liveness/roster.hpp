@@ -125,6 +125,7 @@ class Roster {
   [[nodiscard]] Time quiet_since(WorkerId worker) const;
   void judge_overdue();
   void show_unheard_claims();
+  [[nodiscard]] Time claims_as_of(MachineId machine) const;
   void judge(WorkerId worker, Time as_of);
   [[nodiscard]] Standing standing(WorkerId worker, const Life& life) const;
   void tell(WorkerId worker, const Life& life, Time as_of);
@@ -136,6 +137,8 @@ class Roster {
   std::vector<MachineId> machines_;  // Those that are not retired.
   std::vector<Time> heard_at_;
   std::bitset<kMaxMachines> has_living_;  // Cleared at the first tick after the last has gone.
+  std::bitset<kMaxMachines>
+      lacks_claims_;  // It has been unheard since its feeds were last in time.
   std::uint64_t living_version_ = 0;
   std::vector<std::uint64_t> epochs_;
   std::vector<Time> listed_at_;  // When each worker came into this agent's fleet file.
