@@ -684,6 +684,19 @@ TEST_F(Freshness, ADeadWorkersStateIsNotListed) {
   expect_violations({Rule::old_state_is_listed});
 }
 
+TEST_F(Freshness, AWorkerIsHeardOnlyWhenItsWaitingMessageIsAccepted) {
+  nth<Opening>(a2).time = at(8900);
+  nth<Told>(a2, 1).fate = kUnknown;
+  b2.insert(b2.begin() + 2, Received{kA, {10, 4}, 4, 1});
+  c.emplace_back(Unheard{at(5500), at(5500), kA, 0});
+  const auto is_missed = [&] {
+    return std::ranges::count(judge(lives(), circumstances).violated(), Rule::old_state_is_listed);
+  };
+  EXPECT_EQ(is_missed(), 0);
+  c.emplace_back(Unheard{at(7500), at(7500), kA, 0});
+  EXPECT_EQ(is_missed(), 1);
+}
+
 TEST_F(Freshness, AWorkerIsListedThoughANewEventWasLearnt) {
   c.emplace_back(Unheard{at(1900), at(1900), kA, 1800 * kMillisecond});
   expect_violations({});

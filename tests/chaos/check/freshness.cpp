@@ -173,9 +173,27 @@ class FreshnessCheck {
     }
     const std::map<Stamp, Micros>& seen = sightings(subject);
     if (seen.empty() || seen.rbegin()->second > settled) return;
+    if (has_late_reader(subject, {settled, convert(answer.answered, asker, subject).to})) return;
     findings_.expect(answer.listed_for != 0, Rule::old_state_is_listed,
                      "worker {} did not list {} at {}, whose last event was learnt by {}",
                      asker.summary.worker, answer.subject, answer.answered, seen.rbegin()->second);
+  }
+
+  // Whether a life that began within the span read its messages. Those had waited for that start,
+  // and to accept one is to hear of its sender, which may only be paused.
+  bool has_late_reader(const Life& subject, Span span) const {
+    const auto is_from_it = [&](const ReadRun& run) {
+      return run.sender == subject.summary.worker && run.incarnation == subject.summary.incarnation;
+    };
+    for (const auto& [worker, lives] : history_.workers()) {
+      for (const Life* reader : lives) {
+        if (reader->active.empty() || std::ranges::none_of(reader->read, is_from_it)) continue;
+        const Span began{convert(reader->summary.opening_at, *reader, subject).from,
+                         convert(reader->active.front().from, *reader, subject).to};
+        if (began.to > span.from && began.from < span.to) return true;
+      }
+    }
+    return false;
   }
 
   static constexpr Micros kNeverTold = ~Micros{};
