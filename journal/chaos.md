@@ -211,3 +211,18 @@ Both ran once on 58b5d21, on a shared host of 32 cores whose load was between 10
 |---|---|
 | `SEED=111000001 tests/chaos/one-host`, 9 machines on four cores, with its rules unchanged | Every rule held. 6.8 million messages were sent, and `healthy_channels_move` was checked 196 times |
 | `SEED=111000001 tests/chaos/run`, all 27 variants | Every rule held |
+
+On 3a13a76, with seed 111000002, `workers` failed `old_state_is_listed` 32 times. The rule was wrong. Worker 5 was paused, with 102 messages waiting for a worker that was down. That one started and accepted them, and the API says that this is to hear of the sender.
+The checker counted only events. It now lets the start of a worker that reads an incarnation's messages put the rule off by 2 s. The same record then passes, with 30 of its 79 checks left.
+
+## `Bounds` on a starved host
+
+`Bounds.TheDefaultsHoldForWholeProcesses` failed `calm_means_delivered` once, at a load of 80 on 32 cores. Only channels to worker 11 failed, which gets about half of the load. The test offers about 100 MB a second, and its workers close 2 s after the load ends.
+
+| CPU for the whole test | Runs that failed |
+|---|---|
+| One core | 0 of 6 |
+| Half a core | 3 of 6; and on 58b5d21, 1 of 6, also only for worker 11 |
+| A third of a core | 18 of 24 |
+
+In a trace of the last, grants of room kept changing hands, so that was a backlog, which promise 7 allows. Its limits and load are unchanged. `ctest` now runs it with no other test beside it, which does not shield it from other users of the host.

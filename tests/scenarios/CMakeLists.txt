@@ -13,4 +13,6 @@ target_compile_definitions(scenarios PRIVATE FAKETIME_LIBRARY="${FAKETIME_LIBRAR
 add_dependencies(scenarios mock_disk mock_resolver hearsay-recorder hearsay_program)
 
 # They preload libraries, fork with threads running, and measure resident memory.
-gtest_discover_tests(scenarios PROPERTIES LABELS no_sanitizer)
+gtest_discover_tests(scenarios TEST_FILTER "-Bounds.*" PROPERTIES LABELS no_sanitizer)
+# These offer about 100 MB a second, and demand that no backlog is left. That takes most of a core.
+gtest_discover_tests(scenarios TEST_FILTER "Bounds.*" PROPERTIES LABELS no_sanitizer RUN_SERIAL ON)
