@@ -583,6 +583,25 @@ class PatientFleet : public Asking {
   PatientFleet() : Asking(with_long_threshold()) {}
 };
 
+TEST_F(PatientFleet, AMachineThatTheAskersFileLacksIsWaitedForToo) {
+  Fleet fleet = rig.computers[0].fleet;
+  fleet.machines.push_back(make_machine(kMachines));
+  fleet.machines.back().witness = false;
+  fleet.workers[5].machine = kMachines;
+  ++fleet.workers[5].moves;
+  crash(5);
+  for (const std::size_t machine : {0, 1, 3, 4}) rig.computers[machine].install(fleet);
+  Computer& added = rig.add_computer(kMachines, fleet);
+  ASSERT_TRUE(added.start_agent());
+  auto moved = std::make_unique<WorkerProcess>(added, 5, Confirm::automatic);
+  ASSERT_TRUE(rig.run_until([&] { return moved->try_open(); }, 5 * kSecond));
+  rig.run_for(kSecond);
+  ASSERT_TRUE(observe(2).coverage.reliable);
+  change_links(kMachines, &Rig::cut);
+  rig.run_for(2500 * kMillisecond);
+  EXPECT_FALSE(observe(2).coverage.reliable);
+}
+
 TEST_F(PatientFleet, NoAnswerIsReliableWhileAWorkerIsNeitherHeardNorSilent) {
   pass_on(kSubject, {1});
   change_links(0, &Rig::cut);

@@ -159,10 +159,14 @@ void HolderFeed::retake_after_late_loss() {
 void HolderFeed::publish_claims_as_of() {
   ViewHeader& view = *context_.view.header;
   Time as_of = refill_ == Refill::none ? context_.now : kLongAgo;
-  for (const MachineEntry& machine : context_.fleet.machines) {
-    if (roster_.is_in_answers(machine.id))
-      as_of = std::min(as_of, view.feeds[machine.id].holders.load(std::memory_order_relaxed));
-  }
+  const auto wait_for = [&](MachineId machine) {
+    if (roster_.is_in_answers(machine))
+      as_of = std::min(as_of, view.feeds[machine].holders.load(std::memory_order_relaxed));
+  };
+  for (const MachineEntry& machine : context_.fleet.machines) wait_for(machine.id);
+  // Claims also come from machines that this fleet file lacks.
+  for (std::size_t machine = 0; machine < timings_.size(); ++machine)
+    wait_for(static_cast<MachineId>(machine));
   view.claims_as_of.store(as_of, std::memory_order_release);
 }
 

@@ -315,11 +315,15 @@ void Roster::show_unheard_claims() {
   if (std::exchange(living_version_, version_) != version_) {
     has_living_.reset();
     for (const Brief& brief : briefs_) {
-      if (brief.alive != 0) has_living_[brief.machine] = true;
+      if (brief.alive == 0) continue;
+      has_living_[brief.machine] = true;
+      entry_for(heard_at_, brief.machine);
     }
   }
   Time as_of = 0;
-  for (const MachineId machine : machines_) {
+  // Also those that this fleet file lacks.
+  for (std::size_t index = 0; index < heard_at_.size(); ++index) {
+    const auto machine = static_cast<MachineId>(index);
     if (is_heard(machine) && !lacks_claims_[machine]) continue;
     const Time oldest = claims_as_of(machine);
     lacks_claims_[machine] = !is_heard(machine) || context_.now - oldest >= kFeedBehind;
