@@ -213,7 +213,7 @@ Both ran once on 58b5d21, on a shared host of 32 cores whose load was between 10
 | `SEED=111000001 tests/chaos/run`, all 27 variants | Every rule held |
 
 On 3a13a76, with seed 111000002, `workers` failed `old_state_is_listed` 32 times. The rule was wrong. Worker 5 was paused, with 102 messages waiting for a worker that was down. That one started and accepted them, and the API says that this is to hear of the sender.
-The checker counted only events. It now lets the start of a worker that reads an incarnation's messages put the rule off by 2 s. The same record then passes, with 30 of its 79 checks left.
+The checker counted only events. It now lets the start of a worker that reads an incarnation's messages put the rule off by 2 s. The same record then passes, with 30 of its 79 checks left. The other 26 variants passed, and so did `one-host` with that seed.
 
 ## `Bounds` on a starved host
 
