@@ -79,14 +79,22 @@ bool rank_keepers(const View& view, WorkerId subject, Incarnation incarnation, T
   bool may_lack = false;
   const bool whole = view.keepers(subject).read([&](const KeeperTable& all) {
     count = 0;
+    bool has_passed_better = false;
     for (const Keeping held : all.ranked) {
       if (!held.stamp.known()) break;
-      if ((incarnation == 0 || held.stamp.incarnation == incarnation) && may_name(held)) {
+      if (incarnation != 0 && held.stamp.incarnation != incarnation) continue;
+      if (may_name(held)) {
         ages.note(count, held.keeper, keeper_feed_age(view, held.keeper, now));
         table[count++] = held;
+      } else {
+        has_passed_better |= count == 0;
       }
     }
-    may_lack = all.may_lack(incarnation, count != 0 ? table[0].stamp : Stamp{});
+    // A table keeps one keeper for its machine's sake, though better ones have no place. That is
+    // never its best, and no other that can be named comes after it under the same stamp.
+    const bool wins_ties =
+        count == 0 || !has_passed_better || (count > 1 && table[1].stamp == table[0].stamp);
+    may_lack = all.may_lack(incarnation, count != 0 ? table[0].stamp : Stamp{}, wins_ties);
   });
   if (!whole) return false;
   Stamp unchecked;

@@ -100,10 +100,12 @@ struct KeeperTable {
     bound = std::max(bound, stamp);
   }
   // Whether a keeper with no place may have more than `best` of that incarnation, or of any for 0.
-  [[nodiscard]] bool may_lack(Incarnation incarnation, Stamp best) const {
+  // Under the same stamp it may have a later message, unless `wins_ties`.
+  [[nodiscard]] bool may_lack(Incarnation incarnation, Stamp best, bool wins_ties) const {
     const auto may_beat = [&](Stamp bound) {
       return incarnation <= bound.incarnation &&
-             (best < bound || (incarnation != 0 && incarnation < bound.incarnation));
+             (best < bound || (!wins_ties && best == bound) ||
+              (incarnation != 0 && incarnation < bound.incarnation));
     };
     const bool is_earlier = incarnation != 0 && incarnation < left_out.incarnation;
     return may_beat(left_out_before) || may_beat(is_earlier ? left_out_earlier : left_out);

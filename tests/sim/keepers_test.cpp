@@ -201,6 +201,41 @@ TEST_F(TiedKeepers, TheLaterMessageCountsThoughTheFleetFileLacksItsKeeper) {
   EXPECT_TRUE(freshest(4, 0).coverage.reliable);
 }
 
+class ManyTiedKeepers : public Keepers {
+ protected:
+  static Fleet fleet() {
+    Fleet fleet = make_fleet(3, 30);
+    fleet.settings.event_resolution = std::chrono::milliseconds(100);
+    return fleet;
+  }
+  ManyTiedKeepers() : Keepers(fleet()) {}
+};
+
+// The first keeps its place as the only one on a third machine.
+TEST_F(ManyTiedKeepers, OneThatKeptItsPlaceAboveBetterOnesIsNoReliableWinner) {
+  const Ids in_turn{2, 1, 4, 7, 10, 13, 16, 19, 22};
+  for (const WorkerId to : in_turn)
+    ASSERT_TRUE(rig.endpoint(0).try_send(to, {}, rig.computers[0].now()));
+  rig.workers[0]->ring_if_needed();
+  rig.run_for(kSecond);
+  for (const WorkerId to : in_turn) {
+    const auto message = rig.endpoint(to).try_receive(rig.computer_of(to).now());
+    ASSERT_TRUE(message && hold(to, 0, message->stamp));
+  }
+  rig.require_delivery(0, 3);
+  rig.run_for(3 * kSecond);
+  Ids excluded;
+  for (const WorkerId best : {22, 19, 16, 13, 10}) {
+    const Freshest answer = freshest(2, 0, {.exclude = excluded});
+    EXPECT_TRUE(answer.coverage.reliable) << best;
+    EXPECT_EQ(answer.keepers[0].worker, best);
+    excluded.push_back(best);
+  }
+  const Freshest answer = freshest(2, 0, {.exclude = excluded});
+  EXPECT_EQ(answer.keepers[0].worker, 2);
+  EXPECT_FALSE(answer.coverage.reliable);
+}
+
 TEST_F(KeepersOfVersions, AnInventedOneIsNeverNamed) {
   const Stamp real = hand_over(0, 1);
   hand_over(0, 2);
