@@ -19,4 +19,4 @@ A worker had read event 154 behind a cut. Once its machine was heard it was not 
 
 The wait begins before that bulletin's signs of life are shown, and lasts until the machine's feeds are in time.
 
-A machine that falls behind while it stays heard still only counts in `machines_behind`, as in 0.3.0, and the manual's sentence on reliable answers now says so. To withhold every answer for one slow machine [was given up](../certainty-for-each-entry.md).
+A machine that falls behind while it stays heard leaves answers reliable, and [shows in their `feed_age`](far-holder-passes-bound.md). To withhold every answer for one slow machine [was given up](../certainty-for-each-entry.md).

@@ -202,6 +202,9 @@ bool Inquiry::prove(WorkerId subject, Evidence& evidence) const {
   // A subject with a recent event may have later ones, of which only previews would tell.
   if (lacks_previews_ && quiet_for < 2 * kUnpreviewedLag)
     field.least_age = Duration(kUnpreviewedLag);
+  // A machine that is heard so late may have a better holder than any that is named.
+  if (has_machines_behind_ && now_ - claims_as_of_ >= kMostLag)
+    field.least_age = std::max(field.least_age, age_of(claims_as_of_, now_));
   const bool is_below_last =
       evidence.has_lost_reader() ||
       evidence.left_out.most(&Candidate::send_count) > field.most(&Candidate::send_count);

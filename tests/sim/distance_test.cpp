@@ -59,6 +59,24 @@ TEST_F(Distance, NorDoesALinkThatHasGrownLonger) {
   expect_nobody_listed();
 }
 
+TEST_F(Distance, AnAnswerAdmitsTheLagOfAFarMachineThatItDoesNotName) {
+  ASSERT_NO_FATAL_FAILURE(boot());
+  pass_on(kSubject, {1});
+  for (Time delay = 100 * kMillisecond; delay <= 2300 * kMillisecond; delay += 100 * kMillisecond) {
+    for (Computer& other : rig.computers)
+      rig.network.path(rig.computers[0].station, other.station).delay = delay;
+    rig.run_for(kSecond);
+  }
+  rig.run_for(10 * kSecond);
+  rig.endpoint(kSubject).tick(rig.computers[0].now());
+  rig.require_delivery(kSubject, 5);
+  rig.run_for(2200 * kMillisecond);
+  const Freshest answer = observe(kAsker);
+  ASSERT_TRUE(answer.coverage.reliable);
+  ASSERT_EQ(answer.holders[0].worker, 1);
+  EXPECT_GE(answer.holders[0].feed_age.count(), 2200 * kMillisecond);
+}
+
 TEST_F(Distance, AWayThatIsShortAgainDelaysNoFlag) {
   move_away(kFar, 900 * kMillisecond);
   ASSERT_NO_FATAL_FAILURE(boot());
