@@ -1,6 +1,6 @@
 # What became of each known bug and lead
 
-A model made this list by reading the journal, the history and the code. It ran nothing. "Not tried" means that it found no record of an attempt. A lead is a suspicion, and may be no bug.
+A model made this list by reading the journal, the history and the code. It ran nothing, but a tester later tried five of the leads. "Not tried" means that it found no record of an attempt. A lead is a suspicion, and may be no bug.
 
 ## The known bugs of 0.3.0
 
@@ -69,7 +69,7 @@ These are [the record's leads](known-at-0.3.0.md#d-leads), one to a row, and the
 | A thread for each host name passes the address limit | Partly. Their stacks [are smaller](bugs/metrics-pass-address-limit.md). Many names under the limit: **not tried** |
 | `await_permit` holds off Ctrl-C and gevent | Fixed for [Ctrl-C](bugs/python-open-holds-off-ctrl-c.md) and [gevent](bugs/gevent-open-freezes-hub.md) |
 | Review 1: C++ `close` confirms the message of a thread that threw | [Fixed](bugs/close-confirms-ended-threads-message.md) |
-| Review 2: with a full run folder, a first message to a new receiver holds up all of its sender's later ones | **Not tried**. By reading, `Outbox::take` still stops at a message whose channel cannot be opened |
+| Review 2: with a full run folder, a first message to a new receiver holds up all of its sender's later ones | Reproduced, and [open](bugs/full-run-dir-stops-sender.md) |
 | Review 3: a `close` in a `finally`, or another task's `outcomes`, erases a failure | [Fixed](bugs/python-task-erases-failures.md) |
 | Review 4: tasks that await `to_thread(worker.receive)` confirm each other's messages | Left as it is. It [needs `INDIVIDUAL`](bugs/python-anext-in-task-confirms.md), as the manual now says |
 | Review 5: large messages to slow machines hold all stream memory | [Fixed](rules/a-lost-machine-holds-nothing.md): `SharedPools.LargeMessagesToSlowMachinesHoldUpNoOthers` |
@@ -80,15 +80,16 @@ Independent testers (models) raised these while they tried the fixes. "Seen" is 
 
 | Lead | State |
 |---|---|
-| `may_lack` in src/ipc/state.hpp compares stamps alone. A seventh keeper with a later message under the same stamp may be missed | **Not tried**. It still compares so. [A like fix](bugs/unlisted-keeper-loses-tie.md) changed two other comparisons |
+| `may_lack` in src/ipc/state.hpp compares stamps alone. A seventh keeper with a later message under the same stamp may be missed | Reproduced, and [fixed](bugs/left-out-keeper-loses-tie.md) |
 | After `close`, a worker's `knows(q)` can fall | **Not tried** |
 | 256 unanswered owed rows may starve later ones | **Not tried** |
 | Near the least memory bound, `gap_bytes` may keep an added worker waiting | **Not tried**. [The fix that counts gaps](bugs/gaps-outside-memory-plan.md) names such a wait as its cost |
 | Prompt senders may be held back on a hung disk | **Not tried** |
 | A retirement between a yes of `--safe-to-stop` and the stop may void a pledge | **Not tried**. A retirement [does end pledges](bugs/retired-word-revives-pledge.md), which are then made again |
 | A watch may miss `came_back` after the silence threshold is raised | **Not tried** |
-| An async generator stepped by `ensure_future(anext(g))` confirmed a message after its reader was cancelled | Seen. A fix was **not tried** |
-| At a round trip of 2.3 s, a reliable `silent(1s)` listed running workers as `machine_unheard` | Seen. A fix was **not tried**. [The rule for long ways](rules/distance-is-no-silence.md) should forbid it |
-| At a one-way delay of 2.4 s, a reliable `freshest` passed its 2 s bound by 0.4 s | Seen once. A fix was **not tried** |
+| An async generator stepped by `ensure_future(anext(g))` confirmed a message after its reader was cancelled | Reproduced, only where the same generator is stepped again as a task. The manual says that the next step confirms |
+| At a round trip of 2.3 s, a reliable `silent(1s)` listed running workers as `machine_unheard` | Reproduced in 7 of 7 runs, and left. The far machine's word really stopped for over a second, mostly under BBR, and the manual says that this looks like death |
+| At a one-way delay of 2.4 s, a reliable `freshest` passed its 2 s bound by 0.4 s | [Reproduced](bugs/far-holder-passes-bound.md) |
 | A handle that read a fleet file which was then withdrawn stayed unreliable for `silent` and `health` | Seen, and left. It is [a fix's cost](bugs/middle-file-gives-all-clear.md): open the handle again |
 | A retired worker on a written-off machine opened and sent, with true outcomes | Seen, and left. By the record, no promise forbids it |
+| On a link with a round trip of 2.3 s, an agent once logged that large packets were lost, though none was dropped | **Not tried** |
