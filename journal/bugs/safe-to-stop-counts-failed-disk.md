@@ -21,7 +21,7 @@ The agent gives the verdict, in `judge_next_boot`, and the command only prints i
 
 The test failed before, and the script and its control hold. `test_a_machine_is_not_safe_to_stop_while_another_cannot_keep_its_copy` can now get this reason first. So it waits for its own, and demands a no all the while.
 
-A machine whose own boot is not yet known says the same, since its word counts for less. Without that, `test_a_witness_is_replaced_and_its_machine_retired` failed once on a busy host: an earlier witness got a yes while two new boots still needed it, and nobody saved again.
+Each also says whether its own boot is known, and no machine is safe to stop while one that it hears says no. Without that, `test_a_witness_is_replaced_and_its_machine_retired` failed by chance: an earlier witness got a yes while a new boot still needed it, and that machine never saved again. At first such a machine was only left out of the tally, and the test failed once more. A crash of that witness in the same second or two still needs a write-off.
 
 The verdict is about what is known now. A disk that has not been written to since it broke is like one that breaks just after the yes. A write every few seconds, only as a probe, was rejected: it would shorten that time and not end it.
 

@@ -86,7 +86,8 @@
   X(pledges_awaited, false, "Machines yet to learn that no state here depends on absent ones")     \
   X(rows_without_message, true, "Rows taken in for messages that expired before they were queued") \
   X(next_boot_blocked, false, "1 if too few other machines could record a boot of this one")       \
-  X(peers_unfit, false, "Machines heard whose disk fails, or whose boot is not yet recorded")
+  X(peer_disks_failing, false, "Other machines that are heard, and whose disks refuse or hang")    \
+  X(peer_boots_unrecorded, false, "Other machines that are heard, and whose boots too few have")
 
 namespace hearsay {
 

@@ -44,9 +44,8 @@ void explain_next_boot(const Status& status, StopAdvice& advice) {
   });
   advice.obstacles.push_back(fmt::format(
       "Too few machines or witnesses could record its next boot, and it saves nothing until they "
-      "have. Of the {} others, it does not hear {}, and hears {} with a failing disk or an "
-      "unrecorded boot.",
-      status.machines.size() - 1, away, status.metric("peers_unfit")));
+      "have. Of the {} others, it does not hear {}, and hears {} with a failing disk.",
+      status.machines.size() - 1, away, status.metric("peer_disks_failing")));
 }
 
 void count_copies(const Status& status, bool is_retired, StopAdvice& advice) {
@@ -103,6 +102,12 @@ StopAdvice advise_on_stopping(const Names& names, const Status& status) {
   if (!is_retired) {
     count_witnesses(names, status, advice);
     explain_next_boot(status, advice);
+  }
+  // Even a retired machine may be one of the earlier witnesses that such a boot waits for.
+  if (const std::uint64_t boots = status.metric("peer_boots_unrecorded"); boots != 0) {
+    advice.obstacles.push_back(
+        fmt::format("Too few have yet recorded the boot of {}, which may need this one.",
+                    counted(boots, "other machine")));
   }
   if (!is_retired && names.fleet().machine(status.machine)->retired)
     advice.obstacles.emplace_back("Its agent has not yet taken up the file that retires it.");

@@ -15,13 +15,13 @@ class NextBoot : public Saved {
     ASSERT_FALSE(is_blocked());
   }
   bool is_blocked() { return metrics(0).next_boot_blocked != 0; }
-  bool misses_only_an_unfit_one() { return is_blocked() && metrics(0).peers_unfit == 1; }
 };
 
 TEST_F(NextBoot, DoesNotCountOnAMachineWhoseOwnIsNotRecorded) {
   cut_power(3);
   boot(3);
-  ASSERT_TRUE(rig.run_until([&] { return misses_only_an_unfit_one(); }, 5 * kSecond));
+  ASSERT_TRUE(rig.run_until([&] { return is_blocked() && metrics(0).peer_boots_unrecorded == 1; },
+                            5 * kSecond));
   ASSERT_TRUE(rig.run_until([&] { return !is_blocked(); }, 5 * kSecond));
   EXPECT_TRUE(rig.computers[3].view()->header->dealings.is_boot_known);
 }
@@ -33,7 +33,7 @@ TEST_F(NextBoot, DoesNotCountOnADiskThatHangsOverAnothersBoot) {
   rig.run_for(5 * kSecond);
   cut_power(4);
   rig.run_for(2 * kSecond);
-  EXPECT_TRUE(misses_only_an_unfit_one());
+  EXPECT_TRUE(is_blocked() && metrics(0).peer_disks_failing == 1);
   rig.computers[3].disk.latency = kMillisecond;
   EXPECT_TRUE(rig.run_until([&] { return !is_blocked(); }, 60 * kSecond));
 }

@@ -44,9 +44,9 @@ struct MachineContext {
   // of its worker's events. Each tells its neighbours, since the stamp may reach any worker.
   bool may_versions_lead = false;
   bool is_record_failing = false;  // The incarnation record's last write failed, or hangs.
-  // The machines that cannot be counted on to record a boot, by their own last word: the disk
-  // refuses or hangs, or their own boot is not yet known. This one is included.
-  std::bitset<kMaxMachines> unfit;
+  // By each machine's own last word, this one's included. Neither kind counts to record a boot.
+  std::bitset<kMaxMachines> failing_disks;  // They refuse or hang.
+  std::bitset<kMaxMachines> unknown_boots;
   std::mt19937_64 random;
   Time now;
   Time started_at;

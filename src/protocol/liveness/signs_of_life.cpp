@@ -11,7 +11,8 @@ namespace {
 constexpr std::uint64_t kCountLimit = std::uint64_t{1} << 32;
 // Flags, which end the section if any is set.
 constexpr unsigned kUndecided = 1;  // The agent cannot yet say whose state is unheard.
-constexpr unsigned kUnfit = 2;      // See `MachineContext::unfit`.
+constexpr unsigned kDiskFails = 2;
+constexpr unsigned kBootUnknown = 4;
 
 }  // namespace
 
@@ -48,8 +49,9 @@ void SignsOfLife::put(bool is_regular, Buffer& out) {
   }
   out.sized(roll_.bytes());
   out.sized(signs_.bytes());
-  const unsigned flags =
-      (has_caught_up_ ? 0 : kUndecided) | (context_.unfit[context_.self] ? kUnfit : 0);
+  const unsigned flags = (has_caught_up_ ? 0 : kUndecided) |
+                         (context_.failing_disks[context_.self] ? kDiskFails : 0) |
+                         (context_.unknown_boots[context_.self] ? kBootUnknown : 0);
   if (flags != 0) out.byte(flags);
 }
 
@@ -120,7 +122,8 @@ void SignsOfLife::take(const Source& source, Reader& in) {
   const unsigned flags = in.empty() ? 0 : in.byte();
   if (!in.ok()) return;
   const bool is_undecided = (flags & kUndecided) != 0;
-  context_.unfit[machine] = (flags & kUnfit) != 0;
+  context_.failing_disks[machine] = (flags & kDiskFails) != 0;
+  context_.unknown_boots[machine] = (flags & kBootUnknown) != 0;
   const std::uint64_t epoch = edition.epoch;
   clocks_.note(machine, epoch, clock, written_at);
   roster_.note_heard(machine, written_at, transit);

@@ -24,16 +24,21 @@ BootTally::BootTally(const Context& context, const Membership::Test& knows,
 void judge_next_boot(Context& context, const Roster& roster, const Membership& membership,
                      const Membership::Test& may_have_run) {
   const auto can_record = [&](MachineId one) {
-    return one == context.self || (roster.is_heard(one) && !context.unfit[one]);
+    return one == context.self ||
+           (roster.is_heard(one) && !context.failing_disks[one] && !context.unknown_boots[one]);
   };
   const bool would_be_known = BootTally(context, can_record, may_have_run).do_most_know() &&
                               membership.witnesses().are_most_besides(context.self, can_record) &&
                               !membership.has_rivals(can_record);
   context.metrics.next_boot_blocked = would_be_known ? 0 : 1;
-  context.metrics.peers_unfit = static_cast<std::uint64_t>(
-      std::ranges::count_if(context.fleet.machines, [&](const auto& one) {
-        return !one.retired && roster.is_heard(one.id) && !can_record(one.id);
-      }));
+  const auto count_heard = [&](const std::bitset<kMaxMachines>& among) {
+    return static_cast<std::uint64_t>(
+        std::ranges::count_if(context.fleet.machines, [&](const auto& one) {
+          return !one.retired && one.id != context.self && roster.is_heard(one.id) && among[one.id];
+        }));
+  };
+  context.metrics.peer_disks_failing = count_heard(context.failing_disks);
+  context.metrics.peer_boots_unrecorded = count_heard(context.unknown_boots);
 }
 
 }  // namespace hearsay

@@ -123,8 +123,8 @@ void StateService::tick() {
   claims_.tick();
   fetches_.tick();
   lookups_.tick();
-  context_.unfit[context_.self] = store_.is_failing() || context_.is_record_failing ||
-                                  !context_.view.header->dealings.is_boot_known;
+  context_.failing_disks[context_.self] = store_.is_failing() || context_.is_record_failing;
+  context_.unknown_boots[context_.self] = !context_.view.header->dealings.is_boot_known;
   judge_next_boot(context_, roster_, membership_,
                   [this](MachineId machine) { return may_have_run(machine); });
   context_.metrics.copies_kept = store_.versions().size();
