@@ -5,7 +5,7 @@
 - Found by: an independent tester (a model), leads
 - Promises: K2, K21
 - Test: `Distance.AnAnswerAdmitsTheLagOfAFarMachineThatItDoesNotName`
-- Cost: while any heard machine's claims are 2 s old, every holder and reader is marked `behind`
+- Cost: while any heard machine's claims are 2 s old, every holder and reader is marked `behind`, and an empty answer is not reliable
 
 ## How it showed
 
@@ -17,4 +17,6 @@ An entry's `feed_age` was only that of its own machine. A late machine whose hol
 
 ## Fix
 
-From 2 s on, the oldest heard machine's lag is the least `feed_age` of every holder and reader. The answer stays reliable, so one slow machine withholds nothing. An empty answer has no age to show it, and still has only `machines_behind`.
+From 2 s on, the oldest heard machine's lag is the least `feed_age` of every holder and reader. The answer stays reliable, so one slow machine withholds nothing. An empty answer has no age to show it, and is not reliable.
+
+The first form raised the age after `behind` had been set, so an entry could be 2 s old and not marked. A recorded run of the history checker showed that.

@@ -141,8 +141,8 @@ class Judge {
       holder.stamp = {field.incarnation(), candidate.event};
       holder.age = age_of(candidate.since, now_);
       holder.send_count = candidate.send_count;
-      date_by_feed(feed_age(view_, candidate.machine, &FeedTimes::holders, now_), holder);
-      holder.feed_age = std::max(holder.feed_age, field.least_age);
+      const Duration own_age = feed_age(view_, candidate.machine, &FeedTimes::holders, now_);
+      date_by_feed(std::max(own_age, field.least_age), holder);
     };
     Field::Order holders = field.order_by(kKnowledge);
     keep_an_outsider(out.subject, std::span(holders).first(field.size()));

@@ -203,8 +203,11 @@ bool Inquiry::prove(WorkerId subject, Evidence& evidence) const {
   if (lacks_previews_ && quiet_for < 2 * kUnpreviewedLag)
     field.least_age = Duration(kUnpreviewedLag);
   // A machine that is heard so late may have a better holder than any that is named.
-  if (has_machines_behind_ && now_ - claims_as_of_ >= kMostLag)
-    field.least_age = std::max(field.least_age, age_of(claims_as_of_, now_));
+  const bool lacks_late_claims = has_machines_behind_ && now_ - claims_as_of_ >= kMostLag;
+  if (lacks_late_claims) {
+    const Duration lag = claims_as_of_ != 0 ? age_of(claims_as_of_, now_) : kUnknownAge;
+    field.least_age = std::max(field.least_age, lag);
+  }
   const bool is_below_last =
       evidence.has_lost_reader() ||
       evidence.left_out.most(&Candidate::send_count) > field.most(&Candidate::send_count);
@@ -224,6 +227,8 @@ bool Inquiry::prove(WorkerId subject, Evidence& evidence) const {
                              ((is_below_last && !is_unknown(evidence.lost_at)) ||
                               (evidence.ceiling != 0 && field.most(&Candidate::send_count) == 0) ||
                               view_.column(subject).lasting.copy().has_lost_readings);
+  // An empty answer has no age in which to admit that.
+  if (lacks_late_claims && field.size() == 0) return false;
   return has_all && !lacks_readers && !lacks_claims_ && !is_beaten_by_unlisted(evidence) &&
          !((is_below_best || is_below_last) && is_refilling(evidence)) &&
          !awaits_last_claims(subject, field.incarnation());

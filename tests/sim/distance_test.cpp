@@ -75,6 +75,10 @@ TEST_F(Distance, AnAnswerAdmitsTheLagOfAFarMachineThatItDoesNotName) {
   ASSERT_TRUE(answer.coverage.reliable);
   ASSERT_EQ(answer.holders[0].worker, 1);
   EXPECT_GE(answer.holders[0].feed_age.count(), 2200 * kMillisecond);
+  EXPECT_TRUE(answer.holders[0].behind);
+  const Freshest empty = observe(kAsker, {.exclude = Ids{1}});
+  ASSERT_TRUE(empty.holders.empty());
+  EXPECT_FALSE(empty.coverage.reliable);
 }
 
 TEST_F(Distance, AWayThatIsShortAgainDelaysNoFlag) {
