@@ -15,12 +15,16 @@ target_link_libraries(runtime_test PRIVATE
 gtest_discover_tests(runtime_test TEST_PREFIX runtime.)
 
 # After a suspend, the clock of ages is ahead of the clock of deadlines. A time namespace does that.
+# Root needs no user namespace for it, in which the agents could not raise their priority.
+set(in_time_namespace "unshare -T true 2>/dev/null && how=-T || how=-rT
+  unshare $how true || exit 77
+  exec unshare $how")
 add_test(NAME runtime.AfterASuspend COMMAND sh -c
-  "unshare -rT true || exit 77; exec unshare -rT --boottime 100000 \"$0\" \"$1\""
+  "${in_time_namespace} --boottime 100000 \"$0\" \"$1\""
   $<TARGET_FILE:runtime_test> --gtest_filter=Deadlines.*:Fd.*:Asking.*)
 # A container that shows its own uptime has it the other way round.
 add_test(NAME runtime.WithTheBootClockBehind COMMAND sh -c
-  "unshare -rT true || exit 77; exec unshare -rT --monotonic 100000 \"$0\" \"$1\""
+  "${in_time_namespace} --monotonic 100000 \"$0\" \"$1\""
   $<TARGET_FILE:runtime_test> --gtest_filter=Deadlines.*)
 set_tests_properties(runtime.AfterASuspend runtime.WithTheBootClockBehind
   PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)
