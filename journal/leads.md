@@ -93,3 +93,8 @@ Independent testers (models) raised these while they tried the fixes. "Seen" is 
 | A handle that read a fleet file which was then withdrawn stayed unreliable for `silent` and `health` | Seen, and left. It is [a fix's cost](bugs/middle-file-gives-all-clear.md): open the handle again |
 | A retired worker on a written-off machine opened and sent, with true outcomes | Seen, and left. By the record, no promise forbids it |
 | On a link with a round trip of 2.3 s, an agent once logged that large packets were lost, though none was dropped | **Not tried** |
+| `wins_ties` may be wrong if a silent keeper's place goes to a worse claim with the same stamp | **Not tried** |
+| `hears_too_few_to_vouch` counts an old write-off that is not accounted for as a lost disk | **Not tried** |
+| A withdrawn retirement that reached one keeper may stop a publisher among three from saving | **Not tried** |
+| Another fleet's `spill/` is not moved aside | **Not tried** |
+| The chaos checker's `has_late_reader` also excuses 2 s for a successor that read only messages which had been accepted before | Read by a reviewer. It is a little wider than the promise, and was not narrowed |

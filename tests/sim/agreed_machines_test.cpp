@@ -121,6 +121,45 @@ TEST_F(LookalikesOfFive, ThreeMachinesAreAddedWhileOneIsDown) {
   for (const std::size_t machine : {0, 5, 6, 7}) EXPECT_TRUE(is_safe_to_stop(machine)) << machine;
 }
 
+// Its clone saves with machines that it never knew of, and one of those returns with an empty disk.
+// The parameter says whether it gets the file only once it has heard that one.
+class MissedGrowth : public LookalikesOfFive, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(EarlyOrLate, MissedGrowth, testing::Bool());
+
+TEST_P(MissedGrowth, HidesNoClone) {
+  rig.run_for(3 * kSecond);
+  rig.computers[0].kill_agent();
+  rig.run_for(2 * kSecond);
+  Fleet file = with_machines(first_file(), 8);
+  give(file, {1, 2, 3, 4});
+  rig.run_for(7 * kSecond);
+  ASSERT_TRUE(rig.computers[0].start_agent());
+  rig.run_for(5 * kSecond);
+  Machines near{0, 1, 2};
+  part(near, {3, 4});
+  rig.run_for(2 * kSecond);
+  if (!GetParam()) give(file, {0});
+  Machines far{3, 4, start_beyond(near, 5, file), start_beyond(near, 6, file)};
+  const std::size_t clone = start_beyond(near, 0, file);
+  far.insert(clone);
+  const Stamp saved = save_on(clone);
+  ASSERT_TRUE(saved.known());
+  rig.run_for(kSecond);
+  power_off(far);
+  for (const std::size_t machine : {5, 7}) near.insert(start_beyond(far, machine, file));
+  if (GetParam()) {
+    rig.run_for(4 * kSecond);
+    give(file, {0});
+  }
+  for (const std::size_t witness : {7, 5}) {
+    rig.run_for(4 * kSecond);
+    file.machines[witness].witness = true;
+    give(file, near);
+  }
+  rig.run_for(12 * kSecond);
+  expect_not_denied(0, 0, saved);
+}
+
 TEST_F(LookalikesOfFour, NoneIsSafeToStopUntilAWriteOffCanDoWithoutIt) {
   const Stamp saved = save_on(0);
   power_off({3});

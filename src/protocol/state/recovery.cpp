@@ -74,6 +74,7 @@ void Recovery::note_added() {
 
 void Recovery::follow_fleet() {
   note_added();
+  version_of_boots_ = 0;  // Machines that the last file lacked may have booted.
   std::map<WorkerId, Own> own;
   bool is_any_missing = !is_caught_up_ || is_retired();
   for (const WorkerEntry& worker : context_.fleet.workers) {
@@ -110,9 +111,13 @@ bool Recovery::is_heard(MachineId machine) const {
 bool Recovery::hears_enough() const {
   const Pulse& pulse = context_.view.header->pulse.live();
   const auto hears = [&](MachineId one) { return is_heard(one); };
+  // Agreed machines that this one's file lacks count as unheard, since it cannot follow their
+  // boots.
+  const std::size_t limit = membership_.machine_limit();
+  const std::size_t machines = pulse.machines + std::max(floors_.agreed_limit(), limit) - limit;
   return pulse.hears_most && membership_.witnesses().are_most(hears) &&
-         !membership_.has_rivals(hears) && 2 * pulse.machines_heard > pulse.machines &&
-         (!has_clone_tried() || pulse.machines - pulse.machines_heard < kCopies - 1);
+         !membership_.has_rivals(hears) && std::size_t{2} * pulse.machines_heard > machines &&
+         (!has_clone_tried() || machines - pulse.machines_heard < kCopies - 1);
 }
 
 // Added machines help a clone only if a witness on its side has found their file agreed on. That
