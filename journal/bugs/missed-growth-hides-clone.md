@@ -3,7 +3,7 @@
 - Rank: 1
 - State: fixed
 - Found by: an independent tester (a model), the last fixes
-- Promises: N15, S24
+- Promises: S2, S4
 - Test: `sim.EarlyOrLate/MissedGrowth.HidesNoClone`
 - Cost: A machine whose file lacks agreed machines counts them as unheard, so it can be unsure of its own workers until the file comes
 

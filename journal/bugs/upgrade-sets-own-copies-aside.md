@@ -3,7 +3,7 @@
 - Rank: 1
 - State: open
 - Found by: an independent tester (a model), the last fixes
-- Promises: N15, S24
+- Promises: S4, S24
 - Test: `tests/bugs/upgrade-sets-own-copies-aside.sh`, with `OLD_PREFIX` an install of 0.3.0
 - Cost: none
 
