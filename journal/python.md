@@ -58,3 +58,8 @@ against 1.26 and 1.12, and the asyncio one 0.40 and 0.56 against 0.68 and 0.51. 
 With the noting done in Python, and not in the native module, the plain worker had 0.68.
 
 Letting other tasks run every 0.5 ms, and not every 64 calls, would spare rounds of the event loop. But a short backlog then gave them no turn at all, so it was dropped.
+
+## Tests that hung on a busy host
+
+Three tests with gevent sent their messages before the receiving program started. At a load of over 100 on 32 cores, its imports took longer than `delivery_timeout`. The messages rightly ended `not_delivered`, and the program waited for them for ever.
+Beside seven busy loops on one core, a start after 8.5 s hung, and two after 4.3 s passed. Those tests now have a timeout of 60 s. They assert the same.

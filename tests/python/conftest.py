@@ -28,8 +28,20 @@ def new_fleet_file(folder, *more_options):
 
 
 @pytest.fixture
-def fleet_file(tmp_path):
-    with new_fleet_file(tmp_path) as file:
+def fleet_options():
+    return []
+
+
+# For messages that are sent before their receiver starts. On a busy host, importing gevent can take
+# longer than the default timeout.
+slow_to_start = pytest.mark.parametrize(
+    "fleet_options", [["--delivery-timeout", f"{PATIENCE}s"]], ids=["patient"]
+)
+
+
+@pytest.fixture
+def fleet_file(tmp_path, fleet_options):
+    with new_fleet_file(tmp_path, *fleet_options) as file:
         yield file
 
 

@@ -8,7 +8,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import PATIENCE, eventually, fates, in_event_loop, run
+from conftest import PATIENCE, eventually, fates, in_event_loop, run, slow_to_start
 
 import hearsay
 from hearsay import AsyncWorker, Confirm, Fate
@@ -152,6 +152,7 @@ def test_work_that_goes_on_after_a_signal_handlers_receive_is_confirmed(w0, w1):
 
 
 @pytest.mark.parametrize("patch", ["monkey.patch_all(thread=False)", "pass"])
+@slow_to_start
 def test_greenlets_of_one_thread_have_a_hand_each(fleet, w0, patch):
     w0.send_to_all([1, 1], b"")
     program = f"""

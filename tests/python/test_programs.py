@@ -1,7 +1,7 @@
 """What only a whole program shows: how it exits, and how it runs under gevent."""
 
 import pytest
-from conftest import eventually, fates, run
+from conftest import eventually, fates, run, slow_to_start
 
 from hearsay import Cause, Fate
 
@@ -73,6 +73,7 @@ def test_every_wait_lets_other_greenlets_run(fleet_file):
     assert run(fleet_file, program) == "2 {'DELIVERED'}\n"
 
 
+@slow_to_start
 def test_a_greenlet_confirms_no_message_of_another(fleet, w0):
     for _ in range(2):
         w0.send(1, b"x")
@@ -99,6 +100,7 @@ def test_a_greenlet_confirms_no_message_of_another(fleet, w0):
         ("threading.excepthook = lambda failure: None; 1 / 0", Fate.UNKNOWN),
     ],
 )
+@slow_to_start
 def test_a_thread_confirms_its_message_only_by_returning(fleet, w0, patch, last_act, fate):
     w0.send(1, b"x")
     program = f"""
