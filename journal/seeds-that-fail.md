@@ -15,3 +15,17 @@ A seed gives the same run only on its own commit. Of 20,000 in a row on 05039e0,
 | 41a954f | 103002659 | `unreliable` | The check was wrong. With three left out it demanded a reliable first answer, where the manual allows a second for rows that nobody had asked about. It now allows that second, once for each row in 10 s |
 
 The commits of 106005258, 101000729 and 105000723 were not kept, so those cannot be run again.
+
+## The last sweep
+
+It ran 25,750 seeds, and three failed. None showed lost state or a false outcome. The 100,000 that were meant were not run.
+
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| 701f55d | 120000001 | 5,750 | 120003141, `unreliable` with three left out. By its trace, one machine took up a file late, and the check counts from the install. Not confirmed |
+| 701f55d | 123000001 | 5,000 | None |
+| 6356b1c | 121000001 | 5,000 | 121001974, `freshest`: [open](bugs/dead-holder-comes-back.md) |
+| 9b7f2dd | 122000001 | 6,000 | None |
+| bbfd2f1 | 124000001 | 4,000 | 124001375, `held up` for 3.1 s. Not traced |
+
+Seeds 110001195, 110001209, 111001023, 112000815 and 114100160 failed on commits in between, all but the first as `unreliable`. They were not traced.
