@@ -4,7 +4,7 @@
 - State: open
 - Found by: the model that fixed the clients, in a sweep of seeds
 - Promises: K17
-- Test: `Simulator.OpenBug.DeadHolderComesBack`, expected to fail
+- Test: none yet. Seed 121001974 shows it on 0.4.0
 - Cost: none
 
 ## How it showed

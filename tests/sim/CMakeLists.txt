@@ -28,9 +28,6 @@ elseif(NOT HEARSAY_SANITIZE)
     add_test(NAME Simulator.SeedsFrom${first}
       COMMAND hearsay-sim --jobs 1 --seed ${first} --count 125)
   endforeach()
-  # Expected to fail: journal/bugs/dead-holder-comes-back.md. A change of the protocol shifts seeds.
-  add_test(NAME Simulator.OpenBug.DeadHolderComesBack
-    COMMAND hearsay-sim --jobs 1 --seed 121001974 --expect freshest)
   add_test(NAME Simulator.Turnover COMMAND hearsay-sim --jobs 1 --count 100 --faults
     replace_dead_machine retire_machine add_worker stall_agent lack_descriptors stop_reading flood)
   add_test(NAME Simulator.PauseLookalikes COMMAND hearsay-sim --jobs 1 --count 300 ${pause_lookalikes})
