@@ -28,7 +28,7 @@
 
 namespace hearsay {
 
-inline constexpr std::uint64_t kMailboxMagic = 0x3558'4f42'5953'5248;  // "HRSYBOX5"
+inline constexpr std::uint64_t kMailboxMagic = 0x3658'4f42'5953'5248;  // "HRSYBOX6"
 
 // ---- Sending. The worker fills a chain of blocks, and the agent reads them until the receiver
 // has the message. Blocks are freed in any order, so a stuck channel holds up no other.

@@ -16,7 +16,7 @@
 namespace hearsay {
 
 inline constexpr std::uint64_t kViewFamily = 0x0057'4556'5953'5248;  // "HRSYVEW"
-inline constexpr std::uint64_t kViewMagic = kViewFamily | (std::uint64_t{'5'} << 56);
+inline constexpr std::uint64_t kViewMagic = kViewFamily | (std::uint64_t{'6'} << 56);
 
 // Other holders are sought this long before one counts as silent.
 inline constexpr Time kDoubtNotice = 500 * kMillisecond;

@@ -3,7 +3,7 @@ cmake_minimum_required(VERSION 3.25)
 project(Consumer LANGUAGES C CXX)
 
 if(WAY STREQUAL find_package)
-  find_package(Hearsay 0.4 REQUIRED PATHS ${FROM} NO_DEFAULT_PATH)
+  find_package(Hearsay 0.5 REQUIRED PATHS ${FROM} NO_DEFAULT_PATH)
 elseif(WAY STREQUAL add_subdirectory)
   add_subdirectory(${FROM} hearsay)
 else()
