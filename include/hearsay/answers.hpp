@@ -29,6 +29,11 @@ struct Coverage {
   /// only just come back, or has heard fewer than half of the machines in 0.7 s. `freshest` has
   /// further causes, and `silent` one: only a long round trip puts a worker past the threshold.
   bool reliable = false;
+  /// The answer is right for the machines that are heard, however few. `silent` lists the others'
+  /// workers as `machine_unheard`, and `freshest` leaves them out. They may be running behind a
+  /// cut, and know more. True whenever `reliable` is, and otherwise only if another machine is
+  /// heard.
+  bool reliable_in_view = false;
 };
 
 /// That one incarnation of a worker knew a stamp. `incarnation` is 0 if nothing is known.

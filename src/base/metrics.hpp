@@ -87,7 +87,8 @@
   X(rows_without_message, true, "Rows taken in for messages that expired before they were queued") \
   X(next_boot_blocked, false, "1 if too few other machines could record a boot of this one")       \
   X(peer_disks_failing, false, "Other machines that are heard, and whose disks refuse or hang")    \
-  X(peer_boots_unrecorded, false, "Other machines that are heard, and whose boots too few have")
+  X(peer_boots_unrecorded, false, "Other machines that are heard, and whose boots too few have")   \
+  X(files_refused, false, "Of the fleet file and the key file now in place, how many are refused")
 
 namespace hearsay {
 

@@ -56,7 +56,7 @@ class Answering : public Interface {
         Freshest& unknown = *all.emplace(place);
         unknown.subject = q;
         unknown.coverage = reader.coverage(now);
-        unknown.coverage.reliable = false;
+        rely_only_if(unknown.coverage, false);
       }
       return all;
     });
@@ -209,7 +209,7 @@ class Answering : public Interface {
     return ask([&](const ViewReader& reader, Time now) {
       const bool has_all = directory_->left_out(view_.view()).empty();
       auto answer = question(reader, now);
-      answer.coverage.reliable &= has_all;
+      rely_only_if(answer.coverage, has_all);
       return answer;
     });
   }

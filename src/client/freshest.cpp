@@ -30,7 +30,7 @@ class Judge {
     const WorkerId q = out.subject;
     if (q >= columns_) return;
     out.machines_behind = machines_behind_;
-    out.coverage.reliable &= view_.header->feeds_cut_short.load(std::memory_order_acquire) == 0;
+    rely_only_if(out.coverage, view_.header->feeds_cut_short.load(std::memory_order_acquire) == 0);
     Evidence evidence;
     Field& field = evidence.field;
     if (options_.incarnation != 0) {
@@ -50,7 +50,7 @@ class Judge {
         gather(out, evidence, [&](const Standings&) { return index; });
       } while (field.size() == 0 && out.earlier != 0 && ++index <= kLastGeneration);
       if (index == kLastGeneration && !inquiry_.rules_out_others(q, field))
-        out.coverage.reliable = false;
+        rely_only_if(out.coverage, false);
     }
     const bool is_of_previous = options_.previous_incarnation && options_.incarnation == 0;
     if (!is_of_previous || field.incarnation() != 0)
@@ -76,7 +76,7 @@ class Judge {
   void name_keepers(Freshest& out, Incarnation of) const {
     Stamp proven;
     Keeping unlisted;
-    out.coverage.reliable &= rank_keepers(
+    const bool has_best = rank_keepers(
         view_, out.subject, of, now_,
         [&](const Keeping& held) {
           if (inquiry_.is_unlisted(held.keeper, held.incarnation) && held.beats(unlisted))
@@ -84,7 +84,8 @@ class Judge {
           return inquiry_.can_be_asked(held.keeper, held.incarnation);
         },
         out.keepers, proven);
-    out.coverage.reliable &= !is_later(unlisted, out.keepers[0].stamp, out.keepers[0].send_count);
+    rely_only_if(out.coverage,
+                 has_best && !is_later(unlisted, out.keepers[0].stamp, out.keepers[0].send_count));
     if (asker_ != nullptr) asker_->learn(out.subject, proven);
   }
 
@@ -109,16 +110,16 @@ class Judge {
       if (index == 0) evidence.lost_floor = 0;
     });
     if (!whole || may_be_forgotten) {
-      out.coverage.reliable = false;
+      rely_only_if(out.coverage, false);
       return evidence.field.start(0);
     }
     if (evidence.has_lost_reader() && out.lost_reader.incarnation == 0)
       name_lost_reader(evidence, out);
     // Without its own agent's verdict, other machines may keep another there, and claim nothing.
     if (is_in_last_place)
-      out.coverage.reliable &=
-          view_.column(subject).lasting.copy().has(evidence.field.incarnation());
-    out.coverage.reliable &= inquiry_.prove(subject, evidence);
+      rely_only_if(out.coverage,
+                   view_.column(subject).lasting.copy().has(evidence.field.incarnation()));
+    rely_only_if(out.coverage, inquiry_.prove(subject, evidence));
   }
 
   void name_lost_reader(const Evidence& evidence, Freshest& out) const {

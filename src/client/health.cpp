@@ -8,10 +8,10 @@
 namespace hearsay {
 namespace {
 
-Backlog backlog_in(const HealthRecord& report, WorkerId worker, std::uint64_t unread, Time now) {
+Backlog backlog_in(const HealthRecord& report, WorkerId worker, Time now) {
   const BacklogRecord& record = report.backlog;
   Backlog backlog{.worker = worker,
-                  .unread = unread,
+                  .unread = report.unread,
                   .oldest_unread = age_of(record.oldest_at, report.reported_at),
                   .growth = std::lround(record.growth / 60.0),
                   .senders = record.senders,
@@ -77,9 +77,8 @@ Health ViewReader::health(Time now) const {
                              std::chrono::milliseconds(slow.wait_ms)});
     }
     if (report.busy_until > now) answer.busy.push_back({worker, Duration(report.busy_until - now)});
-    const std::uint64_t unread = view_.vitals(q).unread.load();
-    if (report.backlog.senders != 0 && unread != 0)
-      answer.backlogs.push_back(backlog_in(report, worker, unread, now));
+    if (report.backlog.senders != 0 && view_.vitals(q).unread.load() != 0)
+      answer.backlogs.push_back(backlog_in(report, worker, now));
   }
   return answer;
 }

@@ -57,7 +57,8 @@ Coverage coverage_of(const Pulse& pulse, Time now) {
   return {.machines_heard = pulse.machines_heard,
           .machines = pulse.machines,
           .agent_age = age_of(pulse.beat, now),
-          .reliable = pulse.is_reliable(now)};
+          .reliable = pulse.is_reliable(now),
+          .reliable_in_view = pulse.is_reliable_in_view(now)};
 }
 
 // The cause with which to list a worker whose state is not known to have been heard within the
@@ -133,7 +134,7 @@ Coverage ViewReader::coverage(Time now) const {
     if (entry.is_excused()) {
       answer.workers.pop_back();
     } else if (may_be_listed_for_distance(life, kind, *cause, now, threshold)) {
-      answer.coverage.reliable = false;
+      rely_only_if(answer.coverage, false);
     }
   }
   return answer;

@@ -29,6 +29,12 @@ inline Incarnation current_incarnation(Incarnation reported, Incarnation held, c
   return std::max({reported, held, asker != nullptr ? asker->knows(q).incarnation : 0});
 }
 
+// For a doubt about the answer itself, which also touches the machines that are heard.
+inline void rely_only_if(Coverage& coverage, bool is_sure) {
+  coverage.reliable &= is_sure;
+  coverage.reliable_in_view &= is_sure;
+}
+
 // Told of the rows that one proof would need to be fresher.
 using WantRows = std::function<void(std::span<const WorkerId>)>;
 

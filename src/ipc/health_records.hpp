@@ -62,6 +62,7 @@ struct HealthRecord {
   BacklogRecord backlog;
   CrashRecord crashes;
   SlownessRecord slowness;
+  std::uint32_t unread = 0;  // With a backlog: the whole of which its counts are shares.
 
   // Whether `busy_until`, `backlog` and `slowness` still hold. The report that ended them may have
   // been lost.

@@ -132,14 +132,19 @@ struct Pulse {
   std::int32_t pid = 0;
   AgentState state = AgentState::stopped;
   bool hears_most = false;  // Half of the machines, and not only just.
+  bool hears_any = false;   // Another machine, likewise.
 
   [[nodiscard]] Time as_of(Time now) const {
     return listened_until != 0 ? listened_until : std::min(now, beat + kAgentOverdue);
   }
-  // Whether this machine has no troubles of its own. If so, `as_of(now)` is `now`.
+  // Whether the agent is listening, and is not cut off alone. If so, `as_of(now)` is `now`.
+  [[nodiscard]] bool is_reliable_in_view(Time now) const {
+    return state != AgentState::stopped && now - beat < kAgentOverdue && listened_until == 0 &&
+           (hears_most || hears_any);
+  }
+  // Whether this machine has no troubles of its own.
   [[nodiscard]] bool is_reliable(Time now) const {
-    return state == AgentState::running && now - beat < kAgentOverdue && listened_until == 0 &&
-           hears_most;
+    return is_reliable_in_view(now) && state == AgentState::running && hears_most;
   }
 };
 

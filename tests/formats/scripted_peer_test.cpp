@@ -269,13 +269,14 @@ TEST_F(ScriptedPeer, AnExpiredMessageIsSkippedAndItsFateIsTold) {
 }
 
 TEST_F(ScriptedPeer, BulletinsGiveHealth) {
-  const Buffer backlog = fields(Var{3000}, std::int32_t{-7 * 60}, Var{1}, Var{0}, Var{4});
+  const Buffer backlog = fields(Var{5}, Var{3000}, std::int32_t{-7 * 60}, Var{1}, Var{0}, Var{4});
   const Buffer crashes = fields(step(kRemote, kRemote - 1), Var{900}, Var{500}, Var{3}, Var{3});
   join(1, section(3, piece(0, 1, Var{1}, kRemote, Var{0}, U8{1 | 2 | 4}, Var{60'000}, backlog,
                            crashes)));
   const Health health = queries().health(host.now);
   EXPECT_NEAR(health.busy.at(0).remaining.count(), 60 * kSecond, 100 * kMillisecond);
   EXPECT_NEAR(health.backlogs.at(0).oldest_unread.count(), 3 * kSecond, 100 * kMillisecond);
+  EXPECT_EQ(health.backlogs[0].unread, 5U);
   EXPECT_EQ(health.backlogs[0].growth, -7);
   EXPECT_EQ(health.backlogs[0].feeders.at(0).unread, 4U);
   EXPECT_EQ(health.crash_loops.at(0).crashes, 3U);

@@ -87,7 +87,7 @@ std::string describe_view() {
   STRUCTURE(Tenure, AT(identity), AT(range));
   STRUCTURE(SerialRange, AT(first), AT(renew_at), AT(end));
   STRUCTURE(Pulse, AT(beat), AT(listened_until), AT(machines_heard), AT(machines), AT(pid),
-            AT(state), AT(hears_most));
+            AT(state), AT(hears_most), AT(hears_any));
   STRUCTURE(Permit, AT(request), AT(incarnation), AT(binding), AT(first_binding), AT(inbox_start),
             AT(letters_start), AT(restarts), AT(worker), AT(phase), AT(hosted), AT(moves));
   STRUCTURE(ChangeEntry, AT(index), AT(incarnation), AT(at), AT(worker), AT(kind), AT(cause));
@@ -128,7 +128,7 @@ std::string describe_health_and_drops() {
   std::string text;
   STRUCTURE(SlownessRecord, AT(wait_ms), AT(sender), AT(machine), AT(holdup), AT(percent));
   STRUCTURE(HealthRecord, AT(incarnation), AT(reported_at), AT(busy_until), AT(backlog),
-            AT(crashes), AT(slowness));
+            AT(crashes), AT(slowness), AT(unread));
   STRUCTURE(BacklogRecord, AT(oldest_at), AT(growth), AT(counts), AT(feeders), AT(senders));
   STRUCTURE(CrashRecord, AT(incarnation), AT(first_at), AT(last_at), AT(streak), AT(total));
   STRUCTURE(IncidentEntry, AT(index), AT(times), AT(first_at), AT(at), AT(turn), AT(subject),

@@ -19,6 +19,7 @@ HealthRecord take_report(Reader& in, Time written_at) {
   const unsigned parts = in.byte();
   if ((parts & kIsBusy) != 0) report.busy_until = written_at + take_age(in);
   if ((parts & kHasBacklog) != 0) {
+    report.unread = in.below<std::uint32_t>(kCountEnd);
     BacklogRecord& backlog = report.backlog;
     backlog.oldest_at = written_at - take_age(in);
     backlog.growth = in.fixed<std::int32_t>();
@@ -49,7 +50,7 @@ HealthRecord take_report(Reader& in, Time written_at) {
 
 void HealthReports::put_report(Buffer& out, WorkerId worker, const HealthRecord& report) const {
   const Time now = context_.now;
-  const auto& [incarnation, reported_at, busy_until, backlog, crashes, slowness] = report;
+  const auto& [incarnation, reported_at, busy_until, backlog, crashes, slowness, unread] = report;
   out.varint(worker);
   out.fixed(incarnation);
   put_age(out, now - reported_at);
@@ -57,6 +58,7 @@ void HealthReports::put_report(Buffer& out, WorkerId worker, const HealthRecord&
            (crashes.total != 0 ? kHasCrashes : 0) | (slowness.percent != 0 ? kIsSlow : 0));
   if (busy_until != 0) put_age(out, busy_until - now);
   if (backlog.senders != 0) {
+    out.varint(unread);
     put_age(out, now - backlog.oldest_at);
     out.fixed(backlog.growth);
     out.varint(backlog.senders);
@@ -147,14 +149,17 @@ void HealthReports::put_news(bool is_regular, Buffer& out) {
         std::exchange(local.crashes_told, permit.crashes.total) != permit.crashes.total;
     if (!is_due && !has_crashed) continue;
     std::shift_left(local.samples.begin(), local.samples.end(), 1);
-    local.samples.back() = {now, resident->life().unread};
+    // Before the shares are counted, since the worker reads on meanwhile.
+    const std::uint32_t unread = resident->life().unread;
+    local.samples.back() = {now, unread};
 
     const HealthRecord report{.incarnation = permit.incarnation,
                               .reported_at = now,
                               .busy_until = resident->busy_until(),
                               .backlog = backlog_of(*resident, local),
                               .crashes = permit.crashes,
-                              .slowness = resident->slowness};
+                              .slowness = resident->slowness,
+                              .unread = unread};
     const bool has_news = has_crashed || report.busy_until != 0 || report.backlog.senders != 0 ||
                           report.slowness.percent != 0 || permit.crashes.is_loop(now);
     // One more report after the last with news ends it at once.

@@ -369,15 +369,17 @@ void Roster::tick(AgentState state, std::int32_t pid) {
   };
   const auto heard = heard_within(kHeardWithin);
   // A machine that is cut off must find that out before it lists the others' workers.
-  const bool hears_most =
-      2 * heard_within(context_.tuning.answers.late_news) >= std::ssize(machines_);
+  const auto heard_lately = heard_within(context_.tuning.answers.late_news);
+  const bool hears_most = 2 * heard_lately >= std::ssize(machines_);
+  const bool hears_any = heard_lately > std::ranges::count(machines_, context_.self);
   context_.view.header->pulse.store({.beat = context_.now,
                                      .listened_until = listened_until_,
                                      .machines_heard = static_cast<std::uint32_t>(heard),
                                      .machines = static_cast<std::uint32_t>(machines_.size()),
                                      .pid = pid,
                                      .state = state,
-                                     .hears_most = hears_most});
+                                     .hears_most = hears_most,
+                                     .hears_any = hears_any});
   judge_overdue();
   show_unheard_claims();
 }
