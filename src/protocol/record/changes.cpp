@@ -1,0 +1,157 @@
+#include "protocol/record/changes.hpp"
+
+namespace hearsay {
+namespace {
+
+void scatter_sets(FleetRecord& record, EntryNumber term) {
+  for (const RecordedWorker& worker : record.workers) {
+    if (!worker.retired) record.workers.edit(worker.id).set = {.term = term};
+  }
+}
+
+// Makes the changes of the record's next entry.
+class Editor {
+ public:
+  Editor(FleetRecord& record, RecordNews& news)
+      : record_(record), news_(news), entry_(record.entry + 1) {}
+
+  std::optional<ChangeRefusal> take(const RecordChange& change) {
+    std::optional<ChangeRefusal> refusal = refusal_of(record_, change);
+    if (!refusal) std::visit([this](const auto& one) { make(one); }, change);
+    return refusal;
+  }
+
+ private:
+  void make(const NoChange& /*change*/) {}
+
+  void make(const FoundFleet& change) {
+    const auto add = [this](const auto& addition) {
+      if (!refusal_of(record_, addition)) make(addition);
+    };
+    record_.lineage = change.lineage;
+    record_.machines.reserve(change.machines.size());
+    record_.workers.reserve(change.workers.size());
+    for (const MachineEntry& machine : change.machines) add(AddMachine{machine});
+    for (const WorkerEntry& worker : change.workers) add(AddWorker{worker});
+    for (const RecordedMachine& machine : record_.machines) {
+      if (machine.witness && !machine.retired) record_.witnesses.insert(machine.id);
+      record_.machines.edit(machine.id).may_keep_strays = change.stray_keepers.contains(machine.id);
+    }
+    record_.seated = entry_;
+    if (!change.stray_keepers.empty()) scatter_sets(record_, entry_);
+    news_ = {.is_all_new = true};
+  }
+
+  void make(const AddMachine& change) {
+    RecordedMachine machine{change.machine, entry_};
+    if (change.takes_any_id) machine.id = static_cast<MachineId>(record_.machines.lowest_free_id());
+    if (!machine.retired) ++record_.machines_in_service;
+    news_.machines.push_back(record_.machines.add(std::move(machine)).id);
+  }
+
+  void make(const AddWorker& change) {
+    RecordedWorker worker{change.worker, entry_};
+    if (change.takes_any_id) worker.id = static_cast<WorkerId>(record_.workers.lowest_free_id());
+    if (!worker.retired) ++record_.machines.edit(worker.machine).workers;
+    news_.workers.push_back(record_.workers.add(std::move(worker)).id);
+  }
+
+  void make(const EditMachine& change) {
+    RecordedMachine& machine = record_.machines.edit(change.machine.id);
+    if (change.machine.retired && !machine.retired) --record_.machines_in_service;
+    static_cast<MachineEntry&>(machine) = change.machine;
+    machine.revision = entry_;
+    news_.machines.push_back(machine.id);
+  }
+
+  void make(const EditWorker& change) {
+    RecordedWorker& worker = record_.workers.edit(change.worker.id);
+    // While one machine holds it, it cannot have opened on the next.
+    if (!record_.is_held(worker)) worker.held_by = worker.machine;
+    if (change.takes_over || worker.held_by == change.worker.machine) worker.held_by.reset();
+    if (!worker.retired) --record_.machines.edit(worker.machine).workers;
+    static_cast<WorkerEntry&>(worker) = change.worker;
+    worker.revision = entry_;
+    news_.workers.push_back(worker.id);
+    if (worker.retired) {
+      worker.set = {};
+      news_.sets.push_back(worker.id);
+    } else {
+      ++record_.machines.edit(worker.machine).workers;
+    }
+  }
+
+  void make(const ReleaseWorker& change) {
+    record_.workers.edit(change.worker).held_by.reset();
+    news_.workers.push_back(change.worker);
+  }
+
+  void make(const AdmitLife& change) {
+    RecordedMachine& machine = record_.machines.edit(change.machine);
+    machine.life = change.life;
+    machine.disk = change.disk;
+    machine.admitted = entry_;
+    news_.lives.push_back(machine.id);
+  }
+
+  void make(const ReplaceSet& change) {
+    CopySet set{.term = entry_,
+                .has_writer = change.writer.has_value(),
+                .writer = change.writer.value_or(AdmittedMachine()).id,
+                .moves = record_.workers.find(change.worker)->moves};
+    for (const AdmittedMachine& member : change.members) set.places[set.size++] = member.id;
+    record_.workers.edit(change.worker).set = set;
+    news_.sets.push_back(change.worker);
+  }
+
+  void make(const ChangeWitness& change) {
+    if (change.sits) {
+      record_.witnesses.insert(change.machine);
+    } else {
+      record_.witnesses.erase(change.machine);
+    }
+    record_.seated = entry_;
+    news_.has_new_witnesses = true;
+  }
+
+  FleetRecord& record_;
+  RecordNews& news_;
+  EntryNumber entry_;
+};
+
+}  // namespace
+
+AppliedEntry apply_entry(FleetRecord& record, const RecordEntry& entry) {
+  HEARSAY_ASSERT(entry.number == record.entry + 1 && entry.follows == record.mark);
+  AppliedEntry applied;
+  Editor editor(record, applied.news);
+  for (const Proposal& proposal : entry.proposals)
+    applied.refusals.push_back(editor.take(proposal.change));
+  record.entry = entry.number;
+  record.mark = entry.mark;
+  return applied;
+}
+
+void begin_lineage(FleetRecord& record, std::uint64_t lineage, const MachineList& witnesses) {
+  record.entry = (record.entry / kLineageSpan + 1) * kLineageSpan + 1;
+  record.mark = record.lineage = lineage;
+  record.witnesses = witnesses;
+  record.seated = record.entry;
+  // No entry that was lost can have put a retired machine into a set, but it may still be in one.
+  MachineList in_sets;
+  bool is_any_scattered = false;
+  for (const RecordedWorker& worker : record.workers) {
+    in_sets.insert(worker.set.members().begin(), worker.set.members().end());
+    is_any_scattered |= worker.set.is_scattered();
+  }
+  for (const RecordedMachine& listed : record.machines) {
+    RecordedMachine& machine = record.machines.edit(listed.id);
+    machine.admitted = 0;
+    machine.disk = 0;
+    machine.may_keep_strays = !machine.retired || in_sets.contains(machine.id) ||
+                              (machine.may_keep_strays && is_any_scattered);
+  }
+  scatter_sets(record, record.entry);
+}
+
+}  // namespace hearsay

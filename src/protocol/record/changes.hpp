@@ -1,0 +1,138 @@
+// The changes that the fleet record takes. Each states what it expects to find, and is refused
+// otherwise, so a late or repeated one does no harm. Applying them is pure, and gives the same
+// result on every machine.
+#pragma once
+
+#include <variant>
+
+#include "protocol/record/fleet_record.hpp"
+
+namespace hearsay {
+
+// Expects an empty record. The machines that are marked become the witnesses.
+struct FoundFleet {
+  std::uint64_t lineage = 0;
+  std::vector<MachineEntry> machines;
+  std::vector<WorkerEntry> workers;
+  // Those that may have copies from before the record. If there are any, every set is scattered.
+  MachineList stray_keepers = {};
+};
+
+// These two expect the name to be new, and the id too, unless the lowest free one will do.
+struct AddMachine {
+  MachineEntry machine;
+  bool takes_any_id = false;
+};
+struct AddWorker {
+  WorkerEntry worker;
+  bool takes_any_id = false;
+};
+
+// These two expect that revision, and replace every field. A name never changes, a retirement or a
+// write-off is for good, and `moves` must rise if the worker's machine changes.
+struct EditMachine {
+  EntryNumber revision = 0;
+  MachineEntry machine;
+};
+struct EditWorker {
+  EntryNumber revision = 0;
+  WorkerEntry worker;
+  bool takes_over = false;  // The caller states that the machine which holds the worker is off.
+};
+
+// A machine, in the life that this entry admitted.
+struct AdmittedMachine {
+  MachineId id = 0;
+  EntryNumber admitted = 0;
+};
+
+// The machine that holds a moved worker no longer has it open, and will not open it again.
+struct ReleaseWorker {
+  WorkerId worker = 0;
+  std::uint32_t moves = 0;
+  AdmittedMachine holder;
+};
+
+// Expects the recorded life to be an earlier one.
+struct AdmitLife {
+  MachineId machine = 0;
+  MachineLife life;
+  std::uint64_t disk = 0;
+};
+
+// Expects the set to have that term, each machine to be in that life, and any writer to be the
+// worker's machine after that many moves.
+struct ReplaceSet {
+  WorkerId worker = 0;
+  EntryNumber term = 0;
+  std::vector<AdmittedMachine> members;  // `kSetSize` in service, or all of a smaller fleet.
+  std::optional<AdmittedMachine> writer = {};
+  std::uint32_t moves = 0;
+};
+
+// Seats one witness or unseats one, since the majorities that reserve eras must overlap. Expects
+// `FleetRecord::seated`.
+struct ChangeWitness {
+  EntryNumber seated = 0;
+  MachineId machine = 0;
+  bool sits = false;
+};
+
+// Changes nothing. An entry of it settles a vote that was left open.
+struct NoChange {};
+
+// The order is part of the format. Add at the end.
+using RecordChange = std::variant<NoChange, FoundFleet, AddMachine, AddWorker, EditMachine,
+                                  EditWorker, ReleaseWorker, AdmitLife, ReplaceSet, ChangeWitness>;
+
+struct ChangeRefusal {
+  enum class Cause : std::uint8_t {
+    outdated,  // The record is not as the change expects. Look at it again.
+    unknown,   // It names a machine or a worker that the record lacks.
+    retired,
+    taken,  // A name, an id or an address.
+    full,   // No id is free, or the machine has all the workers that it may.
+    invalid,
+  };
+  Cause cause = Cause::invalid;
+  std::string reason;  // For a person.
+};
+
+struct Proposal {
+  std::uint64_t tag = 0;  // Random. By it, the agent that asked finds the result.
+  RecordChange change;
+};
+
+struct RecordEntry {
+  EntryNumber number = 0;
+  std::uint64_t follows = 0;  // The mark of the entry before.
+  std::uint64_t mark = 0;     // Random, so that two histories cannot pass for one.
+  std::vector<Proposal> proposals;
+};
+
+// What differs from the record before. An id may come twice.
+struct RecordNews {
+  bool is_all_new = false;  // Anything may differ, and the lists say nothing.
+  bool has_new_witnesses = false;
+  std::vector<MachineId> machines = {};  // Added or edited.
+  std::vector<MachineId> lives = {};
+  std::vector<WorkerId> workers = {};  // Added, edited or released.
+  std::vector<WorkerId> sets = {};
+};
+
+struct AppliedEntry {
+  RecordNews news;
+  std::vector<std::optional<ChangeRefusal>> refusals;  // One for each proposal.
+};
+
+// Why the next entry would refuse the change, if it came first there.
+std::optional<ChangeRefusal> refusal_of(const FleetRecord& record, const RecordChange& change);
+
+// The entry must be the record's next. Its cost depends on its changes, not on the record's size.
+AppliedEntry apply_entry(FleetRecord& record, const RecordEntry& entry);
+
+// Starts a new lineage, in which those machines are the witnesses, no life is admitted yet, and
+// every set is scattered. They must be in the record.
+void begin_lineage(FleetRecord& record, std::uint64_t lineage, const MachineList& witnesses);
+
+}  // namespace hearsay

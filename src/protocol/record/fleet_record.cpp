@@ -1,0 +1,44 @@
+#include "protocol/record/fleet_record.hpp"
+
+namespace hearsay {
+
+bool FleetRecord::is_named(MachineId machine, const MachineLife& life) const {
+  const RecordedMachine* found = machines.find(machine);
+  return found != nullptr && found->admitted != 0 && found->life == life;
+}
+
+bool FleetRecord::is_named(const CopySet& set, MachineId machine, const MachineLife& life) const {
+  return !set.is_scattered() && includes(set, machine) && is_named(machine, life) &&
+         machines.find(machine)->admitted < set.term;
+}
+
+bool FleetRecord::includes(const CopySet& set, MachineId machine) const {
+  if (!set.is_scattered()) return std::ranges::count(set.members(), machine) != 0;
+  const RecordedMachine* found = machines.find(machine);
+  return found != nullptr && found->may_keep_strays;
+}
+
+std::vector<MachineId> FleetRecord::members_of(const CopySet& set) const {
+  std::vector<MachineId> members(set.members().begin(), set.members().end());
+  if (!set.is_scattered()) return members;
+  for (const RecordedMachine& machine : machines) {
+    if (machine.may_keep_strays) members.push_back(machine.id);
+  }
+  return members;
+}
+
+bool FleetRecord::is_held(const RecordedWorker& worker) const {
+  return worker.held_by && !machines.find(*worker.held_by)->written_off;
+}
+
+void put_machine_life(Buffer& out, const MachineLife& life) {
+  out.varint(life.epoch);
+  out.fixed(life.copy);
+  out.varint(life.renewals);
+}
+
+MachineLife take_machine_life(Reader& in) {
+  return {in.below(kEpochLimit), in.fixed<std::uint64_t>(), in.varint()};
+}
+
+}  // namespace hearsay

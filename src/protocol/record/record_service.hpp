@@ -1,0 +1,65 @@
+// What the rest of an agent asks of the fleet record.
+#pragma once
+
+#include <functional>
+
+#include "base/time.hpp"
+#include "protocol/record/changes.hpp"
+
+namespace hearsay {
+
+struct ChangeOutcome {
+  enum class Kind : std::uint8_t {
+    made,
+    refused,
+    unknown,  // It may have been made, or may yet be. The record will show.
+  };
+  Kind kind = Kind::unknown;
+  ChangeRefusal refusal = {};
+};
+
+// Callbacks come only at the start of a turn, never from inside one of these calls, and may make
+// any of them. The record changes only then too, which ends every pointer into it.
+class RecordService {
+ public:
+  using Listener = std::function<void(const RecordNews&)>;
+  using Done = std::function<void(const ChangeOutcome&)>;
+  using Question = std::uint64_t;  // Never 0.
+
+  virtual ~RecordService() = default;
+
+  // All of it is decided, but later entries may be. Its `entry` is 0 until the fleet has a record.
+  [[nodiscard]] virtual const FleetRecord& current() const = 0;
+  // Whether an earlier agent of this run folder had a later entry, which had not reached the disk.
+  [[nodiscard]] virtual bool has_regressed() const = 0;
+  // Calls it after each change of `current`, and before the `Done` of any proposal in that.
+  virtual void listen(Listener listener) = 0;
+
+  // Keeps asking the witnesses until the change is in an entry, or the deadline has passed. Unless
+  // the outcome is unknown, `current` has that entry by then. One agent's changes go in order.
+  virtual void propose(RecordChange change, Time deadline, Done done) = 0;
+
+  // Asks whether the record is the latest, until the deadline. Questions share their round trips.
+  virtual Question ask_if_latest(Time deadline) = 0;
+  // Once true, `current` has every entry that was decided before the question was asked.
+  [[nodiscard]] virtual bool is_confirmed(Question question) const = 0;
+
+  // This machine's, which the service gets admitted by itself. Its epoch is 0 until the agent is
+  // ready.
+  [[nodiscard]] virtual MachineLife life() const = 0;
+  [[nodiscard]] virtual bool is_named() const = 0;
+
+  // Whether routes lead to enough witnesses to decide an entry. It is a forecast, and no proof.
+  [[nodiscard]] virtual bool hears_enough_witnesses() const = 0;
+  // The same, if this machine stopped.
+  [[nodiscard]] virtual bool hears_enough_other_witnesses() const = 0;
+  // Those that have no route, or are heard in a life that is not yet admitted.
+  [[nodiscard]] virtual MachineList witnesses_in_doubt() const = 0;
+
+  // The operator's statement that the witnesses out of reach are off for good. Starts a new lineage
+  // from this agent's record, at the next turn, with witnesses that are in reach. Fails with
+  // `no_agent` while this agent is not ready, has no record, or is catching up.
+  virtual Result<> recover() = 0;
+};
+
+}  // namespace hearsay

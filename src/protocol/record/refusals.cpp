@@ -1,0 +1,181 @@
+// What each change expects of the record.
+#include <fmt/format.h>
+
+#include "ipc/view.hpp"
+#include "protocol/record/changes.hpp"
+
+namespace hearsay {
+namespace {
+
+using enum ChangeRefusal::Cause;
+using Verdict = std::optional<ChangeRefusal>;
+
+template <class... Arguments>
+Verdict refuse(ChangeRefusal::Cause cause, fmt::format_string<Arguments...> text,
+               Arguments&&... arguments) {
+  return ChangeRefusal{cause, fmt::format(text, std::forward<Arguments>(arguments)...)};
+}
+
+constexpr std::string_view kind_of(const Roll<RecordedMachine>& /*roll*/) { return "machine"; }
+constexpr std::string_view kind_of(const Roll<RecordedWorker>& /*roll*/) { return "worker"; }
+
+Verdict check_known(const auto& roll, std::uint16_t id) {
+  if (roll.find(id) != nullptr) return {};
+  return refuse(unknown, "the fleet has no {} with id {}", kind_of(roll), id);
+}
+
+Verdict check_in_service(const auto& roll, std::uint16_t id) {
+  if (Verdict refusal = check_known(roll, id)) return refusal;
+  if (!roll.find(id)->retired) return {};
+  return refuse(retired, "{} {} is retired", kind_of(roll), roll.find(id)->name);
+}
+
+Verdict check_new(const auto& roll, const auto& item, bool takes_any_id, std::size_t id_limit) {
+  if (const Result<> named = check_name(item.name); !named)
+    return ChangeRefusal{invalid, named.error().detail};
+  if (const auto* other = roll.find(item.name)) {
+    if (other->retired) return check_in_service(roll, other->id);
+    return refuse(taken, "the fleet has a {} named {} already", kind_of(roll), item.name);
+  }
+  if ((takes_any_id ? roll.lowest_free_id() : item.id) >= id_limit)
+    return refuse(full, "the ids of {}s end at {}", kind_of(roll), id_limit - 1);
+  if (takes_any_id || roll.find(item.id) == nullptr) return {};
+  return refuse(taken, "{} {} cannot have id {}, which {} has", kind_of(roll), item.name, item.id,
+                roll.find(item.id)->name);
+}
+
+Verdict check_edit(const FleetRecord& record, const auto& roll, const auto& item,
+                   EntryNumber revision) {
+  if (Verdict refusal = check_known(roll, item.id)) return refusal;
+  const auto& old = *roll.find(item.id);
+  if (old.name != item.name)
+    return refuse(taken, "id {} belongs to {} {}", item.id, kind_of(roll), old.name);
+  if (old.revision != revision || revision > record.entry)
+    return refuse(outdated, "{} {} was changed meanwhile", kind_of(roll), old.name);
+  return item.retired ? Verdict() : check_in_service(roll, item.id);
+}
+
+Verdict check_fields(const FleetRecord& record, const MachineEntry& machine) {
+  if (machine.retired) return {};
+  if (machine.written_off)
+    return refuse(invalid, "machine {} must be retired to be written off", machine.name);
+  for (const RecordedMachine& other : record.machines) {
+    if (!other.retired && other.address == machine.address && other.name != machine.name)
+      return refuse(taken, "machine {} has the address {} already", other.name, other.address);
+  }
+  return {};
+}
+
+Verdict check_place(const FleetRecord& record, const WorkerEntry& worker) {
+  if (worker.moves > kMaxMoves)
+    return refuse(full, "worker {} cannot move more than {} times", worker.name, kMaxMoves);
+  if (worker.retired) return check_known(record.machines, worker.machine);
+  if (Verdict refusal = check_in_service(record.machines, worker.machine)) return refusal;
+  const RecordedMachine& machine = *record.machines.find(worker.machine);
+  const RecordedWorker* old = record.workers.find(worker.name);
+  if (machine.workers < kMaxResidents || (old != nullptr && old->machine == machine.id)) return {};
+  return refuse(full, "machine {} has {} workers already", machine.name, machine.workers);
+}
+
+Verdict check_life(const FleetRecord& record, const AdmittedMachine& stated) {
+  if (Verdict refusal = check_known(record.machines, stated.id)) return refusal;
+  const RecordedMachine& machine = *record.machines.find(stated.id);
+  if (machine.admitted == stated.admitted && stated.admitted != 0 &&
+      stated.admitted <= record.entry)
+    return {};
+  return refuse(outdated, "machine {} has begun another life", machine.name);
+}
+
+Verdict check(const FleetRecord& /*record*/, const NoChange& /*change*/) { return {}; }
+
+Verdict check(const FleetRecord& record, const FoundFleet& /*change*/) {
+  if (record.entry == 0 && record.machines.size() == 0) return {};
+  return refuse(outdated, "the fleet has a record already");
+}
+
+Verdict check(const FleetRecord& record, const AddMachine& change) {
+  const Verdict refusal =
+      check_new(record.machines, change.machine, change.takes_any_id, kMaxMachines);
+  return refusal ? refusal : check_fields(record, change.machine);
+}
+
+Verdict check(const FleetRecord& record, const AddWorker& change) {
+  const Verdict refusal =
+      check_new(record.workers, change.worker, change.takes_any_id, kMaxWorkers);
+  return refusal ? refusal : check_place(record, change.worker);
+}
+
+Verdict check(const FleetRecord& record, const EditMachine& change) {
+  const MachineEntry& machine = change.machine;
+  if (Verdict refusal = check_edit(record, record.machines, machine, change.revision))
+    return refusal;
+  const RecordedMachine& old = *record.machines.find(machine.id);
+  if (old.written_off && !machine.written_off)
+    return refuse(retired, "machine {} is written off", old.name);
+  if (machine.retired && old.workers != 0)
+    return refuse(invalid, "machine {} still has workers: move or retire them first", old.name);
+  return check_fields(record, machine);
+}
+
+Verdict check(const FleetRecord& record, const EditWorker& change) {
+  const WorkerEntry& worker = change.worker;
+  if (Verdict refusal = check_edit(record, record.workers, worker, change.revision)) return refusal;
+  const RecordedWorker& old = *record.workers.find(worker.id);
+  if (const auto least = old.moves + (worker.machine != old.machine ? 1 : 0); worker.moves < least)
+    return refuse(invalid, "worker {} needs moves = {} or more", old.name, least);
+  return check_place(record, worker);
+}
+
+Verdict check(const FleetRecord& record, const ReleaseWorker& change) {
+  if (Verdict refusal = check_known(record.workers, change.worker)) return refusal;
+  const RecordedWorker& worker = *record.workers.find(change.worker);
+  if (worker.moves != change.moves || worker.held_by != change.holder.id)
+    return refuse(outdated, "worker {} was moved or released meanwhile", worker.name);
+  return check_life(record, change.holder);
+}
+
+Verdict check(const FleetRecord& record, const AdmitLife& change) {
+  if (Verdict refusal = check_known(record.machines, change.machine)) return refusal;
+  const RecordedMachine& machine = *record.machines.find(change.machine);
+  // A new lineage admits again the lives that the last one had.
+  if (change.life > machine.life || (change.life == machine.life && machine.admitted == 0))
+    return {};
+  return refuse(outdated, "machine {} has that life already, or a later one", machine.name);
+}
+
+Verdict check(const FleetRecord& record, const ReplaceSet& change) {
+  if (Verdict refusal = check_in_service(record.workers, change.worker)) return refusal;
+  const RecordedWorker& worker = *record.workers.find(change.worker);
+  if (worker.set.term != change.term || change.term > record.entry)
+    return refuse(outdated, "the set of worker {} was changed meanwhile", worker.name);
+  if (change.writer) {
+    if (change.writer->id != worker.machine || change.moves != worker.moves)
+      return refuse(outdated, "worker {} has moved", worker.name);
+    if (Verdict refusal = check_life(record, *change.writer)) return refusal;
+  }
+  MachineList members;
+  for (const AdmittedMachine& member : change.members) {
+    if (Verdict refusal = check_life(record, member)) return refusal;
+    if (Verdict refusal = check_in_service(record.machines, member.id)) return refusal;
+    members.insert(member.id);
+  }
+  const std::size_t size = std::clamp<std::size_t>(record.machines_in_service, 1, kSetSize);
+  if (members.size() == size && change.members.size() == size) return {};
+  return refuse(invalid, "a set needs {} different machines", size);
+}
+
+Verdict check(const FleetRecord& record, const ChangeWitness& change) {
+  if (record.seated != change.seated || change.seated > record.entry ||
+      record.witnesses.contains(change.machine) == change.sits)
+    return refuse(outdated, "the witnesses were changed meanwhile");
+  if (change.sits) return check_in_service(record.machines, change.machine);
+  return record.witnesses.size() > 1 ? Verdict() : refuse(invalid, "a fleet needs a witness");
+}
+
+}  // namespace
+
+std::optional<ChangeRefusal> refusal_of(const FleetRecord& record, const RecordChange& change) {
+  return std::visit([&](const auto& one) { return check(record, one); }, change);
+}
+
+}  // namespace hearsay
