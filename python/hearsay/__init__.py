@@ -1,6 +1,6 @@
 """Message passing in which each message arrives with what its sender knew."""
 
-from . import _native
+from . import _interpreter, _native  # noqa: F401  # The first must come first.
 from ._agent import Agent
 from ._async_worker import AsyncWorker
 from ._errors import (

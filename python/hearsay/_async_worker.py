@@ -264,7 +264,7 @@ class AsyncWorker(BaseWorker):
             await ticket.moves_up(until.left())
 
     def _descriptor(self, interest: int) -> int:
-        return _native.worker_fd(self._handle, interest)
+        return _native.worker_fd(self._handle, self._fd, interest)
 
     def abandon(self) -> None:
         self._readable.wake()

@@ -103,6 +103,7 @@ class BaseWorker(Queries):
 
     def _adopt(self, handle: object, confirm: Confirm) -> None:
         self._confirming, self._readers = _MODES[confirm](), Readers()
+        self._fd = _native.new_descriptor()
         self._live = self._handle = handle
         self._busy: list[Deadline] = []
         self._busy_lock = threading.RLock()

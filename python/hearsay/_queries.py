@@ -50,6 +50,7 @@ class Watch(Handle):
 
     def __init__(self, queries: "Queries") -> None:
         self._handle = _native.open_watch(queries._handle)
+        self._fd = _native.new_descriptor()
         self._readable = Readable()
 
     def try_next(self) -> Change | None:
@@ -65,7 +66,7 @@ class Watch(Handle):
 
     def fileno(self) -> int:
         """Readable after a change. Call `try_next` until it returns None."""
-        return _native.watch_fd(self._handle)
+        return _native.watch_fd(self._handle, self._fd)
 
     def _descriptor(self, interest: int = 0) -> int:
         if (descriptor := self.fileno()) < 0:

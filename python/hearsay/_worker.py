@@ -121,7 +121,7 @@ class Worker(BaseWorker, BlockingQueries):
     def _poll(self, interest: int, seconds: float) -> None:
         try:
             with self._waiters.adding(interest) as interests:
-                wait_readable(_native.worker_fd(self._handle, interests), seconds)
+                wait_readable(_native.worker_fd(self._handle, self._fd, interests), seconds)
         finally:
             if interest != self._interest and self._live is not None and not self._waiters.union():
                 self.fileno()
@@ -180,7 +180,7 @@ class Worker(BaseWorker, BlockingQueries):
         """A level-triggered descriptor for `select`, readable for the interest last given."""
         if interest is not None:
             self._interest = interest
-        return _native.worker_fd(self._live, self._interest)
+        return _native.worker_fd(self._live, self._fd, self._interest)
 
     def __enter__(self) -> Self:
         self._confirming.enter(sys._getframe().f_back)

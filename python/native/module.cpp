@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "arguments.hpp"
+#include "descriptor.hpp"
 #include "handover.hpp"
 #include "values.hpp"
 
@@ -166,8 +167,16 @@ PyObject* outcomes_lost(hearsay_worker* worker, std::uint64_t reader) {
   return to_python(call_as(reader, [&] { return hearsay_worker_earlier_outcomes_lost(worker); }));
 }
 
-PyObject* worker_fd(hearsay_worker* worker, std::uint64_t interest) {
-  return to_python(hearsay_worker_fd(worker, static_cast<unsigned>(interest)));
+void destroy_descriptor(Descriptor* descriptor) { delete descriptor; }
+
+PyObject* new_descriptor() { return capsule<destroy_descriptor>(HEARSAY_OK, new Descriptor); }
+
+PyObject* worker_fd(hearsay_worker* worker, Descriptor* descriptor, std::uint64_t interest) {
+  return descriptor->copy_of(hearsay_worker_fd(worker, static_cast<unsigned>(interest)));
+}
+
+PyObject* watch_fd(hearsay_watch* watch, Descriptor* descriptor) {
+  return descriptor->copy_of(hearsay_watch_fd(watch));
 }
 
 PyObject* open_observer(const char* fleet, const char* machine) {
@@ -285,6 +294,7 @@ PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<begin_close>("begin_close"),
                            exported<close>("close"),
                            exported<end_in_order>("end_in_order"),
+                           exported<new_descriptor>("new_descriptor"),
                            exported<worker_fd>("worker_fd"),
                            exported<kPlain<hearsay_worker_stats>>("stats"),
                            exported<open_observer>("open_observer"),
@@ -302,7 +312,7 @@ PyMethodDef functions[] = {exported<open_worker>("open_worker"),
                            exported<kAsk<hearsay_query_health>>("health"),
                            exported<open_watch>("open_watch"),
                            exported<try_next>("try_next"),
-                           exported<kPlain<hearsay_watch_fd>>("watch_fd"),
+                           exported<watch_fd>("watch_fd"),
                            exported<hold>("hold"),
                            exported<publish>("publish"),
                            exported<wait_for_copies>("wait_for_copies"),
