@@ -32,6 +32,7 @@ enum class Record : std::uint8_t {
   base = 20,
   awaiting = 21,
   wall_clock = 22,
+  record_tidings = 23,
   // End to end, inside a session.
   run = 32,
   statuses = 33,
@@ -45,6 +46,7 @@ enum class Record : std::uint8_t {
   tally = 42,
   owed_row = 43,
   row_taken = 44,
+  record_word = 45,
   trace = 47,
   copy = 48,
   receipt = 49,
