@@ -146,13 +146,14 @@ Result<> Loop::listen_and_start(Parts& parts) {
         "are now in " +
         (*aside)->string() + ": give each fleet its own state_dir");
   }
-  const auto imported = import_old_store(folders_.run, folders_.copy_file(), parts.loaded.fleet.id);
-  if (!imported) return fail(imported.error());
-  if (*imported != 0)
-    log_.info(fmt::format("versions of published state moved from memory to disk: {}", *imported));
-  if (auto noted = account_for_old_retirements(folders_, parts.loaded.fleet); !noted) return noted;
   const auto record = folders_.read_record();
   if (!record) return fail(record.error());
+  if (needs_upgrade(*record)) {
+    return fail(Errc::incompatible,
+                "version 0.1 or 0.2 was the last to use this machine's state folder: first run "
+                "`hearsay upgrade -m " +
+                    machine_.name + "`");
+  }
   auto run_lock = os::LockFile::open(folders_.run.agent_lock(), os::LockFile::IfMissing::fail);
   if (!run_lock) return fail(run_lock.error());
   auto options = describe_host(folders_);

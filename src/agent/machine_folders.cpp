@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include "agent/idle_copies.hpp"
 #include "agent/sharing.hpp"
 #include "fleet/files.hpp"
 #include "fleet/text.hpp"
@@ -15,6 +16,7 @@ namespace hearsay::agent {
 namespace {
 
 constexpr std::string_view kRecordName = "incarnations";
+constexpr std::string_view kAsidePrefix = "fleet-";
 
 Result<os::LockFile> lock_folder(const std::filesystem::path& lock, const MachineEntry& machine) {
   return os::make_private_folder(lock.parent_path()).and_then([&] {
@@ -41,6 +43,31 @@ Result<> move_between(const std::filesystem::path& from, const std::filesystem::
   return {};
 }
 
+// Each block says whose it is. A file can have those of several fleets, since version 0.3 let the
+// next one take it over.
+Result<> reclaim_copies(const std::filesystem::path& state, std::uint64_t fleet_id) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(state, error), end; entry != end;
+       entry.increment(error)) {
+    const std::filesystem::path file = entry->path() / MachineFolders::kCopiesName;
+    if (!entry->path().filename().native().starts_with(kAsidePrefix) ||
+        os::FileVersion::of(file).size == 0) {
+      continue;
+    }
+    const Result<> moved = IdleCopies::open(file).and_then([&](IdleCopies aside) {
+      return IdleCopies::open(state / MachineFolders::kCopiesName).and_then([&](IdleCopies own) {
+        return aside.move_to(own, fleet_id);
+      });
+    });
+    if (!moved) {
+      return fail(moved.error().code, fmt::format("cannot look for this fleet's state in {}: {}",
+                                                  file.native(), moved.error().detail));
+    }
+  }
+  if (error) return fail(Errc::io, "cannot list " + state.native() + ": " + error.message());
+  return {};
+}
+
 }  // namespace
 
 Result<MachineFolders> MachineFolders::take(const Fleet& fleet, const MachineEntry& machine) {
@@ -61,16 +88,18 @@ Result<MachineFolders> MachineFolders::take(const Fleet& fleet, const MachineEnt
   return MachineFolders{run, state, std::move(*run_lock), std::move(*state_lock), std::move(*bell)};
 }
 
-// The record says whose the copies are, so it leaves last and comes back first.
+// The record says who last used the copies, so it leaves last and comes back first.
 Result<std::optional<std::filesystem::path>> MachineFolders::switch_to(
     std::uint64_t fleet_id) const {
-  const auto folder_of = [&](std::uint64_t id) { return state / ("fleet-" + format_fleet_id(id)); };
+  const auto folder_of = [&](std::uint64_t id) {
+    return state / (std::string(kAsidePrefix) + format_fleet_id(id));
+  };
   const Result<std::string> record = read_record();
   if (!record) return fail(record.error());
   std::optional<std::filesystem::path> aside;
   Result<> moved;
-  if (const auto owner = Floors::fleet_of(as_bytes(*record)); owner && *owner != fleet_id) {
-    aside = folder_of(*owner);
+  if (const auto head = Floors::head_of(as_bytes(*record)); head && head->fleet_id != fleet_id) {
+    aside = folder_of(head->fleet_id);
     moved = os::make_folders(*aside)
                 .and_then([&] { return move_between(state, *aside, kCopiesName); })
                 .and_then([&] { return move_between(state, *aside, kRecordName); });
@@ -78,6 +107,7 @@ Result<std::optional<std::filesystem::path>> MachineFolders::switch_to(
   const std::filesystem::path own = folder_of(fleet_id);
   return moved.and_then([&] { return move_between(own, state, kRecordName); })
       .and_then([&] { return move_between(own, state, kCopiesName); })
+      .and_then([&] { return reclaim_copies(state, fleet_id); })
       .map([&] {
         rmdir(own.c_str());
         return aside;

@@ -24,7 +24,7 @@ struct MachineFolders {
   [[nodiscard]] std::filesystem::path copy_file() const { return state / kCopiesName; }
 
   // Moves another fleet's record and copies into a folder of their own, which it returns, and this
-  // fleet's back from theirs. Their blocks would count as free. Fails with `io`.
+  // fleet's back from any such folder. Their blocks would count as free. Fails with `io`.
   [[nodiscard]] Result<std::optional<std::filesystem::path>> switch_to(
       std::uint64_t fleet_id) const;
 

@@ -3,10 +3,9 @@
 #include <fcntl.h>
 #include <xxhash.h>
 
-#include <numeric>
 #include <set>
 
-#include "agent/copy_file.hpp"
+#include "agent/idle_copies.hpp"
 #include "fleet/files.hpp"
 #include "fleet/listing.hpp"
 #include "protocol/epochs/floors.hpp"
@@ -81,23 +80,17 @@ std::optional<CopyLabel> read_version(const os::Descriptor& file, const OldViewH
   return CopyLabel::of(static_cast<WorkerId>(first.subject), first.stamp, true, bytes.bytes());
 }
 
-Result<std::set<CopyLabel>> labels_in(CopyFile& file, std::uint32_t blocks,
-                                      std::uint64_t fleet_id) {
-  CopyScan scan(fleet_id);
-  std::array<std::byte, kCopyBlockBytes> bytes{};
-  for (std::uint32_t block = 0; block < blocks; ++block) {
-    const Result<> fed =
-        file.perform({CopyJob::Kind::read, {&block, 1}, bytes}).outcome.and_then([&] {
-          return scan.feed(bytes);
-        });
-    if (!fed) return fail(fed.error());
-  }
-  std::set<CopyLabel> labels;
-  for (const CopyScan::Copy& copy : scan.finish()) labels.insert(copy.label);
-  return labels;
+}  // namespace
+
+bool needs_upgrade(std::string_view record) {
+  const std::optional<Floors::Head> head = Floors::head_of(as_bytes(record));
+  return head && head->format == 1;
 }
 
-}  // namespace
+bool has_old_store(const os::RunFolder& run, std::uint64_t fleet_id) {
+  OldViewHeader view{};
+  return read_old_view(os::open_file(run.view(), O_RDONLY), fleet_id, view);
+}
 
 Result<std::size_t> import_old_store(const os::RunFolder& run, const std::filesystem::path& copies,
                                      std::uint64_t fleet_id) {
@@ -106,11 +99,12 @@ Result<std::size_t> import_old_store(const os::RunFolder& run, const std::filesy
   if (!read_old_view(view_file, fleet_id, view) || view.store_blocks == 0) return 0;
   const auto store = os::open_file(run.state(), O_RDONLY);
   if (!store) return errno == ENOENT ? Result<std::size_t>(0) : fail(store.error());
-  CopyFile file(copies);
-  const CopyJobEnd opened = file.perform({});
-  std::uint32_t end = opened.file_blocks;
-  const auto present = opened.outcome.and_then([&] { return labels_in(file, end, fleet_id); });
-  if (!present) return fail(present.error());
+  Result<IdleCopies> file = IdleCopies::open(copies);
+  if (!file) return fail(file.error());
+  Result<CopyScan> scan = file->scan(fleet_id);
+  if (!scan) return fail(scan.error());
+  std::set<CopyLabel> present;
+  for (const CopyScan::Copy& copy : scan->finish()) present.insert(copy.label);
 
   std::size_t count = 0;
   Buffer bytes;
@@ -118,19 +112,15 @@ Result<std::size_t> import_old_store(const os::RunFolder& run, const std::filesy
   for (std::size_t index = 0; index < std::min<std::size_t>(view.store_blocks, most); ++index) {
     const std::optional<CopyLabel> label = read_version(*store, view, index, bytes);
     if (!label) continue;
-    const auto later = present->lower_bound(*label);
-    if (later != present->end() && later->subject == label->subject &&
+    const auto later = present.lower_bound(*label);
+    if (later != present.end() && later->subject == label->subject &&
         later->stamp.incarnation == label->stamp.incarnation) {
       continue;
     }
     Buffer out;
     put_copy(out, fleet_id, *label, bytes.bytes());
-    BlockList blocks(copy_blocks_for(label->length));
-    std::iota(blocks.begin(), blocks.end(), end);
-    end = blocks.back() + 1;
-    const CopyJobEnd written =
-        file.perform({CopyJob::Kind::write, blocks, {out.data(), out.size()}, end});
-    if (!written.outcome) return fail(written.outcome.error());
+    if (const Result<> added = file->append({out.data(), out.size()}); !added)
+      return fail(added.error());
     ++count;
   }
   return count;
@@ -161,14 +151,13 @@ MachineList retired_before_upgrade(const os::RunFolder& run, std::uint64_t fleet
   return retired;
 }
 
-Result<> account_for_old_retirements(const MachineFolders& folders, const Fleet& fleet) {
+Result<> upgrade_record(const MachineFolders& folders, const Fleet& fleet) {
   MachineList retired = retired_before_upgrade(folders.run, fleet.id);
   // An agent that dies as it takes up a file has named its new machines, but not yet shown them.
   std::erase_if(retired, [&](MachineId machine) {
     const MachineEntry* entry = fleet.machine(machine);
     return entry == nullptr || !entry->retired;
   });
-  if (retired.empty()) return {};
   const Result<std::string> record = folders.read_record();
   if (!record) return fail(record.error());
   Floors floors;

@@ -13,6 +13,7 @@ namespace hearsay::cli {
 void add_init(CLI::App& app);
 void add_agent(CLI::App& app);
 void add_up(CLI::App& app);
+void add_upgrade(CLI::App& app);
 void add_status(CLI::App& app);
 void add_send(CLI::App& app);
 void add_receive(CLI::App& app);

@@ -32,6 +32,7 @@ void add_commands(CLI::App& app) {
   add_why(app);
   add_fleet(app);
   add_key(app);
+  add_upgrade(app);
   add_demo(app);
   add_dashboard(app);
   // Only for the list of commands: see `become_benchmark`.

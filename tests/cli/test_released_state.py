@@ -4,14 +4,27 @@ import shutil
 import tarfile
 from pathlib import Path
 
+import pytest
+
 RELEASED = Path(__file__).parent / "released"
 MACHINES = ("m0", "m1", "m2")
 
 
-def init_as(shell, fleet_id):
-    shell.run("init --machines 3 --workers 3 --state-dir disk")
+def rename_fleet(shell, fleet_id):
     file = shell.folder / "fleet.toml"
     file.write_text(file.read_text().replace(f'id = "{shell.fleet()["id"]}"', f'id = "{fleet_id}"'))
+
+
+def init_as(shell, fleet_id):
+    shell.run("init --machines 3 --workers 3 --state-dir disk")
+    rename_fleet(shell, fleet_id)
+
+
+def stop_all(shell):
+    for agent in shell.agents.values():
+        agent.terminate()
+        agent.finish()
+    shutil.rmtree(shell.fleet()["run_dir"])
 
 
 def put(folder, name, content):
@@ -20,7 +33,7 @@ def put(folder, name, content):
     (folder / name).write_bytes(content)
 
 
-def init_as_last_release(shell):
+def init_as_0_3(shell):
     init_as(shell, "24ae328c5a061513")
     for saved in (RELEASED / "0.3.0" / "state").glob("*/*"):
         put(shell.folder / "disk" / saved.parent.name, saved.name, saved.read_bytes())
@@ -38,39 +51,76 @@ def check_all_is_fetched_whole_and_sure(shell, earlier):
     assert all("empty disk" not in agent.err.read_text() for agent in shell.agents.values())
 
 
-def test_what_the_last_release_saved_is_fetched_whole_and_sure(shell):
-    init_as_last_release(shell)
+def test_what_0_3_saved_is_fetched_whole_and_sure(shell):
+    init_as_0_3(shell)
     check_all_is_fetched_whole_and_sure(shell, 417266076236011)
 
 
 def test_another_fleet_in_the_same_folders_destroys_none_of_it(shell):
-    init_as_last_release(shell)
-    file = shell.folder / "fleet.toml"
-    own = file.read_text()
-    file.write_text(own.replace("24ae328c5a061513", "0123456789abcdef"))
+    init_as_0_3(shell)
+    rename_fleet(shell, "0123456789abcdef")
     shell.start_agents(*MACHINES)
     shell.wait_until_all_heard()
     shell.until("fetch w0 -m m0", 1)
     shell.run("publish --as w0", stdin=b"y" * 60000)
-    for agent in shell.agents.values():
-        agent.terminate()
-        agent.finish()
-        assert "another fleet" in agent.err.read_text()
-    shutil.rmtree(shell.fleet()["run_dir"])
-    file.write_text(own)
+    stop_all(shell)
+    assert all("another fleet" in agent.err.read_text() for agent in shell.agents.values())
+    rename_fleet(shell, "24ae328c5a061513")
     check_all_is_fetched_whole_and_sure(shell, 417266076236011)
 
 
-def test_what_the_second_release_kept_in_its_run_folders_is_fetched_whole_and_sure(shell):
-    init_as(shell, "f96918adc19eb32f")
+def unpack(shell, release):
     roots = {"run": Path(shell.fleet()["run_dir"]), "state": shell.folder / "disk"}
-    with tarfile.open(RELEASED / "0.2.0" / "folders.tar.gz") as archive:
+    with tarfile.open(RELEASED / release / "folders.tar.gz") as archive:
         for member in archive:
             root, machine, name = member.name.split("/")
             put(roots[root] / machine, name, archive.extractfile(member).read())
-    shell.start_agents(*MACHINES)
-    for machine, agent in shell.agents.items():
-        assert agent.finish() == 3
-        assert "moved from memory to disk: 3" in agent.err.read_text()
-        shutil.rmtree(roots["run"] / machine)
+
+
+def test_what_0_4_saved_is_fetched_whole_and_sure(shell):
+    init_as(shell, "9c4e02a23a72efdb")
+    unpack(shell, "0.4.0")
+    check_all_is_fetched_whole_and_sure(shell, 417662024365304)
+
+
+@pytest.mark.parametrize("place", [".", "fleet-9c4e02a23a72efdb"])
+def test_copies_beside_another_fleets_record_are_still_their_own_fleets(shell, place):
+    """0.3 let a second fleet overwrite the record alone, and 0.4 then moved both files aside."""
+    init_as(shell, "24ae328c5a061513")
+    unpack(shell, "0.4.0")
+    for machine in MACHINES:
+        folder = shell.folder / "disk" / machine
+        record, theirs = ((folder / name).read_bytes() for name in ("incarnations", "copies"))
+        ours = (RELEASED / "0.3.0" / "state" / machine / "copies").read_bytes()
+        shutil.rmtree(folder)
+        put(folder / place, "incarnations", record)
+        put(folder / place, "copies", theirs + ours)
+    check_all_is_fetched_whole_and_sure(shell, 417266076236011)
+    stop_all(shell)
+    rename_fleet(shell, "9c4e02a23a72efdb")
+    check_all_is_fetched_whole_and_sure(shell, 417662024365304)
+
+
+def test_what_0_2_kept_in_its_run_folders_is_fetched_whole_and_sure(shell):
+    init_as(shell, "f96918adc19eb32f")
+    unpack(shell, "0.2.0")
+    for machine in MACHINES:
+        assert f"hearsay upgrade -m {machine}" in shell.run(f"agent -m {machine}", 3)
+        assert "Moved 3 versions" in shell.run(f"upgrade -m {machine}")
+        assert "Moved 0 versions" in shell.run(f"upgrade -m {machine}")
+    shutil.rmtree(shell.fleet()["run_dir"])
+    assert "need no upgrade" in shell.run("upgrade -m m0")
     check_all_is_fetched_whole_and_sure(shell, 417412162585640)
+
+
+def test_only_the_operator_gives_up_what_0_2_lost_with_its_run_folders(shell):
+    init_as(shell, "f96918adc19eb32f")
+    unpack(shell, "0.2.0")
+    shutil.rmtree(shell.fleet()["run_dir"])
+    for machine in MACHINES:
+        assert "--without-state" in shell.run(f"upgrade -m {machine}", 3)
+        assert f"hearsay upgrade -m {machine}" in shell.run(f"agent -m {machine}", 3)
+        shell.run(f"upgrade -m {machine} --without-state")
+    shell.start_agents(*MACHINES)
+    shell.until("fetch w0 -m m0", 1)
+    assert int(shell.json("publish --as w0 next")["stamp"]["incarnation"]) > 417412162585641

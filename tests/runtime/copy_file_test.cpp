@@ -139,7 +139,7 @@ TEST_F(RealCopies, OnlyMachinesThatTheOldAgentHadRetiredAreAccountedFor) {
   put_at(view, 571'520, std::array<std::uint64_t, 7>{2, 0, 0, 0, 2, 0, 0});
   view.close();
 
-  ASSERT_TRUE(account_for_old_retirements(*folders, fleet));
+  ASSERT_TRUE(upgrade_record(*folders, fleet));
   Floors floors;
   ASSERT_TRUE(floors.load(as_bytes(folders->read_record().value()), fleet));
   EXPECT_EQ(floors.accounted_for(), MachineList{1});

@@ -130,10 +130,11 @@ void Floors::save(Buffer& out, std::uint64_t fleet_id) const {
   out.patch(8, std::uint64_t{XXH3_64bits(out.data() + 16, out.size() - 16)});
 }
 
-std::optional<std::uint64_t> Floors::fleet_of(Bytes record) {
+std::optional<Floors::Head> Floors::head_of(Bytes record) {
   Reader in(record);
-  if (!take_whole_head(in) || in.fixed<std::uint32_t>() > kFloorsFormat) return std::nullopt;
-  return in.fixed<std::uint64_t>();
+  if (!take_whole_head(in)) return std::nullopt;
+  const Head head{in.fixed<std::uint32_t>(), in.fixed<std::uint64_t>()};
+  return head.format <= kFloorsFormat ? std::optional(head) : std::nullopt;
 }
 
 Result<> Floors::load(Bytes record, const Fleet& fleet) {

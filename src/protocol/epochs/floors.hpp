@@ -16,8 +16,12 @@ class Floors {
  public:
   // A damaged record, or another fleet's, gives `io`; one of a later format gives `incompatible`.
   Result<> load(Bytes record, const Fleet& fleet);
-  // Nothing if the record is missing or damaged.
-  static std::optional<std::uint64_t> fleet_of(Bytes record);
+  struct Head {
+    std::uint32_t format = 0;
+    std::uint64_t fleet_id = 0;
+  };
+  // Nothing if the record is missing, damaged or of a later format.
+  static std::optional<Head> head_of(Bytes record);
   void save(Buffer& out, std::uint64_t fleet_id) const;
 
   void put(Buffer& out, std::optional<MachineId> left_out = {}) const;
