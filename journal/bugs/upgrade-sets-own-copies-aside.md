@@ -1,11 +1,11 @@
 # If another fleet was the last to run in the folders under 0.3.0, the upgrade moves this fleet's copies aside, and `fetch` says `empty`
 
 - Rank: 1
-- State: open
+- State: fixed
 - Found by: an independent tester (a model), the last fixes
 - Promises: S4, S24
-- Test: `tests/bugs/upgrade-sets-own-copies-aside.sh`, with `OLD_PREFIX` an install of 0.3.0
-- Cost: none
+- Test: `test_copies_beside_another_fleets_record_are_still_their_own_fleets` in tests/cli/test_released_state.py
+- Cost: each start reads the copies that other fleets have left in the folder
 
 ## How it showed
 
@@ -17,6 +17,6 @@ Under 0.3.0 one fleet saved a version and stopped. A second, with the same `stat
 
 ## Fix
 
-None was tried: it was found too late to test one. Before `copies` is moved, the agent should look whose blocks it has.
+Each block names its fleet. A starting agent moves its own fleet's blocks out of every `fleet-<id>/copies`: it appends them to its file, syncs, and then blanks them there.
 
-The fix that caused it stays, since its bug was worse: there the second fleet overwrote the copies, and here they are only moved. The upgrade steps say to start the fleet once under 0.3.0 first.
+The first idea was to look whose blocks the file has before moving it. That has no answer for a file with the blocks of two fleets, and would not bring back what 0.4.0 has already moved.
