@@ -60,7 +60,9 @@ typedef enum hearsay_code {
   HEARSAY_SUPERSEDED = 16,
   HEARSAY_IO = 17, /* Running out of memory too. */
   /* This one may succeed later too. */
-  HEARSAY_OUT_OF_REACH = 18
+  HEARSAY_OUT_OF_REACH = 18,
+  /* And this one will not. */
+  HEARSAY_UNSETTLED = 19
 } hearsay_code;
 
 /* Every `_name` call gives static text: the enumerator's C++ name, such as "no_room". */
@@ -153,9 +155,10 @@ typedef struct hearsay_stats {
 } hearsay_stats;
 
 typedef enum hearsay_confirm {
-  HEARSAY_CONFIRM_AUTOMATIC,
+  HEARSAY_CONFIRM_ONE_AT_A_TIME,
   HEARSAY_CONFIRM_MANUAL,
-  HEARSAY_CONFIRM_INDIVIDUAL
+  HEARSAY_CONFIRM_INDIVIDUAL,
+  HEARSAY_CONFIRM_AUTOMATIC
 } hearsay_confirm;
 
 /* What makes `hearsay_worker_fd` readable. Combine with `|`. */
@@ -211,12 +214,18 @@ hearsay_code hearsay_worker_receive(hearsay_worker* worker, int64_t timeout_ns,
                                     hearsay_message* message);
 hearsay_code hearsay_worker_wait_for_message(hearsay_worker* worker, int64_t timeout_ns);
 hearsay_code hearsay_worker_confirm(hearsay_worker* worker, hearsay_message_id id);
+hearsay_code hearsay_worker_reject(hearsay_worker* worker, hearsay_message_id id);
+/* `reject` with no id. */
+hearsay_code hearsay_worker_reject_all(hearsay_worker* worker);
+bool hearsay_worker_has_unsettled(hearsay_worker* worker);
 /* `stamp` may be null. */
 hearsay_code hearsay_worker_tick(hearsay_worker* worker, hearsay_stamp* stamp);
 hearsay_code hearsay_worker_busy_for(hearsay_worker* worker, int64_t span_ns);
 
 hearsay_code hearsay_worker_outcomes(hearsay_worker* worker, const hearsay_outcomes** outcomes);
+hearsay_code hearsay_worker_dismiss(hearsay_worker* worker, hearsay_outcome outcome);
 bool hearsay_worker_earlier_outcomes_lost(const hearsay_worker* worker);
+void hearsay_worker_dismiss_lost_outcomes(hearsay_worker* worker);
 /* Says which task this thread's calls are from, where tasks are not threads. 0 is the thread. */
 void hearsay_call_as(uint64_t task);
 void hearsay_worker_stop_receiving(hearsay_worker* worker);

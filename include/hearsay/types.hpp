@@ -70,6 +70,8 @@ enum class Errc : std::uint8_t {
   io,                ///< The system refused; the detail has the path and cause.
   // This one may succeed later too.
   out_of_reach,  ///< The machines that keep a worker's published state cannot be asked.
+  // And this one will not.
+  unsettled,  ///< A received message was neither confirmed nor rejected.
 };
 
 /// The enumerator's own name, such as "no_room".

@@ -58,10 +58,12 @@ struct Outcome {
   Fate fate = Fate::unknown;
 };
 
+/// How many messages may be unsettled, and which of them one `confirm` covers.
 enum class Confirm : std::uint8_t {
-  automatic,   ///< By the next `receive` or `try_receive`, or its thread's orderly `close`.
-  manual,      ///< By `confirm` alone, which covers the channel's earlier messages too.
-  individual,  ///< By `confirm` alone, which covers just the one. For handlers that run at once.
+  one_at_a_time,  ///< One. Until it is settled, a receive fails with `unsettled`.
+  manual,         ///< Any number. A `confirm` covers that sender's earlier ones too. For batches.
+  individual,     ///< Any number. A `confirm` covers just the one. For handlers that run at once.
+  automatic,      ///< By the next `receive` or `try_receive`, or its thread's orderly `close`.
 };
 
 /// What becomes of the failures that earlier incarnations left, and of `earlier_outcomes_lost`.
@@ -156,15 +158,26 @@ class Worker : public Queries {
   virtual void count_refusals(std::uint64_t count) = 0;
 
   /// The next message. By the time it is returned, `knows(q)` is at least what the sender's was,
-  /// for every `q`. Fails with `empty`.
+  /// for every `q`. Settle it with `confirm` or `reject`. Fails with `empty`, or under
+  /// `Confirm::one_at_a_time` with `unsettled`, which leaves the last payload valid.
   [[nodiscard]] virtual Result<Message> try_receive() = 0;
   /// The same, but waits for a message. Fails with `timed_out`. After `stop_receiving` it fails
   /// with `empty` once the agent has seen the stop and the queue is drained.
   [[nodiscard]] virtual Result<Message> receive(Deadline deadline) = 0;
-  /// "I have handled this channel up to here", or with `Confirm::individual`, "this message". The
-  /// sender hears of it once the channel's earlier messages are confirmed too. Fails with
+  /// "This message's work is done." Nothing else gives its sender `delivered`. With
+  /// `Confirm::manual` it covers that sender's earlier messages too, except rejected ones.
+  ///
+  /// Any thread may settle any message. The first settlement counts, and a later one does nothing.
+  /// The sender hears of it once its earlier messages are settled too. Fails with
   /// `invalid_argument` if the id is past the last message received on its channel.
   [[nodiscard]] virtual Result<> confirm(const MessageId& id) = 0;
+  /// "This message's work failed." Settles that one message, as `confirm` would. It may be partly
+  /// handled, so its sender gets `unknown`. It is not delivered again.
+  [[nodiscard]] virtual Result<> reject(const MessageId& id) = 0;
+  /// Rejects every message that is unsettled, if any. For a program that has lost track of one.
+  [[nodiscard]] virtual Result<> reject() = 0;
+  /// Whether any message that was received is neither confirmed nor rejected.
+  [[nodiscard]] virtual bool has_unsettled() = 0;
 
   /// Records a local event, which is always a new one.
   [[nodiscard]] virtual Result<Stamp> tick() = 0;
@@ -202,11 +215,18 @@ class Worker : public Queries {
   /// One given after `close` also counts once the process destroys the handle in an orderly way,
   /// or opens the successor. If this throws `std::bad_alloc`, it has taken nothing.
   [[nodiscard]] virtual std::vector<Outcome> outcomes() = 0;
+  /// "I have acted on this failure", so no later incarnation is told of it. Pass it just as
+  /// `outcomes` gave it. Any other range, a delivered one or a repeat does nothing. Works after
+  /// `close` too, until the successor opens. Fails only with `forked`, or with `invalid_argument`
+  /// for another worker's outcome.
+  [[nodiscard]] virtual Result<> dismiss(const Outcome& outcome) = 0;
   /// Whether any message of earlier incarnations that has no outcome must be taken as `unknown`.
   /// It becomes true when this machine boots, when the worker moves here, or when over 512 failed
   /// ranges (16 in a compact mailbox) were not acted on. It stays so for each successor, until the
   /// first thread to ask has then closed or called `outcomes` twice.
   [[nodiscard]] virtual bool earlier_outcomes_lost() const = 0;
+  /// `dismiss`, for that word. It stays true for this incarnation.
+  virtual void dismiss_lost_outcomes() = 0;
   /// For a runtime whose tasks share threads or move between them. From now on, what this thread
   /// is told of failures and lost outcomes, and answers for, belongs to `task`: any number below
   /// 2^63 that no other task of the process has had. 0 is the thread itself again. A handle

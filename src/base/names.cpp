@@ -29,8 +29,11 @@ constexpr auto kErrors = std::to_array<ErrorText>({
     {"superseded", "another copy of this machine is running"},
     {"io", "the system refused an operation"},
     {"out_of_reach", "the machines that keep that state are out of reach"},
+    {"unsettled",
+     "the last message is not settled: add `confirm` after its work, or `reject` if that fails. To "
+     "have several messages at once, open the worker with the confirm mode `individual`"},
 });
-static_assert(kErrors.size() == static_cast<std::size_t>(Errc::out_of_reach) + 1);
+static_assert(kErrors.size() == static_cast<std::size_t>(Errc::unsettled) + 1);
 
 // Values may come from shared memory, so one out of range is possible.
 template <class Enum>

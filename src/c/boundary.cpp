@@ -20,7 +20,7 @@ constexpr bool same(Enum cpp, CEnum c) {
 }
 
 // Enumerators cross the boundary by value. One inserted on the C++ side would move the last.
-static_assert(same(Errc::empty, HEARSAY_EMPTY) && same(Errc::out_of_reach, HEARSAY_OUT_OF_REACH));
+static_assert(same(Errc::empty, HEARSAY_EMPTY) && same(Errc::unsettled, HEARSAY_UNSETTLED));
 static_assert(same(News::Verdict::cannot_tell, HEARSAY_CANNOT_TELL));
 static_assert(same(Fate::unknown, HEARSAY_UNKNOWN));
 static_assert(same(Confirm::manual, HEARSAY_CONFIRM_MANUAL) &&

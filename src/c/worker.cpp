@@ -11,6 +11,10 @@ Bytes bytes(const void* payload, size_t size) {
   return {static_cast<const std::byte*>(payload), size};
 }
 
+MessageId from_c(const hearsay_message_id& id) {
+  return {id.sender, id.receiver, id.incarnation, id.number};
+}
+
 // One that does not wait must claim no room, even for a binding whose waits are made of slices.
 Result<MessageId> send_within(Worker& worker, WorkerId peer, Bytes payload, int64_t timeout_ns,
                               const SendOptions& options) {
@@ -29,7 +33,7 @@ hearsay_code hearsay_worker_open_with_news(const char* fleet, const char* name,
   return guard([&]() -> Result<> {
     if (fleet == nullptr) return fail(Errc::invalid_argument, "the fleet file's path is null");
     if (name == nullptr) return fail(Errc::invalid_argument, "the worker's name is null");
-    if (static_cast<unsigned>(confirm) > HEARSAY_CONFIRM_INDIVIDUAL)
+    if (static_cast<unsigned>(confirm) > HEARSAY_CONFIRM_AUTOMATIC)
       return fail(Errc::invalid_argument, "confirm is not a hearsay_confirm");
     const std::span names(news_about, news_about == nullptr ? 0 : count);
     if (std::ranges::count(names, nullptr) != 0)
@@ -128,9 +132,19 @@ hearsay_code hearsay_worker_wait_for_message(hearsay_worker* worker, int64_t tim
 }
 
 hearsay_code hearsay_worker_confirm(hearsay_worker* worker, hearsay_message_id id) {
-  return guard([&] {
-    return object(worker)->confirm({id.sender, id.receiver, id.incarnation, id.number});
-  });
+  return guard([&] { return object(worker)->confirm(from_c(id)); });
+}
+
+hearsay_code hearsay_worker_reject(hearsay_worker* worker, hearsay_message_id id) {
+  return guard([&] { return object(worker)->reject(from_c(id)); });
+}
+
+hearsay_code hearsay_worker_reject_all(hearsay_worker* worker) {
+  return guard([&] { return object(worker)->reject(); });
+}
+
+bool hearsay_worker_has_unsettled(hearsay_worker* worker) {
+  return object(worker)->has_unsettled();
 }
 
 hearsay_code hearsay_worker_tick(hearsay_worker* worker, hearsay_stamp* stamp) {
@@ -154,10 +168,21 @@ hearsay_code hearsay_worker_outcomes(hearsay_worker* worker, const hearsay_outco
   });
 }
 
+hearsay_code hearsay_worker_dismiss(hearsay_worker* worker, hearsay_outcome outcome) {
+  return guard([&] {
+    return object(worker)->dismiss(
+        {from_c(outcome.first), from_c(outcome.last), static_cast<Fate>(outcome.fate)});
+  });
+}
+
 void hearsay_call_as(uint64_t task) { Worker::call_as(task); }
 
 bool hearsay_worker_earlier_outcomes_lost(const hearsay_worker* worker) {
   return object(worker)->earlier_outcomes_lost();
+}
+
+void hearsay_worker_dismiss_lost_outcomes(hearsay_worker* worker) {
+  object(worker)->dismiss_lost_outcomes();
 }
 
 void hearsay_worker_stop_receiving(hearsay_worker* worker) { object(worker)->stop_receiving(); }

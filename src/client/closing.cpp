@@ -40,10 +40,25 @@ std::vector<Outcome> SeatedWorker::outcomes() {
   return found;
 }
 
+Result<> SeatedWorker::dismiss(const Outcome& outcome) {
+  if (origin_.forked()) return fail(Errc::forked);
+  if (outcome.first.sender != id())
+    return fail(Errc::invalid_argument, "that outcome is of another worker's messages");
+  const Call call(*this, Call::RoughTime{});
+  endpoint_.ledger().failures().dismiss(outcome);
+  return {};
+}
+
 bool SeatedWorker::earlier_outcomes_lost() const {
   if (origin_.forked()) return true;
   const std::lock_guard lock(mutex_);
   return endpoint_.ledger().failures().take_lost(calling_task());
+}
+
+void SeatedWorker::dismiss_lost_outcomes() {
+  if (origin_.forked()) return;
+  const Call call(*this);
+  endpoint_.ledger().failures().dismiss_lost();
 }
 
 void SeatedWorker::stop_receiving() {
@@ -155,6 +170,7 @@ Result<> SeatedWorker::close(Deadline deadline) {
     stop_reading();
   }
   Result<> result = obstacle ? fail(*obstacle) : last_flush(call, deadline);
+  if (!obstacle && endpoint_.must_settle_first()) result = fail(Errc::unsettled);
 
   final_stats_ = endpoint_.stats();
   endpoint_.finish_close();

@@ -16,6 +16,10 @@ const Mailbox& taken_over(const Mailbox& mailbox, std::size_t columns) {
   return mailbox;
 }
 
+Result<> not_received() {
+  return fail(Errc::invalid_argument, "this incarnation has not received that message");
+}
+
 }  // namespace
 
 std::uint64_t Endpoint::request(const Mailbox& mailbox, Time now, const NewsSubjects& news_subjects,
@@ -227,11 +231,6 @@ bool Endpoint::has_message() {
   return head_ < tail_ && !is_gap_log_full(mailbox_);
 }
 
-void Endpoint::confirm_mark(WorkerId sender, Mark mark) {
-  const auto confirmed = mailbox_.contact(sender).confirmed;
-  if (mark > confirmed.live()) confirmed.store(mark);
-}
-
 void Endpoint::note_heard(WorkerId sender) {
   if (heard_ && *heard_ != sender) mailbox_.header->heard.mark(*heard_);
   heard_ = sender;
@@ -239,9 +238,7 @@ void Endpoint::note_heard(WorkerId sender) {
 
 void Endpoint::finish_message() {
   if (!last_received_) return;
-  if (confirm_ == Confirm::automatic) {
-    confirm_mark(last_received_->sender, {last_received_->incarnation, last_received_->number});
-  }
+  if (confirm_ == Confirm::automatic) std::ignore = confirm(*last_received_);
   free_inbox();
   note_heard(last_received_->sender);
   last_received_.reset();
@@ -297,10 +294,8 @@ void Endpoint::note_reading(const Letterhead& letter) {
     const Column& sender = view_.column(letter.sender);
     contact.read_earlier.store(before, sender.standings.copy(), sender.lasting.copy());
   }
-  if (confirm_ == Confirm::individual) {
-    unconfirmed_.add(letter.sender, before.reader == incarnation() ? before.mark : Mark{},
-                     letter.mark);
-  }
+  unconfirmed_.add(letter.sender, before.reader == incarnation() ? before.mark : Mark{},
+                   letter.mark);
   contact.read.store({incarnation(), letter.mark, letter.event, letter.send_count, letter.ordinal});
   ++stats_.received;
   pass_letter();
@@ -331,6 +326,7 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
 
 [[gnu::flatten]] Result<Message> Endpoint::try_receive(Time now) {
   show_life(now);
+  if (must_settle_first()) return fail(Errc::unsettled);
   finish_message();
   Letterhead letter;
   const std::byte* const place = take_live_letter(letter, now);
@@ -359,24 +355,55 @@ const std::byte* Endpoint::take_live_letter(Letterhead& letter, Time now) {
                  .payload = last_payload_};
 }
 
+bool Endpoint::may_have_received(const MessageId& message) const {
+  if (message.receiver != id() || message.sender >= view_.column_count()) return false;
+  const Reading read = mailbox_.contact(message.sender).read.live();
+  return read.reader == incarnation() && message.number != 0 &&
+         Mark{message.incarnation, message.number} <= read.mark;
+}
+
 Result<> Endpoint::confirm(const MessageId& message) {
+  if (!may_have_received(message)) return not_received();
   const Mark mark{message.incarnation, message.number};
-  if (message.receiver == id() && message.sender < view_.column_count()) {
-    const Reading read = mailbox_.contact(message.sender).read.live();
-    if (read.reader == incarnation() && mark <= read.mark && mark.number != 0) {
-      if (confirm_ == Confirm::individual) {
-        unconfirmed_.remove(message.sender, mark);
-        confirm_mark(message.sender,
-                     unconfirmed_.before_oldest(message.sender).value_or(read.mark));
-      } else {
-        confirm_mark(message.sender, mark);
-      }
-      note_heard(message.sender);
-      ring_reasons_ |= kRingForRest;
-      return {};
-    }
+  if (confirm_ == Confirm::manual) {
+    unconfirmed_.remove_through(message.sender, mark);
+  } else {
+    unconfirmed_.remove(message.sender, mark);
   }
-  return fail(Errc::invalid_argument, "this incarnation has not received that message");
+  release_settled(message.sender);
+  return {};
+}
+
+Result<> Endpoint::reject(const MessageId& message) {
+  if (!may_have_received(message)) return not_received();
+  const Mark mark{message.incarnation, message.number};
+  if (!unconfirmed_.remove(message.sender, mark)) return {};
+  note_rejected(message.sender, {mark.incarnation, mark.number - 1}, mark);
+  release_settled(message.sender);
+  return {};
+}
+
+void Endpoint::reject_all() {
+  while (const std::optional<Unconfirmed::Run> run = unconfirmed_.take_oldest_run()) {
+    note_rejected(run->sender, run->after, run->last);
+    release_settled(run->sender);
+  }
+}
+
+// The channel is confirmed no further, so these are `unknown` once the incarnation ends.
+void Endpoint::note_rejected(WorkerId sender, Mark /*after*/, Mark /*through*/) {
+  held_back_.insert(sender);
+}
+
+// Raises the channel's `confirmed` mark to just before its oldest unsettled message. A rejection
+// must be noted first, or a crash in between would give `delivered`.
+void Endpoint::release_settled(WorkerId sender) {
+  if (held_back_.contains(sender)) return;
+  const Contact contact = mailbox_.contact(sender);
+  const Mark mark = unconfirmed_.before_oldest(sender).value_or(contact.read.live().mark);
+  if (mark > contact.confirmed.live()) contact.confirmed.store(mark);
+  note_heard(sender);
+  ring_reasons_ |= kRingForRest;
 }
 
 void Endpoint::stop_receiving() {

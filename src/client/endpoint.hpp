@@ -2,6 +2,8 @@
 // `Worker` adds those, and the simulator drives this directly.
 #pragma once
 
+#include <set>
+
 #include "client/ledger.hpp"
 #include "client/send_buffer.hpp"
 #include "client/state_writer.hpp"
@@ -75,6 +77,12 @@ class Endpoint final : public Asker {
   }
   Result<Message> try_receive(Time now);
   Result<> confirm(const MessageId& id);
+  Result<> reject(const MessageId& id);
+  void reject_all();
+  [[nodiscard]] bool has_unsettled() const { return !unconfirmed_.empty(); }
+  [[nodiscard]] bool must_settle_first() const {
+    return confirm_ == Confirm::one_at_a_time && has_unsettled();
+  }
   Stamp tick(Time now);
   Result<> hold(WorkerId q, Stamp stamp, Time now);
   Result<Stamp> publish(Bytes state, Time now);
@@ -124,7 +132,9 @@ class Endpoint final : public Asker {
   [[nodiscard]] std::uint64_t next_free_number() const;
   Stamp begin_event(std::uint64_t number, Time now);
   void note_event(Time now);
-  void confirm_mark(WorkerId sender, Mark mark);
+  [[nodiscard]] bool may_have_received(const MessageId& message) const;
+  void note_rejected(WorkerId sender, Mark after, Mark through);
+  void release_settled(WorkerId sender);
   void prefetch_letters();
   void prefetch_next_contact() const;
   bool has_message();
@@ -167,6 +177,7 @@ class Endpoint final : public Asker {
   Bytes last_payload_;
   std::vector<News::Entry> news_entries_;
   Unconfirmed unconfirmed_;
+  std::set<WorkerId> held_back_;
   // By subject, a fetched version that is further ahead of its event than the present resolution
   // allows. Empty unless the resolution has fallen to 0.
   std::vector<Stamp> early_versions_;

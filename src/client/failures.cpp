@@ -123,6 +123,13 @@ void Failures::forget(Done done) {
   }
 }
 
+void Failures::dismiss(const Outcome& failure) {
+  for (LoggedFailure& place : places_.first(std::min(log_.used.load(), places_.size()))) {
+    if (place.outcome.first == failure.first && place.outcome.last == failure.last)
+      forget([&](const Taken& taken) { return taken.holder == &place.holder; });
+  }
+}
+
 void Failures::came_back(Caller caller) {
   forget([&](const Taken& taken) { return taken.taker == caller; });
   if (lost_ && lost_taker_ == caller && std::exchange(lost_is_taken_, true)) release(log_.lost);

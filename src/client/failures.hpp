@@ -32,6 +32,8 @@ class Failures {
   // Whether records were lost. That word is taken along with the caller's next outcomes, since a
   // program needs both before it can tell which messages it is about.
   bool take_lost(Caller caller);
+  void dismiss(const Outcome& failure);
+  void dismiss_lost() { release(log_.lost); }
   // The caller has asked for outcomes again, so what it took before is acted on.
   void came_back(Caller caller);
   // The caller is closing the worker, and so has acted on all that it was told.

@@ -37,12 +37,17 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
   Result<Message> receive(Deadline deadline) override;
   Result<> wait_for_message(Deadline deadline) override;
   Result<> confirm(const MessageId& id) override;
+  Result<> reject(const MessageId& id) override;
+  Result<> reject() override;
+  bool has_unsettled() override;
   Result<Stamp> tick() override;
   Result<> hold(WorkerId q, Stamp stamp) override;
   Result<Stamp> publish(Bytes state) override;
   Result<> wait_for_copies(Stamp version, Deadline deadline) override;
   Result<> busy_for(Duration span) override;
   std::vector<Outcome> outcomes() override;
+  Result<> dismiss(const Outcome& outcome) override;
+  void dismiss_lost_outcomes() override;
   void stop_receiving() override;
   Result<> flush(Deadline deadline) override;
   Result<> flush_first(std::uint64_t count, Deadline deadline) override;
@@ -71,6 +76,8 @@ class SeatedWorker final : public Answering<Worker, SeatedWorker> {
 
   template <class Act>
   std::invoke_result_t<Act, Call&> while_open(Act act);
+  template <class Act>
+  Result<> settle(Act act);
   template <class Attempt>
   Result<> wait_for(Call& call, std::uint32_t reasons, Deadline deadline, Attempt attempt);
   Time start_spinning(Time now);

@@ -1,6 +1,8 @@
 #include "client/unconfirmed.hpp"
 
+#include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace hearsay {
 namespace {
@@ -25,14 +27,16 @@ std::uint64_t Unconfirmed::first_unconfirmed(const Span& span) {
   return offset;
 }
 
+bool Unconfirmed::is_confirmed(const Span& span, std::uint64_t offset) {
+  return offset < kWindow && (span.confirmed[offset / 64] >> offset % 64 & 1) != 0;
+}
+
 std::uint64_t Unconfirmed::sum_of(const Spans::value_type& entry) {
   const auto& [key, span] = entry;
   if (span.is_sum) return span.sum;
   std::uint64_t sum = 0;
   for (Mark mark = key.second; mark <= span.last; ++mark.number) {
-    const std::uint64_t offset = mark.number - key.second.number;
-    if (offset >= kWindow || (span.confirmed[offset / 64] >> offset % 64 & 1) == 0)
-      sum += hash_of(mark);
+    if (!is_confirmed(span, mark.number - key.second.number)) sum += hash_of(mark);
   }
   return sum;
 }
@@ -60,14 +64,17 @@ void Unconfirmed::add_to_spans(const Received& message) {
   merge_if_full();
 }
 
-void Unconfirmed::remove(WorkerId sender, Mark mark) {
-  if (newest_ && newest_->sender == sender && newest_->mark == mark) return newest_.reset();
+bool Unconfirmed::remove(WorkerId sender, Mark mark) {
+  if (newest_ && newest_->sender == sender && newest_->mark == mark) {
+    newest_.reset();
+    return true;
+  }
   auto span = span_with(sender, mark);
-  if (span == spans_.end()) return;
+  if (span == spans_.end()) return false;
   if (span->second.is_sum) {
     span->second.sum -= hash_of(mark);
     if (span->second.sum == 0) spans_.erase(span);
-    return;
+    return true;
   }
   Mark first = span->first.second;
   if (mark.number - first.number >= kWindow) {
@@ -79,9 +86,47 @@ void Unconfirmed::remove(WorkerId sender, Mark mark) {
     span = spans_.emplace(Key{sender, first}, Span{.previous = previous, .last = last}).first;
   }
   const std::uint64_t offset = mark.number - first.number;
+  if (is_confirmed(span->second, offset)) return false;
   span->second.confirmed[offset / 64] |= std::uint64_t{1} << offset % 64;
   if (first.number + first_unconfirmed(span->second) > span->second.last.number) spans_.erase(span);
   merge_if_full();
+  return true;
+}
+
+void Unconfirmed::remove_through(WorkerId sender, Mark mark) {
+  // That leaves the message within the window of its span, if it is still in one.
+  remove(sender, mark);
+  if (newest_ && newest_->sender == sender && newest_->mark < mark) newest_.reset();
+  auto entry = spans_.lower_bound({sender, {}});
+  for (; entry != spans_.end() && entry->first <= Key{sender, mark}; entry = spans_.erase(entry)) {
+    Span& span = entry->second;
+    if (span.last <= mark) continue;
+    if (span.is_sum) {
+      span.previous = std::max(span.previous, mark);
+      return;
+    }
+    const std::uint64_t first = entry->first.second.number;
+    const std::uint64_t offset = mark.number - first;
+    std::fill_n(span.confirmed.begin(), offset / 64, ~std::uint64_t{0});
+    span.confirmed[offset / 64] |= (std::uint64_t{1} << offset % 64) - 1;
+    if (first + first_unconfirmed(span) <= span.last.number) return;
+  }
+}
+
+std::optional<Unconfirmed::Run> Unconfirmed::take_oldest_run() {
+  if (empty()) return std::nullopt;
+  if (spans_.empty()) {
+    const auto [sender, previous, mark] = *std::exchange(newest_, std::nullopt);
+    return Run{sender, {mark.incarnation, mark.number - 1}, mark};
+  }
+  const auto& [key, span] = *spans_.begin();
+  const auto [sender, first] = key;
+  std::uint64_t offset = first_unconfirmed(span);
+  Run run{sender, {first.incarnation, first.number + offset - 1}, span.last};
+  while (offset < kWindow && !is_confirmed(span, offset)) ++offset;
+  if (offset < kWindow) run.last.number = first.number + offset - 1;
+  remove_through(sender, run.last);
+  return run;
 }
 
 // Merges each sender's spans in pairs, so the oldest become the coarsest. A sum takes no later

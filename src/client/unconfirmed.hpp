@@ -1,5 +1,6 @@
-// For `Confirm::individual`: the messages that were received and are not yet confirmed. A sender is
-// told how far its channel is confirmed, so one confirmed out of turn waits for those before it.
+// The messages that were received and are not yet settled. A sender is told how far its channel is
+// confirmed, so one settled out of turn waits for those before it. A rejection is logged elsewhere,
+// and here counts as a confirmation.
 #pragma once
 
 #include <array>
@@ -19,11 +20,22 @@ class Unconfirmed {
   static constexpr std::size_t kMostSpans = 4096;
   static constexpr std::uint64_t kWindow = 512;
 
+  struct Run {
+    WorkerId sender;
+    Mark after;
+    Mark last;
+  };
+
   // `previous` is the last message that this incarnation received from the sender, if any.
   void add(WorkerId sender, Mark previous, Mark mark);
-  // Does nothing if the message is not here. But a sum cannot tell: if one of its messages is
-  // removed twice, it never comes to zero, so the error is on the safe side.
-  void remove(WorkerId sender, Mark mark);
+  // Returns false, and does nothing, if the message is not here. But a sum cannot tell: if one of
+  // its messages is removed twice, it never comes to zero, so the error is on the safe side.
+  bool remove(WorkerId sender, Mark mark);
+  // Removes the sender's earlier messages too. A sum goes only once this covers its last.
+  void remove_through(WorkerId sender, Mark mark);
+  // Removes the oldest messages of one sender, up to one that is not here, or else a whole sum.
+  std::optional<Run> take_oldest_run();
+  [[nodiscard]] bool empty() const { return !newest_ && spans_.empty(); }
   // A received message such that it and all before it are confirmed: the last such, if that is
   // known. Empty if all are.
   [[nodiscard]] std::optional<Mark> before_oldest(WorkerId sender) const;
@@ -49,6 +61,7 @@ class Unconfirmed {
 
   // The offset of a span's first unconfirmed message, which may be past its end.
   static std::uint64_t first_unconfirmed(const Span& span);
+  static bool is_confirmed(const Span& span, std::uint64_t offset);
   static std::uint64_t sum_of(const Spans::value_type& entry);
   Spans::iterator span_with(WorkerId sender, Mark mark);
   void add_to_spans(const Received& message);

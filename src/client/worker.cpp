@@ -186,7 +186,7 @@ Result<> SeatedWorker::rest_in_stream(Call& call, Deadline deadline) {
 void SeatedWorker::await_message(Call& call, Result<Message>& result, Deadline deadline) {
   const auto attempt = [&] {
     result = endpoint_.try_receive(call.view_time());
-    return result || endpoint_.drained();
+    return result || result.error().code != Errc::empty || endpoint_.drained();
   };
   Result<> waited = rest_in_stream(call, deadline);
   if (waited) waited = wait_for(call, kMessages, deadline, attempt);
@@ -210,7 +210,8 @@ Result<Message> SeatedWorker::next_message(const Deadline* deadline) {
   if (const auto obstacle = call.obstacle(Stage::open)) return refuse_receive(*obstacle);
   return [&] {
     Result<Message> result = endpoint_.try_receive(call.view_time());
-    if (!result && deadline != nullptr) await_message(call, result, *deadline);
+    if (!result && deadline != nullptr && result.error().code == Errc::empty)
+      await_message(call, result, *deadline);
     if (!result) return result;
     call.made_progress = true;
     if (const Caller thread = calling_thread(); std::exchange(receiver_, thread) != thread)
@@ -227,13 +228,36 @@ Result<Message> SeatedWorker::try_receive() { return next_message(nullptr); }
 
 Result<Message> SeatedWorker::receive(Deadline deadline) { return next_message(&deadline); }
 
-Result<> SeatedWorker::confirm(const MessageId& id) {
+// It works also while `close` waits for it.
+template <class Act>
+Result<> SeatedWorker::settle(Act act) {
   if (origin_.forked()) return fail(Errc::forked);
   Call call(*this, Call::RoughTime{});
   if (const auto obstacle = call.obstacle(std::min(stage_, Stage::finishing)))
     return fail(*obstacle);
   call.made_progress = true;
-  return endpoint_.confirm(id);
+  return act();
+}
+
+Result<> SeatedWorker::confirm(const MessageId& id) {
+  return settle([&] { return endpoint_.confirm(id); });
+}
+
+Result<> SeatedWorker::reject(const MessageId& id) {
+  return settle([&] { return endpoint_.reject(id); });
+}
+
+Result<> SeatedWorker::reject() {
+  return settle([&]() -> Result<> {
+    endpoint_.reject_all();
+    return {};
+  });
+}
+
+bool SeatedWorker::has_unsettled() {
+  if (origin_.forked()) return false;
+  const std::lock_guard lock(mutex_);
+  return endpoint_.has_unsettled();
 }
 
 Result<Stamp> SeatedWorker::tick() {

@@ -57,6 +57,40 @@ TEST(Unconfirmed, IsExactWithinItsBoundInAnyOrderAndWithRepeats) {
   }
 }
 
+TEST(Unconfirmed, RemovesBatchesAndGivesUpJustWhatIsLeft) {
+  std::mt19937 random(3);
+  for (unsigned round = 0; round < 60; ++round) {
+    Unconfirmed table;
+    std::array<Channel, 2> channels{{{.sender = 0}, {.sender = 1}}};
+    std::vector<std::pair<Channel*, Mark>> received;
+    for (int count = 0; count < 5000; ++count) {
+      Channel& channel = channels.at(random() % 2);
+      Mark mark{std::max<Incarnation>(channel.last.incarnation, 1), channel.last.number + 1};
+      if (random() % (round % 2 == 0 ? 20 : 5000) == 0) ++mark.number;
+      if (random() % 3000 == 0) mark = {mark.incarnation + 1, 1};
+      channel.receive(table, mark);
+      received.emplace_back(&channel, mark);
+      if (random() % (1 + round * round) != 0) continue;
+      const std::size_t back = random() % 4 == 0 ? 0 : random() % received.size();
+      const auto [owner, chosen] = received[received.size() - 1 - back];
+      if (random() % 8 == 0) {
+        table.remove_through(owner->sender, chosen);
+        owner->before.erase(owner->before.begin(), owner->before.upper_bound(chosen));
+      } else {
+        ASSERT_EQ(table.remove(owner->sender, chosen), owner->before.erase(chosen) == 1);
+      }
+      for (const Channel& each : channels) ASSERT_EQ(each.told(table), each.truth());
+    }
+    while (const auto run = table.take_oldest_run()) {
+      Channel& channel = channels.at(run->sender);
+      for (Mark mark = run->last; mark > run->after; --mark.number)
+        ASSERT_EQ(channel.before.erase(mark), 1U);
+      ASSERT_EQ(channel.told(table), channel.truth());
+    }
+    EXPECT_TRUE(table.empty() && channels[0].before.empty() && channels[1].before.empty());
+  }
+}
+
 TEST(Unconfirmed, PastItsBoundLagsButNeverOverstatesAndEndsExact) {
   std::mt19937 random(2);
   Unconfirmed table;

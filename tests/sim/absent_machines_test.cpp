@@ -201,7 +201,7 @@ class Newcomer : public Absent, public testing::WithParamInterface<std::size_t> 
   }
   // The worker runs on that computer besides, and publishes.
   std::unique_ptr<WorkerProcess> publish_on(Computer& computer, WorkerId id) {
-    auto worker = std::make_unique<WorkerProcess>(computer, id, Confirm::automatic);
+    auto worker = std::make_unique<WorkerProcess>(computer, id);
     EXPECT_TRUE(rig.run_until([&] { return worker->try_open(); }, 15 * kSecond));
     EXPECT_TRUE(worker->endpoint().publish(as_bytes("unseen"), computer.now()));
     worker->ring_if_needed();

@@ -56,8 +56,7 @@ class Asking : public testing::Test {
     return lost;
   }
   void start(WorkerId worker) {
-    auto process =
-        std::make_unique<WorkerProcess>(rig.computer_of(worker), worker, Confirm::automatic);
+    auto process = std::make_unique<WorkerProcess>(rig.computer_of(worker), worker);
     ASSERT_TRUE(rig.run_until([&] { return process->try_open(); }, 5 * kSecond));
     rig.workers[worker] = std::move(process);
   }

@@ -76,7 +76,7 @@ class SavedAmong : public Saved {
   bool opens_on(WorkerId worker, std::size_t machine, Time limit = 5 * kSecond) {
     std::unique_ptr<WorkerProcess>& process = rig.workers[worker];
     process.reset();
-    process = std::make_unique<WorkerProcess>(rig.computers[machine], worker, Confirm::automatic);
+    process = std::make_unique<WorkerProcess>(rig.computers[machine], worker);
     return rig.run_until([&] { return process->try_open(); }, limit);
   }
   // Saves a version of a worker that has not moved, and gives its keepers, its own machine first.

@@ -53,7 +53,7 @@ struct OneMachine : Site {
     Computer& computer = add_computer(0, fleet);
     require(computer.start_agent());
     for (std::size_t id = 0; id < options.workers; id += options.machines) {
-      WorkerProcess& worker = workers.emplace_back(computer, id, Confirm::automatic);
+      WorkerProcess& worker = workers.emplace_back(computer, id);
       if (!timeline.run_until([&] { return worker.try_open(); }, 20 * kSecond, kMillisecond))
         throw std::runtime_error("a worker did not open");
     }
@@ -177,7 +177,8 @@ class Mirrored {
     }
     for (WorkerProcess& worker : machine_.workers) {
       Endpoint& endpoint = worker.endpoint();
-      while (endpoint.try_receive(context_.now)) {
+      while (const Result<Message> message = endpoint.try_receive(context_.now)) {
+        std::ignore = endpoint.confirm(message->id);
       }
       endpoint.tick(context_.now);
       if (steps_ % 40 == 0) endpoint.ledger().outcomes();

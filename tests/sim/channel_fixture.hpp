@@ -35,7 +35,7 @@ class Channels : public testing::Test {
   }
   // Opens a worker that the rig does not know, or has closed.
   std::unique_ptr<WorkerProcess> open(std::size_t index, WorkerId worker,
-                                      Confirm confirm = Confirm::automatic) {
+                                      Confirm confirm = Confirm::one_at_a_time) {
     auto process = std::make_unique<WorkerProcess>(computer(index), worker, confirm);
     EXPECT_TRUE(rig->run_until([&] { return process->try_open(); }, 20 * kSecond)) << worker;
     return process;

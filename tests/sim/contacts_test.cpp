@@ -37,15 +37,14 @@ TEST(Contacts, OfRetiredWorkersMakeWayForTheirReplacements) {
       ASSERT_TRUE(rig.computers[0].start_agent());
     }
     for (WorkerId id = first; id < first + kAtOnce; ++id) {
-      WorkerProcess peer(far, id, Confirm::automatic);
+      WorkerProcess peer(far, id);
       ASSERT_TRUE(rig.run_until([&] { return peer.try_open(); }, 4 * timeout)) << id;
       ASSERT_TRUE(peer.endpoint().try_send(0, {}, far.now()));
       peer.ring_if_needed();
       ASSERT_TRUE(rig.run_until([&] { return rig.receive(0).has_value(); }, timeout)) << id;
       ASSERT_TRUE(rig.run_until([&] { return rig.send(0, id, {}).has_value(); }, timeout));
-      ASSERT_TRUE(rig.run_until([&] { return peer.endpoint().try_receive(far.now()).has_value(); },
-                                timeout));
-      EXPECT_FALSE(peer.endpoint().try_receive(far.now()));
+      ASSERT_TRUE(rig.run_until([&] { return peer.receive().has_value(); }, timeout));
+      EXPECT_FALSE(peer.receive());
       peer.ring_if_needed();
     }
     EXPECT_FALSE(rig.receive(0));

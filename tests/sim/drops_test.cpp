@@ -283,8 +283,7 @@ TEST_F(Dropping, TheGapsOfAQueueThatHasEndedComeBackFromTheDisk) {
   rig.computer_of(kSender).pause_agent(true);
   EXPECT_EQ(read_all().size(), 100U);
   rig.workers[kReader].reset();
-  rig.workers[kReader] =
-      std::make_unique<WorkerProcess>(rig.computer_of(kReader), kReader, Confirm::automatic);
+  rig.workers[kReader] = std::make_unique<WorkerProcess>(rig.computer_of(kReader), kReader);
   rig.run_for(100 * kMillisecond);
   restart_agents();
   rig.computer_of(kSender).pause_agent(false);
@@ -470,7 +469,7 @@ TEST_F(Dropping, AMovedSendersOvertakenMessagesFailWithoutLeaving) {
   fleet.workers[kSender].machine = 0;
   ++fleet.workers[kSender].moves;
   rig.computers[0].install(fleet);
-  WorkerProcess moved(rig.computers[0], kSender, Confirm::automatic);
+  WorkerProcess moved(rig.computers[0], kSender);
   ASSERT_TRUE(rig.run_until([&] { return moved.try_open(); }, kSecond));
   ASSERT_TRUE(moved.endpoint().try_send(kReader, {}, rig.computers[0].now()));
   moved.ring_if_needed();

@@ -128,7 +128,7 @@ TEST_F(EarlierMessages, ThatWaitForTheirTurnGetANewTimeoutFromEachStart) {
 // Only a start that could take the message earns it more time.
 TEST_F(EarlierMessages, WaitNoLongerForStartsThatOnlySend) {
   const auto come_and_go = [&](Role role, Time life) {
-    WorkerProcess process(computer(kAddressee), kAddressee, Confirm::automatic);
+    WorkerProcess process(computer(kAddressee), kAddressee);
     process.role = role;
     ASSERT_TRUE(rig->run_until([&] { return process.try_open(); }, kSecond));
     rig->run_for(life);

@@ -24,7 +24,7 @@ TEST(FailedStarts, DoNotRunTheErasAheadOfTheClock) {
   computer.power_off();
   computer.disk.restore(empty);
   computer.power_on();
-  rig.workers[0] = std::make_unique<WorkerProcess>(computer, 0, Confirm::automatic);
+  rig.workers[0] = std::make_unique<WorkerProcess>(computer, 0);
   ASSERT_TRUE(rig.boot());
   EXPECT_GT(rig.endpoint(0).incarnation(), first);
 }

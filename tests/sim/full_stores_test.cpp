@@ -120,8 +120,7 @@ TEST_F(LoneZone, AMachineWhoseIndexIsFullStillGetsItsOwnWorkersStateBack) {
   for (int round = 0; round < 4; ++round) {
     for (WorkerId worker = 0; worker < 9 * 24; ++worker) {
       rig.workers[worker].reset();
-      rig.workers[worker] =
-          std::make_unique<WorkerProcess>(rig.computer_of(worker), worker, Confirm::automatic);
+      rig.workers[worker] = std::make_unique<WorkerProcess>(rig.computer_of(worker), worker);
     }
     ASSERT_TRUE(rig.boot());
     for (WorkerId worker = 0; worker < 9 * 24; ++worker) publish(worker, "state");

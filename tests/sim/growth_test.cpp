@@ -33,7 +33,7 @@ class Growth : public testing::Test {
   }
   // The incarnation that the worker gets on machine 0, or 0.
   Incarnation open(WorkerId worker, Time limit = kSecond) {
-    WorkerProcess process(host, worker, Confirm::automatic);
+    WorkerProcess process(host, worker);
     const bool opened = rig.run_until([&] { return process.try_open(); }, limit);
     const Incarnation incarnation = opened ? process.endpoint().incarnation() : 0;
     host.locks.erase(worker);
@@ -74,7 +74,7 @@ TEST_F(Growth, TheFleetTakesAsManyIdsAsFitEvenBeforeAMachineHasTheFile) {
   ASSERT_GT(last, 4000);
   rig.computers[1].install(fleet);
   rig.run_for(200 * kMillisecond);
-  WorkerProcess newcomer(rig.computers[1], last, Confirm::automatic);
+  WorkerProcess newcomer(rig.computers[1], last);
   ASSERT_TRUE(rig.run_until([&] { return newcomer.try_open(); }, kSecond));
   ASSERT_TRUE(newcomer.endpoint().try_send(0, {}, rig.computers[1].now()));
   newcomer.ring_if_needed();
@@ -226,7 +226,7 @@ TEST(Turnover, AMachineOutlastsItsTableOfGrantsAndRepeatsNoNumber) {
   host.kill_agent();
   host.install(first_file);
   ASSERT_TRUE(host.start_agent());
-  WorkerProcess returned(host, 1, Confirm::automatic);
+  WorkerProcess returned(host, 1);
   ASSERT_TRUE(rig.run_until([&] { return returned.try_open(); }, kSecond));
   EXPECT_GT(returned.endpoint().incarnation(), first);
 }

@@ -34,7 +34,7 @@ class HealthOfAFleet : public testing::Test {
   void crash_and_restart(WorkerId worker) {
     rig.workers[worker].reset();
     Computer& home = rig.computers[rig.computers[2].fleet.workers[worker].machine];
-    auto next = std::make_unique<WorkerProcess>(home, worker, Confirm::automatic);
+    auto next = std::make_unique<WorkerProcess>(home, worker);
     ASSERT_TRUE(rig.run_until([&] { return next->try_open(); }, kSecond, 50 * kMicrosecond));
     rig.workers[worker] = std::move(next);
   }
@@ -86,7 +86,7 @@ TEST_F(HealthOfAFleet, CrashesAreCountedAfreshOnceTheirMachineHasBooted) {
   rig.run_for(2 * kSecond);
   reboot(rig.computers[0]);
   rig.computers[2].kill_agent();
-  rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[0], 0, Confirm::automatic);
+  rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[0], 0);
   ASSERT_TRUE(
       rig.timeline.run_until([&] { return rig.workers[0]->try_open(); }, kSecond, kMillisecond));
   for (int crash = 0; crash < 4; ++crash) crash_and_restart(0);

@@ -299,7 +299,7 @@ class LastReader : public FiveMachines {
     return lost;
   }
   Incarnation restart() {
-    auto process = std::make_unique<WorkerProcess>(rig.computers[0], kSubject, Confirm::automatic);
+    auto process = std::make_unique<WorkerProcess>(rig.computers[0], kSubject);
     EXPECT_TRUE(rig.run_until([&] { return process->try_open(); }, kSecond));
     rig.workers[kSubject] = std::move(process);
     return rig.endpoint(kSubject).incarnation();
@@ -482,8 +482,7 @@ TEST_F(LapsedSubject, ItsLastReaderDoesNotWaitForMoreOnceItHasASuccessor) {
   rig.require_delivery(kSubject, 2);
   rig.computers[0].kill_agent();
   rig.workers[kSubject].reset();
-  rig.workers[kSubject] =
-      std::make_unique<WorkerProcess>(rig.computers[0], kSubject, Confirm::automatic);
+  rig.workers[kSubject] = std::make_unique<WorkerProcess>(rig.computers[0], kSubject);
   const auto is_named = [&] {
     return answer({.previous_incarnation = true}).readers[0].worker == 2;
   };

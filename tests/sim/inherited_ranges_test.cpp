@@ -21,7 +21,7 @@ class InheritedRanges : public testing::Test {
   Computer& clone() { return site.computers[1]; }
 
   std::unique_ptr<WorkerProcess> open(Computer& computer) {
-    auto worker = std::make_unique<WorkerProcess>(computer, 0, Confirm::automatic);
+    auto worker = std::make_unique<WorkerProcess>(computer, 0);
     EXPECT_TRUE(site.timeline.run_until([&] { return worker->try_open(); }, kSecond, kMillisecond));
     return worker;
   }

@@ -45,8 +45,7 @@ class Keepers : public testing::Test {
   }
   void restart(WorkerId worker) {
     rig.workers[worker].reset();
-    rig.workers[worker] =
-        std::make_unique<WorkerProcess>(rig.computer_of(worker), worker, Confirm::automatic);
+    rig.workers[worker] = std::make_unique<WorkerProcess>(rig.computer_of(worker), worker);
     ASSERT_TRUE(rig.boot());
   }
 
@@ -168,7 +167,7 @@ class TiedKeepers : public KeepersOfVersions {
     rig.workers[0]->ring_if_needed();
     rig.run_for(kSecond);
     for (const WorkerId to : {WorkerId{1}, rival, WorkerId{3}}) {
-      const auto message = rig.endpoint(to).try_receive(rig.computer_of(to).now());
+      const auto message = rig.workers[to]->receive();
       ASSERT_TRUE(message);
       ASSERT_TRUE(to == 3 || hold(to, 0, message->stamp));
     }
@@ -219,7 +218,7 @@ TEST_F(ManyTiedKeepers, OneThatKeptItsPlaceAboveBetterOnesIsNoReliableWinner) {
   rig.workers[0]->ring_if_needed();
   rig.run_for(kSecond);
   for (const WorkerId to : in_turn) {
-    const auto message = rig.endpoint(to).try_receive(rig.computer_of(to).now());
+    const auto message = rig.workers[to]->receive();
     ASSERT_TRUE(message && hold(to, 0, message->stamp));
   }
   rig.require_delivery(0, 3);

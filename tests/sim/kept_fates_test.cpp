@@ -37,7 +37,7 @@ class KeptFates : public Channels {
     EXPECT_EQ(wrong, 0U);
   }
   void close(WorkerId worker) {
-    rig->endpoint(worker).finish_message();
+    rig->workers[worker]->finish_work();
     rig->endpoint(worker).begin_close();
     rig->endpoint(worker).finish_close();
     rig->workers[worker].reset();

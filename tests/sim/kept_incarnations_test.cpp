@@ -132,7 +132,7 @@ TEST_F(KeptIncarnations, OneThatOutlivedItsMoveBehindACutDoesNotComeBackWithoutI
     rig.computers[machine].install(fleet);
   for (int successor = 0; successor < 2; ++successor) {
     rig.workers[kSubject].reset();
-    auto process = std::make_unique<WorkerProcess>(rig.computers[1], kSubject, Confirm::automatic);
+    auto process = std::make_unique<WorkerProcess>(rig.computers[1], kSubject);
     ASSERT_TRUE(rig.run_until([&] { return process->try_open(); }, 10 * kSecond));
     rig.workers[kSubject] = std::move(process);
     pass_on(kSubject, {3});

@@ -13,8 +13,7 @@ constexpr WorkerId kReader = 1;
 
 void reopen_asking_about_all(Rig& rig, WorkerId worker) {
   rig.workers[worker].reset();
-  rig.workers[worker] =
-      std::make_unique<WorkerProcess>(rig.computer_of(worker), worker, Confirm::automatic);
+  rig.workers[worker] = std::make_unique<WorkerProcess>(rig.computer_of(worker), worker);
   rig.workers[worker]->news_subjects.fill(~std::uint64_t{0});
   ASSERT_TRUE(rig.boot());
   rig.run_for(2 * kSecond);

@@ -32,7 +32,7 @@ class OptionalWorkers : public testing::Test {
     return elastic;
   }
   void start() {
-    rig.workers[1] = std::make_unique<WorkerProcess>(rig.computers[1], 1, Confirm::automatic);
+    rig.workers[1] = std::make_unique<WorkerProcess>(rig.computers[1], 1);
     ASSERT_TRUE(
         rig.timeline.run_until([&] { return rig.workers[1]->try_open(); }, kSecond, kMillisecond));
     rig.run_for(kSecond);

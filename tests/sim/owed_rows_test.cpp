@@ -75,8 +75,7 @@ TEST_F(ExpiredUnsent, TeachesAReceiverWhoseQueueIsFull) {
 
 TEST_F(ExpiredUnsent, SaysThatEntriesWentWithIt) {
   rig->workers[kLearner].reset();
-  rig->workers[kLearner] =
-      std::make_unique<WorkerProcess>(computer(kLearner), kLearner, Confirm::automatic);
+  rig->workers[kLearner] = std::make_unique<WorkerProcess>(computer(kLearner), kLearner);
   rig->workers[kLearner]->news_subjects.fill(~std::uint64_t{0});
   ASSERT_TRUE(rig->boot());
   ASSERT_NO_FATAL_FAILURE(expire_in_cut());

@@ -108,7 +108,7 @@ TEST_F(PassingTrouble, AReaderThatIsBehindDoesNotWakeItsAgentForEachMessage) {
   std::size_t rings = 0;
   const auto flood_and_read_one = [&] {
     for (WorkerId sender = 1; sender < kWorkers; sender += 2) try_send(sender, 0, 200);
-    received += rig->endpoint(0).try_receive(computer(0).now()) ? 1 : 0;
+    received += rig->workers[0]->receive() ? 1 : 0;
     if (!rig->endpoint(0).take_ring()) return false;
     ++rings;
     computer(0).wake_agent();

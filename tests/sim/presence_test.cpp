@@ -38,8 +38,8 @@ class PresenceOfAWorker : public testing::Test {
   }
 
   void start(WorkerId worker) {
-    auto next = std::make_unique<WorkerProcess>(rig.computers[fleet.workers[worker].machine],
-                                                worker, Confirm::automatic);
+    auto next =
+        std::make_unique<WorkerProcess>(rig.computers[fleet.workers[worker].machine], worker);
     ASSERT_TRUE(rig.run_until([&] { return next->try_open(); }, 5 * kSecond));
     rig.workers.resize(fleet.workers.size());
     rig.workers[worker] = std::move(next);

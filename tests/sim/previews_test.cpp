@@ -150,7 +150,7 @@ TEST_P(Previews, ARestartSetsOffNoFloodOfClaims) {
   for (WorkerId id = 0; id < kWorkers / 3; ++id) rig.workers[id].reset();
   rig.run_for(2 * kSecond);
   for (WorkerId id = 0; id < kWorkers / 3; ++id)
-    rig.workers[id] = std::make_unique<WorkerProcess>(rig.computer_of(id), id, Confirm::automatic);
+    rig.workers[id] = std::make_unique<WorkerProcess>(rig.computer_of(id), id);
   ASSERT_TRUE(rig.boot());
   Load load(rig);
   const auto bytes_of_a_second = [&] {

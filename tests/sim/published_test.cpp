@@ -119,7 +119,7 @@ TEST_F(Published, TheLastVersionsOfFourIncarnationsAreKept) {
     publish(0, "early");
     stamps.push_back(publish_and_wait(0, "life " + std::to_string(life)));
     rig.workers[0].reset();
-    rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[0], 0, Confirm::automatic);
+    rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[0], 0);
     ASSERT_TRUE(rig.boot());
   }
   cut_power(0);
@@ -169,7 +169,7 @@ TEST_F(LeastMemory, EarlierIncarnationsGiveWayToEveryWorkersNewestVersion) {
   for (std::size_t life = 0; life < 4; ++life) {
     for (WorkerId q = 0; q < static_cast<WorkerId>(rig.workers.size()); ++q) {
       rig.workers[q].reset();
-      rig.workers[q] = std::make_unique<WorkerProcess>(rig.computer_of(q), q, Confirm::automatic);
+      rig.workers[q] = std::make_unique<WorkerProcess>(rig.computer_of(q), q);
       ASSERT_TRUE(rig.boot());
       publish_and_wait(q, text_of(life + q, kLargest));
     }

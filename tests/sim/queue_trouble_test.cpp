@@ -42,7 +42,7 @@ TEST_F(TroubledQueue, WhatWasReadBeforeTheDamageCanStillBeConfirmed) {
 
 TEST_F(TroubledQueue, RisesThatLostLettersNamedAreSaidToBeCut) {
   rig->workers[0].reset();
-  rig->workers[0] = std::make_unique<WorkerProcess>(computer(0), 0, Confirm::automatic);
+  rig->workers[0] = std::make_unique<WorkerProcess>(computer(0), 0);
   rig->workers[0]->news_subjects.fill(~std::uint64_t{0});
   ASSERT_TRUE(rig->boot());
   rig->run_for(kSecond);

@@ -184,7 +184,7 @@ TEST(OldBulletins, OneFromBeforeAWorkersStartDoesNotPassForAReboot) {
 
   rig.cut(home, relay);
   rig.cut(relay, asker);
-  rig.workers[0] = std::make_unique<WorkerProcess>(home, 0, Confirm::automatic);
+  rig.workers[0] = std::make_unique<WorkerProcess>(home, 0);
   ASSERT_TRUE(rig.run_until([&] { return rig.workers[0]->try_open(); }, kSecond));
   ASSERT_TRUE(rig.run_until([&] { return seen().cause == Cause::none; }, kSecond));
   rig.run_for(20 * kMillisecond);

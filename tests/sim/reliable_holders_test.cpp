@@ -305,7 +305,7 @@ TEST_F(ReliableHolders, ALostReaderThatHasMovedIsNamedAfterItsSubjectsReboot) {
   fleet.workers[2].machine = 3;
   ++fleet.workers[2].moves;
   for (Computer& computer : rig.computers) computer.install(fleet);
-  auto moved = std::make_unique<WorkerProcess>(rig.computers[3], 2, Confirm::automatic);
+  auto moved = std::make_unique<WorkerProcess>(rig.computers[3], 2);
   ASSERT_TRUE(rig.run_until([&] { return moved->try_open(); }, 5 * kSecond));
   rig.run_for(2 * kSecond);
   cut_power(0);
@@ -593,7 +593,7 @@ TEST_F(PatientFleet, AMachineThatTheAskersFileLacksIsWaitedForToo) {
   for (const std::size_t machine : {0, 1, 3, 4}) rig.computers[machine].install(fleet);
   Computer& added = rig.add_computer(kMachines, fleet);
   ASSERT_TRUE(added.start_agent());
-  auto moved = std::make_unique<WorkerProcess>(added, 5, Confirm::automatic);
+  auto moved = std::make_unique<WorkerProcess>(added, 5);
   ASSERT_TRUE(rig.run_until([&] { return moved->try_open(); }, 5 * kSecond));
   rig.run_for(kSecond);
   ASSERT_TRUE(observe(2).coverage.reliable);

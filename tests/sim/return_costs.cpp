@@ -170,7 +170,7 @@ class Trial {
         computer.power_on();
         if (!computer.start_agent()) throw std::runtime_error("an agent did not start");
         for (std::size_t id = computer.index(); id < options_.workers; id += options_.machines)
-          starting_[id] = std::make_unique<WorkerProcess>(computer, id, Confirm::automatic);
+          starting_[id] = std::make_unique<WorkerProcess>(computer, id);
       });
     }
   }

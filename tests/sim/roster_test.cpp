@@ -31,7 +31,7 @@ bool return_is_reported(Time phase) {
   };
   EXPECT_TRUE(rig.run_until(overdue, 2 * kSecond));
   // A start has its machine write a bulletin at once.
-  WorkerProcess beside(rig.computers[1], kBeside, Confirm::automatic);
+  WorkerProcess beside(rig.computers[1], kBeside);
   beside.try_open();
   EXPECT_TRUE(rig.run_until([&] { return sees(Change::Kind::went_silent); }, kSecond));
   here.kill_agent();
@@ -81,7 +81,7 @@ TEST(Roster, AMessageDoesNotLeaveForAWorkerOfABootThatIsKnownToBeOver) {
   there.power_off();
   rig.lose_bulletins(there, rig.computers[0]);
   there.power_on();
-  rig.workers[1] = std::make_unique<WorkerProcess>(there, 1, Confirm::automatic);
+  rig.workers[1] = std::make_unique<WorkerProcess>(there, 1);
   ASSERT_TRUE(rig.boot());
   rig.require_delivery(1, 0);
   const MessageId id = rig.send(0, 1, {}).value();

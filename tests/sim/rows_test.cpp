@@ -271,7 +271,7 @@ class RowsAmidRestarts : public Rows {
       const auto id = static_cast<WorkerId>(restarts_ % 16 * kBlockCells + 32 + restarts_ / 16);
       ++restarts_;
       rig.workers[id].reset();
-      starting_[id] = std::make_unique<WorkerProcess>(rig.computer_of(id), id, Confirm::automatic);
+      starting_[id] = std::make_unique<WorkerProcess>(rig.computer_of(id), id);
       for (auto& [worker, process] : starting_) {
         if (process && process->try_open()) rig.workers[worker] = std::move(process);
       }

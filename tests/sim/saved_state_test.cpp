@@ -111,7 +111,7 @@ TEST_F(Saved, AWorkerThatMovesBackIsNotAnsweredForByItsOldMailbox) {
   };
   move_to(1);
   rig.run_for(50 * kMillisecond);
-  rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[1], 0, Confirm::automatic);
+  rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[1], 0);
   ASSERT_TRUE(rig.boot());
   const Stamp stamp = publish_and_wait(0, "new");
   rig.workers[0].reset();

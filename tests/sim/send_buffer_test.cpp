@@ -20,7 +20,7 @@ class StuckChannels : public testing::TestWithParam<std::uint64_t> {
     }
     Computer& computer = site.add_computer(0, fleet);
     ASSERT_TRUE(computer.start_agent());
-    sender.emplace(computer, 0, Confirm::automatic);
+    sender.emplace(computer, 0);
     const auto opened = [&] { return sender->try_open(); };
     ASSERT_TRUE(site.timeline.run_until(opened, 10 * kSecond, kMillisecond));
   }

@@ -67,7 +67,7 @@ class Grounds : public testing::Test {
   // Worker 0 is listed until worker 2 opens and gets the message that has waited for it.
   void expect_waiting_message_to_be_news() {
     ASSERT_TRUE(entry(Silence::state).has_value());
-    rig->workers[2] = std::make_unique<WorkerProcess>(rig->computers[2], 2, Confirm::automatic);
+    rig->workers[2] = std::make_unique<WorkerProcess>(rig->computers[2], 2);
     ASSERT_TRUE(
         rig->timeline.run_until([&] { return rig->workers[2]->try_open(); }, kSecond, 1000));
     ASSERT_TRUE(becomes_known_to(2));
@@ -240,7 +240,7 @@ TEST_F(Grounds, AMessageThatWaitedIsHeardWhenItIsAccepted) {
   rig->run_for(2 * kSecond);
   ASSERT_TRUE(entry(Silence::state).has_value());
   rig->workers[2].reset();
-  rig->workers[2] = std::make_unique<WorkerProcess>(rig->computers[2], 2, Confirm::automatic);
+  rig->workers[2] = std::make_unique<WorkerProcess>(rig->computers[2], 2);
   ASSERT_TRUE(rig->timeline.run_until([&] { return rig->workers[2]->try_open(); }, kSecond, kStep));
   rig->run_for(500 * kMillisecond);
   ASSERT_TRUE(rig->receive(2));
@@ -428,13 +428,13 @@ TEST_F(Grounds, ASuccessorThatWaitedForItsPermitHasNotStalled) {
   };
   home.pause_agent(true);
   rig->workers[0].reset();
-  WorkerProcess waiting(home, 0, Confirm::automatic);
+  WorkerProcess waiting(home, 0);
   ASSERT_FALSE(waiting.try_open());
   move_to(1);
   home.pause_agent(false);
   rig->run_for(kSecond);
   {
-    WorkerProcess between(rig->computers[1], 0, Confirm::automatic);
+    WorkerProcess between(rig->computers[1], 0);
     ASSERT_TRUE(rig->run_until([&] { return between.try_open(); }, kSecond));
   }
   rig->run_for(kSecond);
@@ -475,7 +475,7 @@ TEST_F(Grounds, AnAgentDoesNotPassOnTheSignsOfLifeOfASuccessorElsewhere) {
   fleet.workers[0].machine = 1;
   ++fleet.workers[0].moves;
   for (Computer& computer : rig->computers) computer.install(fleet);
-  rig->workers[0] = std::make_unique<WorkerProcess>(rig->computers[1], 0, Confirm::automatic);
+  rig->workers[0] = std::make_unique<WorkerProcess>(rig->computers[1], 0);
   const Time moved_at = now();
   ASSERT_TRUE(rig->boot());
   rig->run_for(2 * kSecond);

@@ -113,8 +113,8 @@ class VersionsAfterAFall : public Versions {
       rig.computers[machine].power_off();
       rig.computers[machine].power_on();
       for (std::size_t id = machine; id < kWorkers; id += 3) {
-        rig.workers[id] = std::make_unique<WorkerProcess>(
-            rig.computers[machine], static_cast<WorkerId>(id), Confirm::automatic);
+        rig.workers[id] =
+            std::make_unique<WorkerProcess>(rig.computers[machine], static_cast<WorkerId>(id));
       }
     }
     ASSERT_TRUE(rig.boot());

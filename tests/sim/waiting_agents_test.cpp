@@ -32,7 +32,7 @@ TEST(WaitingAgents, OneThatIsCutOffSaysThatItsNumbersWillRunOut) {
   ASSERT_TRUE(rig.boot());
   for (const std::size_t other : {1, 2}) rig.cut(rig.computers[0], rig.computers[other]);
   rig.workers[0].reset();
-  rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[0], 0, Confirm::automatic);
+  rig.workers[0] = std::make_unique<WorkerProcess>(rig.computers[0], 0);
   ASSERT_TRUE(rig.boot());
   EXPECT_TRUE(logs_within(rig, "incarnation numbers", 10 * kSecond));
 }

@@ -47,8 +47,7 @@ void Program::close(Time patience, Time downtime) {
   close_by_ = timeline_.now() + patience;
   downtime_ = downtime;
   life_->stopped_receiving_at = timeline_.now();
-  if (habits_.confirm == Confirm::automatic) confirm_some();
-  endpoint().finish_message();
+  if (habits_.confirm == Confirm::one_at_a_time) confirm_some();
   endpoint().ledger().failures().closing(kOnlyThread);
   judge_.messages.lived_on(*life_, process_->inherit);
   life_->told_of_lost_outcomes = told_of_loss_;
@@ -134,8 +133,8 @@ bool Program::open() {
     return false;
   }
   if (!process_) {
-    habits_ = {.confirm = random_.pick(
-                   {Confirm::automatic, Confirm::automatic, Confirm::manual, Confirm::individual}),
+    habits_ = {.confirm = random_.pick({Confirm::one_at_a_time, Confirm::one_at_a_time,
+                                        Confirm::manual, Confirm::individual}),
                .fatal_failure_rarity = random_.pick<std::uint64_t>({2, 100'000, 100'000}),
                .reply_rarity = random_.pick<std::uint64_t>({3, 20, 1000}),
                .query_rarity = random_.pick<std::uint64_t>({3, 30, 100'000}),
@@ -206,7 +205,7 @@ bool Program::take_outcomes() {
 
 void Program::read_messages() {
   for (std::size_t count = 0; count < habits_.batch; ++count) {
-    if (habits_.confirm == Confirm::automatic) confirm_some();
+    if (habits_.confirm == Confirm::one_at_a_time) confirm_some();
     const Result<Message> message = endpoint().try_receive(computer_.now());
     if (!message) break;
     judge_.messages.received(*life_, *message);
@@ -218,10 +217,9 @@ void Program::read_messages() {
       send_one(message->sender);
     }
   }
-  if (habits_.confirm != Confirm::automatic && random_.one_in(2)) confirm_some();
+  if (habits_.confirm != Confirm::one_at_a_time && random_.one_in(2)) confirm_some();
 }
 
-// In automatic mode there is at most one, and the caller's next call confirms it.
 void Program::confirm_some() {
   if (unconfirmed_.empty()) return;
   for (std::size_t index = 1; habits_.confirm == Confirm::individual && index < unconfirmed_.size();
@@ -232,7 +230,7 @@ void Program::confirm_some() {
   const std::size_t most = orders_.sending ? count : unconfirmed_.size();
   for (const MessageId& id : std::span(unconfirmed_).first(most)) {
     judge_.messages.confirmed(*life_, id, habits_.confirm);
-    if (habits_.confirm != Confirm::automatic && !endpoint().confirm(id)) {
+    if (!endpoint().confirm(id)) {
       violate("confirm", "{} could not be confirmed", label(id));
     }
   }

@@ -50,7 +50,7 @@ class Program {
 
   // Drawn afresh for each incarnation.
   struct Habits {
-    Confirm confirm = Confirm::automatic;
+    Confirm confirm = Confirm::one_at_a_time;
     std::uint64_t fatal_failure_rarity = 0;  // Of dying with word of a failure in hand.
     Time send_gap = kEndOfTime;
     std::uint64_t reply_rarity = 0;

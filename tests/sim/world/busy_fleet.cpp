@@ -114,8 +114,7 @@ void BusyFleet::restore_power() {
   starting_.resize(rig.workers.size());
   for (std::size_t worker = 0; worker < rig.workers.size(); ++worker) {
     if (is_healthy(worker)) continue;
-    starting_[worker] =
-        std::make_unique<WorkerProcess>(rig.computer_of(worker), worker, Confirm::automatic);
+    starting_[worker] = std::make_unique<WorkerProcess>(rig.computer_of(worker), worker);
   }
 }
 

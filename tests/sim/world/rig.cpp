@@ -7,8 +7,7 @@ namespace hearsay::sim {
 Rig::Rig(const Fleet& fleet) : Site(1, {}) {
   for (const MachineEntry& machine : fleet.machines) add_computer(machine.id, fleet);
   for (const WorkerEntry& worker : fleet.workers) {
-    workers.push_back(
-        std::make_unique<WorkerProcess>(computer_of(worker.id), worker.id, Confirm::automatic));
+    workers.push_back(std::make_unique<WorkerProcess>(computer_of(worker.id), worker.id));
   }
 }
 
@@ -68,7 +67,7 @@ Result<MessageId> Rig::send(WorkerId from, WorkerId to, Bytes payload) {
 }
 
 Result<Message> Rig::receive(WorkerId worker) {
-  Result<Message> message = endpoint(worker).try_receive(computer_of(worker).now());
+  Result<Message> message = workers[worker]->receive();
   workers[worker]->ring_if_needed();
   return message;
 }

@@ -36,6 +36,18 @@ bool WorkerProcess::try_open() {
   return true;
 }
 
+Result<Message> WorkerProcess::receive() {
+  finish_work();
+  Result<Message> message = endpoint_->try_receive(computer_.now());
+  if (message && confirm_ == Confirm::one_at_a_time) working_on_ = message->id;
+  return message;
+}
+
+void WorkerProcess::finish_work() {
+  if (working_on_ && !endpoint_->confirm(*std::exchange(working_on_, std::nullopt)))
+    violate("confirm", "w{} could not confirm its message", worker_);
+}
+
 void WorkerProcess::ring_if_needed() {
   if (endpoint_->take_ring()) computer_.wake_agent();
 }

@@ -9,7 +9,8 @@ namespace hearsay::sim {
 class WorkerProcess {
  public:
   WorkerProcess(
-      Computer& computer, WorkerId worker, Confirm confirm, std::function<void()> wake = [] {});
+      Computer& computer, WorkerId worker, Confirm confirm = Confirm::one_at_a_time,
+      std::function<void()> wake = [] {});
   WorkerProcess(const WorkerProcess&) = delete;
   WorkerProcess& operator=(const WorkerProcess&) = delete;
   ~WorkerProcess() { computer_.locks.erase(worker_); }
@@ -20,6 +21,10 @@ class WorkerProcess {
   [[nodiscard]] Endpoint& endpoint() { return *endpoint_; }
   [[nodiscard]] ViewReader queries() { return {view(), &*endpoint_}; }
   [[nodiscard]] Mailbox mailbox() const { return {mailbox_->base(), view().header->geometry}; }
+  // Under `Confirm::one_at_a_time`, this program works on a message until it asks for the next, or
+  // calls `finish_work`, and confirms it then.
+  Result<Message> receive();
+  void finish_work();
   // Follows any calls on the endpoint.
   void ring_if_needed();
   // Asks to be woken for these reasons, and returns those that hold already.
@@ -40,6 +45,7 @@ class WorkerProcess {
   std::shared_ptr<Mapping> mailbox_;
   std::uint64_t request_ = 0;
   std::optional<Endpoint> endpoint_;
+  std::optional<MessageId> working_on_;
 };
 
 }  // namespace hearsay::sim
