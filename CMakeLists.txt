@@ -69,6 +69,10 @@ if(HEARSAY_BUILD_TESTS)
   # Lets any test folder include "support/<header>".
   include_directories(tests)
   hearsay_add_folders(tests/*)
+  # These keep no real time, so a busy host cannot fail them.
+  foreach(folder sim model)
+    set_property(DIRECTORY tests/${folder} PROPERTY LABELS simulated)
+  endforeach()
 endif()
 if(HEARSAY_INSTALL)
   include(cmake/Install.cmake)
