@@ -84,6 +84,11 @@
   X(slow_for_route, true, "Those over 250 ms, mostly for a route")                                 \
   X(slow_for_starved_machine, true, "Those over 250 ms, mostly for a starved machine")             \
   X(pledges_awaited, false, "Machines yet to learn that no state here depends on absent ones")     \
+  X(record_entry, false, "The last entry of the fleet record that this agent has")                 \
+  X(record_can_change, false, "1 if enough witnesses are in reach to decide an entry")             \
+  X(record_life_admitted, false, "1 once the fleet record has this boot and disk of the machine")  \
+  X(record_witnesses_in_doubt, false, "Witnesses that are out of reach, or not yet admitted")      \
+  X(record_rivals, false, "Neighbours whose fleet records have another history")                   \
   X(rows_without_message, true, "Rows taken in for messages that expired before they were queued") \
   X(next_boot_blocked, false, "1 if too few other machines could record a boot of this one")       \
   X(peer_disks_failing, false, "Other machines that are heard, and whose disks refuse or hang")    \

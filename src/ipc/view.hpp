@@ -226,6 +226,17 @@ inline constexpr WorkerId kAskedAboutHolders = kMaxWorkers;
 // They name this plus a subject's id for its excerpts. The last id has none.
 inline constexpr WorkerId kAskedForExcerpts = kMaxWorkers + 1;
 
+// What the agents of this run folder have done with the fleet record. By it, the next one can tell
+// whether its disk still has all that they answered for.
+struct RecordInventory {
+  std::uint64_t renewals = 0;  // The lives that have ended here, since a disk had not.
+  std::uint64_t disk = 0;
+  std::uint64_t writer = 0;  // Random, for each life.
+  std::uint64_t writes = 0;  // The last of this life's that was synced.
+  std::uint64_t entry = 0;   // The last that was in force, synced or not.
+  std::uint64_t renewals_then = 0;
+};
+
 struct ViewHeader {
   std::atomic<std::uint64_t> magic;  // Stored last, when the rest is ready.
   std::uint64_t fleet_id;
@@ -285,6 +296,7 @@ struct ViewHeader {
   Dealings dealings;
   std::array<Latch<ClockOffset>, kKeptOffsets> offsets;  // For the next agent.
   std::array<Seqlock<Excerpt>, kExcerpts> excerpts;
+  Latch<RecordInventory> record;  // For the next agent.
 };
 
 // Finds the parts of a mapped view, whose header must be ready.

@@ -70,7 +70,9 @@ std::string describe_view() {
             AT(pulse), AT(changes_written), AT(residents), AT(permits), AT(changes), AT(status),
             AT(machines_behind), AT(lacks_previews), AT(feeds_cut_short), AT(claims_as_of),
             AT(doubts_until), AT(unheard_claims_as_of), AT(feeds), AT(least_transits),
-            AT(undecided), AT(dealings), AT(offsets), AT(excerpts));
+            AT(undecided), AT(dealings), AT(offsets), AT(excerpts), AT(record));
+  STRUCTURE(RecordInventory, AT(renewals), AT(disk), AT(writer), AT(writes), AT(entry),
+            AT(renewals_then));
   STRUCTURE(Dealings, AT(shunned), AT(met), AT(newcomers), AT(inventory), AT(leavers),
             AT(is_boot_known), AT(known_moves));
   STRUCTURE(LeaverBits, AT(left), AT(back), AT(booted), AT(pledged), AT(touched), AT(boots_of_left),
