@@ -75,7 +75,7 @@ class ScriptedPeer : public testing::Test {
     const Fleet fleet = sample_fleet();
     host.node->on_connected(kLink, host.now);
     const Buffer hello =
-        record(1, U16{5}, U16{5}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun}, kCopy, errand,
+        record(1, U16{6}, U16{6}, fleet.id, Var{1}, Var{0}, Var{kEpoch}, Var{kRun}, kCopy, errand,
                digest_of(fleet), Var{1024}, Var{65536}, host.now, Var{0}, Var{0}, Var{0}, Var{0});
     host.node->on_bytes(kLink, hello.bytes(), host.now);
     host.step();
