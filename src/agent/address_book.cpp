@@ -3,10 +3,20 @@
 #include <algorithm>
 
 namespace hearsay::agent {
+namespace {
+
+constexpr Time kEagerFor = 2 * kSecond;
+constexpr Time kLongestPause = 5 * kSecond;
+
+}  // namespace
 
 void AddressBook::refresh(const std::string& name, Time now) {
   Entry& entry = entries_[name];
-  if (entry.asked_at) return;
+  if (entry.asked_at || (entry.sought_since && now < entry.next_lookup_at)) return;
+  // Dials also cease when the other machine's own has got through.
+  if (!entry.sought_since || now - entry.next_lookup_at > 2 * kLongestPause)
+    entry.sought_since = now;
+  entry.next_lookup_at = now + std::min((now - *entry.sought_since - kEagerFor) / 4, kLongestPause);
   entry.asked_at = now;
   resolver_.ask(name, [this, &entry](const Resolver::Answer& answer) { take(entry, answer); });
 }
@@ -14,6 +24,7 @@ void AddressBook::refresh(const std::string& name, Time now) {
 void AddressBook::take(Entry& entry, const Resolver::Answer& answer) {
   entry.asked_at.reset();
   const bool was_failing = std::exchange(entry.failing, !answer);
+  entry.is_denied = !answer && is_unknown_name(answer.error());
   if (!answer) {
     if (was_failing) return;
     return log_.warn(answer.error().message() +
@@ -38,7 +49,10 @@ const SocketAddresses& AddressBook::addresses(const std::string& name) const {
 }
 
 void AddressBook::note_failure(const std::string& name, const SocketAddress& address) {
-  std::ranges::stable_partition(entries_.at(name).addresses,
+  Entry& entry = entries_.at(name);
+  // The name is gone and so is the machine. Its address may soon be a stranger's.
+  if (entry.is_denied) std::erase(entry.addresses, address);
+  std::ranges::stable_partition(entry.addresses,
                                 [&](const SocketAddress& other) { return other != address; });
 }
 

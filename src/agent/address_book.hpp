@@ -10,6 +10,9 @@ namespace hearsay::agent {
 // is kept, and serves when the resolver fails or is slow (as in RFC 8767). The order of a name's
 // addresses is kept too, with those that failed last, since a dial may be given up before it has
 // reached the second.
+//
+// A machine that stays away is dialled for as long as it is in the fleet, so its name is looked up
+// ever less often. One that returns need not wait for that, since it dials too.
 class AddressBook {
  public:
   // How long a dial waits for a lookup, if there is an earlier answer.
@@ -17,19 +20,25 @@ class AddressBook {
 
   AddressBook(Resolver& resolver, Log& log) : resolver_(resolver), log_(log) {}
 
-  // Starts a lookup, unless one is under way. `name` is as in the fleet file, with its port.
+  // Starts a lookup, unless one is under way or is not yet due. `name` is as in the fleet file,
+  // with its port.
   void refresh(const std::string& name, Time now);
   // From when a dial should go ahead with `addresses`.
   [[nodiscard]] Time ready_at(const std::string& name) const;
   // The most promising first. Empty if no lookup has succeeded yet.
   [[nodiscard]] const SocketAddresses& addresses(const std::string& name) const;
   void note_failure(const std::string& name, const SocketAddress& address);
+  // A dial has led to the machine that was meant.
+  void note_success(const std::string& name) { entries_.at(name).sought_since.reset(); }
 
  private:
   struct Entry {
     SocketAddresses addresses;
-    std::optional<Time> asked_at;  // While a lookup is under way.
-    bool failing = false;          // The last lookup failed.
+    std::optional<Time> asked_at;      // While a lookup is under way.
+    bool failing = false;              // The last lookup failed.
+    bool is_denied = false;            // With the answer that there is no such name.
+    std::optional<Time> sought_since;  // The first of a run of dials that have all failed.
+    Time next_lookup_at = 0;
   };
 
   void take(Entry& entry, const Resolver::Answer& answer);

@@ -26,6 +26,8 @@ constexpr Time kSweepEvery = kSecond;
 // the padded handshake in this time. Once may be a cut, or loss.
 constexpr Time kStalledAfter = 100 * kMillisecond;
 constexpr unsigned kStallsToLog = 2;
+// A few seconds' worth, since machines start in any order.
+constexpr unsigned kRefusalsToLog = 10;
 
 }  // namespace
 
@@ -75,8 +77,19 @@ Time Connections::dial_answered_in(LinkId id) const {
 }
 
 void Connections::confirm_dial(LinkId id) {
-  if (const auto found = links_.find(id); found != links_.end())
-    found->second.addresses = SocketAddresses();
+  const auto found = links_.find(id);
+  if (found == links_.end() || found->second.name.empty()) return;
+  found->second.addresses = SocketAddresses();
+  book_.note_success(found->second.name);
+  refusals_[found->second.name] = kRefusalsToLog;
+}
+
+// Says once why a machine has never been reached, since that may be a mistake in the set-up.
+void Connections::note_refusal(const Link& link, int error) {
+  unsigned& count = refusals_[link.name];
+  if (count == kRefusalsToLog || ++count < kRefusalsToLog) return;
+  log_.info(fmt::format("cannot yet connect to {} ({}): {}", link.peer,
+                        link.addresses.back().to_string(), std::system_category().message(error)));
 }
 
 void Connections::connect_resolved(Time now) {
@@ -98,8 +111,11 @@ void Connections::try_next_address(LinkId id, Link& link) {
   for (; !link.addresses.empty(); link.addresses.pop_back()) {
     os::Descriptor socket = start_connecting(link.addresses.back());
     if (!socket) {
-      if (errno == EMFILE || errno == ENFILE)
+      if (errno == EMFILE || errno == ENFILE) {
         log_.warn(os::refused("dial", link.peer).value().detail);
+      } else {
+        note_refusal(link, errno);
+      }
       continue;
     }
     auto made = Connection::make(std::move(socket), TlsStream::Role::dialler, tls_, poller_, id);
@@ -174,7 +190,10 @@ void Connections::handle(const epoll_event& event) {
   // The poller is level-triggered, so what is skipped here comes up again.
   if (link.stage != Stage::open && ++handshake_steps_ > kStepsPerBatch) return;
   if (link.stage == Stage::connecting) {
-    if (connect_error(link.connection->socket()) != 0) return try_next_address(id, link);
+    if (const int error = connect_error(link.connection->socket()); error != 0) {
+      note_refusal(link, error);
+      return try_next_address(id, link);
+    }
     link.stage = Stage::shaking_hands;
     if (link.answered_in == 0) link.answered_in = os::now() - link.dialled_at;
   }

@@ -74,6 +74,7 @@ class Connections {
   void connect_resolved(Time now);
   void try_next_address(LinkId id, Link& link);
   void abandon_address(Link& link);
+  void note_refusal(const Link& link, int error);
   void erase(LinkId id);
   void accept_some();
   bool make_room_for_stranger(Time now);
@@ -97,6 +98,7 @@ class Connections {
   std::set<LinkId> lost_;  // Gone, but not yet reported.
   // By name: the dials that connected but stalled, since the last that opened.
   std::map<std::string, unsigned> stalls_;
+  std::map<std::string, unsigned> refusals_;
   LinkId next_id_ = kFirstToken + 1;
   unsigned handshake_steps_ = 0;  // In this batch of events.
   Time paused_until_ = kEndOfTime;

@@ -30,7 +30,9 @@ OpensslUser::OpensslUser(std::function<void()> stop) : stop_(std::move(stop)) {
   std::call_once(once, [] {
     // A failure here shows again when the first context is made.
     OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+#if OPENSSL_VERSION_MAJOR < 4
     OPENSSL_atexit(stop_all);
+#endif
     // That cannot be taken back, so a plugin with this code must never be unloaded.
     if (Dl_info own; dladdr(reinterpret_cast<void*>(stop_all), &own) != 0)
       dlopen(own.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);

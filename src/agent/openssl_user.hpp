@@ -1,4 +1,4 @@
-// OpenSSL frees its locks and tables when the program exits, whatever other threads are doing.
+// OpenSSL 3 frees its locks and tables when the program exits, whatever other threads are doing.
 #pragma once
 
 #include <functional>

@@ -54,6 +54,23 @@ std::optional<std::size_t> hello_record_bytes(Bytes headers) {
 
 long control_buffers(BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1 : 0; }
 
+// The host's settings apply to every context, and may forbid anything that a link needs.
+Result<> try_handshake(const TlsContext& context) {
+  std::array<std::vector<std::byte>, 2> sent;
+  const std::array ends{TlsStream::make(context, TlsStream::Role::dialler, sent[0]),
+                        TlsStream::make(context, TlsStream::Role::acceptor, sent[1])};
+  if (!ends[0] || !ends[1]) return fail(Errc::io, "TLS: out of memory");
+  for (const std::size_t turn : {0, 1, 0, 1}) {
+    const Result<Bytes> taken = ends.at(turn)->receive(std::exchange(sent.at(1 - turn), {}), {});
+    if (taken) continue;
+    return fail(Errc::bad_config,
+                taken.error().detail +
+                    ": this host's OpenSSL settings must allow TLS 1.3 with a pre-shared key, "
+                    "X25519 and AES-128-GCM; OPENSSL_CONF can name other settings for the agent");
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<TlsContext> TlsContext::make(std::span<const Key> keys) {
@@ -63,6 +80,7 @@ Result<TlsContext> TlsContext::make(std::span<const Key> keys) {
   SSL_CTX* const context = made.context_.get();
   if (context == nullptr || !made.buffers_ ||
       SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, kCipherSuites) != 1 ||
       SSL_CTX_set1_groups_list(context, "X25519") != 1 ||
       SSL_CTX_add_custom_ext(context, kPaddingExtension,
@@ -70,6 +88,8 @@ Result<TlsContext> TlsContext::make(std::span<const Key> keys) {
                              TlsStream::add_padding, nullptr, nullptr, nullptr, nullptr) != 1) {
     return tls_error();
   }
+  // The key is the proof. No agent has a certificate, even if the host asks for one.
+  SSL_CTX_set_verify(context, SSL_VERIFY_NONE, nullptr);
   SSL_CTX_set_max_cert_list(context, kMostHelloBytes);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
@@ -82,7 +102,7 @@ Result<TlsContext> TlsContext::make(std::span<const Key> keys) {
   BIO_meth_set_write_ex(made.buffers_.get(), TlsStream::put_output);
   BIO_meth_set_ctrl(made.buffers_.get(), control_buffers);
   made.set_keys(keys);
-  return made;
+  return try_handshake(made).map([&] { return std::move(made); });
 }
 
 void TlsContext::set_keys(std::span<const Key> keys) {

@@ -48,7 +48,7 @@ Result<MachineEntry> complete_machine(MachineEntry machine, const HostDefaults& 
   const bool by_name = !address->numeric && !address->is_loopback();
   if (machine.name.empty() && by_name && check_name(address->host)) machine.name = address->host;
   // Debian resolves a host's own name to 127.0.1.1, where no other machine could reach it.
-  if (machine.listen.empty()) machine.listen = by_name ? "0.0.0.0" : machine.address;
+  if (machine.listen.empty()) machine.listen = by_name ? "[::]" : machine.address;
 
   auto listen = parse_address(machine.listen, address->port);
   if (!listen) return fail(listen.error());

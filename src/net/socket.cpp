@@ -86,13 +86,22 @@ Result<SocketAddresses> resolve(const Address& address) {
   return found;
 }
 
+bool is_unknown_name(const Error& error) {
+  return error.detail.ends_with(gai_strerror(EAI_NONAME));
+}
+
 Result<std::vector<os::Descriptor>> listen_on(const SocketAddresses& addresses,
                                               std::string_view advice) {
   std::vector<os::Descriptor> listeners;
   Error failure{Errc::io};
-  for (const SocketAddress& address : addresses) {
+  for (SocketAddress address : addresses) {
     const std::string text = address.to_string();
     os::Descriptor socket = make_socket(address);
+    if (!socket && errno == EAFNOSUPPORT && text.starts_with("[::]")) {
+      const auto all_of_ipv4 = resolve({"0.0.0.0", ntohs(address.v6.sin6_port), true});
+      if (!all_of_ipv4) return fail(all_of_ipv4.error());
+      socket = make_socket(address = all_of_ipv4->front());
+    }
     if (socket && address.any.sa_family == AF_INET6)
       set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
     if (socket && bind(socket.get(), &address.any, address.length) == 0 &&

@@ -24,9 +24,12 @@ using SocketAddresses = std::vector<SocketAddress>;
 
 // At least one, the best first. Unless the address is numeric, this may block for a long time.
 Result<SocketAddresses> resolve(const Address& address);
+// Whether `resolve` failed because there is no such name, and not for want of an answer.
+bool is_unknown_name(const Error& error);
 
 // Listens on each of the addresses that this host has, which must be at least one. Fails with
 // `name_in_use` if a port is taken. `advice` is added to the error if it has none of them.
+// [::] takes both families, or IPv4 alone on a kernel without IPv6.
 Result<std::vector<os::Descriptor>> listen_on(const SocketAddresses& addresses,
                                               std::string_view advice = {});
 std::uint16_t local_port(const os::Descriptor& socket);

@@ -82,7 +82,7 @@ def test_agents_cannot_change_their_user_while_they_run(shell):
     "before, move, listen, metrics",
     [
         ("192.0.2.1 metrics=192.0.2.1:9", "192.0.2.2", "192.0.2.2:7400", "192.0.2.2:9"),
-        ("192.0.2.1 metrics=192.0.2.1:9", "b.test", "0.0.0.0:7400", "0.0.0.0:9"),
+        ("192.0.2.1 metrics=192.0.2.1:9", "b.test", "[::]:7400", "[::]:9"),
         ("a.test metrics=localhost:9", "192.0.2.2", "192.0.2.2:7400", "localhost:9"),
         ("a.test listen=[::] metrics=[::]:9", "b.test:5", "[::]:5", "[::]:9"),
         ("192.0.2.1:1 listen=10.0.0.1:2", "192.0.2.1:3", "10.0.0.1:2", ""),

@@ -56,7 +56,7 @@ def test_init_reads_a_host_list_saved_on_windows(shell):
     shell.run("init --hosts - --metrics-port 81 --worker 'in.1, out'", stdin=hosts)
     fields = ["name", "address", "listen", "metrics", "zone", "workers"]
     assert [[row[key] for key in fields] for row in shell.json("fleet check")["machines"]] == [
-        ["a.test", "a.test:7400", "0.0.0.0:7400", "0.0.0.0:81", "x", ["in.1"]],
+        ["a.test", "a.test:7400", "[::]:7400", "[::]:81", "x", ["in.1"]],
         ["b", "192.0.2.1:9", "192.0.2.1:9", "192.0.2.1:81", "", ["out"]],
         ["m2", "[2001:db8::1]:7400", "[2001:db8::1]:7400", "[2001:db8::1]:81", "", []],
     ]

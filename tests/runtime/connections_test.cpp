@@ -2,6 +2,7 @@
 #include "agent/connections.hpp"
 
 #include <fcntl.h>
+#include <netdb.h>
 #include <sys/resource.h>
 
 #include <future>
@@ -295,6 +296,57 @@ TEST(Connections, GoOnAndEndWhileAResolverHangs) {
   }
   EXPECT_TRUE(eventually([&] { return *lookups == 1; }));
   release.set_value();
+}
+
+TEST(Connections, SayOnceWhyAMachineHasNeverBeenReached) {
+  Station a;
+  const auto nobody = must(ReservedPort::reserve());
+  for (int dials = 0; dials < 30; ++dials) {
+    const LinkId link = a.dial(nobody.address());
+    ASSERT_TRUE(run_until({&a}, [&] { return a.closed.contains(link); }));
+  }
+  EXPECT_THAT(a.logged, testing::EndsWith("(" + nobody.address() + "): Connection refused\n"));
+  EXPECT_EQ(std::ranges::count(a.logged, '\n'), 1);
+}
+
+class LookingUp : public testing::Test {
+ protected:
+  // Dials twice a second, and returns how many lookups that took.
+  int dial_for(Time span) {
+    const int before = lookups;
+    for (const Time end = now + span; now < end; now += kSecond / 2) {
+      book.refresh(name, now);
+      EXPECT_TRUE(run_until({&station}, [&] { return book.ready_at(name) == 0; }));
+    }
+    return lookups - before;
+  }
+
+  const std::string name = "gone.test:1";
+  const SocketAddresses last_known = addresses_of("127.0.0.1:1");
+  Resolver::Answer answer = last_known;
+  std::atomic<int> lookups = 0;
+  Station station{{kOld}, [this](const Address&) { return ++lookups, answer; }};
+  agent::AddressBook book{station.resolver, station.log};
+  Time now = kSecond;
+};
+
+TEST_F(LookingUp, SlowsDownWhileAMachineStaysAway) {
+  EXPECT_EQ(dial_for(2 * kSecond), 4);
+  dial_for(30 * kSecond);
+  EXPECT_EQ(dial_for(60 * kSecond), 12);
+  book.note_success(name);
+  EXPECT_EQ(dial_for(2 * kSecond), 4);
+}
+
+TEST_F(LookingUp, ForgetsAFailedAddressOnlyIfItsNameIsGone) {
+  dial_for(kSecond / 2);
+  for (const int error : {EAI_AGAIN, EAI_NONAME}) {
+    answer = fail(Errc::io, gai_strerror(error));
+    dial_for(kSecond / 2);
+    EXPECT_EQ(book.addresses(name), last_known);
+    book.note_failure(name, last_known.front());
+  }
+  EXPECT_TRUE(book.addresses(name).empty());
 }
 
 TEST(Connections, StayWhereTheyListenIfTheNewAddressIsTaken) {
