@@ -158,6 +158,8 @@ struct MailboxHeader {
   std::atomic<std::uint8_t> wants_names;      // Whether any bit of `news_subjects` is set.
   std::atomic<std::uint8_t> awaits_outcomes;  // The agent clears it when it tells other machines.
   std::atomic<std::uint8_t> only_sends;       // Stored before `request`: see `Role`.
+  // The `Permit::moves` of a held worker, if its process states that the old machine is off.
+  std::atomic<std::uint32_t> takes_over;
   alignas(64) std::atomic<std::uint64_t> inbox_head;  // The inbox is free up to here.
   std::atomic<std::uint64_t> letters_taken;
   // The worker moves it past a letter to take that letter, and then records the reading and moves

@@ -4,6 +4,8 @@
 //   | header | matrix arena | groups of columns, one column for each worker id ... |
 #pragma once
 
+#include <vector>
+
 #include "base/metrics.hpp"
 #include "ipc/dealings.hpp"
 #include "ipc/excerpts.hpp"
@@ -115,6 +117,8 @@ struct Permit {
   Phase phase = Phase::never_started;
   bool hosted = false;      // The mailbox exists, and the fleet file puts the worker here.
   std::uint16_t moves = 0;  // In any incarnation that it draws. If not `hosted`, the most known.
+  bool is_held = false;     // It has moved here, but may still be open on `held_by`.
+  MachineId held_by = 0;
   CrashRecord crashes;
 };
 inline constexpr std::size_t kMaxResidents = 1024;
@@ -253,12 +257,16 @@ struct ViewHeader {
   std::atomic<Time> event_resolution;
   std::atomic<Time> clock_shift;  // Added to this machine's clock, it gives the fleet's.
   std::atomic<Time> silence_threshold;
-  std::atomic<std::uint64_t> fleet_digest;  // Changes when the agent takes up a new fleet file.
+  std::atomic<std::uint64_t> fleet_digest;  // Stands for the names in force.
+  // Every edit of the agent's fleet file up to this wall time is in force, or refused.
+  std::atomic<Time> file_judged_at;
   // A bit for each worker that is in this machine's fleet file, and not retired.
   std::array<std::atomic<std::uint64_t>, blocks_for(kMaxWorkers)> members;
   std::array<std::atomic<std::uint64_t>, blocks_for(kMaxWorkers)> optional;  // Likewise.
   // A worker that is neither a member nor retired is one that only newer fleet files have.
   std::array<std::atomic<std::uint64_t>, blocks_for(kMaxWorkers)> retired;
+  // Those that the rest of the fleet may have, and that this machine has found no room for.
+  std::array<std::atomic<std::uint64_t>, blocks_for(kMaxWorkers)> left_out;
   // Workers may put a deadline off until the next multiple of this. 0 unless the machine is busy.
   std::atomic<Time> deadline_grain;
   // For how long the system's clock has stood still, as other machines have shown. Every instant in
@@ -371,6 +379,16 @@ class View {
   [[nodiscard]] bool is_optional(std::size_t worker) const {
     return (header->optional[worker / kBlockCells].load(std::memory_order_relaxed) &
             bit_of(worker)) != 0;
+  }
+  // In order of id.
+  [[nodiscard]] std::vector<WorkerId> left_out() const {
+    std::vector<WorkerId> ids;
+    for (std::size_t block = 0; block < header->left_out.size(); ++block) {
+      for_each_bit(header->left_out[block].load(std::memory_order_relaxed), [&](std::size_t bit) {
+        ids.push_back(static_cast<WorkerId>(block * kBlockCells + bit));
+      });
+    }
+    return ids;
   }
   [[nodiscard]] bool is_undecided(MachineId machine) const {
     return (header->undecided[machine % kMaxMachines / kBlockCells].load() & bit_of(machine)) != 0;
