@@ -31,6 +31,7 @@ elseif(NOT HEARSAY_SANITIZE)
   add_test(NAME Simulator.Turnover COMMAND hearsay-sim --jobs 1 --count 100 --faults
     replace_dead_machine retire_machine add_worker stall_agent lack_descriptors stop_reading flood)
   add_test(NAME Simulator.PauseLookalikes COMMAND hearsay-sim --jobs 1 --count 300 ${pause_lookalikes})
+  add_test(NAME Simulator.MostLost COMMAND hearsay-sim --jobs 1 --count 60 --faults lose_most)
   add_test(NAME Simulator.Cube COMMAND hearsay-sim --machines 150 --seed 3)
 endif()
 

@@ -39,7 +39,7 @@ class Incident : public testing::Test {
     const auto look = [&] {
       const Silent answer = ask();
       ++polls;
-      usable += answer.coverage.reliable ? 1 : 0;
+      usable += answer.coverage.*demanded ? 1 : 0;
       Machines listed;
       for (const Presence& entry : answer.workers) {
         listed.insert(entry.worker);
@@ -74,6 +74,7 @@ class Incident : public testing::Test {
   }
 
   Rig rig{make_fleet(kMachines, kMachines)};
+  bool Coverage::*demanded = &Coverage::reliable;
   std::size_t polls = 0;
   std::size_t usable = 0;
 };
@@ -86,6 +87,25 @@ TEST_F(Incident, FourPercentLosePower) {
   }
   poll(4 * kSecond, dark, dark);
   EXPECT_EQ(usable, polls);
+}
+
+TEST_F(Incident, MostLosePower) {
+  demanded = &Coverage::reliable_in_view;
+  Machines dark;
+  for (std::size_t machine = 0; machine < kMachines; ++machine) {
+    if (machine % 5 >= 3) continue;
+    dark.insert(machine);
+    rig.workers[machine].reset();
+    rig.computers[machine].power_off();
+  }
+  poll(4 * kSecond, dark, dark);
+  EXPECT_EQ(usable, polls);
+  EXPECT_FALSE(ask().coverage.reliable);
+}
+
+TEST_F(Incident, MostAreCutOff) {
+  demanded = &Coverage::reliable_in_view;
+  cut_and_heal(every(1, 3 * kMachines / 5), 1);
 }
 
 TEST_F(Incident, AThirdIsCutOff) { cut_and_heal(every(1, kMachines / 3), 1); }
@@ -117,7 +137,8 @@ TEST_F(Incident, AnAskerThatIsCutOffAccusesNobody) {
   change_cuts({kAsker}, 1, 1);
   const auto accuses = [&] {
     const Silent answer = ask();
-    return answer.coverage.reliable && !answer.workers.empty();
+    return (answer.coverage.reliable || answer.coverage.reliable_in_view) &&
+           !answer.workers.empty();
   };
   EXPECT_FALSE(rig.run_until(accuses, 3 * kSecond, kPollEvery));
 }

@@ -44,14 +44,26 @@ void Health::survey() {
   serving_.resize(count);
   for (const Computer& computer : site_.computers) serving_[computer.index()] = computer.serving();
 
+  const auto follow = [&](Time& since, bool holds) {
+    since = holds ? std::min(since, site_.timeline.now()) : kEndOfTime;
+  };
+  off_since_.resize(count, kEndOfTime);
+  deaf_since_.resize(count, kEndOfTime);
+  for (const Computer& one : site_.computers) {
+    follow(off_since_[one.index()], !one.station.powered);
+    follow(deaf_since_[one.index()],
+           std::ranges::all_of(site_.computers, [&](const Computer& other) {
+             return &other == &one || !other.station.powered ||
+                    site_.network.path(other.station, one.station).cuts != 0;
+           }));
+  }
+
   const std::vector<std::size_t> component = components();
   joined_since_.resize(count);
   for (std::size_t a = 0; a < count; ++a) {
     joined_since_[a].resize(count, kEndOfTime);
     for (std::size_t b = 0; b < count; ++b) {
-      const bool together = component[a] != kAlone && component[a] == component[b];
-      Time& since = joined_since_[a][b];
-      since = together ? std::min(since, site_.timeline.now()) : kEndOfTime;
+      follow(joined_since_[a][b], component[a] != kAlone && component[a] == component[b]);
     }
   }
 }

@@ -62,23 +62,44 @@ class Health {
   }
   // To more than half of the machines in its fleet file, itself included.
   [[nodiscard]] bool joined_to_most(const Computer& a, Time instant) {
-    const auto count = std::ranges::count_if(site_.computers, [&](const Computer& b) {
-      const MachineEntry* entry = a.fleet.machine(b.machine());
-      return entry != nullptr && !entry->retired && joined(a, b, instant);
-    });
+    const auto count = std::ranges::count_if(
+        site_.computers, [&](const Computer& b) { return joined_to_member(a, b, instant); });
     return 2 * count > std::ranges::count(a.fleet.machines, false, &MachineEntry::retired);
   }
-  // The same, and the incarnation has been the worker's only one, and lively since `instant`.
+  // To any other machine in its fleet file.
+  [[nodiscard]] bool joined_to_any(const Computer& a, Time instant) {
+    return std::ranges::any_of(site_.computers, [&](const Computer& b) {
+      return a.machine() != b.machine() && joined_to_member(a, b, instant);
+    });
+  }
+  // To every machine but those that have been off for as long.
+  [[nodiscard]] bool joined_to_survivors(const Computer& a, Time instant) {
+    return joined_to_any(a, instant) &&
+           std::ranges::all_of(site_.computers, [&](const Computer& b) {
+             return joined(a, b, instant) || off_since_[b.index()] <= instant - kRecovery;
+           });
+  }
+  // Since when every other computer has been off, or cut off from it. `kEndOfTime` unless that is
+  // so.
+  [[nodiscard]] Time deaf_since(const Computer& a) const { return deaf_since_[a.index()]; }
+  // Whether the two are joined, and the incarnation has been the worker's only one, and lively
+  // since `instant`.
   [[nodiscard]] bool in_view(const Lifetime& life, const Computer& from, Time instant);
   // Whether any computer's fleet file has moved or retired the worker since this incarnation.
   [[nodiscard]] bool has_left(const Lifetime& life) const;
 
  private:
+  [[nodiscard]] bool joined_to_member(const Computer& a, const Computer& b, Time instant) {
+    const MachineEntry* entry = a.fleet.machine(b.machine());
+    return entry != nullptr && !entry->retired && joined(a, b, instant);
+  }
   [[nodiscard]] bool is_usable(const Computer& computer);
   [[nodiscard]] std::vector<std::size_t> components();
 
   Site& site_;
   std::vector<bool> serving_;
+  std::vector<Time> off_since_;
+  std::vector<Time> deaf_since_;
   std::vector<std::vector<Time>> joined_since_;
   std::map<std::size_t, Time> stepped_at_;
   std::map<std::size_t, Peace> standings_;

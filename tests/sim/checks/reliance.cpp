@@ -58,7 +58,7 @@ void Reliance::check_winner(const Questioner& asker, const FreshestOptions& opti
   for (const Note* note : nameable(asker, options, q, lag_of(answer.holders))) {
     const Stamp known = note->row[q];
     if (!known.known() || (about != 0 && known.incarnation != about)) continue;
-    ++tally_.reliable_holders;
+    ++(answer.coverage.reliable ? tally_.reliable_holders : tally_.holders_in_view);
     if (answer.holders[0].stamp >= known) continue;
     violate("wrong holder", "c{} reliably has w{} at {}, though {} has long known {}",
             asker.computer.index(), q, answer.holders[0].stamp, note->life->label(), known);
@@ -91,7 +91,8 @@ bool Reliance::is_calm(const Computer& computer) {
   const auto is_steady = [&](const Lifetime* life) {
     return life->ended_at <= since || life->lively_since <= since;
   };
-  return health_.joined_to_all(computer, timeline_.now()) &&
+  return (health_.joined_to_all(computer, timeline_.now()) ||
+          health_.joined_to_survivors(computer, timeline_.now())) &&
          std::ranges::all_of(lives_.ids(), [&](WorkerId worker) {
            return health_.placement(worker).since() <= since &&
                   std::ranges::all_of(lives_.of(worker), is_steady);
@@ -116,8 +117,9 @@ void Reliance::check_usable(const Questioner& asker, const FreshestOptions& opti
                             const Freshest& answer) {
   const View view = *asker.computer.view();
   const WorkerId q = answer.subject;
+  const Coverage own = asker.queries.coverage(asker.computer.now());
   if (q >= view.column_count() || !view.is_member(q) || !is_calm(asker.computer) ||
-      !asker.queries.coverage(asker.computer.now()).reliable) {
+      !own.reliable_in_view) {
     return;
   }
   const KeeperTable& keepers = view.keepers(q).peek();
@@ -145,7 +147,8 @@ void Reliance::check_usable(const Questioner& asker, const FreshestOptions& opti
   // Pages as small as some seeds have can fall behind a busy feed for good.
   if (answer.machines_behind != 0 && asker.computer.tuning.answers.repair_page_bytes < 1024) return;
   ++tally_.calm_answers;
-  if (answer.coverage.reliable) return;
+  tally_.calm_answers_in_view += own.reliable ? 0 : 1;
+  if (answer.coverage.reliable_in_view && answer.coverage.reliable == own.reliable) return;
   violate("unreliable", "c{} has no reliable answer about w{} in a calm fleet, with {} left out",
           asker.computer.index(), q, left_out);
 }
@@ -155,7 +158,8 @@ void Reliance::check(const Questioner& asker, const FreshestOptions& options,
   take_notes();
   check_usable(asker, options, answer);
   awaits_rows_ = false;
-  if (!answer.coverage.reliable || answer.subject >= asker.computer.view()->column_count()) return;
+  if (!answer.coverage.reliable_in_view || answer.subject >= asker.computer.view()->column_count())
+    return;
   const Incarnation named = answer.holders[0].stamp.incarnation;
   const Incarnation about =
       options.incarnation != 0 || !options.previous_incarnation ? options.incarnation : named;

@@ -1,5 +1,5 @@
 // Holds every asker's `freshest` to what the workers knew a while ago if it says that it is
-// reliable, and demands that it says so in a calm fleet.
+// reliable in view, and demands that it says so in a calm fleet, however much of that is off.
 #pragma once
 
 #include "sim/checks/silences.hpp"

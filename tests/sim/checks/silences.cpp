@@ -14,6 +14,8 @@ constexpr Time kStateLag = kLongestLull - kSilence;
 constexpr Time kLongestFlight = 2 * kSecond;
 // While routes mend, most machines can be heard late for a moment.
 constexpr Time kLongestUnusable = 300 * kMillisecond;
+// Before an idle worker's last sign of life is `kSilence` old.
+constexpr Time kDeafnessNoticed = 750 * kMillisecond;
 
 const Presence* find_flag(const Silent& answer, WorkerId worker) {
   const auto found = std::ranges::find(answer.workers, worker, &Presence::worker);
@@ -97,13 +99,16 @@ void Silences::ask(const Questioner& asker) {
   const Time now = asker.computer.now();
   const Silent life = asker.queries.silent(Duration(kSilence), Silence::life, now);
   const Silent state = asker.queries.silent(Duration(kSilence), Silence::state, now);
-  check_usable(asker, life.coverage.reliable && state.coverage.reliable);
+  check_usable(asker, life.coverage, state.coverage);
+  check_modest(asker, life.coverage);
+  tally_.silences_in_view += life.coverage.reliable_in_view && !life.coverage.reliable ? 1 : 0;
   for (const WorkerEntry& worker : asker.computer.fleet.workers) {
     if (worker.retired) continue;
     const Presence* flag = find_flag(life, worker.id);
-    check_flag(asker, worker.id, flag, life.coverage.reliable);
+    check_flag(asker, worker.id, flag, life.coverage.reliable_in_view);
     if (flag != nullptr) check_cause(asker, *flag);
-    check_state_flag(asker, worker.id, find_flag(state, worker.id), state.coverage.reliable);
+    check_state_flag(asker, worker.id, find_flag(state, worker.id),
+                     state.coverage.reliable_in_view);
     check_ages(asker, worker.id);
   }
 }
@@ -123,14 +128,35 @@ void Silences::check_ages(const Questioner& asker, WorkerId q) {
 
 // Saying that nothing is reliable would pass every other check. Only the asker's own troubles are
 // a reason to, whatever has befallen the others.
-void Silences::check_usable(const Questioner& asker, bool reliable) {
+void Silences::check_usable(const Questioner& asker, const Coverage& life, const Coverage& state) {
   const Time now = timeline_.now();
-  Time& since = unreliable_since_.try_emplace(asker.computer.index(), kEndOfTime).first->second;
-  const bool is_bound = health_.joined_to_most(asker.computer, now);
-  since = reliable || !is_bound ? kEndOfTime : std::min(since, now);
-  if (since > now - kLongestUnusable) return;
-  violate("unreliable", "c{} reaches most machines, but has not been reliable since {:.3f}",
-          asker.computer.index(), seconds(since));
+  const auto demand = [&](std::map<std::size_t, Time>& lacking, bool Coverage::*flag, bool is_bound,
+                          std::string_view reach) {
+    Time& since = lacking.try_emplace(asker.computer.index(), kEndOfTime).first->second;
+    since = (life.*flag && state.*flag) || !is_bound ? kEndOfTime : std::min(since, now);
+    if (since > now - kLongestUnusable) return;
+    violate("unreliable", "c{} reaches {}, but has not been reliable for them since {:.3f}",
+            asker.computer.index(), reach, seconds(since));
+  };
+  demand(unreliable_since_, &Coverage::reliable, health_.joined_to_most(asker.computer, now),
+         "most machines");
+  demand(blind_since_, &Coverage::reliable_in_view, health_.joined_to_any(asker.computer, now),
+         "some machines");
+}
+
+// One that hears nobody cannot tell its own fault from all the others'. In a fleet of two it is
+// half of the machines by itself.
+void Silences::check_modest(const Questioner& asker, const Coverage& coverage) {
+  const Computer& here = asker.computer;
+  if (coverage.reliable && !coverage.reliable_in_view)
+    violate("unreliable", "c{} is reliable, but not for the machines that it hears", here.index());
+  if (coverage.machines <= 2 || health_.deaf_since(here) > timeline_.now() - kDeafnessNoticed ||
+      !health_.joined(here, here, timeline_.now())) {
+    return;
+  }
+  ++tally_.deaf_answers;
+  if (coverage.reliable_in_view)
+    violate("deaf", "c{} hears nobody, but relies on its view", here.index());
 }
 
 void Silences::check_state_flag(const Questioner& asker, WorkerId q, const Presence* flag,

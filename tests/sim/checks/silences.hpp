@@ -37,7 +37,8 @@ class Silences {
   void check_skip(const Questioner& asker, const Change& before, const Change& change,
                   bool says_missed) const;
   void check_ages(const Questioner& asker, WorkerId q);
-  void check_usable(const Questioner& asker, bool reliable);
+  void check_usable(const Questioner& asker, const Coverage& life, const Coverage& state);
+  void check_modest(const Questioner& asker, const Coverage& coverage);
   void check_flag(const Questioner& asker, WorkerId q, const Presence* flag, bool reliable);
   void check_state_flag(const Questioner& asker, WorkerId q, const Presence* flag, bool reliable);
   [[nodiscard]] bool may_be_called_closed(const Lifetime& life) const;
@@ -51,6 +52,7 @@ class Silences {
   Health& health_;
   std::map<std::shared_ptr<Mapping>, Watcher> watchers_;
   std::map<std::size_t, Time> unreliable_since_;  // By computer.
+  std::map<std::size_t, Time> blind_since_;       // The same for `reliable_in_view`.
 };
 
 }  // namespace hearsay::sim

@@ -28,6 +28,10 @@
   X(reliable_holders)      \
   X(reliable_readers)      \
   X(calm_answers)          \
+  X(silences_in_view)      \
+  X(holders_in_view)       \
+  X(calm_answers_in_view)  \
+  X(deaf_answers)          \
   X(keepers)               \
   X(fresh_keepers)         \
   X(fetched)               \

@@ -82,12 +82,15 @@ s/^  tell_wall_lead\(\);/if (!PLANTED("stale_wall_clock")) &/
 s/merge\(\*receiver, run, row\);/if (!PLANTED("owed_row_ignored")) &\nfor (const auto\& one : residents_) if (PLANTED("owed_row_teaches_all")) merge(*one, run, row);/
 
 # in client/view_reader.cpp
+s/if \(entry\.is_excused\(\)/& || (PLANTED("minority_omits_unheard") \&\& !pulse.hears_most \&\& cause == Cause::machine_unheard)/
 s/age_of\(life\.alive_at, now\),/age_of(life.alive_at, PLANTED("ages_stand_still") ? view.header->pulse.load().as_of(now) : now),/
 
 # in protocol/holders/holders.cpp
 s/send_count = read\.send_count;/if (!PLANTED("no_last_reader")) &/
 
 # in client/inquiry.cpp
+s/const bool has_all = /&(!PLANTED("minority_proves_nothing") || view_.header->pulse.load().hears_most) \&\& /
+s/if \(generation\.incarnation == 0/& || (PLANTED("minority_knows_no_holder") \&\& !view_.header->pulse.load().hears_most)/
 s/if \(all\.size\(\) < kPlaces\)/if (all.size() < kPlaces || PLANTED("left_out_ignored"))/
 s/return has_all &&/return has_all \&\& (evidence.left_out.size() == 0 || !PLANTED("exclusion_is_doubt")) \&\&/
 
@@ -104,6 +107,7 @@ s/if \(resident->permit\(\)\.incarnation == 0\) continue;/&\nif (PLANTED("agent_
 # in protocol/liveness/roster.cpp
 s/signs\.alive_at = started \? .*/&\nif (PLANTED("news_revives") \&\& report.machine_heard_at - signs.alive_at > 3 * kSecond \/ 2) signs.alive_at = report.machine_heard_at;/
 s/\.hears_most = hears_most/& \&\& (!PLANTED("one_bit_for_all") || heard == std::ssize(machines_))/
+s/\.hears_any = hears_any/.hears_any = (hears_any || PLANTED("deaf_is_in_view")) \&\& !PLANTED("minority_is_blind")/
 s/Life\{\.alive_at = kLongAgo/Life{.alive_at = PLANTED("age_from_own_start") ? context_.now : kLongAgo/
 
 # in protocol/gossip/feed.cpp

@@ -105,6 +105,18 @@ void Faults::blackout() {
   }
 }
 
+// Three in five, and for long enough that the rest are calm again.
+void Faults::lose_most() {
+  auto& computers = cluster_.site.computers;
+  const auto is_off = [](const Computer& one) { return !one.station.powered; };
+  if (std::ranges::any_of(computers, is_off)) return;
+  const Time downtime = random_.between(3 * kSecond, 14 * kSecond);
+  while (5 * std::ranges::count_if(computers, is_off) < 3 * std::ssize(computers)) {
+    if (Computer& computer = random_.pick(computers); !is_off(computer))
+      power_cycle(computer, downtime + random_.between(0, 2 * kSecond));
+  }
+}
+
 void Faults::old_disk() {
   // With clocks going back, the others' disks are the only floor left.
   Computer& computer =

@@ -34,6 +34,7 @@ namespace hearsay::sim {
   X(starve_agents, 2)        \
   X(power_loss, 3)           \
   X(blackout, 1)             \
+  X(lose_most, 0)            \
   X(old_disk, 2)             \
   X(clone_machine, 1)        \
   X(slow_disk, 1)            \
