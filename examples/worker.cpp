@@ -48,12 +48,16 @@ class Replica {
       if (outcome.fate == hearsay::Fate::delivered) continue;
       std::cerr << "messages " << outcome.first.number << " to " << outcome.last.number
                 << " for worker " << outcome.first.receiver << ": " << name(outcome.fate) << '\n';
+      if (auto dismissed = worker_.dismiss(outcome); !dismissed) return dismissed;
     }
     for (int batch = 0; batch < 64; ++batch) {
-      const auto message = worker_.try_receive();  // Also confirms the one before.
+      const auto message = worker_.try_receive();
       if (!message && message.error().code == hearsay::Errc::empty) break;
       if (!message) return tl::unexpected(message.error());
-      if (const auto note = example::decode(message->payload)) handle(*message, *note);
+      const auto note = example::decode(message->payload);
+      if (note) handle(*message, *note);
+      auto settled = note ? worker_.confirm(message->id) : worker_.reject(message->id);
+      if (!settled) return settled;
     }
     return {};
   }

@@ -13,7 +13,7 @@ using Handle = std::unique_ptr<hearsay_worker, decltype(&hearsay_worker_destroy)
 
 Handle open(const Scene& scene) {
   hearsay_worker* worker = nullptr;
-  if (hearsay_worker_open(scene.fleet.c_str(), "w0", HEARSAY_CONFIRM_AUTOMATIC, kTimeout,
+  if (hearsay_worker_open(scene.fleet.c_str(), "w0", HEARSAY_CONFIRM_ONE_AT_A_TIME, kTimeout,
                           &worker) != HEARSAY_OK) {
     throw Failure(hearsay_last_error());
   }
@@ -165,7 +165,8 @@ void time_c_calls(Probe& probe) {
       [&](std::string_view expected) {
         return hearsay_worker_receive(worker, kTimeout, &message) == HEARSAY_OK &&
                std::string_view(static_cast<const char*>(message.payload), message.size) ==
-                   expected;
+                   expected &&
+               hearsay_worker_confirm(worker, message.id) == HEARSAY_OK;
       },
       [&] { return hearsay_worker_flush(worker, kTimeout) == HEARSAY_OK; });
   probe.time_copies(

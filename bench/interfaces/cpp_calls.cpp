@@ -77,7 +77,7 @@ void time_cpp_calls(Probe& probe) {
       },
       [&](std::string_view expected) {
         const auto message = worker->receive(deadline);
-        return message && as_text(message->payload) == expected;
+        return message && as_text(message->payload) == expected && worker->confirm(message->id);
       },
       [&] { return worker->flush(deadline).has_value(); });
   probe.time_copies(

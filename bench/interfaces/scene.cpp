@@ -39,8 +39,8 @@ class Cast {
   }
 
   [[nodiscard]] std::unique_ptr<Worker> open(std::size_t id) const {
-    auto worker =
-        must(Worker::open({scene_.fleet, fmt::format("w{}", id), Confirm::automatic, kPatience}));
+    auto worker = must(
+        Worker::open({scene_.fleet, fmt::format("w{}", id), Confirm::one_at_a_time, kPatience}));
     if (id != 0 && id != scene_.ghost)
       must(worker->publish(as_bytes(payload_).first(Scene::kStateBytes)));
     return worker;
@@ -53,7 +53,10 @@ class Cast {
       const auto worker = open(id);
       while (!stop.stop_requested()) {
         const Deadline deadline = Clock::now() + kTurn;
-        while (const auto message = worker->receive(deadline)) handle(*worker, *message);
+        while (const auto message = worker->receive(deadline)) {
+          handle(*worker, *message);
+          must(worker->confirm(message->id));
+        }
         std::ignore = worker->outcomes();
       }
     });
@@ -77,7 +80,7 @@ class Cast {
     Random random(scene_.seed, machine);
     for (;; std::this_thread::sleep_for(kTurn)) {
       for (const auto& worker : crowd) {
-        while (worker->try_receive()) continue;
+        while (const auto message = worker->try_receive()) must(worker->confirm(message->id));
         std::ignore = worker->outcomes();
         if (random.below(1s / kTurn) != 0 || worker->presence(0).incarnation != 0) continue;
         const auto peer = static_cast<WorkerId>(random.below(scene_.workers));

@@ -96,9 +96,13 @@ void Courier::sent_by_threads(WorkerId peer, RunTime intended, std::uint64_t cou
 
 std::optional<Arrival> Courier::receive(RunTime until) {
   const auto message = endpoint_.receive(stage_.board.deadline(std::min(until, next_chores_)));
-  if (message) return take(*message);
-  read_clock();
-  return std::nullopt;
+  if (!message) {
+    read_clock();
+    return std::nullopt;
+  }
+  const Arrival arrival = take(*message);
+  endpoint_.confirm(message->id);
+  return arrival;
 }
 
 Arrival Courier::take(const Message& message) {

@@ -18,6 +18,8 @@ class Endpoint {
   // Whether the message was accepted.
   virtual bool send(WorkerId peer, Bytes payload, Deadline deadline) = 0;
   virtual std::optional<Message> receive(Deadline deadline) = 0;
+  // Follows the work on each message.
+  virtual void confirm(const MessageId& /*id*/) {}
 
   // Whether it was accepted for every peer.
   virtual bool send_to_all(std::span<const WorkerId> peers, Bytes payload, Deadline deadline) {

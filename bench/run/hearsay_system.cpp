@@ -33,6 +33,7 @@ class HearsayEndpoint : public Endpoint {
     return succeeded(message) ? std::optional(*message) : std::nullopt;
   }
 
+  void confirm(const MessageId& id) override { must(worker_->confirm(id)); }
   Stamp knows(WorkerId q) override { return worker_->knows(q); }
   Claim knows(WorkerId p, WorkerId q) override { return worker_->knows(p, q); }
   void tick() override { must(worker_->tick()); }
@@ -40,7 +41,11 @@ class HearsayEndpoint : public Endpoint {
   bool has_copies(Stamp version) override {
     return succeeded(worker_->wait_for_copies(version, kAtOnce));
   }
-  std::vector<Outcome> outcomes() override { return worker_->outcomes(); }
+  std::vector<Outcome> outcomes() override {
+    std::vector<Outcome> outcomes = worker_->outcomes();
+    for (const Outcome& outcome : outcomes) must(worker_->dismiss(outcome));
+    return outcomes;
+  }
   std::uint64_t unread() override { return worker_->stats().unread; }
   // What a failed close has to say is in the outcomes.
   void close() override { std::ignore = worker_->close(Clock::now() + 1s); }

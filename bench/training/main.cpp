@@ -47,7 +47,8 @@ void run_fleet(const std::filesystem::path& folder, FleetPlan plan, void (*work)
         Workers workers;
         for (const WorkerEntry& entry : fleet.workers) {
           if (entry.machine != machine.id) continue;
-          workers.push_back(must(Worker::open({file, entry.name, Confirm::automatic, kTimeout})));
+          workers.push_back(
+              must(Worker::open({file, entry.name, Confirm::one_at_a_time, kTimeout})));
         }
         work(workers);
       }
@@ -83,7 +84,7 @@ void whole_job(Workers& workers) {
         const std::size_t size = random() % 2000 == 0 ? 30'000 : 32 + random() % 408;
         std::ignore = worker->try_send(peer, payload(size));
       }
-      while (worker->try_receive()) continue;
+      while (const auto message = worker->try_receive()) must(worker->confirm(message->id));
       if (random() % 8 == 0) std::ignore = worker->outcomes();
       if (random() % 500 == 0) std::ignore = worker->publish(payload(4096));
       if (random() % 2500 == 0) std::ignore = worker->tick();
@@ -94,7 +95,9 @@ void whole_job(Workers& workers) {
       std::ignore = workers.back()->freshest_all();
       std::ignore = workers.back()->fetch(anyone(), Clock::now() + 20ms);
     }
-    for (const Deadline turn = Clock::now() + 2ms; workers.front()->receive(turn);) continue;
+    const Deadline turn = Clock::now() + 2ms;
+    while (const auto message = workers.front()->receive(turn))
+      must(workers.front()->confirm(message->id));
   }
 }
 
@@ -107,7 +110,11 @@ void streams(Workers& workers) {
         for (int sent = 0; sent < count; ++sent) must(worker.send(1, payload(size), patiently()));
         must(worker.send(1, {}, patiently()));
       }
-      while (!must(worker.receive(patiently())).payload.empty()) continue;
+      for (bool is_last = false; !is_last;) {
+        const Message message = must(worker.receive(patiently()));
+        is_last = message.payload.empty();
+        must(worker.confirm(message.id));
+      }
       if (worker.id() == 1) must(worker.send(0, {}, patiently()));
     }
   };

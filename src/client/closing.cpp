@@ -44,6 +44,7 @@ Result<> SeatedWorker::dismiss(const Outcome& outcome) {
   if (origin_.forked()) return fail(Errc::forked);
   if (outcome.first.sender != id())
     return fail(Errc::invalid_argument, "that outcome is of another worker's messages");
+  if (outcome.fate == Fate::delivered) return {};
   const Call call(*this, Call::RoughTime{});
   endpoint_.ledger().failures().dismiss(outcome);
   return {};

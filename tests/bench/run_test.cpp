@@ -142,8 +142,11 @@ class LosingSystem : public HearsaySystem {
     }
     std::optional<Message> receive(Deadline deadline) override {
       const auto message = real_->receive(deadline);
-      return message && ++count_ == 100 ? std::nullopt : message;
+      if (!message || ++count_ != 100) return message;
+      confirm(message->id);
+      return std::nullopt;
     }
+    void confirm(const MessageId& id) override { real_->confirm(id); }
     Stamp knows(WorkerId q) override { return real_->knows(q); }
     std::vector<Outcome> outcomes() override { return real_->outcomes(); }
 

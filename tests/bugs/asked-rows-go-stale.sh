@@ -15,7 +15,7 @@ int main(int, char** v) { const int N = 1008, asked = atoi(v[1]); vector<unique_
   for (int i = 0; i < N; i++) { auto o = Worker::open({.fleet = "fleet.toml", .name = "w" + to_string(i), .timeout = 30s}); if (!o) return 99; w.push_back(move(*o)); }
   auto asker = Observer::open({.fleet = "fleet.toml", .machine = "m0"}); if (!asker) return 99;
   thread([&] { long k = 0; for (double start = now();; this_thread::sleep_for(1ms)) for (double t = now(); k < (t - start) * 30 * N; k++) { auto& s = w[k % N];
-    while (s->try_receive()); (void)s->try_send(random() % N, as_bytes("x")); (void)s->outcomes(); const Stamp own = s->knows(k % N);
+    while (auto m = s->try_receive()) (void)s->confirm(m->id); (void)s->try_send(random() % N, as_bytes("x")); (void)s->outcomes(); const Stamp own = s->knows(k % N);
     lock_guard l(lock); if (auto& m = made[k % N]; m.empty() || m.back().first < own) m.push_back({own, now()}); } }).detach();
   int answers = 0, old = 0, stale = 0; double oldest = 0, stalest = 0; bool held = false;
   for (double start = now(), t; (t = now() - start) < 28; this_thread::sleep_for(50ms)) { if (t > 8 && !exchange(held, true) && system(v[2])) _Exit(99);

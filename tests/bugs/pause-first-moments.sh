@@ -15,12 +15,12 @@ using namespace hearsay; using namespace std;
 double real() { timespec t; clock_gettime(CLOCK_MONOTONIC_RAW, &t); return t.tv_sec + t.tv_nsec / 1e9; }
 int main(int, char** v) { auto opened = Worker::open({.fleet = "fleet.toml", .name = v[1]}); if (!opened) return 99; auto& w = *opened;
   if (w->id() == 0) { this_thread::sleep_for(1s); for (int i = 0; i < 8000; i++) { double t = real(); if (!w->send(1, as_bytes(string_view((char*)&t, 8)), kNever, {.expires = Clock::now() + 4s})) return 99; } }
-  if (w->id() != 1) for (;;) (void)w->receive(Clock::now() + 20ms);
+  if (w->id() != 1) for (;;) { if (auto m = w->receive(Clock::now() + 20ms)) (void)w->confirm(m->id); }
   while (w->stats().unread < 8000) this_thread::sleep_for(2ms);
   fclose(fopen("queued", "w")); int late = 0, wrong = 0; double woke = 0, last_late = 0, last_wrong = 0, oldest = 0, sent;
   for (double last = real(), t; t = real(), !woke || t < woke + 3; last = t, this_thread::sleep_for(1ms)) {
     if (t - last > 5) woke = t;
-    if (auto m = w->try_receive()) if (memcpy(&sent, m->payload.data(), 8); t - sent > 4.5) late++, oldest = t - sent, last_late = t - woke;
+    if (auto m = w->try_receive()) if ((void)w->confirm(m->id), memcpy(&sent, m->payload.data(), 8); t - sent > 4.5) late++, oldest = t - sent, last_late = t - woke;
     if (auto s = w->silent(3s); woke && s.coverage.reliable && none_of(s.workers.begin(), s.workers.end(), [](auto& p) { return p.worker == 2; })) wrong++, last_wrong = t - woke; }
   printf("%d messages with 4 s to live were handed over %.1f s old, until %.3f s after waking; %d reliable answers left out a worker that stopped 6 s ago, until %.3f s\n", late, oldest, last_late, wrong, last_wrong);
   return late || wrong; }

@@ -14,7 +14,7 @@ int main(int, char** v) { const int n = 48; vector<unique_ptr<Worker>> w;
   this_thread::sleep_for(1s); if (system(v[1])) return 99; vector<Clock::time_point> sent(n), sent_to_asker(n); int asks = 0, reliable = 0, wrong[2] = {}, own = 0, blamed = 0; long k = 0; const auto start = Clock::now();
   for (auto next = start + 2s; Clock::now() < start + 15s; this_thread::sleep_for(2ms)) { ++k;
     for (int i = 0; i < n; ++i) { auto at = Clock::now(); (void)w[i]->try_send((i + 1 + k % (n - 1)) % n, as_bytes(string_view((char*)&at, sizeof at))); (void)w[i]->outcomes();
-      while (auto m = w[i]->try_receive()) { memcpy(&at, m->payload.data(), sizeof at); sent[m->sender] = max(sent[m->sender], at); if (i == 0) sent_to_asker[m->sender] = at; } }
+      while (auto m = w[i]->try_receive()) { (void)w[i]->confirm(m->id); memcpy(&at, m->payload.data(), sizeof at); sent[m->sender] = max(sent[m->sender], at); if (i == 0) sent_to_asker[m->sender] = at; } }
     if (Clock::now() < next) continue;
     next += 50ms, ++asks;
     for (auto kind : {Silence::life, Silence::state}) { const auto s = w[0]->silent(1s, kind); if (!s.coverage.reliable) continue;

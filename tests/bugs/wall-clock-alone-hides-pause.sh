@@ -18,7 +18,7 @@ int main(int, char** v) { auto w = open(v[1]);
   other.reset(); const double died = real(); this_thread::sleep_for(300ms); fclose(fopen("queued", "w"));
   for (double last = real(), t; (t = real()) - last < 5; last = t) (void)w->tick(), this_thread::sleep_for(2ms);
   for (double woke = real(); real() < woke + 3;) (void)w->tick(), this_thread::sleep_for(2ms);
-  int late = 0; double oldest = 0, sent; while (auto m = w->try_receive()) memcpy(&sent, m->payload.data(), 8), late++, oldest = real() - sent;
+  int late = 0; double oldest = 0, sent; while (auto m = w->try_receive()) (void)w->confirm(m->id), memcpy(&sent, m->payload.data(), 8), late++, oldest = real() - sent;
   const double truth = real() - died; const auto s = w->silent(8s); const double age = chrono::duration<double>(w->presence(4).silent_for).count();
   if (s.coverage.machines_heard != 3) return 99;
   printf("%d messages with 9 s to live were handed over after %.1f s; a worker that died %.1f s ago is %.1f s silent, reliable=%d, 3 of 3 machines heard\n", late, oldest, truth, age, s.coverage.reliable);

@@ -42,7 +42,10 @@ TEST(Allocation, NoneWhileSendingReceivingRefusingOrAsking) {
     const Bytes bytes = as_bytes(payload).first(round % 500 == 0 ? payload.size() : round);
     all_well &= a->try_send(1, bytes) && a->send(1, bytes, patiently());
     const auto message = b->receive(patiently());
-    all_well &= message && b->confirm(message->id) && b->receive(patiently());
+    all_well &= code_of(b->try_receive()) == Errc::unsettled;
+    all_well &= message && b->confirm(message->id);
+    const auto second = b->receive(patiently());
+    all_well &= second && b->confirm(second->id) && b->reject(second->id);
     all_well &= code_of(b->try_receive()) == Errc::empty;
     all_well &= code_of(b->receive(Clock::now())) == Errc::timed_out;
     all_well &= b->tick() && b->knows(0).known();
@@ -85,13 +88,13 @@ TEST(Allocation, OutcomesThatRunOutOfMemoryTakeNothing) {
   hearsay_code code = HEARSAY_IO;
   for (std::size_t allowed = 0; code == HEARSAY_IO; ++allowed) {
     hearsay_worker* sender = nullptr;
-    ASSERT_EQ(hearsay_worker_open(fleet.file().c_str(), "w0", HEARSAY_CONFIRM_AUTOMATIC,
+    ASSERT_EQ(hearsay_worker_open(fleet.file().c_str(), "w0", HEARSAY_CONFIRM_ONE_AT_A_TIME,
                                   HEARSAY_FOREVER, &sender),
               HEARSAY_OK);
     EXPECT_EQ(hearsay_worker_try_send(sender, 1, "", 0, nullptr), HEARSAY_OK);
     EXPECT_EQ(hearsay_worker_try_send(sender, 2, "", 0, nullptr), HEARSAY_OK);
     must(reader->confirm(must(reader->receive(patiently())).id));
-    receive(*fleet.open(2));
+    take(*fleet.open(2));
     EXPECT_EQ(hearsay_worker_flush(sender, HEARSAY_FOREVER), HEARSAY_UNDELIVERED);
 
     const hearsay_outcomes* answer = nullptr;

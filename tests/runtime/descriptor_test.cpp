@@ -29,7 +29,7 @@ TEST_F(Fd, IsReadableWhileMessagesRemain) {
     EXPECT_TRUE(readable(fd));
     EXPECT_TRUE(clears(fd, [&] { EXPECT_EQ(b->fd(kOutcomes), fd); }));
     EXPECT_TRUE(readable(b->fd(kMessages)));
-    must(b->try_receive());
+    must(b->confirm(must(b->try_receive()).id));
   }
   EXPECT_TRUE(clears(fd, [&] { EXPECT_EQ(code_of(b->try_receive()), Errc::empty); }));
 }
@@ -78,11 +78,13 @@ TEST_F(Fd, NeverStallsALoopThatReadsOneMessageAWakeUp) {
     int fruitless = 0;
     for (int received = 0; received < kCount;) {
       ASSERT_TRUE(readable(fd, 30s) && Clock::now() < deadline) << received;
-      if (!worker.try_receive()) {
+      const auto message = worker.try_receive();
+      if (!message) {
         ++fruitless;
         continue;
       }
       if (received++ < to_send) must(worker.try_send(peer, {}));
+      must(worker.confirm(message->id));
     }
     EXPECT_LT(fruitless, kCount);
   };

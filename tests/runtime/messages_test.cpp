@@ -39,6 +39,7 @@ TEST_P(Messages, ArriveWithTheirIdStampAndPayload) {
   EXPECT_GE(b->knows(0), message.stamp);
 
   EXPECT_EQ(code_of(a->flush(Clock::now() + 20ms)), Errc::timed_out);
+  must(b->confirm(id));
   EXPECT_EQ(code_of(b->try_receive()), Errc::empty);
   must(a->flush(patiently()));
   EXPECT_EQ(outcomes_of(*a), (Ranges{{1, 1, Fate::delivered}}));
@@ -49,12 +50,13 @@ TEST_P(Messages, ArriveWithTheirIdStampAndPayload) {
 
 TEST_P(Messages, CanBeWaitedForWithoutTakingOrConfirmingOne) {
   EXPECT_EQ(code_of(b->wait_for_message(Clock::now() + 10ms)), Errc::timed_out);
-  send(*a, 1, "first");
-  EXPECT_EQ(receive(*b), "first");
+  const MessageId first = send(*a, 1, "first");
+  EXPECT_EQ(as_text(take(*b).payload), "first");
   auto waited = std::async(std::launch::async, [&] { return b->wait_for_message(patiently()); });
   send(*a, 1, "second");
   must(waited.get());
   EXPECT_EQ(code_of(a->flush_first(1, Clock::now() + 50ms)), Errc::timed_out);
+  must(b->confirm(first));
   EXPECT_EQ(as_text(must(b->try_receive()).payload), "second");
   b->stop_receiving();
   must(b->wait_for_message(patiently()));
@@ -130,8 +132,8 @@ TEST_P(Messages, ReceivedButUnconfirmedAreUnknownWhenTheReceiverDies) {
   std::vector<MessageId> ids;
   for (const char* text : {"confirmed", "received", "unread"}) ids.push_back(send(*b, 2, text));
   EXPECT_TRUE(eventually([&] { return c->stats().unread == 3; }));
-  receive(*c);
-  receive(*c);
+  take(*c);
+  take(*c);
   EXPECT_EQ(code_of(c->confirm(ids[2])), Errc::invalid_argument);
   must(c->confirm(ids[0]));
   c.reset();

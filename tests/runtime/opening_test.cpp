@@ -212,7 +212,7 @@ TEST(Forking, LetsAWorkerBeKilledAndRestartedAtOnce) {
   });
   fleet.start(0);
   const auto a = fleet.open(0);
-  const Message message = must(a->receive(patiently()));
+  const Message message = consume(*a, patiently());
   sender.signal(SIGKILL);
   sender.wait();
   const auto successor = fleet.open(1);

@@ -44,7 +44,7 @@ class Outcomes : public testing::Test {
     auto sender = fleet.open(0);
     auto receiver = fleet.open(1);
     failed = send(*sender, 1, "x");
-    receive(*receiver);
+    take(*receiver);
     receiver.reset();
     EXPECT_EQ(code_of(sender->flush(patiently())), Errc::undelivered);
     return sender;
@@ -117,7 +117,7 @@ TEST_F(Outcomes, ClosingOverAnExceptionAnswersForNothing) {
     try {
       const std::unique_ptr<Worker, decltype(close)> guard(is_caught ? nullptr : worker.get());
       EXPECT_TRUE(is_told(*worker));
-      receive(*worker);
+      take(*worker);
       throw std::runtime_error("neither is dealt with");
     } catch (const std::runtime_error&) {
       if (is_caught) close(worker.get());
@@ -134,7 +134,7 @@ TEST_F(Outcomes, ACloseThatBeganOverAnExceptionStaysSo) {
   send(*peer, 0, "job");
   try {
     EXPECT_TRUE(is_told(*worker));
-    receive(*worker);
+    take(*worker);
     throw std::runtime_error("neither is dealt with");
   } catch (const std::runtime_error&) {
     worker->begin_close();
@@ -230,7 +230,7 @@ TEST_F(Outcomes, FlushesThatOverlapBothFail) {
   const auto sender = fleet.open(0);
   auto receiver = fleet.open(1);
   send(*sender, 1, "x");
-  receive(*receiver);
+  take(*receiver);
   // A flush that began only after the other had ended would rightly succeed.
   std::atomic<pid_t> waiter = 0;
   auto other = std::async(std::launch::async, [&] {
@@ -252,7 +252,7 @@ TEST_F(Outcomes, FlushesThatAnEventLoopRepeatsAllFail) {
   auto receiver = fleet.open(1);
   for (const std::uint64_t count : {1, 2}) {
     send(*sender, 1, "x");
-    receive(*receiver);
+    take(*receiver);
     EXPECT_EQ(code_of(sender->flush_first(count, Clock::now())), Errc::timed_out);
   }
   receiver.reset();
@@ -297,7 +297,7 @@ TEST_F(Outcomes, FlushesPastTheRecordsBoundStillWaitForAllOfTheirMessages) {
     must(receiver->confirm(must(receiver->receive(patiently())).id));
   must(sender->flush_first(1000, patiently()));
   EXPECT_EQ(code_of(sender->flush_first(kFlushes - 5, Clock::now() + 100ms)), Errc::timed_out);
-  receive(*slow);
+  take(*slow);
   must(slow->confirm(late));
   must(sender->flush_first(kFlushes - 5, patiently()));
 }
@@ -350,7 +350,7 @@ TEST_F(Outcomes, AMessageConfirmedOutOfTurnSaysNothingOfEarlierOnes) {
   std::vector<MessageId> ids;
   for (int count = 0; count < 5; ++count) {
     ids.push_back(send(*sender, 1, "x"));
-    receive(*receiver);
+    take(*receiver);
   }
   for (const int index : {4, 1, 3, 0, 1}) must(receiver->confirm(ids.at(index)));
   must(receiver->close(patiently()));
@@ -395,7 +395,7 @@ TEST_F(Outcomes, AHandlerThatClosesSecondConfirmsItsMessage) {
   send(*sender, 1, "x");
   // This keeps the first close under way for as long as it takes.
   send(*receiver, 0, "x");
-  receive(*receiver);
+  take(*receiver);
   const std::jthread first([&] { EXPECT_TRUE(receiver->close(patiently())); });
   EXPECT_TRUE(eventually([&] { return code_of(receiver->tick()) == Errc::closed; }));
   EXPECT_EQ(code_of(receiver->close(patiently())), Errc::closed);

@@ -64,7 +64,7 @@ TEST(LargePacketsDropped, FailMessagesAreLoggedAndMend) {
   EXPECT_TRUE(eventually([&] { return sender->coverage().machines_heard == 2; }));
   const MessageId id = send(*sender, 1, noise(5000));
   // The first one's outcome was `unknown`, so it may still come.
-  while (must(receiver->receive(patiently())).id != id) continue;
+  while (consume(*receiver, patiently()).id != id) continue;
 }
 
 TEST(LargePacketsDropped, LeaveTheWayThroughAThirdMachine) {

@@ -43,7 +43,7 @@ TEST_F(Asking, KnowledgeTravelsWithMessages) {
   pass(*a, *b);
   EXPECT_FALSE(c->knows(0).known());
   send(*b, 2, "");
-  const Message message = must(c->receive(patiently()));
+  const Message message = consume(*c, patiently());
   EXPECT_GT(c->knows(0), event);
   EXPECT_LE(c->knows(0), a->knows(0));
   EXPECT_EQ(message.news.verdict, News::Verdict::newer);

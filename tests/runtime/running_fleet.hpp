@@ -67,9 +67,11 @@ inline MessageId send(Worker& from, WorkerId to, std::string_view text) {
   return must(from.send(to, as_bytes(text), patiently()));
 }
 
+// This confirms the message, and `take` leaves it unsettled.
 inline std::string receive(Worker& worker) {
-  return std::string(as_text(must(worker.receive(patiently())).payload));
+  return std::string(as_text(consume(worker, patiently()).payload));
 }
+inline Message take(Worker& worker) { return must(worker.receive(patiently())); }
 
 // Sends one message and sees it delivered.
 inline void pass(Worker& from, Worker& to, std::string_view text = "hello") {

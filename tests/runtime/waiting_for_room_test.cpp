@@ -38,7 +38,7 @@ class WaitingForRoom : public testing::Test {
   void start_stream() {
     reader = std::jthread([receiver = fleet.open(1)](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
-        std::ignore = receiver->try_receive();
+        if (const auto message = receiver->try_receive()) must(receiver->confirm(message->id));
         std::this_thread::sleep_for(100us);
       }
     });

@@ -91,7 +91,7 @@ TEST_F(SmallFileSystem, SharedMemoryFilledAfterAGoodStartHarmsNobodyWhoIsRunning
               // Enough to touch every page of every ring.
               for (int round = 0; round < 100; ++round) {
                 must(sender->send(1, as_bytes(payload), patiently()));
-                ASSERT_TRUE(as_text(must(receiver->receive(patiently())).payload) == payload);
+                ASSERT_TRUE(as_text(test::consume(*receiver, patiently()).payload) == payload);
               }
               EXPECT_EQ(receiver->freshest_all().size(), 3U);
               const auto late = Worker::open({files_.file(), "w2"});
@@ -155,7 +155,7 @@ TEST_F(SmallFileSystem, AnAgentReloadsAndRestartsWhenItIsFullAndGrowsOnceThereIs
               const auto receiver = must(Worker::open({files_.file(), "w1"}));
               const auto pass = [&] {
                 const MessageId id = must(sender->send(1, as_bytes("x"), patiently()));
-                EXPECT_EQ(must(receiver->receive(patiently())).id, id);
+                EXPECT_EQ(test::consume(*receiver, patiently()).id, id);
               };
               fill();
               set_worker_memory(64 * kMiB);
@@ -188,7 +188,7 @@ TEST_F(SmallFileSystem, AFullDiskRefusesSendsAndLosesNothing) {
               EXPECT_GT(sender->status().metric("spill_failures"), 0U);
 
               for (std::uint64_t number = 1; number <= sent; ++number) {
-                ASSERT_EQ(as_text(must(receiver->receive(patiently())).payload), payload(number));
+                ASSERT_EQ(as_text(test::consume(*receiver, patiently()).payload), payload(number));
               }
               EXPECT_FALSE(receiver->try_receive());
               EXPECT_TRUE(sender->flush(patiently()));

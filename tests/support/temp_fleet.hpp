@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <hearsay/worker.hpp>
 #include <list>
 #include <stdexcept>
 #include <thread>
@@ -16,6 +17,13 @@ template <class T>
 T must(Result<T> result) {
   if (!result) throw std::runtime_error(result.error().message());
   if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+// The next message, already confirmed.
+inline Message consume(Worker& worker, Deadline deadline) {
+  const Message message = must(worker.receive(deadline));
+  must(worker.confirm(message.id));
+  return message;
 }
 
 // Polls until the condition holds. The limit only keeps a failing test from hanging.

@@ -13,8 +13,8 @@ int main(void) {
   const int64_t timeout = 60 * HEARSAY_SECOND;
   hearsay_worker* sender = NULL;
   hearsay_worker* receiver = NULL;
-  must(hearsay_worker_open("fleet.toml", "w0", HEARSAY_CONFIRM_AUTOMATIC, timeout, &sender));
-  must(hearsay_worker_open("fleet.toml", "w1", HEARSAY_CONFIRM_AUTOMATIC, timeout, &receiver));
+  must(hearsay_worker_open("fleet.toml", "w0", HEARSAY_CONFIRM_ONE_AT_A_TIME, timeout, &sender));
+  must(hearsay_worker_open("fleet.toml", "w1", HEARSAY_CONFIRM_ONE_AT_A_TIME, timeout, &receiver));
 
   hearsay_stamp before;
   must(hearsay_worker_tick(sender, &before));
@@ -25,6 +25,7 @@ int main(void) {
   const hearsay_stamp known = hearsay_query_knows(hearsay_worker_queries(receiver), message.sender);
   printf("%.*s %s ", (int)message.size, (const char*)message.payload,
          hearsay_stamp_compare(known, before) >= 0 ? "known" : "unknown");
+  must(hearsay_worker_confirm(receiver, message.id));
   must(hearsay_worker_close(receiver, timeout));
   must(hearsay_worker_close(sender, timeout));
 

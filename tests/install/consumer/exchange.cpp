@@ -18,6 +18,7 @@ int main() {
   const hearsay::Message message = must(receiver->receive(deadline));
   std::cout << hearsay::as_text(message.payload)
             << (receiver->knows(sender->id()) >= before ? " known " : " unknown ");
+  must(receiver->confirm(message.id));
   must(receiver->close(deadline));
   must(sender->close(deadline));
   std::cout << name(sender->outcomes().at(0).fate) << '\n';
